@@ -14,7 +14,7 @@ DISK_SIZE_MIB = 256
 class Deployment:
     """How fio reaches the disks of a running system, and which processes serve them."""
 
-    server_pids: list[int]
+    server_pids: list[int]  # The last one is a storage server, which fault jobs kill or pause.
     fio_options_per_disk: list[dict[str, str]]
     fio_environment: dict[str, str] = field(default_factory=dict)
 
@@ -31,7 +31,7 @@ class System(ABC):
     """Five servers on loopback, three durable copies, and DISK_COUNT disks."""
 
     name: str
-    # A system that keeps every write would fill the device, so each job gets a new cluster.
+    # A system that keeps every write would fill the device, so it gets new clusters between jobs.
     keeps_history = False
 
     @abstractmethod
@@ -47,6 +47,10 @@ class System(ABC):
 
     def empty_caches(self, deployment: Deployment) -> Deployment:
         """Makes the next reads go to the device, if the system can do so."""
+        return deployment
+
+    def enable_failover(self, deployment: Deployment) -> Deployment:
+        """Makes fio's connections survive the failure of a server."""
         return deployment
 
 

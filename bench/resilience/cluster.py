@@ -5,8 +5,10 @@ import json
 import subprocess
 import tempfile
 import time
+import urllib.request
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
+from datetime import datetime, timezone
 from pathlib import Path
 from typing import IO, Any
 
@@ -14,6 +16,7 @@ from comparison.system import run_command
 
 DEFAULT_BINARY = Path(__file__).resolve().parents[2] / "build/release/bin/varve"
 MEBIBYTE = 1 << 20
+METRICS_PORT_OFFSET = 5
 
 
 class Cluster:
@@ -43,6 +46,29 @@ class Cluster:
     def get_status(self) -> Any:
         return self.run_varve("cluster", "status")
 
+    def list_nbd_addresses(self) -> list[str]:
+        return [node["nbd_address"] for node in self.get_status()["nodes"]]
+
+    def read_counter(self, series: str) -> list[float]:
+        """Returns the value of one Prometheus series on each node."""
+        values = []
+        for address in self.list_nbd_addresses():
+            host, _, port = address.rpartition(":")
+            url = f"http://{host}:{int(port) + METRICS_PORT_OFFSET}/metrics"
+            with urllib.request.urlopen(url, timeout=10) as response:
+                samples = [line.rpartition(" ") for line in response.read().decode().splitlines()]
+            values.append(sum(float(value) for name, _, value in samples if name == series))
+        return values
+
+    def run_bench_at(self, start_time: float, *arguments: object) -> Any:
+        """Returns the report of a `varve bench` whose load begins at the Unix time start_time."""
+        start_text = datetime.fromtimestamp(start_time, timezone.utc).isoformat()
+        return self.run_varve("bench", "--start-time", start_text, *arguments)
+
+
+def sleep_until(unix_time: float) -> None:
+    time.sleep(max(0, unix_time - time.time()))
+
 
 @contextmanager
 def run_gateway(cluster: Cluster, log_file: IO[bytes] | None = None) -> Iterator[None]:
@@ -70,20 +96,33 @@ def open_cluster(binary: Path, directory: Path) -> Iterator[Cluster]:
 
 
 def add_cluster_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("directory", type=Path, help="on the device to test, with 20 GB free")
+    parser.add_argument("directory", type=Path, help="on the device to test, with 50 GB free")
     parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
     parser.add_argument("--base-port", type=int, default=30000)
     parser.add_argument("--output", type=Path, help="receives the measurements as JSON")
 
 
+def add_comparison_arguments(parser: argparse.ArgumentParser) -> None:
+    add_cluster_arguments(parser)
+    parser.add_argument("--baseline", type=Path, help="another varve binary to alternate with")
+    parser.add_argument("--rounds", type=int, default=3)
+
+
+def get_binaries(arguments: argparse.Namespace) -> dict[str, Path]:
+    """Returns the binaries to compare, by system name."""
+    binaries = {"varve": arguments.binary, "baseline": arguments.baseline}
+    return {name: binary for name, binary in binaries.items() if binary}
+
+
 @contextmanager
-def create_cluster(arguments: argparse.Namespace, *up_arguments: object) -> Iterator[Cluster]:
+def create_cluster(arguments: argparse.Namespace, *up_arguments: object,
+                   binary: Path | None = None) -> Iterator[Cluster]:
     """Leaving the context ends the processes and deletes the data."""
     arguments.directory.mkdir(parents=True, exist_ok=True)
     with ExitStack() as stack:
         directory = stack.enter_context(
             tempfile.TemporaryDirectory(dir=arguments.directory.resolve()))
-        cluster = Cluster(arguments.binary, Path(directory),
+        cluster = Cluster(binary or arguments.binary, Path(directory),
                           ["--base-port", arguments.base_port, *up_arguments])
         stack.callback(cluster.run_varve, "cluster", "down")
         cluster.start_members()

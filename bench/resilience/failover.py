@@ -1,22 +1,26 @@
 """The failover scenarios, and the measurement of one run."""
 
 import argparse
-import json
 import os
 import signal
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
-from datetime import datetime, timezone
+from itertools import product
+from operator import itemgetter
+from pathlib import Path
 from typing import Any
 
-from resilience.cluster import Cluster, add_cluster_arguments, create_cluster
+from comparison.plot import Point, save_plot
+from comparison.report import Metrics, Results
+from resilience.cluster import (Cluster, add_comparison_arguments, create_cluster, get_binaries,
+                                sleep_until)
 
 LOAD_SHARE = 0.7
 # The peak is measured after a warm-up of the same length, which fills the backlog of the fold.
 PEAK_SECONDS = 10
 WARMUP_SECONDS = 1
-FAULT_SECONDS = 4
 # Without the gateway, disks attach to this many nodes, so that the others own none.
 OWNER_COUNT = 3
 
@@ -38,6 +42,8 @@ SCENARIOS = [
     Scenario("pause-two", signal.SIGSTOP, 2, 100),
     Scenario("kill-owner", signal.SIGKILL, 1, 1000, hits_owner=True),
     Scenario("pause-owner", signal.SIGSTOP, 1, 1000, hits_owner=True),
+    Scenario("kill-two-owners", signal.SIGKILL, 2, 1000, hits_owner=True),
+    Scenario("pause-two-owners", signal.SIGSTOP, 2, 1000, hits_owner=True),
 ]
 
 
@@ -46,26 +52,26 @@ def parse_arguments() -> argparse.Namespace:
         description="Measures the longest stall when nodes of a five-node cluster are killed or "
         "paused at 70 percent of its peak load. Each run has a new cluster.",
         formatter_class=argparse.ArgumentDefaultsHelpFormatter)
-    add_cluster_arguments(parser)
+    add_comparison_arguments(parser)
     names = [scenario.name for scenario in SCENARIOS]
     parser.add_argument("--scenarios", nargs="+", choices=names, default=names, metavar="NAME")
-    parser.add_argument("--rounds", type=int, default=3)
-    parser.add_argument("--seconds", type=int, default=12, help="of each run")
+    parser.add_argument("--seconds", type=int, default=12, help="the fault comes after a third")
     parser.add_argument("--setup-seconds", type=int, default=6, help="for filling the disks")
     parser.add_argument("--rate", type=int, help="requests per second, instead of 70%% of the peak")
+    parser.add_argument("--plot", type=Path, help="receives an SVG of each scenario's worst run")
     return parser.parse_args()
 
 
 def list_bench_arguments(cluster: Cluster, uses_gateway: bool) -> list[object]:
-    addresses = [node["nbd_address"] for node in cluster.get_status()["nodes"][:OWNER_COUNT]]
-    return ["bench", "--connect", cluster.gateway_path if uses_gateway else ",".join(addresses),
+    addresses = cluster.list_nbd_addresses()[:OWNER_COUNT]
+    return ["--connect", cluster.gateway_path if uses_gateway else ",".join(addresses),
             "--disks", 15, "--disk-size", "32M", "--prefill", "--read-percent", 30, "--threads", 1,
             "--drain-timeout", "0s", "--keep"]
 
 
 def measure_peak_rate(arguments: argparse.Namespace, uses_gateway: bool) -> float:
     with create_cluster(arguments) as cluster:
-        report = cluster.run_varve(*list_bench_arguments(cluster, uses_gateway),
+        report = cluster.run_varve("bench", *list_bench_arguments(cluster, uses_gateway),
                                    "--warmup", f"{PEAK_SECONDS}s", "--duration", f"{PEAK_SECONDS}s")
     return float(report["reads"]["per_second"] + report["writes"]["per_second"])
 
@@ -80,38 +86,38 @@ def choose_target_pids(cluster: Cluster, scenario: Scenario) -> list[int]:
     return [node["pid"] for node in nodes]
 
 
-def run_scenario(arguments: argparse.Namespace, scenario: Scenario, rate: int) -> Any:
+def run_scenario(arguments: argparse.Namespace, scenario: Scenario, binary: Path, rate: int) -> Any:
     """Returns the report of `varve bench`. The victims stay down until it ends."""
-    with create_cluster(arguments) as cluster:
+    with create_cluster(arguments, binary=binary) as cluster, ThreadPoolExecutor() as pool:
         start_time = time.time() + arguments.setup_seconds
-        start_text = datetime.fromtimestamp(start_time, timezone.utc).isoformat()
-        with cluster.spawn_varve(
-                *list_bench_arguments(cluster, scenario.hits_owner), "--rate", rate, "--duration",
-                f"{arguments.seconds}s", "--warmup", f"{WARMUP_SECONDS}s", "--interval", "50ms",
-                "--start-time", start_text) as bench:
-            fault_time = start_time + WARMUP_SECONDS + FAULT_SECONDS
-            time.sleep(fault_time - 1 - time.time())
-            target_pids = choose_target_pids(cluster, scenario)
-            time.sleep(max(0, fault_time - time.time()))
-            for pid in target_pids:
-                os.kill(pid, scenario.fault_signal)
-            output, _ = bench.communicate()
-        if bench.returncode != 0:
-            raise RuntimeError(f"`varve bench` exited with {bench.returncode} in {scenario.name}")
-    return {"scenario": scenario.name, "rate": rate, "fault_seconds": FAULT_SECONDS,
-            **json.loads(output)}
+        report = pool.submit(
+            cluster.run_bench_at, start_time, *list_bench_arguments(cluster, scenario.hits_owner),
+            "--rate", rate, "--duration", f"{arguments.seconds}s", "--warmup", f"{WARMUP_SECONDS}s",
+            "--interval", "50ms")
+        fault_time = start_time + WARMUP_SECONDS + get_fault_seconds(arguments)
+        sleep_until(fault_time - 1)
+        target_pids = choose_target_pids(cluster, scenario)
+        sleep_until(fault_time)
+        for pid in target_pids:
+            os.kill(pid, scenario.fault_signal)
+        return report.result()
 
 
-def format_row(scenario: Scenario, reports: list[Any]) -> str:
-    def join_values(values: list[float]) -> str:
-        return ", ".join(f"{value:.0f}" for value in values)
+def get_fault_seconds(arguments: argparse.Namespace) -> float:
+    return float(arguments.seconds / 3)
 
-    columns = [scenario.name, reports[0]["rate"], scenario.target_ms,
-               join_values([report["longest_stall_ms"] for report in reports])]
-    for field in ("max_ms", "p99_ms"):
-        columns.append(join_values(
-            [max(report["reads"][field], report["writes"][field]) for report in reports]))
-    return "| " + " | ".join(map(str, columns)) + " |"
+
+def summarize_report(report: Any) -> Metrics:
+    kinds = (report["reads"], report["writes"])
+    return {"requests_per_second": sum(traffic["per_second"] for traffic in kinds),
+            "longest_stall_ms": report["longest_stall_ms"],
+            **{field: max(traffic[field] for traffic in kinds) for field in ("max_ms", "p99_ms")}}
+
+
+def list_highest_latencies(report: Any, fault_seconds: float) -> list[Point]:
+    """Returns the highest write latency of each interval in which a write completed."""
+    return [(interval["start_seconds"] - fault_seconds, interval["writes"]["max_ms"])
+            for interval in report["intervals"] if interval["writes"]["count"] > 0]
 
 
 def main() -> None:
@@ -120,16 +126,19 @@ def main() -> None:
     rates = {uses_gateway: arguments.rate
              or int(LOAD_SHARE * measure_peak_rate(arguments, uses_gateway))
              for uses_gateway in {scenario.hits_owner for scenario in scenarios}}
-    reports: dict[Scenario, list[Any]] = {scenario: [] for scenario in scenarios}
-    for _ in range(arguments.rounds):
-        for scenario in scenarios:
-            reports[scenario].append(run_scenario(arguments, scenario, rates[scenario.hits_owner]))
-            print(format_row(scenario, reports[scenario][-1:]), file=sys.stderr, flush=True)
-    if arguments.output:
-        arguments.output.write_text(json.dumps(sum(reports.values(), [])))
-    print("| scenario | requests/s | target, ms | longest stall, ms | highest latency, ms "
-          "| p99, ms |\n" + "|---" * 6 + "|")
-    for scenario in scenarios:
-        print(format_row(scenario, reports[scenario]))
+    worst_reports: dict[Scenario, Any] = {}
+    with Results(arguments.output) as results:
+        for _, scenario, (system_name, binary) in product(
+                range(arguments.rounds), scenarios, get_binaries(arguments).items()):
+            with results.tolerate_failure(scenario.name, system_name):
+                report = run_scenario(arguments, scenario, binary, rates[scenario.hits_owner])
+                results.add_run(scenario.name, system_name, summarize_report(report))
+                if system_name == "varve":
+                    worst_reports[scenario] = max(report, worst_reports.get(scenario, report),
+                                                  key=itemgetter("longest_stall_ms"))
+        if arguments.plot:
+            save_plot(arguments.plot, "seconds after the fault", {"highest write latency, ms": {
+                scenario.name: list_highest_latencies(report, get_fault_seconds(arguments))
+                for scenario, report in worst_reports.items()}})
     sys.exit(any(report["longest_stall_ms"] > scenario.target_ms
-                 for scenario in scenarios for report in reports[scenario]))
+                 for scenario, report in worst_reports.items()))

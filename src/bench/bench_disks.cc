@@ -2,10 +2,15 @@
 
 #include <absl/strings/match.h>
 
+#include <random>
+
+#include "runtime/combinators.h"
+
 namespace varve {
 namespace {
 
 constexpr Duration image_poll_interval = 200ms;
+constexpr size_t max_folded_disk_count = 128;
 constexpr const char* image_infix = "-image";
 constexpr const char* source_suffix = "-source";
 
@@ -49,6 +54,13 @@ Task<Status> wait_for_images(BenchContext& context, const BenchOptions& options)
     co_await sleep_for(image_poll_interval);
   }
   co_return Status();
+}
+
+// Resolving the latest version makes the owner fold its whole stream.
+Task<Status> fold_disk(AdminClient& admin, std::string name) {
+  admin::Query query;
+  query.mutable_resolve_version()->set_name(std::move(name));
+  co_return (co_await admin.run_query(std::move(query))).status();
 }
 
 }  // namespace
@@ -110,6 +122,15 @@ Task<Status> create_disks(BenchContext& context, const BenchOptions& options) {
               get_image_name(options, plan.disk_index % *options.image_count));
         }
       });
+}
+
+Task<Status> fold_disks(BenchContext& context, const BenchOptions& options) {
+  std::vector<DiskPlan> disks;
+  std::ranges::sample(plan_disks(options), std::back_inserter(disks), max_folded_disk_count,
+                      std::mt19937_64(*options.seed));
+  co_return co_await for_each_concurrently(disks.size(), disks.size(), [&](size_t index) {
+    return fold_disk(context.admin, disks[index].name);
+  });
 }
 
 Task<Status> delete_disks(BenchContext& context, const BenchOptions& options) {

@@ -19,6 +19,8 @@ Task<Status> create_image_sources(BenchContext& context, const BenchOptions& opt
 Task<Status> create_images(BenchContext& context, const BenchOptions& options);
 // First waits, up to options.failure_timeout, for the images that shard 0 creates.
 Task<Status> create_disks(BenchContext& context, const BenchOptions& options);
+// Has the streams of a sample of the disks fold now, instead of after their fold delay.
+Task<Status> fold_disks(BenchContext& context, const BenchOptions& options);
 // Shard 0 also deletes the images and their sources.
 Task<Status> delete_disks(BenchContext& context, const BenchOptions& options);
 

@@ -109,10 +109,19 @@ class BenchRun {
     result_.set_attach_ns((get_time() - attach_start_time).count());
     if (!options_.should_prefill) co_return Status();
     begin_phase_("Filling the disks");
-    co_return co_await pool_->run_on_all_disks(transfer_concurrency, [this](DiskDriver& driver) {
-      return driver.fill_disk(get_prefill_content(options_, driver.get_disk_index()));
-    });
+    VARVE_CO_RETURN_IF_ERROR(
+        co_await pool_->run_on_all_disks(transfer_concurrency, [this](DiskDriver& driver) {
+          return driver.fill_disk(get_prefill_content(options_, driver.get_disk_index()));
+        }));
+    hasten_drain();
+    co_return Status();
   }
+
+  // Spares the wait for the backlog the fold delay, in which an idle cluster would use CPU time.
+  void hasten_drain() {
+    if (is_first_shard() && options_.drain_timeout > 0s) folds_.spawn(request_folds());
+  }
+  Task<> request_folds() { (co_await fold_disks(context_, options_)).IgnoreError(); }
 
   // Takes the first sample of the cost shortly before the start time, which it returns.
   Task<Result<MonotonicTime>> wait_for_start() {
@@ -154,6 +163,7 @@ class BenchRun {
       co_return Status();
     }
     begin_phase_("Waiting for the backlog to drain");
+    hasten_drain();
     *result_.mutable_cost() = co_await meter_.finish(options_.drain_timeout);
     co_return Status();
   }
@@ -166,6 +176,7 @@ class BenchRun {
   ClientHistory history_{*options_.seed};
   CostMeter meter_;
   std::unique_ptr<DriverPool> pool_;
+  TaskGroup folds_;
 };
 
 }  // namespace
