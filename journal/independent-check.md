@@ -40,7 +40,7 @@ undetected; that fix, `be40311`, came after the last run below.
 - Inherited payloads are not counted in the bound on unfolded bytes. A node that takes over several full streams
   loads up to 512 MiB for each.
 - `disk export` asks for the allocation 1 GiB at a time, so an almost empty disk of 1 PiB was not done after 40 s.
-  A signal leaves its `.partial-PID` file behind.
+  A signal leaves its `.partial-PID` file behind. Both have since been fixed ([command timing](command-timing.md)).
 - The other limits that reading turned up are in [Guarantees](../docs/guarantees.md), under the promise that they limit.
 
 ## Changed tests

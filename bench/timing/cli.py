@@ -37,7 +37,7 @@ class CommandTimer:
 
 
 def time_image_commands(timer: CommandTimer, directory: Path, mebibytes: int) -> None:
-    """Each import has new incompressible contents."""
+    """Each import has new incompressible contents. The empty disk has 8 GiB per mebibyte."""
     raw_path, qcow2_path, export_path = (directory / name for name in ("raw", "qcow2", "export"))
     for image_format, path in (("raw", raw_path), ("qcow2", qcow2_path)):
         with raw_path.open("wb") as file:
@@ -52,6 +52,9 @@ def time_image_commands(timer: CommandTimer, directory: Path, mebibytes: int) ->
     timer.time_command("disk export, dense", "disk", "export", "clone", export_path)
     run_command("cmp", raw_path, export_path)
     raw_path.unlink()
+    export_path.unlink()
+    timer.cluster.run_varve("disk", "create", "sparse", "--size", mebibytes * 8 << 30)
+    timer.time_command("disk export, empty", "disk", "export", "sparse", export_path)
     export_path.unlink()
     timer.time_command("image delete", "image", "delete", "raw")
 

@@ -1,10 +1,10 @@
 #include "cli/disk_transfer.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <unistd.h>
 
 #include "cli/output.h"
+#include "cli/temporary_path.h"
 #include "nbd/nbd_client.h"
 #include "runtime/combinators.h"
 
@@ -205,10 +205,9 @@ Task<Result<ExportSummary>> export_disk(Session& session, admin::Version version
   *query.mutable_resolve_version() = version;
   VARVE_CO_ASSIGN_OR_RETURN(const auto resolved, co_await session.admin.run_query(query));
 
-  const Path partial_path = fmt::format("{}.partial-{}", final_path.string(), getpid());
+  const TemporaryPath partial_path(fmt::format("{}.partial-{}", final_path.string(), getpid()));
   VARVE_CO_ASSIGN_OR_RETURN(const HostFile file,
-                            HostFile::open(partial_path, O_WRONLY | O_CREAT | O_EXCL));
-  const absl::Cleanup remove_partial_file = [&] { unlink(partial_path.c_str()); };
+                            HostFile::open(partial_path.get_path(), O_WRONLY | O_CREAT | O_EXCL));
   const auto write_file = [&](NbdClient&, uint64_t offset, Buffer data) -> Task<Status> {
     co_return file.write_at(offset, data);
   };
@@ -226,7 +225,7 @@ Task<Result<ExportSummary>> export_disk(Session& session, admin::Version version
   }
   if (ftruncate(file.get_descriptor(), size) != 0) co_return make_errno_error("extend", final_path);
   VARVE_CO_RETURN_IF_ERROR(file.sync());
-  VARVE_CO_RETURN_IF_ERROR(rename_durably(partial_path, final_path));
+  VARVE_CO_RETURN_IF_ERROR(rename_durably(partial_path.get_path(), final_path));
   co_return ExportSummary{.sequence = resolved.sequence(), .size_bytes = size};
 }
 

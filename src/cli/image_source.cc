@@ -8,9 +8,14 @@
 
 #include "cli/process.h"
 #include "nbd/nbd_client.h"
+#include "runtime/combinators.h"
 
 namespace varve {
 namespace {
+
+// The length of an NBD request has 32 bits.
+constexpr uint64_t max_block_status_length = 4 * gibibyte - mebibyte;
+constexpr uint64_t max_concurrent_block_status_count = 256;
 
 class RawImageSource final : public ImageSource {
  public:
@@ -115,13 +120,28 @@ Task<Result<std::unique_ptr<ImageSource>>> open_with_qemu(Runtime& runtime, Path
 
 Task<Result<std::vector<AllocationExtent>>> read_nbd_allocation(NbdClient& client,
                                                                 uint64_t offset) {
-  const auto length =
-      static_cast<uint32_t>(std::min(gibibyte, client.get_info().size_bytes - offset));
-  VARVE_CO_ASSIGN_OR_RETURN(
-      NbdReply reply,
-      co_await client.call(
-          {.command = NbdCommand::block_status, .offset = offset, .length = length}));
-  co_return std::move(reply.extents);
+  const uint64_t size = client.get_info().size_bytes;
+  std::vector<AllocationExtent> extents;
+  // While the replies describe nothing but one hole, each round trip asks for twice as much.
+  for (uint64_t count = 1; count <= max_concurrent_block_status_count; count *= 2) {
+    std::vector<Task<Result<NbdReply>>> requests;
+    for (uint64_t start = offset; start < size && requests.size() < count;
+         start += max_block_status_length) {
+      const auto length = static_cast<uint32_t>(std::min(max_block_status_length, size - start));
+      requests.push_back(
+          client.call({.command = NbdCommand::block_status, .offset = start, .length = length}));
+    }
+    for (const Result<NbdReply>& reply : co_await wait_for_all(std::move(requests))) {
+      if (!reply.ok()) co_return reply.status();
+      extents.insert(extents.end(), reply->extents.begin(), reply->extents.end());
+      if (reply->extents.size() > 1 || !extents.back().is_zero ||
+          extents.back().length != max_block_status_length) {
+        co_return extents;
+      }
+      offset += max_block_status_length;
+    }
+  }
+  co_return extents;
 }
 
 Task<Result<std::unique_ptr<ImageSource>>> open_image_source(Runtime& runtime, Path path,

@@ -7,6 +7,7 @@
 #include "control/grants.h"
 #include "control/node_lifecycle.h"
 #include "control/usage_estimate.h"
+#include "disk/catalog_index.h"
 #include "runtime/combinators.h"
 #include "store/store_controller.h"
 
@@ -16,10 +17,11 @@ namespace {
 constexpr size_t max_concurrent_move_count = 16;
 
 // Logs an error only when it differs from that of the previous run.
-Task<> run_periodic_task(std::string name, Duration interval, std::function<Task<Status>()> task) {
+Task<> run_periodic_task(std::string name, Duration interval, std::function<Task<Status>()> task,
+                         std::optional<Duration> first_delay = std::nullopt) {
   Status previous_status;
-  while (true) {
-    co_await sleep_for(interval);
+  for (Duration delay = first_delay.value_or(interval);; delay = interval) {
+    co_await sleep_for(delay);
     const Status status = co_await task();
     if (!status.ok() && status != previous_status) {
       spdlog::warn("event=periodic_task_failed task={} error=\"{}\"", name, status);
@@ -58,6 +60,9 @@ Task<> Controller::run_leader_tasks() {
                                 [this] { return services_.disks.call(&DiskAdmin::balance_load); }));
   tasks.spawn(run_periodic_task("remove_obsolete_records", options_.record_cleanup_interval,
                                 [this] { return remove_obsolete_records(); }));
+  // It repeats because a node of release 0.1.0 can create an image during a rolling upgrade.
+  tasks.spawn(run_periodic_task("complete_image_index", options_.record_cleanup_interval,
+                                [this] { return complete_image_index(context_.meta); }, /*first_delay=*/0s));
   tasks.spawn(run_periodic_task("export_metrics", options_.metrics_interval, [&]() -> Task<Status> {
     const admin::ClusterStatus status = co_await services_.status_collector.collect_status();
     disk_count = status.disk_count();

@@ -2,7 +2,7 @@
 
 #include "control/admin_conversions.h"
 #include "control/node_lifecycle.h"
-#include "disk/catalog.h"
+#include "disk/catalog_index.h"
 #include "history/history_queries.h"
 #include "history/history_statistics.h"
 
@@ -16,10 +16,7 @@ auto get_sort_key(const admin::Disk& disk) {
   return std::pair<std::string_view, uint64_t>(disk.name(), disk.id());
 }
 
-}  // namespace
-
-Task<Result<std::vector<admin::Disk>>> read_all_disks(MetaStore& meta) {
-  VARVE_CO_ASSIGN_OR_RETURN(const CatalogSnapshot catalog, co_await read_catalog(meta));
+std::vector<admin::Disk> convert_disks(const CatalogSnapshot& catalog) {
   std::vector<admin::Disk> disks;
   for (const VersionedDisk& disk : catalog.disks) {
     if (disk.value.is_temporary()) continue;
@@ -28,11 +25,25 @@ Task<Result<std::vector<admin::Disk>>> read_all_disks(MetaStore& meta) {
     disks.push_back(
         convert_disk(disk.value, NodeId{is_owned ? stream->second.value.node_id() : 0}));
   }
-  co_return disks;
+  return disks;
+}
+
+Task<Result<CatalogSnapshot>> read_candidates(MetaStore& meta, const admin::ListDisks& filter) {
+  if (filter.are_deleted()) return read_deleted_catalog(meta);
+  return filter.are_images() ? read_image_catalog(meta) : read_catalog(meta);
+}
+
+}  // namespace
+
+Task<Result<std::vector<admin::Disk>>> read_all_disks(MetaStore& meta) {
+  VARVE_CO_ASSIGN_OR_RETURN(const CatalogSnapshot catalog, co_await read_catalog(meta));
+  co_return convert_disks(catalog);
 }
 
 Task<Result<admin::QueryResponse>> DiskInspector::list_disk_page(admin::ListDisks filter) {
-  VARVE_CO_ASSIGN_OR_RETURN(std::vector<admin::Disk> disks, co_await read_all_disks(context_.meta));
+  VARVE_CO_ASSIGN_OR_RETURN(const CatalogSnapshot catalog,
+                            co_await read_candidates(context_.meta, filter));
+  std::vector<admin::Disk> disks = convert_disks(catalog);
   const std::pair<std::string_view, uint64_t> previous_key(filter.after_name(), filter.after_id());
   std::erase_if(disks, [&](const admin::Disk& disk) {
     return disk.is_image() != filter.are_images() ||

@@ -34,7 +34,11 @@ Task<Result<VersionedDisk>> resolve_disk_name(MetaStore& meta, std::string name,
 }
 
 std::string get_deleted_name_prefix(std::string_view name) {
-  return fmt::format("deleted_names/{}/", name);
+  return fmt::format("{}{}/", deleted_name_key_prefix, name);
+}
+
+std::string get_image_key(const DiskRecord& record) {
+  return fmt::format("{}{:016x}", image_key_prefix, record.id());
 }
 
 }  // namespace
@@ -106,17 +110,25 @@ Result<StreamRecords> parse_stream_records(const ListResult& listing) {
   return streams;
 }
 
+Task<Result<StreamRecords>> read_stream_records(MetaStore& meta, Revision revision) {
+  VARVE_CO_ASSIGN_OR_RETURN(const ListResult streams,
+                            co_await meta.list(stream_key_prefix, revision));
+  co_return parse_stream_records(streams);
+}
+
 Task<Result<CatalogSnapshot>> read_catalog(MetaStore& meta, Revision revision) {
   if (revision == Revision{}) {
     VARVE_CO_ASSIGN_OR_RETURN(revision, co_await read_current_revision(meta));
   }
   VARVE_CO_ASSIGN_OR_RETURN(const ListResult disks, co_await meta.list(disk_key_prefix, revision));
-  VARVE_CO_ASSIGN_OR_RETURN(const ListResult streams,
-                            co_await meta.list(stream_key_prefix, revision));
   CatalogSnapshot catalog{.revision = revision};
   VARVE_CO_ASSIGN_OR_RETURN(catalog.disks, parse_disk_records(disks));
-  VARVE_CO_ASSIGN_OR_RETURN(catalog.streams, parse_stream_records(streams));
+  VARVE_CO_ASSIGN_OR_RETURN(catalog.streams, co_await read_stream_records(meta, revision));
   co_return catalog;
+}
+
+void add_image_key(Transaction& transaction, const DiskRecord& record) {
+  transaction.mutations.push_back({get_image_key(record), get_disk_key(DiskId{record.id()})});
 }
 
 void remove_disk_record(Transaction& transaction, const VersionedDisk& disk) {
@@ -126,6 +138,8 @@ void remove_disk_record(Transaction& transaction, const VersionedDisk& disk) {
   const std::string name_key = get_deleted_name_key(disk.value);
   std::erase_if(transaction.mutations, [&](const auto& other) { return other.key == name_key; });
   transaction.mutations.push_back({name_key, std::nullopt});
+  if (disk.value.is_image())
+    transaction.mutations.push_back({get_image_key(disk.value), std::nullopt});
   // Only the revision of this key matters, so removals need not conflict on it.
   transaction.mutations.push_back({last_removal_key, key});
 }

@@ -11,6 +11,8 @@ namespace varve {
 
 inline constexpr const char* disk_key_prefix = "disks/";
 inline constexpr const char* name_key_prefix = "names/";
+inline constexpr const char* deleted_name_key_prefix = "deleted_names/";
+inline constexpr const char* image_key_prefix = "images/";
 inline constexpr const char* pin_key_prefix = "pins/";
 
 // Every removal of a disk record writes this key, and every creation compares it. A removed key has
@@ -61,7 +63,10 @@ struct CatalogSnapshot {
 // A zero revision selects the current one.
 Task<Result<CatalogSnapshot>> read_catalog(MetaStore& meta, Revision revision = {});
 Result<StreamRecords> parse_stream_records(const ListResult& listing);
+Task<Result<StreamRecords>> read_stream_records(MetaStore& meta, Revision revision);
 
+// Adds record to the image index. transaction must compare the revision of record.
+void add_image_key(Transaction& transaction, const DiskRecord& record);
 // Adds the removal of disk's record to transaction.
 void remove_disk_record(Transaction& transaction, const VersionedDisk& disk);
 

@@ -130,6 +130,7 @@ Task<Status> DiskAdmin::try_create_disk(NewDisk& disk, DiskRecord& record) {
   Transaction transaction;
   transaction.put(get_name_key(record.name()), Revision{}, name_record.SerializeAsString());
   transaction.put(get_disk_key(DiskId{record.id()}), Revision{}, record.SerializeAsString());
+  if (record.is_image()) add_image_key(transaction, record);
   if (is_rule_enforced("disk.create_precedes_removals"))
     transaction.require_revision(last_removal_key, last_removal.revision);
   // The source may have stopped being a root, and a later cycle has not seen the new head.
@@ -139,20 +140,6 @@ Task<Status> DiskAdmin::try_create_disk(NewDisk& disk, DiskRecord& record) {
   if (result.is_applied || result.current_values[1].exists()) co_return Status();
   if (result.current_values[0].exists()) co_return make_name_conflict(record.name());
   co_return absl::AbortedError("a collection cycle or a purge intervened");
-}
-
-Task<Result<std::vector<DiskListing>>> DiskAdmin::list_disks() {
-  VARVE_CO_ASSIGN_OR_RETURN(CatalogSnapshot catalog, co_await read_catalog(context_.meta));
-  std::vector<DiskListing> listings;
-  listings.reserve(catalog.disks.size());
-  for (VersionedDisk& disk : catalog.disks) {
-    const auto stream = catalog.streams.find(StreamId{disk.value.owner_stream_id()});
-    DiskListing& listing = listings.emplace_back(DiskListing{.record = std::move(disk.value)});
-    if (stream != catalog.streams.end() && !stream->second.value.is_fenced()) {
-      listing.owner = NodeId{stream->second.value.node_id()};
-    }
-  }
-  co_return listings;
 }
 
 Task<Result<DiskDescription>> DiskAdmin::describe_disk(std::string name) {

@@ -66,8 +66,6 @@ class DiskAdmin {
   explicit DiskAdmin(DiskServer& server);
 
   Task<Result<DiskRecord>> create_disk(NewDisk disk);
-  // Includes images, deleted disks and temporary disks.
-  Task<Result<std::vector<DiskListing>>> list_disks();
   Task<Result<DiskDescription>> describe_disk(std::string name);
   // Has the owner fold, so that history/history_queries.h can answer for the whole range.
   Task<Result<ResolvedRange>> resolve_range(std::string name, EntryRange range);

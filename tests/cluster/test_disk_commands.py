@@ -3,10 +3,11 @@
 import json
 import os
 import random
+import signal
 
 import pytest
 
-from local_cluster import MEBIBYTE, LocalCluster, run_program
+from local_cluster import MEBIBYTE, TIMEOUT, LocalCluster, run_program, wait_until
 from nbd_client import TRIM, WRITE, NbdClient, read_export
 
 BLOCK_SIZE = 4096
@@ -140,6 +141,38 @@ def test_restore_many_checks_its_list_first_and_reports_each_restore(cluster, tm
     assert "99" in outcomes["many-99"]["error"] and outcomes["many"]["last_sequence"] == 6
     for name, sequence in [("many-1", 1), ("many", 2), ("many-4", 4)]:
         assert read_export(get_address(cluster), name) == states[sequence]
+
+
+def test_export_finds_every_block_between_huge_holes(cluster, tmp_path):
+    """One allocation request covers request_length, and the requests of a hole are concurrent."""
+    size_bytes, request_length = 8 << 40, (4 << 30) - MEBIBYTE
+    offsets = [request_length, 3 * request_length - 1, 5 << 40, (5 << 40) + (9 << 30),
+               size_bytes - 1]
+    cluster.create_disk("huge", size_bytes)
+    with NbdClient(get_address(cluster), "huge") as client:
+        for offset in offsets:
+            client.write(offset, b"x")
+    cluster.run("disk", "export", "huge", tmp_path / "huge")
+    with open(tmp_path / "huge", "rb") as file:
+        assert [os.pread(file.fileno(), 1, offset) for offset in offsets] == [b"x"] * len(offsets)
+        assert file.seek(0, os.SEEK_END) == size_bytes
+    assert (tmp_path / "huge").stat().st_blocks * 512 < MEBIBYTE
+    (tmp_path / "huge").unlink()
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGHUP, signal.SIGINT, signal.SIGTERM])
+def test_signal_during_export_leaves_no_file(cluster, tmp_path, signal_number):
+    """The export of 1 PiB takes 262,000 requests, so the signal arrives long before its end."""
+    name = f"interrupted-{signal_number.name}"
+    cluster.create_disk(name, 1 << 50)
+    # The tests may have been started with the signal ignored, which a child inherits.
+    previous_handler = signal.signal(signal_number, signal.SIG_DFL)
+    export = cluster.spawn(name, "disk", "export", name, tmp_path / "output")
+    signal.signal(signal_number, previous_handler)
+    wait_until(lambda: list(tmp_path.iterdir()), "the partial file exists")
+    export.send_signal(signal_number)
+    assert export.wait(TIMEOUT) == -signal_number
+    assert not list(tmp_path.iterdir())
 
 
 def test_fragmented_disk_survives_export_and_import(cluster, tmp_path):

@@ -27,6 +27,9 @@ def test_every_state_of_fixture_is_restored(archive_path):
         # Nodes that could not read their files would count them as lost, and repair them.
         for log_path in (cluster.directory / "logs").glob("node-*"):
             assert "has lost data" not in log_path.read_text()
+        assert [image["name"] for image in cluster.run_json("image", "list")] == ["image"]
+        assert [disk["name"] for disk in cluster.run_json("disk", "list", "--deleted")] == [
+            "deleted"]
         cluster.run("disk", "undelete", "deleted")
         cluster.run("cluster", "gc")
         for name, state_digests in digests.items():

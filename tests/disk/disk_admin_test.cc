@@ -1,12 +1,13 @@
 #include <gmock/gmock.h>
 
-#include "disk/catalog.h"
+#include "disk/catalog_index.h"
 #include "disk/disk_cluster.h"
 #include "runtime/combinators.h"
 
 namespace varve {
 namespace {
 
+using testing::ElementsAre;
 using testing::HasSubstr;
 
 class DiskAdminTest : public testing::Test {
@@ -19,8 +20,18 @@ class DiskAdminTest : public testing::Test {
     ASSERT_OK(cluster_.write_text(client_, "first"));
   }
 
-  CatalogSnapshot get_catalog() {
-    return cluster_.run_admin(read_catalog(cluster_.get_node(4).get_context().meta)).value();
+  CatalogSnapshot get_catalog() { return cluster_.run_admin(read_catalog(get_meta())).value(); }
+  MetaStore& get_meta() { return cluster_.get_node(4).get_context().meta; }
+  Status create_image(std::string name) {
+    NewDisk image = DiskCluster::make_new_disk(std::move(name), DiskVersion{"a", {}});
+    image.is_image = true;
+    return cluster_.run_admin(admin_.create_disk(std::move(image))).status();
+  }
+  std::set<std::string> list_names(Task<Result<CatalogSnapshot>> read) {
+    std::set<std::string> names;
+    const CatalogSnapshot catalog = cluster_.run_admin(std::move(read)).value();
+    for (const VersionedDisk& disk : catalog.disks) names.insert(disk.value.name());
+    return names;
   }
 
   DiskCluster cluster_;
@@ -38,6 +49,37 @@ TEST_F(DiskAdminTest, RefusesDuplicateNamesUnknownSourcesAndPointsOutsideTheHist
     const DiskVersion version{"a", cluster_.get_wall_time() + distance};
     EXPECT_TRUE(absl::IsOutOfRange(cluster_.create_disk("b", version)));
   }
+}
+
+TEST_F(DiskAdminTest, ImageIndexGainsEarlierImagesAndReadsNoOtherRecord) {
+  ASSERT_OK(create_image("earlier"));
+  const KeyValue entry = cluster_.run_admin(get_meta().list(image_key_prefix))->entries.at(0);
+  Transaction removal;
+  removal.remove(entry.key, entry.revision);
+  ASSERT_TRUE(cluster_.run_admin(get_meta().commit(removal))->is_applied);
+  EXPECT_THAT(list_names(read_image_catalog(get_meta())), testing::Contains("earlier"));
+
+  ASSERT_OK(cluster_.run_admin(complete_image_index(get_meta())));
+  ASSERT_OK(create_image("later"));
+  EXPECT_THAT(list_names(read_image_catalog(get_meta())), ElementsAre("earlier", "later"));
+  ASSERT_OK(cluster_.run_admin(admin_.delete_disk("earlier")));
+  EXPECT_THAT(list_names(read_image_catalog(get_meta())), ElementsAre("later"));
+  EXPECT_EQ(cluster_.run_admin(get_meta().list(image_key_prefix))->entries.size(), 1);
+}
+
+TEST_F(DiskAdminTest, DeletedCatalogSpansSeveralTransactionsAndReadsNoOtherRecord) {
+  std::set<std::string> expected_names;
+  for (size_t index = 0; index < max_transaction_operation_count + 2; ++index) {
+    const std::string name = *expected_names.insert(fmt::format("deleted-{}", index)).first;
+    ASSERT_OK(cluster_.create_disk(name));
+    ASSERT_OK(cluster_.run_admin(admin_.delete_disk(name)));
+  }
+  ASSERT_OK(cluster_.run_admin(admin_.undelete_disk("deleted-1")));
+  ASSERT_OK(cluster_.run_admin(admin_.purge_disk("deleted-2")));
+  expected_names.erase("deleted-1");
+  expected_names.erase("deleted-2");
+  cluster_.get_etcd().get_options().stale_read_probability = 1;
+  EXPECT_EQ(list_names(read_deleted_catalog(get_meta())), expected_names);
 }
 
 TEST_F(DiskAdminTest, RefusesRangesThatStartInTheFutureOrAfterTheirEnd) {

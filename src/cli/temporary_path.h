@@ -1,0 +1,26 @@
+#pragma once
+
+#include <csignal>
+#include <map>
+
+#include "node/host_files.h"
+
+namespace varve {
+
+// Removes the file at a path on destruction, or before SIGHUP, SIGINT or SIGTERM ends the process.
+// A process has at most one TemporaryPath at a time.
+class TemporaryPath {
+ public:
+  explicit TemporaryPath(Path path);
+  TemporaryPath(const TemporaryPath&) = delete;
+  TemporaryPath& operator=(const TemporaryPath&) = delete;
+  ~TemporaryPath();
+
+  const Path& get_path() const { return path_; }
+
+ private:
+  Path path_;
+  std::map<int, sighandler_t> previous_handlers_;  // By signal number.
+};
+
+}  // namespace varve
