@@ -56,10 +56,11 @@ Task<Status> wait_for_images(BenchContext& context, const BenchOptions& options)
   co_return Status();
 }
 
-// Resolving the latest version makes the owner fold its whole stream.
+// A timeline is the cheapest query that makes the owner fold its stream.
 Task<Status> fold_disk(AdminClient& admin, std::string name) {
   admin::Query query;
-  query.mutable_resolve_version()->set_name(std::move(name));
+  query.mutable_read_timeline()->mutable_range()->set_name(std::move(name));
+  query.mutable_read_timeline()->set_bucket_count(1);
   co_return (co_await admin.run_query(std::move(query))).status();
 }
 

@@ -61,8 +61,9 @@ Task<> Controller::run_leader_tasks() {
   tasks.spawn(run_periodic_task("remove_obsolete_records", options_.record_cleanup_interval,
                                 [this] { return remove_obsolete_records(); }));
   // It repeats because a node of release 0.1.0 can create an image during a rolling upgrade.
-  tasks.spawn(run_periodic_task("complete_image_index", options_.record_cleanup_interval,
-                                [this] { return complete_image_index(context_.meta); }, /*first_delay=*/0s));
+  tasks.spawn(run_periodic_task(
+      "complete_image_index", options_.record_cleanup_interval,
+      [this] { return complete_image_index(context_.meta); }, /*first_delay=*/0s));
   tasks.spawn(run_periodic_task("export_metrics", options_.metrics_interval, [&]() -> Task<Status> {
     const admin::ClusterStatus status = co_await services_.status_collector.collect_status();
     disk_count = status.disk_count();
