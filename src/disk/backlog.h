@@ -6,7 +6,8 @@
 
 namespace varve {
 
-// The entries that one fold takes: all entries of the batches through last_batch.
+// The entries that one fold takes: all entries of the batches through last_batch, and entries that
+// the disks have inherited.
 struct FoldCut {
   struct DiskCut {
     OwnedDisk* disk = nullptr;
@@ -16,7 +17,9 @@ struct FoldCut {
   BatchNumber last_batch{};
   std::map<DiskId, DiskCut> disks;
   size_t run_count = 0;
-  uint64_t bytes = 0;
+  uint64_t bytes = 0;  // Of the batches.
+  uint64_t inherited_bytes = 0;
+  bool omits_inherited_entries = false;
 };
 
 // The unfolded entries of one stream, in log order. Bytes are the memory that folding an entry

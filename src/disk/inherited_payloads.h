@@ -18,7 +18,7 @@ class InheritedPayloads {
   // Fills in the payloads of those of sequences that are still in entries and lack one.
   Task<Status> load_payloads(UnfoldedEntries& entries, std::vector<SequenceNumber> sequences) const;
 
-  Task<Status> load_all_payloads(UnfoldedEntries& entries) const;
+  Task<Status> load_payloads_through(UnfoldedEntries& entries, SequenceNumber last_sequence) const;
 
  private:
   // The consecutive entries that one stream holds.

@@ -4,7 +4,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/safety_rule.h"
-#include "disk/stream_table.h"
 #include "meta/gc_epoch.h"
 
 namespace varve {
@@ -57,7 +56,7 @@ Task<Status> OwnedStream::update_record(OwnedDisk& disk, DiskRecord record,
 }
 
 Task<Status> OwnedStream::acquire_disk(std::shared_ptr<OwnedDisk> disk) {
-  if (state_.disks.size() + acquiring_disk_count_ >= StreamTable::max_disk_count) {
+  if (state_.disks.size() + acquiring_disk_count_ >= state_.context.options.max_stream_disk_count) {
     co_return make_error(StatusCode::kUnavailable, "this server thread already owns {} disks",
                          state_.disks.size());
   }

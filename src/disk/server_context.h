@@ -1,5 +1,6 @@
 #pragma once
 
+#include "disk/stream_table.h"
 #include "disk/thread_assignment.h"
 #include "history/disk_history.h"
 #include "log/stream_writer.h"
@@ -28,6 +29,7 @@ struct DiskServerOptions {
   Duration idle_release_delay = 10s;
   // How long an attach or an administrative operation waits for an owner or for a fold.
   Duration operation_timeout = 30s;
+  size_t max_stream_disk_count = StreamTable::max_disk_count;
   uint64_t history_cache_bytes = 256 * mebibyte;
   StreamOptions stream;
   HistoryOptions history;

@@ -94,6 +94,31 @@ Task<> StreamFolder::run_folds() {
   fold_finished_.notify_all();
 }
 
+// A disk's inherited entries precede its own, so the backlog waits until all of them fit.
+FoldCut StreamFolder::select_cut() const {
+  const uint64_t max_bytes = std::min(stream_.get_max_fold_bytes(), cut_limit_bytes_);
+  FoldCut inherited_cut{.last_batch = stream_.backlog.get_folded_batch()};
+  for (const auto& [disk_id, disk] : stream_.disks) {
+    if (disk->is_closed()) continue;
+    SequenceNumber sequence = disk->unfolded.get_folded_sequence();
+    while (sequence < disk->inherited.get_last_sequence()) {
+      if (inherited_cut.inherited_bytes >= max_bytes) {
+        inherited_cut.omits_inherited_entries = true;
+        return inherited_cut;
+      }
+      sequence = get_next(sequence);
+      inherited_cut.disks[disk_id] = {disk.get(), sequence};
+      inherited_cut.inherited_bytes +=
+          Backlog::compute_entry_bytes(disk->unfolded.get_entry(sequence).header);
+    }
+  }
+  FoldCut cut =
+      stream_.backlog.select_cut(subtract_saturating(max_bytes, inherited_cut.inherited_bytes));
+  cut.disks.merge(inherited_cut.disks);
+  cut.inherited_bytes = inherited_cut.inherited_bytes;
+  return cut;
+}
+
 std::vector<StreamFolder::DiskFold> StreamFolder::select_disks(const FoldCut& cut) const {
   const ClusterTime now = stream_.context.get_cluster_time();
   std::vector<DiskFold> folds;
@@ -102,9 +127,7 @@ std::vector<StreamFolder::DiskFold> StreamFolder::select_disks(const FoldCut& cu
     const SequenceNumber folded_sequence = disk->unfolded.get_folded_sequence();
     const auto disk_cut = cut.disks.find(disk_id);
     const SequenceNumber last_sequence =
-        disk_cut != cut.disks.end()
-            ? disk_cut->second.last_sequence
-            : std::max(folded_sequence, disk->inherited.get_last_sequence());
+        disk_cut != cut.disks.end() ? disk_cut->second.last_sequence : folded_sequence;
     if (last_sequence > folded_sequence || disk->finished_merge ||
         disk->history->is_maintenance_due(now, disk->get_retention())) {
       folds.push_back({disk.get(), last_sequence, disk->history->get_head().attachments, {}});
@@ -118,12 +141,13 @@ Task<Status> StreamFolder::fold_once() {
       get_latency_histogram("varve_fold_duration_seconds", "Duration of successful folds.");
   const Semaphore::Permit lock = co_await stream_.head_mutex.acquire();
   const MonotonicTime start_time = stream_.context.runtime.get_monotonic_time();
-  const uint64_t request_count = request_count_;
-  if (stream_.backlog.get_durable_bytes() > 0 || !select_disks({}).empty()) {
+  uint64_t request_count = request_count_;
+  if (stream_.backlog.get_durable_bytes() > 0 || !select_disks(select_cut()).empty()) {
     VARVE_CO_ASSIGN_OR_RETURN(const GcEpoch gc_epoch, co_await read_gc_epoch(stream_.context.meta));
     merger_.observe_gc_epoch(gc_epoch);
-    const FoldCut cut =
-        stream_.backlog.select_cut(std::min(stream_.get_max_fold_bytes(), cut_limit_bytes_));
+    const FoldCut cut = select_cut();
+    // Acquiring a disk with inherited entries is a request, so the next fold follows at once.
+    if (cut.omits_inherited_entries) request_count = served_request_count_;
     std::vector<DiskFold> folds = select_disks(cut);
     HeadPublication publication(stream_, gc_epoch);
     for (const DiskFold& fold : folds) publication.add_disk(*fold.disk);
@@ -142,7 +166,7 @@ Task<Status> StreamFolder::fold_once() {
 // frequent cycles can starve it forever.
 void StreamFolder::adjust_cut_limit(const FoldCut& cut, const Status& fold_status) {
   if (absl::IsNotFound(fold_status)) {
-    cut_limit_bytes_ = cut.bytes / 4 + 1;
+    cut_limit_bytes_ = (cut.bytes + cut.inherited_bytes) / 4 + 1;
   } else if (fold_status.ok()) {
     cut_limit_bytes_ = std::min(cut_limit_bytes_ + cut_limit_bytes_ / 4 + block_size,
                                 stream_.context.options.max_unfolded_bytes);
@@ -208,7 +232,7 @@ Task<Status> StreamFolder::convert_entries(DiskFold& fold, ObjectWriter& writer,
                                            BlockUploader& uploader) {
   Runtime& runtime = stream_.context.runtime;
   OwnedDisk& disk = *fold.disk;
-  VARVE_CO_RETURN_IF_ERROR(co_await disk.inherited.load_all_payloads(disk.unfolded));
+  VARVE_CO_RETURN_IF_ERROR(co_await disk.inherited.load_payloads_through(disk.unfolded, fold.last_sequence));
   std::vector<Hash> unmarked_hashes;
   for (auto sequence = get_next(disk.unfolded.get_folded_sequence());
        sequence <= fold.last_sequence; sequence = get_next(sequence)) {

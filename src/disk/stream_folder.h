@@ -33,6 +33,7 @@ class StreamFolder {
   bool has_unserved_request() const;
   MonotonicTime get_next_fold_time() const;
   Task<> run_folds();
+  FoldCut select_cut() const;
   // Returns the disks of cut, and those whose head must change for another reason.
   std::vector<DiskFold> select_disks(const FoldCut& cut) const;
   Task<Status> fold_once();

@@ -74,5 +74,63 @@ TEST(AdmissionTest, SharesBytesEquallyAmongOverloadingDisks) {
   EXPECT_NEAR(static_cast<double>(written_bytes[0]) / written_bytes[1], 1, 0.15);
 }
 
+TEST(AdmissionTest, ConcurrentAttachesStayWithinTheDiskLimitOfAStream) {
+  constexpr size_t max_disk_count = 4;
+  DiskCluster cluster(1, {.max_stream_disk_count = max_disk_count});
+  for (size_t index = 0; index < 3 * max_disk_count; ++index) {
+    ASSERT_OK(cluster.create_disk(fmt::to_string(index)));
+  }
+  SimulatedNode& node = cluster.get_node(0);
+  const auto attach = [&](size_t index) -> Task<Status> {
+    ExportProvider& provider = cluster.get_service(0).get_export_provider(0);
+    co_return (co_await provider.attach({.export_name = fmt::to_string(index)})).status();
+  };
+  size_t attached_count = 0;
+  const auto count_attach = [&](size_t index) -> Task<> {
+    if ((co_await node.call(attach(index))).ok()) ++attached_count;
+  };
+  TaskGroup attaches;
+  for (size_t index = 0; index < 3 * max_disk_count; ++index) attaches.spawn(count_attach(index));
+  cluster.run_for(1s);
+  EXPECT_EQ(attached_count, max_disk_count);
+  EXPECT_EQ(cluster.run(node.call(cluster.get_service(0).get_status())).owned_disk_count,
+            max_disk_count);
+}
+
+TEST(AdmissionTest, FoldsInheritedEntriesInBoundedPieces) {
+  DiskServerOptions options = DiskCluster::get_small_options();
+  DiskCluster cluster(1, options);
+  ASSERT_OK(cluster.create_disk("a"));
+  const TestClient client = cluster.attach(0, "a").value();
+  cluster.get_etcd().set_commit_hook([&](const Host& host, const Transaction&) {
+    return &host == &cluster.get_host(0) ? CommitFault::hold : CommitFault::none;
+  });
+  constexpr uint64_t write_count = 80;
+  for (uint64_t index = 1; index <= write_count; ++index) {
+    ASSERT_OK(cluster.write_text(client, std::string(block_size, static_cast<char>(index))));
+  }
+  cluster.get_host(0).kill();
+
+  std::set<std::string> roots;
+  cluster.get_etcd().set_commit_hook([&](const Host& host, const Transaction& transaction) {
+    for (const auto& [key, value] : transaction.mutations) {
+      if (&host != &cluster.get_host(1) || !key.starts_with(stream_key_prefix)) continue;
+      const StreamRecord record = parse_message<StreamRecord>(to_bytes(value.value())).value();
+      if (!record.is_fenced() && !record.root().empty()) roots.insert(record.root());
+    }
+    return CommitFault::none;
+  });
+  const TestClient successor = cluster.attach(1, "a").value();
+  ASSERT_OK(cluster.write_text(successor, "new"));
+  ASSERT_OK(cluster.fold_disk("a"));
+  // One fold takes a quarter of max_unfolded_bytes.
+  EXPECT_GE(roots.size(), divide_rounding_up(write_count * block_size, options.max_unfolded_bytes / 4));
+  for (uint64_t index = 1; index <= write_count; ++index) {
+    EXPECT_OK(cluster.check_contents(2, fmt::format("a@{}", index),
+                                     std::string(block_size, static_cast<char>(index))));
+  }
+  EXPECT_OK(cluster.check_contents(2, fmt::format("a@{}", write_count + 1), "new"));
+}
+
 }  // namespace
 }  // namespace varve

@@ -32,5 +32,13 @@ TEST(StreamTableTest, RefusesTruncatedRowsAndUnknownVersions) {
       StreamTable::decode(to_bytes(std::string(version_1_table).replace(4, 1, "\2"))).ok());
 }
 
+TEST(StreamTableTest, FullTableFitsOneObject) {
+  StreamTable table;
+  for (uint64_t id = 1; id <= StreamTable::max_disk_count; ++id) {
+    table.set_head(DiskId{id}, DiskEpoch{1}, Hash{{1}});
+  }
+  EXPECT_LE(table.encode().size(), max_object_size);
+}
+
 }  // namespace
 }  // namespace varve
