@@ -13,6 +13,12 @@ namespace {
 constexpr uint64_t max_text_file_size = 16 * mebibyte;
 constexpr struct flock whole_file_lock = {.l_type = F_WRLCK, .l_whence = SEEK_SET};
 
+Status sync_parent_directory(const Path& path) {
+  const Path directory = std::filesystem::absolute(path).parent_path();
+  VARVE_ASSIGN_OR_RETURN(const HostFile directory_file, HostFile::open(directory, O_RDONLY));
+  return directory_file.sync();
+}
+
 }  // namespace
 
 Status make_errno_error(std::string_view action, const Path& path, int error_number) {
@@ -81,16 +87,14 @@ Status write_private_file(const Path& path, std::string_view contents) {
 
 Status rename_durably(const Path& old_path, const Path& new_path) {
   if (rename(old_path.c_str(), new_path.c_str()) != 0) return make_errno_error("replace", new_path);
-  const Path directory = std::filesystem::absolute(new_path).parent_path();
-  VARVE_ASSIGN_OR_RETURN(const HostFile directory_file, HostFile::open(directory, O_RDONLY));
-  return directory_file.sync();
+  return sync_parent_directory(new_path);
 }
 
 Status create_private_directory(const Path& path) {
   std::error_code error;
   if (path.empty() || std::filesystem::is_directory(path, error)) return {};
   VARVE_RETURN_IF_ERROR(create_private_directory(path.parent_path()));
-  if (mkdir(path.c_str(), S_IRWXU) == 0) return {};
+  if (mkdir(path.c_str(), S_IRWXU) == 0) return sync_parent_directory(path);
   const int error_number = errno;
   if (std::filesystem::is_directory(path, error)) return {};
   return make_errno_error("create directory", path, error_number);

@@ -138,7 +138,10 @@ class NodeProcess {
                              claim_data_directory(directory, config_.cluster_id, node_.id));
       locks_.push_back(std::move(lock));
     }
-    return {};
+    for (const std::string& directory : node_.get_store_directories()) {
+      VARVE_RETURN_IF_ERROR(wait_for_earlier_file_operations(directory));
+    }
+    return wait_for_earlier_file_operations(node_.get_log_directory());
   }
 
   Result<MetaStoreFactory> connect_to_etcd(std::vector<std::string> endpoints) {

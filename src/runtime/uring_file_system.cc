@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 #include <linux/magic.h>
+#include <spdlog/spdlog.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
 
@@ -39,6 +41,8 @@ Result<OpenedFile> open_for_direct_io(const std::string& path, OpenMode mode) {
   const int number = ::open(path.c_str(), flags, 0600);
   VARVE_RETURN_IF_ERROR(check_system_call(number, "open", path));
   OpenedFile file{adopt_descriptor(number)};
+  // For wait_for_earlier_file_operations.
+  VARVE_RETURN_IF_ERROR(check_system_call(::flock(number, LOCK_SH), "lock", path));
   struct statfs file_system{};
   VARVE_RETURN_IF_ERROR(check_system_call(::fstatfs(number, &file_system), "statfs", path));
   // tmpfs has no device to bypass the page cache for, and refuses O_DIRECT before Linux 6.6.
@@ -190,7 +194,33 @@ class UringFile final : public File {
   size_t read_alignment_;
 };
 
+Result<std::vector<std::string>> list_directory_now(const std::string& path) {
+  std::vector<std::string> names;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(path, error), end; !error && entry != end;
+       entry.increment(error)) {
+    names.push_back(entry->path().filename());
+  }
+  if (error) return make_file_error("list", path, error.value());
+  std::ranges::sort(names);
+  return names;
+}
+
 }  // namespace
+
+Status wait_for_earlier_file_operations(const std::string& directory) {
+  const Result<std::vector<std::string>> names = list_directory_now(directory);
+  if (!names.ok()) return absl::IsNotFound(names.status()) ? Status() : names.status();
+  for (const std::string& name : *names) {
+    const std::string path = fmt::format("{}/{}", directory, name);
+    const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    // The owner of a file decides what it means that the file cannot be opened.
+    if (!file.is_valid() || ::flock(file.get_number(), LOCK_EX | LOCK_NB) == 0) continue;
+    spdlog::info("waiting for the I/O of an earlier process: path={}", path);
+    VARVE_RETURN_IF_ERROR(check_system_call(::flock(file.get_number(), LOCK_EX), "lock", path));
+  }
+  return {};
+}
 
 Task<Result<std::unique_ptr<File>>> UringFileSystem::open_file(std::string path, OpenMode mode) {
   VARVE_CO_ASSIGN_OR_RETURN(OpenedFile file, co_await runtime_.run_blocking([path, mode] {
@@ -219,17 +249,7 @@ Task<Status> UringFileSystem::sync_directory(std::string path) {
 }
 
 Task<Result<std::vector<std::string>>> UringFileSystem::list_directory(std::string path) {
-  return runtime_.run_blocking([path]() -> Result<std::vector<std::string>> {
-    std::vector<std::string> names;
-    std::error_code error;
-    for (std::filesystem::directory_iterator entry(path, error), end; !error && entry != end;
-         entry.increment(error)) {
-      names.push_back(entry->path().filename());
-    }
-    if (error) return make_file_error("list", path, error.value());
-    std::ranges::sort(names);
-    return names;
-  });
+  return runtime_.run_blocking([path] { return list_directory_now(path); });
 }
 
 Task<Result<SpaceUsage>> UringFileSystem::get_space_usage(std::string path) {

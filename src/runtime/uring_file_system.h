@@ -6,6 +6,11 @@ namespace varve {
 
 class UringRuntime;
 
+// Blocks until no file in directory is open as a File, or has an operation in flight. The kernel
+// completes the writes of a killed process after that process has exited. Every File holds a shared
+// flock(2), which lasts as long as any request refers to the open file.
+Status wait_for_earlier_file_operations(const std::string& directory);
+
 // The host's file systems. File data goes through io_uring, and operations on names through the
 // blocking pool. New files have mode 0600 and new directories 0700.
 class UringFileSystem final : public FileSystem {

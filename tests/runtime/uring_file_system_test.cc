@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <future>
+
 #include "support/uring_test.h"
 
 namespace varve {
@@ -89,6 +91,27 @@ TEST_P(UringFileSystemTest, CancelledWriteKeepsItsBufferUntilTheKernelIsDone) {
   EXPECT_FALSE(data.is_unique());
   runtime_.reset();
   EXPECT_TRUE(data.is_unique());
+}
+
+// The operation outlives its File and its task, as it outlives a killed process.
+TEST_P(UringFileSystemTest, RestartWaitsForOperationsInFlight) {
+  ASSERT_OK(wait_for_earlier_file_operations(root_.get_path("absent")));
+  std::unique_ptr<File> file = create_file("data");
+  const Buffer data = create_random_buffer(mebibyte);
+  std::future<Status> restart = std::async(std::launch::async, [&] {
+    return wait_for_earlier_file_operations(root_.get_path());
+  });
+  EXPECT_EQ(restart.wait_for(50ms), std::future_status::timeout);
+  const auto write = [&]() -> Task<> {
+    (co_await file->write(0, data, Durability::unsynced)).IgnoreError();
+  };
+  TaskGroup writes;
+  writes.spawn(write());
+  writes.cancel_all();
+  file.reset();
+  EXPECT_EQ(restart.wait_for(50ms), std::future_status::timeout);
+  while (restart.wait_for(0s) == std::future_status::timeout) run_for(1ms);
+  EXPECT_OK(restart.get());
 }
 
 }  // namespace
