@@ -28,8 +28,7 @@ std::vector<NodeId> find_impaired_holders(const StreamRecord& record,
     const auto node = nodes.find(NodeId{holder.node_id()});
     const auto log_node = log_nodes.find(NodeId{holder.node_id()});
     return node != nodes.end() && node->second.state() == NODE_STATE_UP &&
-           log_node != log_nodes.end() &&
-           log_node->second.lost_through_start_count() < holder.start_count();
+           log_node != log_nodes.end() && log_node->second.start_count() <= holder.start_count();
   });
   return list_distinct_nodes(holders);
 }

@@ -149,8 +149,10 @@ TEST(StreamRedundancyTest, IsRestoredByRollAndFold) {
   set_member_state(stream, 0, NODE_STATE_DOWN);
   EXPECT_FALSE(is_redundant(stream));
   set_member_state(stream, 0, NODE_STATE_UP);
-  stream.get_cluster().restart_node(stream.get_member(1));
   EXPECT_TRUE(is_redundant(stream));
+  // The node may have been rolled back by less than its high-water mark can show.
+  stream.get_cluster().restart_node(stream.get_member(1));
+  EXPECT_FALSE(is_redundant(stream));
   stream.get_cluster().wipe_node(stream.get_member(2));
   stream.get_cluster().run_for(2s);
   EXPECT_FALSE(is_redundant(stream));
