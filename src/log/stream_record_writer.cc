@@ -38,10 +38,16 @@ Task<Result<Revision>> StreamRecordWriter::commit(Transaction transaction,
 }
 
 Task<> StreamRecordWriter::wait_until_fenced() {
+  // The revision of an idle stream's record gets compacted, and a watch from it then ends at once.
+  Revision seen_revision{};
   while (true) {
-    co_await meta_.wait_for_change(key_, record_.revision);
-    const auto record = co_await get_versioned<StreamRecord>(meta_, key_);
-    if (record.ok() && record->value.is_fenced()) co_return;
+    co_await meta_.wait_for_change(key_, std::max(seen_revision, record_.revision));
+    const Result<ListResult> listing = co_await meta_.list(key_);
+    if (listing.ok()) seen_revision = listing->revision;
+    if (listing.ok() && !listing->entries.empty() && listing->entries.front().key == key_) {
+      const auto record = parse_versioned<StreamRecord>(listing->entries.front());
+      if (record.ok() && record->value.is_fenced()) co_return;
+    }
     co_await sleep_for(min_watch_interval);
   }
 }

@@ -62,8 +62,11 @@ std::vector<KeyValue> decode_range(const std::string& key_prefix, const Json& ra
 Result<EtcdResponse> decode_document(const std::string& key_prefix, const Json& document) {
   if (document.contains("error")) {
     const auto code = static_cast<StatusCode>(document.value("code", 0));
-    const bool is_final = code == StatusCode::kInvalidArgument || code == StatusCode::kOutOfRange;
-    return Status(is_final ? code : StatusCode::kUnavailable, document.value("error", ""));
+    const std::string message = document.value("error", "");
+    // Every revision that is asked for has been committed, so only a stale member lacks it.
+    const bool is_final = code == StatusCode::kInvalidArgument ||
+                          (code == StatusCode::kOutOfRange && !message.ends_with("future revision"));
+    return Status(is_final ? code : StatusCode::kUnavailable, message);
   }
   const Json& header = document.at("header");
   EtcdResponse response{.revision = Revision{decode_integer(header, "revision")},

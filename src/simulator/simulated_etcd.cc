@@ -65,7 +65,9 @@ class SimulatedEtcd::Client final : public MetaStore {
   Task<> wait_for_change(std::string prefix, Revision revision) override {
     constexpr Duration watch_timeout = 10s;
     if (!(co_await send_request()).ok()) co_return;
-    if (!etcd_.store_.has_change_after(prefix, revision)) {
+    ++etcd_.watch_count_;
+    const bool is_compacted = get_next(revision) < etcd_.compacted_revision_;
+    if (!is_compacted && !etcd_.store_.has_change_after(prefix, revision)) {
       Watch watch;
       watch.prefix = std::move(prefix);
       etcd_.watches_.push_back(watch);

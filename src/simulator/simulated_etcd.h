@@ -48,8 +48,10 @@ class SimulatedEtcd {
   const RevisionedStore& get_store() const { return store_; }
   CommitResult apply(const Transaction& transaction);
   void put(const std::string& key, std::string value);
-  // Makes reads at earlier revisions fail.
+  // Makes reads at earlier revisions fail, and watches from them end at once.
   void compact() { compacted_revision_ = store_.get_revision(); }
+  // The watches that clients have started so far.
+  uint64_t get_watch_count() const { return watch_count_; }
 
   // hook sees each transaction when it is sent. It must not end or pause the client's process
   // directly; it can schedule that.
@@ -77,6 +79,7 @@ class SimulatedEtcd {
   SimulatedEtcdOptions options_;
   RevisionedStore store_;
   Revision compacted_revision_{1};
+  uint64_t watch_count_ = 0;
   CommitHook commit_hook_;
   std::vector<std::shared_ptr<PendingCommit>> held_commits_;
   IntrusiveList<Watch> watches_;

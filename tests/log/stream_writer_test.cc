@@ -183,5 +183,19 @@ TEST(StreamWriterTest, ReportsAbortedAndFencedCommits) {
   EXPECT_EQ(stream.commit_fold().status().code(), StatusCode::kFailedPrecondition);
 }
 
+TEST(StreamWriterTest, IdleStreamDoesNotPollEtcdAfterCompaction) {
+  TestStream stream;
+  SimulatedEtcd& etcd = stream.get_cluster().get_etcd();
+  const auto count_watches = [&] {
+    const uint64_t initial_count = etcd.get_watch_count();
+    stream.get_cluster().run_for(1min);
+    return etcd.get_watch_count() - initial_count;
+  };
+  const uint64_t usual_count = count_watches();
+  for (int index = 0; index < 3; ++index) etcd.put("unrelated", "value");
+  etcd.compact();
+  EXPECT_LT(count_watches(), 2 * usual_count);
+}
+
 }  // namespace
 }  // namespace varve

@@ -178,7 +178,7 @@ TEST_F(EtcdStoreTest, ListsOneSnapshotAcrossPagesWithinItsPrefix) {
   EXPECT_EQ(snapshot.entries.back().value, "");
   EXPECT_EQ(run(store_->list("d/2")).value().entries.back().value, "newer");
   EXPECT_EQ(run(store_->list("d/", get_next(revision, 100))).status().code(),
-            StatusCode::kOutOfRange);
+            StatusCode::kUnavailable);
   options_.key_prefix = "/other/";
   connect_client();
   EXPECT_TRUE(run(store_->list("")).value().entries.empty());
