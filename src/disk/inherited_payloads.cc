@@ -12,7 +12,8 @@ void InheritedPayloads::add_entry(const std::shared_ptr<RecoveredStream>& stream
   total_bytes_ += entry.payload_location.size;
 }
 
-Task<Status> InheritedPayloads::load_payloads_through(UnfoldedEntries& entries, SequenceNumber last_sequence) const {
+Task<Status> InheritedPayloads::load_payloads_through(UnfoldedEntries& entries,
+                                                      SequenceNumber last_sequence) const {
   last_sequence = std::min(last_sequence, last_sequence_);
   std::vector<SequenceNumber> sequences;
   for (auto sequence = entries.get_folded_sequence(); sequence < last_sequence;) {

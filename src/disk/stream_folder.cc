@@ -232,7 +232,8 @@ Task<Status> StreamFolder::convert_entries(DiskFold& fold, ObjectWriter& writer,
                                            BlockUploader& uploader) {
   Runtime& runtime = stream_.context.runtime;
   OwnedDisk& disk = *fold.disk;
-  VARVE_CO_RETURN_IF_ERROR(co_await disk.inherited.load_payloads_through(disk.unfolded, fold.last_sequence));
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await disk.inherited.load_payloads_through(disk.unfolded, fold.last_sequence));
   std::vector<Hash> unmarked_hashes;
   for (auto sequence = get_next(disk.unfolded.get_folded_sequence());
        sequence <= fold.last_sequence; sequence = get_next(sequence)) {

@@ -14,8 +14,9 @@ using LogNodeRecords = std::map<NodeId, LogNodeRecord>;
 Task<Result<LogNodeRecords>> list_log_node_records(MetaStore& meta);
 
 // Returns the nodes that may hold unfolded batches of the stream and are not up, or have restarted
-// since: a restart can hide a rollback that the high-water mark does not cover. A batch can be on any three members of its segment, so the stream survives the loss of two more
-// nodes only if the result is empty.
+// since: a restart can hide a rollback that the high-water mark does not cover. A batch can be on
+// any three members of its segment, so the stream survives the loss of two more nodes only if the
+// result is empty.
 std::vector<NodeId> find_impaired_holders(const StreamRecord& record,
                                           const std::map<NodeId, NodeRecord>& nodes,
                                           const LogNodeRecords& log_nodes);

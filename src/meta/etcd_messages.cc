@@ -64,8 +64,9 @@ Result<EtcdResponse> decode_document(const std::string& key_prefix, const Json& 
     const auto code = static_cast<StatusCode>(document.value("code", 0));
     const std::string message = document.value("error", "");
     // Every revision that is asked for has been committed, so only a stale member lacks it.
-    const bool is_final = code == StatusCode::kInvalidArgument ||
-                          (code == StatusCode::kOutOfRange && !message.ends_with("future revision"));
+    const bool is_final =
+        code == StatusCode::kInvalidArgument ||
+        (code == StatusCode::kOutOfRange && !message.ends_with("future revision"));
     return Status(is_final ? code : StatusCode::kUnavailable, message);
   }
   const Json& header = document.at("header");

@@ -179,6 +179,19 @@ ExportChoice GatewayAttachment::make_resumption_choice(Duration owner_silence) c
   return choice;
 }
 
+// TCP doubles its retransmission interval during an outage, so a connection can stay stalled for as
+// long again after the owner has become reachable.
+bool GatewayAttachment::has_outlasted_outage() {
+  const GatewayOptions& options = router_.get_options();
+  const MonotonicTime now = runtime_.get_monotonic_time();
+  if (router_.get_monitor().get_silence(server_address_) >= options.relay_delay) {
+    last_outage_time_ = now;
+    return false;
+  }
+  return last_outage_time_ > last_progress_time_ &&
+         now - last_outage_time_ >= options.owner_watch.stall_timeout;
+}
+
 // A stalled connection stays in use until another is open, so a slow owner costs no reconnection.
 Task<Result<OpenedExport>> GatewayAttachment::find_next_connection() {
   while (is_connection_usable_) {
@@ -188,6 +201,7 @@ Task<Result<OpenedExport>> GatewayAttachment::find_next_connection() {
     }
     co_await has_lost_connection_.wait_for(router_.get_options().owner_watch.ping_interval);
     if (!is_connection_usable_ || unanswered_requests_.empty()) continue;
+    if (has_outlasted_outage()) break;
     const Duration stall = runtime_.get_monotonic_time() - last_progress_time_;
     const std::optional<Semaphore::Permit> slot = router_.try_acquire_check_slot();
     const std::optional<Duration> silence =

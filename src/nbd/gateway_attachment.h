@@ -49,6 +49,7 @@ class GatewayAttachment : public Attachment {
   Task<> watch_connection();
   void abandon_connection();
   ExportChoice make_resumption_choice(Duration owner_silence) const;
+  bool has_outlasted_outage();
   Task<Result<OpenedExport>> find_next_connection();
   Task<> maintain_connection();
 
@@ -69,6 +70,7 @@ class GatewayAttachment : public Attachment {
   std::unique_ptr<NbdClient> client_;
   bool is_connection_usable_ = false;
   MonotonicTime last_progress_time_;
+  MonotonicTime last_outage_time_ = MonotonicTime::min();  // The server had long been silent.
   Condition has_lost_connection_;
   Condition has_work_;  // The first unanswered request, or a lost connection.
   TaskGroup connection_tasks_;

@@ -16,4 +16,14 @@ Task<Result<PeerIdentity>> NbdConnection::start_tls(const TlsContext& tls, Side 
   co_return std::move(secured.peer);
 }
 
+Task<Status> NbdConnection::discard_input(uint64_t size) {
+  while (size > 0) {
+    VARVE_CO_RETURN_IF_ERROR(co_await reader_->fill(1));
+    const size_t skipped_size = std::min<uint64_t>(size, reader_->get_buffered_bytes().size());
+    reader_->skip(skipped_size);
+    size -= skipped_size;
+  }
+  co_return Status();
+}
+
 }  // namespace varve

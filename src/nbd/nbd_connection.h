@@ -35,6 +35,8 @@ class NbdConnection {
   enum class Side { client, server };
   Task<Result<PeerIdentity>> start_tls(const TlsContext& tls, Side side);
 
+  Task<Status> discard_input(uint64_t size);
+
  private:
   std::unique_ptr<Socket> socket_;
   std::unique_ptr<SocketReader> reader_;

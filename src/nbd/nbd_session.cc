@@ -76,7 +76,7 @@ Task<Status> NbdSession::receive_requests() {
 
     Status status = validate_request(request, attachment_.get_info(), choice_);
     if (!status.ok()) {
-      VARVE_CO_RETURN_IF_ERROR(co_await discard_input(payload_size));
+      VARVE_CO_RETURN_IF_ERROR(co_await connection_.discard_input(payload_size));
       refuse_request(request, status);
       continue;
     }
@@ -128,7 +128,7 @@ Task<Status> NbdSession::receive_requests() {
     if (!status.ok()) refuse_request(request, status);
   }
   // Closing with unread input would reset the connection, which could drop the refusal.
-  co_return co_await discard_input(std::numeric_limits<uint64_t>::max());
+  co_return co_await connection_.discard_input(std::numeric_limits<uint64_t>::max());
 }
 
 bool NbdSession::has_too_many_requests() const {
@@ -143,17 +143,8 @@ bool NbdSession::has_too_much_output() const {
 Task<Status> NbdSession::finish_outstanding_requests() {
   while (!storing_writes_.empty() || !pending_writes_.empty() || !queries_.empty())
     co_await has_finished_request_.wait();
-  co_return co_await output_.flush();
-}
-
-Task<Status> NbdSession::discard_input(uint64_t size) {
-  SocketReader& reader = connection_.get_reader();
-  while (size > 0) {
-    VARVE_CO_RETURN_IF_ERROR(co_await reader.fill(1));
-    const size_t skipped_size = std::min<uint64_t>(size, reader.get_buffered_bytes().size());
-    reader.skip(skipped_size);
-    size -= skipped_size;
-  }
+  VARVE_CO_RETURN_IF_ERROR(co_await output_.flush());
+  co_await connection_.get_socket().shutdown_output();
   co_return Status();
 }
 

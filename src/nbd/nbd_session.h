@@ -47,7 +47,6 @@ class NbdSession {
   bool has_too_many_requests() const;
   bool has_too_much_output() const;
   Task<Status> finish_outstanding_requests();
-  Task<Status> discard_input(uint64_t size);
   Task<Result<Semaphore::Permit>> receive_large_payload(uint32_t size);
   void refuse_request(const NbdRequestHeader& request, const Status& status);
 

@@ -16,7 +16,6 @@ Task<Status> Relay::run() {
 // A client may end its output after NBD_CMD_DISC, as libnbd does, and still awaits its replies.
 Task<Status> Relay::forward_requests() {
   (co_await copy_stream(client_, owner_.connection, last_request_time_)).IgnoreError();
-  owner_.connection.get_socket().shutdown_output();
   while (true) co_await sleep_until(MonotonicTime::max());
 }
 
@@ -24,7 +23,10 @@ Task<Status> Relay::copy_stream(NbdConnection& source, NbdConnection& destinatio
                                 MonotonicTime& last_receive_time) {
   SocketReader& reader = source.get_reader();
   while (true) {
-    VARVE_CO_RETURN_IF_ERROR(co_await reader.fill(1));
+    if (const Status status = co_await reader.fill(1); !status.ok()) {
+      co_await destination.get_socket().shutdown_output();
+      co_return status;
+    }
     last_receive_time = monitor_.get_runtime().get_monotonic_time();
     has_traffic_.notify_all();
     BufferChain chain{reader.take(reader.get_buffered_bytes().size())};

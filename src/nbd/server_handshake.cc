@@ -58,7 +58,7 @@ Task<Status> ServerHandshake::exchange_greeting() {
   co_return Status();
 }
 
-Task<Result<Buffer>> ServerHandshake::receive_option() {
+Task<Result<std::optional<Buffer>>> ServerHandshake::receive_option() {
   SocketReader& reader = connection_.get_reader();
   VARVE_CO_RETURN_IF_ERROR(co_await wait_for_client(reader.fill(sizeof(NbdOptionHeader))));
   const auto header = connection_.take_value<NbdOptionHeader>();
@@ -68,27 +68,36 @@ Task<Result<Buffer>> ServerHandshake::receive_option() {
   }
   option_ = NbdOption{header.option.value()};
   if (header.length > nbd_max_option_size) {
-    const Status status = make_error(invalid, "option={} has length={}, above max_length={}",
-                                     option_, header.length.value(), nbd_max_option_size);
-    if (option_ == NbdOption::export_name) co_return status;
-    queue_reply(NbdOptionReply::error_too_big, to_bytes(get_wire_message(status)));
-    (co_await send_output()).IgnoreError();
-    co_return status;
+    VARVE_CO_RETURN_IF_ERROR(co_await refuse_oversized_option(header.length));
+    co_return std::nullopt;
   }
   VARVE_CO_RETURN_IF_ERROR(co_await wait_for_client(reader.fill(header.length)));
   co_return reader.take(header.length);
+}
+
+// The protocol lets a server close the connection only for what it takes for a denial of service.
+Task<Status> ServerHandshake::refuse_oversized_option(uint32_t length) {
+  const Status status = make_error(invalid, "option={} has length={}, above max_length={}", option_,
+                                   length, nbd_max_option_size);
+  if (option_ == NbdOption::export_name) co_return status;
+  if (option_ == NbdOption::set_meta_context) allocation_export_name_.reset();
+  queue_reply(NbdOptionReply::error_too_big, to_bytes(get_wire_message(status)));
+  VARVE_CO_RETURN_IF_ERROR(co_await send_output());
+  if (length > max_payload_size) co_return status;
+  co_return co_await wait_for_client(connection_.discard_input(length));
 }
 
 Task<Status> ServerHandshake::receive_choice(const NbdThread& thread,
                                              SharedBufferPool& buffer_pool) {
   if (!has_greeted_) VARVE_CO_RETURN_IF_ERROR(co_await exchange_greeting());
   while (!has_choice_) {
-    VARVE_CO_ASSIGN_OR_RETURN(Buffer data, co_await receive_option());
-    const bool is_listing = option_ == NbdOption::list && (tls_ == nullptr || is_secured_);
+    VARVE_CO_ASSIGN_OR_RETURN(std::optional<Buffer> data, co_await receive_option());
+    if (!data) continue;
+    const bool is_listing = option_ == NbdOption::list && !awaits_tls();
     Semaphore::Permit permit;
     if (is_listing) permit = co_await buffer_pool.acquire_bytes(export_list_size);
     const Status status =
-        co_await run_with_timeout(options_.attach_timeout, handle_option(thread, std::move(data)));
+        co_await run_with_timeout(options_.attach_timeout, handle_option(thread, *std::move(data)));
     if (option_ == NbdOption::export_name || has_choice_) co_return status;
     queue_final_reply(status);
     Task<Status> send = send_output();
@@ -111,7 +120,7 @@ Task<Status> ServerHandshake::secure_connection() {
 
 Task<Status> ServerHandshake::handle_option(const NbdThread& thread, Buffer data) {
   if (option_ == NbdOption::abort) co_return Status();
-  if (tls_ != nullptr && !is_secured_ && option_ != NbdOption::start_tls) {
+  if (awaits_tls() && option_ != NbdOption::start_tls) {
     co_return absl::UnauthenticatedError("this server requires TLS with a client certificate");
   }
   const Status is_empty = validate_option_end(ByteReader(data), option_);
@@ -273,7 +282,11 @@ void ServerHandshake::queue_reply(NbdOptionReply type, ByteSpan data) {
 
 void ServerHandshake::queue_final_reply(const Status& status) {
   if (status.ok()) return queue_reply(NbdOptionReply::ack);
-  queue_reply(encode_option_error(status), to_bytes(get_wire_message(status)));
+  NbdOptionReply type = encode_option_error(status);
+  // The refused credential is this process's own, so STARTTLS would not help the client.
+  if (type == NbdOptionReply::error_tls_required && !awaits_tls())
+    type = NbdOptionReply::error_policy;
+  queue_reply(type, to_bytes(get_wire_message(status)));
 }
 
 void ServerHandshake::queue_names(NbdOptionReply type, const std::vector<std::string>& names) {

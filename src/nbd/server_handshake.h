@@ -32,7 +32,10 @@ class ServerHandshake {
   Task<Status> wait_for_client(Task<Status> transfer);
   Task<Status> send_output();
   Task<Status> exchange_greeting();
-  Task<Result<Buffer>> receive_option();
+  bool awaits_tls() const { return tls_ != nullptr && !is_secured_; }
+  // Returns the data of the next option, or nullopt if that option has been refused.
+  Task<Result<std::optional<Buffer>>> receive_option();
+  Task<Status> refuse_oversized_option(uint32_t length);
   Task<Status> secure_connection();
 
   // These queue the replies that precede the acknowledgement, or return the option's error.

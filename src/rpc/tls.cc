@@ -51,10 +51,13 @@ Result<std::unique_ptr<TlsContext>> TlsContext::load(const TlsFiles& files) {
   SSL_CTX* context = SSL_CTX_new(TLS_method());
   VARVE_CHECK(context != nullptr, "{}", take_openssl_error());
   tls->context_.reset(context, SSL_CTX_free);
-  SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
+  // NBD requires TLS 1.2 of every server. Two Varve processes agree on 1.3.
+  SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
+  SSL_CTX_set_cipher_list(context, "ECDHE+AESGCM:ECDHE+CHACHA20");
   SSL_CTX_set_ciphersuites(
       context, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
-  SSL_CTX_set_options(context, SSL_OP_CIPHER_SERVER_PREFERENCE);
+  SSL_CTX_set_options(context,
+                      SSL_OP_CIPHER_SERVER_PREFERENCE | SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);

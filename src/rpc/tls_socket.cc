@@ -109,6 +109,12 @@ Task<Status> TlsSocket::send(BufferChain chain) {
   co_return co_await send_ciphertext();
 }
 
+Task<> TlsSocket::shutdown_output() {
+  SSL_shutdown(session_.get());  // Encodes close_notify.
+  (co_await send_ciphertext()).IgnoreError();
+  co_await transport_->shutdown_output();
+}
+
 Status TlsSocket::encrypt_record(ByteSpan plaintext) {
   size_t size = 0;
   if (SSL_write_ex(session_.get(), plaintext.data(), plaintext.size(), &size) == 1) return {};

@@ -23,7 +23,7 @@ class TlsSocket final : public Socket {
   Task<Result<size_t>> receive(Buffer destination) override;
   Task<Status> send(BufferChain chain) override;
   void shutdown() override { transport_->shutdown(); }
-  void shutdown_output() override { transport_->shutdown_output(); }
+  Task<> shutdown_output() override;
   void move_to(Runtime& runtime) override { transport_->move_to(runtime); }
   std::string get_peer_address() const override { return transport_->get_peer_address(); }
 

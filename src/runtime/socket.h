@@ -25,7 +25,7 @@ class Socket {
   // Ends both directions; pending and later operations fail or see the end of the stream.
   virtual void shutdown() = 0;
   // The peer sees the end of the stream, and can still send. No send may be pending or follow.
-  virtual void shutdown_output() = 0;
+  virtual Task<> shutdown_output() = 0;
   // Binds the Socket to another event loop of this process. No operation may be pending.
   virtual void move_to(Runtime& runtime) = 0;
   virtual std::string get_peer_address() const = 0;

@@ -131,7 +131,10 @@ class UringSocket final : public Socket {
   }
 
   void shutdown() override { ::shutdown(descriptor_->get_number(), SHUT_RDWR); }
-  void shutdown_output() override { ::shutdown(descriptor_->get_number(), SHUT_WR); }
+  Task<> shutdown_output() override {
+    ::shutdown(descriptor_->get_number(), SHUT_WR);
+    co_return;
+  }
   void move_to(Runtime& runtime) override {
     queue_ = &static_cast<UringRuntime&>(runtime).get_queue();
   }

@@ -134,6 +134,7 @@ Result<std::unique_ptr<Listener>> SimulatedNetwork::listen(Host& host, const std
 void SimulatedNetwork::retry_blocked_traffic() {
   for (std::shared_ptr<TcpEndpoint>& endpoint : std::exchange(blocked_receivers_, {})) {
     endpoint->is_blocked_ = false;
+    if (options_.has_retransmission_backoff) endpoint->delay_until_retransmission();
     simulator_.schedule_after(draw_latency(), [endpoint] { endpoint->deliver_packets(); });
   }
 }

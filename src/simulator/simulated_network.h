@@ -20,6 +20,8 @@ struct SimulatedNetworkOptions {
   // A lost packet delays everything behind it on its connection by retransmission_delay.
   double loss_probability = 0;
   DurationRange retransmission_delay{5ms, 250ms};
+  // As in TCP, the interval between the retransmissions of a blocked connection doubles.
+  bool has_retransmission_backoff = false;
   double short_read_probability = 0.05;
   double reset_probability = 0;  // Per send to another host.
   // The bytes that one direction of a connection holds before the sender waits.

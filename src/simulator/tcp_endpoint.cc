@@ -23,7 +23,7 @@ class TcpEndpoint::SimulatedSocket final : public Socket {
     return TcpEndpoint::send(endpoint_, std::move(chain));
   }
   void shutdown() override { endpoint_->close(); }
-  void shutdown_output() override { endpoint_->transmit(PacketKind::finish); }
+  Task<> shutdown_output() override { co_return endpoint_->transmit(PacketKind::finish); }
   void move_to(Runtime& /*runtime*/) override {
     VARVE_CHECK(!endpoint_->is_readable_.has_waiters() && !endpoint_->is_writable_.has_waiters(),
                 "move_to with a pending operation");
@@ -50,6 +50,17 @@ std::pair<std::unique_ptr<Socket>, std::unique_ptr<Socket>> TcpEndpoint::create_
 void TcpEndpoint::reset_connection() {
   set_reset();
   if (const auto peer = peer_.lock()) peer->set_reset();
+}
+
+void TcpEndpoint::delay_until_retransmission() {
+  if (incoming_packets_.empty()) return;
+  Simulator& simulator = network_.simulator_;
+  Duration& arrival_time = incoming_packets_.front().arrival_time;
+  for (Duration interval = 200ms; arrival_time < simulator.get_time(); interval *= 2) {
+    arrival_time += interval;
+  }
+  simulator.schedule_after(arrival_time - simulator.get_time(),
+                           [self = shared_from_this()] { self->deliver_packets(); });
 }
 
 void TcpEndpoint::deliver_packets() {

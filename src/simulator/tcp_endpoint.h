@@ -21,6 +21,7 @@ class TcpEndpoint : public std::enable_shared_from_this<TcpEndpoint> {
   LinkFilter get_incoming_link() const { return {&peer_host_, &host_, port_}; }
   void reset_connection();
   // Moves the packets that are due, unless the link is blocked, into the receive buffer.
+  void delay_until_retransmission();
   void deliver_packets();
 
  private:

@@ -5,7 +5,7 @@ import struct
 from local_cluster import connect_socket
 
 READ, WRITE, DISCONNECT, FLUSH, TRIM, CACHE, WRITE_ZEROES = range(7)
-OPTION_GO = 7
+OPTION_STARTTLS, OPTION_GO = 5, 7
 OPTION_MAGIC = b"IHAVEOPT"
 MAX_PAYLOAD_SIZE = 32 << 20
 
@@ -25,13 +25,16 @@ def encode_request(command, offset, length, cookie=0):
 class NbdClient:
     """A closed connection raises ConnectionError. Without export_name it stays in the handshake."""
 
-    def __init__(self, address, export_name=None):
+    def __init__(self, address, export_name=None, tls_context=None):
         self.socket = connect_socket(address)
         self.size_bytes = None
         self._last_cookie = 0
         self._read_lengths = {}
         assert self.receive_bytes(18)[:16] == b"NBDMAGIC" + OPTION_MAGIC
         self.socket.sendall(struct.pack(">I", 3))
+        if tls_context:
+            self.exchange_option(OPTION_STARTTLS, b"")
+            self.socket = tls_context.wrap_socket(self.socket, suppress_ragged_eofs=False)
         if export_name is not None:
             name = export_name.encode()
             for reply in self.exchange_option(OPTION_GO,

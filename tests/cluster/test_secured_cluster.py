@@ -12,7 +12,7 @@ import pytest
 
 from local_cluster import (BINARY, MEBIBYTE, LocalCluster, connect_socket, is_listening,
                            run_program, wait_until)
-from nbd_client import NbdClient, NbdError, read_export
+from nbd_client import DISCONNECT, NbdClient, NbdError, read_export
 
 NODE_COUNT = 5
 CONTROL, SERVER, LOG, STORE, METRICS = range(1, 6)
@@ -87,14 +87,19 @@ def foreign_directory(cluster):
     return cluster.scratch_directory / "foreign"
 
 
-def fetch_over_tls(address, credentials_directory, path="/health"):
-    """Returns the start of the reply to an HTTP request; a refused handshake raises OSError."""
+def create_tls_context(credentials_directory):
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.check_hostname = False
     context.verify_mode = ssl.CERT_NONE  # The test is of the server's checks.
     if credentials_directory:
         context.load_cert_chain(f"{credentials_directory}/client-cert.pem",
                                 f"{credentials_directory}/client-key.pem")
+    return context
+
+
+def fetch_over_tls(address, credentials_directory, path="/health"):
+    """Returns the start of the reply to an HTTP request; a refused handshake raises OSError."""
+    context = create_tls_context(credentials_directory)
     with context.wrap_socket(connect_socket(address)) as connection:
         reply = b""
         with contextlib.suppress(BrokenPipeError):
@@ -234,3 +239,18 @@ def test_added_node_with_one_role_joins(cluster):
     cluster.wait_until_healthy()
     node = cluster.get_status()["nodes"][5]
     assert (node["state"], node["nbd_address"]) == ("up", None)
+
+
+@pytest.mark.parametrize("version", [ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3], ids=str)
+def test_nbd_speaks_each_tls_version_and_ends_with_close_notify(cluster, version):
+    context = create_tls_context(cluster.directory / "credentials")
+    context.maximum_version = version
+    context.options &= ~ssl.OP_IGNORE_UNEXPECTED_EOF
+    cluster.create_disk(version.name, MEBIBYTE)
+    with (NbdClient(cluster.get_node_address(1), version.name, context) as direct,
+          NbdClient(cluster.get_node_address(2), version.name, context) as relayed):
+        for client in (direct, relayed):
+            client.write(0, b"data")
+            assert client.read(0, 4) == b"data"
+            client.send_request(DISCONNECT, 0, 0)
+            assert client.socket.recv(1) == b""  # Without close_notify, this raises SSLError.

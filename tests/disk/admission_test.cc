@@ -124,7 +124,8 @@ TEST(AdmissionTest, FoldsInheritedEntriesInBoundedPieces) {
   ASSERT_OK(cluster.write_text(successor, "new"));
   ASSERT_OK(cluster.fold_disk("a"));
   // One fold takes a quarter of max_unfolded_bytes.
-  EXPECT_GE(roots.size(), divide_rounding_up(write_count * block_size, options.max_unfolded_bytes / 4));
+  EXPECT_GE(roots.size(),
+            divide_rounding_up(write_count * block_size, options.max_unfolded_bytes / 4));
   for (uint64_t index = 1; index <= write_count; ++index) {
     EXPECT_OK(cluster.check_contents(2, fmt::format("a@{}", index),
                                      std::string(block_size, static_cast<char>(index))));

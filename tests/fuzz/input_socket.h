@@ -20,7 +20,7 @@ class InputSocket final : public Socket {
   }
   Task<Status> send(BufferChain /*chain*/) override { co_return Status(); }
   void shutdown() override { input_ = {}; }
-  void shutdown_output() override {}
+  Task<> shutdown_output() override { co_return; }
   void move_to(Runtime& /*runtime*/) override {}
   std::string get_peer_address() const override { return "fuzzer"; }
 

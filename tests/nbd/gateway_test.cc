@@ -122,6 +122,18 @@ TEST(GatewayTest, HidesMoveOfDisk) {
       50ms);
 }
 
+// TCP would retransmit after 12.6 s and 25.4 s.
+TEST(GatewayTest, ResumesSoonAfterItsOwnPartitionEnds) {
+  expect_fault_is_hidden(
+      [](GatewayCluster& cluster) {
+        cluster.get_network().get_options().has_retransmission_backoff = true;
+        cluster.get_network().isolate(cluster.gateway_host);
+        cluster.run_for(13s);
+        cluster.get_network().unblock_all();
+      },
+      16s);
+}
+
 TEST(GatewayTest, ReachesOwnerThroughRelayWhenOnlyItsOwnLinkFails) {
   expect_fault_is_hidden(
       [](GatewayCluster& cluster) {

@@ -189,5 +189,12 @@ TEST_F(ServerHandshakeTest, WaitsThroughTakeoverUpToAttachTimeout) {
   EXPECT_OK(cluster_.try_connect(address_, "disk"));
 }
 
+TEST_F(ServerHandshakeTest, ContinuesAfterAnOversizedOption) {
+  const std::string data_hex(2 * (nbd_max_option_size + 1), '0');
+  EXPECT_THAT(exchange_option(NbdOption{99}, data_hex),
+              HasError(StatusCode::kInvalidArgument, "above max_length"));
+  EXPECT_OK(cluster_.run(handshake_.describe_export("disk")));
+}
+
 }  // namespace
 }  // namespace varve

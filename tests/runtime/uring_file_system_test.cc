@@ -98,9 +98,8 @@ TEST_P(UringFileSystemTest, RestartWaitsForOperationsInFlight) {
   ASSERT_OK(wait_for_earlier_file_operations(root_.get_path("absent")));
   std::unique_ptr<File> file = create_file("data");
   const Buffer data = create_random_buffer(mebibyte);
-  std::future<Status> restart = std::async(std::launch::async, [&] {
-    return wait_for_earlier_file_operations(root_.get_path());
-  });
+  std::future<Status> restart = std::async(
+      std::launch::async, [&] { return wait_for_earlier_file_operations(root_.get_path()); });
   EXPECT_EQ(restart.wait_for(50ms), std::future_status::timeout);
   const auto write = [&]() -> Task<> {
     (co_await file->write(0, data, Durability::unsynced)).IgnoreError();
