@@ -194,28 +194,36 @@ Task<Status> run_undelete(Session& session, const NameArguments& arguments) {
                          "Undeleted " + arguments.name);
 }
 
-Task<Status> run_purge(Session& session, const NameArguments& arguments) {
+struct PurgeArguments : NameArguments {
+  bool is_damaged = false;
+};
+
+Task<Status> run_purge(Session& session, const PurgeArguments& arguments) {
   admin::Change change;
-  change.set_purge_disk(arguments.name);
+  arguments.is_damaged ? change.set_discard_disk(arguments.name)
+                       : change.set_purge_disk(arguments.name);
   return apply_and_print(session, std::move(change), {{"name", arguments.name}},
                          "Purged " + arguments.name);
 }
 
 void add_deletion_commands(CommandLine& command_line, CLI::App& group) {
-  const auto add_command = [&](const CommandHelp& help, auto run) -> CLI::App& {
-    auto [app, arguments] = command_line.add_command(group, help, run);
-    add_name_option(app, "name", arguments.name, "The disk");
-    return app;
+  const auto add_command = [&](const CommandHelp& help, auto run) {
+    auto command = command_line.add_command(group, help, run);
+    add_name_option(command.app, "name", command.arguments.name, "The disk");
+    return command;
   };
   add_command({"delete", "Free a disk's name; its history stays until its retention ends",
                "varve disk delete web-1"},
               run_delete);
   add_command({"undelete", "Revert the deletion of a disk", "varve disk undelete web-1"},
               run_undelete);
-  add_command({"purge", "Drop a deleted disk's history now, if the cluster sets allow_purge",
-               "varve disk purge web-1 --yes"},
-              run_purge)
-      .add_flag("--yes")
+  auto [app, arguments] =
+      add_command({"purge", "Drop a deleted disk's history now, if the cluster sets allow_purge",
+                   "varve disk purge web-1 --yes"},
+                  run_purge);
+  app.add_flag("--damaged", arguments.is_damaged,
+               "Drop a live disk that cannot be deleted; its owner's other disks fail over");
+  app.add_flag("--yes")
       ->description("Confirm that the data is lost permanently")
       ->disable_flag_override()
       ->required();

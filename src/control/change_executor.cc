@@ -75,7 +75,11 @@ Task<Status> ChangeExecutor::apply_change_without_result(const admin::Change& ch
     case admin::Change::kUndeleteDisk:
       co_return co_await disks_.call(&DiskAdmin::undelete_disk, change.undelete_disk());
     case admin::Change::kPurgeDisk:
-      co_return co_await purge_disk(change.purge_disk());
+      co_return co_await purge_disk(&DiskAdmin::purge_disk, change.purge_disk());
+    case admin::Change::kDiscardDisk:
+      co_return co_await purge_disk(&DiskAdmin::discard_disk, change.discard_disk());
+    case admin::Change::kAcceptLoss:
+      co_return co_await disks_.call(&DiskAdmin::accept_loss, StreamId{change.accept_loss()});
     case admin::Change::kDrainNode:
       co_return co_await set_node_draining(context_, NodeId{change.drain_node()}, true);
     case admin::Change::kCancelDrain:
@@ -128,12 +132,13 @@ Task<Status> ChangeExecutor::change_settings(admin::ChangeSettings request) {
   co_return co_await disks_.call(&DiskAdmin::change_settings, request.name(), settings);
 }
 
-Task<Status> ChangeExecutor::purge_disk(std::string name) {
+Task<Status> ChangeExecutor::purge_disk(Task<Status> (DiskAdmin::*purge)(std::string),
+                                        std::string name) {
   if (!policy_.allow_purge) {
     co_return make_error(StatusCode::kPermissionDenied,
                          "cannot purge '{}': the cluster does not set allow_purge", name);
   }
-  co_return co_await disks_.call(&DiskAdmin::purge_disk, std::move(name));
+  co_return co_await disks_.call(purge, std::move(name));
 }
 
 // A running node may hold the last copy of data that two missing nodes held too.

@@ -25,7 +25,7 @@ class ChangeExecutor {
   Task<Status> create_disk(admin::NewDisk request);
   Task<Status> delete_disk(std::string name, bool is_image);
   Task<Status> change_settings(admin::ChangeSettings request);
-  Task<Status> purge_disk(std::string name);
+  Task<Status> purge_disk(Task<Status> (DiskAdmin::*purge)(std::string), std::string name);
   Task<Status> remove_node_safely(NodeId id);
 
   NodeContext context_;

@@ -89,6 +89,8 @@ Task<Result<admin::QueryResponse>> ControlPlane::handle_query(admin::Query query
   switch (query.query_case()) {
     case admin::Query::kListDisks:
       co_return co_await inspector_.list_disk_page(query.list_disks());
+    case admin::Query::kListLostStreams:
+      co_return co_await inspector_.list_lost_streams();
     case admin::Query::kReadLog:
       co_return co_await history_reader_.read_log_page(query.read_log());
     case admin::Query::kReadDiff:

@@ -102,4 +102,16 @@ Task<Result<admin::DiskDetails>> DiskInspector::describe_disk(std::string name,
   co_return details;
 }
 
+Task<Result<admin::QueryResponse>> DiskInspector::list_lost_streams() {
+  VARVE_CO_ASSIGN_OR_RETURN(const auto streams,
+                            co_await disks_.call(&DiskAdmin::list_lost_streams));
+  admin::QueryResponse response;
+  for (const LostStream& stream : streams) {
+    admin::LostStream& message = *response.add_lost_streams();
+    message.set_id(get_value(stream.id));
+    message.mutable_disk_names()->Add(stream.disk_names.begin(), stream.disk_names.end());
+  }
+  co_return response;
+}
+
 }  // namespace varve

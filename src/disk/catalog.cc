@@ -161,6 +161,17 @@ Task<Result<Transaction>> prepare_deletion(MetaStore& meta, DiskRecord& record, 
   co_return transaction;
 }
 
+Task<Result<bool>> try_drop_disk(MetaStore& meta, VersionedDisk disk, ClusterTime now) {
+  Transaction transaction;
+  if (!disk.value.is_deleted()) {
+    VARVE_CO_ASSIGN_OR_RETURN(transaction, co_await prepare_deletion(meta, disk.value, now));
+  }
+  remove_disk_record(transaction, disk);
+  VARVE_CO_ASSIGN_OR_RETURN(const CommitResult result,
+                            co_await meta.commit(std::move(transaction)));
+  co_return result.is_applied;
+}
+
 Task<Result<PublishedHead>> read_published_head(MetaStore& meta, ObjectStore& store,
                                                 DiskRecord record_hint) {
   uint64_t stream_id = record_hint.owner_stream_id();

@@ -74,6 +74,9 @@ void remove_disk_record(Transaction& transaction, const VersionedDisk& disk);
 // write of record, whose revision guards the name.
 Task<Result<Transaction>> prepare_deletion(MetaStore& meta, DiskRecord& record, ClusterTime now);
 
+// Removes the record of disk, and its name if it has one. Returns false if the record has changed.
+Task<Result<bool>> try_drop_disk(MetaStore& meta, VersionedDisk disk, ClusterTime now);
+
 struct PublishedHead {
   VersionedDisk record;
   Hash head_hash;

@@ -4,6 +4,7 @@
 
 #include "base/metrics.h"
 #include "base/safety_rule.h"
+#include "disk/attachment_rules.h"
 
 namespace varve {
 
@@ -67,14 +68,22 @@ Task<Result<std::shared_ptr<OwnedDisk>>> DiskAcquirer::load_disk(VersionedDisk r
     fenced_stream.set_last_sequence(get_value(disk->unfolded.get_last_sequence()));
     if (has_entries) *disk->record.value.add_fenced_streams() = fenced_stream;
   }
+  // A client that resumed would find its acknowledged writes gone, without any error.
+  fence_attachments_below(disk->attachment_state,
+                          make_attachment_id(DiskEpoch{disk->record.value.loss_epoch()}, 0));
   co_return disk;
 }
 
-Task<Result<bool>> DiskAcquirer::inherit_entries(OwnedDisk& disk, FencedStream fenced_stream) {
+Task<Result<bool>> DiskAcquirer::inherit_entries(OwnedDisk& disk, FencedStream& fenced_stream) {
   VARVE_CO_ASSIGN_OR_RETURN(const auto owner,
                             co_await recover_owner(StreamId{fenced_stream.stream_id()}));
   VARVE_CO_ASSIGN_OR_RETURN(const std::vector<RecoveredEntry> entries,
                             co_await owner->log->read_entries(disk.get_id()));
+  DiskRecord& record = disk.record.value;
+  if (owner->log->get_accepted_loss_count() > fenced_stream.accepted_loss_count()) {
+    fenced_stream.set_accepted_loss_count(owner->log->get_accepted_loss_count());
+    record.set_loss_epoch(record.epoch());
+  }
   const SequenceNumber initial_sequence = disk.unfolded.get_last_sequence();
   for (const RecoveredEntry& entry : entries) {
     if (entry.header.disk_epoch != DiskEpoch{fenced_stream.epoch()} ||
@@ -82,9 +91,10 @@ Task<Result<bool>> DiskAcquirer::inherit_entries(OwnedDisk& disk, FencedStream f
       continue;
     }
     if (entry.header.sequence != get_next(disk.unfolded.get_last_sequence())) {
-      co_return make_error(
-          StatusCode::kDataLoss, "the log of '{}' continues with sequence={} after sequence={}",
-          disk.record.value.name(), entry.header.sequence, disk.unfolded.get_last_sequence());
+      if (record.loss_epoch() == record.epoch()) break;  // These entries follow lost ones.
+      co_return make_error(StatusCode::kDataLoss,
+                           "the log of '{}' continues with sequence={} after sequence={}",
+                           record.name(), entry.header.sequence, disk.unfolded.get_last_sequence());
     }
     disk.inherited.add_entry(owner->log, entry);
     disk.append_entry({.header = entry.header});

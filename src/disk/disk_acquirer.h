@@ -27,7 +27,7 @@ class DiskAcquirer {
   // Loads the disk's head and its unfolded entries, and derives its next record.
   Task<Result<std::shared_ptr<OwnedDisk>>> load_disk(VersionedDisk record);
   // Returns whether the stream has any entry that disk lacked.
-  Task<Result<bool>> inherit_entries(OwnedDisk& disk, FencedStream fenced_stream);
+  Task<Result<bool>> inherit_entries(OwnedDisk& disk, FencedStream& fenced_stream);
 
   // The disks of one stream share its recovery.
   Task<Result<std::shared_ptr<const FencedOwner>>> recover_owner(StreamId stream_id);

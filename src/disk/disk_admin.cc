@@ -361,6 +361,11 @@ Task<Status> DiskAdmin::purge_disk(std::string name) {
   co_return disk.status();
 }
 
+Task<Status> DiskAdmin::discard_disk(std::string name) {
+  VARVE_CO_ASSIGN_OR_RETURN(const DiskRecord record, co_await find_writable_disk(name));
+  co_return co_await discard_disk_record(context_, DiskId{record.id()});
+}
+
 Task<Status> DiskAdmin::recover_orphans() { return orphan_recovery_.run_pass(); }
 
 Task<Status> DiskAdmin::balance_load() { return balance_disk_load(server_); }

@@ -5,6 +5,7 @@
 #include "disk/disk_point.h"
 #include "disk/disk_record.pb.h"
 #include "disk/disk_roots.h"
+#include "disk/loss_acceptance.h"
 #include "disk/orphan_recovery.h"
 #include "disk/server_context.h"
 #include "meta/commit_batcher.h"
@@ -82,6 +83,11 @@ class DiskAdmin {
   Task<Status> delete_disk(std::string name);
   Task<Status> undelete_disk(std::string name);
   Task<Status> purge_disk(std::string name);
+
+  // After more than two losses: see disk/loss_acceptance.h.
+  Task<Result<std::vector<LostStream>>> list_lost_streams() { return find_lost_streams(context_); }
+  Task<Status> accept_loss(StreamId stream_id) { return end_lost_stream(context_, stream_id); }
+  Task<Status> discard_disk(std::string name);
 
   // For the controller. Folds and releases the disks of fenced streams and of streams whose writer
   // has been silent for seconds, then deletes the streams and pins that nothing needs.

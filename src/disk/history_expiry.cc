@@ -32,13 +32,8 @@ bool has_deletion_expired(const DiskRecord& record, const DiskHead& head, Cluste
 }
 
 Task<Status> drop_disk(ServerContext& context, VersionedDisk disk) {
-  Transaction transaction;
-  if (!disk.value.is_deleted()) {
-    VARVE_CO_ASSIGN_OR_RETURN(transaction, co_await prepare_deletion(context.meta, disk.value,
-                                                                     context.get_cluster_time()));
-  }
-  remove_disk_record(transaction, disk);
-  co_return (co_await context.meta.commit(std::move(transaction))).status();
+  co_return (co_await try_drop_disk(context.meta, std::move(disk), context.get_cluster_time()))
+      .status();
 }
 
 // Returns the hash of the head after one flush, merge and expiry; zero if none is due.

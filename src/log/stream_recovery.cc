@@ -119,6 +119,7 @@ RecoveredStream::RecoveredStream(NodeContext context, StreamId id, StreamOptions
       root_(root),
       folded_through_{record.folded_through()},
       last_batch_{record.last_batch()},
+      accepted_loss_count_(record.accepted_loss_count()),
       holders_(list_distinct_nodes(list_batch_holders(record))) {}
 
 Task<Result<std::vector<RecoveredEntry>>> RecoveredStream::read_entries(DiskId disk_id) {
@@ -234,7 +235,7 @@ Task<Status> delete_stream(NodeContext context, StreamId id) {
   if (!record.value.is_recovered()) {
     co_return make_error(StatusCode::kFailedPrecondition, "stream_id={} is not recovered", id);
   }
-  // A recovered record never changes, so a failed comparison means that it is deleted.
+  // After a failed comparison the record is deleted, or the controller's next pass deletes it.
   Transaction transaction;
   transaction.remove(key, record.revision);
   co_await commit_until_settled(context.meta, std::move(transaction));

@@ -21,6 +21,7 @@ class RecoveredStream {
 
   // The final root of the stream; zero if it never folded.
   Hash get_root() const { return root_; }
+  uint32_t get_accepted_loss_count() const { return accepted_loss_count_; }
   // Returns the entries of one disk that follow the fold point, in order, without payloads. Calls
   // for many disks share their requests to the log nodes. Both reads return kUnavailable if no
   // holder of a batch answers, or the stream has been deleted.
@@ -49,6 +50,7 @@ class RecoveredStream {
   const Hash root_;
   const BatchNumber folded_through_;
   const BatchNumber last_batch_;
+  const uint32_t accepted_loss_count_;
   std::vector<NodeId> holders_;  // The one that answered most recently is first.
   std::map<DiskId, Future<EntryList>> entry_requests_;
   TaskGroup tasks_;

@@ -1,11 +1,14 @@
 """Acknowledged writes survive crashes, and the loss of any two nodes."""
 
 import itertools
+import shutil
 import signal
 import time
 
 import pytest
 
+from local_cluster import MEBIBYTE, wait_until
+from nbd_client import NbdClient, read_export
 from workload import Workload, stop_and_verify, wait_for_progress
 
 
@@ -107,3 +110,31 @@ def test_two_nodes_return_with_old_disks(cluster):
         cluster.nodes[node_id].destroy()
     for workload in workloads:
         workload.verify()
+
+
+def test_administrator_accepts_the_loss_of_the_whole_log(cluster):
+    for name in ("kept", "discarded"):
+        cluster.create_disk(name, MEBIBYTE)
+    assert cluster.run_json("cluster", "accept-loss")["disks"] == []
+    with NbdClient(cluster.nodes[1].address, "kept") as client:
+        client.write(0, b"old")
+        cluster.read_log("kept")  # Folds the first write.
+        client.write(0, b"new")
+        kill_all_nodes(cluster, [])
+    for node in cluster.nodes.values():
+        shutil.rmtree(node.directory / "log")
+    cluster.start()
+    wait_until(lambda: cluster.run_json("cluster", "accept-loss")["disks"] == ["kept"],
+               "the lost stream was listed")
+
+    def accept_loss_and_check_health():
+        cluster.run("cluster", "accept-loss", "--yes")
+        return cluster.get_status()["health"] == "ok"
+
+    wait_until(accept_loss_and_check_health, "health was ok")
+    # On a slow machine the second write may have been folded too.
+    expected = {1: b"old", 2: b"new"}[len(cluster.read_log("kept"))]
+    assert read_export(cluster.nodes[2].address, "kept")[:3] == expected
+    cluster.run("disk", "purge", "discarded", "--yes", "--damaged")
+    assert [disk["name"] for disk in cluster.run_json("disk", "list")] == ["kept"]
+    cluster.run("cluster", "gc")

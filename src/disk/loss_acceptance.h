@@ -1,0 +1,25 @@
+#pragma once
+
+#include "disk/server_context.h"
+
+// What an administrator can give up after the cluster has lost more than two nodes.
+namespace varve {
+
+// A fenced stream of which acknowledged entries may have no copy left.
+struct LostStream {
+  StreamId id{};
+  std::vector<std::string> disk_names;  // Those that may have entries in it.
+};
+
+Task<Result<std::vector<LostStream>>> find_lost_streams(ServerContext& context);
+
+// Ends the stream before its first missing batch. The next owner of each of its disks drops the
+// entries that follow the gap, and fences the disk's attachments. Has no effect on a stream that
+// has lost nothing.
+Task<Status> end_lost_stream(ServerContext& context, StreamId id);
+
+// Removes the record of a live disk without reading its history, which may be damaged. Its owner is
+// fenced, so that owner's other disks fail over.
+Task<Status> discard_disk_record(ServerContext& context, DiskId id);
+
+}  // namespace varve

@@ -1,0 +1,108 @@
+#include "log/stream_loss.h"
+
+#include <spdlog/spdlog.h>
+
+#include <set>
+
+#include "log/log_node_client.h"
+#include "log/stream_redundancy.h"
+#include "log/stream_sealer.h"
+
+namespace varve {
+namespace {
+
+bool is_node_removed(const Membership& membership, NodeId id) {
+  const NodeRecord* node = membership.find_node(id);
+  return node != nullptr && node->is_removed();
+}
+
+bool has_lost_segment(const StreamRecord& record, const Membership& membership,
+                      const LogNodeRecords& log_nodes) {
+  const auto is_lost = [&](const SegmentMember& member) {
+    const auto log_node = log_nodes.find(NodeId{member.node_id()});
+    return is_node_removed(membership, NodeId{member.node_id()}) ||
+           (log_node != log_nodes.end() &&
+            log_node->second.lost_through_start_count() >= member.start_count());
+  };
+  return std::ranges::any_of(record.segments(), [&](const SegmentRecord& segment) {
+    return std::cmp_greater(std::ranges::count_if(segment.members(), is_lost),
+                            tolerated_loss_count);
+  });
+}
+
+// Also seals the stream on that node.
+Task<Status> add_stored_batches(NodeContext context, NodeId node_id, StreamId id, Duration timeout,
+                                std::set<uint64_t>& batch_numbers) {
+  ReadEntriesRequest request;
+  request.set_last_batch(UINT64_MAX);
+  while (true) {
+    VARVE_CO_ASSIGN_OR_RETURN(
+        const auto page, co_await parse_log_response<ReadEntriesResponse>(send_recovery_request(
+                             context, node_id, id, read_entries_method, request, timeout)));
+    batch_numbers.insert(page.batch_numbers().begin(), page.batch_numbers().end());
+    if (page.next_batch() <= request.first_batch()) co_return Status();
+    request.set_first_batch(page.next_batch());
+  }
+}
+
+Task<Result<std::optional<StreamLoss>>> survey_holders(NodeContext context, StreamId id,
+                                                       Duration timeout,
+                                                       Versioned<StreamRecord> record) {
+  std::set<uint64_t> batch_numbers;
+  Status silence;
+  for (const NodeId node_id : list_distinct_nodes(list_batch_holders(record.value))) {
+    if (is_node_removed(context.membership, node_id)) continue;
+    const Status status = co_await add_stored_batches(context, node_id, id, timeout, batch_numbers);
+    if (status.ok()) continue;
+    silence.Update(make_error(StatusCode::kUnavailable,
+                              "node {} may hold writes of stream_id={}; start it or remove it: {}",
+                              node_id, id, status));
+  }
+  uint64_t last_batch = record.value.folded_through();
+  while (batch_numbers.contains(last_batch + 1)) ++last_batch;
+  if (record.value.is_recovered() && last_batch >= record.value.last_batch()) {
+    co_return std::nullopt;
+  }
+  VARVE_CO_RETURN_IF_ERROR(silence);
+  co_return StreamLoss{std::move(record), BatchNumber{last_batch}};
+}
+
+}  // namespace
+
+Task<Result<std::optional<StreamLoss>>> find_stream_loss(NodeContext context, StreamId id,
+                                                         StreamOptions options) {
+  const Status recovery_status = (co_await record_stream_end(context, id, options)).status();
+  VARVE_CO_RETURN_IF_ERROR(co_await context.membership.refresh());
+  VARVE_CO_ASSIGN_OR_RETURN(const auto log_nodes, co_await list_log_node_records(context.meta));
+  VARVE_CO_ASSIGN_OR_RETURN(const auto entries,
+                            co_await read_current_values(context.meta, {get_stream_key(id)}));
+  VARVE_CO_ASSIGN_OR_RETURN(auto record, parse_versioned<StreamRecord>(entries.front()));
+  if (!record.exists()) co_return std::nullopt;
+  if (!record.value.is_recovered() &&
+      !(record.value.is_fenced() &&
+        has_lost_segment(record.value, context.membership, log_nodes))) {
+    co_return recovery_status;
+  }
+  co_return co_await survey_holders(context, id, options.long_request_timeout, std::move(record));
+}
+
+Task<Status> accept_stream_loss(NodeContext context, StreamId id, StreamLoss loss) {
+  StreamRecord& record = loss.record.value;
+  // The survey has sealed every member that is not removed, so no lease is renewed after it.
+  co_await sleep_for(2 * Duration(record.lease_period_ns()));
+  record.set_is_recovered(true);
+  record.set_last_batch(get_value(loss.last_intact_batch));
+  record.set_accepted_loss_count(record.accepted_loss_count() + 1);
+  close_segments(record, record.segments_size(), loss.last_intact_batch);
+  Transaction transaction;
+  transaction.put(get_stream_key(id), loss.record.revision, record.SerializeAsString());
+  const CommitResult result = co_await commit_until_settled(context.meta, std::move(transaction));
+  if (!result.is_applied) {
+    co_return make_error(StatusCode::kAborted, "the record of stream_id={} has changed", id);
+  }
+  spdlog::warn("accepted the loss of batches: stream_id={} folded_through={} last_batch={}", id,
+               record.folded_through(), record.last_batch());
+  co_return Status();
+}
+
+}  // namespace varve
