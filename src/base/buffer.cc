@@ -31,7 +31,7 @@ Buffer Buffer::allocate_zeroed(size_t size) {
 
 Buffer Buffer::copy_from(ByteSpan bytes) {
   Buffer buffer = allocate(bytes.size());
-  std::ranges::copy(bytes, buffer.data());
+  copy_bytes(bytes, buffer.data());
   return buffer;
 }
 
@@ -53,7 +53,7 @@ Buffer concatenate_buffers(const BufferChain& chain) {
   if (chain.size() == 1) return chain.front();
   Buffer result = Buffer::allocate(get_total_size(chain));
   std::byte* destination = result.data();
-  for (const Buffer& buffer : chain) destination = std::ranges::copy(buffer, destination).out;
+  for (const Buffer& buffer : chain) destination = copy_bytes(buffer, destination);
   return result;
 }
 

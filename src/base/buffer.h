@@ -3,6 +3,7 @@
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
+#include <cstring>
 #include <span>
 #include <string_view>
 #include <utility>
@@ -18,6 +19,13 @@ using MutableByteSpan = std::span<std::byte>;
 inline ByteSpan to_bytes(std::string_view text) { return std::as_bytes(std::span(text)); }
 inline std::string_view to_string_view(ByteSpan bytes) {
   return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
+}
+
+// Returns the end of the copy. std::ranges::copy of libstdc++ 12 copies const bytes in a loop, at a
+// third of this speed.
+inline std::byte* copy_bytes(ByteSpan source, std::byte* destination) {
+  if (!source.empty()) std::memcpy(destination, source.data(), source.size());
+  return destination + source.size();
 }
 
 // A reference-counted byte range. Copies and slices share one allocation and keep all of it alive,

@@ -82,7 +82,7 @@ const Buffer& EntryConverter::patch_block(uint64_t block, ByteRange range, ByteS
   const ByteRange patched = range.intersect(ByteRange::from_block(block));
   Buffer& version = partial_blocks_.at(block);
   version = Buffer::copy_from(version);
-  std::ranges::copy(bytes.empty() ? ByteSpan(zero_block_).first(patched.size()) : bytes,
+  copy_bytes(bytes.empty() ? ByteSpan(zero_block_).first(patched.size()) : bytes,
                     version.data() + patched.begin % block_size);
   return version;
 }

@@ -30,7 +30,7 @@ void read_entry(ByteReader& reader, const HistoryPosition& previous, HistoryEntr
   const ByteSpan hashes = reader.read_bytes(
       get_block_hash_count(entry.operation, entry.offset, entry.length) * sizeof(Hash));
   entry.block_hashes.resize(hashes.size() / sizeof(Hash));
-  std::ranges::copy(hashes, reinterpret_cast<std::byte*>(entry.block_hashes.data()));
+  copy_bytes(hashes, reinterpret_cast<std::byte*>(entry.block_hashes.data()));
   if (entry.operation == Operation::restore) {
     entry.restored_checkpoint = std::make_shared<const Checkpoint>(read_checkpoint(reader));
   }

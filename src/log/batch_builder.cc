@@ -50,7 +50,7 @@ Buffer BatchBuilder::copy_payload(ByteSpan payload) {
     attached_size_ = used_size_ = 0;
   }
   Buffer copy = chunk_.slice(used_size_, payload.size());
-  std::ranges::copy(payload, copy.data());
+  copy_bytes(payload, copy.data());
   used_size_ += payload.size();
   return copy;
 }

@@ -62,10 +62,9 @@ Buffer encode_batch_prefix(BatchHeader header, std::span<const EntryRecord> reco
   header.payload_size = 0;
   for (const EntryRecord& record : records) header.payload_size += record.get_payload_size();
   Buffer prefix = Buffer::allocate(header.get_prefix_size());
-  std::ranges::copy(std::as_bytes(records),
-                    std::ranges::copy(get_object_bytes(header), prefix.data()).out);
+  copy_bytes(std::as_bytes(records), copy_bytes(get_object_bytes(header), prefix.data()));
   const uint32_t checksum = compute_prefix_checksum(prefix);
-  std::ranges::copy(get_object_bytes(checksum), prefix.data());
+  copy_bytes(get_object_bytes(checksum), prefix.data());
   return prefix;
 }
 

@@ -56,13 +56,13 @@ void encode_log_frame(LogFrameHeader header, std::span<const ByteSpan> parts,
                       MutableByteSpan destination) {
   std::byte* body_end = destination.data() + sizeof(LogFrameHeader);
   for (const ByteSpan part : parts) {
-    body_end = std::ranges::copy(part, body_end).out;
+    body_end = copy_bytes(part, body_end);
     header.body_size += part.size();
     header.body_checksum = extend_body_checksum(header.kind, part, header.body_checksum);
   }
   std::fill(body_end, destination.data() + destination.size(), std::byte{0});
   header.header_checksum = compute_header_checksum(header);
-  std::ranges::copy(get_object_bytes(header), destination.data());
+  copy_bytes(get_object_bytes(header), destination.data());
 }
 
 std::optional<LogFrameHeader> parse_log_frame_header(ByteSpan bytes) {

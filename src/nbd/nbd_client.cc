@@ -198,7 +198,7 @@ Status NbdClient::apply_read_chunk(PendingRequest& request, NbdChunk type, const
     return {};
   }
   if (data.empty()) data = Buffer::allocate_zeroed(request.length);
-  if (!is_hole) std::ranges::copy(reader.read_bytes(size), data.data() + start);
+  if (!is_hole) copy_bytes(reader.read_bytes(size), data.data() + start);
   return {};
 }
 

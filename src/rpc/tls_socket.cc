@@ -96,7 +96,7 @@ Task<Status> TlsSocket::send(BufferChain chain) {
       const ByteSpan part = piece.first(std::min(piece.size(), record.size() - record_size));
       piece = piece.subspan(part.size());
       const bool is_whole_record = part.size() == record.size();
-      if (!is_whole_record) std::ranges::copy(part, record.data() + record_size);
+      if (!is_whole_record) copy_bytes(part, record.data() + record_size);
       record_size = (record_size + part.size()) % record.size();
       if (record_size > 0) continue;
       VARVE_CO_RETURN_IF_ERROR(encrypt_record(is_whole_record ? part : ByteSpan(record)));

@@ -22,7 +22,7 @@ void SocketWriter::write_bytes(ByteSpan bytes) {
     staging_buffer_ = Buffer::allocate(std::max(size, bytes.size()));
     staged_begin_ = staged_end_ = 0;
   }
-  std::ranges::copy(bytes, staging_buffer_.data() + staged_end_);
+  copy_bytes(bytes, staging_buffer_.data() + staged_end_);
   staged_end_ += bytes.size();
   queued_size_ += bytes.size();
   has_output_.notify_all();
