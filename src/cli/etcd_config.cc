@@ -47,8 +47,8 @@ Status write_etcd_config(const Path& directory, const std::string& cluster_id,
               {"enable-grpc-gateway", true},
               {"enable-v2", false},
               {"pre-vote", true},
-// In milliseconds; the longest that the default election timeout permits.
-{"heartbeat-interval", 200},
+              // In milliseconds; the longest that the default election timeout permits.
+              {"heartbeat-interval", 200},
               // The strict check refuses to replace a member while a second one is down.
               {"strict-reconfig-check", false},
               {"auto-compaction-mode", "periodic"},

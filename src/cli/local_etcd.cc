@@ -7,6 +7,9 @@
 namespace varve {
 namespace {
 
+// Go's monitor thread otherwise wakes every 20 microseconds for a while after each event.
+constexpr Duration timer_slack = 5ms;
+
 constexpr size_t member_count = 5;
 constexpr size_t quorum_size = member_count / 2 + 1;
 constexpr uint32_t first_port_offset = 980;
@@ -97,7 +100,7 @@ Task<Status> LocalEtcd::start_member(size_t member_index, std::vector<EtcdMember
   co_return co_await processes_[member_index].start(
       {"env", "GOMAXPROCS=1", "GOGC=400", "etcd", "--config-file",
        directory / etcd_config_file_name},
-      directory, member.list_addresses());
+      directory, member.list_addresses(), timer_slack);
 }
 
 // All are removed before any is added, so that the intact members are a quorum throughout.

@@ -27,12 +27,13 @@ LocalProcess::LocalProcess(const ClusterConfig& config, std::string name)
       log_path_(config.directory / "logs" / (name_ + ".log")) {}
 
 Task<Status> LocalProcess::start(ProgramArguments arguments, Path working_directory,
-                                 std::vector<std::string> addresses) {
+                                 std::vector<std::string> addresses, Duration timer_slack) {
   VARVE_CO_RETURN_IF_ERROR(co_await wait_for_free_addresses(std::move(addresses)));
   VARVE_CO_ASSIGN_OR_RETURN(started_pid_, start_daemon({.arguments = std::move(arguments),
                                                         .working_directory = working_directory,
                                                         .log_path = log_path_,
-                                                        .lock_path = lock_path_}));
+                                                        .lock_path = lock_path_,
+                                                        .timer_slack = timer_slack}));
   co_return Status();
 }
 

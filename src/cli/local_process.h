@@ -17,7 +17,7 @@ class LocalProcess {
 
   // Waits briefly for addresses to be free, because a killed process releases them late.
   Task<Status> start(ProgramArguments arguments, Path working_directory,
-                     std::vector<std::string> addresses);
+                     std::vector<std::string> addresses, Duration timer_slack = {});
   // Fails, with the end of its log, if the process that start created has exited.
   Status check_running() const;
   // Sends SIGKILL; both programs are safe against a crash at any point.

@@ -98,6 +98,7 @@ Result<int> start_daemon(const DaemonOptions& options) {
     // A record lock survives execve as long as its descriptor stays open.
     const int lock_descriptor = open(options.lock_path.c_str(), O_RDWR | O_CREAT, 0600);
     umask(0077);
+    prctl(PR_SET_TIMERSLACK, options.timer_slack / 1ns);
     return lockf(lock_descriptor, F_TLOCK, 0) == 0 && setsid() >= 0 &&
            chdir(options.working_directory.c_str()) == 0 &&
            redirect_output(log_file.get_descriptor(), log_file.get_descriptor());

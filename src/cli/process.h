@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/units.h"
 #include "node/host_files.h"
 
 // Starts other programs, without a shell. A program name without a slash is looked up in PATH.
@@ -35,8 +36,9 @@ class ChildProcess {
 struct DaemonOptions {
   ProgramArguments arguments;
   Path working_directory;
-  Path log_path;   // Receives standard output and standard error.
-  Path lock_path;  // The daemon holds this lock while it lives; see find_lock_holder.
+  Path log_path;           // Receives standard output and standard error.
+  Path lock_path;          // The daemon holds this lock while it lives; see find_lock_holder.
+  Duration timer_slack{};  // How late its timers may fire; zero keeps the default.
 };
 
 // Starts a process in a session of its own, and returns its pid.

@@ -83,7 +83,7 @@ const Buffer& EntryConverter::patch_block(uint64_t block, ByteRange range, ByteS
   Buffer& version = partial_blocks_.at(block);
   version = Buffer::copy_from(version);
   copy_bytes(bytes.empty() ? ByteSpan(zero_block_).first(patched.size()) : bytes,
-                    version.data() + patched.begin % block_size);
+             version.data() + patched.begin % block_size);
   return version;
 }
 

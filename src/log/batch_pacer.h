@@ -8,7 +8,7 @@ namespace varve {
 
 // Decides when a batch that is not full leaves. A batch costs the cluster as much CPU time as
 // dozens of entries, so it waits until it has most of the entries that the clients usually keep
-// outstanding, but at most half of the log's latency. A single client at queue depth 1 never waits.
+// outstanding. A single client at queue depth 1 never waits. See journal/write-path.md.
 // Performs no I/O and reads no clock. Thread: one event loop.
 class BatchPacer {
  public:
@@ -18,27 +18,47 @@ class BatchPacer {
     if (unsent_count_++ == 0) oldest_unsent_time_ = now;
     ++outstanding_count_;
   }
-  void record_send(size_t entry_count) { unsent_count_ -= entry_count; }
+  void record_send(size_t entry_count, MonotonicTime now) {
+    const Duration delay = std::min(now - oldest_unsent_time_, max_delay_);
+    usual_delay_ += (delay - usual_delay_) / smoothing_divisor;
+    // Nothing joined this entry, so a burst has ended and the next entry should not wait again.
+    if (unsent_count_ == 1)
+      usual_outstanding_count_ = std::min<double>(usual_outstanding_count_, outstanding_count_);
+    unsent_count_ -= entry_count;
+  }
   void record_acknowledgement(size_t entry_count) {
     usual_outstanding_count_ +=
         (static_cast<double>(outstanding_count_) - usual_outstanding_count_) / smoothing_divisor;
     outstanding_count_ -= entry_count;
   }
 
-  // Returns when the unsent entries are due. Precondition: there are some.
+  // Returns when the unsent entries are due: after half of the log's usual_latency, within a third
+  // and the whole of max_delay. Precondition: there are some.
   MonotonicTime get_send_time(Duration usual_latency) const {
-    const auto target_count = static_cast<size_t>(usual_outstanding_count_ * 3 / 4);
-    if (unsent_count_ >= target_count) return MonotonicTime::min();
-    return oldest_unsent_time_ + std::min(usual_latency / 2, max_delay_);
+    if (unsent_count_ >= get_target_count()) return MonotonicTime::min();
+    return oldest_unsent_time_ + std::clamp(usual_latency / 2, max_delay_ / 3, max_delay_);
+  }
+
+  // Returns how long input may accumulate unread without making the batch late. It is zero unless
+  // several more entries are expected, since only then a wake-up is saved.
+  Duration get_input_delay() const {
+    if (unsent_count_ == 0 || unsent_count_ + min_coalesced_count > get_target_count()) return {};
+    return std::min(usual_delay_ / 2, max_input_delay);
   }
 
  private:
-  static constexpr double smoothing_divisor = 4;
+  static constexpr int smoothing_divisor = 4;
+  static constexpr size_t min_coalesced_count = 3;
+  // Reads and acknowledgements wait too.
+  static constexpr Duration max_input_delay = 500us;
+
+  size_t get_target_count() const { return static_cast<size_t>(usual_outstanding_count_ * 3 / 4); }
 
   Duration max_delay_;
   size_t unsent_count_ = 0;
   size_t outstanding_count_ = 0;  // Appended, and not yet durable.
   double usual_outstanding_count_ = 0;
+  Duration usual_delay_{};  // Of a batch's oldest entry.
   MonotonicTime oldest_unsent_time_;
 };
 

@@ -39,6 +39,8 @@ AppendedEntry BatchReplicator::append(const EntryHeader& header, ByteSpan payloa
   const MonotonicTime now = context_.runtime.get_monotonic_time();
   if (builder_.is_empty() && window_.empty()) progress_time_ = now;
   pacer_.record_append(now);
+  context_.runtime.poll_until(serial_writer_.record_arrival(1, now));
+  has_new_entries_ = true;
   has_work_.notify_all();
   return builder_.append(header, payload);
 }
@@ -88,6 +90,8 @@ Task<> BatchReplicator::run_sender() {
     admit_batches(now);
     mark_late_members(now);
     send_missing_copies(now);
+    if (std::exchange(has_new_entries_, false))
+      context_.runtime.defer_events_until(now + pacer_.get_input_delay());
   }
 }
 
@@ -103,7 +107,7 @@ MonotonicTime BatchReplicator::get_admission_time() const {
 void BatchReplicator::admit_batches(MonotonicTime now) {
   while (get_admission_time() <= now) {
     const size_t entry_count = builder_.get_entry_count();
-    pacer_.record_send(entry_count);
+    pacer_.record_send(entry_count, now);
     window_.push_back({.entry_count = entry_count, .bytes = builder_.take_batch(durable_through_)});
     in_flight_bytes_ += get_total_size(window_.back().bytes);
     batch_metric_.Increment();
@@ -197,6 +201,7 @@ void BatchReplicator::record_durable_copy(InFlightBatch& batch, size_t member_in
   while (!window_.empty() && window_.front().count_durable_copies() >= required_count) {
     in_flight_bytes_ -= get_total_size(window_.front().bytes);
     pacer_.record_acknowledgement(window_.front().entry_count);
+    serial_writer_.record_completion(window_.front().entry_count);
     window_.pop_front();
     durable_through_ = get_next(durable_through_);
     progress_time_ = now;

@@ -5,6 +5,7 @@
 #include "log/batch_pacer.h"
 #include "log/log_protocol.h"
 #include "log/segment_members.h"
+#include "log/serial_writer_detector.h"
 #include "meta/node_context.h"
 #include "runtime/task_group.h"
 
@@ -86,6 +87,8 @@ class BatchReplicator {
   const StreamOptions options_;
   BatchBuilder builder_;
   BatchPacer pacer_{options_.max_batch_delay};
+  SerialWriterDetector serial_writer_;
+  bool has_new_entries_ = false;  // Since the sender last ran.
   SegmentMembers members_;
   std::deque<InFlightBatch> window_;  // The batches after durable_through_.
   uint64_t in_flight_bytes_ = 0;

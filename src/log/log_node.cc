@@ -143,7 +143,10 @@ Task<Status> LogNode::store_batch(IndexedStream& stream, StreamId stream_id, Buf
                          header.stream_id, header.get_batch_size(), stream_id, batch.size());
   }
   ++stream.pending_write_count;
-  const absl::Cleanup finish_write = [&stream] {
+  context_.runtime.poll_until(
+      serial_writer_.record_arrival(header.entry_count, context_.runtime.get_monotonic_time()));
+  const absl::Cleanup finish_write = [&] {
+    serial_writer_.record_completion(header.entry_count);
     --stream.pending_write_count;
     stream.is_write_finished.notify_all();
   };

@@ -2,6 +2,7 @@
 
 #include "log/batch_reader.h"
 #include "log/frame_writer.h"
+#include "log/serial_writer_detector.h"
 #include "meta/node_context.h"
 #include "rpc/rpc_server.h"
 
@@ -56,6 +57,7 @@ class LogNode {
   NodeContext context_;
   const LogNodeOptions options_;
   LogNodeRegistration registration_;
+  SerialWriterDetector serial_writer_;
   std::optional<FrameWriter> frames_;
   LogIndex streams_;
   BatchReader reader_;

@@ -27,6 +27,8 @@ void configure_allocator() {
 #if !__has_feature(address_sanitizer)
   mi_option_disable(mi_option_allow_decommit);
   mi_option_enable(mi_option_large_os_pages);
+  // Otherwise the first 32 MiB of each thread have small pages, which fragment its device writes.
+  mi_option_set(mi_option_eager_commit_delay, 0);
 #endif
 }
 

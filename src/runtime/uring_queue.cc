@@ -59,19 +59,20 @@ void UringQueue::abandon_request(std::unique_ptr<Request> request) {
   enqueue_entry(entry, nullptr);
 }
 
-void UringQueue::submit_entries(Duration timeout) {
+size_t UringQueue::submit_entries(Duration timeout, WakeUp wake_up) {
   if (timeout <= Duration::zero()) {
     check_enter_result(io_uring_submit_and_get_events(&ring_));
   } else {
     __kernel_timespec timespec{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
     io_uring_cqe* completion = nullptr;
+    const unsigned wait_count = wake_up == WakeUp::at_timeout ? submission_queue_size : 1;
     check_enter_result(
-        io_uring_submit_and_wait_timeout(&ring_, &completion, 1, &timespec, nullptr));
+        io_uring_submit_and_wait_timeout(&ring_, &completion, wait_count, &timespec, nullptr));
   }
-  reap_completions();
+  return reap_completions();
 }
 
-void UringQueue::reap_completions() {
+size_t UringQueue::reap_completions() {
   unsigned head = 0;
   unsigned completion_count = 0;
   io_uring_cqe* completion = nullptr;
@@ -87,6 +88,7 @@ void UringQueue::reap_completions() {
   }
   io_uring_cq_advance(&ring_, completion_count);
   in_flight_count_ -= completion_count;
+  return completion_count;
 }
 
 }  // namespace varve

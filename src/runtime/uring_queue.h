@@ -34,6 +34,8 @@ class UringQueue {
     Condition is_complete;
   };
 
+  enum class WakeUp { at_completion, at_timeout };
+
   UringQueue() = default;
   UringQueue(const UringQueue&) = delete;
   // Waits until the kernel has released every request.
@@ -43,11 +45,12 @@ class UringQueue {
   void enqueue_entry(const io_uring_sqe& entry, Request* request);
   // Deletes request once the kernel no longer uses it.
   void abandon_request(std::unique_ptr<Request> request);
-  // Enters the kernel once, waits up to timeout for a completion, and wakes the awaiting tasks.
-  void submit_entries(Duration timeout);
+  // Enters the kernel once, waits up to timeout, and wakes the awaiting tasks. Returns the number
+  // of completions.
+  size_t submit_entries(Duration timeout, WakeUp wake_up = WakeUp::at_completion);
 
  private:
-  void reap_completions();
+  size_t reap_completions();
 
   io_uring ring_{};
   bool is_initialized_ = false;

@@ -1,5 +1,6 @@
 #include "runtime/uring_runtime.h"
 
+#include <sched.h>
 #include <sys/eventfd.h>
 #include <sys/resource.h>
 
@@ -60,7 +61,9 @@ MonotonicTime UringRuntime::get_monotonic_time() {
   return MonotonicTime(read_clock(CLOCK_BOOTTIME));
 }
 
-Duration UringRuntime::get_busy_time() { return read_clock(CLOCK_THREAD_CPUTIME_ID); }
+Duration UringRuntime::get_busy_time() {
+  return read_clock(CLOCK_THREAD_CPUTIME_ID) - polling_time_;
+}
 
 void UringRuntime::post(Callback callback) {
   std::unique_lock lock(mutex_);
@@ -109,21 +112,48 @@ void UringRuntime::run_until_complete(Task<> task) {
   TaskGroup root;
   root.spawn(std::move(task));
   while (!root.empty()) {
-    poll_for_events();
+    wait_for_events();
     run_posted_callbacks();
     run_turn();
   }
 }
 
-void UringRuntime::poll_for_events() {
+void UringRuntime::wait_for_events() {
   const MonotonicTime now = get_monotonic_time();
-  Duration timeout = std::clamp(get_next_turn_time(), now, now + max_sleep_duration) - now;
+  const MonotonicTime turn_time = std::clamp(get_next_turn_time(), now, now + max_sleep_duration);
+  const MonotonicTime deferral_deadline = std::exchange(deferral_deadline_, {});
+  if (now < poll_deadline_) return poll_for_events(std::min(turn_time, poll_deadline_));
+  if (now < deferral_deadline && !has_posted_callbacks()) {
+    queue_.submit_entries(std::min(turn_time, deferral_deadline) - now,
+                          UringQueue::WakeUp::at_timeout);
+    return;
+  }
+  Duration timeout = turn_time - now;
   if (timeout > Duration::zero()) {
     const std::lock_guard lock(mutex_);
     is_sleeping_ = posted_callbacks_.empty();
     if (!is_sleeping_) timeout = Duration::zero();
   }
   queue_.submit_entries(timeout);
+}
+
+void UringRuntime::poll_for_events(MonotonicTime deadline) {
+  const auto has_work = [&] {
+    return queue_.submit_entries(Duration::zero()) > 0 || has_posted_callbacks() ||
+           get_monotonic_time() >= deadline;
+  };
+  if (has_work()) return;
+  const Duration initial_cpu_time = read_clock(CLOCK_THREAD_CPUTIME_ID);
+  // The thread that is to produce the event may need this processor.
+  do {
+    ::sched_yield();
+  } while (!has_work());
+  polling_time_ += read_clock(CLOCK_THREAD_CPUTIME_ID) - initial_cpu_time;
+}
+
+bool UringRuntime::has_posted_callbacks() {
+  const std::lock_guard lock(mutex_);
+  return !posted_callbacks_.empty();
 }
 
 void UringRuntime::run_posted_callbacks() {

@@ -51,6 +51,10 @@ class UringRuntime final : public Runtime {
   WallTime get_wall_time() override { return std::chrono::system_clock::now(); }
   Duration get_busy_time() override;
   uint64_t get_random() override { return random_engine_(); }
+  void poll_until(MonotonicTime deadline) override {
+    poll_deadline_ = std::max(poll_deadline_, deadline);
+  }
+  void defer_events_until(MonotonicTime deadline) override { deferral_deadline_ = deadline; }
   void post(Callback callback) override;
   void post_to_worker(Callback work) override {
     post_to_pool(ThreadPool::get_worker_pool(), std::move(work));
@@ -67,7 +71,9 @@ class UringRuntime final : public Runtime {
 
   void run_until_complete(Task<> task);
   void run_posted_callbacks();
-  void poll_for_events();
+  void wait_for_events();
+  void poll_for_events(MonotonicTime deadline);
+  bool has_posted_callbacks();
   Task<> consume_wake_ups();
 
   Scope scope_{*this};
@@ -76,6 +82,9 @@ class UringRuntime final : public Runtime {
   std::mt19937_64 random_engine_;
   SharedDescriptor wake_up_event_;
   std::vector<Callback> running_callbacks_;
+  MonotonicTime poll_deadline_;
+  MonotonicTime deferral_deadline_;
+  Duration polling_time_{};
 
   std::mutex mutex_;  // Guards the next four members.
   std::vector<Callback> posted_callbacks_;

@@ -15,13 +15,13 @@ void append_entries(BatchPacer& pacer, size_t entry_count, MonotonicTime now = s
 void run_closed_loop(BatchPacer& pacer, size_t queue_depth) {
   for (int batch_index = 0; batch_index < 50; ++batch_index) {
     append_entries(pacer, queue_depth);
-    pacer.record_send(queue_depth);
+    pacer.record_send(queue_depth, start_time + 400us);
     pacer.record_acknowledgement(queue_depth);
   }
 }
 
 TEST(BatchPacerTest, SendsAtOnceAtQueueDepthOne) {
-  BatchPacer pacer(1ms);
+  BatchPacer pacer(3ms);
   run_closed_loop(pacer, 100);
   run_closed_loop(pacer, 1);
   append_entries(pacer, 1);
@@ -29,20 +29,41 @@ TEST(BatchPacerTest, SendsAtOnceAtQueueDepthOne) {
 }
 
 TEST(BatchPacerTest, WaitsForThreeQuartersOfTheUsualEntries) {
-  BatchPacer pacer(1ms);
+  BatchPacer pacer(3ms);
   run_closed_loop(pacer, 42);
   append_entries(pacer, 1);
   append_entries(pacer, 29, start_time + 100us);
-  EXPECT_EQ(pacer.get_send_time(log_latency), start_time + log_latency / 2);
+  EXPECT_EQ(pacer.get_send_time(log_latency), start_time + 1ms);
   append_entries(pacer, 1, start_time + 200us);
   EXPECT_EQ(pacer.get_send_time(log_latency), MonotonicTime::min());
 }
 
 TEST(BatchPacerTest, BoundsTheDelayWhenTheLogIsSlow) {
-  BatchPacer pacer(1ms);
+  BatchPacer pacer(3ms);
   run_closed_loop(pacer, 40);
   append_entries(pacer, 1);
-  EXPECT_EQ(pacer.get_send_time(1s), start_time + 1ms);
+  EXPECT_EQ(pacer.get_send_time(4ms), start_time + 2ms);
+  EXPECT_EQ(pacer.get_send_time(1s), start_time + 3ms);
+}
+
+TEST(BatchPacerTest, OnlyTheFirstWriteAfterABurstWaits) {
+  BatchPacer pacer(3ms);
+  run_closed_loop(pacer, 100);
+  append_entries(pacer, 1);
+  pacer.record_send(1, pacer.get_send_time(log_latency));
+  pacer.record_acknowledgement(1);
+  append_entries(pacer, 1);
+  EXPECT_EQ(pacer.get_send_time(log_latency), MonotonicTime::min());
+}
+
+TEST(BatchPacerTest, DelaysInputOnlyWhileSeveralEntriesAreExpected) {
+  BatchPacer pacer(3ms);
+  run_closed_loop(pacer, 42);
+  EXPECT_EQ(pacer.get_input_delay(), 0us);
+  append_entries(pacer, 10);
+  EXPECT_NEAR(pacer.get_input_delay() / 1us, 200, 1);
+  append_entries(pacer, 20);
+  EXPECT_EQ(pacer.get_input_delay(), 0us);
 }
 
 }  // namespace

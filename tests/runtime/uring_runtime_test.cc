@@ -16,6 +16,29 @@ TEST_F(UringRuntimeTest, SleepsUntilTheDeadlineWithoutSpinning) {
   EXPECT_LT(runtime_->get_busy_time() - initial_busy_time, 150ms);
 }
 
+TEST_F(UringRuntimeTest, PollingServesTimersAndPostsAndIsNotBusyTime) {
+  const Duration initial_busy_time = runtime_->get_busy_time();
+  runtime_->poll_until(runtime_->get_monotonic_time() + 1h);
+  run_for(300ms);
+  EXPECT_LT(runtime_->get_busy_time() - initial_busy_time, 150ms);
+  EXPECT_EQ(run(run_in_worker([] { return 7; })), 7);
+}
+
+TEST_F(UringRuntimeTest, DeferredEventsWaitForTheDeadlineButTimersDoNot) {
+  const auto wait_for_worker = [&]() -> Task<Duration> {
+    const MonotonicTime start_time = runtime_->get_monotonic_time();
+    runtime_->defer_events_until(start_time + 1h);
+    co_await sleep_for(1ms);
+    runtime_->defer_events_until(start_time + 600ms);
+    co_await run_in_worker([] {
+      std::this_thread::sleep_for(300ms);
+      return true;
+    });
+    co_return runtime_->get_monotonic_time() - start_time;
+  };
+  EXPECT_GE(run(wait_for_worker()), 600ms);
+}
+
 TEST_F(UringRuntimeTest, RunsPostedCallbacksInOrderPerThread) {
   constexpr int thread_count = 4;
   constexpr int post_count = 20000;
