@@ -1,4 +1,4 @@
-# Scrapes a secured cluster with a credential from `varve client issue prometheus --admin`.
+# Scrapes a secured cluster with a credential from `varve client issue prometheus --monitor`.
 rule_files:
   - alerts.yml
 scrape_configs:

@@ -8,7 +8,7 @@ namespace {
 struct IssueArguments {
   std::string name;
   std::string output_directory;
-  bool is_admin = false;
+  PeerRole role = PeerRole::client;
 };
 
 Status run_issue(const GlobalOptions& options, const IssueArguments& arguments) {
@@ -17,7 +17,7 @@ Status run_issue(const GlobalOptions& options, const IssueArguments& arguments) 
   const Path directory = arguments.output_directory.empty()
                              ? config.directory / "clients" / arguments.name
                              : Path(arguments.output_directory);
-  const PeerRole role = arguments.is_admin ? PeerRole::admin : PeerRole::client;
+  const PeerRole role = arguments.role;
   VARVE_RETURN_IF_ERROR(write_client_bundle(config, {role, arguments.name}, directory));
   print_result(options.is_json,
                {{"name", arguments.name}, {"role", get_role_name(role)}, {"directory", directory}},
@@ -74,7 +74,14 @@ void add_client_commands(CommandLine& command_line) {
       .add_option("--output", issue.arguments.output_directory,
                   "A new directory (default: clients/NAME in the cluster's directory)")
       ->type_name("DIR");
-  issue.app.add_flag("--admin", issue.arguments.is_admin, "Issue an administrator's credential");
+  const auto add_role_flag = [&](PeerRole role, const std::string& description) {
+    return issue.app.add_flag_callback(
+        fmt::format("--{}", get_role_name(role)),
+        [&arguments = issue.arguments, role] { arguments.role = role; }, description);
+  };
+  CLI::Option* admin_flag = add_role_flag(PeerRole::admin, "Issue an administrator's credential");
+  add_role_flag(PeerRole::monitor, "Issue a credential that only reads metrics")
+      ->excludes(admin_flag);
 
   const auto add_grant_command = [&](const CommandHelp& help, auto run) {
     auto [app, grant] = command_line.add_command(group, help, run);

@@ -154,7 +154,7 @@ TlsFiles get_tls_files(const Path& credentials_directory) {
 
 Result<std::unique_ptr<TlsContext>> load_tls_context(const ClusterConfig& config) {
   if (config.is_plaintext) return std::unique_ptr<TlsContext>();
-  return TlsContext::load(get_tls_files(config.credentials_directory));
+  return TlsContext::load(get_tls_files(config.credentials_directory), config.revoked_credentials);
 }
 
 std::string format_address(std::string_view host, uint32_t port) {

@@ -50,6 +50,7 @@ struct ClusterConfig {
   bool is_plaintext = false;
   Path credentials_directory;
   Path etcd_credentials_directory;
+  std::vector<std::string> revoked_credentials;  // Names.
 
   Duration retention = 72h;
   bool allow_purge = false;

@@ -27,6 +27,7 @@ void visit_cluster_keys(ClusterConfig& config, auto& visitor) {
   visitor.visit_key("plaintext", config.is_plaintext);
   visitor.visit_key("credentials_directory", config.credentials_directory);
   visitor.visit_key("etcd_credentials_directory", config.etcd_credentials_directory);
+  visitor.visit_key("revoked_credentials", config.revoked_credentials);
   visitor.visit_key("retention", config.retention);
   visitor.visit_key("allow_purge", config.allow_purge);
   visitor.visit_key("lost_after", config.lost_after);

@@ -12,17 +12,18 @@ namespace {
 constexpr size_t handler_thread_count = 4;
 constexpr int service_unavailable_status = 503;
 
-// An OpenSSL verification callback that also refuses a leaf certificate with the client role.
-int verify_peer_role(int is_chain_valid, X509_STORE_CTX* store) {
-  if (is_chain_valid == 0 || X509_STORE_CTX_get_error_depth(store) > 0) return is_chain_valid;
-  std::array<char, 16> role{};
-  X509_NAME_get_text_by_NID(X509_get_subject_name(X509_STORE_CTX_get_current_cert(store)),
-                            NID_organizationalUnitName, role.data(), role.size());
-  const std::string_view name = role.data();
-  return name == get_role_name(PeerRole::node) || name == get_role_name(PeerRole::admin) ? 1 : 0;
+// Replaces OpenSSL's verification with one that also refuses clients and revoked names.
+int verify_peer(X509_STORE_CTX* store, void* revoked_names) {
+  if (X509_verify_cert(store) != 1) return 0;
+  const Result<PeerIdentity> peer = identify_peer(
+      X509_STORE_CTX_get0_cert(store), *static_cast<std::vector<std::string>*>(revoked_names));
+  if (peer.ok() && peer->role != PeerRole::client) return 1;
+  X509_STORE_CTX_set_error(store, X509_V_ERR_CERT_REJECTED);
+  return 0;
 }
 
-std::unique_ptr<httplib::Server> create_server(const ClusterConfig& config) {
+std::unique_ptr<httplib::Server> create_server(const ClusterConfig& config,
+                                               std::vector<std::string>& revoked_names) {
   if (config.is_plaintext) return std::make_unique<httplib::Server>();
   const TlsFiles files = get_tls_files(config.credentials_directory);
   auto server = std::make_unique<httplib::SSLServer>(files.certificate_path.c_str(),
@@ -31,7 +32,8 @@ std::unique_ptr<httplib::Server> create_server(const ClusterConfig& config) {
   if (server->is_valid()) {
     SSL_CTX_set_min_proto_version(server->ssl_context(), TLS1_2_VERSION);
     SSL_CTX_set_verify(server->ssl_context(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT,
-                       verify_peer_role);
+                       nullptr);
+    SSL_CTX_set_cert_verify_callback(server->ssl_context(), verify_peer, &revoked_names);
   }
   return server;
 }
@@ -41,7 +43,9 @@ std::unique_ptr<httplib::Server> create_server(const ClusterConfig& config) {
 Result<std::unique_ptr<MetricsServer>> MetricsServer::start(const ClusterConfig& config,
                                                             const std::string& host, uint16_t port,
                                                             std::function<Status()> check_health) {
-  std::unique_ptr<httplib::Server> server = create_server(config);
+  std::unique_ptr<MetricsServer> result(new MetricsServer());
+  result->revoked_names_ = config.revoked_credentials;
+  std::unique_ptr<httplib::Server> server = create_server(config, result->revoked_names_);
   server->new_task_queue = [] { return new httplib::ThreadPool(handler_thread_count); };
   server->set_payload_max_length(0);
   server->set_keep_alive_max_count(1);
@@ -63,7 +67,6 @@ Result<std::unique_ptr<MetricsServer>> MetricsServer::start(const ClusterConfig&
   if (!server->bind_to_port(host, port)) {
     return make_errno_error("listen on", format_address(host, port));
   }
-  std::unique_ptr<MetricsServer> result(new MetricsServer());
   result->server_ = std::move(server);
   result->thread_ = std::jthread([server = result->server_.get()] {
     set_thread_name("varve-metrics");
@@ -74,6 +77,8 @@ Result<std::unique_ptr<MetricsServer>> MetricsServer::start(const ClusterConfig&
   return result;
 }
 
-MetricsServer::~MetricsServer() { server_->stop(); }
+MetricsServer::~MetricsServer() {
+  if (server_) server_->stop();
+}
 
 }  // namespace varve

@@ -13,7 +13,7 @@ class Server;
 namespace varve {
 
 // Serves GET /metrics (Prometheus text) and GET /health on threads of its own. On a secured cluster
-// it speaks HTTPS and requires a node or admin credential.
+// it speaks HTTPS and requires a node, admin or monitor credential.
 class MetricsServer {
  public:
   // check_health may block; it is called on the server's threads.
@@ -25,6 +25,7 @@ class MetricsServer {
  private:
   MetricsServer() = default;
 
+  std::vector<std::string> revoked_names_;
   std::unique_ptr<httplib::Server> server_;
   std::jthread thread_;
 };

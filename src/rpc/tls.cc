@@ -1,5 +1,8 @@
 #include "rpc/tls.h"
 
+#include <algorithm>
+#include <array>
+
 #include "rpc/tls_socket.h"
 
 namespace varve {
@@ -14,23 +17,16 @@ std::string get_subject_attribute(const X509_NAME* subject, int nid) {
   return {data, data + ASN1_STRING_length(value)};
 }
 
-Result<PeerIdentity> parse_identity(const X509* certificate) {
-  const X509_NAME* subject = X509_get_subject_name(certificate);
-  const std::string role_name = get_subject_attribute(subject, NID_organizationalUnitName);
-  const std::string name = get_subject_attribute(subject, NID_commonName);
-  for (const PeerRole role : {PeerRole::node, PeerRole::admin, PeerRole::client}) {
-    if (role_name == get_role_name(role) && !name.empty()) return PeerIdentity{role, name};
-  }
-  return make_error(StatusCode::kUnauthenticated,
-                    "certificate subject has OU='{}' CN='{}', expected a role and a name",
-                    role_name, name);
-}
-
 Task<Result<SecuredSocket>> secure_socket(SSL_CTX* context, TlsSocket::Side side,
-                                          std::unique_ptr<Socket> transport) {
+                                          std::unique_ptr<Socket> transport,
+                                          std::span<const std::string> revoked_names) {
   auto socket = std::make_unique<TlsSocket>(context, side, std::move(transport));
   VARVE_CO_RETURN_IF_ERROR(co_await socket->perform_handshake());
-  VARVE_CO_ASSIGN_OR_RETURN(PeerIdentity peer, parse_identity(socket->get_peer_certificate()));
+  VARVE_CO_ASSIGN_OR_RETURN(PeerIdentity peer,
+                            identify_peer(socket->get_peer_certificate(), revoked_names));
+  if (peer.role == PeerRole::monitor) {
+    co_return make_error(StatusCode::kUnauthenticated, "name={} may only read metrics", peer.name);
+  }
   co_return SecuredSocket{std::move(socket), std::move(peer)};
 }
 
@@ -42,12 +38,31 @@ Status make_load_error(std::string_view description, const std::string& path) {
 }  // namespace
 
 const char* get_role_name(PeerRole role) {
-  if (role == PeerRole::node) return "node";
-  return role == PeerRole::admin ? "admin" : "client";
+  constexpr std::array names{"node", "admin", "client", "monitor"};
+  return names.at(static_cast<size_t>(role));
 }
 
-Result<std::unique_ptr<TlsContext>> TlsContext::load(const TlsFiles& files) {
+Result<PeerIdentity> identify_peer(const X509* certificate,
+                                   std::span<const std::string> revoked_names) {
+  const X509_NAME* subject = X509_get_subject_name(certificate);
+  const std::string role_name = get_subject_attribute(subject, NID_organizationalUnitName);
+  const std::string name = get_subject_attribute(subject, NID_commonName);
+  if (std::ranges::count(revoked_names, name) > 0) {
+    return make_error(StatusCode::kUnauthenticated, "the credential of name={} is revoked", name);
+  }
+  for (const PeerRole role :
+       {PeerRole::node, PeerRole::admin, PeerRole::client, PeerRole::monitor}) {
+    if (role_name == get_role_name(role) && !name.empty()) return PeerIdentity{role, name};
+  }
+  return make_error(StatusCode::kUnauthenticated,
+                    "certificate subject has OU='{}' CN='{}', expected a role and a name",
+                    role_name, name);
+}
+
+Result<std::unique_ptr<TlsContext>> TlsContext::load(const TlsFiles& files,
+                                                     std::vector<std::string> revoked_names) {
   auto tls = std::make_unique<TlsContext>();
+  tls->revoked_names_ = std::move(revoked_names);
   SSL_CTX* context = SSL_CTX_new(TLS_method());
   VARVE_CHECK(context != nullptr, "{}", take_openssl_error());
   tls->context_.reset(context, SSL_CTX_free);
@@ -75,9 +90,9 @@ Result<std::unique_ptr<TlsContext>> TlsContext::load(const TlsFiles& files) {
 }
 
 Task<Result<SecuredSocket>> TlsContext::connect(std::unique_ptr<Socket> socket) const {
-  VARVE_CO_ASSIGN_OR_RETURN(
-      SecuredSocket secured,
-      co_await secure_socket(context_.get(), TlsSocket::Side::client, std::move(socket)));
+  VARVE_CO_ASSIGN_OR_RETURN(SecuredSocket secured,
+                            co_await secure_socket(context_.get(), TlsSocket::Side::client,
+                                                   std::move(socket), revoked_names_));
   if (secured.peer.role != PeerRole::node) {
     co_return make_error(StatusCode::kUnauthenticated, "server name={} has role={}, expected node",
                          secured.peer.name, get_role_name(secured.peer.role));
@@ -86,7 +101,7 @@ Task<Result<SecuredSocket>> TlsContext::connect(std::unique_ptr<Socket> socket) 
 }
 
 Task<Result<SecuredSocket>> TlsContext::accept(std::unique_ptr<Socket> socket) const {
-  return secure_socket(context_.get(), TlsSocket::Side::server, std::move(socket));
+  return secure_socket(context_.get(), TlsSocket::Side::server, std::move(socket), revoked_names_);
 }
 
 }  // namespace varve

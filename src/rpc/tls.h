@@ -3,13 +3,16 @@
 #include <openssl/types.h>
 
 #include <memory>
+#include <span>
 #include <string>
+#include <vector>
 
 #include "runtime/socket.h"
 
 namespace varve {
 
-enum class PeerRole { node, admin, client };
+// A monitor may only read metrics, so no TlsContext accepts it.
+enum class PeerRole { node, admin, client, monitor };
 
 // Returns the organizational unit that a certificate with role has in its subject.
 const char* get_role_name(PeerRole role);
@@ -19,6 +22,10 @@ struct PeerIdentity {
   PeerRole role = PeerRole::node;
   std::string name;
 };
+
+// Parses the subject of a verified certificate, and refuses one that has a revoked name.
+Result<PeerIdentity> identify_peer(const X509* certificate,
+                                   std::span<const std::string> revoked_names);
 
 struct TlsFiles {
   std::string ca_certificate_path;
@@ -35,7 +42,8 @@ struct SecuredSocket {
 // null means plaintext. Thread: shared by all event loops.
 class TlsContext {
  public:
-  static Result<std::unique_ptr<TlsContext>> load(const TlsFiles& files);
+  static Result<std::unique_ptr<TlsContext>> load(const TlsFiles& files,
+                                                  std::vector<std::string> revoked_names = {});
 
   // The caller bounds the duration of both handshakes.
   // Requires that the server's certificate has PeerRole::node.
@@ -44,6 +52,7 @@ class TlsContext {
 
  private:
   std::shared_ptr<SSL_CTX> context_;
+  std::vector<std::string> revoked_names_;
 };
 
 }  // namespace varve

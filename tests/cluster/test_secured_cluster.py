@@ -46,6 +46,8 @@ class SecuredCluster(LocalCluster):
 
     def start_node(self, node_id):
         bundle = self.copy_bundle("nodes", node_id)
+        config_path = bundle / "cluster.toml"
+        config_path.write_text('revoked_credentials = ["leaked"]\n' + config_path.read_text())
         self.spawn(f"node-{node_id}", "node", "run", "--cluster", bundle)
 
     def start(self):
@@ -254,3 +256,18 @@ def test_nbd_speaks_each_tls_version_and_ends_with_close_notify(cluster, version
             assert client.read(0, 4) == b"data"
             client.send_request(DISCONNECT, 0, 0)
             assert client.socket.recv(1) == b""  # Without close_notify, this raises SSLError.
+
+
+@pytest.mark.parametrize("name, flag, reads_metrics", [
+    ("prometheus", "--monitor", True), ("leaked", "--admin", False)])
+def test_monitor_and_revoked_credentials_reach_no_disk(cluster, name, flag, reads_metrics):
+    cluster.create_disk(f"{name}-disk", MEBIBYTE)
+    cluster.run("client", "grant", name, f"{name}-disk")
+    bundle = cluster.run_json("client", "issue", name, flag)["directory"]
+    credentials = f"{bundle}/credentials"
+    with contextlib.nullcontext() if reads_metrics else pytest.raises(OSError):
+        reply = fetch_over_tls(cluster.get_node_address(1, METRICS), credentials, "/metrics")
+        assert reply.startswith(b"HTTP/1.1 200")
+    with pytest.raises(OSError):
+        NbdClient(cluster.get_node_address(1), f"{name}-disk", create_tls_context(credentials))
+    assert cluster.run("disk", "list", "--cluster", bundle, check=False).returncode == 1
