@@ -6,6 +6,11 @@ namespace varve {
 
 namespace {
 
+// Store nodes defer commits, which only a deeper pipeline hides. On a slow network that depth would
+// make requests time out, so each fast put adds one slice to it and a slow one removes them all.
+constexpr size_t max_extra_concurrency = 6;
+constexpr Duration max_fast_put_duration = 200ms;
+
 struct EncodedSlice {
   std::vector<EncodedObject> objects;
   std::vector<size_t> block_indexes;  // Of each object; all-zero blocks have no object.
@@ -36,7 +41,7 @@ Task<Status> BlockUploader::start_slice() {
     const MonotonicTime now = runtime.get_monotonic_time();
     if (now < next_slice_time_) {
       co_await sleep_until(next_slice_time_);
-    } else if (uploads_.size() >= options_.get_max_concurrency()) {
+    } else if (uploads_.size() >= options_.get_max_concurrency() + extra_concurrency_) {
       co_await slice_finished_.wait();
     } else {
       next_slice_time_ = now + options_.get_slice_interval(slice_.blocks.size() * block_size);
@@ -63,8 +68,12 @@ Task<> BlockUploader::upload_slice(Slice slice) {
     writer_.add_stored_objects(std::span(&object.hash, 1));
   }
   if (!encoded.objects.empty()) {
-    status_.Update(co_await store_.put(std::move(encoded.objects), ObjectClass::block,
+    Runtime& runtime = Runtime::get_current();
+    const MonotonicTime start_time = runtime.get_monotonic_time();
+    status_.Update(co_await store_.put(std::move(encoded.objects), options_.object_class,
                                        writer_.get_gc_epoch()));
+    const bool is_fast = runtime.get_monotonic_time() - start_time <= max_fast_put_duration;
+    extra_concurrency_ = is_fast ? std::min(extra_concurrency_ + 1, max_extra_concurrency) : 0;
   }
   if (status_.ok()) options_.report_progress(slice.destinations.size() * block_size);
   slice_finished_.notify_all();

@@ -12,8 +12,9 @@ namespace varve {
 class BlockUploader {
  public:
   struct Options {
+    ObjectClass object_class = ObjectClass::block;
     size_t slice_block_count = 256;
-    // Asked before each slice starts.
+    // Asked before each slice starts. While puts are fast, a few more slices are in flight.
     std::function<size_t()> get_max_concurrency = [] { return 1; };
     // The least time between the starts of a slice of this many bytes and of the next one.
     std::function<Duration(uint64_t)> get_slice_interval = [](uint64_t) { return Duration{}; };
@@ -50,6 +51,7 @@ class BlockUploader {
   Options options_;
   Slice slice_;
   MonotonicTime next_slice_time_;
+  size_t extra_concurrency_ = 0;
   Status status_;
   Condition slice_finished_;
   TaskGroup uploads_;

@@ -26,6 +26,9 @@ class File {
   virtual Task<Status> write(uint64_t offset, Buffer data, Durability durability) = 0;
   // Makes all completed writes and the size durable.
   virtual Task<Status> sync() = 0;
+  // Like unsynced writes of at most piece_size bytes, each after the previous one, and then sync.
+  // Other I/O on the device waits behind one piece only.
+  virtual Task<Status> write_and_sync(uint64_t offset, Buffer data, size_t piece_size) = 0;
   // Reserves space and extends the file with zeros to at least size.
   virtual Task<Status> allocate(uint64_t size) = 0;
   virtual Task<Status> truncate(uint64_t size) = 0;

@@ -63,6 +63,19 @@ Status sync_directory_now(const std::string& path) {
   return check_system_call(::fsync(directory.get_number()), "fsync", path);
 }
 
+Status write_and_sync_now(const FileDescriptor& descriptor, std::string_view path, uint64_t offset,
+                          ByteSpan bytes, size_t piece_size) {
+  for (size_t position = 0; position < bytes.size();) {
+    const ssize_t result = ::pwrite(descriptor.get_number(), bytes.data() + position,
+                                    std::min(piece_size, bytes.size() - position),
+                                    static_cast<off_t>(offset + position));
+    if (result < 0 && errno == EINTR) continue;
+    if (result <= 0) return make_file_error("write", path, result == 0 ? EIO : errno);
+    position += result;
+  }
+  return check_system_call(::fdatasync(descriptor.get_number()), "fdatasync", path);
+}
+
 Status create_directories_now(const std::filesystem::path& path) {
   const std::filesystem::path parent = path.has_parent_path() ? path.parent_path() : ".";
   std::error_code error;
@@ -125,11 +138,7 @@ class UringFile final : public File {
   }
 
   Task<Status> write(uint64_t offset, Buffer data, Durability durability) override {
-    VARVE_CHECK((offset | data.size() | reinterpret_cast<uintptr_t>(data.data())) %
-                        Buffer::direct_io_alignment ==
-                    0,
-                "offset={} size={} or the buffer is unaligned for path={}", offset, data.size(),
-                path_);
+    check_write_alignment(offset, data);
     UringOperation<BufferRequest> operation(runtime_.get_queue());
     operation->descriptor = descriptor_;
     const Buffer& buffer = operation->buffer = std::move(data);
@@ -156,6 +165,16 @@ class UringFile final : public File {
     return execute_entry("fdatasync", entry);
   }
 
+  // A write that extends a file and a sync each block a thread anyway. Leaving the whole sequence
+  // to one thread takes one wake-up per step, where io_uring takes three.
+  Task<Status> write_and_sync(uint64_t offset, Buffer data, size_t piece_size) override {
+    check_write_alignment(offset, data);
+    return runtime_.run_blocking(
+        [descriptor = descriptor_, path = path_, offset, data = std::move(data), piece_size] {
+          return write_and_sync_now(*descriptor, path, offset, data, piece_size);
+        });
+  }
+
   Task<Status> allocate(uint64_t size) override {
     if (size == 0) co_return Status();
     io_uring_sqe entry{};
@@ -178,6 +197,14 @@ class UringFile final : public File {
   }
 
  private:
+  void check_write_alignment(uint64_t offset, const Buffer& data) const {
+    VARVE_CHECK((offset | data.size() | reinterpret_cast<uintptr_t>(data.data())) %
+                        Buffer::direct_io_alignment ==
+                    0,
+                "offset={} size={} or the buffer is unaligned for path={}", offset, data.size(),
+                path_);
+  }
+
   Task<Status> execute_entry(std::string_view operation_name, io_uring_sqe entry) {
     UringOperation<BufferRequest> operation(runtime_.get_queue());
     operation->descriptor = descriptor_;

@@ -58,6 +58,14 @@ Task<Status> SimulatedFile::sync() {
       });
 }
 
+Task<Status> SimulatedFile::write_and_sync(uint64_t offset, Buffer data, size_t piece_size) {
+  for (size_t position = 0; position < data.size(); position += piece_size) {
+    const Buffer piece = data.slice(position, std::min(piece_size, data.size() - position));
+    VARVE_CO_RETURN_IF_ERROR(co_await write(offset + position, piece, Durability::unsynced));
+  }
+  co_return co_await sync();
+}
+
 Task<Status> SimulatedFile::resize(uint64_t size, bool may_shrink) {
   return disk_.submit([&disk = disk_, contents = contents_, size, may_shrink](bool) {
     VARVE_RETURN_IF_ERROR(disk.check_space(*contents, size));

@@ -113,7 +113,7 @@ Task<Status> Compactor::copy_live_objects(PackId pack_id, CompactionResult& resu
     CommitSet commits;
     for (size_t index = 0; index < batch.size(); ++index) {
       const Location& source = batch[index].location;
-      if (table_.is_live(source)) writer_.relocate(std::move(*objects[index]), source, commits);
+      if (table_.is_live(source)) writer_.relocate(*objects[index], source, commits);
     }
     // Until the copies are durable, the victim holds the only ones.
     if (!is_rule_enforced("store.delete_pack_after_copies_are_durable")) continue;

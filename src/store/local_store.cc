@@ -27,6 +27,8 @@ Status validate_options(const LocalStoreOptions& options) {
        "0 < max_commit_size <= 32 MiB"},
       {options.max_io_size > 0 && options.max_io_size % io_alignment == 0,
        "max_io_size is a positive multiple of 4096"},
+      {options.max_urgent_write_size > 0 && options.max_urgent_write_size % io_alignment == 0,
+       "max_urgent_write_size is a positive multiple of 4096"},
       {std::has_single_bit(options.index_shard_count) &&
            options.index_shard_count <= partition_count,
        "index_shard_count is a power of two up to 4096"},
@@ -87,7 +89,7 @@ struct LocalStore::Components {
   }
 
   Task<Status> put_slice(std::span<EncodedObject> objects, ObjectClass object_class,
-                         CommitSet& commits);
+                         Urgency urgency, CommitSet& commits);
   Task<Status> get_slice(std::span<const Hash> hashes,
                          std::span<std::optional<EncodedObject>> objects);
   Task<Status> drop_slice(std::span<const Hash> hashes, GcEpoch epoch,
@@ -114,19 +116,16 @@ struct LocalStore::Components {
 };
 
 Task<Status> LocalStore::Components::put_slice(std::span<EncodedObject> objects,
-                                               ObjectClass object_class, CommitSet& commits) {
+                                               ObjectClass object_class, Urgency urgency,
+                                               CommitSet& commits) {
   co_await writer.wait_for_capacity();
   const Status index_status = co_await index_writer.wait_for_capacity();
   std::vector<Hash> hashes;
   hashes.reserve(objects.size());
-  for (const EncodedObject& object : objects) {
-    VARVE_CO_RETURN_IF_ERROR(validate_object(object));
-    hashes.push_back(object.hash);
-  }
+  for (const EncodedObject& object : objects) hashes.push_back(object.hash);
   VARVE_CO_ASSIGN_OR_RETURN(const auto locations, co_await index_reader.find(hashes));
   uint64_t new_bytes = 0;
   for (size_t index = 0; index < objects.size(); ++index) {
-    writer.prefetch(hashes[index]);
     if (!locations[index]) new_bytes += objects[index].bytes.size() + object_overhead;
   }
   if (new_bytes > 0) {
@@ -134,10 +133,12 @@ Task<Status> LocalStore::Components::put_slice(std::span<EncodedObject> objects,
     VARVE_CO_RETURN_IF_ERROR(space.check_admission(object_class, new_bytes));
   }
   for (size_t index = 0; index < objects.size(); ++index) {
+    // The checksum brings the bytes into the first-level cache, from which append copies them.
+    VARVE_CO_RETURN_IF_ERROR(validate_object(objects[index]));
     if (locations[index]) {
       table.mark(*locations[index]);
     } else {
-      writer.append(std::move(objects[index]), commits);
+      writer.append(objects[index], urgency, commits);
     }
   }
   co_return Status();
@@ -248,12 +249,14 @@ LocalStore::LocalStore(std::unique_ptr<Components> components)
 LocalStore::~LocalStore() = default;
 
 Task<Status> LocalStore::put(std::vector<EncodedObject> objects, ObjectClass object_class,
-                             GcEpoch epoch) {
+                             GcEpoch epoch, Urgency urgency) {
   observe_epoch(epoch);
   CommitSet commits;
   VARVE_CO_RETURN_IF_ERROR(co_await for_each_slice(objects, [&](auto slice, size_t /*first*/) {
-    return components_->put_slice(slice, object_class, commits);
+    return components_->put_slice(slice, object_class, urgency, commits);
   }));
+  // The connection can now receive into the same buffer again, which is still in the cache.
+  objects.clear();
   co_return co_await commits.wait_until_durable();
 }
 

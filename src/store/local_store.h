@@ -26,7 +26,8 @@ class LocalStore {
 
   // Succeeds when every object is durable and marked. Returns kInvalidArgument for a wrong size or
   // checksum, and kResourceExhausted if an absent object does not fit the space for object_class.
-  Task<Status> put(std::vector<EncodedObject> objects, ObjectClass object_class, GcEpoch epoch);
+  Task<Status> put(std::vector<EncodedObject> objects, ObjectClass object_class, GcEpoch epoch,
+                   Urgency urgency = Urgency::urgent);
   // Returns which objects are present, and marks those.
   Task<Result<std::vector<bool>>> probe(std::vector<Hash> hashes, GcEpoch epoch);
   // Returns the checksum-verified stored forms, in order, and nullopt for each absent object. A

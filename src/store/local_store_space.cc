@@ -24,7 +24,7 @@ uint64_t SpaceManager::get_target_ballast_size() const {
 uint64_t SpaceManager::get_reserved_bytes(ObjectClass object_class, uint64_t capacity_bytes) const {
   return compute_reserve_size(options_.compaction_reserve, capacity_bytes) +
          capacity_bytes / capacity_per_index_byte / options_.index_shard_count +
-         (object_class == ObjectClass::block
+         (object_class != ObjectClass::metadata
               ? compute_reserve_size(options_.metadata_reserve, capacity_bytes)
               : 0);
 }

@@ -31,9 +31,14 @@ struct LocalStoreOptions {
   uint64_t min_pack_size = 8 * mebibyte;
   uint64_t max_pack_size = 256 * mebibyte;
   // The bytes that share one sync.
-  uint64_t max_commit_size = 4 * mebibyte;
+  uint64_t max_commit_size = 8 * mebibyte;
+  // A commit of deferrable objects starts this long after the previous one, or when it is half
+  // full. A sync costs as much processor time as hundreds of objects, and delays the log's syncs.
+  Duration deferred_commit_interval = 20ms;
   // Bounds one write or coalesced read, and so the delay that it causes to the log's syncs.
   uint64_t max_io_size = mebibyte;
+  // Bounds one write of a commit that is mostly urgent. Devices take larger writes faster.
+  uint64_t max_urgent_write_size = 4 * mebibyte;
   // A put waits while this many bytes are queued for writing.
   uint64_t max_queued_bytes = 32 * mebibyte;
   // Must be well below the limit on open files. Reopening a pack costs several times a read.
@@ -54,6 +59,9 @@ struct LocalStoreOptions {
   // How long after a drop its effect is saved and its space reclaimed.
   Duration cleanup_delay = 10s;
 };
+
+// Whether a put may wait to share its sync with later ones.
+enum class Urgency : uint8_t { deferrable, urgent };
 
 // Random; replaced whenever the store opens with a directory that is empty or not its own.
 enum class StoreId : uint64_t {};

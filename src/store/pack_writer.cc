@@ -9,8 +9,7 @@ namespace varve {
 
 namespace {
 
-// Bounds the time for which publishing a commit occupies the event loop.
-constexpr size_t max_commit_object_count = 2048;
+constexpr size_t max_spare_buffer_count = 2;
 constexpr uint64_t min_pack_count = 32;
 
 }  // namespace
@@ -31,20 +30,30 @@ void PackWriter::start(PackId next_pack_id) {
   tasks_.spawn(run_commits());
 }
 
-void PackWriter::append(EncodedObject object, CommitSet& commits) {
-  const Commit*& commit = queued_puts_[object.hash];
-  if (commit == nullptr) commit = &enqueue({.object = std::move(object)});
+void PackWriter::append(const EncodedObject& object, Urgency urgency, CommitSet& commits) {
+  Commit* commit = find_queued_put(object.hash);
+  if (commit == nullptr) {
+    commit = &enqueue(object);
+    commit->put_hashes.insert({&commit->extent->get_entries().back().hash});
+  }
+  if (urgency == Urgency::urgent)
+    commit->urgent_byte_count += object.bytes.size() + object_overhead;
   commits.add(commit->number, commit->outcome);
+  if (is_commit_due()) has_due_commit_.notify_all();
 }
 
-void PackWriter::relocate(EncodedObject object, const Location& source, CommitSet& commits) {
-  const Commit& commit = enqueue({.object = std::move(object), .source = source});
+void PackWriter::relocate(const EncodedObject& object, const Location& source, CommitSet& commits) {
+  Commit& commit = enqueue(object);
+  commit.sources.resize(commit.extent->get_entries().size());
+  commit.sources.back() = source;
   commits.add(commit.number, commit.outcome);
+  if (is_commit_due()) has_due_commit_.notify_all();
 }
 
 Task<Status> PackWriter::rotate_pack() {
   Commit& commit = add_commit();
   commit.accepts_objects = false;
+  has_due_commit_.notify_all();
   return commit.outcome.wait_for_value();
 }
 
@@ -57,43 +66,71 @@ uint64_t PackWriter::get_target_pack_size() const {
                     options_.max_pack_size);
 }
 
+PackWriter::Commit* PackWriter::find_queued_put(const Hash& hash) {
+  for (Commit& commit : commits_) {
+    if (commit.put_hashes.contains({&hash})) return &commit;
+  }
+  return nullptr;
+}
+
 PackWriter::Commit& PackWriter::add_commit() {
   has_commits_.notify_all();
   return commits_.emplace_back(Commit{.number = next_commit_number_++});
 }
 
-PackWriter::Commit& PackWriter::enqueue(QueuedObject queued) {
-  Commit& commit =
-      commits_.empty() || !commits_.back().accepts_objects ? add_commit() : commits_.back();
-  const uint64_t byte_count = queued.object.bytes.size() + object_overhead;
-  commit.objects.push_back(std::move(queued));
-  commit.byte_count += byte_count;
-  queued_bytes_ += byte_count;
-  commit.accepts_objects = commit.byte_count < options_.max_commit_size &&
-                           commit.objects.size() < max_commit_object_count;
+PackWriter::Commit& PackWriter::enqueue(const EncodedObject& object) {
+  if (commits_.empty() || !commits_.back().accepts_objects ||
+      !commits_.back().extent->has_room(object)) {
+    Buffer buffer;
+    if (!spare_buffers_.empty()) {
+      buffer = std::move(spare_buffers_.back());
+      spare_buffers_.pop_back();
+    }
+    Commit& commit = add_commit();
+    commit.extent.emplace(std::max(options_.max_commit_size, get_record_size(object.bytes.size())),
+                          std::move(buffer));
+    commit.put_hashes.reserve(ExtentBuilder::max_object_count);
+  }
+  Commit& commit = commits_.back();
+  commit.extent->add_object(object);
+  commit.byte_count += object.bytes.size() + object_overhead;
+  queued_bytes_ += object.bytes.size() + object_overhead;
   return commit;
+}
+
+bool PackWriter::is_commit_due() const {
+  const Commit& commit = commits_.front();
+  // Compaction forms batches and limits its rate by itself.
+  return commits_.size() > 1 || !commit.extent || commit.urgent_byte_count > 0 ||
+         !commit.sources.empty() || commit.byte_count >= options_.max_commit_size / 2;
 }
 
 Task<> PackWriter::run_commits() {
   prometheus::Counter& written_bytes =
       get_counter("varve_store_pack_written_bytes_total", "Bytes appended to packs.");
+  Scheduler& scheduler = Scheduler::get_current();
+  MonotonicTime deferral_deadline;
   while (true) {
     while (commits_.empty()) co_await has_commits_.wait();
-    co_await Scheduler::get_current().wait_for_end_of_turn();
+    co_await scheduler.wait_for_end_of_turn();
+    if (!is_commit_due() && scheduler.get_monotonic_time() < deferral_deadline) {
+      co_await has_due_commit_.wait_until(deferral_deadline);
+      co_await scheduler.wait_for_end_of_turn();
+    }
+    deferral_deadline = scheduler.get_monotonic_time() + options_.deferred_commit_interval;
     Commit& commit = commits_.front();
     commit.accepts_objects = false;
     const Status status = co_await execute_commit(commit);
-    for (const QueuedObject& queued : commit.objects) prefetch(queued.object.hash);
-    for (const QueuedObject& queued : commit.objects) {
-      if (!queued.source) queued_puts_.erase(queued.object.hash);
-    }
     if (status.ok()) written_bytes.Increment(commit.byte_count);
+    if (commit.extent && spare_buffers_.size() < max_spare_buffer_count) {
+      spare_buffers_.push_back(commit.extent->take_buffer());
+    }
     queued_bytes_ -= commit.byte_count;
     commit.outcome.set_value(status);
     commits_.pop_front();
     has_capacity_.notify_all();
     if (pack_ && (pack_->size >= get_target_pack_size() ||
-                  pack_->entries.size() + max_commit_object_count > max_pack_object_count ||
+                  pack_->entries.size() + ExtentBuilder::max_object_count > max_pack_object_count ||
                   Runtime::get_current().should_inject_fault("store.seal_pack_early"))) {
       // The objects are durable without a footer, and the next commit reports a failed device.
       (co_await seal_pack()).IgnoreError();
@@ -101,65 +138,38 @@ Task<> PackWriter::run_commits() {
   }
 }
 
-Task<Status> PackWriter::execute_commit(const Commit& commit) {
+Task<Status> PackWriter::execute_commit(Commit& commit) {
   VARVE_CO_RETURN_IF_ERROR(files_.get_device_status());
-  if (commit.objects.empty()) {
+  if (!commit.extent) {
     if (pack_) VARVE_CO_RETURN_IF_ERROR(ignore_full_device(co_await seal_pack()));
     co_return co_await create_pack();
   }
   if (!pack_) VARVE_CO_RETURN_IF_ERROR(co_await create_pack());
-  std::vector<PackEntry> entries;
-  entries.reserve(commit.objects.size());
-  uint64_t size = get_records_offset(commit.objects.size());
-  for (const auto& [object, source] : commit.objects) {
-    entries.push_back({object.hash, static_cast<uint32_t>(pack_->size + size),
-                       static_cast<uint32_t>(object.bytes.size())});
-    size += get_record_size(object.bytes.size());
-  }
-  ExtentHeader header = make_extent_header(ExtentKind::data, size);
+  ExtentHeader header = make_extent_header(ExtentKind::data);
   header.first_ordinal = pack_->entries.size();
-  const Status status = co_await write_extent(header, entries, commit);
+  const Buffer extent = commit.extent->finish(header);
+  const uint64_t piece_size = commit.urgent_byte_count > commit.byte_count / 2
+                                  ? options_.max_urgent_write_size
+                                  : options_.max_io_size;
+  // The sender deletes its log once the put is acknowledged.
+  Task<Status> write = is_rule_enforced("store.sync_before_acknowledging")
+                           ? pack_->file->write_and_sync(header.offset, extent, piece_size)
+                           : pack_->file->write(header.offset, extent, Durability::unsynced);
+  const Status status = files_.check_write(co_await write);
   if (!status.ok()) co_return co_await abandon_pack(status);
-  publish_objects(header, entries, commit);
+  publish_objects(header, commit);
   co_return Status();
 }
 
-ExtentHeader PackWriter::make_extent_header(ExtentKind kind, uint64_t unpadded_size) const {
+ExtentHeader PackWriter::make_extent_header(ExtentKind kind) const {
   return {.salt = files_.get_store_id(),
           .pack_id = pack_->pack_id,
           .kind = kind,
-          .offset = static_cast<uint32_t>(pack_->size),
-          .size = static_cast<uint32_t>(align_up(unpadded_size, io_alignment))};
+          .offset = static_cast<uint32_t>(pack_->size)};
 }
 
-Task<Status> PackWriter::write_extent(const ExtentHeader& header,
-                                      std::span<const PackEntry> entries, const Commit& commit) {
-  if (extent_buffer_.size() < header.size || !extent_buffer_.is_unique()) {
-    extent_buffer_ = Buffer::allocate_aligned(std::bit_ceil(header.size));
-  }
-  const Buffer extent = extent_buffer_.slice(0, header.size);
-  std::ranges::fill(extent.get_span().last(io_alignment), std::byte{0});
-  encode_extent_directory(header, entries, extent.get_span());
-  // Records are copied just before their piece is written, so the event loop runs in between.
-  size_t index = 0;
-  for (uint64_t position = 0; position < header.size; position += options_.max_io_size) {
-    const Buffer piece =
-        extent.slice(position, std::min(options_.max_io_size, header.size - position));
-    const uint64_t piece_end = header.offset + position + piece.size();
-    for (; index < entries.size() && entries[index].offset < piece_end; ++index) {
-      encode_record(commit.objects[index].object,
-                    extent.data() + (entries[index].offset - header.offset));
-    }
-    VARVE_CO_RETURN_IF_ERROR(files_.check_write(
-        co_await pack_->file->write(header.offset + position, piece, Durability::unsynced)));
-  }
-  // The sender deletes its log once the put is acknowledged.
-  if (!is_rule_enforced("store.sync_before_acknowledging")) co_return Status();
-  co_return files_.check_write(co_await pack_->file->sync());
-}
-
-void PackWriter::publish_objects(const ExtentHeader& header, std::span<const PackEntry> entries,
-                                 const Commit& commit) {
+void PackWriter::publish_objects(const ExtentHeader& header, const Commit& commit) {
+  const std::span<const PackEntry> entries = commit.extent->get_entries();
   pack_->size += header.size;
   pack_->entries.insert(pack_->entries.end(), entries.begin(), entries.end());
   newest_object_count_ = pack_->entries.size();
@@ -171,7 +181,8 @@ void PackWriter::publish_objects(const ExtentHeader& header, std::span<const Pac
     const PackEntry& entry = entries[index];
     const Location location{pack_->pack_id, header.first_ordinal + index, entry.offset,
                             entry.stored_size};
-    const std::optional<Location>& source = commit.objects[index].source;
+    const std::optional<Location> source =
+        index < commit.sources.size() ? commit.sources[index] : std::nullopt;
     if (!source) {
       table_.mark(location);
     } else if (table_.is_live(*source)) {
@@ -200,12 +211,13 @@ Task<Status> PackWriter::create_pack() {
 
 Task<Status> PackWriter::seal_pack() {
   if (!pack_->entries.empty()) {
-    const ExtentHeader header =
-        make_extent_header(ExtentKind::footer, get_records_offset(pack_->entries.size()));
-    const Buffer footer = Buffer::allocate_zeroed(header.size);
+    ExtentHeader header = make_extent_header(ExtentKind::footer);
+    header.size = align_up(get_records_offset(pack_->entries.size()), io_alignment);
+    const Buffer footer = Buffer::allocate_aligned(header.size);
+    std::ranges::fill(footer, std::byte{0});
     encode_extent_directory(header, pack_->entries, footer.get_span());
-    Status status = co_await files_.write_padded(*pack_->file, header.offset, footer);
-    if (status.ok()) status = files_.check_write(co_await pack_->file->sync());
+    const Status status = files_.check_write(
+        co_await pack_->file->write_and_sync(header.offset, footer, options_.max_io_size));
     if (!status.ok()) co_return co_await abandon_pack(status);
     files_.consume_space(pack_->directory_index, header.size);
     table_.extend_pack(pack_->pack_id, {}, pack_->size + header.size);

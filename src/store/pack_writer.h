@@ -1,9 +1,10 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <deque>
 
+#include "store/extent_builder.h"
 #include "store/index_writer.h"
 
 namespace varve {
@@ -22,7 +23,8 @@ class CommitSet {
 
 // Appends objects to the open pack by group commit. An object enters the pack table and the index
 // only after its sync. One commit is in flight at a time, so only a pack's last extent can be torn.
-// A pack is never appended to after a restart or a failed write.
+// A pack is never appended to after a restart or a failed write. The next commits are assembled in
+// memory meanwhile.
 class PackWriter {
  public:
   PackWriter(const LocalStoreOptions& options, StoreFiles& files, PackTable& table,
@@ -33,15 +35,14 @@ class PackWriter {
   void start(PackId next_pack_id);
 
   // Queues object, unless a put of its hash is queued already. It is marked when it is durable.
-  void append(EncodedObject object, CommitSet& commits);
+  void append(const EncodedObject& object, Urgency urgency, CommitSet& commits);
   // Queues a copy of the object at source, which replaces source if that is still live then.
-  void relocate(EncodedObject object, const Location& source, CommitSet& commits);
+  void relocate(const EncodedObject& object, const Location& source, CommitSet& commits);
   // After the queued commits, closes the open pack and durably creates the next one.
   Task<Status> rotate_pack();
   Task<> wait_for_capacity();
 
-  void prefetch(const Hash& hash) const { queued_puts_.prefetch(hash); }
-  bool is_queued(const Hash& hash) const { return queued_puts_.contains(hash); }
+  bool is_queued(const Hash& hash) { return find_queued_put(hash) != nullptr; }
   uint64_t get_queued_bytes() const { return queued_bytes_; }
   uint64_t get_target_pack_size() const;
   // The newest pack file and its object count, so that file is deleted only after rotate_pack.
@@ -51,14 +52,23 @@ class PackWriter {
   PackId get_newest_pack() const { return newest_pack_; }
 
  private:
-  struct QueuedObject {
-    EncodedObject object;
-    std::optional<Location> source;
+  // Refers to a Hash that does not move, and compares by value.
+  struct HashReference {
+    bool operator==(const HashReference& other) const { return *hash == *other.hash; }
+    template <typename State>
+    friend State AbslHashValue(State state, const HashReference& reference) {
+      return State::combine(std::move(state), *reference.hash);
+    }
+
+    const Hash* hash;
   };
   struct Commit {
     uint64_t number = 0;
-    std::vector<QueuedObject> objects;  // Empty for rotate_pack.
+    std::optional<ExtentBuilder> extent;  // Empty for rotate_pack.
+    absl::flat_hash_set<HashReference> put_hashes;
+    std::vector<std::optional<Location>> sources;  // By entry, up to the last relocated one.
     uint64_t byte_count = 0;
+    uint64_t urgent_byte_count = 0;
     bool accepts_objects = true;
     Future<Status> outcome;
   };
@@ -70,15 +80,16 @@ class PackWriter {
     std::vector<PackEntry> entries;
   };
 
+  Commit* find_queued_put(const Hash& hash);
   Commit& add_commit();
-  Commit& enqueue(QueuedObject queued);
+  // Adds object to the last commit, or to a new one, and returns that.
+  Commit& enqueue(const EncodedObject& object);
+  // True if the first commit gains nothing from waiting for more objects, or may not wait.
+  bool is_commit_due() const;
   Task<> run_commits();
-  Task<Status> execute_commit(const Commit& commit);
-  ExtentHeader make_extent_header(ExtentKind kind, uint64_t unpadded_size) const;
-  Task<Status> write_extent(const ExtentHeader& header, std::span<const PackEntry> entries,
-                            const Commit& commit);
-  void publish_objects(const ExtentHeader& header, std::span<const PackEntry> entries,
-                       const Commit& commit);
+  Task<Status> execute_commit(Commit& commit);
+  ExtentHeader make_extent_header(ExtentKind kind) const;
+  void publish_objects(const ExtentHeader& header, const Commit& commit);
   Task<Status> create_pack();
   Task<Status> seal_pack();
   // Closes the open pack without a footer after write_status, an error, and returns an error.
@@ -93,12 +104,12 @@ class PackWriter {
   PackId newest_pack_{};
   uint32_t newest_object_count_ = 0;
   std::optional<OpenPack> pack_;
-  Buffer extent_buffer_;
+  std::vector<Buffer> spare_buffers_;
   uint64_t next_commit_number_ = 0;
   std::deque<Commit> commits_;
-  absl::flat_hash_map<Hash, const Commit*> queued_puts_;
   uint64_t queued_bytes_ = 0;
   Condition has_commits_;
+  Condition has_due_commit_;
   Condition has_capacity_;
   TaskGroup tasks_;
 };

@@ -29,11 +29,11 @@ void ProbePolicy::record_probe(const std::vector<bool>& is_present) {
 }
 
 PutOperation::PutOperation(Services services, std::span<const EncodedObject> objects,
-                           TrafficClass traffic_class, GcEpoch gc_epoch)
+                           ObjectClass object_class, GcEpoch gc_epoch)
     : services_(services),
       table_(services.placement.get_table()),
       objects_(objects),
-      traffic_class_(traffic_class),
+      object_class_(object_class),
       gc_epoch_(gc_epoch),
       states_(objects.size()),
       unstored_count_(objects.size()),
@@ -146,9 +146,14 @@ Task<> PutOperation::deliver_batch(NodeId id, std::vector<uint32_t> object_index
 
 Task<Status> PutOperation::transfer_objects(NodeId id, const std::vector<uint32_t>& object_indexes,
                                             uint64_t size) {
-  const StorePeers::Request request{id, traffic_class_, table_->version, gc_epoch_, [&] {
-                                      set_target_states(id, object_indexes, TargetState::late);
-                                    }};
+  const StorePeers::Request request{
+      .node_id = id,
+      .traffic_class =
+          object_class_ == ObjectClass::metadata ? TrafficClass::metadata : TrafficClass::block,
+      .table_version = table_->version,
+      .gc_epoch = gc_epoch_,
+      .handle_lateness = [&] { set_target_states(id, object_indexes, TargetState::late); },
+      .is_urgent = object_class_ == ObjectClass::urgent_block};
   std::vector<bool> is_present(object_indexes.size());
   if (services_.probe_policy.should_probe(size) ||
       services_.runtime.should_inject_fault("store.probe_first")) {

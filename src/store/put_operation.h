@@ -36,8 +36,8 @@ class PutOperation {
   };
 
   // objects outlives this operation.
-  PutOperation(Services services, std::span<const EncodedObject> objects,
-               TrafficClass traffic_class, GcEpoch gc_epoch);
+  PutOperation(Services services, std::span<const EncodedObject> objects, ObjectClass object_class,
+               GcEpoch gc_epoch);
 
   // Returns kFailedPrecondition if the table is stale, and kResourceExhausted or kUnavailable if an
   // object has run out of nodes. Call it once.
@@ -82,7 +82,7 @@ class PutOperation {
   Services services_;
   std::shared_ptr<const PartitionTable> table_;
   std::span<const EncodedObject> objects_;
-  TrafficClass traffic_class_;
+  ObjectClass object_class_;
   GcEpoch gc_epoch_;
   std::vector<ObjectState> states_;
   size_t unstored_count_;

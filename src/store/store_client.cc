@@ -43,13 +43,11 @@ StoreClient::StoreClient(NodeContext context, ObjectCache& cache, StoreClientOpt
 Task<Status> StoreClient::put(std::vector<EncodedObject> objects, ObjectClass object_class,
                               GcEpoch gc_epoch) {
   co_await remove_duplicates(context_.runtime, objects);
-  const TrafficClass traffic_class =
-      object_class == ObjectClass::block ? TrafficClass::block : TrafficClass::metadata;
   std::optional<MonotonicTime> deadline;
   while (true) {
     const TableVersion version = placement_.get_table()->version;
     PutOperation operation({context_.runtime, placement_, peers_, probe_policy_, options_}, objects,
-                           traffic_class, gc_epoch);
+                           object_class, gc_epoch);
     const Status status = co_await operation.run();
     if (status.ok() || absl::IsResourceExhausted(status)) co_return status;
     const MonotonicTime now = context_.runtime.get_monotonic_time();

@@ -18,8 +18,8 @@ struct StoreClientOptions {
   Duration retry_timeout = 3s;
   Duration retry_delay = 100ms;
 
-  uint64_t max_put_message_size = 256 * kibibyte;
-  uint64_t max_put_bytes_per_node = 4 * mebibyte;  // In flight.
+  uint64_t max_put_message_size = mebibyte;
+  uint64_t max_put_bytes_per_node = 8 * mebibyte;  // In flight; enough to fill a commit.
   uint64_t max_get_count_per_node = 1024;          // Objects in flight.
   // Puts probe first while at least this share of the probed objects is present.
   double min_duplicate_ratio_for_probing = 0.25;

@@ -107,6 +107,7 @@ Task<Result<Buffer>> StorePeers::exchange_messages(const Request& request, Metho
   // Without the epoch, a node that has not heard of a cycle yet would sweep the request's objects.
   const StoreRequestHeader header{
       .traffic_class = request.traffic_class,
+      .is_urgent = request.is_urgent,
       .table_version = request.table_version,
       .gc_epoch = is_rule_enforced("store.requests_carry_epoch") ? request.gc_epoch : GcEpoch{},
       .observed_progress = peer.progress,

@@ -19,6 +19,7 @@ class StorePeers {
     GcEpoch gc_epoch{};
     // Called once if the response is late; the request continues.
     std::function<void()> handle_lateness{};
+    bool is_urgent = false;
   };
 
   StorePeers(NodeContext context, PlacementView& placement, const StoreClientOptions& options);

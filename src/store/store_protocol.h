@@ -35,7 +35,8 @@ struct WriteProgress {
 struct StoreRequestHeader {
   uint8_t version = store_protocol_version;
   TrafficClass traffic_class = TrafficClass::block;
-  uint16_t reserved = 0;
+  uint8_t is_urgent = 0;  // A client's write awaits this put of blocks.
+  uint8_t reserved = 0;
   TableVersion table_version{};  // By which the request was routed.
   GcEpoch gc_epoch{};
   WriteProgress observed_progress;

@@ -35,8 +35,9 @@ Task<StoreService::WriteNumber> StoreService::wait_for_earlier_writes() {
 
 Task<Result<BufferChain>> StoreService::handle_request(PayloadHandler handler,
                                                        RpcRequest rpc_request) {
-  VARVE_CO_ASSIGN_OR_RETURN(const Request request,
+  VARVE_CO_ASSIGN_OR_RETURN(Request request,
                             parse_store_message<StoreRequestHeader>(rpc_request.body));
+  rpc_request.body = {};
   // A replacement can have the address of a removed node, and would then count as two copies.
   if (request.header.node_id != context_.node_id && is_rule_enforced("store.requests_name_node")) {
     co_return make_error(StatusCode::kUnavailable, "a request for node_id={} reached node_id={}",
@@ -63,8 +64,9 @@ Task<Result<BufferChain>> StoreService::handle_request(PayloadHandler handler,
   co_return encode_store_message(header, std::move(payload).value_or(BufferChain()));
 }
 
-Task<Result<BufferChain>> StoreService::put_objects(const Request& request) {
+Task<Result<BufferChain>> StoreService::put_objects(Request& request) {
   VARVE_CO_ASSIGN_OR_RETURN(std::vector<EncodedObject> objects, parse_object_list(request.payload));
+  request.payload = {};  // LocalStore::put releases the last references before it waits.
   const TrafficClass traffic_class = request.header.traffic_class;
   // The reserves are for folding acknowledged writes; what repair moves is already stored.
   if (traffic_class == TrafficClass::repair && store_.get_usage().is_full) {
@@ -76,13 +78,20 @@ Task<Result<BufferChain>> StoreService::put_objects(const Request& request) {
   const absl::Cleanup write_guard = [&] { end_write(number); };
   const ObjectClass object_class =
       traffic_class == TrafficClass::metadata ? ObjectClass::metadata : ObjectClass::block;
-  VARVE_CO_RETURN_IF_ERROR(
-      co_await store_.put(std::move(objects), object_class, request.header.gc_epoch));
+  VARVE_CO_RETURN_IF_ERROR(co_await store_.put(
+      std::move(objects), object_class, request.header.gc_epoch, get_urgency(request.header)));
   co_await publisher_.publish_mark_after_idle_period();
   co_return BufferChain();
 }
 
-Task<Result<BufferChain>> StoreService::probe_objects(const Request& request) {
+Urgency StoreService::get_urgency(const StoreRequestHeader& header) const {
+  // Metadata is put in short dependent steps, and repair defers only to other traffic.
+  const bool is_urgent = header.is_urgent != 0 || header.traffic_class == TrafficClass::metadata ||
+                         (header.traffic_class == TrafficClass::repair && !is_busy());
+  return is_urgent ? Urgency::urgent : Urgency::deferrable;
+}
+
+Task<Result<BufferChain>> StoreService::probe_objects(Request& request) {
   VARVE_CO_ASSIGN_OR_RETURN(std::vector<Hash> hashes,
                             parse_hash_list(request.payload, max_list_length));
   VARVE_CO_ASSIGN_OR_RETURN(const WriteNumber number, co_await begin_write(request, hashes));
@@ -92,7 +101,7 @@ Task<Result<BufferChain>> StoreService::probe_objects(const Request& request) {
   co_return BufferChain{encode_presence_list(is_present)};
 }
 
-Task<Result<BufferChain>> StoreService::get_objects(const Request& request) {
+Task<Result<BufferChain>> StoreService::get_objects(Request& request) {
   VARVE_CO_ASSIGN_OR_RETURN(std::vector<Hash> hashes,
                             parse_hash_list(request.payload, max_get_count));
   static prometheus::Counter& requested_objects = get_counter(

@@ -34,12 +34,13 @@ class StoreService {
 
  private:
   using Request = StoreMessage<StoreRequestHeader>;
-  using PayloadHandler = Task<Result<BufferChain>> (StoreService::*)(const Request&);
+  using PayloadHandler = Task<Result<BufferChain>> (StoreService::*)(Request&);
 
   Task<Result<BufferChain>> handle_request(PayloadHandler handler, RpcRequest rpc_request);
-  Task<Result<BufferChain>> put_objects(const Request& request);
-  Task<Result<BufferChain>> probe_objects(const Request& request);
-  Task<Result<BufferChain>> get_objects(const Request& request);
+  Task<Result<BufferChain>> put_objects(Request& request);
+  Urgency get_urgency(const StoreRequestHeader& header) const;
+  Task<Result<BufferChain>> probe_objects(Request& request);
+  Task<Result<BufferChain>> get_objects(Request& request);
   // Returns kFailedPrecondition if the table that routed the write is stale.
   Task<Result<WriteNumber>> begin_write(const Request& request, std::span<const Hash> hashes);
   Status check_routing(const Request& request, std::span<const Hash> hashes) const;

@@ -44,6 +44,14 @@ TEST_P(UringFileSystemTest, ReadsAnyRangeAndStopsAtTheEndOfTheFile) {
   EXPECT_TRUE(run(file->read(UINT64_MAX, 1)).value().empty());
 }
 
+TEST_P(UringFileSystemTest, WritesInPiecesAtTheGivenOffset) {
+  const auto file = create_file("data");
+  const Buffer data = create_random_buffer(7 * block_size);
+  ASSERT_OK(run(file->write_and_sync(block_size, data, 2 * block_size)));
+  EXPECT_TRUE(to_string_view(run(file->read(block_size, mebibyte)).value()) ==
+              to_string_view(data));
+}
+
 TEST_P(UringFileSystemTest, AllocateExtendsWithZerosAndNeverShrinks) {
   const auto file = create_file("data");
   ASSERT_OK(run(file->allocate(mebibyte)));

@@ -37,6 +37,7 @@ class StoreModel : public LocalStoreHarness {
     for (const auto& [number, version] : roots_) {
       EXPECT_TRUE(std::ranges::binary_search(hashes, get_numbered_object(number).hash));
     }
+    store->confirm_losses(store->take_loss_report().loss_count);  // Releases the loss marker.
     ASSERT_OK(sweep({}));
     ASSERT_OK(compact());
     simulator.run_for(1s);
@@ -122,7 +123,8 @@ class StoreModel : public LocalStoreHarness {
     for (size_t index = 0; index < numbers.size(); ++index) {
       if (!is_present[index]) objects.push_back(get_numbered_object(numbers[index]));
     }
-    Task<Status> put_task = store->put(std::move(objects), ObjectClass::block, start_epoch);
+    Task<Status> put_task =
+        store->put(std::move(objects), ObjectClass::block, start_epoch, Urgency::deferrable);
     if (random_.draw_bool(0.05)) {
       std::ignore =
           co_await run_with_timeout(random_.draw_duration({0ms, 1ms}), std::move(put_task));

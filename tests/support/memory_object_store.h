@@ -28,7 +28,7 @@ class MemoryObjectStore : public ObjectStore {
   Task<Status> put(std::vector<EncodedObject> encoded_objects, ObjectClass object_class,
                    GcEpoch gc_epoch) override {
     VARVE_CO_RETURN_IF_ERROR(co_await begin_call(CallKind::put));
-    if (rejects_blocks && object_class == ObjectClass::block) {
+    if (rejects_blocks && object_class != ObjectClass::metadata) {
       co_return make_error(StatusCode::kResourceExhausted, "the store is full");
     }
     ++counters.put_call_count;
