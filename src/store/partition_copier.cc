@@ -106,18 +106,26 @@ Task<Result<PartitionCopier::BatchOutcome>> PartitionCopier::send_missing_object
     if (!is_present[index]) missing_hashes.push_back(hashes[index]);
   }
   BatchOutcome outcome;
-  for (const auto slice : split_into_slices(std::span(missing_hashes), max_get_count)) {
-    VARVE_CO_ASSIGN_OR_RETURN(auto objects,
+  // Each put costs the receiver a sync, so it combines the objects of several reads.
+  std::vector<EncodedObject> objects;
+  uint64_t size = 0;
+  for (std::span<const Hash> rest = missing_hashes; !rest.empty();) {
+    const std::span<const Hash> slice = rest.first(std::min(rest.size(), max_get_count));
+    rest = rest.subspan(slice.size());
+    VARVE_CO_ASSIGN_OR_RETURN(auto found_objects,
                               co_await store_.get(std::vector(slice.begin(), slice.end())));
-    uint64_t size = 0;
     for (size_t index = 0; index < slice.size(); ++index) {
-      if (!objects[index]) outcome.skipped_hashes.push_back(slice[index]);
-      if (objects[index]) size += objects[index]->bytes.size();
+      if (!found_objects[index]) {
+        outcome.skipped_hashes.push_back(slice[index]);
+        continue;
+      }
+      size += found_objects[index]->bytes.size();
+      objects.push_back(*std::move(found_objects[index]));
     }
-    VARVE_CO_RETURN_IF_ERROR(
-        co_await peers_.put(request, collect_present_objects(std::move(objects))));
+    if (size < options_.peers.max_put_message_size && !rest.empty()) continue;
+    VARVE_CO_RETURN_IF_ERROR(co_await peers_.put(request, std::exchange(objects, {})));
     sent_bytes_ += size;
-    repaired_bytes.Increment(static_cast<double>(size));
+    repaired_bytes.Increment(static_cast<double>(std::exchange(size, 0)));
   }
   outcome.sent_object_count = missing_hashes.size() - outcome.skipped_hashes.size();
   co_return outcome;
