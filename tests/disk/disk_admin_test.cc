@@ -274,5 +274,17 @@ TEST_F(DiskAdminTest, IopsLimitPacesRequests) {
   EXPECT_NEAR((cluster_.get_wall_time() - start_time) / 1.0s, 1.9, 0.05);
 }
 
+// An image takes more mutations than comparisons, and etcd limits both.
+TEST(ImageCreationTest, ManyConcurrentCreationsFitEtcdTransactions) {
+  DiskCluster cluster;
+  cluster.get_etcd().get_options().latency = {50ms, 50ms};
+  const auto create_image = [&](size_t index) -> Task<Status> {
+    NewDisk image = DiskCluster::make_new_disk(fmt::to_string(index), test_disk_size);
+    image.is_image = true;
+    co_return (co_await cluster.get_admin().create_disk(std::move(image))).status();
+  };
+  EXPECT_OK(cluster.run_admin(run_with_timeout(20s, for_each_concurrently(200, 200, create_image))));
+}
+
 }  // namespace
 }  // namespace varve
