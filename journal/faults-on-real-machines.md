@@ -35,7 +35,7 @@ have synchronized it, and each holder has its own order. It is a poor progress i
 **Unexplained in run 4.** One disk stalled for 44 s. The highest latencies came while a rolled-back node awaited repair and
 up to two others were cut off or paused in turn, so a read probably waited for a reachable copy; that was not confirmed. The last scrub
 found nothing corrupt but restored 38 of 3.8 million copies. Collection was sweeping at the time, so these may be garbage that
-one node had dropped before another; that was not confirmed either.
+one node had dropped before another; that was not confirmed either. The [independent check](independent-check.md#the-44-s-stall-and-the-38-restored-copies) examined both later.
 
 **Limits.** Nearly half of the planned wipes, rollbacks and long kills were skipped, because the other faults kept health
 from becoming `ok` in time. No etcd member was wiped. For the disks with short retention, only the last

@@ -30,18 +30,91 @@ damaged copy was not replaced although the health was `ok`: after a power loss, 
 It also missed that [an idle node's rollback](store-placement-and-repair.md#the-write-mark-of-an-idle-node) could go
 undetected; that fix, `be40311`, came after the last run below.
 
-## Found and not fixed
+`disk export` was slow on a huge sparse disk, and left a file after a signal; both are [fixed](command-timing.md).
+The limits that reading turned up are in [Guarantees](../docs/guarantees.md), under the promise that they limit.
 
-- io_uring can complete a write after its process has been killed and its directory lock released. If the device
-  holds such a write until the next process has recycled that log file, it damages one copy, which checksums detect.
-- A server thread checks its number of disks before an acquisition, and does not count those in flight. About 14,000
-  concurrent attaches to a thread that owns almost 10,000 disks would exceed the size of its table, and end the process.
-  Commit c53cc83 has since counted them; it has no test, which would need 20,000 disks.
-- Inherited payloads are not counted in the bound on unfolded bytes. A node that takes over several full streams
-  loads up to 512 MiB for each.
-- `disk export` asks for the allocation 1 GiB at a time, so an almost empty disk of 1 PiB was not done after 40 s.
-  A signal leaves its `.partial-PID` file behind. Both have since been fixed ([command timing](command-timing.md)).
-- The other limits that reading turned up are in [Guarantees](../docs/guarantees.md), under the promise that they limit.
+## Comparison with the specifications
+
+A second model, which had also written none of the code, read it against the [texts](#sources). None of the mismatches
+loses data or gives a wrong answer.
+
+| the text says | the code did | fix | test |
+|---|---|---|---|
+| etcd: after `compact_revision`, never watch from that revision again. | A stream watched for its fence from its record's revision. Once that was compacted, after 10 to 20 idle minutes, it sent ten watches and ten reads a second. The simulated etcd did not end such watches. | It watches from the revision of its last read. | `IdleStreamDoesNotPollEtcdAfterCompaction` |
+| etcd: at most 128 comparisons, and 128 operations in each branch. | Merged creations were bounded only by their comparisons. Once an image had a third key, 43 concurrent ones made a transaction that was refused and resent forever. | Both lists are bounded. | `ManyConcurrentCreationsFitEtcdTransactions` |
+| etcd: a compacted and a future revision are both `OutOfRange`. | Both were final, although the second only means that this member is stale. | The other members are asked. | `etcd_store_test.cc`, which now expects `kUnavailable` |
+| NBD: TLS 1.2 must be supported. | It required 1.3. | 1.2 with ECDHE and AEAD ciphers. | `test_nbd_speaks_each_tls_version_and_ends_with_close_notify` |
+| NBD: the server must shut TLS down after `NBD_CMD_DISC`. | It closed the socket, as did the relay. | Both send `close_notify`. | the same |
+| NBD: the option after a refused one must be parsed, and 32 MiB is no denial of service. | It closed after an option above 16 KiB. | The data is skipped. | `ContinuesAfterAnOversizedOption` |
+| NBD: no `NBD_REP_ERR_TLS_REQD` once TLS runs. | A relay whose own credential was refused sent it. | `NBD_REP_ERR_POLICY`. | none |
+| fsync(2): a new entry is durable only after its directory is synced. | The parent of a new data directory was not synced. | It is. | none; it needs a real power loss |
+| io_uring: a request that has started cannot be cancelled. | A killed process's writes could land after its lock was released. | [Below](#late-writes). | `RestartWaitsForOperationsInFlight` |
+
+Departures that stay: `NO_HOLE` reserves nothing, and a write to an allocated range can get `ENOSPC`, since every write
+takes new space. `NBD_REP_ERR_SHUTDOWN` also stands for an unavailable cluster. Between Varve's own processes, a
+connection is dropped without `NBD_OPT_ABORT` or `NBD_CMD_DISC`, and requests ignore the advertised minimum size.
+
+These were compared and agree:
+
+| | |
+|---|---|
+| NBD | every constant; client flags; each option's syntax and errors; state across `STARTTLS` and `SET_META_CONTEXT`; block sizes; command flags; error values; chunks; block status |
+| etcd | prefix ends; paging at one revision; `count` under `limit` and `min_mod_revision`; duplicate keys; which transactions go through Raft; a `NOSPACE` error for a transaction that was applied; omitted default fields; the gateway's response size |
+| io_uring | short transfers; `EINTR`, `EAGAIN`, `EBUSY`; overflow, and `EBADR` as fatal; `EALREADY`; buffers and descriptors held until completion; `DEFER_TASKRUN`'s single thread; a sync is submitted only after its writes have completed |
+| files | `O_DIRECT` alignment from `statx`; sync after `fallocate`; sync before `rename` and of the directory after it; no retry of a failed sync |
+
+## Known weaknesses
+
+Where a test is named below, or for the watch above, it was also run without its fix, and failed.
+
+### Late writes
+
+A process submitted 64 direct writes of 1 MiB and killed itself. In ten of ten runs the device still had 2 to 16 writes
+in flight when `waitpid` returned. The process's `flock` on the file was released 56 to 109 ms later, with none in
+flight: such a lock belongs to the open file, to which each request holds a reference. So every file is now opened with
+a shared lock, and a node takes each file's exclusive lock once before it starts. Registering one lock file with each
+ring would save that pass, but rests on the undocumented order of a ring's teardown.
+
+### Short rollbacks
+
+Detecting every rollback of the log would put etcd on the path of each write. It is cheaper to assume one: a holder that has
+restarted now counts as impaired until its segments are folded, which was already urgent. The store has no such cheap
+answer, because assuming a rollback means probing every object of the node. Recording the observed write marks in each
+fold's commit, or delaying folds until the marks are published, would close it, at 3 KB per commit with 200 nodes or 0.5 s
+per restore. Neither was built.
+
+### More than two losses
+
+`cluster accept-loss` ends a stream before its first missing batch. Three things made it more than that. A successor may
+have inherited the lost entries and added its own, so it is fenced first, and its entries after the gap are dropped.
+A gateway would resume and find acknowledged writes gone, so the disk's record fences earlier attachments. And on nodes
+with all roles the store is damaged too, so that a disk may be impossible to delete while it stops collection;
+`disk purge --damaged` removes the record without reading anything. A silent holder must be removed first: `lost` is not
+enough, because such a node can return.
+
+### Inherited entries
+
+One fold loaded every inherited payload. It now takes at most a quarter of the bound, inherited entries first, and shrinks
+like any other when collection overtakes it (`FoldsInheritedEntriesInBoundedPieces`). The limit on a stream's disks became
+an option, so that four disks test it (`ConcurrentAttachesStayWithinTheDiskLimitOfAStream`).
+
+### The 44 s stall and the 38 restored copies
+
+The record of [that run](faults-on-real-machines.md) was not at hand, so neither cause can be proved.
+
+| candidate for the stall | status |
+|---|---|
+| TCP doubles its retransmission interval during a partition, and the gateway kept a stalled connection whose owner answered pings. The simulator delivered held packets at once. With backoff, a partition of 13 s stalled a disk for 25.4 s; a second fault at that moment makes it 51 s. | Fixed: the gateway reconnects, within 3 s of the partition's end (`ResumesSoonAfterItsOwnPartitionEnds`). RPC connections already closed on silence. |
+| After a power loss of all servers, takeover needs every member that is not lost. One kept down costs the outage (up to 18 s) plus `lost_after` (30 s). | By design. |
+| With a rolled-back node unrepaired, a read waits for a paused or cut-off holder. | By design. |
+| Collection starved a fold in the same run, and admission waits for the fold. | Fixed then, and now also for inherited entries. |
+
+A scrub does restore garbage that one node has not swept, and nothing after the next complete cycle
+(`RestoresGarbageThatOneNodeHasNotSwept`, which changes no product code). Sweeps were running during that scrub.
+
+### The rare failure of `test_two_nodes_return_with_old_disks`
+
+It passed 150 of 150 runs on `a10eb4d`, four at a time on a loaded machine.
 
 ## Changed tests
 
@@ -92,8 +165,9 @@ expired entries only through reads.
 
 ## Sources
 
-- NBD's `doc/proto.md`: the sections on command flags, structured replies and request types were opened; the
-  handshake was compared from memory. `NO_HOLE` reserves no space, which departs from it and is documented.
-- etcd's and io_uring's behaviour was compared from memory: paging at a fixed revision, compaction, transaction
-  limits, ambiguous commits, short transfers, `EINTR` and `EAGAIN`, cancellation and queue overflow. The first open
-  item above is the only mismatch.
+- NBD: all of `doc/proto.md` in NetworkBlockDevice/nbd at `d420410`.
+- etcd at `v3.4.23`: the key-value and watch messages of `rpc.proto`; `limit.md`, `api_guarantees.md` and the start of
+  `api_grpc_gateway.md`; the handling of ranges, transactions, quotas and errors in `etcdserver`; `embed/serve.go`.
+- Debian 12's manual pages: the errors of io_uring_enter(2), io_uring_prep_cancel(3), io_uring_prep_fsync(3),
+  io_uring_prep_write(3), `NODROP` and `DEFER_TASKRUN` in io_uring_setup(2), flock(2), fsync(2), and `O_DIRECT` in open(2).
+  The sources of ext4 and XFS were not read: the code relies only on what these pages promise.

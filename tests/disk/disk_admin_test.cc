@@ -283,7 +283,8 @@ TEST(ImageCreationTest, ManyConcurrentCreationsFitEtcdTransactions) {
     image.is_image = true;
     co_return (co_await cluster.get_admin().create_disk(std::move(image))).status();
   };
-  EXPECT_OK(cluster.run_admin(run_with_timeout(20s, for_each_concurrently(200, 200, create_image))));
+  EXPECT_OK(
+      cluster.run_admin(run_with_timeout(20s, for_each_concurrently(200, 200, create_image))));
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include "gc/gc_cluster.h"
 #include "gc/gc_protocol.h"
 #include "runtime/combinators.h"
+#include "store/store_controller.h"
 #include "support/status_matchers.h"
 
 namespace varve {
@@ -152,6 +153,25 @@ TEST(GcEpochTest, AFoldThatAWholeCycleOvertakesPutsItsObjectsAgain) {
     if (!status.ok()) VARVE_RETURN_IF_ERROR(cluster.call(cluster.fold_disk(disk_id)));
     return cluster.verify_all_disks();
   });
+}
+
+// A count of restored copies is therefore no evidence of a lost one.
+TEST(GcScrubTest, RestoresGarbageThatOneNodeHasNotSwept) {
+  GcCluster cluster;
+  cluster.add_full_disk(100);
+  ASSERT_OK(cluster.call(cluster.delete_disk(cluster.add_full_disk(100))));
+  const auto count_restored_copies = [&] {
+    return cluster.call(scrub_store(cluster.get_client_node().get_context()))->restored_copy_count;
+  };
+  EXPECT_EQ(count_restored_copies(), 0);
+  cluster.get_store_host(NodeId{2}).pause();
+  ASSERT_OK(cluster.run_cycle());
+  cluster.get_store_host(NodeId{2}).resume();
+  cluster.run_for(10s);
+  EXPECT_GT(count_restored_copies(), 0);
+  ASSERT_OK(cluster.run_cycle());
+  EXPECT_EQ(count_restored_copies(), 0);
+  EXPECT_OK(cluster.verify_all_disks());
 }
 
 }  // namespace
