@@ -43,6 +43,7 @@ Node::Node(NodeOptions options, NodeEnvironment environment)
   if (!options_.record.store_address().empty()) store_loop_.emplace(*environment_.store_runtime);
   if (!options_.record.server_address().empty()) {
     for (Runtime* runtime : environment_.server_runtimes) server_loops_.emplace_back(*runtime);
+for (Runtime* runtime : environment_.upload_runtimes) upload_loops_.emplace_back(*runtime);
   }
   control_loop_.open_clients(environment_);
   control_loop_.get_tasks().spawn(start_node());
@@ -53,6 +54,7 @@ Node::~Node() {
   control_loop_.cancel_tasks();
   control_loop_.destroy_object(control_plane_);
   for (NodeLoop& loop : server_loops_) loop.cancel_tasks();
+for (NodeLoop& loop : upload_loops_) loop.cancel_tasks();
   if (!server_loops_.empty()) {
     server_loops_.front().destroy_object(nbd_server_);
     server_loops_.front().destroy_object(disk_service_);
@@ -138,22 +140,29 @@ Task<Status> Node::start_store_role() {
   co_return server.listen(options_.record.store_address());
 }
 
+// The client delegates its puts to upload_loop, unless that is null.
+Task<DiskService::Thread> Node::open_store_client(NodeLoop& loop, NodeLoop* upload_loop) {
+  const NodeContext context = co_await open_loop(loop);
+  if (log_loop_) {
+    context.rpc.add_local_server(options_.record.log_address(), log_loop_->get_rpc_server());
+  }
+  if (store_loop_) {
+    context.rpc.add_local_server(options_.record.store_address(), store_loop_->get_rpc_server());
+  }
+  StoreClient& store = loop.create_store_client(context, object_cache_, options_.store_client);
+  if (upload_loop != nullptr) store.delegate_puts(upload_loop->get_store_client(), upload_loop->get_tasks());
+  co_return DiskService::Thread{context, store};
+}
+
 Task<Status> Node::start_server_role() {
+  for (NodeLoop& loop : upload_loops_) {
+    co_await loop.call([this, &loop] { return open_store_client(loop, nullptr); });
+  }
   std::vector<Task<DiskService::Thread>> openings;
   openings.reserve(server_loops_.size());
   for (NodeLoop& loop : server_loops_) {
-    openings.push_back(loop.call([this, &loop]() -> Task<DiskService::Thread> {
-      const NodeContext context = co_await open_loop(loop);
-      if (log_loop_) {
-        context.rpc.add_local_server(options_.record.log_address(), log_loop_->get_rpc_server());
-      }
-      if (store_loop_) {
-        context.rpc.add_local_server(options_.record.store_address(),
-                                     store_loop_->get_rpc_server());
-      }
-      co_return DiskService::Thread{
-          context, loop.create_store_client(context, object_cache_, options_.store_client)};
-    }));
+    NodeLoop* const upload_loop = &upload_loops_[openings.size() % upload_loops_.size()];
+    openings.push_back(loop.call([this, &loop, upload_loop] { return open_store_client(loop, upload_loop); }));
   }
   const std::vector<DiskService::Thread> threads = co_await wait_for_all(std::move(openings));
   RpcServer& server = server_loops_.front().get_rpc_server();

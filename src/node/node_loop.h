@@ -61,7 +61,8 @@ class NodeLoop {
   MetaStore& get_meta() { return *meta_; }
   RpcClient& get_rpc_client() { return *rpc_client_; }
   RpcServer& get_rpc_server() { return *rpc_server_; }
-  Membership& get_membership() { return *membership_; }
+  StoreClient& get_store_client() { return *store_client_; }
+Membership& get_membership() { return *membership_; }
 
  private:
   Runtime& runtime_;

@@ -34,6 +34,8 @@ struct NodeEnvironment {
   Runtime* log_runtime = nullptr;         // Required for the log role.
   Runtime* store_runtime = nullptr;       // Required for the store role.
   std::vector<Runtime*> server_runtimes;  // At least one for the server role.
+  // At least one for the server role. They send the puts of the server threads.
+  std::vector<Runtime*> upload_runtimes;
   // Called once per role and server thread, on the loop that will own the result.
   MetaStoreFactory create_meta_store;
   const TlsContext* tls = nullptr;

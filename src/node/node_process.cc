@@ -19,6 +19,7 @@ namespace varve {
 namespace {
 
 constexpr uint64_t rusage_block_size = 512;
+constexpr uint32_t server_threads_per_upload_thread = 4;
 constexpr uint64_t min_log_capacity_bytes = 256 * mebibyte;
 
 // A node cycles hundreds of mebibytes of payloads per second through its heap. By default mimalloc
@@ -181,6 +182,9 @@ class NodeProcess {
     for (uint32_t index = 0; index < count; ++index) {
       VARVE_ASSIGN_OR_RETURN(environment.server_runtimes.emplace_back(),
                              start_loop(fmt::format("varve-server-{}", index)));
+    }
+    for (uint32_t index = 0; index * server_threads_per_upload_thread < count; ++index) {
+      VARVE_ASSIGN_OR_RETURN(environment.upload_runtimes.emplace_back(), start_loop(fmt::format("varve-upload-{}", index)));
     }
     return environment;
   }

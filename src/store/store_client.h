@@ -22,10 +22,18 @@ class StoreClient : public ObjectStore {
   bool is_full() const override;
   uint64_t estimate_headroom_per_node() const override;
 
+  // From now on, puts run on the loop of delegate as members of delegate_tasks, so that copying
+  // their bytes into sockets does not delay this loop. Cancelling such a put does not stop it.
+  void delegate_puts(StoreClient& delegate, TaskGroup& delegate_tasks) {
+    delegate_ = &delegate;
+    delegate_tasks_ = &delegate_tasks;
+  }
+
   // Returns once there is a partition table, without which every put fails.
   Task<> wait_for_table();
 
  private:
+  Task<Status> run_put(std::vector<EncodedObject> objects, ObjectClass object_class, GcEpoch gc_epoch);
   Task<Status> retain_slice(std::span<const Hash> hashes, GcEpoch gc_epoch);
   Task<std::vector<Hash>> find_unconfirmed_hashes(std::span<const Hash> hashes, GcEpoch gc_epoch);
   Task<Status> rewrite_objects(std::span<const Hash> hashes, GcEpoch gc_epoch);
@@ -38,7 +46,9 @@ class StoreClient : public ObjectStore {
   PlacementView placement_;
   StorePeers peers_;
   ObjectFetcher fetcher_;
-  TaskGroup tasks_;
+  StoreClient* delegate_ = nullptr;
+TaskGroup* delegate_tasks_ = nullptr;
+TaskGroup tasks_;
 };
 
 }  // namespace varve

@@ -36,6 +36,7 @@ class StorePeers {
   bool is_busy(NodeId id) { return get_peer(id).is_busy; }
   // The free space for blocks of a typical node, from recent responses; nullopt before the first.
   std::optional<uint64_t> get_headroom_bytes() const { return headroom_bytes_; }
+  void set_headroom_bytes(uint64_t headroom_bytes) { headroom_bytes_ = headroom_bytes; }
   // Keeps get_headroom_bytes current while no other request is sent. It never returns.
   Task<> poll_headroom();
 
