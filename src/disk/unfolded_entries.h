@@ -64,12 +64,14 @@ class UnfoldedEntries {
     SequenceNumber sequence{};
   };
 
-  void insert_extent(ByteRange range, SequenceNumber sequence);
+  void index_visible_entries();
+void insert_extent(ByteRange range, SequenceNumber sequence);
 
   SequenceNumber folded_sequence_;
   SequenceNumber visible_sequence_;
   std::deque<UnfoldedEntry> entries_;
-  // Disjoint extents, keyed by their end offset.
+  SequenceNumber indexed_sequence_ = folded_sequence_;
+  // Of the entries through indexed_sequence_: disjoint extents, keyed by their end offset.
   absl::btree_map<uint64_t, Extent> extents_;
 };
 

@@ -3,11 +3,6 @@
 #include "base/safety_rule.h"
 
 namespace varve {
-namespace {
-
-constexpr Duration min_watch_interval = 100ms;
-
-}  // namespace
 
 Task<Result<Revision>> StreamRecordWriter::commit(Transaction transaction,
                                                   std::function<void(StreamRecord&)> mutate) {
@@ -37,7 +32,7 @@ Task<Result<Revision>> StreamRecordWriter::commit(Transaction transaction,
   co_return result.revision;
 }
 
-Task<> StreamRecordWriter::wait_until_fenced() {
+Task<> StreamRecordWriter::wait_until_fenced(std::function<Task<>()> pause) {
   // The revision of an idle stream's record gets compacted, and a watch from it then ends at once.
   Revision seen_revision{};
   while (true) {
@@ -48,7 +43,7 @@ Task<> StreamRecordWriter::wait_until_fenced() {
       const auto record = parse_versioned<StreamRecord>(listing->entries.front());
       if (record.ok() && record->value.is_fenced()) co_return;
     }
-    co_await sleep_for(min_watch_interval);
+    co_await pause();
   }
 }
 

@@ -15,8 +15,8 @@ class StreamRecordWriter {
   // Returns kAborted if a comparison of transaction failed, or kFailedPrecondition if the stream is
   // fenced. It must not be cancelled unless this object is destroyed too.
   Task<Result<Revision>> commit(Transaction transaction, std::function<void(StreamRecord&)> mutate);
-  // Returns once a read, which may lag, shows the stream as fenced.
-  Task<> wait_until_fenced();
+  // Returns once a read, which may lag, shows the stream as fenced. Awaits pause between reads.
+  Task<> wait_until_fenced(std::function<Task<>()> pause);
 
   const StreamRecord& get_record() const { return record_.value; }
 

@@ -12,6 +12,7 @@ namespace varve {
 namespace {
 
 constexpr Duration creation_retry_interval = 50ms;
+constexpr Duration max_watch_pause = 10s;
 
 SegmentRecord create_segment(std::span<const SegmentMember> members, BatchNumber durable_through) {
   SegmentRecord segment;
@@ -106,7 +107,13 @@ Task<Result<Revision>> StreamWriter::update_record(Transaction transaction,
 }
 
 Task<> StreamWriter::watch_for_fence() {
-  co_await record_writer_.wait_until_fenced();
+  // Every fold commit ends the watch. While the log nodes answer, they report a takeover anyway.
+  co_await record_writer_.wait_until_fenced([this]() -> Task<> {
+    const MonotonicTime deadline = context_.runtime.get_monotonic_time() + max_watch_pause;
+    do {
+      co_await sleep_for(options_.lease_period);
+    } while (replicator_->has_lease() && context_.runtime.get_monotonic_time() < deadline);
+  });
   replicator_->mark_fenced();
 }
 
