@@ -16,6 +16,7 @@ namespace {
 constexpr size_t max_concurrent_disk_count = 32;
 constexpr Duration retry_delay = 200ms;
 constexpr size_t min_slice_concurrency = 2;
+constexpr Duration slice_period = 50ms;
 // Bounds the time over which a fold is spread.
 constexpr Duration max_paced_duration = 2s;
 }  // namespace
@@ -196,8 +197,17 @@ Duration StreamFolder::get_slice_interval(uint64_t slice_bytes) const {
 BlockUploader::Options StreamFolder::get_uploader_options() {
   // A slice is spread over all store nodes, so it grows with the cluster to keep messages large.
   const size_t node_count = stream_.context.membership.get_nodes().size();
+  // It also grows with the write rate, since each slice costs several wake-ups.
+  const Backlog& backlog = stream_.backlog;
+  const Duration age =
+      backlog.get_total_bytes() == 0
+          ? Duration{}
+          : stream_.context.runtime.get_monotonic_time() - backlog.get_oldest_time();
+  const size_t blocks_per_period =
+      backlog.get_total_bytes() / block_size / std::max<int64_t>(age / slice_period, 1);
   return {
-      .slice_block_count = std::clamp<size_t>(node_count * 32, 256, 1024),
+      .slice_block_count =
+          std::clamp<size_t>(std::max(node_count * 32, blocks_per_period), 256, 1024),
       .get_max_concurrency = std::bind_front(&StreamFolder::get_max_slice_concurrency, this),
       .get_slice_interval = std::bind_front(&StreamFolder::get_slice_interval, this),
       .report_progress =

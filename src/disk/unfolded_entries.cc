@@ -15,7 +15,8 @@ void UnfoldedEntries::append(UnfoldedEntry entry) {
 void UnfoldedEntries::make_visible(SequenceNumber sequence) {
   constexpr uint64_t max_unindexed_count = 1024;
   visible_sequence_ = std::max(visible_sequence_, sequence);
-  if (visible_sequence_ >= get_next(indexed_sequence_, max_unindexed_count)) index_visible_entries();
+  if (visible_sequence_ >= get_next(indexed_sequence_, max_unindexed_count))
+    index_visible_entries();
 }
 
 void UnfoldedEntries::index_visible_entries() {
@@ -44,9 +45,9 @@ void UnfoldedEntries::drop_folded(SequenceNumber sequence) {
                                                           std::min(folded_count, entries_.size())));
   folded_sequence_ = sequence;
   visible_sequence_ = std::max(visible_sequence_, sequence);
-indexed_sequence_ = std::max(indexed_sequence_, sequence);
+  indexed_sequence_ = std::max(indexed_sequence_, sequence);
 
-// Copying the survivors is faster than erasing most of a B-tree in place.
+  // Copying the survivors is faster than erasing most of a B-tree in place.
   absl::btree_map<uint64_t, Extent> remaining;
   for (const auto& extent : extents_) {
     if (extent.second.sequence > sequence) remaining.insert(remaining.end(), extent);
@@ -56,8 +57,8 @@ indexed_sequence_ = std::max(indexed_sequence_, sequence);
 
 std::vector<Patch> UnfoldedEntries::get_patches(ByteRange range, size_t max_count) {
   index_visible_entries();
-std::vector<Patch> patches;
-for (auto extent = extents_.upper_bound(range.begin);
+  std::vector<Patch> patches;
+  for (auto extent = extents_.upper_bound(range.begin);
        extent != extents_.end() && extent->second.begin < range.end && patches.size() < max_count;
        ++extent) {
     const UnfoldedEntry& entry = get_entry(extent->second.sequence);

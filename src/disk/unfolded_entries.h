@@ -65,7 +65,7 @@ class UnfoldedEntries {
   };
 
   void index_visible_entries();
-void insert_extent(ByteRange range, SequenceNumber sequence);
+  void insert_extent(ByteRange range, SequenceNumber sequence);
 
   SequenceNumber folded_sequence_;
   SequenceNumber visible_sequence_;

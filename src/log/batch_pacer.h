@@ -32,11 +32,12 @@ class BatchPacer {
     outstanding_count_ -= entry_count;
   }
 
-  // Returns when the unsent entries are due: after half of the log's usual_latency, within a third
-  // and the whole of max_delay. Precondition: there are some.
+  // Returns when the unsent entries are due: after the log's usual_latency, which lets the clients
+  // of the batch in flight join, within a quarter and the whole of max_delay. Precondition: there
+  // are some.
   MonotonicTime get_send_time(Duration usual_latency) const {
     if (unsent_count_ >= get_target_count()) return MonotonicTime::min();
-    return oldest_unsent_time_ + std::clamp(usual_latency / 2, max_delay_ / 3, max_delay_);
+    return oldest_unsent_time_ + std::clamp(usual_latency, max_delay_ / 4, max_delay_);
   }
 
   // Returns how long input may accumulate unread without making the batch late. It is zero unless
@@ -52,7 +53,7 @@ class BatchPacer {
   // Reads and acknowledgements wait too.
   static constexpr Duration max_input_delay = 500us;
 
-  size_t get_target_count() const { return static_cast<size_t>(usual_outstanding_count_ * 3 / 4); }
+  size_t get_target_count() const { return static_cast<size_t>(usual_outstanding_count_ * 9 / 10); }
 
   Duration max_delay_;
   size_t unsent_count_ = 0;

@@ -10,7 +10,7 @@ struct StreamOptions {
   // Bounds a batch, unless it has a single entry.
   uint64_t max_batch_size = 1 * mebibyte;
   // A batch that is not full waits at most this long for more entries; see BatchPacer.
-  Duration max_batch_delay = 4ms;
+  Duration max_batch_delay = 5ms;
   // A batch that is not full leaves only while fewer batches than this are in flight.
   size_t pipeline_depth = 8;
   // A full batch leaves while fewer bytes than this are in flight.

@@ -43,7 +43,7 @@ Node::Node(NodeOptions options, NodeEnvironment environment)
   if (!options_.record.store_address().empty()) store_loop_.emplace(*environment_.store_runtime);
   if (!options_.record.server_address().empty()) {
     for (Runtime* runtime : environment_.server_runtimes) server_loops_.emplace_back(*runtime);
-for (Runtime* runtime : environment_.upload_runtimes) upload_loops_.emplace_back(*runtime);
+    for (Runtime* runtime : environment_.upload_runtimes) upload_loops_.emplace_back(*runtime);
   }
   control_loop_.open_clients(environment_);
   control_loop_.get_tasks().spawn(start_node());
@@ -54,7 +54,7 @@ Node::~Node() {
   control_loop_.cancel_tasks();
   control_loop_.destroy_object(control_plane_);
   for (NodeLoop& loop : server_loops_) loop.cancel_tasks();
-for (NodeLoop& loop : upload_loops_) loop.cancel_tasks();
+  for (NodeLoop& loop : upload_loops_) loop.cancel_tasks();
   if (!server_loops_.empty()) {
     server_loops_.front().destroy_object(nbd_server_);
     server_loops_.front().destroy_object(disk_service_);
@@ -150,7 +150,8 @@ Task<DiskService::Thread> Node::open_store_client(NodeLoop& loop, NodeLoop* uplo
     context.rpc.add_local_server(options_.record.store_address(), store_loop_->get_rpc_server());
   }
   StoreClient& store = loop.create_store_client(context, object_cache_, options_.store_client);
-  if (upload_loop != nullptr) store.delegate_puts(upload_loop->get_store_client(), upload_loop->get_tasks());
+  if (upload_loop != nullptr)
+    store.delegate_puts(upload_loop->get_store_client(), upload_loop->get_tasks());
   co_return DiskService::Thread{context, store};
 }
 
@@ -162,7 +163,8 @@ Task<Status> Node::start_server_role() {
   openings.reserve(server_loops_.size());
   for (NodeLoop& loop : server_loops_) {
     NodeLoop* const upload_loop = &upload_loops_[openings.size() % upload_loops_.size()];
-    openings.push_back(loop.call([this, &loop, upload_loop] { return open_store_client(loop, upload_loop); }));
+    openings.push_back(
+        loop.call([this, &loop, upload_loop] { return open_store_client(loop, upload_loop); }));
   }
   const std::vector<DiskService::Thread> threads = co_await wait_for_all(std::move(openings));
   RpcServer& server = server_loops_.front().get_rpc_server();

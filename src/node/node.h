@@ -37,7 +37,7 @@ class Node {
   Task<Status> start_server_role();
   void start_control_plane();
   Task<NodeContext> open_loop(NodeLoop& loop);
-Task<DiskService::Thread> open_store_client(NodeLoop& loop, NodeLoop* upload_loop);
+  Task<DiskService::Thread> open_store_client(NodeLoop& loop, NodeLoop* upload_loop);
   Task<Result<admin::HelloResponse>> answer_hello();
   Task<Status> add_log_report(admin::NodeReport& report);
   Task<Status> add_server_report(admin::NodeReport& report);
@@ -55,7 +55,7 @@ Task<DiskService::Thread> open_store_client(NodeLoop& loop, NodeLoop* upload_loo
   std::optional<NodeLoop> log_loop_;
   std::optional<NodeLoop> store_loop_;
   std::deque<NodeLoop> upload_loops_;
-std::deque<NodeLoop> server_loops_;
+  std::deque<NodeLoop> server_loops_;
 
   std::unique_ptr<LogNode> log_node_;
   std::unique_ptr<StoreNode> store_node_;

@@ -62,7 +62,7 @@ class NodeLoop {
   RpcClient& get_rpc_client() { return *rpc_client_; }
   RpcServer& get_rpc_server() { return *rpc_server_; }
   StoreClient& get_store_client() { return *store_client_; }
-Membership& get_membership() { return *membership_; }
+  Membership& get_membership() { return *membership_; }
 
  private:
   Runtime& runtime_;

@@ -184,7 +184,8 @@ class NodeProcess {
                              start_loop(fmt::format("varve-server-{}", index)));
     }
     for (uint32_t index = 0; index * server_threads_per_upload_thread < count; ++index) {
-      VARVE_ASSIGN_OR_RETURN(environment.upload_runtimes.emplace_back(), start_loop(fmt::format("varve-upload-{}", index)));
+      VARVE_ASSIGN_OR_RETURN(environment.upload_runtimes.emplace_back(),
+                             start_loop(fmt::format("varve-upload-{}", index)));
     }
     return environment;
   }

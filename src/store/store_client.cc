@@ -43,9 +43,10 @@ StoreClient::StoreClient(NodeContext context, ObjectCache& cache, StoreClientOpt
 Task<Status> StoreClient::put(std::vector<EncodedObject> objects, ObjectClass object_class,
                               GcEpoch gc_epoch) {
   if (delegate_ == nullptr) co_return co_await run_put(std::move(objects), object_class, gc_epoch);
-  const auto [status, headroom_bytes] = co_await run_on(delegate_->context_.runtime, *delegate_tasks_,
-      [delegate = delegate_, objects = std::move(objects), object_class, gc_epoch]() mutable
-          -> Task<std::pair<Status, std::optional<uint64_t>>> {
+  const auto [status, headroom_bytes] = co_await run_on(
+      delegate_->context_.runtime, *delegate_tasks_,
+      [delegate = delegate_, objects = std::move(objects), object_class,
+       gc_epoch]() mutable -> Task<std::pair<Status, std::optional<uint64_t>>> {
         Status status = co_await delegate->run_put(std::move(objects), object_class, gc_epoch);
         co_return std::pair(std::move(status), delegate->peers_.get_headroom_bytes());
       });
@@ -54,7 +55,8 @@ Task<Status> StoreClient::put(std::vector<EncodedObject> objects, ObjectClass ob
   co_return status;
 }
 
-Task<Status> StoreClient::run_put(std::vector<EncodedObject> objects, ObjectClass object_class, GcEpoch gc_epoch) {
+Task<Status> StoreClient::run_put(std::vector<EncodedObject> objects, ObjectClass object_class,
+                                  GcEpoch gc_epoch) {
   co_await remove_duplicates(context_.runtime, objects);
   std::optional<MonotonicTime> deadline;
   while (true) {

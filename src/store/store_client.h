@@ -33,7 +33,8 @@ class StoreClient : public ObjectStore {
   Task<> wait_for_table();
 
  private:
-  Task<Status> run_put(std::vector<EncodedObject> objects, ObjectClass object_class, GcEpoch gc_epoch);
+  Task<Status> run_put(std::vector<EncodedObject> objects, ObjectClass object_class,
+                       GcEpoch gc_epoch);
   Task<Status> retain_slice(std::span<const Hash> hashes, GcEpoch gc_epoch);
   Task<std::vector<Hash>> find_unconfirmed_hashes(std::span<const Hash> hashes, GcEpoch gc_epoch);
   Task<Status> rewrite_objects(std::span<const Hash> hashes, GcEpoch gc_epoch);
@@ -47,8 +48,8 @@ class StoreClient : public ObjectStore {
   StorePeers peers_;
   ObjectFetcher fetcher_;
   StoreClient* delegate_ = nullptr;
-TaskGroup* delegate_tasks_ = nullptr;
-TaskGroup tasks_;
+  TaskGroup* delegate_tasks_ = nullptr;
+  TaskGroup tasks_;
 };
 
 }  // namespace varve

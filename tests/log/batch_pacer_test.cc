@@ -21,33 +21,33 @@ void run_closed_loop(BatchPacer& pacer, size_t queue_depth) {
 }
 
 TEST(BatchPacerTest, SendsAtOnceAtQueueDepthOne) {
-  BatchPacer pacer(3ms);
+  BatchPacer pacer(4ms);
   run_closed_loop(pacer, 100);
   run_closed_loop(pacer, 1);
   append_entries(pacer, 1);
   EXPECT_EQ(pacer.get_send_time(log_latency), MonotonicTime::min());
 }
 
-TEST(BatchPacerTest, WaitsForThreeQuartersOfTheUsualEntries) {
-  BatchPacer pacer(3ms);
+TEST(BatchPacerTest, WaitsForNineTenthsOfTheUsualEntries) {
+  BatchPacer pacer(4ms);
   run_closed_loop(pacer, 42);
   append_entries(pacer, 1);
-  append_entries(pacer, 29, start_time + 100us);
+  append_entries(pacer, 35, start_time + 100us);
   EXPECT_EQ(pacer.get_send_time(log_latency), start_time + 1ms);
   append_entries(pacer, 1, start_time + 200us);
   EXPECT_EQ(pacer.get_send_time(log_latency), MonotonicTime::min());
 }
 
 TEST(BatchPacerTest, BoundsTheDelayWhenTheLogIsSlow) {
-  BatchPacer pacer(3ms);
+  BatchPacer pacer(4ms);
   run_closed_loop(pacer, 40);
   append_entries(pacer, 1);
-  EXPECT_EQ(pacer.get_send_time(4ms), start_time + 2ms);
-  EXPECT_EQ(pacer.get_send_time(1s), start_time + 3ms);
+  EXPECT_EQ(pacer.get_send_time(2ms), start_time + 2ms);
+  EXPECT_EQ(pacer.get_send_time(1s), start_time + 4ms);
 }
 
 TEST(BatchPacerTest, OnlyTheFirstWriteAfterABurstWaits) {
-  BatchPacer pacer(3ms);
+  BatchPacer pacer(4ms);
   run_closed_loop(pacer, 100);
   append_entries(pacer, 1);
   pacer.record_send(1, pacer.get_send_time(log_latency));
@@ -57,12 +57,12 @@ TEST(BatchPacerTest, OnlyTheFirstWriteAfterABurstWaits) {
 }
 
 TEST(BatchPacerTest, DelaysInputOnlyWhileSeveralEntriesAreExpected) {
-  BatchPacer pacer(3ms);
+  BatchPacer pacer(4ms);
   run_closed_loop(pacer, 42);
   EXPECT_EQ(pacer.get_input_delay(), 0us);
   append_entries(pacer, 10);
   EXPECT_NEAR(pacer.get_input_delay() / 1us, 200, 1);
-  append_entries(pacer, 20);
+  append_entries(pacer, 25);
   EXPECT_EQ(pacer.get_input_delay(), 0us);
 }
 

@@ -75,7 +75,7 @@ void NodeCluster::start_node_if_stopped(Host& host) {
       .control_runtime = control_runtime,
       .log_runtime = &host.add_runtime(),
       .store_runtime = &host.add_runtime(),
-.upload_runtimes = {&host.add_runtime()},
+      .upload_runtimes = {&host.add_runtime()},
       .create_meta_store = [this, &host] { return get_etcd().create_client(host); }};
   for (size_t count = get_random().draw_one_of({1, 1, 2}); count > 0; --count) {
     environment.server_runtimes.push_back(&host.add_runtime());
