@@ -6,6 +6,7 @@ import os
 import subprocess
 import time
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from comparison.system import DISK_COUNT, DISK_SIZE_MIB, Deployment, System, run_command
@@ -101,6 +102,13 @@ class CephSystem(System):
         self._run_tool("ceph-osd", "--id", osd_id, "--mkfs", "--osd-uuid", osd_uuid)
         self._start_daemon("ceph-osd", osd_id)
 
+    def _set_osd_flag(self, flag: str) -> None:
+        self._run_tool("ceph", "osd", "set", flag)
+
+    def _create_image(self, index: int) -> None:
+        self._run_tool("rbd", "create", f"rbd/disk{index}", "--size", f"{DISK_SIZE_MIB}M",
+                       "--image-feature", "layering")
+
     def _wait_until_clean(self) -> None:
         for _ in range(300):
             groups = json.loads(self._run_tool("ceph", "status", "--format", "json"))["pgmap"]
@@ -120,16 +128,15 @@ class CephSystem(System):
         self._run_tool("ceph-mon", "--id", "a", "--mkfs", "--monmap", monitor_map)
         self._start_daemon("ceph-mon", "a")
         self._start_daemon("ceph-mgr", "a")
-        for flag in ("noscrub", "nodeep-scrub"):
-            self._run_tool("ceph", "osd", "set", flag)
-        for osd_id in range(OSD_COUNT):
-            self._start_osd(osd_id)
+        with ThreadPoolExecutor() as pool:
+            flags = pool.map(self._set_osd_flag, ("noscrub", "nodeep-scrub"))
+            list(pool.map(self._start_osd, range(OSD_COUNT)))
+            list(flags)
         self._run_tool("ceph", "osd", "pool", "create", "rbd", PLACEMENT_GROUP_COUNT)
         self._wait_until_clean()
         self._run_tool("rbd", "pool", "init", "rbd")
-        for index in range(DISK_COUNT):
-            self._run_tool("rbd", "create", f"rbd/disk{index}", "--size", f"{DISK_SIZE_MIB}M",
-                           "--image-feature", "layering")
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(self._create_image, range(DISK_COUNT)))
         return Deployment(
             server_pids=[daemon.pid for daemon in self._daemons],
             fio_options_per_disk=[

@@ -5,6 +5,7 @@ from pathlib import Path
 from matplotlib import pyplot  # type: ignore[import]
 
 Point = tuple[float, float]
+MAX_MARKED_POINT_COUNT = 20
 
 
 def save_plot(path: Path, x_label: str, panels: dict[str, dict[str, list[Point]]]) -> None:
@@ -14,7 +15,8 @@ def save_plot(path: Path, x_label: str, panels: dict[str, dict[str, list[Point]]
                                         layout="constrained")
     for axes, (y_label, curves) in zip(axes_grid[0], panels.items()):
         for name, points in curves.items():
-            axes.plot(*zip(*points), marker=".", linewidth=1, label=name)
+            marker = "." if len(points) <= MAX_MARKED_POINT_COUNT else ""
+            axes.plot(*zip(*points), marker=marker, linewidth=1, label=name)
         axes.set(xlabel=x_label, ylabel=y_label, yscale="log")
         axes.yaxis.set_major_formatter("{x:g}")
         axes.grid()
