@@ -21,6 +21,8 @@ constexpr size_t max_window_chunk_count = 8192;
 constexpr Duration attach_timeout = 10s;
 constexpr Duration request_timeout = 30s;
 constexpr size_t max_failure_count = 10;
+// One server thread fetches and verifies fewer blocks than the client can write.
+constexpr size_t max_export_connection_count = 4;
 
 using ExtentList = std::vector<AllocationExtent>;
 
@@ -48,6 +50,11 @@ struct Window {
   bool is_full() const {
     return byte_count >= max_window_bytes || chunks.size() >= max_window_chunk_count;
   }
+  // Parts are contiguous, so that a server's read-ahead serves its own requests.
+  std::span<const Chunk> get_part(size_t part_index, size_t part_count) const {
+    return {chunks.begin() + chunks.size() * part_index / part_count,
+            chunks.begin() + chunks.size() * (part_index + 1) / part_count};
+  }
   size_t get_concurrency() const {
     return std::min(max_concurrent_chunk_count, max_concurrent_bytes / largest_chunk_size);
   }
@@ -63,6 +70,8 @@ struct CopyEndpoints {
   std::function<Task<Result<ExtentList>>(NbdClient&, uint64_t offset)> get_allocation;
   std::function<Task<Result<Buffer>>(NbdClient&, uint64_t offset, uint32_t length)> read;
   std::function<Task<Status>(NbdClient&, uint64_t offset, Buffer data)> write;
+  // Above one only for a read-only export, which any server can serve.
+  size_t max_connection_count = 1;
 };
 
 // Copies the chunks that hold data, window by window. Repeating a window is harmless.
@@ -80,7 +89,7 @@ class DiskCopy {
     label_ = std::move(label);
     for (size_t attempt_index = 0, failure_count = 0;; ++attempt_index) {
       const uint64_t start_offset = copied_offset_;
-      const Status status = co_await copy_through(addresses_[attempt_index % addresses_.size()]);
+      const Status status = co_await copy_remainder(attempt_index);
       if (status.ok()) co_return size_;
       failure_count = copied_offset_ > start_offset ? 1 : failure_count + 1;
       if (!is_transient_error(status)) co_return status;
@@ -93,25 +102,48 @@ class DiskCopy {
   }
 
  private:
-  Task<Status> copy_through(std::string address) {
+  using Clients = std::vector<std::unique_ptr<NbdClient>>;
+
+  Task<Status> add_client(Clients& clients, size_t address_index) {
+    const std::string& address = addresses_[address_index % addresses_.size()];
     VARVE_CO_ASSIGN_OR_RETURN(
-        const std::unique_ptr<NbdClient> client,
+        std::unique_ptr<NbdClient> client,
         co_await run_with_timeout(attach_timeout, NbdClient::connect(session_.runtime, address,
                                                                      export_name_, session_.tls)));
-    size_ = client->get_info().size_bytes;
+    clients.push_back(std::move(client));
+    co_return Status();
+  }
+
+  // A small copy uses one connection. So does a retry, which then depends on one server only.
+  Task<Status> copy_remainder(size_t attempt_index) {
+    const size_t max_client_count =
+        attempt_index == 0 ? std::min(endpoints_.max_connection_count, addresses_.size()) : 1;
+    Clients clients;
+    VARVE_CO_RETURN_IF_ERROR(co_await add_client(clients, attempt_index));
+    size_ = clients.front()->get_info().size_bytes;
     ProgressLine progress(label_, size_);
     progress.add_completed_bytes(copied_offset_);
     while (copied_offset_ < size_) {
-      VARVE_CO_ASSIGN_OR_RETURN(const Window window, co_await plan_window(*client));
-      VARVE_CO_RETURN_IF_ERROR(co_await for_each_concurrently(
-          window.chunks.size(), window.get_concurrency(), [&](size_t index) {
-            const auto [offset, length] = window.chunks[index];
-            return run_with_timeout(request_timeout, copy_chunk(*client, offset, length));
+      VARVE_CO_ASSIGN_OR_RETURN(const Window window, co_await plan_window(*clients.front()));
+      while (window.is_full() && clients.size() < max_client_count)
+        VARVE_CO_RETURN_IF_ERROR(co_await add_client(clients, clients.size()));
+      VARVE_CO_RETURN_IF_ERROR(
+          co_await for_each_concurrently(clients.size(), clients.size(), [&](size_t index) {
+            return copy_chunks(*clients[index], window.get_part(index, clients.size()),
+                               window.get_concurrency());
           }));
       progress.add_completed_bytes(window.end_offset - copied_offset_);
       copied_offset_ = window.end_offset;
     }
     co_return Status();
+  }
+
+  Task<Status> copy_chunks(NbdClient& client, std::span<const Window::Chunk> chunks,
+                           size_t concurrency) {
+    co_return co_await for_each_concurrently(chunks.size(), concurrency, [&](size_t index) {
+      const auto [offset, length] = chunks[index];
+      return run_with_timeout(request_timeout, copy_chunk(client, offset, length));
+    });
   }
 
   Task<Result<Window>> plan_window(NbdClient& client) {
@@ -211,10 +243,12 @@ Task<Result<ExportSummary>> export_disk(Session& session, admin::Version version
   const auto write_file = [&](NbdClient&, uint64_t offset, Buffer data) -> Task<Status> {
     co_return file.write_at(offset, data);
   };
-  DiskCopy copy(
-      session, list_nbd_addresses(session, disk),
-      fmt::format("{}@{}", version.name(), resolved.sequence()),
-      {.get_allocation = read_nbd_allocation, .read = &NbdClient::read, .write = write_file});
+  DiskCopy copy(session, list_nbd_addresses(session, disk),
+                fmt::format("{}@{}", version.name(), resolved.sequence()),
+                {.get_allocation = read_nbd_allocation,
+                 .read = &NbdClient::read,
+                 .write = write_file,
+                 .max_connection_count = max_export_connection_count});
   VARVE_CO_ASSIGN_OR_RETURN(const uint64_t size, co_await copy.copy_all("Exporting"));
   // Each connection finds the disk by its name.
   VARVE_CO_ASSIGN_OR_RETURN(const auto final_disk,
