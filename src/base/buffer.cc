@@ -5,20 +5,27 @@
 #include <algorithm>
 #include <new>
 
+#include "base/units.h"
+
 namespace varve {
 
 Buffer Buffer::allocate(size_t size) {
+  // With its Storage, a block would take the allocator's next size class, of 5,120 bytes.
+  const bool is_detached = size == block_size;
   Buffer buffer;
-  buffer.storage_ = new (::operator new(sizeof(Storage) + size)) Storage;
-  buffer.data_ = reinterpret_cast<std::byte*>(buffer.storage_ + 1);
+  buffer.storage_ = new (::operator new(sizeof(Storage) + (is_detached ? 0 : size))) Storage;
+  if (is_detached) buffer.storage_->detached_data = ::operator new(size);
+  buffer.data_ = is_detached ? static_cast<std::byte*>(buffer.storage_->detached_data)
+                             : reinterpret_cast<std::byte*>(buffer.storage_ + 1);
   buffer.size_ = size;
   return buffer;
 }
 
 Buffer Buffer::allocate_aligned(size_t size) {
   Buffer buffer = allocate(0);
-  buffer.storage_->aligned_data = ::operator new(size, std::align_val_t{direct_io_alignment});
-  buffer.data_ = static_cast<std::byte*>(buffer.storage_->aligned_data);
+  buffer.storage_->is_aligned = true;
+  buffer.storage_->detached_data = ::operator new(size, std::align_val_t{direct_io_alignment});
+  buffer.data_ = static_cast<std::byte*>(buffer.storage_->detached_data);
   buffer.size_ = size;
   return buffer;
 }
@@ -37,8 +44,10 @@ Buffer Buffer::copy_from(ByteSpan bytes) {
 
 void Buffer::release_storage() {
   if (storage_->reference_count.fetch_sub(1, std::memory_order_acq_rel) != 1) return;
-  if (storage_->aligned_data != nullptr) {
-    ::operator delete(storage_->aligned_data, std::align_val_t{direct_io_alignment});
+  if (storage_->is_aligned) {
+    ::operator delete(storage_->detached_data, std::align_val_t{direct_io_alignment});
+  } else if (storage_->detached_data != nullptr) {
+    ::operator delete(storage_->detached_data);
   }
   ::operator delete(storage_);
 }

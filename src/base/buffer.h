@@ -78,7 +78,8 @@ class Buffer {
  private:
   struct alignas(16) Storage {
     std::atomic<uint32_t> reference_count = 1;
-    void* aligned_data = nullptr;  // Null if the data follows this struct.
+    bool is_aligned = false;
+    void* detached_data = nullptr;  // Null if the data follows this struct.
   };
 
   void swap(Buffer& other) noexcept {
