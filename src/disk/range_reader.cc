@@ -109,7 +109,7 @@ Task<Status> prefetch_range(ObjectStore& store, const BlockMap& block_map, ByteR
       std::vector<Hash> hashes,
       co_await block_map.get_hashes(range.get_first_block(), range.get_block_count()));
   std::erase(hashes, Hash{});
-  co_return (co_await store.get_many(std::move(hashes), CachePolicy::prefetch)).status();
+  co_return co_await store.prefetch(std::move(hashes));
 }
 
 }  // namespace varve

@@ -9,7 +9,9 @@ namespace varve {
 namespace {
 constexpr uint64_t min_sequential_bytes = 128 * kibibyte;
 constexpr uint64_t max_read_ahead_bytes = 8 * mebibyte;
-constexpr size_t max_read_ahead_task_count = 4;
+constexpr size_t max_read_ahead_task_count = 16;
+// A read stops waiting for a read-ahead after this long, since another block may be delaying it.
+constexpr Duration read_ahead_timeout = 50ms;
 constexpr Duration retry_delay = 100ms;
 constexpr int max_missing_object_count = 10;
 
@@ -52,7 +54,22 @@ Task<Result<T>> ReadingAttachment::retry_request(
 Task<Result<BufferChain>> ReadingAttachment::read(uint64_t offset, uint32_t length) {
   count_read();
   if (check_range(offset, length).ok()) start_read_ahead(ByteRange::from_length(offset, length));
+  if (!read_ahead_ranges_.empty()) return read_after_read_ahead(offset, length);
   return retry_request(&ReadingAttachment::try_read, offset, length);
+}
+
+// One wait costs far less than joining the fetch of each block.
+Task<Result<BufferChain>> ReadingAttachment::read_after_read_ahead(uint64_t offset,
+                                                                   uint32_t length) {
+  const auto overlaps_read = [&](ByteRange range) {
+    return range.begin < offset + length && offset < range.end;
+  };
+  const MonotonicTime deadline = Scheduler::get_current().get_monotonic_time() + read_ahead_timeout;
+  bool has_time_left = true;
+  while (has_time_left && std::ranges::any_of(read_ahead_ranges_, overlaps_read)) {
+    has_time_left = co_await has_read_ahead_ended_.wait_until(deadline);
+  }
+  co_return co_await retry_request(&ReadingAttachment::try_read, offset, length);
 }
 
 std::optional<Buffer> ReadingAttachment::try_read_cached(uint64_t offset, uint32_t length) {
@@ -78,7 +95,8 @@ Task<Result<std::vector<AllocationExtent>>> ReadingAttachment::get_allocation(ui
 
 Task<Status> ReadingAttachment::prefetch(uint64_t offset, uint64_t length) {
   VARVE_CO_RETURN_IF_ERROR(check_range(offset, length));
-  co_await read_ahead(ByteRange::from_length(offset, std::min(length, max_read_ahead_bytes)));
+  const ByteRange range = ByteRange::from_length(offset, std::min(length, max_read_ahead_bytes));
+  (co_await prefetch_range(store_, get_block_map(), range)).IgnoreError();
   co_return Status();
 }
 
@@ -101,8 +119,11 @@ void ReadingAttachment::start_read_ahead(ByteRange range) {
 }
 
 Task<> ReadingAttachment::read_ahead(ByteRange range) {
+  const auto position = read_ahead_ranges_.insert(read_ahead_ranges_.end(), range);
   // A failure only leaves the range uncached; the read that needs it reports the error.
   (co_await prefetch_range(store_, get_block_map(), range)).IgnoreError();
+  read_ahead_ranges_.erase(position);
+  has_read_ahead_ended_.notify_all();
 }
 
 }  // namespace varve

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <list>
+
 #include "disk/range_reader.h"
 #include "runtime/task_group.h"
 
@@ -35,6 +37,7 @@ class ReadingAttachment : public Attachment {
   template <typename T>
   Task<Result<T>> retry_request(Task<Result<T>> (ReadingAttachment::*attempt)(ByteRange),
                                 uint64_t offset, uint64_t length);
+  Task<Result<BufferChain>> read_after_read_ahead(uint64_t offset, uint32_t length);
   void start_read_ahead(ByteRange range);
   Task<> read_ahead(ByteRange range);
 
@@ -43,6 +46,8 @@ class ReadingAttachment : public Attachment {
   // The latest run of adjacent reads, and how far it has been prefetched.
   ByteRange sequential_range_;
   uint64_t read_ahead_end_ = 0;
+  std::list<ByteRange> read_ahead_ranges_;  // One per task.
+  Condition has_read_ahead_ended_;
   // These tasks use the subclass only before their first suspension.
   TaskGroup read_ahead_tasks_;
 };

@@ -167,6 +167,12 @@ Task<Status> Node::start_server_role() {
         loop.call([this, &loop, upload_loop] { return open_store_client(loop, upload_loop); }));
   }
   const std::vector<DiskService::Thread> threads = co_await wait_for_all(std::move(openings));
+  // No loop uses its StoreClient before the DiskService has posted to it.
+  for (NodeLoop& loop : server_loops_) {
+    for (NodeLoop& other : server_loops_) {
+      if (&other != &loop) loop.get_store_client().add_sibling(other.get_store_client());
+    }
+  }
   RpcServer& server = server_loops_.front().get_rpc_server();
   disk_service_.emplace(threads, server, options_.disk);
   VARVE_CO_RETURN_IF_ERROR(server.listen(options_.record.server_address()));

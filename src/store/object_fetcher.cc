@@ -15,6 +15,8 @@ constexpr size_t max_slice_fetch_count = 512;
 // The local replica is preferred until it has this many more objects in flight than another.
 constexpr size_t local_load_allowance = 4;
 constexpr size_t max_read_repair_count = 16;
+constexpr size_t min_fetch_count_for_deferral = 32;
+constexpr Duration max_deferral = 400us;
 
 // Calls send with consecutive parts of elements that fit one get request, and clears elements.
 template <typename Element, typename Function>
@@ -31,7 +33,21 @@ void send_in_batches(std::vector<Element>& elements, Function send) {
 ObjectFetcher::ObjectFetcher(NodeContext context, PlacementView& placement, StorePeers& peers,
                              ObjectCache& cache, const StoreClientOptions& options)
     : context_(context), placement_(placement), peers_(peers), cache_(cache), options_(options) {
+  claim_listener_ = std::make_shared<ObjectCache::ClaimListener::element_type>(
+      [&runtime = context.runtime, self = std::weak_ptr(self_)](std::vector<Hash> hashes) {
+        runtime.post([self, hashes = std::move(hashes)] {
+          if (const auto fetcher = self.lock()) (*fetcher)->resume_fetches(hashes);
+        });
+      });
   tasks_.spawn(dispatch_fetches());
+}
+
+ObjectFetcher::~ObjectFetcher() {
+  for (const auto& [hash, fetch] : fetches_) {
+    if (fetch->has_claim) ended_claims_.push_back(hash);
+  }
+  std::ranges::sort(ended_claims_);  // The order of fetches_ is not reproducible.
+  release_ended_claims();
 }
 
 void ObjectFetcher::start_fetch(const Hash& hash, CachePolicy cache_policy,
@@ -39,12 +55,27 @@ void ObjectFetcher::start_fetch(const Hash& hash, CachePolicy cache_policy,
   std::shared_ptr<Fetch>& fetch = fetches_[hash];
   if (!fetch) {
     fetch = std::make_shared<Fetch>(Fetch{.hash = hash});
-    enqueue_fetch(fetch);
+    const bool needs_claim = cache_policy != CachePolicy::bypass;
+    fetch->has_claim = needs_claim && cache_.try_claim(hash, claim_listener_);
+    if (fetch->has_claim || !needs_claim) enqueue_fetch(fetch);
   }
   fetch->should_cache |= cache_policy != CachePolicy::bypass;
   fetch->is_used |= cache_policy != CachePolicy::prefetch;
   ++receiver->missing_count;
   fetch->receivers.emplace_back(std::move(receiver), index);
+}
+
+// The failure of another loop's fetch is never shared, since it may have begun before a put.
+void ObjectFetcher::resume_fetches(std::span<const Hash> released_hashes) {
+  for (const Hash& hash : released_hashes) {
+    std::shared_ptr<Fetch> fetch = fetches_.at(hash);
+    if (const std::optional<Buffer> contents = cache_.find(hash, fetch->is_used)) {
+      fetch->should_cache = false;
+      finish_fetch(*fetch, *contents);
+    } else {
+      enqueue_fetch(std::move(fetch));
+    }
+  }
 }
 
 void ObjectFetcher::enqueue_fetch(std::shared_ptr<Fetch> fetch) {
@@ -65,6 +96,7 @@ void ObjectFetcher::dispatch_slice() {
   FetchList unlocated_fetches;
   std::vector<NodeId> destinations;
   ++slice_number_;
+  const size_t queued_count = dispatch_queue_.size();
   for (size_t count = 0; count < max_slice_fetch_count && !dispatch_queue_.empty(); ++count) {
     std::shared_ptr<Fetch> fetch = std::move(dispatch_queue_.front());
     dispatch_queue_.pop_front();
@@ -88,6 +120,15 @@ void ObjectFetcher::dispatch_slice() {
   }
   send_in_batches(unlocated_fetches,
                   [&](FetchList batch) { tasks_.spawn(search_all_nodes(std::move(batch))); });
+  if (!destinations.empty()) defer_next_turn(queued_count, destinations.front());
+}
+
+// While small batches join many fetches in flight, letting events accumulate for a tenth of the
+// latency makes larger gets and replies, and saves wake-ups at both ends.
+void ObjectFetcher::defer_next_turn(size_t batch_size, NodeId destination) {
+  if (fetches_.size() < std::max(min_fetch_count_for_deferral, 4 * batch_size)) return;
+  const Duration delay = std::min(peers_.get_mean_read_latency(destination) / 10, max_deferral);
+  context_.runtime.defer_events_until(context_.runtime.get_monotonic_time() + delay);
 }
 
 ObjectFetcher::NodeRank ObjectFetcher::get_rank(NodeId id) {
@@ -206,12 +247,23 @@ Task<Status> ObjectFetcher::request_objects(StorePeers::Request request, const F
     if (!fetch->is_finished && !fetch->is_searching) fetch->lacking_nodes.push_back(id);
     if (is_present) ++index;
   }
+  release_ended_claims();
   co_return Status();
 }
 
-void ObjectFetcher::finish_fetch(Fetch& fetch, const Buffer& contents) {
+void ObjectFetcher::remove_fetch(Fetch& fetch) {
   fetch.is_finished = true;
   fetches_.erase(fetch.hash);
+  if (fetch.has_claim) ended_claims_.push_back(fetch.hash);
+}
+
+void ObjectFetcher::release_ended_claims() {
+  cache_.release_claims(ended_claims_);
+  ended_claims_.clear();
+}
+
+void ObjectFetcher::finish_fetch(Fetch& fetch, const Buffer& contents) {
+  remove_fetch(fetch);
   if (fetch.should_cache) cache_.insert(fetch.hash, contents, fetch.is_used);
   for (const auto& [receiver, index] : std::exchange(fetch.receivers, {})) {
     receiver->contents[index] = contents;
@@ -220,8 +272,8 @@ void ObjectFetcher::finish_fetch(Fetch& fetch, const Buffer& contents) {
 }
 
 void ObjectFetcher::fail_fetch(Fetch& fetch, const Status& error) {
-  fetch.is_finished = true;
-  fetches_.erase(fetch.hash);
+  remove_fetch(fetch);
+  release_ended_claims();
   size_t receiver_count = 0;
   for (const auto& [receiver, index] : std::exchange(fetch.receivers, {})) {
     --receiver->missing_count;

@@ -14,6 +14,7 @@ namespace varve {
 // Fetches and verifies objects. An object is requested from one owner, then from the next whenever
 // one is late or lacks it, and finally from every node. The requests of one turn are batched.
 // Invariant: at most one fetch per hash is in flight; it continues if its callers are cancelled.
+// A fetch that will be cached waits for another event loop that has claimed the same hash.
 // Thread: owned by one event loop.
 class ObjectFetcher {
  public:
@@ -27,6 +28,7 @@ class ObjectFetcher {
 
   ObjectFetcher(NodeContext context, PlacementView& placement, StorePeers& peers,
                 ObjectCache& cache, const StoreClientOptions& options);
+  ~ObjectFetcher();
 
   // Counts the object as missing until it is stored in receiver->contents[index].
   void start_fetch(const Hash& hash, CachePolicy cache_policy, std::shared_ptr<Receiver> receiver,
@@ -38,6 +40,7 @@ class ObjectFetcher {
     absl::InlinedVector<std::pair<std::shared_ptr<Receiver>, size_t>, 1> receivers;
     bool should_cache = false;
     bool is_used = false;  // Not only prefetched.
+    bool has_claim = false;
     bool is_finished = false;
     bool is_searching = false;
     size_t early_receiver_count = 0;  // Those that joined before the search began.
@@ -67,9 +70,11 @@ class ObjectFetcher {
     Condition has_changed;
   };
 
+  void resume_fetches(std::span<const Hash> released_hashes);
   void enqueue_fetch(std::shared_ptr<Fetch> fetch);
   Task<> dispatch_fetches();
   void dispatch_slice();
+  void defer_next_turn(size_t batch_size, NodeId destination);
   NodeRank get_rank(NodeId id);
   NodeId select_owner(const Fetch& fetch);
   Task<> ask_owner(NodeId id, FetchList fetches);
@@ -77,6 +82,8 @@ class ObjectFetcher {
   Task<Status> run_search_round(const FetchList& fetches);
   Task<> ask_during_search(NodeId id, const FetchList& fetches, SearchRound& round);
   Task<Status> request_objects(StorePeers::Request request, const FetchList& fetches);
+  void remove_fetch(Fetch& fetch);
+  void release_ended_claims();
   void finish_fetch(Fetch& fetch, const Buffer& contents);
   void fail_fetch(Fetch& fetch, const Status& error);
   void repair_lacking_owners(const Fetch& fetch, const EncodedObject& object);
@@ -88,6 +95,10 @@ class ObjectFetcher {
   ObjectCache& cache_;
   const StoreClientOptions& options_;
   absl::flat_hash_map<Hash, std::shared_ptr<Fetch>> fetches_;
+  // The callbacks that claim_listener_ posts can outlive this object.
+  std::shared_ptr<ObjectFetcher*> self_ = std::make_shared<ObjectFetcher*>(this);
+  ObjectCache::ClaimListener claim_listener_;
+  std::vector<Hash> ended_claims_;
   std::deque<std::shared_ptr<Fetch>> dispatch_queue_;
   absl::flat_hash_map<NodeId, NodeQueue> node_queues_;
   uint64_t slice_number_ = 0;

@@ -48,6 +48,10 @@ class ObjectStore {
   // kNotFound if every node answered and none has an object, and otherwise kUnavailable.
   virtual Task<Result<std::vector<Buffer>>> get_many(std::vector<Hash> hashes,
                                                      CachePolicy cache_policy) = 0;
+  // Loads the objects into the cache.
+  virtual Task<Status> prefetch(std::vector<Hash> hashes) {
+    co_return (co_await get_many(std::move(hashes), CachePolicy::prefetch)).status();
+  }
   // Returns the contents if that takes no I/O.
   virtual std::optional<Buffer> find_cached(const Hash& hash) = 0;
   // True while servers must refuse new writes, so that the reserve remains for folding the

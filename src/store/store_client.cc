@@ -14,6 +14,8 @@ namespace {
 constexpr size_t max_slice_hash_count = 1024;
 constexpr size_t max_retain_concurrency = 4;
 constexpr size_t max_rewrite_count = 128;
+// A smaller prefetch costs less than waking another event loop.
+constexpr size_t min_delegated_hash_count = 64;
 
 Task<> remove_duplicates(Runtime& runtime, std::vector<EncodedObject>& objects) {
   absl::flat_hash_set<Hash> hashes(objects.size());
@@ -154,7 +156,9 @@ Task<Result<std::vector<Buffer>>> StoreClient::get_many(std::vector<Hash> hashes
     if (index > 0 && index % max_slice_hash_count == 0) {
       co_await context_.runtime.wait_for_next_turn();
     }
-    if (std::optional<Buffer> contents = find_cached(hashes[index])) {
+    if (hashes[index].is_zero()) {
+      receiver->contents[index] = zero_block_;
+    } else if (auto contents = cache_.find(hashes[index], cache_policy != CachePolicy::prefetch)) {
       receiver->contents[index] = *std::move(contents);
     } else {
       fetcher_.start_fetch(hashes[index], cache_policy, receiver, index);
@@ -163,6 +167,17 @@ Task<Result<std::vector<Buffer>>> StoreClient::get_many(std::vector<Hash> hashes
   while (receiver->missing_count > 0 && receiver->status.ok()) co_await receiver->is_done.wait();
   VARVE_CO_RETURN_IF_ERROR(receiver->status);
   co_return std::move(receiver->contents);
+}
+
+Task<Status> StoreClient::prefetch(std::vector<Hash> hashes) {
+  const bool is_large = hashes.size() >= min_delegated_hash_count ||
+                        context_.runtime.should_inject_fault("store.delegate_small_prefetch");
+  if (siblings_.empty() || !is_large) return ObjectStore::prefetch(std::move(hashes));
+  StoreClient& sibling = *siblings_[delegated_prefetch_count_++ % siblings_.size()];
+  return run_on(sibling.context_.runtime, sibling.tasks_,
+                [&sibling, hashes = std::move(hashes)]() mutable {
+                  return sibling.ObjectStore::prefetch(std::move(hashes));
+                });
 }
 
 std::optional<Buffer> StoreClient::find_cached(const Hash& hash) {

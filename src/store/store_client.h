@@ -18,6 +18,7 @@ class StoreClient : public ObjectStore {
   Task<Status> retain(std::vector<Hash> hashes, GcEpoch gc_epoch) override;
   Task<Result<std::vector<Buffer>>> get_many(std::vector<Hash> hashes,
                                              CachePolicy cache_policy) override;
+  Task<Status> prefetch(std::vector<Hash> hashes) override;
   std::optional<Buffer> find_cached(const Hash& hash) override;
   bool is_full() const override;
   uint64_t estimate_headroom_per_node() const override;
@@ -31,6 +32,9 @@ class StoreClient : public ObjectStore {
 
   // Returns once there is a partition table, without which every put fails.
   Task<> wait_for_table();
+  // Lets sibling, which shares the cache from another event loop, perform large prefetches, so that
+  // one sequential reader uses several cores. No loop may run once sibling is destroyed.
+  void add_sibling(StoreClient& sibling) { siblings_.push_back(&sibling); }
 
  private:
   Task<Status> run_put(std::vector<EncodedObject> objects, ObjectClass object_class,
@@ -49,6 +53,8 @@ class StoreClient : public ObjectStore {
   ObjectFetcher fetcher_;
   StoreClient* delegate_ = nullptr;
   TaskGroup* delegate_tasks_ = nullptr;
+  std::vector<StoreClient*> siblings_;
+  size_t delegated_prefetch_count_ = 0;
   TaskGroup tasks_;
 };
 

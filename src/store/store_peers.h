@@ -34,6 +34,7 @@ class StorePeers {
   bool is_writable(NodeId id) const { return is_responsive(id, &Peer::writes); }
   bool is_readable(NodeId id) const { return is_writable(id) && is_responsive(id, &Peer::reads); }
   bool is_busy(NodeId id) { return get_peer(id).is_busy; }
+  Duration get_mean_read_latency(NodeId id) { return get_peer(id).reads.mean_latency; }
   // The free space for blocks of a typical node, from recent responses; nullopt before the first.
   std::optional<uint64_t> get_headroom_bytes() const { return headroom_bytes_; }
   void set_headroom_bytes(uint64_t headroom_bytes) { headroom_bytes_ = headroom_bytes; }

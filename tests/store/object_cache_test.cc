@@ -58,6 +58,49 @@ TEST(ObjectCacheTest, AdaptsToNewWorkingSet) {
   }
 }
 
+TEST(ObjectCacheTest, TakesFreeMemoryOnlyForReusedObjects) {
+  ObjectCache cache(256 * mebibyte);
+  constexpr uint64_t object_count = 64 * mebibyte / block_size;
+  EXPECT_EQ(count_hits(cache, 0, object_count), 0);
+  EXPECT_LT(cache.get_used_bytes(), 17 * mebibyte);
+  count_hits(cache, 0, object_count);
+  EXPECT_GT(count_hits(cache, 0, object_count), object_count * 95 / 100);
+  // The small queue has grown, so a second reader within that distance now hits.
+  EXPECT_EQ(count_hits(cache, object_count, object_count / 2), 0);
+  EXPECT_EQ(count_hits(cache, object_count, object_count / 2), object_count / 2);
+}
+
+TEST(ObjectCacheTest, KeepsPrefetchedObjectsUntilTheirFirstUse) {
+  ObjectCache cache(512 * mebibyte);
+  constexpr uint64_t object_count = 32 * mebibyte / block_size;
+  const Buffer contents = Buffer::allocate(block_size);
+  const auto get_hash = [](uint64_t number) { return compute_hash(get_object_bytes(number)); };
+  for (uint64_t number = 0; number < object_count; ++number) {
+    cache.insert(get_hash(number), contents, /*is_used=*/false);
+  }
+  for (uint64_t number = 0; number < object_count; ++number) {
+    ASSERT_TRUE(cache.find(get_hash(number)).has_value()) << "number=" << number;
+  }
+}
+
+TEST(ObjectCacheTest, NotifiesEachListenerOnceWhenClaimsAreReleased) {
+  ObjectCache cache(mebibyte);
+  std::vector<std::vector<Hash>> notifications;
+  const auto listener = std::make_shared<ObjectCache::ClaimListener::element_type>(
+      [&](std::vector<Hash> hashes) { notifications.push_back(std::move(hashes)); });
+  const std::vector<Hash> hashes{compute_hash(to_bytes("a")), compute_hash(to_bytes("b"))};
+  for (const Hash& hash : hashes) EXPECT_TRUE(cache.try_claim(hash, listener));
+  for (const Hash& hash : hashes) EXPECT_FALSE(cache.try_claim(hash, listener));
+  cache.insert(hashes[0], Buffer::copy_from(to_bytes("a")));
+  EXPECT_TRUE(notifications.empty());
+  cache.release_claims(hashes);
+  EXPECT_EQ(std::exchange(notifications, {}), std::vector<std::vector<Hash>>{hashes});
+
+  EXPECT_FALSE(cache.try_claim(hashes[0], listener));
+  EXPECT_TRUE(cache.try_claim(hashes[1], listener));
+  EXPECT_EQ(notifications, std::vector<std::vector<Hash>>{{hashes[0]}});
+}
+
 TEST(ObjectCacheTest, ZeroCapacityKeepsNothing) {
   ObjectCache cache(0);
   EXPECT_FALSE(read_object(cache, 1));

@@ -108,6 +108,85 @@ TEST(StoreClientTest, ConcurrentReadersShareOneFetchAndTheCache) {
   EXPECT_TRUE(client.find_cached(objects[0].hash).has_value());
 }
 
+// Two clients of the client node with one cache, like two of its server threads.
+struct ClientPair {
+  ClientPair(StoreCluster& cluster, uint64_t cache_bytes, StoreClientOptions options = {})
+      : node(cluster.get_client_node()),
+        cache(node.create_object<ObjectCache>(cache_bytes)),
+        first(node.create_object<std::optional<StoreClient>>(std::in_place, node.get_context(),
+                                                             cache, options)),
+        second(node.create_object<StoreClient>(node.get_context(), cache, options)) {
+    cluster.call(first->wait_for_table());
+    cluster.call(second.wait_for_table());
+  }
+
+  Task<Status> read_with_both(std::vector<Hash> hashes) {
+    co_return co_await for_each_concurrently(2, 2, [&](size_t index) -> Task<Status> {
+      StoreClient& client = index == 0 ? *first : second;
+      VARVE_CO_ASSIGN_OR_RETURN(const std::vector<Buffer> contents,
+                                co_await client.get_many(hashes, CachePolicy::retain));
+      EXPECT_EQ(collect_hashes(encode_objects(contents)), hashes);
+      co_return Status();
+    });
+  }
+
+  SimulatedNode& node;
+  ObjectCache& cache;
+  std::optional<StoreClient>& first;
+  StoreClient& second;
+};
+
+TEST(StoreClientTest, ClientsOfOneCacheShareFetchesUnlessItKeepsNothing) {
+  StoreCluster cluster;
+  const auto objects = cluster.create_objects(100);
+  ASSERT_OK(cluster.put(objects));
+  for (const auto& [cache_bytes, expected_count] : {std::pair{mebibyte, 100}, {0, 200}}) {
+    ClientPair clients(cluster, cache_bytes);
+    const double initial_count = get_fetched_object_count();
+    EXPECT_OK(cluster.call(clients.read_with_both(collect_hashes(objects))));
+    EXPECT_EQ(get_fetched_object_count() - initial_count, expected_count);
+  }
+}
+
+TEST(StoreClientTest, GetAfterPutDoesNotShareTheFailureOfAnotherClient) {
+  StoreCluster cluster;
+  ClientPair clients(cluster, mebibyte, {.retry_timeout = 0s});
+  const auto objects = cluster.create_objects(1);
+  cluster.get_store_host(cluster.get_non_owners(objects[0])[0]).pause();
+  ASSERT_EQ(cluster.call(run_with_timeout(1s, clients.first->get(objects[0].hash))).status().code(),
+            StatusCode::kDeadlineExceeded);
+  ASSERT_OK(cluster.put(objects));
+  EXPECT_OK(cluster.call(clients.second.get(objects[0].hash)).status());
+}
+
+TEST(StoreClientTest, DestroyedClientReleasesItsClaims) {
+  StoreCluster cluster;
+  ClientPair clients(cluster, mebibyte);
+  const auto objects = cluster.create_objects(1);
+  ASSERT_OK(cluster.put(objects));
+  const auto abandon_fetch = [&]() -> Task<Status> {
+    const auto contents = co_await run_with_timeout(1ns, clients.first->get(objects[0].hash));
+    clients.first.reset();
+    co_return contents.status();
+  };
+  ASSERT_EQ(cluster.call(abandon_fetch()).code(), StatusCode::kDeadlineExceeded);
+  EXPECT_OK(cluster.call(run_with_timeout(1s, clients.second.get(objects[0].hash))).status());
+}
+
+TEST(StoreClientTest, PrefetchBySiblingFillsTheCacheAndReportsErrors) {
+  StoreCluster cluster;
+  ClientPair clients(cluster, mebibyte);
+  clients.first->add_sibling(clients.second);
+  const auto objects = cluster.create_objects(100);
+  EXPECT_EQ(cluster.call(clients.first->prefetch(collect_hashes(objects))).code(),
+            StatusCode::kNotFound);
+  ASSERT_OK(cluster.put(objects));
+  ASSERT_OK(cluster.call(clients.first->prefetch(collect_hashes(objects))));
+  for (const EncodedObject& object : objects) {
+    EXPECT_TRUE(clients.first->find_cached(object.hash).has_value());
+  }
+}
+
 TEST(StoreClientTest, OneBusyServerLeavesNoNodeAboveTwiceTheMeanLoad) {
   StoreCluster cluster;
   const auto objects = cluster.create_objects(1000);
