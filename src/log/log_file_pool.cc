@@ -7,7 +7,7 @@ namespace varve {
 namespace {
 
 // Small enough that a frame which queues behind one such write is barely delayed.
-constexpr uint64_t zero_fill_write_size = 512 * kibibyte;
+constexpr uint64_t zero_fill_write_size = 128 * kibibyte;
 
 }  // namespace
 

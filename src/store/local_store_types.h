@@ -32,13 +32,16 @@ struct LocalStoreOptions {
   uint64_t max_pack_size = 256 * mebibyte;
   // The bytes that share one sync.
   uint64_t max_commit_size = 8 * mebibyte;
-  // A commit of deferrable objects starts this long after the previous one, or when it is half
-  // full. A sync costs as much processor time as hundreds of objects, and delays the log's syncs.
+  // A commit of deferrable objects starts about this long after the previous one, or when it is
+  // half full. A sync costs as much processor time as hundreds of objects, and delays the log's
+  // syncs.
   Duration deferred_commit_interval = 20ms;
   // Bounds one write or coalesced read, and so the delay that it causes to the log's syncs.
   uint64_t max_io_size = mebibyte;
   // Bounds one write of a commit that is mostly urgent. Devices take larger writes faster.
   uint64_t max_urgent_write_size = 4 * mebibyte;
+  // Bounds one write of any other commit, behind which a sync of the log may have to wait.
+  uint64_t max_deferred_write_size = 512 * kibibyte;
   // A put waits while this many bytes are queued for writing.
   uint64_t max_queued_bytes = 32 * mebibyte;
   // Must be well below the limit on open files. Reopening a pack costs several times a read.

@@ -117,7 +117,11 @@ Task<> PackWriter::run_commits() {
       co_await has_due_commit_.wait_until(deferral_deadline);
       co_await scheduler.wait_for_end_of_turn();
     }
-    deferral_deadline = scheduler.get_monotonic_time() + options_.deferred_commit_interval;
+    // All nodes get their shares of a put at once. Without jitter, those that share a device or a
+    // switch port would keep committing at the same moments.
+    const int64_t percent = 50 + static_cast<int64_t>(Runtime::get_current().get_random() % 100);
+    deferral_deadline =
+        scheduler.get_monotonic_time() + options_.deferred_commit_interval * percent / 100;
     Commit& commit = commits_.front();
     commit.accepts_objects = false;
     const Status status = co_await execute_commit(commit);
@@ -150,7 +154,7 @@ Task<Status> PackWriter::execute_commit(Commit& commit) {
   const Buffer extent = commit.extent->finish(header);
   const uint64_t piece_size = commit.urgent_byte_count > commit.byte_count / 2
                                   ? options_.max_urgent_write_size
-                                  : options_.max_io_size;
+                                  : options_.max_deferred_write_size;
   // The sender deletes its log once the put is acknowledged.
   Task<Status> write = is_rule_enforced("store.sync_before_acknowledging")
                            ? pack_->file->write_and_sync(header.offset, extent, piece_size)

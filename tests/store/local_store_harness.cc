@@ -49,6 +49,7 @@ LocalStoreOptions make_small_store_options() {
           .max_commit_size = 48 * kibibyte,
           .max_io_size = 16 * kibibyte,
           .max_urgent_write_size = 32 * kibibyte,
+          .max_deferred_write_size = 16 * kibibyte,
           .max_queued_bytes = 256 * kibibyte,
           .max_open_pack_count = 4,
           .memtable_entry_count = 64,

@@ -40,7 +40,7 @@ TEST_F(PackWriterTest, DefersACommitUntilAnIntervalAfterThePreviousOne) {
   spawn_deferrable_put({2});
   spawn_deferrable_put({3});
   EXPECT_OK(verify_absent({2, 3}));
-  simulator.run_for(interval * 3 / 4);
+  simulator.run_for(interval * 5 / 4);
   EXPECT_OK(verify_present({2, 3}));
 }
 
