@@ -49,11 +49,16 @@ class BatchPacer {
 
  private:
   static constexpr int smoothing_divisor = 4;
+  static constexpr size_t efficient_entry_count = 64;
   static constexpr size_t min_coalesced_count = 3;
   // Reads and acknowledgements wait too.
   static constexpr Duration max_input_delay = 500us;
 
-  size_t get_target_count() const { return static_cast<size_t>(usual_outstanding_count_ * 9 / 10); }
+  // With more than two efficient batches outstanding, it is better to overlap their stages.
+  size_t get_target_count() const {
+    if (usual_outstanding_count_ > 2 * efficient_entry_count) return efficient_entry_count;
+    return static_cast<size_t>(usual_outstanding_count_ * 9 / 10);
+  }
 
   Duration max_delay_;
   size_t unsent_count_ = 0;

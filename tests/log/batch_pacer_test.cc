@@ -38,6 +38,15 @@ TEST(BatchPacerTest, WaitsForNineTenthsOfTheUsualEntries) {
   EXPECT_EQ(pacer.get_send_time(log_latency), MonotonicTime::min());
 }
 
+TEST(BatchPacerTest, PipelinesADeepQueue) {
+  BatchPacer pacer(4ms);
+  run_closed_loop(pacer, 256);
+  append_entries(pacer, 63);
+  EXPECT_GT(pacer.get_send_time(log_latency), start_time);
+  append_entries(pacer, 1);
+  EXPECT_EQ(pacer.get_send_time(log_latency), MonotonicTime::min());
+}
+
 TEST(BatchPacerTest, BoundsTheDelayWhenTheLogIsSlow) {
   BatchPacer pacer(4ms);
   run_closed_loop(pacer, 40);
