@@ -143,8 +143,9 @@ Task<Status> LogNode::store_batch(IndexedStream& stream, StreamId stream_id, Buf
                          header.stream_id, header.get_batch_size(), stream_id, batch.size());
   }
   ++stream.pending_write_count;
-  context_.runtime.poll_until(
-      serial_writer_.record_arrival(header.entry_count, context_.runtime.get_monotonic_time()));
+  const MonotonicTime now = context_.runtime.get_monotonic_time();
+  options_.report_append(now);
+  context_.runtime.poll_until(serial_writer_.record_arrival(header.entry_count, now));
   const absl::Cleanup finish_write = [&] {
     serial_writer_.record_completion(header.entry_count);
     --stream.pending_write_count;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 
 #include "base/units.h"
@@ -27,6 +28,8 @@ struct LogNodeOptions {
   Duration maintenance_interval = 2s;
   // Unused files are deleted after this long without an append.
   Duration idle_timeout = 30s;
+  // Called with the arrival time of each batch, so that other users of the device can yield.
+  std::function<void(MonotonicTime)> report_append = [](MonotonicTime /*time*/) {};
 };
 
 }  // namespace varve

@@ -126,14 +126,21 @@ Task<NodeContext> Node::open_loop(NodeLoop& loop) {
 Task<Status> Node::start_log_role() {
   const NodeContext context = co_await open_loop(*log_loop_);
   RpcServer& server = log_loop_->get_rpc_server();
-  VARVE_CO_ASSIGN_OR_RETURN(log_node_, co_await LogNode::open(context, server, options_.log));
+  LogNodeOptions options = options_.log;
+  options.report_append = [this](MonotonicTime time) {
+    last_append_time_.store(time, std::memory_order_relaxed);
+  };
+  VARVE_CO_ASSIGN_OR_RETURN(log_node_, co_await LogNode::open(context, server, std::move(options)));
   co_return server.listen(options_.record.log_address());
 }
 
 Task<Status> Node::start_store_role() {
   const NodeContext context = co_await open_loop(*store_loop_);
   RpcServer& server = store_loop_->get_rpc_server();
-  VARVE_CO_ASSIGN_OR_RETURN(store_node_, co_await StoreNode::open(context, server, options_.store));
+  StoreNodeOptions options = options_.store;
+  options.local_store.get_last_append_time = [this] { return last_append_time_.load(); };
+  VARVE_CO_ASSIGN_OR_RETURN(store_node_,
+                            co_await StoreNode::open(context, server, std::move(options)));
   StoreClient& store =
       store_loop_->create_store_client(context, object_cache_, options_.store_client);
   gc_service_.emplace(context.rpc, server, store, *store_node_, options_.control.gc);

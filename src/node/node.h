@@ -49,6 +49,8 @@ class Node {
   Future<Status> start_status_;
   std::string_view start_phase_;
   bool is_ready_ = false;
+  std::atomic<MonotonicTime> last_append_time_ =
+      MonotonicTime::min();  // From the log to the store.
 
   std::optional<SynchronizedClock> clock_;
   NodeLoop control_loop_;

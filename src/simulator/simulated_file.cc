@@ -58,10 +58,14 @@ Task<Status> SimulatedFile::sync() {
       });
 }
 
-Task<Status> SimulatedFile::write_and_sync(uint64_t offset, Buffer data, size_t piece_size) {
-  for (size_t position = 0; position < data.size(); position += piece_size) {
-    const Buffer piece = data.slice(position, std::min(piece_size, data.size() - position));
+Task<Status> SimulatedFile::write_and_sync(uint64_t offset, Buffer data, WritePacing pacing) {
+  Scheduler& scheduler = Scheduler::get_current();
+  for (size_t position = 0; position < data.size(); position += pacing.piece_size) {
+    const Buffer piece = data.slice(position, std::min(pacing.piece_size, data.size() - position));
+    const MonotonicTime start_time = scheduler.get_monotonic_time();
     VARVE_CO_RETURN_IF_ERROR(co_await write(offset + position, piece, Durability::unsynced));
+    if (position + piece.size() == data.size()) break;
+    co_await sleep_for((scheduler.get_monotonic_time() - start_time) * pacing.pause_factor);
   }
   co_return co_await sync();
 }

@@ -109,17 +109,32 @@ Task<Status> Compactor::copy_live_objects(PackId pack_id, CompactionResult& resu
     VARVE_CO_RETURN_IF_ERROR(ignore_full_device(co_await index_.wait_for_capacity()));
     const MonotonicTime start_time = Scheduler::get_current().get_monotonic_time();
     const std::span<const IndexEntry> batch = take_entry_batch(rest, options_.max_commit_size);
-    VARVE_CO_ASSIGN_OR_RETURN(auto objects, co_await reader_.read_objects(batch));
     CommitSet commits;
-    for (size_t index = 0; index < batch.size(); ++index) {
-      const Location& source = batch[index].location;
-      if (table_.is_live(source)) writer_.relocate(*objects[index], source, commits);
-    }
+    VARVE_CO_RETURN_IF_ERROR(co_await relocate_objects(batch, commits));
     // Until the copies are durable, the victim holds the only ones.
     if (!is_rule_enforced("store.delete_pack_after_copies_are_durable")) continue;
     VARVE_CO_RETURN_IF_ERROR(co_await commits.wait_until_durable());
     result.copied_bytes += sum_record_sizes(batch);
     co_await limit_rate(start_time, sum_record_sizes(batch), options_.compaction_bytes_per_second);
+  }
+  co_return Status();
+}
+
+Task<Status> Compactor::relocate_objects(std::span<const IndexEntry> entries, CommitSet& commits) {
+  // A full store refuses writes, so its clients gain most from a fast compaction.
+  const bool should_yield = pacer_.is_busy() && !space_.get_usage().is_full;
+  while (!entries.empty()) {
+    const MonotonicTime start_time = Scheduler::get_current().get_monotonic_time();
+    const std::span<const IndexEntry> step =
+        take_entry_batch(entries, should_yield ? options_.busy_step_size : UINT64_MAX);
+    VARVE_CO_ASSIGN_OR_RETURN(const auto objects, co_await reader_.read_objects(step));
+    for (size_t index = 0; index < step.size(); ++index) {
+      const Location& source = step[index].location;
+      if (!table_.is_live(source)) continue;
+      writer_.relocate(*objects[index], source,
+                       should_yield ? Urgency::deferrable : Urgency::urgent, commits);
+    }
+    if (should_yield) co_await pacer_.yield_after_step(start_time);
   }
   co_return Status();
 }

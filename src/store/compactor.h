@@ -1,5 +1,6 @@
 #pragma once
 
+#include "store/background_pacer.h"
 #include "store/local_store_space.h"
 #include "store/pack_reader.h"
 
@@ -21,14 +22,16 @@ std::vector<PackId> select_victims(std::vector<CompactionCandidate> packs,
 class Compactor {
  public:
   Compactor(const LocalStoreOptions& options, StoreFiles& files, PackTable& table,
-            IndexWriter& index, PackReader& reader, PackWriter& writer, SpaceManager& space)
+            IndexWriter& index, PackReader& reader, PackWriter& writer, SpaceManager& space,
+            const BackgroundPacer& pacer)
       : options_(options),
         files_(files),
         table_(table),
         index_(index),
         reader_(reader),
         writer_(writer),
-        space_(space) {}
+        space_(space),
+        pacer_(pacer) {}
 
   Task<Result<CompactionResult>> compact();
   // No object moves and no pack is deleted while the result is held.
@@ -39,6 +42,7 @@ class Compactor {
   Task<Status> close_pack_with_garbage();
   Task<Status> compact_pack(PackId pack_id, CompactionResult& result);
   Task<Status> copy_live_objects(PackId pack_id, CompactionResult& result);
+  Task<Status> relocate_objects(std::span<const IndexEntry> entries, CommitSet& commits);
   Task<Status> delete_packs(std::vector<PackId> pack_ids, CompactionResult& result);
 
   const LocalStoreOptions& options_;
@@ -48,6 +52,7 @@ class Compactor {
   PackReader& reader_;
   PackWriter& writer_;
   SpaceManager& space_;
+  const BackgroundPacer& pacer_;
   Semaphore run_mutex_{1};
   Semaphore step_mutex_{1};
 };

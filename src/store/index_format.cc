@@ -34,8 +34,8 @@ void sort_entries(std::span<IndexEntry> entries) {
 void encode_index_page(RunId run_id, uint32_t page_index, std::span<const IndexEntry> entries,
                        MutableByteSpan page) {
   const PageHeader header{0, run_id, page_index, static_cast<uint32_t>(entries.size())};
-  const auto body = std::ranges::copy(get_object_bytes(header), page.begin()).out;
-  std::fill(std::ranges::copy(std::as_bytes(entries), body).out, page.end(), std::byte{0});
+  std::byte* const body = copy_bytes(get_object_bytes(header), page.data());
+  std::fill(copy_bytes(std::as_bytes(entries), body), page.data() + page.size(), std::byte{0});
   const uint32_t checksum = compute_page_checksum(page);
   std::ranges::copy(get_object_bytes(checksum), page.begin());
 }
@@ -52,7 +52,7 @@ Status decode_index_page(RunId run_id, uint32_t page_index, ByteSpan bytes,
   }
   entries.resize(entries.size() + header.entry_count);
   const auto destination = std::as_writable_bytes(std::span(entries).last(header.entry_count));
-  std::ranges::copy(reader.read_bytes(destination.size()), destination.begin());
+  copy_bytes(reader.read_bytes(destination.size()), destination.data());
   return {};
 }
 

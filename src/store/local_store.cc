@@ -17,6 +17,8 @@ namespace {
 // The objects of a request that are handled in one turn of the event loop.
 constexpr size_t slice_object_count = 256;
 
+bool is_io_size(uint64_t size) { return size > 0 && size % io_alignment == 0; }
+
 Status validate_options(const LocalStoreOptions& options) {
   const std::pair<bool, std::string_view> conditions[] = {
       {!options.directories.empty(), "directories is not empty"},
@@ -25,18 +27,18 @@ Status validate_options(const LocalStoreOptions& options) {
        "0 < min_pack_size <= max_pack_size <= 1 GiB"},
       {options.max_commit_size > 0 && options.max_commit_size <= max_extent_size / 2,
        "0 < max_commit_size <= 32 MiB"},
-      {options.max_io_size > 0 && options.max_io_size % io_alignment == 0,
-       "max_io_size is a positive multiple of 4096"},
-      {options.max_urgent_write_size > 0 && options.max_urgent_write_size % io_alignment == 0,
-       "max_urgent_write_size is a positive multiple of 4096"},
+      {is_io_size(options.max_io_size) && is_io_size(options.max_urgent_write_size) &&
+           is_io_size(options.max_deferred_write_size),
+       "max_io_size, max_urgent_write_size and max_deferred_write_size are positive multiples of "
+       "4096"},
       {std::has_single_bit(options.index_shard_count) &&
            options.index_shard_count <= partition_count,
        "index_shard_count is a power of two up to 4096"},
       {options.max_queued_bytes > 0 && options.max_open_pack_count > 0 &&
            options.memtable_entry_count > 0 && options.index_scan_page_count > 0 &&
-           options.compaction_bytes_per_second > 0,
-       "max_queued_bytes, max_open_pack_count, memtable_entry_count, index_scan_page_count and "
-       "compaction_bytes_per_second are positive"}};
+           options.compaction_bytes_per_second > 0 && options.busy_step_size > 0,
+       "max_queued_bytes, max_open_pack_count, memtable_entry_count, index_scan_page_count, "
+       "compaction_bytes_per_second and busy_step_size are positive"}};
   for (const auto& [is_met, condition] : conditions) {
     if (!is_met)
       return make_error(StatusCode::kInvalidArgument, "the store requires: {}", condition);
@@ -101,16 +103,17 @@ struct LocalStore::Components {
 
   const LocalStoreOptions options;
   StoreFiles files;
+  BackgroundPacer pacer{options};
   PackTable table{files};
   IndexState index_state{options};
   IndexWriter index_writer{options, files, table, index_state};
   IndexReader index_reader{options, files, table, index_state};
   PackReader reader{options, files, table};
-  PackWriter writer{options, files, table, index_writer};
+  PackWriter writer{options, files, table, index_writer, pacer};
   SpaceManager space{options, files, table, index_writer, writer};
   StoreRecovery recovery{files, table, index_writer, reader};
   Sweeper sweeper{table, index_reader};
-  Compactor compactor{options, files, table, index_writer, reader, writer, space};
+  Compactor compactor{options, files, table, index_writer, reader, writer, space, pacer};
   bool is_cleanup_due = false;
   TaskGroup tasks;
 };
@@ -191,8 +194,10 @@ Task<Status> LocalStore::Components::scrub_pack(PackId pack_id, uint64_t bytes_p
   VARVE_CO_ASSIGN_OR_RETURN(const auto entries, co_await reader.read_live_entries(pack_id));
   for (std::span<const IndexEntry> rest = entries; !rest.empty();) {
     const MonotonicTime start_time = Scheduler::get_current().get_monotonic_time();
-    const std::span<const IndexEntry> batch = take_entry_batch(rest, options.max_io_size);
+    const std::span<const IndexEntry> batch =
+        take_entry_batch(rest, pacer.get_step_size(options.max_io_size));
     VARVE_CO_RETURN_IF_ERROR((co_await reader.read_objects(batch)).status());
+    co_await pacer.yield_after_step(start_time);
     co_await limit_rate(start_time, sum_record_sizes(batch), bytes_per_second);
   }
   co_return Status();
@@ -308,6 +313,10 @@ Task<Status> LocalStore::drop(std::vector<Hash> hashes, GcEpoch epoch,
     return components_->drop_slice(slice, epoch, is_allowed);
   });
 }
+
+void LocalStore::record_client_request() { components_->pacer.record_client_request(); }
+
+bool LocalStore::is_busy() const { return components_->pacer.is_busy(); }
 
 Task<Result<LossReport>> LocalStore::scrub(uint64_t bytes_per_second) {
   if (bytes_per_second == 0) co_return absl::InvalidArgumentError("bytes_per_second is zero");

@@ -40,6 +40,10 @@ class LocalStore {
   // background.
   Task<Status> drop(std::vector<Hash> hashes, GcEpoch epoch, std::function<bool()> is_allowed = {});
 
+  // While the store is busy with clients, scrubs and compaction slow down.
+  void record_client_request();
+  bool is_busy() const;
+
   // Verifies every object, reading at most bytes_per_second, and returns take_loss_report().
   Task<Result<LossReport>> scrub(uint64_t bytes_per_second);
   // Returns the losses that recovery, gets, compaction and scrubs have found since the last call.

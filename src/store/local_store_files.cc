@@ -34,7 +34,7 @@ std::string format_file_name(FileKind kind, uint64_t number) {
 
 Buffer copy_to_aligned_buffer(ByteSpan bytes) {
   Buffer buffer = Buffer::allocate_aligned(align_up(bytes.size(), io_alignment));
-  std::fill(std::ranges::copy(bytes, buffer.data()).out, buffer.end(), std::byte{0});
+  std::fill(copy_bytes(bytes, buffer.data()), buffer.end(), std::byte{0});
   return buffer;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -40,8 +41,10 @@ struct LocalStoreOptions {
   uint64_t max_io_size = mebibyte;
   // Bounds one write of a commit that is mostly urgent. Devices take larger writes faster.
   uint64_t max_urgent_write_size = 4 * mebibyte;
-  // Bounds one write of any other commit, behind which a sync of the log may have to wait.
+  // While the log is busy and the store keeps up, any other commit is written in pieces of this
+  // size, each followed by a pause of deferred_write_pause_factor times its duration.
   uint64_t max_deferred_write_size = 512 * kibibyte;
+  uint32_t deferred_write_pause_factor = 2;
   // A put waits while this many bytes are queued for writing.
   uint64_t max_queued_bytes = 32 * mebibyte;
   // Must be well below the limit on open files. Reopening a pack costs several times a read.
@@ -61,6 +64,14 @@ struct LocalStoreOptions {
   uint64_t compaction_bytes_per_second = 256 * mebibyte;
   // How long after a drop its effect is saved and its space reclaimed.
   Duration cleanup_delay = 10s;
+
+  // A node is busy for this long after a client's request to its store or an append to its log.
+  Duration busy_period = 2s;
+  std::function<MonotonicTime()> get_last_append_time = [] { return MonotonicTime::min(); };
+  // While it is busy, a scrub or compaction reads this much at a time, and then pauses for
+  // busy_pause_factor times as long as the read took.
+  uint64_t busy_step_size = 256 * kibibyte;
+  uint32_t busy_pause_factor = 7;
 };
 
 // Whether a put may wait to share its sync with later ones.

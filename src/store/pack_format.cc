@@ -33,7 +33,7 @@ bool is_record_in_bounds(const ExtentHeader& header, const PackEntry& entry) {
 
 void encode_record(const EncodedObject& object, std::byte* destination) {
   const RecordHeader header{.size = object.size, .checksum = compute_record_checksum(object)};
-  std::ranges::copy(object.bytes, std::ranges::copy(get_object_bytes(header), destination).out);
+  copy_bytes(object.bytes, copy_bytes(get_object_bytes(header), destination));
 }
 
 std::optional<EncodedObject> decode_record(const Hash& hash, const Buffer& record) {
@@ -52,7 +52,7 @@ void encode_extent_directory(ExtentHeader header, std::span<const PackEntry> ent
   header.object_count = entries.size();
   header.entries_checksum = compute_crc32c(entry_bytes);
   header.checksum = compute_header_checksum(header);
-  std::ranges::copy(entry_bytes, extent.subspan(get_entries_offset(header)).begin());
+  copy_bytes(entry_bytes, extent.subspan(get_entries_offset(header)).data());
   const size_t header_offset = header.kind == ExtentKind::data ? 0 : header.size - sizeof(header);
   std::ranges::copy(get_object_bytes(header), extent.subspan(header_offset).begin());
 }
@@ -80,7 +80,7 @@ std::optional<std::vector<PackEntry>> decode_extent_entries(const ExtentHeader& 
   const ByteSpan bytes = reader.read_bytes(header.object_count * sizeof(PackEntry));
   if (!reader.is_valid() || compute_crc32c(bytes) != header.entries_checksum) return std::nullopt;
   std::vector<PackEntry> entries(header.object_count);
-  std::ranges::copy(bytes, std::as_writable_bytes(std::span(entries)).begin());
+  copy_bytes(bytes, std::as_writable_bytes(std::span(entries)).data());
   for (const PackEntry& entry : entries) {
     if (!is_record_in_bounds(header, entry)) return std::nullopt;
   }

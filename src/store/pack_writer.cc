@@ -36,16 +36,20 @@ void PackWriter::append(const EncodedObject& object, Urgency urgency, CommitSet&
     commit = &enqueue(object);
     commit->put_hashes.insert({&commit->extent->get_entries().back().hash});
   }
-  if (urgency == Urgency::urgent)
-    commit->urgent_byte_count += object.bytes.size() + object_overhead;
-  commits.add(commit->number, commit->outcome);
-  if (is_commit_due()) has_due_commit_.notify_all();
+  join_commit(*commit, object, urgency, commits);
 }
 
-void PackWriter::relocate(const EncodedObject& object, const Location& source, CommitSet& commits) {
+void PackWriter::relocate(const EncodedObject& object, const Location& source, Urgency urgency,
+                          CommitSet& commits) {
   Commit& commit = enqueue(object);
   commit.sources.resize(commit.extent->get_entries().size());
   commit.sources.back() = source;
+  join_commit(commit, object, urgency, commits);
+}
+
+void PackWriter::join_commit(Commit& commit, const EncodedObject& object, Urgency urgency,
+                             CommitSet& commits) {
+  if (urgency == Urgency::urgent) commit.urgent_byte_count += object.bytes.size() + object_overhead;
   commits.add(commit.number, commit.outcome);
   if (is_commit_due()) has_due_commit_.notify_all();
 }
@@ -100,9 +104,15 @@ PackWriter::Commit& PackWriter::enqueue(const EncodedObject& object) {
 
 bool PackWriter::is_commit_due() const {
   const Commit& commit = commits_.front();
-  // Compaction forms batches and limits its rate by itself.
   return commits_.size() > 1 || !commit.extent || commit.urgent_byte_count > 0 ||
-         !commit.sources.empty() || commit.byte_count >= options_.max_commit_size / 2;
+         commit.byte_count >= options_.max_commit_size / 2;
+}
+
+WritePacing PackWriter::select_pacing(const Commit& commit, bool is_behind) const {
+  if (commit.urgent_byte_count > commit.byte_count / 2) return {options_.max_urgent_write_size};
+  if (is_behind || !pacer_.is_log_busy()) return {options_.max_io_size};
+  return {options_.max_deferred_write_size,
+          commit.urgent_byte_count == 0 ? options_.deferred_write_pause_factor : 0};
 }
 
 Task<> PackWriter::run_commits() {
@@ -111,6 +121,7 @@ Task<> PackWriter::run_commits() {
   Scheduler& scheduler = Scheduler::get_current();
   MonotonicTime deferral_deadline;
   while (true) {
+    const bool is_behind = queued_bytes_ >= options_.max_commit_size / 2;
     while (commits_.empty()) co_await has_commits_.wait();
     co_await scheduler.wait_for_end_of_turn();
     if (!is_commit_due() && scheduler.get_monotonic_time() < deferral_deadline) {
@@ -124,7 +135,7 @@ Task<> PackWriter::run_commits() {
         scheduler.get_monotonic_time() + options_.deferred_commit_interval * percent / 100;
     Commit& commit = commits_.front();
     commit.accepts_objects = false;
-    const Status status = co_await execute_commit(commit);
+    const Status status = co_await execute_commit(commit, select_pacing(commit, is_behind));
     if (status.ok()) written_bytes.Increment(commit.byte_count);
     if (commit.extent && spare_buffers_.size() < max_spare_buffer_count) {
       spare_buffers_.push_back(commit.extent->take_buffer());
@@ -142,7 +153,7 @@ Task<> PackWriter::run_commits() {
   }
 }
 
-Task<Status> PackWriter::execute_commit(Commit& commit) {
+Task<Status> PackWriter::execute_commit(Commit& commit, WritePacing pacing) {
   VARVE_CO_RETURN_IF_ERROR(files_.get_device_status());
   if (!commit.extent) {
     if (pack_) VARVE_CO_RETURN_IF_ERROR(ignore_full_device(co_await seal_pack()));
@@ -152,12 +163,9 @@ Task<Status> PackWriter::execute_commit(Commit& commit) {
   ExtentHeader header = make_extent_header(ExtentKind::data);
   header.first_ordinal = pack_->entries.size();
   const Buffer extent = commit.extent->finish(header);
-  const uint64_t piece_size = commit.urgent_byte_count > commit.byte_count / 2
-                                  ? options_.max_urgent_write_size
-                                  : options_.max_deferred_write_size;
   // The sender deletes its log once the put is acknowledged.
   Task<Status> write = is_rule_enforced("store.sync_before_acknowledging")
-                           ? pack_->file->write_and_sync(header.offset, extent, piece_size)
+                           ? pack_->file->write_and_sync(header.offset, extent, pacing)
                            : pack_->file->write(header.offset, extent, Durability::unsynced);
   const Status status = files_.check_write(co_await write);
   if (!status.ok()) co_return co_await abandon_pack(status);
@@ -221,7 +229,7 @@ Task<Status> PackWriter::seal_pack() {
     std::ranges::fill(footer, std::byte{0});
     encode_extent_directory(header, pack_->entries, footer.get_span());
     const Status status = files_.check_write(
-        co_await pack_->file->write_and_sync(header.offset, footer, options_.max_io_size));
+        co_await pack_->file->write_and_sync(header.offset, footer, {options_.max_io_size}));
     if (!status.ok()) co_return co_await abandon_pack(status);
     files_.consume_space(pack_->directory_index, header.size);
     table_.extend_pack(pack_->pack_id, {}, pack_->size + header.size);

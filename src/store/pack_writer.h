@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "store/background_pacer.h"
 #include "store/extent_builder.h"
 #include "store/index_writer.h"
 
@@ -28,8 +29,8 @@ class CommitSet {
 class PackWriter {
  public:
   PackWriter(const LocalStoreOptions& options, StoreFiles& files, PackTable& table,
-             IndexWriter& index)
-      : options_(options), files_(files), table_(table), index_(index) {}
+             IndexWriter& index, const BackgroundPacer& pacer)
+      : options_(options), files_(files), table_(table), index_(index), pacer_(pacer) {}
 
   // Call it once, after recovery.
   void start(PackId next_pack_id);
@@ -37,7 +38,8 @@ class PackWriter {
   // Queues object, unless a put of its hash is queued already. It is marked when it is durable.
   void append(const EncodedObject& object, Urgency urgency, CommitSet& commits);
   // Queues a copy of the object at source, which replaces source if that is still live then.
-  void relocate(const EncodedObject& object, const Location& source, CommitSet& commits);
+  void relocate(const EncodedObject& object, const Location& source, Urgency urgency,
+                CommitSet& commits);
   // After the queued commits, closes the open pack and durably creates the next one.
   Task<Status> rotate_pack();
   Task<> wait_for_capacity();
@@ -84,10 +86,15 @@ class PackWriter {
   Commit& add_commit();
   // Adds object to the last commit, or to a new one, and returns that.
   Commit& enqueue(const EncodedObject& object);
+  // Makes commits depend on commit, which has object.
+  void join_commit(Commit& commit, const EncodedObject& object, Urgency urgency,
+                   CommitSet& commits);
   // True if the first commit gains nothing from waiting for more objects, or may not wait.
   bool is_commit_due() const;
   Task<> run_commits();
-  Task<Status> execute_commit(Commit& commit);
+  // is_behind says that half a commit was queued when the previous one ended.
+  WritePacing select_pacing(const Commit& commit, bool is_behind) const;
+  Task<Status> execute_commit(Commit& commit, WritePacing pacing);
   ExtentHeader make_extent_header(ExtentKind kind) const;
   void publish_objects(const ExtentHeader& header, const Commit& commit);
   Task<Status> create_pack();
@@ -100,6 +107,7 @@ class PackWriter {
   StoreFiles& files_;
   PackTable& table_;
   IndexWriter& index_;
+  const BackgroundPacer& pacer_;
   PackId next_pack_id_{};
   PackId newest_pack_{};
   uint32_t newest_object_count_ = 0;

@@ -7,11 +7,10 @@
 namespace varve {
 
 PartitionCopier::PartitionCopier(NodeContext context, LocalStore& store, PlacementView& placement,
-                                 StoreService& service, const StoreNodeOptions& options)
+                                 const StoreNodeOptions& options)
     : context_(context),
       store_(store),
       placement_(placement),
-      service_(service),
       options_(options),
       peers_(context, placement, options.peers),
       batch_slots_(options.idle_repair_concurrency) {}
@@ -76,7 +75,7 @@ Task<Status> PartitionCopier::hand_off_batch(const PartitionTable& table, Partit
 
 Task<Result<PartitionCopier::BatchOutcome>> PartitionCopier::copy_batch(
     StorePeers::Request request, std::span<const Hash> hashes) {
-  const bool is_busy = service_.is_busy() || peers_.is_busy(request.node_id);
+  const bool is_busy = store_.is_busy() || peers_.is_busy(request.node_id);
   // A short batch costs clients little, so it takes a proportionally smaller share of the slots.
   const uint64_t busy_slot_count =
       divide_rounding_up(options_.idle_repair_concurrency * hashes.size(),
@@ -88,14 +87,15 @@ Task<Result<PartitionCopier::BatchOutcome>> PartitionCopier::copy_batch(
   }
   request.gc_epoch = store_.get_epoch();
   const MonotonicTime start_time = context_.runtime.get_monotonic_time();
-  Result<BatchOutcome> outcome = co_await send_missing_objects(request, hashes);
+  Result<BatchOutcome> outcome = co_await send_missing_objects(
+      request, hashes, is_busy ? options_.busy_repair_read_count : max_get_count);
   if (is_busy && outcome.ok())
     co_await sleep_for(context_.runtime.get_monotonic_time() - start_time);
   co_return outcome;
 }
 
 Task<Result<PartitionCopier::BatchOutcome>> PartitionCopier::send_missing_objects(
-    const StorePeers::Request& request, std::span<const Hash> hashes) {
+    const StorePeers::Request& request, std::span<const Hash> hashes, size_t max_read_count) {
   static prometheus::Counter& repaired_bytes = get_counter(
       "varve_store_repaired_bytes_total", "Bytes sent for repair, handoff and rebalancing.");
   VARVE_CO_ASSIGN_OR_RETURN(
@@ -110,7 +110,7 @@ Task<Result<PartitionCopier::BatchOutcome>> PartitionCopier::send_missing_object
   std::vector<EncodedObject> objects;
   uint64_t size = 0;
   for (std::span<const Hash> rest = missing_hashes; !rest.empty();) {
-    const std::span<const Hash> slice = rest.first(std::min(rest.size(), max_get_count));
+    const std::span<const Hash> slice = rest.first(std::min(rest.size(), max_read_count));
     rest = rest.subspan(slice.size());
     VARVE_CO_ASSIGN_OR_RETURN(auto found_objects,
                               co_await store_.get(std::vector(slice.begin(), slice.end())));

@@ -1,7 +1,8 @@
 #pragma once
 
+#include "store/local_store.h"
+#include "store/store_node_options.h"
 #include "store/store_peers.h"
-#include "store/store_service.h"
 
 namespace varve {
 
@@ -18,7 +19,7 @@ class PartitionCopier {
   };
 
   PartitionCopier(NodeContext context, LocalStore& store, PlacementView& placement,
-                  StoreService& service, const StoreNodeOptions& options);
+                  const StoreNodeOptions& options);
 
   // Succeeds once the node has every object that the store had when progress was created.
   Task<Status> copy_partition(const PartitionTable& table, PartitionIndex partition, NodeId id,
@@ -39,12 +40,12 @@ class PartitionCopier {
   };
   Task<Result<BatchOutcome>> copy_batch(StorePeers::Request request, std::span<const Hash> hashes);
   Task<Result<BatchOutcome>> send_missing_objects(const StorePeers::Request& request,
-                                                  std::span<const Hash> hashes);
+                                                  std::span<const Hash> hashes,
+                                                  size_t max_read_count);
 
   NodeContext context_;
   LocalStore& store_;
   PlacementView& placement_;
-  StoreService& service_;
   const StoreNodeOptions& options_;
   StorePeers peers_;
   Semaphore batch_slots_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "store/partition_copier.h"
+#include "store/store_service.h"
 
 namespace varve {
 

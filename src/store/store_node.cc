@@ -12,8 +12,8 @@ struct StoreNode::Components {
         store(std::move(local_store)),
         placement(context.meta),
         publisher(context, *store, placement, options),
-        service(context, *store, placement, publisher, options),
-        copier(context, *store, placement, service, options),
+        service(context, *store, placement, publisher),
+        copier(context, *store, placement, options),
         repairer(context, *store, placement, publisher, service, copier, options),
         scrubber(context, *store, placement, publisher, copier, options) {}
 

@@ -20,8 +20,8 @@ struct StoreNodeOptions {
   size_t idle_repair_concurrency = 16;
   // While either node is busy, this many full batches run at a time, for half of the time.
   size_t busy_repair_concurrency = 2;
-  // A node is busy for this long after a request other than repair.
-  Duration busy_period = 2s;
+  // The objects that such a batch reads at a time.
+  size_t busy_repair_read_count = 4;
 
   Duration scrub_interval = 7 * 24h;
   // A periodic scrub reads faster only if it would otherwise take over half the interval.

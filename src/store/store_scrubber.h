@@ -1,5 +1,7 @@
 #pragma once
 
+#include "rpc/rpc_server.h"
+#include "store/holdings_publisher.h"
 #include "store/partition_copier.h"
 
 namespace varve {

@@ -8,12 +8,8 @@
 namespace varve {
 
 StoreService::StoreService(NodeContext context, LocalStore& store, PlacementView& placement,
-                           HoldingsPublisher& publisher, const StoreNodeOptions& options)
-    : context_(context),
-      store_(store),
-      placement_(placement),
-      publisher_(publisher),
-      options_(options) {}
+                           HoldingsPublisher& publisher)
+    : context_(context), store_(store), placement_(placement), publisher_(publisher) {}
 
 void StoreService::register_handlers(RpcServer& server) {
   const std::pair<Method, PayloadHandler> handlers[] = {
@@ -47,9 +43,7 @@ Task<Result<BufferChain>> StoreService::handle_request(PayloadHandler handler,
     co_return make_error(StatusCode::kInvalidArgument, "traffic_class={} is unknown",
                          get_value(request.header.traffic_class));
   }
-  if (request.header.traffic_class != TrafficClass::repair) {
-    busy_deadline_ = context_.runtime.get_monotonic_time() + options_.busy_period;
-  }
+  if (request.header.traffic_class != TrafficClass::repair) store_.record_client_request();
   placement_.observe_version(request.header.table_version);
   publisher_.check_observed_progress(request.header.observed_progress);
   Result<BufferChain> payload = co_await (this->*handler)(request);
@@ -57,7 +51,7 @@ Task<Result<BufferChain>> StoreService::handle_request(PayloadHandler handler,
   const bool is_table_stale = absl::IsFailedPrecondition(payload.status());
   if (!payload.ok() && !is_table_stale) co_return payload.status();
   const StoreResponseHeader header{.is_table_stale = is_table_stale,
-                                   .is_busy = is_busy(),
+                                   .is_busy = store_.is_busy(),
                                    .table_version = placement_.get_newest_version(),
                                    .progress = publisher_.get_progress(),
                                    .headroom_bytes = store_.get_usage().headroom_bytes};
@@ -87,7 +81,7 @@ Task<Result<BufferChain>> StoreService::put_objects(Request& request) {
 Urgency StoreService::get_urgency(const StoreRequestHeader& header) const {
   // Metadata is put in short dependent steps, and repair defers only to other traffic.
   const bool is_urgent = header.is_urgent != 0 || header.traffic_class == TrafficClass::metadata ||
-                         (header.traffic_class == TrafficClass::repair && !is_busy());
+                         (header.traffic_class == TrafficClass::repair && !store_.is_busy());
   return is_urgent ? Urgency::urgent : Urgency::deferrable;
 }
 

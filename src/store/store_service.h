@@ -18,7 +18,7 @@ class StoreService {
   using WriteNumber = uint64_t;
 
   StoreService(NodeContext context, LocalStore& store, PlacementView& placement,
-               HoldingsPublisher& publisher, const StoreNodeOptions& options);
+               HoldingsPublisher& publisher);
 
   void register_handlers(RpcServer& server);
 
@@ -28,8 +28,6 @@ class StoreService {
   bool has_write_after(PartitionIndex partition, WriteNumber number) const {
     return last_write_numbers_[partition] > number;
   }
-  // True if a request other than repair has arrived recently.
-  bool is_busy() const { return context_.runtime.get_monotonic_time() < busy_deadline_; }
   uint64_t get_requested_object_count() const { return requested_object_count_; }
 
  private:
@@ -50,8 +48,6 @@ class StoreService {
   LocalStore& store_;
   PlacementView& placement_;
   HoldingsPublisher& publisher_;
-  const StoreNodeOptions& options_;
-  MonotonicTime busy_deadline_ = MonotonicTime::min();
   uint64_t requested_object_count_ = 0;
   WriteNumber last_write_number_ = 0;
   std::vector<WriteNumber> last_write_numbers_ = std::vector<WriteNumber>(partition_count);
