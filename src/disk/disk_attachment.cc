@@ -146,6 +146,7 @@ class DiskAttachment final : public ReadingAttachment {
   }
 
   Task<Result<BufferChain>> try_read(ByteRange range) override {
+    stream_.writer->suspend_input_delay();
     std::vector<Patch> patches;
     while (true) {
       patches = disk_.unfolded.get_patches(range);

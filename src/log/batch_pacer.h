@@ -18,6 +18,7 @@ class BatchPacer {
     if (unsent_count_++ == 0) oldest_unsent_time_ = now;
     ++outstanding_count_;
   }
+  void record_read(MonotonicTime now) { read_time_ = now; }
   void record_send(size_t entry_count, MonotonicTime now) {
     const Duration delay = std::min(now - oldest_unsent_time_, max_delay_);
     usual_delay_ += (delay - usual_delay_) / smoothing_divisor;
@@ -41,8 +42,10 @@ class BatchPacer {
   }
 
   // Returns how long input may accumulate unread without making the batch late. It is zero unless
-  // several more entries are expected, since only then a wake-up is saved.
-  Duration get_input_delay() const {
+  // several more entries are expected, since only then a wake-up is saved, and no read is likely
+  // to be in progress.
+  Duration get_input_delay(MonotonicTime now) const {
+    if (now < read_time_ + read_duration) return {};
     if (unsent_count_ == 0 || unsent_count_ + min_coalesced_count > get_target_count()) return {};
     return std::min(usual_delay_ / 2, max_input_delay);
   }
@@ -51,7 +54,8 @@ class BatchPacer {
   static constexpr int smoothing_divisor = 4;
   static constexpr size_t efficient_entry_count = 64;
   static constexpr size_t min_coalesced_count = 3;
-  // Reads and acknowledgements wait too.
+  static constexpr Duration read_duration = 1ms;
+  // New reads and acknowledgements wait too.
   static constexpr Duration max_input_delay = 500us;
 
   // With more than two efficient batches outstanding, it is better to overlap their stages.
@@ -66,6 +70,7 @@ class BatchPacer {
   double usual_outstanding_count_ = 0;
   Duration usual_delay_{};  // Of a batch's oldest entry.
   MonotonicTime oldest_unsent_time_;
+  MonotonicTime read_time_;
 };
 
 }  // namespace varve

@@ -32,6 +32,7 @@ class BatchReplicator {
   void mark_fenced();
 
   BatchNumber get_durable_batch_number() const { return durable_through_; }
+  void suspend_input_delay() { pacer_.record_read(context_.runtime.get_monotonic_time()); }
   bool has_lease() const;
   bool is_fenced() const { return is_fenced_; }
   Duration get_stall_duration() const;

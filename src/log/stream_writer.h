@@ -29,6 +29,8 @@ class StreamWriter {
   }
   // This batch and all earlier ones are durable on three nodes.
   BatchNumber get_durable_batch_number() const { return replicator_->get_durable_batch_number(); }
+  // Call it when a read starts to wait for I/O, which the batching of writes must not delay.
+  void suspend_input_delay() { replicator_->suspend_input_delay(); }
   // Reads the clock. True if no successor can have acknowledged a write yet. False once fenced.
   bool has_lease() const { return replicator_->has_lease(); }
   // True once the writer knows that the stream is fenced. It finds out within about a lease period.
