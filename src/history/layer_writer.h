@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <optional>
 
 #include "history/history_context.h"
@@ -14,9 +16,12 @@ namespace varve {
 Task<Result<std::optional<LayerReference>>> write_layer(HistoryContext& context, MapStack stack,
                                                         bool is_bottom, ObjectWriter& writer);
 
+using HashesByPatchId = absl::flat_hash_map<Hash, Hash>;
+
 // Returns the state of stack as a checkpoint: its layers below one new layer for its overlay.
-// It reads nothing from the store.
+// It reads the base of each patched block, and stores that block whole.
 Task<Result<Checkpoint>> flush_overlay(HistoryContext& context, MapStack stack,
-                                       ObjectWriter& writer);
+                                       ObjectWriter& writer,
+                                       HashesByPatchId* stored_hashes = nullptr);
 
 }  // namespace varve
