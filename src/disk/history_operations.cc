@@ -139,7 +139,6 @@ Task<Result<uint64_t>> replay_entries(OwnedStream& stream, OwnedDisk& disk,
     std::ranges::remove_copy(entry.block_hashes, std::back_inserter(hashes), Hash{});
     converter.add_change(std::move(entry), nullptr);
   }
-  std::erase_if(hashes, is_patch_id);
   VARVE_CO_RETURN_IF_ERROR(
       co_await publish_entries(stream, disk, [&](ObjectWriter& writer) -> Task<Result<NewEntries>> {
         // The source's pin is dropped when its holder fails. Marking the blocks makes the result

@@ -46,7 +46,6 @@ void append_extent(std::vector<AllocationExtent>& extents, uint64_t length, bool
 
 Task<Result<BufferChain>> read_range(ObjectStore& store, const BlockMap& block_map, ByteRange range,
                                      std::vector<Patch> patches) {
-  const std::shared_ptr<const MapStack> stack = block_map.share_stack();
   uint64_t patched_bytes = 0;
   for (const Patch& patch : patches) patched_bytes += patch.range.size();
   std::vector<Hash> hashes;
@@ -57,8 +56,8 @@ Task<Result<BufferChain>> read_range(ObjectStore& store, const BlockMap& block_m
   if (!patches.empty()) hashes = list_needed_hashes(range, hashes, patches);
   std::vector<Buffer> blocks;
   if (!hashes.empty()) {
-    VARVE_CO_ASSIGN_OR_RETURN(blocks, co_await read_blocks(store, stack->patch_lists,
-                                                           std::move(hashes), CachePolicy::retain));
+    VARVE_CO_ASSIGN_OR_RETURN(blocks,
+                              co_await store.get_many(std::move(hashes), CachePolicy::retain));
   }
 
   BufferChain chain;
@@ -110,7 +109,6 @@ Task<Status> prefetch_range(ObjectStore& store, const BlockMap& block_map, ByteR
       std::vector<Hash> hashes,
       co_await block_map.get_hashes(range.get_first_block(), range.get_block_count()));
   std::erase(hashes, Hash{});
-  std::erase_if(hashes, is_patch_id);
   co_return co_await store.prefetch(std::move(hashes));
 }
 

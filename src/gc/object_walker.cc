@@ -43,7 +43,7 @@ void ObjectWalker::add_base_layers(const Checkpoint& checkpoint) {
 
 void ObjectWalker::mark_blocks(std::span<const Hash> hashes) {
   for (const Hash& hash : hashes) {
-    if (!hash.is_zero() && !is_patch_id(hash)) sink_.add_mark(hash);
+    if (!hash.is_zero()) sink_.add_mark(hash);
   }
 }
 
@@ -106,10 +106,8 @@ Task<Status> ObjectWalker::walk_layer(PageTree layer) {
   return walk_layer_in_mode(layer, WalkMode::full);
 }
 
-Task<Status> ObjectWalker::walk_interval(const Interval& interval,
-                                         SequenceNumber /*oldest_sequence*/) {
-  // A checkpoint stores patched blocks that no chunk names, so all its blocks must be marked.
-  add_base_layers(interval.checkpoint);
+Task<Status> ObjectWalker::walk_interval(const Interval& interval, SequenceNumber oldest_sequence) {
+  if (interval.start.sequence <= oldest_sequence) add_base_layers(interval.checkpoint);
   for (const LayerReference& layer : interval.checkpoint.layers) {
     if (!begin_visit(whole_layer_kind, layer.tree.root.hash, WalkMode::pages_only)) continue;
     VARVE_CO_RETURN_IF_ERROR(co_await walk_layer_in_mode(layer.tree, WalkMode::pages_only));

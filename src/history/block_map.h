@@ -22,7 +22,6 @@ class BlockMap {
   }
 
   const MapStack& get_stack() const { return *stack_; }
-  std::shared_ptr<const MapStack> share_stack() const { return stack_; }
   void set_stack(MapStack stack) { stack_ = std::make_shared<const MapStack>(std::move(stack)); }
 
   uint64_t get_size_bytes() const { return stack_->size_bytes; }

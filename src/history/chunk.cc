@@ -9,17 +9,6 @@ constexpr uint8_t operation_mask = 0x07;
 constexpr uint8_t block_units_flag = 0x08;  // offset and length count blocks.
 constexpr uint8_t single_unit_flag = 0x10;  // length is one, and is not stored.
 
-void read_patches(ByteReader& reader, HistoryEntry& entry) {
-  for (const Hash& hash : entry.block_hashes) {
-    if (!is_patch_id(hash)) continue;
-    BlockPatch& patch = entry.patches.emplace_back(BlockPatch{.id = hash});
-    patch.base = reader.read<Hash>();
-    patch.offset = reader.read<uint16_t>();
-    patch.bytes = Buffer::copy_from(reader.read_bytes(reader.read<uint16_t>()));
-    if (patch.offset + patch.bytes.size() > block_size) reader.invalidate();
-  }
-}
-
 void read_entry(ByteReader& reader, const HistoryPosition& previous, HistoryEntry& entry) {
   const auto flags = reader.read<uint8_t>();
   entry.sequence = get_next(previous.sequence);
@@ -42,7 +31,6 @@ void read_entry(ByteReader& reader, const HistoryPosition& previous, HistoryEntr
       get_block_hash_count(entry.operation, entry.offset, entry.length) * sizeof(Hash));
   entry.block_hashes.resize(hashes.size() / sizeof(Hash));
   copy_bytes(hashes, reinterpret_cast<std::byte*>(entry.block_hashes.data()));
-  read_patches(reader, entry);
   if (entry.operation == Operation::restore) {
     entry.restored_checkpoint = std::make_shared<const Checkpoint>(read_checkpoint(reader));
   }
@@ -82,12 +70,6 @@ void ChunkEncoder::add_entry(const HistoryEntry& entry) {
   if (!is_single_unit) writer_.write_varint(entry.length >> unit_shift);
   if (entry.operation == Operation::write) writer_.write(entry.compressed_percent);
   writer_.write_bytes(std::as_bytes(std::span(entry.block_hashes)));
-  for (const BlockPatch& patch : entry.patches) {
-    writer_.write(patch.base);
-    writer_.write(patch.offset);
-    writer_.write(static_cast<uint16_t>(patch.bytes.size()));
-    writer_.write_bytes(patch.bytes);
-  }
   if (entry.operation == Operation::restore) write_checkpoint(writer_, *entry.restored_checkpoint);
 }
 

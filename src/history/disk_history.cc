@@ -141,18 +141,8 @@ class UpdateBuilder {
     Interval next;
     next.start = head_.get_last_position();
     next.last_uptime = head_.open_interval.last_uptime;
-    HashesByPatchId stored_hashes;
-    VARVE_CO_ASSIGN_OR_RETURN(
-        next.checkpoint,
-        co_await flush_overlay(context_, std::move(update_.stack), writer_, &stored_hashes));
-    // The remaining entries must not refer to patches of the closed interval.
-    for (HistoryEntry& entry : change_.entries) {
-      if (entry.sequence <= head_.last_sequence) continue;
-      for (BlockPatch& patch : entry.patches) {
-        const auto stored = stored_hashes.find(patch.base);
-        if (stored != stored_hashes.end()) patch.base = stored->second;
-      }
-    }
+    VARVE_CO_ASSIGN_OR_RETURN(next.checkpoint,
+                              co_await flush_overlay(context_, std::move(update_.stack), writer_));
     update_.stack = MapStack::from_checkpoint(next.checkpoint);
     closed_intervals_.push_back(std::exchange(head_.open_interval, std::move(next)));
     head_.open_update_count = 0;

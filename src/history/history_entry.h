@@ -8,7 +8,6 @@
 #include "base/ids.h"
 #include "base/operation.h"
 #include "base/units.h"
-#include "history/block_patch.h"
 #include "history/checkpoint.h"
 #include "history/extent.h"
 
@@ -26,8 +25,6 @@ struct HistoryEntry {
   // one for each block that it touches. A trim or write_zeroes has one for each block that it
   // covers only in part, so at most two.
   absl::InlinedVector<Hash, 1> block_hashes;
-  // One for each patch id in block_hashes, in order.
-  std::vector<BlockPatch> patches;
   // Of a write: the compressed size of its blocks as a percentage of their size, 0 to 100.
   uint8_t compressed_percent = 0;
   // Of a restore: the restored state, which replaces the whole block map.

@@ -2,15 +2,10 @@
 
 #include "history/map_scanner.h"
 #include "history/page_tree.h"
-#include "runtime/combinators.h"
-#include "runtime/cross_thread.h"
 
 namespace varve {
 
 namespace {
-
-constexpr size_t blocks_per_slice = 256;
-constexpr size_t max_concurrent_slice_count = 4;
 
 // Cuts ascending extents into hash pages and leaves.
 class LayerBuilder {
@@ -102,52 +97,6 @@ class LayerBuilder {
   std::vector<Hash> page_hashes_;
 };
 
-// Stores the block versions that the patch ids in hashes name, and replaces the ids by hashes.
-Task<Status> store_slice(ObjectStore& store, const PatchLists& patch_lists, std::span<Hash> hashes,
-                         ObjectWriter& writer) {
-  VARVE_CO_ASSIGN_OR_RETURN(std::vector<Buffer> blocks,
-                            co_await read_blocks(store, patch_lists, {hashes.begin(), hashes.end()},
-                                                 CachePolicy::bypass));
-  std::vector<EncodedObject> objects =
-      co_await run_in_worker([blocks = std::move(blocks)] { return encode_objects(blocks); });
-  std::ranges::transform(objects, hashes.begin(), &EncodedObject::hash);
-  writer.add_stored_objects(hashes);
-  co_return co_await store.put(std::move(objects), ObjectClass::block, writer.get_gc_epoch());
-}
-
-// Adds a run that hides every visible patch id behind the hash of a whole block.
-Task<Status> store_patched_blocks(HistoryContext& context, MapStack& stack, ObjectWriter& writer,
-                                  HashesByPatchId* stored_hashes) {
-  ExtentListBuilder extents;
-  std::vector<Hash> hashes;
-  for (MapScanner scanner(context, stack, ScanMode::with_hashes); !scanner.is_done();) {
-    VARVE_CO_ASSIGN_OR_RETURN(const std::vector<Extent> batch, co_await scanner.read_batch());
-    for (const Extent& extent : batch) {
-      for (uint64_t block = extent.first_block; !extent.is_zero && block < extent.end_block;
-           ++block) {
-        const Extent part = extent.clip(block, block + 1);
-        if (!is_patch_id(*part.hashes)) continue;
-        extents.add_extent(part);
-        hashes.push_back(*part.hashes);
-      }
-    }
-  }
-  if (hashes.empty()) co_return Status();
-  const std::vector<Hash> ids = hashes;
-  VARVE_CO_RETURN_IF_ERROR(co_await for_each_concurrently(
-      divide_rounding_up(hashes.size(), blocks_per_slice), max_concurrent_slice_count,
-      [&](size_t index) {
-        const std::span<Hash> rest = std::span(hashes).subspan(index * blocks_per_slice);
-        return store_slice(context.get_store(), stack.patch_lists,
-                           rest.first(std::min(rest.size(), blocks_per_slice)), writer);
-      }));
-  for (size_t index = 0; stored_hashes != nullptr && index < ids.size(); ++index)
-    stored_hashes->emplace(ids[index], hashes[index]);
-  stack.runs.insert(stack.runs.begin(),
-                    std::make_shared<const OverlayRun>(extents.finish(), std::move(hashes)));
-  co_return Status();
-}
-
 }  // namespace
 
 Task<Result<std::optional<LayerReference>>> write_layer(HistoryContext& context, MapStack stack,
@@ -162,10 +111,8 @@ Task<Result<std::optional<LayerReference>>> write_layer(HistoryContext& context,
 }
 
 Task<Result<Checkpoint>> flush_overlay(HistoryContext& context, MapStack stack,
-                                       ObjectWriter& writer, HashesByPatchId* stored_hashes) {
+                                       ObjectWriter& writer) {
   Checkpoint checkpoint{stack.size_bytes, std::exchange(stack.layers, {})};
-  if (!stack.patch_lists.empty())
-    VARVE_CO_RETURN_IF_ERROR(co_await store_patched_blocks(context, stack, writer, stored_hashes));
   VARVE_CO_ASSIGN_OR_RETURN(
       const std::optional<LayerReference> layer,
       co_await write_layer(context, std::move(stack), checkpoint.layers.empty(), writer));

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <optional>
 
 #include "history/history_context.h"
@@ -16,12 +14,9 @@ namespace varve {
 Task<Result<std::optional<LayerReference>>> write_layer(HistoryContext& context, MapStack stack,
                                                         bool is_bottom, ObjectWriter& writer);
 
-using HashesByPatchId = absl::flat_hash_map<Hash, Hash>;
-
 // Returns the state of stack as a checkpoint: its layers below one new layer for its overlay.
-// It reads the base of each patched block, and stores that block whole.
+// It reads nothing from the store.
 Task<Result<Checkpoint>> flush_overlay(HistoryContext& context, MapStack stack,
-                                       ObjectWriter& writer,
-                                       HashesByPatchId* stored_hashes = nullptr);
+                                       ObjectWriter& writer);
 
 }  // namespace varve

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "history/block_patch.h"
 #include "history/checkpoint.h"
 #include "history/extent_list.h"
 
@@ -22,7 +21,6 @@ struct MapStack {
   uint64_t size_bytes = 0;
   std::vector<std::shared_ptr<const OverlayRun>> runs;
   std::vector<LayerReference> layers;
-  PatchLists patch_lists;
 };
 
 }  // namespace varve

@@ -76,25 +76,17 @@ Task<Status> apply_entries(HistoryContext& context, std::span<const HistoryEntry
                            MapStack& stack) {
   std::vector<Extent> extents;
   extents.reserve(entries.size());
-  std::vector<BlockPatch> patches;
   size_t max_hash_count = 0;
   auto source_index = static_cast<uint32_t>(entries.size());
   for (const HistoryEntry& entry : entries) {
     if (entry.operation == Operation::restore) {
       stack = MapStack::from_checkpoint(*entry.restored_checkpoint);
       extents.clear();
-      patches.clear();
     }
     if (entry.operation == Operation::resize) stack.size_bytes = entry.length;
     append_extents(entry, --source_index, extents);
     max_hash_count += entry.block_hashes.size();
-    for (const BlockPatch& patch : entry.patches) {
-      // A slice would keep a whole receive buffer alive.
-      patches.emplace_back(patch).bytes = Buffer::copy_from(patch.bytes);
-    }
   }
-  if (!patches.empty())
-    stack.patch_lists.push_back(std::make_shared<std::vector<BlockPatch>>(std::move(patches)));
   if (extents.empty()) co_return Status();
   co_await context.yield_if_due();
   std::ranges::sort(extents, {}, &Extent::first_block);
