@@ -25,6 +25,7 @@ record their time; [docs](../README.md#documentation) describe the present.
 - [The cost of a small write](write-path.md)
 - [Large writes](large-writes.md)
 - [The read path](read-path.md)
+- [Partial writes](partial-writes.md)
 - [Commands that grew faster than their work](command-timing.md)
 - [Multi-buffer SHA-256](multi-buffer-hashing.md)
 - [From 10 to 206 machines](fleet.md)

@@ -65,23 +65,6 @@ They are kept because they also spare a third of the log's traffic its encryptio
 The nodes share one device here, so they are slow together, which favours three sends. With separate
 devices more sends would hide single slow syncs; that comparison remains to be made.
 
-## Partial writes
-
-A partial write stores whole block versions. Keeping its bytes in the history chunk was not built; this
-is what it could save. Pack bytes per client byte, unique data, 10,000 writes/s:
-
-| workload | whole versions | floor |
-|---|---|---|
-| aligned 4 KiB | 3.2 | 3 |
-| `unaligned`, 4 KiB | 6.3, and up to two block reads per write | 3 |
-| `database` | 4.5 | 3 |
-
-Saturated on tmpfs, on a loaded 32-core VM, an unaligned write cost 156 µs, against 55 to 80 µs for
-aligned ones in other runs there.
-
-The alternative would halve the stored bytes of unaligned guests, but their reads would have to apply
-patches, and their blocks would no longer deduplicate.
-
 ## What did not help
 
 | attempt | result |
