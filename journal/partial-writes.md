@@ -77,3 +77,10 @@ That wins on small hot regions, but a server then holds up to 64 MiB per disk wh
 and every attach, failover and restore reads those bytes first. A server has hundreds of disks, and real disks are far
 larger than 256 MiB, where the cost tends to 9 bytes per byte. Storing patches in the layers too would reach 3, at
 the price of reads of unbounded depth; it was not built.
+
+## The fold's reads
+
+Both designs had a p99 of 0.5 to 1.6 s on the 256 MiB disks, in bursts about 2 s apart. Each fold requested all
+its old blocks at once. It now reads 128 at a time per disk. In two alternating pairs at 15,000 writes/s,
+p99 fell from 279 and 598 ms to 75 and 166 ms, which is still far from 5 ms. One saturated pair on 16 disks gave 21,800
+writes/s before and 25,300 after. The price, not measured, is a limit of 128 blocks per round trip for one disk.

@@ -4,6 +4,9 @@ namespace varve {
 
 namespace {
 
+// Per request. A whole fold's reads at once would delay the log's syncs on a shared device.
+constexpr size_t max_loaded_block_count = 128;
+
 bool is_zeroing(Operation operation) {
   return operation == Operation::trim || operation == Operation::write_zeroes;
 }
@@ -19,15 +22,18 @@ void EntryConverter::add_change(HistoryEntry entry, const Buffer* payload) {
 Task<Status> EntryConverter::load_partial_blocks(ObjectStore& store, const BlockMap& block_map) {
   if (partial_blocks_.empty()) co_return Status();
   zero_block_ = Buffer::allocate_zeroed(block_size);
-  std::vector<uint64_t> addresses;
-  addresses.reserve(partial_blocks_.size());
-  for (const auto& [block, version] : partial_blocks_) addresses.push_back(block);
-  VARVE_CO_ASSIGN_OR_RETURN(std::vector<Hash> hashes,
-                            co_await block_map.get_hashes_at(std::move(addresses)));
-  VARVE_CO_ASSIGN_OR_RETURN(std::vector<Buffer> versions,
-                            co_await store.get_many(std::move(hashes), CachePolicy::bypass));
-  size_t index = 0;
-  for (auto& [block, version] : partial_blocks_) version = std::move(versions[index++]);
+  for (auto next = partial_blocks_.begin(); next != partial_blocks_.end();) {
+    std::vector<uint64_t> addresses;
+    for (auto partial = next;
+         partial != partial_blocks_.end() && addresses.size() < max_loaded_block_count; ++partial) {
+      addresses.push_back(partial->first);
+    }
+    VARVE_CO_ASSIGN_OR_RETURN(std::vector<Hash> hashes,
+                              co_await block_map.get_hashes_at(std::move(addresses)));
+    VARVE_CO_ASSIGN_OR_RETURN(std::vector<Buffer> versions,
+                              co_await store.get_many(std::move(hashes), CachePolicy::bypass));
+    for (Buffer& version : versions) (next++)->second = std::move(version);
+  }
   co_return co_await load_replayed_blocks(store);
 }
 
