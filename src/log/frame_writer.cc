@@ -9,6 +9,7 @@ namespace {
 
 // The current file, the prepared one, one that awaits a manifest, and one for recoverers' copies.
 constexpr uint64_t reserved_file_count = 4;
+constexpr size_t max_spare_buffer_count = 2;
 constexpr Duration full_device_retry_interval = 1s;
 
 }  // namespace
@@ -29,11 +30,27 @@ Task<Status> FrameWriter::start() {
   co_return Status();
 }
 
-Future<Result<BatchLocation>> FrameWriter::append_batch(Buffer batch) {
+Future<Result<BatchLocation>> FrameWriter::append_batch(ByteSpan batch) {
+  if (queue_.empty() || !queue_.back().accepts_batches ||
+      queue_.back().body_size + batch.size() > options_.max_frame_size) {
+    queue_.push_back({.buffer = take_frame_buffer(batch.size())});
+  }
+  QueuedFrame& frame = queue_.back();
+  std::byte* const position = frame.buffer.data() + sizeof(LogFrameHeader) + frame.body_size;
+  frame.parts.emplace_back(position, copy_bytes(batch, position));
+  frame.body_size += batch.size();
   queued_bytes_ += batch.size();
-  queue_.push_back({.bytes = std::move(batch)});
   is_batch_queued_.notify_all();
-  return queue_.back().location;
+  return frame.locations.emplace_back();
+}
+
+Buffer FrameWriter::take_frame_buffer(uint64_t body_size) {
+  if (spare_buffers_.empty() || body_size > options_.max_frame_size) {
+    return Buffer::allocate_aligned(get_log_frame_size(std::max(body_size, options_.max_frame_size)));
+  }
+  Buffer buffer = std::move(spare_buffers_.back());
+  spare_buffers_.pop_back();
+  return buffer;
 }
 
 bool FrameWriter::is_full() const {
@@ -61,37 +78,36 @@ Task<> FrameWriter::run_commit_loop() {
     }
     co_await runtime_.wait_for_end_of_turn();
     commit_start_time_ = runtime_.get_monotonic_time();
-    co_await commit_queued_batches();
+    co_await commit_frame(queue_.front());
+queue_.pop_front();
     commit_latency_metric_.Observe((runtime_.get_monotonic_time() - *commit_start_time_) / 1.0s);
     commit_start_time_.reset();
   }
 }
 
-Task<> FrameWriter::commit_queued_batches() {
-  std::vector<ByteSpan> parts;
-  uint64_t body_size = 0;
-  for (const QueuedBatch& batch : queue_) {
-    if (!parts.empty() && body_size + batch.bytes.size() > options_.max_frame_size) break;
-    parts.emplace_back(batch.bytes);
-    body_size += batch.bytes.size();
-  }
+Task<> FrameWriter::commit_frame(QueuedFrame& frame) {
+  frame.accepts_batches = false;
+  const uint64_t frame_size = get_log_frame_size(frame.body_size);
   Status status = device_status_;
-  if (status.ok()) status = co_await reserve_space(get_log_frame_size(body_size));
+  if (status.ok()) status = co_await reserve_space(frame_size);
   uint64_t batch_offset = write_offset_ + sizeof(LogFrameHeader);
-  if (status.ok()) status = co_await write_frame(LogFrameKind::batches, parts, body_size);
+  if (status.ok()) {
+    status = co_await write_frame(LogFrameKind::batches, frame.parts, frame.buffer.slice(0, frame_size));
+  }
   if (status.ok()) ++current_file_->contents.batch_frame_count;
   record_error(status);
-  for (const ByteSpan part : parts) {
+  for (size_t index = 0; index < frame.parts.size(); ++index) {
     if (status.ok()) {
-      queue_.front().location.set_value(
-          BatchLocation{current_file_->shared_from_this(), batch_offset});
+      frame.locations[index].set_value(BatchLocation{current_file_->shared_from_this(), batch_offset});
     } else {
-      queue_.front().location.set_value(status);
+      frame.locations[index].set_value(status);
     }
-    batch_offset += part.size();
-    queue_.pop_front();
+    batch_offset += frame.parts[index].size();
   }
-  queued_bytes_ -= body_size;
+  queued_bytes_ -= frame.body_size;
+  if (spare_buffers_.size() < max_spare_buffer_count && frame.body_size <= options_.max_frame_size) {
+    spare_buffers_.push_back(std::move(frame.buffer));
+  }
 }
 
 Task<Status> FrameWriter::reserve_space(uint64_t frame_size) {
@@ -108,10 +124,11 @@ Task<Status> FrameWriter::switch_file() {
   const std::vector<LogManifestEntry> manifest = pool_.create_manifest();
   const ByteSpan body = std::as_bytes(std::span(manifest));
   file->contents.batch_frame_count = 0;
-  VARVE_CO_RETURN_IF_ERROR(co_await pool_.extend_file(*file, get_log_frame_size(body.size())));
+  const Buffer frame = Buffer::allocate_aligned(get_log_frame_size(body.size()));
+VARVE_CO_RETURN_IF_ERROR(co_await pool_.extend_file(*file, frame.size()));
   current_file_ = file;
   write_offset_ = 0;
-  VARVE_CO_RETURN_IF_ERROR(co_await write_frame(LogFrameKind::manifest, {&body, 1}, body.size()));
+  VARVE_CO_RETURN_IF_ERROR(co_await write_frame(LogFrameKind::manifest, {&body, 1}, frame));
   file->contents.first_position = synced_position_;
   pool_.release_unlisted_files(manifest, *file);
   is_file_switched_.notify_all();
@@ -119,10 +136,7 @@ Task<Status> FrameWriter::switch_file() {
 }
 
 Task<Status> FrameWriter::write_frame(LogFrameKind kind, std::span<const ByteSpan> parts,
-                                      uint64_t body_size) {
-  const uint64_t frame_size = get_log_frame_size(body_size);
-  if (frame_buffer_.size() < frame_size) frame_buffer_ = Buffer::allocate_aligned(frame_size);
-  const Buffer frame = frame_buffer_.slice(0, frame_size);
+                                      Buffer frame) {
   const FramePosition position{synced_position_.start_count, synced_position_.frame_number + 1};
   encode_log_frame({.kind = kind, .salt = salt_, .position = position}, parts, frame.get_span());
   // Without the sync, a power loss takes acknowledged batches from all their holders at once.
@@ -132,13 +146,13 @@ Task<Status> FrameWriter::write_frame(LogFrameKind kind, std::span<const ByteSpa
   // The space was allocated, so even kResourceExhausted leaves the frame in an unknown state.
   if (!status.ok()) co_return make_error(StatusCode::kInternal, "log write failed: {}", status);
   synced_position_ = position;
-  write_offset_ += frame_size;
-  written_bytes_metric_.Increment(frame_size);
+  write_offset_ += frame.size();
+written_bytes_metric_.Increment(static_cast<double>(frame.size()));
   co_return Status();
 }
 
 Task<> FrameWriter::release_idle_files() {
-  frame_buffer_ = {};
+  spare_buffers_.clear();
   if (device_status_.ok() && pool_.has_releasable_file()) record_error(co_await switch_file());
   if (device_status_.ok()) record_error(co_await pool_.delete_surplus_files());
 }

@@ -19,8 +19,9 @@ class FrameWriter {
 
   // Writes the first manifest, in another file than the previous process used last.
   Task<Status> start();
-  // Resolves when batch, which is verified, is durable. A full device is kResourceExhausted.
-  Future<Result<BatchLocation>> append_batch(Buffer batch);
+  // Copies batch, which is verified, and resolves when it is durable. A full device is
+  // kResourceExhausted.
+  Future<Result<BatchLocation>> append_batch(ByteSpan batch);
 
   // True if a writer's batch must be refused. The remaining space is for recoverers' copies.
   bool is_full() const;
@@ -31,16 +32,22 @@ class FrameWriter {
   uint64_t get_file_bytes() const { return pool_.get_total_bytes(); }
 
  private:
-  struct QueuedBatch {
-    Buffer bytes;
-    Future<Result<BatchLocation>> location;
+  // Batches are copied into their frame on arrival, while they are in the processor's cache and the
+  // device is busy with the previous frame.
+  struct QueuedFrame {
+    Buffer buffer;
+    std::vector<ByteSpan> parts;  // Within buffer.
+    std::vector<Future<Result<BatchLocation>>> locations;
+    uint64_t body_size = 0;
+    bool accepts_batches = true;
   };
 
   Task<> run_commit_loop();
-  Task<> commit_queued_batches();
+  Buffer take_frame_buffer(uint64_t body_size);
+Task<> commit_frame(QueuedFrame& frame);
   Task<Status> reserve_space(uint64_t frame_size);
   Task<Status> switch_file();
-  Task<Status> write_frame(LogFrameKind kind, std::span<const ByteSpan> parts, uint64_t body_size);
+  Task<Status> write_frame(LogFrameKind kind, std::span<const ByteSpan> parts, Buffer frame);
   Task<> release_idle_files();
   Task<> run_file_preparer();
   // Any error but a lack of space is permanent.
@@ -53,8 +60,8 @@ class FrameWriter {
   LogFile* current_file_ = nullptr;
   uint64_t write_offset_ = 0;
   FramePosition synced_position_;
-  Buffer frame_buffer_;
-  std::deque<QueuedBatch> queue_;
+  std::vector<Buffer> spare_buffers_;
+std::deque<QueuedFrame> queue_;
   uint64_t queued_bytes_ = 0;
   Condition is_batch_queued_;
   std::optional<MonotonicTime> commit_start_time_;

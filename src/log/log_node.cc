@@ -151,9 +151,11 @@ Task<Status> LogNode::store_batch(IndexedStream& stream, StreamId stream_id, Buf
     --stream.pending_write_count;
     stream.is_write_finished.notify_all();
   };
-  VARVE_CO_ASSIGN_OR_RETURN(BatchLocation location,
-                            co_await frames_->append_batch(batch).wait_for_value());
-  streams_.insert_batch(stream, StoredBatch::create(header, batch, std::move(location)));
+  StoredBatch stored = StoredBatch::create(header, batch, {});
+  const Future<Result<BatchLocation>> location = frames_->append_batch(batch);
+  batch = {};  // The connection can receive the next batch into the same memory.
+  VARVE_CO_ASSIGN_OR_RETURN(stored.location, co_await location.wait_for_value());
+  streams_.insert_batch(stream, std::move(stored));
   co_return Status();
 }
 
@@ -181,8 +183,8 @@ Task<Result<BufferChain>> LogNode::handle_append(Buffer body) {
   const std::shared_ptr<IndexedStream> stream = streams_.get_stream(header.stream_id);
   const AppendOutcome outcome = admit_append(header, *stream);
   if (outcome == AppendOutcome::accepted && reader.get_remaining_size() > 0) {
-    VARVE_CO_RETURN_IF_ERROR(
-        co_await store_batch(*stream, header.stream_id, body.slice(sizeof(AppendHeader))));
+    Buffer batch = std::exchange(body, {}).slice(sizeof(AppendHeader));
+    VARVE_CO_RETURN_IF_ERROR(co_await store_batch(*stream, header.stream_id, std::move(batch)));
   }
   co_return encode_outcome(outcome);
 }

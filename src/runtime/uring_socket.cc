@@ -17,6 +17,8 @@ namespace {
 constexpr int keepalive_idle_seconds = 30;
 constexpr int keepalive_interval_seconds = 10;
 constexpr int keepalive_probe_count = 3;
+constexpr size_t min_low_water_mark = 128 * kibibyte;
+constexpr size_t max_low_water_mark = mebibyte;
 constexpr Duration accept_retry_delay = 50ms;
 
 Status make_socket_error(std::string_view operation, std::string_view address, int error_number) {
@@ -115,6 +117,13 @@ class UringSocket final : public Socket {
     co_return static_cast<size_t>(operation->result);
   }
 
+  // A large message otherwise wakes the loop for every few segments.
+  void expect_input(size_t size) override {
+    const size_t low_water_mark = size < min_low_water_mark ? 1 : std::min(size, max_low_water_mark);
+    if (std::exchange(low_water_mark_, low_water_mark) == low_water_mark) return;
+    set_option(*descriptor_, SOL_SOCKET, SO_RCVLOWAT, static_cast<int>(low_water_mark));
+  }
+
   Task<Status> send(BufferChain chain) override {
     UringOperation<SendRequest> operation(*queue_);
     operation->descriptor = descriptor_;
@@ -145,6 +154,7 @@ class UringSocket final : public Socket {
   SharedDescriptor descriptor_;
   std::string peer_address_;
   bool has_unread_input_ = false;
+size_t low_water_mark_ = 1;
 };
 
 class UringListener final : public Listener {

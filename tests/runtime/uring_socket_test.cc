@@ -35,6 +35,20 @@ TEST_F(UringSocketTest, SendsMorePiecesThanOneSystemCallTakesOverTcpAndUnixSocke
   }
 }
 
+TEST_F(UringSocketTest, ReaderSeesASmallMessageAndTheEndAfterAwaitingALargeOne) {
+  const SocketPair pair = create_socket_pair("127.0.0.1:0");
+  SocketReader reader(*pair.server);
+  TaskGroup sender;
+  for (const size_t size : {300 * kibibyte, uint64_t{1}}) {
+    sender.spawn(send_chain(*pair.client, {create_random_buffer(size)}));
+    EXPECT_OK(run(reader.read(size)).status());
+    run(sender.wait_until_empty());
+  }
+  run(send_chain(*pair.client, {create_random_buffer(100)}));
+  run(pair.client->shutdown_output());
+  EXPECT_EQ(run(reader.read(300 * kibibyte)).status().code(), StatusCode::kUnavailable);
+}
+
 TEST_F(UringSocketTest, ReaderKeepsEarlierSlicesIntactWhileWriterCoalescesPieces) {
   const SocketPair pair = create_socket_pair();
   SocketWriter writer(*pair.client);
