@@ -57,7 +57,7 @@ void encode_log_frame(LogFrameHeader header, std::span<const ByteSpan> parts,
   std::byte* body_end = destination.data() + sizeof(LogFrameHeader);
   for (const ByteSpan part : parts) {
     if (part.data() != body_end) copy_bytes(part, body_end);
-body_end += part.size();
+    body_end += part.size();
     header.body_size += part.size();
     header.body_checksum = extend_body_checksum(header.kind, part, header.body_checksum);
   }

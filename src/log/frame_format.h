@@ -63,7 +63,8 @@ constexpr uint64_t get_log_frame_size(uint64_t body_size) {
 }
 
 // Fills destination, of get_log_frame_size(total size of parts) bytes. parts are verified batches
-// or the bytes of a manifest, and may already be at their positions. Sets the size and the checksums of header.
+// or the bytes of a manifest, and may already be at their positions. Sets the size and the
+// checksums of header.
 void encode_log_frame(LogFrameHeader header, std::span<const ByteSpan> parts,
                       MutableByteSpan destination);
 

@@ -46,7 +46,8 @@ Future<Result<BatchLocation>> FrameWriter::append_batch(ByteSpan batch) {
 
 Buffer FrameWriter::take_frame_buffer(uint64_t body_size) {
   if (spare_buffers_.empty() || body_size > options_.max_frame_size) {
-    return Buffer::allocate_aligned(get_log_frame_size(std::max(body_size, options_.max_frame_size)));
+    return Buffer::allocate_aligned(
+        get_log_frame_size(std::max(body_size, options_.max_frame_size)));
   }
   Buffer buffer = std::move(spare_buffers_.back());
   spare_buffers_.pop_back();
@@ -79,7 +80,7 @@ Task<> FrameWriter::run_commit_loop() {
     co_await runtime_.wait_for_end_of_turn();
     commit_start_time_ = runtime_.get_monotonic_time();
     co_await commit_frame(queue_.front());
-queue_.pop_front();
+    queue_.pop_front();
     commit_latency_metric_.Observe((runtime_.get_monotonic_time() - *commit_start_time_) / 1.0s);
     commit_start_time_.reset();
   }
@@ -92,20 +93,23 @@ Task<> FrameWriter::commit_frame(QueuedFrame& frame) {
   if (status.ok()) status = co_await reserve_space(frame_size);
   uint64_t batch_offset = write_offset_ + sizeof(LogFrameHeader);
   if (status.ok()) {
-    status = co_await write_frame(LogFrameKind::batches, frame.parts, frame.buffer.slice(0, frame_size));
+    status =
+        co_await write_frame(LogFrameKind::batches, frame.parts, frame.buffer.slice(0, frame_size));
   }
   if (status.ok()) ++current_file_->contents.batch_frame_count;
   record_error(status);
   for (size_t index = 0; index < frame.parts.size(); ++index) {
     if (status.ok()) {
-      frame.locations[index].set_value(BatchLocation{current_file_->shared_from_this(), batch_offset});
+      frame.locations[index].set_value(
+          BatchLocation{current_file_->shared_from_this(), batch_offset});
     } else {
       frame.locations[index].set_value(status);
     }
     batch_offset += frame.parts[index].size();
   }
   queued_bytes_ -= frame.body_size;
-  if (spare_buffers_.size() < max_spare_buffer_count && frame.body_size <= options_.max_frame_size) {
+  if (spare_buffers_.size() < max_spare_buffer_count &&
+      frame.body_size <= options_.max_frame_size) {
     spare_buffers_.push_back(std::move(frame.buffer));
   }
 }
@@ -125,7 +129,7 @@ Task<Status> FrameWriter::switch_file() {
   const ByteSpan body = std::as_bytes(std::span(manifest));
   file->contents.batch_frame_count = 0;
   const Buffer frame = Buffer::allocate_aligned(get_log_frame_size(body.size()));
-VARVE_CO_RETURN_IF_ERROR(co_await pool_.extend_file(*file, frame.size()));
+  VARVE_CO_RETURN_IF_ERROR(co_await pool_.extend_file(*file, frame.size()));
   current_file_ = file;
   write_offset_ = 0;
   VARVE_CO_RETURN_IF_ERROR(co_await write_frame(LogFrameKind::manifest, {&body, 1}, frame));
@@ -147,7 +151,7 @@ Task<Status> FrameWriter::write_frame(LogFrameKind kind, std::span<const ByteSpa
   if (!status.ok()) co_return make_error(StatusCode::kInternal, "log write failed: {}", status);
   synced_position_ = position;
   write_offset_ += frame.size();
-written_bytes_metric_.Increment(static_cast<double>(frame.size()));
+  written_bytes_metric_.Increment(static_cast<double>(frame.size()));
   co_return Status();
 }
 

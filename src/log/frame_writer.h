@@ -44,7 +44,7 @@ class FrameWriter {
 
   Task<> run_commit_loop();
   Buffer take_frame_buffer(uint64_t body_size);
-Task<> commit_frame(QueuedFrame& frame);
+  Task<> commit_frame(QueuedFrame& frame);
   Task<Status> reserve_space(uint64_t frame_size);
   Task<Status> switch_file();
   Task<Status> write_frame(LogFrameKind kind, std::span<const ByteSpan> parts, Buffer frame);
@@ -61,7 +61,7 @@ Task<> commit_frame(QueuedFrame& frame);
   uint64_t write_offset_ = 0;
   FramePosition synced_position_;
   std::vector<Buffer> spare_buffers_;
-std::deque<QueuedFrame> queue_;
+  std::deque<QueuedFrame> queue_;
   uint64_t queued_bytes_ = 0;
   Condition is_batch_queued_;
   std::optional<MonotonicTime> commit_start_time_;

@@ -19,8 +19,8 @@ constexpr size_t header_slack_size = 64;
 Task<Status> SocketReader::fill(size_t size) {
   while (end_ - begin_ < size) {
     reserve_space(size);
-socket_.expect_input(size - (end_ - begin_));
-VARVE_CO_ASSIGN_OR_RETURN(const size_t received_size,
+    socket_.expect_input(size - (end_ - begin_));
+    VARVE_CO_ASSIGN_OR_RETURN(const size_t received_size,
                               co_await socket_.receive(buffer_.slice(end_)));
     if (received_size == 0) co_return absl::UnavailableError("connection closed by peer");
     end_ += received_size;

@@ -119,7 +119,8 @@ class UringSocket final : public Socket {
 
   // A large message otherwise wakes the loop for every few segments.
   void expect_input(size_t size) override {
-    const size_t low_water_mark = size < min_low_water_mark ? 1 : std::min(size, max_low_water_mark);
+    const size_t low_water_mark =
+        size < min_low_water_mark ? 1 : std::min(size, max_low_water_mark);
     if (std::exchange(low_water_mark_, low_water_mark) == low_water_mark) return;
     set_option(*descriptor_, SOL_SOCKET, SO_RCVLOWAT, static_cast<int>(low_water_mark));
   }
@@ -154,7 +155,7 @@ class UringSocket final : public Socket {
   SharedDescriptor descriptor_;
   std::string peer_address_;
   bool has_unread_input_ = false;
-size_t low_water_mark_ = 1;
+  size_t low_water_mark_ = 1;
 };
 
 class UringListener final : public Listener {
