@@ -3,6 +3,7 @@
 #include "base/safety_rule.h"
 #include "history/disk_head.h"
 #include "history/layer_page.h"
+#include "runtime/combinators.h"
 
 namespace varve {
 
@@ -60,12 +61,15 @@ Task<Status> ObjectWalker::visit_objects(std::vector<Hash> hashes, Visitor visit
       if (is_rule_enforced("gc.abort_on_unreadable_object")) co_return objects.status();
       continue;
     }
-    for (const Buffer& object : *objects) {
+    const auto visit_object = [&](size_t position) -> Task<Status> {
       co_await slicer_.yield_if_due();
-      VARVE_CO_ASSIGN_OR_RETURN(const T decoded, T::decode(object));
+      VARVE_CO_ASSIGN_OR_RETURN(const T decoded, T::decode((*objects)[position]));
       VARVE_CO_RETURN_IF_ERROR(co_await visit(decoded));
-      VARVE_CO_RETURN_IF_ERROR(co_await sink_.flush_if_full());
-    }
+      co_return co_await sink_.flush_if_full();
+    };
+    // Each interval takes several round trips, and a long history has thousands of them.
+    const size_t concurrency = std::is_same_v<T, Interval> ? max_concurrent_interval_count : 1;
+    VARVE_CO_RETURN_IF_ERROR(co_await for_each_concurrently(objects->size(), concurrency, visit_object));
   }
   co_return Status();
 }
@@ -107,6 +111,7 @@ Task<Status> ObjectWalker::walk_layer(PageTree layer) {
 }
 
 Task<Status> ObjectWalker::walk_interval(const Interval& interval, SequenceNumber oldest_sequence) {
+  const Semaphore::Permit permit = co_await interval_slots_.acquire();
   if (interval.start.sequence <= oldest_sequence) add_base_layers(interval.checkpoint);
   for (const LayerReference& layer : interval.checkpoint.layers) {
     if (!begin_visit(whole_layer_kind, layer.tree.root.hash, WalkMode::pages_only)) continue;

@@ -5,6 +5,7 @@
 #include "history/chunk.h"
 #include "history/interval.h"
 #include "history/time_slicer.h"
+#include "runtime/semaphore.h"
 #include "store/object_store.h"
 
 namespace varve {
@@ -36,6 +37,9 @@ class ObjectWalker {
   Task<Status> walk_layer(PageTree layer);
 
  private:
+  // Of all heads together, which bounds the reads in flight.
+  static constexpr size_t max_concurrent_interval_count = 8;
+
   enum class WalkMode : uint8_t { pages_only, full };
   using VisitKey = std::tuple<ObjectKind, Hash, WalkMode>;
 
@@ -47,7 +51,7 @@ class ObjectWalker {
   // Marks, reads and decodes objects of type T, and awaits visit(const T&) for each.
   template <typename T, typename Visitor>
   Task<Status> visit_objects(std::vector<Hash> hashes, Visitor visit);
-  // Calls visit_objects on the leaves below references, which have that height, in key order.
+  // Calls visit_objects on the leaves below references, which have that height.
   template <typename Leaf, typename Visitor>
   Task<Status> visit_leaves(std::span<const PageReference> references, uint8_t height,
                             WalkMode mode, Visitor& visit);
@@ -57,6 +61,7 @@ class ObjectWalker {
   ObjectStore& store_;
   MarkSink& sink_;
   TimeSlicer slicer_;
+  Semaphore interval_slots_{max_concurrent_interval_count};
   // The visited set, in two generations, so that it keeps the layers that are still being met.
   absl::flat_hash_set<VisitKey> recent_visits_;
   absl::flat_hash_set<VisitKey> older_visits_;

@@ -68,6 +68,26 @@ TEST_P(CollectionModelTest, KeepsEveryRetainedStateAndInTheEndNoOtherBlock) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, CollectionModelTest, testing::Range<uint64_t>(101, 113));
 
+TEST(ObjectWalkerTest, OverlapsTheReadsOfALongHistory) {
+  HistoryHarness harness;
+  ModelDisk& disk = harness.create_disk(64);
+  for (int interval_count = 0; interval_count < 100; ++interval_count) {
+    harness.write_blocks(disk, 0, 50);
+    ASSERT_OK(harness.run_maintenance(disk));
+    harness.advance_time(harness.retention / 200);
+  }
+  harness.store.latency = 3ms;
+  harness.store.counters = {};
+  std::set<MonotonicTime> response_times;
+  harness.store.inject_error = [&](MemoryObjectStore::CallKind /*kind*/) {
+    response_times.insert(Scheduler::get_current().get_monotonic_time());
+    return Status();
+  };
+  ASSERT_OK(collect_garbage(harness));
+  EXPECT_LT(response_times.size(), harness.store.counters.get_call_count / 2);
+  EXPECT_OK(harness.verify_all_disks());
+}
+
 TEST(ObjectWalkerTest, MarksTheBlocksOfARestoreWhoseSourceHasExpired) {
   expect_rule_is_necessary("gc.mark_restore_entries", [] {
     HistoryHarness harness;
