@@ -69,7 +69,8 @@ Task<Status> ObjectWalker::visit_objects(std::vector<Hash> hashes, Visitor visit
     };
     // Each interval takes several round trips, and a long history has thousands of them.
     const size_t concurrency = std::is_same_v<T, Interval> ? max_concurrent_interval_count : 1;
-    VARVE_CO_RETURN_IF_ERROR(co_await for_each_concurrently(objects->size(), concurrency, visit_object));
+    VARVE_CO_RETURN_IF_ERROR(
+        co_await for_each_concurrently(objects->size(), concurrency, visit_object));
   }
   co_return Status();
 }

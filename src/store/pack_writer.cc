@@ -10,6 +10,8 @@ namespace varve {
 namespace {
 
 constexpr size_t max_spare_buffer_count = 2;
+// Each commit has a buffer and is searched for duplicates, however small its objects are.
+constexpr size_t max_queued_commit_count = 8;
 constexpr uint64_t min_pack_count = 32;
 
 }  // namespace
@@ -62,7 +64,9 @@ Task<Status> PackWriter::rotate_pack() {
 }
 
 Task<> PackWriter::wait_for_capacity() {
-  while (queued_bytes_ >= options_.max_queued_bytes) co_await has_capacity_.wait();
+  while (queued_bytes_ >= options_.max_queued_bytes || commits_.size() >= max_queued_commit_count) {
+    co_await has_capacity_.wait();
+  }
 }
 
 uint64_t PackWriter::get_target_pack_size() const {
@@ -121,7 +125,7 @@ Task<> PackWriter::run_commits() {
   Scheduler& scheduler = Scheduler::get_current();
   MonotonicTime deferral_deadline;
   while (true) {
-    const bool is_behind = queued_bytes_ >= options_.max_commit_size / 2;
+    const bool is_behind = commits_.size() > 1 || queued_bytes_ >= options_.max_commit_size / 2;
     while (commits_.empty()) co_await has_commits_.wait();
     co_await scheduler.wait_for_end_of_turn();
     if (!is_commit_due() && scheduler.get_monotonic_time() < deferral_deadline) {
