@@ -23,6 +23,7 @@ record their time; [docs](../README.md#documentation) describe the present.
 - [The baseline](baseline.md)
 - [The load generator](load-generator.md)
 - [The cost of a small write](write-path.md)
+- [Batches, wake-ups and polling](batches-and-wake-ups.md)
 - [Large writes](large-writes.md)
 - [The read path](read-path.md)
 - [Partial writes](partial-writes.md)

@@ -41,7 +41,9 @@ and 32 entries gave 54,100, 53,300 and 58,500 writes/s there.
 since a loop wakes only 950 times a second. They pay where each write arrives on its own connection. The loop
 now sleeps through events only after a turn that received writes, while three or more are still expected, and
 for half of the time that a batch usually takes to fill, at most 500 µs. The half keeps the estimate from feeding
-on its own delay. The price is about 0.7 ms of write latency under load. Reads paid it twice, so they now switch it off.
+on its own delay. The price was about 0.7 ms of write latency under load. Reads paid it twice, so they now switch it
+off. On tmpfs, 200 µs instead of 500 raised 16×32 from 154,000 to 173,000 writes/s, so the wait is also bounded by a
+third of the log's latency. Sending at 32 entries whenever the log is fast changed nothing there.
 
 **Polling** keeps the server's loop and three log loops busy for one client. Polling whenever a request is
 outstanding was rejected by arithmetic: a node of the fleet always has one, and would spend two cores on 7,500

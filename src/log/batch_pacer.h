@@ -44,10 +44,10 @@ class BatchPacer {
   // Returns how long input may accumulate unread without making the batch late. It is zero unless
   // several more entries are expected, since only then a wake-up is saved, and no read is likely
   // to be in progress.
-  Duration get_input_delay(MonotonicTime now) const {
+  Duration get_input_delay(Duration usual_latency, MonotonicTime now) const {
     if (now < read_time_ + read_duration) return {};
     if (unsent_count_ == 0 || unsent_count_ + min_coalesced_count > get_target_count()) return {};
-    return std::min(usual_delay_ / 2, max_input_delay);
+    return std::min({usual_delay_ / 2, usual_latency / 3, max_input_delay});
   }
 
  private:

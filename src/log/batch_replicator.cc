@@ -91,7 +91,7 @@ Task<> BatchReplicator::run_sender() {
     mark_late_members(now);
     send_missing_copies(now);
     if (std::exchange(has_new_entries_, false))
-      context_.runtime.defer_events_until(now + pacer_.get_input_delay(now));
+      context_.runtime.defer_events_until(now + pacer_.get_input_delay(usual_latency_, now));
   }
 }
 

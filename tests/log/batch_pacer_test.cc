@@ -68,14 +68,15 @@ TEST(BatchPacerTest, OnlyTheFirstWriteAfterABurstWaits) {
 TEST(BatchPacerTest, DelaysInputOnlyWhileSeveralEntriesAreExpected) {
   BatchPacer pacer(4ms);
   run_closed_loop(pacer, 42);
-  EXPECT_EQ(pacer.get_input_delay(start_time), 0us);
+  EXPECT_EQ(pacer.get_input_delay(1s, start_time), 0us);
   append_entries(pacer, 10);
-  EXPECT_NEAR(pacer.get_input_delay(start_time) / 1us, 200, 1);
+  EXPECT_NEAR(pacer.get_input_delay(1s, start_time) / 1us, 200, 1);
+  EXPECT_EQ(pacer.get_input_delay(300us, start_time), 100us);
   pacer.record_read(start_time - 500us);
-  EXPECT_EQ(pacer.get_input_delay(start_time), 0us);
+  EXPECT_EQ(pacer.get_input_delay(1s, start_time), 0us);
   pacer.record_read(start_time - 2ms);
   append_entries(pacer, 25);
-  EXPECT_EQ(pacer.get_input_delay(start_time), 0us);
+  EXPECT_EQ(pacer.get_input_delay(1s, start_time), 0us);
 }
 
 }  // namespace
