@@ -1,11 +1,13 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <string>
 #include <vector>
 
 #include "base/buffer.h"
 #include "base/result.h"
+#include "base/units.h"
 #include "runtime/task.h"
 
 namespace varve {
@@ -17,6 +19,11 @@ struct WritePacing {
   size_t piece_size = 0;  // A positive multiple of Buffer::direct_io_alignment.
   // The pause between two pieces is this many times as long as the first of them took.
   uint32_t pause_factor = 0;
+
+  // The bound keeps a stall of the device or of the process from being multiplied.
+  Duration get_pause(Duration piece_duration) const {
+    return std::min<Duration>(piece_duration * pause_factor, 20ms);
+  }
 };
 
 // A file that is accessed with direct I/O. Any number of operations may be pending. A power loss

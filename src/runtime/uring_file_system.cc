@@ -77,8 +77,7 @@ Status write_and_sync_now(const FileDescriptor& descriptor, std::string_view pat
     if (result <= 0) return make_file_error("write", path, result == 0 ? EIO : errno);
     position += result;
     if (position == bytes.size()) break;
-    std::this_thread::sleep_for((std::chrono::steady_clock::now() - start_time) *
-                                pacing.pause_factor);
+    std::this_thread::sleep_for(pacing.get_pause(std::chrono::steady_clock::now() - start_time));
   }
   return check_system_call(::fdatasync(descriptor.get_number()), "fdatasync", path);
 }

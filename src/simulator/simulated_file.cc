@@ -65,7 +65,7 @@ Task<Status> SimulatedFile::write_and_sync(uint64_t offset, Buffer data, WritePa
     const MonotonicTime start_time = scheduler.get_monotonic_time();
     VARVE_CO_RETURN_IF_ERROR(co_await write(offset + position, piece, Durability::unsynced));
     if (position + piece.size() == data.size()) break;
-    co_await sleep_for((scheduler.get_monotonic_time() - start_time) * pacing.pause_factor);
+    co_await sleep_for(pacing.get_pause(scheduler.get_monotonic_time() - start_time));
   }
   co_return co_await sync();
 }

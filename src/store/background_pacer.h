@@ -23,10 +23,14 @@ class BackgroundPacer {
   }
   // Follows the read of a step that began at start_time.
   Task<> yield_after_step(MonotonicTime start_time) const {
-    if (is_busy()) co_await sleep_for((get_time() - start_time) * options_.busy_pause_factor);
+    if (!is_busy()) co_return;
+    co_await sleep_for(std::min((get_time() - start_time) * options_.busy_pause_factor, max_pause));
   }
 
  private:
+  // Keeps a stall of the device or of the process from being multiplied.
+  static constexpr Duration max_pause = 250ms;
+
   static MonotonicTime get_time() { return Scheduler::get_current().get_monotonic_time(); }
   bool is_recent(MonotonicTime time) const { return time + options_.busy_period > get_time(); }
 

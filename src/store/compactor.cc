@@ -110,10 +110,12 @@ Task<Status> Compactor::copy_live_objects(PackId pack_id, CompactionResult& resu
     const MonotonicTime start_time = Scheduler::get_current().get_monotonic_time();
     const std::span<const IndexEntry> batch = take_entry_batch(rest, options_.max_commit_size);
     CommitSet commits;
-    VARVE_CO_RETURN_IF_ERROR(co_await relocate_objects(batch, commits));
+    Status status = co_await relocate_objects(batch, commits);
     // Until the copies are durable, the victim holds the only ones.
     if (!is_rule_enforced("store.delete_pack_after_copies_are_durable")) continue;
-    VARVE_CO_RETURN_IF_ERROR(co_await commits.wait_until_durable());
+    // Also after a failed read, since no object may move once step_mutex_ is released.
+    status.Update(co_await commits.wait_until_durable());
+    VARVE_CO_RETURN_IF_ERROR(status);
     result.copied_bytes += sum_record_sizes(batch);
     co_await limit_rate(start_time, sum_record_sizes(batch), options_.compaction_bytes_per_second);
   }

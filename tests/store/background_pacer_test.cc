@@ -1,3 +1,5 @@
+#include "store/background_pacer.h"
+
 #include <gmock/gmock.h>
 
 #include "store/local_store_harness.h"
@@ -52,6 +54,18 @@ TEST_F(BackgroundPacerTest, CompactionYieldsToTheLogAndKeepsEveryObject) {
   EXPECT_GT(measure_duration(store->compact()), idle_duration);
   ASSERT_OK(restart_after_power_loss());
   EXPECT_OK(verify_present(make_number_range(0, 1000, 4)));
+}
+
+TEST_F(BackgroundPacerTest, AStallDoesNotCauseALongerPause) {
+  constexpr Duration stall = 10s;
+  is_log_busy = true;
+  const BackgroundPacer pacer(options);
+  const auto yield_after_stall = [&]() -> Task<Status> {
+    co_await pacer.yield_after_step(Scheduler::get_current().get_monotonic_time() - stall);
+    co_return Status();
+  };
+  EXPECT_LT(measure_duration(yield_after_stall()), 1s);
+  EXPECT_LT(WritePacing{.pause_factor = options.deferred_write_pause_factor}.get_pause(stall), 1s);
 }
 
 }  // namespace
