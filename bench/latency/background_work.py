@@ -53,6 +53,8 @@ def measure_background_work(cluster: Cluster, rate: int, seconds: int) -> Metric
                              "--duration", "10ms", "--keep")["seed"]
     # After this cycle, the growth of the store starts no other.
     cluster.run_varve("cluster", "gc")
+    # The first use of memory and of log files would raise the p99 that the others are divided by.
+    measure_phase(cluster, "warmup", rate, seconds, sleep_until)
     metrics = measure_phase(cluster, "idle", rate, seconds, sleep_until)
     metrics |= measure_phase(cluster, "scrub", rate, seconds,
                              lambda end_time: scrub_until(cluster, end_time))
