@@ -11,6 +11,7 @@ record their time; [docs](../README.md#documentation) describe the present.
 - [Cluster time and uptime](cluster-time.md)
 - [The replicated log](log.md)
 - [Packs, index and sweep of a store node](store-packs-and-index.md)
+- [The store's put path and background work](store-put-path.md)
 - [Store placement and repair](store-placement-and-repair.md)
 - [The block map and history](map.md)
 - [The disk server](disk-server.md)

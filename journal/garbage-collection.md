@@ -82,7 +82,9 @@ A retention of minutes is needed to show the ratio that the schedule aims at. On
 ## Limits
 
 - One disk is walked by one worker. A disk that took 60,000 writes per second for 72 hours would
-  take over an hour, and the cycle would wait for it.
+  take over an hour, and the cycle would wait for it. The worker reads eight intervals at a time,
+  since one after another took 692 s for 100 M entries at 3 ms per round trip. A test's history, with
+  three intervals per page, went from 655 round trips to 264; the 100 M were not measured again.
 - Two coordinators are safe but end each other's cycles; each gives up after three attempts.
 - The schedule follows the cluster's retention. A disk with a shorter one is collected later.
 

@@ -49,10 +49,31 @@ The medians gain 1.8× with 16 disks, and 1.7 to 2× per CPU second. The parent'
 sustained: its fold was behind at the end of each run. One disk at QD8 did not gain, and may have lost;
 the runs overlap.
 
-**The target is missed.** The guess that bytes written were the only limit was wrong. What is known:
+## Reaching the device's limit
 
-- The same kind of virtual disk took 1.1 to 1.6 GB/s from raw fio on new files while the machine was
-  busy, which allows 370 to 530 MB/s at three copies. The idle machine's raw rate was not measured.
-- A store node writes one commit at a time, in 1 MiB pieces, and then syncs. One disk at QD8 has 8 MiB
-  in flight against a put latency of 25 to 50 ms, which is its 160 to 360 MB/s. Overlapping the next
-  commit's writes with the sync is the next thing to try.
+Five nodes on 15 processors of that VM, single runs of 2 to 6 s, while compilers used the other processors.
+[The put path](store-put-path.md#the-device) has the raw figures.
+
+| change, cumulative | 16 disks × QD4, MB/s | 1 disk × QD8 |
+|---|---|---|
+| before: commits of 4 MiB, copied and written in 1 MiB pieces | 377, 301 | 318, 307 |
+| Assemble the next commit, of up to 8 MiB, during this one's write | 270 | |
+| Write it in pieces of 4 MiB | 481 | 287 |
+| Keep the commit's buffer on huge pages | 505 | 395 |
+| Messages of 1 MiB, and 8 MiB in flight per node | 406 | 407 |
+| The same, with puts on loops of their own | 519, 478 | 398 |
+
+A request has at most 254 segments, so a buffer of 4 KiB pages is split below 1 MiB whatever its size.
+mimalloc had put the first 32 MiB of each thread on such pages.
+
+**The target is missed, and the device is the limit.** During the run of 519 MB/s it took 1,869 MB/s; a
+raw test appended 1,769 MB/s just before and 1,895 just after. At three copies that allows 590 to 630 MB/s.
+The rest went to each connection's first 16 MiB, which pass through the log, and to filling new log files.
+1,000 MB/s needs a device that appends 3.1 GB/s, or one device per node. One disk at QD8 is bound by its
+latency of 19 ms, since each of a put's and an append's trips to the device queues behind five stores.
+
+| not built | why |
+|---|---|
+| Overlapping a commit's write with the previous sync | The guess that this was the limit was wrong: one raw writer with a sync per 16 MiB gets 2,207 MB/s, and five get 2,171. Two extents in flight would also hide the difference between a torn write and damage. |
+| Preallocating packs | 2,294 against 2,080 MB/s, within the noise: the cost is the host's first write to a block. |
+| Recycling pack files | Overwrites run at 3.1 GB/s here, which is about the target. But only collection supplies such files, so a growing store gains nothing, and the garbage of a whole cycle would have to stay allocated. |

@@ -48,8 +48,8 @@ The options in this table were estimated, not built.
 
 ## Packs
 
-- One commit of up to 4 MiB is in flight, written in 1 MiB pieces one after another, so a log write
-  on the same device queues behind at most one piece. That delay has not been measured.
+- One commit is in flight, written in pieces one after another, so a log write on the same device
+  queues behind at most one piece. [The put path](store-put-path.md) has the sizes and measurements.
 - A pack closes at 1/32 of the store, between 8 and 256 MiB, so that the space that compaction needs
   is a fixed share of a small store too. The first limits were 64 MiB and 512 open files. At 100 M
   objects most gets then reopened a pack through the blocking pool, and cost 55 µs. With 256 MiB
