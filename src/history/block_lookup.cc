@@ -79,6 +79,7 @@ Status BlockLookup::search_layer(const PageTree& tree, Queries& deferred) {
   for (Query query : unresolved_) {
     if (query.address >= range.end_block) {
       range = find_leaf(tree, query.address);
+      has_missed_leaf_ |= range.is_missing;
       if (range.leaf != nullptr) cursor.emplace(range.leaf->extents);
     }
     if (range.leaf != nullptr) cursor->seek(query.address);

@@ -27,6 +27,9 @@ class BlockLookup {
   bool try_run_cached();
   // Valid after try_run_cached has returned true.
   std::span<const Hash> get_hashes() const { return results_; }
+  const std::vector<LayerReference>& get_layers() const { return stack_->layers; }
+  // True if a leaf, or a page above it, was not cached.
+  bool has_missed_leaf() const { return has_missed_leaf_; }
 
  private:
   struct Query {
@@ -56,6 +59,7 @@ class BlockLookup {
   HistoryContext& context_;
   std::shared_ptr<const MapStack> stack_;
   bool is_sequential_;
+  bool has_missed_leaf_ = false;
   Queries unresolved_;
   std::vector<Hash> results_;
   std::vector<PageRequest> missing_pages_;

@@ -27,7 +27,11 @@ Task<Result<std::vector<Hash>>> BlockMap::get_hashes(uint64_t first_block,
       std::exchange(next_sequential_block_, first_block + block_count) == first_block;
   BlockLookup lookup(context_, stack_, block_count, is_sequential);
   for (uint64_t index = 0; index < block_count; ++index) lookup.add_block(first_block + index);
-  co_return co_await lookup.run();
+  const std::shared_ptr<LeafPreloader> preloader = preloader_;
+  HistoryContext& context = context_;
+  Result<std::vector<Hash>> hashes = co_await lookup.run();
+  if (!is_sequential && lookup.has_missed_leaf()) preloader->record_miss(context, lookup.get_layers());
+  co_return hashes;
 }
 
 std::optional<Hash> BlockMap::find_cached_hash(uint64_t block) const {

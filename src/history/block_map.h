@@ -2,6 +2,7 @@
 
 #include "history/history_context.h"
 #include "history/history_entry.h"
+#include "history/leaf_preloader.h"
 #include "history/map_stack.h"
 
 namespace varve {
@@ -39,6 +40,8 @@ class BlockMap {
   std::shared_ptr<const MapStack> stack_;
   // Where the previous get_hashes ended. One that starts here prefetches pages.
   mutable uint64_t next_sequential_block_ = UINT64_MAX;
+  // Shared with the look-ups, which can outlive this object.
+  std::shared_ptr<LeafPreloader> preloader_ = std::make_shared<LeafPreloader>();
 };
 
 }  // namespace varve

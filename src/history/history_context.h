@@ -2,6 +2,7 @@
 
 #include "history/page_cache.h"
 #include "history/time_slicer.h"
+#include "runtime/task_group.h"
 #include "store/object_store.h"
 
 namespace varve {
@@ -42,6 +43,9 @@ class HistoryContext {
   const PageGeometry& get_geometry() const { return geometry_; }
   Task<> yield_if_due() { return slicer_.yield_if_due(); }
   uint64_t get_cached_bytes() const { return cache_.get_used_bytes(); }
+  uint64_t get_cache_capacity() const { return cache_.get_capacity_bytes(); }
+  // The tasks that fill the cache in the background.
+  TaskGroup& get_preloads() { return preloads_; }
 
   // Returns null on a miss. The result is valid until the next suspension or cache_page.
   template <typename T>
@@ -71,6 +75,7 @@ class HistoryContext {
   PageGeometry geometry_;
   PageCache cache_;
   TimeSlicer slicer_;
+  TaskGroup preloads_;
 };
 
 }  // namespace varve

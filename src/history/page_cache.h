@@ -40,6 +40,7 @@ class PageCache {
   }
   void insert(const PageKey& key, std::shared_ptr<const Page> page);
   uint64_t get_used_bytes() const { return used_bytes_; }
+  uint64_t get_capacity_bytes() const { return capacity_bytes_; }
 
  private:
   struct Slot {

@@ -186,7 +186,7 @@ void ObjectCache::release_claims(std::span<const Hash> hashes) {
       position->second.push_back(hash);
     }
   }
-  for (auto& [listener, released_hashes] : notifications) (*listener)(std::move(released_hashes));
+  for (const auto& [listener, released_hashes] : notifications) (*listener)(released_hashes);
 }
 
 }  // namespace varve

@@ -17,7 +17,7 @@ namespace varve {
 class ObjectCache {
  public:
   // Receives hashes whose claims have ended, on the thread that released them.
-  using ClaimListener = std::shared_ptr<const std::function<void(std::vector<Hash>)>>;
+  using ClaimListener = std::shared_ptr<const std::function<void(const std::vector<Hash>&)>>;
 
   explicit ObjectCache(uint64_t capacity_bytes);
   ~ObjectCache();

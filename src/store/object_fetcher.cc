@@ -34,8 +34,8 @@ ObjectFetcher::ObjectFetcher(NodeContext context, PlacementView& placement, Stor
                              ObjectCache& cache, const StoreClientOptions& options)
     : context_(context), placement_(placement), peers_(peers), cache_(cache), options_(options) {
   claim_listener_ = std::make_shared<ObjectCache::ClaimListener::element_type>(
-      [&runtime = context.runtime, self = std::weak_ptr(self_)](std::vector<Hash> hashes) {
-        runtime.post([self, hashes = std::move(hashes)] {
+      [&runtime = context.runtime, self = std::weak_ptr(self_)](const std::vector<Hash>& hashes) {
+        runtime.post([self, hashes] {
           if (const auto fetcher = self.lock()) (*fetcher)->resume_fetches(hashes);
         });
       });

@@ -131,6 +131,48 @@ TEST_F(DiskHistoryTest, AttachAndCloneReadOneIntervalHoweverLongTheHistory) {
   EXPECT_LE(store.counters.get_object_count, HistoryOptions().max_overlay_chunk_count + 2);
 }
 
+class LeafPreloadTest : public DiskHistoryTest {
+ protected:
+  static constexpr uint64_t block_count = 25 * mebibyte;
+
+  LeafPreloadTest() {
+    add_random_writes(200'000, block_count);
+    EXPECT_OK(fold_change());
+  }
+
+  // Returns the number of objects that the look-ups, and any preload that they start, have read.
+  size_t look_up_random_blocks(const DiskHistory& disk, size_t count, Duration interval) {
+    store.counters = {};
+    for (size_t index = 0; index < count; ++index) {
+      EXPECT_OK(run(disk.get_block_map().get_hashes(random.draw_below(block_count), 1)));
+      simulator.run_for(interval);
+    }
+    return store.counters.get_object_count;
+  }
+};
+
+TEST_F(LeafPreloadTest, FrequentMissesLoadEveryLeaf) {
+  const auto disk = open_cold();
+  look_up_random_blocks(*disk, 2 * LeafPreloader::min_miss_count, 1ms);
+  // Under one block in a hundred is stored, and only those need a hash page.
+  EXPECT_LT(look_up_random_blocks(*disk, 200, 1ms), 10);
+}
+
+TEST_F(LeafPreloadTest, RareMissesLoadOnlyTheirOwnLeaves) {
+  const auto disk = open_cold();
+  look_up_random_blocks(*disk, 2 * LeafPreloader::min_miss_count, 100ms);
+  EXPECT_GT(look_up_random_blocks(*disk, 30, 100ms), 10);
+}
+
+TEST_F(LeafPreloadTest, AMapThatOverflowsTheCacheIsPreloadedOnce) {
+  HistoryContext small_context(store, 64 * kibibyte);
+  const auto disk = run(DiskHistory::open(small_context, history->get_head_hash(), {})).value();
+  look_up_random_blocks(*disk, 2 * LeafPreloader::min_miss_count, 1ms);
+  const size_t layer_count = disk->get_block_map().get_stack().layers.size();
+  // A look-up reads at most a root, a leaf and a hash page per layer.
+  EXPECT_LE(look_up_random_blocks(*disk, 100, 1ms), 100 * 3 * layer_count);
+}
+
 TEST_F(DiskHistoryTest, AColdLookupTakesOneReadPerTreeLevelAndASequentialOnePrefetches) {
   for (int index = 0; index < 8; ++index)
     add_entry(Operation::write, index * max_payload_size, max_payload_size);

@@ -87,7 +87,7 @@ TEST(ObjectCacheTest, NotifiesEachListenerOnceWhenClaimsAreReleased) {
   ObjectCache cache(mebibyte);
   std::vector<std::vector<Hash>> notifications;
   const auto listener = std::make_shared<ObjectCache::ClaimListener::element_type>(
-      [&](std::vector<Hash> hashes) { notifications.push_back(std::move(hashes)); });
+      [&](const std::vector<Hash>& hashes) { notifications.push_back(hashes); });
   const std::vector<Hash> hashes{compute_hash(to_bytes("a")), compute_hash(to_bytes("b"))};
   for (const Hash& hash : hashes) EXPECT_TRUE(cache.try_claim(hash, listener));
   for (const Hash& hash : hashes) EXPECT_FALSE(cache.try_claim(hash, listener));
