@@ -18,6 +18,9 @@ BACKGROUND_RATE = 20_000
 # The options of `varve bench` in the scenarios that need nothing else.
 BENCH_OPTIONS = {
     "cached-reads": "--disk-size 32M --prefill --read-percent 100",
+    # The disk is eight times a node's cache, so a second pass is as cold as the first.
+    "sequential-reads": "--workload sequential --disks 1 --disk-size 4G --prefill "
+                        "--read-percent 100 --request-size 1M --queue-depth 8",
     "fleet": "--workload fleet --disks 1000 --disk-size 10G --fill-size 256M --rate 10000",
     "database": "--workload database --disks 64",
     "upgrade": "--workload upgrade --disks 64 --disk-size 10G --fill-size 64M",

@@ -30,7 +30,8 @@ Task<Result<std::vector<Hash>>> BlockMap::get_hashes(uint64_t first_block,
   const std::shared_ptr<LeafPreloader> preloader = preloader_;
   HistoryContext& context = context_;
   Result<std::vector<Hash>> hashes = co_await lookup.run();
-  if (!is_sequential && lookup.has_missed_leaf()) preloader->record_miss(context, lookup.get_layers());
+  if (!is_sequential && lookup.has_missed_leaf())
+    preloader->record_miss(context, lookup.get_layers());
   co_return hashes;
 }
 

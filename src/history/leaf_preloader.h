@@ -1,7 +1,7 @@
 #pragma once
 
-#include "history/history_context.h"
 #include "history/checkpoint.h"
+#include "history/history_context.h"
 
 namespace varve {
 
