@@ -9,6 +9,9 @@ namespace varve {
 
 namespace {
 
+// A compaction stops sparing clients once they have added this fraction to the store.
+constexpr uint64_t max_growth_divisor = 16;
+
 uint64_t get_garbage_bytes(const CompactionCandidate& pack) {
   return subtract_saturating(pack.file_size, pack.live_bytes);
 }
@@ -47,6 +50,7 @@ std::vector<PackId> select_victims(std::vector<CompactionCandidate> packs,
 Task<Result<CompactionResult>> Compactor::compact() {
   const Semaphore::Permit lock = co_await run_mutex_.acquire();
   VARVE_CO_RETURN_IF_ERROR(files_.get_device_status());
+  initial_live_bytes_ = space_.get_usage().live_bytes;
   CompactionResult result;
   Status status = co_await compact_packs(result);
   status.Update(ignore_full_device(co_await index_.purge_dead_entries()));
@@ -117,14 +121,21 @@ Task<Status> Compactor::copy_live_objects(PackId pack_id, CompactionResult& resu
     status.Update(co_await commits.wait_until_durable());
     VARVE_CO_RETURN_IF_ERROR(status);
     result.copied_bytes += sum_record_sizes(batch);
+    if (is_overtaken()) continue;
     co_await limit_rate(start_time, sum_record_sizes(batch), options_.compaction_bytes_per_second);
   }
   co_return Status();
 }
 
+// The next cycle waits for this compaction, and the garbage grows with the puts meanwhile.
+bool Compactor::is_overtaken() const {
+  return space_.get_usage().live_bytes >
+         initial_live_bytes_ + initial_live_bytes_ / max_growth_divisor;
+}
+
 Task<Status> Compactor::relocate_objects(std::span<const IndexEntry> entries, CommitSet& commits) {
   // A full store refuses writes, so its clients gain most from a fast compaction.
-  const bool should_yield = pacer_.is_busy() && !space_.get_usage().is_full;
+  const bool should_yield = pacer_.is_busy() && !space_.get_usage().is_full && !is_overtaken();
   while (!entries.empty()) {
     const MonotonicTime start_time = Scheduler::get_current().get_monotonic_time();
     const std::span<const IndexEntry> step =

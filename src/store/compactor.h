@@ -42,6 +42,7 @@ class Compactor {
   Task<Status> close_pack_with_garbage();
   Task<Status> compact_pack(PackId pack_id, CompactionResult& result);
   Task<Status> copy_live_objects(PackId pack_id, CompactionResult& result);
+  bool is_overtaken() const;
   Task<Status> relocate_objects(std::span<const IndexEntry> entries, CommitSet& commits);
   Task<Status> delete_packs(std::vector<PackId> pack_ids, CompactionResult& result);
 
@@ -53,6 +54,7 @@ class Compactor {
   PackWriter& writer_;
   SpaceManager& space_;
   const BackgroundPacer& pacer_;
+  uint64_t initial_live_bytes_ = 0;  // Of the running compaction.
   Semaphore run_mutex_{1};
   Semaphore step_mutex_{1};
 };

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "runtime/combinators.h"
 #include "store/local_store_harness.h"
 #include "support/status_matchers.h"
 
@@ -54,6 +55,21 @@ TEST_F(BackgroundPacerTest, CompactionYieldsToTheLogAndKeepsEveryObject) {
   EXPECT_GT(measure_duration(store->compact()), idle_duration);
   ASSERT_OK(restart_after_power_loss());
   EXPECT_OK(verify_present(make_number_range(0, 1000, 4)));
+}
+
+TEST_F(BackgroundPacerTest, CompactionStopsYieldingWhenPutsOvertakeIt) {
+  options.compaction_bytes_per_second = kibibyte;
+  is_log_busy = true;
+  ASSERT_OK(restart_after_power_loss());
+  ASSERT_OK(sweep(make_number_range(0, 1000, 2)));
+  std::optional<Result<CompactionResult>> result;
+  Condition is_done;
+  host.get_runtime().spawn(store_result(store->compact(), result, is_done));
+  simulator.run_for(1s);
+  ASSERT_OK(put(make_number_range(1000, 1100)));
+  simulator.run_for(options.max_commit_size / kibibyte * 2s);
+  ASSERT_TRUE(result && result->ok());
+  EXPECT_GT((*result)->copied_bytes, 4 * options.max_commit_size);
 }
 
 TEST_F(BackgroundPacerTest, AStallDoesNotCauseALongerPause) {
