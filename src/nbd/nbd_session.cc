@@ -80,16 +80,7 @@ Task<Status> NbdSession::receive_requests() {
       refuse_request(request, status);
       continue;
     }
-    // Acknowledged writes are durable, so a flush has nothing to do; nor has an empty range.
-    if (command == NbdCommand::flush) {
-      replies_.write_success(request.cookie);
-      continue;
-    }
-    if (request.length == 0) {
-      command == NbdCommand::read ? replies_.write_data(request.cookie, request.offset, {})
-                                  : replies_.write_success(request.cookie);
-      continue;
-    }
+    if (try_answer_without_disk(request)) continue;
 
     // The payload comes before admission, so that a stalled client holds nothing of the disk.
     std::optional<Semaphore::Permit> payload_permit;
@@ -98,17 +89,7 @@ Task<Status> NbdSession::receive_requests() {
     } else if (reader.get_buffered_bytes().size() < payload_size) {
       VARVE_CO_RETURN_IF_ERROR(co_await reader.fill(payload_size));
     }
-    if (payload_size > 0 && attachment_.should_store_payload(request.offset, payload_size)) {
-      // Such payloads queue up, so even a small one needs shared space, but never waits for it.
-      if (!payload_permit) payload_permit = buffer_pool_.try_acquire_bytes(payload_size);
-      if (payload_permit) {
-        storing_writes_.push_back(
-            {request, reader.take(payload_size), std::move(*payload_permit), {}});
-        storing_bytes_ += payload_size;
-        payload_puts_.spawn(store_payload(storing_writes_.back()));
-        continue;
-      }
-    }
+    if (payload_size > 0 && try_store_payload(request, payload_permit)) continue;
     const bool is_write = is_write_command(command);
     while (is_write && !storing_writes_.empty()) co_await has_finished_request_.wait();
     if (has_refused_numbered_write_) break;
@@ -129,6 +110,30 @@ Task<Status> NbdSession::receive_requests() {
   }
   // Closing with unread input would reset the connection, which could drop the refusal.
   co_return co_await connection_.discard_input(std::numeric_limits<uint64_t>::max());
+}
+
+// Acknowledged writes are durable, so a flush has nothing to do; nor has an empty range.
+bool NbdSession::try_answer_without_disk(const NbdRequestHeader& request) {
+  if (get_command(request) != NbdCommand::flush && request.length != 0) return false;
+  if (get_command(request) == NbdCommand::read) {
+    replies_.write_data(request.cookie, request.offset, {});
+  } else {
+    replies_.write_success(request.cookie);
+  }
+  return true;
+}
+
+bool NbdSession::try_store_payload(const NbdRequestHeader& request,
+                                   std::optional<Semaphore::Permit>& permit) {
+  const uint32_t size = request.length;
+  if (!attachment_.should_store_payload(request.offset, size)) return false;
+  // Such payloads queue up, so even a small one needs shared space, but never waits for it.
+  if (!permit) permit = buffer_pool_.try_acquire_bytes(size);
+  if (!permit) return false;
+  storing_writes_.push_back({request, connection_.get_reader().take(size), std::move(*permit), {}});
+  storing_bytes_ += size;
+  payload_puts_.spawn(store_payload(storing_writes_.back()));
+  return true;
 }
 
 bool NbdSession::has_too_many_requests() const {

@@ -44,6 +44,9 @@ class NbdSession {
   };
 
   Task<Status> receive_requests();
+  bool try_answer_without_disk(const NbdRequestHeader& request);
+  // Takes the buffered payload and permit, if the write is to bypass the log.
+  bool try_store_payload(const NbdRequestHeader& request, std::optional<Semaphore::Permit>& permit);
   bool has_too_many_requests() const;
   bool has_too_much_output() const;
   Task<Status> finish_outstanding_requests();
