@@ -65,7 +65,7 @@ These were compared and agree:
 
 ## Known weaknesses
 
-Where a test is named below, or for the watch above, it was also run without its fix, and failed.
+Each test of a fix that this section names, and the first two tests above, were also run without the fix, and failed.
 
 ### Late writes
 
@@ -114,7 +114,26 @@ A scrub does restore garbage that one node has not swept, and nothing after the 
 
 ### The rare failure of `test_two_nodes_return_with_old_disks`
 
-It passed 150 of 150 runs on `a10eb4d`, four at a time on a loaded machine.
+It passed 400 of 400 runs, four at a time on a loaded machine: 150 on `a10eb4d`, 150 on `9de7504` and 100 on `5733f70`.
+A failure rate of 1 in 75 would give that result with a probability of 0.5%.
+
+## Review of the tuning
+
+Every change to `src/` and to the C++ tests from `a10eb4d` to `fcd4a5e` was read for durability, ordering, buffer lifetimes
+under cancellation, and bounds. The reverted patch design and the benchmark scripts were not.
+
+| finding | fix | test |
+|---|---|---|
+| An image's third key overflowed merged etcd transactions. | [Above](#comparison-with-the-specifications). | |
+| The store paused for a multiple of its last I/O's duration, without a bound. A stall of 9 s blocked a node's puts for 18 s more, or its compaction and sweep for a minute. | At most 20 ms and 250 ms. | `AStallDoesNotCauseALongerPause` |
+| After a failed read, compaction released its lock while earlier relocations were still queued. | It awaits them. | none |
+
+No fault test was relaxed. The expectations of the batch pacer and of deferred commits changed with their designs. One
+cost stays: cancelling a put or a read-ahead that runs on another loop no longer stops it, so its buffers outlive a
+closed connection's share of the pool until it ends.
+
+The C++ tests pass under ASan and UBSan on `5733f70`, as do 100 fresh simulator seeds. On an earlier commit, 300 seeds also passed with
+TCP's retransmission backoff, which the cluster simulation otherwise leaves off.
 
 ## Changed tests
 
