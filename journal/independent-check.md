@@ -128,8 +128,11 @@ under cancellation, and bounds. The reverted patch design and the benchmark scri
 | The store paused for a multiple of its last I/O's duration, without a bound. A stall of 9 s blocked a node's puts for 18 s more, or its compaction and sweep for a minute. | At most 20 ms and 250 ms. | `AStallDoesNotCauseALongerPause` |
 | After a failed read, compaction released its lock while earlier relocations were still queued. | It awaits them. | none |
 
-No fault test was relaxed. The expectations of the batch pacer and of deferred commits changed with their designs. One
-cost stays: cancelling a put or a read-ahead that runs on another loop no longer stops it, so its buffers outlive a
+No fault test was relaxed. The expectations of the batch pacer and of deferred commits changed with their designs. The
+store's model test now confirms its losses before the last sweep, as a node does, since the marker of an unconfirmed
+loss rightly stays on disk; its limit of 12 KiB is unchanged. Its puts are now all deferrable.
+
+One cost stays: cancelling a put or a read-ahead that runs on another loop no longer stops it, so its buffers outlive a
 closed connection's share of the pool until it ends.
 
 The C++ tests pass under ASan and UBSan on `5733f70`, as do 100 fresh simulator seeds. On an earlier commit, 300 seeds also passed with
