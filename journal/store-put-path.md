@@ -89,3 +89,18 @@ folds can be ten seconds apart, so the log reports its appends too.
 
 Scrub and collection are within 1.5 times the median without them. **Repair is at about twice,** for a
 reason that was not found. It was not slowed further, because its duration is time spent at two copies.
+
+**Yielding alone was wrong for compaction.** Its pauses grow with the load, and the next cycle waits for
+it, so under heavy writes with a retention of 10 s the store grew without bound. On tmpfs and shared
+processors, one run each:
+
+| rule | writes/s | longest cycle | |
+|---|---|---|---|
+| no yielding | 60,000 | 10 s | |
+| always yield | 60,000; 75,000 | until the load ended; 17 s | |
+| copy one byte without a pause per byte put | 60,000 | 17 s; 22 s with larger steps | |
+| two bytes, and no yielding while such credit is unspent | 60,000 | 15 s | p99 of 21 ms during a cycle at 20,000/s on the device |
+| **neither yield nor limit the rate once puts have added 1/16 to the store** | 50,000 | 6 to 8 s | level at 25 GB |
+
+The p99 table precedes this rule, so it does not cover a compaction that puts have overtaken. Pauses also
+have an upper bound, because a device's stall of 9 s was otherwise followed by a pause twice as long.
