@@ -1,1 +1,1 @@
-varve_add_layer(log varve_meta)
+varve_add_layer(log varve_meta lz4)

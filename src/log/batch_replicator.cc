@@ -109,6 +109,7 @@ void BatchReplicator::admit_batches(MonotonicTime now) {
     const size_t entry_count = builder_.get_entry_count();
     pacer_.record_send(entry_count, now);
     window_.push_back({.entry_count = entry_count, .bytes = builder_.take_batch(durable_through_)});
+    window_.back().compressed_bytes = compressor_.try_compress(window_.back().bytes);
     in_flight_bytes_ += get_total_size(window_.back().bytes);
     batch_metric_.Increment();
   }
@@ -173,8 +174,8 @@ Task<> BatchReplicator::send_copy(size_t member_index, BatchNumber batch_number,
   };
   get_batch().copies[member_index] = {CopyState::pending, now};
   ++members_[member_index].pending_append_count;
-  const Result<Buffer> response =
-      co_await send_request(member_index, get_batch().bytes, options_.long_request_timeout);
+  const Result<Buffer> response = co_await send_batch(member_index, get_batch());
+  has_member_without_compression_ |= absl::IsUnimplemented(response.status());
   // The sender must be waiting again in order to see a failure that was immediate.
   if (!response.ok()) co_await context_.runtime.wait_for_next_turn();
   --members_[member_index].pending_append_count;
@@ -196,6 +197,7 @@ void BatchReplicator::record_durable_copy(InFlightBatch& batch, size_t member_in
     // A pause of this process or of the network is not the members' usual latency.
     const Duration sample = std::min(latency, options_.min_hedge_delay + 2 * usual_latency_);
     usual_latency_ += (sample - usual_latency_) / latency_smoothing_divisor;
+    compressor_.record_network_delay(latency - batch.first_latency);
   }
   const size_t required_count = is_rule_enforced("log.three_copies") ? write_quorum : 2;
   while (!window_.empty() && window_.front().count_durable_copies() >= required_count) {
@@ -248,7 +250,7 @@ void BatchReplicator::send_heartbeats(MonotonicTime threshold, bool include_spar
 Task<> BatchReplicator::send_heartbeat(size_t member_index, MonotonicTime now) {
   members_[member_index].heartbeat_send_time = now;
   const Result<Buffer> response =
-      co_await send_request(member_index, {}, options_.short_request_timeout);
+      co_await send_request(member_index, append_method, {}, options_.short_request_timeout);
   MemberState& member = members_[member_index];
   member.heartbeat_send_time.reset();
   // A heartbeat touches no disk, so it does not clear a member whose append is late.
@@ -259,8 +261,15 @@ Task<> BatchReplicator::send_heartbeat(size_t member_index, MonotonicTime now) {
   }
 }
 
-Task<Result<Buffer>> BatchReplicator::send_request(size_t member_index, const BufferChain& batch,
-                                                   Duration timeout) {
+Task<Result<Buffer>> BatchReplicator::send_batch(size_t member_index, const InFlightBatch& batch) {
+  const Duration timeout = options_.long_request_timeout;
+  if (batch.compressed_bytes && !has_member_without_compression_ && !is_local_member(member_index))
+    return send_request(member_index, append_compressed_method, {*batch.compressed_bytes}, timeout);
+  return send_request(member_index, append_method, batch.bytes, timeout);
+}
+
+Task<Result<Buffer>> BatchReplicator::send_request(size_t member_index, Method method,
+                                                   const BufferChain& batch, Duration timeout) {
   const SegmentMember& member = members_[member_index].identity;
   const AppendHeader header{.node_id = NodeId{member.node_id()},
                             .start_count = member.start_count(),
@@ -271,7 +280,7 @@ Task<Result<Buffer>> BatchReplicator::send_request(size_t member_index, const Bu
   body.reserve(1 + batch.size());
   body.push_back(Buffer::copy_from(get_object_bytes(header)));
   body.insert(body.end(), batch.begin(), batch.end());
-  return call_log_node(context_, header.node_id, append_method, std::move(body), timeout);
+  return call_log_node(context_, header.node_id, method, std::move(body), timeout);
 }
 
 bool BatchReplicator::handle_response(size_t member_index, const Result<Buffer>& response,

@@ -2,6 +2,7 @@
 
 #include "base/metrics.h"
 #include "log/batch_builder.h"
+#include "log/batch_compression.h"
 #include "log/batch_pacer.h"
 #include "log/log_protocol.h"
 #include "log/segment_members.h"
@@ -35,6 +36,7 @@ class BatchReplicator {
   void suspend_input_delay() { pacer_.record_read(context_.runtime.get_monotonic_time()); }
   bool has_lease() const;
   bool is_fenced() const { return is_fenced_; }
+  Duration get_usual_latency() const { return usual_latency_; }
   Duration get_stall_duration() const;
   bool is_fold_urgent() const { return folded_through_ < urgent_through_; }
   const SegmentMembers& get_members() const { return members_; }
@@ -51,6 +53,7 @@ class BatchReplicator {
   struct InFlightBatch {
     size_t entry_count = 0;
     BufferChain bytes;
+    std::optional<Buffer> compressed_bytes;  // For remote members.
     std::array<Copy, max_member_count> copies;
     // Of the first copy that became durable.
     MonotonicTime first_reply_time;
@@ -76,8 +79,12 @@ class BatchReplicator {
   void send_heartbeats(MonotonicTime threshold, bool include_spares);
   Task<> send_heartbeat(size_t member_index, MonotonicTime now);
 
-  Task<Result<Buffer>> send_request(size_t member_index, const BufferChain& batch,
+  Task<Result<Buffer>> send_request(size_t member_index, Method method, const BufferChain& batch,
                                     Duration timeout);
+  Task<Result<Buffer>> send_batch(size_t member_index, const InFlightBatch& batch);
+  bool is_local_member(size_t member_index) {
+    return NodeId{members_[member_index].identity.node_id()} == context_.node_id;
+  }
   // Updates the lease and the member's health. Returns whether the request was accepted.
   bool handle_response(size_t member_index, const Result<Buffer>& response,
                        MonotonicTime send_time);
@@ -90,6 +97,8 @@ class BatchReplicator {
   BatchPacer pacer_{options_.max_batch_delay};
   SerialWriterDetector serial_writer_;
   bool has_new_entries_ = false;  // Since the sender last ran.
+  BatchCompressor compressor_{options_};
+  bool has_member_without_compression_ = false;  // One that runs release 0.1.0.
   SegmentMembers members_;
   std::deque<InFlightBatch> window_;  // The batches after durable_through_.
   uint64_t in_flight_bytes_ = 0;

@@ -47,6 +47,7 @@ class LogNode {
   Task<Result<std::shared_ptr<IndexedStream>>> seal_stream(RecoveryTarget target);
 
   Task<Result<BufferChain>> handle_append(Buffer body);
+  Task<Result<BufferChain>> handle_compressed_append(Buffer body);
   Task<Result<LogProbeResponse>> handle_probe(LogProbeRequest request);
   Task<Result<SealResponse>> handle_seal(SealRequest request);
   Task<Result<ReadEntriesResponse>> handle_read_entries(ReadEntriesRequest request);

@@ -16,6 +16,8 @@ inline constexpr Method read_entries_method{0x0204};
 inline constexpr Method read_payloads_method{0x0205};
 inline constexpr Method read_batch_method{0x0206};
 inline constexpr Method copy_batch_method{0x0207};
+// Like append_method, with a batch from BatchCompressor.
+inline constexpr Method append_compressed_method{0x0208};
 
 inline constexpr uint32_t append_protocol_version = 1;
 

@@ -37,6 +37,7 @@ class StreamWriter {
   bool is_fenced() const { return replicator_->is_fenced(); }
   // How long the writer has been without a renewal of its lease or, with batches outstanding,
   // without an advance of the durable batch number.
+  Duration get_usual_latency() const { return replicator_->get_usual_latency(); }
   Duration get_stall_duration() const { return replicator_->get_stall_duration(); }
   // True if unfolded entries are in a segment that has lost a member; a fold restores redundancy.
   bool is_fold_urgent() const { return replicator_->is_fold_urgent(); }
