@@ -10,6 +10,7 @@ namespace {
 
 struct GatewayArguments {
   std::string address;
+  std::optional<uint32_t> preferred_node_id;
   bool allows_remote_clients = false;
 };
 
@@ -19,6 +20,21 @@ bool is_local_address(std::string_view address) {
       host.starts_with("127.") && host.find_first_not_of("0123456789.") == std::string_view::npos;
   return address.find('/') != std::string_view::npos || is_loopback_ipv4 || host == "localhost" ||
          host == "[::1]";
+}
+
+Result<GatewayOptions> make_gateway_options(const Session& session,
+                                            const GatewayArguments& arguments) {
+  GatewayOptions options{.seed_addresses = session.config.list_server_addresses(Service::nbd),
+                         .tls = session.tls};
+  if (!arguments.preferred_node_id) return options;
+  const NodeConfig* node = session.config.find_node(NodeId{*arguments.preferred_node_id});
+  if (node == nullptr || !node->has_role("server")) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "--prefer-node {}: the configuration has no such node with the role 'server'",
+                      *arguments.preferred_node_id);
+  }
+  options.preferred_address = node->get_address(Service::nbd);
+  return options;
 }
 
 Task<Status> run_gateway(Session& session, const GatewayArguments& arguments) {
@@ -38,9 +54,8 @@ Task<Status> run_gateway(Session& session, const GatewayArguments& arguments) {
   }
   spdlog::set_level(spdlog::level::info);
   umask(0007);  // The owner and group of a Unix socket may connect.
-  Gateway gateway(
-      session.runtime,
-      {.seed_addresses = session.config.list_server_addresses(Service::nbd), .tls = session.tls});
+  VARVE_CO_ASSIGN_OR_RETURN(GatewayOptions options, make_gateway_options(session, arguments));
+  Gateway gateway(session.runtime, std::move(options));
   VARVE_CO_ASSIGN_OR_RETURN(const std::string bound_address, gateway.listen(address));
   print_result(session.is_json, {{"address", bound_address}}, "Listening on " + bound_address);
   VARVE_CO_RETURN_IF_ERROR(flush_output());
@@ -59,6 +74,9 @@ void add_gateway_command(CommandLine& command_line) {
   app.add_option("--listen", arguments.address, "A loopback address or a Unix socket")
       ->type_name("HOST:PORT|SOCKET_PATH")
       ->required();
+  app.add_option("--prefer-node", arguments.preferred_node_id,
+                 "The node that gets unowned disks, such as the one on this host (default: random)")
+      ->type_name("ID");
   app.add_flag("--plaintext", arguments.allows_remote_clients,
                "Allow an address beyond loopback, on a trusted network");
 }

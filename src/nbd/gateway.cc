@@ -3,15 +3,6 @@
 #include "nbd/gateway_attachment.h"
 
 namespace varve {
-namespace {
-
-// A disk that cannot be attached must not keep others waiting for longer than timeout.
-Task<> release_after(Semaphore::Permit permit, Duration timeout) {
-  const Semaphore::Permit held_permit = std::move(permit);
-  co_await sleep_for(timeout);
-}
-
-}  // namespace
 
 Gateway::Gateway(Runtime& runtime, GatewayOptions options)
     : router_(runtime, std::move(options)),

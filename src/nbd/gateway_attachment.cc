@@ -119,6 +119,7 @@ void GatewayAttachment::send_request(UnansweredRequest& unanswered) {
 void GatewayAttachment::handle_reply(uint64_t number, Result<NbdReply> reply) {
   if (absl::IsUnavailable(reply.status())) return abandon_connection();
   last_progress_time_ = runtime_.get_monotonic_time();
+  router_.get_monitor().record_reply(server_address_);
   --unanswered_requests_.at(number).unanswered_send_count;
   // The owner ignores everything that follows a refused write on its connection.
   if (!reply.ok() && incomplete_writes_.contains(number)) abandon_connection();

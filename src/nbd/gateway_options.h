@@ -11,6 +11,8 @@ namespace varve {
 struct GatewayOptions {
   // NBD addresses of some nodes. The gateway learns the others from them.
   std::vector<std::string> seed_addresses;
+  // The node that is asked first for a new attachment, and so gets the disk if it has no owner.
+  std::string preferred_address;
   // The credential for connections to the nodes; null is plaintext.
   const TlsContext* tls = nullptr;
   // The time that one node gets to complete a handshake, including a takeover.

@@ -21,6 +21,11 @@ bool is_refusal(const Status& status) {
 
 }  // namespace
 
+Task<> release_after(Semaphore::Permit permit, Duration timeout) {
+  const Semaphore::Permit held_permit = std::move(permit);
+  co_await sleep_for(timeout);
+}
+
 GatewayRouter::GatewayRouter(Runtime& runtime, GatewayOptions options)
     : runtime_(runtime),
       options_(std::move(options)),
@@ -31,12 +36,13 @@ GatewayRouter::GatewayRouter(Runtime& runtime, GatewayOptions options)
 
 // The order is random, so that the disks of a failed node spread over the others. Seeds that the
 // cluster does not list follow, then the servers that are known to be silent.
-std::vector<std::string> GatewayRouter::get_candidates(const std::string& last_address) {
-  std::set<std::tuple<bool, bool, bool, uint64_t, std::string>> ranked_addresses;
+std::vector<std::string> GatewayRouter::get_candidates(const std::string& last_address,
+                                                       const std::string& first_address) {
+  std::set<std::tuple<bool, bool, bool, bool, uint64_t, std::string>> ranked_addresses;
   const auto add_address = [&](const std::string& address, bool is_unlisted_seed) {
     const bool is_silent = monitor_.get_silence(address) >= options_.owner_watch.ping_interval;
     ranked_addresses.emplace(address == last_address, is_silent, is_unlisted_seed,
-                             runtime_.get_random(), address);
+                             address != first_address, runtime_.get_random(), address);
   };
   for (const std::string& address : learned_addresses_) add_address(address, false);
   for (const std::string& seed : options_.seed_addresses) {
@@ -58,6 +64,10 @@ Task<T> GatewayRouter::run_attempt(std::string address, Duration silence_timeout
 Task<Result<std::optional<OpenedExport>>> GatewayRouter::follow_redirects(
     std::string address, ExportChoice choice, Duration silence_timeout,
     std::string known_owner_address) {
+  // All disks of a failed node resume at once, and their handshakes would delay the pings.
+  TaskGroup slot_holder;
+  slot_holder.spawn(
+      release_after(co_await handshake_slots_.acquire(), options_.owner_watch.stall_timeout));
   for (int redirect_count = 0; redirect_count <= max_redirect_count; ++redirect_count) {
     VARVE_CO_ASSIGN_OR_RETURN(OpenResult result,
                               co_await run_attempt(address, silence_timeout,
@@ -81,9 +91,11 @@ Task<Result<std::optional<OpenedExport>>> GatewayRouter::follow_redirects(
 Task<Result<OpenedExport>> GatewayRouter::open_export(ExportChoice choice,
                                                       std::string failed_address,
                                                       std::optional<MonotonicTime> failure_time) {
+  // The disks of a failed node must not all go to one other node.
+  const std::string first_address = failure_time ? "" : options_.preferred_address;
   for (size_t attempt_count = 0;;) {
     Status last_error;
-    for (const std::string& address : get_candidates(failed_address)) {
+    for (const std::string& address : get_candidates(failed_address, first_address)) {
       if (failure_time) {
         choice.extension->owner_silence_ms = (runtime_.get_monotonic_time() - *failure_time) / 1ms;
       }

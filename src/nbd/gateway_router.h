@@ -6,6 +6,9 @@
 
 namespace varve {
 
+// A handshake that hangs must not keep others waiting for its permit for longer than timeout.
+Task<> release_after(Semaphore::Permit permit, Duration timeout);
+
 // Finds the owners of disks for a gateway. Any node answers, by serving the disk or by naming its
 // owner. Thread: one event loop.
 class GatewayRouter {
@@ -31,7 +34,8 @@ class GatewayRouter {
   const GatewayOptions& get_options() const { return options_; }
 
  private:
-  std::vector<std::string> get_candidates(const std::string& last_address);
+  std::vector<std::string> get_candidates(const std::string& last_address,
+                                          const std::string& first_address = {});
   template <typename T>
   Task<T> run_attempt(std::string address, Duration silence_timeout, Task<T> task);
   template <typename T, typename Query>
@@ -47,6 +51,7 @@ class GatewayRouter {
   ServerMonitor monitor_;
   std::vector<std::string> learned_addresses_;
   Semaphore check_slots_{4};
+  Semaphore handshake_slots_{64};
   TaskGroup tasks_;
 };
 

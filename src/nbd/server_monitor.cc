@@ -1,6 +1,11 @@
 #include "nbd/server_monitor.h"
 
 namespace varve {
+namespace {
+
+constexpr int busy_owner_timeout_factor = 4;
+
+}  // namespace
 
 bool ServerMonitor::has_recent_ping(const Server& server) const {
   return server.last_ping_time &&
@@ -22,10 +27,27 @@ bool ServerMonitor::try_spend_ping_budget(MonotonicTime now) {
          runtime_.get_random() % previous_demand_ < max_ping_count_per_interval;
 }
 
+void ServerMonitor::record_reply(const std::string& address) {
+  Server& server = servers_[address];
+  server.last_reply_time = runtime_.get_monotonic_time();
+  server.first_unanswered_time.reset();
+}
+
+bool ServerMonitor::has_recent_reply(const std::string& address, Duration period) const {
+  const auto entry = servers_.find(address);
+  return entry != servers_.end() &&
+         entry->second.last_reply_time > runtime_.get_monotonic_time() - period;
+}
+
 void ServerMonitor::request_ping(const std::string& address) {
   Server& server = servers_[address];
   const MonotonicTime now = runtime_.get_monotonic_time();
-  if (server.is_ping_pending) return;
+  if (has_recent_reply(address, options_.ping_interval)) return;
+  if (server.is_ping_pending) {
+    // A reply may have overtaken the pending ping, and then the silence starts anew.
+    if (!server.first_unanswered_time) server.first_unanswered_time = now;
+    return;
+  }
   if (server.last_ping_time && now - *server.last_ping_time < options_.ping_interval) return;
   if (!server.first_unanswered_time && !try_spend_ping_budget(now)) return;
   if (!server.first_unanswered_time || !has_recent_ping(server)) server.first_unanswered_time = now;
@@ -67,6 +89,11 @@ std::optional<Duration> OwnerCheckSchedule::poll_owner(const std::string& addres
   if (stall < options.ping_interval) return std::nullopt;
   monitor_.request_ping(address);
   if (stall < options.stall_timeout) return std::nullopt;
+  // An owner that answers other disks is probably overloaded, and a check would add to that.
+  if (stall < busy_owner_timeout_factor * options.stall_timeout &&
+      monitor_.has_recent_reply(address, options.stall_timeout)) {
+    return std::nullopt;
+  }
 
   const Duration ping_silence = monitor_.get_silence(address);
   const bool is_silent = ping_silence >= options.stall_timeout / 2;

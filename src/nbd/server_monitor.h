@@ -15,7 +15,11 @@ class ServerMonitor {
   ServerMonitor(Runtime& runtime, const TlsContext* tls, const OwnerWatchOptions& options)
       : runtime_(runtime), tls_(tls), options_(options) {}
 
-  // Starts a ping, unless one is pending or started within ping_interval.
+  // A reply to any request proves as much as one to a ping.
+  void record_reply(const std::string& address);
+  // Whether record_reply has been called within period.
+  bool has_recent_reply(const std::string& address, Duration period) const;
+  // Starts a ping, unless one is pending, or one started or a reply arrived within ping_interval.
   void request_ping(const std::string& address);
   // For how long the recent pings of address have gone unanswered.
   Duration get_silence(const std::string& address) const;
@@ -49,6 +53,7 @@ class ServerMonitor {
     std::optional<ClientHandshake> connection;
     std::optional<MonotonicTime> first_unanswered_time;
     std::optional<MonotonicTime> last_ping_time;
+    MonotonicTime last_reply_time = MonotonicTime::min();
     bool is_ping_pending = false;
   };
 

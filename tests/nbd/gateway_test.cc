@@ -182,6 +182,16 @@ TEST(GatewayTest, KeepsConnectionToSlowOwner) {
   EXPECT_LT(cluster.get_exports().attach_call_count, 25);
 }
 
+TEST(GatewayTest, GivesUnownedDiskToPreferredNodeUnlessThatIsDown) {
+  for (const bool is_down : {false, true}) {
+    NbdCluster cluster;
+    cluster.start_gateway(nullptr, NbdCluster::get_address(2));
+    if (is_down) cluster.get_host(2).kill();
+    const auto client = cluster.connect(NbdCluster::gateway_address);
+    EXPECT_EQ(cluster.get_owner_index() == 2, !is_down);
+  }
+}
+
 TEST(GatewayTest, ResumesReadOnlyExportByName) {
   GatewayCluster cluster;
   const auto client = cluster.connect(NbdCluster::gateway_address, "disk@0");

@@ -67,11 +67,14 @@ void NbdCluster::start_node(size_t node_index) {
   host.get_runtime().run_in_scope([&] { EXPECT_OK(server.listen(get_address(node_index))); });
 }
 
-Host& NbdCluster::start_gateway(const TlsContext* tls) {
+Host& NbdCluster::start_gateway(const TlsContext* tls, std::string preferred_address) {
   Host& host = add_host("gateway");
   SimulatedRuntime& runtime = host.get_runtime();
-  auto& gateway = host.create_object<Gateway>(
-      runtime, runtime, GatewayOptions{.seed_addresses = {get_address(0)}, .tls = tls});
+  auto& gateway =
+      host.create_object<Gateway>(runtime, runtime,
+                                  GatewayOptions{.seed_addresses = {get_address(0)},
+                                                 .preferred_address = std::move(preferred_address),
+                                                 .tls = tls});
   runtime.run_in_scope([&] { EXPECT_OK(gateway.listen(gateway_address)); });
   run_for(100ms);
   return host;

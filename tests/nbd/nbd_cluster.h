@@ -42,7 +42,7 @@ class NbdCluster : public Simulator {
 
   void start_node(size_t node_index);
   // Its only seed is node 0.
-  Host& start_gateway(const TlsContext* tls = nullptr);
+  Host& start_gateway(const TlsContext* tls = nullptr, std::string preferred_address = {});
 
   Result<std::unique_ptr<NbdClient>> try_connect(std::string address, std::string export_name,
                                                  const TlsContext* tls = nullptr);

@@ -29,5 +29,19 @@ TEST(ServerMonitorTest, SharesAPingBudgetOnlyWhenManyServersAreSlow) {
   EXPECT_EQ(count_pings(4, 10), 10);
 }
 
+TEST(ServerMonitorTest, PostponesTheCheckOfAnOwnerThatAnswersOtherDisks) {
+  Simulator simulator;
+  ServerMonitor monitor(simulator.get_driver(), nullptr, {});
+  OwnerCheckSchedule schedule(monitor);
+  const std::string address = "server:1";
+  monitor.request_ping(address);
+  simulator.run_for(300ms);
+  EXPECT_GT(monitor.get_silence(address), 0s);
+  monitor.record_reply(address);
+  EXPECT_EQ(schedule.poll_owner(address, 300ms, true), std::nullopt);
+  EXPECT_EQ(monitor.get_silence(address), 0s);
+  EXPECT_EQ(schedule.poll_owner(address, 1s, true), Duration::zero());
+}
+
 }  // namespace
 }  // namespace varve
