@@ -206,8 +206,8 @@ BlockUploader::Options StreamFolder::get_uploader_options() {
   const size_t blocks_per_period =
       backlog.get_total_bytes() / block_size / std::max<int64_t>(age / slice_period, 1);
   return {
-      .slice_block_count =
-          std::clamp<size_t>(std::max(node_count * 32, blocks_per_period), 256, 1024),
+      .slice_block_count = std::clamp<size_t>(
+          node_count * 32, std::clamp<size_t>(blocks_per_period, 256, 1024), 4096),
       .get_max_concurrency = std::bind_front(&StreamFolder::get_max_slice_concurrency, this),
       .get_slice_interval = std::bind_front(&StreamFolder::get_slice_interval, this),
       .report_progress =

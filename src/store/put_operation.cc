@@ -9,6 +9,8 @@ namespace {
 // Routing this many objects occupies the loop for about 200 microseconds.
 constexpr size_t max_slice_object_count = 1024;
 constexpr size_t max_message_object_count = 512;
+// The few large messages of a small cluster all fit into the send window.
+constexpr uint64_t max_window_charge = 128 * kibibyte;
 // A smaller message costs less than the round trip of a probe.
 constexpr uint64_t min_probed_message_size = 16 * kibibyte;
 // While probing does not pay, one message in this many is probed to notice when it does.
@@ -60,6 +62,8 @@ void PutOperation::dispatch_slice() {
     dispatch_queue_.pop_front();
     add_targets(object_index);
   }
+  // In a large cluster, one slice has only a few objects for each node.
+  if (!dispatch_queue_.empty()) return;
   for (auto& [id, destination] : destinations_) send_batch(id, destination);
   destinations_.clear();
 }
@@ -146,14 +150,19 @@ Task<> PutOperation::deliver_batch(NodeId id, std::vector<uint32_t> object_index
 
 Task<Status> PutOperation::transfer_objects(NodeId id, const std::vector<uint32_t>& object_indexes,
                                             uint64_t size) {
-  const StorePeers::Request request{
-      .node_id = id,
-      .traffic_class =
-          object_class_ == ObjectClass::metadata ? TrafficClass::metadata : TrafficClass::block,
-      .table_version = table_->version,
-      .gc_epoch = gc_epoch_,
-      .handle_lateness = [&] { set_target_states(id, object_indexes, TargetState::late); },
-      .is_urgent = object_class_ == ObjectClass::urgent_block};
+  Semaphore::Permit permit = co_await send_window_.acquire(std::min(size, max_window_charge));
+  const StorePeers::Request request{.node_id = id,
+                                    .traffic_class = object_class_ == ObjectClass::metadata
+                                                         ? TrafficClass::metadata
+                                                         : TrafficClass::block,
+                                    .table_version = table_->version,
+                                    .gc_epoch = gc_epoch_,
+                                    .handle_lateness =
+                                        [&] {
+                                          permit = {};
+                                          set_target_states(id, object_indexes, TargetState::late);
+                                        },
+                                    .is_urgent = object_class_ == ObjectClass::urgent_block};
   std::vector<bool> is_present(object_indexes.size());
   if (services_.probe_policy.should_probe(size) ||
       services_.runtime.should_inject_fault("store.probe_first")) {

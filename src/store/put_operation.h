@@ -87,10 +87,11 @@ class PutOperation {
   std::vector<ObjectState> states_;
   size_t unstored_count_;
   std::deque<uint32_t> dispatch_queue_;         // Objects that may need another target.
-  std::map<NodeId, Destination> destinations_;  // Empty between slices.
+  std::map<NodeId, Destination> destinations_;  // Empty while dispatch_queue_ is.
   Status node_error_;  // The most significant error that a node has returned.
   Status result_;      // Not ok once the attempt has failed.
   Condition has_changed_;
+  Semaphore send_window_{services_.options.max_bytes_per_put};
   TaskGroup deliveries_;
 };
 

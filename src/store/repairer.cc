@@ -97,7 +97,8 @@ Task<Status> Repairer::repair_partition(const PartitionTable& table, PartitionIn
     state.handoff_lacks_space = absl::IsResourceExhausted(status);
     if (!status.ok()) co_return Status();
     publisher_.set_synchronized_version(partition, table.version);
-    if (!service_.has_write_after(partition, last_write_number)) {
+    if (!service_.has_write_after(partition, last_write_number) &&
+        !is_release_deferred(partition)) {
       publisher_.release_partition(partition);
     }
     states_.erase(partition);
@@ -114,6 +115,12 @@ bool Repairer::can_hand_off(const PartitionEntry& entry, const PartitionState& s
     return id != context_.node_id && copier_.is_writable(id) &&
            !(state.handoff_lacks_space && placement_.is_node_full(id));
   });
+}
+
+bool Repairer::is_release_deferred(PartitionIndex partition) const {
+  return store_.is_busy() &&
+         service_.get_last_write_time(partition) >
+             context_.runtime.get_monotonic_time() - options_.stand_in_release_delay;
 }
 
 Task<bool> Repairer::copy_to_owners(const PartitionTable& table, PartitionIndex partition,

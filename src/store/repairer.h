@@ -36,6 +36,7 @@ class Repairer {
   Task<Status> repair_partition(const PartitionTable& table, PartitionIndex partition,
                                 StoreService::WriteNumber last_write_number);
   bool can_hand_off(const PartitionEntry& entry, const PartitionState& state) const;
+  bool is_release_deferred(PartitionIndex partition) const;
   Task<bool> copy_to_owners(const PartitionTable& table, PartitionIndex partition,
                             PartitionState& state);
 

@@ -20,7 +20,9 @@ struct StoreClientOptions {
 
   uint64_t max_put_message_size = mebibyte;
   uint64_t max_put_bytes_per_node = 8 * mebibyte;  // In flight; enough to fill a commit.
-  uint64_t max_get_count_per_node = 1024;          // Objects in flight.
+  // In flight and not late, over all nodes. Log batches queue behind these bytes in the network.
+  uint64_t max_bytes_per_put = 4 * mebibyte;
+  uint64_t max_get_count_per_node = 1024;  // Objects in flight.
   // Puts probe first while at least this share of the probed objects is present.
   double min_duplicate_ratio_for_probing = 0.25;
 };

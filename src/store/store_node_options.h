@@ -22,6 +22,9 @@ struct StoreNodeOptions {
   size_t busy_repair_concurrency = 2;
   // The objects that such a batch reads at a time.
   size_t busy_repair_read_count = 4;
+  // A busy stand-in keeps an emptied partition in its holdings for this long after its last write.
+  // A slow owner is usually late again soon, and each admission costs a write to etcd.
+  Duration stand_in_release_delay = 30s;
 
   Duration scrub_interval = 7 * 24h;
   // A periodic scrub reads faster only if it would otherwise take over half the interval.

@@ -4,6 +4,12 @@
 #include "base/safety_rule.h"
 
 namespace varve {
+namespace {
+
+constexpr size_t min_suspect_limit = 4;
+constexpr size_t peers_per_suspect = 64;
+
+}  // namespace
 
 StorePeers::StorePeers(NodeContext context, PlacementView& placement,
                        const StoreClientOptions& options)
@@ -42,6 +48,12 @@ bool StorePeers::is_responsive(NodeId id, Channel Peer::* channel) const {
   if (record == nullptr || record->state() != NODE_STATE_UP) return false;
   const auto peer = peers_.find(id);
   return peer == peers_.end() || !(peer->second.*channel).is_suspected;
+}
+
+bool StorePeers::are_many_peers_suspected() const {
+  const size_t count = std::ranges::count_if(
+      peers_, [](const auto& entry) { return entry.second.writes.is_suspected; });
+  return count >= min_suspect_limit + peers_.size() / peers_per_suspect;
 }
 
 Duration StorePeers::get_hedge_delay(const Channel& channel) const {
@@ -89,6 +101,13 @@ Task<> StorePeers::detect_lateness(const Request& request, Channel& channel,
     const bool is_queue_advancing = is_get && channel.last_response_time > *start_time &&
                                     channel.last_answered_send_time <= *send_time + delay;
     start_time = is_queue_advancing ? std::optional(channel.last_response_time) : std::nullopt;
+  }
+  // A late put becomes one message per stand-in, which is dozens in a large cluster. If many nodes
+  // are late at once, the cause is this node or the network, and those messages would prolong it.
+  const MonotonicTime deadline = context_.runtime.get_monotonic_time() + options_.max_hedge_delay;
+  while (!is_get && !channel.is_suspected && are_many_peers_suspected() &&
+         context_.runtime.get_monotonic_time() < deadline) {
+    co_await sleep_for(channel.min_hedge_delay);
   }
   static prometheus::Counter& late_requests =
       get_counter("varve_store_late_requests_total", "Store requests that were hedged.");

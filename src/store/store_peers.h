@@ -66,6 +66,7 @@ class StorePeers {
 
   Peer& get_peer(NodeId id) { return peers_.try_emplace(id, options_).first->second; }
   bool is_responsive(NodeId id, Channel Peer::* channel) const;
+  bool are_many_peers_suspected() const;
   Duration get_hedge_delay(const Channel& channel) const;
   Task<Result<Buffer>> call(const Request& request, Channel& channel, uint64_t unit_count,
                             Method method, BufferChain payload);

@@ -117,7 +117,8 @@ Task<Result<StoreService::WriteNumber>> StoreService::begin_write(const Request&
   }
   VARVE_CO_RETURN_IF_ERROR(check_routing(request, hashes));
   active_write_numbers_.insert(++last_write_number_);
-  for (const Hash& hash : hashes) last_write_numbers_[get_partition(hash)] = last_write_number_;
+  const LastWrite write{last_write_number_, context_.runtime.get_monotonic_time()};
+  for (const Hash& hash : hashes) last_writes_[get_partition(hash)] = write;
   co_return last_write_number_;
 }
 

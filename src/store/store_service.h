@@ -26,11 +26,18 @@ class StoreService {
   // have ended.
   Task<WriteNumber> wait_for_earlier_writes();
   bool has_write_after(PartitionIndex partition, WriteNumber number) const {
-    return last_write_numbers_[partition] > number;
+    return last_writes_[partition].number > number;
+  }
+  MonotonicTime get_last_write_time(PartitionIndex partition) const {
+    return last_writes_[partition].time;
   }
   uint64_t get_requested_object_count() const { return requested_object_count_; }
 
  private:
+  struct LastWrite {
+    WriteNumber number = 0;
+    MonotonicTime time = MonotonicTime::min();
+  };
   using Request = StoreMessage<StoreRequestHeader>;
   using PayloadHandler = Task<Result<BufferChain>> (StoreService::*)(Request&);
 
@@ -50,7 +57,7 @@ class StoreService {
   HoldingsPublisher& publisher_;
   uint64_t requested_object_count_ = 0;
   WriteNumber last_write_number_ = 0;
-  std::vector<WriteNumber> last_write_numbers_ = std::vector<WriteNumber>(partition_count);
+  std::vector<LastWrite> last_writes_ = std::vector<LastWrite>(partition_count);
   std::set<WriteNumber> active_write_numbers_;
   Condition has_write_ended_;
 };
