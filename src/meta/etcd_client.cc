@@ -14,6 +14,7 @@ namespace {
 constexpr size_t max_inline_parse_size = 16 * kibibyte;
 
 constexpr int hedge_latency_multiple = 4;
+constexpr Duration early_hedge_interval = 3s;
 constexpr int latency_smoothing_divisor = 4;
 
 MonotonicTime get_current_time() { return Runtime::get_current().get_monotonic_time(); }
@@ -38,7 +39,7 @@ struct EtcdClient::Outcome {
 
   std::optional<Result<EtcdResponse>> result;
   Status last_error = absl::UnavailableError("timed out");
-  size_t member_index = 0;  // Of a commit.
+  size_t member_index = 0;  // That was sent a commit, or that answered a read first.
   Condition has_changed;
 };
 
@@ -57,7 +58,10 @@ Result<std::unique_ptr<EtcdClient>> EtcdClient::create(EtcdOptions options) {
   return std::unique_ptr<EtcdClient>(new EtcdClient(std::move(options)));
 }
 
-EtcdClient::EtcdClient(EtcdOptions options) : options_(std::move(options)), http_(options_.tls) {
+EtcdClient::EtcdClient(EtcdOptions options)
+    : options_(std::move(options)),
+      member_healths_(options_.endpoints.size()),
+      http_(options_.tls) {
   const std::string scheme = options_.tls ? "https://" : "http://";
   for (const std::string& endpoint : options_.endpoints) {
     member_urls_.push_back(scheme + std::string(absl::StripPrefix(endpoint, scheme)));
@@ -68,6 +72,15 @@ EtcdClient::EtcdClient(EtcdOptions options) : options_(std::move(options)), http
 Duration EtcdClient::get_hedge_delay() const {
   return std::max(options_.hedge_delay, std::min(hedge_latency_multiple * mean_latency_.load(),
                                                  options_.request_timeout / 2));
+}
+
+// The hedge delay grows with the latency of the preferred member, so without early hedges a process
+// would never leave a member that is much slower than the others.
+bool EtcdClient::claim_early_hedge() {
+  const MonotonicTime now = get_current_time();
+  if (now - last_early_hedge_time_.load() < early_hedge_interval) return false;
+  last_early_hedge_time_ = now;
+  return true;
 }
 
 Task<HttpResponse> EtcdClient::post_transaction(size_t member_index, std::string body,
@@ -120,7 +133,9 @@ Task<Result<EtcdResponse>> EtcdClient::send_read(std::string body, MonotonicTime
   for (size_t attempt_index = 0; !outcome.result && get_current_time() < deadline;
        ++attempt_index) {
     attempts.spawn(read_from_member((first_index + attempt_index) % member_count, body, outcome));
-    const MonotonicTime next_time = std::min(deadline, get_current_time() + delay);
+    const bool is_early = attempt_index == 0 && claim_early_hedge();
+    const MonotonicTime next_time =
+        std::min(deadline, get_current_time() + (is_early ? options_.hedge_delay : delay));
     // A failure starts the next attempt at once, except after the last member of a round.
     const bool is_end_of_round = (attempt_index + 1) % member_count == 0;
     while (co_await outcome.has_changed.wait_until(next_time) && !outcome.result &&
@@ -135,6 +150,7 @@ Task<Result<EtcdResponse>> EtcdClient::send_read(std::string body, MonotonicTime
       is_logged = true;
     }
   }
+  if (outcome.result) preferred_index_ = outcome.member_index;
   co_return outcome.take_result();
 }
 
@@ -146,7 +162,7 @@ Task<> EtcdClient::read_from_member(size_t member_index, std::string body, Outco
     outcome.last_error = result.status();
     outcome.has_changed.notify_all();
   } else {
-    if (!outcome.result) preferred_index_ = member_index;
+    if (!outcome.result) outcome.member_index = member_index;
     outcome.set_result(std::move(result));
   }
 }
@@ -200,23 +216,32 @@ Task<> EtcdClient::abandon_stalled_commit(Outcome& outcome) {
                                 member_urls_[outcome.member_index]));
 }
 
+// A watch stays on its member for as long as that answers, whichever member is preferred: under
+// load the preference changes often, and each new watch costs etcd a read and a TLS handshake.
 Task<> EtcdClient::wait_for_watch(std::string body) {
-  while (true) {
-    const size_t member_index = preferred_index_;
-    Outcome outcome;
-    TaskGroup watch;
-    watch.spawn(watch_on_member(member_index, body, outcome));
-    while (!outcome.result && preferred_index_ == member_index) {
-      if (co_await outcome.has_changed.wait_for(options_.watch_probe_interval)) break;
-      if (get_current_time() - last_probe_time_.load() >= options_.watch_probe_interval) {
-        (co_await probe_members()).IgnoreError();
-      }
-    }
-    if (!outcome.result) continue;
-    if (outcome.result->ok()) co_return;
-    co_await sleep_for(options_.hedge_delay);
-    (co_await probe_members()).IgnoreError();
+  const size_t member_index = preferred_index_;
+  const MemberHealth& health = member_healths_[member_index];
+  const uint64_t initial_failure_count = health.failed_probe_count;
+  Outcome outcome;
+  TaskGroup watch;
+  watch.spawn(watch_on_member(member_index, std::move(body), outcome));
+  while (!outcome.result && health.failed_probe_count == initial_failure_count) {
+    if (co_await outcome.has_changed.wait_for(options_.watch_probe_interval)) break;
+    co_await probe_member_if_due(member_index);
   }
+  if (outcome.result && !outcome.result->ok()) co_await sleep_for(options_.hedge_delay);
+}
+
+Task<> EtcdClient::probe_member_if_due(size_t member_index) {
+  MemberHealth& health = member_healths_[member_index];
+  if (get_current_time() - health.last_probe_time.load() < options_.watch_probe_interval) co_return;
+  health.last_probe_time = get_current_time();
+  Outcome outcome;
+  TaskGroup probe;
+  probe.spawn(
+      read_from_member(member_index, encode_get_request(options_.key_prefix, {""}), outcome));
+  co_await outcome.has_changed.wait_for(options_.watch_probe_interval + get_hedge_delay());
+  if (!outcome.result) ++health.failed_probe_count;
 }
 
 Task<> EtcdClient::watch_on_member(size_t member_index, std::string body, Outcome& outcome) {

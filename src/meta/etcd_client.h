@@ -34,29 +34,37 @@ class EtcdClient {
   // Sends a transaction to at most one member, once. Fails before deadline if that member turns out
   // to be unresponsive, or if a change of leader has probably dropped the proposal.
   Task<Result<EtcdResponse>> send_commit(std::string body, MonotonicTime deadline);
-  // Returns when the watch has fired, moving it to another member as needed.
+  // Returns when the watch has fired or failed, or when its member has not answered a probe.
   Task<> wait_for_watch(std::string body);
 
  private:
   struct Outcome;
+  struct MemberHealth {
+    std::atomic<MonotonicTime> last_probe_time;
+    std::atomic<uint64_t> failed_probe_count = 0;
+  };
 
   explicit EtcdClient(EtcdOptions options);
 
   Duration get_hedge_delay() const;
+  bool claim_early_hedge();
   Task<HttpResponse> post_transaction(size_t member_index, std::string body, bool is_idempotent);
   Task<Result<EtcdResponse>> decode_http_response(size_t member_index, HttpResponse response);
   Task<> read_from_member(size_t member_index, std::string body, Outcome& outcome);
   Task<> commit_on_member(std::string body, Outcome& outcome);
   Task<> abandon_stalled_commit(Outcome& outcome);
   Task<> watch_on_member(size_t member_index, std::string body, Outcome& outcome);
+  Task<> probe_member_if_due(size_t member_index);
   // Moves the preference to a member that answers a linearizable read.
   Task<Status> probe_members();
 
   const EtcdOptions options_;
   std::vector<std::string> member_urls_;
+  std::vector<MemberHealth> member_healths_;
   std::atomic<size_t> preferred_index_ = 0;
   std::atomic<int64_t> raft_term_ = 0;
   std::atomic<MonotonicTime> last_probe_time_;
+  std::atomic<MonotonicTime> last_early_hedge_time_;
   std::atomic<Duration> mean_latency_;  // Of answered requests; a lost update does no harm.
   HttpClient http_;
 };

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "runtime/combinators.h"
+#include "runtime/runtime.h"
 
 namespace varve {
 
@@ -13,12 +13,21 @@ constexpr Duration min_refresh_interval = 50ms;
 // Bounds the staleness if a watch misses a change.
 constexpr Duration max_refresh_interval = 30s;
 constexpr Duration retry_delay = 250ms;
+// With a key and several watchers per node, one change costs etcd the square of the node count.
+// So the watchers of a large prefix spread their refreshes.
+constexpr size_t max_undelayed_entry_count = 32;
+constexpr Duration delay_per_entry = 25ms;
+
+Duration draw_delay(Duration limit) {
+  return Duration(Runtime::get_current().get_random() % limit.count());
+}
 
 }  // namespace
 
 PrefixWatcher::PrefixWatcher(MetaStore& meta, std::string prefix, Callback handle_snapshot)
     : meta_(meta), prefix_(std::move(prefix)), handle_snapshot_(std::move(handle_snapshot)) {
   tasks_.spawn(follow_changes());
+  tasks_.spawn(refresh_periodically());
 }
 
 Task<Status> PrefixWatcher::refresh() {
@@ -64,14 +73,20 @@ Task<> PrefixWatcher::follow_changes() {
       continue;
     }
     const MonotonicTime refresh_time = Scheduler::get_current().get_monotonic_time();
-    (co_await run_with_timeout(max_refresh_interval, wait_for_notification())).IgnoreError();
+    co_await meta_.wait_for_change(prefix_, snapshot_revision_);
     co_await sleep_until(refresh_time + min_refresh_interval);
+    if (entries_.size() > max_undelayed_entry_count)
+      co_await sleep_for(
+          draw_delay(delay_per_entry * (entries_.size() - max_undelayed_entry_count)));
   }
 }
 
-Task<Status> PrefixWatcher::wait_for_notification() {
-  co_await meta_.wait_for_change(prefix_, snapshot_revision_);
-  co_return Status();
+// The watch stays open meanwhile, since a new one costs etcd a TLS handshake.
+Task<> PrefixWatcher::refresh_periodically() {
+  while (true) {
+    co_await sleep_for(max_refresh_interval - draw_delay(max_refresh_interval / 2));
+    (co_await refresh()).IgnoreError();
+  }
 }
 
 }  // namespace varve

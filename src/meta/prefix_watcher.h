@@ -29,7 +29,7 @@ class PrefixWatcher {
   // Returns false if keys have been deleted, since list does not say which.
   bool apply_changes(const ChangeList& list);
   Task<> follow_changes();
-  Task<Status> wait_for_notification();
+  Task<> refresh_periodically();
 
   MetaStore& meta_;
   std::string prefix_;
