@@ -31,8 +31,7 @@ Task<Result<std::set<NodeId>>> list_impaired_holders(MetaStore& meta,
 
 Task<admin::ClusterStatus> StatusCollector::collect_status() {
   // Without etcd the cached view still names the nodes.
-  (co_await run_with_timeout(options_.probe_timeout / 2, context_.membership.refresh()))
-      .IgnoreError();
+  (co_await run_with_timeout(get_probe_timeout() / 2, context_.membership.refresh())).IgnoreError();
   ClusterObservation observation;
   observation.nodes = context_.membership.get_nodes();
   TaskGroup probes;
@@ -49,9 +48,16 @@ Task<admin::ClusterStatus> StatusCollector::collect_status() {
   co_return summarize_cluster(observation);
 }
 
+// A node's first status opens two TLS connections to every other node.
+Duration StatusCollector::get_probe_timeout() const {
+  constexpr int64_t node_count_per_timeout = 100;
+  return options_.probe_timeout *
+         (1 + std::ssize(context_.membership.get_nodes()) / node_count_per_timeout);
+}
+
 Task<> StatusCollector::probe_node(NodeRecord node, ClusterObservation& observation) {
   auto report = co_await context_.rpc.call_with_message<admin::NodeReport>(
-      node.control_address(), node_report_method, admin::Empty(), options_.probe_timeout);
+      node.control_address(), node_report_method, admin::Empty(), get_probe_timeout());
   // A replacement may answer at the address of a node that is not removed yet.
   if (report.ok() && report->node_id() == node.id()) {
     observation.reports[NodeId{node.id()}] = *std::move(report);
@@ -60,27 +66,26 @@ Task<> StatusCollector::probe_node(NodeRecord node, ClusterObservation& observat
 
 Task<> StatusCollector::probe_etcd_member(std::string endpoint, ClusterObservation& observation) {
   const Result<KeyValue> entry = co_await run_with_timeout(
-      options_.probe_timeout,
-      options_.etcd_members.at(endpoint)->get(get_node_key(context_.node_id)));
+      get_probe_timeout(), options_.etcd_members.at(endpoint)->get(get_node_key(context_.node_id)));
   observation.is_etcd_member_up[endpoint] = entry.ok();
 }
 
 Task<> StatusCollector::probe_store(ClusterObservation& observation) {
-  observation.store = co_await run_with_timeout(options_.probe_timeout * etcd_timeout_factor,
-                                                get_store_status(context_, options_.probe_timeout));
+  observation.store = co_await run_with_timeout(get_probe_timeout() * etcd_timeout_factor,
+                                                get_store_status(context_, get_probe_timeout()));
 }
 
 Task<> StatusCollector::probe_streams(ClusterObservation& observation) {
   observation.impaired_log_holders =
-      co_await run_with_timeout(options_.probe_timeout * etcd_timeout_factor,
+      co_await run_with_timeout(get_probe_timeout() * etcd_timeout_factor,
                                 list_impaired_holders(context_.meta, observation.nodes));
 }
 
 Task<> StatusCollector::probe_catalog(ClusterObservation& observation) {
   const bool is_large = cached_totals_.record_count >= min_cached_record_count;
   if (!is_large) {
-    observation.catalog = co_await run_with_timeout(options_.probe_timeout * etcd_timeout_factor,
-                                                    read_catalog_totals());
+    observation.catalog =
+        co_await run_with_timeout(get_probe_timeout() * etcd_timeout_factor, read_catalog_totals());
     if (observation.catalog.ok()) co_return;
   } else {
     observation.catalog = cached_totals_;

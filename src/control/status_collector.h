@@ -47,6 +47,7 @@ class StatusCollector {
   Task<admin::ClusterStatus> collect_status();
 
  private:
+  Duration get_probe_timeout() const;
   Task<> probe_node(NodeRecord node, ClusterObservation& observation);
   Task<> probe_etcd_member(std::string endpoint, ClusterObservation& observation);
   Task<> probe_store(ClusterObservation& observation);
