@@ -1,5 +1,7 @@
 #include "disk/disk_locator.h"
 
+#include <spdlog/spdlog.h>
+
 #include "disk/retry.h"
 #include "disk/takeover_quota.h"
 
@@ -7,6 +9,8 @@ namespace varve {
 namespace {
 
 constexpr int over_quota_timeout_factor = 8;
+constexpr int log_latency_multiple = 100;
+constexpr int max_timeout_factor = 4;
 
 }  // namespace
 
@@ -31,6 +35,11 @@ Task<Result<DiskLocation>> DiskLocator::try_locate_disk(LocateRequest& request,
   }
 
   if (const StreamId owner_id{record.value.owner_stream_id()}; owner_id != StreamId{}) {
+    // After a recent takeover, or long enough for one, the silence may be a previous owner's.
+    if (!record.value.fenced_streams().empty() ||
+        request.owner_silence > 3 * context_.options.owner_timeout) {
+      request.owner_silence = {};
+    }
     VARVE_CO_ASSIGN_OR_RETURN(auto location, co_await check_owner(request, owner_id, read_mode));
     if (location) co_return std::move(*location);
   } else if (const NodeId next_node_id{record.value.next_node_id()};
@@ -50,7 +59,7 @@ Task<Result<std::optional<DiskLocation>>> DiskLocator::check_owner(LocateRequest
   if (!stream.exists()) co_return absl::AbortedError("the owner has changed");
   if (stream.value.is_fenced()) co_return std::nullopt;
 
-  const Duration owner_timeout = context_.options.owner_timeout;
+  const Duration owner_timeout = get_owner_timeout();
   const NodeId node_id{stream.value.node_id()};
   // Any other thread would need a stream of its own and a second probe to judge the owner, and the
   // acquiring thread a third, which would double the stall of a failover.
@@ -68,6 +77,11 @@ Task<Result<std::optional<DiskLocation>>> DiskLocator::check_owner(LocateRequest
     const std::shared_ptr<OwnedStream> own_stream = streams_.find_stream();
     if (own_stream && own_stream->has_lease() && own_stream->get_id() != stream_id &&
         co_await confirm_failure(stream_id, stream.value)) {
+      spdlog::info(
+          "taking over disk_id={} node_id={} stream_id={} owner_silence_ms={} stall_ms={} "
+          "probe=\"{}\"",
+          request.disk_id, node_id, stream_id, request.owner_silence / 1ms,
+          probe.ok() ? probe->stall_ns() / 1'000'000 : 0, probe.status());
       co_return std::nullopt;
     }
     VARVE_CO_RETURN_IF_ERROR((co_await streams_.wait_for_stream(owner_timeout)).status());
@@ -91,6 +105,16 @@ Task<Result<std::optional<DiskLocation>>> DiskLocator::check_owner(LocateRequest
   }
   VARVE_CO_ASSIGN_OR_RETURN(DiskLocation location, co_await describe_remote_owner(node_id));
   co_return location;
+}
+
+// Where the log is slow, so are healthy owners at times, and a false takeover stalls more writes
+// than a late one.
+Duration DiskLocator::get_owner_timeout() const {
+  const Duration min_timeout = context_.options.owner_timeout;
+  const std::shared_ptr<OwnedStream> stream = streams_.find_stream();
+  if (stream == nullptr) return min_timeout;
+  return std::clamp(log_latency_multiple * stream->get_state().writer->get_usual_latency(),
+                    min_timeout, max_timeout_factor * min_timeout);
 }
 
 Task<bool> DiskLocator::confirm_failure(StreamId stream_id, StreamRecord stream) {

@@ -36,6 +36,7 @@ class DiskLocator {
                                                         ReadMode read_mode);
   // Returns whether to take over from an owner that has exceeded owner_timeout.
   Task<bool> confirm_failure(StreamId stream_id, StreamRecord stream);
+  Duration get_owner_timeout() const;
   Task<Result<DiskLocation>> acquire_disk(VersionedDisk record);
   Task<Result<DiskLocation>> describe_remote_owner(NodeId node_id);
   // Returns whether the node that a disk is being moved to answers.

@@ -19,7 +19,8 @@ struct DiskServerOptions {
   // min_streamed_bytes of them and little else (journal/large-writes.md).
   uint64_t min_stored_write_size = 256 * kibibyte;
   uint64_t min_streamed_bytes = 16 * mebibyte;
-  // A client's disk is taken over from an owner that has been silent or stalled for this long.
+  // A client's disk is taken over from an owner that has been silent or stalled for this long,
+  // or for 100 times the latency of the log, up to four times as long.
   Duration owner_timeout = 400ms;
   // That holds for two nodes of the cluster per period. Any further one gets 8 times as long.
   Duration takeover_quota_period = 10s;

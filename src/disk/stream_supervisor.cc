@@ -69,7 +69,8 @@ ThreadLoad StreamSupervisor::get_load() const {
   std::vector<std::pair<double, DiskId>> movable_disks;
   for (const auto& [disk_id, disk] : stream_->get_state().disks) {
     load.set_total_cost(load.total_cost() + disk->cost_per_second);
-    if (disk->is_movable()) movable_disks.emplace_back(disk->cost_per_second, disk_id);
+    if (disk->is_movable() && disk->operation_mutex.get_used_count() == 0)
+      movable_disks.emplace_back(disk->cost_per_second, disk_id);
   }
   std::ranges::sort(movable_disks, std::greater());
   movable_disks.resize(std::min(movable_disks.size(), max_listed_disk_count));

@@ -67,5 +67,34 @@ TEST(BalancePlanTest, MovesLoadOffACongestedNodeAndNeverOntoOne) {
               ElementsAre(DiskMove{DiskId{1}, NodeId{2}}, DiskMove{DiskId{2}, NodeId{2}}));
 }
 
+TEST(BalancePlanTest, RelievesASlowNodeBelowTheMeanAndAvoidsAnotherSlowOne) {
+  std::map<NodeId, LoadResponse> loads;
+  add_thread(loads[NodeId{1}], 0.5, std::vector<double>(7, 1));
+  loads[NodeId{1}].mutable_threads(0)->set_is_congested(true);
+  add_thread(loads[NodeId{2}], 0.55, {5});
+  for (const NodeId node_id : {NodeId{3}, NodeId{4}, NodeId{5}, NodeId{6}})
+    add_thread(loads[node_id], 0.3, {10});
+  EXPECT_THAT(plan_node_moves(loads, 10),
+              ElementsAre(DiskMove{DiskId{1}, NodeId{3}}, DiskMove{DiskId{2}, NodeId{4}}));
+}
+
+TEST(BalancePlanTest, MovesNothingWhileManyNodesAreCongested) {
+  std::map<NodeId, LoadResponse> loads;
+  for (const NodeId node_id : {NodeId{1}, NodeId{2}, NodeId{3}}) {
+    add_thread(loads[node_id], 0.5, {1, 1, 1, 1});
+    loads[node_id].mutable_threads(0)->set_is_congested(true);
+  }
+  add_thread(loads[NodeId{4}], 0.0);
+  EXPECT_THAT(plan_node_moves(loads, 10), IsEmpty());
+}
+
+TEST(BalancePlanTest, PrefersAFreeThreadOfTheSameNode) {
+  std::map<NodeId, LoadResponse> loads;
+  add_thread(loads[NodeId{1}], 0.0);
+  add_thread(loads[NodeId{2}], 0.7, {1, 1, 1, 1});
+  add_thread(loads[NodeId{2}], 0.1);
+  EXPECT_THAT(plan_disk_moves(loads, 10), ElementsAre(DiskMove{DiskId{1}, NodeId{2}}));
+}
+
 }  // namespace
 }  // namespace varve
