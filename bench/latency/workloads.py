@@ -48,7 +48,7 @@ def measure_sustained_writes(cluster: Cluster, arguments: argparse.Namespace) ->
 
 def measure_boot_storm(cluster: Cluster, arguments: argparse.Namespace) -> Metrics:
     metrics = measure_bench(cluster, arguments,
-                            "--workload boot-storm --disks 5000 --threads 12 --rate 1000000")
+                            "--workload boot-storm --disks 5000 --threads 15 --rate 1000000")
     fetch_counts = cluster.read_counter("varve_store_fetched_objects_total")
     return metrics | {"max_fetched_objects_per_server": max(fetch_counts)}
 
