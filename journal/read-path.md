@@ -114,8 +114,8 @@ compare builds that differ only in it.
 - **Cold random reads** are at the rate at which the one device reads two sectors. A pack format that kept
   incompressible blocks on sector boundaries, with their checksums elsewhere, would allow 150,000/s and
   halve the device bytes. The CPU profile is flat. In a loaded run of 59 µs, the store took 10 µs of user
-  and 18 µs of system time, and the server 17 and 12 µs. Three fifths of the store's system time is the block layer's
-  submission path, where five nodes share one queue. The largest user items are allocation (4% of all),
+  and 18 µs of system time, and the server 17 and 12 µs. Submitting reads is 44% of the store's
+  system time; five nodes share one queue. The largest user items are allocation (4% of all),
   cache misses in the index (3%) and SHA-256 (3%).
 - **One sequential disk** takes about 16 µs per block. A sixth of that, mostly the copy into the socket, is on
   its own thread, which would allow about 1,500 MB/s. The device reads 2,060 MB/s and supplies 1.5 bytes per

@@ -178,10 +178,10 @@ void ObjectCache::release_claims(std::span<const Hash> hashes) {
   using Notification = std::pair<ClaimListener, std::vector<Hash>>;
   std::vector<Notification> notifications;  // At most one per event loop.
   for (const Hash& hash : hashes) {
-    for (ClaimListener& listener : get_shard(hash).release_claim(hash)) {
+    for (const ClaimListener& listener : get_shard(hash).release_claim(hash)) {
       auto position = std::ranges::find(notifications, listener, &Notification::first);
       if (position == notifications.end()) {
-        position = notifications.insert(position, {std::move(listener), {}});
+        position = notifications.insert(position, {listener, {}});
       }
       position->second.push_back(hash);
     }
