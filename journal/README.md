@@ -30,7 +30,7 @@ record their time; [docs](../README.md#documentation) describe the present.
 - [Partial writes](partial-writes.md)
 - [Commands that grew faster than their work](command-timing.md)
 - [Multi-buffer SHA-256](multi-buffer-hashing.md)
-- [From 10 to 206 machines](fleet.md)
+- [From 10 to 249 machines](fleet.md)
 - [Rewinding at scale, command timing, and the deployment page](rewind-and-deployment.md)
 
 ## Checks

@@ -11,8 +11,8 @@ waits out a paused member.
 - **A slow commit triggers a hedged read.** If another member wins it, or the Raft term has changed, the
   commit ends as ambiguous after about 450 ms and the caller settles it. If its own member wins, it
   keeps waiting, up to 5 s.
-- **Watches follow the preference.** A paused member keeps a watch open and silent, so one probe per
-  process runs every 2 s while any watch is open. Ending watches periodically was rejected, because each
+- **A watch stays on its member** while that answers ([at first it followed the preference](fleet.md)). A paused
+  member keeps a watch open and silent, so each member with a watch is probed every 2 s. Ending watches periodically was rejected, because each
   spurious return makes its caller list a whole prefix.
 
 ## Reads after an election

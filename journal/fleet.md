@@ -1,9 +1,10 @@
-# From 10 to 206 machines
+# From 10 to 249 machines
 
-The aim was 40,000 disks and 1.5 M writes/s. The best run reached 1.22 M/s. On the way, three feedback
-loops that turn a brief overload into a lasting one appeared, none of which five nodes or the simulator had
-shown. [The results](../docs/performance/fleet.md) describe the rented virtual machines. All runs together
-used about 590 core-hours: 22 at 10 nodes, 140 at 40, and the rest in 15 minutes at over 200.
+The aim was 40,000 disks and 1.5 M writes/s. Runs 1 to 21, on 8-core machines, reached 1.22 M/s in
+plaintext, and used about 590 core-hours. [Runs 22 to 38](#reaching-15-m), on 4-core machines, reached 1.53 M/s
+with TLS and gateways, and used 580. Every obstacle but the network itself was a feedback loop that turns a
+brief overload into a lasting one, and five nodes or the simulator had shown none of them.
+[The results](../docs/performance/fleet.md) describe the rented virtual machines.
 
 ## The network
 
@@ -19,7 +20,7 @@ A unique write sends 23 KB between nodes, so 1.5 M/s on 204 nodes needs 170 MB/s
 included. The plan had assumed 300 MB/s. A p99 of ten round trips was out of reach even for plain TCP.
 I should have measured this first, and at full size before the last minute.
 
-## Every run
+## Runs 1 to 21
 
 The workload is `fleet` with 4 KiB requests and TLS, unless noted. Runs 1 to 9 had clients on two machines
 of their own, and later ones on the nodes. Runs 2, 4, 6 and those from 12 used CUBIC, the others BBR.
@@ -49,8 +50,8 @@ cluster of the next run, which had created disks of the same names at 10:09:06. 
 Later runs had distinct seeds.
 
 Runs 14 to 21 used the code of the commit "Start merges under the fold's epoch instead of reading it for
-each", as it was before rebasing onto the pacing of folds. That pacing and the gateway's bounds below have
-not run on these machines.
+each", as it was before rebasing onto the pacing of folds. That pacing and the gateway's bounds below first ran
+in run 22.
 
 ## etcd under a burst
 
@@ -70,7 +71,7 @@ Two more were found by reading the code. Every loop listed all node records afte
 collection epoch. I blamed that for 13 to 28 reads per node and second and removed it, but the figure
 follows the gateways: 2 to 4 with direct clients before and after, and 37 in run 17. No gain was measured.
 
-Still open: most of the remaining 8 to 12 commits per node and second appear to be stand-ins that record a
+Most of the remaining 8 to 12 commits per node and second appeared to be stand-ins that record a
 partition, hand it off and release it, over and over while an owner is slow.
 
 ## The takeover cascade
@@ -106,7 +107,7 @@ a second per node for 2,900 writes. With 200 slow servers a gateway sends up to 
 they were a large share is an inference, since I did not count them.
 
 A gateway now opens 16 attachments at a time, lengthens the timeout with each attempt, and shares 320
-pings a second. These came too late to be measured. A rerun of run 16 is the next thing to do.
+pings a second. With these, attaching under TLS finished in run 33.
 
 ## What did not matter
 
@@ -114,3 +115,78 @@ pings a second. These came too late to be measured. A rerun of run 16 is the nex
   p50 was 25 to 75 ms in every setting, so I kept none of them.
 - Messages of a fold stay at about 15 blocks at 204 nodes with slices of 1,024 blocks. Larger slices were
   already sent in parts of that size, so I lowered the bound from 4,096, which only shortens the bursts.
+
+## Reaching 1.5 M
+
+All runs have TLS, and a gateway per node that prefers it. The workload is `fleet` with compressible data
+and 160 disks per node, unless noted; `uniform` is the closed loop of the scaling table.
+
+| | nodes × cores | what | offered, acknowledged writes/s | outcome |
+|---|---|---|---|---|
+| 22 | 10 × 2 | four runs, at two rates, with and without log compression | 61,000 and 98,000; 31,000 to 37,000 | out of CPU, then a takeover cascade. My script wiped three of them before they had ended. |
+| 23 | 10 × 4 | the same four | 61,000 and 98,000; all, or 97,200 | see the next table |
+| 24 | 100 × 4 | two runs | 608,000; 480,000 from 78 shards | I left too little time to attach: all shards of the first were late, and 22 of the second |
+| 25 | 10 × 6 | `uniform` | none | my script restarted etcd under it |
+| 26 | 10 × 6 | two destroyed | 61,000; 61,000 | a false takeover; a stall of 9.1 s |
+| 27 | 10 × 6 | `uniform` | 96,300 | no faster than 4 cores |
+| 28 | 10 × 6 | two destroyed; a gateway resumes 16 disks at a time | 61,000; 60,900 | a stall of 2.8 s, at 80 resumptions a second, so I raised that to 64 |
+| 29 | 249 × 4 | two destroyed | 1.53 M; 0.79 M from 128 shards | **etcd was saturated**, and 121 shards were late; the others' check passed |
+| 30 | 10 × 4 | `uniform`, then `fleet` | 122,900; none | the build had failed, so this was run 29's binary; the second started late |
+| 31 | 10 and 40 × 4 | `uniform` | none | started late |
+| 32 | 40 × 4 | two destroyed | 245,000; 244,900 | p50 14 ms, p99 79 ms, a stall of 1.9 s; the check passed |
+| 33 | 249 × 4 | two destroyed | 1.53 M; 1.43 M | **a pause of the whole cluster, then etcd collapsed**; the check passed |
+| 34 | 10 and 40 × 4 | `uniform` | 109,900 and 390,900 | |
+| 35 | 249 × 4 | two destroyed | 1.53 M; **1.529 M** | p99 3.2 s; the check passed |
+| 36 | 247 × 4 | `uniform` | none | started late |
+| 37 | 247 × 4 | unique data | 1.53 M; 1.43 M | overloaded; the machines were destroyed only after the load; the check passed |
+| 38 | 150 × 4 | `uniform` | 1,001,000 | 61% per node of the rate at 10 |
+
+Runs 34 to 38 used one binary. It lacks only the commits of the following 20 minutes, and the
+fallback for a log node that does not know compressed appends. A fixed start time cost six runs: copying
+the programs takes 20 to 30 s, and I kept underestimating it.
+
+**I had taken cores to be irrelevant,** because a node used under one. But the tunnel takes more than the
+node: 2 cores collapse, and 4 are as fast as 6 or 8. So the money went into more machines.
+
+| 10 nodes × 4 cores, one run each | sent per node | p50, p99 |
+|---|---|---|
+| 61,000 writes/s, log batches as they are | 89 MB/s | 10.9, 40 ms |
+| the same, compressed | 64 MB/s | 9.1, 38 ms |
+| 98,000 writes/s, as they are | 151 MB/s | 51 ms, 8.3 s |
+| the same, compressed | 109 MB/s | 22, 184 ms |
+
+Compression cost 0.02 to 0.04 cores per node. It is on only while a remote copy takes 1.5 ms longer than
+the local one, and only on the wire, so the log's format and recovery are unchanged. It is the only change
+whose gain was measured by itself; a run at 249 nodes costs 130 core-hours, so the others were made in two groups.
+
+### Before run 33
+
+| observed | cause | change |
+|---|---|---|
+| 7,400 packets a second at 100 nodes with messages of 12 blocks, against 4,100 at 10 | A put sent what it had after routing each 1,024 objects. | Slices of up to 4,096 blocks leave as one message per node, 32 messages at a time. |
+| 17 to 20 commits per node and second under overload | Stand-ins recorded and released partitions. | A busy stand-in keeps a partition for 30 s after its last write. |
+| A healthy node was fenced 1.4 s after two others died. | Probably the gateway's report of the dead owner's silence, which shortened the probe of the new owner to 100 ms. | Silence counts only if it is recent and the disk has not just been taken over. |
+| etcd used 4.5 cores per member, and some nodes got one commit per 3 s. | Each commit of a stream ended its watch, and a new watch is a TLS handshake. The hedge delay had grown with a slow member's latency. | Streams watch less often. Periodic refreshes keep their watch. One read per 3 s is hedged early. |
+| Idle nodes missed probes, and `cluster status` listed healthy nodes as down. | 249 TLS handshakes in one turn, by inference. | Handshakes yield, and the status timeout grows with the node count. |
+
+A gateway also counts any reply as an answered ping, and leaves an owner that answers other disks alone for 1 s.
+
+### Before run 35
+
+| observed in run 33 | cause | change |
+|---|---|---|
+| All writes paused for 2 s, with 18,000 packets a second per node. | Probably the first collection cycle opening its connections. Every put was then late, and each late message became up to 49 for stand-ins. | Beyond `4 + nodes / 64` suspected nodes, lateness waits up to 2 s more. Run 35 also ran one cycle before its load, **so this change is unproven against that trigger.** |
+| Folds failed for 15 s, from the moment that a node was marked down. | About 1,700 watchers each listed all nodes. **My previous change made it worse:** each switch of the preferred member now made every watcher list again. | Watchers of a large prefix wait up to 25 ms per key. A watch stays on its member while that answers. The same event then cost etcd 1.2 cores for 6 s. |
+| 13 false takeovers under load used up the quota. | 400 ms is within the noise of these machines. | The timeout is 100 times the log's latency, from 0.4 to 1.6 s. Run 35 had one, in its warm-up. Real failures now wait longer on such a network. |
+| The slowest machine kept all its disks, with queues of 44 s. | It completed less than the mean, so it did not count as overloaded. A round also waited 35 s for its moves, and a repeated request moved a disk twice. | A congested node sheds a quarter of its load. A move is requested once and awaited for 3 s. |
+
+### What remains
+
+- **The tail.** Five machines still had queues of 15 to 25 s in run 35, which shrank only slowly. A move
+  pauses a hot disk for a fold and then adds a network hop, so it helps little. Moving a disk without a
+  fold, as a takeover does, is the next thing to try.
+- **The stall.** Each of a dead node's 161 disks goes to a random node, which recovers the stream over new
+  TLS connections. Sending them to a few nodes would probably be faster.
+- **Scaling.** The packet rate is the same at 10 and 150 nodes, but the packets are smaller. I did not try
+  larger folds, or placing each stream's blocks on fewer nodes, which deduplication by hash rules out.
+- **Clients on other machines** were not repeated at this size; run 17 is the only figure.
