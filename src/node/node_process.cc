@@ -28,8 +28,14 @@ void configure_allocator() {
 #if !__has_feature(address_sanitizer)
   mi_option_disable(mi_option_allow_decommit);
   mi_option_enable(mi_option_large_os_pages);
-  // Otherwise the first 32 MiB of each thread have small pages, which fragment its device writes.
-  mi_option_set(mi_option_eager_commit_delay, 0);
+#endif
+}
+
+// A thread's first 32 MiB of heap have huge pages only if they are committed at once. Event loops
+// need that, since small pages fragment their device writes; dozens of pool threads do not.
+void commit_new_thread_heaps([[maybe_unused]] bool is_eager) {
+#if !__has_feature(address_sanitizer)
+  mi_option_set(mi_option_eager_commit_delay, is_eager ? 0 : 1);
 #endif
 }
 
@@ -157,7 +163,9 @@ class NodeProcess {
   }
 
   Result<Runtime*> start_loop(std::string name) {
+    commit_new_thread_heaps(true);
     VARVE_ASSIGN_OR_RETURN(threads_.emplace_back(), LoopThread::start(std::move(name)));
+    commit_new_thread_heaps(false);
     return &threads_.back()->get_runtime();
   }
 

@@ -39,7 +39,7 @@ struct LocalStoreOptions {
   Duration deferred_commit_interval = 20ms;
   // Bounds one write or coalesced read, and so the delay that it causes to the log's syncs.
   uint64_t max_io_size = mebibyte;
-  // Bounds one write of a commit that is mostly urgent. Devices take larger writes faster.
+  // Bounds one write of a commit that is mostly urgent or late. Devices take larger writes faster.
   uint64_t max_urgent_write_size = 4 * mebibyte;
   // While the log is busy and the store keeps up, any other commit is written in pieces of this
   // size, each followed by a pause of deferred_write_pause_factor times its duration.

@@ -113,8 +113,10 @@ bool PackWriter::is_commit_due() const {
 }
 
 WritePacing PackWriter::select_pacing(const Commit& commit, bool is_behind) const {
-  if (commit.urgent_byte_count > commit.byte_count / 2) return {options_.max_urgent_write_size};
-  if (is_behind || !pacer_.is_log_busy()) return {options_.max_io_size};
+  if (is_behind || commit.urgent_byte_count > commit.byte_count / 2) {
+    return {options_.max_urgent_write_size};
+  }
+  if (!pacer_.is_log_busy()) return {options_.max_io_size};
   return {options_.max_deferred_write_size,
           commit.urgent_byte_count == 0 ? options_.deferred_write_pause_factor : 0};
 }
