@@ -97,12 +97,16 @@ TEST(LogSafetyRuleTest, AcknowledgesOnlyAtThreeCopies) {
 
 TEST(LogSafetyRuleTest, SyncsBeforeAcknowledging) {
   expect_rule_is_necessary("log.sync_before_acknowledging", [] {
-    TestStream stream;
-    VARVE_RETURN_IF_ERROR(stream.write_entries(30));
-    stream.kill_writer();
-    for (size_t index = 0; index < 5; ++index) stream.get_member_host(index).cut_power();
-    stream.get_cluster().restart_log_nodes();
-    return stream.recover_and_check();
+    // A power loss can keep every unsynced write of a holder, so one attempt proves little.
+    for (size_t entry_count = 30; entry_count < 46; ++entry_count) {
+      TestStream stream;
+      VARVE_RETURN_IF_ERROR(stream.write_entries(entry_count));
+      stream.kill_writer();
+      for (size_t index = 0; index < 5; ++index) stream.get_member_host(index).cut_power();
+      stream.get_cluster().restart_log_nodes();
+      VARVE_RETURN_IF_ERROR(stream.recover_and_check());
+    }
+    return Status();
   });
 }
 
