@@ -185,6 +185,61 @@ Some moves and collection commands fail while nodes are down; the tool counts th
 These runs have no partitions and no real power loss, which need separate machines, and check the contents of
 expired entries only through reads.
 
+## The runs on the tuned code
+
+A third model, which had written none of the code or of its fixes, repeated the recorded runs on rented machines, for
+37 core-hours. `48d7ee5` is the last commit that changes `src/`. [Failures](../docs/performance/failures.md#random-faults-on-separate-machines)
+describes the load.
+
+| setting | commit | seed | seconds | writes | reads | result |
+|---|---|---|---|---|---|---|
+| one machine, disk, `--rate 2000` | `921e7f1` | 2398905431 | 1,020 | | | **`ENOSPC`** after about 6 minutes; not checked |
+| one machine, tmpfs, `--rate 1500` | `921e7f1` | 953855824 | 1,020 | | | **`ENOSPC`** after about 11 minutes; not checked |
+| nine machines | `921e7f1` | 1180052656 | 1,080 | 10,666,016 | 5,941,636 | clean |
+| one machine, disk, `--rate 700` | `48d7ee5` | 2468800172 | 1,020 | 1,787,599 | 1,074,141 | clean |
+| one machine, tmpfs, `--rate 900` | `48d7ee5` | 3699014663 | 1,020 | 2,301,781 | 1,384,353 | clean |
+| nine machines | `48d7ee5` | 1756967153 | 900 | 8,891,313 | 4,947,670 | clean |
+
+In each run on `48d7ee5` the checker rejected all six planted violations and accepted the control. In the first run on nine
+machines it rejected five; the script that plants the sixth ran out of memory. No final scrub restored a copy. In the last
+run, direct clients left 10,429 writes unanswered, of which 1,158 had been applied. A client that shares no code with Varve
+made 766 exports, 96 of them of clones, and 135 in-place restores during the faults, and each matched its own hash of that state.
+Six more such commands failed with an error.
+
+**The two full clusters.** `bench/fault_run` asks for 50 GB and had 22 and 24 GB. Space was not leaking: cycles went on
+condemning about 1 GB each, and usage fell between the peaks. But cycles took 10 to 35 s on the saturated machines, and a
+rollback copies two nodes' directories. Both loads ended around such a copy. Larger machines were not available, so the rate was
+lowered; the repeats had at least 7.5 GiB free in every sample.
+
+**Slow repair limited the faults.** The first schedule lost a node only while the health was `ok`. After two nodes were wiped, that
+took 15 minutes, so it wiped three directories and rolled back none. The second loses the same two nodes again without
+waiting, which still is two losses, and turns to another pair once the health is `ok`. That came after 11 minutes, too late for
+the second pair. A sender repaired 2.3 MB/s. Without load, the rest of a repair took 30 s. The suspected cause is that a busy
+node reads four objects at a time, which makes a batch 64 serial reads; no other value was tried.
+
+**Stalls.** The longest were 23 s in the first run on nine machines and 16 s in the second. Every latency above 11 s overlapped a
+partition, a power loss, or a pause of up to 40 s for a snapshot while wiped nodes awaited repair; or it was the open loop's queue
+after one. That match is by time, not by tracing requests. The loads at queue depth 1 were left out of it, since their queue
+lasts for minutes.
+
+**Two of four rollbacks went unreported by the log,** though the store reported all four. By the nodes' logs, one node had joined no
+segment since its snapshot, and the other only for its last 2 s, which is the documented limit.
+
+**Not covered:** clock jumps, bit rot and `accept-loss`; power loss and partitions on one machine; a killed gateway; a scrub that
+completes during faults, since each was interrupted; and past states of the short-retention disks before their last 90 s.
+
+### Reading
+
+| change | judgement |
+|---|---|
+| `694ba9c`, `f55e60e`, `7495183`, `d579c21`, `2064c29` | No finding. A loss is accepted only when every holder that is not removed has answered, and a stale recovery cannot revive the lost entries, since it misses their batches. |
+| most of `src/` from `fcd4a5e` to `48d7ee5` | No finding. The compressed append has unit tests, but no simulation sets its threshold. |
+| `IsRestoredByRollAndFold` expects that a restart ends redundancy | Stricter on the product. But the wipe that follows is now checked in a stream that is impaired already. |
+| etcd's future revision is `kUnavailable` | As exact as before. |
+| the store's model test confirms losses | Right, and its limit is unchanged. It no longer makes urgent puts. |
+| `batch_pacer_test.cc`; `pack_writer_test.cc` | The expectations follow the new constants and are exact; the second file is new. |
+| `6de699d`: `SyncsBeforeAcknowledging` cuts the power 16 times | Stricter: its first round is the old test. |
+
 ## Sources
 
 - NBD: all of `doc/proto.md` in NetworkBlockDevice/nbd at `d420410`.
