@@ -69,8 +69,13 @@ and the flush.
 Slices of 1,024 blocks save about 5 µs at 16×32, and raised p99 from 9.8 to 12.4 ms at 30,000/s. A slice
 now holds what arrives in 50 ms, from 256 to 1,024 blocks.
 
+A store that has fallen behind writes 4 MiB at a time. Single runs at 16×32 gave 83,400 writes/s at 36 µs with that,
+and 69,300 at 42 µs with 1 MiB; two variants in between gave 66,700 and 75,600, so the gain may be noise.
+
 ## Wrong guesses
 
+- Committing the first heap segment of every thread looked free. It reserved 32 MiB for each of dozens of pool threads,
+  and a node died at its data limit in the test with greedy clients. Only event loops do it now.
 - CUBIC instead of the machine's BBR gave 47 against 61 µs in one pair of runs. The next runs gave 48 (CUBIC),
   52 (BBR) and 53 µs (Reno); the first pair had measured a compiler finishing.
 - The stalls of 3 to 12 ms in the history code were not its algorithms. They were first touches of huge pages,

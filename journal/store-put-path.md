@@ -65,7 +65,7 @@ of [large writes](large-writes.md) are never deferred. A fold needs about 8 MiB 
 | 1 MiB, each followed by a pause of twice its duration | 7.2, 6.3 | 13.3, 8.9, 7.9 |
 | **512 KiB with pauses** (of once the duration at 30,000/s) | 8.6, 5.3 | 8.6, 13.3, 9.4 |
 
-Pauses seem to gain a fifth, within the noise. A store that has fallen behind writes 1 MiB without them.
+Pauses seem to gain a fifth, within the noise. A store that has fallen behind writes larger pieces without them.
 **80,000 writes/s at 5 ms is out of reach on this device:** that load writes 2 GB/s, which is all that
 the device takes, and p99 was 17 to 19 ms at 81,000 to 85,000/s in a closed loop.
 

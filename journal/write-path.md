@@ -2,7 +2,8 @@
 
 **Problem.** The targets for durable 4 KiB writes on five nodes of one machine are 40 µs of CPU per write
 (nodes and etcd), 80,000 writes/s at p99 ≤ 5 ms, and 0.38 ms at queue depth 1. The first profile showed
-70 to 85 µs. **None of these targets has been shown to be met.**
+70 to 85 µs. This entry has the first round of changes, and [the present limits](#what-limits-it-now). The second
+round is in [batches and wake-ups](batches-and-wake-ups.md) and [the store's put path](store-put-path.md).
 
 **Method.** fio over NBD with unique data, a new cluster per run, 1 to 10 s of warm-up and 3 to 6 s of
 measurement; CPU from `/proc`, per thread, until the backlog is folded. `16×32` is 16 disks at queue
@@ -81,13 +82,38 @@ A warm-up of 8 s instead of 2 s halved it, so it is largely the first use of mem
 
 ## What limits it now
 
-- **Throughput and p99: the device.** At 80,000 writes/s it takes 2 GB/s, and a log commit waits about
-  2 ms behind the store's writes and flushes. A separate log device is the remedy.
-- **CPU: wake-ups,** which are a quarter of all samples at 16×6 (the inter-processor interrupt and the
-  return from idle), then the kernel's socket copies.
-- **Queue depth 1:** p50 is 0.60 ms where the log's commit takes 0.30 ms. The rest is four wake-ups in
-  sequence. Polling would remove some, at the price of four busy cores for one client; it was not built.
-- **One disk** at queue depth 128 reached 25,500 writes/s on an overloaded host; its server thread costs
-  26 µs per write, about 5 µs of it for the fold's sends, which a loop of their own could take over.
-- **1,000 disks at queue depth 1** cost 106 µs per write at 41,700/s, against 67 µs at 55,800/s for 16×32
-  (`varve bench`, 10 s each). Every write then takes its own receive and its own send.
+On the 32-core VM, after the second round. Queue depth 1 is met; the other targets are not.
+
+| thread, at 16×32 | µs per write, user + kernel | largest parts |
+|---|---|---|
+| server | 3.4 + 7.5 | sends to the log and to clients 4.6, wake-ups and receives 2.2 |
+| log | 2.4 + 4.3 | receive and copy 1.8, wake-ups 1.5, checksum 0.5 |
+| upload | 1.1 + 4.1 | copying into sockets 1.6, TCP and its pages 2.5 |
+| store and its writers | 4.7 + 4.9 | receive 1.6, checksum 1.0, wake-ups 1.8, ext4 1.2 |
+| workers | 2.3 + 0.1 | SHA-256 1.2 |
+| etcd | 1.5 + 0.8 | about 40 requests a second |
+| sum, between collection cycles | 38 | |
+
+- **CPU per write.** Intervals of 5 to 7 s on a warm cluster cost 36 to 46 µs. Whole runs of 22 s cost 44 to 48, and 39
+  to 44 ten minutes and one commit earlier, when the baseline was a tenth faster too. They include two collection cycles, about 6 µs each while they run,
+  and the first touch of 2 GB of memory. No physical limit stops the last 6 µs. Not tried: passing a local put or append
+  without concatenating it (0.6 µs), a per-thread cache of coroutine frames (1 µs), hashing on the upload loop while the
+  blocks are in its cache (0.5 µs), and fewer etcd requests (1 µs).
+- **Throughput: the device.** 75,000 to 85,000 writes/s are 2 GB/s, which is all that it takes.
+- **p99 within 5 ms: the device's queue.** It serves requests in order, a log commit passes through it two or three times,
+  and the store's writes occupy it for a fifth of the time at 30,000 writes/s. Warm clusters kept p99 at 4 to 6 ms there.
+  A new cluster is much worse for its first ten seconds, since a huge page takes up to 12 ms to fault in and log files
+  are still being filled. Touching the heap at startup was not tried. A separate log device is the remedy for the rest.
+  With random arrivals, p99 is 6 to 8 ms even at 20,000/s. At 40,000/s it was 147 to 217 ms between the 9th and the 15th
+  second of all three runs, and 18 to 75 ms earlier in a run. That is not explained; the first collection cycle is the suspect.
+- **tmpfs** reaches 207,000 writes/s, and 187,000 within 5 ms. A closed loop of 512 writes has a round trip of 2.4 ms, in
+  which the client, the server's sends, the log and the wait for a batch follow each other, with no thread much over half busy. The
+  baseline, which does not wait for batches, is as fast there, at 1.4 times the CPU.
+- **One disk** takes 49,000 writes/s at depth 256, and 55,000 to 59,000 from fio at depth 1,024. Its server thread is 40%
+  busy. Three log nodes commit in step, one frame at a time, on a device that is three quarters busy, and the neighbours
+  wait in the same queue.
+- **1,000 disks** sustain 28,000 writes/s and 12,000 reads/s for 30 s at a write p99 of 24 ms, where queues had grown to
+  seconds before. That costs 160 µs per write, reads included: every request takes its own receive and its own send, and
+  batches hold about ten writes.
+- **p99 during a collection** is 2 to 4 times its normal value once compaction no longer yields. That is a choice, not a
+  limit: [always yielding](store-put-path.md#scrub-compaction-and-repair) let the store grow without bound.
