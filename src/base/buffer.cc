@@ -52,10 +52,15 @@ void Buffer::release_storage() {
   ::operator delete(storage_);
 }
 
-size_t get_total_size(const BufferChain& chain) {
+size_t get_total_size(std::span<const Buffer> chain) {
   size_t total_size = 0;
   for (const Buffer& buffer : chain) total_size += buffer.size();
   return total_size;
+}
+
+void append_buffers(BufferChain source, BufferChain& destination) {
+  destination.insert(destination.end(), std::make_move_iterator(source.begin()),
+                     std::make_move_iterator(source.end()));
 }
 
 Buffer concatenate_buffers(const BufferChain& chain) {

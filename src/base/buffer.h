@@ -97,7 +97,8 @@ class Buffer {
 // Buffers that form one byte sequence, for scatter-gather I/O.
 using BufferChain = std::vector<Buffer>;
 
-size_t get_total_size(const BufferChain& chain);
+size_t get_total_size(std::span<const Buffer> chain);
+void append_buffers(BufferChain source, BufferChain& destination);
 // Copies only if chain has more than one element.
 Buffer concatenate_buffers(const BufferChain& chain);
 bool is_all_zero(ByteSpan bytes);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/safety_rule.h"
+#include "base/streaming_copy.h"
 
 namespace varve {
 namespace {
@@ -37,7 +38,7 @@ Future<Result<BatchLocation>> FrameWriter::append_batch(ByteSpan batch) {
   }
   QueuedFrame& frame = queue_.back();
   std::byte* const position = frame.buffer.data() + sizeof(LogFrameHeader) + frame.body_size;
-  frame.parts.emplace_back(position, copy_bytes(batch, position));
+  frame.parts.emplace_back(position, copy_bytes_for_device(batch, position));
   frame.body_size += batch.size();
   queued_bytes_ += batch.size();
   is_batch_queued_.notify_all();

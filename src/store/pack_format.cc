@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "base/streaming_copy.h"
 #include "store/object_encoding.h"
 
 namespace varve {
@@ -33,7 +34,7 @@ bool is_record_in_bounds(const ExtentHeader& header, const PackEntry& entry) {
 
 void encode_record(const EncodedObject& object, std::byte* destination) {
   const RecordHeader header{.size = object.size, .checksum = compute_record_checksum(object)};
-  copy_bytes(object.bytes, copy_bytes(get_object_bytes(header), destination));
+  copy_bytes_for_device(object.bytes, copy_bytes(get_object_bytes(header), destination));
 }
 
 std::optional<EncodedObject> decode_record(const Hash& hash, const Buffer& record) {
