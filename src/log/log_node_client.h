@@ -9,12 +9,14 @@
 namespace varve {
 
 inline Task<Result<Buffer>> call_log_node(NodeContext context, NodeId node_id, Method method,
-                                          BufferChain body, Duration timeout) {
+                                          BufferChain body, Duration timeout,
+                                          size_t checksummed_piece_count = 0) {
   const NodeRecord* node = context.membership.find_node(node_id);
   if (node == nullptr || node->log_address().empty()) {
     co_return make_error(StatusCode::kUnavailable, "node_id={} has no known log address", node_id);
   }
-  co_return co_await context.rpc.call(node->log_address(), method, std::move(body), timeout);
+  co_return co_await context.rpc.call(node->log_address(), method, std::move(body), timeout,
+                                      checksummed_piece_count);
 }
 
 // Sets the target of request, and sends it.

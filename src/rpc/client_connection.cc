@@ -1,6 +1,26 @@
 #include "rpc/client_connection.h"
 
 namespace varve {
+namespace {
+
+// A copy is cheaper below either size, and lets the request share a send with others.
+constexpr size_t min_referenced_size = 32 * kibibyte;
+constexpr size_t min_mean_referenced_piece_size = kibibyte;
+
+// Removes and returns the last piece_count pieces of body if they are worth sending by reference.
+BufferChain take_referenced_pieces(BufferChain& body, size_t piece_count) {
+  const std::span<Buffer> pieces = std::span(body).last(piece_count);
+  if (get_total_size(pieces) <
+      std::max(min_referenced_size, piece_count * min_mean_referenced_piece_size)) {
+    return {};
+  }
+  BufferChain referenced(std::make_move_iterator(pieces.begin()),
+                         std::make_move_iterator(pieces.end()));
+  body.resize(body.size() - piece_count);
+  return referenced;
+}
+
+}  // namespace
 
 ClientConnection::PendingCall::~PendingCall() {
   if (!is_linked() || connection_->received_frame_count_ != initial_frame_count_) return;
@@ -19,7 +39,8 @@ ClientConnection::ClientConnection(Runtime& runtime, const TlsContext* tls, std:
   tasks_.spawn(run_connection());
 }
 
-Status ClientConnection::send_request(Method method, BufferChain body, PendingCall& call) {
+Status ClientConnection::send_request(Method method, BufferChain body,
+                                      size_t checksummed_piece_count, PendingCall& call) {
   VARVE_RETURN_IF_ERROR(status_);
   if (writer_->get_queued_size() >= options_.max_send_queue_size) {
     return make_error(StatusCode::kUnavailable, "send queue to address={} is full: queued_size={}",
@@ -29,7 +50,12 @@ Status ClientConnection::send_request(Method method, BufferChain body, PendingCa
   call.call_id_ = ++last_call_id_;
   call.initial_frame_count_ = received_frame_count_;
   pending_calls_.push_back(call);
-  write_frame(*writer_, {.call_id = call.call_id_, .method = method}, std::move(body));
+  // TLS encrypts into buffers of its own.
+  BufferChain referenced_body =
+      take_referenced_pieces(body, tls_ == nullptr ? checksummed_piece_count : 0);
+  if (!referenced_body.empty()) referenced_bodies_.emplace(call.call_id_, referenced_body);
+  write_frame(*writer_, {.call_id = call.call_id_, .method = method}, std::move(body),
+              std::move(referenced_body));
   return {};
 }
 
@@ -41,6 +67,7 @@ Task<> ClientConnection::run_connection() {
   io_tasks.cancel_all();
   writer_.reset();
   socket_.reset();
+  referenced_bodies_.clear();
 }
 
 Task<> ClientConnection::close_after(Task<Status> task) {
@@ -69,6 +96,8 @@ Task<Status> ClientConnection::receive_responses() {
   while (true) {
     record_received_frame();
     VARVE_CO_ASSIGN_OR_RETURN(Frame frame, co_await read_frame(reader));
+    referenced_bodies_.erase(referenced_bodies_.begin(),
+                             referenced_bodies_.upper_bound(frame.header.call_id));
     const auto call = pending_calls_.find(frame.header.call_id);
     if (call == pending_calls_.end()) continue;
     const auto code = static_cast<StatusCode>(frame.header.status_code);

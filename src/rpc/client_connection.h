@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 
 #include "rpc/frame.h"
@@ -45,7 +46,8 @@ class ClientConnection {
   ClientConnection(Runtime& runtime, const TlsContext* tls, std::string address,
                    const RpcClientOptions& options, bool is_unresponsive);
 
-  Status send_request(Method method, BufferChain body, PendingCall& call);
+  Status send_request(Method method, BufferChain body, size_t checksummed_piece_count,
+                      PendingCall& call);
   bool is_unresponsive() const { return is_unresponsive_; }
   bool should_be_replaced() const {
     return !status_.ok() && runtime_.get_monotonic_time() >= reconnect_time_;
@@ -80,6 +82,8 @@ class ClientConnection {
   boost::intrusive::set<PendingCall, boost::intrusive::key_of_value<CallIdOf>,
                         boost::intrusive::constant_time_size<false>>
       pending_calls_;
+  // By call_id. The kernel may read these until the peer has answered that call or a later one.
+  std::map<uint64_t, BufferChain> referenced_bodies_;
   std::unique_ptr<Socket> socket_;
   std::optional<SocketWriter> writer_;
   TaskGroup tasks_;

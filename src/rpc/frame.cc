@@ -55,11 +55,13 @@ Task<Status> read_preamble(SocketReader& reader) {
   co_return Status();
 }
 
-void write_frame(SocketWriter& writer, FrameHeader header, BufferChain body) {
-  header.body_size = static_cast<uint32_t>(get_total_size(body));
+void write_frame(SocketWriter& writer, FrameHeader header, BufferChain body,
+                 BufferChain referenced_body) {
+  header.body_size = static_cast<uint32_t>(get_total_size(body) + get_total_size(referenced_body));
   header.checksum = compute_header_checksum(header);
   writer.write_bytes(get_object_bytes(header));
   for (Buffer& piece : body) writer.write_buffer(std::move(piece));
+  if (!referenced_body.empty()) writer.write_by_reference(std::move(referenced_body));
 }
 
 Task<Result<Frame>> read_frame(SocketReader& reader) {

@@ -24,6 +24,14 @@ Result<std::vector<SocketAddress>> parse_unix_address(const std::string& path) {
 
 }  // namespace
 
+bool SocketAddress::is_loopback() const {
+  if (get_family() == AF_INET6) {
+    return IN6_IS_ADDR_LOOPBACK(&reinterpret_cast<const sockaddr_in6*>(&storage)->sin6_addr);
+  }
+  const in_addr address = reinterpret_cast<const sockaddr_in*>(&storage)->sin_addr;
+  return get_family() == AF_INET && ntohl(address.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
+}
+
 Result<std::vector<SocketAddress>> resolve_address(const std::string& address, NameLookup lookup) {
   if (address.find('/') != std::string::npos) return parse_unix_address(address);
   const size_t colon_index = address.rfind(':');

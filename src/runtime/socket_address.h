@@ -14,6 +14,7 @@ struct SocketAddress {
   socklen_t size = sizeof(storage);
 
   int get_family() const { return storage.ss_family; }
+  bool is_loopback() const;
   sockaddr* get_pointer() { return reinterpret_cast<sockaddr*>(&storage); }
   const sockaddr* get_pointer() const { return reinterpret_cast<const sockaddr*>(&storage); }
 };

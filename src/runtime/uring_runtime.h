@@ -6,6 +6,7 @@
 
 #include "runtime/combinators.h"
 #include "runtime/cross_thread.h"
+#include "runtime/splice_pipe.h"
 #include "runtime/thread_pool.h"
 #include "runtime/uring_file_system.h"
 #include "runtime/uring_queue.h"
@@ -65,6 +66,7 @@ class UringRuntime final : public Runtime {
 
   void post_to_pool(ThreadPool& pool, Callback work);
   UringQueue& get_queue() { return queue_; }
+  SplicePipe& get_splice_pipe() { return splice_pipe_; }
 
  private:
   UringRuntime();
@@ -78,6 +80,7 @@ class UringRuntime final : public Runtime {
 
   Scope scope_{*this};
   UringQueue queue_;
+  SplicePipe splice_pipe_;
   UringFileSystem file_system_{*this};
   std::mt19937_64 random_engine_;
   SharedDescriptor wake_up_event_;

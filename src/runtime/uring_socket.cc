@@ -1,6 +1,6 @@
 #include "runtime/uring_socket.h"
 
-#include <absl/container/inlined_vector.h>
+#include <fcntl.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
@@ -8,6 +8,7 @@
 #include <climits>
 #include <filesystem>
 
+#include "runtime/chain_cursor.h"
 #include "runtime/uring_runtime.h"
 
 namespace varve {
@@ -44,6 +45,11 @@ Result<SharedDescriptor> create_socket(const SocketAddress& address) {
   set_option(*descriptor, IPPROTO_TCP, TCP_KEEPIDLE, keepalive_idle_seconds);
   set_option(*descriptor, IPPROTO_TCP, TCP_KEEPINTVL, keepalive_interval_seconds);
   set_option(*descriptor, IPPROTO_TCP, TCP_KEEPCNT, keepalive_probe_count);
+  // Loopback has no congestion, and BBR would pace it with a timer per segment. Linux permits Reno
+  // to every user.
+  if (constexpr std::string_view algorithm = "reno"; address.is_loopback()) {
+    ::setsockopt(number, IPPROTO_TCP, TCP_CONGESTION, algorithm.data(), algorithm.size());
+  }
   return descriptor;
 }
 
@@ -56,25 +62,14 @@ std::string get_local_address(const FileDescriptor& descriptor) {
 struct SendRequest : UringQueue::Request {
   // Points message at the next unsent bytes of chain; returns false if there are none.
   bool prepare_message(size_t sent_size) {
-    piece_offset += sent_size;
-    while (piece_index < chain.size() && piece_offset >= chain[piece_index].size()) {
-      piece_offset -= chain[piece_index++].size();
-    }
-    vectors.resize(std::min<size_t>(chain.size() - piece_index, IOV_MAX));
-    for (size_t index = 0; index < vectors.size(); ++index) {
-      const Buffer& piece = chain[piece_index + index];
-      const size_t offset = index == 0 ? piece_offset : 0;
-      vectors[index] = {piece.data() + offset, piece.size() - offset};
-    }
+    const std::span<iovec> vectors = cursor.advance(chain, sent_size);
     message = {.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
     return !vectors.empty();
   }
 
   SharedDescriptor descriptor;
   BufferChain chain;
-  size_t piece_index = 0;
-  size_t piece_offset = 0;
-  absl::InlinedVector<iovec, 8> vectors;
+  ChainCursor cursor;
   msghdr message{};
 };
 
@@ -92,14 +87,14 @@ struct AcceptRequest : ConnectRequest {
 class UringSocket final : public Socket {
  public:
   UringSocket(UringRuntime& runtime, SharedDescriptor descriptor, std::string peer_address)
-      : queue_(&runtime.get_queue()),
+      : runtime_(&runtime),
         descriptor_(std::move(descriptor)),
         peer_address_(std::move(peer_address)) {}
   // A cancelled operation may keep the descriptor open until the loop's next turn.
   ~UringSocket() override { shutdown(); }
 
   Task<Result<size_t>> receive(Buffer destination) override {
-    UringOperation<BufferRequest> operation(*queue_);
+    UringOperation<BufferRequest> operation(runtime_->get_queue());
     operation->descriptor = descriptor_;
     io_uring_sqe entry{};
     io_uring_prep_recv(&entry, descriptor_->get_number(), destination.data(), destination.size(),
@@ -125,11 +120,34 @@ class UringSocket final : public Socket {
     set_option(*descriptor_, SOL_SOCKET, SO_RCVLOWAT, static_cast<int>(low_water_mark));
   }
 
-  Task<Status> send(BufferChain chain) override {
-    UringOperation<SendRequest> operation(*queue_);
+  Task<Status> send(BufferChain chain) override { return send_from(std::move(chain), 0); }
+
+  // What the socket does not take at once is copied.
+  Task<Status> send_by_reference(BufferChain copied, BufferChain referenced) override {
+    // The flag has no effect on the sends and receives of io_uring.
+    if (!is_non_blocking_)
+      is_non_blocking_ = ::fcntl(descriptor_->get_number(), F_SETFL, O_NONBLOCK) == 0;
+    const size_t sent_size = is_non_blocking_ ? runtime_->get_splice_pipe().splice_chains(
+                                                    *descriptor_, copied, referenced)
+                                              : 0;
+    append_buffers(std::move(referenced), copied);
+    co_return co_await send_from(std::move(copied), sent_size);
+  }
+
+  void shutdown() override { ::shutdown(descriptor_->get_number(), SHUT_RDWR); }
+  Task<> shutdown_output() override {
+    ::shutdown(descriptor_->get_number(), SHUT_WR);
+    co_return;
+  }
+  void move_to(Runtime& runtime) override { runtime_ = &static_cast<UringRuntime&>(runtime); }
+  std::string get_peer_address() const override { return peer_address_; }
+
+ private:
+  Task<Status> send_from(BufferChain chain, size_t sent_size) {
+    UringOperation<SendRequest> operation(runtime_->get_queue());
     operation->descriptor = descriptor_;
     operation->chain = std::move(chain);
-    while (operation->prepare_message(std::max(operation->result, 0))) {
+    for (; operation->prepare_message(sent_size); sent_size = std::max(operation->result, 0)) {
       io_uring_sqe entry{};
       io_uring_prep_sendmsg(&entry, descriptor_->get_number(), &operation->message, MSG_NOSIGNAL);
       co_await operation.execute(entry);
@@ -140,21 +158,11 @@ class UringSocket final : public Socket {
     co_return Status();
   }
 
-  void shutdown() override { ::shutdown(descriptor_->get_number(), SHUT_RDWR); }
-  Task<> shutdown_output() override {
-    ::shutdown(descriptor_->get_number(), SHUT_WR);
-    co_return;
-  }
-  void move_to(Runtime& runtime) override {
-    queue_ = &static_cast<UringRuntime&>(runtime).get_queue();
-  }
-  std::string get_peer_address() const override { return peer_address_; }
-
- private:
-  UringQueue* queue_;
+  UringRuntime* runtime_;
   SharedDescriptor descriptor_;
   std::string peer_address_;
   bool has_unread_input_ = false;
+  bool is_non_blocking_ = false;
   size_t low_water_mark_ = 1;
 };
 

@@ -9,6 +9,9 @@ struct StoreClientOptions {
   Duration min_get_hedge_delay = 10ms;
   Duration min_put_hedge_delay = 250ms;
   Duration max_hedge_delay = 2s;
+  // For puts the smoothed latency counts this many times. A stand-in's copies are written twice and
+  // recorded in etcd, which prolongs an overload.
+  int put_latency_multiple = 4;
   Duration request_timeout = 5s;
   // A node that was late or failed is pinged at this interval, and avoided until it answers.
   Duration ping_interval = 250ms;

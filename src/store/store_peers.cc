@@ -57,7 +57,8 @@ bool StorePeers::are_many_peers_suspected() const {
 }
 
 Duration StorePeers::get_hedge_delay(const Channel& channel) const {
-  return std::clamp(channel.mean_latency + 4 * channel.latency_deviation, channel.min_hedge_delay,
+  return std::clamp(channel.latency_multiple * channel.mean_latency + 4 * channel.latency_deviation,
+                    channel.min_hedge_delay,
                     std::max(channel.min_hedge_delay, options_.max_hedge_delay));
 }
 
@@ -92,13 +93,13 @@ Task<> StorePeers::detect_lateness(const Request& request, Channel& channel,
   // A request that waits for the window is late only if the requests ahead of it are.
   co_await sleep_for(delay);
   while (!send_time && !channel.is_suspected) co_await sleep_for(channel.min_hedge_delay);
-  // A get is not late while the node works through earlier ones: all nodes have a queue during a
-  // burst, and hedging would only lengthen it.
+  // A request is not late while the node works through earlier ones: all nodes have a queue during
+  // a burst or on slow devices, and hedging would only lengthen it.
   const bool is_get = &channel == &get_peer(request.node_id).reads;
   for (std::optional<MonotonicTime> start_time = send_time; start_time;) {
     co_await sleep_until(*start_time + delay);
     co_await context_.runtime.wait_for_end_of_turn();  // The response may have been received.
-    const bool is_queue_advancing = is_get && channel.last_response_time > *start_time &&
+    const bool is_queue_advancing = channel.last_response_time > *start_time &&
                                     channel.last_answered_send_time <= *send_time + delay;
     start_time = is_queue_advancing ? std::optional(channel.last_response_time) : std::nullopt;
   }
@@ -131,10 +132,12 @@ Task<Result<Buffer>> StorePeers::exchange_messages(const Request& request, Metho
       .gc_epoch = is_rule_enforced("store.requests_carry_epoch") ? request.gc_epoch : GcEpoch{},
       .observed_progress = peer.progress,
       .node_id = request.node_id};
+  // The first piece of an object list holds the descriptors, and each other one an object.
+  const size_t object_count = method == put_objects_method ? payload.size() - 1 : 0;
   VARVE_CO_ASSIGN_OR_RETURN(const Buffer body, co_await context_.rpc.call(
                                                    record->store_address(), method,
                                                    encode_store_message(header, std::move(payload)),
-                                                   options_.request_timeout));
+                                                   options_.request_timeout, object_count));
   VARVE_CO_ASSIGN_OR_RETURN(auto response, parse_store_message<StoreResponseHeader>(body));
   if (response.header.progress.process_id != 0) peer.progress = response.header.progress;
   peer.is_busy = response.header.is_busy != 0;

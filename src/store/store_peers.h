@@ -44,10 +44,12 @@ class StorePeers {
  private:
   // The reads or the writes of one node.
   struct Channel {
-    Channel(uint64_t capacity, Duration min_delay) : window(capacity), min_hedge_delay(min_delay) {}
+    Channel(uint64_t capacity, Duration min_delay, int multiple)
+        : window(capacity), min_hedge_delay(min_delay), latency_multiple(multiple) {}
 
     Semaphore window;
     Duration min_hedge_delay;
+    int latency_multiple;
     Duration mean_latency{};
     Duration latency_deviation{};
     // Of the most recent response, and of its request.
@@ -56,8 +58,9 @@ class StorePeers {
   };
   struct Peer {
     explicit Peer(const StoreClientOptions& options)
-        : writes(options.max_put_bytes_per_node, options.min_put_hedge_delay),
-          reads(options.max_get_count_per_node, options.min_get_hedge_delay) {}
+        : writes(options.max_put_bytes_per_node, options.min_put_hedge_delay,
+                 options.put_latency_multiple),
+          reads(options.max_get_count_per_node, options.min_get_hedge_delay, 1) {}
 
     Channel writes, reads;
     WriteProgress progress;

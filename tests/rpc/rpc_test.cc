@@ -155,6 +155,23 @@ TEST_F(RpcTest, CancelledCallRevealsAPausedPeer) {
   EXPECT_EQ(received_sizes_.size(), 1);
 }
 
+TEST_F(RpcTest, HoldsReferencedPiecesOfAnAbandonedCallUntilThePeerAnswers) {
+  start_server();
+  ASSERT_OK(get_call_status(ping_method));
+  host_.pause();
+  const Buffer header = Buffer::allocate_zeroed(10);
+  const Buffer payload = Buffer::allocate_zeroed(64 * kibibyte);
+  const Result<Buffer> response =
+      simulator_.run(client_.call(address, echo_method, {header, payload}, 200ms, 1));
+  EXPECT_EQ(response.status().code(), StatusCode::kDeadlineExceeded);
+  EXPECT_TRUE(header.is_unique());
+  EXPECT_FALSE(payload.is_unique());
+  host_.resume();
+  simulator_.run_for(100ms);
+  EXPECT_THAT(received_sizes_, testing::ElementsAre(header.size() + payload.size()));
+  EXPECT_TRUE(payload.is_unique());
+}
+
 TEST_F(RpcTest, ReplacesASilentConnection) {
   start_server();
   ASSERT_OK(get_call_status(ping_method));

@@ -232,6 +232,28 @@ TEST(StoreClientTest, DoesNotHedgeGetsThatWaitInAnAdvancingQueue) {
   EXPECT_EQ(get_fetched_object_count() - initial_count, objects.size());
 }
 
+TEST(StoreClientTest, DoesNotHedgePutsWhileAllDevicesSlowDownTogether) {
+  const prometheus::Counter& late_requests =
+      get_counter("varve_store_late_requests_total", "Store requests that were hedged.");
+  const auto count_hedges = [&](StoreClientOptions options) {
+    StoreCluster cluster({.client = options});
+    const auto put_repeatedly = [&](Duration device_latency, int put_count) {
+      for (const NodeId id : cluster.get_store_ids()) {
+        cluster.get_store_host(id).get_disk().get_options().latency = {device_latency,
+                                                                       device_latency};
+      }
+      for (int index = 0; index < put_count; ++index)
+        EXPECT_OK(cluster.put(cluster.create_objects(50)));
+    };
+    put_repeatedly(50ms, 40);
+    const double initial_count = late_requests.Value();
+    put_repeatedly(85ms, 10);
+    return late_requests.Value() - initial_count;
+  };
+  EXPECT_EQ(count_hedges({}), 0);
+  EXPECT_GT(count_hedges({.put_latency_multiple = 1}), 0);
+}
+
 TEST(StoreClientTest, ToleratesCancellationAtAnyPoint) {
   StoreCluster cluster;
   StoreClient& client = cluster.get_client();
