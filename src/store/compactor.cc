@@ -9,8 +9,12 @@ namespace varve {
 
 namespace {
 
-// A compaction stops sparing clients once they have added this fraction to the store.
-constexpr uint64_t max_growth_divisor = 16;
+// Beyond their allowance, puts may add the first fraction to the store before a compaction stops
+// pausing, and the second before it stops sparing clients at all.
+constexpr uint64_t yielding_growth_divisor = 32;
+constexpr uint64_t continuous_growth_divisor = 16;
+// The allowance is this fraction of the garbage that the compaction has freed.
+constexpr uint64_t allowance_divisor = 2;
 
 uint64_t get_garbage_bytes(const CompactionCandidate& pack) {
   return subtract_saturating(pack.file_size, pack.live_bytes);
@@ -114,40 +118,49 @@ Task<Status> Compactor::copy_live_objects(PackId pack_id, CompactionResult& resu
     const MonotonicTime start_time = Scheduler::get_current().get_monotonic_time();
     const std::span<const IndexEntry> batch = take_entry_batch(rest, options_.max_commit_size);
     CommitSet commits;
-    Status status = co_await relocate_objects(batch, commits);
+    const Pace pace = select_pace(result);
+    Status status = co_await relocate_objects(batch, pace, commits);
     // Until the copies are durable, the victim holds the only ones.
     if (!is_rule_enforced("store.delete_pack_after_copies_are_durable")) continue;
     // Also after a failed read, since no object may move once step_mutex_ is released.
     status.Update(co_await commits.wait_until_durable());
     VARVE_CO_RETURN_IF_ERROR(status);
     result.copied_bytes += sum_record_sizes(batch);
-    if (is_overtaken()) continue;
+    if (pace == Pace::continuous || pace == Pace::unlimited) continue;
     co_await limit_rate(start_time, sum_record_sizes(batch), options_.compaction_bytes_per_second);
   }
   co_return Status();
 }
 
-// The next cycle waits for this compaction, and the garbage grows with the puts meanwhile.
-bool Compactor::is_overtaken() const {
-  return space_.get_usage().live_bytes >
-         initial_live_bytes_ + initial_live_bytes_ / max_growth_divisor;
+// The next cycle waits for this compaction, and the garbage grows with the puts meanwhile. It stays
+// bounded if each compaction frees more than is put while it runs.
+Compactor::Pace Compactor::select_pace(const CompactionResult& result) const {
+  const StoreUsage usage = space_.get_usage();
+  const uint64_t freed_bytes = subtract_saturating(result.deleted_bytes, result.copied_bytes);
+  const uint64_t growth_bytes =
+      subtract_saturating(usage.live_bytes, initial_live_bytes_ + freed_bytes / allowance_divisor);
+  if (growth_bytes > initial_live_bytes_ / continuous_growth_divisor) return Pace::unlimited;
+  // A full store refuses writes, so its clients gain most from a fast compaction.
+  if (!pacer_.is_busy() || usage.is_full) return Pace::rate_limited;
+  return growth_bytes > initial_live_bytes_ / yielding_growth_divisor ? Pace::continuous
+                                                                      : Pace::yielding;
 }
 
-Task<Status> Compactor::relocate_objects(std::span<const IndexEntry> entries, CommitSet& commits) {
-  // A full store refuses writes, so its clients gain most from a fast compaction.
-  const bool should_yield = pacer_.is_busy() && !space_.get_usage().is_full && !is_overtaken();
+Task<Status> Compactor::relocate_objects(std::span<const IndexEntry> entries, Pace pace,
+                                         CommitSet& commits) {
+  const bool spares_clients = pace == Pace::yielding || pace == Pace::continuous;
   while (!entries.empty()) {
     const MonotonicTime start_time = Scheduler::get_current().get_monotonic_time();
     const std::span<const IndexEntry> step =
-        take_entry_batch(entries, should_yield ? options_.busy_step_size : UINT64_MAX);
+        take_entry_batch(entries, spares_clients ? options_.busy_step_size : UINT64_MAX);
     VARVE_CO_ASSIGN_OR_RETURN(const auto objects, co_await reader_.read_objects(step));
     for (size_t index = 0; index < step.size(); ++index) {
       const Location& source = step[index].location;
       if (!table_.is_live(source)) continue;
       writer_.relocate(*objects[index], source,
-                       should_yield ? Urgency::deferrable : Urgency::urgent, commits);
+                       spares_clients ? Urgency::deferrable : Urgency::urgent, commits);
     }
-    if (should_yield) co_await pacer_.yield_after_step(start_time);
+    if (pace == Pace::yielding) co_await pacer_.yield_after_step(start_time);
   }
   co_return Status();
 }

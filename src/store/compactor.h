@@ -38,12 +38,19 @@ class Compactor {
   Task<Semaphore::Permit> pause() { return step_mutex_.acquire(); }
 
  private:
+  enum class Pace : uint8_t {
+    yielding,      // Short steps and deferred writes, with pauses.
+    continuous,    // The same without pauses.
+    rate_limited,  // Whole commits, at compaction_bytes_per_second.
+    unlimited,
+  };
+
   Task<Status> compact_packs(CompactionResult& result);
   Task<Status> close_pack_with_garbage();
   Task<Status> compact_pack(PackId pack_id, CompactionResult& result);
   Task<Status> copy_live_objects(PackId pack_id, CompactionResult& result);
-  bool is_overtaken() const;
-  Task<Status> relocate_objects(std::span<const IndexEntry> entries, CommitSet& commits);
+  Pace select_pace(const CompactionResult& result) const;
+  Task<Status> relocate_objects(std::span<const IndexEntry> entries, Pace pace, CommitSet& commits);
   Task<Status> delete_packs(std::vector<PackId> pack_ids, CompactionResult& result);
 
   const LocalStoreOptions& options_;

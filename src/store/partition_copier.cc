@@ -87,15 +87,14 @@ Task<Result<PartitionCopier::BatchOutcome>> PartitionCopier::copy_batch(
   }
   request.gc_epoch = store_.get_epoch();
   const MonotonicTime start_time = context_.runtime.get_monotonic_time();
-  Result<BatchOutcome> outcome = co_await send_missing_objects(
-      request, hashes, is_busy ? options_.busy_repair_read_count : max_get_count);
+  Result<BatchOutcome> outcome = co_await send_missing_objects(request, hashes);
   if (is_busy && outcome.ok())
     co_await sleep_for(context_.runtime.get_monotonic_time() - start_time);
   co_return outcome;
 }
 
 Task<Result<PartitionCopier::BatchOutcome>> PartitionCopier::send_missing_objects(
-    const StorePeers::Request& request, std::span<const Hash> hashes, size_t max_read_count) {
+    const StorePeers::Request& request, std::span<const Hash> hashes) {
   static prometheus::Counter& repaired_bytes = get_counter(
       "varve_store_repaired_bytes_total", "Bytes sent for repair, handoff and rebalancing.");
   VARVE_CO_ASSIGN_OR_RETURN(
@@ -110,7 +109,7 @@ Task<Result<PartitionCopier::BatchOutcome>> PartitionCopier::send_missing_object
   std::vector<EncodedObject> objects;
   uint64_t size = 0;
   for (std::span<const Hash> rest = missing_hashes; !rest.empty();) {
-    const std::span<const Hash> slice = rest.first(std::min(rest.size(), max_read_count));
+    const std::span<const Hash> slice = rest.first(std::min(rest.size(), max_get_count));
     rest = rest.subspan(slice.size());
     VARVE_CO_ASSIGN_OR_RETURN(auto found_objects,
                               co_await store_.get(std::vector(slice.begin(), slice.end())));

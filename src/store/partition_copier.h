@@ -40,8 +40,7 @@ class PartitionCopier {
   };
   Task<Result<BatchOutcome>> copy_batch(StorePeers::Request request, std::span<const Hash> hashes);
   Task<Result<BatchOutcome>> send_missing_objects(const StorePeers::Request& request,
-                                                  std::span<const Hash> hashes,
-                                                  size_t max_read_count);
+                                                  std::span<const Hash> hashes);
 
   NodeContext context_;
   LocalStore& store_;

@@ -20,8 +20,6 @@ struct StoreNodeOptions {
   size_t idle_repair_concurrency = 16;
   // While either node is busy, this many full batches run at a time, for half of the time.
   size_t busy_repair_concurrency = 2;
-  // The objects that such a batch reads at a time.
-  size_t busy_repair_read_count = 4;
   // A busy stand-in keeps an emptied partition in its holdings for this long after its last write.
   // A slow owner is usually late again soon, and each admission costs a write to etcd.
   Duration stand_in_release_delay = 30s;

@@ -57,7 +57,7 @@ TEST_F(BackgroundPacerTest, CompactionYieldsToTheLogAndKeepsEveryObject) {
   EXPECT_OK(verify_present(make_number_range(0, 1000, 4)));
 }
 
-TEST_F(BackgroundPacerTest, CompactionStopsYieldingWhenPutsOvertakeIt) {
+TEST_F(BackgroundPacerTest, CompactionYieldsOnlyWhileItFreesMoreThanIsPut) {
   options.compaction_bytes_per_second = kibibyte;
   is_log_busy = true;
   ASSERT_OK(restart_after_power_loss());
@@ -67,6 +67,10 @@ TEST_F(BackgroundPacerTest, CompactionStopsYieldingWhenPutsOvertakeIt) {
   host.get_runtime().spawn(store_result(store->compact(), result, is_done));
   simulator.run_for(1s);
   ASSERT_OK(put(make_number_range(1000, 1100)));
+  simulator.run_for(options.max_commit_size / kibibyte * 2s);
+  ASSERT_FALSE(result);
+  // The puts now exceed half of all garbage.
+  ASSERT_OK(put(make_number_range(1100, 1400)));
   simulator.run_for(options.max_commit_size / kibibyte * 2s);
   ASSERT_TRUE(result && result->ok());
   EXPECT_GT((*result)->copied_bytes, 4 * options.max_commit_size);
