@@ -248,7 +248,7 @@ Task<Status> DiskServer::fold_and_maintain(MaintenanceRequest request) {
   for (const auto& [disk_id, disk] : stream->get_state().disks)
     disk->live_image_ids = live_image_ids;
   co_return co_await stream->get_folder().wait_for_fold(
-      context_.get_deadline(context_.options.operation_timeout));
+      context_.get_deadline(context_.options.operation_timeout), StreamFolder::Pace::gradual);
 }
 
 DiskServerStatus DiskServer::get_status() const {

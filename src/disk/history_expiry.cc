@@ -106,9 +106,10 @@ Task<Status> maintain_stream(ServerContext& context, const StreamRecord& stream,
   MaintenanceRequest request;
   request.set_thread_index(stream.thread_index());
   request.mutable_live_image_ids()->Add(pass.live_image_ids.begin(), pass.live_image_ids.end());
+  // The request may wait for two gradual folds.
   co_return (co_await call_server_node<MaintenanceResponse>(context, NodeId{stream.node_id()},
                                                             maintenance_method, request,
-                                                            context.options.orphan_timeout))
+                                                            2 * context.options.orphan_timeout))
       .status();
 }
 

@@ -26,6 +26,7 @@ StreamFolder::StreamFolder(StreamState& stream)
       merger_(stream.context),
       cut_limit_bytes_(stream.context.options.max_unfolded_bytes),
       last_fold_time_(stream.context.runtime.get_monotonic_time()) {
+  select_threshold(0);
   tasks_.spawn(run_folds());
 }
 
@@ -33,14 +34,15 @@ void StreamFolder::check_backlog() {
   if (get_next_fold_time() < wake_time_) fold_may_be_due_.notify_all();
 }
 
-void StreamFolder::request_fold() {
+void StreamFolder::request_fold(Pace pace) {
+  has_immediate_request_ |= pace == Pace::immediate;
   requested_batch_ = stream_.backlog.get_last_batch();
   ++request_count_;
   check_backlog();
 }
 
-Task<Status> StreamFolder::wait_for_fold(MonotonicTime deadline) {
-  request_fold();
+Task<Status> StreamFolder::wait_for_fold(MonotonicTime deadline, Pace pace) {
+  request_fold(pace);
   const uint64_t request_number = request_count_;
   const BatchNumber batch = requested_batch_;
   while (served_request_count_ < request_number || stream_.backlog.get_folded_batch() < batch) {
@@ -63,7 +65,7 @@ MonotonicTime StreamFolder::get_next_fold_time() const {
   const DiskServerOptions& options = stream_.context.options;
   const uint64_t durable_bytes = stream_.backlog.get_durable_bytes();
   if (has_unserved_request() || !last_error_.ok() || stream_.writer->is_fenced() ||
-      durable_bytes >= std::min(options.fold_threshold_bytes, stream_.get_max_fold_bytes()) ||
+      durable_bytes >= std::min(threshold_bytes_, stream_.get_max_fold_bytes()) ||
       (durable_bytes > 0 && stream_.writer->is_fold_urgent())) {
     return MonotonicTime::min();
   }
@@ -87,6 +89,7 @@ Task<> StreamFolder::run_folds() {
     }
     last_error_ = status;
     last_fold_time_ = runtime.get_monotonic_time();
+    has_immediate_request_ &= has_unserved_request();
     stream_.fold_progress_bytes = 0;
     stream_.admission.notify_capacity();
     fold_finished_.notify_all();
@@ -156,11 +159,22 @@ Task<Status> StreamFolder::fold_once() {
     adjust_cut_limit(cut, status);
     VARVE_CO_RETURN_IF_ERROR(status);
     stream_.backlog.drop_folded(cut);
+    select_threshold(has_unserved_request() ? 0 : cut.bytes);
     fold_duration.Observe((stream_.context.runtime.get_monotonic_time() - start_time) / 1.0s);
   }
   served_request_count_ = request_count;
   for (const auto& [disk_id, disk] : stream_.disks) merger_.start_merge_if_due(disk);
   co_return Status();
+}
+
+// Streams whose load begins together, or that fold together for a collection cycle, would keep
+// folding at the same times. One fold of a random size gives each a phase of its own.
+void StreamFolder::select_threshold(uint64_t folded_bytes) {
+  const uint64_t max_bytes = stream_.context.options.fold_threshold_bytes;
+  const uint64_t min_bytes = max_bytes / 8;
+  threshold_bytes_ = folded_bytes >= min_bytes ? max_bytes
+                                               : max_bytes - stream_.context.runtime.get_random() %
+                                                                 (max_bytes - min_bytes + 1);
 }
 
 // A fold that outlasts a collection cycle loses its first objects and is redone. Unless it shrinks,
@@ -186,7 +200,7 @@ size_t StreamFolder::get_max_slice_concurrency() const {
 Duration StreamFolder::get_slice_interval(uint64_t slice_bytes) const {
   const Backlog& backlog = stream_.backlog;
   if (backlog.get_total_bytes() == 0 || get_max_slice_concurrency() > min_slice_concurrency ||
-      has_unserved_request() || stream_.writer->is_fold_urgent()) {
+      has_immediate_request_ || stream_.writer->is_fold_urgent()) {
     return {};
   }
   const Duration age = stream_.context.runtime.get_monotonic_time() - backlog.get_oldest_time();
