@@ -73,10 +73,12 @@ Task<Result<std::optional<DiskLocation>>> DiskLocator::check_owner(LocateRequest
                             std::max(owner_timeout - request.owner_silence, owner_timeout / 4));
   if (probe.ok() && !probe->is_stream_alive()) co_return std::nullopt;
   if (!probe.ok() || Duration(probe->stall_ns()) >= owner_timeout) {
+    // An overloaded owner answers late. Connections that keep failing need no second probe.
+    const bool is_unreachable = absl::IsUnavailable(probe.status());
     // A node that cannot reach the log itself would fence the owner in vain.
     const std::shared_ptr<OwnedStream> own_stream = streams_.find_stream();
     if (own_stream && own_stream->has_lease() && own_stream->get_id() != stream_id &&
-        co_await confirm_failure(stream_id, stream.value)) {
+        (is_unreachable || co_await confirm_failure(stream_id, stream.value))) {
       spdlog::info(
           "taking over disk_id={} node_id={} stream_id={} owner_silence_ms={} stall_ms={} "
           "probe=\"{}\"",

@@ -22,7 +22,8 @@ struct DiskServerOptions {
   // A client's disk is taken over from an owner that has been silent or stalled for this long,
   // or for 100 times the latency of the log, up to four times as long.
   Duration owner_timeout = 400ms;
-  // That holds for two nodes of the cluster per period. Any further one gets 8 times as long.
+  // That holds for two nodes of the cluster per period. Any further one gets 8 times as long,
+  // unless it refuses connections.
   Duration takeover_quota_period = 10s;
   // The controller takes over the disks of an owner that has been silent for this long.
   Duration orphan_timeout = 5s;
