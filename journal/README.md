@@ -25,6 +25,8 @@ record their time; [docs](../README.md#documentation) describe the present.
 - [The load generator](load-generator.md)
 - [The cost of a small write](write-path.md)
 - [Batches, wake-ups and polling](batches-and-wake-ups.md)
+- [Sends by reference and non-temporal copies](zero-copy-sends.md)
+- [Overload, background work and the virtual disk](overload-and-the-device.md)
 - [Large writes](large-writes.md)
 - [The read path](read-path.md)
 - [Partial writes](partial-writes.md)
