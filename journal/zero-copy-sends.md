@@ -47,13 +47,22 @@ that request or a later one, even if the call was cancelled. That leaves connect
 |---|---|
 | Reset the connection | Linux still delivers what it has queued. |
 | Hold the buffers until the peer closes | Unbounded for a paused peer, and still inexact after a TCP timeout. |
-| `MADV_DONTNEED` before reuse | Buffers share their first and last pages with other allocations. |
-| **Reference only bytes whose checksum the receiver verifies, and copy the rest** | Chosen. |
+| Reference only bytes whose checksum the receiver verifies | **Built first, and wrong.** |
+| **`MADV_DONTNEED` before the memory is reused** | Chosen. |
 
-So only the payloads of appends and the objects of puts are referenced. Headers, descriptors, probes and marks are
-copied into the pipe. A late reader gets an intact request with other payload bytes, and rejects it as it would
-reject network corruption. TLS connections copy as before, so a default multi-host cluster gains only the
-non-temporal stores.
+**The wrong guess** was that a late reader rejects other bytes as it rejects network corruption, with a chance of 2^-32 of
+missing them. The independent check found otherwise by reading, before any release. The memory is reused for other guest
+blocks at the same alignment, and all blocks that end in their own CRC32C have the same CRC32C. Such blocks are common, and
+a tenant can make them. A store node would have kept one disk's block under another's hash.
+
+Now a connection that closes with unanswered requests flags their allocations. When the last `Buffer` of one is
+destroyed, its pages are unmapped, so the kernel keeps the old ones unchanged and the allocator gets new ones. That had first
+been dismissed because an allocation shares its first and last page with others. The answer is to reference only pieces that
+lie within whole pages of their own allocation, and to copy the rest into the pipe. The log's arena is aligned for that.
+`LatePeerReadsTheOriginalBytesAfterTheirMemoryIsReused` fails without the flag.
+
+Compressed blocks are too small to own a page, and TLS encrypts into buffers of its own. Both are copied as before, so
+**a multi-host cluster with default settings gains only the non-temporal stores.**
 
 One pipe per event loop is enough, since it is emptied within each call. If the socket is full, the pipe is
 closed with its remainder, and an ordinary send takes the rest. A pipe per socket would exceed

@@ -1,6 +1,8 @@
 #include "base/buffer.h"
 
 #include <isa-l/mem_routines.h>
+#include <sys/mman.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <new>
@@ -8,6 +10,47 @@
 #include "base/units.h"
 
 namespace varve {
+namespace {
+
+size_t get_page_size() {
+  static const size_t page_size = ::getpagesize();
+  return page_size;
+}
+
+// Returns false if any of pages stays mapped, as those of hugetlbfs and locked ones do.
+bool unmap_pages(MutableByteSpan pages) {
+  std::vector<unsigned char> residency(pages.size() / get_page_size());
+  return ::madvise(pages.data(), pages.size(), MADV_DONTNEED) == 0 &&
+         ::mincore(pages.data(), pages.size(), residency.data()) == 0 &&
+         std::ranges::none_of(residency, [](unsigned char flags) { return (flags & 1) != 0; });
+}
+
+}  // namespace
+
+std::byte* Buffer::Storage::get_data() {
+  return detached_data != nullptr ? static_cast<std::byte*>(detached_data)
+                                  : reinterpret_cast<std::byte*>(this + 1);
+}
+
+MutableByteSpan Buffer::Storage::get_pages() {
+  const size_t offset = -reinterpret_cast<uintptr_t>(get_data()) & (get_page_size() - 1);
+  return {get_data() + offset, page_count * get_page_size()};
+}
+
+void Buffer::cover_storage(size_t size) {
+  data_ = storage_->get_data();
+  size_ = size;
+  if (size < block_size) return;
+  const size_t offset = storage_->get_pages().data() - data_;
+  storage_->page_count =
+      std::min<size_t>(subtract_saturating(size, offset) / get_page_size(), UINT16_MAX);
+}
+
+bool Buffer::owns_pages() const {
+  if (storage_ == nullptr || storage_->page_count == 0) return false;
+  const MutableByteSpan pages = storage_->get_pages();
+  return begin() >= pages.data() && end() <= pages.data() + pages.size();
+}
 
 Buffer Buffer::allocate(size_t size) {
   // With its Storage, a block would take the allocator's next size class, of 5,120 bytes.
@@ -15,9 +58,7 @@ Buffer Buffer::allocate(size_t size) {
   Buffer buffer;
   buffer.storage_ = new (::operator new(sizeof(Storage) + (is_detached ? 0 : size))) Storage;
   if (is_detached) buffer.storage_->detached_data = ::operator new(size);
-  buffer.data_ = is_detached ? static_cast<std::byte*>(buffer.storage_->detached_data)
-                             : reinterpret_cast<std::byte*>(buffer.storage_ + 1);
-  buffer.size_ = size;
+  buffer.cover_storage(size);
   return buffer;
 }
 
@@ -25,8 +66,7 @@ Buffer Buffer::allocate_aligned(size_t size) {
   Buffer buffer = allocate(0);
   buffer.storage_->is_aligned = true;
   buffer.storage_->detached_data = ::operator new(size, std::align_val_t{direct_io_alignment});
-  buffer.data_ = static_cast<std::byte*>(buffer.storage_->detached_data);
-  buffer.size_ = size;
+  buffer.cover_storage(size);
   return buffer;
 }
 
@@ -44,6 +84,8 @@ Buffer Buffer::copy_from(ByteSpan bytes) {
 
 void Buffer::release_storage() {
   if (storage_->reference_count.fetch_sub(1, std::memory_order_acq_rel) != 1) return;
+  // Memory that cannot be detached from the kernel's references must never be reused.
+  if (storage_->has_abandoned_pages && !unmap_pages(storage_->get_pages())) return;
   if (storage_->is_aligned) {
     ::operator delete(storage_->detached_data, std::align_val_t{direct_io_alignment});
   } else if (storage_->detached_data != nullptr) {

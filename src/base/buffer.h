@@ -60,9 +60,17 @@ class Buffer {
   std::byte* begin() const { return data_; }
   std::byte* end() const { return data_ + size_; }
   MutableByteSpan get_span() const { return {data_, size_}; }
-  // True if no other Buffer shares the allocation.
+  // True if nothing else shares the allocation, so that it may be overwritten.
   bool is_unique() const {
-    return storage_ != nullptr && storage_->reference_count.load(std::memory_order_acquire) == 1;
+    return storage_ != nullptr && storage_->reference_count.load(std::memory_order_acquire) == 1 &&
+           !storage_->has_abandoned_pages;
+  }
+  // True if every memory page that holds these bytes belongs to this allocation alone.
+  bool owns_pages() const;
+  // Says that the kernel may keep reading such pages for an unknown time. They then leave the
+  // address space unchanged when the allocation is freed, and later allocations get new ones.
+  void abandon_pages() const {
+    if (owns_pages()) storage_->has_abandoned_pages = true;
   }
 
   Buffer slice(size_t offset, size_t size) const {
@@ -77,8 +85,14 @@ class Buffer {
 
  private:
   struct alignas(16) Storage {
+    std::byte* get_data();
+    // The whole pages within the allocation.
+    MutableByteSpan get_pages();
+
     std::atomic<uint32_t> reference_count = 1;
     bool is_aligned = false;
+    std::atomic<bool> has_abandoned_pages = false;
+    uint16_t page_count = 0;        // Of get_pages; saturated.
     void* detached_data = nullptr;  // Null if the data follows this struct.
   };
 
@@ -87,6 +101,8 @@ class Buffer {
     std::swap(data_, other.data_);
     std::swap(size_, other.size_);
   }
+  // Makes this Buffer cover its new storage, which has size bytes.
+  void cover_storage(size_t size);
   void release_storage();
 
   Storage* storage_ = nullptr;

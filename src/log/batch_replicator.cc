@@ -280,9 +280,7 @@ Task<Result<Buffer>> BatchReplicator::send_request(size_t member_index, Method m
   body.reserve(1 + batch.size());
   body.push_back(Buffer::copy_from(get_object_bytes(header)));
   body.insert(body.end(), batch.begin(), batch.end());
-  // The first piece of a batch holds the checksums of the others.
-  return call_log_node(context_, header.node_id, method, std::move(body), timeout,
-                       subtract_saturating(batch.size(), 1));
+  return call_log_node(context_, header.node_id, method, std::move(body), timeout);
 }
 
 bool BatchReplicator::handle_response(size_t member_index, const Result<Buffer>& response,

@@ -9,14 +9,12 @@
 namespace varve {
 
 inline Task<Result<Buffer>> call_log_node(NodeContext context, NodeId node_id, Method method,
-                                          BufferChain body, Duration timeout,
-                                          size_t checksummed_piece_count = 0) {
+                                          BufferChain body, Duration timeout) {
   const NodeRecord* node = context.membership.find_node(node_id);
   if (node == nullptr || node->log_address().empty()) {
     co_return make_error(StatusCode::kUnavailable, "node_id={} has no known log address", node_id);
   }
-  co_return co_await context.rpc.call(node->log_address(), method, std::move(body), timeout,
-                                      checksummed_piece_count);
+  co_return co_await context.rpc.call(node->log_address(), method, std::move(body), timeout);
 }
 
 // Sets the target of request, and sends it.

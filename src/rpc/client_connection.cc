@@ -3,21 +3,15 @@
 namespace varve {
 namespace {
 
-// A copy is cheaper below either size, and lets the request share a send with others.
+// Below this size a copy is cheaper, and lets the request share a send with others.
 constexpr size_t min_referenced_size = 32 * kibibyte;
-constexpr size_t min_mean_referenced_piece_size = kibibyte;
 
-// Removes and returns the last piece_count pieces of body if they are worth sending by reference.
-BufferChain take_referenced_pieces(BufferChain& body, size_t piece_count) {
-  const std::span<Buffer> pieces = std::span(body).last(piece_count);
-  if (get_total_size(pieces) <
-      std::max(min_referenced_size, piece_count * min_mean_referenced_piece_size)) {
-    return {};
-  }
-  BufferChain referenced(std::make_move_iterator(pieces.begin()),
-                         std::make_move_iterator(pieces.end()));
-  body.resize(body.size() - piece_count);
-  return referenced;
+bool is_worth_referencing(const BufferChain& body) {
+  const size_t total_size = get_total_size(body);
+  if (total_size < min_referenced_size) return false;
+  size_t referenced_size = 0;
+  for (const Buffer& piece : body) referenced_size += piece.owns_pages() ? piece.size() : 0;
+  return referenced_size >= total_size / 2;
 }
 
 }  // namespace
@@ -39,8 +33,7 @@ ClientConnection::ClientConnection(Runtime& runtime, const TlsContext* tls, std:
   tasks_.spawn(run_connection());
 }
 
-Status ClientConnection::send_request(Method method, BufferChain body,
-                                      size_t checksummed_piece_count, PendingCall& call) {
+Status ClientConnection::send_request(Method method, BufferChain body, PendingCall& call) {
   VARVE_RETURN_IF_ERROR(status_);
   if (writer_->get_queued_size() >= options_.max_send_queue_size) {
     return make_error(StatusCode::kUnavailable, "send queue to address={} is full: queued_size={}",
@@ -50,12 +43,14 @@ Status ClientConnection::send_request(Method method, BufferChain body,
   call.call_id_ = ++last_call_id_;
   call.initial_frame_count_ = received_frame_count_;
   pending_calls_.push_back(call);
+  const FrameHeader header{.call_id = call.call_id_, .method = method};
   // TLS encrypts into buffers of its own.
-  BufferChain referenced_body =
-      take_referenced_pieces(body, tls_ == nullptr ? checksummed_piece_count : 0);
-  if (!referenced_body.empty()) referenced_bodies_.emplace(call.call_id_, referenced_body);
-  write_frame(*writer_, {.call_id = call.call_id_, .method = method}, std::move(body),
-              std::move(referenced_body));
+  if (tls_ == nullptr && is_worth_referencing(body)) {
+    referenced_bodies_.emplace(call.call_id_, body);
+    write_frame_by_reference(*writer_, header, std::move(body));
+  } else {
+    write_frame(*writer_, header, std::move(body));
+  }
   return {};
 }
 
@@ -67,7 +62,15 @@ Task<> ClientConnection::run_connection() {
   io_tasks.cancel_all();
   writer_.reset();
   socket_.reset();
-  referenced_bodies_.clear();
+  abandon_referenced_bodies();
+}
+
+// A paused peer can still read the requests of a closed connection. Checksums would not reject the
+// pages' next contents reliably, since all blocks that end in their own CRC32C have the same one.
+void ClientConnection::abandon_referenced_bodies() {
+  for (const auto& [call_id, body] : std::exchange(referenced_bodies_, {})) {
+    for (const Buffer& piece : body) piece.abandon_pages();
+  }
 }
 
 Task<> ClientConnection::close_after(Task<Status> task) {

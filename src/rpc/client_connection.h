@@ -45,9 +45,9 @@ class ClientConnection {
 
   ClientConnection(Runtime& runtime, const TlsContext* tls, std::string address,
                    const RpcClientOptions& options, bool is_unresponsive);
+  ~ClientConnection() { abandon_referenced_bodies(); }
 
-  Status send_request(Method method, BufferChain body, size_t checksummed_piece_count,
-                      PendingCall& call);
+  Status send_request(Method method, BufferChain body, PendingCall& call);
   bool is_unresponsive() const { return is_unresponsive_; }
   bool should_be_replaced() const {
     return !status_.ok() && runtime_.get_monotonic_time() >= reconnect_time_;
@@ -64,6 +64,7 @@ class ClientConnection {
   Task<Status> detect_silence();
   Task<> close_after(Task<Status> task);
   void record_received_frame();
+  void abandon_referenced_bodies();
   static void complete_call(PendingCall& call, Result<Buffer> result);
 
   Runtime& runtime_;

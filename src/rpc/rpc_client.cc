@@ -6,7 +6,7 @@
 namespace varve {
 
 Task<Result<Buffer>> RpcClient::call(std::string address, Method method, BufferChain body,
-                                     Duration timeout, size_t checksummed_piece_count) {
+                                     Duration timeout) {
   VARVE_CO_RETURN_IF_ERROR(check_body_size(method, body));
   if (const auto local = local_connections_.find(address); local != local_connections_.end()) {
     co_return co_await run_with_timeout(timeout, local->second.call(method, std::move(body)));
@@ -14,8 +14,7 @@ Task<Result<Buffer>> RpcClient::call(std::string address, Method method, BufferC
   std::unique_ptr<ClientConnection>& connection = connections_[address];
   refresh_connection(address, connection);
   ClientConnection::PendingCall call;
-  VARVE_CO_RETURN_IF_ERROR(
-      connection->send_request(method, std::move(body), checksummed_piece_count, call));
+  VARVE_CO_RETURN_IF_ERROR(connection->send_request(method, std::move(body), call));
   const MonotonicTime now = runtime_.get_monotonic_time();
   co_await call.has_result.wait_until(now + std::min(timeout, MonotonicTime::max() - now));
   if (call.result) co_return std::move(*call.result);

@@ -29,11 +29,7 @@ class RpcClient {
 
   // Returns the handler's body or error, kDeadlineExceeded, or kUnavailable for a failed connection
   // or a full send queue. After the last two the handler may have run, or may still run.
-  //
-  // The handler verifies a checksum of the last checksummed_piece_count pieces of body, so they may
-  // be sent without a copy. If the connection is closed first, other bytes can arrive instead.
-  Task<Result<Buffer>> call(std::string address, Method method, BufferChain body, Duration timeout,
-                            size_t checksummed_piece_count = 0);
+  Task<Result<Buffer>> call(std::string address, Method method, BufferChain body, Duration timeout);
 
   template <typename Response, typename Request>
   Task<Result<Response>> call_with_message(std::string address, Method method, Request request,

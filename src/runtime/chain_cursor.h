@@ -15,7 +15,7 @@ class ChainCursor {
  public:
   // Skips size bytes of chain, which is the same in every call. Returns the next pieces, as many as
   // one system call takes, and none at the end. They are valid until the next call.
-  std::span<iovec> advance(const BufferChain& chain, size_t size) {
+  std::span<iovec> advance(std::span<const Buffer> chain, size_t size) {
     piece_offset_ += size;
     while (piece_index_ < chain.size() && piece_offset_ >= chain[piece_index_].size()) {
       piece_offset_ -= chain[piece_index_++].size();

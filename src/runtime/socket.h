@@ -24,8 +24,9 @@ class Socket {
   virtual void expect_input(size_t /*size*/) {}
   // Completes when the kernel has accepted every byte.
   virtual Task<Status> send(BufferChain chain) = 0;
-  // Sends copied and then referenced, whose bytes may be read in place until the peer has received
-  // them. If they are freed or changed earlier, the peer gets other bytes of the same length.
+  // Sends copied and then referenced. The kernel may read the pieces of referenced that own their
+  // pages in place, until the peer has received them, even after the Socket is destroyed. The
+  // caller holds them until then, or calls Buffer::abandon_pages.
   virtual Task<Status> send_by_reference(BufferChain copied, BufferChain referenced) {
     append_buffers(std::move(referenced), copied);
     return send(std::move(copied));

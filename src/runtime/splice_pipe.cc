@@ -21,30 +21,43 @@ size_t get_transferred_size(ssize_t result) { return std::max<ssize_t>(result, 0
 size_t SplicePipe::splice_chains(const FileDescriptor& socket, const BufferChain& copied,
                                  const BufferChain& referenced) {
   if (!read_end_ && !open_pipe()) return 0;
-  const int read_number = read_end_->get_number();
-  const int write_number = write_end_->get_number();
-  ChainCursor copied_cursor;
-  std::span<iovec> vectors = copied_cursor.advance(copied, 0);
-  size_t piped_size = get_transferred_size(
-      ::writev(write_number, vectors.data(), static_cast<int>(vectors.size())));
-  const bool is_copy_complete = piped_size == get_total_size(copied);
+  piped_size_ = sent_size_ = 0;
+  bool is_flowing = pipe_pieces(socket, copied, false);
+  for (auto first = referenced.begin(); is_flowing && first != referenced.end();) {
+    const bool owns_pages = first->owns_pages();
+    const auto last = std::find_if(first, referenced.end(), [&](const Buffer& piece) {
+      return piece.owns_pages() != owns_pages;
+    });
+    is_flowing = pipe_pieces(socket, {first, last}, owns_pages);
+    first = last;
+  }
+  // Closing discards the bytes that the socket has refused.
+  if (!is_flowing || !flush_pipe(socket)) close_pipe();
+  return sent_size_;
+}
+
+bool SplicePipe::pipe_pieces(const FileDescriptor& socket, std::span<const Buffer> pieces,
+                             bool is_by_reference) {
+  const int number = write_end_->get_number();
   ChainCursor cursor;
-  size_t sent_size = 0;
-  size_t step_size = 0;
-  do {
-    vectors = cursor.advance(referenced, step_size);
-    step_size = is_copy_complete && !vectors.empty()
-                    ? get_transferred_size(::vmsplice(write_number, vectors.data(), vectors.size(),
-                                                      SPLICE_F_NONBLOCK))
-                    : 0;
-    piped_size += step_size;
-    if (piped_size == sent_size) break;
-    sent_size += get_transferred_size(::splice(read_number, nullptr, socket.get_number(), nullptr,
-                                               piped_size - sent_size, SPLICE_F_NONBLOCK));
-  } while (sent_size == piped_size);
-  // This discards the bytes that the socket has refused.
-  if (sent_size < piped_size) close_pipe();
-  return sent_size;
+  for (std::span<iovec> vectors = cursor.advance(pieces, 0); !vectors.empty();) {
+    const size_t size = get_transferred_size(
+        is_by_reference ? ::vmsplice(number, vectors.data(), vectors.size(), SPLICE_F_NONBLOCK)
+                        : ::writev(number, vectors.data(), static_cast<int>(vectors.size())));
+    if (size == 0 && piped_size_ == sent_size_) return false;
+    piped_size_ += size;
+    vectors = cursor.advance(pieces, size);
+    if (!vectors.empty() && !flush_pipe(socket)) return false;
+  }
+  return true;
+}
+
+bool SplicePipe::flush_pipe(const FileDescriptor& socket) {
+  if (sent_size_ == piped_size_) return true;
+  sent_size_ +=
+      get_transferred_size(::splice(read_end_->get_number(), nullptr, socket.get_number(), nullptr,
+                                    piped_size_ - sent_size_, SPLICE_F_NONBLOCK));
+  return sent_size_ == piped_size_;
 }
 
 bool SplicePipe::open_pipe() {

@@ -132,12 +132,10 @@ Task<Result<Buffer>> StorePeers::exchange_messages(const Request& request, Metho
       .gc_epoch = is_rule_enforced("store.requests_carry_epoch") ? request.gc_epoch : GcEpoch{},
       .observed_progress = peer.progress,
       .node_id = request.node_id};
-  // The first piece of an object list holds the descriptors, and each other one an object.
-  const size_t object_count = method == put_objects_method ? payload.size() - 1 : 0;
   VARVE_CO_ASSIGN_OR_RETURN(const Buffer body, co_await context_.rpc.call(
                                                    record->store_address(), method,
                                                    encode_store_message(header, std::move(payload)),
-                                                   options_.request_timeout, object_count));
+                                                   options_.request_timeout));
   VARVE_CO_ASSIGN_OR_RETURN(auto response, parse_store_message<StoreResponseHeader>(body));
   if (response.header.progress.process_id != 0) peer.progress = response.header.progress;
   peer.is_busy = response.header.is_busy != 0;

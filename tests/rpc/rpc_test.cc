@@ -159,16 +159,15 @@ TEST_F(RpcTest, HoldsReferencedPiecesOfAnAbandonedCallUntilThePeerAnswers) {
   start_server();
   ASSERT_OK(get_call_status(ping_method));
   host_.pause();
-  const Buffer header = Buffer::allocate_zeroed(10);
-  const Buffer payload = Buffer::allocate_zeroed(64 * kibibyte);
+  const Buffer payload = Buffer::allocate_aligned(64 * kibibyte);
+  std::ranges::fill(payload, std::byte{1});
   const Result<Buffer> response =
-      simulator_.run(client_.call(address, echo_method, {header, payload}, 200ms, 1));
+      simulator_.run(client_.call(address, echo_method, {payload}, 200ms));
   EXPECT_EQ(response.status().code(), StatusCode::kDeadlineExceeded);
-  EXPECT_TRUE(header.is_unique());
   EXPECT_FALSE(payload.is_unique());
   host_.resume();
   simulator_.run_for(100ms);
-  EXPECT_THAT(received_sizes_, testing::ElementsAre(header.size() + payload.size()));
+  EXPECT_THAT(received_sizes_, testing::ElementsAre(payload.size()));
   EXPECT_TRUE(payload.is_unique());
 }
 

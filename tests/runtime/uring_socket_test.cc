@@ -51,7 +51,9 @@ TEST_F(UringSocketTest, KeepsTheOrderOfCopiedAndReferencedOutputWhileSocketsFill
       // The largest copied piece exceeds the pipe, and the largest chain the socket's buffer.
       const Buffer copied = draw_piece(size_t{1} << random_() % 22);
       BufferChain referenced(random_() % (size_t{1} << round_index % 12));
-      for (Buffer& piece : referenced) piece = draw_piece(10'000);
+      for (Buffer& piece : referenced) {
+        piece = random_() % 8 == 0 ? Buffer::copy_from(draw_piece(3000)) : draw_piece(10'000);
+      }
       expected_chains[index].push_back(copied);
       append_buffers(referenced, expected_chains[index]);
       writers[index].write_buffer(copied);
@@ -67,15 +69,17 @@ TEST_F(UringSocketTest, KeepsTheOrderOfCopiedAndReferencedOutputWhileSocketsFill
   }
 }
 
-TEST_F(UringSocketTest, PeerReadsReferencedBytesInPlaceAndCopiedBytesAsSent) {
+TEST_F(UringSocketTest, PeerReadsOnlyReferencedPiecesThatOwnTheirPagesInPlace) {
   const SocketPair pair = create_socket_pair();
-  const Buffer copied = Buffer::allocate_zeroed(100);
-  const Buffer referenced = Buffer::allocate_zeroed(block_size);
-  ASSERT_OK(run(pair.client->send_by_reference({copied}, {referenced})));
-  *copied.data() = *referenced.data() = std::byte{1};
+  const BufferChain pieces{create_random_buffer(64 * kibibyte), create_random_buffer(100),
+                           create_random_buffer(64 * kibibyte)};
+  ASSERT_OK(run(pair.client->send_by_reference({pieces[0].slice(0, 100)},
+                                               {pieces[1], pieces[2].slice(0, 100)})));
+  for (const Buffer& piece : pieces) std::ranges::fill(piece, std::byte{0});
   SocketReader reader(*pair.server);
-  EXPECT_TRUE(is_all_zero(run(reader.read(copied.size())).value()));
-  EXPECT_FALSE(is_all_zero(run(reader.read(referenced.size())).value()));
+  EXPECT_FALSE(is_all_zero(run(reader.read(100)).value()));
+  EXPECT_FALSE(is_all_zero(run(reader.read(100)).value()));
+  EXPECT_TRUE(is_all_zero(run(reader.read(100)).value()));
 }
 
 TEST_F(UringSocketTest, SendByReferenceToAClosedPeerFailsWithoutASignal) {
