@@ -24,7 +24,7 @@ BENCH_OPTIONS = {
     "fleet": "--workload fleet --disks 1000 --disk-size 10G --fill-size 256M --rate 10000",
     "database": "--workload database --disks 64",
     "upgrade": "--workload upgrade --disks 64 --disk-size 10G --fill-size 64M",
-    "unaligned": "--workload unaligned --disk-size 64M --prefill",
+    "unaligned": "--workload unaligned --disk-size 64M --prefill --rate 15000",
 }
 
 
