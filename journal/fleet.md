@@ -190,3 +190,39 @@ A gateway also counts any reply as an answered ping, and leaves an owner that an
 - **Scaling.** The packet rate is the same at 10 and 150 nodes, but the packets are smaller. I did not try
   larger folds, or placing each stream's blocks on fewer nodes, which deduplication by hash rules out.
 - **Clients on other machines** were not repeated at this size; run 17 is the only figure.
+
+## Boot storm and maintenance, repeated
+
+Runs 12 and 19 predate most of the work on latency, and sends by reference (`vmsplice` and `splice`, only in
+plaintext) had run only over loopback. Runs 42 to 45 used the commit "Unmap pages that a closed connection may
+still deliver" on one set of machines, with etcd on five more with 2 cores. Runs 39 to 41 rehearsed the scripts with a
+build from 20 minutes earlier. All used CUBIC, and cost 23 core-hours together. No run failed: shard 0 chose each start time once
+the programs had been copied, and the others read it from there.
+
+| | nodes × cores | what | offered, acknowledged writes/s | outcome |
+|---|---|---|---|---|
+| 39 | 5 × 2 | boot storm of 600 clones, plaintext | 382,000 reads/s | the busiest store node had 1.07 times the mean |
+| 40 | 5 × 2 | `fleet`, plaintext, collection and repair | 11,760; 11,770 | 476 MB repaired in 28 s; a stall of 1.1 s; two false takeovers while the images were written; no time left for the join; the check passed |
+| 41 | 5 × 2 | `uniform`, TLS, 4 s | 31,700 | |
+| 42 | 40 × 4 | boot storm, plaintext | 2.80 M reads/s | p50 6.7 ms, p99 17.7 ms; the busiest store node had 1.33 times the mean |
+| 43 | 40 × 4 | `fleet` on 7,400 disks, plaintext; collection, kill, repair, join | 150,000; 149,900 | p50 8.7 ms, p99 33 ms; **a stall of 1.6 s**; no false takeover; the check passed |
+| 44 | 40 × 4 | `uniform`, plaintext | 389,800 | 0.51 cores per node; 62 µs per write with etcd |
+| 45 | 40 × 4 | `uniform`, TLS | **337,300** | 0.81 cores per node; 107 µs per write without etcd |
+
+- **Sends by reference** gave no wrong data and no connection error in run 43, whose 28.5 M writes were checked.
+  Their gain was not measured by itself: runs 44 and 45 also differ by encryption.
+- **Run 45 is 14% below run 34.** The machines differ, one collection cycle and the start of another fell into
+  run 45, and its shards ranged from 3,500 to 14,000 writes/s. I did not run the old binary on these machines, so
+  a regression is neither shown nor excluded. A write took 96 µs of node CPU, against 92 in run 34.
+- **Repair** took 13 s for 1.65 GB, against 21 s for 1.4 GB in run 12. A busy node now reads 32 objects at a time
+  instead of 4, but run 12 also had TLS and 30% more load. The cluster sent 47, 185, 269, 310, 284, 258, 160, 82, 35
+  and 14 MB in successive seconds, so the start and the last partitions weigh on the mean of so short a repair.
+- **`pending_partitions` overstates a repair.** It rose to 3,820 although 307 partitions had lost a copy, and stayed above
+  zero for 27 s after the last byte. Probably stand-ins for the dead node kept their partitions for
+  `stand_in_release_delay`; I did not confirm that. `under_replicated_partitions` and the health followed the copying.
+- **The stall** was that of the killed node's 185 disks. The first takeover began 0.47 s after `SIGKILL`. All 39 nodes then
+  recovered its streams, and its gateway resumed the disks from 0.64 to 1.55 s; see [What remains](#what-remains).
+- **The new node** owned no disks when the load ended, 75 s after its start. The busiest server had 1.19 times the
+  mean of writes, without the new node.
+- One fold in each of runs 40 and 43 failed with "no store node has hash" just after a collection cycle, and was redone.
+  That is [the intended path](faults-on-real-machines.md), but the warning reads like data loss.
