@@ -188,8 +188,7 @@ expired entries only through reads.
 ## The runs on the tuned code
 
 A third model, which had written none of the code or of its fixes, repeated the recorded runs on rented machines, for
-37 core-hours. `48d7ee5` is the last commit that changes `src/`. [Failures](../docs/performance/failures.md#random-faults-on-separate-machines)
-describes the load.
+37 core-hours. `48d7ee5` is the last commit that changes `src/`. The load was like that of [the later runs](#the-runs-with-sends-by-reference).
 
 | setting | commit | seed | seconds | writes | reads | result |
 |---|---|---|---|---|---|---|
@@ -239,6 +238,88 @@ completes during faults, since each was interrupted; and past states of the shor
 | the store's model test confirms losses | Right, and its limit is unchanged. It no longer makes urgent puts. |
 | `batch_pacer_test.cc`; `pack_writer_test.cc` | The expectations follow the new constants and are exact; the second file is new. |
 | `6de699d`: `SyncsBeforeAcknowledging` cuts the power 16 times | Stricter: its first round is the old test. |
+
+## The runs with sends by reference
+
+A fourth model, which had written none of the code, read the changes from `7dfc2ed` to `de88a6d` and repeated the recorded
+runs on `de88a6d`, for about 23 core-hours of rented machines.
+
+### Reused pages passed their checksums
+
+The first design of [sends by reference](zero-copy-sends.md) freed a closed connection's buffers while a paused peer could
+still read their pages, and relied on CRC32C to reject the new contents. But those are other guest blocks at the same
+alignment, and all blocks that end in their own CRC32C have the same CRC32C. Reading found this, and it was then reproduced:
+ten clients wrote such blocks to a local cluster while one or two nodes at a time were paused for 7 to 11 s. A script
+then compared the SHA-256 of each uncompressed record in the packs with its name.
+
+| build | load | seed | pauses | records | wrong records |
+|---|---|---|---|---|---|
+| before `de88a6d` | self-checksummed blocks | 3599705735 | 4 | 4.0 M | **6,956**, all on the three nodes that had been paused |
+| `de88a6d` | the same | 3599705735 | 4 | 3.7 M | 0 |
+| `de88a6d` | the same | 693581977 | 5 | 5.9 M | 0 |
+| `de88a6d` | `varve bench --history`, closed loop, 66,000 writes/s; a gateway killed after each pause | 1284205581 | 5, of one node | 8.6 M | 0 |
+| `de88a6d` | the same, 75,000 writes/s | 237076522 | 5, of two nodes | 7.1 M | 0 |
+
+In the first run the health was `ok`, the scrub reported nothing, and every read was right, since another copy was intact.
+**No check of the project would have found it:** the benchmark's blocks have unrelated checksums, the simulator copies
+what it sends, and a scrub verifies CRC32C, not SHA-256. That last gap stays. The two benchmark histories passed the checker,
+with 4.9 M writes each. The same hazard in the log, where a successor could have read wrong payloads, was not reproduced.
+
+### Recorded runs
+
+[Failures](../docs/performance/failures.md#random-faults-on-separate-machines) describes the load and counts the faults.
+
+| setting | seed | seconds | writes | reads | result |
+|---|---|---|---|---|---|
+| one machine, disk, `--rate 2000` | 2540576029 | 1,020 | 5,116,562 | 3,067,775 | clean, in at most 27 GiB |
+| one machine, tmpfs, `--rate 1500` | 3771463031 | 1,020 | 3,831,434 | 2,302,067 | clean, in at most 22 GiB |
+| eight machines, TLS, 8 GiB per server | 1824245820 | 720 | 4,510,046 | 2,615,051 | **`ENOSPC`** after about 500 s; **the checker rejected one of eight loads** |
+| eight machines, TLS, 16 GiB per server | 1824245820 | 720 | 6,736,302 | 3,919,514 | clean |
+| eight machines, plaintext, 16 GiB per server | 3573459945 | 180 | 1,726,741 | 1,009,422 | clean; the machines were returned before its scrub ended |
+
+In all five the checker rejected the six planted violations and accepted the control, and the other four scrubs found nothing.
+In the clean run with TLS, clients left 9,754 writes unanswered, of which 2,064 had been applied. A client that shares no code
+with Varve made 132 exports, 48 clones and 42 in-place restores during its faults, and each matched its own hash of that state.
+Four more such commands failed with an error. Two earlier starts on one machine ended before any load, since their ports were in the
+kernel's ephemeral range and in use; the runs then got network namespaces of their own.
+
+**The full cluster.** No collection cycle ended for 324 s: cycles took 29 to 88 s, and the faults kept interrupting them. Two nodes
+were awaiting repair. Once the load had stopped, the stored bytes fell from 26 GB to 13 GB. Refusing writes is within
+the promises, but the run lost its last 220 s of load. The repeat has the same seed, rates and schedule. It adds a second device per server, whose unsynced
+writes a power loss does not drop, and retains the whole history of the rejected load. It had a gap of 248 s between cycles, and stored up to 43 GB.
+
+**The rejected load.** The message was `fenced write applied: sequence=69299`. That disk's client had stopped at `ENOSPC`, so all its
+69,324 entries had expired before the check. 69,267 writes were acknowledged and 328 unanswered, on 19 connections. This is
+[the case](../docs/testing.md#the-history-checker) in which the checker's bounded search can reject a correct history. A separate script
+chose 57 of the unanswered writes, as a prefix on each connection, and that order explains all 37,257 reads and every block of the final
+disk. So the record is consistent with the promises; the log that would show the real order was gone. The checker should say that its
+search ended undecided, instead of naming a violation.
+
+**Repair** is faster, but still slow. For 37 s after two nodes were wiped, with no other fault, each sender moved 4.3 to 5.3 MB/s, and
+3.2 to 5.4 in the run that failed. Over the following ten minutes of faults the mean was 2.4 to 2.8 MB/s, handoffs included. The earlier
+2.3 MB/s came from other machines that were 80% busy, against 50 to 60% here, so this is no controlled comparison. The health stayed
+`degraded` until 83 s after the load, and the schedule therefore never turned to a second pair of nodes.
+
+**Stalls.** The longest were 21 s with TLS and 25 s without. During the second, one rolled-back node was down for 19 s, the other was
+wiped, and further nodes were killed, paused or cut off; the controller logged that recovery was waiting for them. The first was not traced.
+The log and the store both reported all four rollbacks of the clean runs.
+
+**Not covered:** wiped etcd members, bit rot and `accept-loss`; a node seen to be declared lost in a clean run; a scrub during faults; past
+states of the short-retention disks before about their last 80 s; self-checksummed blocks across machines; Linux 6.1, since
+the machines ran 6.18 and 7.3; and a host with hugetlbfs pages.
+
+### Reading the changes
+
+The system calls were judged from the model's knowledge of their manual pages and of the kernel; no source was opened.
+
+| change | judgement |
+|---|---|
+| `77edd4e`: sends by reference | The finding above. Short and refused transfers, `IOV_MAX`, a pipe that is denied its size, `SIGPIPE`, and io_uring on a non-blocking socket are handled. |
+| `de88a6d`: abandoned pages are unmapped | Closes it. Only whole pages of one allocation are referenced, and a flagged allocation is never overwritten in place. Pages that cannot be unmapped, such as those of hugetlbfs, leak. Its changes to three tests follow the new interface. |
+| `5ec901b`: non-temporal copies | No finding; each copy ends with a fence. |
+| put hedging, `feaf80c`, `3688b75` | No finding; they change only timing. |
+| `2b92968`: no takeover quota for an unreachable owner | Safe, since a takeover always is. But `kUnavailable` also stands for a full send queue and for a connection that has just closed on silence, so an overloaded owner can occasionally bypass the quota. |
+| `CompactionYieldsOnlyWhileItFreesMoreThanIsPut` | As strict for the new design, and now two-sided. But the product promises less: 100 puts used to end the yielding, and the test now requires that they do not, and that 400 do. It does not distinguish the two paces without pauses. |
 
 ## Sources
 
