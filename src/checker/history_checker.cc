@@ -77,9 +77,12 @@ class HistoryChecker {
         reported = violation;
         best_progress = progress;
       }
-      if (!matcher.advance_decisions(*violation)) break;
+      if (!matcher.advance_decisions(*violation)) return {StatusCode::kDataLoss, reported->message};
     }
-    return {StatusCode::kDataLoss, reported->message};
+    return make_error(StatusCode::kDataLoss,
+                      "undecided: none of the first attempt_count={} orders of the unanswered "
+                      "writes fits, but an untried one may; the closest has: {}",
+                      max_attempt_count, reported->message);
   }
 
   Result<CheckSummary> finish() const {

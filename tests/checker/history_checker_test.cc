@@ -70,6 +70,20 @@ TEST_F(HistoryCheckerTest, ConcurrentReadMaySeeEitherVersionButLaterReadMayNotBe
   expect_violation("stale or wrong read");
 }
 
+TEST_F(HistoryCheckerTest, FailsAsUndecidedOnlyIfItsSearchIsCutShort) {
+  read(99, {5, 6});
+  expect_violation("stale or wrong read");
+  EXPECT_THAT(std::string(check().message()), testing::Not(testing::HasSubstr("undecided")));
+
+  // Any 20 of 40 unanswered writes may be the logged ones, and none explains the last read.
+  history_ = ClientHistory(1);
+  const RecordedAttachment attachment = attach({0, 1});
+  for (int index = 0; index < 40; ++index) write_without_reply(attachment, 1 + index, 10 + index);
+  for (int index = 0; index < 20; ++index) append_log(disk_, {0});
+  read(99, {100, 101});
+  expect_violation("undecided");
+}
+
 TEST_F(HistoryCheckerTest, DetectsReadThatGoesBackDuringOneWrite) {
   write(first_, 1, {10, 20});
   append_log(disk_, {0});
