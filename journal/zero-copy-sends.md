@@ -59,7 +59,8 @@ Now a connection that closes with unanswered requests flags their allocations. W
 destroyed, its pages are unmapped, so the kernel keeps the old ones unchanged and the allocator gets new ones. That had first
 been dismissed because an allocation shares its first and last page with others. The answer is to reference only pieces that
 lie within whole pages of their own allocation, and to copy the rest into the pipe. The log's arena is aligned for that.
-`LatePeerReadsTheOriginalBytesAfterTheirMemoryIsReused` fails without the flag.
+`LatePeerReadsTheOriginalBytesAfterTheirMemoryIsReused` fails without the flag. Pages of hugetlbfs cannot be
+unmapped singly. Their allocations are leaked instead, and after the first such leak the process copies all requests.
 
 Compressed blocks are too small to own a page, and TLS encrypts into buffers of its own. Both are copied as before, so
 **a multi-host cluster with default settings gains only the non-temporal stores.**

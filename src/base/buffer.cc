@@ -12,6 +12,8 @@
 namespace varve {
 namespace {
 
+std::atomic<bool> has_unmapping_failed = false;
+
 size_t get_page_size() {
   static const size_t page_size = ::getpagesize();
   return page_size;
@@ -45,6 +47,8 @@ void Buffer::cover_storage(size_t size) {
   storage_->page_count =
       std::min<size_t>(subtract_saturating(size, offset) / get_page_size(), UINT16_MAX);
 }
+
+bool Buffer::can_reclaim_abandoned_pages() { return !has_unmapping_failed; }
 
 bool Buffer::owns_pages() const {
   if (storage_ == nullptr || storage_->page_count == 0) return false;
@@ -85,7 +89,10 @@ Buffer Buffer::copy_from(ByteSpan bytes) {
 void Buffer::release_storage() {
   if (storage_->reference_count.fetch_sub(1, std::memory_order_acq_rel) != 1) return;
   // Memory that cannot be detached from the kernel's references must never be reused.
-  if (storage_->has_abandoned_pages && !unmap_pages(storage_->get_pages())) return;
+  if (storage_->has_abandoned_pages && !unmap_pages(storage_->get_pages())) {
+    has_unmapping_failed = true;
+    return;
+  }
   if (storage_->is_aligned) {
     ::operator delete(storage_->detached_data, std::align_val_t{direct_io_alignment});
   } else if (storage_->detached_data != nullptr) {

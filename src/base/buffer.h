@@ -72,6 +72,8 @@ class Buffer {
   void abandon_pages() const {
     if (owns_pages()) storage_->has_abandoned_pages = true;
   }
+  // False once that has failed in this process, and has leaked an allocation.
+  static bool can_reclaim_abandoned_pages();
 
   Buffer slice(size_t offset, size_t size) const {
     VARVE_CHECK(offset <= size_ && size <= size_ - offset,

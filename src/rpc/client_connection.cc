@@ -8,7 +8,7 @@ constexpr size_t min_referenced_size = 32 * kibibyte;
 
 bool is_worth_referencing(const BufferChain& body) {
   const size_t total_size = get_total_size(body);
-  if (total_size < min_referenced_size) return false;
+  if (total_size < min_referenced_size || !Buffer::can_reclaim_abandoned_pages()) return false;
   size_t referenced_size = 0;
   for (const Buffer& piece : body) referenced_size += piece.owns_pages() ? piece.size() : 0;
   return referenced_size >= total_size / 2;

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <sys/syscall.h>
 
 #include "rpc/rpc_client.h"
 #include "support/uring_test.h"
@@ -39,6 +40,28 @@ TEST_F(ClientConnectionTest, LatePeerReadsTheOriginalBytesAfterTheirMemoryIsReus
     const Frame request = run(read_frame(reader)).value();
     EXPECT_EQ(std::ranges::count(request.body, std::byte{1}), piece_count * block_size);
   }
+}
+
+TEST(ClientConnectionDeathTest, CopiesRequestsOnceAbandonedPagesCannotBeUnmapped) {
+  const auto is_request_copied = [] {
+    Buffer payload = Buffer::allocate_aligned(64 * kibibyte);
+    // Like huge pages, locked ones stay mapped. The sanitizers replace the function mlock.
+    if (::syscall(SYS_mlock, payload.data(), block_size) != 0) return false;
+    payload.abandon_pages();
+    payload = Buffer::allocate_aligned(64 * kibibyte);
+    const auto runtime = UringRuntime::create().value();
+    const auto listener = runtime->listen("127.0.0.1:0").value();
+    {
+      RpcClient client(*runtime, nullptr);
+      runtime
+          ->run(client.call(listener->get_address(), ping_method, {payload.slice(0, 32 * kibibyte)},
+                            1s))
+          .IgnoreError();
+    }
+    return payload.is_unique();
+  };
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_EXIT(std::_Exit(is_request_copied() ? 0 : 1), testing::ExitedWithCode(0), "");
 }
 
 }  // namespace
