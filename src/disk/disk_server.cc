@@ -245,10 +245,15 @@ Task<Status> DiskServer::fold_and_maintain(MaintenanceRequest request) {
   if (stream == nullptr) co_return Status();
   const auto live_image_ids = std::make_shared<std::set<uint64_t>>(request.live_image_ids().begin(),
                                                                    request.live_image_ids().end());
-  for (const auto& [disk_id, disk] : stream->get_state().disks)
+  // A gradual fold adds seconds to the cycle, which matters for the garbage of a short retention.
+  constexpr Duration min_gradual_retention = 15min;
+  auto pace = StreamFolder::Pace::gradual;
+  for (const auto& [disk_id, disk] : stream->get_state().disks) {
     disk->live_image_ids = live_image_ids;
+    if (disk->get_retention() < min_gradual_retention) pace = StreamFolder::Pace::immediate;
+  }
   co_return co_await stream->get_folder().wait_for_fold(
-      context_.get_deadline(context_.options.operation_timeout), StreamFolder::Pace::gradual);
+      context_.get_deadline(context_.options.operation_timeout), pace);
 }
 
 DiskServerStatus DiskServer::get_status() const {
