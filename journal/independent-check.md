@@ -188,7 +188,7 @@ expired entries only through reads.
 ## The runs on the tuned code
 
 A third model, which had written none of the code or of its fixes, repeated the recorded runs on rented machines, for
-37 core-hours. `48d7ee5` is the last commit that changes `src/`. The load was like that of [the later runs](#the-runs-with-sends-by-reference).
+37 core-hours. `48d7ee5` was then the last commit that changed `src/`. The load was like that of [the later runs](#the-runs-with-sends-by-reference).
 
 | setting | commit | seed | seconds | writes | reads | result |
 |---|---|---|---|---|---|---|
@@ -320,6 +320,45 @@ The system calls were judged from the model's knowledge of their manual pages an
 | put hedging, `feaf80c`, `3688b75` | No finding; they change only timing. |
 | `2b92968`: no takeover quota for an unreachable owner | Safe, since a takeover always is. But `kUnavailable` also stands for a full send queue and for a connection that has just closed on silence, so an overloaded owner can occasionally bypass the quota. |
 | `CompactionYieldsOnlyWhileItFreesMoreThanIsPut` | As strict for the new design, and now two-sided. But the product promises less: 100 puts used to end the yielding, and the test now requires that they do not, and that 400 do. It does not distinguish the two paces without pauses. |
+
+## The runs on the final code
+
+A fifth model, which had written none of the code, read the three changes from `de88a6d` to `5b12369` and repeated the recorded
+runs on `5b12369`, for 5.2 core-hours of rented machines. Each run was made once, without TLS.
+
+| setting | seed | seconds | writes | reads | longest stall | result |
+|---|---|---|---|---|---|---|
+| one machine, tmpfs, `--rate 1500`, 52 rounds of faults | 1432533940 | 600 | 2,254,398 | 1,352,066 | 3.8 s | clean; scrub of 3.2 M copies |
+| eight machines, 16 GiB per server | 1651819719 | 300 | 2,843,098 | 1,654,692 | 21 s | clean; scrub of 6.7 M copies |
+| one machine, self-checksummed blocks, 5 pauses of 7 to 11 s | 2522383290 | 70 | 7.3 GB | all of it | | no wrong SHA-256 in 5.6 M records |
+
+In the first two the checker rejected the six planted violations, none of them as `undecided`, and accepted the control. No scrub
+restored a copy.
+
+The eight machines had 31 kills and pauses of nodes, 19 of etcd members, 6 kills of a gateway, 3 wipes, 2 rollbacks, 5 partitions,
+6 clock jumps, and 5 power losses: of one server, of two, and three times of all seven. A power loss drops the unsynced writes of only one
+of a server's two devices. Twelve `cluster gc` commands completed. Clients left 4,758 writes unanswered, of which 690 had been applied.
+The client that shares no code with Varve made 54 exports, 23 clones and 27 in-place restores, and each matched its own hash of that state; two more
+restores failed with an error. All 1.2 M uncompressed records had the right SHA-256. The log and the store each reported five losses,
+as many as the wipes and rollbacks. The health was `ok` 54 s after the load.
+
+**Not covered:** TLS, a local disk, and what [the previous runs](#the-runs-with-sends-by-reference) left out. No run
+provoked a failure to unmap, which only its unit test does. The recorded loads include short retentions, so their cycles mostly fold at full speed.
+
+| change | judgement |
+|---|---|
+| `4631a45`: `undecided` | As strict as before: the search, its bound and the error code are unchanged, and only the message differs. `bench/fault_run` would still count an undecided check of a planted violation as a rejection. |
+| `833cef1`: copying after a failure to unmap | Right. The allocation still leaks, and is never reused; requests that were already referenced can leak too, but no later one. The switch is permanent and is not logged, and a page that the kernel repopulates between `madvise` and `mincore` would also set it, which costs only speed. |
+| `5b12369`: full speed for short retentions | Changes only timing, to the pace that every cycle had before `3688b75`. It has no test of its own. |
+
+`splice_pipe.cc` and `buffer.cc` agree with vmsplice(2), splice(2), mincore(2) and `MADV_DONTNEED` in madvise(2), in Debian 12's edition: the socket is
+non-blocking, as `SPLICE_F_NONBLOCK` alone would not ensure; vectors stop at `IOV_MAX`; addresses are page-aligned; and only the
+lowest bit of a residency byte is read. Two things rest on the kernel instead:
+
+- madvise(2) says that a range of hugetlbfs pages is rounded **up**, which would zero the neighbouring allocations. Kernel commit `8ebe0a5eaaeb`,
+  of October 2022, rounds it down; it precedes Linux 6.1, which Varve requires. The call can then succeed without unmapping anything, which `mincore` detects.
+- No manual page promises that a spliced page keeps its contents after `MADV_DONTNEED`. It follows from the reference counts that splice(2) describes, and
+  `LatePeerReadsTheOriginalBytesAfterTheirMemoryIsReused` tests it.
 
 ## Sources
 
