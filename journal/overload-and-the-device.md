@@ -52,6 +52,9 @@ a random size. At 20,000 writes/s, the p99 of each of the 11th to 20th second wa
 
 A collection cycle also made every stream fold at once and at full speed, to expire history. That second had a p99 of 15 ms at
 40,000 writes/s, with the fold at twice its rate. Those folds are now spread like any other, which can add 4 s to a cycle.
+That was too much for short retentions. The soak test's mean ratio rose from 1.19 to 1.21, and with 10 s of retention half as many cycles
+ran as in the baseline. A stream with a retention under 15 minutes therefore folds at full speed again. With 10 s of retention that
+gave 2, 3 and 3 cycles against 2, 3 and 2, so most of that difference has another cause, perhaps the pauses of compaction.
 
 ## Compaction
 
@@ -59,6 +62,12 @@ It yielded until puts had added a sixteenth to the store, and then ran at full s
 garbage at the next cycle, and that stays bounded if each compaction frees more than is put while it runs. Puts now have
 an allowance of half of the bytes freed so far. Beyond it, a thirty-second of the store ends the pauses but keeps the short
 steps, and a sixteenth ends all restraint. [Performance](../docs/performance.md#targets-without-a-peer) has the result.
+
+## Memory in the soak test
+
+A spared node's memory still rose by 30% in the last third of a 30-minute run. A build with caches of 16, 4 and 4 MiB, instead of 512 MiB of
+blocks, 256 MiB of history pages per thread and 1 GiB of index pages, rose by 3.6%. So the caches are filling, and nothing large leaks. The test's
+criterion was left as it is, and fails in a run of that length.
 
 ## Repair
 

@@ -82,38 +82,40 @@ A warm-up of 8 s instead of 2 s halved it, so it is largely the first use of mem
 
 ## What limits it now
 
-On the 32-core VM, after the second round. Queue depth 1 is met; the other targets are not.
+On the 32-core VM, after the third round: [sends by reference](zero-copy-sends.md) and
+[overload](overload-and-the-device.md).
 
-| thread, at 16×32 | µs per write, user + kernel | largest parts |
+| thread, at 16×32 | µs per write | largest parts |
 |---|---|---|
-| server | 3.4 + 7.5 | sends to the log and to clients 4.6, wake-ups and receives 2.2 |
-| log | 2.4 + 4.3 | receive and copy 1.8, wake-ups 1.5, checksum 0.5 |
-| upload | 1.1 + 4.1 | copying into sockets 1.6, TCP and its pages 2.5 |
-| store and its writers | 4.7 + 4.9 | receive 1.6, checksum 1.0, wake-ups 1.8, ext4 1.2 |
-| workers | 2.3 + 0.1 | SHA-256 1.2 |
-| etcd | 1.5 + 0.8 | about 40 requests a second |
-| sum, between collection cycles | 38 | |
+| server | 9.0 | splicing to the log 1.9, replies 1.1, receives 1.2, wake-ups 0.7, copy and checksum 0.8 |
+| log | 7.6 | receives 2.4, checksum 0.6, copy 0.5, ext4 0.7, replies 0.7, wake-ups 0.7 |
+| upload | 4.0 | splicing and TCP |
+| store and its writers | 10.5 | receives 2.3, checksum 1.0, copies 1.2, index 1.2, ext4 and its waits 2.5 |
+| workers | 2.8 | SHA-256 2.1 |
+| etcd and its client | 2.8 | about 22 requests a second; half of it is idle cost |
+| sum, between collection cycles | 37 | |
 
-- **CPU per write.** Intervals of 5 to 7 s on a warm cluster cost 36 to 46 µs. Whole runs of 22 s cost 44 to 48, and 39
-  to 44 ten minutes and one commit earlier, when the baseline was a tenth faster too. They include two collection cycles, about 6 µs each while they run,
-  and the first touch of 2 GB of memory. No physical limit stops the last 6 µs. Not tried: passing a local put or append
-  without concatenating it (0.6 µs), a per-thread cache of coroutine frames (1 µs), hashing on the upload loop while the
-  blocks are in its cache (0.5 µs), and fewer etcd requests (1 µs).
-- **Throughput: the device.** 75,000 to 85,000 writes/s are 2 GB/s, which is all that it takes.
-- **p99 within 5 ms: the device's queue.** It serves requests in order, a log commit passes through it two or three times,
-  and the store's writes occupy it for a fifth of the time at 30,000 writes/s. Warm clusters kept p99 at 4 to 6 ms there.
-  A new cluster is much worse for its first ten seconds, since a huge page takes up to 12 ms to fault in and log files
-  are still being filled. Touching the heap at startup was not tried. A separate log device is the remedy for the rest.
-  With random arrivals, p99 is 6 to 8 ms even at 20,000/s. At 40,000/s it was 147 to 217 ms between the 9th and the 15th
-  second of all three runs, and 18 to 75 ms earlier in a run. That is not explained; the first collection cycle is the suspect.
-- **tmpfs** reaches 207,000 writes/s, and 187,000 within 5 ms. A closed loop of 512 writes has a round trip of 2.4 ms, in
-  which the client, the server's sends, the log and the wait for a batch follow each other, with no thread much over half busy. The
-  baseline, which does not wait for batches, is as fast there, at 1.4 times the CPU.
-- **One disk** takes 49,000 writes/s at depth 256, and 55,000 to 59,000 from fio at depth 1,024. Its server thread is 40%
-  busy. Three log nodes commit in step, one frame at a time, on a device that is three quarters busy, and the neighbours
-  wait in the same queue.
+- **CPU per write** is at its target of 40 µs on a quiet host, collection and the first touch of memory included, and up to a fifth above it on a busy one, or while history expires on a saturated disk. No item is much over 2 µs. Of what is left, 7 µs are 0.2 context switches, and 9 µs are the copies, checksums and
+  hash of the roofline. Not tried: passing a local put or append without concatenating it (0.7 µs), and link-time optimization.
+- **CPU per write at p99 ≤ 5 ms** is 75 µs at 40,000 writes/s and 130 µs at 20,000. A batch costs about 600 µs in wake-ups and
+  syncs, and can hold only what arrives in the 1.25 ms that the latency budget leaves. 40 µs needs batches of about 100, which is
+  80,000 writes/s per stream at that delay, or 400,000 on five nodes.
+- **Throughput: the device.** 70,000 to 85,000 writes/s are 2 GB/s, which is all that it takes, and only for 15 GB.
+  1 MiB writes are written three times, so 1,000 MB/s would need 3 GB/s.
+- **p99 within 5 ms: the device's queue.** It serves requests in order, a log commit passes through it two or three times, and the
+  log alone keeps it three quarters busy at 20,000 writes/s. About 100 requests a second take it over 1 ms. A separate log device is the remedy.
+- **Queue depth 1** took 0.30 to 0.39 ms on one host and 0.35 to 0.40 on another, against 0.17 ms on tmpfs. The rest is three
+  writes and their flushes, which the one disk serves in turn at 65 µs each.
+- **tmpfs** reaches 227,000 writes/s. A closed loop of 512 writes has a round trip of 2.4 ms, in
+  which the client, the server's sends, the log and the wait for a batch follow each other, with no thread much over half busy.
+  Twice the depth gives a fifth more. Its p99 has the host's page faults in it, since every stored byte is new memory: 3 to 9 ms at the same
+  rate. Touching the heap at startup was not tried; it would not cover tmpfs's own pages.
+- **One disk** takes 50,000 to 57,000 writes/s at depth 256, which is 1.5 GB/s. Its server thread is 45%
+  busy. Three log nodes commit in step, one frame at a time, and the neighbours wait in the same queue.
 - **1,000 disks** sustain 28,000 writes/s and 12,000 reads/s for 30 s at a write p99 of 24 ms, where queues had grown to
   seconds before. That costs 160 µs per write, reads included: every request takes its own receive and its own send, and
   batches hold about ten writes.
-- **p99 during a collection** is 2 to 4 times its normal value once compaction no longer yields. That is a choice, not a
-  limit: [always yielding](store-put-path.md#scrub-compaction-and-repair) let the store grow without bound.
+- **p99 during a collection** is 2.3 times its normal value, and during a repair twice. Both add their bytes to that one
+  queue. For compaction this is a trade-off, not only a limit: it must free more than clients put, and
+  [always yielding](store-put-path.md#scrub-compaction-and-repair) let the store grow without bound. With a disk per node, on 40
+  machines, the ratios were 1.4 and 1.5.
