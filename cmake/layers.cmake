@@ -5,7 +5,7 @@ file(MAKE_DIRECTORY ${VARVE_GENERATED_DIRECTORY})
 
 # Defines the library varve_<layer> from the current directory. ARGN lists its dependencies.
 function(varve_add_layer layer)
-  file(GLOB sources CONFIGURE_DEPENDS *.cc *.h)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc *.h)
   list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
   file(GLOB schemas CONFIGURE_DEPENDS *.proto)
   foreach(schema ${schemas})
@@ -28,7 +28,7 @@ endfunction()
 
 # Defines the executable <name>_test from the current directory. ARGN lists its dependencies.
 function(varve_add_tests name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
   add_executable(${name}_test ${sources})
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)

@@ -71,16 +71,17 @@ class HistoryBenchmark {
     const uint64_t initial_bytes = (co_await walk_objects()).marked_bytes;
     fold_time_ = merge_time_ = {};
     TaskGroup monitor;
-    monitor.spawn(record_turn_durations());
+    monitor.spawn(record_iteration_durations());
     for (uint64_t count = 1; count <= write_count; ++count) {
       add_write(random_.draw_below(disk_block_count) * block_size, block_size);
       if (count % entries_per_fold == 0 || count == write_count) co_await fold_and_merge();
     }
     monitor.cancel_all();
     const SizeSink sink = co_await walk_objects();
-    std::ranges::sort(turn_durations_);
+    std::ranges::sort(iteration_durations_);
     const auto get_percentile = [&](size_t per_mille) {
-      return to_microseconds(turn_durations_.at((turn_durations_.size() - 1) * per_mille / 1000));
+      return to_microseconds(
+          iteration_durations_.at((iteration_durations_.size() - 1) * per_mille / 1000));
     };
     fmt::print("turn_us p50={:.0f} p99={:.0f} p99.9={:.0f}\n", get_percentile(500),
                get_percentile(990), get_percentile(999));
@@ -97,11 +98,11 @@ class HistoryBenchmark {
  private:
   Duration read_clock() const { return read_cpu_time() - store_.put_time; }
 
-  Task<> record_turn_durations() {
+  Task<> record_iteration_durations() {
     while (true) {
-      turn_start_time_ = read_clock();
-      co_await Runtime::get_current().wait_for_next_turn();
-      turn_durations_.push_back(read_clock() - turn_start_time_);
+      iteration_start_time_ = read_clock();
+      co_await Runtime::get_current().wait_for_next_iteration();
+      iteration_durations_.push_back(read_clock() - iteration_start_time_);
     }
   }
 
@@ -129,7 +130,8 @@ class HistoryBenchmark {
   Task<> fold_and_merge() {
     change_.now = now_;
     change_.retention = 1000h;
-    const Duration start_time = turn_start_time_ = read_clock();  // Excludes making the entries.
+    const Duration start_time = iteration_start_time_ =
+        read_clock();  // Excludes making the entries.
     history_->apply_update(
         (co_await history_->prepare_update(std::exchange(change_, {}), writer_)).value());
     std::optional<MergePlan> plan = history_->plan_merge();
@@ -197,8 +199,8 @@ class HistoryBenchmark {
   HistoryChange change_;
   Duration fold_time_{};
   Duration merge_time_{};
-  Duration turn_start_time_{};
-  std::vector<Duration> turn_durations_;
+  Duration iteration_start_time_{};
+  std::vector<Duration> iteration_durations_;
 };
 
 }  // namespace

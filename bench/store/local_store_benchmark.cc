@@ -9,7 +9,7 @@
 #include <numeric>
 
 #include "runtime/uring_runtime.h"
-#include "store/local_store.h"
+#include "store/engine/local_store.h"
 #include "store/object_encoding.h"
 #include "support/temporary_directory.h"
 
@@ -161,9 +161,9 @@ class Benchmark {
         return compute_mark(make_hash(2 * number), epoch);
       });
       VARVE_CO_RETURN_IF_ERROR(store_->add_marks(epoch, marks));
-      co_await runtime_.wait_for_next_turn();
+      co_await runtime_.wait_for_next_iteration();
     }
-    co_return store_->finish_share(epoch, 0);
+    co_return store_->finish_mark_task(epoch, 0);
   }
 
   // Records how late a timer fires, which is how long the store occupies the event loop.

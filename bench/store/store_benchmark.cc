@@ -14,9 +14,9 @@
 #include "meta/transactions.h"
 #include "runtime/combinators.h"
 #include "runtime/loop_thread.h"
-#include "store/store_client.h"
-#include "store/store_controller.h"
-#include "store/store_node.h"
+#include "store/client/store_client.h"
+#include "store/placement/store_controller.h"
+#include "store/server/store_node.h"
 
 namespace varve {
 namespace {

@@ -10,7 +10,7 @@ constexpr size_t random_ranges_per_restore = 30;
 constexpr uint64_t max_range_size = 256 * kibibyte;
 constexpr Duration restore_timeout = 2min;
 
-Task<Status> read_log(AdminClient& admin, DiskEvidence& disk) {
+Task<Status> read_log(AdminClient& admin, DiskObservations& disk) {
   admin::Query query;
   query.mutable_read_log()->mutable_range()->set_name(disk.name);
   while (true) {
@@ -33,7 +33,7 @@ Task<Status> read_log(AdminClient& admin, DiskEvidence& disk) {
 // Reads the state after log[entry_index]: the ranges of that entry and of the next, which show an
 // off-by-one restore, and those of random entries.
 Task<Status> read_restored_ranges(BenchContext& context, const PayloadCodec& codec,
-                                  DiskEvidence& disk, size_t entry_index) {
+                                  DiskObservations& disk, size_t entry_index) {
   VARVE_CO_ASSIGN_OR_RETURN(const admin::DiskDetails details,
                             co_await context.admin.describe_disk(disk.name));
   if (details.nbd_addresses().empty())
@@ -58,9 +58,9 @@ Task<Status> read_restored_ranges(BenchContext& context, const PayloadCodec& cod
   co_return Status();
 }
 
-Status link_clones_to_sources(std::vector<DiskEvidence>& disks) {
+Status link_clones_to_sources(std::vector<DiskObservations>& disks) {
   std::map<std::string, SequenceNumber> last_sequences;
-  for (DiskEvidence& disk : disks) {
+  for (DiskObservations& disk : disks) {
     last_sequences[disk.name] =
         disk.log.empty() ? disk.last_expired_sequence : disk.log.back().sequence;
     const std::optional<std::string> source_name = find_image_source_name(disk.name);
@@ -81,11 +81,11 @@ Status link_clones_to_sources(std::vector<DiskEvidence>& disks) {
 Task<Result<CheckSummary>> check_recorded_history(BenchContext& context,
                                                   const ClientHistory& history,
                                                   size_t restore_count) {
-  std::vector<DiskEvidence> disks;
+  std::vector<DiskObservations> disks;
   for (const std::string& name : history.get_disk_names()) disks.push_back({.name = name});
   // The checker needs each origin before its clones.
   std::ranges::partition(
-      disks, [](const DiskEvidence& disk) { return !find_image_source_name(disk.name); });
+      disks, [](const DiskObservations& disk) { return !find_image_source_name(disk.name); });
 
   VARVE_CO_RETURN_IF_ERROR(co_await for_each_concurrently(
       disks.size(), request_concurrency,

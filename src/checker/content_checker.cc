@@ -11,7 +11,7 @@ ByteRange get_range(const OperationRecord& record) {
 
 }  // namespace
 
-ContentChecker::ContentChecker(const DiskEvidence& disk, const ChangeOrder& order,
+ContentChecker::ContentChecker(const DiskObservations& disk, const ChangeOrder& order,
                                const PayloadCodec& codec, SavedStates& saved_states)
     : disk_(disk), order_(order), codec_(codec), saved_states_(saved_states) {
   rewind_state();

@@ -17,7 +17,7 @@ using ReadRecords = std::span<const OperationRecord>;
 class ContentChecker {
  public:
   // Fills the elements of saved_states that belong to disk.
-  ContentChecker(const DiskEvidence& disk, const ChangeOrder& order, const PayloadCodec& codec,
+  ContentChecker(const DiskObservations& disk, const ChangeOrder& order, const PayloadCodec& codec,
                  SavedStates& saved_states);
 
   std::optional<Violation> check_restored_ranges();
@@ -41,7 +41,7 @@ class ContentChecker {
   bool matches_read(const ExtentMap& state, ByteRange range, ReadRecords read) const;
   std::optional<Violation> check_block_read(ByteRange range, ReadRecords read);
 
-  const DiskEvidence& disk_;
+  const DiskObservations& disk_;
   const ChangeOrder& order_;
   const PayloadCodec& codec_;
   SavedStates& saved_states_;

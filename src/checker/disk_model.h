@@ -1,6 +1,6 @@
 #pragma once
 
-#include "checker/disk_evidence.h"
+#include "checker/disk_observations.h"
 #include "checker/extent_map.h"
 
 namespace varve {

@@ -13,7 +13,7 @@ constexpr size_t max_search_entry_count = 50'000'000;
 constexpr size_t min_attempt_count = 16;
 
 // Returns an element for each sequence number after initial_sequence, null if it has expired.
-Result<std::vector<const LoggedEntry*>> index_log(const DiskEvidence& disk) {
+Result<std::vector<const LoggedEntry*>> index_log(const DiskObservations& disk) {
   std::vector<const LoggedEntry*> log;
   const auto get_next_sequence = [&] { return get_next(disk.initial_sequence, log.size() + 1); };
   for (const LoggedEntry& entry : disk.log) {
@@ -34,7 +34,7 @@ Result<std::vector<const LoggedEntry*>> index_log(const DiskEvidence& disk) {
 
 class HistoryChecker {
  public:
-  HistoryChecker(const ClientHistory& history, const std::vector<DiskEvidence>& disks)
+  HistoryChecker(const ClientHistory& history, const std::vector<DiskObservations>& disks)
       : records_(history.get_records()), codec_(history.get_run_seed()) {
     std::vector<std::vector<size_t>> record_indexes(history.get_disk_names().size());
     for (size_t index = 0; index < records_.size(); ++index) {
@@ -44,7 +44,7 @@ class HistoryChecker {
     for (size_t index = 0; index < record_indexes.size(); ++index) {
       unchecked_records_[history.get_disk_names()[index]] = std::move(record_indexes[index]);
     }
-    for (const DiskEvidence& disk : disks) {
+    for (const DiskObservations& disk : disks) {
       if (disk.origin) saved_states_[*disk.origin];
       for (const AdminChange& change : disk.admin_changes) {
         if (change.kind == AdminChange::Kind::restore) saved_states_[change.source];
@@ -53,7 +53,7 @@ class HistoryChecker {
     }
   }
 
-  Status check_disk(const DiskEvidence& disk) {
+  Status check_disk(const DiskObservations& disk) {
     VARVE_ASSIGN_OR_RETURN(std::vector<const LoggedEntry*> log, index_log(disk));
     std::vector<ChangeSource> sources;
     std::vector<ReadRecords> reads;
@@ -92,7 +92,7 @@ class HistoryChecker {
   }
 
  private:
-  void collect_records(const DiskEvidence& disk, std::vector<ChangeSource>& sources,
+  void collect_records(const DiskObservations& disk, std::vector<ChangeSource>& sources,
                        std::vector<ReadRecords>& reads) {
     absl::flat_hash_map<uint32_t, size_t> source_indexes;
     for (const size_t index : unchecked_records_[disk.name]) {
@@ -147,14 +147,14 @@ class HistoryChecker {
     return source;
   }
 
-  std::optional<Violation> check_contents(const DiskEvidence& disk, const ChangeOrder& order,
+  std::optional<Violation> check_contents(const DiskObservations& disk, const ChangeOrder& order,
                                           const std::vector<ReadRecords>& reads) {
     ContentChecker checker(disk, order, codec_, saved_states_);
     if (auto violation = checker.check_reads(reads)) return violation;
     return checker.check_restored_ranges();
   }
 
-  Status accept_order(const DiskEvidence& disk, const ChangeOrder& order) {
+  Status accept_order(const DiskObservations& disk, const ChangeOrder& order) {
     const auto replayed = replay_sources_.find(disk.name);
     SequenceNumber sequence = disk.initial_sequence;
     for (const Change* change : order) {
@@ -177,9 +177,9 @@ class HistoryChecker {
 }  // namespace
 
 Result<CheckSummary> check_history(const ClientHistory& history,
-                                   const std::vector<DiskEvidence>& disks) {
+                                   const std::vector<DiskObservations>& disks) {
   HistoryChecker checker(history, disks);
-  for (const DiskEvidence& disk : disks) {
+  for (const DiskObservations& disk : disks) {
     const Status status = checker.check_disk(disk);
     if (!status.ok()) return make_error(status.code(), "{} (disk={})", status, disk.name);
   }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "checker/disk_evidence.h"
+#include "checker/disk_observations.h"
 
 namespace varve {
 
@@ -23,6 +23,6 @@ struct CheckSummary {
 // a message that begins with its kind. Time is O(n log n) and memory about 150 bytes per record of
 // the largest disk.
 Result<CheckSummary> check_history(const ClientHistory& history,
-                                   const std::vector<DiskEvidence>& disks);
+                                   const std::vector<DiskObservations>& disks);
 
 }  // namespace varve

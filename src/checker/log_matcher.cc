@@ -20,7 +20,7 @@ std::string describe_change(const Change& change) {
 
 }  // namespace
 
-LogMatcher::LogMatcher(const DiskEvidence& disk, std::vector<const LoggedEntry*> log,
+LogMatcher::LogMatcher(const DiskObservations& disk, std::vector<const LoggedEntry*> log,
                        const std::vector<ChangeSource>& sources)
     : disk_(disk), log_(std::move(log)) {
   for (const ChangeSource& source : sources) {

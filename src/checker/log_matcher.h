@@ -10,7 +10,7 @@ namespace varve {
 class LogMatcher {
  public:
   // A null element of log is an expired entry, which fits any request.
-  LogMatcher(const DiskEvidence& disk, std::vector<const LoggedEntry*> log,
+  LogMatcher(const DiskObservations& disk, std::vector<const LoggedEntry*> log,
              const std::vector<ChangeSource>& sources);
 
   // Fills order according to the current decisions.
@@ -47,7 +47,7 @@ class LogMatcher {
   void fence_older_attachments(Candidate chosen);
   Violation explain_mismatch(size_t entry_index, const Change* pending) const;
 
-  const DiskEvidence& disk_;
+  const DiskObservations& disk_;
   std::vector<const LoggedEntry*> log_;
   std::vector<Cursor> cursors_;                       // By the time of their first change.
   std::vector<AcknowledgedChange> acknowledgements_;  // By complete_time.

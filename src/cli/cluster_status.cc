@@ -151,13 +151,13 @@ void print_nodes(const admin::ClusterStatus& status) {
 Task<Result<admin::ClusterStatus>> read_cluster_status(Session& session) {
   Result<admin::ClusterStatus> status = co_await session.admin.get_status();
   if (absl::IsUnavailable(status.status())) {
-    admin::ClusterStatus silent_status;
-    silent_status.set_health("unavailable");
-    silent_status.add_wait_reasons(std::string(status.status().message()));
+    admin::ClusterStatus unresponsive_status;
+    unresponsive_status.set_health("unavailable");
+    unresponsive_status.add_wait_reasons(std::string(status.status().message()));
     for (const std::string& endpoint : session.config.etcd_endpoints) {
-      silent_status.add_etcd_members()->set_endpoint(endpoint);
+      unresponsive_status.add_etcd_members()->set_endpoint(endpoint);
     }
-    status = std::move(silent_status);
+    status = std::move(unresponsive_status);
   }
   if (status.ok()) add_unregistered_nodes(session.config, *status);
   co_return status;

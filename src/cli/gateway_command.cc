@@ -3,7 +3,7 @@
 
 #include "cli/command.h"
 #include "cli/output.h"
-#include "nbd/gateway.h"
+#include "gateway/gateway.h"
 
 namespace varve {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "disk/attachment.h"
+#include "exports/attachment.h"
 #include "node/host_files.h"
 #include "runtime/runtime.h"
 

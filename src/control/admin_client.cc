@@ -71,12 +71,12 @@ Task<Result<AdminClient::Peer>> AdminClient::select_peer() {
 Task<AdminClient::Attempt> AdminClient::call_while_responsive(std::string address, Method method,
                                                               Buffer body) {
   std::optional<Result<Buffer>> response;
-  Status silence;
+  Status unresponsive_duration;
   Condition is_done;
   const auto watch_liveness = [&]() -> Task<> {
-    while (silence.ok()) {
+    while (unresponsive_duration.ok()) {
       co_await sleep_for(liveness_interval);
-      silence = (co_await send_hello(address, options_.silence_timeout)).status();
+      unresponsive_duration = (co_await send_hello(address, options_.response_timeout)).status();
     }
     is_done.notify_all();
   };
@@ -84,8 +84,8 @@ Task<AdminClient::Attempt> AdminClient::call_while_responsive(std::string addres
   tasks.spawn(watch_liveness());
   tasks.spawn(store_result(rpc_.call(address, method, {std::move(body)}, unlimited_timeout),
                            response, is_done));
-  while (!response && silence.ok()) co_await is_done.wait();
-  if (!response) co_return Attempt{.is_node_failure = true, .response = silence};
+  while (!response && unresponsive_duration.ok()) co_await is_done.wait();
+  if (!response) co_return Attempt{.is_node_failure = true, .response = unresponsive_duration};
   co_return Attempt{.is_node_failure = absl::IsUnavailable(response->status()),
                     .response = *std::move(response)};
 }
@@ -99,7 +99,7 @@ Task<Result<Buffer>> AdminClient::call_with_failover(Peer peer, Method method, B
     // elsewhere; it is retried only until the deadline.
     if (attempt_count == max_attempt_count ||
         (runtime_.get_monotonic_time() > deadline &&
-         (co_await send_hello(peer.address, options_.silence_timeout)).ok())) {
+         (co_await send_hello(peer.address, options_.response_timeout)).ok())) {
       co_return make_error(StatusCode::kUnavailable, "the cluster is unavailable: {}",
                            attempt.response.status());
     }
@@ -113,7 +113,7 @@ Task<Result<admin::QueryResponse>> AdminClient::run_query(admin::Query query) {
   VARVE_CO_ASSIGN_OR_RETURN(Peer peer, co_await select_peer());
   // On another node, the cycle and the controller's scheduled ones would abort each other.
   if (query.has_collect_garbage() && !peer.controller_address.empty()) {
-    peer = (co_await send_hello(peer.controller_address, options_.silence_timeout)).value_or(peer);
+    peer = (co_await send_hello(peer.controller_address, options_.response_timeout)).value_or(peer);
   }
   VARVE_CO_ASSIGN_OR_RETURN(
       const Buffer response,

@@ -21,7 +21,7 @@ struct AdminClientOptions {
   Duration connect_timeout = 5s;
   // A request that runs has no time limit, but moves to another node if its own is silent this
   // long.
-  Duration silence_timeout = 2s;
+  Duration response_timeout = 2s;
 };
 
 // Calls the admin API on whichever node answers first, and fails over to another node. Calls may

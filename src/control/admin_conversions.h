@@ -1,7 +1,7 @@
 #pragma once
 
 #include "control/admin.pb.h"
-#include "disk/disk_admin.h"
+#include "disk/operations/disk_admin.h"
 
 // Converts between the messages of the admin API and the types of the disk layer.
 namespace varve {

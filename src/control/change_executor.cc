@@ -4,7 +4,7 @@
 #include "control/admin_conversions.h"
 #include "control/grants.h"
 #include "control/node_lifecycle.h"
-#include "disk/catalog.h"
+#include "disk/catalog/catalog.h"
 #include "runtime/combinators.h"
 
 namespace varve {

@@ -3,7 +3,7 @@
 #include "control/control_methods.h"
 #include "control/grants.h"
 #include "control/usage_estimate.h"
-#include "store/store_controller.h"
+#include "store/placement/store_controller.h"
 
 namespace varve {
 namespace {
@@ -99,12 +99,12 @@ Task<Result<admin::QueryResponse>> ControlPlane::handle_query(admin::Query query
       co_return co_await history_reader_.read_timeline_buckets(query.read_timeline());
     default:
       admin::QueryResponse response;
-      VARVE_CO_RETURN_IF_ERROR(co_await answer_unpaged_query(query, response));
+      VARVE_CO_RETURN_IF_ERROR(co_await handle_unpaged_query(query, response));
       co_return response;
   }
 }
 
-Task<Status> ControlPlane::answer_unpaged_query(const admin::Query& query,
+Task<Status> ControlPlane::handle_unpaged_query(const admin::Query& query,
                                                 admin::QueryResponse& response) {
   switch (query.query_case()) {
     case admin::Query::kGetStatus:

@@ -42,7 +42,7 @@ class ControlPlane {
   void register_handlers(RpcServer& server);
   Task<Result<BufferChain>> handle_change(RpcRequest request);
   Task<Result<admin::QueryResponse>> handle_query(admin::Query query);
-  Task<Status> answer_unpaged_query(const admin::Query& query, admin::QueryResponse& response);
+  Task<Status> handle_unpaged_query(const admin::Query& query, admin::QueryResponse& response);
   Task<Status> collect_garbage(admin::QueryResponse& response);
   Task<Status> scrub_cluster(admin::ScrubSummary& summary);
 

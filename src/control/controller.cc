@@ -7,9 +7,9 @@
 #include "control/grants.h"
 #include "control/node_lifecycle.h"
 #include "control/usage_estimate.h"
-#include "disk/catalog_index.h"
+#include "disk/catalog/catalog_index.h"
 #include "runtime/combinators.h"
-#include "store/store_controller.h"
+#include "store/placement/store_controller.h"
 
 namespace varve {
 namespace {

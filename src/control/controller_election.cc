@@ -18,7 +18,8 @@ Task<> ControllerElection::run_for_election() {
     const Result<Record> holder =
         co_await get_versioned<admin::ControllerRecord>(context_.meta, controller_key);
     holder_id_ = NodeId{holder.ok() ? holder->value.node_id() : 0};
-    if (holder_id_ != NodeId{} && holder_id_ != context_.node_id) co_await wait_for_silence();
+    if (holder_id_ != NodeId{} && holder_id_ != context_.node_id)
+      co_await wait_until_unresponsive();
     if (!holder.ok() || !co_await callbacks_.is_eligible()) {
       co_await sleep_for(options_.check_interval);
       continue;
@@ -34,7 +35,7 @@ Task<> ControllerElection::run_for_election() {
   }
 }
 
-Task<> ControllerElection::wait_for_silence() {
+Task<> ControllerElection::wait_until_unresponsive() {
   MonotonicTime confirmation_time = context_.runtime.get_monotonic_time();
   while (context_.runtime.get_monotonic_time() - confirmation_time < options_.controller_timeout) {
     co_await sleep_for(options_.check_interval);

@@ -37,7 +37,7 @@ class ControllerElection {
  private:
   using Record = Versioned<admin::ControllerRecord>;
 
-  Task<> wait_for_silence();
+  Task<> wait_until_unresponsive();
   Task<> serve_as_leader(Revision revision);
 
   NodeContext context_;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "disk/disk_admin.h"
+#include "disk/operations/disk_admin.h"
 #include "runtime/cross_thread.h"
 
 namespace varve {

@@ -2,7 +2,7 @@
 
 #include "control/admin_conversions.h"
 #include "control/node_lifecycle.h"
-#include "disk/catalog_index.h"
+#include "disk/catalog/catalog_index.h"
 #include "history/history_queries.h"
 #include "history/history_statistics.h"
 

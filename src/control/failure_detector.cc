@@ -18,15 +18,15 @@ Task<FailureDetector::Responses> FailureDetector::ping_all_nodes() {
   }
   const std::vector<bool> results = co_await wait_for_all(std::move(pings));
   auto result = results.begin();
-  for (auto& [id, has_answered] : responses) has_answered = *result++;
+  for (auto& [id, has_responded] : responses) has_responded = *result++;
   co_return responses;
 }
 
 bool FailureDetector::is_majority(const Responses& responses) const {
   int balance = 0;
-  for (const auto& [id, has_answered] : responses) {
+  for (const auto& [id, has_responded] : responses) {
     const NodeRecord* node = context_.membership.find_node(id);
-    if (has_answered) {
+    if (has_responded) {
       ++balance;
     } else if (node != nullptr && node->state() != NODE_STATE_LOST) {
       --balance;
@@ -39,15 +39,17 @@ Task<bool> FailureDetector::can_reach_majority() {
   co_return is_majority(co_await ping_all_nodes());
 }
 
-NodeState FailureDetector::decide_state(NodeState recorded_state, Duration silence) const {
-  if (silence == Duration::zero()) return NODE_STATE_UP;
-  if (silence >= options_.lost_after) return NODE_STATE_LOST;
-  if (silence >= options_.down_after && recorded_state == NODE_STATE_UP) return NODE_STATE_DOWN;
+NodeState FailureDetector::decide_state(NodeState recorded_state,
+                                        Duration unresponsive_duration) const {
+  if (unresponsive_duration == Duration::zero()) return NODE_STATE_UP;
+  if (unresponsive_duration >= options_.lost_after) return NODE_STATE_LOST;
+  if (unresponsive_duration >= options_.down_after && recorded_state == NODE_STATE_UP)
+    return NODE_STATE_DOWN;
   return recorded_state;
 }
 
 Task<> FailureDetector::detect_failures() {
-  std::map<NodeId, Duration> silences;
+  std::map<NodeId, Duration> unresponsive_durations;
   while (true) {
     const MonotonicTime start_time = context_.runtime.get_monotonic_time();
     co_await sleep_for(options_.ping_interval);
@@ -56,14 +58,15 @@ Task<> FailureDetector::detect_failures() {
     const Duration round_duration = std::min(context_.runtime.get_monotonic_time() - start_time,
                                              options_.ping_interval + options_.ping_timeout);
     // Without this, a controller that is cut off from the nodes would declare all of them lost.
-    const bool counts_silence =
+    const bool counts_unresponsiveness =
         is_majority(responses) || !is_rule_enforced("control.count_silence_with_majority");
-    for (const auto& [id, has_answered] : responses) {
-      if (!has_answered && !counts_silence) continue;
-      silences[id] = has_answered ? Duration::zero() : silences[id] + round_duration;
+    for (const auto& [id, has_responded] : responses) {
+      if (!has_responded && !counts_unresponsiveness) continue;
+      unresponsive_durations[id] =
+          has_responded ? Duration::zero() : unresponsive_durations[id] + round_duration;
       const NodeRecord* node = context_.membership.find_node(id);
       if (node == nullptr || node->is_removed()) continue;
-      const NodeState state = decide_state(node->state(), silences[id]);
+      const NodeState state = decide_state(node->state(), unresponsive_durations[id]);
       if (state == node->state()) continue;
       const Status status = co_await set_node_state(context_.meta, id, state);
       spdlog::info("event=node_state node_id={} state={} result=\"{}\"", id, NodeState_Name(state),

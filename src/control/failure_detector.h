@@ -32,7 +32,7 @@ class FailureDetector {
 
   Task<Responses> ping_all_nodes();
   bool is_majority(const Responses& responses) const;
-  NodeState decide_state(NodeState recorded_state, Duration silence) const;
+  NodeState decide_state(NodeState recorded_state, Duration unresponsive_duration) const;
 
   NodeContext context_;
   FailureDetectorOptions options_;

@@ -1,7 +1,7 @@
 #include "control/grants.h"
 
 #include "base/parse.h"
-#include "disk/catalog.h"
+#include "disk/catalog/catalog.h"
 
 namespace varve {
 namespace {

@@ -2,10 +2,10 @@
 
 #include "control/admin.pb.h"
 #include "control/control_methods.h"
-#include "disk/catalog.h"
+#include "disk/catalog/catalog.h"
 #include "log/stream_redundancy.h"
 #include "runtime/combinators.h"
-#include "store/store_controller.h"
+#include "store/placement/store_controller.h"
 
 namespace varve {
 namespace {

@@ -6,7 +6,7 @@
 #include "control/status.pb.h"
 #include "meta/node_context.h"
 #include "runtime/task_group.h"
-#include "store/store_status.h"
+#include "store/placement/store_status.h"
 
 namespace varve {
 

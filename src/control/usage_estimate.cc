@@ -1,7 +1,7 @@
 #include "control/usage_estimate.h"
 
-#include "disk/catalog.h"
-#include "disk/stream_table.h"
+#include "disk/catalog/catalog.h"
+#include "disk/catalog/stream_table.h"
 #include "history/history_queries.h"
 #include "history/history_statistics.h"
 #include "log/stream_record.h"

@@ -1,1 +1,1 @@
-varve_add_layer(disk varve_history varve_log)
+varve_add_layer(disk varve_exports varve_history varve_log)

@@ -2,11 +2,11 @@
 
 #include "base/parse.h"
 #include "base/safety_rule.h"
-#include "disk/disk_attachment.h"
-#include "disk/owner_operations.h"
+#include "disk/fold/unfolded_marking.h"
+#include "disk/io/disk_attachment.h"
+#include "disk/io/snapshot_attachment.h"
+#include "disk/operations/owner_operations.h"
 #include "disk/retry.h"
-#include "disk/snapshot_attachment.h"
-#include "disk/unfolded_marking.h"
 #include "history/history_queries.h"
 #include "meta/gc_epoch.h"
 
@@ -82,7 +82,7 @@ Task<Result<DiskServer::NamedVersion>> DiskServer::find_export(std::string expor
 }
 
 Task<Result<AttachResult>> DiskServer::attach(AttachRequest request) {
-  LocateRequest locate_request{request.resumed_disk_id, request.owner_silence};
+  LocateRequest locate_request{request.resumed_disk_id, request.owner_unresponsive_duration};
   locate_request.is_resumption = request.resumed_attachment_id != AttachmentId{};
   if (!locate_request.is_resumption) {
     VARVE_CO_ASSIGN_OR_RETURN(NamedVersion version, co_await find_export(request.export_name));
@@ -200,7 +200,7 @@ Task<Result<PinnedVersion>> DiskServer::pin_version(DiskRecord record, DiskPoint
   });
 }
 
-ProbeResponse DiskServer::answer_probe(const ProbeRequest& request) {
+ProbeResponse DiskServer::handle_probe(const ProbeRequest& request) {
   ProbeResponse response;
   const std::shared_ptr<OwnedStream> stream = streams_.find_stream();
   if (stream == nullptr || stream->get_id() != StreamId{request.stream_id()}) return response;
@@ -247,12 +247,12 @@ Task<Status> DiskServer::fold_and_maintain(MaintenanceRequest request) {
                                                                    request.live_image_ids().end());
   // A gradual fold adds seconds to the cycle, which matters for the garbage of a short retention.
   constexpr Duration min_gradual_retention = 15min;
-  auto pace = StreamFolder::Pace::gradual;
+  auto pace = FoldPipeline::Pace::gradual;
   for (const auto& [disk_id, disk] : stream->get_state().disks) {
     disk->live_image_ids = live_image_ids;
-    if (disk->get_retention() < min_gradual_retention) pace = StreamFolder::Pace::immediate;
+    if (disk->get_retention() < min_gradual_retention) pace = FoldPipeline::Pace::immediate;
   }
-  co_return co_await stream->get_folder().wait_for_fold(
+  co_return co_await stream->get_fold_pipeline().wait_for_fold(
       context_.get_deadline(context_.options.operation_timeout), pace);
 }
 

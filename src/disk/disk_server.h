@@ -1,8 +1,8 @@
 #pragma once
 
-#include "disk/disk_locator.h"
-#include "disk/disk_point.h"
-#include "disk/head_pins.h"
+#include "disk/catalog/disk_point.h"
+#include "disk/catalog/head_pins.h"
+#include "disk/ownership/disk_locator.h"
 
 namespace varve {
 
@@ -45,7 +45,7 @@ class DiskServer final : public ExportProvider {
   Task<Result<PinnedVersion>> pin_version(DiskRecord record, DiskPoint point);
 
   // The receiving side of owner_protocol.h.
-  ProbeResponse answer_probe(const ProbeRequest& request);
+  ProbeResponse handle_probe(const ProbeRequest& request);
   Task<Result<std::variant<OwnerResponse, LocalOwner>>> serve_owner_request(OwnerRequest request);
   Task<Status> mark_stream(MarkRequest request);
   Task<Status> fold_and_maintain(MaintenanceRequest request);

@@ -60,7 +60,7 @@ Task<Result<ProbeResponse>> DiskService::handle_probe(ProbeRequest request) {
   if (request.thread_index() >= servers_.size()) co_return ProbeResponse();
   co_return co_await run_on_server(request.thread_index(),
                                    [request](DiskServer& server) -> Task<ProbeResponse> {
-                                     co_return server.answer_probe(request);
+                                     co_return server.handle_probe(request);
                                    });
 }
 

@@ -1,10 +1,10 @@
 #pragma once
 
-#include "disk/disk_admin.h"
-#include "disk/export_provider.h"
-#include "disk/owner_protocol.h"
+#include "disk/operations/disk_admin.h"
+#include "disk/ownership/owner_protocol.h"
 #include "disk/server_context.h"
 #include "disk/server_status.h"
+#include "exports/export_provider.h"
 #include "rpc/rpc_server.h"
 
 namespace varve {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "disk/stream_table.h"
-#include "disk/thread_assignment.h"
+#include "disk/catalog/stream_table.h"
+#include "disk/ownership/thread_assignment.h"
 #include "history/disk_history.h"
 #include "log/stream_writer.h"
 

@@ -81,7 +81,7 @@ void GcCoordinator::record_result(const Status& result, Duration duration) {
   summary.duration = duration;
   last_successful_cycle_number_ = started_cycle_count_;
   get_counter("varve_gc_condemned_bytes_total", "Bytes of the copies that sweeps found unreachable")
-      .Increment(static_cast<double>(summary.condemned_bytes));
+      .Increment(static_cast<double>(summary.deleted_bytes));
   get_gauge("varve_gc_last_duration_seconds", "Duration of the last successful cycle")
       .Set(std::chrono::duration<double>(duration).count());
   get_gauge("varve_gc_last_success_timestamp_seconds", "End of the last successful cycle")
@@ -89,8 +89,8 @@ void GcCoordinator::record_result(const Status& result, Duration duration) {
                .count());
   spdlog::info(
       "gc cycle ended gc_epoch={} roots={} marks={} condemned_bytes={} duration_ms={} warnings={}",
-      summary.epoch, summary.root_count, summary.mark_count, summary.condemned_bytes,
-      duration / 1ms, fmt::join(summary.warnings, "; "));
+      summary.epoch, summary.root_count, summary.mark_count, summary.deleted_bytes, duration / 1ms,
+      fmt::join(summary.warnings, "; "));
 }
 
 Task<Result<GcSummary>> GcCoordinator::run_cycle() {

@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "disk/disk_roots.h"
+#include "disk/catalog/disk_roots.h"
 #include "gc/gc_schedule.h"
 #include "gc/gc_status.h"
 #include "meta/node_context.h"

@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "disk/disk_roots.h"
+#include "disk/catalog/disk_roots.h"
 #include "gc/gc_client.h"
 #include "gc/gc_status.h"
 #include "meta/node_context.h"
@@ -14,10 +14,10 @@ namespace varve {
 // Returns the store address of every store node that is not lost.
 std::map<NodeId, std::string> list_store_addresses(const Membership& membership);
 
-// The marking and sweeping of one epoch. Every node subscribes first. The first half of the shares
-// then walks the heads, and the second half the distinct base layers that the first has found.
-// Invariant: the second half starts only when the first has finished, so a node that has all end
-// markers has all marks. Thread: one event loop.
+// The marking and sweeping of one epoch. Every node subscribes first. The first half of the mark
+// tasks then walks the heads, and the second half the distinct base layers that the first has
+// found. Invariant: the second half starts only when the first has finished, so a node that has all
+// end markers has all marks. Thread: one event loop.
 class GcCycle {
  public:
   // Reports into summary, whose epoch is set.
@@ -27,16 +27,16 @@ class GcCycle {
   Task<Status> sweep_nodes();
 
  private:
-  struct Share {
-    GcShareRequest request;
+  struct MarkTask {
+    GcMarkTaskRequest request;
     size_t attempt_count = 0;
   };
 
   Task<Status> subscribe_node(std::string address);
-  std::deque<Share> create_shares(uint32_t first_index) const;
-  Task<Status> run_shares(std::deque<Share> shares);
+  std::deque<MarkTask> create_mark_tasks(uint32_t first_index) const;
+  Task<Status> run_mark_tasks(std::deque<MarkTask> mark_tasks);
   Task<Status> run_worker(std::string address);
-  Task<Status> run_share(std::string address, GcShareRequest request);
+  Task<Status> run_mark_task(std::string address, GcMarkTaskRequest request);
   Task<Status> sweep_node(std::string address);
   // Awaits step(address) for all nodes at once, and turns errors into warnings. kAborted, which
   // means that a newer epoch has begun, is returned instead.
@@ -50,11 +50,11 @@ class GcCycle {
   std::vector<std::string> worker_addresses_;
   std::set<std::string> base_layers_;
 
-  std::deque<Share> queued_shares_;
-  size_t running_share_count_ = 0;
-  Status last_share_error_;
+  std::deque<MarkTask> queued_mark_tasks_;
+  size_t running_mark_task_count_ = 0;
+  Status last_mark_task_error_;
   bool has_failed_ = false;
-  Condition has_share_ended_;
+  Condition has_mark_task_ended_;
 };
 
 }  // namespace varve

@@ -22,7 +22,7 @@ struct GcOptions {
   // probe its objects and commit before the next.
   Duration min_epoch_interval = 3s;
   Duration request_timeout = 5s;
-  // Of a request to a node, a share of the roots, and a cycle that a newer epoch has ended.
+  // Of a request to a node, a mark task, and a cycle that a newer epoch has ended.
   size_t max_attempt_count = 3;
   Duration retry_delay = 200ms;
   // A node answers a request for a long job after this long; it is below request_timeout.
@@ -30,7 +30,7 @@ struct GcOptions {
   // A node stops a walk for which no coordinator has asked in this long.
   Duration abandon_timeout = 30s;
 
-  size_t shares_per_worker = 4;
+  size_t mark_tasks_per_worker = 4;
   size_t marks_per_batch = 4096;
   // Of one worker: the first while its event loop is otherwise idle, the second while it is busy.
   uint64_t idle_marks_per_second = 4'000'000;

@@ -16,7 +16,7 @@ void register_method(RpcServer& server, Method method, GcService& service,
   server.register_message_handler<Request>(method, std::bind_front(handler, &service));
 }
 
-Status validate_subscriptions(const GcShareRequest& request) {
+Status validate_subscriptions(const GcMarkTaskRequest& request) {
   for (const GcSubscription& subscription : request.subscriptions()) {
     for (const PartitionIndex partition : subscription.partitions()) {
       if (partition < partition_count) continue;
@@ -48,14 +48,14 @@ GcService::GcService(RpcClient& rpc, RpcServer& server, ObjectStore& cluster_sto
       store_node_(store_node),
       local_store_(store_node.get_local_store()),
       options_(options),
-      share_job_(options.poll_duration, options.abandon_timeout),
+      mark_task_job_(options.poll_duration, options.abandon_timeout),
       // Reclaiming space is useful without a coordinator too.
       sweep_job_(options.poll_duration, 24h) {
   register_method(server, gc_get_usage_method, *this, &GcService::get_usage);
   register_method(server, gc_subscribe_method, *this, &GcService::subscribe_to_marks);
-  register_method(server, gc_walk_share_method, *this, &GcService::poll_share);
+  register_method(server, gc_walk_mark_task_method, *this, &GcService::poll_mark_task);
   register_method(server, gc_add_marks_method, *this, &GcService::add_marks);
-  register_method(server, gc_finish_share_method, *this, &GcService::finish_share);
+  register_method(server, gc_finish_mark_task_method, *this, &GcService::finish_mark_task);
   register_method(server, gc_sweep_method, *this, &GcService::poll_sweep);
 }
 
@@ -73,7 +73,7 @@ Task<Result<GcSubscription>> GcService::subscribe_to_marks(GcSubscribeRequest re
   if (subscribed_epoch_ == epoch) co_return subscription_;
   // These include the partitions of misplaced and stand-in copies. No other partition is swept.
   const std::vector<PartitionIndex> partitions = store_node_.get_held_partitions();
-  VARVE_CO_RETURN_IF_ERROR(local_store_.begin_cycle(epoch, partitions, request.share_count()));
+  VARVE_CO_RETURN_IF_ERROR(local_store_.begin_cycle(epoch, partitions, request.mark_task_count()));
   subscribed_epoch_ = epoch;
   subscription_.mutable_partitions()->Assign(partitions.begin(), partitions.end());
   co_return subscription_;
@@ -86,9 +86,9 @@ Task<Result<GcEmpty>> GcService::add_marks(GcMarkBatch batch) {
   co_return GcEmpty();
 }
 
-Task<Result<GcEmpty>> GcService::finish_share(GcEndMarker marker) {
+Task<Result<GcEmpty>> GcService::finish_mark_task(GcEndMarker marker) {
   VARVE_CO_RETURN_IF_ERROR(
-      local_store_.finish_share(GcEpoch{marker.epoch()}, marker.share_index()));
+      local_store_.finish_mark_task(GcEpoch{marker.epoch()}, marker.mark_task_index()));
   co_return GcEmpty();
 }
 
@@ -98,11 +98,11 @@ Status GcService::validate_epoch(GcEpoch epoch) {
                     local_store_.get_epoch());
 }
 
-Task<Result<GcShareResponse>> GcService::poll_share(GcShareRequest request) {
+Task<Result<GcMarkTaskResponse>> GcService::poll_mark_task(GcMarkTaskRequest request) {
   VARVE_CO_RETURN_IF_ERROR(validate_epoch(GcEpoch{request.epoch()}));
   VARVE_CO_RETURN_IF_ERROR(validate_subscriptions(request));
-  const std::pair<uint64_t, uint64_t> job_id(request.epoch(), request.share_index());
-  co_return co_await share_job_.poll(job_id, walk_share(std::move(request)));
+  const std::pair<uint64_t, uint64_t> job_id(request.epoch(), request.mark_task_index());
+  co_return co_await mark_task_job_.poll(job_id, walk_mark_task(std::move(request)));
 }
 
 Task<Result<GcSweepResponse>> GcService::poll_sweep(GcSweepRequest request) {
@@ -111,8 +111,8 @@ Task<Result<GcSweepResponse>> GcService::poll_sweep(GcSweepRequest request) {
   co_return co_await sweep_job_.poll({request.epoch(), 0}, sweep_and_compact(epoch));
 }
 
-// Each attempt at a share has its own walker, so a failed one leaves no visit behind.
-Task<Result<GcShareResponse>> GcService::walk_share(GcShareRequest request) {
+// Each attempt at a mark task has its own walker, so a failed one leaves no visit behind.
+Task<Result<GcMarkTaskResponse>> GcService::walk_mark_task(GcMarkTaskRequest request) {
   MarkSender sender(rpc_, options_, request);
   ObjectWalker walker(cluster_store_, sender);
   for (const std::string& encoded_hash : request.object_hashes()) {
@@ -125,7 +125,7 @@ Task<Result<GcShareResponse>> GcService::walk_share(GcShareRequest request) {
   VARVE_CO_RETURN_IF_ERROR(co_await for_each_concurrently(
       request.layers_size(), max_concurrent_walks,
       [&](size_t index) { return walk_encoded_layer(walker, request.layers(index)); }));
-  GcShareResponse response = co_await sender.finish();
+  GcMarkTaskResponse response = co_await sender.finish();
   for (const PageTree& layer : walker.get_base_layers()) {
     ByteWriter writer;
     write_page_tree(writer, layer);
@@ -141,8 +141,8 @@ Task<Result<GcSweepResponse>> GcService::sweep_and_compact(GcEpoch epoch) {
   const Result<SweepResult> sweep = co_await local_store_.sweep(epoch);
   if (sweep.ok()) {
     response.set_retained_count(sweep->retained_count);
-    response.set_condemned_count(sweep->condemned_count);
-    response.set_condemned_bytes(sweep->condemned_bytes);
+    response.set_deleted_count(sweep->deleted_count);
+    response.set_deleted_bytes(sweep->deleted_bytes);
   } else {
     response.set_sweep_error(fmt::format("{}", sweep.status()));
   }

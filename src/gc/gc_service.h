@@ -5,11 +5,11 @@
 #include "gc/polled_job.h"
 #include "rpc/rpc_client.h"
 #include "rpc/rpc_server.h"
-#include "store/store_node.h"
+#include "store/server/store_node.h"
 
 namespace varve {
 
-// A store node's part in garbage collection: it walks the shares of the roots that a coordinator
+// A store node's part in garbage collection: it walks the mark tasks that a coordinator
 // assigns, passes marks to its LocalStore, and sweeps and compacts that. It keeps nothing durable.
 // Thread: the event loop of store_node, to which all arguments belong. Destroy server first.
 class GcService {
@@ -22,11 +22,11 @@ class GcService {
   Task<Result<GcUsage>> get_usage(GcEmpty request);
   Task<Result<GcSubscription>> subscribe_to_marks(GcSubscribeRequest request);
   Task<Result<GcEmpty>> add_marks(GcMarkBatch batch);
-  Task<Result<GcEmpty>> finish_share(GcEndMarker marker);
-  Task<Result<GcShareResponse>> poll_share(GcShareRequest request);
+  Task<Result<GcEmpty>> finish_mark_task(GcEndMarker marker);
+  Task<Result<GcMarkTaskResponse>> poll_mark_task(GcMarkTaskRequest request);
   Task<Result<GcSweepResponse>> poll_sweep(GcSweepRequest request);
 
-  Task<Result<GcShareResponse>> walk_share(GcShareRequest request);
+  Task<Result<GcMarkTaskResponse>> walk_mark_task(GcMarkTaskRequest request);
   Task<Result<GcSweepResponse>> sweep_and_compact(GcEpoch epoch);
   Status validate_epoch(GcEpoch epoch);
 
@@ -38,7 +38,7 @@ class GcService {
   // A repeated request gets the partitions that the LocalStore subscribed to, not the current ones.
   std::optional<GcEpoch> subscribed_epoch_;
   GcSubscription subscription_;
-  PolledJob<GcShareResponse> share_job_;
+  PolledJob<GcMarkTaskResponse> mark_task_job_;
   PolledJob<GcSweepResponse> sweep_job_;
 };
 

@@ -18,12 +18,12 @@ struct GcSummary {
   Duration duration{};
   uint64_t root_count = 0;
   uint64_t mark_count = 0;
-  uint32_t share_count = 0;
-  uint32_t finished_share_count = 0;
+  uint32_t mark_task_count = 0;
+  uint32_t finished_mark_task_count = 0;
   uint32_t swept_node_count = 0;
   uint64_t retained_object_count = 0;
-  uint64_t condemned_object_count = 0;
-  uint64_t condemned_bytes = 0;
+  uint64_t deleted_object_count = 0;
+  uint64_t deleted_bytes = 0;
   uint64_t reclaimed_bytes = 0;  // By compaction.
   // One line for each node that kept its garbage, and for a failed expiry.
   std::vector<std::string> warnings;

@@ -5,7 +5,7 @@
 
 namespace varve {
 
-MarkSender::MarkSender(RpcClient& rpc, const GcOptions& options, const GcShareRequest& request)
+MarkSender::MarkSender(RpcClient& rpc, const GcOptions& options, const GcMarkTaskRequest& request)
     : rpc_(rpc), options_(options), request_(request), subscriber_indexes_(partition_count) {
   for (const GcSubscription& subscription : request.subscriptions()) {
     for (const PartitionIndex partition : subscription.partitions()) {
@@ -74,20 +74,20 @@ Task<Status> MarkSender::send_end_marker(Subscriber& subscriber) {
   if (subscriber.has_failed) co_return Status();
   GcEndMarker marker;
   marker.set_epoch(request_.epoch());
-  marker.set_share_index(request_.share_index());
+  marker.set_mark_task_index(request_.mark_task_index());
   const Result<GcEmpty> response = co_await call_gc_service<GcEmpty>(
-      rpc_, options_, subscriber.address, gc_finish_share_method, std::move(marker));
+      rpc_, options_, subscriber.address, gc_finish_mark_task_method, std::move(marker));
   subscriber.has_failed = !response.ok();
   co_return Status();
 }
 
-Task<GcShareResponse> MarkSender::finish() {
+Task<GcMarkTaskResponse> MarkSender::finish() {
   co_await send_batches(1);
   std::vector<Task<Status>> sends;
   sends.reserve(subscribers_.size());
   for (Subscriber& subscriber : subscribers_) sends.push_back(send_end_marker(subscriber));
   co_await wait_for_all(std::move(sends));
-  GcShareResponse response;
+  GcMarkTaskResponse response;
   response.set_mark_count(mark_count_);
   for (const Subscriber& subscriber : subscribers_) {
     if (subscriber.has_failed) response.add_failed_addresses(subscriber.address);

@@ -6,18 +6,18 @@
 
 namespace varve {
 
-// Sends the marks of one share to every node that subscribed to their partition, at a rate that
+// Sends the marks of one mark task to every node that subscribed to their partition, at a rate that
 // yields to the other work of the event loop. Invariant: a subscriber receives the end marker only
 // after it has acknowledged every mark. Thread: one event loop; flush_if_full calls may overlap.
 class MarkSender : public MarkSink {
  public:
   // request and options outlive the sender. Precondition: the subscribed partitions are valid.
-  MarkSender(RpcClient& rpc, const GcOptions& options, const GcShareRequest& request);
+  MarkSender(RpcClient& rpc, const GcOptions& options, const GcMarkTaskRequest& request);
 
   void add_mark(const Hash& hash) override;
   Task<Status> flush_if_full() override;
   // Sends the remaining marks and the end markers, after all flush_if_full calls have returned.
-  Task<GcShareResponse> finish();
+  Task<GcMarkTaskResponse> finish();
 
  private:
   struct Subscriber {
@@ -34,7 +34,7 @@ class MarkSender : public MarkSink {
 
   RpcClient& rpc_;
   const GcOptions& options_;
-  const GcShareRequest& request_;
+  const GcMarkTaskRequest& request_;
   std::vector<Subscriber> subscribers_;
   std::vector<absl::InlinedVector<uint32_t, 4>> subscriber_indexes_;  // By partition.
   bool has_full_batch_ = false;

@@ -11,7 +11,7 @@ namespace {
 constexpr size_t max_scanned_extent_count = 16384;
 constexpr size_t batch_weight = 64;
 // get_hashes_at yields between groups of this many addresses.
-constexpr size_t max_addresses_per_turn = 256;
+constexpr size_t max_addresses_per_iteration = 256;
 
 void append_run(std::vector<BlockRun>& runs, uint64_t block_count, bool is_zero) {
   if (block_count == 0) return;
@@ -49,8 +49,8 @@ Task<Result<std::vector<Hash>>> BlockMap::get_hashes_at(
   std::vector<Hash> hashes;
   hashes.reserve(block_addresses.size());
   for (std::span<const uint64_t> remaining = block_addresses; !remaining.empty();) {
-    if (!hashes.empty()) co_await Scheduler::get_current().wait_for_next_turn();
-    const size_t count = std::min(remaining.size(), max_addresses_per_turn);
+    if (!hashes.empty()) co_await Scheduler::get_current().wait_for_next_iteration();
+    const size_t count = std::min(remaining.size(), max_addresses_per_iteration);
     BlockLookup lookup(context, stack, count, /*is_sequential=*/false);
     for (const uint64_t address : remaining.first(count)) lookup.add_block(address);
     VARVE_CO_ASSIGN_OR_RETURN(const std::vector<Hash> group, co_await lookup.run());

@@ -4,7 +4,7 @@
 #include "history/disk_head.h"
 #include "history/layer_merge.h"
 #include "meta/cluster_clock.h"
-#include "store/object_writer.h"
+#include "store/client/object_writer.h"
 
 namespace varve {
 

@@ -2,7 +2,7 @@
 
 #include "history/disk_head.h"
 #include "history/history_context.h"
-#include "store/object_writer.h"
+#include "store/client/object_writer.h"
 
 // Maintains the history index of a head. An interval expires when its last entry is older than the
 // retention of its first, and all earlier intervals have expired. The next interval's checkpoint is

@@ -4,7 +4,7 @@ namespace varve {
 
 namespace {
 // Look-ups do not queue behind background work in the TimeSlicer, so they slice by this count.
-constexpr size_t max_parsed_pages_per_turn = 32;
+constexpr size_t max_parsed_pages_per_iteration = 32;
 }  // namespace
 
 Result<std::shared_ptr<const Page>> HistoryContext::parse_and_cache(const PageRequest& request,
@@ -34,8 +34,8 @@ Task<Result<PageList>> HistoryContext::load_pages(std::vector<PageRequest> reque
     if (pages[index] != nullptr) continue;
     VARVE_CO_ASSIGN_OR_RETURN(pages[index],
                               parse_and_cache(requests[index], objects[parsed_count]));
-    if (++parsed_count % max_parsed_pages_per_turn == 0) {
-      co_await Scheduler::get_current().wait_for_next_turn();
+    if (++parsed_count % max_parsed_pages_per_iteration == 0) {
+      co_await Scheduler::get_current().wait_for_next_iteration();
     }
   }
   co_return pages;

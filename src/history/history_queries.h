@@ -2,7 +2,7 @@
 
 #include "history/block_map.h"
 #include "history/disk_head.h"
-#include "store/object_writer.h"
+#include "store/client/object_writer.h"
 
 // Read-only questions about a head. A point outside its window is kOutOfRange, with the valid
 // range in the message. The cost of each is independent of the length of the history.

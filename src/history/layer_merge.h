@@ -2,7 +2,7 @@
 
 #include "history/history_context.h"
 #include "history/merge_policy.h"
-#include "store/object_writer.h"
+#include "store/client/object_writer.h"
 
 namespace varve {
 

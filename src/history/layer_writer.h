@@ -4,7 +4,7 @@
 
 #include "history/history_context.h"
 #include "history/map_stack.h"
-#include "store/object_writer.h"
+#include "store/client/object_writer.h"
 
 namespace varve {
 

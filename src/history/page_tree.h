@@ -2,7 +2,7 @@
 
 #include "history/history_context.h"
 #include "history/tree_page.h"
-#include "store/object_writer.h"
+#include "store/client/object_writer.h"
 
 // Searches and updates of a PageTree. An update shares the unchanged pages with the old tree.
 namespace varve {

@@ -21,12 +21,12 @@ using BatchSize = uint32_t;
 
 void BatchCompressor::record_network_delay(Duration delay) {
   // The bound keeps a few stalls from turning compression on.
-  usual_network_delay_ +=
-      (std::min(delay, 2 * min_network_delay_) - usual_network_delay_) / delay_smoothing_divisor;
+  smoothed_network_delay_ +=
+      (std::min(delay, 2 * min_network_delay_) - smoothed_network_delay_) / delay_smoothing_divisor;
 }
 
 std::optional<Buffer> BatchCompressor::try_compress(const BufferChain& batch) {
-  if (usual_network_delay_ < min_network_delay_) return std::nullopt;
+  if (smoothed_network_delay_ < min_network_delay_) return std::nullopt;
   const size_t batch_size = get_total_size(batch);
   if (batch_size > std::min(max_batch_size_, max_payload_size)) return std::nullopt;
   if (skipped_batch_count_ > 0) {

@@ -27,7 +27,7 @@ class BatchCompressor {
  private:
   Duration min_network_delay_;
   uint64_t max_batch_size_;
-  Duration usual_network_delay_{};
+  Duration smoothed_network_delay_{};
   size_t skipped_batch_count_ = 0;  // Yet to be skipped, after an incompressible batch.
 };
 

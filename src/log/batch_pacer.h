@@ -21,15 +21,16 @@ class BatchPacer {
   void record_read(MonotonicTime now) { read_time_ = now; }
   void record_send(size_t entry_count, MonotonicTime now) {
     const Duration delay = std::min(now - oldest_unsent_time_, max_delay_);
-    usual_delay_ += (delay - usual_delay_) / smoothing_divisor;
+    smoothed_delay_ += (delay - smoothed_delay_) / smoothing_divisor;
     // Nothing joined this entry, so a burst has ended and the next entry should not wait again.
     if (unsent_count_ == 1)
-      usual_outstanding_count_ = std::min<double>(usual_outstanding_count_, outstanding_count_);
+      smoothed_outstanding_count_ =
+          std::min<double>(smoothed_outstanding_count_, outstanding_count_);
     unsent_count_ -= entry_count;
   }
   void record_acknowledgement(size_t entry_count) {
-    usual_outstanding_count_ +=
-        (static_cast<double>(outstanding_count_) - usual_outstanding_count_) / smoothing_divisor;
+    smoothed_outstanding_count_ +=
+        (static_cast<double>(outstanding_count_) - smoothed_outstanding_count_) / smoothing_divisor;
     outstanding_count_ -= entry_count;
   }
 
@@ -47,7 +48,7 @@ class BatchPacer {
   Duration get_input_delay(Duration usual_latency, MonotonicTime now) const {
     if (now < read_time_ + read_duration) return {};
     if (unsent_count_ == 0 || unsent_count_ + min_coalesced_count > get_target_count()) return {};
-    return std::min({usual_delay_ / 2, usual_latency / 3, max_input_delay});
+    return std::min({smoothed_delay_ / 2, usual_latency / 3, max_input_delay});
   }
 
  private:
@@ -60,15 +61,15 @@ class BatchPacer {
 
   // With more than two efficient batches outstanding, it is better to overlap their stages.
   size_t get_target_count() const {
-    if (usual_outstanding_count_ > 2 * efficient_entry_count) return efficient_entry_count;
-    return static_cast<size_t>(usual_outstanding_count_ * 9 / 10);
+    if (smoothed_outstanding_count_ > 2 * efficient_entry_count) return efficient_entry_count;
+    return static_cast<size_t>(smoothed_outstanding_count_ * 9 / 10);
   }
 
   Duration max_delay_;
   size_t unsent_count_ = 0;
   size_t outstanding_count_ = 0;  // Appended, and not yet durable.
-  double usual_outstanding_count_ = 0;
-  Duration usual_delay_{};  // Of a batch's oldest entry.
+  double smoothed_outstanding_count_ = 0;
+  Duration smoothed_delay_{};  // Of a batch's oldest entry.
   MonotonicTime oldest_unsent_time_;
   MonotonicTime read_time_;
 };

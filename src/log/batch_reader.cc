@@ -76,7 +76,7 @@ Task<ReadEntriesResponse> BatchReader::read_entries(std::shared_ptr<IndexedStrea
       entries.append(to_string_view(get_object_bytes(entry)));
     });
     if (runtime.should_yield()) {
-      co_await runtime.wait_for_next_turn();
+      co_await runtime.wait_for_next_iteration();
       batch = stream->batches.upper_bound(batch_number);
     } else {
       ++batch;

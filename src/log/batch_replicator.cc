@@ -61,9 +61,9 @@ void BatchReplicator::switch_segment(const SegmentRecord& segment) {
   has_work_.notify_all();
 }
 
-void BatchReplicator::request_urgent_fold() {
-  urgent_through_ = durable_through_;
-  if (is_fold_urgent()) has_progress_.notify_all();
+void BatchReplicator::request_high_priority_fold() {
+  high_priority_through_ = durable_through_;
+  if (is_fold_high_priority()) has_progress_.notify_all();
 }
 
 void BatchReplicator::mark_fenced() {
@@ -84,11 +84,11 @@ Duration BatchReplicator::get_stall_duration() const {
 Task<> BatchReplicator::run_sender() {
   while (true) {
     co_await has_work_.wait_until(std::min(get_admission_time(), get_next_hedge_time()));
-    co_await context_.runtime.wait_for_end_of_turn();
+    co_await context_.runtime.wait_for_end_of_iteration();
     if (is_fenced_) co_return;
     const MonotonicTime now = context_.runtime.get_monotonic_time();
     admit_batches(now);
-    mark_late_members(now);
+    mark_timed_out_members(now);
     send_missing_copies(now);
     if (std::exchange(has_new_entries_, false))
       context_.runtime.defer_events_until(now + pacer_.get_input_delay(usual_latency_, now));
@@ -115,7 +115,7 @@ void BatchReplicator::admit_batches(MonotonicTime now) {
   }
 }
 
-void BatchReplicator::mark_late_members(MonotonicTime now) {
+void BatchReplicator::mark_timed_out_members(MonotonicTime now) {
   for (const InFlightBatch& batch : window_) {
     for (size_t member_index = 0; member_index < members_.size(); ++member_index) {
       const MonotonicTime hedge_time = get_hedge_time(batch, member_index);
@@ -177,7 +177,7 @@ Task<> BatchReplicator::send_copy(size_t member_index, BatchNumber batch_number,
   const Result<Buffer> response = co_await send_batch(member_index, get_batch());
   has_member_without_compression_ |= absl::IsUnimplemented(response.status());
   // The sender must be waiting again in order to see a failure that was immediate.
-  if (!response.ok()) co_await context_.runtime.wait_for_next_turn();
+  if (!response.ok()) co_await context_.runtime.wait_for_next_iteration();
   --members_[member_index].pending_append_count;
   const bool is_accepted = handle_response(member_index, response, now);
   if (is_accepted) members_[member_index].suspect_since.reset();
@@ -216,9 +216,9 @@ Task<> BatchReplicator::run_heartbeats() {
   const Duration retry_delay = std::min(2 * options_.min_hedge_delay, interval / 2);
   while (!is_fenced_) {
     const MonotonicTime now = context_.runtime.get_monotonic_time();
-    const Duration late_delay = std::max(interval, hedge_latency_multiple * usual_latency_);
+    const Duration hedge_timeout = std::max(interval, hedge_latency_multiple * usual_latency_);
     for (size_t member_index = 0; member_index < members_.size(); ++member_index) {
-      if (now - members_[member_index].heartbeat_send_time.value_or(now) >= late_delay) {
+      if (now - members_[member_index].heartbeat_send_time.value_or(now) >= hedge_timeout) {
         mark_suspect(member_index, now);
       }
     }
@@ -298,7 +298,7 @@ bool BatchReplicator::handle_response(size_t member_index, const Result<Buffer>&
   }
   if (outcome == AppendOutcome::accepted) return true;
   if (outcome == AppendOutcome::sealed) mark_fenced();
-  if (outcome == AppendOutcome::full) request_urgent_fold();
+  if (outcome == AppendOutcome::full) request_high_priority_fold();
   if (outcome == AppendOutcome::restarted) {
     member.has_restarted = true;
     has_failure_.notify_all();

@@ -28,8 +28,8 @@ class BatchReplicator {
   void switch_segment(const SegmentRecord& segment);
   // folded_through is committed in etcd.
   void set_fold_point(BatchNumber folded_through) { folded_through_ = folded_through; }
-  // Makes a fold urgent until it covers the batches that are durable now.
-  void request_urgent_fold();
+  // Makes a fold high-priority until it covers the batches that are durable now.
+  void request_high_priority_fold();
   void mark_fenced();
 
   BatchNumber get_durable_batch_number() const { return durable_through_; }
@@ -38,7 +38,7 @@ class BatchReplicator {
   bool is_fenced() const { return is_fenced_; }
   Duration get_usual_latency() const { return usual_latency_; }
   Duration get_stall_duration() const;
-  bool is_fold_urgent() const { return folded_through_ < urgent_through_; }
+  bool is_fold_high_priority() const { return folded_through_ < high_priority_through_; }
   const SegmentMembers& get_members() const { return members_; }
   Waiter wait_for_progress() { return has_progress_.wait(); }
   // Resumes early when a member has restarted or the write quorum is lost.
@@ -66,7 +66,7 @@ class BatchReplicator {
   // Returns when the oldest unsent batch leaves, or MonotonicTime::max() if it cannot leave yet.
   MonotonicTime get_admission_time() const;
   void admit_batches(MonotonicTime now);
-  void mark_late_members(MonotonicTime now);
+  void mark_timed_out_members(MonotonicTime now);
   void send_missing_copies(MonotonicTime now);
   // Returns when the copy is late, or MonotonicTime::max() if it cannot become late yet.
   MonotonicTime get_hedge_time(const InFlightBatch& batch, size_t member_index);
@@ -104,7 +104,7 @@ class BatchReplicator {
   uint64_t in_flight_bytes_ = 0;
   BatchNumber durable_through_{};
   BatchNumber folded_through_{};
-  BatchNumber urgent_through_{};
+  BatchNumber high_priority_through_{};
   bool is_fenced_ = false;
   MonotonicTime lease_expiry_time_ = MonotonicTime::min();
   MonotonicTime renewal_time_;   // In any segment.

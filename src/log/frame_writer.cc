@@ -78,7 +78,7 @@ Task<> FrameWriter::run_commit_loop() {
       co_await release_idle_files();
       continue;
     }
-    co_await runtime_.wait_for_end_of_turn();
+    co_await runtime_.wait_for_end_of_iteration();
     commit_start_time_ = runtime_.get_monotonic_time();
     co_await commit_frame(queue_.front());
     queue_.pop_front();

@@ -6,13 +6,13 @@
 namespace varve {
 namespace {
 
-constexpr size_t dropped_batches_per_turn = 512;
+constexpr size_t dropped_batches_per_iteration = 512;
 
 }  // namespace
 
 LogIndex::LogIndex(NodeContext context, Duration maintenance_interval)
     : context_(context),
-      silence_timeout_(maintenance_interval),
+      response_timeout_(maintenance_interval),
       // The previous process may have renewed a lease just before this one started.
       forgotten_renewal_time_(is_rule_enforced("log.restart_counts_as_renewal")
                                   ? context.runtime.get_monotonic_time()
@@ -58,11 +58,11 @@ void LogIndex::advance_fold_point(IndexedStream& stream, BatchNumber folded_thro
   is_fold_point_advanced_.notify_all();
 }
 
-Task<> LogIndex::refresh_silent_streams() {
+Task<> LogIndex::refresh_unresponsive_streams() {
   forget_empty_streams();
   std::vector<std::vector<StreamId>> groups;
   for (const auto& [id, stream] : streams_) {
-    if (stream->is_deleted || !is_silent(*stream)) continue;
+    if (stream->is_deleted || !is_unresponsive(*stream)) continue;
     if (groups.empty() || groups.back().size() == max_transaction_operation_count - 1) {
       groups.emplace_back();
     }
@@ -95,7 +95,7 @@ Task<> LogIndex::refresh_streams(std::vector<StreamId> ids) {
 Task<> LogIndex::drop_folded_batches() {
   while (true) {
     while (!has_folded_batches_) co_await is_fold_point_advanced_.wait();
-    size_t remaining_count = dropped_batches_per_turn;
+    size_t remaining_count = dropped_batches_per_iteration;
     for (const auto& [id, stream] : streams_) {
       while (remaining_count > 0 && !stream->batches.empty() &&
              stream->batches.begin()->first <= stream->folded_through) {
@@ -104,18 +104,19 @@ Task<> LogIndex::drop_folded_batches() {
       }
     }
     has_folded_batches_ = remaining_count == 0;
-    if (has_folded_batches_) co_await context_.runtime.wait_for_next_turn();
+    if (has_folded_batches_) co_await context_.runtime.wait_for_next_iteration();
   }
 }
 
-bool LogIndex::is_silent(const IndexedStream& stream) const {
-  return context_.runtime.get_monotonic_time() - stream.renewal_time >= silence_timeout_;
+bool LogIndex::is_unresponsive(const IndexedStream& stream) const {
+  return context_.runtime.get_monotonic_time() - stream.renewal_time >= response_timeout_;
 }
 
 void LogIndex::forget_empty_streams() {
   std::erase_if(streams_, [this](const auto& element) {
     const auto& [id, stream] = element;
-    if (stream.use_count() > 1 || !stream->batches.empty() || !is_silent(*stream)) return false;
+    if (stream.use_count() > 1 || !stream->batches.empty() || !is_unresponsive(*stream))
+      return false;
     if (stream->is_sealed) forgotten_sealed_streams_.insert(id);
     forgotten_renewal_time_ = std::max(forgotten_renewal_time_, stream->renewal_time);
     return true;

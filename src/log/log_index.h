@@ -37,7 +37,7 @@ class LogIndex {
   // folded_through is committed in etcd.
   void advance_fold_point(IndexedStream& stream, BatchNumber folded_through);
   // Learns from etcd about the folds and deletions that no writer has reported.
-  Task<> refresh_silent_streams();
+  Task<> refresh_unresponsive_streams();
 
   uint64_t get_index_bytes() const { return index_bytes_; }
   uint64_t get_batch_bytes() const { return batch_bytes_; }
@@ -45,11 +45,11 @@ class LogIndex {
  private:
   Task<> refresh_streams(std::vector<StreamId> ids);
   Task<> drop_folded_batches();
-  bool is_silent(const IndexedStream& stream) const;
+  bool is_unresponsive(const IndexedStream& stream) const;
   void forget_empty_streams();
 
   NodeContext context_;
-  const Duration silence_timeout_;
+  const Duration response_timeout_;
   std::map<StreamId, std::shared_ptr<IndexedStream>> streams_;
   absl::flat_hash_set<StreamId> forgotten_sealed_streams_;
   // The renewal_time of a stream that is not in streams_.

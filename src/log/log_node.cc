@@ -106,7 +106,7 @@ Task<> LogNode::run_stream_refresher() {
     co_await sleep_for(options_.maintenance_interval);
     file_bytes.Set(frames_->get_file_bytes());
     batch_bytes.Set(streams_.get_batch_bytes());
-    co_await streams_.refresh_silent_streams();
+    co_await streams_.refresh_unresponsive_streams();
   }
 }
 

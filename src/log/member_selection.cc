@@ -36,7 +36,7 @@ Task<> probe_nodes(NodeContext context, std::span<const NodeId> nodes, const Str
                    ProbeResults& results) {
   const StartCounts& live_nodes = results.live_nodes;
   // If appends are waiting for this segment, paused nodes must not delay it for long.
-  const bool is_urgent = live_nodes.size() < write_quorum;
+  const bool is_high_priority = live_nodes.size() < write_quorum;
   Condition is_probe_finished;
   TaskGroup probes;
   for (const NodeId node_id : nodes) {
@@ -45,7 +45,7 @@ Task<> probe_nodes(NodeContext context, std::span<const NodeId> nodes, const Str
                             is_probe_finished));
   }
   while (!probes.empty()) {
-    if (!is_urgent || live_nodes.size() < write_quorum) {
+    if (!is_high_priority || live_nodes.size() < write_quorum) {
       co_await is_probe_finished.wait();
     } else if (!co_await is_probe_finished.wait_for(2 * options.min_hedge_delay)) {
       break;

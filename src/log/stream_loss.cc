@@ -49,21 +49,21 @@ Task<Result<std::optional<StreamLoss>>> survey_holders(NodeContext context, Stre
                                                        Duration timeout,
                                                        Versioned<StreamRecord> record) {
   std::set<uint64_t> batch_numbers;
-  Status silence;
+  Status unresponsive_duration;
   for (const NodeId node_id : list_distinct_nodes(list_batch_holders(record.value))) {
     if (is_node_removed(context.membership, node_id)) continue;
     const Status status = co_await add_stored_batches(context, node_id, id, timeout, batch_numbers);
     if (status.ok()) continue;
-    silence.Update(make_error(StatusCode::kUnavailable,
-                              "node {} may hold writes of stream_id={}; start it or remove it: {}",
-                              node_id, id, status));
+    unresponsive_duration.Update(make_error(
+        StatusCode::kUnavailable,
+        "node {} may hold writes of stream_id={}; start it or remove it: {}", node_id, id, status));
   }
   uint64_t last_batch = record.value.folded_through();
   while (batch_numbers.contains(last_batch + 1)) ++last_batch;
   if (record.value.is_recovered() && last_batch >= record.value.last_batch()) {
     co_return std::nullopt;
   }
-  VARVE_CO_RETURN_IF_ERROR(silence);
+  VARVE_CO_RETURN_IF_ERROR(unresponsive_duration);
   co_return StreamLoss{std::move(record), BatchNumber{last_batch}};
 }
 

@@ -131,7 +131,7 @@ Task<Result<std::vector<RecoveredEntry>>> RecoveredStream::read_entries(DiskId d
 
 Task<> RecoveredStream::serve_entry_requests() {
   while (!entry_requests_.empty()) {
-    co_await context_.runtime.wait_for_end_of_turn();
+    co_await context_.runtime.wait_for_end_of_iteration();
     const auto requests = std::exchange(entry_requests_, {});
     ReadEntriesRequest request;
     request.set_first_batch(get_value(folded_through_) + 1);
@@ -141,7 +141,7 @@ Task<> RecoveredStream::serve_entry_requests() {
     absl::flat_hash_map<DiskId, std::vector<RecoveredEntry>> disk_entries;
     for (size_t index = 0; entries.ok() && index < entries->size(); ++index) {
       if (index % entries_per_slice == 0 && context_.runtime.should_yield()) {
-        co_await context_.runtime.wait_for_next_turn();
+        co_await context_.runtime.wait_for_next_iteration();
       }
       const IndexedEntry& entry = (*entries)[index];
       disk_entries[entry.record.disk_id].push_back(decode_indexed_entry(entry));

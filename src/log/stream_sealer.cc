@@ -30,7 +30,7 @@ class StreamSealer {
     const MonotonicTime lease_expiry_time = get_lease_expiry_time(record_.value, replies_);
     // Further replies can show copies that then need not be made.
     const MonotonicTime deadline = context_.runtime.get_monotonic_time() + options_.min_hedge_delay;
-    while (!seals_.empty() && co_await has_evidence_.wait_until(deadline)) {
+    while (!seals_.empty() && co_await has_observations_.wait_until(deadline)) {
     }
     const StreamTail tail = find_stream_tail(record_.value, replies_);
     // A successor serves these batches, so they must survive two losses like acknowledged ones.
@@ -92,14 +92,14 @@ class StreamSealer {
     const std::vector<NodeId> nodes = list_distinct_nodes(members);
     for (const NodeId node_id : nodes) seals_.spawn(seal_on_node(node_id));
     bool has_requested_marks = false;
-    while (!has_enough_evidence()) {
+    while (!has_enough_observations()) {
       if (!has_requested_marks && are_open_segments_sealed()) {
         has_requested_marks = true;
         loss_mark_read_.spawn(read_loss_marks(nodes));
       } else if (seals_.empty() && loss_mark_read_.empty()) {
         co_return describe_missing_nodes(members);
       } else {
-        co_await has_evidence_.wait();
+        co_await has_observations_.wait();
       }
     }
     co_return Status();
@@ -111,19 +111,19 @@ class StreamSealer {
     });
   }
 
-  bool has_enough_evidence() const {
+  bool has_enough_observations() const {
     return std::ranges::all_of(open_segments_, [&](const SegmentRecord& segment) {
       return can_prove_absence(segment, replies_, loss_marks_);
     });
   }
 
   Status describe_missing_nodes(std::span<const SegmentMember> members) const {
-    std::set<NodeId> silent_nodes;
+    std::set<NodeId> unresponsive_nodes;
     std::set<NodeId> damaged_nodes;
     for (const SegmentMember& member : members) {
       const auto reply = replies_.find(NodeId{member.node_id()});
       if (reply == replies_.end()) {
-        silent_nodes.insert(NodeId{member.node_id()});
+        unresponsive_nodes.insert(NodeId{member.node_id()});
       } else if (reply->second.response.lost_through_start_count() >= member.start_count()) {
         damaged_nodes.insert(reply->first);
       }
@@ -131,7 +131,7 @@ class StreamSealer {
     return make_error(StatusCode::kUnavailable,
                       "recovery of stream_id={} waits for log nodes [{}]; log nodes [{}] have lost "
                       "their data",
-                      id_, fmt::join(silent_nodes, ", "), fmt::join(damaged_nodes, ", "));
+                      id_, fmt::join(unresponsive_nodes, ", "), fmt::join(damaged_nodes, ", "));
   }
 
   Task<> seal_on_node(NodeId node_id) {
@@ -140,7 +140,7 @@ class StreamSealer {
     if (response.ok()) {
       replies_[node_id] = {*std::move(response), context_.runtime.get_monotonic_time()};
     }
-    has_evidence_.notify_all();
+    has_observations_.notify_all();
   }
 
   // A silent node can return from NODE_STATE_LOST, so a cached record is not enough.
@@ -158,7 +158,7 @@ class StreamSealer {
                                       ? UINT64_MAX
                                       : log_node->value.lost_through_start_count();
     }
-    has_evidence_.notify_all();
+    has_observations_.notify_all();
   }
 
   // Nodes that have replied come first, and members that have not come last.
@@ -246,7 +246,7 @@ class StreamSealer {
   SealReplies replies_;
   LossMarks loss_marks_;
   std::map<NodeId, uint64_t> extra_holders_;  // With their start counts.
-  Condition has_evidence_;
+  Condition has_observations_;
   TaskGroup seals_;
   TaskGroup loss_mark_read_;
 };

@@ -129,7 +129,7 @@ Task<> StreamWriter::run_rolls() {
     const bool has_failed_member = members.size() < replicator_->get_members().size();
     const bool is_forced = context_.runtime.should_inject_fault("log.roll_without_cause");
     if (!has_failed_member && !can_improve_segment() && !is_forced) continue;
-    if (has_failed_member) replicator_->request_urgent_fold();
+    if (has_failed_member) replicator_->request_high_priority_fold();
     members = co_await select_members(context_, thread_index_, std::move(members), options_);
     const bool is_unchanged = members.size() == replicator_->get_members().size() &&
                               includes_all_members(members, get_current_segment());
@@ -168,7 +168,7 @@ Task<Status> StreamWriter::roll_segment(std::vector<SegmentMember> members) {
   };
   VARVE_CO_RETURN_IF_ERROR((co_await update_record({}, add_segment)).status());
   replicator_->switch_segment(get_current_segment());
-  if (loses_member) replicator_->request_urgent_fold();
+  if (loses_member) replicator_->request_high_priority_fold();
   spdlog::info("stream rolled: stream_id={} members={}", id_, list_distinct_nodes(members));
   const auto close_old_segment = [last_batch = get_durable_batch_number()](StreamRecord& record) {
     close_segments(record, record.segments_size() - 1, last_batch);

@@ -22,8 +22,8 @@ class StreamWriter {
 
   StreamId get_id() const { return id_; }
 
-  // Copies the entry into the open batch, which leaves at the end of the turn if the pipeline has
-  // room. It never refuses: the caller bounds the unfolded bytes.
+  // Copies the entry into the open batch, which leaves at the end of the loop iteration if the
+  // pipeline has room. It never refuses: the caller bounds the unfolded bytes.
   AppendedEntry append(const EntryHeader& header, ByteSpan payload) {
     return replicator_->append(header, payload);
   }
@@ -40,9 +40,9 @@ class StreamWriter {
   Duration get_usual_latency() const { return replicator_->get_usual_latency(); }
   Duration get_stall_duration() const { return replicator_->get_stall_duration(); }
   // True if unfolded entries are in a segment that has lost a member; a fold restores redundancy.
-  bool is_fold_urgent() const { return replicator_->is_fold_urgent(); }
+  bool is_fold_high_priority() const { return replicator_->is_fold_high_priority(); }
   // Resumes after the durable batch number advances, the lease is renewed, the stream is fenced,
-  // or a fold becomes urgent.
+  // or a fold becomes high-priority.
   Waiter wait_for_progress() { return replicator_->wait_for_progress(); }
 
   // Applies transaction (at most 127 comparisons) atomically with a write of the stream's record,

@@ -60,7 +60,7 @@ Task<CommitResult> CommitBatcher::commit(Transaction transaction) {
 
 Task<> CommitBatcher::commit_queued_requests() {
   while (!queue_.empty()) {
-    co_await Scheduler::get_current().wait_for_end_of_turn();
+    co_await Scheduler::get_current().wait_for_end_of_iteration();
     Transaction merged;
     const Requests batch = take_batch(merged);
     if (!batch.empty())

@@ -58,7 +58,7 @@ Task<Result<std::vector<KeyValue>>> EtcdStore::get_in_batch(GetQueue& queue,
 Task<> EtcdStore::send_batch(GetQueue& queue, std::shared_ptr<GetBatch> batch) {
   Runtime& runtime = Runtime::get_current();
   const MonotonicTime start_time = runtime.get_monotonic_time();
-  co_await runtime.wait_for_end_of_turn();
+  co_await runtime.wait_for_end_of_iteration();
   const Semaphore::Permit slot = co_await queue.slot.acquire();
   // A get that joined after this point could miss a write that completed before it began.
   if (queue.open_batch == batch) queue.open_batch = nullptr;

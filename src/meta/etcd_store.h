@@ -6,8 +6,8 @@
 
 namespace varve {
 
-// The production MetaStore. Gets that are issued in one turn of the loop, or while an earlier
-// request is in flight, share one request. Thread: owned by one event loop.
+// The production MetaStore. Gets that are issued in one loop iteration of the loop, or while an
+// earlier request is in flight, share one request. Thread: owned by one event loop.
 class EtcdStore final : public MetaStore {
  public:
   // client must outlive this store.

@@ -66,7 +66,7 @@ bool PrefixWatcher::apply_changes(const ChangeList& list) {
 }
 
 Task<> PrefixWatcher::follow_changes() {
-  co_await Scheduler::get_current().wait_for_end_of_turn();
+  co_await Scheduler::get_current().wait_for_end_of_iteration();
   while (true) {
     if (!(co_await refresh()).ok()) {
       co_await sleep_for(retry_delay);

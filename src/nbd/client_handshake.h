@@ -5,7 +5,7 @@
 #include <variant>
 #include <vector>
 
-#include "disk/attachment.h"
+#include "exports/attachment.h"
 #include "nbd/nbd_connection.h"
 #include "nbd/wire_format.h"
 #include "runtime/runtime.h"

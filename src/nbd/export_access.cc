@@ -56,7 +56,7 @@ Task<Result<std::vector<std::string>>> ExportAccess::list_exports() const {
   if (peer_.role != PeerRole::client) co_return names;
   std::vector<std::string> granted_names;
   for (std::string& name : names) {
-    if (thread_.runtime.should_yield()) co_await thread_.runtime.wait_for_next_turn();
+    if (thread_.runtime.should_yield()) co_await thread_.runtime.wait_for_next_iteration();
     const Status status = co_await authorize_name(name);
     if (absl::IsUnavailable(status)) co_return status;
     if (status.ok()) granted_names.push_back(std::move(name));

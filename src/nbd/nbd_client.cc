@@ -81,7 +81,7 @@ Task<> NbdClient::run_connection() {
     for (auto& [cookie, request] : std::exchange(pending_requests_, {})) request.handler(status_);
     if (pending_requests_.empty()) co_await is_closed_.wait();
     // A handler that resubmits must not keep the loop from polling for I/O.
-    co_await Scheduler::get_current().wait_for_next_turn();
+    co_await Scheduler::get_current().wait_for_next_iteration();
   }
 }
 

@@ -27,7 +27,7 @@ struct NbdReply {
 };
 
 // A pipelined connection to one export of any NBD server. Requests leave in the order submitted,
-// those of one turn in one send; the caller bounds their number. Errors:
+// those of one loop iteration in one send; the caller bounds their number. Errors:
 //   kUnavailable        the connection failed, and the outcome of the request is unknown
 //   kPermissionDenied   EPERM
 //   kResourceExhausted  ENOSPC

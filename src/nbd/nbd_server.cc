@@ -29,7 +29,7 @@ AttachRequest make_attach_request(const ExportChoice& choice) {
           .is_resumable = choice.has_extension_flag(nbd_attach_flag_numbered),
           .resumed_disk_id = DiskId{extension.resumed_disk_id.value()},
           .resumed_attachment_id = AttachmentId{extension.resumed_attachment_id.value()},
-          .owner_silence = extension.owner_silence_ms.value() * 1ms};
+          .owner_unresponsive_duration = extension.owner_unresponsive_duration_ms.value() * 1ms};
 }
 
 prometheus::Gauge& get_connection_gauge(const std::string& mode) {
@@ -130,7 +130,7 @@ class NbdServer::Worker {
                          choice.export_name, options_.attach_timeout / 1ms, last_error);
   }
 
-  // Updates request.owner_silence for the next attempt.
+  // Updates request.owner_unresponsive_duration for the next attempt.
   Task<Result<Route>> find_route(ServerHandshake& handshake, AttachRequest& request) {
     const ExportAccess access(thread_, handshake.get_peer());
     VARVE_CO_RETURN_IF_ERROR(co_await access.authorize_request(request));
@@ -146,7 +146,7 @@ class NbdServer::Worker {
       co_return Redirect{address};
     }
     Result<Route> route = co_await connect_to_owner(address, choice);
-    request.owner_silence = monitor_.get_silence(address);
+    request.owner_unresponsive_duration = monitor_.get_unresponsive_duration(address);
     co_return route;
   }
 

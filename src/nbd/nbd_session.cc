@@ -80,7 +80,7 @@ Task<Status> NbdSession::receive_requests() {
       refuse_request(request, status);
       continue;
     }
-    if (try_answer_without_disk(request)) continue;
+    if (try_serve_without_disk(request)) continue;
 
     // The payload comes before admission, so that a stalled client holds nothing of the disk.
     std::optional<Semaphore::Permit> payload_permit;
@@ -98,7 +98,7 @@ Task<Status> NbdSession::receive_requests() {
     }
     if (status.ok() && is_write) {
       status = submit_write(request, reader.get_buffered_bytes().first(payload_size));
-    } else if (status.ok() && !try_answer_from_cache(request)) {
+    } else if (status.ok() && !try_serve_from_cache(request)) {
       const uint64_t size = get_reply_space_size(request);
       std::optional<ReplySpace> space = try_reserve_private_space(size);
       if (!space) space = co_await reserve_shared_space(size);
@@ -113,7 +113,7 @@ Task<Status> NbdSession::receive_requests() {
 }
 
 // Acknowledged writes are durable, so a flush has nothing to do; nor has an empty range.
-bool NbdSession::try_answer_without_disk(const NbdRequestHeader& request) {
+bool NbdSession::try_serve_without_disk(const NbdRequestHeader& request) {
   if (get_command(request) != NbdCommand::flush && request.length != 0) return false;
   if (get_command(request) == NbdCommand::read) {
     replies_.write_data(request.cookie, request.offset, {});
@@ -228,7 +228,7 @@ Task<Status> NbdSession::acknowledge_writes() {
 }
 
 // The reply needs no reservation, because has_too_much_output is checked before each request.
-bool NbdSession::try_answer_from_cache(const NbdRequestHeader& request) {
+bool NbdSession::try_serve_from_cache(const NbdRequestHeader& request) {
   if (get_command(request) != NbdCommand::read) return false;
   std::optional<Buffer> bytes = attachment_.try_read_cached(request.offset, request.length);
   if (!bytes) return false;
@@ -261,9 +261,9 @@ Task<> NbdSession::run_query(NbdRequestHeader request, ReplySpace space) {
     status = data.status();
     if (data.ok()) replies_.write_data(request.cookie, request.offset, *std::move(data));
   } else if (get_command(request) == NbdCommand::block_status) {
-    status = co_await answer_block_status(request);
+    status = co_await handle_block_status(request);
   } else {
-    status = co_await answer_cache(request);
+    status = co_await handle_cache(request);
   }
   if (!status.ok()) refuse_request(request, status);
   if (space.permit) {
@@ -275,7 +275,7 @@ Task<> NbdSession::run_query(NbdRequestHeader request, ReplySpace space) {
   has_finished_request_.notify_all();
 }
 
-Task<Status> NbdSession::answer_block_status(const NbdRequestHeader& request) {
+Task<Status> NbdSession::handle_block_status(const NbdRequestHeader& request) {
   VARVE_CO_ASSIGN_OR_RETURN(const std::vector<AllocationExtent> extents,
                             co_await attachment_.get_allocation(request.offset, request.length));
   const size_t max_count = (request.flags & nbd_command_flag_req_one) != 0 ? 1 : max_extent_count;
@@ -284,7 +284,7 @@ Task<Status> NbdSession::answer_block_status(const NbdRequestHeader& request) {
   co_return Status();
 }
 
-Task<Status> NbdSession::answer_cache(const NbdRequestHeader& request) {
+Task<Status> NbdSession::handle_cache(const NbdRequestHeader& request) {
   VARVE_CO_RETURN_IF_ERROR(co_await attachment_.prefetch(request.offset, request.length));
   replies_.write_success(request.cookie);
   co_return Status();

@@ -44,7 +44,7 @@ class NbdSession {
   };
 
   Task<Status> receive_requests();
-  bool try_answer_without_disk(const NbdRequestHeader& request);
+  bool try_serve_without_disk(const NbdRequestHeader& request);
   // Takes the buffered payload and permit, if the write is to bypass the log.
   bool try_store_payload(const NbdRequestHeader& request, std::optional<Semaphore::Permit>& permit);
   bool has_too_many_requests() const;
@@ -58,12 +58,12 @@ class NbdSession {
   Task<Status> submit_stored_writes();
   Task<Status> acknowledge_writes();
 
-  bool try_answer_from_cache(const NbdRequestHeader& request);
+  bool try_serve_from_cache(const NbdRequestHeader& request);
   std::optional<ReplySpace> try_reserve_private_space(uint64_t size) const;
   Task<ReplySpace> reserve_shared_space(uint64_t size);
   Task<> run_query(NbdRequestHeader request, ReplySpace space);
-  Task<Status> answer_block_status(const NbdRequestHeader& request);
-  Task<Status> answer_cache(const NbdRequestHeader& request);
+  Task<Status> handle_block_status(const NbdRequestHeader& request);
+  Task<Status> handle_cache(const NbdRequestHeader& request);
 
   NbdConnection& connection_;
   const ExportChoice choice_;

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "disk/export_provider.h"
+#include "exports/export_provider.h"
 #include "rpc/tls.h"
 #include "runtime/runtime.h"
 

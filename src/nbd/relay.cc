@@ -37,7 +37,7 @@ Task<Status> Relay::copy_stream(NbdConnection& source, NbdConnection& destinatio
 bool Relay::is_idle() const {
   const Duration quiet_time = monitor_.get_runtime().get_monotonic_time() - last_reply_time_;
   return !is_reply_expected() && quiet_time > 2 * monitor_.get_options().stall_timeout &&
-         monitor_.get_silence(owner_.address) == Duration::zero();
+         monitor_.get_unresponsive_duration(owner_.address) == Duration::zero();
 }
 
 // Without parsing, the relay cannot know that no request is outstanding. It therefore watches
@@ -56,15 +56,17 @@ Task<Status> Relay::wait_until_owner_replaced() {
       continue;
     }
     const Duration stall = runtime.get_monotonic_time() - std::max(idle_end_time, last_reply_time_);
-    if (const auto silence = schedule.poll_owner(owner_.address, stall, is_reply_expected())) {
-      VARVE_CO_RETURN_IF_ERROR(co_await check_owner(*silence));
+    if (const auto unresponsive_duration =
+            schedule.poll_owner(owner_.address, stall, is_reply_expected())) {
+      VARVE_CO_RETURN_IF_ERROR(co_await check_owner(*unresponsive_duration));
     }
   }
 }
 
-Task<Status> Relay::check_owner(Duration owner_silence) {
-  const Result<AttachResult> result = co_await provider_.attach(
-      {.export_name = owner_.info.canonical_name, .owner_silence = owner_silence});
+Task<Status> Relay::check_owner(Duration owner_unresponsive_duration) {
+  const Result<AttachResult> result =
+      co_await provider_.attach({.export_name = owner_.info.canonical_name,
+                                 .owner_unresponsive_duration = owner_unresponsive_duration});
   if (!result.ok()) co_return absl::IsUnavailable(result.status()) ? Status() : result.status();
   const auto* remote_owner = std::get_if<RemoteOwner>(&*result);
   if (remote_owner != nullptr && remote_owner->nbd_address == owner_.address) co_return Status();

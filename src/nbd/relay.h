@@ -1,6 +1,6 @@
 #pragma once
 
-#include "disk/export_provider.h"
+#include "exports/export_provider.h"
 #include "nbd/server_monitor.h"
 
 namespace varve {
@@ -26,7 +26,7 @@ class Relay {
   bool is_idle() const;
   Task<Status> wait_until_owner_replaced();
   // Returns an error if the disk is gone or has another owner. It may start a takeover.
-  Task<Status> check_owner(Duration owner_silence);
+  Task<Status> check_owner(Duration owner_unresponsive_duration);
 
   NbdConnection& client_;
   OpenedExport& owner_;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "disk/attachment.h"
+#include "exports/attachment.h"
 #include "nbd/wire_format.h"
 #include "runtime/socket_writer.h"
 

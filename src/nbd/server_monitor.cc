@@ -30,7 +30,7 @@ bool ServerMonitor::try_spend_ping_budget(MonotonicTime now) {
 void ServerMonitor::record_reply(const std::string& address) {
   Server& server = servers_[address];
   server.last_reply_time = runtime_.get_monotonic_time();
-  server.first_unanswered_time.reset();
+  server.first_pending_time.reset();
 }
 
 bool ServerMonitor::has_recent_reply(const std::string& address, Duration period) const {
@@ -45,30 +45,30 @@ void ServerMonitor::request_ping(const std::string& address) {
   if (has_recent_reply(address, options_.ping_interval)) return;
   if (server.is_ping_pending) {
     // A reply may have overtaken the pending ping, and then the silence starts anew.
-    if (!server.first_unanswered_time) server.first_unanswered_time = now;
+    if (!server.first_pending_time) server.first_pending_time = now;
     return;
   }
   if (server.last_ping_time && now - *server.last_ping_time < options_.ping_interval) return;
-  if (!server.first_unanswered_time && !try_spend_ping_budget(now)) return;
-  if (!server.first_unanswered_time || !has_recent_ping(server)) server.first_unanswered_time = now;
+  if (!server.first_pending_time && !try_spend_ping_budget(now)) return;
+  if (!server.first_pending_time || !has_recent_ping(server)) server.first_pending_time = now;
   server.last_ping_time = now;
   server.is_ping_pending = true;
   tasks_.spawn(run_ping(address, server));
 }
 
-Duration ServerMonitor::get_silence(const std::string& address) const {
+Duration ServerMonitor::get_unresponsive_duration(const std::string& address) const {
   const auto entry = servers_.find(address);
   if (entry == servers_.end()) return {};
   const Server& server = entry->second;
-  if (!server.first_unanswered_time || !has_recent_ping(server)) return {};
-  return runtime_.get_monotonic_time() - *server.first_unanswered_time;
+  if (!server.first_pending_time || !has_recent_ping(server)) return {};
+  return runtime_.get_monotonic_time() - *server.first_pending_time;
 }
 
 Task<> ServerMonitor::run_ping(std::string address, Server& server) {
   const Status status =
       co_await run_with_timeout(options_.ping_timeout, exchange_ping(std::move(address), server));
   if (status.ok()) {
-    server.first_unanswered_time.reset();
+    server.first_pending_time.reset();
   } else {
     server.connection.reset();
   }
@@ -95,20 +95,22 @@ std::optional<Duration> OwnerCheckSchedule::poll_owner(const std::string& addres
     return std::nullopt;
   }
 
-  const Duration ping_silence = monitor_.get_silence(address);
-  const bool is_silent = ping_silence >= options.stall_timeout / 2;
-  if (!is_silent && !is_reply_expected) return std::nullopt;
+  const Duration ping_unresponsive_duration = monitor_.get_unresponsive_duration(address);
+  const bool is_unresponsive = ping_unresponsive_duration >= options.stall_timeout / 2;
+  if (!is_unresponsive && !is_reply_expected) return std::nullopt;
   const MonotonicTime now = monitor_.get_runtime().get_monotonic_time();
   const Duration elapsed_time = last_check_time_ ? now - *last_check_time_ : Duration::max();
-  if (elapsed_time < (is_silent ? 2 * options.ping_interval : check_interval_)) return std::nullopt;
+  if (elapsed_time < (is_unresponsive ? 2 * options.ping_interval : check_interval_))
+    return std::nullopt;
 
   last_check_time_ = now;
   const bool is_new_stall = elapsed_time > 2 * options.max_check_interval;
-  check_interval_ = is_new_stall || is_silent
+  check_interval_ = is_new_stall || is_unresponsive
                         ? options.stall_timeout
                         : std::min(2 * check_interval_, options.max_check_interval);
   // The first ping left one interval after the stall began.
-  return is_silent ? std::min(stall, ping_silence + options.ping_interval) : Duration::zero();
+  return is_unresponsive ? std::min(stall, ping_unresponsive_duration + options.ping_interval)
+                         : Duration::zero();
 }
 
 }  // namespace varve

@@ -22,7 +22,7 @@ class ServerMonitor {
   // Starts a ping, unless one is pending, or one started or a reply arrived within ping_interval.
   void request_ping(const std::string& address);
   // For how long the recent pings of address have gone unanswered.
-  Duration get_silence(const std::string& address) const;
+  Duration get_unresponsive_duration(const std::string& address) const;
 
   // Awaits task, a Task of a Result that talks to address. Returns kUnavailable instead once the
   // server has been silent for timeout.
@@ -37,7 +37,7 @@ class ServerMonitor {
       if (co_await is_done.wait_for(options_.ping_interval)) continue;
       request_ping(address);
       const Duration elapsed_time = runtime_.get_monotonic_time() - start_time;
-      if (!result && elapsed_time >= timeout && get_silence(address) >= timeout / 2) {
+      if (!result && elapsed_time >= timeout && get_unresponsive_duration(address) >= timeout / 2) {
         co_return make_error(StatusCode::kUnavailable, "address={} does not answer", address);
       }
     }
@@ -51,7 +51,7 @@ class ServerMonitor {
  private:
   struct Server {
     std::optional<ClientHandshake> connection;
-    std::optional<MonotonicTime> first_unanswered_time;
+    std::optional<MonotonicTime> first_pending_time;
     std::optional<MonotonicTime> last_ping_time;
     MonotonicTime last_reply_time = MonotonicTime::min();
     bool is_ping_pending = false;
@@ -80,7 +80,7 @@ class OwnerCheckSchedule {
   explicit OwnerCheckSchedule(ServerMonitor& monitor) : monitor_(monitor) {}
 
   // stall is the time since the connection to address last made progress. If a check is due,
-  // returns the value for AttachRequest::owner_silence.
+  // returns the value for AttachRequest::owner_unresponsive_duration.
   std::optional<Duration> poll_owner(const std::string& address, Duration stall,
                                      bool is_reply_expected);
 

@@ -144,7 +144,7 @@ struct NbdAttachOption {
   Big32 flags = 0;
   Big64 resumed_disk_id = 0;
   Big64 resumed_attachment_id = 0;
-  Big32 owner_silence_ms = 0;
+  Big32 owner_unresponsive_duration_ms = 0;
 };
 
 // The data of NbdOptionReply::varve_attachment.

@@ -106,7 +106,7 @@ Task<Status> Node::start_control_loop() {
                  control_loop_.get_rpc_client(), control_loop_.get_membership(), server,
                  options_.clock);
   server.register_message_handler<admin::HelloRequest>(
-      hello_method, [this](const admin::HelloRequest& /*request*/) { return answer_hello(); },
+      hello_method, [this](const admin::HelloRequest& /*request*/) { return handle_hello(); },
       PeerRole::admin);
   server.register_message_handler<admin::Empty>(
       node_report_method, [this](const admin::Empty& /*request*/) { return collect_report(); });
@@ -218,7 +218,7 @@ Task<Status> Node::wait_for_failure() {
   }
 }
 
-Task<Result<admin::HelloResponse>> Node::answer_hello() {
+Task<Result<admin::HelloResponse>> Node::handle_hello() {
   if (!control_plane_) {
     co_return make_error(StatusCode::kUnavailable, "node {} is {}", get_id(),
                          is_ready_ ? "not a server" : start_phase_);

@@ -6,8 +6,8 @@
 #include "log/log_node.h"
 #include "nbd/nbd_server.h"
 #include "node/node_loop.h"
-#include "store/object_cache.h"
-#include "store/store_node.h"
+#include "store/client/object_cache.h"
+#include "store/server/store_node.h"
 
 namespace varve {
 
@@ -38,7 +38,7 @@ class Node {
   void start_control_plane();
   Task<NodeContext> open_loop(NodeLoop& loop);
   Task<DiskService::Thread> open_store_client(NodeLoop& loop, NodeLoop* upload_loop);
-  Task<Result<admin::HelloResponse>> answer_hello();
+  Task<Result<admin::HelloResponse>> handle_hello();
   Task<Status> add_log_report(admin::NodeReport& report);
   Task<Status> add_server_report(admin::NodeReport& report);
   NodeId get_id() const { return NodeId{options_.record.id()}; }

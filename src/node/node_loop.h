@@ -6,7 +6,7 @@
 #include "node/node_options.h"
 #include "rpc/rpc_server.h"
 #include "runtime/cross_thread.h"
-#include "store/store_client.h"
+#include "store/client/store_client.h"
 
 namespace varve {
 

@@ -7,7 +7,7 @@
 #include "log/log_node_options.h"
 #include "meta/synchronized_clock.h"
 #include "nbd/nbd_options.h"
-#include "store/store_node_options.h"
+#include "store/server/store_node_options.h"
 
 namespace varve {
 

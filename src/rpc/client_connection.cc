@@ -57,7 +57,7 @@ Status ClientConnection::send_request(Method method, BufferChain body, PendingCa
 Task<> ClientConnection::run_connection() {
   TaskGroup io_tasks;
   io_tasks.spawn(close_after(receive_responses()));
-  io_tasks.spawn(close_after(detect_silence()));
+  io_tasks.spawn(close_after(detect_unresponsiveness()));
   while (status_.ok()) co_await is_closed_.wait();
   io_tasks.cancel_all();
   writer_.reset();
@@ -120,10 +120,10 @@ void ClientConnection::record_received_frame() {
 }
 
 // The first iteration awaits the peer's preamble; each later one awaits any frame after a ping.
-Task<Status> ClientConnection::detect_silence() {
+Task<Status> ClientConnection::detect_unresponsiveness() {
   uint64_t frame_count = 0;
   while (true) {
-    const MonotonicTime deadline = runtime_.get_monotonic_time() + options_.silence_timeout;
+    const MonotonicTime deadline = runtime_.get_monotonic_time() + options_.response_timeout;
     if (received_frame_count_ == frame_count) {
       co_await has_received_.wait_for(options_.unresponsive_timeout);
     }
@@ -137,7 +137,7 @@ Task<Status> ClientConnection::detect_silence() {
     }
     if (received_frame_count_ == frame_count) {
       co_return make_error(StatusCode::kUnavailable, "peer was silent for {} ms",
-                           options_.silence_timeout / 1ms);
+                           options_.response_timeout / 1ms);
     }
     while (!needs_probe_) co_await is_probe_requested_.wait();
     frame_count = received_frame_count_;

@@ -17,7 +17,7 @@ struct RpcClientOptions {
   // A peer that leaves a handshake or a probe unanswered for this long is reported unresponsive.
   Duration unresponsive_timeout = 100ms;
   // ... and after this long its connection is closed.
-  Duration silence_timeout = 5s;
+  Duration response_timeout = 5s;
 };
 
 // One connection of an RpcClient, from the connection attempt until it fails; it is never reopened.
@@ -61,7 +61,7 @@ class ClientConnection {
 
   Task<> run_connection();
   Task<Status> receive_responses();
-  Task<Status> detect_silence();
+  Task<Status> detect_unresponsiveness();
   Task<> close_after(Task<Status> task);
   void record_received_frame();
   void abandon_referenced_bodies();

@@ -13,7 +13,7 @@ namespace {
 constexpr Duration accept_retry_delay = 100ms;
 constexpr size_t max_error_message_size = 16 * kibibyte;
 
-Task<Result<BufferChain>> answer_ping(RpcRequest /*request*/) { co_return BufferChain(); }
+Task<Result<BufferChain>> handle_ping(RpcRequest /*request*/) { co_return BufferChain(); }
 
 void count_rejected_connection(const std::string& reason) {
   get_counter("varve_rpc_rejected_connections_total", "RPC connections that the server closed",
@@ -50,7 +50,7 @@ RpcServer::RpcServer(Runtime& runtime, const TlsContext* tls, RpcServerOptions o
       tls_(tls),
       options_(options),
       request_bytes_(options.max_total_request_bytes) {
-  register_handler(ping_method, answer_ping, PeerRole::client);
+  register_handler(ping_method, handle_ping, PeerRole::client);
 }
 
 void RpcServer::register_handler(Method method, Handler handler, PeerRole least_role) {

@@ -57,10 +57,10 @@ int TlsSocket::write_ciphertext(BIO* bio, const char* data, int size) {
 Task<Status> TlsSocket::perform_handshake() {
   Runtime& runtime = Runtime::get_current();
   while (true) {
-    // A step takes about a millisecond, and hundreds of connections can open in one turn.
+    // A step takes about a millisecond, and hundreds of connections can open in one loop iteration.
     const MonotonicTime deadline = runtime.get_monotonic_time() + max_handshake_step_delay;
     while (runtime.should_yield() && runtime.get_monotonic_time() < deadline)
-      co_await runtime.wait_for_next_turn();
+      co_await runtime.wait_for_next_iteration();
     ERR_clear_error();
     const int error = SSL_get_error(session_.get(), SSL_do_handshake(session_.get()));
     if (error != SSL_ERROR_NONE && error != SSL_ERROR_WANT_READ) break;

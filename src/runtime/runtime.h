@@ -28,13 +28,13 @@ class Runtime : public Scheduler {
   // seed, which then sometimes return true, to force a legal but rare path.
   virtual bool should_inject_fault(std::string_view /*point_name*/) { return false; }
 
-  // A long computation checks this between steps, and then awaits wait_for_next_turn.
-  bool should_yield() { return is_turn_overdue() || should_inject_fault("runtime.yield"); }
+  // A long computation checks this between steps, and then awaits wait_for_next_iteration.
+  bool should_yield() { return is_iteration_overdue() || should_inject_fault("runtime.yield"); }
 
   // Until deadline the loop polls instead of sleeping, which trades CPU time for latency.
   virtual void poll_until(MonotonicTime /*deadline*/) {}
-  // If the loop sleeps after this turn, only a timer wakes it before deadline, so that the I/O
-  // completions and posted callbacks of that time share one wake-up.
+  // If the loop sleeps after this loop iteration, only a timer wakes it before deadline, so that
+  // the I/O completions and posted callbacks of that time share one wake-up.
   virtual void defer_events_until(MonotonicTime /*deadline*/) {}
 
   // Runs callback on this loop, later, in order per calling thread.

@@ -72,19 +72,20 @@ class Scheduler {
 
   // Resumes after the tasks that are ready now, and those that they wake, have run, and before the
   // loop next submits I/O. A sender awaits this to put their messages into one batch.
-  Waiter wait_for_end_of_turn() { return Waiter(&end_of_turn_waiters_); }
+  Waiter wait_for_end_of_iteration() { return Waiter(&end_of_iteration_waiters_); }
   // Resumes after the loop has polled for I/O. A long computation awaits this between slices.
-  Waiter wait_for_next_turn() { return Waiter(&next_turn_waiters_); }
-  // True once this turn has delayed I/O long enough that a computation should wait for the next.
-  bool is_turn_overdue() { return get_monotonic_time() - turn_start_time_ > 200us; }
+  Waiter wait_for_next_iteration() { return Waiter(&next_iteration_waiters_); }
+  // True once this loop iteration has delayed I/O long enough that a computation should wait for
+  // the next.
+  bool is_iteration_overdue() { return get_monotonic_time() - iteration_start_time_ > 200us; }
 
  protected:
   // Runs expired timers and ready tasks until none is ready.
-  void run_turn();
-  // Returns when run_turn next has work: MonotonicTime::min() for now, max() for never.
-  MonotonicTime get_next_turn_time() const;
-  // Called when a Waiter becomes ready outside run_turn.
-  virtual void request_turn() {}
+  void run_iteration();
+  // Returns when run_iteration next has work: MonotonicTime::min() for now, max() for never.
+  MonotonicTime get_next_iteration_time() const;
+  // Called when a Waiter becomes ready outside run_iteration.
+  virtual void request_iteration() {}
 
  private:
   friend class Waiter;
@@ -100,11 +101,11 @@ class Scheduler {
   static inline thread_local Scheduler* current = nullptr;
 
   IntrusiveList<Waiter> ready_waiters_;
-  IntrusiveList<Waiter> end_of_turn_waiters_;
-  IntrusiveList<Waiter> next_turn_waiters_;
+  IntrusiveList<Waiter> end_of_iteration_waiters_;
+  IntrusiveList<Waiter> next_iteration_waiters_;
   TimerSet timers_;
-  MonotonicTime turn_start_time_;
-  bool is_in_turn_ = false;
+  MonotonicTime iteration_start_time_;
+  bool is_in_iteration_ = false;
 };
 
 inline Waiter sleep_until(MonotonicTime deadline) { return Waiter(nullptr, deadline); }

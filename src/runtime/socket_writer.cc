@@ -72,7 +72,7 @@ void SocketWriter::record_send(size_t size, Status status) {
 Task<> SocketWriter::send_batches(Socket& socket) {
   while (status_.ok()) {
     while (queued_size_ == 0) co_await has_output_.wait();
-    co_await Scheduler::get_current().wait_for_end_of_turn();
+    co_await Scheduler::get_current().wait_for_end_of_iteration();
     for (auto& [copied, referenced] : std::exchange(referencing_sends_, {})) {
       if (!status_.ok()) break;
       const size_t size = get_total_size(copied) + get_total_size(referenced);

@@ -5,9 +5,9 @@
 
 namespace varve {
 
-// Queues output for a Socket, and sends everything that is written in one turn of the loop, or
-// during the previous send, in one operation. Small pieces are copied together; large ones are
-// referenced. An idle writer holds no buffer. The caller bounds the queue.
+// Queues output for a Socket, and sends everything that is written in one loop iteration of the
+// loop, or during the previous send, in one operation. Small pieces are copied together; large ones
+// are referenced. An idle writer holds no buffer. The caller bounds the queue.
 //
 // A failed send shuts the Socket down, so that its reader fails too; later output is discarded.
 // Destroying the writer drops unsent output. Thread: owned by one event loop.

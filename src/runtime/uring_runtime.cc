@@ -114,21 +114,22 @@ void UringRuntime::run_until_complete(Task<> task) {
   while (!root.empty()) {
     wait_for_events();
     run_posted_callbacks();
-    run_turn();
+    run_iteration();
   }
 }
 
 void UringRuntime::wait_for_events() {
   const MonotonicTime now = get_monotonic_time();
-  const MonotonicTime turn_time = std::clamp(get_next_turn_time(), now, now + max_sleep_duration);
+  const MonotonicTime iteration_time =
+      std::clamp(get_next_iteration_time(), now, now + max_sleep_duration);
   const MonotonicTime deferral_deadline = std::exchange(deferral_deadline_, {});
-  if (now < poll_deadline_) return poll_for_events(std::min(turn_time, poll_deadline_));
+  if (now < poll_deadline_) return poll_for_events(std::min(iteration_time, poll_deadline_));
   if (now < deferral_deadline && !has_posted_callbacks()) {
-    queue_.submit_entries(std::min(turn_time, deferral_deadline) - now,
+    queue_.submit_entries(std::min(iteration_time, deferral_deadline) - now,
                           UringQueue::WakeUp::at_timeout);
     return;
   }
-  Duration timeout = turn_time - now;
+  Duration timeout = iteration_time - now;
   if (timeout > Duration::zero()) {
     const std::lock_guard lock(mutex_);
     is_sleeping_ = posted_callbacks_.empty();

@@ -13,7 +13,7 @@
 
 namespace varve {
 
-// The production Runtime: an event loop on io_uring that enters the kernel once per turn.
+// The production Runtime: an event loop on io_uring that enters the kernel once per loop iteration.
 //
 // Thread: created, run and destroyed on one thread, on which it is the current Runtime for its
 // whole lifetime. It must outlive its sockets, files and tasks.

@@ -90,7 +90,7 @@ class UringSocket final : public Socket {
       : runtime_(&runtime),
         descriptor_(std::move(descriptor)),
         peer_address_(std::move(peer_address)) {}
-  // A cancelled operation may keep the descriptor open until the loop's next turn.
+  // A cancelled operation may keep the descriptor open until the loop's next loop iteration.
   ~UringSocket() override { shutdown(); }
 
   Task<Result<size_t>> receive(Buffer destination) override {

@@ -55,7 +55,7 @@ void Host::cut_power() {
 
 void Host::resume() {
   is_paused_ = false;
-  for (SimulatedRuntime* runtime : runtimes_) runtime->request_turn();
+  for (SimulatedRuntime* runtime : runtimes_) runtime->request_iteration();
   for (const auto& [work_id, work] : pending_work_) schedule_work(work_id);
 }
 

@@ -6,14 +6,14 @@ namespace varve {
 namespace {
 
 // A turn takes virtual time, so that a task that yields in a loop cannot stop the clock.
-constexpr DurationRange turn_latency{1us, 20us};
-constexpr Duration busy_time_per_turn = 10us;
+constexpr DurationRange iteration_latency{1us, 20us};
+constexpr Duration busy_time_per_iteration = 10us;
 
 }  // namespace
 
 void SimulatedRuntime::resume() {
   is_paused_ = false;
-  request_turn();
+  request_iteration();
 }
 
 MonotonicTime SimulatedRuntime::get_monotonic_time() { return host_.get_monotonic_time(); }
@@ -29,7 +29,7 @@ bool SimulatedRuntime::should_inject_fault(std::string_view point_name) {
 void SimulatedRuntime::post(Callback callback) {
   if (is_terminated_) return;
   posted_callbacks_.push_back(std::move(callback));
-  request_turn();
+  request_iteration();
 }
 
 void SimulatedRuntime::post_to_worker(Callback work) {
@@ -46,19 +46,20 @@ Result<std::unique_ptr<Listener>> SimulatedRuntime::listen(std::string address) 
 
 FileSystem& SimulatedRuntime::get_file_system() { return host_.get_disk(); }
 
-void SimulatedRuntime::schedule_turn(Duration delay) {
+void SimulatedRuntime::schedule_iteration(Duration delay) {
   Simulator& simulator = host_.get_simulator();
-  if (is_terminated_ || scheduled_turn_time_ <= simulator.get_time() + delay + turn_latency.max) {
+  if (is_terminated_ ||
+      scheduled_iteration_time_ <= simulator.get_time() + delay + iteration_latency.max) {
     return;
   }
-  delay += simulator.get_random().draw_duration(turn_latency);
-  scheduled_turn_time_ = simulator.get_time() + delay;
-  simulator.schedule_after(delay, [this] { run_scheduled_turn(); });
+  delay += simulator.get_random().draw_duration(iteration_latency);
+  scheduled_iteration_time_ = simulator.get_time() + delay;
+  simulator.schedule_after(delay, [this] { run_scheduled_iteration(); });
 }
 
-void SimulatedRuntime::run_scheduled_turn() {
-  if (host_.get_simulator().get_time() != scheduled_turn_time_) return;  // Superseded.
-  scheduled_turn_time_ = Duration::max();
+void SimulatedRuntime::run_scheduled_iteration() {
+  if (host_.get_simulator().get_time() != scheduled_iteration_time_) return;  // Superseded.
+  scheduled_iteration_time_ = Duration::max();
   if (is_terminated_ || is_paused_ || host_.is_paused()) return;
   const Scope scope(*this);
   for (size_t count = posted_callbacks_.size(); count > 0; --count) {
@@ -66,12 +67,12 @@ void SimulatedRuntime::run_scheduled_turn() {
     posted_callbacks_.pop_front();
     callback();
   }
-  run_turn();
-  busy_time_ += busy_time_per_turn;
+  run_iteration();
+  busy_time_ += busy_time_per_iteration;
   const MonotonicTime now = get_monotonic_time();
-  const MonotonicTime next_turn_time = get_next_turn_time();
-  if (next_turn_time == MonotonicTime::max()) return;
-  schedule_turn(host_.convert_to_true_duration(std::max(next_turn_time, now) - now));
+  const MonotonicTime next_iteration_time = get_next_iteration_time();
+  if (next_iteration_time == MonotonicTime::max()) return;
+  schedule_iteration(host_.convert_to_true_duration(std::max(next_iteration_time, now) - now));
 }
 
 void SimulatedRuntime::terminate() {

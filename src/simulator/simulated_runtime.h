@@ -25,7 +25,7 @@ class SimulatedRuntime final : public Runtime {
   template <typename Function>
   decltype(auto) run_in_scope(Function&& function) {
     const Scope scope(*this);
-    request_turn();
+    request_iteration();
     return function();
   }
   // Starts task on this loop. The end of the process cancels it.
@@ -71,15 +71,15 @@ class SimulatedRuntime final : public Runtime {
     }
   }
 
-  void request_turn() override { schedule_turn(Duration::zero()); }
-  void schedule_turn(Duration delay);
-  void run_scheduled_turn();
+  void request_iteration() override { schedule_iteration(Duration::zero()); }
+  void schedule_iteration(Duration delay);
+  void run_scheduled_iteration();
   void terminate();
 
   Host& host_;
   bool is_paused_ = false;
   bool is_terminated_ = false;
-  Duration scheduled_turn_time_ = Duration::max();
+  Duration scheduled_iteration_time_ = Duration::max();
   Duration busy_time_{};
   std::deque<Callback> posted_callbacks_;
   IntrusiveList<Call> calls_;

@@ -79,8 +79,8 @@ void TcpEndpoint::deliver_packets() {
 
 Task<Result<size_t>> TcpEndpoint::receive(std::shared_ptr<TcpEndpoint> self, Buffer destination) {
   VARVE_CHECK(!self->is_readable_.has_waiters(), "two receives are pending on one Socket");
-  // As with io_uring, an operation never completes in the turn that submits it.
-  if (!self->receive_buffer_.empty()) co_await Scheduler::get_current().wait_for_next_turn();
+  // As with io_uring, an operation never completes in the loop iteration that submits it.
+  if (!self->receive_buffer_.empty()) co_await Scheduler::get_current().wait_for_next_iteration();
   while (self->receive_buffer_.empty()) {
     if (self->is_reset_) co_return make_reset_error();
     if (self->is_finished_ || self->open_peer_ == nullptr) co_return 0;
@@ -130,7 +130,7 @@ Task<Status> TcpEndpoint::send(std::shared_ptr<TcpEndpoint> self, BufferChain ch
     self->transmit(PacketKind::data, bytes.slice(0, size));
     bytes = bytes.slice(size);
   }
-  co_await Scheduler::get_current().wait_for_next_turn();
+  co_await Scheduler::get_current().wait_for_next_iteration();
   co_return Status();
 }
 

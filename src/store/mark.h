@@ -1,6 +1,6 @@
 #pragma once
 
-#include "store/partition.h"
+#include "store/placement/partition.h"
 
 namespace varve {
 

@@ -15,7 +15,7 @@ inline constexpr size_t max_object_size = mebibyte;
 // Metadata (map pages, history chunks, heads) may use the reserve of a full cluster. A node delays
 // a block for some milliseconds to save syncs, but not an urgent_block, which a client's write
 // awaits.
-enum class ObjectClass { block, urgent_block, metadata };
+enum class ObjectClass { block, high_priority_block, metadata };
 
 // An object in the form in which it is sent and stored.
 struct EncodedObject {

@@ -2,9 +2,9 @@
 
 #include "base/encoding.h"
 #include "rpc/method.h"
-#include "store/local_store_types.h"
+#include "store/engine/local_store_types.h"
 #include "store/object_store.h"
-#include "store/partition_table.h"
+#include "store/placement/partition_table.h"
 
 namespace varve {
 
@@ -35,7 +35,7 @@ struct WriteProgress {
 struct StoreRequestHeader {
   uint8_t version = store_protocol_version;
   TrafficClass traffic_class = TrafficClass::block;
-  uint8_t is_urgent = 0;  // A client's write awaits this put of blocks.
+  uint8_t is_high_priority = 0;  // A client's write awaits this put of blocks.
   uint8_t reserved = 0;
   TableVersion table_version{};  // By which the request was routed.
   GcEpoch gc_epoch{};

@@ -36,18 +36,18 @@ class HistoryCheckerTest : public testing::Test {
     history_.record_read(first_, block_index * block_size, {{block_size, ContentId{content}}},
                          Duration(times.invoke_time), Duration(times.complete_time));
   }
-  static void append_log(DiskEvidence& disk, std::initializer_list<uint64_t> block_indexes) {
+  static void append_log(DiskObservations& disk, std::initializer_list<uint64_t> block_indexes) {
     for (const uint64_t block_index : block_indexes) {
       disk.log.push_back({SequenceNumber{disk.log.size() + 1}, Operation::write,
                           block_index * block_size, block_size});
     }
   }
-  static void add_restore(DiskEvidence& disk, uint64_t sequence, uint64_t content) {
+  static void add_restore(DiskObservations& disk, uint64_t sequence, uint64_t content) {
     disk.restored_ranges.push_back(
         {SequenceNumber{sequence}, 0, {{block_size, ContentId{content}}}});
   }
   Status check() const {
-    std::vector<DiskEvidence> disks{disk_, clone_};
+    std::vector<DiskObservations> disks{disk_, clone_};
     return check_history(history_, disks).status();
   }
   void expect_violation(std::string_view kind) const {
@@ -55,8 +55,8 @@ class HistoryCheckerTest : public testing::Test {
   }
 
   ClientHistory history_{1};
-  DiskEvidence disk_{.name = "disk"};
-  DiskEvidence clone_{.name = "clone"};
+  DiskObservations disk_{.name = "disk"};
+  DiskObservations clone_{.name = "clone"};
   const RecordedAttachment first_ = attach({0, 1});
 };
 

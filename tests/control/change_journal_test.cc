@@ -46,7 +46,7 @@ class JournalCluster : public SimulatedCluster {
     if (fault) get_driver().spawn(run_fault(std::exchange(fault, nullptr), node.get_host()));
   }
 
-  Task<Result<admin::HelloResponse>> answer_hello(SimulatedNode& node) {
+  Task<Result<admin::HelloResponse>> handle_hello(SimulatedNode& node) {
     trigger_fault(after_hello, node);
     admin::HelloResponse response;
     response.set_cluster_id("test");
@@ -68,7 +68,7 @@ class JournalCluster : public SimulatedCluster {
     journals[node.get_id()] = &journal;
     RpcServer& server = node.get_rpc_server();
     server.register_message_handler<admin::HelloRequest>(
-        hello_method, [this, &node](const auto& /*request*/) { return answer_hello(node); });
+        hello_method, [this, &node](const auto& /*request*/) { return handle_hello(node); });
     server.register_message_handler<admin::ChangeRequest>(
         change_method, [this, &node, &journal](const admin::ChangeRequest& request) {
           admin::AuditRecord record;

@@ -2,8 +2,8 @@
 
 #include "gc/gc_service.h"
 #include "log/log_node.h"
-#include "store/store_client.h"
-#include "store/store_controller.h"
+#include "store/client/store_client.h"
+#include "store/placement/store_controller.h"
 
 namespace varve {
 

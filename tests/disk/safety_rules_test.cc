@@ -1,4 +1,4 @@
-#include "disk/catalog.h"
+#include "disk/catalog/catalog.h"
 #include "disk/disk_cluster.h"
 #include "log/stream_recovery.h"
 

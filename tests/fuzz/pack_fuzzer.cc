@@ -1,6 +1,6 @@
 #include "base/checksum.h"
 #include "simulator/simulator.h"
-#include "store/pack_listing.h"
+#include "store/pack/pack_listing.h"
 
 namespace varve {
 namespace {

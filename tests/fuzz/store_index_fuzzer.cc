@@ -1,6 +1,6 @@
 #include "base/checksum.h"
-#include "store/index_format.h"
-#include "store/pack_table.h"
+#include "store/index/index_format.h"
+#include "store/pack/pack_table.h"
 
 namespace varve {
 namespace {

@@ -1,8 +1,8 @@
 // Feeds arbitrary bytes to the parsers of store messages and of the store's records in etcd.
 
 #include "base/message.h"
-#include "store/holdings.h"
 #include "store/object_encoding.h"
+#include "store/placement/partition_inventory.h"
 #include "store/store_protocol.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
@@ -15,8 +15,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
                 "an object list of size={} does not encode to its input", size);
     decode_objects(std::span(*objects).first(std::min(objects->size(), max_get_count)));
   }
-  if (const auto record = parse_message<HoldingsRecord>(input); record.ok()) {
-    parse_holdings(*record).IgnoreError();
+  if (const auto record = parse_message<InventoryRecord>(input); record.ok()) {
+    parse_inventory(*record).IgnoreError();
   }
   PartitionTable::parse({.value = std::string(to_string_view(input)), .revision = Revision{1}})
       .IgnoreError();

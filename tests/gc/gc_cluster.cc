@@ -27,7 +27,7 @@ StoreClusterOptions get_store_options(uint64_t seed, const GcOptions& gc_options
 GcOptions GcCluster::get_test_options() {
   return {.min_epoch_interval = 1s,
           .request_timeout = 2s,
-          .shares_per_worker = 1,
+          .mark_tasks_per_worker = 1,
           .marks_per_batch = 64,
           .idle_marks_per_second = 1000,
           .schedule = {.retention = 16min}};

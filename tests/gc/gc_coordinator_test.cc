@@ -3,7 +3,7 @@
 #include "gc/gc_cluster.h"
 #include "gc/gc_protocol.h"
 #include "runtime/combinators.h"
-#include "store/store_controller.h"
+#include "store/placement/store_controller.h"
 #include "support/status_matchers.h"
 
 namespace varve {
@@ -27,7 +27,7 @@ class GcCoordinatorTest : public testing::Test, public GcCluster {
     ASSERT_TRUE(
         run_until([&] { return get_coordinator().get_status().phase == GcPhase::marking; }));
     run_for(100ms);
-    ASSERT_EQ(get_coordinator().get_status().progress.finished_share_count, 0);
+    ASSERT_EQ(get_coordinator().get_status().progress.finished_mark_task_count, 0);
   }
   Result<GcSummary> finish_cycle() {
     EXPECT_TRUE(run_until([&] { return result.has_value(); }));
@@ -40,7 +40,7 @@ class GcCoordinatorTest : public testing::Test, public GcCluster {
 TEST_F(GcCoordinatorTest, SweepsTheGarbageAndInTheEndEverything) {
   const GcSummary summary = run_cycle().value();
   EXPECT_EQ(summary.swept_node_count, 5);
-  EXPECT_GE(summary.condemned_object_count, 3 * 200);
+  EXPECT_GE(summary.deleted_object_count, 3 * 200);
   EXPECT_EQ(summary.retained_object_count, count_all_copies());
   EXPECT_THAT(summary.warnings, ElementsAre());
   ASSERT_OK(verify_all_disks());
@@ -124,20 +124,20 @@ TEST_F(GcCoordinatorTest, RunsByItselfOnSchedule) {
   EXPECT_TRUE(get_coordinator().get_status().last_summary);
 }
 
-TEST_F(GcCoordinatorTest, RejectsMalformedShares) {
-  const auto walk_share = [&](const GcShareRequest& request) {
-    return call(get_client_node().get_context().rpc.call_with_message<GcShareResponse>(
-                    get_store_node(NodeId{2}).get_address(), gc_walk_share_method, request, 5s))
+TEST_F(GcCoordinatorTest, RejectsMalformedMarkTasks) {
+  const auto walk_mark_task = [&](const GcMarkTaskRequest& request) {
+    return call(get_client_node().get_context().rpc.call_with_message<GcMarkTaskResponse>(
+                    get_store_node(NodeId{2}).get_address(), gc_walk_mark_task_method, request, 5s))
         .status()
         .ToString();
   };
-  GcShareRequest request;
+  GcMarkTaskRequest request;
   request.add_layers("\x01truncated");
-  EXPECT_THAT(walk_share(request), HasSubstr("malformed tree page"));
+  EXPECT_THAT(walk_mark_task(request), HasSubstr("malformed tree page"));
   request.add_head_hashes("short");
-  EXPECT_THAT(walk_share(request), HasSubstr("size=5"));
+  EXPECT_THAT(walk_mark_task(request), HasSubstr("size=5"));
   request.add_subscriptions()->add_partitions(partition_count);
-  EXPECT_THAT(walk_share(request), HasSubstr("partition=4096"));
+  EXPECT_THAT(walk_mark_task(request), HasSubstr("partition=4096"));
 }
 
 TEST(GcEpochTest, AFoldThatAWholeCycleOvertakesPutsItsObjectsAgain) {

@@ -37,7 +37,7 @@ class GcFaultTest : public testing::TestWithParam<uint64_t>, public GcCluster {
     while (!is_stopping) {
       co_await sleep_for(random.draw_duration({0s, max_pause}));
       const Result<GcSummary> summary = co_await coordinator.run_cycle();
-      if (summary.ok()) condemned_count += summary->condemned_object_count;
+      if (summary.ok()) deleted_count += summary->deleted_object_count;
     }
     --running_task_count;
   }
@@ -65,7 +65,7 @@ class GcFaultTest : public testing::TestWithParam<uint64_t>, public GcCluster {
   Random random{GetParam()};
   bool is_stopping = false;
   int running_task_count = 3;
-  uint64_t condemned_count = 0;
+  uint64_t deleted_count = 0;
 };
 
 TEST_P(GcFaultTest, EveryRetainedStateKeepsAllItsBlocks) {
@@ -82,7 +82,7 @@ TEST_P(GcFaultTest, EveryRetainedStateKeepsAllItsBlocks) {
   }
   is_stopping = true;
   ASSERT_TRUE(run_until([&] { return running_task_count == 0; }));
-  EXPECT_GT(condemned_count, 0);
+  EXPECT_GT(deleted_count, 0);
   ASSERT_OK(verify_all_disks());
 
   get_etcd().get_options() = {};

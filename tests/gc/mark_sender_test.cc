@@ -22,7 +22,7 @@ struct MarkSenderHarness {
           co_return GcEmpty();
         });
     server.register_message_handler<GcEndMarker>(
-        gc_finish_share_method, [this](GcEndMarker /*marker*/) -> Task<Result<GcEmpty>> {
+        gc_finish_mark_task_method, [this](GcEndMarker /*marker*/) -> Task<Result<GcEmpty>> {
           marks_at_end_marker = received_marks;
           co_return GcEmpty();
         });
@@ -34,7 +34,7 @@ struct MarkSenderHarness {
     }
   }
 
-  Task<GcShareResponse> send_marks() {
+  Task<GcMarkTaskResponse> send_marks() {
     MarkSender sender(cluster.get_node(0).get_context().rpc, options, request);
     for (uint64_t id = 1; id <= 1000; ++id) {
       const Hash hash = get_model_hash(id);
@@ -44,10 +44,10 @@ struct MarkSenderHarness {
     }
     co_return co_await sender.finish();
   }
-  GcShareResponse run_share() { return cluster.run(cluster.get_node(0).call(send_marks())); }
+  GcMarkTaskResponse run_mark_task() { return cluster.run(cluster.get_node(0).call(send_marks())); }
 
   GcOptions options;
-  GcShareRequest request;
+  GcMarkTaskRequest request;
   bool refuses_batch = false;
   std::set<Mark> expected_marks;
   std::set<Mark> received_marks;
@@ -59,7 +59,7 @@ TEST(MarkSenderTest, SendsTheSubscribedMarksBeforeTheEndMarkerAtTheLimitedRate) 
   MarkSenderHarness harness;
   harness.options.idle_marks_per_second = 100;
   const Duration start_time = harness.cluster.get_time();
-  EXPECT_EQ(harness.run_share().mark_count(), 1000);
+  EXPECT_EQ(harness.run_mark_task().mark_count(), 1000);
   EXPECT_EQ(harness.marks_at_end_marker, harness.expected_marks);
   EXPECT_GE(harness.cluster.get_time() - start_time, 10s);
 }
@@ -68,7 +68,7 @@ TEST(MarkSenderTest, WithholdsTheEndMarkerAfterALostBatch) {
   expect_rule_is_necessary("gc.end_marker_follows_all_marks", []() -> Status {
     MarkSenderHarness harness;
     harness.refuses_batch = true;
-    const GcShareResponse response = harness.run_share();
+    const GcMarkTaskResponse response = harness.run_mark_task();
     if (!harness.marks_at_end_marker && response.failed_addresses_size() == 1) return {};
     return absl::InternalError("the subscriber would sweep without the marks of the lost batch");
   });

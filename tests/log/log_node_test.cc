@@ -128,7 +128,7 @@ TEST_F(LogNodeTest, RefusesAppendsWhenFullUntilFold) {
   EXPECT_EQ(stream_.write_entries(1000, 16000).code(), StatusCode::kDeadlineExceeded);
   EXPECT_TRUE(get_node_status().is_full);
   EXPECT_LE(disk_.get_used_bytes(), create_bounded_options().capacity_bytes);
-  EXPECT_TRUE(stream_.get_writer().is_fold_urgent());
+  EXPECT_TRUE(stream_.get_writer().is_fold_high_priority());
   EXPECT_TRUE(stream_.get_writer().has_lease());
   ASSERT_OK(stream_.commit_fold());
   EXPECT_TRUE(stream_.wait_until_acknowledged());

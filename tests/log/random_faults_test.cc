@@ -136,7 +136,7 @@ class RandomFaultRun {
   Task<> fold_entries(StreamModel& model) {
     while (!model.writer->is_fenced()) {
       co_await sleep_for(50ms);
-      if (!random_.draw_bool(model.writer->is_fold_urgent() ? 0.3 : 0.03)) continue;
+      if (!random_.draw_bool(model.writer->is_fold_high_priority() ? 0.3 : 0.03)) continue;
       const uint64_t entry_count = count_durable_entries(model);
       const FoldPoint point{model.writer->get_durable_batch_number(),
                             create_test_root(entry_count)};

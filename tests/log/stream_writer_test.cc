@@ -136,13 +136,13 @@ TEST(StreamWriterTest, WritesNothingWhileIdle) {
 TEST(StreamWriterTest, RollsOnRestartAndRequestsFold) {
   TestStream stream;
   ASSERT_OK(stream.write_entries(3));
-  EXPECT_FALSE(stream.get_writer().is_fold_urgent());
+  EXPECT_FALSE(stream.get_writer().is_fold_high_priority());
   stream.get_cluster().restart_node(stream.get_member(0));
   stream.get_cluster().run_for(1s);
-  EXPECT_TRUE(stream.get_writer().is_fold_urgent());
+  EXPECT_TRUE(stream.get_writer().is_fold_high_priority());
   EXPECT_GE(stream.get_record().segments_size(), 2);
   ASSERT_OK(stream.commit_fold());
-  EXPECT_FALSE(stream.get_writer().is_fold_urgent());
+  EXPECT_FALSE(stream.get_writer().is_fold_high_priority());
   EXPECT_EQ(stream.get_record().segments_size(), 1);
   EXPECT_EQ(get_member_count(stream), 5);
 }
@@ -191,10 +191,10 @@ TEST(StreamWriterTest, IdleStreamDoesNotPollEtcdAfterCompaction) {
     stream.get_cluster().run_for(1min);
     return etcd.get_watch_count() - initial_count;
   };
-  const uint64_t usual_count = count_watches();
+  const uint64_t smoothed_count = count_watches();
   for (int index = 0; index < 3; ++index) etcd.put("unrelated", "value");
   etcd.compact();
-  EXPECT_LT(count_watches(), 2 * usual_count);
+  EXPECT_LT(count_watches(), 2 * smoothed_count);
 }
 
 }  // namespace

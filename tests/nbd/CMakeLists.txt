@@ -1,1 +1,1 @@
-varve_add_tests(nbd varve_nbd varve_test_support nbd)
+varve_add_tests(nbd varve_gateway varve_test_support nbd)

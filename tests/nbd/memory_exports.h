@@ -6,7 +6,7 @@
 #include <set>
 
 #include "base/parse.h"
-#include "disk/export_provider.h"
+#include "exports/export_provider.h"
 #include "runtime/condition.h"
 
 namespace varve {
@@ -72,7 +72,7 @@ class MemoryAttachment : public Attachment {
   // Alternates between the two admission paths.
   bool try_admit(bool, uint64_t) override { return ++admission_count_ % 8 != 0; }
   Task<Status> admit(bool, uint64_t) override {
-    co_await Scheduler::get_current().wait_for_next_turn();
+    co_await Scheduler::get_current().wait_for_next_iteration();
     co_return Status();
   }
 
@@ -163,8 +163,9 @@ class MemoryExportProvider : public ExportProvider {
     ++exports_.attach_call_count;
     VARVE_CO_ASSIGN_OR_RETURN(MemoryDisk* const disk, find_disk(request));
     if (has_failed_owner(*disk)) {
-      co_await sleep_for(std::max<Duration>(exports_.owner_timeout - request.owner_silence, 0s) +
-                         exports_.takeover_delay);
+      co_await sleep_for(
+          std::max<Duration>(exports_.owner_timeout - request.owner_unresponsive_duration, 0s) +
+          exports_.takeover_delay);
     }
     if (!disk->owner || has_failed_owner(*disk)) exports_.set_owner(*disk, self_);
     if (const size_t node_index = disk->owner->node_index; node_index != self_.node_index) {

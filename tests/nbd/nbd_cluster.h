@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "nbd/gateway.h"
+#include "gateway/gateway.h"
 #include "nbd/memory_exports.h"
 #include "nbd/nbd_client.h"
 #include "simulator/simulator.h"

@@ -19,8 +19,9 @@ TEST(ServerMonitorTest, SharesAPingBudgetOnlyWhenManyServersAreSlow) {
     }
     // The margin covers the drift of the simulated clock.
     simulator.run_for(monitor.get_options().ping_interval + 5ms);
-    return std::ranges::count_if(
-        addresses, [&](const std::string& address) { return monitor.get_silence(address) > 0s; });
+    return std::ranges::count_if(addresses, [&](const std::string& address) {
+      return monitor.get_unresponsive_duration(address) > 0s;
+    });
   };
   EXPECT_EQ(count_pings(0, 10), 10);
   EXPECT_EQ(count_pings(1, 200), 200);
@@ -36,10 +37,10 @@ TEST(ServerMonitorTest, PostponesTheCheckOfAnOwnerThatAnswersOtherDisks) {
   const std::string address = "server:1";
   monitor.request_ping(address);
   simulator.run_for(300ms);
-  EXPECT_GT(monitor.get_silence(address), 0s);
+  EXPECT_GT(monitor.get_unresponsive_duration(address), 0s);
   monitor.record_reply(address);
   EXPECT_EQ(schedule.poll_owner(address, 300ms, true), std::nullopt);
-  EXPECT_EQ(monitor.get_silence(address), 0s);
+  EXPECT_EQ(monitor.get_unresponsive_duration(address), 0s);
   EXPECT_EQ(schedule.poll_owner(address, 1s, true), Duration::zero());
 }
 

@@ -25,7 +25,7 @@ TEST_F(ClientConnectionTest, LatePeerReadsTheOriginalBytesAfterTheirMemoryIsReus
     const auto listener = runtime_->listen("127.0.0.1:0").value();
     std::optional<RpcClient> client(
         std::in_place, *runtime_, nullptr,
-        RpcClientOptions{.silence_timeout =
+        RpcClientOptions{.response_timeout =
                              is_client_destroyed ? Duration(1min) : Duration(500ms)});
     const Result<Buffer> response = run(client->call(
         listener->get_address(), ping_method, allocate_pieces(piece_count, std::byte{1}), 2s));

@@ -82,7 +82,7 @@ TEST_F(RpcTest, CallsALocalServerInOrderWithoutTheNetwork) {
   EXPECT_EQ(get_call_status(Method{0x0fff}).code(), StatusCode::kUnimplemented);
 }
 
-TEST_F(RpcTest, BoundsTheUnansweredRequestsOfALocalServer) {
+TEST_F(RpcTest, BoundsThePendingRequestsOfALocalServer) {
   start_server();
   client_.add_local_server(address, *server_);
   EXPECT_EQ(get_call_status(slow_method, 8 * mebibyte, 1s).code(), StatusCode::kDeadlineExceeded);

@@ -38,9 +38,9 @@ TEST_F(CoroutineTest, SchedulerOrdersReadyEndOfTurnNextTurnAndTimers) {
   tasks_.spawn(await_and_record([] { return sleep_for(1ms); }, 4, values_));
   simulator_.run([](Condition& ready, TaskGroup& tasks, std::vector<int>& values) -> Task<> {
     Scheduler& scheduler = Scheduler::get_current();
-    co_await scheduler.wait_for_next_turn();
-    tasks.spawn(await_and_record([&] { return scheduler.wait_for_next_turn(); }, 3, values));
-    tasks.spawn(await_and_record([&] { return scheduler.wait_for_end_of_turn(); }, 2, values));
+    co_await scheduler.wait_for_next_iteration();
+    tasks.spawn(await_and_record([&] { return scheduler.wait_for_next_iteration(); }, 3, values));
+    tasks.spawn(await_and_record([&] { return scheduler.wait_for_end_of_iteration(); }, 2, values));
     tasks.spawn(await_and_record([&] { return ready.wait(); }, 1, values));
     ready.notify_all();
     co_await tasks.wait_until_empty();

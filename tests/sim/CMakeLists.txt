@@ -1,2 +1,1 @@
-add_subdirectory(harness)
 varve_add_tests(sim varve_sim_harness)

@@ -1,5 +1,5 @@
-#include "harness/simulation.h"
-#include "harness/simulation_log.h"
+#include "sim_harness/simulation.h"
+#include "sim_harness/simulation_log.h"
 #include "support/status_matchers.h"
 
 namespace varve {

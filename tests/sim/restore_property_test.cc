@@ -1,7 +1,7 @@
-#include "harness/admin_workload.h"
-#include "harness/client_session.h"
-#include "harness/disk_audit.h"
-#include "harness/simulation_log.h"
+#include "sim_harness/admin_workload.h"
+#include "sim_harness/client_session.h"
+#include "sim_harness/disk_audit.h"
+#include "sim_harness/simulation_log.h"
 #include "support/status_matchers.h"
 
 namespace varve {
@@ -42,7 +42,7 @@ TEST_P(RestorePropertyTest, LogIsGaplessAndEverySequenceRestoresExactly) {
   NodeCluster cluster(GetParam());
   WorkloadState state(cluster);
   ASSERT_OK(cluster.run(write_and_restore(state)));
-  const Result<CheckSummary> summary = check_evidence(state);
+  const Result<CheckSummary> summary = check_observations(state);
   ASSERT_OK(summary);
   EXPECT_GT(summary->acknowledged_write_count, 200);
   EXPECT_EQ(summary->restored_range_count, summary->acknowledged_write_count + 1);

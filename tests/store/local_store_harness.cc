@@ -48,7 +48,7 @@ LocalStoreOptions make_small_store_options() {
           .max_pack_size = 256 * kibibyte,
           .max_commit_size = 48 * kibibyte,
           .max_io_size = 16 * kibibyte,
-          .max_urgent_write_size = 32 * kibibyte,
+          .max_high_priority_write_size = 32 * kibibyte,
           .max_deferred_write_size = 16 * kibibyte,
           .max_queued_bytes = 256 * kibibyte,
           .max_open_pack_count = 4,
@@ -66,7 +66,7 @@ Status mark_roots(LocalStore& store, GcEpoch epoch, const ObjectNumbers& roots) 
   std::vector<Mark> marks;
   for (const Hash& hash : get_numbered_hashes(roots)) marks.push_back(compute_mark(hash, epoch));
   VARVE_RETURN_IF_ERROR(store.add_marks(epoch, marks));
-  return store.finish_share(epoch, 0);
+  return store.finish_mark_task(epoch, 0);
 }
 
 Status LocalStoreHarness::start() {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "simulator/simulator.h"
-#include "store/local_store.h"
+#include "store/engine/local_store.h"
 
 namespace varve {
 

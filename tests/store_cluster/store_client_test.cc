@@ -233,7 +233,7 @@ TEST(StoreClientTest, DoesNotHedgeGetsThatWaitInAnAdvancingQueue) {
 }
 
 TEST(StoreClientTest, DoesNotHedgePutsWhileAllDevicesSlowDownTogether) {
-  const prometheus::Counter& late_requests =
+  const prometheus::Counter& timed_out_requests =
       get_counter("varve_store_late_requests_total", "Store requests that were hedged.");
   const auto count_hedges = [&](StoreClientOptions options) {
     StoreCluster cluster({.client = options});
@@ -246,9 +246,9 @@ TEST(StoreClientTest, DoesNotHedgePutsWhileAllDevicesSlowDownTogether) {
         EXPECT_OK(cluster.put(cluster.create_objects(50)));
     };
     put_repeatedly(50ms, 40);
-    const double initial_count = late_requests.Value();
+    const double initial_count = timed_out_requests.Value();
     put_repeatedly(85ms, 10);
-    return late_requests.Value() - initial_count;
+    return timed_out_requests.Value() - initial_count;
   };
   EXPECT_EQ(count_hedges({}), 0);
   EXPECT_GT(count_hedges({.put_latency_multiple = 1}), 0);

@@ -17,7 +17,7 @@ Task<Status> run_cycle(LocalStore& store, GcEpoch epoch, std::vector<Mark> marks
   std::iota(partitions.begin(), partitions.end(), 0);
   VARVE_CO_RETURN_IF_ERROR(store.begin_cycle(epoch, partitions, 1));
   VARVE_CO_RETURN_IF_ERROR(store.add_marks(epoch, marks));
-  VARVE_CO_RETURN_IF_ERROR(store.finish_share(epoch, 0));
+  VARVE_CO_RETURN_IF_ERROR(store.finish_mark_task(epoch, 0));
   VARVE_CO_RETURN_IF_ERROR((co_await store.sweep(epoch)).status());
   co_return (co_await store.compact()).status();
 }

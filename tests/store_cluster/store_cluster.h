@@ -1,8 +1,8 @@
 #pragma once
 
-#include "store/store_client.h"
-#include "store/store_controller.h"
-#include "store/store_node.h"
+#include "store/client/store_client.h"
+#include "store/placement/store_controller.h"
+#include "store/server/store_node.h"
 #include "support/simulated_cluster.h"
 
 namespace varve {

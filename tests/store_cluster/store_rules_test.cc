@@ -1,7 +1,7 @@
 // One scenario for each safety rule of the distributed store. Each fails without its rule.
 
 #include "runtime/combinators.h"
-#include "store/holdings.h"
+#include "store/placement/partition_inventory.h"
 #include "store_cluster/store_cluster.h"
 #include "support/status_matchers.h"
 
@@ -105,7 +105,7 @@ TEST(StoreRulesTest, RestartDoesNotReviveAPublishedLoss) {
     };
     for (const uint32_t id : {3, 4, 5, 6}) cluster.get_store_host(NodeId{id}).pause();
     const auto get_revision = [&] {
-      return cluster.get_etcd().get_store().get(get_holdings_key(NodeId{2})).revision;
+      return cluster.get_etcd().get_store().get(get_inventory_key(NodeId{2})).revision;
     };
     const Revision initial_revision = get_revision();
     VARVE_ASSIGN_OR_RETURN(const size_t intact_count, count_present());
@@ -213,7 +213,7 @@ TEST(StoreRulesTest, ClientsRevealRollbackOfStandInThatHasReleasedItsPartition) 
   }
 }
 
-TEST(StoreRulesTest, HoldingsPrecedeCopies) {
+TEST(StoreRulesTest, InventoryPrecedesCopies) {
   expect_rule_is_necessary("store.holdings_precede_copies", []() -> Status {
     StoreCluster cluster({.store_node_count = 4});
     const auto objects = cluster.create_objects(1);

@@ -1,0 +1,198 @@
+#include "disk/catalog/catalog.h"
+
+#include "base/parse.h"
+#include "disk/catalog/stream_table.h"
+#include "disk/retry.h"
+#include "log/stream_recovery.h"
+
+namespace varve {
+
+namespace {
+
+Result<std::vector<VersionedDisk>> parse_disk_records(const ListResult& listing) {
+  std::vector<VersionedDisk> disks;
+  disks.reserve(listing.entries.size());
+  for (const KeyValue& entry : listing.entries) {
+    VARVE_ASSIGN_OR_RETURN(disks.emplace_back(), parse_versioned<DiskRecord>(entry));
+  }
+  return disks;
+}
+
+Task<Result<VersionedDisk>> resolve_disk_name(MetaStore& meta, std::string name,
+                                              ReadMode name_mode) {
+  VARVE_CO_RETURN_IF_ERROR(validate_name(name));
+  VARVE_CO_ASSIGN_OR_RETURN(const auto name_record,
+                            co_await read_record<NameRecord>(meta, get_name_key(name), name_mode));
+  for (const ReadMode mode : {ReadMode::hint, ReadMode::current}) {
+    if (!name_record.exists()) break;
+    const std::string key = get_disk_key(DiskId{name_record.value.disk_id()});
+    VARVE_CO_ASSIGN_OR_RETURN(VersionedDisk disk,
+                              co_await read_record<DiskRecord>(meta, key, mode));
+    if (disk.exists() && !disk.value.is_deleted()) co_return disk;
+  }
+  co_return make_error(StatusCode::kNotFound, "no disk or image is named '{}'", name);
+}
+
+std::string get_deleted_name_prefix(std::string_view name) {
+  return fmt::format("{}{}/", deleted_name_key_prefix, name);
+}
+
+std::string get_image_key(const DiskRecord& record) {
+  return fmt::format("{}{:016x}", image_key_prefix, record.id());
+}
+
+}  // namespace
+
+Task<Result<Revision>> read_current_revision(MetaStore& meta) {
+  Transaction transaction;
+  // Deleting an absent key goes through etcd's log and changes nothing.
+  transaction.remove("barrier", Revision{});
+  VARVE_CO_ASSIGN_OR_RETURN(const CommitResult result, co_await meta.commit(transaction));
+  co_return result.revision;
+}
+
+std::string get_disk_key(DiskId id) { return fmt::format("{}{:016x}", disk_key_prefix, id); }
+std::string get_name_key(std::string_view name) {
+  return fmt::format("{}{}", name_key_prefix, name);
+}
+std::string get_deleted_name_key(const DiskRecord& record) {
+  return fmt::format("{}{:016x}", get_deleted_name_prefix(record.name()), record.id());
+}
+
+bool references_stream(const DiskRecord& record, StreamId stream_id) {
+  return StreamId{record.owner_stream_id()} == stream_id ||
+         std::ranges::any_of(record.fenced_streams(), [&](const FencedStream& fenced_stream) {
+           return StreamId{fenced_stream.stream_id()} == stream_id;
+         });
+}
+
+Task<Result<VersionedDisk>> find_live_disk(MetaStore& meta, std::string name) {
+  return resolve_disk_name(meta, std::move(name), ReadMode::current);
+}
+
+Task<Result<VersionedDisk>> find_live_disk_hint(MetaStore& meta, std::string name) {
+  Result<VersionedDisk> disk = co_await resolve_disk_name(meta, name, ReadMode::hint);
+  co_return absl::IsNotFound(disk.status()) ? co_await find_live_disk(meta, name) : disk;
+}
+
+Task<Result<VersionedDisk>> find_deleted_disk(MetaStore& meta, std::string name) {
+  VARVE_CO_RETURN_IF_ERROR(validate_name(name));
+  VARVE_CO_ASSIGN_OR_RETURN(const Revision revision, co_await read_current_revision(meta));
+  VARVE_CO_ASSIGN_OR_RETURN(const ListResult names,
+                            co_await meta.list(get_deleted_name_prefix(name), revision));
+  VersionedDisk newest;
+  for (const KeyValue& entry : names.entries) {
+    // Only a listing can be read at a revision. The value is the disk's key.
+    VARVE_CO_ASSIGN_OR_RETURN(const ListResult listing, co_await meta.list(entry.value, revision));
+    VARVE_CO_ASSIGN_OR_RETURN(std::vector<VersionedDisk> disks, parse_disk_records(listing));
+    for (VersionedDisk& disk : disks) {
+      if (!newest.exists() || disk.value.deleted_at_ns() > newest.value.deleted_at_ns())
+        newest = std::move(disk);
+    }
+  }
+  if (newest.exists()) co_return newest;
+  co_return make_error(StatusCode::kNotFound, "no deleted disk is named '{}'", name);
+}
+
+Task<Result<VersionedDisk>> find_live_or_deleted_disk(MetaStore& meta, std::string name) {
+  Result<VersionedDisk> live = co_await find_live_disk(meta, name);
+  if (!absl::IsNotFound(live.status())) co_return live;
+  Result<VersionedDisk> deleted = co_await find_deleted_disk(meta, name);
+  co_return absl::IsNotFound(deleted.status()) ? live : deleted;
+}
+
+Result<StreamRecords> parse_stream_records(const ListResult& listing) {
+  StreamRecords streams;
+  for (const KeyValue& entry : listing.entries) {
+    VARVE_ASSIGN_OR_RETURN(const StreamId id, parse_stream_key(entry.key));
+    VARVE_ASSIGN_OR_RETURN(streams[id], parse_versioned<StreamRecord>(entry));
+  }
+  return streams;
+}
+
+Task<Result<StreamRecords>> read_stream_records(MetaStore& meta, Revision revision) {
+  VARVE_CO_ASSIGN_OR_RETURN(const ListResult streams,
+                            co_await meta.list(stream_key_prefix, revision));
+  co_return parse_stream_records(streams);
+}
+
+Task<Result<CatalogSnapshot>> read_catalog(MetaStore& meta, Revision revision) {
+  if (revision == Revision{}) {
+    VARVE_CO_ASSIGN_OR_RETURN(revision, co_await read_current_revision(meta));
+  }
+  VARVE_CO_ASSIGN_OR_RETURN(const ListResult disks, co_await meta.list(disk_key_prefix, revision));
+  CatalogSnapshot catalog{.revision = revision};
+  VARVE_CO_ASSIGN_OR_RETURN(catalog.disks, parse_disk_records(disks));
+  VARVE_CO_ASSIGN_OR_RETURN(catalog.streams, co_await read_stream_records(meta, revision));
+  co_return catalog;
+}
+
+void add_image_key(Transaction& transaction, const DiskRecord& record) {
+  transaction.mutations.push_back({get_image_key(record), get_disk_key(DiskId{record.id()})});
+}
+
+void remove_disk_record(Transaction& transaction, const VersionedDisk& disk) {
+  const std::string key = get_disk_key(DiskId{disk.value.id()});
+  transaction.remove(key, disk.revision);
+  // etcd refuses two mutations of one key, and prepare_deletion may have added one.
+  const std::string name_key = get_deleted_name_key(disk.value);
+  std::erase_if(transaction.mutations, [&](const auto& other) { return other.key == name_key; });
+  transaction.mutations.push_back({name_key, std::nullopt});
+  if (disk.value.is_image())
+    transaction.mutations.push_back({get_image_key(disk.value), std::nullopt});
+  // Only the revision of this key matters, so removals need not conflict on it.
+  transaction.mutations.push_back({last_removal_key, key});
+}
+
+Task<Result<Transaction>> prepare_deletion(MetaStore& meta, DiskRecord& record, ClusterTime now) {
+  const std::string key = get_name_key(record.name());
+  VARVE_CO_ASSIGN_OR_RETURN(const auto name_record,
+                            co_await read_record<NameRecord>(meta, key, ReadMode::current));
+  if (name_record.value.disk_id() != record.id()) {
+    co_return make_error(StatusCode::kAborted, "'{}' has been deleted", record.name());
+  }
+  record.set_is_deleted(true);
+  record.set_deleted_at_ns(now.wall_time.time_since_epoch().count());
+  record.set_deleted_at_uptime_ns(now.uptime.count());
+  Transaction transaction;
+  transaction.remove(key, name_record.revision);
+  transaction.mutations.push_back(
+      {get_deleted_name_key(record), get_disk_key(DiskId{record.id()})});
+  co_return transaction;
+}
+
+Task<Result<bool>> try_drop_disk(MetaStore& meta, VersionedDisk disk, ClusterTime now) {
+  Transaction transaction;
+  if (!disk.value.is_deleted()) {
+    VARVE_CO_ASSIGN_OR_RETURN(transaction, co_await prepare_deletion(meta, disk.value, now));
+  }
+  remove_disk_record(transaction, disk);
+  VARVE_CO_ASSIGN_OR_RETURN(const CommitResult result,
+                            co_await meta.commit(std::move(transaction)));
+  co_return result.is_applied;
+}
+
+Task<Result<PublishedHead>> read_published_head(MetaStore& meta, ObjectStore& store,
+                                                DiskRecord record_hint) {
+  uint64_t stream_id = record_hint.owner_stream_id();
+  while (true) {
+    std::vector<std::string> keys{get_disk_key(DiskId{record_hint.id()}),
+                                  get_stream_key(StreamId{stream_id})};
+    VARVE_CO_ASSIGN_OR_RETURN(const auto values, co_await read_current_values(meta, keys));
+    VARVE_CO_ASSIGN_OR_RETURN(VersionedDisk disk, parse_versioned<DiskRecord>(values[0]));
+    if (!disk.exists()) {
+      co_return make_error(StatusCode::kNotFound, "'{}' has been deleted", record_hint.name());
+    }
+    const uint64_t read_stream_id = std::exchange(stream_id, disk.value.owner_stream_id());
+    if (read_stream_id != stream_id) continue;
+
+    VARVE_CO_ASSIGN_OR_RETURN(const auto stream, parse_versioned<StreamRecord>(values[1]));
+    VARVE_CO_ASSIGN_OR_RETURN(const Hash root, parse_hash(stream.value.root()));
+    VARVE_CO_ASSIGN_OR_RETURN(const StreamTable table,
+                              convert_missing_to_conflict(co_await StreamTable::load(store, root)));
+    VARVE_CO_ASSIGN_OR_RETURN(const Hash head_hash, table.resolve_head(disk.value));
+    co_return PublishedHead{std::move(disk), head_hash};
+  }
+}
+
+}  // namespace varve

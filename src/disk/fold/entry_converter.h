@@ -1,0 +1,50 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
+#include "disk/fold/block_uploader.h"
+#include "disk/io/block_range.h"
+#include "history/block_map.h"
+
+namespace varve {
+
+// Turns consecutive changes to one disk into history entries: it gives each block that a change
+// touches a whole new version, merging a partial write with the version before it.
+// Call add_change for each, load_partial_blocks, convert_changes, BlockUploader::finish and
+// take_entries, in that order.
+class EntryConverter {
+ public:
+  // The bytes of a write are payload or, if that is null, the blocks that entry.block_hashes names,
+  // which are replayed by reference. payload outlives the call of convert_changes.
+  void add_change(HistoryEntry entry, const Buffer* payload);
+  // block_map is the state before the first change.
+  Task<Status> load_partial_blocks(ObjectStore& store, const BlockMap& block_map);
+  Task<Status> convert_changes(BlockUploader& uploader);
+  std::vector<HistoryEntry> take_entries();
+
+ private:
+  struct Change {
+    HistoryEntry entry;
+    const Buffer* payload = nullptr;
+    uint32_t stored_bytes = 0;
+
+    ByteRange get_range() const { return ByteRange::from_length(entry.offset, entry.length); }
+  };
+
+  Task<Status> load_replayed_blocks(ObjectStore& store);
+  // Returns the bytes that a write puts into block.
+  Buffer get_written_bytes(const Change& change, uint64_t block) const;
+  // Returns the new version of block after bytes, or zeros if bytes is empty, replace part of it.
+  const Buffer& patch_block(uint64_t block, ByteRange range, ByteSpan bytes);
+  void convert_written_block(Change& change, uint64_t block, BlockUploader& uploader);
+  void convert_zeroing(Change& change, BlockUploader& uploader);
+
+  std::vector<Change> changes_;
+  // The latest version of each block that some change covers only in part.
+  absl::btree_map<uint64_t, Buffer> partial_blocks_;
+  absl::flat_hash_map<Hash, Buffer> replayed_blocks_;
+  Buffer zero_block_;
+};
+
+}  // namespace varve

@@ -1,0 +1,292 @@
+#include "disk/fold/fold_pipeline.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/metrics.h"
+#include "base/safety_rule.h"
+#include "disk/io/attachment_rules.h"
+#include "disk/io/stored_payload.h"
+#include "meta/gc_epoch.h"
+#include "runtime/combinators.h"
+
+namespace varve {
+
+namespace {
+// Disks whose store reads overlap within one fold.
+constexpr size_t max_concurrent_disk_count = 32;
+constexpr Duration retry_delay = 200ms;
+constexpr size_t min_slice_concurrency = 2;
+constexpr Duration slice_period = 50ms;
+// Bounds the time over which a fold is spread.
+constexpr Duration max_paced_duration = 2s;
+}  // namespace
+
+FoldPipeline::FoldPipeline(StreamState& stream)
+    : stream_(stream),
+      merger_(stream.context),
+      cut_limit_bytes_(stream.context.options.max_unfolded_bytes),
+      last_fold_time_(stream.context.runtime.get_monotonic_time()) {
+  select_threshold(0);
+  tasks_.spawn(run_folds());
+}
+
+void FoldPipeline::check_backlog() {
+  if (get_next_fold_time() < wake_time_) fold_may_be_due_.notify_all();
+}
+
+void FoldPipeline::request_fold(Pace pace) {
+  has_immediate_request_ |= pace == Pace::immediate;
+  requested_batch_ = stream_.backlog.get_last_batch();
+  ++request_count_;
+  check_backlog();
+}
+
+Task<Status> FoldPipeline::wait_for_fold(MonotonicTime deadline, Pace pace) {
+  request_fold(pace);
+  const uint64_t request_number = request_count_;
+  const BatchNumber batch = requested_batch_;
+  while (served_request_count_ < request_number || stream_.backlog.get_folded_batch() < batch) {
+    if (stream_.writer->is_fenced()) co_return absl::AbortedError("the owner has been fenced");
+    if (co_await fold_finished_.wait_until(deadline)) continue;
+    if (!last_error_.ok())
+      co_return make_error(StatusCode::kUnavailable, "cannot fold: {}", last_error_);
+    co_return absl::UnavailableError("timed out waiting for recent writes to be folded");
+  }
+  co_return Status();
+}
+
+bool FoldPipeline::has_unserved_request() const {
+  return served_request_count_ < request_count_ ||
+         (stream_.backlog.get_folded_batch() < requested_batch_ &&
+          stream_.backlog.get_durable_bytes() > 0);
+}
+
+MonotonicTime FoldPipeline::get_next_fold_time() const {
+  const DiskServerOptions& options = stream_.context.options;
+  const uint64_t durable_bytes = stream_.backlog.get_durable_bytes();
+  if (has_unserved_request() || !last_error_.ok() || stream_.writer->is_fenced() ||
+      durable_bytes >= std::min(threshold_bytes_, stream_.get_max_fold_bytes()) ||
+      (durable_bytes > 0 && stream_.writer->is_fold_high_priority())) {
+    return MonotonicTime::min();
+  }
+  return options.max_fold_delay +
+         (durable_bytes > 0 ? stream_.backlog.get_oldest_time() : last_fold_time_);
+}
+
+Task<> FoldPipeline::run_folds() {
+  Runtime& runtime = stream_.context.runtime;
+  while (!stream_.writer->is_fenced()) {
+    wake_time_ = get_next_fold_time();
+    if (runtime.get_monotonic_time() < wake_time_) {
+      co_await fold_may_be_due_.wait_until(wake_time_);
+      continue;
+    }
+    // Requests of the same loop iteration share this fold.
+    co_await runtime.wait_for_end_of_iteration();
+    const Status status = co_await fold_once();
+    if (!status.ok() && last_error_.ok()) {
+      spdlog::warn("fold failed stream_id={} error={}", stream_.writer->get_id(), status);
+    }
+    last_error_ = status;
+    last_fold_time_ = runtime.get_monotonic_time();
+    has_immediate_request_ &= has_unserved_request();
+    stream_.fold_progress_bytes = 0;
+    stream_.admission.notify_capacity();
+    fold_finished_.notify_all();
+    if (!status.ok()) co_await sleep_for(retry_delay);
+  }
+  fold_finished_.notify_all();
+}
+
+// A disk's recovered entries precede its own, so the backlog waits until all of them fit.
+FoldCut FoldPipeline::select_cut() const {
+  const uint64_t max_bytes = std::min(stream_.get_max_fold_bytes(), cut_limit_bytes_);
+  FoldCut recovered_cut{.last_batch = stream_.backlog.get_folded_batch()};
+  for (const auto& [disk_id, disk] : stream_.disks) {
+    if (disk->is_closed()) continue;
+    SequenceNumber sequence = disk->unfolded.get_folded_sequence();
+    while (sequence < disk->recovered.get_last_sequence()) {
+      if (recovered_cut.recovered_bytes >= max_bytes) {
+        recovered_cut.omits_recovered_entries = true;
+        return recovered_cut;
+      }
+      sequence = get_next(sequence);
+      recovered_cut.disks[disk_id] = {disk.get(), sequence};
+      recovered_cut.recovered_bytes +=
+          Backlog::compute_entry_bytes(disk->unfolded.get_entry(sequence).header);
+    }
+  }
+  FoldCut cut =
+      stream_.backlog.select_cut(subtract_saturating(max_bytes, recovered_cut.recovered_bytes));
+  cut.disks.merge(recovered_cut.disks);
+  cut.recovered_bytes = recovered_cut.recovered_bytes;
+  return cut;
+}
+
+std::vector<FoldPipeline::DiskFold> FoldPipeline::select_disks(const FoldCut& cut) const {
+  const ClusterTime now = stream_.context.get_cluster_time();
+  std::vector<DiskFold> folds;
+  for (const auto& [disk_id, disk] : stream_.disks) {
+    if (disk->is_closed()) continue;
+    const SequenceNumber folded_sequence = disk->unfolded.get_folded_sequence();
+    const auto disk_cut = cut.disks.find(disk_id);
+    const SequenceNumber last_sequence =
+        disk_cut != cut.disks.end() ? disk_cut->second.last_sequence : folded_sequence;
+    if (last_sequence > folded_sequence || disk->finished_merge ||
+        disk->history->is_maintenance_due(now, disk->get_retention())) {
+      folds.push_back({disk.get(), last_sequence, disk->history->get_head().attachments, {}});
+    }
+  }
+  return folds;
+}
+
+Task<Status> FoldPipeline::fold_once() {
+  static auto& fold_duration =
+      get_latency_histogram("varve_fold_duration_seconds", "Duration of successful folds.");
+  const Semaphore::Permit lock = co_await stream_.head_mutex.acquire();
+  const MonotonicTime start_time = stream_.context.runtime.get_monotonic_time();
+  uint64_t request_count = request_count_;
+  if (stream_.backlog.get_durable_bytes() > 0 || !select_disks(select_cut()).empty()) {
+    VARVE_CO_ASSIGN_OR_RETURN(const GcEpoch gc_epoch, co_await read_gc_epoch(stream_.context.meta));
+    merger_.observe_gc_epoch(gc_epoch);
+    const FoldCut cut = select_cut();
+    // Acquiring a disk with recovered entries is a request, so the next fold follows at once.
+    if (cut.omits_recovered_entries) request_count = served_request_count_;
+    std::vector<DiskFold> folds = select_disks(cut);
+    HeadPublication publication(stream_, gc_epoch);
+    for (const DiskFold& fold : folds) publication.add_disk(*fold.disk);
+    const Status status = co_await publish_disks(folds, publication, cut.last_batch);
+    adjust_cut_limit(cut, status);
+    VARVE_CO_RETURN_IF_ERROR(status);
+    stream_.backlog.drop_folded(cut);
+    select_threshold(has_unserved_request() ? 0 : cut.bytes);
+    fold_duration.Observe((stream_.context.runtime.get_monotonic_time() - start_time) / 1.0s);
+  }
+  served_request_count_ = request_count;
+  for (const auto& [disk_id, disk] : stream_.disks) merger_.start_merge_if_due(disk);
+  co_return Status();
+}
+
+// Streams whose load begins together, or that fold together for a collection cycle, would keep
+// folding at the same times. One fold of a random size gives each a phase of its own.
+void FoldPipeline::select_threshold(uint64_t folded_bytes) {
+  const uint64_t max_bytes = stream_.context.options.fold_threshold_bytes;
+  const uint64_t min_bytes = max_bytes / 8;
+  threshold_bytes_ = folded_bytes >= min_bytes ? max_bytes
+                                               : max_bytes - stream_.context.runtime.get_random() %
+                                                                 (max_bytes - min_bytes + 1);
+}
+
+// A fold that outlasts a collection cycle loses its first objects and is redone. Unless it shrinks,
+// frequent cycles can starve it forever.
+void FoldPipeline::adjust_cut_limit(const FoldCut& cut, const Status& fold_status) {
+  if (absl::IsNotFound(fold_status)) {
+    cut_limit_bytes_ = (cut.bytes + cut.recovered_bytes) / 4 + 1;
+  } else if (fold_status.ok()) {
+    cut_limit_bytes_ = std::min(cut_limit_bytes_ + cut_limit_bytes_ / 4 + block_size,
+                                stream_.context.options.max_unfolded_bytes);
+  }
+}
+
+size_t FoldPipeline::get_max_slice_concurrency() const {
+  const uint64_t max_bytes = stream_.context.options.max_unfolded_bytes;
+  const uint64_t total_bytes = stream_.backlog.get_total_bytes();
+  const uint64_t waiting_bytes = total_bytes - std::min(total_bytes, stream_.get_max_fold_bytes());
+  return min_slice_concurrency + std::min(waiting_bytes, max_bytes) * 16 / max_bytes;
+}
+
+// Log syncs queue behind the fold's writes on a shared device, and acknowledgements behind its
+// sends. So a fold that keeps up, and that nobody awaits, runs little faster than writes arrive.
+Duration FoldPipeline::get_slice_interval(uint64_t slice_bytes) const {
+  const Backlog& backlog = stream_.backlog;
+  if (backlog.get_total_bytes() == 0 || get_max_slice_concurrency() > min_slice_concurrency ||
+      has_immediate_request_ || stream_.writer->is_fold_high_priority()) {
+    return {};
+  }
+  const Duration age = stream_.context.runtime.get_monotonic_time() - backlog.get_oldest_time();
+  const Duration backlog_duration = std::min<Duration>(age * 3 / 4, max_paced_duration);
+  return backlog_duration * slice_bytes / std::max(slice_bytes, backlog.get_total_bytes());
+}
+
+BlockUploader::Options FoldPipeline::get_uploader_options() {
+  // A slice is spread over all store nodes, so it grows with the cluster to keep messages large.
+  const size_t node_count = stream_.context.membership.get_nodes().size();
+  // It also grows with the write rate, since each slice costs several wake-ups.
+  const Backlog& backlog = stream_.backlog;
+  const Duration age =
+      backlog.get_total_bytes() == 0
+          ? Duration{}
+          : stream_.context.runtime.get_monotonic_time() - backlog.get_oldest_time();
+  const size_t blocks_per_period =
+      backlog.get_total_bytes() / block_size / std::max<int64_t>(age / slice_period, 1);
+  return {
+      .slice_block_count = std::clamp<size_t>(
+          node_count * 32, std::clamp<size_t>(blocks_per_period, 256, 1024), 4096),
+      .get_max_concurrency = std::bind_front(&FoldPipeline::get_max_slice_concurrency, this),
+      .get_slice_interval = std::bind_front(&FoldPipeline::get_slice_interval, this),
+      .report_progress =
+          [this](uint64_t bytes) {
+            stream_.fold_progress_bytes += bytes;
+            stream_.admission.notify_capacity();
+          },
+  };
+}
+
+Task<Status> FoldPipeline::publish_disks(std::vector<DiskFold>& folds, HeadPublication& publication,
+                                         BatchNumber last_batch) {
+  BlockUploader uploader(stream_.context.store, publication.get_writer(), get_uploader_options());
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await for_each_concurrently(folds.size(), max_concurrent_disk_count, [&](size_t index) {
+        return convert_entries(folds[index], publication.get_writer(), uploader);
+      }));
+  VARVE_CO_RETURN_IF_ERROR(co_await uploader.finish());
+
+  Runtime& runtime = stream_.context.runtime;
+  VARVE_CO_RETURN_IF_ERROR(co_await for_each_concurrently(
+      folds.size(), max_concurrent_disk_count, [&](size_t index) -> Task<Status> {
+        if (runtime.should_yield()) co_await runtime.wait_for_next_iteration();
+        DiskFold& fold = folds[index];
+        co_return co_await publication.prepare_head(*fold.disk, fold.converter.take_entries(),
+                                                    std::move(fold.attachments));
+      }));
+  co_return (co_await publication.commit(last_batch, {})).status();
+}
+
+Task<Status> FoldPipeline::convert_entries(DiskFold& fold, ObjectWriter& writer,
+                                           BlockUploader& uploader) {
+  Runtime& runtime = stream_.context.runtime;
+  OwnedDisk& disk = *fold.disk;
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await disk.recovered.load_payloads_through(disk.unfolded, fold.last_sequence));
+  std::vector<Hash> unmarked_hashes;
+  for (auto sequence = get_next(disk.unfolded.get_folded_sequence());
+       sequence <= fold.last_sequence; sequence = get_next(sequence)) {
+    const auto& [header, payload] = disk.unfolded.get_entry(sequence);
+    record_entry(fold.attachments, header, disk.get_settings().is_shared());
+    HistoryEntry entry{.sequence = sequence,
+                       .timestamp = header.timestamp,
+                       .operation = header.operation,
+                       .offset = header.offset,
+                       .length = header.length};
+    if (header.has_reference) {
+      const std::span<const Hash> hashes = get_reference_hashes(payload);
+      entry.block_hashes.assign(hashes.begin(), hashes.end());
+      entry.compressed_percent = get_reference_header(payload).compressed_percent;
+      writer.add_stored_objects(hashes);
+      append_unmarked_hashes(payload, writer.get_gc_epoch(), unmarked_hashes);
+    }
+    fold.converter.add_change(std::move(entry), header.has_reference ? nullptr : &payload);
+    if (get_value(sequence) % 64 == 0 && runtime.should_yield())
+      co_await runtime.wait_for_next_iteration();
+  }
+  // The cycle may ask the stream to mark only after this fold has dropped the entries.
+  if (!unmarked_hashes.empty() && is_rule_enforced("disk.fold_marks_references")) {
+    VARVE_CO_RETURN_IF_ERROR(
+        co_await stream_.context.store.retain(std::move(unmarked_hashes), writer.get_gc_epoch()));
+  }
+  VARVE_CO_RETURN_IF_ERROR(co_await fold.converter.load_partial_blocks(
+      stream_.context.store, disk.history->get_block_map()));
+  co_return co_await fold.converter.convert_changes(uploader);
+}
+
+}  // namespace varve

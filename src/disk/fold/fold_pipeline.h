@@ -1,0 +1,68 @@
+#pragma once
+
+#include "disk/fold/entry_converter.h"
+#include "disk/fold/head_publication.h"
+#include "disk/fold/layer_merger.h"
+
+namespace varve {
+
+// Folds the durable entries of one stream into its disks' histories, one fold at a time, retrying
+// after every failure. A fold also installs finished merges, and flushes and expires history.
+class FoldPipeline {
+ public:
+  // Whether a requested fold runs at full speed, or little faster than its writes arrived.
+  enum class Pace : uint8_t { immediate, gradual };
+
+  explicit FoldPipeline(StreamState& stream);
+
+  // Starts a fold if one has become due.
+  void check_backlog();
+  // Folds, without delay, every entry that the stream has now, inherited ones included.
+  void request_fold(Pace pace = Pace::immediate);
+  // Does the same, and returns when a fold has covered it.
+  Task<Status> wait_for_fold(MonotonicTime deadline, Pace pace = Pace::immediate);
+  // Not ok while folds fail.
+  const Status& get_last_error() const { return last_error_; }
+  LayerMerger& get_merger() { return merger_; }
+
+ private:
+  struct DiskFold {
+    OwnedDisk* disk = nullptr;
+    SequenceNumber last_sequence{};
+    AttachmentState attachments;
+    EntryConverter converter;
+  };
+
+  bool has_unserved_request() const;
+  MonotonicTime get_next_fold_time() const;
+  Task<> run_folds();
+  FoldCut select_cut() const;
+  // Returns the disks of cut, and those whose head must change for another reason.
+  std::vector<DiskFold> select_disks(const FoldCut& cut) const;
+  Task<Status> fold_once();
+  Task<Status> convert_entries(DiskFold& fold, ObjectWriter& writer, BlockUploader& uploader);
+  Task<Status> publish_disks(std::vector<DiskFold>& folds, HeadPublication& publication,
+                             BatchNumber last_batch);
+  void select_threshold(uint64_t folded_bytes);
+  void adjust_cut_limit(const FoldCut& cut, const Status& fold_status);
+  size_t get_max_slice_concurrency() const;
+  Duration get_slice_interval(uint64_t slice_bytes) const;
+  BlockUploader::Options get_uploader_options();
+
+  StreamState& stream_;
+  LayerMerger merger_;
+  uint64_t cut_limit_bytes_;
+  uint64_t threshold_bytes_ = 0;
+  MonotonicTime last_fold_time_;
+  BatchNumber requested_batch_{};
+  uint64_t request_count_ = 0;
+  uint64_t served_request_count_ = 0;
+  bool has_immediate_request_ = false;
+  Status last_error_;
+  Condition fold_may_be_due_;
+  MonotonicTime wake_time_;
+  Condition fold_finished_;
+  TaskGroup tasks_;
+};
+
+}  // namespace varve

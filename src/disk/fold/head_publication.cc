@@ -1,0 +1,86 @@
+#include "disk/fold/head_publication.h"
+
+#include "base/safety_rule.h"
+#include "disk/catalog/stream_table.h"
+#include "meta/gc_epoch.h"
+
+namespace varve {
+
+HeadPublication::~HeadPublication() {
+  for (const auto& [disk_id, head] : heads_) {
+    head.disk->is_head_changing = false;
+    head.disk->changed.notify_all();
+  }
+}
+
+void HeadPublication::add_disk(OwnedDisk& disk) {
+  disk.is_head_changing = true;
+  heads_[disk.get_id()].disk = stream_.disks.at(disk.get_id());
+}
+
+Task<std::optional<MergeResult>> HeadPublication::take_finished_merge(OwnedDisk& disk) {
+  if (!disk.finished_merge) co_return std::nullopt;
+  FinishedMerge& merge = *disk.finished_merge;
+  heads_.at(disk.get_id()).installs_merge = true;
+  // A merge whose layers have been collected is dropped, and planned again.
+  if (!(co_await merge.writer.renew(writer_.get_gc_epoch())).ok()) co_return std::nullopt;
+  writer_.add_stored_objects(merge.writer.get_added_hashes());
+  co_return merge.result;
+}
+
+Task<Status> HeadPublication::prepare_head(OwnedDisk& disk, std::vector<HistoryEntry> entries,
+                                           AttachmentState attachments) {
+  HistoryChange change{.entries = std::move(entries), .attachments = std::move(attachments)};
+  change.merge = co_await take_finished_merge(disk);
+  change.now = stream_.context.get_cluster_time();
+  change.retention = disk.get_retention();
+  VARVE_CO_ASSIGN_OR_RETURN(heads_.at(disk.get_id()).update,
+                            co_await disk.history->prepare_update(std::move(change), writer_));
+  co_return co_await writer_.flush_if_full();
+}
+
+Buffer HeadPublication::encode_table() const {
+  StreamTable table;
+  for (const auto& [disk_id, disk] : stream_.disks) {
+    const auto head = heads_.find(disk_id);
+    table.set_head(
+        disk_id, disk->get_epoch(),
+        head == heads_.end() ? disk->history->get_head_hash() : head->second.update->head_hash);
+  }
+  return table.encode();
+}
+
+Task<Result<Revision>> HeadPublication::commit(BatchNumber folded_through,
+                                               Transaction transaction) {
+  constexpr int max_attempt_count = 8;
+  const FoldPoint fold_point{folded_through, writer_.add_object(encode_table())};
+  VARVE_CO_RETURN_IF_ERROR(co_await writer_.flush());
+  for (int attempt_count = 1;; ++attempt_count) {
+    Transaction attempt = transaction;
+    // A cycle that began after the puts has not marked their objects, and its roots lack them.
+    if (is_rule_enforced("disk.fold_requires_gc_epoch")) {
+      require_gc_epoch(attempt, writer_.get_gc_epoch());
+    }
+    const Result<Revision> revision = co_await stream_.writer->commit(attempt, fold_point);
+    if (revision.ok()) co_await install_heads();
+    if (!absl::IsAborted(revision.status()) || attempt_count == max_attempt_count) {
+      co_return revision;
+    }
+    VARVE_CO_ASSIGN_OR_RETURN(const GcEpoch gc_epoch, co_await read_gc_epoch(stream_.context.meta));
+    VARVE_CO_RETURN_IF_ERROR(co_await writer_.renew(std::max(gc_epoch, writer_.get_gc_epoch())));
+  }
+}
+
+Task<> HeadPublication::install_heads() {
+  Runtime& runtime = stream_.context.runtime;
+  for (auto& [disk_id, head] : heads_) {
+    head.disk->apply_update(std::move(*head.update));
+    if (head.installs_merge) {
+      head.disk->finished_merge.reset();
+      head.disk->is_merge_started = false;
+    }
+    if (runtime.should_yield()) co_await runtime.wait_for_next_iteration();
+  }
+}
+
+}  // namespace varve

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "disk/ownership/stream_state.h"
+
+namespace varve {
+
+// New heads for some disks of a stream, which take effect together in one etcd transaction. The
+// creator holds StreamState::head_mutex for the lifetime of this object.
+class HeadPublication {
+ public:
+  HeadPublication(StreamState& stream, GcEpoch gc_epoch)
+      : stream_(stream), writer_(stream.context.store, gc_epoch) {}
+  HeadPublication(const HeadPublication&) = delete;
+  ~HeadPublication();
+
+  ObjectWriter& get_writer() { return writer_; }
+
+  // Keeps disk, which is not closed, from being released. Call it before reading the disk's head.
+  void add_disk(OwnedDisk& disk);
+  // Stores the head that results from entries, and from the disk's finished merge if it has one.
+  Task<Status> prepare_head(OwnedDisk& disk, std::vector<HistoryEntry> entries,
+                            AttachmentState attachments);
+  // Publishes the stream's table together with transaction, and installs the heads. Returns the
+  // revision. After an error nothing was published, unless the stream is fenced.
+  Task<Result<Revision>> commit(BatchNumber folded_through, Transaction transaction);
+
+ private:
+  struct PendingHead {
+    std::shared_ptr<OwnedDisk> disk;
+    std::optional<HistoryUpdate> update;
+    bool installs_merge = false;
+  };
+
+  Task<std::optional<MergeResult>> take_finished_merge(OwnedDisk& disk);
+  Buffer encode_table() const;
+  Task<> install_heads();
+
+  StreamState& stream_;
+  ObjectWriter writer_;
+  std::map<DiskId, PendingHead> heads_;
+};
+
+}  // namespace varve

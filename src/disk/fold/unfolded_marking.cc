@@ -1,0 +1,96 @@
+#include "disk/fold/unfolded_marking.h"
+
+#include "base/safety_rule.h"
+#include "disk/io/stored_payload.h"
+#include "disk/ownership/owner_protocol.h"
+#include "disk/retry.h"
+#include "runtime/combinators.h"
+
+namespace varve {
+
+namespace {
+
+constexpr size_t max_concurrent_stream_count = 256;
+
+// An entry of a disk that no longer names the stream has been folded, and the fold marked it.
+Task<Status> mark_fenced_stream(ServerContext& context, StreamId stream_id, GcEpoch gc_epoch) {
+  if (!is_rule_enforced("disk.mark_references_of_fenced_streams")) co_return Status();
+  VARVE_CO_ASSIGN_OR_RETURN(const auto log, co_await RecoveredStream::recover(
+                                                context, stream_id, context.options.stream));
+  VARVE_CO_ASSIGN_OR_RETURN(const CatalogSnapshot catalog, co_await read_catalog(context.meta));
+  std::vector<PayloadLocation> locations;
+  for (const auto& [record, revision] : catalog.disks) {
+    if (!references_stream(record, stream_id)) continue;
+    VARVE_CO_ASSIGN_OR_RETURN(const auto entries, co_await log->read_entries(DiskId{record.id()}));
+    for (const RecoveredEntry& entry : entries) {
+      if (entry.header.has_reference) locations.push_back(entry.payload_location);
+    }
+  }
+  VARVE_CO_ASSIGN_OR_RETURN(const auto references,
+                            co_await log->read_payloads(std::move(locations)));
+  std::vector<Hash> hashes;
+  for (const Buffer& reference : references) append_unmarked_hashes(reference, gc_epoch, hashes);
+  co_return co_await context.store.retain(std::move(hashes), gc_epoch);
+}
+
+Task<Status> try_mark_stream(ServerContext& context, StreamId stream_id,
+                             Versioned<StreamRecord> stream, GcEpoch gc_epoch, bool is_retry) {
+  if (is_retry) {
+    VARVE_CO_ASSIGN_OR_RETURN(
+        stream, co_await read_record<StreamRecord>(context.meta, get_stream_key(stream_id),
+                                                   ReadMode::current));
+    if (!stream.exists()) co_return Status();
+  }
+  Status status;
+  if (stream.value.is_fenced()) {
+    status = co_await mark_fenced_stream(context, stream_id, gc_epoch);
+  } else {
+    MarkRequest request;
+    request.set_stream_id(get_value(stream_id));
+    request.set_thread_index(stream.value.thread_index());
+    request.set_gc_epoch(get_value(gc_epoch));
+    status = get_status(co_await call_server_node<MarkResponse>(
+        context, NodeId{stream.value.node_id()}, mark_method, request,
+        context.options.orphan_timeout));
+  }
+  if (status.ok()) co_return status;
+  // Even kNotFound passes, once the stream is deleted or its expired entries are no longer named.
+  co_return make_error(StatusCode::kUnavailable, "cannot mark the unfolded writes of node {}: {}",
+                       stream.value.node_id(), status);
+}
+
+}  // namespace
+
+Task<Status> mark_unfolded_blocks(ServerContext& context, GcEpoch gc_epoch) {
+  // A stream that is created later reads an epoch that is at least this one.
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const ListResult listing,
+      co_await context.meta.list(stream_key_prefix, static_cast<Revision>(gc_epoch)));
+  VARVE_CO_ASSIGN_OR_RETURN(const StreamRecords records, parse_stream_records(listing));
+  const std::vector streams(records.begin(), records.end());
+  co_return co_await for_each_concurrently(
+      streams.size(), max_concurrent_stream_count, [&](size_t index) {
+        return retry_with_backoff(context.options.operation_timeout, [&, index](bool is_retry) {
+          return try_mark_stream(context, streams[index].first, streams[index].second, gc_epoch,
+                                 is_retry);
+        });
+      });
+}
+
+Task<Status> mark_own_unfolded_blocks(StreamState& stream, GcEpoch gc_epoch) {
+  stream.advance_gc_epoch(gc_epoch);
+  std::vector<Hash> hashes;
+  for (const auto& [disk_id, disk] : stream.disks) {
+    // Inherited entries are marked with the fenced stream that holds them.
+    for (const UnfoldedEntry& entry : disk->unfolded.get_entries()) {
+      if (entry.header.has_reference && entry.header.disk_epoch == disk->get_epoch()) {
+        append_unmarked_hashes(entry.payload, gc_epoch, hashes);
+      }
+    }
+  }
+  if (hashes.empty() || !is_rule_enforced("disk.mark_references_of_live_streams"))
+    co_return Status();
+  co_return co_await stream.context.store.retain(std::move(hashes), gc_epoch);
+}
+
+}  // namespace varve

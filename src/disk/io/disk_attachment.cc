@@ -1,0 +1,210 @@
+#include "disk/io/disk_attachment.h"
+
+#include "base/safety_rule.h"
+#include "disk/io/attachment_rules.h"
+#include "disk/io/reading_attachment.h"
+#include "disk/io/stored_payload.h"
+
+namespace varve {
+
+namespace {
+
+constexpr size_t max_allocation_patch_count = 4096;
+// A server sends a written block six times, and a block that is read once.
+constexpr uint64_t write_cost_factor = 3;
+
+Status make_fenced_error(const OwnedDisk& disk) {
+  return make_error(StatusCode::kPermissionDenied,
+                    "this connection to '{}' is fenced by a newer writer or by a restore",
+                    disk.record.value.name());
+}
+
+class DiskAttachment final : public ReadingAttachment {
+ public:
+  DiskAttachment(LocalDisk local, ExportInfo info, bool is_resumable)
+      : ReadingAttachment(local.stream->get_state().context.store, std::move(info)),
+        local_(std::move(local)) {
+    OpenAttachment*& slot = disk_.open_attachments[get_info().attachment_id];
+    // A resumed attachment may have written under an earlier owner.
+    state_.has_written =
+        disk_.attachment_state.last_request_numbers.contains(get_info().attachment_id);
+    if (slot != nullptr) {
+      state_.has_written |= slot->has_written;
+      disk_.close_attachment(*slot, absl::UnavailableError("another connection resumed this one"));
+    }
+    slot = &state_;
+    state_.is_resumable = is_resumable;
+  }
+
+  ~DiskAttachment() override {
+    const auto slot = disk_.open_attachments.find(get_info().attachment_id);
+    if (slot != disk_.open_attachments.end() && slot->second == &state_) {
+      disk_.open_attachments.erase(slot);
+    }
+    disk_.last_use_time = stream_.context.runtime.get_monotonic_time();
+  }
+
+  bool try_admit(bool is_write, uint64_t payload_size) override {
+    disk_.unsampled_cost += (1 + payload_size / block_size) * (is_write ? write_cost_factor : 1);
+    if (RateLimiter::has_limits(disk_.get_settings())) return false;
+    return !is_write || (!disk_.are_writes_blocked && stream_.admission.can_bypass());
+  }
+
+  Task<Status> admit(bool is_write, uint64_t payload_size) override {
+    const MonotonicTime now = stream_.context.runtime.get_monotonic_time();
+    const MonotonicTime start_time =
+        disk_.rate_limiter.schedule_request(disk_.get_settings(), payload_size, now);
+    if (start_time > now) co_await state_.is_closed.wait_until(start_time);
+    if (is_write && !stream_.admission.can_bypass()) {
+      co_await stream_.admission.wait_for_dispatch(disk_.admission_finish_tag,
+                                                   std::max(payload_size, block_size));
+    }
+    while (is_write && disk_.are_writes_blocked && state_.close_reason.ok()) {
+      co_await disk_.changed.wait();
+    }
+    co_return state_.close_reason;
+  }
+
+  // A put takes longer than an append and delays the writes behind it, which only a writer that
+  // cares for throughput should pay.
+  bool should_store_payload(uint64_t offset, uint32_t length) override {
+    const DiskServerOptions& options = stream_.context.options;
+    if (length < options.min_stored_write_size || (offset | length) % block_size != 0) {
+      streamed_bytes_ /= 2;
+      return false;
+    }
+    streamed_bytes_ = std::min(streamed_bytes_ + length, 4 * options.min_streamed_bytes);
+    // Payloads that queue for a rate limit would take the buffer space that all disks share.
+    if (RateLimiter::has_limits(disk_.get_settings())) return false;
+    return streamed_bytes_ >= options.min_streamed_bytes && stream_.gc_epoch &&
+           !get_store().is_full() &&
+           !is_attachment_fenced(disk_.attachment_state, get_info().attachment_id);
+  }
+
+  Task<Buffer> store_payload(Buffer payload) override {
+    const Result<Buffer> reference =
+        co_await varve::store_payload(get_store(), std::move(payload), *stream_.gc_epoch);
+    co_return reference.value_or(Buffer());
+  }
+
+  Result<SequenceNumber> submit_write(const WriteRequest& request) override {
+    const AttachmentId id = get_info().attachment_id;
+    VARVE_RETURN_IF_ERROR(state_.close_reason);
+    VARVE_RETURN_IF_ERROR(check_range(request.offset, request.length));
+    VARVE_CHECK(!disk_.are_writes_blocked, "disk_id={} got a write without admission",
+                disk_.get_id());
+    if (is_attachment_fenced(disk_.attachment_state, id)) return make_fenced_error(disk_);
+    if (is_request_applied(disk_.attachment_state, id, request.request_number)) {
+      return disk_.unfolded.get_last_sequence();
+    }
+    if (get_store().is_full()) return absl::ResourceExhaustedError("the cluster is full");
+    state_.has_written = true;
+    // A cycle that began during the put has neither seen its blocks nor had this entry marked.
+    const bool has_reference =
+        !request.reference.empty() &&
+        (get_reference_header(request.reference).gc_epoch == stream_.gc_epoch ||
+         !is_rule_enforced("disk.reference_needs_current_epoch"));
+    const EntryHeader header{.operation = request.operation,
+                             .attachment_id = id,
+                             .request_number = request.request_number,
+                             .offset = request.offset,
+                             .length = request.length,
+                             .has_reference = has_reference};
+    return local_.stream->append_entry(disk_, header,
+                                       has_reference ? request.reference : request.payload);
+  }
+
+  SequenceNumber get_durable_sequence() const override {
+    return disk_.unfolded.get_visible_sequence();
+  }
+
+  Task<Status> wait_until_durable(SequenceNumber sequence) override {
+    while (get_durable_sequence() < sequence) {
+      VARVE_CO_RETURN_IF_ERROR(state_.close_reason);
+      co_await disk_.changed.wait();
+    }
+    co_return Status();
+  }
+
+  Task<Status> wait_until_closed() override {
+    while (state_.close_reason.ok()) co_await state_.is_closed.wait();
+    co_return state_.close_reason;
+  }
+
+ private:
+  const BlockMap& get_block_map() const override { return disk_.history->get_block_map(); }
+  Status get_close_reason() const override { return state_.close_reason; }
+
+  // A successor acknowledges nothing while the lease holds, so a version that was chosen before
+  // this check is not stale.
+  bool can_serve_read() const {
+    return local_.stream->has_lease() || !is_rule_enforced("disk.read_needs_lease");
+  }
+
+  bool is_block_map_current(ByteRange range) override {
+    return disk_.unfolded.get_patches(range).empty() && can_serve_read();
+  }
+
+  Task<Result<BufferChain>> try_read(ByteRange range) override {
+    stream_.writer->suspend_input_delay();
+    std::vector<Patch> patches;
+    while (true) {
+      patches = disk_.unfolded.get_patches(range);
+      std::vector<SequenceNumber> unloaded_sequences;
+      for (const Patch& patch : patches) {
+        if (!patch.is_zero && patch.bytes.empty()) unloaded_sequences.push_back(patch.sequence);
+      }
+      if (unloaded_sequences.empty()) break;
+      VARVE_CO_RETURN_IF_ERROR(
+          co_await disk_.recovered.load_payloads(disk_.unfolded, std::move(unloaded_sequences)));
+    }
+    Result<BufferChain> bytes =
+        co_await read_range(get_store(), get_block_map(), range, std::move(patches));
+    if (!can_serve_read()) VARVE_CO_RETURN_IF_ERROR(co_await local_.stream->wait_for_lease());
+    co_return bytes;
+  }
+
+  Task<Result<std::vector<AllocationExtent>>> try_get_allocation(ByteRange range) override {
+    std::vector<Patch> patches = disk_.unfolded.get_patches(range, max_allocation_patch_count);
+    if (patches.size() == max_allocation_patch_count) range.end = patches.back().range.end;
+    auto extents = co_await read_allocation(get_block_map(), range, std::move(patches));
+    if (!can_serve_read()) VARVE_CO_RETURN_IF_ERROR(co_await local_.stream->wait_for_lease());
+    co_return extents;
+  }
+
+  LocalDisk local_;
+  StreamState& stream_ = local_.stream->get_state();
+  OwnedDisk& disk_ = *local_.disk;
+  OpenAttachment state_;
+  uint64_t streamed_bytes_ = 0;
+};
+
+}  // namespace
+
+ExportInfo make_export_info(const DiskRecord& record) {
+  return {.disk_id = DiskId{record.id()},
+          .size_bytes = record.size_bytes(),
+          .is_read_only = record.is_image(),
+          .allows_multiple_connections = record.settings().is_shared(),
+          .canonical_name = record.name()};
+}
+
+Result<std::unique_ptr<Attachment>> open_disk_attachment(LocalDisk local,
+                                                         const AttachRequest& request) {
+  const AttachmentId resumed_id = request.resumed_attachment_id;
+  OwnedDisk& disk = *local.disk;
+  ExportInfo info = make_export_info(disk.record.value);
+  if (resumed_id == AttachmentId{}) {
+    info.attachment_id = disk.allocate_attachment_id();
+  } else if (resumed_id > make_attachment_id(disk.get_epoch(), disk.attachment_count)) {
+    return make_error(StatusCode::kPermissionDenied, "'{}' never had attachment_id={:#x}",
+                      info.canonical_name, resumed_id);
+  } else if (is_attachment_fenced(disk.attachment_state, resumed_id)) {
+    return make_fenced_error(disk);
+  } else {
+    info.attachment_id = resumed_id;
+  }
+  return std::make_unique<DiskAttachment>(std::move(local), std::move(info), request.is_resumable);
+}
+
+}  // namespace varve

@@ -1,0 +1,115 @@
+#include "disk/io/range_reader.h"
+
+#include "base/encoding.h"
+
+namespace varve {
+
+namespace {
+
+// Calls visit_gap(ByteRange) and visit_patch(const Patch&) for the parts of range, in order.
+template <typename GapVisitor, typename PatchVisitor>
+void visit_parts(ByteRange range, const std::vector<Patch>& patches, GapVisitor visit_gap,
+                 PatchVisitor visit_patch) {
+  uint64_t offset = range.begin;
+  for (const Patch& patch : patches) {
+    if (offset < patch.range.begin) visit_gap(ByteRange{offset, patch.range.begin});
+    visit_patch(patch);
+    offset = patch.range.end;
+  }
+  if (offset < range.end) visit_gap(ByteRange{offset, range.end});
+}
+
+// Returns a hash for each block of each gap and of each patch that has hashes, in address order.
+// map_hashes covers range, unless there is no gap.
+std::vector<Hash> list_needed_hashes(ByteRange range, const std::vector<Hash>& map_hashes,
+                                     const std::vector<Patch>& patches) {
+  std::vector<Hash> hashes;
+  const auto add_gap = [&](ByteRange gap) {
+    for (uint64_t block = gap.get_first_block(); block < gap.get_end_block(); ++block) {
+      hashes.push_back(map_hashes[block - range.get_first_block()]);
+    }
+  };
+  visit_parts(range, patches, add_gap, [&](const Patch& patch) {
+    if (!patch.has_hashes) return;
+    for (ByteReader reader(patch.bytes); reader.get_remaining_size() > 0;)
+      hashes.push_back(reader.read<Hash>());
+  });
+  return hashes;
+}
+
+void append_extent(std::vector<AllocationExtent>& extents, uint64_t length, bool is_zero) {
+  if (extents.empty() || extents.back().is_zero != is_zero) extents.push_back({.is_zero = is_zero});
+  extents.back().length += length;
+}
+
+}  // namespace
+
+Task<Result<BufferChain>> read_range(ObjectStore& store, const BlockMap& block_map, ByteRange range,
+                                     std::vector<Patch> patches) {
+  uint64_t patched_bytes = 0;
+  for (const Patch& patch : patches) patched_bytes += patch.range.size();
+  std::vector<Hash> hashes;
+  if (patched_bytes < range.size()) {
+    VARVE_CO_ASSIGN_OR_RETURN(
+        hashes, co_await block_map.get_hashes(range.get_first_block(), range.get_block_count()));
+  }
+  if (!patches.empty()) hashes = list_needed_hashes(range, hashes, patches);
+  std::vector<Buffer> blocks;
+  if (!hashes.empty()) {
+    VARVE_CO_ASSIGN_OR_RETURN(blocks,
+                              co_await store.get_many(std::move(hashes), CachePolicy::retain));
+  }
+
+  BufferChain chain;
+  chain.reserve(blocks.size() + patches.size());
+  auto next_block = blocks.begin();
+  const auto add_gap = [&](ByteRange gap) {
+    for (uint64_t block = gap.get_first_block(); block < gap.get_end_block(); ++block) {
+      const ByteRange part = gap.intersect(ByteRange::from_block(block));
+      chain.push_back((next_block++)->slice(part.begin % block_size, part.size()));
+    }
+  };
+  visit_parts(range, patches, add_gap, [&](const Patch& patch) {
+    if (patch.has_hashes) return add_gap(patch.range);
+    chain.push_back(patch.is_zero ? Buffer::allocate_zeroed(patch.range.size()) : patch.bytes);
+  });
+  co_return chain;
+}
+
+Task<Result<std::vector<AllocationExtent>>> read_allocation(const BlockMap& block_map,
+                                                            ByteRange range,
+                                                            std::vector<Patch> patches) {
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const std::vector<BlockRun> runs,
+      co_await block_map.get_runs(range.get_first_block(), range.get_block_count()));
+  uint64_t described_end = range.get_first_block() * block_size;
+  for (const BlockRun& run : runs) described_end += run.block_count * block_size;
+  range.end = std::min(range.end, described_end);
+  std::erase_if(patches, [&](const Patch& patch) { return patch.range.begin >= range.end; });
+
+  std::vector<AllocationExtent> extents;
+  auto next_run = runs.begin();
+  uint64_t run_end = range.get_first_block() * block_size;
+  const auto add_gap = [&](ByteRange gap) {
+    while (gap.begin < gap.end) {
+      while (run_end <= gap.begin) run_end += (next_run++)->block_count * block_size;
+      const uint64_t length = std::min(gap.end, run_end) - gap.begin;
+      append_extent(extents, length, std::prev(next_run)->is_zero);
+      gap.begin += length;
+    }
+  };
+  visit_parts(range, patches, add_gap, [&](const Patch& patch) {
+    append_extent(extents, patch.range.size(), patch.is_zero);
+  });
+  co_return extents;
+}
+
+Task<Status> prefetch_range(ObjectStore& store, const BlockMap& block_map, ByteRange range) {
+  VARVE_CO_ASSIGN_OR_RETURN(
+      std::vector<Hash> hashes,
+      co_await block_map.get_hashes(range.get_first_block(), range.get_block_count()));
+  std::erase(hashes, Hash{});
+  co_return co_await store.prefetch(std::move(hashes));
+}
+
+}  // namespace varve

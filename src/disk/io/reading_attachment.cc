@@ -1,0 +1,129 @@
+#include "disk/io/reading_attachment.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/metrics.h"
+
+namespace varve {
+
+namespace {
+constexpr uint64_t min_sequential_bytes = 128 * kibibyte;
+constexpr uint64_t max_read_ahead_bytes = 8 * mebibyte;
+constexpr size_t max_read_ahead_task_count = 16;
+// A read stops waiting for a read-ahead after this long, since another block may be delaying it.
+constexpr Duration read_ahead_timeout = 50ms;
+constexpr Duration retry_delay = 100ms;
+constexpr int max_missing_object_count = 10;
+
+void count_read() {
+  static auto& read_count = get_counter("varve_reads_total", "Read requests.");
+  read_count.Increment();
+}
+
+}  // namespace
+
+Status ReadingAttachment::check_range(uint64_t offset, uint64_t length) const {
+  // A restore can shrink a disk under its fenced attachments.
+  const uint64_t size_bytes = std::min(info_.size_bytes, get_block_map().get_size_bytes());
+  if (length > 0 && length <= size_bytes && offset <= size_bytes - length) return {};
+  return make_error(StatusCode::kOutOfRange,
+                    "offset={} length={} is not a range of '{}', which has size={}", offset, length,
+                    info_.canonical_name, size_bytes);
+}
+
+template <typename T>
+Task<Result<T>> ReadingAttachment::retry_request(
+    Task<Result<T>> (ReadingAttachment::*attempt)(ByteRange), uint64_t offset, uint64_t length) {
+  VARVE_CO_RETURN_IF_ERROR(check_range(offset, length));
+  for (int missing_object_count = 0;;) {
+    VARVE_CO_RETURN_IF_ERROR(get_close_reason());
+    Result<T> result = co_await (this->*attempt)(ByteRange::from_length(offset, length));
+    if (result.ok()) co_return result;
+    // A version that was overwritten and collected during the attempt is missing only once.
+    const bool is_missing = absl::IsNotFound(result.status()) || absl::IsDataLoss(result.status());
+    if (is_missing && ++missing_object_count == max_missing_object_count) {
+      spdlog::error("read failed disk={} offset={} error={}", info_.canonical_name, offset,
+                    result.status());
+      co_return absl::DataLossError(result.status().message());
+    }
+    VARVE_CO_RETURN_IF_ERROR(get_close_reason());
+    co_await sleep_for(retry_delay);
+  }
+}
+
+Task<Result<BufferChain>> ReadingAttachment::read(uint64_t offset, uint32_t length) {
+  count_read();
+  if (check_range(offset, length).ok()) start_read_ahead(ByteRange::from_length(offset, length));
+  if (!read_ahead_ranges_.empty()) return read_after_read_ahead(offset, length);
+  return retry_request(&ReadingAttachment::try_read, offset, length);
+}
+
+// One wait costs far less than joining the fetch of each block.
+Task<Result<BufferChain>> ReadingAttachment::read_after_read_ahead(uint64_t offset,
+                                                                   uint32_t length) {
+  const auto overlaps_read = [&](ByteRange range) {
+    return range.begin < offset + length && offset < range.end;
+  };
+  const MonotonicTime deadline = Scheduler::get_current().get_monotonic_time() + read_ahead_timeout;
+  bool has_time_left = true;
+  while (has_time_left && std::ranges::any_of(read_ahead_ranges_, overlaps_read)) {
+    has_time_left = co_await has_read_ahead_ended_.wait_until(deadline);
+  }
+  co_return co_await retry_request(&ReadingAttachment::try_read, offset, length);
+}
+
+std::optional<Buffer> ReadingAttachment::try_read_cached(uint64_t offset, uint32_t length) {
+  if (offset % block_size + length > block_size || !check_range(offset, length).ok() ||
+      !get_close_reason().ok()) {
+    return std::nullopt;
+  }
+  const ByteRange range = ByteRange::from_length(offset, length);
+  const std::optional<Hash> hash = get_block_map().find_cached_hash(range.get_first_block());
+  if (!hash) return std::nullopt;
+  std::optional<Buffer> block = store_.find_cached(*hash);
+  if (!block || !is_block_map_current(range)) return std::nullopt;
+  count_read();
+  start_read_ahead(range);
+  if (length == block->size()) return block;
+  return block->slice(offset % block_size, length);
+}
+
+Task<Result<std::vector<AllocationExtent>>> ReadingAttachment::get_allocation(uint64_t offset,
+                                                                              uint64_t length) {
+  return retry_request(&ReadingAttachment::try_get_allocation, offset, length);
+}
+
+Task<Status> ReadingAttachment::prefetch(uint64_t offset, uint64_t length) {
+  VARVE_CO_RETURN_IF_ERROR(check_range(offset, length));
+  const ByteRange range = ByteRange::from_length(offset, std::min(length, max_read_ahead_bytes));
+  (co_await prefetch_range(store_, get_block_map(), range)).IgnoreError();
+  co_return Status();
+}
+
+void ReadingAttachment::start_read_ahead(ByteRange range) {
+  if (range.begin != sequential_range_.end) {
+    sequential_range_ = range;
+    read_ahead_end_ = range.end;
+    return;
+  }
+  sequential_range_.end = range.end;
+  const uint64_t window_bytes = std::min(sequential_range_.size(), max_read_ahead_bytes);
+  const ByteRange next_range{std::max(read_ahead_end_, range.end),
+                             std::min(range.end + window_bytes, info_.size_bytes)};
+  if (window_bytes < min_sequential_bytes || next_range.begin + window_bytes / 4 > next_range.end ||
+      read_ahead_tasks_.size() >= max_read_ahead_task_count) {
+    return;
+  }
+  read_ahead_end_ = next_range.end;
+  read_ahead_tasks_.spawn(read_ahead(next_range));
+}
+
+Task<> ReadingAttachment::read_ahead(ByteRange range) {
+  const auto position = read_ahead_ranges_.insert(read_ahead_ranges_.end(), range);
+  // A failure only leaves the range uncached; the read that needs it reports the error.
+  (co_await prefetch_range(store_, get_block_map(), range)).IgnoreError();
+  read_ahead_ranges_.erase(position);
+  has_read_ahead_ended_.notify_all();
+}
+
+}  // namespace varve

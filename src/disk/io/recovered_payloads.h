@@ -1,0 +1,36 @@
+#pragma once
+
+#include "disk/io/unfolded_entries.h"
+#include "log/stream_recovery.h"
+
+namespace varve {
+
+// Fetches, on demand, the payloads of the entries that a disk's former owners left unfolded.
+class RecoveredPayloads {
+ public:
+  // Records where the payload of the next sequence is.
+  void add_entry(const std::shared_ptr<RecoveredStream>& stream, const RecoveredEntry& entry);
+
+  // Zero if nothing is inherited.
+  SequenceNumber get_last_sequence() const { return last_sequence_; }
+  uint64_t get_total_bytes() const { return total_bytes_; }
+
+  // Fills in the payloads of those of sequences that are still in entries and lack one.
+  Task<Status> load_payloads(UnfoldedEntries& entries, std::vector<SequenceNumber> sequences) const;
+
+  Task<Status> load_payloads_through(UnfoldedEntries& entries, SequenceNumber last_sequence) const;
+
+ private:
+  // The consecutive entries that one stream holds.
+  struct Source {
+    std::shared_ptr<RecoveredStream> stream;
+    SequenceNumber first_sequence{};
+    std::vector<PayloadLocation> locations;
+  };
+
+  std::vector<Source> sources_;
+  SequenceNumber last_sequence_{};
+  uint64_t total_bytes_ = 0;
+};
+
+}  // namespace varve

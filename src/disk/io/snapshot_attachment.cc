@@ -1,0 +1,61 @@
+#include "disk/io/snapshot_attachment.h"
+
+#include "disk/io/reading_attachment.h"
+
+namespace varve {
+
+namespace {
+
+class SnapshotAttachment final : public ReadingAttachment {
+ public:
+  SnapshotAttachment(ExportInfo info, std::unique_ptr<BlockMap> block_map,
+                     std::unique_ptr<HeadPins::Pin> pin, std::shared_ptr<OwnedStream> holder)
+      : ReadingAttachment(holder->get_state().context.store, std::move(info)),
+        block_map_(std::move(block_map)),
+        pin_(std::move(pin)),
+        holder_(std::move(holder)) {}
+
+  bool try_admit(bool /*is_write*/, uint64_t /*payload_size*/) override { return true; }
+  Task<Status> admit(bool /*is_write*/, uint64_t /*payload_size*/) override { co_return Status(); }
+
+  Result<SequenceNumber> submit_write(const WriteRequest& /*request*/) override {
+    return make_error(StatusCode::kPermissionDenied, "'{}' is read-only",
+                      get_info().canonical_name);
+  }
+  SequenceNumber get_durable_sequence() const override { return {}; }
+  Task<Status> wait_until_durable(SequenceNumber /*sequence*/) override { co_return Status(); }
+
+  Task<Status> wait_until_closed() override {
+    co_await holder_->wait_until_fenced();
+    co_return get_close_reason();
+  }
+
+ private:
+  const BlockMap& get_block_map() const override { return *block_map_; }
+  Status get_close_reason() const override {
+    return holder_->is_fenced() ? absl::UnavailableError("this server has been fenced") : Status();
+  }
+  bool is_block_map_current(ByteRange /*range*/) override { return true; }
+  Task<Result<BufferChain>> try_read(ByteRange range) override {
+    return read_range(get_store(), *block_map_, range, {});
+  }
+  Task<Result<std::vector<AllocationExtent>>> try_get_allocation(ByteRange range) override {
+    return read_allocation(*block_map_, range, {});
+  }
+
+  std::unique_ptr<BlockMap> block_map_;
+  std::unique_ptr<HeadPins::Pin> pin_;
+  std::shared_ptr<OwnedStream> holder_;
+};
+
+}  // namespace
+
+std::unique_ptr<Attachment> open_snapshot_attachment(ExportInfo info,
+                                                     std::unique_ptr<BlockMap> block_map,
+                                                     std::unique_ptr<HeadPins::Pin> pin,
+                                                     std::shared_ptr<OwnedStream> holder) {
+  return std::make_unique<SnapshotAttachment>(std::move(info), std::move(block_map), std::move(pin),
+                                              std::move(holder));
+}
+
+}  // namespace varve

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "disk/catalog/head_pins.h"
+#include "disk/ownership/owned_stream.h"
+#include "exports/attachment.h"
+
+namespace varve {
+
+// Opens a read-only attachment of block_map, whose objects pin retains as long as holder is not
+// fenced. The attachment closes when it is.
+std::unique_ptr<Attachment> open_snapshot_attachment(ExportInfo info,
+                                                     std::unique_ptr<BlockMap> block_map,
+                                                     std::unique_ptr<HeadPins::Pin> pin,
+                                                     std::shared_ptr<OwnedStream> holder);
+
+}  // namespace varve

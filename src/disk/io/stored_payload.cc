@@ -1,0 +1,42 @@
+#include "disk/io/stored_payload.h"
+
+#include "base/encoding.h"
+#include "disk/fold/block_uploader.h"
+
+namespace varve {
+
+Task<Result<Buffer>> store_payload(ObjectStore& store, Buffer payload, GcEpoch gc_epoch) {
+  std::vector<Hash> hashes(payload.size() / block_size);
+  uint32_t stored_bytes = 0;
+  ObjectWriter writer(store, gc_epoch);
+  BlockUploader uploader(
+      store, writer,
+      {.object_class = ObjectClass::high_priority_block, .get_max_concurrency = [] { return 8; }});
+  for (size_t index = 0; index < hashes.size(); ++index) {
+    uploader.add_block(payload.slice(index * block_size, block_size), hashes[index], stored_bytes);
+    if (uploader.has_full_slice()) VARVE_CO_RETURN_IF_ERROR(co_await uploader.start_slice());
+  }
+  VARVE_CO_RETURN_IF_ERROR(co_await uploader.finish());
+
+  ByteWriter reference;
+  reference.write(ReferenceHeader{gc_epoch, uint64_t{100} * stored_bytes / payload.size()});
+  reference.write_bytes(std::as_bytes(std::span(hashes)));
+  co_return reference.to_buffer();
+}
+
+ReferenceHeader get_reference_header(ByteSpan reference) {
+  return ByteReader(reference).read<ReferenceHeader>();
+}
+
+std::span<const Hash> get_reference_hashes(ByteSpan reference) {
+  static_assert(alignof(Hash) == 1);
+  const ByteSpan bytes = reference.subspan(sizeof(ReferenceHeader));
+  return {reinterpret_cast<const Hash*>(bytes.data()), bytes.size() / sizeof(Hash)};
+}
+
+void append_unmarked_hashes(ByteSpan reference, GcEpoch gc_epoch, std::vector<Hash>& hashes) {
+  if (get_reference_header(reference).gc_epoch >= gc_epoch) return;
+  std::ranges::remove_copy(get_reference_hashes(reference), std::back_inserter(hashes), Hash{});
+}
+
+}  // namespace varve

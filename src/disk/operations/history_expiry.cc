@@ -1,0 +1,138 @@
+#include "disk/operations/history_expiry.h"
+
+#include <spdlog/spdlog.h>
+
+#include <set>
+
+#include "disk/catalog/catalog.h"
+#include "disk/ownership/owner_protocol.h"
+#include "meta/gc_epoch.h"
+#include "runtime/combinators.h"
+
+namespace varve {
+
+namespace {
+
+constexpr size_t max_concurrent_stream_count = 256;
+constexpr size_t max_concurrent_disk_count = 16;
+constexpr Duration temporary_disk_lifetime = 1h;
+
+// What is common to all disks of one pass.
+struct ExpiryPass {
+  GcEpoch gc_epoch{};
+  std::set<uint64_t> live_image_ids;
+};
+
+bool has_deletion_expired(const DiskRecord& record, const DiskHead& head, ClusterTime now) {
+  const Duration retention(record.settings().retention_ns());
+  // Entries from before a shortening of the retention keep their own.
+  return record.is_deleted() && head.oldest_sequence == head.last_sequence &&
+         now.wall_time - WallTime(Duration(record.deleted_at_ns())) > retention &&
+         now.uptime - Duration(record.deleted_at_uptime_ns()) > retention;
+}
+
+Task<Status> drop_disk(ServerContext& context, VersionedDisk disk) {
+  co_return (co_await try_drop_disk(context.meta, std::move(disk), context.get_cluster_time()))
+      .status();
+}
+
+// Returns the hash of the head after one flush, merge and expiry; zero if none is due.
+Task<Result<Hash>> write_maintained_head(ServerContext& context, const ExpiryPass& pass,
+                                         const DiskHistory& history, Duration retention,
+                                         ObjectWriter& writer) {
+  HistoryChange change{.attachments = history.get_head().attachments,
+                       .now = context.get_cluster_time(),
+                       .retention = retention};
+  const auto is_image_live = [&](DiskId id) { return pass.live_image_ids.contains(get_value(id)); };
+  if (std::optional<MergePlan> plan = history.plan_merge(is_image_live)) {
+    VARVE_CO_ASSIGN_OR_RETURN(change.merge,
+                              co_await merge_layers(context.history, std::move(*plan), writer));
+  } else if (!history.is_maintenance_due(change.now, retention)) {
+    co_return Hash{};
+  }
+  VARVE_CO_ASSIGN_OR_RETURN(const HistoryUpdate update,
+                            co_await history.prepare_update(std::move(change), writer));
+  VARVE_CO_RETURN_IF_ERROR(co_await writer.flush());
+  co_return update.head_hash;
+}
+
+// The comparison of disk's revision shows that its head was a root throughout.
+Task<Status> maintain_unowned_disk(ServerContext& context, VersionedDisk disk,
+                                   const ExpiryPass& pass) {
+  constexpr int max_step_count = 8;
+  DiskRecord& record = disk.value;
+  for (int step_count = 0; step_count < max_step_count; ++step_count) {
+    VARVE_CO_ASSIGN_OR_RETURN(const Hash head_hash, parse_hash(record.head()));
+    VARVE_CO_ASSIGN_OR_RETURN(
+        const auto history,
+        co_await DiskHistory::open(context.history, head_hash, context.options.history));
+    if (has_deletion_expired(record, history->get_head(), context.get_cluster_time())) {
+      co_return co_await drop_disk(context, std::move(disk));
+    }
+    ObjectWriter writer(context.store, pass.gc_epoch);
+    const Duration retention(record.settings().retention_ns());
+    VARVE_CO_ASSIGN_OR_RETURN(
+        const Hash new_head_hash,
+        co_await write_maintained_head(context, pass, *history, retention, writer));
+    if (new_head_hash.is_zero()) break;
+
+    record.set_head(serialize_hash(new_head_hash));
+    Transaction transaction;
+    transaction.put(get_disk_key(DiskId{record.id()}), disk.revision, record.SerializeAsString());
+    require_gc_epoch(transaction, pass.gc_epoch);
+    VARVE_CO_ASSIGN_OR_RETURN(const CommitResult result, co_await context.meta.commit(transaction));
+    if (!result.is_applied) break;
+    disk.revision = result.revision;
+  }
+  co_return Status();
+}
+
+Task<Status> expire_disk(ServerContext& context, const VersionedDisk& disk,
+                         const ExpiryPass& pass) {
+  const DiskRecord& record = disk.value;
+  if (record.owner_stream_id() != 0 || record.is_image()) co_return Status();
+  if (!record.is_temporary()) co_return co_await maintain_unowned_disk(context, disk, pass);
+  const Duration age =
+      context.get_cluster_time().wall_time - WallTime(Duration(record.created_at_ns()));
+  if (record.is_deleted() || age > temporary_disk_lifetime)
+    co_return co_await drop_disk(context, disk);
+  co_return Status();
+}
+
+Task<Status> maintain_stream(ServerContext& context, const StreamRecord& stream,
+                             const ExpiryPass& pass) {
+  const NodeRecord* node = context.membership.find_node(NodeId{stream.node_id()});
+  if (stream.is_fenced() || node == nullptr || node->state() != NODE_STATE_UP) co_return Status();
+  MaintenanceRequest request;
+  request.set_thread_index(stream.thread_index());
+  request.mutable_live_image_ids()->Add(pass.live_image_ids.begin(), pass.live_image_ids.end());
+  // The request may wait for two gradual folds.
+  co_return (co_await call_server_node<MaintenanceResponse>(context, NodeId{stream.node_id()},
+                                                            maintenance_method, request,
+                                                            2 * context.options.orphan_timeout))
+      .status();
+}
+
+}  // namespace
+
+Task<Status> expire_all_history(ServerContext& context) {
+  ExpiryPass pass;
+  VARVE_CO_ASSIGN_OR_RETURN(pass.gc_epoch, co_await read_gc_epoch(context.meta));
+  VARVE_CO_ASSIGN_OR_RETURN(const CatalogSnapshot catalog, co_await read_catalog(context.meta));
+  for (const auto& [record, revision] : catalog.disks) {
+    if (record.is_image()) pass.live_image_ids.insert(record.id());
+  }
+  std::vector<const StreamRecord*> streams;
+  for (const auto& [stream_id, stream] : catalog.streams) streams.push_back(&stream.value);
+
+  Status status = co_await attempt_each_concurrently(
+      streams.size(), max_concurrent_stream_count,
+      [&](size_t index) { return maintain_stream(context, *streams[index], pass); });
+  status.Update(co_await attempt_each_concurrently(
+      catalog.disks.size(), max_concurrent_disk_count,
+      [&](size_t index) { return expire_disk(context, catalog.disks[index], pass); }));
+  if (!status.ok()) spdlog::warn("some history was not expired error={}", status);
+  co_return Status();
+}
+
+}  // namespace varve

@@ -1,0 +1,96 @@
+#include "disk/operations/loss_acceptance.h"
+
+#include <set>
+
+#include "disk/catalog/catalog.h"
+#include "disk/retry.h"
+#include "log/stream_loss.h"
+#include "runtime/combinators.h"
+
+namespace varve {
+namespace {
+
+constexpr size_t max_concurrent_stream_count = 16;
+
+// Unlike a recovery, this also succeeds for a stream that has lost batches.
+Task<Status> fence_stream(ServerContext& context, StreamId id) {
+  co_return (co_await find_stream_loss(context, id, context.options.stream)).status();
+}
+
+// An owner that has inherited the lost entries can never fold them. Once it is fenced, nobody
+// acquires those disks until the stream has its new end.
+Task<Status> fence_successors(ServerContext& context, StreamId id) {
+  VARVE_CO_ASSIGN_OR_RETURN(const CatalogSnapshot catalog, co_await read_catalog(context.meta));
+  std::set<StreamId> successor_ids;
+  for (const auto& [record, revision] : catalog.disks) {
+    if (references_stream(record, id)) successor_ids.insert(StreamId{record.owner_stream_id()});
+  }
+  successor_ids.erase(id);
+  for (const StreamId successor_id : successor_ids) {
+    VARVE_CO_RETURN_IF_ERROR(co_await fence_stream(context, successor_id));
+  }
+  co_return Status();
+}
+
+Task<Status> try_end_lost_stream(ServerContext& context, StreamId id) {
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const auto stream,
+      co_await read_record<StreamRecord>(context.meta, get_stream_key(id), ReadMode::current));
+  if (!stream.value.is_fenced()) co_return Status();
+  VARVE_CO_ASSIGN_OR_RETURN(std::optional<StreamLoss> loss,
+                            co_await find_stream_loss(context, id, context.options.stream));
+  if (!loss) co_return Status();
+  VARVE_CO_RETURN_IF_ERROR(co_await fence_successors(context, id));
+  co_return co_await accept_stream_loss(context, id, *std::move(loss));
+}
+
+Task<Status> try_discard_disk_record(ServerContext& context, DiskId id) {
+  VARVE_CO_ASSIGN_OR_RETURN(
+      VersionedDisk disk,
+      co_await read_record<DiskRecord>(context.meta, get_disk_key(id), ReadMode::current));
+  if (!disk.exists()) co_return Status();
+  if (const StreamId owner_id{disk.value.owner_stream_id()}; owner_id != StreamId{}) {
+    VARVE_CO_RETURN_IF_ERROR(co_await fence_stream(context, owner_id));
+  }
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const bool is_dropped,
+      co_await try_drop_disk(context.meta, std::move(disk), context.get_cluster_time()));
+  co_return is_dropped ? Status() : absl::AbortedError("the disk has changed meanwhile");
+}
+
+}  // namespace
+
+Task<Result<std::vector<LostStream>>> find_lost_streams(ServerContext& context) {
+  VARVE_CO_ASSIGN_OR_RETURN(const CatalogSnapshot catalog, co_await read_catalog(context.meta));
+  std::vector<StreamId> fenced_ids;
+  for (const auto& [id, stream] : catalog.streams) {
+    if (stream.value.is_fenced()) fenced_ids.push_back(id);
+  }
+  std::vector<LostStream> streams;
+  const auto add_if_lost = [&](size_t index) -> Task<Status> {
+    const StreamId id = fenced_ids[index];
+    VARVE_CO_ASSIGN_OR_RETURN(const std::optional<StreamLoss> loss,
+                              co_await find_stream_loss(context, id, context.options.stream));
+    if (!loss) co_return Status();
+    LostStream& stream = streams.emplace_back(LostStream{.id = id});
+    for (const auto& [record, revision] : catalog.disks) {
+      if (references_stream(record, id)) stream.disk_names.push_back(record.name());
+    }
+    co_return Status();
+  };
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await for_each_concurrently(fenced_ids.size(), max_concurrent_stream_count, add_if_lost));
+  co_return streams;
+}
+
+Task<Status> end_lost_stream(ServerContext& context, StreamId id) {
+  return retry_with_backoff(context.options.operation_timeout,
+                            [&context, id](bool) { return try_end_lost_stream(context, id); });
+}
+
+Task<Status> discard_disk_record(ServerContext& context, DiskId id) {
+  return retry_with_backoff(context.options.operation_timeout,
+                            [&context, id](bool) { return try_discard_disk_record(context, id); });
+}
+
+}  // namespace varve

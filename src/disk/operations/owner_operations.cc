@@ -1,0 +1,171 @@
+#include "disk/operations/owner_operations.h"
+
+#include "disk/io/attachment_rules.h"
+#include "disk/operations/history_operations.h"
+
+namespace varve {
+
+namespace {
+
+Task<Status> fold_entries(OwnedStream& stream, const OwnedDisk& disk) {
+  if (disk.unfolded.empty()) co_return Status();
+  const ServerContext& context = stream.get_state().context;
+  co_return co_await stream.get_fold_pipeline().wait_for_fold(
+      context.get_deadline(context.options.operation_timeout));
+}
+
+// One request, from the moment that it holds the disk's operation_mutex.
+class OwnerOperation {
+ public:
+  explicit OwnerOperation(const LocalDisk& local) : stream_(*local.stream), disk_(*local.disk) {}
+  OwnerOperation(const OwnerOperation&) = delete;
+  ~OwnerOperation() {
+    disk_.are_writes_blocked = false;
+    disk_.changed.notify_all();
+  }
+
+  Task<Status> perform(const OwnerRequest& request, OwnerResponse& response) {
+    switch (request.operation_case()) {
+      case OwnerRequest::kRestore:
+        co_return co_await restore(request.restore());
+      case OwnerRequest::kResize:
+        VARVE_CO_RETURN_IF_ERROR(co_await quiesce_writes());
+        co_return co_await resize_disk(stream_, disk_, request.resize().size_bytes());
+      case OwnerRequest::kReplay:
+        co_return co_await replay(request.replay(), response);
+      case OwnerRequest::kChangeSettings:
+        co_return co_await change_settings(request.change_settings());
+      case OwnerRequest::kRelease:
+        co_return co_await release(request.release());
+      case OwnerRequest::kDeleteDisk:
+        co_return co_await delete_disk();
+      default:
+        co_return absl::InvalidArgumentError("the owner request has no known operation");
+    }
+  }
+
+ private:
+  // The first fold takes most entries while writes go on, so they are blocked only briefly.
+  Task<Status> quiesce_writes() {
+    VARVE_CO_RETURN_IF_ERROR(co_await fold_entries(stream_, disk_));
+    disk_.are_writes_blocked = true;
+    co_return co_await fold_entries(stream_, disk_);
+  }
+
+  Status check_no_writer() const {
+    for (const auto& [id, attachment] : disk_.open_attachments) {
+      if (attachment->has_written && !is_attachment_fenced(disk_.attachment_state, id)) {
+        return make_error(StatusCode::kFailedPrecondition,
+                          "'{}' is attached to a client that has written to it; stop that client, "
+                          "or use --force to fence it",
+                          disk_.record.value.name());
+      }
+    }
+    return {};
+  }
+
+  Task<Status> restore(const OwnerRequest::Restore& request) {
+    if (!request.is_forced()) VARVE_CO_RETURN_IF_ERROR(check_no_writer());
+    VARVE_CO_RETURN_IF_ERROR(co_await quiesce_writes());
+    if (!request.is_forced()) VARVE_CO_RETURN_IF_ERROR(check_no_writer());
+    co_return co_await restore_disk(stream_, disk_, SequenceNumber{request.sequence()});
+  }
+
+  Task<Status> change_settings(const OwnerRequest::ChangeSettings& request) {
+    // The fold applies the retention that it finds, so earlier writes are folded first.
+    if (request.has_retention_ns()) VARVE_CO_RETURN_IF_ERROR(co_await quiesce_writes());
+    DiskRecord record = disk_.record.value;
+    DiskSettings& settings = *record.mutable_settings();
+    if (request.has_retention_ns()) settings.set_retention_ns(request.retention_ns());
+    if (request.has_max_iops()) settings.set_max_iops(request.max_iops());
+    if (request.has_max_bytes_per_second()) {
+      settings.set_max_bytes_per_second(request.max_bytes_per_second());
+    }
+    disk_.rate_limiter = {};
+    co_return co_await stream_.update_record(disk_, std::move(record));
+  }
+
+  // Each fold takes what was written during the previous one, so under load they become shorter.
+  Task<Status> shorten_backlog() {
+    constexpr int max_fold_count = 4;
+    for (int fold_count = 0; fold_count < max_fold_count; ++fold_count) {
+      const MonotonicTime deadline = context_.get_deadline(context_.options.owner_timeout);
+      VARVE_CO_RETURN_IF_ERROR(co_await fold_entries(stream_, disk_));
+      if (context_.runtime.get_monotonic_time() < deadline) break;
+    }
+    co_return Status();
+  }
+
+  Task<Status> release(const OwnerRequest::Release& request) {
+    if (request.condition() == OwnerRequest::Release::ONLY_GATEWAYS_ATTACHED)
+      VARVE_CO_RETURN_IF_ERROR(co_await shorten_backlog());
+    VARVE_CO_RETURN_IF_ERROR(co_await quiesce_writes());
+    if ((request.condition() == OwnerRequest::Release::NOTHING_ATTACHED &&
+         !disk_.open_attachments.empty()) ||
+        (request.condition() == OwnerRequest::Release::ONLY_GATEWAYS_ATTACHED &&
+         !disk_.is_movable())) {
+      co_return absl::FailedPreconditionError(
+          "the disk has clients that would lose their connection");
+    }
+    DiskRecord record = disk_.record.value;
+    record.set_next_node_id(request.next_node_id());
+    co_return co_await stream_.release_disk(disk_, std::move(record));
+  }
+
+  // A replay adds layers faster than merges remove them, and each checkpoint keeps the depth that
+  // it had. A step that applies no entry makes the caller repeat it.
+  Task<Status> replay(const OwnerRequest::Replay& request, OwnerResponse& response) {
+    if (disk_.is_merge_lagging()) {
+      co_await sleep_for(20ms);
+      co_return Status();
+    }
+    VARVE_CO_RETURN_IF_ERROR(co_await quiesce_writes());
+    VARVE_CO_ASSIGN_OR_RETURN(const uint64_t entry_count,
+                              co_await replay_entries(stream_, disk_, request));
+    response.set_replayed_entry_count(entry_count);
+    if (const auto disk = stream_.find_disk(disk_.get_id()))
+      stream_.get_fold_pipeline().get_merger().start_merge_if_due(disk);
+    co_return Status();
+  }
+
+  Task<Status> delete_disk() {
+    VARVE_CO_RETURN_IF_ERROR(co_await quiesce_writes());
+    DiskRecord record = disk_.record.value;
+    VARVE_CO_ASSIGN_OR_RETURN(
+        Transaction transaction,
+        co_await prepare_deletion(context_.meta, record, context_.get_cluster_time()));
+    co_return co_await stream_.release_disk(disk_, std::move(record), std::move(transaction));
+  }
+
+  OwnedStream& stream_;
+  OwnedDisk& disk_;
+  ServerContext& context_ = stream_.get_state().context;
+};
+
+}  // namespace
+
+Task<Result<OwnerResponse>> perform_owner_request(LocalDisk local, OwnerRequest request) {
+  OwnedDisk& disk = *local.disk;
+  ServerContext& context = local.stream->get_state().context;
+  OwnerResponse response;
+  if (request.has_fold()) {
+    VARVE_CO_RETURN_IF_ERROR(co_await fold_entries(*local.stream, disk));
+  } else if (!request.has_describe()) {
+    const Semaphore::Permit lock = co_await disk.operation_mutex.acquire();
+    if (disk.is_closed()) co_return absl::AbortedError("the disk has left this server");
+    OwnerOperation operation(local);
+    VARVE_CO_RETURN_IF_ERROR(co_await operation.perform(request, response));
+  }
+
+  const SequenceNumber sequence = disk.unfolded.get_visible_sequence();
+  const WallTime timestamp = sequence > disk.unfolded.get_folded_sequence()
+                                 ? disk.unfolded.get_entry(sequence).header.timestamp
+                                 : disk.history->get_head().last_timestamp;
+  response.set_node_id(get_value(context.node_id));
+  response.set_head(serialize_hash(disk.history->get_head_hash()));
+  response.set_last_sequence(get_value(sequence));
+  response.set_last_timestamp_ns(timestamp.time_since_epoch().count());
+  co_return response;
+}
+
+}  // namespace varve

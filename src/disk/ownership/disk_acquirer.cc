@@ -1,0 +1,143 @@
+#include "disk/ownership/disk_acquirer.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/metrics.h"
+#include "base/safety_rule.h"
+#include "disk/io/attachment_rules.h"
+
+namespace varve {
+
+Task<Status> DiskAcquirer::acquire_disk(std::shared_ptr<OwnedStream> stream, VersionedDisk record) {
+  const auto [acquisition, is_new] = acquisitions_.try_emplace(DiskId{record.value.id()});
+  const Future<Status> result = acquisition->second;
+  if (is_new) tasks_.spawn(run_acquisition(std::move(stream), std::move(record), result));
+  return result.wait_for_value();
+}
+
+void DiskAcquirer::add_to_status(DiskServerStatus& status) const {
+  if (context_.runtime.get_monotonic_time() < wait_reason_expiry_) {
+    status.wait_reasons.push_back(wait_reason_);
+  }
+}
+
+Task<> DiskAcquirer::run_acquisition(std::shared_ptr<OwnedStream> stream, VersionedDisk record,
+                                     Future<Status> result) {
+  const DiskId disk_id{record.value.id()};
+  record.value.clear_next_node_id();
+  const Result<std::shared_ptr<OwnedDisk>> disk = co_await load_disk(std::move(record));
+  Status status = disk.status();
+  if (disk.ok()) {
+    (*disk)->record.value.set_owner_stream_id(get_value(stream->get_id()));
+    status = co_await stream->acquire_disk(*disk);
+  } else if (absl::IsNotFound(status)) {
+    // The streams and objects that a superseded record names may be gone.
+    status = make_error(StatusCode::kAborted, "cannot load the disk: {}", status);
+  }
+  acquisitions_.erase(disk_id);
+  result.set_value(status);
+}
+
+Task<Result<std::shared_ptr<OwnedDisk>>> DiskAcquirer::load_disk(VersionedDisk record) {
+  VARVE_CO_ASSIGN_OR_RETURN(Hash head_hash, parse_hash(record.value.head()));
+  auto fenced_streams = record.value.fenced_streams();
+  if (const StreamId owner_id{record.value.owner_stream_id()}; owner_id != StreamId{}) {
+    VARVE_CO_ASSIGN_OR_RETURN(const auto owner, co_await recover_owner(owner_id));
+    VARVE_CO_ASSIGN_OR_RETURN(head_hash, owner->table.resolve_head(record.value));
+    FencedStream& fenced_stream = *fenced_streams.Add();
+    fenced_stream.set_stream_id(get_value(owner_id));
+    fenced_stream.set_epoch(record.value.epoch());
+  }
+  record.value.set_head(serialize_hash(head_hash));
+  record.value.set_epoch(record.value.epoch() + 1);
+  record.value.clear_fenced_streams();
+
+  VARVE_CO_ASSIGN_OR_RETURN(auto history, co_await DiskHistory::open(context_.history, head_hash,
+                                                                     context_.options.history));
+  auto disk = std::make_shared<OwnedDisk>(std::move(record), std::move(history));
+  for (FencedStream& fenced_stream : fenced_streams) {
+    // The record names a stream for a moment after the fold, when its copies may already be lost.
+    const SequenceNumber last_sequence{fenced_stream.last_sequence()};
+    if (last_sequence != SequenceNumber{} &&
+        last_sequence <= disk->unfolded.get_folded_sequence() &&
+        is_rule_enforced("disk.takeover_skips_folded_streams")) {
+      continue;
+    }
+    VARVE_CO_ASSIGN_OR_RETURN(const bool has_entries,
+                              co_await adopt_recovered_entries(*disk, fenced_stream));
+    fenced_stream.set_last_sequence(get_value(disk->unfolded.get_last_sequence()));
+    if (has_entries) *disk->record.value.add_fenced_streams() = fenced_stream;
+  }
+  // A client that resumed would find its acknowledged writes gone, without any error.
+  fence_attachments_below(disk->attachment_state,
+                          make_attachment_id(DiskEpoch{disk->record.value.loss_epoch()}, 0));
+  co_return disk;
+}
+
+Task<Result<bool>> DiskAcquirer::adopt_recovered_entries(OwnedDisk& disk,
+                                                         FencedStream& fenced_stream) {
+  VARVE_CO_ASSIGN_OR_RETURN(const auto owner,
+                            co_await recover_owner(StreamId{fenced_stream.stream_id()}));
+  VARVE_CO_ASSIGN_OR_RETURN(const std::vector<RecoveredEntry> entries,
+                            co_await owner->log->read_entries(disk.get_id()));
+  DiskRecord& record = disk.record.value;
+  if (owner->log->get_accepted_loss_count() > fenced_stream.accepted_loss_count()) {
+    fenced_stream.set_accepted_loss_count(owner->log->get_accepted_loss_count());
+    record.set_loss_epoch(record.epoch());
+  }
+  const SequenceNumber initial_sequence = disk.unfolded.get_last_sequence();
+  for (const RecoveredEntry& entry : entries) {
+    if (entry.header.disk_epoch != DiskEpoch{fenced_stream.epoch()} ||
+        entry.header.sequence <= initial_sequence) {
+      continue;
+    }
+    if (entry.header.sequence != get_next(disk.unfolded.get_last_sequence())) {
+      if (record.loss_epoch() == record.epoch()) break;  // These entries follow lost ones.
+      co_return make_error(StatusCode::kDataLoss,
+                           "the log of '{}' continues with sequence={} after sequence={}",
+                           record.name(), entry.header.sequence, disk.unfolded.get_last_sequence());
+    }
+    disk.recovered.add_entry(owner->log, entry);
+    disk.append_entry({.header = entry.header});
+    disk.unfolded.make_visible(entry.header.sequence);
+    if (context_.runtime.should_yield()) co_await context_.runtime.wait_for_next_iteration();
+  }
+  co_return disk.unfolded.get_last_sequence() > initial_sequence;
+}
+
+Task<Result<std::shared_ptr<const DiskAcquirer::FencedOwner>>> DiskAcquirer::recover_owner(
+    StreamId stream_id) {
+  const auto [entry, is_new] = recoveries_.try_emplace(stream_id);
+  const Recovery recovery = entry->second;
+  if (is_new) tasks_.spawn(run_recovery(stream_id, recovery));
+  return recovery.wait_for_value();
+}
+
+Task<> DiskAcquirer::run_recovery(StreamId stream_id, Recovery recovery) {
+  static auto& takeover_count =
+      get_counter("varve_takeovers_total", "Streams of failed owners that this node recovered.");
+  constexpr Duration reuse_period = 10s;
+  const auto owner = co_await load_owner(stream_id);
+  recovery.set_value(owner);
+  if (owner.ok()) {
+    spdlog::info("recovered a fenced stream stream_id={}", stream_id);
+    takeover_count.Increment();
+    co_await sleep_for(reuse_period);
+  } else if (!absl::IsNotFound(owner.status())) {
+    wait_reason_ = fmt::format("cannot take over from a failed server: {}", owner.status());
+    wait_reason_expiry_ = context_.get_deadline(3s);
+  }
+  recoveries_.erase(stream_id);
+}
+
+Task<Result<std::shared_ptr<const DiskAcquirer::FencedOwner>>> DiskAcquirer::load_owner(
+    StreamId stream_id) {
+  auto owner = std::make_shared<FencedOwner>();
+  VARVE_CO_ASSIGN_OR_RETURN(
+      owner->log, co_await RecoveredStream::recover(context_, stream_id, context_.options.stream));
+  VARVE_CO_ASSIGN_OR_RETURN(owner->table,
+                            co_await StreamTable::load(context_.store, owner->log->get_root()));
+  co_return owner;
+}
+
+}  // namespace varve

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "disk/catalog/stream_table.h"
+#include "disk/ownership/owned_stream.h"
+
+namespace varve {
+
+// Makes a stream of this thread the owner of a disk that is unowned, or whose owner the caller has
+// decided to fence. The work continues if the caller is cancelled.
+class DiskAcquirer {
+ public:
+  explicit DiskAcquirer(ServerContext& context) : context_(context) {}
+
+  // Joins the acquisition of the same disk if one is running. kAborted means that record is stale.
+  Task<Status> acquire_disk(std::shared_ptr<OwnedStream> stream, VersionedDisk record);
+  void add_to_status(DiskServerStatus& status) const;
+
+ private:
+  struct FencedOwner {
+    std::shared_ptr<RecoveredStream> log;
+    StreamTable table;
+  };
+  using Recovery = Future<Result<std::shared_ptr<const FencedOwner>>>;
+
+  Task<> run_acquisition(std::shared_ptr<OwnedStream> stream, VersionedDisk record,
+                         Future<Status> result);
+  // Loads the disk's head and its unfolded entries, and derives its next record.
+  Task<Result<std::shared_ptr<OwnedDisk>>> load_disk(VersionedDisk record);
+  // Returns whether the stream has any entry that disk lacked.
+  Task<Result<bool>> adopt_recovered_entries(OwnedDisk& disk, FencedStream& fenced_stream);
+
+  // The disks of one stream share its recovery.
+  Task<Result<std::shared_ptr<const FencedOwner>>> recover_owner(StreamId stream_id);
+  Task<> run_recovery(StreamId stream_id, Recovery recovery);
+  Task<Result<std::shared_ptr<const FencedOwner>>> load_owner(StreamId stream_id);
+
+  ServerContext& context_;
+  std::map<DiskId, Future<Status>> acquisitions_;
+  std::map<StreamId, Recovery> recoveries_;
+  // The latest failed recovery, until a few seconds after it.
+  std::string wait_reason_;
+  MonotonicTime wait_reason_expiry_;
+  TaskGroup tasks_;
+};
+
+}  // namespace varve

@@ -1,0 +1,160 @@
+#include "disk/ownership/disk_locator.h"
+
+#include <spdlog/spdlog.h>
+
+#include "disk/ownership/takeover_quota.h"
+#include "disk/retry.h"
+
+namespace varve {
+namespace {
+
+constexpr int over_quota_timeout_factor = 8;
+constexpr int log_latency_multiple = 100;
+constexpr int max_timeout_factor = 4;
+
+}  // namespace
+
+Task<Result<DiskLocation>> DiskLocator::locate_disk(LocateRequest request) {
+  co_return co_await retry_with_backoff(context_.options.operation_timeout, [&](bool is_retry) {
+    return try_locate_disk(request, is_retry ? ReadMode::current : ReadMode::hint);
+  });
+}
+
+Task<Result<DiskLocation>> DiskLocator::try_locate_disk(LocateRequest& request,
+                                                        ReadMode read_mode) {
+  if (const auto stream = streams_.find_stream(); stream && stream->find_disk(request.disk_id)) {
+    // Without a lease the disk may have a new owner already, which the record then shows.
+    if (stream->has_lease()) co_return LocalDisk{stream, stream->find_disk(request.disk_id)};
+  }
+  VARVE_CO_ASSIGN_OR_RETURN(
+      VersionedDisk record,
+      co_await read_record<DiskRecord>(context_.meta, get_disk_key(request.disk_id), read_mode));
+  if (!record.exists() || record.value.is_deleted() || record.value.is_image()) {
+    co_return make_error(read_mode == ReadMode::hint ? StatusCode::kAborted : StatusCode::kNotFound,
+                         "the disk has been deleted");
+  }
+
+  if (const StreamId owner_id{record.value.owner_stream_id()}; owner_id != StreamId{}) {
+    // After a recent takeover, or long enough for one, the silence may be a previous owner's.
+    if (!record.value.fenced_streams().empty() ||
+        request.owner_unresponsive_duration > 3 * context_.options.owner_timeout) {
+      request.owner_unresponsive_duration = {};
+    }
+    VARVE_CO_ASSIGN_OR_RETURN(auto location, co_await check_owner(request, owner_id, read_mode));
+    if (location) co_return std::move(*location);
+  } else if (const NodeId next_node_id{record.value.next_node_id()};
+             next_node_id != NodeId{} && next_node_id != context_.node_id &&
+             co_await is_node_reachable(next_node_id)) {
+    co_return co_await describe_remote_owner(next_node_id);
+  }
+  co_return co_await acquire_disk(std::move(record));
+}
+
+Task<Result<std::optional<DiskLocation>>> DiskLocator::check_owner(LocateRequest& request,
+                                                                   StreamId stream_id,
+                                                                   ReadMode read_mode) {
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const auto stream,
+      co_await read_record<StreamRecord>(context_.meta, get_stream_key(stream_id), read_mode));
+  if (!stream.exists()) co_return absl::AbortedError("the owner has changed");
+  if (stream.value.is_fenced()) co_return std::nullopt;
+
+  const Duration owner_timeout = get_owner_timeout();
+  const NodeId node_id{stream.value.node_id()};
+  // Any other thread would need a stream of its own and a second probe to judge the owner, and the
+  // acquiring thread a third, which would double the stall of a failover.
+  if (const uint32_t thread_index = context_.thread_assignment.choose_thread(request.disk_id);
+      request.is_resumption && node_id != context_.node_id &&
+      thread_index != context_.thread_index) {
+    co_return LocalOwner{thread_index};
+  }
+  const Result<ProbeResponse> probe = co_await probe_stream(
+      context_, stream_id, stream.value, request.disk_id,
+      std::max(owner_timeout - request.owner_unresponsive_duration, owner_timeout / 4));
+  if (probe.ok() && !probe->is_stream_alive()) co_return std::nullopt;
+  if (!probe.ok() || Duration(probe->stall_ns()) >= owner_timeout) {
+    // An overloaded owner answers late. Connections that keep failing need no second probe.
+    const bool is_unreachable = absl::IsUnavailable(probe.status());
+    // A node that cannot reach the log itself would fence the owner in vain.
+    const std::shared_ptr<OwnedStream> own_stream = streams_.find_stream();
+    if (own_stream && own_stream->has_lease() && own_stream->get_id() != stream_id &&
+        (is_unreachable || co_await confirm_failure(stream_id, stream.value))) {
+      spdlog::info(
+          "taking over disk_id={} node_id={} stream_id={} owner_silence_ms={} stall_ms={} "
+          "probe=\"{}\"",
+          request.disk_id, node_id, stream_id, request.owner_unresponsive_duration / 1ms,
+          probe.ok() ? probe->stall_ns() / 1'000'000 : 0, probe.status());
+      co_return std::nullopt;
+    }
+    VARVE_CO_RETURN_IF_ERROR((co_await streams_.wait_for_stream(owner_timeout)).status());
+    request.owner_unresponsive_duration = {};
+    co_return absl::AbortedError("the owner makes no progress");
+  }
+
+  if (node_id == context_.node_id) {
+    if (stream.value.thread_index() == context_.thread_index) {
+      co_return absl::AbortedError("the disk is being acquired or released");
+    }
+    co_return LocalOwner{stream.value.thread_index()};
+  }
+  if (probe->is_disk_idle() && std::exchange(request.takes_idle_disk, false)) {
+    OwnerRequest release;
+    release.set_disk_id(get_value(request.disk_id));
+    release.mutable_release()->set_condition(OwnerRequest::Release::NOTHING_ATTACHED);
+    const Result<OwnerResponse> response = co_await call_server_node<OwnerResponse>(
+        context_, node_id, owner_request_method, release, 2 * owner_timeout);
+    co_return make_error(StatusCode::kAborted, "asked the owner to release: {}", response.status());
+  }
+  VARVE_CO_ASSIGN_OR_RETURN(DiskLocation location, co_await describe_remote_owner(node_id));
+  co_return location;
+}
+
+// Where the log is slow, so are healthy owners at times, and a false takeover stalls more writes
+// than a late one.
+Duration DiskLocator::get_owner_timeout() const {
+  const Duration min_timeout = context_.options.owner_timeout;
+  const std::shared_ptr<OwnedStream> stream = streams_.find_stream();
+  if (stream == nullptr) return min_timeout;
+  return std::clamp(log_latency_multiple * stream->get_state().writer->get_usual_latency(),
+                    min_timeout, max_timeout_factor * min_timeout);
+}
+
+Task<bool> DiskLocator::confirm_failure(StreamId stream_id, StreamRecord stream) {
+  if (co_await claim_takeover_quota(context_, context_.options.takeover_quota_period,
+                                    NodeId{stream.node_id()}))
+    co_return true;
+  const Duration timeout = over_quota_timeout_factor * context_.options.owner_timeout;
+  const Result<ProbeResponse> probe =
+      co_await probe_stream(context_, stream_id, stream, DiskId{}, timeout);
+  co_return !probe.ok() || Duration(probe->stall_ns()) >= timeout;
+}
+
+Task<Result<DiskLocation>> DiskLocator::acquire_disk(VersionedDisk record) {
+  const DiskId disk_id{record.value.id()};
+  const uint32_t thread_index = context_.thread_assignment.choose_thread(disk_id);
+  if (thread_index != context_.thread_index) co_return LocalOwner{thread_index};
+
+  VARVE_CO_ASSIGN_OR_RETURN(const std::shared_ptr<OwnedStream> stream,
+                            co_await streams_.wait_for_stream(context_.options.owner_timeout));
+  if (stream->get_id() == StreamId{record.value.owner_stream_id()}) {
+    co_return absl::AbortedError("the disk is being acquired or released");
+  }
+  VARVE_CO_RETURN_IF_ERROR(co_await acquirer_.acquire_disk(stream, std::move(record)));
+  context_.thread_assignment.report_disk_count(thread_index, stream->get_state().disks.size());
+  const std::shared_ptr<OwnedDisk> disk = stream->find_disk(disk_id);
+  if (disk == nullptr) co_return absl::AbortedError("the owner has changed");
+  co_return LocalDisk{stream, disk};
+}
+
+Task<Result<DiskLocation>> DiskLocator::describe_remote_owner(NodeId node_id) {
+  VARVE_CO_ASSIGN_OR_RETURN(const NodeRecord node, co_await find_server_node(context_, node_id));
+  co_return RemoteOwner{node_id, node.nbd_address()};
+}
+
+Task<bool> DiskLocator::is_node_reachable(NodeId node_id) {
+  const Result<ProbeResponse> response = co_await call_server_node<ProbeResponse>(
+      context_, node_id, probe_method, ProbeRequest(), context_.options.owner_timeout);
+  co_return response.ok();
+}
+
+}  // namespace varve

@@ -1,0 +1,100 @@
+#include "disk/ownership/disk_mover.h"
+
+#include <spdlog/spdlog.h>
+
+#include "disk/ownership/balance_plan.h"
+#include "disk/retry.h"
+#include "runtime/combinators.h"
+
+namespace varve {
+
+namespace {
+
+constexpr size_t max_concurrent_request_count = 64;
+constexpr size_t max_move_count = 256;
+constexpr Duration max_move_wait = 3s;
+// The overloaded nodes, which matter most, are the last to answer.
+constexpr Duration load_timeout = 2s;
+
+Task<Status> acquire_on_node(ServerContext& context, DiskId disk_id, NodeId node_id) {
+  OwnerRequest request;
+  request.set_disk_id(get_value(disk_id));
+  request.mutable_describe();
+  co_return get_status(co_await call_server_node<OwnerResponse>(
+      context, node_id, owner_request_method, request, context.options.operation_timeout));
+}
+
+OwnerRequest make_release_request(DiskMove move, OwnerRequest::Release::Condition condition) {
+  OwnerRequest request;
+  request.set_disk_id(get_value(move.disk_id));
+  request.mutable_release()->set_next_node_id(get_value(move.destination));
+  request.mutable_release()->set_condition(condition);
+  return request;
+}
+
+// It is sent once, since a repeated request could reach the destination and move the disk again.
+Task<Status> request_move(ServerContext& context, NodeId owner_id, DiskMove move) {
+  co_return get_status(co_await call_server_node<OwnerResponse>(
+      context, owner_id, owner_request_method,
+      make_release_request(move, OwnerRequest::Release::ONLY_GATEWAYS_ATTACHED), max_move_wait));
+}
+
+std::map<DiskId, NodeId> map_disks_to_owners(const std::map<NodeId, LoadResponse>& loads) {
+  std::map<DiskId, NodeId> owner_ids;
+  for (const auto& [node_id, load] : loads) {
+    for (const ThreadLoad& thread : load.threads()) {
+      for (const DiskLoad& disk : thread.movable_disks())
+        owner_ids[DiskId{disk.disk_id()}] = node_id;
+    }
+  }
+  return owner_ids;
+}
+
+}  // namespace
+
+Task<Status> move_disk_to_node(DiskServer& server, DiskId disk_id, NodeId destination) {
+  ServerContext& context = server.get_context();
+  co_return co_await retry_with_backoff(
+      context.options.operation_timeout, [&](bool) -> Task<Status> {
+        const Status status = co_await acquire_on_node(context, disk_id, destination);
+        if (absl::IsAborted(status)) {
+          VARVE_CO_RETURN_IF_ERROR(get_status(co_await server.call_owner(
+              make_release_request({disk_id, destination}, OwnerRequest::Release::ALWAYS))));
+        }
+        co_return status;
+      });
+}
+
+Task<Status> balance_disk_load(DiskServer& server) {
+  ServerContext& context = server.get_context();
+  std::vector<NodeId> node_ids;
+  for (const auto& [node_id, node] : context.membership.get_nodes()) {
+    if (is_available_server(node)) node_ids.push_back(node_id);
+  }
+  std::map<NodeId, LoadResponse> loads;
+  Status status = co_await attempt_each_concurrently(
+      node_ids.size(), max_concurrent_request_count, [&](size_t index) -> Task<Status> {
+        VARVE_CO_ASSIGN_OR_RETURN(loads[node_ids[index]], co_await call_server_node<LoadResponse>(
+                                                              context, node_ids[index], load_method,
+                                                              LoadRequest(), load_timeout));
+        co_return Status();
+      });
+
+  const std::map<DiskId, NodeId> owner_ids = map_disks_to_owners(loads);
+  std::vector<DiskMove> moves = plan_node_moves(loads, max_move_count);
+  for (const DiskMove& move : plan_disk_moves(loads, max_move_count - moves.size())) {
+    if (std::ranges::count(moves, move.disk_id, &DiskMove::disk_id) == 0) moves.push_back(move);
+  }
+  if (!moves.empty()) spdlog::info("balancing disks move_count={}", moves.size());
+  // Each gateway reconnects at once and is sent to the destination, which then acquires the disk.
+  // An owner finishes a move that outlasts the wait, and reports the disk as unmovable meanwhile.
+  (co_await attempt_each_concurrently(
+       moves.size(), max_concurrent_request_count,
+       [&](size_t index) {
+         return request_move(context, owner_ids.at(moves[index].disk_id), moves[index]);
+       }))
+      .IgnoreError();
+  co_return status;
+}
+
+}  // namespace varve

@@ -1,0 +1,133 @@
+#include "disk/ownership/orphan_recovery.h"
+
+#include "disk/disk_server.h"
+#include "runtime/combinators.h"
+
+namespace varve {
+
+namespace {
+
+constexpr size_t max_concurrent_request_count = 128;
+
+}  // namespace
+
+Task<Status> OrphanRecovery::run_pass() {
+  ServerContext& context = server_.get_context();
+  // A controller that cannot reach the log is more likely cut off than everyone else is.
+  const auto own_stream =
+      co_await server_.get_streams().wait_for_stream(context.options.owner_timeout);
+  if (!own_stream.ok()) {
+    unresponsive_start_times_.clear();
+    co_return own_stream.status();
+  }
+  VARVE_CO_ASSIGN_OR_RETURN(const ListResult listing,
+                            co_await context.meta.list(stream_key_prefix));
+  VARVE_CO_ASSIGN_OR_RETURN(const StreamRecords streams, parse_stream_records(listing));
+  const std::set<StreamId> orphans = co_await find_orphaned_streams(streams);
+  if (orphans.empty()) co_return Status();
+
+  VARVE_CO_ASSIGN_OR_RETURN(const CatalogSnapshot catalog, co_await read_catalog(context.meta));
+  std::vector<Task<Status>> recoveries;
+  recoveries.reserve(orphans.size());
+  for (const StreamId stream_id : orphans) recoveries.push_back(recover_stream(stream_id, catalog));
+  Status status;
+  for (const Status& result : co_await wait_for_all(std::move(recoveries))) status.Update(result);
+  co_return status;
+}
+
+Task<std::set<StreamId>> OrphanRecovery::find_orphaned_streams(const StreamRecords& streams) {
+  std::erase_if(unresponsive_start_times_,
+                [&](const auto& entry) { return !streams.contains(entry.first); });
+  std::vector<Task<bool>> checks;
+  for (const auto& [stream_id, stream] : streams) {
+    checks.push_back(is_stream_orphaned(stream_id, stream.value));
+  }
+  const std::vector<bool> results = co_await wait_for_all(std::move(checks));
+  std::set<StreamId> orphans;
+  size_t index = 0;
+  for (const auto& [stream_id, stream] : streams) {
+    if (results[index++]) orphans.insert(stream_id);
+  }
+  co_return orphans;
+}
+
+Task<bool> OrphanRecovery::is_stream_orphaned(StreamId stream_id, StreamRecord stream) {
+  if (stream.is_fenced()) co_return true;
+  ServerContext& context = server_.get_context();
+  const Result<ProbeResponse> probe =
+      co_await probe_stream(context, stream_id, stream, DiskId{}, context.options.owner_timeout);
+  if (probe.ok() && probe->is_stream_alive()) {
+    unresponsive_start_times_.erase(stream_id);
+    co_return false;
+  }
+  // A node that denies the stream may still be creating it, so that needs a second look too.
+  const MonotonicTime now = context.runtime.get_monotonic_time();
+  const Duration unresponsive_duration =
+      now - unresponsive_start_times_.try_emplace(stream_id, now).first->second;
+  co_return unresponsive_duration >=
+      (probe.ok() ? context.options.owner_timeout : context.options.orphan_timeout);
+}
+
+Task<Status> OrphanRecovery::recover_stream(StreamId stream_id, const CatalogSnapshot& catalog) {
+  ServerContext& context = server_.get_context();
+  const auto stream = catalog.streams.find(stream_id);
+  if (stream == catalog.streams.end()) co_return Status();
+  VARVE_CO_RETURN_IF_ERROR(
+      (co_await RecoveredStream::recover(context, stream_id, context.options.stream)).status());
+
+  bool is_named = false;
+  std::vector<DiskId> owned_disk_ids;
+  for (const auto& [record, revision] : catalog.disks) {
+    is_named |= references_stream(record, stream_id);
+    if (StreamId{record.owner_stream_id()} == stream_id)
+      owned_disk_ids.push_back(DiskId{record.id()});
+  }
+  // Until it is fenced, a stream can acquire disks that the catalog does not show.
+  if (!is_named && stream->second.value.is_fenced()) {
+    VARVE_CO_RETURN_IF_ERROR(co_await remove_abandoned_pins());
+    co_return co_await delete_stream(context, stream_id);
+  }
+  const NodeId failed_node_id{stream->second.value.node_id()};
+  co_return co_await attempt_each_concurrently(
+      owned_disk_ids.size(), max_concurrent_request_count,
+      [&](size_t index) { return assign_disk(owned_disk_ids[index], failed_node_id); });
+}
+
+Task<Status> OrphanRecovery::assign_disk(DiskId disk_id, NodeId failed_node_id) {
+  ServerContext& context = server_.get_context();
+  std::vector<NodeId> candidates{context.node_id};
+  for (const auto& [node_id, node] : context.membership.get_nodes()) {
+    if (node_id != failed_node_id && node_id != context.node_id && is_available_server(node)) {
+      candidates.push_back(node_id);
+    }
+  }
+  OwnerRequest request;
+  request.set_disk_id(get_value(disk_id));
+  request.mutable_describe();
+  const Result<OwnerResponse> response = co_await call_server_node<OwnerResponse>(
+      context, candidates[next_node_index_++ % candidates.size()], owner_request_method, request,
+      context.options.orphan_timeout);
+  // kAborted: a client has had another node take the disk over.
+  co_return absl::IsAborted(response.status()) ? Status() : response.status();
+}
+
+Task<Status> OrphanRecovery::remove_abandoned_pins() {
+  MetaStore& meta = server_.get_context().meta;
+  VARVE_CO_ASSIGN_OR_RETURN(const Revision revision, co_await read_current_revision(meta));
+  VARVE_CO_ASSIGN_OR_RETURN(const ListResult pins, co_await meta.list(pin_key_prefix, revision));
+  if (pins.entries.empty()) co_return Status();
+  VARVE_CO_ASSIGN_OR_RETURN(const ListResult listing,
+                            co_await meta.list(stream_key_prefix, revision));
+  VARVE_CO_ASSIGN_OR_RETURN(const StreamRecords streams, parse_stream_records(listing));
+  for (const KeyValue& entry : pins.entries) {
+    VARVE_CO_ASSIGN_OR_RETURN(const auto pin, parse_versioned<PinRecord>(entry));
+    const auto holder = streams.find(StreamId{pin.value.stream_id()});
+    if (holder != streams.end() && !holder->second.value.is_fenced()) continue;
+    Transaction transaction;
+    transaction.remove(entry.key, entry.revision);
+    VARVE_CO_RETURN_IF_ERROR((co_await meta.commit(std::move(transaction))).status());
+  }
+  co_return Status();
+}
+
+}  // namespace varve

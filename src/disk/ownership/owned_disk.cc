@@ -1,0 +1,62 @@
+#include "disk/ownership/owned_disk.h"
+
+#include "disk/io/attachment_rules.h"
+
+namespace varve {
+
+OwnedDisk::OwnedDisk(VersionedDisk initial_record, std::unique_ptr<DiskHistory> initial_history)
+    : record(std::move(initial_record)),
+      history(std::move(initial_history)),
+      unfolded(history->get_head().last_sequence),
+      attachment_state(history->get_head().attachments),
+      last_timestamp(history->get_head().last_timestamp) {}
+
+bool OwnedDisk::is_movable() const {
+  return std::ranges::all_of(open_attachments,
+                             [](const auto& entry) { return entry.second->is_resumable; });
+}
+
+void OwnedDisk::append_entry(UnfoldedEntry entry) {
+  record_entry(attachment_state, entry.header, get_settings().is_shared());
+  last_timestamp = entry.header.timestamp;
+  unfolded.append(std::move(entry));
+}
+
+void OwnedDisk::apply_update(HistoryUpdate update) {
+  history->apply_update(std::move(update));
+  const DiskHead& head = history->get_head();
+  unfolded.drop_folded(head.last_sequence);
+  if (head.last_sequence >= recovered.get_last_sequence()) recovered = {};
+  last_timestamp = std::max(last_timestamp, head.last_timestamp);
+  fence_attachments_below(attachment_state, head.attachments.oldest_writable);
+  changed.notify_all();
+}
+
+std::optional<MergePlan> OwnedDisk::plan_merge() const {
+  return history->plan_merge([this](DiskId image_id) {
+    return live_image_ids == nullptr || live_image_ids->contains(get_value(image_id));
+  });
+}
+
+bool OwnedDisk::is_merge_lagging() const {
+  return is_merge_started && !finished_merge &&
+         history->get_block_map().get_stack().layers.size() >= 2 * max_layer_count;
+}
+
+AttachmentId OwnedDisk::allocate_attachment_id() {
+  return make_attachment_id(get_epoch(), ++attachment_count);
+}
+
+void OwnedDisk::close_attachment(OpenAttachment& attachment, Status reason) {
+  attachment.close_reason.Update(std::move(reason));
+  attachment.is_closed.notify_all();
+  changed.notify_all();
+}
+
+void OwnedDisk::close(const Status& reason) {
+  close_reason.Update(reason);
+  for (const auto& [id, attachment] : open_attachments) close_attachment(*attachment, reason);
+  changed.notify_all();
+}
+
+}  // namespace varve

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <set>
+
+#include "disk/catalog/catalog.h"
+#include "disk/io/rate_limiter.h"
+#include "disk/io/recovered_payloads.h"
+#include "history/disk_history.h"
+#include "runtime/semaphore.h"
+
+namespace varve {
+
+// What a disk knows of one client connection.
+struct OpenAttachment {
+  Status close_reason;  // Not ok once the connection must close.
+  Condition is_closed;
+  bool has_written = false;
+  bool is_resumable = false;  // The client is a gateway.
+};
+
+// A merge whose layers are stored, waiting for the fold that installs it.
+struct FinishedMerge {
+  MergeResult result;
+  ObjectWriter writer;
+};
+
+// A disk for the time during which one stream owns it, under one epoch. Its contents are the block
+// map of history, patched with the visible entries of unfolded. Thread: the stream's event loop.
+struct OwnedDisk {
+  OwnedDisk(VersionedDisk initial_record, std::unique_ptr<DiskHistory> initial_history);
+
+  DiskId get_id() const { return DiskId{record.value.id()}; }
+  DiskEpoch get_epoch() const { return DiskEpoch{record.value.epoch()}; }
+  const DiskSettings& get_settings() const { return record.value.settings(); }
+  Duration get_retention() const { return Duration(get_settings().retention_ns()); }
+  bool is_closed() const { return !close_reason.ok(); }
+
+  // True if no client would notice a change of owner.
+  bool is_movable() const;
+
+  // Adds the entry that has the next sequence number.
+  void append_entry(UnfoldedEntry entry);
+  // Installs a head that has been published.
+  void apply_update(HistoryUpdate update);
+  std::optional<MergePlan> plan_merge() const;
+  // True while a merge runs on a stack that has grown to twice its limit.
+  bool is_merge_lagging() const;
+  // Returns an id that is newer than that of every attachment so far.
+  AttachmentId allocate_attachment_id();
+  // Returns the timestamp for the next entry.
+  WallTime get_next_timestamp(WallTime now) const { return std::max(now, last_timestamp); }
+
+  void close_attachment(OpenAttachment& attachment, Status reason);
+  // Permanently stops serving the disk under this epoch.
+  void close(const Status& reason);
+
+  // While the stream is not fenced, only the owner writes the record.
+  VersionedDisk record;
+  std::unique_ptr<DiskHistory> history;
+  UnfoldedEntries unfolded;
+  RecoveredPayloads recovered;
+  // As of the last entry, durable or not.
+  AttachmentState attachment_state;
+  WallTime last_timestamp;
+
+  std::map<AttachmentId, OpenAttachment*> open_attachments;
+  uint32_t attachment_count = 0;  // Under this epoch, closed ones included.
+  MonotonicTime last_use_time;
+  RateLimiter rate_limiter;
+  uint64_t admission_finish_tag = 0;
+  // In the units of DiskLoad: since the last sample, and averaged per second.
+  uint64_t unsampled_cost = 0;
+  double cost_per_second = 0;
+
+  // Held by the operation that changes the record or writes to the history past the log.
+  Semaphore operation_mutex{1};
+  bool are_writes_blocked = false;
+  // From the moment that a new head is being prepared until it is installed or dropped.
+  bool is_head_changing = false;
+  // As of the latest collection cycle; null before the first.
+  std::shared_ptr<const std::set<uint64_t>> live_image_ids;
+  bool is_merge_started = false;
+  std::optional<FinishedMerge> finished_merge;
+
+  Status close_reason;
+  // Notified when entries become visible or folded, writes are unblocked, or anything is closed.
+  Condition changed;
+};
+
+}  // namespace varve

@@ -1,0 +1,186 @@
+#include "disk/ownership/owned_stream.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+
+#include "base/safety_rule.h"
+#include "meta/gc_epoch.h"
+
+namespace varve {
+
+namespace {
+
+// Nothing is lost with a fenced stream, so its callers start over, as they do after a conflict.
+Status convert_fence_to_conflict(const Status& status) {
+  return absl::IsFailedPrecondition(status) ? absl::AbortedError("the owner has been fenced")
+                                            : status;
+}
+
+}  // namespace
+
+OwnedStream::OwnedStream(ServerContext& context, std::unique_ptr<StreamWriter> writer)
+    : state_(context, std::move(writer)) {
+  tasks_.spawn(learn_gc_epoch());
+  tasks_.spawn(follow_log_progress());
+  tasks_.spawn(maintain_records());
+}
+
+void OwnedStream::add_to_status(DiskServerStatus& status) const {
+  uint64_t recovered_bytes = 0;
+  for (const auto& [disk_id, disk] : state_.disks) {
+    recovered_bytes += disk->recovered.get_total_bytes();
+    status.attachment_count += disk->open_attachments.size();
+  }
+  status.unfolded_bytes += state_.backlog.get_total_bytes() + recovered_bytes;
+  status.owned_disk_count += state_.disks.size();
+  status.has_degraded_entries |= recovered_bytes > 0 || state_.writer->is_fold_high_priority();
+  if (!fold_pipeline_.get_last_error().ok()) {
+    status.wait_reasons.push_back(fmt::format("cannot fold: {}", fold_pipeline_.get_last_error()));
+  }
+  if (state_.writer->get_stall_duration() > 1s) {
+    status.wait_reasons.emplace_back("writes wait for three log nodes");
+  }
+}
+
+std::shared_ptr<OwnedDisk> OwnedStream::find_disk(DiskId disk_id) const {
+  const auto disk = state_.disks.find(disk_id);
+  return disk == state_.disks.end() || disk->second->is_closed() ? nullptr : disk->second;
+}
+
+Task<Status> OwnedStream::update_record(OwnedDisk& disk, DiskRecord record,
+                                        Transaction transaction) {
+  transaction.put(get_disk_key(disk.get_id()), disk.record.revision, record.SerializeAsString());
+  const Result<Revision> revision = co_await committer_.commit(std::move(transaction));
+  if (revision.ok()) disk.record = {std::move(record), *revision};
+  co_return convert_fence_to_conflict(revision.status());
+}
+
+Task<Status> OwnedStream::acquire_disk(std::shared_ptr<OwnedDisk> disk) {
+  if (state_.disks.size() + acquiring_disk_count_ >= state_.context.options.max_stream_disk_count) {
+    co_return make_error(StatusCode::kUnavailable, "this server thread already owns {} disks",
+                         state_.disks.size());
+  }
+  ++acquiring_disk_count_;
+  const absl::Cleanup end_acquisition = [this] { --acquiring_disk_count_; };
+  VARVE_CO_RETURN_IF_ERROR(co_await update_record(*disk, disk->record.value));
+  if (is_fenced()) co_return absl::AbortedError("the owner has been fenced");
+  disk->last_use_time = state_.context.runtime.get_monotonic_time();
+  state_.disks[disk->get_id()] = disk;
+  if (!disk->unfolded.empty()) fold_pipeline_.request_fold();
+  co_return Status();
+}
+
+Task<Status> OwnedStream::release_disk(OwnedDisk& disk, DiskRecord record,
+                                       Transaction transaction) {
+  VARVE_CHECK(disk.unfolded.empty(), "disk_id={} has unfolded entries", disk.get_id());
+  // The next owner may acknowledge a write as soon as the record is committed.
+  if (is_rule_enforced("disk.release_stops_serving_first")) {
+    disk.close(
+        make_error(StatusCode::kUnavailable, "disk '{}' has left this server", record.name()));
+  }
+  while (disk.is_head_changing) co_await disk.changed.wait();
+  record.set_head(serialize_hash(disk.history->get_head_hash()));
+  record.clear_owner_stream_id();
+  record.clear_fenced_streams();
+  const Status status = co_await update_record(disk, std::move(record), std::move(transaction));
+  VARVE_CHECK(status.ok() || is_fenced(), "the record of disk_id={} changed under its owner: {}",
+              disk.get_id(), status);
+  disk.close(absl::UnavailableError("the disk has left this server"));
+  // The stream may have acquired the disk again, under a later epoch.
+  if (const auto current = state_.disks.find(disk.get_id());
+      current != state_.disks.end() && current->second.get() == &disk) {
+    state_.disks.erase(current);
+  }
+  co_return status;
+}
+
+SequenceNumber OwnedStream::append_entry(OwnedDisk& disk, EntryHeader header, ByteSpan payload) {
+  const MonotonicTime now = state_.context.runtime.get_monotonic_time();
+  header.disk_id = disk.get_id();
+  header.disk_epoch = disk.get_epoch();
+  header.sequence = get_next(disk.unfolded.get_last_sequence());
+  header.timestamp = disk.get_next_timestamp(state_.context.clock.get_time(now).wall_time);
+  AppendedEntry appended = state_.writer->append(header, payload);
+  state_.backlog.add_entry(disk, header, appended.batch_number, now);
+  disk.append_entry({header, std::move(appended.payload)});
+  return header.sequence;
+}
+
+Task<Status> OwnedStream::wait_for_lease(MonotonicTime deadline) {
+  while (!has_lease()) {
+    if (is_fenced()) co_return absl::UnavailableError("this server has been fenced");
+    if (!co_await log_progressed_.wait_until(deadline)) {
+      co_return absl::UnavailableError("this server cannot reach three log nodes");
+    }
+  }
+  co_return Status();
+}
+
+Task<> OwnedStream::wait_until_fenced() {
+  while (!is_fenced()) co_await became_fenced_.wait();
+}
+
+// A cycle that began before the stream existed does not ask it to mark, so this read is not stale.
+Task<> OwnedStream::learn_gc_epoch() {
+  while (true) {
+    const auto values = co_await read_current_values(state_.context.meta, {gc_epoch_key});
+    if (values.ok())
+      co_return state_.advance_gc_epoch(static_cast<GcEpoch>(values->front().revision));
+    co_await sleep_for(1s);
+  }
+}
+
+Task<> OwnedStream::follow_log_progress() {
+  while (!is_fenced()) {
+    co_await state_.writer->wait_for_progress();
+    state_.backlog.mark_durable(state_.writer->get_durable_batch_number(),
+                                state_.context.runtime.get_monotonic_time());
+    state_.admission.notify_capacity();
+    fold_pipeline_.check_backlog();
+    log_progressed_.notify_all();
+  }
+  spdlog::warn("stream fenced stream_id={} disk_count={}", get_id(), state_.disks.size());
+  for (const auto& [disk_id, disk] : state_.disks) {
+    disk->close(absl::UnavailableError("another server has taken over this server's disks"));
+  }
+  became_fenced_.notify_all();
+}
+
+bool OwnedStream::is_release_due(const OwnedDisk& disk) const {
+  return disk.open_attachments.empty() && disk.unfolded.empty() &&
+         state_.context.runtime.get_monotonic_time() - disk.last_use_time >=
+             state_.context.options.idle_release_delay;
+}
+
+Task<> OwnedStream::maintain_records() {
+  while (!is_fenced()) {
+    co_await sleep_for(std::min<Duration>(1s, state_.context.options.idle_release_delay));
+    std::vector<std::shared_ptr<OwnedDisk>> unrelease_or_update_disks;
+    for (const auto& [disk_id, disk] : state_.disks) {
+      const bool has_folded_recovered_entries =
+          !disk->record.value.fenced_streams().empty() &&
+          disk->recovered.get_last_sequence() == SequenceNumber{};
+      if (disk->is_closed()) continue;
+      if (has_folded_recovered_entries || is_release_due(*disk))
+        unrelease_or_update_disks.push_back(disk);
+    }
+    for (const std::shared_ptr<OwnedDisk>& disk : unrelease_or_update_disks) {
+      if (auto lock = disk->operation_mutex.try_acquire()) {
+        tasks_.spawn(release_or_update_disk(disk, std::move(*lock)));
+      }
+    }
+  }
+}
+
+Task<> OwnedStream::release_or_update_disk(std::shared_ptr<OwnedDisk> disk,
+                                           Semaphore::Permit operation_lock) {
+  // A local variable, unlike a parameter, is certain to be destroyed before disk.
+  const Semaphore::Permit lock = std::move(operation_lock);
+  DiskRecord record = disk->record.value;
+  record.clear_fenced_streams();
+  // Both fail only if the stream is fenced, which leaves the record to the next owner.
+  (co_await (is_release_due(*disk) ? release_disk(*disk, record) : update_record(*disk, record)))
+      .IgnoreError();
+}
+
+}  // namespace varve

@@ -1,0 +1,62 @@
+#pragma once
+
+#include "disk/catalog/record_committer.h"
+#include "disk/fold/fold_pipeline.h"
+#include "disk/server_status.h"
+
+namespace varve {
+
+// A stream and the disks that it owns, from its creation until it is fenced. Attachments and
+// operations share ownership of it, so that it outlives them. Thread: one server thread.
+class OwnedStream {
+ public:
+  OwnedStream(ServerContext& context, std::unique_ptr<StreamWriter> writer);
+
+  StreamId get_id() const { return state_.writer->get_id(); }
+  bool is_fenced() const { return state_.writer->is_fenced(); }
+  StreamState& get_state() { return state_; }
+  FoldPipeline& get_fold_pipeline() { return fold_pipeline_; }
+  void add_to_status(DiskServerStatus& status) const;
+
+  // Returns null unless the stream serves the disk.
+  std::shared_ptr<OwnedDisk> find_disk(DiskId disk_id) const;
+  // Makes this stream the owner under disk->record, whose revision is still that of the record
+  // that it replaces. kAborted means that the record has changed or the stream is fenced.
+  Task<Status> acquire_disk(std::shared_ptr<OwnedDisk> disk);
+  // Replaces the record of disk. The caller holds disk.operation_mutex.
+  Task<Status> update_record(OwnedDisk& disk, DiskRecord record, Transaction transaction = {});
+  // Stops serving disk, which has no unfolded entry, and replaces its record with an unowned copy
+  // of record that holds its head. The caller holds disk.operation_mutex.
+  Task<Status> release_disk(OwnedDisk& disk, DiskRecord record, Transaction transaction = {});
+
+  // Sequences an entry of disk and appends it to the log.
+  SequenceNumber append_entry(OwnedDisk& disk, EntryHeader header, ByteSpan payload);
+
+  bool has_lease() const { return state_.writer->has_lease(); }
+  // kUnavailable after the deadline or once the stream is fenced.
+  Task<Status> wait_for_lease(MonotonicTime deadline = MonotonicTime::max());
+  Task<> wait_until_fenced();
+
+ private:
+  Task<> learn_gc_epoch();
+  Task<> follow_log_progress();
+  Task<> maintain_records();
+  Task<> release_or_update_disk(std::shared_ptr<OwnedDisk> disk, Semaphore::Permit operation_lock);
+  bool is_release_due(const OwnedDisk& disk) const;
+
+  StreamState state_;
+  FoldPipeline fold_pipeline_{state_};
+  RecordCommitter committer_{*state_.writer};
+  size_t acquiring_disk_count_ = 0;
+  Condition log_progressed_;
+  Condition became_fenced_;
+  TaskGroup tasks_;
+};
+
+// A disk together with the stream that owns it on this thread.
+struct LocalDisk {
+  std::shared_ptr<OwnedStream> stream;
+  std::shared_ptr<OwnedDisk> disk;
+};
+
+}  // namespace varve

@@ -1,0 +1,34 @@
+#include "disk/ownership/owner_protocol.h"
+
+namespace varve {
+
+Task<Result<NodeRecord>> find_server_node(NodeContext context, NodeId node_id) {
+  if (context.membership.find_node(node_id) == nullptr) {
+    VARVE_CO_RETURN_IF_ERROR(co_await context.membership.refresh());
+  }
+  const NodeRecord* node = context.membership.find_node(node_id);
+  if (node == nullptr || node->is_removed() || node->server_address().empty()) {
+    co_return make_error(StatusCode::kUnavailable, "node {} is not a disk server of this cluster",
+                         node_id);
+  }
+  co_return *node;
+}
+
+Task<Result<ProbeResponse>> probe_stream(NodeContext context, StreamId stream_id,
+                                         StreamRecord stream, DiskId disk_id, Duration timeout) {
+  ProbeRequest request;
+  request.set_stream_id(get_value(stream_id));
+  request.set_thread_index(stream.thread_index());
+  request.set_disk_id(get_value(disk_id));
+  const MonotonicTime deadline = context.runtime.get_monotonic_time() + timeout;
+  const Duration retry_delay = timeout / 8;
+  while (true) {
+    Result<ProbeResponse> response = co_await call_server_node<ProbeResponse>(
+        context, NodeId{stream.node_id()}, probe_method, request, timeout);
+    timeout = deadline - context.runtime.get_monotonic_time() - retry_delay;
+    if (response.ok() || timeout < retry_delay) co_return response;
+    co_await sleep_for(retry_delay);
+  }
+}
+
+}  // namespace varve

@@ -1,0 +1,86 @@
+#include "disk/ownership/stream_supervisor.h"
+
+#include <cmath>
+#include <numeric>
+
+namespace varve {
+
+void StreamSupervisor::start() {
+  if (!tasks_.empty()) return;
+  tasks_.spawn(supervise_stream());
+  tasks_.spawn(sample_load());
+}
+
+std::shared_ptr<OwnedStream> StreamSupervisor::find_stream() const {
+  return stream_ != nullptr && !stream_->is_fenced() ? stream_ : nullptr;
+}
+
+Task<Result<std::shared_ptr<OwnedStream>>> StreamSupervisor::wait_for_stream(Duration timeout) {
+  const MonotonicTime deadline = context_.get_deadline(timeout);
+  start();
+  while (find_stream() == nullptr) {
+    if (!co_await changed_.wait_until(deadline)) {
+      co_return absl::UnavailableError("this server waits for etcd and three log nodes");
+    }
+  }
+  const std::shared_ptr<OwnedStream> stream = stream_;
+  VARVE_CO_RETURN_IF_ERROR(co_await stream->wait_for_lease(deadline));
+  co_return stream;
+}
+
+Task<> StreamSupervisor::supervise_stream() {
+  while (true) {
+    auto writer =
+        co_await StreamWriter::create(context_, context_.thread_index, context_.options.stream);
+    stream_ = std::make_shared<OwnedStream>(context_, std::move(writer));
+    changed_.notify_all();
+    co_await stream_->wait_until_fenced();
+    stream_ = nullptr;
+  }
+}
+
+Task<> StreamSupervisor::sample_load() {
+  constexpr Duration interval = 1s;
+  while (true) {
+    const Duration initial_busy_time = context_.runtime.get_busy_time();
+    co_await sleep_for(interval);
+    const double interval_utilization =
+        (context_.runtime.get_busy_time() - initial_busy_time) / 1.0s;
+    utilization_ = std::midpoint(utilization_, std::min(interval_utilization, 1.0));
+    size_t disk_count = 0;
+    const bool is_congested = stream_ != nullptr && stream_->get_state().is_congested();
+    congested_share_ = std::lerp(congested_share_, is_congested ? 1.0 : 0.0, 0.2);
+    if (stream_ != nullptr) {
+      for (const auto& [disk_id, disk] : stream_->get_state().disks) {
+        const auto cost = static_cast<double>(std::exchange(disk->unsampled_cost, 0));
+        disk->cost_per_second = std::midpoint(disk->cost_per_second, cost);
+        ++disk_count;
+      }
+    }
+    context_.thread_assignment.report_load(context_.thread_index, utilization_, disk_count);
+  }
+}
+
+ThreadLoad StreamSupervisor::get_load() const {
+  constexpr size_t max_listed_disk_count = 64;
+  ThreadLoad load;
+  load.set_utilization(utilization_);
+  load.set_is_congested(congested_share_ > 0.5);
+  if (stream_ == nullptr) return load;
+  std::vector<std::pair<double, DiskId>> movable_disks;
+  for (const auto& [disk_id, disk] : stream_->get_state().disks) {
+    load.set_total_cost(load.total_cost() + disk->cost_per_second);
+    if (disk->is_movable() && disk->operation_mutex.get_used_count() == 0)
+      movable_disks.emplace_back(disk->cost_per_second, disk_id);
+  }
+  std::ranges::sort(movable_disks, std::greater());
+  movable_disks.resize(std::min(movable_disks.size(), max_listed_disk_count));
+  for (const auto& [cost, disk_id] : movable_disks) {
+    DiskLoad& disk = *load.add_movable_disks();
+    disk.set_disk_id(get_value(disk_id));
+    disk.set_cost(cost);
+  }
+  return load;
+}
+
+}  // namespace varve

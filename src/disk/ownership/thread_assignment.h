@@ -1,0 +1,45 @@
+#pragma once
+
+#include <atomic>
+#include <vector>
+
+#include "base/ids.h"
+
+namespace varve {
+
+// A server thread above either of these gets no further disk while its node has another thread.
+// The count matters because disks attach before they have load, as in a boot storm.
+inline constexpr double high_utilization = 0.6;
+inline constexpr size_t high_disk_count = 256;
+
+// Chooses the server thread for a disk that a node acquires. A lightly loaded node uses one thread,
+// hence one stream with large batches, and one more whenever all threads in use are busy.
+// Thread: shared by the server threads of a node.
+class ThreadAssignment {
+ public:
+  explicit ThreadAssignment(size_t thread_count) : is_busy_(thread_count) {}
+
+  size_t get_thread_count() const { return is_busy_.size(); }
+
+  // Each thread reports about once a second, so all threads agree on a choice in between.
+  void report_load(uint32_t thread_index, double utilization, size_t disk_count) {
+    is_busy_[thread_index] = utilization > high_utilization || disk_count >= high_disk_count;
+  }
+
+  // Called after each acquisition, since thousands of disks can attach between two reports.
+  void report_disk_count(uint32_t thread_index, size_t disk_count) {
+    if (disk_count >= high_disk_count) is_busy_[thread_index] = true;
+  }
+
+  uint32_t choose_thread(DiskId disk_id) const {
+    for (uint32_t thread_index = 0; thread_index < is_busy_.size(); ++thread_index) {
+      if (!is_busy_[thread_index]) return thread_index;
+    }
+    return get_value(disk_id) % is_busy_.size();
+  }
+
+ private:
+  std::vector<std::atomic<bool>> is_busy_;
+};
+
+}  // namespace varve

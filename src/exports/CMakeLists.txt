@@ -1,0 +1,1 @@
+varve_add_layer(exports varve_runtime)

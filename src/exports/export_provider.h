@@ -1,0 +1,49 @@
+#pragma once
+
+#include <memory>
+#include <variant>
+
+#include "base/units.h"
+#include "exports/attachment.h"
+
+namespace varve {
+
+struct AttachRequest {
+  std::string export_name;    // NAME, NAME@SEQUENCE or NAME@RFC3339
+  bool is_resumable = false;  // The client resumes its attachment when the connection closes.
+  // To resume an attachment after a failover: its disk and id. The name is then ignored.
+  DiskId resumed_disk_id{};
+  AttachmentId resumed_attachment_id{};
+  // How long the client has already waited for the owner, which shortens the check of its health.
+  Duration owner_unresponsive_duration{};
+};
+
+// The disk is owned by another node.
+struct RemoteOwner {
+  NodeId node_id{};
+  std::string nbd_address;
+};
+
+// The disk is owned by another server thread of this node: move the socket there and attach again.
+struct LocalOwner {
+  uint32_t thread_index = 0;
+};
+
+using AttachResult = std::variant<std::unique_ptr<Attachment>, RemoteOwner, LocalOwner>;
+
+// The disks of the cluster, as one server thread offers them. Errors are kNotFound (unknown name),
+// kInvalidArgument (malformed name), kOutOfRange (point outside the window), kPermissionDenied
+// (the resumed attachment is fenced), and kUnavailable (try again, perhaps on another node).
+// Calls may be cancelled. Thread: one event loop.
+class ExportProvider {
+ public:
+  virtual ~ExportProvider() = default;
+
+  // Acquires an unowned disk, and waits through the takeover of one whose owner has failed.
+  virtual Task<Result<AttachResult>> attach(AttachRequest request) = 0;
+  // Does not acquire the disk.
+  virtual Task<Result<ExportInfo>> describe_export(std::string export_name) = 0;
+  virtual Task<Result<std::vector<std::string>>> list_exports() = 0;
+};
+
+}  // namespace varve

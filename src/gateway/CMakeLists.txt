@@ -1,0 +1,1 @@
+varve_add_layer(gateway varve_nbd)

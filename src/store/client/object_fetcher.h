@@ -1,0 +1,111 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <deque>
+
+#include "store/client/object_cache.h"
+#include "store/client/object_verifier.h"
+#include "store/client/store_peers.h"
+
+namespace varve {
+
+// Fetches and verifies objects. An object is requested from one owner, then from the next whenever
+// one is late or lacks it, and finally from every node. The requests of one loop iteration are
+// batched. Invariant: at most one fetch per hash is in flight; it continues if its callers are
+// cancelled. A fetch that will be cached waits for another event loop that has claimed the same
+// hash. Thread: owned by one event loop.
+class ObjectFetcher {
+ public:
+  // The objects that one caller waits for.
+  struct Receiver {
+    std::vector<Buffer> contents;
+    size_t missing_count = 0;
+    Status status;
+    Condition is_done;  // Notified when missing_count is zero or status is not ok.
+  };
+
+  ObjectFetcher(NodeContext context, PlacementView& placement, StorePeers& peers,
+                ObjectCache& cache, const StoreClientOptions& options);
+  ~ObjectFetcher();
+
+  // Counts the object as missing until it is stored in receiver->contents[index].
+  void start_fetch(const Hash& hash, CachePolicy cache_policy, std::shared_ptr<Receiver> receiver,
+                   size_t index);
+
+ private:
+  struct Fetch {
+    Hash hash;
+    absl::InlinedVector<std::pair<std::shared_ptr<Receiver>, size_t>, 1> receivers;
+    bool should_cache = false;
+    bool is_used = false;  // Not only prefetched.
+    bool has_claim = false;
+    bool is_finished = false;
+    bool is_searching = false;
+    size_t early_receiver_count = 0;  // Those that joined before the search began.
+    absl::InlinedVector<NodeId, copy_count> asked_owners;
+    absl::InlinedVector<NodeId, copy_count> lacking_nodes;  // They answered without a valid copy.
+  };
+  using FetchList = std::vector<std::shared_ptr<Fetch>>;
+  // The owner with the lowest rank is asked first.
+  struct NodeRank {
+    bool is_unreadable = false;
+    size_t load = 0;
+    // Differs between servers, which spreads the readers of one object over its replicas.
+    uint64_t tie_breaker = 0;
+
+    auto operator<=>(const NodeRank&) const = default;
+  };
+  struct NodeQueue {
+    FetchList unsent_fetches;
+    size_t load = 0;  // The objects that are unsent or in flight.
+    NodeRank rank;    // As of the start of slice ranked_slice_number.
+    uint64_t ranked_slice_number = 0;
+  };
+  // The requests to all nodes for one FetchList.
+  struct SearchRound {
+    size_t pending_count = 0;
+    Status status;
+    Condition has_changed;
+  };
+
+  void resume_fetches(std::span<const Hash> released_hashes);
+  void enqueue_fetch(std::shared_ptr<Fetch> fetch);
+  Task<> dispatch_fetches();
+  void dispatch_slice();
+  void defer_next_iteration(size_t batch_size, NodeId destination);
+  NodeRank get_rank(NodeId id);
+  NodeId select_owner(const Fetch& fetch);
+  Task<> ask_owner(NodeId id, FetchList fetches);
+  Task<> search_all_nodes(FetchList fetches);
+  Task<Status> run_search_round(const FetchList& fetches);
+  Task<> ask_during_search(NodeId id, const FetchList& fetches, SearchRound& round);
+  Task<Status> request_objects(StorePeers::Request request, const FetchList& fetches);
+  void remove_fetch(Fetch& fetch);
+  void release_ended_claims();
+  void finish_fetch(Fetch& fetch, const Buffer& contents);
+  void fail_fetch(Fetch& fetch, const Status& error);
+  void repair_lacking_owners(const Fetch& fetch, const EncodedObject& object);
+  Task<> send_read_repair(NodeId id, EncodedObject object);
+
+  NodeContext context_;
+  PlacementView& placement_;
+  StorePeers& peers_;
+  ObjectCache& cache_;
+  const StoreClientOptions& options_;
+  absl::flat_hash_map<Hash, std::shared_ptr<Fetch>> fetches_;
+  // The callbacks that claim_listener_ posts can outlive this object.
+  std::shared_ptr<ObjectFetcher*> self_ = std::make_shared<ObjectFetcher*>(this);
+  ObjectCache::ClaimListener claim_listener_;
+  std::vector<Hash> ended_claims_;
+  std::deque<std::shared_ptr<Fetch>> dispatch_queue_;
+  absl::flat_hash_map<NodeId, NodeQueue> node_queues_;
+  uint64_t slice_number_ = 0;
+  Condition has_queued_fetches_;
+  ObjectVerifier verifier_;
+  TaskGroup read_repairs_;
+  TaskGroup tasks_;
+};
+
+}  // namespace varve

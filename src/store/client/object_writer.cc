@@ -1,0 +1,36 @@
+#include "store/client/object_writer.h"
+
+namespace varve {
+
+namespace {
+constexpr size_t flush_threshold_bytes = 4 * mebibyte;
+}  // namespace
+
+Hash ObjectWriter::add_object(Buffer object) {
+  queued_bytes_ += object.size();
+  queued_objects_.push_back(std::move(encode_objects(std::span(&object, 1)).front()));
+  added_hashes_.push_back(queued_objects_.back().hash);
+  return added_hashes_.back();
+}
+
+Task<Status> ObjectWriter::flush_if_full() {
+  if (queued_bytes_ < flush_threshold_bytes) co_return first_error_;
+  co_return co_await flush();
+}
+
+Task<Status> ObjectWriter::flush() {
+  if (queued_objects_.empty()) co_return first_error_;
+  queued_bytes_ = 0;
+  first_error_.Update(
+      co_await store_.put(std::exchange(queued_objects_, {}), ObjectClass::metadata, gc_epoch_));
+  co_return first_error_;
+}
+
+Task<Status> ObjectWriter::renew(GcEpoch gc_epoch) {
+  if (gc_epoch == gc_epoch_) co_return Status();
+  VARVE_CO_RETURN_IF_ERROR(co_await store_.retain(added_hashes_, gc_epoch));
+  gc_epoch_ = gc_epoch;
+  co_return Status();
+}
+
+}  // namespace varve

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <deque>
+
+#include "store/client/store_peers.h"
+
+namespace varve {
+
+// Decides whether a put asks a node which objects it has before sending them.
+class ProbePolicy {
+ public:
+  explicit ProbePolicy(double min_duplicate_ratio) : min_duplicate_ratio_(min_duplicate_ratio) {}
+
+  bool should_probe(uint64_t message_size);
+  void record_probe(const std::vector<bool>& is_present);
+
+ private:
+  double min_duplicate_ratio_;
+  double duplicate_ratio_ = 0;
+  uint64_t unprobed_message_count_ = 0;
+};
+
+// One attempt to bring objects to three nodes each, under one version of the partition table. An
+// object goes to its owners, and to a stand-in for each node that is avoided, late or failing.
+// Thread: owned by one event loop.
+class PutOperation {
+ public:
+  struct Services {
+    Runtime& runtime;
+    PlacementView& placement;
+    StorePeers& peers;
+    ProbePolicy& probe_policy;
+    const StoreClientOptions& options;
+  };
+
+  // objects outlives this operation.
+  PutOperation(Services services, std::span<const EncodedObject> objects, ObjectClass object_class,
+               GcEpoch gc_epoch);
+
+  // Returns kFailedPrecondition if the table is stale, and kResourceExhausted or kUnavailable if an
+  // object has run out of nodes. Call it once.
+  Task<Status> run();
+  bool is_stored(size_t object_index) const {
+    return states_[object_index].stored_count >= copy_count;
+  }
+
+ private:
+  enum class TargetState : uint8_t { pending, late, stored, failed };
+  struct Target {
+    NodeId node_id{};
+    TargetState state = TargetState::pending;
+  };
+  struct ObjectState {
+    size_t count_targets(TargetState state) const {
+      return std::ranges::count(targets, state, &Target::state);
+    }
+
+    absl::InlinedVector<Target, 4> targets;  // Distinct nodes.
+    size_t stored_count = 0;
+  };
+  // In the order in which nodes are chosen.
+  enum class Preference : uint8_t { usable, full, draining, unresponsive };
+  struct Destination {
+    Preference preference = Preference::usable;
+    std::vector<uint32_t> object_indexes;  // Not yet sent.
+    uint64_t size = 0;
+  };
+
+  void dispatch_slice();
+  Destination& get_destination(NodeId id);
+  void add_targets(uint32_t object_index);
+  NodeId select_fallback_node(uint32_t object_index);
+  void add_target(uint32_t object_index, NodeId id);
+  void send_batch(NodeId id, Destination& destination);
+  Task<> deliver_batch(NodeId id, std::vector<uint32_t> object_indexes, uint64_t size);
+  Task<Status> transfer_objects(NodeId id, const std::vector<uint32_t>& object_indexes,
+                                uint64_t size);
+  void set_target_states(NodeId id, std::span<const uint32_t> object_indexes, TargetState state);
+
+  Services services_;
+  std::shared_ptr<const PartitionTable> table_;
+  std::span<const EncodedObject> objects_;
+  ObjectClass object_class_;
+  GcEpoch gc_epoch_;
+  std::vector<ObjectState> states_;
+  size_t unstored_count_;
+  std::deque<uint32_t> dispatch_queue_;         // Objects that may need another target.
+  std::map<NodeId, Destination> destinations_;  // Empty while dispatch_queue_ is.
+  Status node_error_;  // The most significant error that a node has returned.
+  Status result_;      // Not ok once the attempt has failed.
+  Condition has_changed_;
+  Semaphore send_window_{services_.options.max_bytes_per_put};
+  TaskGroup deliveries_;
+};
+
+}  // namespace varve

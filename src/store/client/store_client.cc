@@ -1,0 +1,208 @@
+#include "store/client/store_client.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include "base/slices.h"
+#include "runtime/combinators.h"
+#include "runtime/cross_thread.h"
+
+namespace varve {
+
+namespace {
+
+// The most hashes that a call processes without yielding the event loop.
+constexpr size_t max_slice_hash_count = 1024;
+constexpr size_t max_retain_concurrency = 4;
+constexpr size_t max_rewrite_count = 128;
+// A smaller prefetch costs less than waking another event loop.
+constexpr size_t min_delegated_hash_count = 64;
+
+Task<> remove_duplicates(Runtime& runtime, std::vector<EncodedObject>& objects) {
+  absl::flat_hash_set<Hash> hashes(objects.size());
+  size_t unique_count = 0;
+  for (size_t index = 0; index < objects.size(); ++index) {
+    if (index > 0 && index % (4 * max_slice_hash_count) == 0)
+      co_await runtime.wait_for_next_iteration();
+    if (hashes.insert(objects[index].hash).second) {
+      objects[unique_count++] = std::move(objects[index]);
+    }
+  }
+  objects.resize(unique_count);
+}
+
+}  // namespace
+
+StoreClient::StoreClient(NodeContext context, ObjectCache& cache, StoreClientOptions options)
+    : context_(context),
+      cache_(cache),
+      options_(options),
+      probe_policy_(options.min_duplicate_ratio_for_probing),
+      placement_(context.meta),
+      peers_(context, placement_, options_),
+      fetcher_(context, placement_, peers_, cache, options_) {
+  tasks_.spawn(peers_.poll_headroom());
+}
+
+Task<Status> StoreClient::put(std::vector<EncodedObject> objects, ObjectClass object_class,
+                              GcEpoch gc_epoch) {
+  if (delegate_ == nullptr) co_return co_await run_put(std::move(objects), object_class, gc_epoch);
+  const auto [status, headroom_bytes] = co_await run_on(
+      delegate_->context_.runtime, *delegate_tasks_,
+      [delegate = delegate_, objects = std::move(objects), object_class,
+       gc_epoch]() mutable -> Task<std::pair<Status, std::optional<uint64_t>>> {
+        Status status = co_await delegate->run_put(std::move(objects), object_class, gc_epoch);
+        co_return std::pair(std::move(status), delegate->peers_.get_headroom_bytes());
+      });
+  // Polling alone would notice too late that a fast writer fills the store.
+  if (headroom_bytes) peers_.set_headroom_bytes(*headroom_bytes);
+  co_return status;
+}
+
+Task<Status> StoreClient::run_put(std::vector<EncodedObject> objects, ObjectClass object_class,
+                                  GcEpoch gc_epoch) {
+  co_await remove_duplicates(context_.runtime, objects);
+  std::optional<MonotonicTime> deadline;
+  while (true) {
+    const TableVersion version = placement_.get_table()->version;
+    PutOperation operation({context_.runtime, placement_, peers_, probe_policy_, options_}, objects,
+                           object_class, gc_epoch);
+    const Status status = co_await operation.run();
+    if (status.ok() || absl::IsResourceExhausted(status)) co_return status;
+    const MonotonicTime now = context_.runtime.get_monotonic_time();
+    if (!deadline) deadline = now + options_.retry_timeout;
+    if (now >= *deadline) co_return Status(StatusCode::kUnavailable, status.message());
+    std::vector<EncodedObject> unstored_objects;
+    for (size_t index = 0; index < objects.size(); ++index) {
+      if (!operation.is_stored(index)) unstored_objects.push_back(std::move(objects[index]));
+    }
+    objects = std::move(unstored_objects);
+    if (placement_.get_table()->version == version) {
+      co_await placement_.wait_for_change(options_.retry_delay);
+    }
+  }
+}
+
+Task<Status> StoreClient::retain(std::vector<Hash> hashes, GcEpoch gc_epoch) {
+  std::erase(hashes, Hash{});
+  const auto slices = split_into_slices(std::span(hashes), max_slice_hash_count);
+  co_return co_await for_each_concurrently(
+      slices.size(), max_retain_concurrency,
+      [&](size_t index) { return retain_slice(slices[index], gc_epoch); });
+}
+
+Task<Status> StoreClient::retain_slice(std::span<const Hash> hashes, GcEpoch gc_epoch) {
+  const std::vector<Hash> unconfirmed_hashes = co_await find_unconfirmed_hashes(hashes, gc_epoch);
+  for (const auto slice : split_into_slices(std::span(unconfirmed_hashes), max_rewrite_count)) {
+    VARVE_CO_RETURN_IF_ERROR(co_await rewrite_objects(slice, gc_epoch));
+  }
+  co_return Status();
+}
+
+Task<std::vector<Hash>> StoreClient::find_unconfirmed_hashes(std::span<const Hash> hashes,
+                                                             GcEpoch gc_epoch) {
+  const std::shared_ptr<const PartitionTable> table = placement_.get_table();
+  std::map<NodeId, std::vector<size_t>> indexes_by_owner;
+  for (size_t index = 0; index < hashes.size(); ++index) {
+    for (const NodeId id : table->get_entry(hashes[index]).owners) {
+      indexes_by_owner[id].push_back(index);
+    }
+  }
+  std::vector<size_t> confirmation_counts(hashes.size());
+  size_t awaited_count = 0;
+  Condition has_changed;
+  const auto probe_owner = [&](NodeId id, const std::vector<size_t>& indexes) -> Task<> {
+    bool is_awaited = true;
+    const auto stop_awaiting = [&] {
+      if (std::exchange(is_awaited, false)) --awaited_count;
+      has_changed.notify_all();
+    };
+    ++awaited_count;
+    std::vector<Hash> owned_hashes(indexes.size());
+    std::ranges::transform(indexes, owned_hashes.begin(), [&](size_t i) { return hashes[i]; });
+    const auto is_present =
+        co_await peers_.probe({id, TrafficClass::metadata, table->version, gc_epoch, stop_awaiting},
+                              std::move(owned_hashes));
+    for (size_t position = 0; is_present.ok() && position < indexes.size(); ++position) {
+      if ((*is_present)[position]) ++confirmation_counts[indexes[position]];
+    }
+    stop_awaiting();
+  };
+  TaskGroup probes;
+  for (const auto& [id, indexes] : indexes_by_owner) {
+    if (peers_.is_writable(id)) probes.spawn(probe_owner(id, indexes));
+  }
+  while (awaited_count > 0) co_await has_changed.wait();
+  std::vector<Hash> unconfirmed_hashes;
+  for (size_t index = 0; index < hashes.size(); ++index) {
+    if (confirmation_counts[index] < copy_count) unconfirmed_hashes.push_back(hashes[index]);
+  }
+  co_return unconfirmed_hashes;
+}
+
+Task<Status> StoreClient::rewrite_objects(std::span<const Hash> hashes, GcEpoch gc_epoch) {
+  Result<std::vector<Buffer>> contents =
+      co_await get_many(std::vector(hashes.begin(), hashes.end()), CachePolicy::bypass);
+  // The caller can redo its work, which is better than waiting for a node that may have a copy.
+  if (!contents.ok()) co_return Status(StatusCode::kNotFound, contents.status().message());
+  std::vector<EncodedObject> objects = co_await run_in_worker(
+      [contents = *std::move(contents)] { return encode_objects(contents); });
+  co_return co_await put(std::move(objects), ObjectClass::metadata, gc_epoch);
+}
+
+Task<Result<std::vector<Buffer>>> StoreClient::get_many(std::vector<Hash> hashes,
+                                                        CachePolicy cache_policy) {
+  const auto receiver = std::make_shared<ObjectFetcher::Receiver>();
+  receiver->contents.resize(hashes.size());
+  for (size_t index = 0; index < hashes.size(); ++index) {
+    if (index > 0 && index % max_slice_hash_count == 0) {
+      co_await context_.runtime.wait_for_next_iteration();
+    }
+    if (hashes[index].is_zero()) {
+      receiver->contents[index] = zero_block_;
+    } else if (auto contents = cache_.find(hashes[index], cache_policy != CachePolicy::prefetch)) {
+      receiver->contents[index] = *std::move(contents);
+    } else {
+      fetcher_.start_fetch(hashes[index], cache_policy, receiver, index);
+    }
+  }
+  while (receiver->missing_count > 0 && receiver->status.ok()) co_await receiver->is_done.wait();
+  VARVE_CO_RETURN_IF_ERROR(receiver->status);
+  co_return std::move(receiver->contents);
+}
+
+Task<Status> StoreClient::prefetch(std::vector<Hash> hashes) {
+  const bool is_large = hashes.size() >= min_delegated_hash_count ||
+                        context_.runtime.should_inject_fault("store.delegate_small_prefetch");
+  if (siblings_.empty() || !is_large) return ObjectStore::prefetch(std::move(hashes));
+  StoreClient& sibling = *siblings_[delegated_prefetch_count_++ % siblings_.size()];
+  return run_on(sibling.context_.runtime, sibling.tasks_,
+                [&sibling, hashes = std::move(hashes)]() mutable {
+                  return sibling.ObjectStore::prefetch(std::move(hashes));
+                });
+}
+
+std::optional<Buffer> StoreClient::find_cached(const Hash& hash) {
+  if (hash.is_zero()) return zero_block_;
+  return cache_.find(hash);
+}
+
+bool StoreClient::is_full() const {
+  if (!placement_.has_full_nodes()) return false;
+  size_t full_count = 0, usable_count = 0;
+  for (const auto& [id, member] : placement_.get_table()->members) {
+    const NodeRecord* const record = context_.membership.find_node(id);
+    if (member.is_draining || record == nullptr || record->state() != NODE_STATE_UP) continue;
+    ++(placement_.is_node_full(id) ? full_count : usable_count);
+  }
+  return full_count > 0 && usable_count < std::max(copy_count, full_count);
+}
+
+uint64_t StoreClient::estimate_headroom_per_node() const {
+  return peers_.get_headroom_bytes().value_or(UINT64_MAX) / copy_count;
+}
+
+Task<> StoreClient::wait_for_table() {
+  while (placement_.get_table()->version == TableVersion{}) co_await placement_.wait_for_change();
+}
+
+}  // namespace varve

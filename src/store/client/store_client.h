@@ -1,0 +1,61 @@
+#pragma once
+
+#include "store/client/object_fetcher.h"
+#include "store/client/put_operation.h"
+
+namespace varve {
+
+// The ObjectStore of one event loop, over the cluster's store nodes. Any call may be cancelled;
+// all must end before the StoreClient is destroyed. Thread: owned by one event loop.
+class StoreClient : public ObjectStore {
+ public:
+  // The clients of one node share cache, which outlives them.
+  StoreClient(NodeContext context, ObjectCache& cache, StoreClientOptions options = {});
+
+  Task<Status> put(std::vector<EncodedObject> objects, ObjectClass object_class,
+                   GcEpoch gc_epoch) override;
+  // An object that is not on all its owners is read and put again.
+  Task<Status> retain(std::vector<Hash> hashes, GcEpoch gc_epoch) override;
+  Task<Result<std::vector<Buffer>>> get_many(std::vector<Hash> hashes,
+                                             CachePolicy cache_policy) override;
+  Task<Status> prefetch(std::vector<Hash> hashes) override;
+  std::optional<Buffer> find_cached(const Hash& hash) override;
+  bool is_full() const override;
+  uint64_t estimate_headroom_per_node() const override;
+
+  // From now on, puts run on the loop of delegate as members of delegate_tasks, so that copying
+  // their bytes into sockets does not delay this loop. Cancelling such a put does not stop it.
+  void delegate_puts(StoreClient& delegate, TaskGroup& delegate_tasks) {
+    delegate_ = &delegate;
+    delegate_tasks_ = &delegate_tasks;
+  }
+
+  // Returns once there is a partition table, without which every put fails.
+  Task<> wait_for_table();
+  // Lets sibling, which shares the cache from another event loop, perform large prefetches, so that
+  // one sequential reader uses several cores. No loop may run once sibling is destroyed.
+  void add_sibling(StoreClient& sibling) { siblings_.push_back(&sibling); }
+
+ private:
+  Task<Status> run_put(std::vector<EncodedObject> objects, ObjectClass object_class,
+                       GcEpoch gc_epoch);
+  Task<Status> retain_slice(std::span<const Hash> hashes, GcEpoch gc_epoch);
+  Task<std::vector<Hash>> find_unconfirmed_hashes(std::span<const Hash> hashes, GcEpoch gc_epoch);
+  Task<Status> rewrite_objects(std::span<const Hash> hashes, GcEpoch gc_epoch);
+
+  NodeContext context_;
+  ObjectCache& cache_;
+  StoreClientOptions options_;
+  Buffer zero_block_ = Buffer::allocate_zeroed(block_size);
+  ProbePolicy probe_policy_;
+  PlacementView placement_;
+  StorePeers peers_;
+  ObjectFetcher fetcher_;
+  StoreClient* delegate_ = nullptr;
+  TaskGroup* delegate_tasks_ = nullptr;
+  std::vector<StoreClient*> siblings_;
+  size_t delegated_prefetch_count_ = 0;
+  TaskGroup tasks_;
+};
+
+}  // namespace varve

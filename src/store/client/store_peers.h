@@ -1,0 +1,93 @@
+#pragma once
+
+#include "meta/node_context.h"
+#include "runtime/semaphore.h"
+#include "store/client/store_client_options.h"
+#include "store/placement/placement_view.h"
+#include "store/store_protocol.h"
+
+namespace varve {
+
+// Sends single requests to store nodes, bounds those in flight, and tracks which nodes respond.
+// Thread: owned by one event loop.
+class StorePeers {
+ public:
+  struct Request {
+    NodeId node_id{};
+    TrafficClass traffic_class = TrafficClass::block;
+    TableVersion table_version{};
+    GcEpoch gc_epoch{};
+    // Called once if the response is late; the request continues.
+    std::function<void()> handle_hedge_timeout{};
+    bool is_high_priority = false;
+  };
+
+  StorePeers(NodeContext context, PlacementView& placement, const StoreClientOptions& options);
+
+  // put and probe return kFailedPrecondition if the node knows newer owners than table_version.
+  Task<Status> put(Request request, std::vector<EncodedObject> objects);
+  Task<Result<std::vector<bool>>> probe(Request request, std::vector<Hash> hashes);
+  // Returns the objects that the node has, in order and unverified.
+  Task<Result<std::vector<EncodedObject>>> get(Request request, std::vector<Hash> hashes);
+
+  // Hints. Slow gets do not divert puts, because a stand-in costs far more than another replica.
+  bool is_writable(NodeId id) const { return is_responsive(id, &Peer::writes); }
+  bool is_readable(NodeId id) const { return is_writable(id) && is_responsive(id, &Peer::reads); }
+  bool is_busy(NodeId id) { return get_peer(id).is_busy; }
+  Duration get_mean_read_latency(NodeId id) { return get_peer(id).reads.mean_latency; }
+  // The free space for blocks of a typical node, from recent responses; nullopt before the first.
+  std::optional<uint64_t> get_headroom_bytes() const { return headroom_bytes_; }
+  void set_headroom_bytes(uint64_t headroom_bytes) { headroom_bytes_ = headroom_bytes; }
+  // Keeps get_headroom_bytes current while no other request is sent. It never returns.
+  Task<> poll_headroom();
+
+ private:
+  // The reads or the writes of one node.
+  struct Channel {
+    Channel(uint64_t capacity, Duration min_delay, int multiple)
+        : window(capacity), min_hedge_delay(min_delay), latency_multiple(multiple) {}
+
+    Semaphore window;
+    Duration min_hedge_delay;
+    int latency_multiple;
+    Duration mean_latency{};
+    Duration latency_deviation{};
+    // Of the most recent response, and of its request.
+    MonotonicTime last_response_time, last_acknowledged_send_time;
+    bool is_suspected = false;
+  };
+  struct Peer {
+    explicit Peer(const StoreClientOptions& options)
+        : writes(options.max_put_bytes_per_node, options.min_put_hedge_delay,
+                 options.put_latency_multiple),
+          reads(options.max_get_count_per_node, options.min_get_hedge_delay, 1) {}
+
+    Channel writes, reads;
+    WriteProgress progress;
+    bool is_busy = false;
+  };
+
+  Peer& get_peer(NodeId id) { return peers_.try_emplace(id, options_).first->second; }
+  bool is_responsive(NodeId id, Channel Peer::* channel) const;
+  bool are_many_peers_suspected() const;
+  Duration get_hedge_delay(const Channel& channel) const;
+  Task<Result<Buffer>> call(const Request& request, Channel& channel, uint64_t unit_count,
+                            Method method, BufferChain payload);
+  Task<> detect_hedge_timeout(const Request& request, Channel& channel,
+                              const std::optional<MonotonicTime>& send_time);
+  Task<Result<Buffer>> exchange_messages(const Request& request, Method method,
+                                         BufferChain payload);
+  void record_headroom(uint64_t sample_bytes);
+  void suspect_node(NodeId id, Channel& channel);
+  Task<> ping_until_responsive(NodeId id, Channel& channel);
+
+  NodeContext context_;
+  PlacementView& placement_;
+  StoreClientOptions options_;
+  std::map<NodeId, Peer> peers_;
+  std::optional<uint64_t> headroom_bytes_;
+  MonotonicTime headroom_time_;
+  TaskGroup ping_tasks_;
+};
+
+}  // namespace varve

@@ -1,0 +1,192 @@
+#include "store/engine/compactor.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/safety_rule.h"
+
+namespace varve {
+
+namespace {
+
+// Beyond their allowance, puts may add the first fraction to the store before a compaction stops
+// pausing, and the second before it stops sparing clients at all.
+constexpr uint64_t yielding_growth_divisor = 32;
+constexpr uint64_t continuous_growth_divisor = 16;
+// The allowance is this fraction of the garbage that the compaction has freed.
+constexpr uint64_t allowance_divisor = 2;
+
+uint64_t get_garbage_bytes(const CompactionCandidate& pack) {
+  return subtract_saturating(pack.file_size, pack.live_bytes);
+}
+
+}  // namespace
+
+std::vector<PackId> select_victims(std::vector<CompactionCandidate> packs,
+                                   double max_garbage_ratio) {
+  if (packs.empty()) return {};
+  uint64_t total_bytes = 0;
+  uint64_t garbage_bytes = 0;
+  for (const CompactionCandidate& pack : packs) {
+    total_bytes += pack.file_size;
+    garbage_bytes += get_garbage_bytes(pack);
+  }
+  // Bytes freed per byte copied, weighted by age: a young pack is still losing objects, so waiting
+  // makes it cheaper.
+  const auto get_score = [newest = get_value(packs.back().pack_id)](const auto& pack) {
+    const double age = newest - get_value(pack.pack_id) + 1.0;
+    return std::sqrt(age) * get_garbage_bytes(pack) / (pack.live_bytes + 1.0);
+  };
+  std::ranges::sort(packs, std::greater(), get_score);
+  std::vector<PackId> victims;
+  for (const CompactionCandidate& pack : packs) {
+    const uint64_t freed_bytes = get_garbage_bytes(pack);
+    const bool is_needed = garbage_bytes > max_garbage_ratio * total_bytes &&
+                           freed_bytes > max_garbage_ratio * pack.file_size;
+    if (!is_needed && freed_bytes < pack.live_bytes) continue;
+    victims.push_back(pack.pack_id);
+    garbage_bytes -= freed_bytes;
+    total_bytes -= freed_bytes;
+  }
+  return victims;
+}
+
+Task<Result<CompactionResult>> Compactor::compact() {
+  const Semaphore::Permit lock = co_await run_mutex_.acquire();
+  VARVE_CO_RETURN_IF_ERROR(files_.get_device_status());
+  initial_live_bytes_ = space_.get_usage().live_bytes;
+  CompactionResult result;
+  Status status = co_await compact_packs(result);
+  status.Update(ignore_full_device(co_await index_.purge_dead_entries()));
+  status.Update(ignore_full_device(co_await table_.save()));
+  index_.resume_after_freeing_space();
+  space_.end_reserve_file_release();
+  status.Update(co_await space_.refresh());
+  VARVE_CO_RETURN_IF_ERROR(status);
+  co_return result;
+}
+
+Task<Status> Compactor::compact_packs(CompactionResult& result) {
+  Semaphore::Permit step = co_await step_mutex_.acquire();
+  VARVE_CO_RETURN_IF_ERROR(ignore_full_device(co_await close_pack_with_garbage()));
+  std::vector<PackId> dead_packs;
+  std::vector<CompactionCandidate> candidates;
+  for (const PackId pack_id : table_.list_packs()) {
+    const PackState& pack = *table_.find_pack(pack_id);
+    if (pack.is_open) continue;
+    if (pack.live_count == 0) {
+      dead_packs.push_back(pack_id);
+    } else {
+      candidates.push_back({pack_id, pack.file_size, pack.live_bytes});
+    }
+  }
+  // Deleting these needs no space, and may free what the copies need.
+  VARVE_CO_RETURN_IF_ERROR(co_await delete_packs(std::move(dead_packs), result));
+  step = {};
+  Status status;
+  for (const PackId pack_id : select_victims(std::move(candidates), options_.max_garbage_ratio)) {
+    // An unreadable pack does not keep the others from being compacted.
+    status.Update(co_await compact_pack(pack_id, result));
+    VARVE_CO_RETURN_IF_ERROR(files_.get_device_status());
+  }
+  co_return status;
+}
+
+Task<Status> Compactor::close_pack_with_garbage() {
+  const PackState* pack = table_.find_pack(writer_.get_newest_pack());
+  if (pack == nullptr || !pack->is_open || pack->live_count == pack->object_count) {
+    co_return Status();
+  }
+  co_return co_await writer_.rotate_pack();
+}
+
+Task<Status> Compactor::compact_pack(PackId pack_id, CompactionResult& result) {
+  const Semaphore::Permit step = co_await step_mutex_.acquire();
+  Status status = co_await copy_live_objects(pack_id, result);
+  if (absl::IsResourceExhausted(status)) {
+    VARVE_CO_RETURN_IF_ERROR(co_await space_.release_reserve_file());
+    status = co_await copy_live_objects(pack_id, result);
+  }
+  VARVE_CO_RETURN_IF_ERROR(status);
+  co_return co_await delete_packs({pack_id}, result);
+}
+
+Task<Status> Compactor::copy_live_objects(PackId pack_id, CompactionResult& result) {
+  VARVE_CO_ASSIGN_OR_RETURN(const auto entries, co_await reader_.read_live_entries(pack_id));
+  for (std::span<const IndexEntry> rest = entries; !rest.empty();) {
+    VARVE_CO_RETURN_IF_ERROR(ignore_full_device(co_await index_.wait_for_capacity()));
+    const MonotonicTime start_time = Scheduler::get_current().get_monotonic_time();
+    const std::span<const IndexEntry> batch = take_entry_batch(rest, options_.max_commit_size);
+    CommitSet commits;
+    const Pace pace = select_pace(result);
+    Status status = co_await relocate_objects(batch, pace, commits);
+    // Until the copies are durable, the victim holds the only ones.
+    if (!is_rule_enforced("store.delete_pack_after_copies_are_durable")) continue;
+    // Also after a failed read, since no object may move once step_mutex_ is released.
+    status.Update(co_await commits.wait_until_durable());
+    VARVE_CO_RETURN_IF_ERROR(status);
+    result.copied_bytes += sum_record_sizes(batch);
+    if (pace == Pace::continuous || pace == Pace::unlimited) continue;
+    co_await limit_rate(start_time, sum_record_sizes(batch), options_.compaction_bytes_per_second);
+  }
+  co_return Status();
+}
+
+// The next cycle waits for this compaction, and the garbage grows with the puts meanwhile. It stays
+// bounded if each compaction frees more than is put while it runs.
+Compactor::Pace Compactor::select_pace(const CompactionResult& result) const {
+  const StoreUsage usage = space_.get_usage();
+  const uint64_t freed_bytes = subtract_saturating(result.deleted_bytes, result.copied_bytes);
+  const uint64_t growth_bytes =
+      subtract_saturating(usage.live_bytes, initial_live_bytes_ + freed_bytes / allowance_divisor);
+  if (growth_bytes > initial_live_bytes_ / continuous_growth_divisor) return Pace::unlimited;
+  // A full store refuses writes, so its clients gain most from a fast compaction.
+  if (!pacer_.is_busy() || usage.is_full) return Pace::rate_limited;
+  return growth_bytes > initial_live_bytes_ / yielding_growth_divisor ? Pace::continuous
+                                                                      : Pace::yielding;
+}
+
+Task<Status> Compactor::relocate_objects(std::span<const IndexEntry> entries, Pace pace,
+                                         CommitSet& commits) {
+  const bool spares_clients = pace == Pace::yielding || pace == Pace::continuous;
+  while (!entries.empty()) {
+    const MonotonicTime start_time = Scheduler::get_current().get_monotonic_time();
+    const std::span<const IndexEntry> step =
+        take_entry_batch(entries, spares_clients ? options_.busy_step_size : UINT64_MAX);
+    VARVE_CO_ASSIGN_OR_RETURN(const auto objects, co_await reader_.read_objects(step));
+    for (size_t index = 0; index < step.size(); ++index) {
+      const Location& source = step[index].location;
+      if (!table_.is_live(source)) continue;
+      writer_.relocate(*objects[index], source,
+                       spares_clients ? Urgency::deferrable : Urgency::high_priority, commits);
+    }
+    if (pace == Pace::yielding) co_await pacer_.yield_after_step(start_time);
+  }
+  co_return Status();
+}
+
+Task<Status> Compactor::delete_packs(std::vector<PackId> pack_ids, CompactionResult& result) {
+  // A restart reports a loss if a pack is missing whose saved state has live objects.
+  const Status save_status = co_await table_.save();
+  VARVE_CO_RETURN_IF_ERROR(ignore_full_device(save_status));
+  // The packs are the only evidence of the loss, so a later compaction deletes them.
+  if (!save_status.ok() && table_.has_volatile_loss()) co_return Status();
+  for (const PackId pack_id : pack_ids) {
+    if (pack_id == writer_.get_newest_pack()) {
+      const Status status = co_await writer_.rotate_pack();
+      if (absl::IsResourceExhausted(status)) continue;
+      VARVE_CO_RETURN_IF_ERROR(status);
+    }
+    const size_t directory_index = table_.find_pack(pack_id)->directory_index;
+    VARVE_CO_RETURN_IF_ERROR(
+        co_await files_.remove_file(FileKind::pack, get_value(pack_id), directory_index));
+    VARVE_CO_RETURN_IF_ERROR(co_await files_.sync_directory(directory_index));
+    ++result.deleted_pack_count;
+    result.deleted_bytes += table_.find_pack(pack_id)->file_size;
+    table_.erase_pack(pack_id);
+    reader_.close_file(pack_id);
+  }
+  co_return Status();
+}
+
+}  // namespace varve

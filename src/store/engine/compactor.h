@@ -1,0 +1,69 @@
+#pragma once
+
+#include "store/engine/background_pacer.h"
+#include "store/engine/local_store_space.h"
+#include "store/pack/pack_reader.h"
+
+namespace varve {
+
+struct CompactionCandidate {
+  PackId pack_id{};
+  uint64_t file_size = 0;
+  uint64_t live_bytes = 0;
+};
+
+// Returns the packs to compact, best first: all that are mostly garbage, and others until at most
+// max_garbage_ratio of the remaining bytes is garbage. packs is sorted by pack_id.
+std::vector<PackId> select_victims(std::vector<CompactionCandidate> packs,
+                                   double max_garbage_ratio);
+
+// Copies the live objects of packs that hold garbage to the open pack, and deletes those packs.
+// Its Tasks must not be cancelled, except together with the whole store.
+class Compactor {
+ public:
+  Compactor(const LocalStoreOptions& options, StoreFiles& files, PackTable& table,
+            IndexWriter& index, PackReader& reader, PackWriter& writer, SpaceManager& space,
+            const BackgroundPacer& pacer)
+      : options_(options),
+        files_(files),
+        table_(table),
+        index_(index),
+        reader_(reader),
+        writer_(writer),
+        space_(space),
+        pacer_(pacer) {}
+
+  Task<Result<CompactionResult>> compact();
+  // No object moves and no pack is deleted while the result is held.
+  Task<Semaphore::Permit> pause() { return step_mutex_.acquire(); }
+
+ private:
+  enum class Pace : uint8_t {
+    yielding,      // Short steps and deferred writes, with pauses.
+    continuous,    // The same without pauses.
+    rate_limited,  // Whole commits, at compaction_bytes_per_second.
+    unlimited,
+  };
+
+  Task<Status> compact_packs(CompactionResult& result);
+  Task<Status> close_pack_with_garbage();
+  Task<Status> compact_pack(PackId pack_id, CompactionResult& result);
+  Task<Status> copy_live_objects(PackId pack_id, CompactionResult& result);
+  Pace select_pace(const CompactionResult& result) const;
+  Task<Status> relocate_objects(std::span<const IndexEntry> entries, Pace pace, CommitSet& commits);
+  Task<Status> delete_packs(std::vector<PackId> pack_ids, CompactionResult& result);
+
+  const LocalStoreOptions& options_;
+  StoreFiles& files_;
+  PackTable& table_;
+  IndexWriter& index_;
+  PackReader& reader_;
+  PackWriter& writer_;
+  SpaceManager& space_;
+  const BackgroundPacer& pacer_;
+  uint64_t initial_live_bytes_ = 0;  // Of the running compaction.
+  Semaphore run_mutex_{1};
+  Semaphore step_mutex_{1};
+};
+
+}  // namespace varve

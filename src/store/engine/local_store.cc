@@ -1,0 +1,388 @@
+#include "store/engine/local_store.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/safety_rule.h"
+#include "store/engine/compactor.h"
+#include "store/engine/local_store_recovery.h"
+#include "store/engine/sweeper.h"
+#include "store/object_encoding.h"
+
+namespace varve {
+
+namespace {
+
+// The objects of a request that are handled in one loop iteration of the event loop.
+constexpr size_t slice_object_count = 256;
+
+bool is_io_size(uint64_t size) { return size > 0 && size % io_alignment == 0; }
+
+Status validate_options(const LocalStoreOptions& options) {
+  const std::pair<bool, std::string_view> conditions[] = {
+      {!options.directories.empty(), "directories is not empty"},
+      {options.min_pack_size > 0 && options.min_pack_size <= options.max_pack_size &&
+           options.max_pack_size <= gibibyte,
+       "0 < min_pack_size <= max_pack_size <= 1 GiB"},
+      {options.max_commit_size > 0 && options.max_commit_size <= max_extent_size / 2,
+       "0 < max_commit_size <= 32 MiB"},
+      {is_io_size(options.max_io_size) && is_io_size(options.max_high_priority_write_size) &&
+           is_io_size(options.max_deferred_write_size),
+       "max_io_size, max_urgent_write_size and max_deferred_write_size are positive multiples of "
+       "4096"},
+      {std::has_single_bit(options.index_shard_count) &&
+           options.index_shard_count <= partition_count,
+       "index_shard_count is a power of two up to 4096"},
+      {options.max_queued_bytes > 0 && options.max_open_pack_count > 0 &&
+           options.memtable_entry_count > 0 && options.index_scan_page_count > 0 &&
+           options.compaction_bytes_per_second > 0 && options.busy_step_size > 0,
+       "max_queued_bytes, max_open_pack_count, memtable_entry_count, index_scan_page_count, "
+       "compaction_bytes_per_second and busy_step_size are positive"}};
+  for (const auto& [is_met, condition] : conditions) {
+    if (!is_met)
+      return make_error(StatusCode::kInvalidArgument, "the store requires: {}", condition);
+  }
+  return {};
+}
+
+Status validate_object(const EncodedObject& object) {
+  if (object.hash.is_zero() || object.size > max_object_size || object.bytes.size() > object.size) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "invalid object: hash={} size={} stored_size={}", format_hash(object.hash),
+                      object.size, object.bytes.size());
+  }
+  if (object.checksum != compute_object_checksum(object)) {
+    return make_error(StatusCode::kInvalidArgument, "hash={} has a wrong checksum={:#x}",
+                      format_hash(object.hash), object.checksum);
+  }
+  return {};
+}
+
+// Awaits function(slice, first_index) for consecutive slices of elements.
+template <typename Element, typename Function>
+Task<Status> for_each_slice(std::vector<Element>& elements, Function function) {
+  for (size_t first = 0; first < elements.size(); first += slice_object_count) {
+    if (first > 0) co_await Scheduler::get_current().wait_for_next_iteration();
+    const size_t count = std::min(slice_object_count, elements.size() - first);
+    VARVE_CO_RETURN_IF_ERROR(co_await function(std::span(elements).subspan(first, count), first));
+  }
+  co_return Status();
+}
+
+template <typename T>
+Task<> set_future(Task<T> task, Future<T> future) {
+  future.set_value(co_await task);
+}
+
+}  // namespace
+
+// The parts of the store, each of which uses only earlier ones, and the operations that span them.
+struct LocalStore::Components {
+  explicit Components(LocalStoreOptions store_options, FileSystem& file_system)
+      : options(std::move(store_options)), files(file_system, options) {}
+
+  // Runs task to its end even if the caller is cancelled.
+  template <typename T>
+  Task<T> run_to_completion(Task<T> task) {
+    const Future<T> future;
+    tasks.spawn(set_future(std::move(task), future));
+    return future.wait_for_value();
+  }
+
+  Task<Status> put_slice(std::span<EncodedObject> objects, ObjectClass object_class,
+                         Urgency urgency, CommitSet& commits);
+  Task<Status> get_slice(std::span<const Hash> hashes,
+                         std::span<std::optional<EncodedObject>> objects);
+  Task<Status> drop_slice(std::span<const Hash> hashes, GcEpoch epoch,
+                          const std::function<bool()>& is_allowed);
+  Task<Status> scrub_pack(PackId pack_id, uint64_t bytes_per_second);
+  Task<> run_space_polls();
+  Task<> run_cleanups();
+  Task<> run_index_rebuilds();
+
+  const LocalStoreOptions options;
+  StoreFiles files;
+  BackgroundPacer pacer{options};
+  PackTable table{files};
+  IndexState index_state{options};
+  IndexWriter index_writer{options, files, table, index_state};
+  IndexReader index_reader{options, files, table, index_state};
+  PackReader reader{options, files, table};
+  PackWriter writer{options, files, table, index_writer, pacer};
+  SpaceManager space{options, files, table, index_writer, writer};
+  StoreRecovery recovery{files, table, index_writer, reader};
+  Sweeper sweeper{table, index_reader};
+  Compactor compactor{options, files, table, index_writer, reader, writer, space, pacer};
+  bool is_cleanup_due = false;
+  TaskGroup tasks;
+};
+
+Task<Status> LocalStore::Components::put_slice(std::span<EncodedObject> objects,
+                                               ObjectClass object_class, Urgency urgency,
+                                               CommitSet& commits) {
+  co_await writer.wait_for_capacity();
+  const Status index_status = co_await index_writer.wait_for_capacity();
+  std::vector<Hash> hashes;
+  hashes.reserve(objects.size());
+  for (const EncodedObject& object : objects) hashes.push_back(object.hash);
+  VARVE_CO_ASSIGN_OR_RETURN(const auto locations, co_await index_reader.find(hashes));
+  uint64_t new_bytes = 0;
+  for (size_t index = 0; index < objects.size(); ++index) {
+    if (!locations[index]) new_bytes += objects[index].bytes.size() + object_overhead;
+  }
+  if (new_bytes > 0) {
+    VARVE_CO_RETURN_IF_ERROR(index_status);
+    VARVE_CO_RETURN_IF_ERROR(space.check_admission(object_class, new_bytes));
+  }
+  for (size_t index = 0; index < objects.size(); ++index) {
+    // The checksum brings the bytes into the first-level cache, from which append copies them.
+    VARVE_CO_RETURN_IF_ERROR(validate_object(objects[index]));
+    if (locations[index]) {
+      table.mark(*locations[index]);
+    } else {
+      writer.append(objects[index], urgency, commits);
+    }
+  }
+  co_return Status();
+}
+
+Task<Status> LocalStore::Components::get_slice(std::span<const Hash> hashes,
+                                               std::span<std::optional<EncodedObject>> objects) {
+  VARVE_CO_ASSIGN_OR_RETURN(const auto locations, co_await index_reader.find(hashes));
+  std::vector<IndexEntry> entries;
+  entries.reserve(hashes.size());
+  for (size_t index = 0; index < hashes.size(); ++index) {
+    if (locations[index]) entries.push_back({hashes[index], *locations[index]});
+  }
+  VARVE_CO_ASSIGN_OR_RETURN(auto found_objects, co_await reader.read_objects(entries));
+  auto next_object = found_objects.begin();
+  for (size_t index = 0; index < hashes.size(); ++index) {
+    if (!locations[index]) continue;
+    objects[index] = std::move(*next_object++);
+    if (objects[index]) continue;
+    // The copy was damaged, or compaction has moved it. Another one may exist.
+    VARVE_CO_RETURN_IF_ERROR(
+        co_await get_slice(hashes.subspan(index, 1), objects.subspan(index, 1)));
+  }
+  co_return Status();
+}
+
+Task<Status> LocalStore::Components::drop_slice(std::span<const Hash> hashes, GcEpoch epoch,
+                                                const std::function<bool()>& is_allowed) {
+  // Each round marks as deleted the newest copy of each object.
+  for (bool has_copies = true; has_copies;) {
+    VARVE_CO_ASSIGN_OR_RETURN(const auto locations, co_await index_reader.find(hashes));
+    // The other holders marked the objects only for epoch, and a newer cycle may count on this
+    // copy.
+    if (table.get_epoch() != epoch && is_rule_enforced("store.drop_checks_epoch")) {
+      co_return make_error(StatusCode::kAborted, "epoch={} was ended by epoch={}", epoch,
+                           table.get_epoch());
+    }
+    if (is_allowed && !is_allowed()) co_return absl::AbortedError("is_allowed returned false");
+    has_copies = false;
+    for (const std::optional<Location>& location : locations) {
+      if (!location) continue;
+      table.mark_deleted(*location);
+      has_copies = is_cleanup_due = true;
+    }
+  }
+  co_return Status();
+}
+
+Task<Status> LocalStore::Components::scrub_pack(PackId pack_id, uint64_t bytes_per_second) {
+  VARVE_CO_ASSIGN_OR_RETURN(const auto entries, co_await reader.read_live_entries(pack_id));
+  for (std::span<const IndexEntry> rest = entries; !rest.empty();) {
+    const MonotonicTime start_time = Scheduler::get_current().get_monotonic_time();
+    const std::span<const IndexEntry> batch =
+        take_entry_batch(rest, pacer.get_step_size(options.max_io_size));
+    VARVE_CO_RETURN_IF_ERROR((co_await reader.read_objects(batch)).status());
+    co_await pacer.yield_after_step(start_time);
+    co_await limit_rate(start_time, sum_record_sizes(batch), bytes_per_second);
+  }
+  co_return Status();
+}
+
+Task<> LocalStore::Components::run_space_polls() {
+  while (files.get_device_status().ok()) {
+    co_await sleep_for(options.space_poll_interval);
+    const Status status = co_await space.refresh();
+    if (!status.ok()) spdlog::warn("cannot read the store's free space: error={}", status);
+  }
+}
+
+Task<> LocalStore::Components::run_cleanups() {
+  while (files.get_device_status().ok()) {
+    co_await sleep_for(options.cleanup_delay);
+    if (!std::exchange(is_cleanup_due, false)) continue;
+    const Status status = (co_await compactor.compact()).status();
+    if (status.ok()) continue;
+    spdlog::warn("store compaction failed: error={}", status);
+    is_cleanup_due = true;
+  }
+}
+
+Task<> LocalStore::Components::run_index_rebuilds() {
+  while (files.get_device_status().ok()) {
+    while (!index_state.is_damaged) co_await index_state.has_changed.wait();
+    spdlog::warn("rebuilding a damaged store index: directory={}", options.directories.front());
+    // Puts wait in their index search, so after these two steps nothing is appended.
+    const Semaphore::Permit pause = co_await compactor.pause();
+    Status status = ignore_full_device(co_await writer.rotate_pack());
+    if (status.ok()) status = co_await recovery.rebuild_index();
+    index_state.is_damaged = !files.check_write(status).ok();
+    index_state.has_changed.notify_all();
+  }
+}
+
+Task<Result<std::unique_ptr<LocalStore>>> LocalStore::open(Runtime& runtime,
+                                                           LocalStoreOptions options) {
+  VARVE_CO_RETURN_IF_ERROR(validate_options(options));
+  auto components = std::make_unique<Components>(std::move(options), runtime.get_file_system());
+  VARVE_CO_ASSIGN_OR_RETURN(const PackId next_pack_id, co_await components->recovery.recover());
+  components->writer.start(next_pack_id);
+  VARVE_CO_RETURN_IF_ERROR(co_await components->space.refresh());
+  components->tasks.spawn(components->run_space_polls());
+  components->tasks.spawn(components->run_cleanups());
+  components->tasks.spawn(components->run_index_rebuilds());
+  co_return std::unique_ptr<LocalStore>(new LocalStore(std::move(components)));
+}
+
+LocalStore::LocalStore(std::unique_ptr<Components> components)
+    : components_(std::move(components)) {}
+
+LocalStore::~LocalStore() = default;
+
+Task<Status> LocalStore::put(std::vector<EncodedObject> objects, ObjectClass object_class,
+                             GcEpoch epoch, Urgency urgency) {
+  observe_epoch(epoch);
+  CommitSet commits;
+  VARVE_CO_RETURN_IF_ERROR(co_await for_each_slice(objects, [&](auto slice, size_t /*first*/) {
+    return components_->put_slice(slice, object_class, urgency, commits);
+  }));
+  // The connection can now receive into the same buffer again, which is still in the cache.
+  objects.clear();
+  co_return co_await commits.wait_until_durable();
+}
+
+Task<Result<std::vector<bool>>> LocalStore::probe(std::vector<Hash> hashes, GcEpoch epoch) {
+  observe_epoch(epoch);
+  std::vector<bool> is_present;
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await for_each_slice(hashes, [&](auto slice, size_t /*first*/) -> Task<Status> {
+        VARVE_CO_ASSIGN_OR_RETURN(const auto locations,
+                                  co_await components_->index_reader.find(slice));
+        for (size_t index = 0; index < slice.size(); ++index) {
+          if (locations[index]) components_->table.mark(*locations[index]);
+          // A queued object is not durable yet, and the sender omits the bytes of a present one.
+          is_present.push_back(locations[index] || (!is_rule_enforced("store.probe_only_synced") &&
+                                                    components_->writer.is_queued(slice[index])));
+        }
+        co_return Status();
+      }));
+  co_return is_present;
+}
+
+Task<Result<std::vector<std::optional<EncodedObject>>>> LocalStore::get(std::vector<Hash> hashes) {
+  std::vector<std::optional<EncodedObject>> objects(hashes.size());
+  VARVE_CO_RETURN_IF_ERROR(co_await for_each_slice(hashes, [&](auto slice, size_t first) {
+    return components_->get_slice(slice, std::span(objects).subspan(first, slice.size()));
+  }));
+  co_return objects;
+}
+
+Task<Result<HashPage>> LocalStore::list_partition(PartitionIndex partition, uint64_t cursor) {
+  KeyRange range = KeyRange::from_partitions(partition, partition);
+  if (partition >= partition_count || cursor > range.last_key) {
+    co_return make_error(StatusCode::kInvalidArgument,
+                         "partition={} with cursor={} is out of range", partition, cursor);
+  }
+  range.first_key = std::max(range.first_key, cursor);
+  VARVE_CO_ASSIGN_OR_RETURN(const IndexScan scan, co_await components_->index_reader.scan(range));
+  HashPage page{.next_cursor = scan.next_key};
+  for (const IndexEntry& entry : scan.entries) {
+    if (page.hashes.empty() || page.hashes.back() != entry.hash) page.hashes.push_back(entry.hash);
+  }
+  co_return page;
+}
+
+Task<Status> LocalStore::drop(std::vector<Hash> hashes, GcEpoch epoch,
+                              std::function<bool()> is_allowed) {
+  observe_epoch(epoch);
+  co_return co_await for_each_slice(hashes, [&](auto slice, size_t /*first*/) {
+    return components_->drop_slice(slice, epoch, is_allowed);
+  });
+}
+
+void LocalStore::record_client_request() { components_->pacer.record_client_request(); }
+
+bool LocalStore::is_busy() const { return components_->pacer.is_busy(); }
+
+Task<Result<LossReport>> LocalStore::scrub(uint64_t bytes_per_second) {
+  if (bytes_per_second == 0) co_return absl::InvalidArgumentError("bytes_per_second is zero");
+  Status status;
+  for (const PackId pack_id : components_->table.list_packs()) {
+    VARVE_CO_RETURN_IF_ERROR(get_device_status());
+    status.Update(co_await components_->scrub_pack(pack_id, bytes_per_second));
+  }
+  VARVE_CO_RETURN_IF_ERROR(status);
+  co_return take_loss_report();
+}
+
+LossReport LocalStore::take_loss_report() {
+  // The cleanup saves the condemnations, so that a restart does not revive the damaged copies.
+  components_->is_cleanup_due |= components_->table.has_losses();
+  return components_->table.take_loss_report();
+}
+
+void LocalStore::confirm_losses(uint64_t loss_count) {
+  components_->is_cleanup_due |= components_->table.confirm_losses(loss_count);
+}
+
+Task<Status> LocalStore::save_deletion_marks() { return components_->table.save(); }
+
+StoreId LocalStore::get_store_id() const { return components_->files.get_store_id(); }
+
+WriteMark LocalStore::get_write_mark() const { return components_->writer.get_write_mark(); }
+
+Status LocalStore::get_device_status() const { return components_->files.get_device_status(); }
+
+StoreUsage LocalStore::get_usage() const {
+  StoreUsage usage = components_->space.get_usage();
+  usage.index_memory_bytes += components_->sweeper.get_memory_bytes();
+  return usage;
+}
+
+void LocalStore::enable_collection(GcEpoch start_revision) {
+  components_->sweeper.enable_collection(start_revision);
+}
+
+void LocalStore::observe_epoch(GcEpoch epoch) { components_->sweeper.observe_epoch(epoch); }
+
+GcEpoch LocalStore::get_epoch() const { return components_->table.get_epoch(); }
+
+Status LocalStore::begin_cycle(GcEpoch epoch, std::span<const PartitionIndex> partitions,
+                               uint32_t mark_task_count) {
+  return components_->sweeper.begin_cycle(epoch, partitions, mark_task_count);
+}
+
+Status LocalStore::add_marks(GcEpoch epoch, std::span<const Mark> marks) {
+  return components_->sweeper.add_marks(epoch, marks);
+}
+
+Status LocalStore::finish_mark_task(GcEpoch epoch, uint32_t mark_task_index) {
+  return components_->sweeper.finish_mark_task(epoch, mark_task_index);
+}
+
+Task<Result<SweepResult>> LocalStore::sweep(GcEpoch epoch) {
+  Result<SweepResult> result = co_await components_->sweeper.sweep(epoch);
+  components_->is_cleanup_due |= result.ok() && result->deleted_count > 0;
+  co_return result;
+}
+
+Task<Result<CompactionResult>> LocalStore::compact() {
+  components_->is_cleanup_due = false;
+  co_return co_await components_->run_to_completion(components_->compactor.compact());
+}
+
+}  // namespace varve

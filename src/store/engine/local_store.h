@@ -1,0 +1,94 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "runtime/runtime.h"
+#include "store/engine/local_store_types.h"
+#include "store/mark.h"
+#include "store/object_store.h"
+
+namespace varve {
+
+// The objects of one store node: append-only packs, and an index that is derived from them.
+//
+// Invariants: an object is present only if its whole hash matches a record inside the synced
+// length of a live pack. It stays present until it is swept, dropped or found damaged; a crash may
+// undo those, but then the bytes are still there.
+// Thread: owned by one event loop. Calls may overlap, and any call may be cancelled; all must end
+// before the LocalStore is destroyed. After a device failure every Task fails with kUnavailable.
+class LocalStore {
+ public:
+  static Task<Result<std::unique_ptr<LocalStore>>> open(Runtime& runtime,
+                                                        LocalStoreOptions options);
+  LocalStore(const LocalStore&) = delete;
+  ~LocalStore();
+
+  // Succeeds when every object is durable and marked. Returns kInvalidArgument for a wrong size or
+  // checksum, and kResourceExhausted if an absent object does not fit the space for object_class.
+  Task<Status> put(std::vector<EncodedObject> objects, ObjectClass object_class, GcEpoch epoch,
+                   Urgency urgency = Urgency::high_priority);
+  // Returns which objects are present, and marks those.
+  Task<Result<std::vector<bool>>> probe(std::vector<Hash> hashes, GcEpoch epoch);
+  // Returns the checksum-verified stored forms, in order, and nullopt for each absent object. A
+  // damaged copy becomes absent and enters the loss report. Objects may share an allocation.
+  Task<Result<std::vector<std::optional<EncodedObject>>>> get(std::vector<Hash> hashes);
+  // Returns the next few thousand hashes at most. cursor is zero or a next_cursor.
+  Task<Result<HashPage>> list_partition(PartitionIndex partition, uint64_t cursor = 0);
+  // Makes objects absent, atomically with checking that get_epoch() is still epoch and that
+  // is_allowed, if set, returns true; otherwise returns kAborted. Their space is reclaimed in the
+  // background.
+  Task<Status> drop(std::vector<Hash> hashes, GcEpoch epoch, std::function<bool()> is_allowed = {});
+
+  // While the store is busy with clients, scrubs and compaction slow down.
+  void record_client_request();
+  bool is_busy() const;
+
+  // Verifies every object, reading at most bytes_per_second, and returns take_loss_report().
+  Task<Result<LossReport>> scrub(uint64_t bytes_per_second);
+  // Returns the losses that recovery, gets, compaction and scrubs have found since the last call.
+  LossReport take_loss_report();
+  // Says that the reports through loss_count are recorded elsewhere. Until then a restart reports
+  // an unknown loss, or else finds the damaged copies still in place.
+  void confirm_losses(uint64_t loss_count);
+  // Keeps a restart from reviving the copies in closed packs that are absent now.
+  Task<Status> save_deletion_marks();
+
+  // A store whose id differs from, or whose mark is below, a pair that it published has lost data.
+  // Compare before the first put.
+  StoreId get_store_id() const;
+  WriteMark get_write_mark() const;
+  // Not ok, permanently, after a failed write or sync.
+  Status get_device_status() const;
+  StoreUsage get_usage() const;
+
+  // start_revision is that of an etcd write, not a read, made after this process started. Cycles
+  // with an epoch up to it are skipped, as are all cycles before this call.
+  void enable_collection(GcEpoch start_revision);
+  // A newer epoch ends the current cycle. put, probe, drop and begin_cycle observe theirs too.
+  void observe_epoch(GcEpoch epoch);
+  GcEpoch get_epoch() const;
+  // Subscribes to the marks of partitions, which come from mark_task_count shares of the roots.
+  // Call it before marking begins; a repeated call has no effect. This and the next three methods
+  // return kFailedPrecondition if this node skips the cycle, and kAborted if a newer one has begun.
+  Status begin_cycle(GcEpoch epoch, std::span<const PartitionIndex> partitions,
+                     uint32_t mark_task_count);
+  // Ignores the marks of other partitions. Takes about 30 ns per mark.
+  Status add_marks(GcEpoch epoch, std::span<const Mark> marks);
+  // The end marker: every mark of the mark task has been added.
+  Status finish_mark_task(GcEpoch epoch, uint32_t mark_task_index);
+  // Marks as deleted the objects of the subscribed partitions that are unmarked, and were neither
+  // put nor probed since epoch was observed. Requires every end marker. Success ends the cycle.
+  Task<Result<SweepResult>> sweep(GcEpoch epoch);
+  // Reclaims the space of deleted objects, also on a device that has no free space.
+  Task<Result<CompactionResult>> compact();
+
+ private:
+  struct Components;
+
+  explicit LocalStore(std::unique_ptr<Components> components);
+
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace varve

@@ -1,0 +1,267 @@
+#include "store/engine/local_store_files.h"
+
+#include <absl/strings/numbers.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/checksum.h"
+
+namespace varve {
+
+namespace {
+
+constexpr int max_read_attempt_count = 3;
+constexpr uint64_t max_envelope_size = 64 * mebibyte;
+
+struct EnvelopeHeader {
+  uint32_t magic = 0x54535256;  // "VRST"
+  uint32_t version = 1;
+  FileKind kind{};
+  uint32_t payload_size = 0;
+};
+
+struct Identity {
+  StoreId store_id;
+  uint64_t directory_count;
+};
+
+std::string format_file_name(FileKind kind, uint64_t number) {
+  constexpr std::array prefixes{"identity", "ballast", "temporary", "manifest",
+                                "table",    "run",     "pack"};
+  return fmt::format("{}-{:010}", prefixes.at(get_value(kind)), number);
+}
+
+Buffer copy_to_aligned_buffer(ByteSpan bytes) {
+  Buffer buffer = Buffer::allocate_aligned(align_up(bytes.size(), io_alignment));
+  std::fill(copy_bytes(bytes, buffer.data()), buffer.end(), std::byte{0});
+  return buffer;
+}
+
+}  // namespace
+
+Buffer encode_envelope(FileKind kind, ByteSpan payload) {
+  ByteWriter writer;
+  writer.write(EnvelopeHeader{.kind = kind, .payload_size = static_cast<uint32_t>(payload.size())});
+  writer.write_bytes(payload);
+  writer.write(compute_crc32c(writer.get_bytes()));
+  return copy_to_aligned_buffer(writer.get_bytes());
+}
+
+Result<Buffer> decode_envelope(FileKind kind, const Buffer& bytes) {
+  ByteReader reader(bytes);
+  const auto header = reader.read<EnvelopeHeader>();
+  reader.read_bytes(header.payload_size);
+  const auto checksum = reader.read<uint32_t>();
+  if (!reader.is_valid() || header.magic != EnvelopeHeader().magic || header.kind != kind ||
+      checksum != compute_crc32c(bytes.get_span().first(sizeof(header) + header.payload_size))) {
+    return make_error(StatusCode::kDataLoss, "store file of kind={} size={} is damaged", kind,
+                      bytes.size());
+  }
+  if (header.version != EnvelopeHeader().version) {
+    return make_error(StatusCode::kFailedPrecondition, "store format version={} is not supported",
+                      header.version);
+  }
+  return bytes.slice(sizeof(header), header.payload_size);
+}
+
+Task<Result<Buffer>> read_with_retries(File& file, uint64_t offset, size_t size) {
+  for (int attempt_count = 1;; ++attempt_count) {
+    Result<Buffer> bytes = co_await file.read(offset, size);
+    if (bytes.ok() || attempt_count == max_read_attempt_count) co_return bytes;
+  }
+}
+
+Task<Status> StoreFiles::open() {
+  for (const std::string& directory : options_.directories) {
+    VARVE_CO_RETURN_IF_ERROR(co_await file_system_.create_directories(directory));
+    // A killed process may have left entries that are visible and not durable.
+    VARVE_CO_RETURN_IF_ERROR(co_await file_system_.sync_directory(directory));
+  }
+  VARVE_CO_ASSIGN_OR_RETURN(store_id_, co_await load_identity());
+  const bool is_new = store_id_ == StoreId{};
+  if (is_new) store_id_ = StoreId{Runtime::get_current().get_random() | 1};
+  const Identity identity{.store_id = store_id_, .directory_count = space_.size()};
+  for (size_t index = 0; index < space_.size(); ++index) {
+    VARVE_CO_RETURN_IF_ERROR(co_await remove_files(FileKind::temporary, index));
+    if (index == 0 && !is_new) continue;
+    // Derived files are valid only in the first directory of an unchanged set.
+    for (const FileKind kind :
+         {FileKind::manifest, FileKind::table, FileKind::run, FileKind::reserve_file}) {
+      VARVE_CO_RETURN_IF_ERROR(co_await remove_files(kind, index));
+    }
+    if (!is_new) continue;
+    VARVE_CO_RETURN_IF_ERROR(co_await save_envelope(
+        FileKind::identity, 0, Buffer::copy_from(get_object_bytes(identity)), index));
+  }
+  co_return co_await refresh_space();
+}
+
+Task<Result<StoreId>> StoreFiles::load_identity() {
+  std::vector<StoreId> store_ids;
+  for (size_t index = 0; index < space_.size(); ++index) {
+    const Result<Buffer> payload = co_await load_envelope(FileKind::identity, 0, index);
+    if (absl::IsNotFound(payload.status()) || absl::IsDataLoss(payload.status())) continue;
+    VARVE_CO_RETURN_IF_ERROR(payload.status());
+    const auto identity = ByteReader(*payload).read<Identity>();
+    if (identity.directory_count == space_.size()) store_ids.push_back(identity.store_id);
+  }
+  const bool is_shared =
+      !store_ids.empty() &&
+      std::cmp_equal(std::ranges::count(store_ids, store_ids.front()), space_.size());
+  co_return is_shared ? store_ids.front() : StoreId{};
+}
+
+std::string StoreFiles::get_path(FileKind kind, uint64_t number, size_t directory_index) const {
+  return fmt::format("{}/{}", options_.directories[directory_index],
+                     format_file_name(kind, number));
+}
+
+Task<Result<std::vector<uint64_t>>> StoreFiles::list_directory(FileKind kind,
+                                                               size_t directory_index) {
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const std::vector<std::string> names,
+      co_await file_system_.list_directory(options_.directories[directory_index]));
+  std::vector<uint64_t> numbers;
+  for (const std::string& name : names) {
+    uint32_t number = 0;
+    if (absl::SimpleAtoi(name.substr(name.find('-') + 1), &number) &&
+        name == format_file_name(kind, number)) {
+      numbers.push_back(number);
+    }
+  }
+  co_return numbers;
+}
+
+Task<Result<std::map<uint64_t, size_t>>> StoreFiles::list_files(FileKind kind) {
+  std::map<uint64_t, size_t> files;
+  for (size_t index = 0; index < space_.size(); ++index) {
+    VARVE_CO_ASSIGN_OR_RETURN(const auto numbers, co_await list_directory(kind, index));
+    for (const uint64_t number : numbers) {
+      if (files.emplace(number, index).second) continue;
+      co_return make_error(StatusCode::kFailedPrecondition,
+                           "path={} and path={} belong to different stores",
+                           get_path(kind, number, files[number]), get_path(kind, number, index));
+    }
+  }
+  co_return files;
+}
+
+Task<Status> StoreFiles::remove_files(FileKind kind, size_t directory_index) {
+  VARVE_CO_ASSIGN_OR_RETURN(const auto numbers, co_await list_directory(kind, directory_index));
+  if (numbers.empty()) co_return Status();
+  for (const uint64_t number : numbers) {
+    VARVE_CO_RETURN_IF_ERROR(co_await remove_file(kind, number, directory_index));
+  }
+  co_return co_await sync_directory(directory_index);
+}
+
+Task<Result<std::unique_ptr<File>>> StoreFiles::open_file(FileKind kind, uint64_t number,
+                                                          size_t directory_index) {
+  return file_system_.open_file(get_path(kind, number, directory_index), OpenMode::existing);
+}
+
+Task<Result<std::unique_ptr<File>>> StoreFiles::create_file(FileKind kind, uint64_t number,
+                                                            size_t directory_index) {
+  VARVE_CO_RETURN_IF_ERROR(device_status_);
+  auto file =
+      co_await file_system_.open_file(get_path(kind, number, directory_index), OpenMode::create);
+  VARVE_CO_RETURN_IF_ERROR(check_write(file.status()));
+  co_return file;
+}
+
+Task<Status> StoreFiles::remove_file(FileKind kind, uint64_t number, size_t directory_index) {
+  VARVE_CO_RETURN_IF_ERROR(device_status_);
+  const Status status = co_await file_system_.remove_file(get_path(kind, number, directory_index));
+  co_return check_write(absl::IsNotFound(status) ? Status() : status);
+}
+
+Task<Status> StoreFiles::sync_directory(size_t directory_index) {
+  co_return check_write(
+      co_await file_system_.sync_directory(options_.directories[directory_index]));
+}
+
+Task<Status> StoreFiles::write_padded(File& file, uint64_t offset, ByteSpan bytes) {
+  for (size_t position = 0; position < bytes.size(); position += options_.max_io_size) {
+    const ByteSpan piece =
+        bytes.subspan(position, std::min(options_.max_io_size, bytes.size() - position));
+    VARVE_CO_RETURN_IF_ERROR(check_write(co_await file.write(
+        offset + position, copy_to_aligned_buffer(piece), Durability::unsynced)));
+  }
+  co_return Status();
+}
+
+Task<Status> StoreFiles::save_envelope(FileKind kind, uint64_t number, Buffer payload,
+                                       size_t directory_index) {
+  const uint64_t temporary_number = next_temporary_number_++;
+  const Status status = co_await write_and_rename(kind, number, encode_envelope(kind, payload),
+                                                  directory_index, temporary_number);
+  if (status.ok()) co_return co_await sync_directory(directory_index);
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await remove_file(FileKind::temporary, temporary_number, directory_index));
+  co_return status;
+}
+
+Task<Status> StoreFiles::write_and_rename(FileKind kind, uint64_t number, Buffer envelope,
+                                          size_t directory_index, uint64_t temporary_number) {
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const auto file,
+      co_await create_file(FileKind::temporary, temporary_number, directory_index));
+  VARVE_CO_RETURN_IF_ERROR(co_await write_padded(*file, 0, envelope));
+  VARVE_CO_RETURN_IF_ERROR(check_write(co_await file->sync()));
+  co_return check_write(co_await file_system_.rename_file(
+      get_path(FileKind::temporary, temporary_number, directory_index),
+      get_path(kind, number, directory_index)));
+}
+
+Task<Result<Buffer>> StoreFiles::load_envelope(FileKind kind, uint64_t number,
+                                               size_t directory_index) {
+  VARVE_CO_ASSIGN_OR_RETURN(const auto file, co_await open_file(kind, number, directory_index));
+  VARVE_CO_ASSIGN_OR_RETURN(const uint64_t size, co_await file->get_size());
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const Buffer bytes, co_await read_with_retries(*file, 0, std::min(size, max_envelope_size)));
+  co_return decode_envelope(kind, bytes);
+}
+
+Task<Status> StoreFiles::check_readable(size_t directory_index) {
+  const Status status = (co_await load_envelope(FileKind::identity, 0, directory_index)).status();
+  if (status.ok() || absl::IsDataLoss(status)) co_return Status();
+  co_return make_error(StatusCode::kUnavailable, "directory={} is unreadable: {}",
+                       options_.directories[directory_index], status);
+}
+
+Status StoreFiles::check_write(const Status& status) {
+  if (device_status_.ok() && !ignore_full_device(status).ok()) {
+    device_status_ = make_error(StatusCode::kUnavailable, "store device failed: {}", status);
+    spdlog::error("store device failed: directory={} error={}", options_.directories[0], status);
+  }
+  return device_status_.ok() ? status : device_status_;
+}
+
+Task<Status> StoreFiles::refresh_space() {
+  for (size_t index = 0; index < space_.size(); ++index) {
+    VARVE_CO_ASSIGN_OR_RETURN(space_[index],
+                              co_await file_system_.get_space_usage(options_.directories[index]));
+  }
+  co_return Status();
+}
+
+void StoreFiles::consume_space(size_t directory_index, uint64_t size) {
+  uint64_t& available_bytes = space_[directory_index].available_bytes;
+  available_bytes -= std::min(available_bytes, size);
+}
+
+SpaceUsage StoreFiles::get_total_space() const {
+  SpaceUsage total;
+  for (const SpaceUsage& usage : space_) {
+    total.capacity_bytes += usage.capacity_bytes;
+    total.available_bytes += usage.available_bytes;
+  }
+  return total;
+}
+
+size_t StoreFiles::get_emptiest_directory() const {
+  return std::ranges::max_element(space_, {}, &SpaceUsage::available_bytes) - space_.begin();
+}
+
+}  // namespace varve

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <map>
+
+#include "runtime/runtime.h"
+#include "store/pack/pack_format.h"
+
+namespace varve {
+
+// A file is named <prefix>-<decimal number>.
+enum class FileKind : uint32_t { identity, reserve_file, temporary, manifest, table, run, pack };
+
+// Wraps the contents of an identity, manifest or table file in a versioned, checksummed envelope,
+// padded for direct I/O.
+Buffer encode_envelope(FileKind kind, ByteSpan payload);
+// Returns kDataLoss for damage, and kFailedPrecondition for an unknown version.
+Result<Buffer> decode_envelope(FileKind kind, const Buffer& bytes);
+
+// Retries a failed read a few times, since the caller treats a failure as the loss of the bytes.
+Task<Result<Buffer>> read_with_retries(File& file, uint64_t offset, size_t size);
+
+// Returns Status() for kResourceExhausted, for steps that may be skipped on a full device.
+inline Status ignore_full_device(const Status& status) {
+  return absl::IsResourceExhausted(status) ? Status() : status;
+}
+
+// The data directories of a LocalStore: identity, file names, free space and device failure.
+// Every method that changes a file passes its result through check_write.
+class StoreFiles {
+ public:
+  StoreFiles(FileSystem& file_system, const LocalStoreOptions& options)
+      : file_system_(file_system), options_(options), space_(options.directories.size()) {}
+
+  // Creates the directories, makes their entries durable and establishes the identity.
+  Task<Status> open();
+  StoreId get_store_id() const { return store_id_; }
+  // Maps the number of each file of kind to the index of its directory.
+  Task<Result<std::map<uint64_t, size_t>>> list_files(FileKind kind);
+
+  Task<Result<std::unique_ptr<File>>> open_file(FileKind kind, uint64_t number,
+                                                size_t directory_index = 0);
+  Task<Result<std::unique_ptr<File>>> create_file(FileKind kind, uint64_t number,
+                                                  size_t directory_index = 0);
+  // A missing file is not an error.
+  Task<Status> remove_file(FileKind kind, uint64_t number, size_t directory_index = 0);
+  Task<Status> sync_directory(size_t directory_index = 0);
+  // Writes bytes, padded with zeros to io_alignment, in pieces of at most max_io_size.
+  Task<Status> write_padded(File& file, uint64_t offset, ByteSpan bytes);
+  // Atomically and durably replaces a file with an envelope.
+  Task<Status> save_envelope(FileKind kind, uint64_t number, Buffer payload,
+                             size_t directory_index = 0);
+  Task<Result<Buffer>> load_envelope(FileKind kind, uint64_t number, size_t directory_index = 0);
+
+  // Returns kUnavailable unless the identity file can be read.
+  Task<Status> check_readable(size_t directory_index);
+  // Makes any error other than a full device the permanent device status, and returns that.
+  Status check_write(const Status& status);
+  const Status& get_device_status() const { return device_status_; }
+
+  Task<Status> refresh_space();
+  // Accounts for a write until the next refresh_space.
+  void consume_space(size_t directory_index, uint64_t size);
+  SpaceUsage get_total_space() const;
+  size_t get_emptiest_directory() const;
+
+ private:
+  std::string get_path(FileKind kind, uint64_t number, size_t directory_index) const;
+  Task<Result<std::vector<uint64_t>>> list_directory(FileKind kind, size_t directory_index);
+  Task<Status> remove_files(FileKind kind, size_t directory_index);
+  // Returns StoreId{} unless all directories have the same identity.
+  Task<Result<StoreId>> load_identity();
+  Task<Status> write_and_rename(FileKind kind, uint64_t number, Buffer envelope,
+                                size_t directory_index, uint64_t temporary_number);
+
+  FileSystem& file_system_;
+  const LocalStoreOptions& options_;
+  StoreId store_id_{};
+  Status device_status_;
+  std::vector<SpaceUsage> space_;
+  uint64_t next_temporary_number_ = 0;
+};
+
+}  // namespace varve

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "store/pack/pack_reader.h"
+#include "store/pack/pack_writer.h"
+
+namespace varve {
+
+// Derives the pack table and the index from the packs. It never changes a pack.
+class StoreRecovery {
+ public:
+  StoreRecovery(StoreFiles& files, PackTable& table, IndexWriter& index, PackReader& reader)
+      : files_(files), table_(table), index_(index), reader_(reader) {}
+
+  // Loads what was saved, replays the packs after it, and returns an unused PackId.
+  Task<Result<PackId>> recover();
+  // Replaces the index of a running store. No object may be appended meanwhile.
+  Task<Status> rebuild_index();
+
+ private:
+  // Adds a pack that the saved table lacks, and returns its live entries.
+  Task<Result<std::vector<IndexEntry>>> adopt_pack(PackId pack_id, size_t directory_index);
+  Task<Status> index_pack(PackId pack_id, std::vector<IndexEntry> entries);
+
+  StoreFiles& files_;
+  PackTable& table_;
+  IndexWriter& index_;
+  PackReader& reader_;
+};
+
+}  // namespace varve

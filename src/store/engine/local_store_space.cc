@@ -1,0 +1,93 @@
+#include "store/engine/local_store_space.h"
+
+#include <algorithm>
+
+namespace varve {
+
+namespace {
+
+// The index is about 1/80 of the capacity, and a merge needs room for one more shard.
+constexpr uint64_t capacity_per_index_byte = 64;
+
+uint64_t compute_reserve_size(const SpaceReserve& reserve, uint64_t capacity_bytes) {
+  return std::min(static_cast<uint64_t>(reserve.fraction * capacity_bytes), reserve.max_bytes);
+}
+
+}  // namespace
+
+uint64_t SpaceManager::get_target_reserve_file_size() const {
+  const uint64_t size = std::min(table_.get_file_bytes(), writer_.get_target_pack_size()) * 3 / 2;
+  // Steps of a quarter of the smallest pack keep resizing rare.
+  return align_up(size, align_up(options_.min_pack_size / 4, io_alignment));
+}
+
+uint64_t SpaceManager::get_reserved_bytes(ObjectClass object_class, uint64_t capacity_bytes) const {
+  return compute_reserve_size(options_.compaction_reserve, capacity_bytes) +
+         capacity_bytes / capacity_per_index_byte / options_.index_shard_count +
+         (object_class != ObjectClass::metadata
+              ? compute_reserve_size(options_.metadata_reserve, capacity_bytes)
+              : 0);
+}
+
+StoreUsage SpaceManager::get_usage() const {
+  const SpaceUsage space = files_.get_total_space();
+  const uint64_t reserve_file_size = get_target_reserve_file_size();
+  StoreUsage usage{.object_count = table_.get_live_count(),
+                   .live_bytes = table_.get_live_bytes(),
+                   .stored_bytes = table_.get_file_bytes() + index_.get_run_size().file_bytes,
+                   .capacity_bytes = space.capacity_bytes,
+                   .available_bytes = subtract_saturating(
+                       space.available_bytes + reserve_file_size_.value_or(0), reserve_file_size),
+                   .index_memory_bytes = index_.get_memory_bytes() + table_.get_memory_bytes()};
+  if (const uint64_t limit = options_.capacity_limit_bytes; limit != 0) {
+    usage.capacity_bytes = std::min(usage.capacity_bytes, limit);
+    usage.available_bytes = std::min(
+        usage.available_bytes, subtract_saturating(limit, usage.stored_bytes + reserve_file_size));
+  }
+  usage.available_bytes = subtract_saturating(usage.available_bytes, writer_.get_queued_bytes());
+  usage.headroom_bytes = subtract_saturating(
+      usage.available_bytes, get_reserved_bytes(ObjectClass::block, usage.capacity_bytes));
+  usage.is_full =
+      usage.headroom_bytes <= compute_reserve_size(options_.fold_reserve, usage.capacity_bytes);
+  return usage;
+}
+
+Status SpaceManager::check_admission(ObjectClass object_class, uint64_t byte_count) const {
+  const StoreUsage usage = get_usage();
+  const uint64_t reserved_bytes = get_reserved_bytes(object_class, usage.capacity_bytes);
+  if (usage.available_bytes >= reserved_bytes + byte_count) return {};
+  return make_error(StatusCode::kResourceExhausted,
+                    "the store is full: byte_count={} available_bytes={} reserved_bytes={}",
+                    byte_count, usage.available_bytes, reserved_bytes);
+}
+
+Task<Status> SpaceManager::refresh() {
+  const Semaphore::Permit lock = co_await mutex_.acquire();
+  VARVE_CO_RETURN_IF_ERROR(co_await files_.refresh_space());
+  const uint64_t size = is_reserve_file_released_ ? 0 : get_target_reserve_file_size();
+  if (reserve_file_size_ == size) co_return Status();
+  if (reserve_file_size_ && size > *reserve_file_size_ + files_.get_total_space().available_bytes) {
+    co_return Status();
+  }
+  VARVE_CO_RETURN_IF_ERROR(ignore_full_device(co_await resize_reserve_file(size)));
+  co_return co_await files_.refresh_space();
+}
+
+Task<Status> SpaceManager::release_reserve_file() {
+  is_reserve_file_released_ = true;
+  co_return co_await refresh();
+}
+
+Task<Status> SpaceManager::resize_reserve_file(uint64_t size) {
+  VARVE_CO_ASSIGN_OR_RETURN(const auto file,
+                            co_await files_.create_file(FileKind::reserve_file, 0));
+  VARVE_CO_ASSIGN_OR_RETURN(reserve_file_size_, co_await file->get_size());
+  if (size == *reserve_file_size_) co_return Status();
+  Task<Status> resize = size < *reserve_file_size_ ? file->truncate(size) : file->allocate(size);
+  VARVE_CO_RETURN_IF_ERROR(files_.check_write(co_await resize));
+  reserve_file_size_ = size;
+  // A journalling file system reuses freed blocks only after a commit.
+  co_return files_.check_write(co_await file->sync());
+}
+
+}  // namespace varve

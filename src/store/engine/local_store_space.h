@@ -1,0 +1,39 @@
+#pragma once
+
+#include "store/pack/pack_writer.h"
+
+namespace varve {
+
+// Decides which puts fit, and keeps the reserve file: an allocated file of one pack and a half,
+// which compaction frees when another user of the device has taken the reserves.
+class SpaceManager {
+ public:
+  SpaceManager(const LocalStoreOptions& options, StoreFiles& files, const PackTable& table,
+               const IndexWriter& index, const PackWriter& writer)
+      : options_(options), files_(files), table_(table), index_(index), writer_(writer) {}
+
+  StoreUsage get_usage() const;
+  Status check_admission(ObjectClass object_class, uint64_t byte_count) const;
+  // Reads the free space of the devices, and resizes the reserve file unless it is released.
+  Task<Status> refresh();
+  // The freed space admits no put.
+  Task<Status> release_reserve_file();
+  // Lets the next refresh allocate the reserve file again.
+  void end_reserve_file_release() { is_reserve_file_released_ = false; }
+
+ private:
+  uint64_t get_target_reserve_file_size() const;
+  uint64_t get_reserved_bytes(ObjectClass object_class, uint64_t capacity_bytes) const;
+  Task<Status> resize_reserve_file(uint64_t size);
+
+  const LocalStoreOptions& options_;
+  StoreFiles& files_;
+  const PackTable& table_;
+  const IndexWriter& index_;
+  const PackWriter& writer_;
+  std::optional<uint64_t> reserve_file_size_;  // Unknown until the first resize.
+  bool is_reserve_file_released_ = false;
+  Semaphore mutex_{1};
+};
+
+}  // namespace varve

@@ -1,0 +1,123 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/hash.h"
+#include "base/units.h"
+
+namespace varve {
+
+// An amount of free space: fraction of the capacity, but at most max_bytes.
+struct SpaceReserve {
+  double fraction = 0;
+  uint64_t max_bytes = 0;
+};
+
+struct LocalStoreOptions {
+  // One per device; created if missing. The first also holds the index.
+  std::vector<std::string> directories;
+  // Bounds the bytes of all files; zero leaves only the bound of the devices.
+  uint64_t capacity_limit_bytes = 0;
+
+  // Free space is consumed in this order. is_full is set when only the three reserves are left.
+  SpaceReserve fold_reserve{0.10, 4 * gibibyte};        // Admits blocks and metadata.
+  SpaceReserve metadata_reserve{0.03, gibibyte};        // Admits metadata.
+  SpaceReserve compaction_reserve{0.02, 2 * gibibyte};  // Admits no put.
+  Duration space_poll_interval = 1s;
+
+  // A pack is closed at 1/32 of the stored bytes, within these bounds (at most 1 GiB).
+  uint64_t min_pack_size = 8 * mebibyte;
+  uint64_t max_pack_size = 256 * mebibyte;
+  // The bytes that share one sync.
+  uint64_t max_commit_size = 8 * mebibyte;
+  // A commit of deferrable objects starts about this long after the previous one, or when it is
+  // half full. A sync costs as much processor time as hundreds of objects, and delays the log's
+  // syncs.
+  Duration deferred_commit_interval = 20ms;
+  // Bounds one write or coalesced read, and so the delay that it causes to the log's syncs.
+  uint64_t max_io_size = mebibyte;
+  // Bounds one write of a commit that is mostly high-priority or late. Devices take larger writes
+  // faster.
+  uint64_t max_high_priority_write_size = 4 * mebibyte;
+  // While the log is busy and the store keeps up, any other commit is written in pieces of this
+  // size, each followed by a pause of deferred_write_pause_factor times its duration.
+  uint64_t max_deferred_write_size = 512 * kibibyte;
+  uint32_t deferred_write_pause_factor = 2;
+  // A put waits while this many bytes are queued for writing.
+  uint64_t max_queued_bytes = 32 * mebibyte;
+  // Must be well below the limit on open files. Reopening a pack costs several times a read.
+  size_t max_open_pack_count = 8 * 1024;
+
+  // The memtable is written out at the first pack boundary after this many entries.
+  size_t memtable_entry_count = 256 * 1024;
+  // A power of two, at most partition_count. A merge rewrites at most one shard.
+  uint32_t index_shard_count = 16;
+  // Filled on demand, at 48 bytes per object.
+  uint64_t index_cache_bytes = gibibyte;
+  // The pages of each run that one step of a listing or a sweep reads.
+  uint32_t index_scan_page_count = 16;
+
+  // Compaction ends when at most this share of the pack bytes is garbage.
+  double max_garbage_ratio = 0.05;
+  uint64_t compaction_bytes_per_second = 256 * mebibyte;
+  // How long after a drop its effect is saved and its space reclaimed.
+  Duration cleanup_delay = 10s;
+
+  // A node is busy for this long after a client's request to its store or an append to its log.
+  Duration busy_period = 2s;
+  std::function<MonotonicTime()> get_last_append_time = [] { return MonotonicTime::min(); };
+  // While it is busy, a scrub or compaction reads this much at a time, and then pauses for
+  // busy_pause_factor times as long as the read took.
+  uint64_t busy_step_size = 256 * kibibyte;
+  uint32_t busy_pause_factor = 7;
+};
+
+// Whether a put may wait to share its sync with later ones.
+enum class Urgency : uint8_t { deferrable, high_priority };
+
+// Random; replaced whenever the store opens with a directory that is empty or not its own.
+enum class StoreId : uint64_t {};
+// Grows with every durable write and never decreases, unless data is lost.
+enum class WriteMark : uint64_t {};
+
+struct StoreUsage {
+  uint64_t object_count = 0;
+  uint64_t live_bytes = 0;    // The objects that are present, with their record overhead.
+  uint64_t stored_bytes = 0;  // Packs and index, garbage included.
+  uint64_t capacity_bytes = 0;
+  uint64_t available_bytes = 0;
+  uint64_t headroom_bytes = 0;      // What blocks may still take, the fold's reserve included.
+  uint64_t index_memory_bytes = 0;  // Without the page cache.
+  bool is_full = false;
+};
+
+struct HashPage {
+  std::vector<Hash> hashes;  // Ascending; may be empty although next_cursor is set.
+  std::optional<uint64_t> next_cursor;
+};
+
+// Copies that were found damaged and are now absent.
+struct LossReport {
+  std::vector<Hash> hashes;
+  // Set if hashes is incomplete, so that every partition must be compared with its replicas.
+  bool has_unknown_losses = false;
+  // Counts all losses since the store opened, these included; see LocalStore::confirm_losses.
+  uint64_t loss_count = 0;
+};
+
+struct SweepResult {
+  uint64_t retained_count = 0;
+  uint64_t deleted_count = 0;
+  uint64_t deleted_bytes = 0;
+};
+
+struct CompactionResult {
+  uint64_t deleted_pack_count = 0;
+  uint64_t deleted_bytes = 0;
+  uint64_t copied_bytes = 0;
+};
+
+}  // namespace varve

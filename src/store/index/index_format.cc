@@ -1,0 +1,82 @@
+#include "store/index/index_format.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+
+namespace varve {
+
+namespace {
+
+struct PageHeader {
+  uint32_t checksum;  // CRC32C of the rest of the page.
+  RunId run_id;
+  uint32_t page_index;
+  uint32_t entry_count;
+};
+static_assert(sizeof(PageHeader) + entries_per_index_page * sizeof(IndexEntry) == index_page_size);
+
+uint32_t compute_page_checksum(ByteSpan page) {
+  return compute_crc32c(page.first(index_page_size).subspan(sizeof(PageHeader::checksum)));
+}
+
+}  // namespace
+
+void sort_entries(std::span<IndexEntry> entries) {
+  std::ranges::sort(entries, [](const IndexEntry& left, const IndexEntry& right) {
+    if (left.hash.get_word(0) != right.hash.get_word(0)) {
+      return get_sort_key(left.hash) < get_sort_key(right.hash);
+    }
+    return std::tie(left.hash, right.location) < std::tie(right.hash, left.location);
+  });
+}
+
+void encode_index_page(RunId run_id, uint32_t page_index, std::span<const IndexEntry> entries,
+                       MutableByteSpan page) {
+  const PageHeader header{0, run_id, page_index, static_cast<uint32_t>(entries.size())};
+  std::byte* const body = copy_bytes(get_object_bytes(header), page.data());
+  std::fill(copy_bytes(std::as_bytes(entries), body), page.data() + page.size(), std::byte{0});
+  const uint32_t checksum = compute_page_checksum(page);
+  std::ranges::copy(get_object_bytes(checksum), page.begin());
+}
+
+Status decode_index_page(RunId run_id, uint32_t page_index, ByteSpan bytes,
+                         std::vector<IndexEntry>& entries) {
+  ByteReader reader(bytes);
+  const auto header = reader.read<PageHeader>();
+  if (bytes.size() < index_page_size || header.checksum != compute_page_checksum(bytes) ||
+      header.run_id != run_id || header.page_index != page_index || header.entry_count == 0 ||
+      header.entry_count > entries_per_index_page) {
+    return make_error(StatusCode::kDataLoss, "page_index={} of run_id={} is damaged", page_index,
+                      run_id);
+  }
+  entries.resize(entries.size() + header.entry_count);
+  const auto destination = std::as_writable_bytes(std::span(entries).last(header.entry_count));
+  copy_bytes(reader.read_bytes(destination.size()), destination.data());
+  return {};
+}
+
+Buffer encode_manifest(const Manifest& manifest) {
+  ByteWriter writer;
+  writer.write(manifest.shard_count);
+  writer.write(manifest.first_unindexed_pack);
+  for (const RunInfo& run : manifest.runs) writer.write(run);
+  return writer.to_buffer();
+}
+
+Result<Manifest> decode_manifest(ByteSpan payload) {
+  ByteReader reader(payload);
+  Manifest manifest{.shard_count = reader.read<uint32_t>(),
+                    .first_unindexed_pack = reader.read<PackId>()};
+  while (reader.get_remaining_size() > 0) manifest.runs.push_back(reader.read<RunInfo>());
+  const auto is_valid_run = [&](const RunInfo& run) {
+    return run.shard_index < manifest.shard_count && run.page_count > 0 &&
+           run.filter_key_count <= uint64_t{UINT32_MAX} * 16;
+  };
+  if (!reader.is_valid() || !std::ranges::all_of(manifest.runs, is_valid_run)) {
+    return make_error(StatusCode::kDataLoss, "manifest of size={} is malformed", payload.size());
+  }
+  return manifest;
+}
+
+}  // namespace varve

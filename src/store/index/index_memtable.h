@@ -1,0 +1,58 @@
+#pragma once
+
+#include "store/index/index_format.h"
+#include "store/mark.h"
+
+namespace varve {
+
+// The newest location of each recently written object. Entries are appended to one array per
+// partition, which keeps every sort short and a partition cheap to list. One open-addressing table
+// of 4-byte slots finds them, so the search for a new object touches a single cache line.
+class Memtable {
+ public:
+  Memtable(size_t expected_entry_count, uint64_t salt)
+      : slots_(std::bit_ceil(expected_entry_count * 3)), salt_(salt) {}
+
+  // Returns the location that entry replaces.
+  std::optional<Location> insert(const IndexEntry& entry);
+  const Location* find(const Hash& hash) const {
+    const Slot slot = slots_[find_slot(hash)];
+    return slot.tag == 0 ? nullptr : &partitions_[get_partition(hash)][slot.entry_index].location;
+  }
+  void prefetch(const Hash& hash) const { __builtin_prefetch(&slots_[get_home_index(hash)]); }
+  void prefetch_for_insert(const Hash& hash) const {
+    const std::vector<IndexEntry>& entries = partitions_[get_partition(hash)];
+    __builtin_prefetch(entries.data() + entries.size(), /*rw=*/1);
+    prefetch(hash);
+  }
+  void append_entries(KeyRange range, std::vector<IndexEntry>& entries) const;
+
+  size_t get_entry_count() const { return entry_count_; }
+  size_t get_entry_count(PartitionIndex partition) const { return partitions_[partition].size(); }
+  // An estimate, for arrays that are two thirds full.
+  size_t get_memory_bytes() const {
+    return sizeof(*this) + slots_.size() * sizeof(Slot) + entry_count_ * sizeof(IndexEntry) * 3 / 2;
+  }
+
+ private:
+  struct Slot {
+    uint32_t tag : 8 = 0;           // Zero if the slot is empty.
+    uint32_t entry_index : 24 = 0;  // Within the partition.
+  };
+
+  static uint8_t get_tag(const Hash& hash) { return hash.bytes[23] | 1; }
+  // The salt keeps a tenant from searching for contents that share a probe sequence.
+  size_t get_home_index(const Hash& hash) const {
+    return mix_bits(hash.get_word(3) ^ salt_) & (slots_.size() - 1);
+  }
+  // Returns the index of the slot of hash, or else of the empty slot that it would take.
+  size_t find_slot(const Hash& hash) const;
+  void grow_slots();
+
+  std::array<std::vector<IndexEntry>, partition_count> partitions_;
+  std::vector<Slot> slots_;
+  uint64_t salt_;
+  size_t entry_count_ = 0;
+};
+
+}  // namespace varve

@@ -1,0 +1,195 @@
+#include "store/index/index_reader.h"
+
+#include <algorithm>
+
+#include "base/safety_rule.h"
+#include "runtime/combinators.h"
+
+namespace varve {
+
+namespace {
+
+constexpr size_t max_concurrent_read_count = 64;
+
+// Returns the index of the first entry whose key is not below key. Keys are uniform, so a linear
+// search from the interpolated position touches fewer cache lines than a binary search.
+size_t find_lower_bound(std::span<const IndexEntry> page, uint64_t key) {
+  const uint64_t first_key = get_sort_key(page.front().hash);
+  const uint64_t last_key = get_sort_key(page.back().hash);
+  if (key <= first_key) return 0;
+  if (key > last_key) return page.size();
+  size_t index = (key - first_key) / ((last_key - first_key) / page.size() + 1);
+  while (get_sort_key(page[index].hash) < key) ++index;
+  while (get_sort_key(page[index - 1].hash) >= key) --index;
+  return index;
+}
+
+}  // namespace
+
+Task<Result<IndexReader::Locations>> IndexReader::find(std::span<const Hash> hashes) {
+  while (true) {
+    VARVE_CO_RETURN_IF_ERROR(co_await wait_until_intact());
+    const uint64_t generation = state_.generation;
+    Search search{.hashes = hashes};
+    search.matches.reserve(hashes.size());
+    for (const Hash& hash : hashes.first(std::min(prefetch_distance, hashes.size())))
+      prefetch(hash);
+    for (size_t index = 0; index < hashes.size(); ++index) {
+      if (index + prefetch_distance < hashes.size()) prefetch(hashes[index + prefetch_distance]);
+      if (!search_memtables(index, search)) search_runs(index, search);
+    }
+    if (search.page_reads.empty()) co_return select_locations(search);
+
+    auto next_read = search.page_reads.begin();
+    const Status status = co_await for_each_concurrently(
+        search.page_reads.size(), max_concurrent_read_count,
+        [&](size_t /*index*/) { return read_and_search_page((next_read++)->second, search); });
+    if (!accept_reads(generation, status)) continue;
+    // An object may have been put, or moved by compaction, during the reads.
+    for (size_t index = 0; index < hashes.size(); ++index) search_memtables(index, search);
+    co_return select_locations(search);
+  }
+}
+
+Task<Status> IndexReader::wait_until_intact() {
+  while (state_.is_damaged && files_.get_device_status().ok()) co_await state_.has_changed.wait();
+  co_return files_.get_device_status();
+}
+
+bool IndexReader::accept_reads(uint64_t generation, const Status& read_status) {
+  if (generation != state_.generation) return false;
+  state_.check_read(read_status);
+  return !state_.is_damaged && files_.get_device_status().ok();
+}
+
+void IndexReader::prefetch(const Hash& hash) const {
+  state_.active_memtable->prefetch(hash);
+  if (state_.frozen_memtable) state_.frozen_memtable->prefetch(hash);
+  for (const auto& run : state_.get_runs(get_partition(hash))) {
+    run->get_filter().prefetch(get_filter_key(hash));
+  }
+}
+
+bool IndexReader::search_memtables(size_t hash_index, Search& search) const {
+  for (const Memtable* memtable : {state_.active_memtable.get(), state_.frozen_memtable.get()}) {
+    const Location* location =
+        memtable == nullptr ? nullptr : memtable->find(search.hashes[hash_index]);
+    if (location == nullptr) continue;
+    search.matches.push_back({hash_index, *location});
+    if (table_.is_live(*location)) return true;
+  }
+  return false;
+}
+
+void IndexReader::search_runs(size_t hash_index, Search& search) const {
+  const Hash& hash = search.hashes[hash_index];
+  for (const auto& run : state_.get_runs(get_partition(hash))) {
+    if (!run->get_filter().may_contain(get_filter_key(hash))) continue;
+    const PageRange pages = run->find_pages({get_sort_key(hash), get_sort_key(hash)});
+    for (uint32_t page_index = pages.first; page_index < pages.end; ++page_index) {
+      if (const auto* page = run->find_cached_page(page_index)) {
+        search_page(*page, hash_index, search);
+        continue;
+      }
+      const auto [iterator, is_new] = search.page_reads.try_emplace(
+          {run->get_info().run_id, page_index}, PageRead{.run = run, .page_index = page_index});
+      iterator->second.hash_indexes.push_back(hash_index);
+    }
+  }
+}
+
+bool IndexReader::search_page(std::span<const IndexEntry> page, size_t hash_index, Search& search) {
+  const Hash& hash = search.hashes[hash_index];
+  const size_t earlier_match_count = search.matches.size();
+  for (const IndexEntry& entry : page.subspan(find_lower_bound(page, get_sort_key(hash)))) {
+    if (get_sort_key(entry.hash) != get_sort_key(hash)) break;
+    if (entry.hash == hash) search.matches.push_back({hash_index, entry.location});
+  }
+  return search.matches.size() > earlier_match_count;
+}
+
+Task<Status> IndexReader::read_and_search_page(const PageRead& page_read, Search& search) {
+  const PageRange pages{page_read.page_index, page_read.page_index + 1};
+  VARVE_CO_ASSIGN_OR_RETURN(auto page, co_await page_read.run->read_pages(pages));
+  bool has_match = false;
+  for (const size_t hash_index : page_read.hash_indexes) {
+    has_match |= search_page(page, hash_index, search);
+  }
+  // The false positives of new objects would fill the cache with pages that nobody reads.
+  if (!has_match) co_return Status();
+  page_read.run->cache_page(page_read.page_index, std::move(page));
+  co_await page_read.run->cache_page_group(page_read.page_index);
+  co_return Status();
+}
+
+IndexReader::Locations IndexReader::select_locations(const Search& search) const {
+  Locations locations(search.hashes.size());
+  for (const auto& [hash_index, location] : search.matches) {
+    // A sender that finds a deleted object present omits its bytes, which compaction then drops.
+    if (!table_.is_live(location) && is_rule_enforced("store.condemned_is_absent")) continue;
+    locations[hash_index] = std::max(locations[hash_index], std::optional(location));
+  }
+  return locations;
+}
+
+uint64_t IndexReader::count_memtable_entries(PartitionIndex partition) const {
+  return state_.active_memtable->get_entry_count(partition) +
+         (state_.frozen_memtable ? state_.frozen_memtable->get_entry_count(partition) : 0);
+}
+
+uint64_t IndexReader::estimate_entry_count(PartitionIndex partition) const {
+  uint64_t entry_count = count_memtable_entries(partition);
+  for (const auto& run : state_.get_runs(partition)) {
+    const PageRange pages = run->find_pages(KeyRange::from_partitions(partition, partition));
+    entry_count += (pages.end - pages.first) * entries_per_index_page;
+  }
+  return entry_count;
+}
+
+KeyRange IndexReader::limit_scan_range(KeyRange range) const {
+  const PartitionIndex first = range.get_first_partition();
+  const KeyRange shard_range = state_.get_shard_range(first / state_.partitions_per_shard);
+  range.last_key = std::min(range.last_key, shard_range.last_key);
+  for (const auto& run : state_.get_runs(first)) {
+    const PageRange pages = run->find_pages(range);
+    const uint32_t end = pages.first + options_.index_scan_page_count;
+    if (end < pages.end) range.last_key = std::max(range.first_key, run->get_fence_key(end) - 1);
+  }
+  uint64_t entry_count = 0;
+  for (PartitionIndex index = first; index < range.get_last_partition(); ++index) {
+    entry_count += count_memtable_entries(index);
+    if (entry_count >= options_.index_scan_page_count * entries_per_index_page) {
+      range.last_key = KeyRange::from_partitions(index, index).last_key;
+    }
+  }
+  return range;
+}
+
+Task<Result<IndexScan>> IndexReader::scan(KeyRange range) {
+  while (true) {
+    VARVE_CO_RETURN_IF_ERROR(co_await wait_until_intact());
+    const uint64_t generation = state_.generation;
+    const KeyRange prefix = limit_scan_range(range);
+    const IndexRuns runs = state_.get_runs(prefix.get_first_partition());
+    IndexScan scan;
+    const Status status = co_await for_each_concurrently(
+        runs.size(), max_concurrent_read_count, [&](size_t index) -> Task<Status> {
+          VARVE_CO_ASSIGN_OR_RETURN(const auto entries, co_await runs[index]->read_pages(
+                                                            runs[index]->find_pages(prefix)));
+          std::ranges::copy_if(
+              entries, std::back_inserter(scan.entries),
+              [&](const IndexEntry& entry) { return prefix.contains(entry.hash); });
+          co_return Status();
+        });
+    if (!accept_reads(generation, status)) continue;
+
+    state_.active_memtable->append_entries(prefix, scan.entries);
+    if (state_.frozen_memtable) state_.frozen_memtable->append_entries(prefix, scan.entries);
+    std::erase_if(scan.entries, [&](const auto& entry) { return !table_.is_live(entry.location); });
+    sort_entries(scan.entries);
+    if (prefix.last_key < range.last_key) scan.next_key = prefix.last_key + 1;
+    co_return scan;
+  }
+}
+
+}  // namespace varve

@@ -1,0 +1,66 @@
+#pragma once
+
+#include "store/index/index_state.h"
+#include "store/pack/pack_table.h"
+
+namespace varve {
+
+struct IndexScan {
+  std::vector<IndexEntry> entries;  // Live, and sorted by sort_entries.
+  std::optional<uint64_t> next_key;
+};
+
+// Searches the index. A result is exact at the moment at which its Task returns, so a caller acts
+// on it atomically until its next suspension. Searches wait while the index is rebuilt.
+class IndexReader {
+ public:
+  using Locations = std::vector<std::optional<Location>>;
+
+  IndexReader(const LocalStoreOptions& options, const StoreFiles& files, const PackTable& table,
+              IndexState& state)
+      : options_(options), files_(files), table_(table), state_(state) {}
+
+  // Returns the newest live location of each hash. A few hundred hashes take 100 microseconds.
+  Task<Result<Locations>> find(std::span<const Hash> hashes);
+  // Returns the entries of a prefix of range, which are a few thousand at most.
+  Task<Result<IndexScan>> scan(KeyRange range);
+  // Returns an upper bound.
+  uint64_t estimate_entry_count(PartitionIndex partition) const;
+
+ private:
+  struct Match {
+    size_t hash_index;
+    Location location;
+  };
+  struct PageRead {
+    std::shared_ptr<IndexRun> run;
+    uint32_t page_index;
+    std::vector<size_t> hash_indexes;
+  };
+  struct Search {
+    std::span<const Hash> hashes;
+    std::vector<Match> matches;
+    std::map<std::pair<RunId, uint32_t>, PageRead> page_reads;
+  };
+
+  static bool search_page(std::span<const IndexEntry> page, size_t hash_index, Search& search);
+  static Task<Status> read_and_search_page(const PageRead& page_read, Search& search);
+
+  Task<Status> wait_until_intact();
+  // Returns false if the search that began at generation must be repeated.
+  bool accept_reads(uint64_t generation, const Status& read_status);
+  void prefetch(const Hash& hash) const;
+  // Returns true if a match is live.
+  bool search_memtables(size_t hash_index, Search& search) const;
+  void search_runs(size_t hash_index, Search& search) const;
+  Locations select_locations(const Search& search) const;
+  uint64_t count_memtable_entries(PartitionIndex partition) const;
+  KeyRange limit_scan_range(KeyRange range) const;
+
+  const LocalStoreOptions& options_;
+  const StoreFiles& files_;
+  const PackTable& table_;
+  IndexState& state_;
+};
+
+}  // namespace varve

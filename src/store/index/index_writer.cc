@@ -1,0 +1,302 @@
+#include "store/index/index_writer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "runtime/combinators.h"
+#include "store/index/index_merge.h"
+
+namespace varve {
+
+namespace {
+
+// Bounds the footers that a restart reads when objects are large.
+constexpr size_t max_memtable_pack_count = 128;
+// Puts wait while a shard has more runs.
+constexpr size_t max_run_count_per_shard = 32;
+constexpr size_t max_concurrent_load_count = 8;
+// A purge is due when the runs are sized for this many entries per live object.
+constexpr double max_entries_per_object = 1.2;
+
+}  // namespace
+
+IndexWriter::IndexWriter(const LocalStoreOptions& options, StoreFiles& files, PackTable& table,
+                         IndexState& state)
+    : options_(options), files_(files), table_(table), state_(state) {
+  tasks_.spawn(run_flushes());
+  tasks_.spawn(run_merges());
+}
+
+Task<Status> IndexWriter::load(PackId first_unknown_pack) {
+  const Status status = co_await load_runs(first_unknown_pack);
+  if (absl::IsDataLoss(status)) spdlog::warn("rebuilding the store index: error={}", status);
+  if (absl::IsNotFound(status) || absl::IsDataLoss(status)) co_return co_await reset();
+  co_return status;
+}
+
+Task<Status> IndexWriter::load_runs(PackId first_unknown_pack) {
+  VARVE_CO_ASSIGN_OR_RETURN(const Buffer payload,
+                            co_await files_.load_envelope(FileKind::manifest, 0));
+  VARVE_CO_ASSIGN_OR_RETURN(const Manifest manifest, decode_manifest(payload));
+  if (manifest.shard_count != state_.shards.size()) {
+    co_return make_error(StatusCode::kDataLoss, "shard_count={} differs from index_shard_count={}",
+                         manifest.shard_count, state_.shards.size());
+  }
+  // Without its saved state a pack revives deleted objects, which the runs may have left out.
+  if (first_unknown_pack < manifest.first_unindexed_pack) {
+    co_return make_error(StatusCode::kDataLoss, "pack_id={} has no saved state",
+                         first_unknown_pack);
+  }
+  const Semaphore::Permit lock = co_await merge_mutex_.acquire();
+  VARVE_CO_RETURN_IF_ERROR(co_await for_each_concurrently(
+      manifest.runs.size(), max_concurrent_load_count, [&](size_t index) -> Task<Status> {
+        const RunInfo& info = manifest.runs[index];
+        VARVE_CO_ASSIGN_OR_RETURN(auto run, co_await IndexRun::load(files_, state_.cache, info));
+        state_.shards[info.shard_index].push_back(std::move(run));
+        next_run_id_ = std::max(next_run_id_, get_next(info.run_id));
+        co_return Status();
+      }));
+  first_unindexed_pack_ = manifest.first_unindexed_pack;
+  publish_change();
+  co_return co_await remove_unused_runs();
+}
+
+Task<Status> IndexWriter::reset() {
+  const Semaphore::Permit merge_lock = co_await merge_mutex_.acquire();
+  const Semaphore::Permit flush_lock = co_await flush_mutex_.acquire();
+  state_.active_memtable = IndexState::create_memtable(options_);
+  state_.frozen_memtable.reset();
+  for (IndexRuns& runs : state_.shards) runs.clear();
+  ++state_.generation;
+  first_unindexed_pack_ = {};
+  active_pack_count_ = 0;
+  obsolete_runs_.clear();
+  flush_status_ = merge_status_ = Status();
+  publish_change();
+  VARVE_CO_RETURN_IF_ERROR(co_await files_.remove_file(FileKind::manifest, 0));
+  VARVE_CO_RETURN_IF_ERROR(co_await files_.sync_directory());
+  co_return co_await remove_unused_runs();
+}
+
+Task<Status> IndexWriter::remove_unused_runs() {
+  VARVE_CO_ASSIGN_OR_RETURN(auto run_files, co_await files_.list_files(FileKind::run));
+  for (const IndexRuns& runs : state_.shards) {
+    for (const auto& run : runs) run_files.erase(get_value(run->get_info().run_id));
+  }
+  for (const auto& [number, directory_index] : run_files) {
+    VARVE_CO_RETURN_IF_ERROR(co_await files_.remove_file(FileKind::run, number));
+  }
+  co_return Status();
+}
+
+void IndexWriter::insert(const IndexEntry& entry) {
+  // No sweep would find a live location that has no entry.
+  if (const auto replaced = state_.active_memtable->insert(entry)) {
+    table_.supersede(*replaced, entry.location);
+  }
+}
+
+void IndexWriter::finish_pack(PackId pack_id) {
+  const bool is_due = ++active_pack_count_ >= max_memtable_pack_count ||
+                      state_.active_memtable->get_entry_count() >= options_.memtable_entry_count;
+  if (!is_due || state_.frozen_memtable) return;
+  state_.frozen_memtable =
+      std::exchange(state_.active_memtable, IndexState::create_memtable(options_));
+  first_active_pack_ = get_next(pack_id);
+  active_pack_count_ = 0;
+  state_.has_changed.notify_all();
+}
+
+Task<Status> IndexWriter::wait_for_capacity() {
+  while (files_.get_device_status().ok()) {
+    if (state_.frozen_memtable &&
+        state_.active_memtable->get_entry_count() >= options_.memtable_entry_count) {
+      VARVE_CO_RETURN_IF_ERROR(flush_status_);
+    } else if (run_size_.max_shard_run_count > max_run_count_per_shard &&
+               !select_next_merge().empty()) {
+      // A rebuild is about to discard the runs that cannot be merged.
+      if (absl::IsDataLoss(merge_status_)) break;
+      VARVE_CO_RETURN_IF_ERROR(merge_status_);
+    } else {
+      break;
+    }
+    co_await state_.has_changed.wait();
+  }
+  co_return files_.get_device_status();
+}
+
+uint64_t IndexWriter::get_memory_bytes() const {
+  return run_size_.memory_bytes + state_.active_memtable->get_memory_bytes() +
+         (state_.frozen_memtable ? state_.frozen_memtable->get_memory_bytes() : 0);
+}
+
+void IndexWriter::publish_change() {
+  run_size_ = {};
+  for (const IndexRuns& runs : state_.shards) {
+    run_size_.max_shard_run_count = std::max(run_size_.max_shard_run_count, runs.size());
+    for (const auto& run : runs) {
+      run_size_.file_bytes += run->get_file_size();
+      run_size_.memory_bytes += run->get_memory_bytes();
+      run_size_.filter_key_count += run->get_info().filter_key_count;
+    }
+  }
+  state_.has_changed.notify_all();
+}
+
+Task<Result<std::shared_ptr<IndexRun>>> IndexWriter::write_run(uint32_t shard_index,
+                                                               uint64_t max_entry_count,
+                                                               RunSource source) {
+  if (max_entry_count == 0) co_return nullptr;
+  const RunInfo info{.run_id = std::exchange(next_run_id_, get_next(next_run_id_)),
+                     .shard_index = shard_index,
+                     .filter_key_count = max_entry_count};
+  IndexRunWriter writer(files_);
+  Status status = co_await writer.create(state_.cache, info);
+  if (status.ok()) status = co_await source(writer);
+  Result<std::shared_ptr<IndexRun>> run = status.ok() ? co_await writer.finish() : status;
+  if (!run.ok() || *run == nullptr) {
+    VARVE_CO_RETURN_IF_ERROR(co_await files_.remove_file(FileKind::run, get_value(info.run_id)));
+  }
+  co_return run;
+}
+
+Task<Status> IndexWriter::save_manifest() {
+  const Semaphore::Permit lock = co_await manifest_mutex_.acquire();
+  Manifest manifest{.shard_count = options_.index_shard_count,
+                    .first_unindexed_pack = first_unindexed_pack_};
+  for (const IndexRuns& runs : state_.shards) {
+    for (const auto& run : runs) manifest.runs.push_back(run->get_info());
+  }
+  const std::vector<RunId> replaced_runs = obsolete_runs_;
+  VARVE_CO_RETURN_IF_ERROR(co_await table_.save());
+  VARVE_CO_RETURN_IF_ERROR(co_await files_.sync_directory());
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await files_.save_envelope(FileKind::manifest, 0, encode_manifest(manifest)));
+  for (const RunId run_id : replaced_runs) {
+    VARVE_CO_RETURN_IF_ERROR(co_await files_.remove_file(FileKind::run, get_value(run_id)));
+    std::erase(obsolete_runs_, run_id);
+  }
+  co_return Status();
+}
+
+Task<> IndexWriter::pause_after_error() {
+  state_.has_changed.notify_all();
+  co_await has_freed_space_.wait_for(options_.space_poll_interval);
+}
+
+void IndexWriter::resume_after_freeing_space() {
+  flush_status_ = ignore_full_device(flush_status_);
+  merge_status_ = ignore_full_device(merge_status_);
+  has_freed_space_.notify_all();
+}
+
+Task<> IndexWriter::run_flushes() {
+  while (files_.get_device_status().ok()) {
+    while (!state_.frozen_memtable) co_await state_.has_changed.wait();
+    flush_status_ = co_await flush_memtable();
+    if (!flush_status_.ok()) co_await pause_after_error();
+  }
+  state_.has_changed.notify_all();
+}
+
+Task<Status> IndexWriter::flush_memtable() {
+  const Semaphore::Permit lock = co_await flush_mutex_.acquire();
+  if (!state_.frozen_memtable) co_return Status();
+  const Memtable& memtable = *state_.frozen_memtable;
+  IndexRuns new_runs;
+  for (uint32_t shard_index = 0; shard_index < state_.shards.size(); ++shard_index) {
+    const KeyRange range = state_.get_shard_range(shard_index);
+    uint64_t entry_count = 0;
+    for (auto index = range.get_first_partition(); index <= range.get_last_partition(); ++index) {
+      entry_count += memtable.get_entry_count(index);
+    }
+    auto run = co_await write_run(shard_index, entry_count, [&](IndexRunWriter& writer) {
+      return copy_memtable(memtable, range, table_, writer);
+    });
+    if (run.ok()) {
+      if (*run != nullptr) new_runs.push_back(*std::move(run));
+      continue;
+    }
+    for (const auto& new_run : new_runs) {
+      VARVE_CO_RETURN_IF_ERROR(
+          co_await files_.remove_file(FileKind::run, get_value(new_run->get_info().run_id)));
+    }
+    co_return run.status();
+  }
+  for (auto& run : new_runs) state_.shards[run->get_info().shard_index].push_back(std::move(run));
+  state_.frozen_memtable.reset();
+  ++state_.generation;
+  first_unindexed_pack_ = first_active_pack_;
+  publish_change();
+  // The previous manifest stays valid, with a longer replay.
+  co_return ignore_full_device(co_await save_manifest());
+}
+
+IndexRuns IndexWriter::select_next_merge() const {
+  IndexRuns inputs;
+  size_t max_run_count = 0;
+  for (const IndexRuns& runs : state_.shards) {
+    if (runs.size() <= max_run_count) continue;
+    IndexRuns candidates = select_merge_inputs(runs);
+    if (candidates.empty()) continue;
+    inputs = std::move(candidates);
+    max_run_count = runs.size();
+  }
+  return inputs;
+}
+
+Task<> IndexWriter::run_merges() {
+  while (files_.get_device_status().ok()) {
+    while (select_next_merge().empty()) co_await state_.has_changed.wait();
+    Semaphore::Permit lock = co_await merge_mutex_.acquire();
+    IndexRuns inputs = select_next_merge();
+    if (inputs.empty()) continue;
+    uint64_t entry_count = 0;
+    for (const auto& run : inputs) {
+      const RunInfo& info = run->get_info();
+      entry_count += std::min(info.filter_key_count, info.page_count * entries_per_index_page);
+    }
+    merge_status_ = co_await replace_runs(std::move(inputs), entry_count);
+    lock = {};
+    if (!merge_status_.ok()) co_await pause_after_error();
+  }
+  state_.has_changed.notify_all();
+}
+
+Task<Status> IndexWriter::replace_runs(IndexRuns inputs, uint64_t max_entry_count) {
+  const uint32_t shard_index = inputs.front()->get_info().shard_index;
+  auto output = co_await write_run(shard_index, max_entry_count, [&](IndexRunWriter& writer) {
+    return merge_runs(inputs, table_, writer);
+  });
+  state_.check_read(output.status());
+  VARVE_CO_RETURN_IF_ERROR(output.status());
+  IndexRuns& runs = state_.shards[shard_index];
+  for (const auto& input : std::exchange(inputs, {})) {
+    std::erase(runs, input);
+    obsolete_runs_.push_back(input->get_info().run_id);
+  }
+  if (*output != nullptr) runs.push_back(*std::move(output));
+  publish_change();
+  co_return co_await save_manifest();
+}
+
+Task<Status> IndexWriter::purge_dead_entries() {
+  if (run_size_.filter_key_count <= max_entries_per_object * table_.get_live_count()) {
+    co_return Status();
+  }
+  for (const IndexRuns& runs : state_.shards) {
+    const Semaphore::Permit lock = co_await merge_mutex_.acquire();
+    if (runs.empty()) continue;
+    IndexRuns inputs = runs;
+    const Result<uint64_t> live_count = co_await count_live_entries(inputs, table_);
+    state_.check_read(live_count.status());
+    const Status status = live_count.ok() ? co_await replace_runs(std::move(inputs), *live_count)
+                                          : live_count.status();
+    // The rebuild that damage causes leaves out the dead entries too.
+    if (!status.ok()) co_return absl::IsDataLoss(status) ? Status() : status;
+  }
+  co_return Status();
+}
+
+}  // namespace varve

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "runtime/task_group.h"
+#include "store/index/index_state.h"
+#include "store/pack/pack_table.h"
+
+namespace varve {
+
+struct IndexSize {
+  uint64_t file_bytes = 0;
+  uint64_t memory_bytes = 0;
+  uint64_t filter_key_count = 0;
+  size_t max_shard_run_count = 0;
+};
+
+// Adds entries to the index, writes memtables out as runs, merges runs, and keeps the manifest.
+// Invariants: a memtable is frozen only between packs, so a restart replays whole packs. The pack
+// table is saved before each manifest, so a restart revives no object whose entry was left out.
+class IndexWriter {
+ public:
+  IndexWriter(const LocalStoreOptions& options, StoreFiles& files, PackTable& table,
+              IndexState& state);
+
+  // Loads the saved runs, or resets the index if they are missing or damaged, or cover
+  // first_unknown_pack, the first pack that the table lacks.
+  Task<Status> load(PackId first_unknown_pack);
+  // Durably empties the index, so that all packs must be replayed.
+  Task<Status> reset();
+  PackId get_first_unindexed_pack() const { return first_unindexed_pack_; }
+
+  // entry.location is live, and newer than every location that was inserted earlier.
+  void insert(const IndexEntry& entry);
+  void prefetch(const Hash& hash) const { state_.active_memtable->prefetch_for_insert(hash); }
+  // Reports that pack_id and all earlier packs are closed and inserted.
+  void finish_pack(PackId pack_id);
+  // Waits while flushes or merges lag, or returns the error that holds them up.
+  Task<Status> wait_for_capacity();
+  // Forgets the errors of a full device, and retries the flush or merge at once.
+  void resume_after_freeing_space();
+  // Rewrites the runs if many of their entries are dead.
+  Task<Status> purge_dead_entries();
+  const IndexSize& get_run_size() const { return run_size_; }
+  uint64_t get_memory_bytes() const;
+
+ private:
+  using RunSource = absl::FunctionRef<Task<Status>(IndexRunWriter&)>;
+
+  Task<Status> load_runs(PackId first_unknown_pack);
+  Task<Status> remove_unused_runs();
+  // Returns null if source adds no entry.
+  Task<Result<std::shared_ptr<IndexRun>>> write_run(uint32_t shard_index, uint64_t max_entry_count,
+                                                    RunSource source);
+  Task<Status> save_manifest();
+  void publish_change();
+
+  Task<> run_flushes();
+  Task<Status> flush_memtable();
+  Task<> run_merges();
+  IndexRuns select_next_merge() const;
+  Task<Status> replace_runs(IndexRuns inputs, uint64_t max_entry_count);
+  Task<> pause_after_error();
+
+  const LocalStoreOptions& options_;
+  StoreFiles& files_;
+  PackTable& table_;
+  IndexState& state_;
+  RunId next_run_id_{1};
+  PackId first_unindexed_pack_{};
+  PackId first_active_pack_{};  // The frozen memtable ends before it.
+  size_t active_pack_count_ = 0;
+  std::vector<RunId> obsolete_runs_;  // Removed after the next manifest is durable.
+  IndexSize run_size_;
+  Status flush_status_;
+  Status merge_status_;
+  Condition has_freed_space_;
+  Semaphore flush_mutex_{1};
+  Semaphore merge_mutex_{1};
+  Semaphore manifest_mutex_{1};
+  TaskGroup tasks_;
+};
+
+}  // namespace varve

@@ -1,0 +1,116 @@
+#include "store/pack/pack_listing.h"
+
+#include <algorithm>
+
+#include "store/engine/local_store_files.h"
+
+namespace varve {
+
+namespace {
+
+constexpr uint64_t read_ahead_size = mebibyte;
+
+class PackScanner {
+ public:
+  PackScanner(File& file, PackId pack_id, StoreId salt, uint64_t file_size)
+      : file_(file), pack_id_(pack_id), salt_(salt), listing_{.file_size = file_size} {}
+
+  Task<Result<PackListing>> read_listing() {
+    if (listing_.file_size < io_alignment) co_return listing_;
+    const Result<Buffer> first_bytes = co_await read_with_retries(file_, 0, sizeof(ExtentHeader));
+    if (first_bytes.ok()) adopt_salt(*first_bytes);
+    if (!co_await read_footer()) VARVE_CO_RETURN_IF_ERROR(co_await scan_extents());
+    co_return std::move(listing_);
+  }
+
+ private:
+  // No object can be at offset zero, so that header is authentic whatever its salt.
+  void adopt_salt(ByteSpan first_bytes) {
+    if (const auto header = decode_extent_header(first_bytes, pack_id_)) salt_ = header->salt;
+  }
+
+  std::optional<ExtentHeader> decode_header(ByteSpan bytes, ExtentKind kind) const {
+    const auto header = decode_extent_header(bytes, pack_id_);
+    return header && header->salt == salt_ && header->kind == kind ? header : std::nullopt;
+  }
+
+  Task<bool> read_footer() {
+    const Result<Buffer> last_bytes = co_await read_with_retries(
+        file_, listing_.file_size - sizeof(ExtentHeader), sizeof(ExtentHeader));
+    if (!last_bytes.ok()) co_return false;
+    const auto header = decode_header(*last_bytes, ExtentKind::footer);
+    if (!header || uint64_t{header->offset} + header->size != listing_.file_size) co_return false;
+    const Result<Buffer> footer = co_await read_with_retries(file_, header->offset, header->size);
+    if (!footer.ok()) co_return false;
+    auto entries = decode_extent_entries(*header, *footer);
+    if (entries) listing_.entries = std::move(*entries);
+    co_return entries.has_value();
+  }
+
+  Task<Status> scan_extents() {
+    bool has_unreadable_part = false;
+    for (uint64_t offset = 0; offset < listing_.file_size;) {
+      VARVE_CO_ASSIGN_OR_RETURN(const Buffer block, co_await read_range(offset, io_alignment));
+      if (offset == 0) adopt_salt(block);
+      const auto header = decode_header(block, ExtentKind::data);
+      if (!header || header->offset != offset || header->first_ordinal < listing_.entries.size()) {
+        has_unreadable_part = true;
+        offset += io_alignment;
+        continue;
+      }
+      listing_.has_damage = has_unreadable_part;
+      VARVE_CO_ASSIGN_OR_RETURN(const Buffer extent, co_await read_range(offset, header->size));
+      has_unreadable_part |= !add_extent(*header, extent);
+      offset += header->size;
+    }
+    co_return Status();
+  }
+
+  // Returns true if the whole extent is intact.
+  bool add_extent(const ExtentHeader& header, const Buffer& extent) {
+    const auto entries = decode_extent_entries(header, extent);
+    if (!entries) return false;
+    bool is_intact = true;
+    listing_.entries.resize(header.first_ordinal);
+    for (PackEntry entry : *entries) {
+      const uint64_t position = entry.offset - header.offset;
+      const uint64_t size = get_record_size(entry.stored_size);
+      if (position + size > extent.size() ||
+          !decode_record(entry.hash, extent.slice(position, size))) {
+        entry.offset = 0;
+        is_intact = false;
+      }
+      listing_.entries.push_back(entry);
+    }
+    return is_intact;
+  }
+
+  // Offsets never decrease. The result is short at the end of the file.
+  Task<Result<Buffer>> read_range(uint64_t offset, uint64_t size) {
+    size = std::min(size, listing_.file_size - offset);
+    if (offset + size > window_offset_ + window_.size()) {
+      const uint64_t read_size = std::clamp(read_ahead_size, size, listing_.file_size - offset);
+      VARVE_CO_ASSIGN_OR_RETURN(window_, co_await read_with_retries(file_, offset, read_size));
+      window_offset_ = offset;
+    }
+    const Buffer rest = window_.slice(offset - window_offset_);
+    co_return rest.slice(0, std::min(size, rest.size()));
+  }
+
+  File& file_;
+  PackId pack_id_;
+  StoreId salt_;
+  PackListing listing_;
+  Buffer window_;
+  uint64_t window_offset_ = 0;
+};
+
+}  // namespace
+
+Task<Result<PackListing>> read_pack_listing(File& file, PackId pack_id, StoreId store_id) {
+  VARVE_CO_ASSIGN_OR_RETURN(const uint64_t file_size, co_await file.get_size());
+  PackScanner scanner(file, pack_id, store_id, file_size);
+  co_return co_await scanner.read_listing();
+}
+
+}  // namespace varve

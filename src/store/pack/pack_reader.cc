@@ -1,0 +1,159 @@
+#include "store/pack/pack_reader.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "runtime/combinators.h"
+
+namespace varve {
+
+namespace {
+
+constexpr size_t max_concurrent_read_count = 64;
+// Reading a gap of this size costs less than another request.
+constexpr uint64_t max_read_gap = 32 * kibibyte;
+// Once the block layer's queue is full, a submission blocks the event loop in the kernel.
+constexpr size_t max_reads_per_device = 32;
+constexpr size_t max_batch_entry_count = 1024;
+
+}  // namespace
+
+PackReader::PackReader(const LocalStoreOptions& options, StoreFiles& files, PackTable& table)
+    : options_(options),
+      files_(files),
+      table_(table),
+      device_slots_(max_reads_per_device * options.directories.size()) {}
+
+Task<Result<std::shared_ptr<File>>> PackReader::open_pack(PackId pack_id) {
+  auto iterator = open_files_.find(pack_id);
+  if (iterator == open_files_.end()) {
+    const PackState* pack = table_.find_pack(pack_id);
+    if (pack == nullptr) co_return nullptr;
+    const size_t directory_index = pack->directory_index;
+    auto file = co_await files_.open_file(FileKind::pack, get_value(pack_id), directory_index);
+    if (absl::IsNotFound(file.status())) {
+      VARVE_CO_RETURN_IF_ERROR(co_await files_.check_readable(directory_index));
+      co_return nullptr;
+    }
+    if (table_.find_pack(pack_id) == nullptr) co_return nullptr;
+    VARVE_CO_RETURN_IF_ERROR(file.status());
+    if (open_files_.size() >= options_.max_open_pack_count) close_file(use_order_.front().pack_id);
+    iterator = open_files_.try_emplace(pack_id).first;
+    iterator->second.pack_id = pack_id;
+    iterator->second.file = *std::move(file);
+  }
+  iterator->second.unlink();
+  use_order_.push_back(iterator->second);
+  co_return iterator->second.file;
+}
+
+std::vector<PackReader::RangeRead> PackReader::plan_reads(
+    std::span<const IndexEntry> entries, std::span<const size_t> sorted_indexes) const {
+  std::vector<RangeRead> ranges;
+  for (size_t position = 0; position < sorted_indexes.size(); ++position) {
+    const Location& location = entries[sorted_indexes[position]].location;
+    const uint64_t end = location.offset + get_record_size(location.stored_size);
+    RangeRead* last = ranges.empty() ? nullptr : &ranges.back();
+    if (last != nullptr && last->pack_id == location.pack_id && location.offset >= last->offset &&
+        location.offset <= last->end + max_read_gap && end <= last->offset + options_.max_io_size) {
+      last->end = std::max(last->end, end);
+      last->entry_indexes = {last->entry_indexes.data(), last->entry_indexes.size() + 1};
+    } else {
+      ranges.push_back(
+          {location.pack_id, location.offset, end, sorted_indexes.subspan(position, 1)});
+    }
+  }
+  return ranges;
+}
+
+Task<Result<Buffer>> PackReader::reread_record(File& file, Location location) {
+  const PackState* pack = table_.find_pack(location.pack_id);
+  if (pack == nullptr) co_return Buffer();
+  const size_t directory_index = pack->directory_index;
+  // An outage that all replicas share must not mark as deleted their copies, so a failed read is
+  // evidence only between two reads of the same device that succeed.
+  VARVE_CO_RETURN_IF_ERROR(co_await files_.check_readable(directory_index));
+  Result<Buffer> record =
+      co_await read_with_retries(file, location.offset, get_record_size(location.stored_size));
+  if (record.ok()) co_return record;
+  VARVE_CO_RETURN_IF_ERROR(co_await files_.check_readable(directory_index));
+  co_return Buffer();
+}
+
+Task<Status> PackReader::read_range(RangeRead range, std::span<const IndexEntry> entries,
+                                    Objects& objects) {
+  std::optional<Semaphore::Permit> slot = device_slots_.try_acquire(1);
+  if (!slot) slot = co_await device_slots_.acquire(1);
+  VARVE_CO_ASSIGN_OR_RETURN(const auto file, co_await open_pack(range.pack_id));
+  Result<Buffer> bytes = Buffer();
+  if (file) bytes = co_await read_with_retries(*file, range.offset, range.end - range.offset);
+  for (const size_t index : range.entry_indexes) {
+    const auto& [hash, location] = entries[index];
+    const uint64_t size = get_record_size(location.stored_size);
+    if (!bytes.ok()) {
+      // An unreadable sector loses only the records that overlap it.
+      VARVE_CO_ASSIGN_OR_RETURN(const Buffer record, co_await reread_record(*file, location));
+      objects[index] = decode_record(hash, record);
+    } else if (location.offset + size <= range.offset + bytes->size()) {
+      objects[index] = decode_record(hash, bytes->slice(location.offset - range.offset, size));
+    }
+    if (!objects[index]) table_.mark_damaged_deleted(hash, location);
+  }
+  co_return Status();
+}
+
+Task<Result<PackReader::Objects>> PackReader::read_objects(std::span<const IndexEntry> entries) {
+  std::vector<size_t> indexes(entries.size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  std::ranges::sort(indexes, {}, [&](size_t index) { return entries[index].location; });
+  const std::vector<RangeRead> ranges = plan_reads(entries, indexes);
+  Objects objects(entries.size());
+  VARVE_CO_RETURN_IF_ERROR(co_await for_each_concurrently(
+      ranges.size(), max_concurrent_read_count,
+      [&](size_t index) { return read_range(ranges[index], entries, objects); }));
+  co_return objects;
+}
+
+Task<Result<std::vector<IndexEntry>>> PackReader::read_live_entries(PackId pack_id) {
+  const PackState* pack = table_.find_pack(pack_id);
+  if (pack == nullptr || pack->live_count == 0) co_return std::vector<IndexEntry>();
+  const uint32_t object_count = pack->object_count;
+  VARVE_CO_ASSIGN_OR_RETURN(const auto file, co_await open_pack(pack_id));
+  PackListing listing;
+  if (file) {
+    VARVE_CO_ASSIGN_OR_RETURN(listing,
+                              co_await read_pack_listing(*file, pack_id, files_.get_store_id()));
+  }
+  co_return select_live_entries(pack_id, listing, object_count);
+}
+
+std::vector<IndexEntry> PackReader::select_live_entries(PackId pack_id, const PackListing& listing,
+                                                        uint32_t object_count) {
+  std::vector<IndexEntry> live_entries;
+  for (uint32_t ordinal = 0; ordinal < object_count; ++ordinal) {
+    const PackEntry entry =
+        ordinal < listing.entries.size() ? listing.entries[ordinal] : PackEntry();
+    const Location location{pack_id, ordinal, entry.offset, entry.stored_size};
+    if (!entry.is_readable()) table_.mark_damaged_deleted(entry.hash, location);
+    if (table_.is_live(location)) live_entries.push_back({entry.hash, location});
+  }
+  return live_entries;
+}
+
+std::span<const IndexEntry> take_entry_batch(std::span<const IndexEntry>& entries,
+                                             uint64_t max_bytes) {
+  const size_t max_count = std::min(entries.size(), max_batch_entry_count);
+  size_t count = 0;
+  for (uint64_t byte_count = 0; count < max_count && byte_count < max_bytes; ++count) {
+    byte_count += get_record_size(entries[count].location.stored_size);
+  }
+  return std::exchange(entries, entries.subspan(count)).first(count);
+}
+
+uint64_t sum_record_sizes(std::span<const IndexEntry> entries) {
+  uint64_t byte_count = 0;
+  for (const IndexEntry& entry : entries) byte_count += get_record_size(entry.location.stored_size);
+  return byte_count;
+}
+
+}  // namespace varve

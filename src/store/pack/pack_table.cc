@@ -1,0 +1,242 @@
+#include "store/pack/pack_table.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/metrics.h"
+#include "base/safety_rule.h"
+
+namespace varve {
+
+namespace {
+
+constexpr uint32_t packs_per_group = 256;
+// The table file of this number exists while a saved state hides a loss that is not confirmed.
+constexpr uint32_t loss_marker_number = UINT32_MAX;
+constexpr size_t max_reported_loss_count = 64 * 1024;
+
+struct SavedPack {
+  PackId pack_id;
+  uint32_t object_count;
+  uint32_t live_count;
+  uint32_t word_count;
+  uint64_t file_size;
+  uint64_t live_bytes;
+};
+
+}  // namespace
+
+Buffer encode_pack_states(const PackStates& packs) {
+  ByteWriter writer;
+  for (const auto& [pack_id, pack] : packs) {
+    writer.write(SavedPack{.pack_id = pack_id,
+                           .object_count = pack.object_count,
+                           .live_count = pack.live_count,
+                           .word_count = static_cast<uint32_t>(pack.deleted.words.size()),
+                           .file_size = pack.file_size,
+                           .live_bytes = pack.live_bytes});
+    writer.write_bytes(std::as_bytes(std::span(pack.deleted.words)));
+  }
+  return writer.to_buffer();
+}
+
+Result<PackStates> decode_pack_states(ByteSpan payload) {
+  PackStates packs;
+  for (ByteReader reader(payload); reader.get_remaining_size() > 0;) {
+    const auto saved = reader.read<SavedPack>();
+    const ByteSpan words = reader.read_bytes(saved.word_count * sizeof(uint64_t));
+    if (!reader.is_valid() || saved.object_count > max_pack_object_count ||
+        saved.live_count > saved.object_count) {
+      return make_error(StatusCode::kDataLoss, "the state of pack_id={} is malformed",
+                        saved.pack_id);
+    }
+    PackState pack{.object_count = saved.object_count,
+                   .live_count = saved.live_count,
+                   .file_size = saved.file_size,
+                   .live_bytes = saved.live_bytes};
+    pack.deleted.words.resize(saved.word_count);
+    std::ranges::copy(words, std::as_writable_bytes(std::span(pack.deleted.words)).begin());
+    packs[saved.pack_id] = std::move(pack);
+  }
+  return packs;
+}
+
+Task<Result<PackId>> PackTable::load(const std::map<uint64_t, size_t>& pack_files) {
+  PackId highest_pack_id{};
+  VARVE_CO_ASSIGN_OR_RETURN(const auto groups, co_await files_.list_files(FileKind::table));
+  for (const auto& [group_number, directory_index] : groups) {
+    if (group_number == loss_marker_number) {
+      has_loss_marker_ = true;
+      report_unknown_loss();
+      continue;
+    }
+    const Result<Buffer> payload = co_await files_.load_envelope(FileKind::table, group_number);
+    Result<PackStates> packs = payload.ok() ? decode_pack_states(*payload) : payload.status();
+    if (absl::IsDataLoss(packs.status())) {
+      spdlog::warn("ignoring a pack table: number={} error={}", group_number, packs.status());
+      dirty_groups_.insert(group_number);
+      continue;
+    }
+    VARVE_CO_RETURN_IF_ERROR(packs.status());
+    for (auto& [pack_id, pack] : *packs) {
+      highest_pack_id = std::max(highest_pack_id, pack_id);
+      const auto file = pack_files.find(get_value(pack_id));
+      if (file == pack_files.end()) {
+        if (pack.live_count > 0) report_unknown_loss();
+        set_dirty(pack_id);
+        continue;
+      }
+      pack.directory_index = file->second;
+      update_totals(pack, 1);
+      packs_[pack_id] = std::move(pack);
+    }
+  }
+  co_return highest_pack_id;
+}
+
+Task<Status> PackTable::save() {
+  const Semaphore::Permit lock = co_await save_mutex_.acquire();
+  VARVE_CO_RETURN_IF_ERROR(co_await update_loss_marker());
+  const std::set<uint32_t> group_numbers = dirty_groups_;
+  for (const uint32_t group_number : group_numbers) {
+    VARVE_CO_RETURN_IF_ERROR(co_await update_loss_marker());
+    dirty_groups_.erase(group_number);
+    const Status status = co_await save_group(group_number);
+    if (status.ok()) continue;
+    dirty_groups_.insert(group_number);
+    co_return status;
+  }
+  co_return Status();
+}
+
+bool PackTable::confirm_losses(uint64_t loss_count) {
+  confirmed_loss_count_ = std::max(confirmed_loss_count_, loss_count);
+  return has_loss_marker_ && confirmed_loss_count_ == losses_.loss_count;
+}
+
+// Once a damaged copy is saved as deleted, no scrub finds it again. If the process then ended
+// before the loss was published, the object would stay at two copies with the health reported ok.
+Task<Status> PackTable::update_loss_marker() {
+  if (has_loss_marker_ && confirmed_loss_count_ == losses_.loss_count) {
+    has_loss_marker_ = false;
+    VARVE_CO_RETURN_IF_ERROR(co_await files_.remove_file(FileKind::table, loss_marker_number));
+  }
+  if (has_volatile_loss()) {
+    if (is_rule_enforced("store.loss_outlives_process")) {
+      VARVE_CO_RETURN_IF_ERROR(co_await files_.save_envelope(FileKind::table, loss_marker_number,
+                                                             encode_pack_states({})));
+    }
+    has_loss_marker_ = true;
+  }
+  co_return Status();
+}
+
+Task<Status> PackTable::save_group(uint32_t group_number) {
+  PackStates packs;
+  for (uint32_t index = 0; index < packs_per_group; ++index) {
+    const PackId pack_id{group_number * packs_per_group + index};
+    const PackState* pack = find_pack(pack_id);
+    if (pack != nullptr && !pack->is_open) packs.emplace(pack_id, *pack);
+  }
+  if (packs.empty()) return files_.remove_file(FileKind::table, group_number);
+  return files_.save_envelope(FileKind::table, group_number, encode_pack_states(packs));
+}
+
+void PackTable::open_pack(PackId pack_id, size_t directory_index) {
+  const PackState pack{.directory_index = directory_index, .is_open = true};
+  VARVE_CHECK(packs_.emplace(pack_id, pack).second, "pack_id={} exists", pack_id);
+}
+
+void PackTable::extend_pack(PackId pack_id, std::span<const PackEntry> entries,
+                            uint64_t file_size) {
+  PackState& pack = packs_.at(pack_id);
+  update_totals(pack, -1);
+  pack.object_count += entries.size();
+  pack.live_count += entries.size();
+  for (const PackEntry& entry : entries) pack.live_bytes += entry.stored_size + object_overhead;
+  pack.file_size = file_size;
+  update_totals(pack, 1);
+}
+
+void PackTable::close_pack(PackId pack_id) {
+  packs_.at(pack_id).is_open = false;
+  set_dirty(pack_id);
+}
+
+void PackTable::erase_pack(PackId pack_id) {
+  update_totals(packs_.at(pack_id), -1);
+  packs_.erase(pack_id);
+  set_dirty(pack_id);
+}
+
+std::vector<PackId> PackTable::list_packs() const {
+  std::vector<PackId> pack_ids;
+  pack_ids.reserve(packs_.size());
+  for (const auto& [pack_id, pack] : packs_) pack_ids.push_back(pack_id);
+  std::ranges::sort(pack_ids);
+  return pack_ids;
+}
+
+void PackTable::mark_deleted(const Location& location) {
+  if (!is_live(location)) return;
+  PackState& pack = packs_.at(location.pack_id);
+  update_totals(pack, -1);
+  pack.deleted.insert(location.ordinal, pack.object_count);
+  pack.live_bytes -= std::min(pack.live_bytes, location.stored_size + object_overhead);
+  // The size of a damaged object may be unknown, which leaves a remainder.
+  if (--pack.live_count == 0) pack.live_bytes = 0;
+  update_totals(pack, 1);
+  set_dirty(location.pack_id);
+}
+
+void PackTable::mark_damaged_deleted(const Hash& hash, const Location& location) {
+  if (!is_live(location)) return;
+  mark_deleted(location);
+  get_counter("varve_store_damaged_objects_total", "Stored copies that were found damaged.")
+      .Increment();
+  if (!has_losses()) {
+    spdlog::warn("damaged object: pack_id={} ordinal={}", location.pack_id, location.ordinal);
+  }
+  if (hash.is_zero() || losses_.hashes.size() == max_reported_loss_count) {
+    report_unknown_loss();
+  } else {
+    losses_.hashes.push_back(hash);
+    ++losses_.loss_count;
+  }
+}
+
+void PackTable::supersede(const Location& old_location, const Location& new_location) {
+  // Otherwise a sweep would mark as deleted an object that was probed and then moved by compaction.
+  if (is_marked(old_location) && is_rule_enforced("store.relocation_keeps_mark")) {
+    mark(new_location);
+  }
+  mark_deleted(old_location);
+}
+
+void PackTable::mark(const Location& location) {
+  // A root that is published during this epoch is invisible to the epoch's walk, so only this mark
+  // protects the objects that it refers to.
+  if (!is_live(location) || !is_rule_enforced("store.mark_on_put_and_probe")) return;
+  PackState& pack = packs_.at(location.pack_id);
+  if (std::exchange(pack.marked_epoch, epoch_) != epoch_) pack.marked = {};
+  pack.marked.insert(location.ordinal, pack.object_count);
+}
+
+bool PackTable::is_marked(const Location& location) const {
+  const PackState* pack = find_pack(location.pack_id);
+  return pack != nullptr && pack->marked_epoch == epoch_ && pack->marked.contains(location.ordinal);
+}
+
+void PackTable::set_dirty(PackId pack_id) {
+  dirty_groups_.insert(get_value(pack_id) / packs_per_group);
+}
+
+void PackTable::update_totals(const PackState& pack, int64_t sign) {
+  ordinal_count_ += sign * pack.object_count;
+  live_count_ += sign * pack.live_count;
+  live_bytes_ += sign * pack.live_bytes;
+  file_bytes_ += sign * pack.file_size;
+}
+
+}  // namespace varve

@@ -1,0 +1,131 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <set>
+
+#include "runtime/semaphore.h"
+#include "store/engine/local_store_files.h"
+
+namespace varve {
+
+// One bit per ordinal; it takes no memory until a bit is set.
+struct OrdinalSet {
+  bool contains(uint32_t ordinal) const {
+    return ordinal / 64 < words.size() && (words[ordinal / 64] >> (ordinal % 64) & 1) != 0;
+  }
+  void insert(uint32_t ordinal, uint32_t object_count) {
+    if (ordinal / 64 >= words.size()) words.resize(divide_rounding_up(object_count, 64));
+    words[ordinal / 64] |= uint64_t{1} << (ordinal % 64);
+  }
+
+  std::vector<uint64_t> words;
+};
+
+struct PackState {
+  size_t directory_index = 0;
+  bool is_open = false;
+  uint32_t object_count = 0;  // The ordinals below it are inside the synced length.
+  uint32_t live_count = 0;
+  uint64_t file_size = 0;
+  uint64_t live_bytes = 0;
+  OrdinalSet deleted;
+  OrdinalSet marked;  // Put or probed during marked_epoch.
+  GcEpoch marked_epoch{};
+};
+
+using PackStates = std::map<PackId, PackState>;
+
+// The payload of a table file.
+Buffer encode_pack_states(const PackStates& packs);
+Result<PackStates> decode_pack_states(ByteSpan payload);
+
+// The authority on which locations are live. The index has no deletions: an entry counts only
+// while this table says that its location is live, and a deleted location never becomes live
+// again within a process. Closed packs are saved in groups; losing a saved state revives only
+// objects whose bytes are still in a pack.
+class PackTable {
+ public:
+  explicit PackTable(StoreFiles& files) : files_(files) {}
+
+  // Loads the saved states of pack_files, which maps pack numbers to directory indexes. Returns
+  // the highest PackId that any state names.
+  Task<Result<PackId>> load(const std::map<uint64_t, size_t>& pack_files);
+  // Makes every earlier change to a closed pack durable.
+  Task<Status> save();
+
+  void open_pack(PackId pack_id, size_t directory_index);
+  // Records that the synced length of an open pack has grown to file_size, and holds entries too.
+  void extend_pack(PackId pack_id, std::span<const PackEntry> entries, uint64_t file_size);
+  void close_pack(PackId pack_id);
+  void erase_pack(PackId pack_id);
+  // The result is valid until the next open_pack or erase_pack.
+  const PackState* find_pack(PackId pack_id) const {
+    const auto iterator = packs_.find(pack_id);
+    return iterator == packs_.end() ? nullptr : &iterator->second;
+  }
+  std::vector<PackId> list_packs() const;
+
+  bool is_live(const Location& location) const {
+    const PackState* pack = find_pack(location.pack_id);
+    return pack != nullptr && location.ordinal < pack->object_count &&
+           !pack->deleted.contains(location.ordinal);
+  }
+  // These ignore a location that is not live.
+  void mark_deleted(const Location& location);
+  // Marks as deleted a damaged copy and reports it. hash is zero if it is unknown.
+  void mark_damaged_deleted(const Hash& hash, const Location& location);
+  // Marks as deleted one of two copies of an object; the other inherits its mark.
+  void supersede(const Location& old_location, const Location& new_location);
+  void mark(const Location& location);
+  bool is_marked(const Location& location) const;
+
+  // A newer epoch clears all marks.
+  void observe_epoch(GcEpoch epoch) { epoch_ = std::max(epoch_, epoch); }
+  GcEpoch get_epoch() const { return epoch_; }
+
+  void report_unknown_loss() {
+    losses_.has_unknown_losses = true;
+    ++losses_.loss_count;
+  }
+  bool has_losses() const { return losses_.has_unknown_losses || !losses_.hashes.empty(); }
+  LossReport take_loss_report() {
+    return std::exchange(losses_, {.loss_count = losses_.loss_count});
+  }
+  // Returns whether the next save can remove the loss marker.
+  bool confirm_losses(uint64_t loss_count);
+  // True if only this process knows of some loss, so that the evidence must stay on disk.
+  bool has_volatile_loss() const {
+    return confirmed_loss_count_ < losses_.loss_count && !has_loss_marker_;
+  }
+
+  uint64_t get_live_count() const { return live_count_; }
+  uint64_t get_live_bytes() const { return live_bytes_; }
+  uint64_t get_file_bytes() const { return file_bytes_; }
+  // An upper bound: two bits per object.
+  uint64_t get_memory_bytes() const {
+    return packs_.size() * sizeof(PackState) + ordinal_count_ / 4;
+  }
+
+ private:
+  Task<Status> update_loss_marker();
+  Task<Status> save_group(uint32_t group_number);
+  void set_dirty(PackId pack_id);
+  // Adds pack to the totals, or subtracts it if sign is -1.
+  void update_totals(const PackState& pack, int64_t sign);
+
+  StoreFiles& files_;
+  absl::flat_hash_map<PackId, PackState> packs_;
+  std::set<uint32_t> dirty_groups_;
+  Semaphore save_mutex_{1};
+  GcEpoch epoch_{};
+  LossReport losses_;
+  uint64_t confirmed_loss_count_ = 0;
+  bool has_loss_marker_ = false;
+  uint64_t ordinal_count_ = 0;
+  uint64_t live_count_ = 0;
+  uint64_t live_bytes_ = 0;
+  uint64_t file_bytes_ = 0;
+};
+
+}  // namespace varve

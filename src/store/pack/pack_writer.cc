@@ -1,0 +1,264 @@
+#include "store/pack/pack_writer.h"
+
+#include <algorithm>
+
+#include "base/metrics.h"
+#include "base/safety_rule.h"
+
+namespace varve {
+
+namespace {
+
+constexpr size_t max_spare_buffer_count = 2;
+// Each commit has a buffer and is searched for duplicates, however small its objects are.
+constexpr size_t max_queued_commit_count = 8;
+constexpr uint64_t min_pack_count = 32;
+
+}  // namespace
+
+Task<Status> CommitSet::wait_until_durable() {
+  for (const auto& [commit_number, outcome] : outcomes_) {
+    VARVE_CO_RETURN_IF_ERROR(co_await outcome.wait_for_value());
+  }
+  co_return Status();
+}
+
+void PackWriter::start(PackId next_pack_id) {
+  next_pack_id_ = next_pack_id;
+  if (const std::vector<PackId> pack_ids = table_.list_packs(); !pack_ids.empty()) {
+    newest_pack_ = pack_ids.back();
+    newest_object_count_ = table_.find_pack(newest_pack_)->object_count;
+  }
+  tasks_.spawn(run_commits());
+}
+
+void PackWriter::append(const EncodedObject& object, Urgency urgency, CommitSet& commits) {
+  Commit* commit = find_queued_put(object.hash);
+  if (commit == nullptr) {
+    commit = &enqueue(object);
+    commit->put_hashes.insert({&commit->extent->get_entries().back().hash});
+  }
+  join_commit(*commit, object, urgency, commits);
+}
+
+void PackWriter::relocate(const EncodedObject& object, const Location& source, Urgency urgency,
+                          CommitSet& commits) {
+  Commit& commit = enqueue(object);
+  commit.sources.resize(commit.extent->get_entries().size());
+  commit.sources.back() = source;
+  join_commit(commit, object, urgency, commits);
+}
+
+void PackWriter::join_commit(Commit& commit, const EncodedObject& object, Urgency urgency,
+                             CommitSet& commits) {
+  if (urgency == Urgency::high_priority)
+    commit.high_priority_byte_count += object.bytes.size() + object_overhead;
+  commits.add(commit.number, commit.outcome);
+  if (is_commit_due()) has_due_commit_.notify_all();
+}
+
+Task<Status> PackWriter::rotate_pack() {
+  Commit& commit = add_commit();
+  commit.accepts_objects = false;
+  has_due_commit_.notify_all();
+  return commit.outcome.wait_for_value();
+}
+
+Task<> PackWriter::wait_for_capacity() {
+  while (queued_bytes_ >= options_.max_queued_bytes || commits_.size() >= max_queued_commit_count) {
+    co_await has_capacity_.wait();
+  }
+}
+
+uint64_t PackWriter::get_target_pack_size() const {
+  return std::clamp(table_.get_file_bytes() / min_pack_count, options_.min_pack_size,
+                    options_.max_pack_size);
+}
+
+PackWriter::Commit* PackWriter::find_queued_put(const Hash& hash) {
+  for (Commit& commit : commits_) {
+    if (commit.put_hashes.contains({&hash})) return &commit;
+  }
+  return nullptr;
+}
+
+PackWriter::Commit& PackWriter::add_commit() {
+  has_commits_.notify_all();
+  return commits_.emplace_back(Commit{.number = next_commit_number_++});
+}
+
+PackWriter::Commit& PackWriter::enqueue(const EncodedObject& object) {
+  if (commits_.empty() || !commits_.back().accepts_objects ||
+      !commits_.back().extent->has_room(object)) {
+    Buffer buffer;
+    if (!spare_buffers_.empty()) {
+      buffer = std::move(spare_buffers_.back());
+      spare_buffers_.pop_back();
+    }
+    Commit& commit = add_commit();
+    commit.extent.emplace(std::max(options_.max_commit_size, get_record_size(object.bytes.size())),
+                          std::move(buffer));
+    commit.put_hashes.reserve(ExtentBuilder::max_object_count);
+  }
+  Commit& commit = commits_.back();
+  commit.extent->add_object(object);
+  commit.byte_count += object.bytes.size() + object_overhead;
+  queued_bytes_ += object.bytes.size() + object_overhead;
+  return commit;
+}
+
+bool PackWriter::is_commit_due() const {
+  const Commit& commit = commits_.front();
+  return commits_.size() > 1 || !commit.extent || commit.high_priority_byte_count > 0 ||
+         commit.byte_count >= options_.max_commit_size / 2;
+}
+
+WritePacing PackWriter::select_pacing(const Commit& commit, bool is_behind) const {
+  if (is_behind || commit.high_priority_byte_count > commit.byte_count / 2) {
+    return {options_.max_high_priority_write_size};
+  }
+  if (!pacer_.is_log_busy()) return {options_.max_io_size};
+  return {options_.max_deferred_write_size,
+          commit.high_priority_byte_count == 0 ? options_.deferred_write_pause_factor : 0};
+}
+
+Task<> PackWriter::run_commits() {
+  prometheus::Counter& written_bytes =
+      get_counter("varve_store_pack_written_bytes_total", "Bytes appended to packs.");
+  Scheduler& scheduler = Scheduler::get_current();
+  MonotonicTime deferral_deadline;
+  while (true) {
+    const bool is_behind = commits_.size() > 1 || queued_bytes_ >= options_.max_commit_size / 2;
+    while (commits_.empty()) co_await has_commits_.wait();
+    co_await scheduler.wait_for_end_of_iteration();
+    if (!is_commit_due() && scheduler.get_monotonic_time() < deferral_deadline) {
+      co_await has_due_commit_.wait_until(deferral_deadline);
+      co_await scheduler.wait_for_end_of_iteration();
+    }
+    // All nodes get their shares of a put at once. Without jitter, those that share a device or a
+    // switch port would keep committing at the same moments.
+    const int64_t percent = 50 + static_cast<int64_t>(Runtime::get_current().get_random() % 100);
+    deferral_deadline =
+        scheduler.get_monotonic_time() + options_.deferred_commit_interval * percent / 100;
+    Commit& commit = commits_.front();
+    commit.accepts_objects = false;
+    const Status status = co_await execute_commit(commit, select_pacing(commit, is_behind));
+    if (status.ok()) written_bytes.Increment(commit.byte_count);
+    if (commit.extent && spare_buffers_.size() < max_spare_buffer_count) {
+      spare_buffers_.push_back(commit.extent->take_buffer());
+    }
+    queued_bytes_ -= commit.byte_count;
+    commit.outcome.set_value(status);
+    commits_.pop_front();
+    has_capacity_.notify_all();
+    if (pack_ && (pack_->size >= get_target_pack_size() ||
+                  pack_->entries.size() + ExtentBuilder::max_object_count > max_pack_object_count ||
+                  Runtime::get_current().should_inject_fault("store.seal_pack_early"))) {
+      // The objects are durable without a footer, and the next commit reports a failed device.
+      (co_await seal_pack()).IgnoreError();
+    }
+  }
+}
+
+Task<Status> PackWriter::execute_commit(Commit& commit, WritePacing pacing) {
+  VARVE_CO_RETURN_IF_ERROR(files_.get_device_status());
+  if (!commit.extent) {
+    if (pack_) VARVE_CO_RETURN_IF_ERROR(ignore_full_device(co_await seal_pack()));
+    co_return co_await create_pack();
+  }
+  if (!pack_) VARVE_CO_RETURN_IF_ERROR(co_await create_pack());
+  ExtentHeader header = make_extent_header(ExtentKind::data);
+  header.first_ordinal = pack_->entries.size();
+  const Buffer extent = commit.extent->finish(header);
+  // The sender deletes its log once the put is acknowledged.
+  Task<Status> write = is_rule_enforced("store.sync_before_acknowledging")
+                           ? pack_->file->write_and_sync(header.offset, extent, pacing)
+                           : pack_->file->write(header.offset, extent, Durability::unsynced);
+  const Status status = files_.check_write(co_await write);
+  if (!status.ok()) co_return co_await abandon_pack(status);
+  publish_objects(header, commit);
+  co_return Status();
+}
+
+ExtentHeader PackWriter::make_extent_header(ExtentKind kind) const {
+  return {.salt = files_.get_store_id(),
+          .pack_id = pack_->pack_id,
+          .kind = kind,
+          .offset = static_cast<uint32_t>(pack_->size)};
+}
+
+void PackWriter::publish_objects(const ExtentHeader& header, const Commit& commit) {
+  const std::span<const PackEntry> entries = commit.extent->get_entries();
+  pack_->size += header.size;
+  pack_->entries.insert(pack_->entries.end(), entries.begin(), entries.end());
+  newest_object_count_ = pack_->entries.size();
+  files_.consume_space(pack_->directory_index, header.size);
+  table_.extend_pack(pack_->pack_id, entries, pack_->size);
+  // The payloads have displaced the index from the cache. A loop of its own overlaps the misses.
+  for (const PackEntry& entry : entries) index_.prefetch(entry.hash);
+  for (uint32_t index = 0; index < entries.size(); ++index) {
+    const PackEntry& entry = entries[index];
+    const Location location{pack_->pack_id, header.first_ordinal + index, entry.offset,
+                            entry.stored_size};
+    const std::optional<Location> source =
+        index < commit.sources.size() ? commit.sources[index] : std::nullopt;
+    if (!source) {
+      table_.mark(location);
+    } else if (table_.is_live(*source)) {
+      table_.supersede(*source, location);
+    } else {
+      table_.mark_deleted(location);
+      continue;
+    }
+    index_.insert({entry.hash, location});
+  }
+}
+
+Task<Status> PackWriter::create_pack() {
+  const PackId pack_id = std::exchange(next_pack_id_, get_next(next_pack_id_));
+  const size_t directory_index = files_.get_emptiest_directory();
+  VARVE_CO_ASSIGN_OR_RETURN(
+      auto file, co_await files_.create_file(FileKind::pack, get_value(pack_id), directory_index));
+  pack_ = OpenPack{.pack_id = pack_id, .directory_index = directory_index, .file = std::move(file)};
+  table_.open_pack(pack_id, directory_index);
+  const Status status = co_await files_.sync_directory(directory_index);
+  if (!status.ok()) co_return co_await abandon_pack(status);
+  newest_pack_ = pack_id;
+  newest_object_count_ = 0;
+  co_return Status();
+}
+
+Task<Status> PackWriter::seal_pack() {
+  if (!pack_->entries.empty()) {
+    ExtentHeader header = make_extent_header(ExtentKind::footer);
+    header.size = align_up(get_records_offset(pack_->entries.size()), io_alignment);
+    const Buffer footer = Buffer::allocate_aligned(header.size);
+    std::ranges::fill(footer, std::byte{0});
+    encode_extent_directory(header, pack_->entries, footer.get_span());
+    const Status status = files_.check_write(
+        co_await pack_->file->write_and_sync(header.offset, footer, {options_.max_io_size}));
+    if (!status.ok()) co_return co_await abandon_pack(status);
+    files_.consume_space(pack_->directory_index, header.size);
+    table_.extend_pack(pack_->pack_id, {}, pack_->size + header.size);
+  }
+  close_pack();
+  co_return Status();
+}
+
+Task<Status> PackWriter::abandon_pack(Status write_status) {
+  if (absl::IsResourceExhausted(write_status)) {
+    files_.consume_space(pack_->directory_index, UINT64_MAX);
+    const Status status = files_.check_write(co_await pack_->file->truncate(pack_->size));
+    if (!status.ok()) write_status = status;
+  }
+  close_pack();
+  co_return write_status;
+}
+
+void PackWriter::close_pack() {
+  table_.close_pack(pack_->pack_id);
+  index_.finish_pack(pack_->pack_id);
+  pack_.reset();
+}
+
+}  // namespace varve

@@ -1,0 +1,125 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <deque>
+
+#include "store/engine/background_pacer.h"
+#include "store/index/index_writer.h"
+#include "store/pack/extent_builder.h"
+
+namespace varve {
+
+// The outcomes of the group commits that one caller depends on.
+class CommitSet {
+ public:
+  void add(uint64_t commit_number, const Future<Status>& outcome) {
+    outcomes_.try_emplace(commit_number, outcome);
+  }
+  Task<Status> wait_until_durable();
+
+ private:
+  std::map<uint64_t, Future<Status>> outcomes_;
+};
+
+// Appends objects to the open pack by group commit. An object enters the pack table and the index
+// only after its sync. One commit is in flight at a time, so only a pack's last extent can be torn.
+// A pack is never appended to after a restart or a failed write. The next commits are assembled in
+// memory meanwhile.
+class PackWriter {
+ public:
+  PackWriter(const LocalStoreOptions& options, StoreFiles& files, PackTable& table,
+             IndexWriter& index, const BackgroundPacer& pacer)
+      : options_(options), files_(files), table_(table), index_(index), pacer_(pacer) {}
+
+  // Call it once, after recovery.
+  void start(PackId next_pack_id);
+
+  // Queues object, unless a put of its hash is queued already. It is marked when it is durable.
+  void append(const EncodedObject& object, Urgency urgency, CommitSet& commits);
+  // Queues a copy of the object at source, which replaces source if that is still live then.
+  void relocate(const EncodedObject& object, const Location& source, Urgency urgency,
+                CommitSet& commits);
+  // After the queued commits, closes the open pack and durably creates the next one.
+  Task<Status> rotate_pack();
+  Task<> wait_for_capacity();
+
+  bool is_queued(const Hash& hash) { return find_queued_put(hash) != nullptr; }
+  uint64_t get_queued_bytes() const { return queued_bytes_; }
+  uint64_t get_target_pack_size() const;
+  // The newest pack file and its object count, so that file is deleted only after rotate_pack.
+  WriteMark get_write_mark() const {
+    return WriteMark{uint64_t{get_value(newest_pack_)} << 32 | newest_object_count_};
+  }
+  PackId get_newest_pack() const { return newest_pack_; }
+
+ private:
+  // Refers to a Hash that does not move, and compares by value.
+  struct HashReference {
+    bool operator==(const HashReference& other) const { return *hash == *other.hash; }
+    template <typename State>
+    friend State AbslHashValue(State state, const HashReference& reference) {
+      return State::combine(std::move(state), *reference.hash);
+    }
+
+    const Hash* hash;
+  };
+  struct Commit {
+    uint64_t number = 0;
+    std::optional<ExtentBuilder> extent;  // Empty for rotate_pack.
+    absl::flat_hash_set<HashReference> put_hashes;
+    std::vector<std::optional<Location>> sources;  // By entry, up to the last relocated one.
+    uint64_t byte_count = 0;
+    uint64_t high_priority_byte_count = 0;
+    bool accepts_objects = true;
+    Future<Status> outcome;
+  };
+  struct OpenPack {
+    PackId pack_id;
+    size_t directory_index;
+    std::unique_ptr<File> file;
+    uint64_t size = 0;
+    std::vector<PackEntry> entries;
+  };
+
+  Commit* find_queued_put(const Hash& hash);
+  Commit& add_commit();
+  // Adds object to the last commit, or to a new one, and returns that.
+  Commit& enqueue(const EncodedObject& object);
+  // Makes commits depend on commit, which has object.
+  void join_commit(Commit& commit, const EncodedObject& object, Urgency urgency,
+                   CommitSet& commits);
+  // True if the first commit gains nothing from waiting for more objects, or may not wait.
+  bool is_commit_due() const;
+  Task<> run_commits();
+  // is_behind says that half a commit was queued when the previous one ended.
+  WritePacing select_pacing(const Commit& commit, bool is_behind) const;
+  Task<Status> execute_commit(Commit& commit, WritePacing pacing);
+  ExtentHeader make_extent_header(ExtentKind kind) const;
+  void publish_objects(const ExtentHeader& header, const Commit& commit);
+  Task<Status> create_pack();
+  Task<Status> seal_pack();
+  // Closes the open pack without a footer after write_status, an error, and returns an error.
+  Task<Status> abandon_pack(Status write_status);
+  void close_pack();
+
+  const LocalStoreOptions& options_;
+  StoreFiles& files_;
+  PackTable& table_;
+  IndexWriter& index_;
+  const BackgroundPacer& pacer_;
+  PackId next_pack_id_{};
+  PackId newest_pack_{};
+  uint32_t newest_object_count_ = 0;
+  std::optional<OpenPack> pack_;
+  std::vector<Buffer> spare_buffers_;
+  uint64_t next_commit_number_ = 0;
+  std::deque<Commit> commits_;
+  uint64_t queued_bytes_ = 0;
+  Condition has_commits_;
+  Condition has_due_commit_;
+  Condition has_capacity_;
+  TaskGroup tasks_;
+};
+
+}  // namespace varve

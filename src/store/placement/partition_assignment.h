@@ -1,0 +1,13 @@
+#pragma once
+
+#include "store/placement/partition_table.h"
+
+namespace varve {
+
+// Changes as few owners of table as it can, so that each partition has three of table.members, in
+// as many failure domains as exist, and each member's share follows its capacity. A draining member
+// owns nothing unless fewer than three others remain. Versions are left unchanged.
+// Thread: any; it is pure computation, of some tens of milliseconds for 200 members.
+void assign_partitions(PartitionTable& table);
+
+}  // namespace varve

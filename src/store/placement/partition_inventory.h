@@ -1,0 +1,32 @@
+#pragma once
+
+#include "store/placement/partition_table.h"
+#include "store/store_records.pb.h"
+
+namespace varve {
+
+inline constexpr const char* inventory_key_prefix = "store/holdings/";
+std::string get_inventory_key(NodeId id);
+
+// The state of one partition of which a node may hold objects.
+struct InventoryEntry {
+  // The node has yet to copy its objects to the current owners.
+  bool needs_synchronization(const PartitionEntry& entry) const {
+    return synchronized_version < entry.change_version;
+  }
+  // The node has lost objects, and the table has not made the other holders repeat their copying.
+  bool has_unrecorded_loss(const PartitionEntry& entry) const {
+    return loss_version != TableVersion{} && loss_version >= entry.loss_version;
+  }
+
+  TableVersion synchronized_version{};
+  TableVersion loss_version{};
+};
+
+using PartitionInventory = std::map<PartitionIndex, InventoryEntry>;
+
+Result<PartitionInventory> parse_inventory(const InventoryRecord& record);
+// Appends inventory to the lists of record.
+void serialize_inventory(const PartitionInventory& inventory, InventoryRecord& record);
+
+}  // namespace varve

@@ -1,0 +1,65 @@
+#include "store/placement/partition_table.h"
+
+#include "base/message.h"
+#include "store/mark.h"
+#include "store/store_records.pb.h"
+
+namespace varve {
+
+Result<PartitionTable> PartitionTable::parse(const KeyValue& entry) {
+  PartitionTable table;
+  if (!entry.exists()) return table;
+  VARVE_ASSIGN_OR_RETURN(const auto record,
+                         parse_message<PartitionTableRecord>(to_bytes(entry.value)));
+  if (record.owner_ids_size() != copy_count * partition_count ||
+      record.change_versions_size() != partition_count ||
+      record.loss_versions_size() != partition_count) {
+    return make_error(StatusCode::kDataLoss, "partition table version={} lacks partition_count={}",
+                      record.version(), partition_count);
+  }
+  table.version = TableVersion{record.version()};
+  table.revision = entry.revision;
+  for (const PartitionTableRecord::Member& member : record.members()) {
+    table.members[NodeId{member.node_id()}] = {member.failure_domain(), member.capacity_bytes(),
+                                               member.is_draining()};
+  }
+  auto next_owner_id = record.owner_ids().begin();
+  for (PartitionIndex partition = 0; partition < partition_count; ++partition) {
+    PartitionEntry& partition_entry = table.entries[partition];
+    for (NodeId& owner : partition_entry.owners) {
+      const NodeId id{*next_owner_id++};
+      if (id != NodeId{} && (!table.members.contains(id) || partition_entry.has_owner(id))) {
+        return make_error(StatusCode::kDataLoss,
+                          "partition={} has the unknown or repeated owner={}", partition, id);
+      }
+      owner = id;
+    }
+    partition_entry.change_version = TableVersion{record.change_versions()[partition]};
+    partition_entry.loss_version = TableVersion{record.loss_versions()[partition]};
+  }
+  return table;
+}
+
+std::string PartitionTable::serialize() const {
+  PartitionTableRecord record;
+  record.set_version(get_value(version));
+  for (const auto& [id, member] : members) {
+    PartitionTableRecord::Member& member_record = *record.add_members();
+    member_record.set_node_id(get_value(id));
+    member_record.set_failure_domain(member.failure_domain);
+    member_record.set_capacity_bytes(member.capacity_bytes);
+    member_record.set_is_draining(member.is_draining);
+  }
+  for (const PartitionEntry& entry : entries) {
+    for (const NodeId owner : entry.owners) record.add_owner_ids(get_value(owner));
+    record.add_change_versions(get_value(entry.change_version));
+    record.add_loss_versions(get_value(entry.loss_version));
+  }
+  return record.SerializeAsString();
+}
+
+uint64_t compute_rendezvous_score(PartitionIndex partition, NodeId id) {
+  return mix_bits(uint64_t{partition} << 32 | get_value(id));
+}
+
+}  // namespace varve

@@ -1,0 +1,61 @@
+#include "store/placement/placement_view.h"
+
+#include <absl/strings/numbers.h>
+#include <spdlog/spdlog.h>
+
+namespace varve {
+
+namespace {
+constexpr Duration fetch_retry_delay = 100ms;
+}  // namespace
+
+std::set<NodeId> list_possible_holders(const PartitionTable& table, const Membership& membership) {
+  std::set<NodeId> ids;
+  for (const auto& [id, member] : table.members) ids.insert(id);
+  for (const auto& [id, record] : membership.get_nodes()) {
+    if (!record.store_address().empty() && !record.is_removed()) ids.insert(id);
+  }
+  return ids;
+}
+
+PlacementView::PlacementView(MetaStore& meta)
+    : table_watcher_(meta, partition_table_key,
+                     std::bind_front(&PlacementView::replace_table, this)),
+      full_node_watcher_(meta, full_node_key_prefix,
+                         std::bind_front(&PlacementView::replace_full_nodes, this)) {}
+
+void PlacementView::observe_version(TableVersion version) {
+  if (version <= newest_version_) return;
+  newest_version_ = version;
+  if (fetch_task_.empty()) fetch_task_.spawn(fetch_newest_table());
+}
+
+void PlacementView::replace_table(const std::vector<KeyValue>& entries) {
+  if (entries.empty()) return;
+  Result<PartitionTable> table = PartitionTable::parse(entries.front());
+  if (!table.ok()) {
+    spdlog::error("ignoring a partition table: error={}", table.status());
+    return;
+  }
+  table_ = std::make_shared<PartitionTable>(*std::move(table));
+  newest_version_ = std::max(newest_version_, table_->version);
+}
+
+void PlacementView::replace_full_nodes(const std::vector<KeyValue>& entries) {
+  full_node_ids_.clear();
+  for (const KeyValue& entry : entries) {
+    uint32_t id = 0;
+    if (absl::SimpleAtoi(entry.key.substr(std::strlen(full_node_key_prefix)), &id)) {
+      full_node_ids_.insert(NodeId{id});
+    }
+  }
+}
+
+Task<> PlacementView::fetch_newest_table() {
+  while (table_->version < newest_version_) {
+    (co_await refresh()).IgnoreError();
+    if (table_->version < newest_version_) co_await wait_for_change(fetch_retry_delay);
+  }
+}
+
+}  // namespace varve

@@ -1,0 +1,201 @@
+#include "store/placement/store_controller.h"
+
+#include <spdlog/spdlog.h>
+
+#include "meta/transactions.h"
+#include "runtime/combinators.h"
+#include "runtime/cross_thread.h"
+#include "store/placement/placement_view.h"
+#include "store/placement/table_update.h"
+#include "store/store_protocol.h"
+
+namespace varve {
+
+namespace {
+
+constexpr Duration update_retry_delay = 250ms;
+constexpr Duration min_update_interval = 100ms;
+constexpr Duration max_update_interval = 5s;
+// Each departure adds a comparison to the transaction that updates the table.
+constexpr size_t max_departure_count = max_transaction_operation_count - 1;
+constexpr Duration scrub_poll_timeout = 10s;
+
+using InventoryRecords = std::map<NodeId, Versioned<InventoryRecord>>;
+
+Task<Result<InventoryRecords>> read_inventory_records(MetaStore& meta) {
+  VARVE_CO_ASSIGN_OR_RETURN(const ListResult list, co_await meta.list(inventory_key_prefix));
+  InventoryRecords records;
+  for (const KeyValue& entry : list.entries) {
+    VARVE_CO_ASSIGN_OR_RETURN(auto record, parse_versioned<InventoryRecord>(entry));
+    const NodeId id{record.value.node_id()};
+    records.emplace(id, std::move(record));
+  }
+  co_return records;
+}
+
+std::map<NodeId, NodeRecord> get_store_nodes(const Membership& membership) {
+  std::map<NodeId, NodeRecord> nodes = membership.get_nodes();
+  std::erase_if(nodes, [](const auto& node) {
+    const NodeRecord& record = node.second;
+    return record.store_address().empty() || record.state() == NODE_STATE_LOST;
+  });
+  return nodes;
+}
+
+std::map<NodeId, TableMember> select_members(const Membership& membership,
+                                             InventoryRecords& records) {
+  std::map<NodeId, TableMember> members;
+  for (const auto& [id, node] : get_store_nodes(membership)) {
+    if (records[id].value.has_failed_device()) continue;
+    const std::string& domain = node.failure_domain();
+    members[id] = {domain.empty() ? get_node_key(id) : domain, node.capacity_bytes(),
+                   node.is_draining()};
+  }
+  return members;
+}
+
+Task<Result<StoreReport>> request_report(NodeContext context, std::string address,
+                                         Duration timeout) {
+  return context.rpc.call_with_message<StoreReport>(std::move(address), get_store_report_method,
+                                                    StoreReportRequest(), timeout);
+}
+
+// Adds the inventory in etcd of the members and the lost nodes that have sent no report.
+Task<Status> add_unresponsive_nodes(NodeContext context, const PartitionTable& table,
+                                    std::map<NodeId, StoreNodeStatus>& nodes) {
+  std::set<NodeId> unresponsive_ids = list_possible_holders(table, context.membership);
+  std::erase_if(unresponsive_ids, [&](NodeId id) { return nodes.contains(id); });
+  if (unresponsive_ids.empty()) co_return Status();
+  VARVE_CO_ASSIGN_OR_RETURN(InventoryRecords records,
+                            co_await read_inventory_records(context.meta));
+  for (const NodeId id : unresponsive_ids) {
+    *nodes[id].report.mutable_inventory() = std::move(records[id].value);
+  }
+  co_return Status();
+}
+
+Task<Result<StoreScrubResponse>> run_scrub_phase(NodeContext context, std::string address,
+                                                 ScrubPhase phase) {
+  StoreScrubRequest request;
+  request.set_scrub_id(context.runtime.get_random());
+  request.set_phase(phase);
+  while (true) {
+    Result<StoreScrubResponse> response =
+        co_await context.rpc.call_with_message<StoreScrubResponse>(address, scrub_store_method,
+                                                                   request, scrub_poll_timeout);
+    if (!response.ok() || response->is_finished()) co_return response;
+  }
+}
+
+}  // namespace
+
+Task<Status> update_partition_table(NodeContext context) {
+  VARVE_CO_ASSIGN_OR_RETURN(const KeyValue entry, co_await context.meta.get(partition_table_key));
+  VARVE_CO_ASSIGN_OR_RETURN(PartitionTable table, PartitionTable::parse(entry));
+  VARVE_CO_ASSIGN_OR_RETURN(InventoryRecords records,
+                            co_await read_inventory_records(context.meta));
+  VARVE_CO_RETURN_IF_ERROR(co_await context.membership.refresh());
+  std::map<NodeId, TableMember> members = select_members(context.membership, records);
+
+  Transaction transaction;
+  for (const auto& [id, member] : table.members) {
+    if (members.contains(id)) continue;
+    // A departing node may still be running, and must not add a partition unnoticed.
+    if (transaction.comparisons.size() < max_departure_count) {
+      transaction.require_revision(get_inventory_key(id), records[id].revision);
+    } else {
+      members.emplace(id, member);
+    }
+  }
+  std::map<NodeId, PartitionInventory> inventory;
+  for (const auto& [id, record] : records) {
+    VARVE_CO_ASSIGN_OR_RETURN(inventory[id], parse_inventory(record.value));
+  }
+  const std::optional<PartitionTable> next = co_await run_in_worker(
+      [table = std::move(table), members = std::move(members), inventory = std::move(inventory)] {
+        return compute_next_table(table, members, inventory);
+      });
+  if (!next) co_return Status();
+  transaction.put(partition_table_key, entry.revision, next->serialize());
+  VARVE_CO_ASSIGN_OR_RETURN(const CommitResult result,
+                            co_await context.meta.commit(std::move(transaction)));
+  if (!result.is_applied) {
+    co_return make_error(StatusCode::kAborted, "the inputs of table_version={} have changed",
+                         next->version);
+  }
+  spdlog::info("updated the partition table: version={} member_count={}", next->version,
+               next->members.size());
+  co_return Status();
+}
+
+Task<> maintain_partition_table(NodeContext context) {
+  bool needs_update = true;
+  Condition has_input_changed;
+  const auto request_update = [&](const std::vector<KeyValue>& /*entries*/) {
+    needs_update = true;
+    has_input_changed.notify_all();
+  };
+  // Watching the table too undoes an update by a former controller that had stale inputs.
+  const PrefixWatcher table_watcher(context.meta, partition_table_key, request_update);
+  const PrefixWatcher node_watcher(context.meta, node_key_prefix, request_update);
+  const PrefixWatcher inventory_watcher(context.meta, inventory_key_prefix, request_update);
+  while (true) {
+    // The timeout recovers from an update that was based on a stale read.
+    if (!needs_update) co_await has_input_changed.wait_for(max_update_interval);
+    needs_update = false;
+    const Status status = co_await update_partition_table(context);
+    needs_update |= !status.ok();
+    co_await sleep_for(status.ok() ? min_update_interval : update_retry_delay);
+  }
+}
+
+Task<Result<StoreStatus>> get_store_status(NodeContext context, Duration timeout) {
+  const std::map<NodeId, NodeRecord> store_nodes = get_store_nodes(context.membership);
+  std::vector<Task<Result<StoreReport>>> requests;
+  requests.reserve(store_nodes.size());
+  for (const auto& [id, record] : store_nodes) {
+    requests.push_back(request_report(context, record.store_address(), timeout));
+  }
+  std::vector<Result<StoreReport>> reports = co_await wait_for_all(std::move(requests));
+  std::map<NodeId, StoreNodeStatus> nodes;
+  auto report = reports.begin();
+  for (const auto& [id, record] : store_nodes) {
+    if (report->ok()) nodes[id] = {.is_responsive = true, .report = *std::move(*report)};
+    ++report;
+  }
+  std::vector<std::string> keys{partition_table_key};
+  VARVE_CO_ASSIGN_OR_RETURN(const auto entries,
+                            co_await read_current_values(context.meta, std::move(keys)));
+  VARVE_CO_ASSIGN_OR_RETURN(const PartitionTable table, PartitionTable::parse(entries.front()));
+  VARVE_CO_RETURN_IF_ERROR(co_await add_unresponsive_nodes(context, table, nodes));
+  co_return compute_store_status(table, std::move(nodes));
+}
+
+Task<Result<ScrubSummary>> scrub_store(NodeContext context) {
+  VARVE_CO_RETURN_IF_ERROR(co_await context.membership.refresh());
+  std::map<NodeId, NodeRecord> nodes = get_store_nodes(context.membership);
+  ScrubSummary summary;
+  for (const ScrubPhase phase : {SCRUB_PHASE_VERIFY_PACKS, SCRUB_PHASE_CHECK_COPIES}) {
+    std::vector<Task<Result<StoreScrubResponse>>> requests;
+    requests.reserve(nodes.size());
+    for (const auto& [id, record] : nodes) {
+      requests.push_back(run_scrub_phase(context, record.store_address(), phase));
+    }
+    auto node = nodes.begin();
+    for (const auto& response : co_await wait_for_all(std::move(requests))) {
+      if (!response.ok()) {
+        summary.node_errors.push_back(fmt::format("node {}: {}", node->first, response.status()));
+        node = nodes.erase(node);
+        continue;
+      }
+      summary.verified_object_count += response->verified_object_count();
+      summary.verified_bytes += response->verified_bytes();
+      summary.damaged_copy_count += response->damaged_copy_count();
+      summary.restored_copy_count += response->restored_copy_count();
+      ++node;
+    }
+  }
+  co_return summary;
+}
+
+}  // namespace varve

@@ -1,0 +1,121 @@
+#include "store/placement/store_status.h"
+
+#include <bitset>
+
+#include "store/placement/partition_inventory.h"
+
+namespace varve {
+
+namespace {
+
+class StatusBuilder {
+ public:
+  explicit StatusBuilder(const PartitionTable& table) : table_(table) {}
+
+  Status add_node(NodeId id, StoreNodeStatus node) {
+    VARVE_ASSIGN_OR_RETURN(const PartitionInventory inventory,
+                           parse_inventory(node.report.inventory()));
+    const bool is_usable = node.is_responsive && !node.report.inventory().has_failed_device();
+    for (PartitionIndex partition = 0; partition < partition_count; ++partition) {
+      if (!table_.entries[partition].has_owner(id)) continue;
+      ++node.owned_partition_count;
+      if (!is_usable) is_under_replicated_.set(partition);
+    }
+    for (const auto& [partition, inventory_entry] : inventory) {
+      node.pending_partition_count += add_inventory_entry(id, partition, inventory_entry) ? 1 : 0;
+      if (!is_usable) is_under_replicated_.set(partition);
+    }
+    node.is_drained = table_.members.at(id).is_draining && node.owned_partition_count == 0 &&
+                      inventory.empty() && is_usable;
+    if (is_usable) ++usable_node_count_;
+    add_usage(node.report);
+    describe_node(id, node);
+    status_.nodes.emplace(id, std::move(node));
+    return {};
+  }
+
+  Status add_lost_node(const InventoryRecord& record) {
+    VARVE_ASSIGN_OR_RETURN(const PartitionInventory inventory, parse_inventory(record));
+    for (const auto& [partition, inventory_entry] : inventory) {
+      if (++lost_holder_counts_[partition] == copy_count) may_lack_objects_.set(partition);
+    }
+    return {};
+  }
+
+  StoreStatus finish() && {
+    if (may_lack_objects_.any()) {
+      is_under_replicated_ |= may_lack_objects_;
+      status_.blocking_conditions.push_back(fmt::format(
+          "{} partitions may have objects only on lost nodes, which must return or be removed",
+          may_lack_objects_.count()));
+    }
+    if (table_.members.size() < copy_count) {
+      is_under_replicated_.set();
+      status_.blocking_conditions.push_back(fmt::format(
+          "the store has {} of the {} nodes that it needs", table_.members.size(), copy_count));
+    }
+    status_.table_version = table_.version;
+    status_.under_replicated_partition_count = is_under_replicated_.count();
+    status_.pending_partition_count = is_pending_.count();
+    status_.is_writable = usable_node_count_ >= copy_count;
+    return std::move(status_);
+  }
+
+ private:
+  // Returns whether the node has work left in the partition.
+  bool add_inventory_entry(NodeId id, PartitionIndex partition,
+                           const InventoryEntry& inventory_entry) {
+    const PartitionEntry& entry = table_.entries[partition];
+    // After a loss, any holder may have objects that are left with fewer than three copies.
+    const bool is_damaged = inventory_entry.has_unrecorded_loss(entry) ||
+                            inventory_entry.synchronized_version < entry.loss_version;
+    const bool is_pending =
+        is_damaged || inventory_entry.needs_synchronization(entry) || !entry.has_owner(id);
+    if (is_damaged) is_under_replicated_.set(partition);
+    if (is_pending) is_pending_.set(partition);
+    return is_pending;
+  }
+
+  void add_usage(const StoreReport& report) {
+    status_.stored_bytes += report.stored_bytes();
+    status_.live_bytes += report.live_bytes();
+    status_.object_copy_count += report.object_count();
+    status_.capacity_bytes += report.capacity_bytes();
+    status_.available_bytes += report.available_bytes();
+  }
+
+  void describe_node(NodeId id, const StoreNodeStatus& node) {
+    const auto add_condition = [&](std::string_view condition) {
+      status_.blocking_conditions.push_back(fmt::format("store node {} {}", id, condition));
+    };
+    if (!node.is_responsive) add_condition("must return, or be declared lost");
+    if (node.report.inventory().has_failed_device()) add_condition("has a failed device");
+    if (node.report.is_full()) add_condition("is full, and accepts no repair");
+    if (table_.members.at(id).is_draining && node.owned_partition_count > 0) {
+      add_condition("can drain only when three other nodes own its partitions");
+    }
+  }
+
+  const PartitionTable& table_;
+  StoreStatus status_;
+  std::bitset<partition_count> is_under_replicated_, is_pending_, may_lack_objects_;
+  std::vector<size_t> lost_holder_counts_ = std::vector<size_t>(partition_count);
+  size_t usable_node_count_ = 0;
+};
+
+}  // namespace
+
+Result<StoreStatus> compute_store_status(const PartitionTable& table,
+                                         std::map<NodeId, StoreNodeStatus> nodes) {
+  StatusBuilder builder(table);
+  for (const auto& [id, member] : table.members) {
+    VARVE_RETURN_IF_ERROR(builder.add_node(id, std::move(nodes[id])));
+  }
+  for (const auto& [id, node] : nodes) {
+    if (!table.members.contains(id))
+      VARVE_RETURN_IF_ERROR(builder.add_lost_node(node.report.inventory()));
+  }
+  return std::move(builder).finish();
+}
+
+}  // namespace varve

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "store/placement/partition_table.h"
+#include "store/store_records.pb.h"
+
+namespace varve {
+
+struct StoreNodeStatus {
+  // False if the node did not answer; report then has only its inventory, from etcd.
+  bool is_responsive = false;
+  StoreReport report;
+  uint32_t owned_partition_count = 0;
+  // Held partitions that the node has yet to copy to their owners, or to hand off.
+  uint32_t pending_partition_count = 0;
+  // The node is draining, and neither owns nor holds a partition.
+  bool is_drained = false;
+};
+
+struct StoreStatus {
+  TableVersion table_version{};
+  // Sums over the responsive nodes that are not lost.
+  uint64_t stored_bytes = 0, live_bytes = 0, object_copy_count = 0;
+  uint64_t capacity_bytes = 0, available_bytes = 0;
+  // Zero only if every object has three copies on nodes that are up.
+  uint32_t under_replicated_partition_count = 0;
+  // Partitions with outstanding repair, rebalancing or handoff.
+  uint32_t pending_partition_count = 0;
+  // At least three nodes accept puts.
+  bool is_writable = false;
+  // One line for each condition that repair is waiting for.
+  std::vector<std::string> blocking_conditions;
+  std::map<NodeId, StoreNodeStatus> nodes;  // The table's members.
+};
+
+// nodes has is_responsive and report of each member of table, and the inventory of the lost nodes
+// that may still return. Read table after the reports.
+Result<StoreStatus> compute_store_status(const PartitionTable& table,
+                                         std::map<NodeId, StoreNodeStatus> nodes);
+
+}  // namespace varve

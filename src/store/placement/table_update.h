@@ -1,0 +1,13 @@
+#pragma once
+
+#include "store/placement/partition_inventory.h"
+
+namespace varve {
+
+// Returns the successor of table for members, or nullopt if it needs none. inventory has an element
+// for each node that has published its inventory. Thread: any; it is pure computation.
+std::optional<PartitionTable> compute_next_table(
+    const PartitionTable& table, std::map<NodeId, TableMember> members,
+    const std::map<NodeId, PartitionInventory>& inventory);
+
+}  // namespace varve

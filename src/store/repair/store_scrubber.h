@@ -1,0 +1,45 @@
+#pragma once
+
+#include "rpc/rpc_server.h"
+#include "store/repair/partition_copier.h"
+#include "store/server/inventory_publisher.h"
+
+namespace varve {
+
+// Rereads a store node's packs and checks that the owners have its objects: periodically, and when
+// scrub_store asks. Thread: owned by one event loop.
+class StoreScrubber {
+ public:
+  StoreScrubber(NodeContext context, LocalStore& store, PlacementView& placement,
+                InventoryPublisher& publisher, PartitionCopier& copier,
+                const StoreNodeOptions& options);
+
+  // Registers the handler and schedules the periodic scrub.
+  void start(RpcServer& server);
+
+ private:
+  struct RequestedScrub {
+    std::optional<Result<StoreScrubResponse>> result;
+    MonotonicTime end_time = MonotonicTime::max();
+  };
+
+  Task<Result<StoreScrubResponse>> handle_request(StoreScrubRequest request);
+  Task<> run_requested_scrub(ScrubPhase phase, RequestedScrub& scrub);
+  Task<> scrub_periodically();
+  Task<Result<StoreScrubResponse>> verify_packs(uint64_t bytes_per_second);
+  Task<Result<StoreScrubResponse>> check_copies(size_t concurrency);
+  // Returns the number of copies that it has restored.
+  Task<Result<uint64_t>> check_partition(PartitionIndex partition);
+
+  NodeContext context_;
+  LocalStore& store_;
+  PlacementView& placement_;
+  InventoryPublisher& publisher_;
+  PartitionCopier& copier_;
+  const StoreNodeOptions& options_;
+  std::map<uint64_t, RequestedScrub> requested_scrubs_;  // By scrub_id.
+  Condition has_scrub_ended_;
+  TaskGroup tasks_;
+};
+
+}  // namespace varve

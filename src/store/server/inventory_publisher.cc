@@ -1,0 +1,331 @@
+#include "store/server/inventory_publisher.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/safety_rule.h"
+#include "meta/gc_epoch.h"
+#include "meta/transactions.h"
+
+namespace varve {
+
+namespace {
+
+constexpr Duration conflict_retry_delay = 10ms;
+constexpr Duration etcd_retry_delay = 250ms;
+// Puts go on without etcd.
+constexpr Duration mark_publication_timeout = 250ms;
+// Bounds the rate of the whole cluster's periodic writes to etcd.
+constexpr size_t node_count_per_publish_interval = 50;
+constexpr size_t max_process_end_count = 8;
+// Exceeds every real version, so the loss counts as unrecorded.
+constexpr TableVersion unpublished_loss_version{UINT32_MAX};
+
+}  // namespace
+
+InventoryPublisher::InventoryPublisher(NodeContext context, LocalStore& store,
+                                       PlacementView& placement, const StoreNodeOptions& options)
+    : context_(context),
+      store_(store),
+      placement_(placement),
+      options_(options),
+      inventory_key_(get_inventory_key(context.node_id)),
+      mark_key_(fmt::format("store/marks/{}", get_value(context.node_id))),
+      full_key_(fmt::format("{}{}", full_node_key_prefix, get_value(context.node_id))),
+      process_id_(context.runtime.get_random() | 1) {}
+
+Task<Result<Revision>> InventoryPublisher::start() {
+  Status status;
+  while (absl::IsUnavailable(status = co_await load_records())) {
+    co_await sleep_for(etcd_retry_delay);
+  }
+  if (!status.ok()) co_return status;
+  observe_store();
+  std::optional<Revision> revision;
+  while (!(revision = co_await publish_records())) co_await sleep_for(conflict_retry_delay);
+  tasks_.spawn(publish_periodically());
+  tasks_.spawn(admit_owned_partitions());
+  co_return *revision;
+}
+
+Task<Status> InventoryPublisher::load_records() {
+  VARVE_CO_RETURN_IF_ERROR(co_await placement_.refresh());
+  std::vector<std::string> keys{inventory_key_, mark_key_, full_key_, gc_epoch_key};
+  VARVE_CO_ASSIGN_OR_RETURN(const auto entries, co_await read_current_values(context_.meta, keys));
+  VARVE_CO_ASSIGN_OR_RETURN(const auto record, parse_versioned<InventoryRecord>(entries[0]));
+  VARVE_CO_ASSIGN_OR_RETURN(const auto mark, parse_versioned<WriteMarkRecord>(entries[1]));
+  VARVE_CO_ASSIGN_OR_RETURN(inventory_, parse_inventory(record.value));
+  for (size_t index = 0; index < 3; ++index) revisions_[keys[index]] = entries[index].revision;
+  // Repair requests must carry an epoch at least as new as any that this node has marked for.
+  store_.observe_epoch(static_cast<GcEpoch>(entries[3].revision));
+
+  previous_process_id_ = mark.value.process_id();
+  previous_partitions_ = get_held_partition_set();
+  for (const WriteMarkRecord::ProcessEnd& end : mark.value.process_ends()) {
+    process_ends_.push_back({end.process_id(), WriteMark{end.write_mark()}});
+  }
+  if (process_ends_.size() >= max_process_end_count) process_ends_.erase(process_ends_.begin());
+
+  // Without this rule, a node that returns empty or rolled back is never refilled.
+  if (!mark.exists() || !is_rule_enforced("store.restart_detects_loss")) co_return Status();
+  if (StoreId{mark.value.store_id()} != store_.get_store_id()) {
+    report_unknown_losses("its directory is empty or has been replaced");
+  } else if (WriteMark{mark.value.write_mark()} > store_.get_write_mark()) {
+    report_unknown_losses("it is behind its published write mark");
+  } else {
+    process_ends_.push_back({previous_process_id_, store_.get_write_mark()});
+  }
+  co_return Status();
+}
+
+std::vector<PartitionIndex> InventoryPublisher::get_held_partitions() const {
+  std::vector<PartitionIndex> partitions;
+  partitions.reserve(inventory_.size());
+  for (const auto& [partition, inventory_entry] : inventory_) partitions.push_back(partition);
+  return partitions;
+}
+
+InventoryRecord InventoryPublisher::get_current_record() const {
+  PartitionInventory inventory = inventory_;
+  for (PartitionIndex partition = 0; partition < partition_count; ++partition) {
+    if (requested_partitions_[partition] && has_unpublished_loss(partition))
+      inventory.try_emplace(partition);
+  }
+  for (auto& [partition, inventory_entry] : inventory) {
+    if (has_unpublished_loss(partition)) inventory_entry.loss_version = unpublished_loss_version;
+  }
+  return create_record(inventory);
+}
+
+InventoryRecord InventoryPublisher::create_record(const PartitionInventory& inventory) const {
+  InventoryRecord record;
+  record.set_node_id(get_value(context_.node_id));
+  record.set_has_failed_device(has_failed_device_);
+  serialize_inventory(inventory, record);
+  return record;
+}
+
+Task<Status> InventoryPublisher::admit_partitions(PartitionSet partitions) {
+  const MonotonicTime deadline = context_.runtime.get_monotonic_time() + options_.admission_timeout;
+  while (!are_admitted(partitions)) {
+    requested_partitions_ |= partitions & ~admitted_partitions_;
+    request_publication();
+    if (!co_await was_published_.wait_until(deadline)) {
+      co_return make_error(StatusCode::kUnavailable,
+                           "store node_id={} could not record a new partition in etcd",
+                           context_.node_id);
+    }
+  }
+  co_return Status();
+}
+
+void InventoryPublisher::adopt_partition(PartitionIndex partition) {
+  if (!inventory_.try_emplace(partition).second) return;
+  ++addition_count_;
+  has_inventory_changed_ = true;
+  request_publication();
+}
+
+void InventoryPublisher::release_partition(PartitionIndex partition) {
+  // The handoff itself may have found a copy damaged. A loss in a released partition is not
+  // recorded, so the owner that this node stood in for would never get the object.
+  if (is_rule_enforced("store.release_follows_loss_report")) observe_store();
+  const InventoryEntry& inventory_entry = inventory_.at(partition);
+  if (has_unpublished_loss(partition) ||
+      inventory_entry.has_unrecorded_loss(placement_.get_table()->entries[partition])) {
+    return;
+  }
+  inventory_.erase(partition);
+  admitted_partitions_.reset(partition);
+  has_inventory_changed_ = true;
+}
+
+void InventoryPublisher::set_synchronized_version(PartitionIndex partition, TableVersion version) {
+  InventoryEntry& inventory_entry = inventory_.at(partition);
+  has_inventory_changed_ |= inventory_entry.synchronized_version < version;
+  inventory_entry.synchronized_version = std::max(inventory_entry.synchronized_version, version);
+}
+
+void InventoryPublisher::observe_store() {
+  report_losses(store_.take_loss_report());
+  if (store_.get_usage().is_full != is_full_) {
+    is_full_ = !is_full_;
+    request_publication();
+  }
+  if (!has_failed_device_ && !store_.get_device_status().ok()) {
+    has_failed_device_ = has_inventory_changed_ = true;
+    request_publication();
+  }
+}
+
+void InventoryPublisher::report_losses(const LossReport& report) {
+  reported_loss_count_ = std::max(reported_loss_count_, report.loss_count);
+  if (report.has_unknown_losses) report_unknown_losses("its files are damaged");
+  if (report.hashes.empty()) return;
+  spdlog::warn("store has damaged copies: node_id={} count={}", context_.node_id,
+               report.hashes.size());
+  damaged_copy_count_ += report.hashes.size();
+  for (const Hash& hash : report.hashes) damaged_partitions_.set(get_partition(hash));
+  request_publication();
+}
+
+WriteProgress InventoryPublisher::get_progress() const {
+  if (damaged_partitions_.any() || unconfirmed_damage_.any()) return {};
+  return {process_id_, store_.get_write_mark()};
+}
+
+void InventoryPublisher::check_observed_progress(const WriteProgress& progress) {
+  const auto end =
+      std::ranges::find(process_ends_, progress.process_id, &WriteProgress::process_id);
+  if (end == process_ends_.end() || progress.write_mark <= end->write_mark ||
+      !is_rule_enforced("store.clients_reveal_rollback")) {
+    return;
+  }
+  process_ends_.erase(end);
+  // The rollback may have emptied a partition, which has been released since.
+  requested_partitions_ |=
+      progress.process_id == previous_process_id_ ? previous_partitions_ : ~PartitionSet();
+  report_unknown_losses("it is behind a write mark that a client has seen");
+}
+
+void InventoryPublisher::report_unknown_losses(std::string_view cause) {
+  spdlog::warn("store has lost data, since {}: node_id={}", cause, context_.node_id);
+  damaged_partitions_.set();
+  request_publication();
+}
+
+void InventoryPublisher::request_publication() {
+  is_publication_requested_ = true;
+  has_request_.notify_all();
+}
+
+Duration InventoryPublisher::get_publish_interval() const {
+  const size_t member_count = placement_.get_table()->members.size();
+  return options_.publish_interval * (1 + member_count / (node_count_per_publish_interval + 1));
+}
+
+// An idle node's mark stands still, so a copy of its disk of any age would pass for current until
+// the next periodic publication.
+Task<> InventoryPublisher::publish_mark_after_idle_period() {
+  const MonotonicTime now = context_.runtime.get_monotonic_time();
+  const bool was_idle = now - std::exchange(last_put_time_, now) > get_publish_interval() / 4;
+  const WriteMark write_mark = store_.get_write_mark();
+  if (!was_idle || published_mark_ >= write_mark ||
+      !is_rule_enforced("store.publish_mark_after_idle_period"))
+    co_return;
+  request_publication();
+  while (published_mark_ < write_mark) {
+    if (!co_await was_published_.wait_until(now + mark_publication_timeout)) break;
+  }
+}
+
+Task<> InventoryPublisher::publish_periodically() {
+  while (true) {
+    if (!is_publication_requested_) co_await has_request_.wait_for(get_publish_interval());
+    observe_store();
+    if (is_publication_requested_ || has_inventory_changed_ ||
+        store_.get_write_mark() != published_mark_) {
+      while (!co_await publish_records()) co_await sleep_for(conflict_retry_delay);
+    }
+  }
+}
+
+// Spares the first put to each owned partition a wait for etcd.
+Task<> InventoryPublisher::admit_owned_partitions() {
+  while (true) {
+    const PartitionTable& table = *placement_.get_table();
+    for (PartitionIndex partition = 0; partition < partition_count; ++partition) {
+      if (table.entries[partition].has_owner(context_.node_id) && !inventory_.contains(partition)) {
+        requested_partitions_.set(partition);
+        request_publication();
+      }
+    }
+    co_await placement_.wait_for_change();
+  }
+}
+
+void InventoryPublisher::apply_pending_changes(const PartitionTable& table) {
+  has_inventory_changed_ |= damaged_partitions_.any() || requested_partitions_.any();
+  for (PartitionIndex partition = 0; partition < partition_count; ++partition) {
+    // The node has no object of a new partition, so it has none to copy.
+    if (requested_partitions_[partition]) {
+      inventory_.try_emplace(partition, InventoryEntry{.synchronized_version = table.version});
+      ++addition_count_;
+    }
+    if (damaged_partitions_[partition] && inventory_.contains(partition)) {
+      inventory_[partition].loss_version = table.version;
+    }
+  }
+  requested_partitions_.reset();
+}
+
+PartitionSet InventoryPublisher::get_held_partition_set() const {
+  PartitionSet partitions;
+  for (const auto& [partition, inventory_entry] : inventory_) partitions.set(partition);
+  return partitions;
+}
+
+Transaction InventoryPublisher::create_transaction(const PartitionTable& table,
+                                                   bool includes_inventory) {
+  Transaction transaction;
+  if (includes_inventory) {
+    transaction.put(inventory_key_, revisions_[inventory_key_],
+                    create_record(inventory_).SerializeAsString());
+    // Orders this write against the table update that declares this node lost, and dates losses.
+    transaction.require_revision(partition_table_key, table.revision);
+  }
+  WriteMarkRecord mark;
+  mark.set_store_id(get_value(store_.get_store_id()));
+  mark.set_write_mark(get_value(store_.get_write_mark()));
+  mark.set_process_id(process_id_);
+  for (const WriteProgress& end : process_ends_) {
+    WriteMarkRecord::ProcessEnd& end_record = *mark.add_process_ends();
+    end_record.set_process_id(end.process_id);
+    end_record.set_write_mark(get_value(end.write_mark));
+  }
+  transaction.put(mark_key_, revisions_[mark_key_], mark.SerializeAsString());
+  const Revision full_revision = revisions_[full_key_];
+  if (is_full_ && full_revision == Revision{}) transaction.put(full_key_, full_revision, "1");
+  if (!is_full_ && full_revision != Revision{}) transaction.remove(full_key_, full_revision);
+  return transaction;
+}
+
+Task<std::optional<Revision>> InventoryPublisher::publish_records() {
+  // A restart would revive a damaged copy whose condemnation is not saved, and repair's probes
+  // would then find it present. If saving fails, publishing the loss is still better than hiding
+  // it.
+  while (saved_loss_count_ < reported_loss_count_ &&
+         is_rule_enforced("store.save_loss_before_publishing")) {
+    saved_loss_count_ = reported_loss_count_;
+    (co_await store_.save_deletion_marks()).IgnoreError();
+  }
+  is_publication_requested_ = false;
+  const PartitionTable& table = *placement_.get_table();
+  apply_pending_changes(table);
+  unconfirmed_damage_ = std::exchange(damaged_partitions_, {});
+  const bool includes_inventory = std::exchange(has_inventory_changed_, false);
+  const PartitionSet published_partitions = get_held_partition_set();
+  const WriteMark write_mark = store_.get_write_mark();
+  const uint64_t loss_count = reported_loss_count_;
+  const Transaction transaction = create_transaction(table, includes_inventory);
+  const CommitResult result = co_await commit_until_settled(context_.meta, transaction);
+  const PartitionSet published_damage = std::exchange(unconfirmed_damage_, {});
+  if (!result.is_applied) {
+    for (size_t index = 0; index < result.current_values.size(); ++index) {
+      revisions_[transaction.comparisons[index].key] = result.current_values[index].revision;
+    }
+    damaged_partitions_ |= published_damage;
+    has_inventory_changed_ |= includes_inventory;
+    (co_await placement_.refresh()).IgnoreError();
+    co_return std::nullopt;
+  }
+  for (const Transaction::Mutation& mutation : transaction.mutations) {
+    revisions_[mutation.key] = mutation.value ? result.revision : Revision{};
+  }
+  published_mark_ = write_mark;
+  store_.confirm_losses(loss_count);
+  admitted_partitions_ = published_partitions & get_held_partition_set();
+  was_published_.notify_all();
+  co_return result.revision;
+}
+
+}  // namespace varve

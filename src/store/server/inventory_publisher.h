@@ -1,0 +1,107 @@
+#pragma once
+
+#include <bitset>
+
+#include "meta/node_context.h"
+#include "store/engine/local_store.h"
+#include "store/placement/partition_inventory.h"
+#include "store/placement/placement_view.h"
+#include "store/server/store_node_options.h"
+#include "store/store_protocol.h"
+
+namespace varve {
+
+using PartitionSet = std::bitset<partition_count>;
+
+// Keeps etcd informed of which partitions a store node holds, of what it has lost, of its write
+// mark and of whether it is full.
+// Invariant: a node acknowledges a copy only in a partition that its record in etcd lists, so the
+// record tells what must be repaired when the node is lost, even if it was only a stand-in.
+// Thread: owned by one event loop.
+class InventoryPublisher {
+ public:
+  InventoryPublisher(NodeContext context, LocalStore& store, PlacementView& placement,
+                     const StoreNodeOptions& options);
+
+  // Compares the store with what the previous process published, and publishes the outcome.
+  // Returns the revision of that write.
+  Task<Result<Revision>> start();
+
+  const PartitionInventory& get_inventory() const { return inventory_; }
+  std::vector<PartitionIndex> get_held_partitions() const;
+  // Like the record in etcd, but includes unpublished changes.
+  InventoryRecord get_current_record() const;
+  // Changes whenever a partition is added to get_inventory().
+  uint64_t get_addition_count() const { return addition_count_; }
+
+  bool are_admitted(const PartitionSet& partitions) const {
+    return (partitions & ~admitted_partitions_).none();
+  }
+  // Returns once are_admitted(partitions), or kUnavailable.
+  Task<Status> admit_partitions(PartitionSet partitions);
+  // A put awaits this before its reply. It delays only the first put after an idle period, briefly,
+  // until etcd has the write mark.
+  Task<> publish_mark_after_idle_period();
+  // Holds a partition in which the store has objects that a restart has brought back.
+  void adopt_partition(PartitionIndex partition);
+  // Stops holding a partition that is empty and has no write in progress.
+  void release_partition(PartitionIndex partition);
+  void set_synchronized_version(PartitionIndex partition, TableVersion version);
+
+  // Publishes the store's losses, fullness and failure now, if they have changed.
+  void observe_store();
+  void report_losses(const LossReport& report);
+  uint64_t get_damaged_copy_count() const { return damaged_copy_count_; }
+  // Zero while a loss is unpublished, so that clients keep their evidence of it.
+  WriteProgress get_progress() const;
+  // Reports a loss if a client has seen an earlier process write more than the store has.
+  void check_observed_progress(const WriteProgress& progress);
+
+ private:
+  Task<Status> load_records();
+  bool has_unpublished_loss(PartitionIndex partition) const {
+    return damaged_partitions_[partition] || unconfirmed_damage_[partition];
+  }
+  void report_unknown_losses(std::string_view cause);
+  void request_publication();
+  Duration get_publish_interval() const;
+  Task<> publish_periodically();
+  Task<> admit_owned_partitions();
+  // Returns the revision of the write, or nullopt after a conflict.
+  Task<std::optional<Revision>> publish_records();
+  void apply_pending_changes(const PartitionTable& table);
+  Transaction create_transaction(const PartitionTable& table, bool includes_inventory);
+  InventoryRecord create_record(const PartitionInventory& inventory) const;
+  PartitionSet get_held_partition_set() const;
+
+  NodeContext context_;
+  LocalStore& store_;
+  PlacementView& placement_;
+  const StoreNodeOptions& options_;
+  const std::string inventory_key_, mark_key_, full_key_;
+  const uint64_t process_id_;
+  std::vector<WriteProgress> process_ends_;  // As in WriteMarkRecord; oldest first.
+  uint64_t previous_process_id_ = 0;
+  PartitionSet previous_partitions_;  // Those that the previous process held.
+
+  PartitionInventory inventory_;
+  uint64_t addition_count_ = 0;
+  uint64_t damaged_copy_count_ = 0;
+  uint64_t reported_loss_count_ = 0;
+  uint64_t saved_loss_count_ = 0;
+  PartitionSet admitted_partitions_;   // In etcd for certain, and in inventory_.
+  PartitionSet requested_partitions_;  // To be added by the next publication.
+  PartitionSet damaged_partitions_;    // Their loss has yet to be published.
+  PartitionSet unconfirmed_damage_;    // Their loss is being published.
+  bool has_inventory_changed_ = true;
+  bool is_full_ = false;
+  bool has_failed_device_ = false;
+  bool is_publication_requested_ = false;
+  WriteMark published_mark_{};
+  MonotonicTime last_put_time_ = context_.runtime.get_monotonic_time();
+  std::map<std::string, Revision> revisions_;  // Of this node's three keys.
+  Condition has_request_, was_published_;
+  TaskGroup tasks_;
+};
+
+}  // namespace varve

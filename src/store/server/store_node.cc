@@ -1,0 +1,71 @@
+#include "store/server/store_node.h"
+
+#include "store/repair/repairer.h"
+#include "store/repair/store_scrubber.h"
+
+namespace varve {
+
+struct StoreNode::Components {
+  Components(NodeContext context, StoreNodeOptions node_options,
+             std::unique_ptr<LocalStore> local_store)
+      : options(std::move(node_options)),
+        store(std::move(local_store)),
+        placement(context.meta),
+        publisher(context, *store, placement, options),
+        service(context, *store, placement, publisher),
+        copier(context, *store, placement, options),
+        repairer(context, *store, placement, publisher, service, copier, options),
+        scrubber(context, *store, placement, publisher, copier, options) {}
+
+  Task<Result<StoreReport>> create_report(StoreReportRequest /*request*/) {
+    publisher.observe_store();
+    const StoreUsage usage = store->get_usage();
+    StoreReport report;
+    *report.mutable_inventory() = publisher.get_current_record();
+    report.set_object_count(usage.object_count);
+    report.set_live_bytes(usage.live_bytes);
+    report.set_stored_bytes(usage.stored_bytes);
+    report.set_capacity_bytes(usage.capacity_bytes);
+    report.set_available_bytes(usage.available_bytes);
+    report.set_is_full(usage.is_full);
+    report.set_repaired_bytes(copier.get_sent_bytes());
+    report.set_requested_object_count(service.get_requested_object_count());
+    co_return report;
+  }
+
+  StoreNodeOptions options;
+  std::unique_ptr<LocalStore> store;
+  PlacementView placement;
+  InventoryPublisher publisher;
+  StoreService service;
+  PartitionCopier copier;
+  Repairer repairer;
+  StoreScrubber scrubber;
+};
+
+Task<Result<std::unique_ptr<StoreNode>>> StoreNode::open(NodeContext context, RpcServer& server,
+                                                         StoreNodeOptions options) {
+  VARVE_CO_ASSIGN_OR_RETURN(std::unique_ptr<LocalStore> store,
+                            co_await LocalStore::open(context.runtime, options.local_store));
+  auto components = std::make_unique<Components>(context, std::move(options), std::move(store));
+  VARVE_CO_ASSIGN_OR_RETURN(const Revision start_revision, co_await components->publisher.start());
+  components->store->enable_collection(static_cast<GcEpoch>(start_revision));
+  components->service.register_handlers(server);
+  server.register_message_handler<StoreReportRequest>(
+      get_store_report_method, std::bind_front(&Components::create_report, components.get()));
+  components->scrubber.start(server);
+  components->repairer.start();
+  co_return std::unique_ptr<StoreNode>(new StoreNode(std::move(components)));
+}
+
+StoreNode::StoreNode(std::unique_ptr<Components> components) : components_(std::move(components)) {}
+
+StoreNode::~StoreNode() = default;
+
+LocalStore& StoreNode::get_local_store() { return *components_->store; }
+
+std::vector<PartitionIndex> StoreNode::get_held_partitions() const {
+  return components_->publisher.get_held_partitions();
+}
+
+}  // namespace varve

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "meta/node_context.h"
+#include "rpc/rpc_server.h"
+#include "store/engine/local_store.h"
+#include "store/server/store_node_options.h"
+
+namespace varve {
+
+// The store role: serves a LocalStore to the cluster, and repairs, hands off and scrubs its
+// objects. Thread: owned by one event loop. Destroy the RpcServer first.
+class StoreNode {
+ public:
+  // Opens the LocalStore, reports to etcd whether it has lost data, waiting through an outage,
+  // enables collection and registers the handlers. The caller makes server listen afterwards.
+  static Task<Result<std::unique_ptr<StoreNode>>> open(NodeContext context, RpcServer& server,
+                                                       StoreNodeOptions options);
+  ~StoreNode();
+
+  LocalStore& get_local_store();
+  // The partitions of which this node may hold objects, as an owner or otherwise; ascending.
+  std::vector<PartitionIndex> get_held_partitions() const;
+
+ private:
+  struct Components;
+
+  explicit StoreNode(std::unique_ptr<Components> components);
+
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace varve

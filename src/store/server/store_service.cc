@@ -1,0 +1,145 @@
+#include "store/server/store_service.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "base/metrics.h"
+#include "base/safety_rule.h"
+
+namespace varve {
+
+StoreService::StoreService(NodeContext context, LocalStore& store, PlacementView& placement,
+                           InventoryPublisher& publisher)
+    : context_(context), store_(store), placement_(placement), publisher_(publisher) {}
+
+void StoreService::register_handlers(RpcServer& server) {
+  const std::pair<Method, PayloadHandler> handlers[] = {
+      {put_objects_method, &StoreService::put_objects},
+      {probe_objects_method, &StoreService::probe_objects},
+      {get_objects_method, &StoreService::get_objects}};
+  for (const auto& [method, handler] : handlers) {
+    server.register_handler(method, std::bind_front(&StoreService::handle_request, this, handler));
+  }
+}
+
+Task<StoreService::WriteNumber> StoreService::wait_for_earlier_writes() {
+  const WriteNumber number = last_write_number_;
+  while (!active_write_numbers_.empty() && *active_write_numbers_.begin() <= number) {
+    co_await has_write_ended_.wait();
+  }
+  co_return number;
+}
+
+Task<Result<BufferChain>> StoreService::handle_request(PayloadHandler handler,
+                                                       RpcRequest rpc_request) {
+  VARVE_CO_ASSIGN_OR_RETURN(Request request,
+                            parse_store_message<StoreRequestHeader>(rpc_request.body));
+  rpc_request.body = {};
+  // A replacement can have the address of a removed node, and would then count as two copies.
+  if (request.header.node_id != context_.node_id && is_rule_enforced("store.requests_name_node")) {
+    co_return make_error(StatusCode::kUnavailable, "a request for node_id={} reached node_id={}",
+                         request.header.node_id, context_.node_id);
+  }
+  if (request.header.traffic_class > TrafficClass::repair) {
+    co_return make_error(StatusCode::kInvalidArgument, "traffic_class={} is unknown",
+                         get_value(request.header.traffic_class));
+  }
+  if (request.header.traffic_class != TrafficClass::repair) store_.record_client_request();
+  placement_.observe_version(request.header.table_version);
+  publisher_.check_observed_progress(request.header.observed_progress);
+  Result<BufferChain> payload = co_await (this->*handler)(request);
+  publisher_.observe_store();
+  const bool is_table_stale = absl::IsFailedPrecondition(payload.status());
+  if (!payload.ok() && !is_table_stale) co_return payload.status();
+  const StoreResponseHeader header{.is_table_stale = is_table_stale,
+                                   .is_busy = store_.is_busy(),
+                                   .table_version = placement_.get_newest_version(),
+                                   .progress = publisher_.get_progress(),
+                                   .headroom_bytes = store_.get_usage().headroom_bytes};
+  co_return encode_store_message(header, std::move(payload).value_or(BufferChain()));
+}
+
+Task<Result<BufferChain>> StoreService::put_objects(Request& request) {
+  VARVE_CO_ASSIGN_OR_RETURN(std::vector<EncodedObject> objects, parse_object_list(request.payload));
+  request.payload = {};  // LocalStore::put releases the last references before it waits.
+  const TrafficClass traffic_class = request.header.traffic_class;
+  // The reserves are for folding acknowledged writes; what repair moves is already stored.
+  if (traffic_class == TrafficClass::repair && store_.get_usage().is_full) {
+    co_return make_error(StatusCode::kResourceExhausted, "store node_id={} is too full for repair",
+                         context_.node_id);
+  }
+  const std::vector<Hash> hashes = collect_hashes(objects);
+  VARVE_CO_ASSIGN_OR_RETURN(const WriteNumber number, co_await begin_write(request, hashes));
+  const absl::Cleanup write_guard = [&] { end_write(number); };
+  const ObjectClass object_class =
+      traffic_class == TrafficClass::metadata ? ObjectClass::metadata : ObjectClass::block;
+  VARVE_CO_RETURN_IF_ERROR(co_await store_.put(
+      std::move(objects), object_class, request.header.gc_epoch, get_urgency(request.header)));
+  co_await publisher_.publish_mark_after_idle_period();
+  co_return BufferChain();
+}
+
+Urgency StoreService::get_urgency(const StoreRequestHeader& header) const {
+  // Metadata is put in short dependent steps, and repair defers only to other traffic.
+  const bool is_high_priority = header.is_high_priority != 0 ||
+                                header.traffic_class == TrafficClass::metadata ||
+                                (header.traffic_class == TrafficClass::repair && !store_.is_busy());
+  return is_high_priority ? Urgency::high_priority : Urgency::deferrable;
+}
+
+Task<Result<BufferChain>> StoreService::probe_objects(Request& request) {
+  VARVE_CO_ASSIGN_OR_RETURN(std::vector<Hash> hashes,
+                            parse_hash_list(request.payload, max_list_length));
+  VARVE_CO_ASSIGN_OR_RETURN(const WriteNumber number, co_await begin_write(request, hashes));
+  const absl::Cleanup write_guard = [&] { end_write(number); };
+  VARVE_CO_ASSIGN_OR_RETURN(const std::vector<bool> is_present,
+                            co_await store_.probe(std::move(hashes), request.header.gc_epoch));
+  co_return BufferChain{encode_presence_list(is_present)};
+}
+
+Task<Result<BufferChain>> StoreService::get_objects(Request& request) {
+  VARVE_CO_ASSIGN_OR_RETURN(std::vector<Hash> hashes,
+                            parse_hash_list(request.payload, max_get_count));
+  static prometheus::Counter& requested_objects = get_counter(
+      "varve_store_requested_objects_total", "Objects that gets requested from this store node.");
+  requested_objects.Increment(static_cast<double>(hashes.size()));
+  requested_object_count_ += hashes.size();
+  VARVE_CO_ASSIGN_OR_RETURN(auto objects, co_await store_.get(std::move(hashes)));
+  co_return encode_object_list(collect_present_objects(std::move(objects)));
+}
+
+Task<Result<StoreService::WriteNumber>> StoreService::begin_write(const Request& request,
+                                                                  std::span<const Hash> hashes) {
+  PartitionSet partitions;
+  for (const Hash& hash : hashes) partitions.set(get_partition(hash));
+  // Without this rule, nobody repairs the objects of a stand-in that is lost before its handoff.
+  if (!publisher_.are_admitted(partitions) && is_rule_enforced("store.holdings_precede_copies")) {
+    VARVE_CO_RETURN_IF_ERROR(check_routing(request, hashes));
+    VARVE_CO_RETURN_IF_ERROR(co_await publisher_.admit_partitions(partitions));
+  }
+  VARVE_CO_RETURN_IF_ERROR(check_routing(request, hashes));
+  active_write_numbers_.insert(++last_write_number_);
+  const LastWrite write{last_write_number_, context_.runtime.get_monotonic_time()};
+  for (const Hash& hash : hashes) last_writes_[get_partition(hash)] = write;
+  co_return last_write_number_;
+}
+
+Status StoreService::check_routing(const Request& request, std::span<const Hash> hashes) const {
+  const PartitionTable& table = *placement_.get_table();
+  const TableVersion version = request.header.table_version;
+  // Without this rule, an object can arrive after this node has copied its partition to the new
+  // owners, while another of its three copies is on a node that has been lost.
+  if (version >= table.version || !is_rule_enforced("store.stale_table_is_refused")) return {};
+  const bool is_member = table.members.contains(context_.node_id);
+  const auto is_routed_correctly = [&](const Hash& hash) {
+    return is_member && table.get_entry(hash).change_version <= version;
+  };
+  if (std::ranges::all_of(hashes, is_routed_correctly)) return {};
+  return make_error(StatusCode::kFailedPrecondition, "table_version={} is stale", version);
+}
+
+void StoreService::end_write(WriteNumber number) {
+  active_write_numbers_.erase(number);
+  has_write_ended_.notify_all();
+}
+
+}  // namespace varve

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <set>
+
+#include "rpc/rpc_server.h"
+#include "store/server/inventory_publisher.h"
+
+namespace varve {
+
+// Serves puts, probes and gets from a LocalStore. Puts and probes are both writes here, because
+// either acknowledges a copy.
+// Invariant: a write that was routed by a table older than its partition's change_version is either
+// refused, or is an earlier write to a wait_for_earlier_writes that follows the table's arrival.
+// Thread: owned by one event loop.
+class StoreService {
+ public:
+  // Numbers the accepted writes, from one.
+  using WriteNumber = uint64_t;
+
+  StoreService(NodeContext context, LocalStore& store, PlacementView& placement,
+               InventoryPublisher& publisher);
+
+  void register_handlers(RpcServer& server);
+
+  // Returns the number of the last write that was accepted before the call, once all through it
+  // have ended.
+  Task<WriteNumber> wait_for_earlier_writes();
+  bool has_write_after(PartitionIndex partition, WriteNumber number) const {
+    return last_writes_[partition].number > number;
+  }
+  MonotonicTime get_last_write_time(PartitionIndex partition) const {
+    return last_writes_[partition].time;
+  }
+  uint64_t get_requested_object_count() const { return requested_object_count_; }
+
+ private:
+  struct LastWrite {
+    WriteNumber number = 0;
+    MonotonicTime time = MonotonicTime::min();
+  };
+  using Request = StoreMessage<StoreRequestHeader>;
+  using PayloadHandler = Task<Result<BufferChain>> (StoreService::*)(Request&);
+
+  Task<Result<BufferChain>> handle_request(PayloadHandler handler, RpcRequest rpc_request);
+  Task<Result<BufferChain>> put_objects(Request& request);
+  Urgency get_urgency(const StoreRequestHeader& header) const;
+  Task<Result<BufferChain>> probe_objects(Request& request);
+  Task<Result<BufferChain>> get_objects(Request& request);
+  // Returns kFailedPrecondition if the table that routed the write is stale.
+  Task<Result<WriteNumber>> begin_write(const Request& request, std::span<const Hash> hashes);
+  Status check_routing(const Request& request, std::span<const Hash> hashes) const;
+  void end_write(WriteNumber number);
+
+  NodeContext context_;
+  LocalStore& store_;
+  PlacementView& placement_;
+  InventoryPublisher& publisher_;
+  uint64_t requested_object_count_ = 0;
+  WriteNumber last_write_number_ = 0;
+  std::vector<LastWrite> last_writes_ = std::vector<LastWrite>(partition_count);
+  std::set<WriteNumber> active_write_numbers_;
+  Condition has_write_ended_;
+};
+
+}  // namespace varve

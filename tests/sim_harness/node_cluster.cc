@@ -1,0 +1,116 @@
+#include "sim_harness/node_cluster.h"
+
+#include <spdlog/spdlog.h>
+
+#include "gateway/gateway.h"
+#include "node/node.h"
+#include "sim_harness/random_node_options.h"
+
+namespace varve {
+namespace {
+
+NodeRecord make_node_record(uint32_t node_id, const Host& host) {
+  NodeRecord record;
+  record.set_id(node_id);
+  record.set_failure_domain(host.get_name());
+  record.set_control_address(host.get_name() + ":7000");
+  record.set_log_address(host.get_name() + ":7001");
+  record.set_store_address(host.get_name() + ":7002");
+  record.set_server_address(host.get_name() + ":7003");
+  record.set_nbd_address(host.get_name() + ":10809");
+  record.set_capacity_bytes(gibibyte);
+  return record;
+}
+
+Task<> restart_after_failure(NodeCluster& cluster, Host& host, Node& node) {
+  const Status status = co_await node.wait_for_failure();
+  spdlog::warn("the node exits: error={}", status);
+  cluster.schedule_after(0s, [&host] { host.kill(); });
+  cluster.schedule_after(1s, [&cluster, &host] { cluster.start_node_if_stopped(host); });
+}
+
+}  // namespace
+
+NodeCluster::NodeCluster(uint64_t seed)
+    : Simulator(seed), options_(draw_node_options(get_random())) {
+  AdminClientOptions admin_options{.cluster_id = options_.cluster_id};
+  GatewayOptions gateway_options;
+  for (size_t count = get_random().draw_one_of({5, 5, 6, 7}); count > 0; --count) {
+    Host& host = add_host(fmt::format("node{}", node_hosts_.size() + 1));
+    assign_new_node_id(host);
+    const NodeRecord record = make_node_record(get_node_id(host), host);
+    admin_options.control_addresses.push_back(record.control_address());
+    gateway_options.seed_addresses.push_back(record.nbd_address());
+    node_hosts_.push_back(&host);
+  }
+  restart_all_nodes();
+  SimulatedRuntime& driver = get_driver();
+  admin_ = &driver.get_host().create_object<AdminClient>(driver, driver, nullptr, admin_options);
+  auto& gateway = driver.get_host().create_object<Gateway>(driver, driver, gateway_options);
+  gateway_address_ = *gateway.listen("/run/gateway.sock");
+}
+
+NodeCluster::~NodeCluster() {
+  for (Host* host : node_hosts_) host->kill();
+}
+
+std::string NodeCluster::draw_nbd_address(bool uses_gateway) {
+  if (uses_gateway) return gateway_address_;
+  // A client that finds a node dead tries another at once.
+  Host& first_choice = draw_host();
+  const Host& host = first_choice.is_running() ? first_choice : draw_host();
+  return make_node_record(get_node_id(host), host).nbd_address();
+}
+
+bool NodeCluster::is_unresponsive_node_lost() const {
+  return options_.control.controller.failure_detector.lost_after < 1min;
+}
+
+void NodeCluster::start_node_if_stopped(Host& host) {
+  if (host.is_running()) return;
+  NodeOptions options = options_;
+  options.record = make_node_record(get_node_id(host), host);
+  SimulatedRuntime& control_runtime = host.add_runtime();
+  NodeEnvironment environment{
+      .control_runtime = control_runtime,
+      .log_runtime = &host.add_runtime(),
+      .store_runtime = &host.add_runtime(),
+      .upload_runtimes = {&host.add_runtime()},
+      .create_meta_store = [this, &host] { return get_etcd().create_client(host); }};
+  for (size_t count = get_random().draw_one_of({1, 1, 2}); count > 0; --count) {
+    environment.server_runtimes.push_back(&host.add_runtime());
+  }
+  auto& node =
+      host.create_object<Node>(control_runtime, std::move(options), std::move(environment));
+  control_runtime.spawn(restart_after_failure(*this, host, node));
+}
+
+void NodeCluster::restart_all_nodes() {
+  for (Host* host : node_hosts_) {
+    host->cut_power();
+    start_node_if_stopped(*host);
+  }
+}
+
+Task<Status> NodeCluster::check_health() {
+  VARVE_CO_ASSIGN_OR_RETURN(const admin::ClusterStatus status, co_await admin_->get_status());
+  const auto node_count = std::ranges::count(status.nodes(), false, &admin::NodeStatus::is_removed);
+  if (status.health() == "ok" && node_count == std::ssize(node_hosts_)) co_return Status();
+  co_return make_error(StatusCode::kUnavailable, "health={} node_count={} reasons=[{}]",
+                       status.health(), node_count, fmt::join(status.wait_reasons(), "; "));
+}
+
+Task<Status> NodeCluster::apply_change(admin::Change change) {
+  spdlog::debug("change begins: {}", change.ShortDebugString());
+  const Status status = (co_await admin_->apply_change(change)).status();
+  spdlog::debug("change ends: {} status={}", change.ShortDebugString(), status);
+  co_return status;
+}
+
+Task<Status> NodeCluster::scrub() {
+  admin::Query query;
+  query.mutable_scrub();
+  co_return (co_await admin_->run_query(query)).status();
+}
+
+}  // namespace varve

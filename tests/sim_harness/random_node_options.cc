@@ -1,0 +1,82 @@
+#include "sim_harness/random_node_options.h"
+
+namespace varve {
+namespace {
+
+uint64_t draw_kibibytes(Random& random, std::initializer_list<uint64_t> counts) {
+  return random.draw_one_of(counts) * kibibyte;
+}
+
+void draw_log_options(Random& random, LogNodeOptions& log) {
+  log.directory = "/data/log";
+  log.capacity_bytes = draw_kibibytes(random, {8192, 65536});
+  log.min_file_size = 64 * kibibyte;
+  log.max_file_size = draw_kibibytes(random, {64, 512});
+  log.max_frame_size = draw_kibibytes(random, {16, 64});
+  log.maintenance_interval = random.draw_one_of<Duration>({300ms, 2s});
+  log.idle_timeout = random.draw_one_of<Duration>({2s, 30s});
+}
+
+void draw_store_options(Random& random, StoreNodeOptions& store) {
+  LocalStoreOptions& local = store.local_store;
+  local.directories = {"/data/store"};
+  local.capacity_limit_bytes = gibibyte;
+  local.min_pack_size = local.max_pack_size = draw_kibibytes(random, {64, 256, 2048});
+  local.max_commit_size = local.max_io_size = local.max_deferred_write_size =
+      draw_kibibytes(random, {16, 64});
+  local.memtable_entry_count = random.draw_one_of({32, 256, 65536});
+  local.index_shard_count = random.draw_one_of({1, 2});
+  local.index_cache_bytes = draw_kibibytes(random, {16, 1024});
+  local.cleanup_delay = random.draw_one_of<Duration>({100ms, 3s});
+  store.repair_batch_hash_count = random.draw_one_of({8, 256});
+}
+
+void draw_disk_options(Random& random, DiskServerOptions& disk) {
+  disk.fold_threshold_bytes = draw_kibibytes(random, {32, 128, 1024});
+  disk.max_unfolded_bytes = disk.fold_threshold_bytes * random.draw_one_of({2, 8});
+  disk.max_fold_delay = random.draw_one_of<Duration>({200ms, 1s, 10s});
+  disk.owner_timeout = random.draw_one_of<Duration>({150ms, 400ms});
+  disk.orphan_timeout = random.draw_one_of<Duration>({1s, 5s});
+  disk.idle_release_delay = random.draw_one_of<Duration>({500ms, 10s});
+  disk.min_stored_write_size = draw_kibibytes(random, {4, 8, 256});
+  disk.min_streamed_bytes = 0;
+  disk.history_cache_bytes = draw_kibibytes(random, {32, 4096});
+  disk.history.max_overlay_update_count = random.draw_one_of({8, 64, 1024});
+  disk.history.max_overlay_chunk_count = random.draw_one_of({2, 8});
+  disk.stream.max_batch_size = draw_kibibytes(random, {8, 1024});
+  disk.stream.max_batch_delay = random.draw_one_of<Duration>({0ms, 1ms, 5ms});
+  disk.stream.pipeline_depth = random.draw_one_of({1, 2, 8});
+  disk.stream.arena_chunk_size = 64 * kibibyte;
+  disk.stream.min_hedge_delay = random.draw_one_of<Duration>({1ms, 10ms});
+  disk.stream.demotion_period = random.draw_one_of<Duration>({1s, 10s});
+  disk.stream.max_read_size = draw_kibibytes(random, {8, 1024});
+}
+
+void draw_control_options(Random& random, ControlPlaneOptions& control) {
+  control.policy.allow_purge = true;
+  control.log_page_entry_count = random.draw_one_of({50, 32768});
+  control.controller.orphan_recovery_interval = random.draw_one_of<Duration>({500ms, 2s});
+  control.controller.is_gc_automatic = random.draw_bool(0.5);
+  control.gc.min_epoch_interval = random.draw_one_of<Duration>({500ms, 3s});
+  control.gc.marks_per_batch = random.draw_one_of({16, 4096});
+  control.gc.schedule.max_interval = control.gc.schedule.min_interval;
+  control.controller.failure_detector.lost_after = random.draw_one_of<Duration>({4s, 5min, 5min});
+}
+
+}  // namespace
+
+NodeOptions draw_node_options(Random& random) {
+  NodeOptions options{.cluster_id = "simulation"};
+  // A small cache does not hide a block that the store has lost.
+  options.object_cache_bytes = draw_kibibytes(random, {64, 64, 4096});
+  options.clock.sample_interval = 2s;
+  options.clock.uptime_persist_interval = 200ms;
+  options.clock.max_unpersisted_uptime = 400ms;
+  draw_log_options(random, options.log);
+  draw_store_options(random, options.store);
+  draw_disk_options(random, options.disk);
+  draw_control_options(random, options.control);
+  return options;
+}
+
+}  // namespace varve

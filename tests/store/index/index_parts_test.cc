@@ -1,0 +1,80 @@
+#include <gmock/gmock.h>
+
+#include "simulator/random.h"
+#include "store/engine/compactor.h"
+#include "store/index/index_merge.h"
+
+namespace varve {
+namespace {
+
+TEST(BloomFilterTest, HasNoFalseNegativesAndFewFalsePositives) {
+  constexpr uint64_t key_count = 100'000;
+  BloomFilter filter(BloomFilter::compute_block_count(key_count, IndexRun::filter_bits_per_key));
+  for (uint64_t number = 0; number < key_count; ++number) filter.insert(mix_bits(number));
+  uint64_t false_positive_count = 0;
+  for (uint64_t number = 0; number < key_count; ++number) {
+    ASSERT_TRUE(filter.may_contain(mix_bits(number)));
+    false_positive_count += filter.may_contain(mix_bits(key_count + number));
+  }
+  EXPECT_LT(false_positive_count, key_count * 3 / 1000);
+}
+
+TEST(MemtableTest, AgreesWithAnOrderedMapWhileItGrows) {
+  Memtable memtable(1, 1);
+  std::map<Hash, Location> expected;
+  Random random(1);
+  for (uint32_t ordinal = 0; ordinal < 20'000; ++ordinal) {
+    const Hash hash = compute_hash(get_object_bytes(random.draw_below(15'000)));
+    const Location location{.ordinal = ordinal};
+    const auto [iterator, is_new] = expected.try_emplace(hash);
+    ASSERT_EQ(memtable.find(hash) == nullptr, is_new);
+    ASSERT_EQ(memtable.insert({hash, location}).value_or(Location()), iterator->second);
+    iterator->second = location;
+  }
+  std::vector<IndexEntry> entries;
+  memtable.append_entries(KeyRange::from_partitions(0, partition_count - 1), entries);
+  ASSERT_EQ(entries.size(), expected.size());
+  for (const auto& [hash, location] : entries) {
+    ASSERT_EQ(location, expected.at(hash));
+    ASSERT_EQ(*memtable.find(hash), location);
+  }
+}
+
+TEST(MergePolicyTest, BoundsWriteAmplificationAndRunCount) {
+  constexpr uint32_t flush_count = 40'000;  // About 10 G objects.
+  IndexPageCache cache;
+  IndexRuns runs;
+  uint64_t written_page_count = 0;
+  const auto add_run = [&](uint32_t page_count) {
+    runs.push_back(std::make_shared<IndexRun>(cache, RunInfo{.page_count = page_count}, nullptr,
+                                              BloomFilter(1)));
+    written_page_count += page_count;
+  };
+  for (uint32_t flush_index = 0; flush_index < flush_count; ++flush_index) {
+    add_run(1);
+    for (IndexRuns inputs; !(inputs = select_merge_inputs(runs)).empty();) {
+      uint32_t page_count = 0;
+      for (const auto& input : inputs) {
+        page_count += input->get_info().page_count;
+        std::erase(runs, input);
+      }
+      add_run(page_count);
+    }
+    ASSERT_LE(runs.size(), 20);
+  }
+  EXPECT_LE(written_page_count, 9 * flush_count);
+}
+
+TEST(VictimSelectionTest, PrefersCheapAndOldPacksAndStopsAtTheGarbageRatio) {
+  const std::vector<CompactionCandidate> packs{{PackId{1}, 100, 70},
+                                               {PackId{2}, 100, 95},
+                                               {PackId{3}, 100, 100},
+                                               {PackId{4}, 100, 70},
+                                               {PackId{5}, 100, 10}};
+  EXPECT_EQ(select_victims(packs, 0.5), std::vector{PackId{5}});
+  EXPECT_EQ(select_victims(packs, 0.1), (std::vector{PackId{5}, PackId{1}}));
+  EXPECT_EQ(select_victims(packs, 0.06), (std::vector{PackId{5}, PackId{1}, PackId{4}}));
+}
+
+}  // namespace
+}  // namespace varve

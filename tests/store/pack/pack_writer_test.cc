@@ -1,0 +1,73 @@
+#include <gmock/gmock.h>
+
+#include "store/local_store_harness.h"
+#include "support/status_matchers.h"
+
+namespace varve {
+namespace {
+
+class PackWriterTest : public testing::Test, public LocalStoreHarness {
+ protected:
+  static constexpr Duration interval = 10s;
+
+  void SetUp() override {
+    options.deferred_commit_interval = interval;
+    options.min_pack_size = options.max_pack_size = 64 * mebibyte;
+    options.max_queued_bytes = options.max_commit_size = mebibyte;
+    ASSERT_OK(start());
+  }
+
+  void spawn_deferrable_put(const ObjectNumbers& numbers) {
+    spawn(
+        store->put(get_numbered_objects(numbers), ObjectClass::block, epoch, Urgency::deferrable));
+    simulator.run_for(interval / 10);
+  }
+
+  // Returns consecutive numbers from 1 whose objects have at least byte_count stored bytes.
+  static ObjectNumbers select_numbers(uint64_t byte_count) {
+    ObjectNumbers numbers;
+    for (uint64_t size = 0; size < byte_count;) {
+      numbers.push_back(numbers.size() + 1);
+      size += get_numbered_object(numbers.back()).bytes.size();
+    }
+    return numbers;
+  }
+};
+
+TEST_F(PackWriterTest, DefersACommitUntilAnIntervalAfterThePreviousOne) {
+  spawn_deferrable_put({1});
+  EXPECT_OK(verify_present({1}));
+  spawn_deferrable_put({2});
+  spawn_deferrable_put({3});
+  EXPECT_OK(verify_absent({2, 3}));
+  simulator.run_for(interval * 5 / 4);
+  EXPECT_OK(verify_present({2, 3}));
+}
+
+TEST_F(PackWriterTest, UrgentPutOfAQueuedObjectEndsTheDeferral) {
+  spawn_deferrable_put({1});
+  spawn_deferrable_put({2, 3});
+  spawn(store->put({get_numbered_object(3)}, ObjectClass::block, epoch, Urgency::high_priority));
+  simulator.run_for(interval / 10);
+  EXPECT_OK(verify_present({2, 3}));
+  EXPECT_EQ(store->get_usage().object_count, 3);
+}
+
+TEST_F(PackWriterTest, HalfFullCommitEndsTheDeferral) {
+  spawn_deferrable_put({0});
+  const ObjectNumbers numbers = select_numbers(options.max_commit_size * 3 / 4);
+  spawn_deferrable_put(numbers);
+  EXPECT_OK(verify_present(make_number_range(1, numbers.size() / 2)));
+}
+
+TEST_F(PackWriterTest, RecoversLargeAndSmallExtentsWithoutAFooter) {
+  const ObjectNumbers numbers = select_numbers(options.max_commit_size * 5 / 2);
+  ASSERT_OK(put(numbers));
+  ASSERT_OK(put({0}));
+  ASSERT_OK(restart_after_power_loss());
+  EXPECT_OK(verify_present(make_number_range(0, numbers.size() + 1)));
+  EXPECT_EQ(store->take_loss_report().loss_count, 0);
+}
+
+}  // namespace
+}  // namespace varve
