@@ -34,3 +34,14 @@ function(varve_add_tests name)
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
   gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120)
 endfunction()
+
+# Compiles all headers in one translation unit, so that two definitions of one name are an error.
+# The linker would silently keep the inline members of only one.
+function(varve_add_definition_check)
+  file(GLOB_RECURSE headers CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR} src/*.h tests/*.h)
+  list(TRANSFORM headers REPLACE "^[a-z]+/(.*)" "#include \"\\1\"")
+  list(JOIN headers "\n" includes)
+  file(CONFIGURE OUTPUT ${VARVE_GENERATED_DIRECTORY}/all_headers.cc CONTENT "${includes}\n")
+  add_library(varve_definition_check OBJECT ${VARVE_GENERATED_DIRECTORY}/all_headers.cc)
+  target_link_libraries(varve_definition_check PRIVATE varve_cli varve_test_support)
+endfunction()

@@ -15,7 +15,7 @@
 #include "simulator/random.h"
 #include "support/memory_object_store.h"
 
-namespace varve {
+namespace varve::history {
 namespace {
 
 constexpr uint64_t disk_size = 100 * gibibyte;
@@ -32,8 +32,8 @@ double to_microseconds(Duration duration, uint64_t count = 1) {
 }
 
 struct TimedStore : MemoryObjectStore {
-  Task<Status> put(std::vector<EncodedObject> encoded_objects, ObjectClass object_class,
-                   GcEpoch gc_epoch) override {
+  Task<Status> put(std::vector<store::EncodedObject> encoded_objects,
+                   store::ObjectClass object_class, GcEpoch gc_epoch) override {
     const Duration start_time = read_cpu_time();
     Status status =
         co_await MemoryObjectStore::put(std::move(encoded_objects), object_class, gc_epoch);
@@ -45,7 +45,7 @@ struct TimedStore : MemoryObjectStore {
 };
 
 // Sums the sizes of the marked objects that the store has. Data blocks are not stored here.
-struct SizeSink : MarkSink {
+struct SizeSink : gc::MarkSink {
   void add_mark(const Hash& hash) override {
     ++mark_count;
     if (const auto size = sizes.extract(hash)) marked_bytes += size.mapped();
@@ -146,7 +146,7 @@ class HistoryBenchmark {
   Task<SizeSink> walk_objects() {
     SizeSink sink;
     for (const auto& [hash, object] : store_.objects) sink.sizes[hash] = object.encoded_size;
-    ObjectWalker walker(store_, sink);
+    gc::ObjectWalker walker(store_, sink);
     const Status status = co_await walker.walk_head(history_->get_head_hash());
     VARVE_CHECK(status.ok() && walker.get_base_layers().empty(), "the walk failed: {}", status);
     co_return sink;
@@ -179,7 +179,7 @@ class HistoryBenchmark {
     constexpr uint64_t lookup_count = 100'000;
     Duration start_time{};
     for (int pass_index = 0; pass_index < 2; ++pass_index) {  // The first pass fills the cache.
-      Random addresses(2);
+      simulator::Random addresses(2);
       start_time = read_clock();
       for (uint64_t count = 0; count < lookup_count; ++count) {
         const uint64_t block = addresses.draw_below(disk_block_count);
@@ -192,9 +192,9 @@ class HistoryBenchmark {
 
   TimedStore store_;
   HistoryContext context_{store_, gibibyte};
-  ObjectWriter writer_{store_, GcEpoch{}};
-  Random random_{1};
-  ClusterTime now_{WallTime(1'800'000'000s), 0s};
+  store::ObjectWriter writer_{store_, GcEpoch{}};
+  simulator::Random random_{1};
+  meta::ClusterTime now_{WallTime(1'800'000'000s), 0s};
   std::unique_ptr<DiskHistory> history_;
   HistoryChange change_;
   Duration fold_time_{};
@@ -204,14 +204,14 @@ class HistoryBenchmark {
 };
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::history
 
 int main(int argument_count, char** arguments) {
   const auto get_argument = [&](int index, uint64_t default_value) {
     return index < argument_count ? std::strtoull(arguments[index], nullptr, 10) : default_value;
   };
   const auto runtime = varve::UringRuntime::create().value();
-  varve::HistoryBenchmark benchmark;
+  varve::history::HistoryBenchmark benchmark;
   runtime->run(benchmark.run(std::max<uint64_t>(get_argument(1, 10'000'000), 1),
                              std::max<uint64_t>(get_argument(2, 370), 1), get_argument(3, 0) != 0));
 }

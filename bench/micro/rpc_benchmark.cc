@@ -9,19 +9,19 @@
 namespace varve {
 namespace {
 
-std::unique_ptr<TlsContext> create_tls_context() {
+std::unique_ptr<rpc::TlsContext> create_tls_context() {
   const TemporaryDirectory directory;
-  const TlsFiles files{directory.get_path("ca"), directory.get_path("certificate"),
-                       directory.get_path("key")};
-  const Status status = CertificateAuthority::create("benchmark")
+  const rpc::TlsFiles files{directory.get_path("ca"), directory.get_path("certificate"),
+                            directory.get_path("key")};
+  const Status status = rpc::CertificateAuthority::create("benchmark")
                             .value()
-                            .issue_credential({PeerRole::node, "node"}, {}, files);
+                            .issue_credential({rpc::PeerRole::node, "node"}, {}, files);
   VARVE_CHECK(status.ok(), "{}", status);
-  return TlsContext::load(files).value();
+  return rpc::TlsContext::load(files).value();
 }
 
-Task<> serve_pings(const TlsContext* tls, std::promise<std::string>& address) {
-  RpcServer server(Runtime::get_current(), tls);
+Task<> serve_pings(const rpc::TlsContext* tls, std::promise<std::string>& address) {
+  rpc::RpcServer server(Runtime::get_current(), tls);
   VARVE_CHECK(server.listen("127.0.0.1:0").ok(), "cannot listen on loopback");
   address.set_value(server.get_address());
   co_await sleep_until(MonotonicTime::max());
@@ -31,15 +31,15 @@ Task<> serve_pings(const TlsContext* tls, std::promise<std::string>& address) {
 void measure_rpc_calls(benchmark::State& state) {
   const Buffer body = Buffer::allocate_zeroed(state.range(0));
   const size_t call_count = state.range(1);
-  const std::unique_ptr<TlsContext> tls = state.range(2) == 0 ? nullptr : create_tls_context();
+  const std::unique_ptr<rpc::TlsContext> tls = state.range(2) == 0 ? nullptr : create_tls_context();
   std::promise<std::string> address_promise;
   const auto server_loop = LoopThread::start("server").value();
   server_loop->spawn([&] { return serve_pings(tls.get(), address_promise); });
   const std::string address = address_promise.get_future().get();
   const auto runtime = UringRuntime::create().value();
-  RpcClient client(*runtime, tls.get());
+  rpc::RpcClient client(*runtime, tls.get());
   const auto send_ping = [&](size_t /*index*/) -> Task<Status> {
-    co_return (co_await client.call(address, ping_method, {body}, 10s)).status();
+    co_return (co_await client.call(address, rpc::ping_method, {body}, 10s)).status();
   };
   while (state.KeepRunningBatch(static_cast<int64_t>(call_count))) {
     const Status status = runtime->run(for_each_concurrently(call_count, call_count, send_ping));

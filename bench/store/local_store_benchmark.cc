@@ -13,7 +13,7 @@
 #include "store/object_encoding.h"
 #include "support/temporary_directory.h"
 
-namespace varve {
+namespace varve::store {
 namespace {
 
 constexpr uint64_t batch_size = 256;
@@ -225,18 +225,19 @@ Status run_benchmark(const BenchmarkOptions& options) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::store
 
 int main(int argument_count, char** arguments) {
-  varve::BenchmarkOptions options;
+  varve::store::BenchmarkOptions options;
   CLI::App app("Measures the node-local store in a temporary directory.");
   app.option_defaults()->always_capture_default();
   app.add_option("--directory", options.directory)->check(CLI::ExistingDirectory);
   app.add_option("--object-count", options.object_count)->check(CLI::PositiveNumber);
-  app.add_option("--object-size", options.object_size)->check(CLI::Range(varve::max_object_size));
+  app.add_option("--object-size", options.object_size)
+      ->check(CLI::Range(varve::store::max_object_size));
   app.add_option("--read-count", options.read_count)->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argument_count, arguments);
-  const varve::Status status = varve::run_benchmark(options);
+  const varve::Status status = varve::store::run_benchmark(options);
   if (!status.ok()) fmt::print(stderr, "{}\n", status);
   return status.ok() ? 0 : 1;
 }

@@ -18,14 +18,14 @@
 #include "store/placement/store_controller.h"
 #include "store/server/store_node.h"
 
-namespace varve {
+namespace varve::store {
 namespace {
 
 constexpr uint32_t store_node_count = 5;
 constexpr size_t object_count = 128 * 1024;
 
 struct LoopServices {
-  LoopServices(NodeId id, EtcdClient& etcd)
+  LoopServices(NodeId id, meta::EtcdClient& etcd)
       : meta(etcd),
         rpc(runtime, nullptr),
         membership(meta),
@@ -34,27 +34,28 @@ struct LoopServices {
         context{id, runtime, meta, rpc, membership, clock} {}
 
   Runtime& runtime = Runtime::get_current();
-  EtcdStore meta;
-  RpcClient rpc;
-  Membership membership;
-  RpcServer server;
-  SynchronizedClock clock;
-  NodeContext context;
+  meta::EtcdStore meta;
+  rpc::RpcClient rpc;
+  meta::Membership membership;
+  rpc::RpcServer server;
+  meta::SynchronizedClock clock;
+  meta::NodeContext context;
 };
 
-Task<Status> run_store_node(NodeId id, EtcdClient& etcd, std::string directory, uint32_t port) {
+Task<Status> run_store_node(NodeId id, meta::EtcdClient& etcd, std::string directory,
+                            uint32_t port) {
   LoopServices services(id, etcd);
   const StoreNodeOptions options{.local_store = {.directories = {std::move(directory)}}};
   VARVE_CO_ASSIGN_OR_RETURN(const auto node,
                             co_await StoreNode::open(services.context, services.server, options));
-  NodeRecord record;
+  meta::NodeRecord record;
   record.set_id(get_value(id));
   record.set_store_address(fmt::format("127.0.0.1:{}", port));
   record.set_control_address(record.store_address());
   VARVE_CO_RETURN_IF_ERROR(services.server.listen(record.store_address()));
-  Transaction transaction;
-  transaction.put(get_node_key(id), Revision{}, record.SerializeAsString());
-  co_await commit_until_settled(services.meta, std::move(transaction));
+  meta::Transaction transaction;
+  transaction.put(meta::get_node_key(id), meta::Revision{}, record.SerializeAsString());
+  co_await meta::commit_until_settled(services.meta, std::move(transaction));
   while (true) co_await sleep_for(1h);
 }
 
@@ -100,7 +101,7 @@ Task<Status> run_batches(const std::vector<T>& elements, size_t batch_size, size
   });
 }
 
-Task<Status> run_client(EtcdClient& etcd) {
+Task<Status> run_client(meta::EtcdClient& etcd) {
   LoopServices services(NodeId{store_node_count + 1}, etcd);
   while (services.membership.get_nodes().size() < store_node_count) {
     co_await services.membership.wait_for_change();
@@ -144,10 +145,11 @@ Task<Status> run_client(EtcdClient& etcd) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::store
 
 int main(int argument_count, char** arguments) {
   using namespace varve;
+  using namespace varve::store;
   uint32_t first_port = 0;
   if (argument_count != 4 || !absl::SimpleAtoi(arguments[3], &first_port)) {
     fmt::print(stderr, "usage: store_benchmark ETCD_ENDPOINT EMPTY_DIRECTORY FIRST_PORT\n");
@@ -155,7 +157,7 @@ int main(int argument_count, char** arguments) {
   }
   const std::string key_prefix = fmt::format("/store_benchmark/{}/", std::random_device()());
   const auto etcd =
-      EtcdClient::create({.endpoints = {arguments[1]}, .key_prefix = key_prefix}).value();
+      meta::EtcdClient::create({.endpoints = {arguments[1]}, .key_prefix = key_prefix}).value();
   std::vector<std::unique_ptr<LoopThread>> threads;
   for (uint32_t id = 1; id <= store_node_count; ++id) {
     threads.emplace_back(LoopThread::start("store").value())->spawn([&, id]() -> Task<> {

@@ -29,7 +29,7 @@ constexpr Id get_next(Id id, std::underlying_type_t<Id> distance = 1) {
   return Id{get_value(id) + distance};
 }
 
-// Lets fmt print identifiers as integers.
+// Lets fmt print identifiers as integers. A nested namespace with enums needs a using-declaration.
 template <Enumeration Id>
 constexpr auto format_as(Id id) {
   return get_value(id);

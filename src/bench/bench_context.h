@@ -2,16 +2,16 @@
 
 #include "control/admin_client.h"
 
-namespace varve {
+namespace varve::bench {
 
 // How a benchmark reaches its cluster. Thread: one event loop.
 struct BenchContext {
   Runtime& runtime;
-  const TlsContext* tls;
-  AdminClient& admin;
+  const rpc::TlsContext* tls;
+  control::AdminClient& admin;
   // For reading etcd's CPU time: the URL of each member, and credentials that it accepts.
   std::vector<std::string> etcd_urls;
-  std::optional<TlsFiles> etcd_tls;
+  std::optional<rpc::TlsFiles> etcd_tls;
 };
 
-}  // namespace varve
+}  // namespace varve::bench

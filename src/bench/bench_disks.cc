@@ -6,7 +6,7 @@
 
 #include "runtime/combinators.h"
 
-namespace varve {
+namespace varve::bench {
 namespace {
 
 constexpr Duration image_poll_interval = 200ms;
@@ -20,11 +20,12 @@ std::string get_image_name(const BenchOptions& options, uint32_t image_index) {
 
 // Applies one Change per max_disks_per_change disks; add_disk(change, disk) adds a disk to it.
 template <typename Function>
-Task<Status> apply_in_batches(AdminClient& admin, std::vector<DiskPlan> disks, Function add_disk) {
+Task<Status> apply_in_batches(control::AdminClient& admin, std::vector<DiskPlan> disks,
+                              Function add_disk) {
   admin::Change change;
   for (size_t index = 0; index < disks.size(); ++index) {
     add_disk(change, disks[index]);
-    if ((index + 1) % max_disks_per_change != 0 && index + 1 < disks.size()) continue;
+    if ((index + 1) % control::max_disks_per_change != 0 && index + 1 < disks.size()) continue;
     VARVE_CO_RETURN_IF_ERROR((co_await admin.apply_change(std::exchange(change, {}))).status());
   }
   co_return Status();
@@ -57,7 +58,7 @@ Task<Status> wait_for_images(BenchContext& context, const BenchOptions& options)
 }
 
 // A timeline is the cheapest query that makes the owner fold its stream.
-Task<Status> fold_disk(AdminClient& admin, std::string name) {
+Task<Status> fold_disk(control::AdminClient& admin, std::string name) {
   admin::Query query;
   query.mutable_read_timeline()->mutable_range()->set_name(std::move(name));
   query.mutable_read_timeline()->set_bucket_count(1);
@@ -148,4 +149,4 @@ Task<Status> delete_disks(BenchContext& context, const BenchOptions& options) {
       });
 }
 
-}  // namespace varve
+}  // namespace varve::bench

@@ -6,7 +6,7 @@
 #include "bench/bench_context.h"
 #include "bench/driver_pool.h"
 
-namespace varve {
+namespace varve::bench {
 
 // The disks of the shard.
 std::vector<DiskPlan> plan_disks(const BenchOptions& options);
@@ -24,4 +24,4 @@ Task<Status> fold_disks(BenchContext& context, const BenchOptions& options);
 // Shard 0 also deletes the images and their sources.
 Task<Status> delete_disks(BenchContext& context, const BenchOptions& options);
 
-}  // namespace varve
+}  // namespace varve::bench

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace varve {
+namespace varve::bench {
 namespace {
 
 constexpr uint32_t max_disk_count = 1'000'000;
@@ -14,12 +14,12 @@ struct WorkloadDefaults {
   std::optional<uint64_t> request_size = block_size;
   uint32_t read_percent = 0;
   uint32_t queue_depth = 32;
-  PayloadMode payload_mode = PayloadMode::incompressible;
+  checker::PayloadMode payload_mode = checker::PayloadMode::incompressible;
   uint32_t image_count = 0;
 };
 
 WorkloadDefaults get_defaults(Workload workload) {
-  constexpr PayloadMode compressible = PayloadMode::compressible;
+  constexpr checker::PayloadMode compressible = checker::PayloadMode::compressible;
   switch (workload) {
     case Workload::sequential:
       return {.request_size = mebibyte, .queue_depth = 4};
@@ -58,7 +58,7 @@ Status validate_options(const BenchOptions& options) {
       {options.fill_size >= min_disk_size && options.fill_size <= options.disk_size &&
            options.fill_size % block_size == 0,
        "--fill-size must be a multiple of 4K from 16M to --disk-size"},
-      {request_size > 0 && request_size % sector_size == 0 &&
+      {request_size > 0 && request_size % checker::sector_size == 0 &&
            request_size <= std::min(max_payload_size, options.fill_size / 8),
        "--request-size must be a multiple of 512, at most 32M and an eighth of --disk-size and "
        "--fill-size"},
@@ -120,4 +120,4 @@ Result<BenchOptions> resolve_options(BenchOptions options, uint64_t default_seed
   return options;
 }
 
-}  // namespace varve
+}  // namespace varve::bench

@@ -9,7 +9,7 @@
 #include "base/units.h"
 #include "checker/payload.h"
 
-namespace varve {
+namespace varve::bench {
 
 enum class Workload { uniform, sequential, fleet, database, boot_storm, upgrade, unaligned };
 
@@ -24,7 +24,7 @@ struct BenchOptions {
   std::optional<uint32_t> read_percent;
   std::optional<uint32_t> queue_depth;  // Per disk.
   std::optional<double> rate;           // Requests per second over all disks; zero is closed-loop.
-  std::optional<PayloadMode> payload_mode;
+  std::optional<checker::PayloadMode> payload_mode;
   // The disks are clones of this many generated images, or empty if it is zero.
   std::optional<uint32_t> image_count;
   // The prefix of each image, or with should_prefill of each disk, that holds data at the start.
@@ -55,4 +55,4 @@ std::string get_workload_name(Workload workload);
 // Returns options with defaults applied, or kInvalidArgument naming the command-line option.
 Result<BenchOptions> resolve_options(BenchOptions options, uint64_t default_seed);
 
-}  // namespace varve
+}  // namespace varve::bench

@@ -3,7 +3,7 @@
 #include "base/parse.h"
 #include "bench/statistics.h"
 
-namespace varve {
+namespace varve::bench {
 namespace {
 
 using Json = nlohmann::ordered_json;
@@ -170,4 +170,4 @@ std::string format_report(const Json& report, bool should_show_intervals) {
                             get_count("verified_reads"), get_count("failed_disks"));
 }
 
-}  // namespace varve
+}  // namespace varve::bench

@@ -5,7 +5,7 @@
 #include "bench/bench_disks.h"
 #include "bench/cost_meter.h"
 
-namespace varve {
+namespace varve::bench {
 namespace {
 
 // Per thread.
@@ -170,10 +170,10 @@ class BenchRun {
 
   BenchContext& context_;
   BenchOptions options_;
-  const TlsContext* nbd_tls_ = nullptr;
+  const rpc::TlsContext* nbd_tls_ = nullptr;
   PhaseObserver begin_phase_;
   bench::BenchResult result_;
-  ClientHistory history_{*options_.seed};
+  checker::ClientHistory history_{*options_.seed};
   CostMeter meter_;
   std::unique_ptr<DriverPool> pool_;
   TaskGroup folds_;
@@ -190,4 +190,4 @@ Task<Result<bench::BenchResult>> run_benchmark(BenchContext& context, BenchOptio
   co_return co_await run.run_phases();
 }
 
-}  // namespace varve
+}  // namespace varve::bench

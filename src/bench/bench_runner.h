@@ -6,7 +6,7 @@
 #include "bench/bench_options.h"
 #include "bench/bench_result.pb.h"
 
-namespace varve {
+namespace varve::bench {
 
 // Is told the name of each phase as it begins.
 using PhaseObserver = std::function<void(std::string)>;
@@ -16,4 +16,4 @@ using PhaseObserver = std::function<void(std::string)>;
 Task<Result<bench::BenchResult>> run_benchmark(BenchContext& context, BenchOptions options,
                                                PhaseObserver begin_phase);
 
-}  // namespace varve
+}  // namespace varve::bench

@@ -6,7 +6,7 @@
 
 #include "runtime/combinators.h"
 
-namespace varve {
+namespace varve::bench {
 namespace {
 
 constexpr Duration metrics_timeout = 1s;
@@ -35,7 +35,7 @@ Task<Result<uint64_t>> CostMeter::sample_nodes() {
 }
 
 Task<Status> CostMeter::sample_etcd_member(std::string url) {
-  const HttpResponse response = co_await http_.post_request({.url = url + "/metrics"});
+  const meta::HttpResponse response = co_await http_.post_request({.url = url + "/metrics"});
   for (absl::string_view line : absl::StrSplit(response.body, '\n')) {
     double seconds = 0;
     if (absl::ConsumePrefix(&line, "process_cpu_seconds_total ") &&
@@ -97,4 +97,4 @@ Task<bench::ClusterCost> CostMeter::finish(Duration drain_timeout) {
   co_return cost_;
 }
 
-}  // namespace varve
+}  // namespace varve::bench

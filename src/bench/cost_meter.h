@@ -6,7 +6,7 @@
 #include "bench/bench_result.pb.h"
 #include "meta/http_client.h"
 
-namespace varve {
+namespace varve::bench {
 
 // Adds up what the processes of a cluster use between take_first_sample and finish. A process
 // that dies counts up to its last sample. Thread: that of the context.
@@ -43,7 +43,7 @@ class CostMeter {
   Task<> sample_backlog(MonotonicTime start_time, Duration duration);
 
   BenchContext& context_;
-  HttpClient http_;
+  meta::HttpClient http_;
   CounterSum node_cpu_seconds_;
   CounterSum etcd_cpu_seconds_;
   CounterSum device_bytes_;
@@ -51,4 +51,4 @@ class CostMeter {
   TaskGroup tasks_;
 };
 
-}  // namespace varve
+}  // namespace varve::bench

@@ -2,7 +2,7 @@
 
 #include "runtime/combinators.h"
 
-namespace varve {
+namespace varve::bench {
 namespace {
 
 constexpr Duration reconnect_delay = 50ms;
@@ -10,7 +10,7 @@ constexpr uint64_t fill_request_size = mebibyte;
 constexpr size_t fill_queue_depth = 4;
 constexpr size_t sampled_write_count = 16;
 
-Task<Status> disconnect_client(NbdClient& client) {
+Task<Status> disconnect_client(nbd::NbdClient& client) {
   co_await client.disconnect();
   co_return Status();
 }
@@ -18,7 +18,7 @@ Task<Status> disconnect_client(NbdClient& client) {
 }  // namespace
 
 DiskDriver::DiskDriver(DriverContext& context, std::string disk_name, uint32_t disk_index,
-                       ContentId initial_content)
+                       checker::ContentId initial_content)
     : context_(context),
       disk_name_(std::move(disk_name)),
       disk_index_(disk_index),
@@ -39,7 +39,8 @@ Task<Status> DiskDriver::attach() {
       break;
     }
     auto client = co_await run_with_timeout(
-        options.request_timeout, NbdClient::connect(runtime, address, disk_name_, context_.tls));
+        options.request_timeout,
+        nbd::NbdClient::connect(runtime, address, disk_name_, context_.tls));
     connection_status_ = client.status();
     if (client.ok()) {
       client_ = *std::move(client);
@@ -72,7 +73,7 @@ Task<Status> DiskDriver::reconnect() {
   co_return Status();
 }
 
-Task<Status> DiskDriver::fill_disk(ContentId content) {
+Task<Status> DiskDriver::fill_disk(checker::ContentId content) {
   auto source = [content, offset = uint64_t{0}, size = context_.options.fill_size](
                     MonotonicTime now) mutable -> std::optional<ScheduledRequest> {
     if (offset == size) return std::nullopt;
@@ -153,10 +154,10 @@ void DiskDriver::start_request(const ScheduledRequest& scheduled) {
 
 void DiskDriver::send_request(uint64_t request_id, PendingRequest& pending) {
   const DiskRequest& request = pending.request;
-  NbdRequest message{.offset = request.offset, .length = request.length};
+  nbd::NbdRequest message{.offset = request.offset, .length = request.length};
   if (is_recording_history()) pending.send_time = context_.runtime.get_monotonic_time();
   if (!request.is_read) {
-    message.command = NbdCommand::write;
+    message.command = nbd::NbdCommand::write;
     message.payload = Buffer::allocate(request.length);
     context_.codec.generate(request.content, request.offset, message.payload.get_span());
     pending.write_tickets.push_back(
@@ -167,12 +168,12 @@ void DiskDriver::send_request(uint64_t request_id, PendingRequest& pending) {
           pending.send_time.time_since_epoch());
     }
   }
-  client_->submit(std::move(message), [this, request_id](const Result<NbdReply>& reply) {
+  client_->submit(std::move(message), [this, request_id](const Result<nbd::NbdReply>& reply) {
     handle_reply(request_id, reply);
   });
 }
 
-void DiskDriver::handle_reply(uint64_t request_id, const Result<NbdReply>& reply) {
+void DiskDriver::handle_reply(uint64_t request_id, const Result<nbd::NbdReply>& reply) {
   has_reply_.notify_all();
   if (absl::IsUnavailable(reply.status())) {
     connection_status_ = reply.status();
@@ -204,7 +205,7 @@ void DiskDriver::handle_reply(uint64_t request_id, const Result<NbdReply>& reply
 Status DiskDriver::verify_read(const PendingRequest& pending, const Buffer& data,
                                MonotonicTime now) {
   const uint64_t offset = pending.request.offset;
-  const ContentRuns runs = context_.codec.describe(offset, data);
+  const checker::ContentRuns runs = context_.codec.describe(offset, data);
   if (is_recording_history()) {
     context_.history.record_read(attachment_, offset, runs, pending.send_time.time_since_epoch(),
                                  now.time_since_epoch());
@@ -233,4 +234,4 @@ void DiskDriver::fail_disk(const Status& cause) {
   if (result.first_error().empty()) result.set_first_error(std::string(status_.message()));
 }
 
-}  // namespace varve
+}  // namespace varve::bench

@@ -7,15 +7,15 @@
 #include "nbd/nbd_client.h"
 #include "runtime/runtime.h"
 
-namespace varve {
+namespace varve::bench {
 
 // What the DiskDrivers of one event loop share.
 struct DriverContext {
   Runtime& runtime;
-  const TlsContext* tls;
+  const rpc::TlsContext* tls;
   const BenchOptions& options;  // Resolved, with nbd_addresses not empty.
-  PayloadCodec codec{*options.seed};
-  ClientHistory history{*options.seed};  // Filled only if options.history_path is set.
+  checker::PayloadCodec codec{*options.seed};
+  checker::ClientHistory history{*options.seed};  // Filled only if options.history_path is set.
   bench::BenchResult result;
 };
 
@@ -26,11 +26,11 @@ class DiskDriver {
  public:
   // The first options.fill_size bytes of the disk hold initial_content, and the rest zeros.
   DiskDriver(DriverContext& context, std::string disk_name, uint32_t disk_index,
-             ContentId initial_content);
+             checker::ContentId initial_content);
 
   Task<Status> attach();
   // Writes content to the first options.fill_size bytes.
-  Task<Status> fill_disk(ContentId content);
+  Task<Status> fill_disk(checker::ContentId content);
   // Runs the warm-up, from start_time, and the measurement.
   Task<Status> run_workload(MonotonicTime start_time);
   // Reads a uniform sample of the ranges that run_workload wrote.
@@ -57,7 +57,7 @@ class DiskDriver {
   Task<Status> reconnect();
   void start_request(const ScheduledRequest& scheduled);
   void send_request(uint64_t request_id, PendingRequest& pending);
-  void handle_reply(uint64_t request_id, const Result<NbdReply>& reply);
+  void handle_reply(uint64_t request_id, const Result<nbd::NbdReply>& reply);
   Status verify_read(const PendingRequest& pending, const Buffer& data, MonotonicTime now);
   void sample_write(const DiskRequest& request);
   void fail_disk(const Status& cause);
@@ -68,7 +68,7 @@ class DiskDriver {
   uint32_t disk_index_;
   size_t address_index_;
   ReadVerifier verifier_;
-  RecordedAttachment attachment_;
+  checker::RecordedAttachment attachment_;
   std::optional<RequestRecorder> recorder_;  // During run_workload.
   std::vector<DiskRequest> sampled_writes_;
   uint64_t write_count_ = 0;
@@ -80,7 +80,7 @@ class DiskDriver {
   Status connection_status_;
   Status status_;
   Condition has_reply_;
-  std::unique_ptr<NbdClient> client_;
+  std::unique_ptr<nbd::NbdClient> client_;
 };
 
-}  // namespace varve
+}  // namespace varve::bench

@@ -1,6 +1,6 @@
 #include "bench/driver_pool.h"
 
-namespace varve {
+namespace varve::bench {
 namespace {
 
 Task<Status> run_on_drivers(std::deque<DiskDriver>& drivers, size_t max_concurrency,
@@ -18,7 +18,7 @@ Task<Status> run_on_drivers(std::deque<DiskDriver>& drivers, size_t max_concurre
 }  // namespace
 
 Result<std::unique_ptr<DriverPool>> DriverPool::create(const BenchOptions& options,
-                                                       const TlsContext* tls,
+                                                       const rpc::TlsContext* tls,
                                                        const std::vector<DiskPlan>& disks) {
   auto pool = std::make_unique<DriverPool>();
   for (size_t index = 0; index < std::min<size_t>(options.thread_count, disks.size()); ++index) {
@@ -55,7 +55,8 @@ Task<Status> DriverPool::run_on_all_disks(size_t max_concurrency, DriverFunction
   });
 }
 
-Status DriverPool::collect_records(bench::BenchResult& result, ClientHistory& history) const {
+Status DriverPool::collect_records(bench::BenchResult& result,
+                                   checker::ClientHistory& history) const {
   for (const Worker& worker : workers_) {
     add_measurements(result, worker.context->result);
     VARVE_RETURN_IF_ERROR(history.merge(worker.context->history));
@@ -63,4 +64,4 @@ Status DriverPool::collect_records(bench::BenchResult& result, ClientHistory& hi
   return {};
 }
 
-}  // namespace varve
+}  // namespace varve::bench

@@ -5,12 +5,12 @@
 #include "bench/disk_driver.h"
 #include "runtime/loop_thread.h"
 
-namespace varve {
+namespace varve::bench {
 
 struct DiskPlan {
   std::string name;
   uint32_t disk_index = 0;
-  ContentId initial_content{};
+  checker::ContentId initial_content{};
 };
 
 // Runs the DiskDrivers of many disks on options.thread_count event loops of its own.
@@ -22,7 +22,7 @@ class DriverPool {
 
   // options is resolved, and outlives the pool.
   static Result<std::unique_ptr<DriverPool>> create(const BenchOptions& options,
-                                                    const TlsContext* tls,
+                                                    const rpc::TlsContext* tls,
                                                     const std::vector<DiskPlan>& disks);
   ~DriverPool();
 
@@ -30,7 +30,7 @@ class DriverPool {
   // has failed. Returns the first error.
   Task<Status> run_on_all_disks(size_t max_concurrency, DriverFunction function);
   // Adds what the drivers have recorded. No driver may be attached.
-  Status collect_records(bench::BenchResult& result, ClientHistory& history) const;
+  Status collect_records(bench::BenchResult& result, checker::ClientHistory& history) const;
 
  private:
   struct Worker {
@@ -42,4 +42,4 @@ class DriverPool {
   std::deque<Worker> workers_;
 };
 
-}  // namespace varve
+}  // namespace varve::bench

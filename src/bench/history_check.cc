@@ -2,7 +2,7 @@
 
 #include "bench/bench_disks.h"
 
-namespace varve {
+namespace varve::bench {
 namespace {
 
 constexpr size_t request_concurrency = 32;
@@ -10,7 +10,7 @@ constexpr size_t random_ranges_per_restore = 30;
 constexpr uint64_t max_range_size = 256 * kibibyte;
 constexpr Duration restore_timeout = 2min;
 
-Task<Status> read_log(AdminClient& admin, DiskObservations& disk) {
+Task<Status> read_log(control::AdminClient& admin, checker::DiskObservations& disk) {
   admin::Query query;
   query.mutable_read_log()->mutable_range()->set_name(disk.name);
   while (true) {
@@ -32,8 +32,8 @@ Task<Status> read_log(AdminClient& admin, DiskObservations& disk) {
 
 // Reads the state after log[entry_index]: the ranges of that entry and of the next, which show an
 // off-by-one restore, and those of random entries.
-Task<Status> read_restored_ranges(BenchContext& context, const PayloadCodec& codec,
-                                  DiskObservations& disk, size_t entry_index) {
+Task<Status> read_restored_ranges(BenchContext& context, const checker::PayloadCodec& codec,
+                                  checker::DiskObservations& disk, size_t entry_index) {
   VARVE_CO_ASSIGN_OR_RETURN(const admin::DiskDetails details,
                             co_await context.admin.describe_disk(disk.name));
   if (details.nbd_addresses().empty())
@@ -41,11 +41,11 @@ Task<Status> read_restored_ranges(BenchContext& context, const PayloadCodec& cod
   const SequenceNumber sequence = disk.log[entry_index].sequence;
   VARVE_CO_ASSIGN_OR_RETURN(
       const auto client,
-      co_await NbdClient::connect(context.runtime, details.nbd_addresses(0),
-                                  fmt::format("{}@{}", disk.name, sequence), context.tls));
+      co_await nbd::NbdClient::connect(context.runtime, details.nbd_addresses(0),
+                                       fmt::format("{}@{}", disk.name, sequence), context.tls));
   for (size_t range_index = 0; range_index < 2 + random_ranges_per_restore; ++range_index) {
     const size_t index = range_index < 2 ? entry_index + range_index : context.runtime.get_random();
-    const LoggedEntry& entry = disk.log[index % disk.log.size()];
+    const checker::LoggedEntry& entry = disk.log[index % disk.log.size()];
     const uint64_t offset = align_down(entry.offset, block_size);
     const uint64_t end_offset = std::min({align_up(entry.offset + entry.length, block_size),
                                           offset + max_range_size, details.disk().size_bytes()});
@@ -58,9 +58,9 @@ Task<Status> read_restored_ranges(BenchContext& context, const PayloadCodec& cod
   co_return Status();
 }
 
-Status link_clones_to_sources(std::vector<DiskObservations>& disks) {
+Status link_clones_to_sources(std::vector<checker::DiskObservations>& disks) {
   std::map<std::string, SequenceNumber> last_sequences;
-  for (DiskObservations& disk : disks) {
+  for (checker::DiskObservations& disk : disks) {
     last_sequences[disk.name] =
         disk.log.empty() ? disk.last_expired_sequence : disk.log.back().sequence;
     const std::optional<std::string> source_name = find_image_source_name(disk.name);
@@ -71,21 +71,22 @@ Status link_clones_to_sources(std::vector<DiskObservations>& disks) {
                         "needed too",
                         disk.name);
     }
-    disk.origin = DiskState{*source_name, last_sequences[*source_name]};
+    disk.origin = checker::DiskState{*source_name, last_sequences[*source_name]};
   }
   return {};
 }
 
 }  // namespace
 
-Task<Result<CheckSummary>> check_recorded_history(BenchContext& context,
-                                                  const ClientHistory& history,
-                                                  size_t restore_count) {
-  std::vector<DiskObservations> disks;
+Task<Result<checker::CheckSummary>> check_recorded_history(BenchContext& context,
+                                                           const checker::ClientHistory& history,
+                                                           size_t restore_count) {
+  std::vector<checker::DiskObservations> disks;
   for (const std::string& name : history.get_disk_names()) disks.push_back({.name = name});
   // The checker needs each origin before its clones.
-  std::ranges::partition(
-      disks, [](const DiskObservations& disk) { return !find_image_source_name(disk.name); });
+  std::ranges::partition(disks, [](const checker::DiskObservations& disk) {
+    return !find_image_source_name(disk.name);
+  });
 
   VARVE_CO_RETURN_IF_ERROR(co_await for_each_concurrently(
       disks.size(), request_concurrency,
@@ -96,7 +97,7 @@ Task<Result<CheckSummary>> check_recorded_history(BenchContext& context,
   for (size_t index = 0; index < disks.size(); ++index) {
     if (!disks[index].log.empty()) written_indexes.push_back(index);
   }
-  const PayloadCodec codec(history.get_run_seed());
+  const checker::PayloadCodec codec(history.get_run_seed());
   const auto sample_restore = [&](size_t restore_index) {
     const size_t index = written_indexes[context.runtime.get_random() % written_indexes.size()];
     const size_t entry_count = disks[index].log.size();
@@ -107,7 +108,7 @@ Task<Result<CheckSummary>> check_recorded_history(BenchContext& context,
   };
   VARVE_CO_RETURN_IF_ERROR(co_await for_each_concurrently(
       written_indexes.empty() ? 0 : restore_count, request_concurrency, sample_restore));
-  co_return check_history(history, disks);
+  co_return checker::check_history(history, disks);
 }
 
-}  // namespace varve
+}  // namespace varve::bench

@@ -3,12 +3,12 @@
 #include "bench/bench_context.h"
 #include "checker/history_checker.h"
 
-namespace varve {
+namespace varve::bench {
 
 // Reads the log of every disk in history, and restore_count past states of random disks, every
 // other one the latest. Then runs check_history. The clients must have stopped.
-Task<Result<CheckSummary>> check_recorded_history(BenchContext& context,
-                                                  const ClientHistory& history,
-                                                  size_t restore_count);
+Task<Result<checker::CheckSummary>> check_recorded_history(BenchContext& context,
+                                                           const checker::ClientHistory& history,
+                                                           size_t restore_count);
 
-}  // namespace varve
+}  // namespace varve::bench

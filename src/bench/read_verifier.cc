@@ -2,15 +2,16 @@
 
 #include "base/ids.h"
 
-namespace varve {
+namespace varve::bench {
 
-ReadVerifier::ReadVerifier(const PayloadCodec& codec, ByteRange filled_range,
-                           ContentId filled_content)
+ReadVerifier::ReadVerifier(const checker::PayloadCodec& codec, checker::ByteRange filled_range,
+                           checker::ContentId filled_content)
     : codec_(codec) {
   if (!filled_range.is_empty()) settled_contents_.assign(filled_range, filled_content);
 }
 
-ReadVerifier::WriteTicket ReadVerifier::begin_write(ByteRange range, ContentId content) {
+ReadVerifier::WriteTicket ReadVerifier::begin_write(checker::ByteRange range,
+                                                    checker::ContentId content) {
   recent_writes_.push_back({range, content});
   return WriteTicket{settled_write_count_ + recent_writes_.size() - 1};
 }
@@ -25,9 +26,10 @@ ReadVerifier::ReadTicket ReadVerifier::begin_read() {
   return std::exchange(next_read_, get_next(next_read_));
 }
 
-Status ReadVerifier::finish_read(ReadTicket ticket, uint64_t offset, const ContentRuns& runs) {
+Status ReadVerifier::finish_read(ReadTicket ticket, uint64_t offset,
+                                 const checker::ContentRuns& runs) {
   Status status;
-  for (const ContentRun& run : runs) {
+  for (const checker::ContentRun& run : runs) {
     status.Update(verify_run(ticket, {offset, offset + run.length}, run.content));
     offset += run.length;
   }
@@ -36,24 +38,26 @@ Status ReadVerifier::finish_read(ReadTicket ticket, uint64_t offset, const Conte
   return status;
 }
 
-Status ReadVerifier::verify_run(ReadTicket ticket, ByteRange range, ContentId observed) const {
+Status ReadVerifier::verify_run(ReadTicket ticket, checker::ByteRange range,
+                                checker::ContentId observed) const {
   absl::InlinedVector<const Write*, 4> newest_writes;
   for (auto write = recent_writes_.rbegin(); write != recent_writes_.rend(); ++write) {
     if (write->range.overlaps(range)) newest_writes.push_back(&*write);
   }
   if (newest_writes.empty() && settled_contents_.matches(range, observed, codec_)) return {};
-  for (uint64_t offset = range.start; offset < range.end; offset += sector_size) {
+  for (uint64_t offset = range.start; offset < range.end; offset += checker::sector_size) {
     const auto write = std::ranges::find_if(newest_writes, [&](const Write* candidate) {
-      return candidate->range.overlaps({offset, offset + sector_size}) &&
+      return candidate->range.overlaps({offset, offset + checker::sector_size}) &&
              (candidate->content == observed || candidate->first_bound_read <= ticket);
     });
-    const ContentId expected =
+    const checker::ContentId expected =
         write == newest_writes.end() ? settled_contents_.get_content(offset) : (*write)->content;
     if (expected == observed) continue;
-    return make_error(StatusCode::kDataLoss,
-                      "wrong data at offset={}: {} content={:#x}, expected content={:#x}", offset,
-                      is_checksum_content(observed) ? "corrupt or misplaced" : "stale or foreign",
-                      get_value(observed), get_value(expected));
+    return make_error(
+        StatusCode::kDataLoss, "wrong data at offset={}: {} content={:#x}, expected content={:#x}",
+        offset,
+        checker::is_checksum_content(observed) ? "corrupt or misplaced" : "stale or foreign",
+        get_value(observed), get_value(expected));
   }
   return {};
 }
@@ -67,4 +71,4 @@ void ReadVerifier::settle_writes() {
   }
 }
 
-}  // namespace varve
+}  // namespace varve::bench

@@ -12,7 +12,7 @@
 
 #include "base/check.h"
 
-namespace varve {
+namespace varve::bench {
 namespace {
 
 // Below 128 microseconds a bucket is one microsecond wide; each doubling above has 64 buckets.
@@ -182,4 +182,4 @@ void RequestRecorder::record_stall(MonotonicTime stall_start_time, MonotonicTime
   result_.set_longest_stall_ns(std::max(result_.longest_stall_ns(), stall_ns));
 }
 
-}  // namespace varve
+}  // namespace varve::bench

@@ -4,7 +4,7 @@
 #include "base/units.h"
 #include "bench/bench_result.pb.h"
 
-namespace varve {
+namespace varve::bench {
 
 inline constexpr uint32_t bench_result_version = 1;
 
@@ -46,4 +46,4 @@ class RequestRecorder {
   Duration interval_;
 };
 
-}  // namespace varve
+}  // namespace varve::bench

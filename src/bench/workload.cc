@@ -2,7 +2,7 @@
 
 #include <cmath>
 
-namespace varve {
+namespace varve::bench {
 namespace {
 
 // A write id is a disk's index plus one, then its request number. Ids without a disk are shared:
@@ -11,7 +11,7 @@ constexpr int request_number_bits = 40;
 constexpr uint64_t first_image_write_id = uint64_t{1} << (request_number_bits - 1);
 
 // A partition that starts at sector 63.
-constexpr uint64_t unaligned_shift = 63 * sector_size % block_size;
+constexpr uint64_t unaligned_shift = 63 * checker::sector_size % block_size;
 
 // The fleet: one disk in 50 is hot, and the hot disks carry 60% of the requests. One in 5 runs at
 // 100 times its mean for 0.5% of the time, and one in 10 is unaligned.
@@ -50,10 +50,11 @@ uint64_t scale_random(uint64_t random, uint64_t limit) {
 }
 
 // A fill has one content for the whole range, and a repeating one would make that 64 KiB of data.
-ContentId make_fill_content(const BenchOptions& options, uint64_t write_id) {
-  const bool is_compressible = options.payload_mode == PayloadMode::compressible;
-  return make_content_id(is_compressible ? PayloadMode::compressible : PayloadMode::incompressible,
-                         write_id);
+checker::ContentId make_fill_content(const BenchOptions& options, uint64_t write_id) {
+  const bool is_compressible = options.payload_mode == checker::PayloadMode::compressible;
+  return checker::make_content_id(
+      is_compressible ? checker::PayloadMode::compressible : checker::PayloadMode::incompressible,
+      write_id);
 }
 
 double compute_fleet_share(uint32_t disk_count, uint32_t disk_index) {
@@ -66,11 +67,11 @@ double compute_fleet_share(uint32_t disk_count, uint32_t disk_index) {
 
 }  // namespace
 
-ContentId get_prefill_content(const BenchOptions& options, uint32_t disk_index) {
+checker::ContentId get_prefill_content(const BenchOptions& options, uint32_t disk_index) {
   return make_fill_content(options, get_write_id(disk_index, 0));
 }
 
-ContentId get_image_content(const BenchOptions& options, uint32_t image_index) {
+checker::ContentId get_image_content(const BenchOptions& options, uint32_t image_index) {
   return make_fill_content(options, first_image_write_id + image_index);
 }
 
@@ -131,7 +132,8 @@ DiskRequest RequestGenerator::generate_request() {
       break;
   }
   if (is_unaligned_) request.offset += unaligned_shift;
-  if (!request.is_read) request.content = make_content_id(*options_.payload_mode, write_id);
+  if (!request.is_read)
+    request.content = checker::make_content_id(*options_.payload_mode, write_id);
   return request;
 }
 
@@ -161,7 +163,7 @@ void RequestGenerator::place_database_request(DiskRequest& request) {
   const uint64_t log_size = align_down(options_.fill_size / 8, block_size);
   if (!request.is_read && draw_below(5) != 0) {
     if (request.length == 0)
-      request.length = (1 + draw_below(max_commit_sector_count)) * sector_size;
+      request.length = (1 + draw_below(max_commit_sector_count)) * checker::sector_size;
     request.offset = advance_cursor(request.length, log_size);
     return;
   }
@@ -203,4 +205,4 @@ Duration RequestGenerator::generate_due_time() {
   return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(due_seconds_));
 }
 
-}  // namespace varve
+}  // namespace varve::bench

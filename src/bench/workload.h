@@ -4,7 +4,7 @@
 
 #include "bench/bench_options.h"
 
-namespace varve {
+namespace varve::bench {
 
 // Knuth's MMIX generator: eight bytes of state per disk. Only its high bits are used.
 using RandomEngine =
@@ -14,12 +14,12 @@ struct DiskRequest {
   bool is_read = false;
   uint64_t offset = 0;
   uint32_t length = 0;
-  ContentId content{};  // Of a write.
+  checker::ContentId content{};  // Of a write.
 };
 
 // The content of the filled prefix of a disk, and of an image. Both are unique within a run.
-ContentId get_prefill_content(const BenchOptions& options, uint32_t disk_index);
-ContentId get_image_content(const BenchOptions& options, uint32_t image_index);
+checker::ContentId get_prefill_content(const BenchOptions& options, uint32_t disk_index);
+checker::ContentId get_image_content(const BenchOptions& options, uint32_t image_index);
 
 // The requests of one disk, a function of the seed and disk_index. docs/benchmarking.md describes
 // the workloads. options is resolved, and outlives the generator.
@@ -52,4 +52,4 @@ class RequestGenerator {
   double due_seconds_ = 0;
 };
 
-}  // namespace varve
+}  // namespace varve::bench

@@ -1,6 +1,6 @@
 #include "checker/client_history.h"
 
-namespace varve {
+namespace varve::checker {
 
 uint32_t ClientHistory::add_disk(const std::string& name) {
   const auto [position, is_new] = disk_indexes_.try_emplace(name, disk_names_.size());
@@ -80,4 +80,4 @@ OperationRecord& ClientHistory::add_record(RecordedAttachment attachment, Record
                                                .kind = kind});
 }
 
-}  // namespace varve
+}  // namespace varve::checker

@@ -4,12 +4,15 @@
 #include <string>
 #include <vector>
 
+#include "base/ids.h"
 #include "base/operation.h"
 #include "base/result.h"
 #include "base/units.h"
 #include "checker/payload.h"
 
-namespace varve {
+namespace varve::checker {
+
+using varve::format_as;
 
 // The values of these two enumerations are persistent.
 enum class RecordKind : uint8_t {
@@ -91,4 +94,4 @@ class ClientHistory {
   std::vector<OperationRecord> records_;
 };
 
-}  // namespace varve
+}  // namespace varve::checker

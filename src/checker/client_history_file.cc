@@ -10,7 +10,7 @@
 #include "base/encoding.h"
 #include "checker/client_history.h"
 
-namespace varve {
+namespace varve::checker {
 namespace {
 
 struct FileHeader {
@@ -108,4 +108,4 @@ Result<ClientHistory> ClientHistory::read_from_files(const std::vector<std::stri
   return merged;
 }
 
-}  // namespace varve
+}  // namespace varve::checker

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace varve {
+namespace varve::checker {
 namespace {
 
 ByteRange get_range(const OperationRecord& record) {
@@ -150,4 +150,4 @@ std::optional<Violation> ContentChecker::check_block_read(ByteRange range, ReadR
       version + 1, range};
 }
 
-}  // namespace varve
+}  // namespace varve::checker

@@ -6,7 +6,7 @@
 
 #include "checker/disk_model.h"
 
-namespace varve {
+namespace varve::checker {
 
 // The states that clones and in-place restores start from.
 using SavedStates = std::map<DiskState, ExtentMap>;
@@ -53,4 +53,4 @@ class ContentChecker {
   absl::flat_hash_map<uint64_t, size_t> oldest_allowed_versions_;
 };
 
-}  // namespace varve
+}  // namespace varve::checker

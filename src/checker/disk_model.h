@@ -3,7 +3,7 @@
 #include "checker/disk_observations.h"
 #include "checker/extent_map.h"
 
-namespace varve {
+namespace varve::checker {
 
 // A request that may have taken one sequence number.
 struct Change {
@@ -35,4 +35,4 @@ struct Violation {
 // Element i is the change with sequence number initial_sequence + i + 1.
 using ChangeOrder = std::vector<const Change*>;
 
-}  // namespace varve
+}  // namespace varve::checker

@@ -5,7 +5,7 @@
 #include "base/ids.h"
 #include "checker/client_history.h"
 
-namespace varve {
+namespace varve::checker {
 
 // One line of `varve disk log`.
 struct LoggedEntry {
@@ -57,4 +57,4 @@ struct DiskObservations {
   std::vector<RestoredRange> restored_ranges;
 };
 
-}  // namespace varve
+}  // namespace varve::checker

@@ -2,7 +2,7 @@
 
 #include <array>
 
-namespace varve {
+namespace varve::checker {
 namespace {
 
 // Two contents can agree on a few bytes by chance, or on the zero half of a compressible sector.
@@ -66,4 +66,4 @@ bool ExtentMap::matches_checksum(ByteRange range, ContentId observed,
   return !is_known || make_checksum_content_id(bytes) == observed;
 }
 
-}  // namespace varve
+}  // namespace varve::checker

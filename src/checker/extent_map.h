@@ -4,7 +4,7 @@
 
 #include "checker/payload.h"
 
-namespace varve {
+namespace varve::checker {
 
 struct ByteRange {
   uint64_t start = 0;
@@ -45,4 +45,4 @@ class ExtentMap {
   Contents contents_;  // By start offset. An extent ends where the next begins.
 };
 
-}  // namespace varve
+}  // namespace varve::checker

@@ -5,7 +5,7 @@
 #include "checker/content_checker.h"
 #include "checker/log_matcher.h"
 
-namespace varve {
+namespace varve::checker {
 namespace {
 
 // Bounds the search for an attribution, in log entries visited per disk.
@@ -186,4 +186,4 @@ Result<CheckSummary> check_history(const ClientHistory& history,
   return checker.finish();
 }
 
-}  // namespace varve
+}  // namespace varve::checker

@@ -2,7 +2,7 @@
 
 #include "checker/disk_observations.h"
 
-namespace varve {
+namespace varve::checker {
 
 struct CheckSummary {
   uint64_t acknowledged_write_count = 0;
@@ -25,4 +25,4 @@ struct CheckSummary {
 Result<CheckSummary> check_history(const ClientHistory& history,
                                    const std::vector<DiskObservations>& disks);
 
-}  // namespace varve
+}  // namespace varve::checker

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace varve {
+namespace varve::checker {
 namespace {
 
 bool fits_entry(const Change& change, const LoggedEntry* entry) {
@@ -167,4 +167,4 @@ Violation LogMatcher::explain_mismatch(size_t entry_index, const Change* pending
   return {std::move(message), entry_index};
 }
 
-}  // namespace varve
+}  // namespace varve::checker

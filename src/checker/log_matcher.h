@@ -2,7 +2,7 @@
 
 #include "checker/disk_model.h"
 
-namespace varve {
+namespace varve::checker {
 
 // Attributes each log entry to a request. The log has no payloads, so an entry can fit several
 // requests that are concurrent or unanswered. Each such entry is a decision; after a violation,
@@ -63,4 +63,4 @@ class LogMatcher {
   std::vector<Candidate> candidates_;
 };
 
-}  // namespace varve
+}  // namespace varve::checker

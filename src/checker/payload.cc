@@ -7,7 +7,7 @@
 #include "base/checksum.h"
 #include "base/ids.h"
 
-namespace varve {
+namespace varve::checker {
 namespace {
 
 enum class ContentKind : uint64_t { incompressible, compressible, repeating, checksum };
@@ -122,4 +122,4 @@ ContentId PayloadCodec::identify_sector(uint64_t sector_index, ByteSpan bytes) c
   return make_checksum_content_id(bytes);
 }
 
-}  // namespace varve
+}  // namespace varve::checker

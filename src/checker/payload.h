@@ -4,7 +4,7 @@
 
 #include "base/buffer.h"
 
-namespace varve {
+namespace varve::checker {
 
 inline constexpr size_t sector_size = 512;
 
@@ -56,4 +56,4 @@ class PayloadCodec {
   uint64_t run_seed_;
 };
 
-}  // namespace varve
+}  // namespace varve::checker

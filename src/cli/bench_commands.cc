@@ -5,11 +5,15 @@
 #include "cli/command.h"
 #include "cli/output.h"
 
-namespace varve {
+namespace varve::nbd {
+class NbdClient;
+}
+
+namespace varve::cli {
 namespace {
 
 struct BenchArguments {
-  BenchOptions options;
+  bench::BenchOptions options;
   std::string output_path;
   bool should_show_intervals = false;
 };
@@ -24,47 +28,50 @@ struct MergeArguments {
   bool should_show_intervals = false;
 };
 
-BenchContext create_context(Session& session) {
-  BenchContext context{.runtime = session.runtime, .tls = session.tls, .admin = session.admin};
-  const ClusterConfig& config = session.config;
+bench::BenchContext create_context(Session& session) {
+  bench::BenchContext context{
+      .runtime = session.runtime, .tls = session.tls, .admin = session.admin};
+  const node::ClusterConfig& config = session.config;
   for (const std::string& endpoint : config.etcd_endpoints) {
     const bool has_scheme = endpoint.find("://") != std::string::npos;
     context.etcd_urls.push_back(
         has_scheme ? endpoint : (config.is_plaintext ? "http://" : "https://") + endpoint);
   }
-  if (!config.is_plaintext) context.etcd_tls = get_tls_files(config.etcd_credentials_directory);
+  if (!config.is_plaintext)
+    context.etcd_tls = node::get_tls_files(config.etcd_credentials_directory);
   return context;
 }
 
 Status print_report(const bench::BenchResult& result, bool is_json, bool should_show_intervals) {
-  const Json report = create_report(result);
-  print_result(is_json, report, format_report(report, should_show_intervals));
+  const Json report = bench::create_report(result);
+  print_result(is_json, report, bench::format_report(report, should_show_intervals));
   if (result.failed_disk_count() == 0) return {};
   return make_error(StatusCode::kAborted, "{} disks failed; {}", result.failed_disk_count(),
                     result.first_error());
 }
 
 Task<Status> run_bench(Session& session, const BenchArguments& arguments) {
-  BenchContext context = create_context(session);
+  bench::BenchContext context = create_context(session);
   std::optional<ProgressLine> progress;
   const auto begin_phase = [&](std::string name) { progress.emplace(std::move(name)); };
   VARVE_CO_ASSIGN_OR_RETURN(const bench::BenchResult result,
-                            co_await run_benchmark(context, arguments.options, begin_phase));
+                            co_await bench::run_benchmark(context, arguments.options, begin_phase));
   progress.reset();
   Status status = print_report(result, session.is_json, arguments.should_show_intervals);
   if (!arguments.output_path.empty())
-    status.Update(write_result_file(result, arguments.output_path));
+    status.Update(bench::write_result_file(result, arguments.output_path));
   co_return status;
 }
 
 Task<Status> run_check(Session& session, const CheckArguments& arguments) {
-  BenchContext context = create_context(session);
-  VARVE_CO_ASSIGN_OR_RETURN(const ClientHistory history,
-                            ClientHistory::read_from_files(arguments.history_paths));
-  VARVE_CO_ASSIGN_OR_RETURN(const CheckSummary summary,
-                            co_await run_with_progress(
-                                "Reading logs and past states",
-                                check_recorded_history(context, history, arguments.restore_count)));
+  bench::BenchContext context = create_context(session);
+  VARVE_CO_ASSIGN_OR_RETURN(const checker::ClientHistory history,
+                            checker::ClientHistory::read_from_files(arguments.history_paths));
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const checker::CheckSummary summary,
+      co_await run_with_progress(
+          "Reading logs and past states",
+          bench::check_recorded_history(context, history, arguments.restore_count)));
   print_result(
       session.is_json,
       {{"disks", history.get_disk_names().size()},
@@ -85,9 +92,9 @@ Task<Status> run_check(Session& session, const CheckArguments& arguments) {
 Status run_merge(const GlobalOptions& options, const MergeArguments& arguments) {
   std::vector<bench::BenchResult> results;
   for (const std::string& path : arguments.result_paths) {
-    VARVE_ASSIGN_OR_RETURN(results.emplace_back(), read_result_file(path));
+    VARVE_ASSIGN_OR_RETURN(results.emplace_back(), bench::read_result_file(path));
   }
-  VARVE_ASSIGN_OR_RETURN(const bench::BenchResult merged, merge_shard_results(results));
+  VARVE_ASSIGN_OR_RETURN(const bench::BenchResult merged, bench::merge_shard_results(results));
   return print_report(merged, options.is_json, arguments.should_show_intervals);
 }
 
@@ -103,8 +110,8 @@ void add_choice_option(CLI::App& app, const std::string& name, Target& target,
       ->type_name("NAME");
 }
 
-void add_workload_options(CLI::App& app, BenchOptions& options) {
-  add_choice_option(app, "--workload", options.workload, get_workloads_by_name(),
+void add_workload_options(CLI::App& app, bench::BenchOptions& options) {
+  add_choice_option(app, "--workload", options.workload, bench::get_workloads_by_name(),
                     "The traffic (default: uniform)");
   app.add_option("--disks", options.disk_count, "Disks over all shards")->capture_default_str();
   add_parsed_option(app, "--disk-size", "SIZE", options.disk_size, parse_size,
@@ -118,9 +125,10 @@ void add_workload_options(CLI::App& app, BenchOptions& options) {
   app.add_option("--rate", options.rate,
                  "Open loop: requests per second over all shards (default: closed loop)");
   add_choice_option(app, "--data", options.payload_mode,
-                    std::map<std::string, PayloadMode>{{"unique", PayloadMode::incompressible},
-                                                       {"compressible", PayloadMode::compressible},
-                                                       {"duplicate", PayloadMode::duplicate_heavy}},
+                    std::map<std::string, checker::PayloadMode>{
+                        {"unique", checker::PayloadMode::incompressible},
+                        {"compressible", checker::PayloadMode::compressible},
+                        {"duplicate", checker::PayloadMode::duplicate_heavy}},
                     "The written bytes (default: by workload)");
   app.add_option("--images", options.image_count,
                  "Clone the disks from this many generated images (default: by workload)");
@@ -129,7 +137,7 @@ void add_workload_options(CLI::App& app, BenchOptions& options) {
                     "The prefix that images and --prefill fill, and that reads use (default: all)");
 }
 
-void add_timing_options(CLI::App& app, BenchOptions& options) {
+void add_timing_options(CLI::App& app, bench::BenchOptions& options) {
   const std::tuple<const char*, Duration&, const char*> durations[] = {
       {"--duration", options.duration, "The measured time"},
       {"--warmup", options.warmup, "Load before the measured time"},
@@ -146,7 +154,7 @@ void add_timing_options(CLI::App& app, BenchOptions& options) {
 }
 
 void add_process_options(CLI::App& app, BenchArguments& arguments) {
-  BenchOptions& options = arguments.options;
+  bench::BenchOptions& options = arguments.options;
   app.add_option("--threads", options.thread_count, "Event loops of this process")
       ->capture_default_str();
   app.add_option("--connect", options.nbd_addresses,
@@ -205,4 +213,4 @@ void add_bench_commands(CommandLine& command_line) {
   merge.app.add_flag("--series", merge.arguments.should_show_intervals, "Print a row per interval");
 }
 
-}  // namespace varve
+}  // namespace varve::cli

@@ -2,27 +2,32 @@
 #include "cli/deployment.h"
 #include "cli/disk_output.h"
 
-namespace varve {
+namespace varve::nbd {
+class NbdClient;
+}
+
+namespace varve::cli {
 namespace {
 
 struct IssueArguments {
   std::string name;
   std::string output_directory;
-  PeerRole role = PeerRole::client;
+  rpc::PeerRole role = rpc::PeerRole::client;
 };
 
 Status run_issue(const GlobalOptions& options, const IssueArguments& arguments) {
-  VARVE_ASSIGN_OR_RETURN(const ClusterConfig config,
-                         load_cluster_config(options.get_cluster_path()));
-  const Path directory = arguments.output_directory.empty()
-                             ? config.directory / "clients" / arguments.name
-                             : Path(arguments.output_directory);
-  const PeerRole role = arguments.role;
+  VARVE_ASSIGN_OR_RETURN(const node::ClusterConfig config,
+                         node::load_cluster_config(options.get_cluster_path()));
+  const node::Path directory = arguments.output_directory.empty()
+                                   ? config.directory / "clients" / arguments.name
+                                   : node::Path(arguments.output_directory);
+  const rpc::PeerRole role = arguments.role;
   VARVE_RETURN_IF_ERROR(write_client_bundle(config, {role, arguments.name}, directory));
-  print_result(options.is_json,
-               {{"name", arguments.name}, {"role", get_role_name(role)}, {"directory", directory}},
-               fmt::format("Wrote the {} credential of {} to '{}'; pass that as --cluster",
-                           get_role_name(role), arguments.name, directory.string()));
+  print_result(
+      options.is_json,
+      {{"name", arguments.name}, {"role", rpc::get_role_name(role)}, {"directory", directory}},
+      fmt::format("Wrote the {} credential of {} to '{}'; pass that as --cluster",
+                  rpc::get_role_name(role), arguments.name, directory.string()));
   return {};
 }
 
@@ -74,13 +79,14 @@ void add_client_commands(CommandLine& command_line) {
       .add_option("--output", issue.arguments.output_directory,
                   "A new directory (default: clients/NAME in the cluster's directory)")
       ->type_name("DIR");
-  const auto add_role_flag = [&](PeerRole role, const std::string& description) {
+  const auto add_role_flag = [&](rpc::PeerRole role, const std::string& description) {
     return issue.app.add_flag_callback(
-        fmt::format("--{}", get_role_name(role)),
+        fmt::format("--{}", rpc::get_role_name(role)),
         [&arguments = issue.arguments, role] { arguments.role = role; }, description);
   };
-  CLI::Option* admin_flag = add_role_flag(PeerRole::admin, "Issue an administrator's credential");
-  add_role_flag(PeerRole::monitor, "Issue a credential that only reads metrics")
+  CLI::Option* admin_flag =
+      add_role_flag(rpc::PeerRole::admin, "Issue an administrator's credential");
+  add_role_flag(rpc::PeerRole::monitor, "Issue a credential that only reads metrics")
       ->excludes(admin_flag);
 
   const auto add_grant_command = [&](const CommandHelp& help, auto run) {
@@ -97,4 +103,4 @@ void add_client_commands(CommandLine& command_line) {
   command_line.add_command(group, {"list", "List the grants", "varve client list"}, run_list);
 }
 
-}  // namespace varve
+}  // namespace varve::cli

@@ -8,7 +8,11 @@
 #include "cli/local_cluster.h"
 #include "cli/output.h"
 
-namespace varve {
+namespace varve::nbd {
+class NbdClient;
+}
+
+namespace varve::cli {
 namespace {
 
 constexpr uint64_t min_node_capacity_bytes = 16 * mebibyte;
@@ -16,8 +20,8 @@ constexpr uint64_t min_node_capacity_bytes = 16 * mebibyte;
 struct DirectoryArguments {
   std::string directory;
 
-  Path get_path(const GlobalOptions& options) const {
-    return directory.empty() ? options.get_cluster_path() : Path(directory);
+  node::Path get_path(const GlobalOptions& options) const {
+    return directory.empty() ? options.get_cluster_path() : node::Path(directory);
   }
   void add_option(CLI::App& app) {
     app.add_option("--dir", directory, "The cluster's directory (default: as for --cluster)")
@@ -51,7 +55,8 @@ void add_up_command(CommandLine& command_line, CLI::App& group) {
   add_bounded_option(app, "--nodes", settings.node_count, min_local_node_count,
                      max_local_node_count,
                      "The number of nodes (default: 5); a larger number adds nodes");
-  add_bounded_option(app, "--threads", settings.server_thread_count, 1, max_server_thread_count,
+  add_bounded_option(app, "--threads", settings.server_thread_count, 1,
+                     node::max_server_thread_count,
                      "Server threads per node (default: from the number of processors)");
   add_bounded_option(app, "--base-port", settings.base_port, 1, UINT16_MAX + 1 - local_port_count,
                      "The first of the 1,000 ports that the cluster may use (default: 10809)");
@@ -73,18 +78,18 @@ struct InitArguments : DirectoryArguments {
 };
 
 Status run_init(const GlobalOptions& options, const InitArguments& arguments) {
-  VARVE_ASSIGN_OR_RETURN(const ClusterConfig config,
+  VARVE_ASSIGN_OR_RETURN(const node::ClusterConfig config,
                          create_deployment(arguments.get_path(options), arguments.settings));
   Json value{{"cluster_id", config.cluster_id}, {"directory", config.directory}};
   std::vector<TableRow> rows{{"COPY", "TO", "AND RUN IN IT"}};
   for (size_t index = 0; index < config.etcd_endpoints.size(); ++index) {
-    const Path directory = config.directory / "etcd" / fmt::to_string(index + 1);
+    const node::Path directory = config.directory / "etcd" / fmt::to_string(index + 1);
     const std::string& endpoint = config.etcd_endpoints[index];
     value["etcd_members"].push_back({{"endpoint", endpoint}, {"directory", directory}});
     rows.push_back({directory, endpoint, "etcd --config-file etcd.yaml"});
   }
-  for (const NodeConfig& node : config.nodes) {
-    const Path directory = get_node_bundle_directory(config, node.id);
+  for (const node::NodeConfig& node : config.nodes) {
+    const node::Path directory = get_node_bundle_directory(config, node.id);
     value["nodes"].push_back({{"id", node.id}, {"host", node.host}, {"directory", directory}});
     rows.push_back({directory, node.host, "varve node run --cluster ."});
   }
@@ -242,4 +247,4 @@ void add_cluster_commands(CommandLine& command_line) {
       ->disable_flag_override();
 }
 
-}  // namespace varve
+}  // namespace varve::cli

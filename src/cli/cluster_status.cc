@@ -5,20 +5,24 @@
 #include "cli/output.h"
 #include "runtime/combinators.h"
 
-namespace varve {
+namespace varve::nbd {
+class NbdClient;
+}
+
+namespace varve::cli {
 namespace {
 
 constexpr Duration usage_estimate_timeout = 2s;
 
-void add_unregistered_nodes(const ClusterConfig& config, admin::ClusterStatus& status) {
-  for (const NodeConfig& configured_node : config.nodes) {
+void add_unregistered_nodes(const node::ClusterConfig& config, admin::ClusterStatus& status) {
+  for (const node::NodeConfig& configured_node : config.nodes) {
     const uint32_t id = get_value(configured_node.id);
     if (std::ranges::count(status.nodes(), id, &admin::NodeStatus::id) > 0) continue;
     admin::NodeStatus& node = *status.add_nodes();
     node.set_id(id);
     node.set_state("down");
     if (configured_node.has_role("server")) {
-      node.set_nbd_address(configured_node.get_address(Service::nbd));
+      node.set_nbd_address(configured_node.get_address(node::Service::nbd));
     }
     if (status.health() == "unavailable") continue;
     status.set_health("degraded");
@@ -27,43 +31,45 @@ void add_unregistered_nodes(const ClusterConfig& config, admin::ClusterStatus& s
 }
 
 // The lock of a local member also names a process that is paused.
-Json find_local_pid(const ClusterConfig& config, std::string_view member_name) {
+Json find_local_pid(const node::ClusterConfig& config, std::string_view member_name) {
   if (!config.is_local()) return nullptr;
-  const std::optional<int> pid = find_lock_holder(get_process_lock_path(config, member_name));
+  const std::optional<int> pid =
+      node::find_lock_holder(node::get_process_lock_path(config, member_name));
   return pid ? Json(*pid) : Json();
 }
 
-Json convert_to_json(const ClusterConfig& config, const admin::NodeStatus& node) {
+Json convert_to_json(const node::ClusterConfig& config, const admin::NodeStatus& node) {
   const admin::NodeReport& report = node.report();
   std::vector<std::string> directories(report.data_directories().begin(),
                                        report.data_directories().end());
-  const NodeConfig* configured_node = config.find_node(NodeId{node.id()});
+  const node::NodeConfig* configured_node = config.find_node(NodeId{node.id()});
   if (directories.empty() && configured_node != nullptr) {
     directories.assign(configured_node->data_directories.begin(),
                        configured_node->data_directories.end());
   }
-  return {{"id", node.id()},
-          {"state", node.state()},
-          {"pid", node.has_report() ? Json(report.pid())
-                                    : find_local_pid(config, get_node_name(NodeId{node.id()}))},
-          {"data_directory", directories.empty() ? Json() : Json(directories.front())},
-          {"data_directories", directories},
-          {"nbd_address", node.nbd_address().empty() ? Json() : Json(node.nbd_address())},
-          {"failure_domain", node.failure_domain()},
-          {"controller", report.is_controller()},
-          {"drained", node.is_drained()},
-          {"removed", node.is_removed()},
-          {"stored_bytes", report.stored_bytes()},
-          {"capacity_bytes", report.capacity_bytes()},
-          {"unfolded_bytes", report.unfolded_bytes()},
-          {"owned_disks", report.owned_disk_count()},
-          {"attachments", report.attachment_count()},
-          {"cpu_seconds", report.cpu_seconds()},
-          {"device_bytes_written", report.device_bytes_written()},
-          {"resident_bytes", report.resident_bytes()}};
+  return {
+      {"id", node.id()},
+      {"state", node.state()},
+      {"pid", node.has_report() ? Json(report.pid())
+                                : find_local_pid(config, node::get_node_name(NodeId{node.id()}))},
+      {"data_directory", directories.empty() ? Json() : Json(directories.front())},
+      {"data_directories", directories},
+      {"nbd_address", node.nbd_address().empty() ? Json() : Json(node.nbd_address())},
+      {"failure_domain", node.failure_domain()},
+      {"controller", report.is_controller()},
+      {"drained", node.is_drained()},
+      {"removed", node.is_removed()},
+      {"stored_bytes", report.stored_bytes()},
+      {"capacity_bytes", report.capacity_bytes()},
+      {"unfolded_bytes", report.unfolded_bytes()},
+      {"owned_disks", report.owned_disk_count()},
+      {"attachments", report.attachment_count()},
+      {"cpu_seconds", report.cpu_seconds()},
+      {"device_bytes_written", report.device_bytes_written()},
+      {"resident_bytes", report.resident_bytes()}};
 }
 
-Json convert_to_json(const ClusterConfig& config, const admin::EtcdMemberStatus& member) {
+Json convert_to_json(const node::ClusterConfig& config, const admin::EtcdMemberStatus& member) {
   Json value{{"endpoint", member.endpoint()}, {"state", member.is_up() ? "up" : "down"}};
   if (!config.is_local()) return value;
   for (const EtcdMember& local_member : list_local_etcd_members(config.local_base_port)) {
@@ -80,7 +86,7 @@ Json compute_dedup_ratio(const admin::ClusterStatus& status) {
   return static_cast<double>(status.referenced_bytes()) / status.unique_bytes();
 }
 
-Json convert_to_json(const ClusterConfig& config, const admin::ClusterStatus& status) {
+Json convert_to_json(const node::ClusterConfig& config, const admin::ClusterStatus& status) {
   const auto convert_all = [&](const auto& messages) {
     Json values = Json::array();
     for (const auto& message : messages) values.push_back(convert_to_json(config, message));
@@ -172,7 +178,7 @@ Task<> add_usage_estimate(Session& session, admin::ClusterStatus& status) {
   if (response.ok()) status.set_referenced_bytes(response->referenced_bytes());
 }
 
-void print_cluster_status(const ClusterConfig& config, const admin::ClusterStatus& status,
+void print_cluster_status(const node::ClusterConfig& config, const admin::ClusterStatus& status,
                           bool is_json) {
   if (is_json) return print_json(convert_to_json(config, status));
   print_summary(status);
@@ -180,4 +186,4 @@ void print_cluster_status(const ClusterConfig& config, const admin::ClusterStatu
   print_nodes(status);
 }
 
-}  // namespace varve
+}  // namespace varve::cli

@@ -2,14 +2,18 @@
 
 #include "cli/session.h"
 
-namespace varve {
+namespace varve::nbd {
+class NbdClient;
+}
+
+namespace varve::cli {
 
 // Like AdminClient::get_status, but a cluster that does not answer yields the health "unavailable",
 // and every configured node is listed.
 Task<Result<admin::ClusterStatus>> read_cluster_status(Session& session);
 // Sets referenced_bytes, unless that takes more than a moment.
 Task<> add_usage_estimate(Session& session, admin::ClusterStatus& status);
-void print_cluster_status(const ClusterConfig& config, const admin::ClusterStatus& status,
+void print_cluster_status(const node::ClusterConfig& config, const admin::ClusterStatus& status,
                           bool is_json);
 
-}  // namespace varve
+}  // namespace varve::cli

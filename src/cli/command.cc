@@ -4,7 +4,11 @@
 
 #include "cli/output.h"
 
-namespace varve {
+namespace varve::nbd {
+class NbdClient;
+}
+
+namespace varve::cli {
 namespace {
 
 constexpr int failure_exit_code = 1;
@@ -163,4 +167,4 @@ Result<Duration> parse_retention(std::string_view text) {
   return retention;
 }
 
-}  // namespace varve
+}  // namespace varve::cli

@@ -8,7 +8,11 @@
 #include "base/parse.h"
 #include "cli/session.h"
 
-namespace varve {
+namespace varve::nbd {
+class NbdClient;
+}
+
+namespace varve::cli {
 
 struct CommandHelp {
   std::string name;
@@ -116,4 +120,4 @@ void add_restore_many_command(CommandLine& command_line, CLI::App& disk_group);
 void add_client_commands(CommandLine& command_line);
 void add_bench_commands(CommandLine& command_line);
 
-}  // namespace varve
+}  // namespace varve::cli

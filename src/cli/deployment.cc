@@ -6,7 +6,11 @@
 #include "cli/etcd_config.h"
 #include "rpc/certificate_authority.h"
 
-namespace varve {
+namespace varve::nbd {
+class NbdClient;
+}
+
+namespace varve::cli {
 namespace {
 
 constexpr uint32_t default_etcd_port = 2379;
@@ -41,7 +45,7 @@ Result<HostAndPort> parse_host_and_port(std::string_view text) {
   return result;
 }
 
-Status apply_node_attribute(const std::string& attribute, NodeConfig& node) {
+Status apply_node_attribute(const std::string& attribute, node::NodeConfig& node) {
   const std::pair<std::string, std::string> pair =
       absl::StrSplit(attribute, absl::MaxSplits('=', 1));
   const auto& [key, value] = pair;
@@ -64,31 +68,32 @@ Status apply_node_attribute(const std::string& attribute, NodeConfig& node) {
   return {};
 }
 
-Status append_node(const std::string& specification, ClusterConfig& config) {
+Status append_node(const std::string& specification, node::ClusterConfig& config) {
   const std::vector<std::string> parts = absl::StrSplit(specification, ',');
   VARVE_ASSIGN_OR_RETURN(const HostAndPort address, parse_host_and_port(parts.front()));
-  NodeConfig node{.id = NodeId{1}, .host = address.host, .failure_domain = address.host};
-  for (const NodeConfig& other : config.nodes) node.id = std::max(node.id, get_next(other.id));
-  const auto colocated_count = std::ranges::count(config.nodes, node.host, &NodeConfig::host);
-  node.port = address.port.value_or(default_node_port + port_stride * colocated_count);
+  node::NodeConfig node{.id = NodeId{1}, .host = address.host, .failure_domain = address.host};
+  for (const node::NodeConfig& other : config.nodes)
+    node.id = std::max(node.id, get_next(other.id));
+  const auto colocated_count = std::ranges::count(config.nodes, node.host, &node::NodeConfig::host);
+  node.port = address.port.value_or(node::default_node_port + port_stride * colocated_count);
   for (const std::string& attribute : std::span(parts).subspan(1)) {
     VARVE_RETURN_IF_ERROR(apply_node_attribute(attribute, node));
   }
   if (node.data_directories.empty()) {
-    node.data_directories.push_back(Path("/var/lib/varve") / get_node_name(node.id));
+    node.data_directories.push_back(node::Path("/var/lib/varve") / node::get_node_name(node.id));
   }
   config.nodes.push_back(std::move(node));
   return {};
 }
 
 Result<std::vector<EtcdMember>> list_etcd_members(const DeploymentSettings& settings,
-                                                  const ClusterConfig& config) {
+                                                  const node::ClusterConfig& config) {
   std::vector<HostAndPort> addresses;
   for (const std::string& specification : settings.etcd_specifications) {
     VARVE_ASSIGN_OR_RETURN(addresses.emplace_back(), parse_host_and_port(specification));
   }
   if (addresses.empty()) {
-    for (const NodeConfig& node : config.nodes) addresses.push_back({.host = node.host});
+    for (const node::NodeConfig& node : config.nodes) addresses.push_back({.host = node.host});
     addresses.resize(std::min(addresses.size(), default_etcd_member_count));
   }
   std::vector<EtcdMember> members;
@@ -103,97 +108,100 @@ Result<std::vector<EtcdMember>> list_etcd_members(const DeploymentSettings& sett
   return members;
 }
 
-std::pair<Path, Path> get_authority_paths(const ClusterConfig& config, std::string_view name) {
-  const Path directory = config.directory / "authority";
+std::pair<node::Path, node::Path> get_authority_paths(const node::ClusterConfig& config,
+                                                      std::string_view name) {
+  const node::Path directory = config.directory / "authority";
   return {directory / fmt::format("{}-cert.pem", name),
           directory / fmt::format("{}-key.pem", name)};
 }
 
-Status create_authority(const ClusterConfig& config, std::string_view name) {
+Status create_authority(const node::ClusterConfig& config, std::string_view name) {
   const auto [certificate_path, key_path] = get_authority_paths(config, name);
-  VARVE_RETURN_IF_ERROR(create_private_directory(key_path.parent_path()));
+  VARVE_RETURN_IF_ERROR(node::create_private_directory(key_path.parent_path()));
   VARVE_ASSIGN_OR_RETURN(
-      const CertificateAuthority authority,
-      CertificateAuthority::create(fmt::format("{} {}", name, config.cluster_id)));
+      const rpc::CertificateAuthority authority,
+      rpc::CertificateAuthority::create(fmt::format("{} {}", name, config.cluster_id)));
   return authority.save(certificate_path, key_path);
 }
 
-Status issue_credential(const ClusterConfig& config, std::string_view authority_name,
-                        const PeerIdentity& identity, const std::vector<std::string>& hosts,
-                        const Path& credentials_directory) {
+Status issue_credential(const node::ClusterConfig& config, std::string_view authority_name,
+                        const rpc::PeerIdentity& identity, const std::vector<std::string>& hosts,
+                        const node::Path& credentials_directory) {
   if (config.is_plaintext) return {};
   const auto [certificate_path, key_path] = get_authority_paths(config, authority_name);
-  if (!is_existing_path(key_path)) {
+  if (!node::is_existing_path(key_path)) {
     return make_error(StatusCode::kFailedPrecondition,
                       "'{}' is missing: use the directory that `varve cluster init` wrote",
                       key_path.string());
   }
-  VARVE_ASSIGN_OR_RETURN(const CertificateAuthority authority,
-                         CertificateAuthority::load(certificate_path, key_path));
-  VARVE_RETURN_IF_ERROR(create_private_directory(credentials_directory));
-  return authority.issue_credential(identity, hosts, get_tls_files(credentials_directory));
+  VARVE_ASSIGN_OR_RETURN(const rpc::CertificateAuthority authority,
+                         rpc::CertificateAuthority::load(certificate_path, key_path));
+  VARVE_RETURN_IF_ERROR(node::create_private_directory(credentials_directory));
+  return authority.issue_credential(identity, hosts, node::get_tls_files(credentials_directory));
 }
 
-ClusterConfig relocate_config(ClusterConfig config, const Path& directory) {
+node::ClusterConfig relocate_config(node::ClusterConfig config, const node::Path& directory) {
   config.directory = std::filesystem::absolute(directory).lexically_normal();
   if (!config.is_plaintext)
     config.credentials_directory = config.directory / credentials_directory_name;
   return config;
 }
 
-Status write_node_bundle(const ClusterConfig& config, const NodeConfig& node) {
-  ClusterConfig bundle = relocate_config(config, get_node_bundle_directory(config, node.id));
+Status write_node_bundle(const node::ClusterConfig& config, const node::NodeConfig& node) {
+  node::ClusterConfig bundle = relocate_config(config, get_node_bundle_directory(config, node.id));
   bundle.default_node_id = node.id;
   if (!config.is_plaintext)
     bundle.etcd_credentials_directory = bundle.directory / "etcd-credentials";
-  const PeerIdentity identity{PeerRole::node, get_node_name(node.id)};
+  const rpc::PeerIdentity identity{rpc::PeerRole::node, node::get_node_name(node.id)};
   VARVE_RETURN_IF_ERROR(issue_credential(config, varve_authority_name, identity, {node.host},
                                          bundle.credentials_directory));
   VARVE_RETURN_IF_ERROR(issue_credential(config, etcd_authority_name, identity, {},
                                          bundle.etcd_credentials_directory));
-  return save_cluster_config(bundle);
+  return node::save_cluster_config(bundle);
 }
 
-Status write_etcd_bundles(const ClusterConfig& config, const std::vector<EtcdMember>& members) {
+Status write_etcd_bundles(const node::ClusterConfig& config,
+                          const std::vector<EtcdMember>& members) {
   for (size_t index = 0; index < members.size(); ++index) {
     const EtcdMember& member = members[index];
-    const Path directory = config.directory / "etcd" / fmt::to_string(index + 1);
+    const node::Path directory = config.directory / "etcd" / fmt::to_string(index + 1);
     VARVE_RETURN_IF_ERROR(
         write_etcd_config(directory, config.cluster_id, member, members, /*is_joining=*/false));
     // The member's JSON gateway connects to the member itself over loopback.
     VARVE_RETURN_IF_ERROR(
-        issue_credential(config, etcd_authority_name, {PeerRole::node, member.name},
+        issue_credential(config, etcd_authority_name, {rpc::PeerRole::node, member.name},
                          {member.host, "127.0.0.1"}, directory / etcd_credentials_directory_name));
   }
   return {};
 }
 
-Status require_empty_directory(const Path& directory) {
-  if (!has_directory_entries(directory)) return {};
+Status require_empty_directory(const node::Path& directory) {
+  if (!node::has_directory_entries(directory)) return {};
   return make_error(StatusCode::kAlreadyExists, "'{}' is not empty; choose a new directory",
                     directory.string());
 }
 
 }  // namespace
 
-Path get_node_bundle_directory(const ClusterConfig& config, NodeId id) {
+node::Path get_node_bundle_directory(const node::ClusterConfig& config, NodeId id) {
   return config.directory / "nodes" / fmt::to_string(id);
 }
 
-Result<ClusterConfig> create_deployment(const Path& directory, const DeploymentSettings& settings) {
-  ClusterConfig config = relocate_config({.cluster_id = generate_cluster_id(),
-                                          .is_plaintext = settings.is_plaintext,
-                                          .retention = settings.retention,
-                                          .allow_purge = settings.allow_purge},
-                                         directory);
+Result<node::ClusterConfig> create_deployment(const node::Path& directory,
+                                              const DeploymentSettings& settings) {
+  node::ClusterConfig config = relocate_config({.cluster_id = node::generate_cluster_id(),
+                                                .is_plaintext = settings.is_plaintext,
+                                                .retention = settings.retention,
+                                                .allow_purge = settings.allow_purge},
+                                               directory);
   for (const std::string& specification : settings.node_specifications) {
     VARVE_RETURN_IF_ERROR(append_node(specification, config));
   }
   VARVE_ASSIGN_OR_RETURN(const auto members, list_etcd_members(settings, config));
   for (const EtcdMember& member : members) config.etcd_endpoints.push_back(member.get_client_url());
-  VARVE_RETURN_IF_ERROR(validate_cluster_config(config));
+  VARVE_RETURN_IF_ERROR(node::validate_cluster_config(config));
   for (const char* role : {"log", "store"}) {
-    const auto has_role = [&](const NodeConfig& node) { return node.has_role(role); };
+    const auto has_role = [&](const node::NodeConfig& node) { return node.has_role(role); };
     if (std::ranges::count_if(config.nodes, has_role) < 3) {
       return make_error(StatusCode::kInvalidArgument,
                         "a cluster needs at least 3 nodes with the {} role, and 5 to keep serving "
@@ -203,45 +211,47 @@ Result<ClusterConfig> create_deployment(const Path& directory, const DeploymentS
   }
   VARVE_RETURN_IF_ERROR(require_empty_directory(directory));
 
-  VARVE_RETURN_IF_ERROR(save_cluster_config(config));
+  VARVE_RETURN_IF_ERROR(node::save_cluster_config(config));
   if (!config.is_plaintext) {
     VARVE_RETURN_IF_ERROR(create_authority(config, varve_authority_name));
     VARVE_RETURN_IF_ERROR(create_authority(config, etcd_authority_name));
   }
-  VARVE_RETURN_IF_ERROR(issue_credential(config, varve_authority_name, {PeerRole::admin, "admin"},
-                                         {}, config.credentials_directory));
-  for (const NodeConfig& node : config.nodes)
+  VARVE_RETURN_IF_ERROR(issue_credential(config, varve_authority_name,
+                                         {rpc::PeerRole::admin, "admin"}, {},
+                                         config.credentials_directory));
+  for (const node::NodeConfig& node : config.nodes)
     VARVE_RETURN_IF_ERROR(write_node_bundle(config, node));
   VARVE_RETURN_IF_ERROR(write_etcd_bundles(config, members));
   return config;
 }
 
-Result<NodeId> add_deployment_node(const Path& config_path, const std::string& specification) {
-  VARVE_ASSIGN_OR_RETURN(ClusterConfig config, load_cluster_config(config_path));
+Result<NodeId> add_deployment_node(const node::Path& config_path,
+                                   const std::string& specification) {
+  VARVE_ASSIGN_OR_RETURN(node::ClusterConfig config, node::load_cluster_config(config_path));
   if (config.is_local()) {
     return make_error(StatusCode::kFailedPrecondition,
                       "add a node to a local cluster with `varve cluster up --nodes {}`",
                       config.nodes.size() + 1);
   }
   VARVE_RETURN_IF_ERROR(append_node(specification, config));
-  VARVE_RETURN_IF_ERROR(validate_cluster_config(config));
+  VARVE_RETURN_IF_ERROR(node::validate_cluster_config(config));
   VARVE_RETURN_IF_ERROR(write_node_bundle(config, config.nodes.back()));
-  VARVE_RETURN_IF_ERROR(
-      write_private_file(find_config_file(config_path), format_cluster_config(config)));
+  VARVE_RETURN_IF_ERROR(node::write_private_file(node::find_config_file(config_path),
+                                                 node::format_cluster_config(config)));
   return config.nodes.back().id;
 }
 
-Status write_client_bundle(const ClusterConfig& config, const PeerIdentity& identity,
-                           const Path& output_directory) {
+Status write_client_bundle(const node::ClusterConfig& config, const rpc::PeerIdentity& identity,
+                           const node::Path& output_directory) {
   if (config.is_plaintext) {
     return absl::FailedPreconditionError("the cluster sets 'plaintext', so it has no credentials");
   }
   VARVE_RETURN_IF_ERROR(require_empty_directory(output_directory));
-  ClusterConfig bundle = relocate_config(config, output_directory);
+  node::ClusterConfig bundle = relocate_config(config, output_directory);
   bundle.etcd_endpoints.clear();
   VARVE_RETURN_IF_ERROR(
       issue_credential(config, varve_authority_name, identity, {}, bundle.credentials_directory));
-  return save_cluster_config(bundle);
+  return node::save_cluster_config(bundle);
 }
 
-}  // namespace varve
+}  // namespace varve::cli

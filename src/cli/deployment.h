@@ -4,7 +4,11 @@
 
 // Writes the directories of a multi-host cluster, which docs/configuration.md describes: the
 // administrator's, and inside it one to copy to each node, etcd member and client.
-namespace varve {
+namespace varve::nbd {
+class NbdClient;
+}
+
+namespace varve::cli {
 
 struct DeploymentSettings {
   std::vector<std::string> node_specifications;
@@ -18,12 +22,13 @@ inline constexpr const char* node_specification_syntax =
     "HOST[:PORT][,domain=NAME][,roles=server+log+store][,data=DIRECTORY]...[,threads=N]"
     "[,capacity=SIZE]";
 
-Result<ClusterConfig> create_deployment(const Path& directory, const DeploymentSettings& settings);
+Result<node::ClusterConfig> create_deployment(const node::Path& directory,
+                                              const DeploymentSettings& settings);
 // Adds the node to the configuration at config_path, and writes its directory.
-Result<NodeId> add_deployment_node(const Path& config_path, const std::string& specification);
-Path get_node_bundle_directory(const ClusterConfig& config, NodeId id);
+Result<NodeId> add_deployment_node(const node::Path& config_path, const std::string& specification);
+node::Path get_node_bundle_directory(const node::ClusterConfig& config, NodeId id);
 // Writes a configuration and a new credential for identity into output_directory.
-Status write_client_bundle(const ClusterConfig& config, const PeerIdentity& identity,
-                           const Path& output_directory);
+Status write_client_bundle(const node::ClusterConfig& config, const rpc::PeerIdentity& identity,
+                           const node::Path& output_directory);
 
-}  // namespace varve
+}  // namespace varve::cli

@@ -4,7 +4,11 @@
 #include "cli/disk_output.h"
 #include "cli/disk_transfer.h"
 
-namespace varve {
+namespace varve::nbd {
+class NbdClient;
+}
+
+namespace varve::cli {
 namespace {
 
 struct NameArguments {
@@ -242,4 +246,4 @@ CLI::App& add_disk_commands(CommandLine& command_line) {
   return group;
 }
 
-}  // namespace varve
+}  // namespace varve::cli

@@ -2,7 +2,11 @@
 
 #include "base/parse.h"
 
-namespace varve {
+namespace varve::nbd {
+class NbdClient;
+}
+
+namespace varve::cli {
 namespace {
 
 Json convert_to_json(const admin::Disk& disk) {
@@ -134,4 +138,4 @@ Task<Status> apply_and_print(Session& session, admin::Change change, Json value,
   co_return Status();
 }
 
-}  // namespace varve
+}  // namespace varve::cli

@@ -4,7 +4,11 @@
 #include "cli/session.h"
 
 // Operations and output that the disk, image and history commands share.
-namespace varve {
+namespace varve::nbd {
+class NbdClient;
+}
+
+namespace varve::cli {
 
 // Prints the disks or images that filter selects.
 Task<Status> print_disk_list(Session& session, admin::ListDisks filter);
@@ -16,4 +20,4 @@ Task<Status> delete_disk(Session& session, std::string name, bool is_image);
 // Applies change, which has no result of its own, and then prints value or text.
 Task<Status> apply_and_print(Session& session, admin::Change change, Json value, std::string text);
 
-}  // namespace varve
+}  // namespace varve::cli

@@ -8,7 +8,11 @@
 #include "nbd/nbd_client.h"
 #include "runtime/combinators.h"
 
-namespace varve {
+namespace varve::nbd {
+class NbdClient;
+}
+
+namespace varve::cli {
 namespace {
 
 constexpr uint64_t max_chunk_size = mebibyte;
@@ -24,7 +28,7 @@ constexpr size_t max_failure_count = 10;
 // One server thread fetches and verifies fewer blocks than the client can write.
 constexpr size_t max_export_connection_count = 4;
 
-using ExtentList = std::vector<AllocationExtent>;
+using ExtentList = std::vector<exports::AllocationExtent>;
 
 // The unit of retry: the block-aligned chunks that may hold data, up to end_offset.
 struct Window {
@@ -67,9 +71,9 @@ struct Window {
 
 // The two ends of a copy. Each function gets the current connection to the disk.
 struct CopyEndpoints {
-  std::function<Task<Result<ExtentList>>(NbdClient&, uint64_t offset)> get_allocation;
-  std::function<Task<Result<Buffer>>(NbdClient&, uint64_t offset, uint32_t length)> read;
-  std::function<Task<Status>(NbdClient&, uint64_t offset, Buffer data)> write;
+  std::function<Task<Result<ExtentList>>(nbd::NbdClient&, uint64_t offset)> get_allocation;
+  std::function<Task<Result<Buffer>>(nbd::NbdClient&, uint64_t offset, uint32_t length)> read;
+  std::function<Task<Status>(nbd::NbdClient&, uint64_t offset, Buffer data)> write;
   // Above one only for a read-only export, which any server can serve.
   size_t max_connection_count = 1;
 };
@@ -102,14 +106,15 @@ class DiskCopy {
   }
 
  private:
-  using Clients = std::vector<std::unique_ptr<NbdClient>>;
+  using Clients = std::vector<std::unique_ptr<nbd::NbdClient>>;
 
   Task<Status> add_client(Clients& clients, size_t address_index) {
     const std::string& address = addresses_[address_index % addresses_.size()];
     VARVE_CO_ASSIGN_OR_RETURN(
-        std::unique_ptr<NbdClient> client,
-        co_await run_with_timeout(attach_timeout, NbdClient::connect(session_.runtime, address,
-                                                                     export_name_, session_.tls)));
+        std::unique_ptr<nbd::NbdClient> client,
+        co_await run_with_timeout(
+            attach_timeout,
+            nbd::NbdClient::connect(session_.runtime, address, export_name_, session_.tls)));
     clients.push_back(std::move(client));
     co_return Status();
   }
@@ -138,7 +143,7 @@ class DiskCopy {
     co_return Status();
   }
 
-  Task<Status> copy_chunks(NbdClient& client, std::span<const Window::Chunk> chunks,
+  Task<Status> copy_chunks(nbd::NbdClient& client, std::span<const Window::Chunk> chunks,
                            size_t concurrency) {
     co_return co_await for_each_concurrently(chunks.size(), concurrency, [&](size_t index) {
       const auto [offset, length] = chunks[index];
@@ -146,7 +151,7 @@ class DiskCopy {
     });
   }
 
-  Task<Result<Window>> plan_window(NbdClient& client) {
+  Task<Result<Window>> plan_window(nbd::NbdClient& client) {
     Window window{.end_offset = copied_offset_};
     while (window.end_offset < size_ && !window.is_full()) {
       VARVE_CO_ASSIGN_OR_RETURN(
@@ -154,7 +159,7 @@ class DiskCopy {
           co_await run_with_timeout(request_timeout,
                                     endpoints_.get_allocation(client, window.end_offset)));
       uint64_t extent_end = window.end_offset;
-      for (const AllocationExtent& extent : extents) {
+      for (const exports::AllocationExtent& extent : extents) {
         extent_end = std::min(size_, extent_end + extent.length);
         if (extent.is_zero) window.end_offset = std::max(window.end_offset, extent_end);
         while (window.end_offset < extent_end) {
@@ -167,7 +172,7 @@ class DiskCopy {
   }
 
   // Writes each run of non-zero blocks.
-  Task<Status> copy_chunk(NbdClient& client, uint64_t offset, uint32_t length) {
+  Task<Status> copy_chunk(nbd::NbdClient& client, uint64_t offset, uint32_t length) {
     VARVE_CO_ASSIGN_OR_RETURN(const Buffer data, co_await endpoints_.read(client, offset, length));
     std::vector<Task<Status>> writes;
     for (size_t start = 0; start < data.size(); start += block_size) {
@@ -200,16 +205,16 @@ class DiskCopy {
 
 std::vector<std::string> list_nbd_addresses(const Session& session,
                                             const admin::DiskDetails& disk) {
-  if (disk.nbd_addresses().empty()) return session.config.list_server_addresses(Service::nbd);
+  if (disk.nbd_addresses().empty()) return session.config.list_server_addresses(node::Service::nbd);
   return {disk.nbd_addresses().begin(), disk.nbd_addresses().end()};
 }
 
 // Returns the path to replace, following symbolic links.
-Result<Path> resolve_output_path(const Path& path) {
+Result<node::Path> resolve_output_path(const node::Path& path) {
   std::error_code error;
-  Path resolved_path = std::filesystem::weakly_canonical(path, error);
-  if (error) return make_errno_error("open", path, error.value());
-  if (is_existing_path(resolved_path) && !std::filesystem::is_regular_file(resolved_path)) {
+  node::Path resolved_path = std::filesystem::weakly_canonical(path, error);
+  if (error) return node::make_errno_error("open", path, error.value());
+  if (node::is_existing_path(resolved_path) && !std::filesystem::is_regular_file(resolved_path)) {
     return make_error(StatusCode::kInvalidArgument, "'{}' exists and is not a regular file",
                       path.string());
   }
@@ -220,33 +225,34 @@ Result<Path> resolve_output_path(const Path& path) {
 
 Task<Status> upload_image(Session& session, ImageSource& source, std::string disk_name) {
   VARVE_CO_ASSIGN_OR_RETURN(const auto disk, co_await session.admin.describe_disk(disk_name));
-  DiskCopy copy(
-      session, list_nbd_addresses(session, disk), disk_name,
-      {.get_allocation = [&](NbdClient&, uint64_t offset) { return source.get_allocation(offset); },
-       .read = [&](NbdClient&, uint64_t offset,
-                   uint32_t length) { return source.read(offset, length); },
-       .write = &NbdClient::write});
+  DiskCopy copy(session, list_nbd_addresses(session, disk), disk_name,
+                {.get_allocation = [&](nbd::NbdClient&,
+                                       uint64_t offset) { return source.get_allocation(offset); },
+                 .read = [&](nbd::NbdClient&, uint64_t offset,
+                             uint32_t length) { return source.read(offset, length); },
+                 .write = &nbd::NbdClient::write});
   co_return (co_await copy.copy_all("Importing")).status();
 }
 
 Task<Result<ExportSummary>> export_disk(Session& session, admin::Version version,
-                                        Path output_path) {
-  VARVE_CO_ASSIGN_OR_RETURN(const Path final_path, resolve_output_path(output_path));
+                                        node::Path output_path) {
+  VARVE_CO_ASSIGN_OR_RETURN(const node::Path final_path, resolve_output_path(output_path));
   VARVE_CO_ASSIGN_OR_RETURN(const auto disk, co_await session.admin.describe_disk(version.name()));
   admin::Query query;
   *query.mutable_resolve_version() = version;
   VARVE_CO_ASSIGN_OR_RETURN(const auto resolved, co_await session.admin.run_query(query));
 
   const TemporaryPath partial_path(fmt::format("{}.partial-{}", final_path.string(), getpid()));
-  VARVE_CO_ASSIGN_OR_RETURN(const HostFile file,
-                            HostFile::open(partial_path.get_path(), O_WRONLY | O_CREAT | O_EXCL));
-  const auto write_file = [&](NbdClient&, uint64_t offset, Buffer data) -> Task<Status> {
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const node::HostFile file,
+      node::HostFile::open(partial_path.get_path(), O_WRONLY | O_CREAT | O_EXCL));
+  const auto write_file = [&](nbd::NbdClient&, uint64_t offset, Buffer data) -> Task<Status> {
     co_return file.write_at(offset, data);
   };
   DiskCopy copy(session, list_nbd_addresses(session, disk),
                 fmt::format("{}@{}", version.name(), resolved.sequence()),
                 {.get_allocation = read_nbd_allocation,
-                 .read = &NbdClient::read,
+                 .read = &nbd::NbdClient::read,
                  .write = write_file,
                  .max_connection_count = max_export_connection_count});
   VARVE_CO_ASSIGN_OR_RETURN(const uint64_t size, co_await copy.copy_all("Exporting"));
@@ -257,10 +263,11 @@ Task<Result<ExportSummary>> export_disk(Session& session, admin::Version version
     co_return make_error(StatusCode::kAborted,
                          "'{}' was replaced by another disk during the export", version.name());
   }
-  if (ftruncate(file.get_descriptor(), size) != 0) co_return make_errno_error("extend", final_path);
+  if (ftruncate(file.get_descriptor(), size) != 0)
+    co_return node::make_errno_error("extend", final_path);
   VARVE_CO_RETURN_IF_ERROR(file.sync());
-  VARVE_CO_RETURN_IF_ERROR(rename_durably(partial_path.get_path(), final_path));
+  VARVE_CO_RETURN_IF_ERROR(node::rename_durably(partial_path.get_path(), final_path));
   co_return ExportSummary{.sequence = resolved.sequence(), .size_bytes = size};
 }
 
-}  // namespace varve
+}  // namespace varve::cli

@@ -5,7 +5,11 @@
 
 // Pipelined copies between files and disks over NBD. They skip zeros, and continue on another node
 // when theirs fails.
-namespace varve {
+namespace varve::nbd {
+class NbdClient;
+}
+
+namespace varve::cli {
 
 // Copies source onto the disk, which is empty and has the same size.
 Task<Status> upload_image(Session& session, ImageSource& source, std::string disk_name);
@@ -17,6 +21,7 @@ struct ExportSummary {
 
 // Resolves version to a sequence number and copies that state. output_path is replaced only when
 // the copy is complete and durable.
-Task<Result<ExportSummary>> export_disk(Session& session, admin::Version version, Path output_path);
+Task<Result<ExportSummary>> export_disk(Session& session, admin::Version version,
+                                        node::Path output_path);
 
-}  // namespace varve
+}  // namespace varve::cli

@@ -3,7 +3,11 @@
 #include <algorithm>
 #include <optional>
 
-namespace varve {
+namespace varve::nbd {
+class NbdClient;
+}
+
+namespace varve::cli {
 namespace {
 
 // A burst saves less than this share by compression, and has at least min_burst_share of the
@@ -73,4 +77,4 @@ Task<Result<uint64_t>> find_burst_start(Timeline timeline, size_t bucket_index,
   co_return timeline[bucket_index].first_sequence();
 }
 
-}  // namespace varve
+}  // namespace varve::cli

@@ -8,7 +8,11 @@
 #include "runtime/task.h"
 
 // Finds bursts of incompressible writes, which is what encryption looks like in a timeline.
-namespace varve {
+namespace varve::nbd {
+class NbdClient;
+}
+
+namespace varve::cli {
 
 using Timeline = std::vector<admin::TimelineBucket>;
 using TimelineReader =
@@ -23,4 +27,4 @@ std::vector<bool> find_bursts(const Timeline& timeline);
 Task<Result<uint64_t>> find_burst_start(Timeline timeline, size_t bucket_index,
                                         TimelineReader read_timeline);
 
-}  // namespace varve
+}  // namespace varve::cli

@@ -5,11 +5,15 @@
 #include "cli/output.h"
 #include "node/cluster_config.h"
 
-namespace varve {
+namespace varve::nbd {
+class NbdClient;
+}
+
+namespace varve::cli {
 namespace {
 
 std::string format_url(const EtcdMember& member, uint32_t port) {
-  return (member.is_plaintext ? "http://" : "https://") + format_address(member.host, port);
+  return (member.is_plaintext ? "http://" : "https://") + node::format_address(member.host, port);
 }
 
 // etcd binds only to IP addresses, so a member with a host name listens on all of them.
@@ -26,10 +30,10 @@ std::string EtcdMember::get_client_url() const { return format_url(*this, client
 std::string EtcdMember::get_peer_url() const { return format_url(*this, client_port + 1); }
 
 std::vector<std::string> EtcdMember::list_addresses() const {
-  return {format_address(host, client_port), format_address(host, client_port + 1)};
+  return {node::format_address(host, client_port), node::format_address(host, client_port + 1)};
 }
 
-Status write_etcd_config(const Path& directory, const std::string& cluster_id,
+Status write_etcd_config(const node::Path& directory, const std::string& cluster_id,
                          const EtcdMember& member, const std::vector<EtcdMember>& members,
                          bool is_joining) {
   std::vector<std::string> peers;
@@ -60,7 +64,7 @@ Status write_etcd_config(const Path& directory, const std::string& cluster_id,
               {"logger", "zap"},
               {"log-level", "warn"}};
   if (!member.is_plaintext) {
-    const TlsFiles files = get_tls_files(etcd_credentials_directory_name);
+    const rpc::TlsFiles files = node::get_tls_files(etcd_credentials_directory_name);
     config["client-transport-security"] = {{"cert-file", files.certificate_path},
                                            {"key-file", files.private_key_path},
                                            {"trusted-ca-file", files.ca_certificate_path},
@@ -68,7 +72,7 @@ Status write_etcd_config(const Path& directory, const std::string& cluster_id,
     config["peer-transport-security"] = Json(config["client-transport-security"]);
   }
   // JSON is a subset of YAML.
-  return write_private_file(directory / etcd_config_file_name, config.dump(2) + "\n");
+  return node::write_private_file(directory / etcd_config_file_name, config.dump(2) + "\n");
 }
 
-}  // namespace varve
+}  // namespace varve::cli

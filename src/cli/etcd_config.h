@@ -5,7 +5,11 @@
 
 #include "node/host_files.h"
 
-namespace varve {
+namespace varve::nbd {
+class NbdClient;
+}
+
+namespace varve::cli {
 
 // The names of files in the directory in which an etcd member runs.
 inline constexpr const char* etcd_config_file_name = "etcd.yaml";
@@ -25,8 +29,8 @@ struct EtcdMember {
 
 // Writes the configuration of member into directory, with paths relative to it. members includes
 // member. is_joining is for a member with no data that was added to a running etcd cluster.
-Status write_etcd_config(const Path& directory, const std::string& cluster_id,
+Status write_etcd_config(const node::Path& directory, const std::string& cluster_id,
                          const EtcdMember& member, const std::vector<EtcdMember>& members,
                          bool is_joining);
 
-}  // namespace varve
+}  // namespace varve::cli

@@ -5,7 +5,11 @@
 #include "cli/output.h"
 #include "gateway/gateway.h"
 
-namespace varve {
+namespace varve::nbd {
+class NbdClient;
+}
+
+namespace varve::cli {
 namespace {
 
 struct GatewayArguments {
@@ -22,18 +26,19 @@ bool is_local_address(std::string_view address) {
          host == "[::1]";
 }
 
-Result<GatewayOptions> make_gateway_options(const Session& session,
-                                            const GatewayArguments& arguments) {
-  GatewayOptions options{.seed_addresses = session.config.list_server_addresses(Service::nbd),
-                         .tls = session.tls};
+Result<gateway::GatewayOptions> make_gateway_options(const Session& session,
+                                                     const GatewayArguments& arguments) {
+  gateway::GatewayOptions options{
+      .seed_addresses = session.config.list_server_addresses(node::Service::nbd),
+      .tls = session.tls};
   if (!arguments.preferred_node_id) return options;
-  const NodeConfig* node = session.config.find_node(NodeId{*arguments.preferred_node_id});
+  const node::NodeConfig* node = session.config.find_node(NodeId{*arguments.preferred_node_id});
   if (node == nullptr || !node->has_role("server")) {
     return make_error(StatusCode::kInvalidArgument,
                       "--prefer-node {}: the configuration has no such node with the role 'server'",
                       *arguments.preferred_node_id);
   }
-  options.preferred_address = node->get_address(Service::nbd);
+  options.preferred_address = node->get_address(node::Service::nbd);
   return options;
 }
 
@@ -54,8 +59,9 @@ Task<Status> run_gateway(Session& session, const GatewayArguments& arguments) {
   }
   spdlog::set_level(spdlog::level::info);
   umask(0007);  // The owner and group of a Unix socket may connect.
-  VARVE_CO_ASSIGN_OR_RETURN(GatewayOptions options, make_gateway_options(session, arguments));
-  Gateway gateway(session.runtime, std::move(options));
+  VARVE_CO_ASSIGN_OR_RETURN(gateway::GatewayOptions options,
+                            make_gateway_options(session, arguments));
+  gateway::Gateway gateway(session.runtime, std::move(options));
   VARVE_CO_ASSIGN_OR_RETURN(const std::string bound_address, gateway.listen(address));
   print_result(session.is_json, {{"address", bound_address}}, "Listening on " + bound_address);
   VARVE_CO_RETURN_IF_ERROR(flush_output());
@@ -81,4 +87,4 @@ void add_gateway_command(CommandLine& command_line) {
                "Allow an address beyond loopback, on a trusted network");
 }
 
-}  // namespace varve
+}  // namespace varve::cli

@@ -5,7 +5,11 @@
 #include "cli/disk_output.h"
 #include "cli/timeline_chart.h"
 
-namespace varve {
+namespace varve::nbd {
+class NbdClient;
+}
+
+namespace varve::cli {
 namespace {
 
 struct RangeArguments {
@@ -243,4 +247,4 @@ void add_history_commands(CommandLine& command_line, CLI::App& disk_group) {
   add_replay_command(command_line, disk_group);
 }
 
-}  // namespace varve
+}  // namespace varve::cli

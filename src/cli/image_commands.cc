@@ -2,7 +2,11 @@
 #include "cli/disk_output.h"
 #include "cli/disk_transfer.h"
 
-namespace varve {
+namespace varve::nbd {
+class NbdClient;
+}
+
+namespace varve::cli {
 namespace {
 
 struct ImportArguments {
@@ -97,4 +101,4 @@ void add_image_commands(CommandLine& command_line) {
   add_name_option(deletion.app, "name", deletion.arguments, "The image");
 }
 
-}  // namespace varve
+}  // namespace varve::cli

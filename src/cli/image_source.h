@@ -6,7 +6,11 @@
 #include "node/host_files.h"
 #include "runtime/runtime.h"
 
-namespace varve {
+namespace varve::nbd {
+class NbdClient;
+}
+
+namespace varve::cli {
 
 // The guest-visible bytes of an image file. Reads may run concurrently. Thread: one event loop.
 class ImageSource {
@@ -15,16 +19,16 @@ class ImageSource {
 
   virtual uint64_t get_size() const = 0;
   // Describes a non-empty range that starts at offset, which is below get_size().
-  virtual Task<Result<std::vector<AllocationExtent>>> get_allocation(uint64_t offset) = 0;
+  virtual Task<Result<std::vector<exports::AllocationExtent>>> get_allocation(uint64_t offset) = 0;
   virtual Task<Result<Buffer>> read(uint64_t offset, uint32_t length) = 0;
 };
 
 // Reads a raw file directly, and any other format through qemu-nbd. An empty format is detected.
-Task<Result<std::unique_ptr<ImageSource>>> open_image_source(Runtime& runtime, Path path,
+Task<Result<std::unique_ptr<ImageSource>>> open_image_source(Runtime& runtime, node::Path path,
                                                              std::string format);
 
-class NbdClient;
 // Asks an NBD server for the allocation of a non-empty range that starts at offset.
-Task<Result<std::vector<AllocationExtent>>> read_nbd_allocation(NbdClient& client, uint64_t offset);
+Task<Result<std::vector<exports::AllocationExtent>>> read_nbd_allocation(nbd::NbdClient& client,
+                                                                         uint64_t offset);
 
-}  // namespace varve
+}  // namespace varve::cli

@@ -9,7 +9,11 @@
 #include "cli/output.h"
 #include "runtime/uring_runtime.h"
 
-namespace varve {
+namespace varve::nbd {
+class NbdClient;
+}
+
+namespace varve::cli {
 namespace {
 
 constexpr uint32_t default_node_count = 5;
@@ -20,12 +24,12 @@ constexpr Duration stop_timeout = 60s;
 // How long a cluster that already serves may take to become healthy, for example while it repairs.
 constexpr Duration health_grace_period = 2s;
 
-Result<HostFile> lock_cluster(const Path& directory) {
-  return acquire_file_lock(get_process_lock_path({.directory = directory}, "command"));
+Result<node::HostFile> lock_cluster(const node::Path& directory) {
+  return node::acquire_file_lock(node::get_process_lock_path({.directory = directory}, "command"));
 }
 
-Result<ClusterConfig> load_local_config(const Path& path) {
-  VARVE_ASSIGN_OR_RETURN(ClusterConfig config, load_cluster_config(path));
+Result<node::ClusterConfig> load_local_config(const node::Path& path) {
+  VARVE_ASSIGN_OR_RETURN(node::ClusterConfig config, node::load_cluster_config(path));
   if (!config.is_local()) {
     return make_error(StatusCode::kFailedPrecondition,
                       "the cluster in '{}' was not created by `varve cluster up`; start and stop "
@@ -35,20 +39,20 @@ Result<ClusterConfig> load_local_config(const Path& path) {
   return config;
 }
 
-ClusterConfig create_local_config(const Path& directory, uint16_t base_port) {
-  ClusterConfig config{.directory = directory,
-                       .cluster_id = generate_cluster_id(),
-                       .local_base_port = base_port,
-                       .is_plaintext = true,
-                       .allow_purge = true,
-                       .cache_bytes = local_cache_bytes};
+node::ClusterConfig create_local_config(const node::Path& directory, uint16_t base_port) {
+  node::ClusterConfig config{.directory = directory,
+                             .cluster_id = node::generate_cluster_id(),
+                             .local_base_port = base_port,
+                             .is_plaintext = true,
+                             .allow_purge = true,
+                             .cache_bytes = local_cache_bytes};
   for (const EtcdMember& member : list_local_etcd_members(base_port)) {
     config.etcd_endpoints.push_back(member.get_client_url());
   }
   return config;
 }
 
-Status apply_settings(const LocalClusterSettings& settings, ClusterConfig& config) {
+Status apply_settings(const LocalClusterSettings& settings, node::ClusterConfig& config) {
   if (settings.base_port.value_or(config.local_base_port) != config.local_base_port) {
     return make_error(StatusCode::kInvalidArgument,
                       "the cluster in '{}' uses --base-port {}, which cannot change",
@@ -59,25 +63,26 @@ Status apply_settings(const LocalClusterSettings& settings, ClusterConfig& confi
       settings.node_count.value_or(config.nodes.empty() ? default_node_count : 0);
   for (uint32_t number = 1; config.nodes.size() < node_count; ++number) {
     if (config.find_node(NodeId{number}) != nullptr) continue;
-    NodeConfig node = config.nodes.empty() ? NodeConfig{.host = "127.0.0.1"} : config.nodes.back();
+    node::NodeConfig node =
+        config.nodes.empty() ? node::NodeConfig{.host = "127.0.0.1"} : config.nodes.back();
     node.id = NodeId{number};
     node.port = config.local_base_port + (number - 1) * node_port_stride;
-    node.data_directories = {config.directory / get_node_name(node.id)};
+    node.data_directories = {config.directory / node::get_node_name(node.id)};
     config.nodes.push_back(std::move(node));
   }
   config.retention = settings.retention.value_or(config.retention);
-  for (NodeConfig& node : config.nodes) {
+  for (node::NodeConfig& node : config.nodes) {
     node.server_thread_count = settings.server_thread_count.value_or(node.server_thread_count);
     node.capacity_bytes = settings.node_capacity_bytes.value_or(node.capacity_bytes);
   }
   return {};
 }
 
-std::vector<LocalProcess> list_node_processes(const ClusterConfig& config) {
+std::vector<LocalProcess> list_node_processes(const node::ClusterConfig& config) {
   std::vector<LocalProcess> processes;
   processes.reserve(config.nodes.size());
-  for (const NodeConfig& node : config.nodes)
-    processes.emplace_back(config, get_node_name(node.id));
+  for (const node::NodeConfig& node : config.nodes)
+    processes.emplace_back(config, node::get_node_name(node.id));
   return processes;
 }
 
@@ -86,11 +91,11 @@ size_t count_running(const std::vector<LocalProcess>& processes) {
                                [](const auto& process) { return process.find_pid().has_value(); });
 }
 
-std::vector<std::string> list_node_addresses(const NodeConfig& node) {
+std::vector<std::string> list_node_addresses(const node::NodeConfig& node) {
   std::vector<std::string> addresses;
-  addresses.reserve(node_port_count);
-  for (uint16_t offset = 0; offset < node_port_count; ++offset) {
-    addresses.push_back(node.get_address(Service{offset}));
+  addresses.reserve(node::node_port_count);
+  for (uint16_t offset = 0; offset < node::node_port_count; ++offset) {
+    addresses.push_back(node.get_address(node::Service{offset}));
   }
   return addresses;
 }
@@ -102,7 +107,7 @@ const admin::NodeStatus& find_node_status(const admin::ClusterStatus& status, No
 
 class ClusterStarter {
  public:
-  ClusterStarter(const ClusterConfig& config, Path config_path)
+  ClusterStarter(const node::ClusterConfig& config, node::Path config_path)
       : config_(config),
         config_path_(std::move(config_path)),
         etcd_(config),
@@ -140,7 +145,7 @@ class ClusterStarter {
     VARVE_CO_RETURN_IF_ERROR(co_await etcd_.start_stopped_members());
     for (size_t index = 0; index < nodes_.size(); ++index) {
       if (nodes_[index].was_started() || nodes_[index].find_pid()) continue;
-      const NodeConfig& node = config_.nodes[index];
+      const node::NodeConfig& node = config_.nodes[index];
       VARVE_CO_RETURN_IF_ERROR(
           co_await nodes_[index].start({get_executable_path(), "node", "run", "--cluster",
                                         config_path_, "--id", fmt::to_string(node.id)},
@@ -166,8 +171,8 @@ class ClusterStarter {
     return are_ready;
   }
 
-  const ClusterConfig& config_;
-  Path config_path_;
+  const node::ClusterConfig& config_;
+  node::Path config_path_;
   LocalEtcd etcd_;
   std::vector<LocalProcess> nodes_;
 };
@@ -187,10 +192,11 @@ Status stop_processes(const std::vector<LocalProcess>& processes) {
 
 // Runs before anything is written, so that the command can be repeated with another --base-port.
 Status check_new_cluster_ports(const LocalClusterSettings& settings) {
-  ClusterConfig config = create_local_config({}, settings.base_port.value_or(default_node_port));
+  node::ClusterConfig config =
+      create_local_config({}, settings.base_port.value_or(node::default_node_port));
   VARVE_RETURN_IF_ERROR(apply_settings(settings, config));
   std::vector<std::string> addresses;
-  for (const NodeConfig& node : config.nodes) {
+  for (const node::NodeConfig& node : config.nodes) {
     std::ranges::copy(list_node_addresses(node), std::back_inserter(addresses));
   }
   for (const EtcdMember& member : list_local_etcd_members(config.local_base_port)) {
@@ -201,35 +207,37 @@ Status check_new_cluster_ports(const LocalClusterSettings& settings) {
 }
 
 // Nodes read the configuration when they start, so a changed setting restarts them.
-Result<ClusterConfig> update_config(const Path& config_path, const LocalClusterSettings& settings) {
-  ClusterConfig config = create_local_config(config_path.parent_path(),
-                                             settings.base_port.value_or(default_node_port));
-  if (is_existing_path(config_path)) {
+Result<node::ClusterConfig> update_config(const node::Path& config_path,
+                                          const LocalClusterSettings& settings) {
+  node::ClusterConfig config = create_local_config(
+      config_path.parent_path(), settings.base_port.value_or(node::default_node_port));
+  if (node::is_existing_path(config_path)) {
     VARVE_ASSIGN_OR_RETURN(config, load_local_config(config_path));
   }
-  const ClusterConfig previous_config = config;
+  const node::ClusterConfig previous_config = config;
   VARVE_RETURN_IF_ERROR(apply_settings(settings, config));
   if (config == previous_config) return config;
-  VARVE_RETURN_IF_ERROR(validate_cluster_config(config));
+  VARVE_RETURN_IF_ERROR(node::validate_cluster_config(config));
   if (config.retention != previous_config.retention ||
       !std::equal(previous_config.nodes.begin(), previous_config.nodes.end(),
                   config.nodes.begin())) {
     VARVE_RETURN_IF_ERROR(stop_processes(list_node_processes(previous_config)));
   }
-  VARVE_RETURN_IF_ERROR(write_private_file(config_path, format_cluster_config(config)));
+  VARVE_RETURN_IF_ERROR(node::write_private_file(config_path, node::format_cluster_config(config)));
   return config;
 }
 
 }  // namespace
 
-Status start_local_cluster(const Path& path, const LocalClusterSettings& settings, bool is_json) {
-  const Path config_path = find_config_file(path);
-  VARVE_RETURN_IF_ERROR(create_private_directory(config_path.parent_path()));
-  VARVE_ASSIGN_OR_RETURN(const HostFile lock, lock_cluster(config_path.parent_path()));
-  if (!is_existing_path(config_path)) {
+Status start_local_cluster(const node::Path& path, const LocalClusterSettings& settings,
+                           bool is_json) {
+  const node::Path config_path = node::find_config_file(path);
+  VARVE_RETURN_IF_ERROR(node::create_private_directory(config_path.parent_path()));
+  VARVE_ASSIGN_OR_RETURN(const node::HostFile lock, lock_cluster(config_path.parent_path()));
+  if (!node::is_existing_path(config_path)) {
     VARVE_RETURN_IF_ERROR(check_new_cluster_ports(settings));
   }
-  VARVE_ASSIGN_OR_RETURN(const ClusterConfig config, update_config(config_path, settings));
+  VARVE_ASSIGN_OR_RETURN(const node::ClusterConfig config, update_config(config_path, settings));
   return run_session(config, is_json, [&](Session& session) -> Task<Status> {
     ClusterStarter starter(config, config_path);
     VARVE_CO_ASSIGN_OR_RETURN(const auto status, co_await starter.start_cluster(session));
@@ -239,9 +247,9 @@ Status start_local_cluster(const Path& path, const LocalClusterSettings& setting
   });
 }
 
-Result<size_t> stop_local_cluster(const Path& path) {
-  VARVE_ASSIGN_OR_RETURN(const ClusterConfig config, load_local_config(path));
-  VARVE_ASSIGN_OR_RETURN(const HostFile lock, lock_cluster(config.directory));
+Result<size_t> stop_local_cluster(const node::Path& path) {
+  VARVE_ASSIGN_OR_RETURN(const node::ClusterConfig config, load_local_config(path));
+  VARVE_ASSIGN_OR_RETURN(const node::HostFile lock, lock_cluster(config.directory));
   std::vector<LocalProcess> processes = list_node_processes(config);
   LocalEtcd etcd(config);
   processes.insert(processes.end(), etcd.get_processes().begin(), etcd.get_processes().end());
@@ -250,4 +258,4 @@ Result<size_t> stop_local_cluster(const Path& path) {
   return running_count;
 }
 
-}  // namespace varve
+}  // namespace varve::cli

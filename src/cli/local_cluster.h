@@ -3,7 +3,11 @@
 #include "cli/session.h"
 
 // A cluster whose nodes and etcd members are processes on this host, on loopback.
-namespace varve {
+namespace varve::nbd {
+class NbdClient;
+}
+
+namespace varve::cli {
 
 inline constexpr uint32_t min_local_node_count = 3;
 inline constexpr uint32_t max_local_node_count = 120;
@@ -20,8 +24,9 @@ struct LocalClusterSettings {
 
 // Creates or updates the configuration at path, starts every member that is not running, and prints
 // the status once the cluster serves.
-Status start_local_cluster(const Path& path, const LocalClusterSettings& settings, bool is_json);
+Status start_local_cluster(const node::Path& path, const LocalClusterSettings& settings,
+                           bool is_json);
 // Returns the number of processes that were running.
-Result<size_t> stop_local_cluster(const Path& path);
+Result<size_t> stop_local_cluster(const node::Path& path);
 
-}  // namespace varve
+}  // namespace varve::cli

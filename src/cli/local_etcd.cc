@@ -4,7 +4,11 @@
 #include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
 
-namespace varve {
+namespace varve::nbd {
+class NbdClient;
+}
+
+namespace varve::cli {
 namespace {
 
 // Go's monitor thread otherwise wakes every 20 microseconds for a while after each event.
@@ -39,24 +43,24 @@ std::vector<EtcdMember> list_local_etcd_members(uint32_t base_port) {
   return members;
 }
 
-LocalEtcd::LocalEtcd(const ClusterConfig& config)
+LocalEtcd::LocalEtcd(const node::ClusterConfig& config)
     : config_(config), members_(list_local_etcd_members(config.local_base_port)) {
   for (const EtcdMember& member : members_) processes_.emplace_back(config, member.name);
 }
 
-Path LocalEtcd::get_directory(size_t member_index) const {
+node::Path LocalEtcd::get_directory(size_t member_index) const {
   return config_.directory / members_[member_index].name;
 }
 
 bool LocalEtcd::has_data(size_t member_index) const {
-  return has_directory_entries(get_directory(member_index) / etcd_data_directory_name /
-                               "member/wal");
+  return node::has_directory_entries(get_directory(member_index) / etcd_data_directory_name /
+                                     "member/wal");
 }
 
 // A node creates subdirectories only after it has registered in etcd.
 bool LocalEtcd::has_node_data() const {
-  return std::ranges::any_of(config_.nodes, [](const NodeConfig& node) {
-    return is_existing_path(node.get_store_directories().front());
+  return std::ranges::any_of(config_.nodes, [](const node::NodeConfig& node) {
+    return node::is_existing_path(node.get_store_directories().front());
   });
 }
 
@@ -93,7 +97,7 @@ Task<Status> LocalEtcd::start_stopped_members() {
 Task<Status> LocalEtcd::start_member(size_t member_index, std::vector<EtcdMember> members,
                                      bool is_joining) {
   const EtcdMember& member = members_[member_index];
-  const Path directory = get_directory(member_index);
+  const node::Path directory = get_directory(member_index);
   VARVE_CO_RETURN_IF_ERROR(
       write_etcd_config(directory, config_.cluster_id, member, members, is_joining));
   // With a thread per processor, each member spends most of its CPU time waking idle threads.
@@ -154,4 +158,4 @@ Task<Result<std::string>> LocalEtcd::run_etcdctl(ProgramArguments arguments) {
   }
 }
 
-}  // namespace varve
+}  // namespace varve::cli

@@ -3,7 +3,11 @@
 #include "cli/etcd_config.h"
 #include "cli/local_process.h"
 
-namespace varve {
+namespace varve::nbd {
+class NbdClient;
+}
+
+namespace varve::cli {
 
 // The members of a local cluster whose ports start at base_port.
 std::vector<EtcdMember> list_local_etcd_members(uint32_t base_port);
@@ -11,7 +15,7 @@ std::vector<EtcdMember> list_local_etcd_members(uint32_t base_port);
 // Runs the five etcd members of a local cluster.
 class LocalEtcd {
  public:
-  explicit LocalEtcd(const ClusterConfig& config);
+  explicit LocalEtcd(const node::ClusterConfig& config);
 
   std::vector<LocalProcess>& get_processes() { return processes_; }
   // Starts the members that are not running. One that has lost its data rejoins as a new member,
@@ -19,16 +23,16 @@ class LocalEtcd {
   Task<Status> start_stopped_members();
 
  private:
-  Path get_directory(size_t member_index) const;
+  node::Path get_directory(size_t member_index) const;
   bool has_data(size_t member_index) const;
   bool has_node_data() const;
   Task<Status> start_member(size_t member_index, std::vector<EtcdMember> members, bool is_joining);
   Task<Status> replace_members(std::vector<size_t> member_indexes);
   Task<Result<std::string>> run_etcdctl(ProgramArguments arguments);
 
-  const ClusterConfig& config_;
+  const node::ClusterConfig& config_;
   std::vector<EtcdMember> members_;
   std::vector<LocalProcess> processes_;
 };
 
-}  // namespace varve
+}  // namespace varve::cli

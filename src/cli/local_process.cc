@@ -4,14 +4,18 @@
 
 #include <csignal>
 
-namespace varve {
+namespace varve::nbd {
+class NbdClient;
+}
+
+namespace varve::cli {
 namespace {
 
 constexpr Duration address_release_timeout = 3s;
 constexpr uint64_t log_tail_size = 800;
 
-std::string read_log_tail(const Path& path) {
-  const Result<HostFile> file = HostFile::open(path, O_RDONLY);
+std::string read_log_tail(const node::Path& path) {
+  const Result<node::HostFile> file = node::HostFile::open(path, O_RDONLY);
   if (!file.ok()) return "";
   const uint64_t size = std::filesystem::file_size(path);
   std::string tail(std::min(size, log_tail_size), '\0');
@@ -21,12 +25,12 @@ std::string read_log_tail(const Path& path) {
 
 }  // namespace
 
-LocalProcess::LocalProcess(const ClusterConfig& config, std::string name)
+LocalProcess::LocalProcess(const node::ClusterConfig& config, std::string name)
     : name_(std::move(name)),
-      lock_path_(get_process_lock_path(config, name_)),
+      lock_path_(node::get_process_lock_path(config, name_)),
       log_path_(config.directory / "logs" / (name_ + ".log")) {}
 
-Task<Status> LocalProcess::start(ProgramArguments arguments, Path working_directory,
+Task<Status> LocalProcess::start(ProgramArguments arguments, node::Path working_directory,
                                  std::vector<std::string> addresses, Duration timer_slack) {
   VARVE_CO_RETURN_IF_ERROR(co_await wait_for_free_addresses(std::move(addresses)));
   VARVE_CO_ASSIGN_OR_RETURN(started_pid_, start_daemon({.arguments = std::move(arguments),
@@ -66,4 +70,4 @@ Task<Status> wait_for_free_addresses(std::vector<std::string> addresses) {
   co_return Status();
 }
 
-}  // namespace varve
+}  // namespace varve::cli

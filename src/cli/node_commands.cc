@@ -3,23 +3,28 @@
 #include "cli/disk_output.h"
 #include "node/node_process.h"
 
-namespace varve {
+namespace varve::nbd {
+class NbdClient;
+}
+
+namespace varve::cli {
 namespace {
 
 Status run_node(const GlobalOptions& options, const NodeId& requested_id) {
-  VARVE_ASSIGN_OR_RETURN(const ClusterConfig config,
-                         load_cluster_config(options.get_cluster_path()));
+  VARVE_ASSIGN_OR_RETURN(const node::ClusterConfig config,
+                         node::load_cluster_config(options.get_cluster_path()));
   const NodeId id = requested_id == NodeId{} ? config.default_node_id : requested_id;
   if (id == NodeId{}) {
     return absl::InvalidArgumentError("pass --id, because the configuration sets no 'node_id'");
   }
-  return run_node_process(config, id);
+  return node::run_node_process(config, id);
 }
 
 Status run_add(const GlobalOptions& options, const std::string& specification) {
-  const Path config_path = find_config_file(options.get_cluster_path());
+  const node::Path config_path = node::find_config_file(options.get_cluster_path());
   VARVE_ASSIGN_OR_RETURN(const NodeId id, add_deployment_node(config_path, specification));
-  const Path directory = get_node_bundle_directory({.directory = config_path.parent_path()}, id);
+  const node::Path directory =
+      get_node_bundle_directory({.directory = config_path.parent_path()}, id);
   print_result(options.is_json, {{"id", id}, {"directory", directory}},
                fmt::format("Copy '{}' to the host of node {}, and in it run `varve node run "
                            "--cluster .`",
@@ -103,4 +108,4 @@ void add_node_commands(CommandLine& command_line) {
   add_node_id_option(remove.app, "id", remove.arguments)->required();
 }
 
-}  // namespace varve
+}  // namespace varve::cli

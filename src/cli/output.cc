@@ -6,7 +6,11 @@
 
 #include "base/parse.h"
 
-namespace varve {
+namespace varve::nbd {
+class NbdClient;
+}
+
+namespace varve::cli {
 namespace {
 
 constexpr const char* erase_line = "\r\033[K";
@@ -78,4 +82,4 @@ Task<> ProgressLine::redraw_periodically() {
   }
 }
 
-}  // namespace varve
+}  // namespace varve::cli

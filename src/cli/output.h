@@ -9,7 +9,11 @@
 #include "runtime/task_group.h"
 
 // Results go to stdout; progress goes to stderr, and only if that is a terminal.
-namespace varve {
+namespace varve::nbd {
+class NbdClient;
+}
+
+namespace varve::cli {
 
 using Json = nlohmann::ordered_json;
 using TableRow = std::vector<std::string>;
@@ -50,4 +54,4 @@ Task<T> run_with_progress(std::string label, Task<T> task) {
   co_return co_await task;
 }
 
-}  // namespace varve
+}  // namespace varve::cli

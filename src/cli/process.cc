@@ -12,7 +12,11 @@
 #include <csignal>
 #include <functional>
 
-namespace varve {
+namespace varve::nbd {
+class NbdClient;
+}
+
+namespace varve::cli {
 namespace {
 
 // Runs prepare in the child, and then the program. prepare makes only async-signal-safe calls, and
@@ -25,7 +29,8 @@ Result<int> start_process(const ProgramArguments& arguments, const std::function
   argument_pointers.push_back(nullptr);
 
   std::array<int, 2> error_pipe{};
-  if (pipe2(error_pipe.data(), O_CLOEXEC) != 0) return make_errno_error("run", arguments.front());
+  if (pipe2(error_pipe.data(), O_CLOEXEC) != 0)
+    return node::make_errno_error("run", arguments.front());
   const int pid = fork();
   if (pid == 0) {
     const int null_descriptor = open("/dev/null", O_RDONLY);
@@ -40,7 +45,7 @@ Result<int> start_process(const ProgramArguments& arguments, const std::function
   close(error_pipe[1]);
   const bool has_failed = pid < 0 || read(error_pipe[0], &error_number, sizeof(error_number)) > 0;
   close(error_pipe[0]);
-  if (has_failed) return make_errno_error("run", arguments.front(), error_number);
+  if (has_failed) return node::make_errno_error("run", arguments.front(), error_number);
   return pid;
 }
 
@@ -50,7 +55,7 @@ bool redirect_output(int output_descriptor, int error_descriptor) {
 
 // Returns the contents of a memfd and closes it.
 Result<std::string> consume_memory_file(int descriptor) {
-  Result<std::string> contents = read_text_file(fmt::format("/proc/self/fd/{}", descriptor));
+  Result<std::string> contents = node::read_text_file(fmt::format("/proc/self/fd/{}", descriptor));
   close(descriptor);
   return contents;
 }
@@ -90,10 +95,10 @@ ChildProcess::~ChildProcess() {
 bool ChildProcess::has_exited() const { return has_child_exited(pid_); }
 
 Result<int> start_daemon(const DaemonOptions& options) {
-  VARVE_RETURN_IF_ERROR(create_private_directory(options.log_path.parent_path()));
-  VARVE_RETURN_IF_ERROR(create_private_directory(options.lock_path.parent_path()));
-  VARVE_ASSIGN_OR_RETURN(const HostFile log_file,
-                         HostFile::open(options.log_path, O_WRONLY | O_CREAT | O_APPEND));
+  VARVE_RETURN_IF_ERROR(node::create_private_directory(options.log_path.parent_path()));
+  VARVE_RETURN_IF_ERROR(node::create_private_directory(options.lock_path.parent_path()));
+  VARVE_ASSIGN_OR_RETURN(const node::HostFile log_file,
+                         node::HostFile::open(options.log_path, O_WRONLY | O_CREAT | O_APPEND));
   return start_process(options.arguments, [&] {
     // A record lock survives execve as long as its descriptor stays open.
     const int lock_descriptor = open(options.lock_path.c_str(), O_RDWR | O_CREAT, 0600);
@@ -110,6 +115,6 @@ bool has_child_exited(int pid) {
   return waitid(P_PID, pid, &info, WEXITED | WNOHANG | WNOWAIT) != 0 || info.si_pid != 0;
 }
 
-Path get_executable_path() { return std::filesystem::read_symlink("/proc/self/exe"); }
+node::Path get_executable_path() { return std::filesystem::read_symlink("/proc/self/exe"); }
 
-}  // namespace varve
+}  // namespace varve::cli

@@ -9,7 +9,11 @@
 #include "node/host_files.h"
 
 // Starts other programs, without a shell. A program name without a slash is looked up in PATH.
-namespace varve {
+namespace varve::nbd {
+class NbdClient;
+}
+
+namespace varve::cli {
 
 using ProgramArguments = std::vector<std::string>;
 
@@ -35,9 +39,9 @@ class ChildProcess {
 
 struct DaemonOptions {
   ProgramArguments arguments;
-  Path working_directory;
-  Path log_path;           // Receives standard output and standard error.
-  Path lock_path;          // The daemon holds this lock while it lives; see find_lock_holder.
+  node::Path working_directory;
+  node::Path log_path;     // Receives standard output and standard error.
+  node::Path lock_path;    // The daemon holds this lock while it lives; see find_lock_holder.
   Duration timer_slack{};  // How late its timers may fire; zero keeps the default.
 };
 
@@ -45,6 +49,6 @@ struct DaemonOptions {
 Result<int> start_daemon(const DaemonOptions& options);
 // pid is a child of this process. It is not reaped, so the pid is not reused.
 bool has_child_exited(int pid);
-Path get_executable_path();
+node::Path get_executable_path();
 
-}  // namespace varve
+}  // namespace varve::cli

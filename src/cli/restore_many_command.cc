@@ -7,7 +7,11 @@
 #include "node/host_files.h"
 #include "runtime/combinators.h"
 
-namespace varve {
+namespace varve::nbd {
+class NbdClient;
+}
+
+namespace varve::cli {
 namespace {
 
 constexpr size_t restores_per_server = 8;
@@ -48,7 +52,7 @@ Result<Restore> parse_restore(std::string_view line, const RestoreManyArguments&
 }
 
 Result<std::vector<Restore>> read_restore_list(const RestoreManyArguments& arguments) {
-  VARVE_ASSIGN_OR_RETURN(const std::string text, read_text_file(arguments.list_path));
+  VARVE_ASSIGN_OR_RETURN(const std::string text, node::read_text_file(arguments.list_path));
   std::vector<Restore> restores;
   std::set<std::string> names;
   size_t line_number = 0;
@@ -82,14 +86,15 @@ void print_outcome(const std::string& name, const Result<admin::ChangeResponse>&
 
 Task<Status> run_restore_many(Session& session, const RestoreManyArguments& arguments) {
   VARVE_CO_ASSIGN_OR_RETURN(const std::vector<Restore> restores, read_restore_list(arguments));
-  const std::vector<std::string> addresses = session.config.list_server_addresses(Service::control);
+  const std::vector<std::string> addresses =
+      session.config.list_server_addresses(node::Service::control);
   size_t next_index = 0;
   size_t failure_count = 0;
   const auto run_worker = [&](size_t worker_index) -> Task<Status> {
-    AdminClient admin(session.runtime, session.tls,
-                      {.cluster_id = session.config.cluster_id,
-                       .control_addresses = addresses,
-                       .first_address_index = worker_index % addresses.size()});
+    control::AdminClient admin(session.runtime, session.tls,
+                               {.cluster_id = session.config.cluster_id,
+                                .control_addresses = addresses,
+                                .first_address_index = worker_index % addresses.size()});
     while (next_index < restores.size()) {
       const Restore& restore = restores[next_index++];
       const Result<admin::ChangeResponse> response = co_await admin.apply_change(restore.change);
@@ -123,4 +128,4 @@ void add_restore_many_command(CommandLine& command_line, CLI::App& disk_group) {
       ->needs(in_place_flag);
 }
 
-}  // namespace varve
+}  // namespace varve::cli

@@ -2,29 +2,36 @@
 
 #include "runtime/uring_runtime.h"
 
-namespace varve {
+namespace varve::nbd {
+class NbdClient;
+}
 
-Path GlobalOptions::get_cluster_path() const {
+namespace varve::cli {
+
+node::Path GlobalOptions::get_cluster_path() const {
   if (!cluster_path.empty()) return cluster_path;
   const char* environment_path = std::getenv("VARVE_CLUSTER");
   return environment_path != nullptr && *environment_path != '\0' ? environment_path
                                                                   : "varve-cluster";
 }
 
-Status run_session(const ClusterConfig& config, bool is_json, const SessionFunction& function) {
-  VARVE_ASSIGN_OR_RETURN(const std::unique_ptr<TlsContext> tls, load_tls_context(config));
+Status run_session(const node::ClusterConfig& config, bool is_json,
+                   const SessionFunction& function) {
+  VARVE_ASSIGN_OR_RETURN(const std::unique_ptr<rpc::TlsContext> tls,
+                         node::load_tls_context(config));
   VARVE_ASSIGN_OR_RETURN(const std::unique_ptr<UringRuntime> runtime, UringRuntime::create());
-  AdminClient admin(*runtime, tls.get(),
-                    {.cluster_id = config.cluster_id,
-                     .control_addresses = config.list_server_addresses(Service::control)});
+  control::AdminClient admin(
+      *runtime, tls.get(),
+      {.cluster_id = config.cluster_id,
+       .control_addresses = config.list_server_addresses(node::Service::control)});
   Session session{*runtime, config, tls.get(), admin, is_json};
   return runtime->run(function(session));
 }
 
 Status run_session(const GlobalOptions& options, const SessionFunction& function) {
-  VARVE_ASSIGN_OR_RETURN(const ClusterConfig config,
-                         load_cluster_config(options.get_cluster_path()));
+  VARVE_ASSIGN_OR_RETURN(const node::ClusterConfig config,
+                         node::load_cluster_config(options.get_cluster_path()));
   return run_session(config, options.is_json, function);
 }
 
-}  // namespace varve
+}  // namespace varve::cli

@@ -4,7 +4,11 @@
 
 #include <atomic>
 
-namespace varve {
+namespace varve::nbd {
+class NbdClient;
+}
+
+namespace varve::cli {
 namespace {
 
 // A signal handler takes no context.
@@ -18,7 +22,7 @@ void remove_file_and_exit(int signal_number) {
 
 }  // namespace
 
-TemporaryPath::TemporaryPath(Path path) : path_(std::move(path)) {
+TemporaryPath::TemporaryPath(node::Path path) : path_(std::move(path)) {
   current_path = path_.c_str();
   for (const int signal_number : {SIGHUP, SIGINT, SIGTERM}) {
     previous_handlers_[signal_number] = std::signal(signal_number, remove_file_and_exit);
@@ -33,4 +37,4 @@ TemporaryPath::~TemporaryPath() {
     std::signal(signal_number, handler);
 }
 
-}  // namespace varve
+}  // namespace varve::cli

@@ -8,7 +8,11 @@
 #include "base/parse.h"
 #include "cli/output.h"
 
-namespace varve {
+namespace varve::nbd {
+class NbdClient;
+}
+
+namespace varve::cli {
 namespace {
 
 using Bucket = admin::TimelineBucket;
@@ -81,4 +85,4 @@ void print_timeline(const std::string& disk_name, const std::vector<Bucket>& buc
       disk_name, *burst_sequence - 1, *burst_sequence));
 }
 
-}  // namespace varve
+}  // namespace varve::cli

@@ -3,7 +3,7 @@
 #include "control/control_methods.h"
 #include "runtime/combinators.h"
 
-namespace varve {
+namespace varve::control {
 namespace {
 
 constexpr Duration hello_hedge_delay = 25ms;
@@ -13,7 +13,7 @@ constexpr int max_attempt_count = 8;
 
 }  // namespace
 
-AdminClient::AdminClient(Runtime& runtime, const TlsContext* tls, AdminClientOptions options)
+AdminClient::AdminClient(Runtime& runtime, const rpc::TlsContext* tls, AdminClientOptions options)
     : runtime_(runtime),
       options_(std::move(options)),
       rpc_(runtime, tls),
@@ -68,8 +68,8 @@ Task<Result<AdminClient::Peer>> AdminClient::select_peer() {
                        address_count, error);
 }
 
-Task<AdminClient::Attempt> AdminClient::call_while_responsive(std::string address, Method method,
-                                                              Buffer body) {
+Task<AdminClient::Attempt> AdminClient::call_while_responsive(std::string address,
+                                                              rpc::Method method, Buffer body) {
   std::optional<Result<Buffer>> response;
   Status unresponsive_duration;
   Condition is_done;
@@ -90,7 +90,7 @@ Task<AdminClient::Attempt> AdminClient::call_while_responsive(std::string addres
                     .response = *std::move(response)};
 }
 
-Task<Result<Buffer>> AdminClient::call_with_failover(Peer peer, Method method, Buffer body) {
+Task<Result<Buffer>> AdminClient::call_with_failover(Peer peer, rpc::Method method, Buffer body) {
   const MonotonicTime deadline = runtime_.get_monotonic_time() + options_.connect_timeout;
   for (int attempt_count = 1;; ++attempt_count) {
     Attempt attempt = co_await call_while_responsive(peer.address, method, body);
@@ -164,4 +164,4 @@ Task<Result<std::vector<admin::Disk>>> AdminClient::list_disks(admin::ListDisks 
   }
 }
 
-}  // namespace varve
+}  // namespace varve::control

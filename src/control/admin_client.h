@@ -8,7 +8,7 @@
 #include "rpc/rpc_client.h"
 #include "runtime/task_group.h"
 
-namespace varve {
+namespace varve::control {
 
 inline constexpr int max_disks_per_change = 1000;
 
@@ -28,7 +28,7 @@ struct AdminClientOptions {
 // run concurrently. Thread: one event loop.
 class AdminClient {
  public:
-  AdminClient(Runtime& runtime, const TlsContext* tls, AdminClientOptions options);
+  AdminClient(Runtime& runtime, const rpc::TlsContext* tls, AdminClientOptions options);
 
   Task<Result<admin::QueryResponse>> run_query(admin::Query query);
   // Applies change at most once. kUnknown means that the node that was applying it failed, so that
@@ -53,13 +53,13 @@ class AdminClient {
 
   Task<Result<Peer>> select_peer();
   Task<Result<Peer>> send_hello(std::string address, Duration timeout);
-  Task<Result<Buffer>> call_with_failover(Peer peer, Method method, Buffer body);
-  Task<Attempt> call_while_responsive(std::string address, Method method, Buffer body);
+  Task<Result<Buffer>> call_with_failover(Peer peer, rpc::Method method, Buffer body);
+  Task<Attempt> call_while_responsive(std::string address, rpc::Method method, Buffer body);
 
   Runtime& runtime_;
   AdminClientOptions options_;
-  RpcClient rpc_;
+  rpc::RpcClient rpc_;
   size_t first_address_index_;
 };
 
-}  // namespace varve
+}  // namespace varve::control

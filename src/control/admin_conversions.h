@@ -4,25 +4,25 @@
 #include "disk/operations/disk_admin.h"
 
 // Converts between the messages of the admin API and the types of the disk layer.
-namespace varve {
+namespace varve::control {
 
 inline int64_t get_time_ns(WallTime time) { return time.time_since_epoch().count(); }
 
-inline DiskPoint convert_point(const admin::Point& point) {
+inline disk::DiskPoint convert_point(const admin::Point& point) {
   if (point.has_sequence()) return SequenceNumber{point.sequence()};
   if (point.has_time_ns()) return WallTime(Duration(point.time_ns()));
-  return LatestPoint{};
+  return disk::LatestPoint{};
 }
 
-inline DiskVersion convert_version(const admin::Version& version) {
+inline disk::DiskVersion convert_version(const admin::Version& version) {
   return {version.name(), convert_point(version.point())};
 }
 
-inline EntryRange convert_range(const admin::Range& range) {
+inline disk::EntryRange convert_range(const admin::Range& range) {
   return {convert_point(range.first()), convert_point(range.last())};
 }
 
-inline admin::Disk convert_disk(const DiskRecord& record, NodeId owner_id) {
+inline admin::Disk convert_disk(const disk::DiskRecord& record, NodeId owner_id) {
   admin::Disk disk;
   disk.set_id(record.id());
   disk.set_name(record.name());
@@ -38,4 +38,4 @@ inline admin::Disk convert_disk(const DiskRecord& record, NodeId owner_id) {
   return disk;
 }
 
-}  // namespace varve
+}  // namespace varve::control

@@ -7,7 +7,7 @@
 #include "disk/catalog/catalog.h"
 #include "runtime/combinators.h"
 
-namespace varve {
+namespace varve::control {
 namespace {
 
 constexpr size_t max_concurrent_disk_count = 64;
@@ -42,15 +42,15 @@ Task<Result<admin::ChangeResponse>> ChangeExecutor::apply_change(admin::Change c
   switch (change.change_case()) {
     case admin::Change::kRestoreInPlace:
       co_return make_response(co_await disks_.call(
-          &DiskAdmin::restore_in_place, convert_version(change.restore_in_place().version()),
+          &disk::DiskAdmin::restore_in_place, convert_version(change.restore_in_place().version()),
           change.restore_in_place().is_forced()));
     case admin::Change::kReplay:
       co_return make_response(co_await disks_.call(
-          &DiskAdmin::replay_entries, change.replay().source().name(),
+          &disk::DiskAdmin::replay_entries, change.replay().source().name(),
           convert_range(change.replay().source()), change.replay().target_name()));
     case admin::Change::kResize:
-      co_return make_response(co_await disks_.call(&DiskAdmin::resize_disk, change.resize().name(),
-                                                   change.resize().size_bytes()));
+      co_return make_response(co_await disks_.call(
+          &disk::DiskAdmin::resize_disk, change.resize().name(), change.resize().size_bytes()));
     default:
       VARVE_CO_RETURN_IF_ERROR(co_await apply_change_without_result(change));
       co_return admin::ChangeResponse();
@@ -70,16 +70,16 @@ Task<Status> ChangeExecutor::apply_change_without_result(const admin::Change& ch
     case admin::Change::kChangeSettings:
       co_return co_await change_settings(change.change_settings());
     case admin::Change::kMove:
-      co_return co_await disks_.call(&DiskAdmin::move_disk, change.move().name(),
+      co_return co_await disks_.call(&disk::DiskAdmin::move_disk, change.move().name(),
                                      NodeId{change.move().node_id()});
     case admin::Change::kUndeleteDisk:
-      co_return co_await disks_.call(&DiskAdmin::undelete_disk, change.undelete_disk());
+      co_return co_await disks_.call(&disk::DiskAdmin::undelete_disk, change.undelete_disk());
     case admin::Change::kPurgeDisk:
-      co_return co_await purge_disk(&DiskAdmin::purge_disk, change.purge_disk());
+      co_return co_await purge_disk(&disk::DiskAdmin::purge_disk, change.purge_disk());
     case admin::Change::kDiscardDisk:
-      co_return co_await purge_disk(&DiskAdmin::discard_disk, change.discard_disk());
+      co_return co_await purge_disk(&disk::DiskAdmin::discard_disk, change.discard_disk());
     case admin::Change::kAcceptLoss:
-      co_return co_await disks_.call(&DiskAdmin::accept_loss, StreamId{change.accept_loss()});
+      co_return co_await disks_.call(&disk::DiskAdmin::accept_loss, StreamId{change.accept_loss()});
     case admin::Change::kDrainNode:
       co_return co_await set_node_draining(context_, NodeId{change.drain_node()}, true);
     case admin::Change::kCancelDrain:
@@ -97,10 +97,10 @@ Task<Status> ChangeExecutor::apply_change_without_result(const admin::Change& ch
 }
 
 Task<Status> ChangeExecutor::create_disk(admin::NewDisk request) {
-  NewDisk disk{.name = request.name(),
-               .is_image = request.is_image(),
-               .is_temporary = request.is_temporary(),
-               .source = request.size_bytes()};
+  disk::NewDisk disk{.name = request.name(),
+                     .is_image = request.is_image(),
+                     .is_temporary = request.is_temporary(),
+                     .source = request.size_bytes()};
   if (request.has_version()) disk.source = convert_version(request.version());
   Duration retention = policy_.default_retention;
   if (request.has_retention_ns()) {
@@ -108,20 +108,21 @@ Task<Status> ChangeExecutor::create_disk(admin::NewDisk request) {
   }
   disk.settings.set_retention_ns(retention.count());
   disk.settings.set_is_shared(request.is_shared());
-  co_return (co_await disks_.call(&DiskAdmin::create_disk, std::move(disk))).status();
+  co_return (co_await disks_.call(&disk::DiskAdmin::create_disk, std::move(disk))).status();
 }
 
 Task<Status> ChangeExecutor::delete_disk(std::string name, bool is_image) {
-  VARVE_CO_ASSIGN_OR_RETURN(const VersionedDisk disk, co_await find_live_disk(context_.meta, name));
+  VARVE_CO_ASSIGN_OR_RETURN(const disk::VersionedDisk disk,
+                            co_await disk::find_live_disk(context_.meta, name));
   if (disk.value.is_image() != is_image) {
     co_return make_error(StatusCode::kFailedPrecondition, "'{}' is {}; use `varve {} delete`", name,
                          is_image ? "a disk" : "an image", is_image ? "disk" : "image");
   }
-  co_return co_await disks_.call(&DiskAdmin::delete_disk, std::move(name));
+  co_return co_await disks_.call(&disk::DiskAdmin::delete_disk, std::move(name));
 }
 
 Task<Status> ChangeExecutor::change_settings(admin::ChangeSettings request) {
-  SettingsChange settings;
+  disk::SettingsChange settings;
   if (request.has_retention_ns()) {
     VARVE_CO_ASSIGN_OR_RETURN(settings.retention, convert_retention(request.retention_ns()));
   }
@@ -129,10 +130,10 @@ Task<Status> ChangeExecutor::change_settings(admin::ChangeSettings request) {
   if (request.has_max_bytes_per_second()) {
     settings.max_bytes_per_second = request.max_bytes_per_second();
   }
-  co_return co_await disks_.call(&DiskAdmin::change_settings, request.name(), settings);
+  co_return co_await disks_.call(&disk::DiskAdmin::change_settings, request.name(), settings);
 }
 
-Task<Status> ChangeExecutor::purge_disk(Task<Status> (DiskAdmin::*purge)(std::string),
+Task<Status> ChangeExecutor::purge_disk(Task<Status> (disk::DiskAdmin::*purge)(std::string),
                                         std::string name) {
   if (!policy_.allow_purge) {
     co_return make_error(StatusCode::kPermissionDenied,
@@ -161,4 +162,4 @@ Task<Status> ChangeExecutor::remove_node_safely(NodeId id) {
   co_return co_await remove_node(context_, id);
 }
 
-}  // namespace varve
+}  // namespace varve::control

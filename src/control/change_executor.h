@@ -4,7 +4,7 @@
 #include "control/disk_admin_proxy.h"
 #include "control/status_collector.h"
 
-namespace varve {
+namespace varve::control {
 
 struct ChangePolicy {
   Duration default_retention = 72h;
@@ -14,7 +14,7 @@ struct ChangePolicy {
 // Validates and applies the changes of the admin API. Thread: the control loop.
 class ChangeExecutor {
  public:
-  ChangeExecutor(NodeContext context, DiskAdminProxy disks, StatusCollector& status_collector,
+  ChangeExecutor(meta::NodeContext context, DiskAdminProxy disks, StatusCollector& status_collector,
                  ChangePolicy policy)
       : context_(context), disks_(disks), status_collector_(status_collector), policy_(policy) {}
 
@@ -25,13 +25,13 @@ class ChangeExecutor {
   Task<Status> create_disk(admin::NewDisk request);
   Task<Status> delete_disk(std::string name, bool is_image);
   Task<Status> change_settings(admin::ChangeSettings request);
-  Task<Status> purge_disk(Task<Status> (DiskAdmin::*purge)(std::string), std::string name);
+  Task<Status> purge_disk(Task<Status> (disk::DiskAdmin::*purge)(std::string), std::string name);
   Task<Status> remove_node_safely(NodeId id);
 
-  NodeContext context_;
+  meta::NodeContext context_;
   DiskAdminProxy disks_;
   StatusCollector& status_collector_;
   ChangePolicy policy_;
 };
 
-}  // namespace varve
+}  // namespace varve::control

@@ -7,7 +7,7 @@
 #include "control/control_methods.h"
 #include "runtime/combinators.h"
 
-namespace varve {
+namespace varve::control {
 namespace {
 
 constexpr const char* audit_key_prefix = "audit/";
@@ -23,11 +23,11 @@ Result<admin::ChangeResponse> get_recorded_outcome(const admin::AuditRecord& rec
   return Status(static_cast<StatusCode>(record.status_code()), record.status_message());
 }
 
-Task<Result<CommitResult>> commit_record(MetaStore& meta, admin::AuditRecord record,
-                                         Revision expected_revision) {
-  Transaction transaction;
+Task<Result<meta::CommitResult>> commit_record(meta::MetaStore& meta, admin::AuditRecord record,
+                                               meta::Revision expected_revision) {
+  meta::Transaction transaction;
   transaction.put(get_audit_key(record.id()), expected_revision, record.SerializeAsString());
-  co_return co_await commit_until_settled(meta, std::move(transaction));
+  co_return co_await meta::commit_until_settled(meta, std::move(transaction));
 }
 
 }  // namespace
@@ -48,15 +48,15 @@ Task<Result<admin::ChangeResponse>> ChangeJournal::apply_once(admin::AuditRecord
   record.set_attempt_id(context_.runtime.get_random());
   absl::Cleanup end_run = [this, entry = running_keys_.insert(key)] { running_keys_.erase(entry); };
 
-  const Result<CommitResult> claim =
-      co_await run_with_timeout(commit_timeout, commit_record(context_.meta, record, Revision{}));
+  const Result<meta::CommitResult> claim = co_await run_with_timeout(
+      commit_timeout, commit_record(context_.meta, record, meta::Revision{}));
   if (!claim.ok())
     co_return make_error(StatusCode::kUnavailable, "etcd does not answer: {}", claim.status());
   // Without this, a request that waited in a paused node would run again after its retry.
   if (!claim->is_applied && is_rule_enforced("control.claim_change_once")) {
     std::move(end_run).Invoke();
-    VARVE_CO_ASSIGN_OR_RETURN(const auto existing,
-                              parse_versioned<admin::AuditRecord>(claim->current_values.front()));
+    VARVE_CO_ASSIGN_OR_RETURN(const auto existing, meta::parse_versioned<admin::AuditRecord>(
+                                                       claim->current_values.front()));
     co_return co_await wait_for_outcome(existing.value);
   }
 
@@ -78,7 +78,7 @@ Task<Result<admin::ChangeResponse>> ChangeJournal::apply_once(admin::AuditRecord
 }
 
 Task<bool> ChangeJournal::is_running_on_claimant(admin::AuditRecord record) {
-  const NodeRecord* claimant = context_.membership.find_node(NodeId{record.node_id()});
+  const meta::NodeRecord* claimant = context_.membership.find_node(NodeId{record.node_id()});
   if (claimant == nullptr) co_return false;
   const auto activity = co_await context_.rpc.call_with_message<admin::Activity>(
       claimant->control_address(), change_progress_method, record.id(), options_.outcome_timeout);
@@ -89,7 +89,7 @@ Task<Result<admin::ChangeResponse>> ChangeJournal::wait_for_outcome(admin::Audit
   while (!record.is_finished()) {
     const bool is_running = co_await is_running_on_claimant(record);
     if (is_running) co_await sleep_for(outcome_poll_interval);
-    VARVE_CO_ASSIGN_OR_RETURN(const auto current, co_await get_versioned<admin::AuditRecord>(
+    VARVE_CO_ASSIGN_OR_RETURN(const auto current, co_await meta::get_versioned<admin::AuditRecord>(
                                                       context_.meta, get_audit_key(record.id())));
     if (current.exists()) record = current.value;
     if (!is_running && !record.is_finished()) {
@@ -103,19 +103,19 @@ Task<Result<admin::ChangeResponse>> ChangeJournal::wait_for_outcome(admin::Audit
 }
 
 Task<Result<std::vector<admin::AuditRecord>>> ChangeJournal::read_records() {
-  return list_messages<admin::AuditRecord>(context_.meta, audit_key_prefix);
+  return meta::list_messages<admin::AuditRecord>(context_.meta, audit_key_prefix);
 }
 
 Task<Status> ChangeJournal::trim_records() {
-  VARVE_CO_ASSIGN_OR_RETURN(const ListResult listing,
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult listing,
                             co_await context_.meta.list(audit_key_prefix));
-  Transaction transaction;
+  meta::Transaction transaction;
   for (size_t index = 0; index + options_.retained_record_count < listing.entries.size(); ++index) {
-    const KeyValue& entry = listing.entries[index];
-    VARVE_CO_ASSIGN_OR_RETURN(const auto record, parse_versioned<admin::AuditRecord>(entry));
+    const meta::KeyValue& entry = listing.entries[index];
+    VARVE_CO_ASSIGN_OR_RETURN(const auto record, meta::parse_versioned<admin::AuditRecord>(entry));
     if (get_age(record.value.id()) < options_.min_record_age) break;
     transaction.remove(entry.key, entry.revision);
-    if (transaction.mutations.size() == max_transaction_operation_count) {
+    if (transaction.mutations.size() == meta::max_transaction_operation_count) {
       VARVE_CO_RETURN_IF_ERROR(
           (co_await context_.meta.commit(std::exchange(transaction, {}))).status());
     }
@@ -124,4 +124,4 @@ Task<Status> ChangeJournal::trim_records() {
   co_return (co_await context_.meta.commit(std::move(transaction))).status();
 }
 
-}  // namespace varve
+}  // namespace varve::control

@@ -7,7 +7,7 @@
 #include "meta/node_context.h"
 #include "meta/transactions.h"
 
-namespace varve {
+namespace varve::control {
 
 struct ChangeJournalOptions {
   // An older ChangeId is refused, because its record may have been trimmed.
@@ -27,7 +27,7 @@ class ChangeJournal {
  public:
   using ApplyFunction = std::function<Task<Result<admin::ChangeResponse>>()>;
 
-  ChangeJournal(NodeContext context, ChangeJournalOptions options)
+  ChangeJournal(meta::NodeContext context, ChangeJournalOptions options)
       : context_(context), options_(options) {}
 
   // record has id, description and peer_name. Returns the result of the first attempt with that id,
@@ -44,9 +44,9 @@ class ChangeJournal {
   Task<bool> is_running_on_claimant(admin::AuditRecord record);
   Duration get_age(const admin::ChangeId& id) const;
 
-  NodeContext context_;
+  meta::NodeContext context_;
   ChangeJournalOptions options_;
   std::multiset<std::string> running_keys_;
 };
 
-}  // namespace varve
+}  // namespace varve::control

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-namespace varve {
+namespace varve::control {
 
 ClusterMetrics::~ClusterMetrics() {
   for (prometheus::Gauge* gauge : gauges_) gauge->Set(NAN);
@@ -49,4 +49,4 @@ void ClusterMetrics::export_status(const admin::ClusterStatus& status) {
             status.pending_partitions());
 }
 
-}  // namespace varve
+}  // namespace varve::control

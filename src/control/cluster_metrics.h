@@ -5,7 +5,7 @@
 #include "base/metrics.h"
 #include "control/status.pb.h"
 
-namespace varve {
+namespace varve::control {
 
 // The varve_cluster_* gauges. Only the controller exports them: destruction sets them to NaN, so
 // that a former controller reports no stale value.
@@ -25,4 +25,4 @@ class ClusterMetrics {
   std::set<prometheus::Gauge*> gauges_;
 };
 
-}  // namespace varve
+}  // namespace varve::control

@@ -2,14 +2,14 @@
 
 #include "rpc/method.h"
 
-namespace varve {
+namespace varve::control {
 
 // Served on NodeRecord::control_address, with the messages of control/admin.proto.
-inline constexpr Method hello_method{0x0601};                // HelloRequest, HelloResponse
-inline constexpr Method query_method{0x0602};                // Query, QueryResponse
-inline constexpr Method change_method{0x0603};               // ChangeRequest, ChangeResponse
-inline constexpr Method change_progress_method{0x0604};      // ChangeId, Activity
-inline constexpr Method node_report_method{0x0605};          // Empty, NodeReport
-inline constexpr Method controller_activity_method{0x0606};  // Empty, Activity
+inline constexpr rpc::Method hello_method{0x0601};                // HelloRequest, HelloResponse
+inline constexpr rpc::Method query_method{0x0602};                // Query, QueryResponse
+inline constexpr rpc::Method change_method{0x0603};               // ChangeRequest, ChangeResponse
+inline constexpr rpc::Method change_progress_method{0x0604};      // ChangeId, Activity
+inline constexpr rpc::Method node_report_method{0x0605};          // Empty, NodeReport
+inline constexpr rpc::Method controller_activity_method{0x0606};  // Empty, Activity
 
-}  // namespace varve
+}  // namespace varve::control

@@ -5,7 +5,7 @@
 #include "control/usage_estimate.h"
 #include "store/placement/store_controller.h"
 
-namespace varve {
+namespace varve::control {
 namespace {
 
 constexpr size_t max_description_length = 1000;
@@ -24,18 +24,18 @@ Task<Result<admin::Activity>> report_activity(bool is_running) {
   co_return activity;
 }
 
-GcDiskCallbacks make_gc_callbacks(const ControlPlane::Services& services) {
-  return {
-      .expire_history = [disks = services.disks] { return disks.call(&DiskAdmin::expire_history); },
-      .list_roots =
-          [disks = services.disks](Revision revision) {
-            return disks.call(&DiskAdmin::mark_log_and_list_roots, revision);
-          }};
+gc::GcDiskCallbacks make_gc_callbacks(const ControlPlane::Services& services) {
+  return {.expire_history =
+              [disks = services.disks] { return disks.call(&disk::DiskAdmin::expire_history); },
+          .list_roots =
+              [disks = services.disks](meta::Revision revision) {
+                return disks.call(&disk::DiskAdmin::mark_log_and_list_roots, revision);
+              }};
 }
 
 }  // namespace
 
-ControlPlane::ControlPlane(NodeContext context, RpcServer& server, Services services,
+ControlPlane::ControlPlane(meta::NodeContext context, rpc::RpcServer& server, Services services,
                            ControlPlaneOptions options)
     : context_(context),
       history_(services.store, options.history_cache_bytes),
@@ -53,17 +53,17 @@ ControlPlane::ControlPlane(NodeContext context, RpcServer& server, Services serv
 }
 
 std::string ControlPlane::find_controller_address() const {
-  const NodeRecord* node = context_.membership.find_node(controller_.get_holder_id());
+  const meta::NodeRecord* node = context_.membership.find_node(controller_.get_holder_id());
   return node == nullptr ? "" : node->control_address();
 }
 
-void ControlPlane::register_handlers(RpcServer& server) {
+void ControlPlane::register_handlers(rpc::RpcServer& server) {
   server.register_handler(
-      change_method, [this](RpcRequest request) { return handle_change(std::move(request)); },
-      PeerRole::admin);
+      change_method, [this](rpc::RpcRequest request) { return handle_change(std::move(request)); },
+      rpc::PeerRole::admin);
   server.register_message_handler<admin::Query>(
       query_method, [this](admin::Query query) { return handle_query(std::move(query)); },
-      PeerRole::admin);
+      rpc::PeerRole::admin);
   server.register_message_handler<admin::ChangeId>(
       change_progress_method,
       [this](const admin::ChangeId& id) { return report_activity(journal_.is_running(id)); });
@@ -72,7 +72,7 @@ void ControlPlane::register_handlers(RpcServer& server) {
       [this](const admin::Empty& /*request*/) { return report_activity(is_controller()); });
 }
 
-Task<Result<BufferChain>> ControlPlane::handle_change(RpcRequest request) {
+Task<Result<BufferChain>> ControlPlane::handle_change(rpc::RpcRequest request) {
   VARVE_CO_ASSIGN_OR_RETURN(const auto message, parse_message<admin::ChangeRequest>(request.body));
   admin::AuditRecord record;
   *record.mutable_id() = message.id();
@@ -155,14 +155,15 @@ Task<Status> ControlPlane::handle_unpaged_query(const admin::Query& query,
 }
 
 Task<Status> ControlPlane::collect_garbage(admin::QueryResponse& response) {
-  VARVE_CO_ASSIGN_OR_RETURN(const GcSummary summary, co_await gc_coordinator_.run_cycle());
+  VARVE_CO_ASSIGN_OR_RETURN(const gc::GcSummary summary, co_await gc_coordinator_.run_cycle());
   response.set_reclaimed_bytes(summary.reclaimed_bytes);
   response.mutable_warnings()->Add(summary.warnings.begin(), summary.warnings.end());
   co_return Status();
 }
 
 Task<Status> ControlPlane::scrub_cluster(admin::ScrubSummary& summary) {
-  VARVE_CO_ASSIGN_OR_RETURN(const ScrubSummary result, co_await scrub_store(context_));
+  VARVE_CO_ASSIGN_OR_RETURN(const store::ScrubSummary result,
+                            co_await store::scrub_store(context_));
   summary.set_checked_object_count(result.verified_object_count);
   summary.set_checked_bytes(result.verified_bytes);
   summary.set_corrupt_object_count(result.damaged_copy_count);
@@ -171,4 +172,4 @@ Task<Status> ControlPlane::scrub_cluster(admin::ScrubSummary& summary) {
   co_return Status();
 }
 
-}  // namespace varve
+}  // namespace varve::control

@@ -6,13 +6,13 @@
 #include "control/history_reader.h"
 #include "rpc/rpc_server.h"
 
-namespace varve {
+namespace varve::control {
 
 struct ControlPlaneOptions {
   ChangePolicy policy;
   ChangeJournalOptions journal;
   ControllerOptions controller;
-  GcOptions gc;
+  gc::GcOptions gc;
   Duration probe_timeout = 1s;
   uint64_t history_cache_bytes = 64 * mebibyte;
   size_t log_page_entry_count = 32768;
@@ -25,13 +25,13 @@ class ControlPlane {
  public:
   struct Services {
     DiskAdminProxy disks;
-    ObjectStore& store;
-    SynchronizedClock& clock;
+    store::ObjectStore& store;
+    meta::SynchronizedClock& clock;
     // A client of each single etcd member, by endpoint.
-    std::map<std::string, MetaStore*> etcd_members;
+    std::map<std::string, meta::MetaStore*> etcd_members;
   };
 
-  ControlPlane(NodeContext context, RpcServer& server, Services services,
+  ControlPlane(meta::NodeContext context, rpc::RpcServer& server, Services services,
                ControlPlaneOptions options);
 
   bool is_controller() const { return controller_.is_active(); }
@@ -39,22 +39,22 @@ class ControlPlane {
   std::string find_controller_address() const;
 
  private:
-  void register_handlers(RpcServer& server);
-  Task<Result<BufferChain>> handle_change(RpcRequest request);
+  void register_handlers(rpc::RpcServer& server);
+  Task<Result<BufferChain>> handle_change(rpc::RpcRequest request);
   Task<Result<admin::QueryResponse>> handle_query(admin::Query query);
   Task<Status> handle_unpaged_query(const admin::Query& query, admin::QueryResponse& response);
   Task<Status> collect_garbage(admin::QueryResponse& response);
   Task<Status> scrub_cluster(admin::ScrubSummary& summary);
 
-  NodeContext context_;
-  HistoryContext history_;
+  meta::NodeContext context_;
+  history::HistoryContext history_;
   StatusCollector status_collector_;
   ChangeJournal journal_;
   ChangeExecutor executor_;
   DiskInspector inspector_;
   HistoryReader history_reader_;
-  GcCoordinator gc_coordinator_;
+  gc::GcCoordinator gc_coordinator_;
   Controller controller_;
 };
 
-}  // namespace varve
+}  // namespace varve::control

@@ -11,7 +11,7 @@
 #include "runtime/combinators.h"
 #include "store/placement/store_controller.h"
 
-namespace varve {
+namespace varve::control {
 namespace {
 
 constexpr size_t max_concurrent_move_count = 16;
@@ -32,7 +32,7 @@ Task<> run_periodic_task(std::string name, Duration interval, std::function<Task
 
 }  // namespace
 
-Controller::Controller(NodeContext context, Services services, ControllerOptions options)
+Controller::Controller(meta::NodeContext context, Services services, ControllerOptions options)
     : context_(context),
       services_(services),
       options_(options),
@@ -48,22 +48,23 @@ Task<> Controller::run_leader_tasks() {
   uint64_t disk_count = 0;
   TaskGroup tasks;
   tasks.spawn(failure_detector_.detect_failures());
-  tasks.spawn(maintain_partition_table(context_));
+  tasks.spawn(store::maintain_partition_table(context_));
   tasks.spawn(services_.clock.persist_uptime_periodically());
   if (options_.is_gc_automatic) tasks.spawn(services_.gc_coordinator.run_schedule());
   tasks.spawn(run_periodic_task("recover_orphans", options_.orphan_recovery_interval, [this] {
-    return services_.disks.call(&DiskAdmin::recover_orphans);
+    return services_.disks.call(&disk::DiskAdmin::recover_orphans);
   }));
   tasks.spawn(run_periodic_task("drain", options_.drain_interval,
                                 [this] { return move_disks_off_draining_nodes(); }));
-  tasks.spawn(run_periodic_task("balance", options_.balance_interval,
-                                [this] { return services_.disks.call(&DiskAdmin::balance_load); }));
+  tasks.spawn(run_periodic_task("balance", options_.balance_interval, [this] {
+    return services_.disks.call(&disk::DiskAdmin::balance_load);
+  }));
   tasks.spawn(run_periodic_task("remove_obsolete_records", options_.record_cleanup_interval,
                                 [this] { return remove_obsolete_records(); }));
   // It repeats because a node of release 0.1.0 can create an image during a rolling upgrade.
   tasks.spawn(run_periodic_task(
       "complete_image_index", options_.record_cleanup_interval,
-      [this] { return complete_image_index(context_.meta); }, /*first_delay=*/0s));
+      [this] { return disk::complete_image_index(context_.meta); }, /*first_delay=*/0s));
   tasks.spawn(run_periodic_task("export_metrics", options_.metrics_interval, [&]() -> Task<Status> {
     const admin::ClusterStatus status = co_await services_.status_collector.collect_status();
     disk_count = status.disk_count();
@@ -85,8 +86,8 @@ Task<Status> Controller::move_disks_off_draining_nodes() {
   std::set<uint32_t> draining_ids;
   std::vector<NodeId> target_ids;
   for (const auto& [id, node] : context_.membership.get_nodes()) {
-    if (node.is_draining() && node.state() == NODE_STATE_UP) draining_ids.insert(node.id());
-    if (is_available_server(node)) target_ids.push_back(id);
+    if (node.is_draining() && node.state() == meta::NODE_STATE_UP) draining_ids.insert(node.id());
+    if (meta::is_available_server(node)) target_ids.push_back(id);
   }
   if (draining_ids.empty() || target_ids.empty()) co_return Status();
   // A drain lasts for hours, and the disks leave in its first seconds.
@@ -102,7 +103,7 @@ Task<Status> Controller::move_disks_off_draining_nodes() {
   });
   co_return co_await for_each_concurrently(
       disks.size(), max_concurrent_move_count, [&](size_t index) {
-        return services_.disks.call(&DiskAdmin::move_disk, disks[index].name(),
+        return services_.disks.call(&disk::DiskAdmin::move_disk, disks[index].name(),
                                     target_ids[disks[index].id() % target_ids.size()]);
       });
 }
@@ -112,4 +113,4 @@ Task<Status> Controller::remove_obsolete_records() {
   co_return co_await remove_obsolete_grants(context_.meta);
 }
 
-}  // namespace varve
+}  // namespace varve::control

@@ -8,7 +8,7 @@
 #include "gc/gc_coordinator.h"
 #include "meta/synchronized_clock.h"
 
-namespace varve {
+namespace varve::control {
 
 struct ControllerOptions {
   ElectionOptions election;
@@ -28,14 +28,14 @@ class Controller {
  public:
   struct Services {
     DiskAdminProxy disks;
-    SynchronizedClock& clock;
+    meta::SynchronizedClock& clock;
     StatusCollector& status_collector;
     ChangeJournal& journal;
-    GcCoordinator& gc_coordinator;
-    HistoryContext& history;
+    gc::GcCoordinator& gc_coordinator;
+    history::HistoryContext& history;
   };
 
-  Controller(NodeContext context, Services services, ControllerOptions options);
+  Controller(meta::NodeContext context, Services services, ControllerOptions options);
 
   bool is_active() const { return election_.is_controller(); }
   NodeId get_holder_id() const { return election_.get_holder_id(); }
@@ -45,7 +45,7 @@ class Controller {
   Task<Status> move_disks_off_draining_nodes();
   Task<Status> remove_obsolete_records();
 
-  NodeContext context_;
+  meta::NodeContext context_;
   Services services_;
   ControllerOptions options_;
   FailureDetector failure_detector_;
@@ -53,4 +53,4 @@ class Controller {
   TaskGroup tasks_;
 };
 
-}  // namespace varve
+}  // namespace varve::control

@@ -6,7 +6,7 @@
 #include "control/control_methods.h"
 #include "runtime/task_group.h"
 
-namespace varve {
+namespace varve::control {
 namespace {
 
 constexpr const char* controller_key = "controller";
@@ -16,7 +16,7 @@ constexpr const char* controller_key = "controller";
 Task<> ControllerElection::run_for_election() {
   while (true) {
     const Result<Record> holder =
-        co_await get_versioned<admin::ControllerRecord>(context_.meta, controller_key);
+        co_await meta::get_versioned<admin::ControllerRecord>(context_.meta, controller_key);
     holder_id_ = NodeId{holder.ok() ? holder->value.node_id() : 0};
     if (holder_id_ != NodeId{} && holder_id_ != context_.node_id)
       co_await wait_until_unresponsive();
@@ -27,10 +27,10 @@ Task<> ControllerElection::run_for_election() {
     admin::ControllerRecord record;
     record.set_node_id(get_value(context_.node_id));
     record.set_term_id(context_.runtime.get_random());
-    Transaction transaction;
+    meta::Transaction transaction;
     transaction.put(controller_key, holder->revision, record.SerializeAsString());
-    const CommitResult result =
-        co_await commit_until_settled(context_.meta, std::move(transaction));
+    const meta::CommitResult result =
+        co_await meta::commit_until_settled(context_.meta, std::move(transaction));
     if (result.is_applied) co_await serve_as_leader(result.revision);
   }
 }
@@ -39,7 +39,7 @@ Task<> ControllerElection::wait_until_unresponsive() {
   MonotonicTime confirmation_time = context_.runtime.get_monotonic_time();
   while (context_.runtime.get_monotonic_time() - confirmation_time < options_.controller_timeout) {
     co_await sleep_for(options_.check_interval);
-    const NodeRecord* holder = context_.membership.find_node(holder_id_);
+    const meta::NodeRecord* holder = context_.membership.find_node(holder_id_);
     if (holder == nullptr) continue;
     const auto activity = co_await context_.rpc.call_with_message<admin::Activity>(
         holder->control_address(), controller_activity_method, admin::Empty(),
@@ -51,7 +51,7 @@ Task<> ControllerElection::wait_until_unresponsive() {
 }
 
 // Returns when the key has been replaced, or when this node cannot read it.
-Task<> ControllerElection::serve_as_leader(Revision revision) {
+Task<> ControllerElection::serve_as_leader(meta::Revision revision) {
   spdlog::info("event=controller_elected node_id={}", context_.node_id);
   is_controller_ = true;
   const absl::Cleanup resign = [this] { is_controller_ = false; };
@@ -59,10 +59,10 @@ Task<> ControllerElection::serve_as_leader(Revision revision) {
   leader_tasks.spawn(callbacks_.run_leader_tasks());
   while (true) {
     co_await sleep_for(options_.controller_timeout / 2);
-    const Result<KeyValue> entry = co_await context_.meta.get(controller_key);
+    const Result<meta::KeyValue> entry = co_await context_.meta.get(controller_key);
     if (!entry.ok() || entry->revision > revision) break;
   }
   spdlog::info("event=controller_resigned node_id={}", context_.node_id);
 }
 
-}  // namespace varve
+}  // namespace varve::control

@@ -6,7 +6,7 @@
 #include "meta/node_context.h"
 #include "meta/transactions.h"
 
-namespace varve {
+namespace varve::control {
 
 struct ElectionOptions {
   Duration check_interval = 500ms;
@@ -25,7 +25,7 @@ class ControllerElection {
     std::function<Task<>()> run_leader_tasks;
   };
 
-  ControllerElection(NodeContext context, ElectionOptions options, Callbacks callbacks)
+  ControllerElection(meta::NodeContext context, ElectionOptions options, Callbacks callbacks)
       : context_(context), options_(options), callbacks_(std::move(callbacks)) {}
 
   // Never returns.
@@ -35,16 +35,16 @@ class ControllerElection {
   NodeId get_holder_id() const { return is_controller_ ? context_.node_id : holder_id_; }
 
  private:
-  using Record = Versioned<admin::ControllerRecord>;
+  using Record = meta::Versioned<admin::ControllerRecord>;
 
   Task<> wait_until_unresponsive();
-  Task<> serve_as_leader(Revision revision);
+  Task<> serve_as_leader(meta::Revision revision);
 
-  NodeContext context_;
+  meta::NodeContext context_;
   ElectionOptions options_;
   Callbacks callbacks_;
   NodeId holder_id_{};
   bool is_controller_ = false;
 };
 
-}  // namespace varve
+}  // namespace varve::control

@@ -3,17 +3,17 @@
 #include "disk/operations/disk_admin.h"
 #include "runtime/cross_thread.h"
 
-namespace varve {
+namespace varve::control {
 
 // Reaches the DiskAdmin on the first server thread from the control loop.
 class DiskAdminProxy {
  public:
-  DiskAdminProxy(DiskAdmin& admin, Runtime& runtime, TaskGroup& tasks)
+  DiskAdminProxy(disk::DiskAdmin& admin, Runtime& runtime, TaskGroup& tasks)
       : admin_(admin), runtime_(runtime), tasks_(tasks) {}
 
   // Cancelling the caller does not cancel the call.
   template <typename T, typename... Parameters>
-  Task<T> call(Task<T> (DiskAdmin::*method)(Parameters...),
+  Task<T> call(Task<T> (disk::DiskAdmin::*method)(Parameters...),
                std::type_identity_t<Parameters>... arguments) const {
     return run_on(runtime_, tasks_,
                   [&admin = admin_, method, ... arguments = std::move(arguments)] {
@@ -22,9 +22,9 @@ class DiskAdminProxy {
   }
 
  private:
-  DiskAdmin& admin_;
+  disk::DiskAdmin& admin_;
   Runtime& runtime_;
   TaskGroup& tasks_;
 };
 
-}  // namespace varve
+}  // namespace varve::control

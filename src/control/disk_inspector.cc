@@ -6,7 +6,7 @@
 #include "history/history_queries.h"
 #include "history/history_statistics.h"
 
-namespace varve {
+namespace varve::control {
 namespace {
 
 constexpr Duration address_ping_timeout = 250ms;
@@ -16,9 +16,9 @@ auto get_sort_key(const admin::Disk& disk) {
   return std::pair<std::string_view, uint64_t>(disk.name(), disk.id());
 }
 
-std::vector<admin::Disk> convert_disks(const CatalogSnapshot& catalog) {
+std::vector<admin::Disk> convert_disks(const disk::CatalogSnapshot& catalog) {
   std::vector<admin::Disk> disks;
-  for (const VersionedDisk& disk : catalog.disks) {
+  for (const disk::VersionedDisk& disk : catalog.disks) {
     if (disk.value.is_temporary()) continue;
     const auto stream = catalog.streams.find(StreamId{disk.value.owner_stream_id()});
     const bool is_owned = stream != catalog.streams.end() && !stream->second.value.is_fenced();
@@ -28,20 +28,21 @@ std::vector<admin::Disk> convert_disks(const CatalogSnapshot& catalog) {
   return disks;
 }
 
-Task<Result<CatalogSnapshot>> read_candidates(MetaStore& meta, const admin::ListDisks& filter) {
-  if (filter.are_deleted()) return read_deleted_catalog(meta);
-  return filter.are_images() ? read_image_catalog(meta) : read_catalog(meta);
+Task<Result<disk::CatalogSnapshot>> read_candidates(meta::MetaStore& meta,
+                                                    const admin::ListDisks& filter) {
+  if (filter.are_deleted()) return disk::read_deleted_catalog(meta);
+  return filter.are_images() ? disk::read_image_catalog(meta) : disk::read_catalog(meta);
 }
 
 }  // namespace
 
-Task<Result<std::vector<admin::Disk>>> read_all_disks(MetaStore& meta) {
-  VARVE_CO_ASSIGN_OR_RETURN(const CatalogSnapshot catalog, co_await read_catalog(meta));
+Task<Result<std::vector<admin::Disk>>> read_all_disks(meta::MetaStore& meta) {
+  VARVE_CO_ASSIGN_OR_RETURN(const disk::CatalogSnapshot catalog, co_await disk::read_catalog(meta));
   co_return convert_disks(catalog);
 }
 
 Task<Result<admin::QueryResponse>> DiskInspector::list_disk_page(admin::ListDisks filter) {
-  VARVE_CO_ASSIGN_OR_RETURN(const CatalogSnapshot catalog,
+  VARVE_CO_ASSIGN_OR_RETURN(const disk::CatalogSnapshot catalog,
                             co_await read_candidates(context_.meta, filter));
   std::vector<admin::Disk> disks = convert_disks(catalog);
   const std::pair<std::string_view, uint64_t> previous_key(filter.after_name(), filter.after_id());
@@ -59,12 +60,12 @@ Task<Result<admin::QueryResponse>> DiskInspector::list_disk_page(admin::ListDisk
 
 Task<std::vector<std::string>> DiskInspector::rank_nbd_addresses(uint64_t disk_id,
                                                                  NodeId owner_id) {
-  std::vector<NodeRecord> nodes;
+  std::vector<meta::NodeRecord> nodes;
   for (const auto& [id, node] : context_.membership.get_nodes()) {
-    if (is_available_server(node) || id == owner_id) nodes.push_back(node);
+    if (meta::is_available_server(node) || id == owner_id) nodes.push_back(node);
   }
   if (nodes.empty()) co_return std::vector<std::string>();
-  const auto owner = std::ranges::find(nodes, get_value(owner_id), &NodeRecord::id);
+  const auto owner = std::ranges::find(nodes, get_value(owner_id), &meta::NodeRecord::id);
   std::ranges::rotate(nodes, owner != nodes.end() ? owner : nodes.begin() + disk_id % nodes.size());
   nodes.resize(std::min(nodes.size(), max_address_count));
   // The recorded state lags a failure by seconds.
@@ -74,14 +75,14 @@ Task<std::vector<std::string>> DiskInspector::rank_nbd_addresses(uint64_t disk_i
   }
   std::vector<std::string> addresses;
   addresses.reserve(nodes.size());
-  for (const NodeRecord& node : nodes) addresses.push_back(node.nbd_address());
+  for (const meta::NodeRecord& node : nodes) addresses.push_back(node.nbd_address());
   co_return addresses;
 }
 
 Task<Result<admin::DiskDetails>> DiskInspector::describe_disk(std::string name,
                                                               bool measures_usage) {
-  VARVE_CO_ASSIGN_OR_RETURN(const DiskDescription disk,
-                            co_await disks_.call(&DiskAdmin::describe_disk, std::move(name)));
+  VARVE_CO_ASSIGN_OR_RETURN(const disk::DiskDescription disk,
+                            co_await disks_.call(&disk::DiskAdmin::describe_disk, std::move(name)));
   const NodeId owner_id = disk.listing.owner.value_or(NodeId{});
   admin::DiskDetails details;
   *details.mutable_disk() = convert_disk(disk.listing.record, owner_id);
@@ -90,9 +91,10 @@ Task<Result<admin::DiskDetails>> DiskInspector::describe_disk(std::string name,
   details.set_oldest_time_ns(get_time_ns(disk.oldest_timestamp));
   details.set_last_time_ns(get_time_ns(disk.last_timestamp));
   if (measures_usage) {
-    VARVE_CO_ASSIGN_OR_RETURN(const DiskHead head,
-                              co_await load_disk_head(history_, disk.head_hash));
-    VARVE_CO_ASSIGN_OR_RETURN(const DiskUsage usage, co_await measure_disk_usage(history_, head));
+    VARVE_CO_ASSIGN_OR_RETURN(const history::DiskHead head,
+                              co_await history::load_disk_head(history_, disk.head_hash));
+    VARVE_CO_ASSIGN_OR_RETURN(const history::DiskUsage usage,
+                              co_await history::measure_disk_usage(history_, head));
     details.set_live_bytes(usage.live_bytes);
     details.set_history_bytes(usage.history_bytes);
   }
@@ -104,9 +106,9 @@ Task<Result<admin::DiskDetails>> DiskInspector::describe_disk(std::string name,
 
 Task<Result<admin::QueryResponse>> DiskInspector::list_lost_streams() {
   VARVE_CO_ASSIGN_OR_RETURN(const auto streams,
-                            co_await disks_.call(&DiskAdmin::list_lost_streams));
+                            co_await disks_.call(&disk::DiskAdmin::list_lost_streams));
   admin::QueryResponse response;
-  for (const LostStream& stream : streams) {
+  for (const disk::LostStream& stream : streams) {
     admin::LostStream& message = *response.add_lost_streams();
     message.set_id(get_value(stream.id));
     message.mutable_disk_names()->Add(stream.disk_names.begin(), stream.disk_names.end());
@@ -114,4 +116,4 @@ Task<Result<admin::QueryResponse>> DiskInspector::list_lost_streams() {
   co_return response;
 }
 
-}  // namespace varve
+}  // namespace varve::control

@@ -5,12 +5,12 @@
 #include "history/history_context.h"
 #include "meta/node_context.h"
 
-namespace varve {
+namespace varve::control {
 
 // Lists and describes disks for the admin API. Thread: the control loop.
 class DiskInspector {
  public:
-  DiskInspector(NodeContext context, DiskAdminProxy disks, HistoryContext& history,
+  DiskInspector(meta::NodeContext context, DiskAdminProxy disks, history::HistoryContext& history,
                 size_t page_disk_count)
       : context_(context), disks_(disks), history_(history), page_disk_count_(page_disk_count) {}
 
@@ -24,13 +24,13 @@ class DiskInspector {
   // The owner comes first, and otherwise a node that depends on the disk, which spreads the load.
   Task<std::vector<std::string>> rank_nbd_addresses(uint64_t disk_id, NodeId owner_id);
 
-  NodeContext context_;
+  meta::NodeContext context_;
   DiskAdminProxy disks_;
-  HistoryContext& history_;
+  history::HistoryContext& history_;
   size_t page_disk_count_;
 };
 
 // Returns every disk and image that is not temporary, in no particular order.
-Task<Result<std::vector<admin::Disk>>> read_all_disks(MetaStore& meta);
+Task<Result<std::vector<admin::Disk>>> read_all_disks(meta::MetaStore& meta);
 
-}  // namespace varve
+}  // namespace varve::control

@@ -6,7 +6,7 @@
 #include "control/node_lifecycle.h"
 #include "runtime/combinators.h"
 
-namespace varve {
+namespace varve::control {
 
 Task<FailureDetector::Responses> FailureDetector::ping_all_nodes() {
   Responses responses;
@@ -25,10 +25,10 @@ Task<FailureDetector::Responses> FailureDetector::ping_all_nodes() {
 bool FailureDetector::is_majority(const Responses& responses) const {
   int balance = 0;
   for (const auto& [id, has_responded] : responses) {
-    const NodeRecord* node = context_.membership.find_node(id);
+    const meta::NodeRecord* node = context_.membership.find_node(id);
     if (has_responded) {
       ++balance;
-    } else if (node != nullptr && node->state() != NODE_STATE_LOST) {
+    } else if (node != nullptr && node->state() != meta::NODE_STATE_LOST) {
       --balance;
     }
   }
@@ -39,12 +39,12 @@ Task<bool> FailureDetector::can_reach_majority() {
   co_return is_majority(co_await ping_all_nodes());
 }
 
-NodeState FailureDetector::decide_state(NodeState recorded_state,
-                                        Duration unresponsive_duration) const {
-  if (unresponsive_duration == Duration::zero()) return NODE_STATE_UP;
-  if (unresponsive_duration >= options_.lost_after) return NODE_STATE_LOST;
-  if (unresponsive_duration >= options_.down_after && recorded_state == NODE_STATE_UP)
-    return NODE_STATE_DOWN;
+meta::NodeState FailureDetector::decide_state(meta::NodeState recorded_state,
+                                              Duration unresponsive_duration) const {
+  if (unresponsive_duration == Duration::zero()) return meta::NODE_STATE_UP;
+  if (unresponsive_duration >= options_.lost_after) return meta::NODE_STATE_LOST;
+  if (unresponsive_duration >= options_.down_after && recorded_state == meta::NODE_STATE_UP)
+    return meta::NODE_STATE_DOWN;
   return recorded_state;
 }
 
@@ -64,15 +64,15 @@ Task<> FailureDetector::detect_failures() {
       if (!has_responded && !counts_unresponsiveness) continue;
       unresponsive_durations[id] =
           has_responded ? Duration::zero() : unresponsive_durations[id] + round_duration;
-      const NodeRecord* node = context_.membership.find_node(id);
+      const meta::NodeRecord* node = context_.membership.find_node(id);
       if (node == nullptr || node->is_removed()) continue;
-      const NodeState state = decide_state(node->state(), unresponsive_durations[id]);
+      const meta::NodeState state = decide_state(node->state(), unresponsive_durations[id]);
       if (state == node->state()) continue;
       const Status status = co_await set_node_state(context_.meta, id, state);
-      spdlog::info("event=node_state node_id={} state={} result=\"{}\"", id, NodeState_Name(state),
-                   status);
+      spdlog::info("event=node_state node_id={} state={} result=\"{}\"", id,
+                   meta::NodeState_Name(state), status);
     }
   }
 }
 
-}  // namespace varve
+}  // namespace varve::control

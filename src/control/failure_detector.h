@@ -4,7 +4,7 @@
 
 #include "meta/node_context.h"
 
-namespace varve {
+namespace varve::control {
 
 struct FailureDetectorOptions {
   Duration ping_interval = 500ms;
@@ -19,7 +19,7 @@ struct FailureDetectorOptions {
 // Thread: the control loop.
 class FailureDetector {
  public:
-  FailureDetector(NodeContext context, FailureDetectorOptions options)
+  FailureDetector(meta::NodeContext context, FailureDetectorOptions options)
       : context_(context), options_(options) {}
 
   // Pings once, and records nothing.
@@ -32,10 +32,11 @@ class FailureDetector {
 
   Task<Responses> ping_all_nodes();
   bool is_majority(const Responses& responses) const;
-  NodeState decide_state(NodeState recorded_state, Duration unresponsive_duration) const;
+  meta::NodeState decide_state(meta::NodeState recorded_state,
+                               Duration unresponsive_duration) const;
 
-  NodeContext context_;
+  meta::NodeContext context_;
   FailureDetectorOptions options_;
 };
 
-}  // namespace varve
+}  // namespace varve::control

@@ -5,10 +5,10 @@
 #include "history/history_queries.h"
 #include "history/history_statistics.h"
 
-namespace varve {
+namespace varve::control {
 namespace {
 
-void append_entry(const HistoryEntry& entry, admin::QueryResponse& response) {
+void append_entry(const history::HistoryEntry& entry, admin::QueryResponse& response) {
   admin::LogEntry& message = *response.add_entries();
   message.set_sequence(get_value(entry.sequence));
   message.set_time_ns(get_time_ns(entry.timestamp));
@@ -17,7 +17,7 @@ void append_entry(const HistoryEntry& entry, admin::QueryResponse& response) {
   message.set_length(entry.length);
 }
 
-void append_bucket(const TimelineBucket& bucket, admin::QueryResponse& response) {
+void append_bucket(const history::TimelineBucket& bucket, admin::QueryResponse& response) {
   admin::TimelineBucket& message = *response.add_buckets();
   message.set_start_time_ns(get_time_ns(bucket.start_time));
   message.set_end_time_ns(get_time_ns(bucket.end_time));
@@ -29,14 +29,15 @@ void append_bucket(const TimelineBucket& bucket, admin::QueryResponse& response)
 
 }  // namespace
 
-Task<Result<DiskHead>> HistoryReader::load_head(admin::HistoryCursor cursor) {
+Task<Result<history::DiskHead>> HistoryReader::load_head(admin::HistoryCursor cursor) {
   VARVE_CO_ASSIGN_OR_RETURN(const Hash head_hash, parse_hash(cursor.head()));
-  co_return co_await load_disk_head(history_, head_hash);
+  co_return co_await history::load_disk_head(history_, head_hash);
 }
 
-Task<Result<admin::HistoryCursor>> HistoryReader::open_cursor(std::string name, EntryRange range) {
-  VARVE_CO_ASSIGN_OR_RETURN(const ResolvedRange resolved,
-                            co_await disks_.call(&DiskAdmin::resolve_range, name, range));
+Task<Result<admin::HistoryCursor>> HistoryReader::open_cursor(std::string name,
+                                                              disk::EntryRange range) {
+  VARVE_CO_ASSIGN_OR_RETURN(const disk::ResolvedRange resolved,
+                            co_await disks_.call(&disk::DiskAdmin::resolve_range, name, range));
   admin::HistoryCursor cursor;
   cursor.set_head(serialize_hash(resolved.head_hash));
   cursor.set_first_sequence(get_value(resolved.first_sequence));
@@ -47,8 +48,8 @@ Task<Result<admin::HistoryCursor>> HistoryReader::open_cursor(std::string name, 
 Task<Result<uint64_t>> HistoryReader::resolve_point(std::string name, admin::Point point) {
   if (point.has_sequence()) co_return point.sequence();
   if (!point.has_time_ns()) {
-    VARVE_CO_ASSIGN_OR_RETURN(const DiskDescription disk,
-                              co_await disks_.call(&DiskAdmin::describe_disk, name));
+    VARVE_CO_ASSIGN_OR_RETURN(const disk::DiskDescription disk,
+                              co_await disks_.call(&disk::DiskAdmin::describe_disk, name));
     co_return get_value(disk.last_sequence);
   }
   VARVE_CO_ASSIGN_OR_RETURN(const auto cursor,
@@ -62,7 +63,7 @@ Task<Result<admin::QueryResponse>> HistoryReader::read_log_page(admin::ReadHisto
     VARVE_CO_ASSIGN_OR_RETURN(
         cursor, co_await open_cursor(request.range().name(), convert_range(request.range())));
   }
-  VARVE_CO_ASSIGN_OR_RETURN(const DiskHead head, co_await load_head(cursor));
+  VARVE_CO_ASSIGN_OR_RETURN(const history::DiskHead head, co_await load_head(cursor));
   admin::QueryResponse response;
   while (cursor.first_sequence() <= cursor.last_sequence()) {
     const size_t max_count = std::min<size_t>(log_page_entry_count_ - response.entries_size(),
@@ -72,11 +73,11 @@ Task<Result<admin::QueryResponse>> HistoryReader::read_log_page(admin::ReadHisto
       break;
     }
     VARVE_CO_ASSIGN_OR_RETURN(
-        const std::vector<HistoryEntry> entries,
-        co_await read_history_entries(history_, head, SequenceNumber{cursor.first_sequence()},
-                                      max_count));
+        const std::vector<history::HistoryEntry> entries,
+        co_await history::read_history_entries(history_, head,
+                                               SequenceNumber{cursor.first_sequence()}, max_count));
     if (entries.empty()) break;
-    for (const HistoryEntry& entry : entries) append_entry(entry, response);
+    for (const history::HistoryEntry& entry : entries) append_entry(entry, response);
     cursor.set_first_sequence(cursor.first_sequence() + entries.size());
   }
   co_return response;
@@ -93,13 +94,13 @@ Task<Result<admin::QueryResponse>> HistoryReader::read_diff_page(admin::ReadHist
     cursor.set_first_sequence(first);
     cursor.set_last_sequence(last);
   }
-  VARVE_CO_ASSIGN_OR_RETURN(const DiskHead head, co_await load_head(cursor));
-  VARVE_CO_ASSIGN_OR_RETURN(
-      const DiffPage page,
-      co_await find_changed_extents(history_, head, SequenceNumber{cursor.first_sequence()},
-                                    SequenceNumber{cursor.last_sequence()}, cursor.offset()));
+  VARVE_CO_ASSIGN_OR_RETURN(const history::DiskHead head, co_await load_head(cursor));
+  VARVE_CO_ASSIGN_OR_RETURN(const history::DiffPage page,
+                            co_await history::find_changed_extents(
+                                history_, head, SequenceNumber{cursor.first_sequence()},
+                                SequenceNumber{cursor.last_sequence()}, cursor.offset()));
   admin::QueryResponse response;
-  for (const ChangedExtent& extent : page.extents) {
+  for (const history::ChangedExtent& extent : page.extents) {
     admin::Extent& message = *response.add_extents();
     message.set_offset(extent.offset);
     message.set_length(extent.length);
@@ -111,7 +112,7 @@ Task<Result<admin::QueryResponse>> HistoryReader::read_diff_page(admin::ReadHist
   co_return response;
 }
 
-Task<Result<WallTime>> HistoryReader::find_entry_time(DiskHead head, admin::Point point,
+Task<Result<WallTime>> HistoryReader::find_entry_time(history::DiskHead head, admin::Point point,
                                                       SequenceNumber default_sequence) {
   const SequenceNumber first_sequence = get_next(head.oldest_sequence);
   SequenceNumber sequence = point.has_time_ns() ? first_sequence : default_sequence;
@@ -119,7 +120,7 @@ Task<Result<WallTime>> HistoryReader::find_entry_time(DiskHead head, admin::Poin
     sequence = std::clamp(SequenceNumber{point.sequence()}, first_sequence, head.last_sequence);
   }
   VARVE_CO_ASSIGN_OR_RETURN(const auto entries,
-                            co_await read_history_entries(history_, head, sequence, 1));
+                            co_await history::read_history_entries(history_, head, sequence, 1));
   if (!point.has_time_ns()) co_return entries.front().timestamp;
   co_return std::clamp(WallTime(Duration(point.time_ns())), entries.front().timestamp,
                        head.last_timestamp);
@@ -128,13 +129,13 @@ Task<Result<WallTime>> HistoryReader::find_entry_time(DiskHead head, admin::Poin
 Task<Result<admin::QueryResponse>> HistoryReader::read_timeline_buckets(
     admin::ReadTimeline request) {
   const uint32_t bucket_count = request.bucket_count();
-  if (bucket_count == 0 || bucket_count > max_timeline_bucket_count) {
+  if (bucket_count == 0 || bucket_count > history::max_timeline_bucket_count) {
     co_return make_error(StatusCode::kInvalidArgument, "bucket_count={} must be from 1 to {}",
-                         bucket_count, max_timeline_bucket_count);
+                         bucket_count, history::max_timeline_bucket_count);
   }
   const admin::Range& range = request.range();
   VARVE_CO_ASSIGN_OR_RETURN(const auto cursor, co_await open_cursor(range.name(), {}));
-  VARVE_CO_ASSIGN_OR_RETURN(const DiskHead head, co_await load_head(cursor));
+  VARVE_CO_ASSIGN_OR_RETURN(const history::DiskHead head, co_await load_head(cursor));
   admin::QueryResponse response;
   if (head.last_sequence == head.oldest_sequence) co_return response;
 
@@ -149,11 +150,12 @@ Task<Result<admin::QueryResponse>> HistoryReader::read_timeline_buckets(
   const WallTime start_time = std::chrono::floor<std::chrono::milliseconds>(first_time);
   const Duration bucket_duration =
       std::chrono::floor<std::chrono::milliseconds>((last_time - start_time) / bucket_count) + 1ms;
-  VARVE_CO_ASSIGN_OR_RETURN(const auto buckets,
-                            co_await read_timeline(history_, head, start_time, bucket_duration,
-                                                   (last_time - start_time) / bucket_duration + 1));
-  for (const TimelineBucket& bucket : buckets) append_bucket(bucket, response);
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const auto buckets,
+      co_await history::read_timeline(history_, head, start_time, bucket_duration,
+                                      (last_time - start_time) / bucket_duration + 1));
+  for (const history::TimelineBucket& bucket : buckets) append_bucket(bucket, response);
   co_return response;
 }
 
-}  // namespace varve
+}  // namespace varve::control

@@ -5,13 +5,13 @@
 #include "history/disk_head.h"
 #include "history/history_context.h"
 
-namespace varve {
+namespace varve::control {
 
 // Answers the admin API's questions about history from the store, so that they cost the server
 // threads nothing but a fold. Thread: the control loop.
 class HistoryReader {
  public:
-  HistoryReader(DiskAdminProxy disks, HistoryContext& history, size_t log_page_entry_count)
+  HistoryReader(DiskAdminProxy disks, history::HistoryContext& history, size_t log_page_entry_count)
       : disks_(disks), history_(history), log_page_entry_count_(log_page_entry_count) {}
 
   Task<Result<admin::QueryResponse>> read_log_page(admin::ReadHistory request);
@@ -21,15 +21,15 @@ class HistoryReader {
   Task<Result<uint64_t>> resolve_point(std::string name, admin::Point point);
 
  private:
-  Task<Result<DiskHead>> load_head(admin::HistoryCursor cursor);
-  Task<Result<admin::HistoryCursor>> open_cursor(std::string name, EntryRange range);
+  Task<Result<history::DiskHead>> load_head(admin::HistoryCursor cursor);
+  Task<Result<admin::HistoryCursor>> open_cursor(std::string name, disk::EntryRange range);
   // Returns the time of point, limited to the times of the entries of head.
-  Task<Result<WallTime>> find_entry_time(DiskHead head, admin::Point point,
+  Task<Result<WallTime>> find_entry_time(history::DiskHead head, admin::Point point,
                                          SequenceNumber default_sequence);
 
   DiskAdminProxy disks_;
-  HistoryContext& history_;
+  history::HistoryContext& history_;
   size_t log_page_entry_count_;
 };
 
-}  // namespace varve
+}  // namespace varve::control

@@ -4,37 +4,40 @@
 
 #include "meta/transactions.h"
 
-namespace varve {
+namespace varve::control {
 namespace {
 
 constexpr Duration registration_retry_delay = 100ms;
 
 struct RoleMinimum {
   const char* name;
-  const std::string& (NodeRecord::*get_address)() const;
+  const std::string& (meta::NodeRecord::*get_address)() const;
   int node_count;
 };
-constexpr RoleMinimum role_minimums[] = {{"log", &NodeRecord::log_address, 3},
-                                         {"store", &NodeRecord::store_address, 3},
-                                         {"server", &NodeRecord::server_address, 1}};
+constexpr RoleMinimum role_minimums[] = {{"log", &meta::NodeRecord::log_address, 3},
+                                         {"store", &meta::NodeRecord::store_address, 3},
+                                         {"server", &meta::NodeRecord::server_address, 1}};
 
-Task<Status> update_node(MetaStore& meta, NodeId id, std::function<Status(NodeRecord&)> mutate) {
-  const auto mutate_existing = [&](Versioned<NodeRecord>& node) {
+Task<Status> update_node(meta::MetaStore& meta, NodeId id,
+                         std::function<Status(meta::NodeRecord&)> mutate) {
+  const auto mutate_existing = [&](meta::Versioned<meta::NodeRecord>& node) {
     if (!node.exists()) return make_error(StatusCode::kNotFound, "there is no node with id={}", id);
     return mutate(node.value);
   };
-  co_return (co_await update_versioned<NodeRecord>(meta, get_node_key(id), mutate_existing))
+  co_return (co_await meta::update_versioned<meta::NodeRecord>(meta, meta::get_node_key(id),
+                                                               mutate_existing))
       .status();
 }
 
-Status check_remaining_nodes(const Membership& membership, const NodeRecord& leaving_node) {
+Status check_remaining_nodes(const meta::Membership& membership,
+                             const meta::NodeRecord& leaving_node) {
   for (const RoleMinimum& role : role_minimums) {
-    const auto has_role = [&](const NodeRecord& node) {
+    const auto has_role = [&](const meta::NodeRecord& node) {
       return !(node.*role.get_address)().empty();
     };
     const auto remaining_count =
         std::ranges::count_if(membership.get_nodes(), [&](const auto& entry) {
-          const NodeRecord& node = entry.second;
+          const meta::NodeRecord& node = entry.second;
           return node.id() != leaving_node.id() && has_role(node) && !node.is_removed() &&
                  !node.is_draining();
         });
@@ -49,10 +52,11 @@ Status check_remaining_nodes(const Membership& membership, const NodeRecord& lea
 }
 
 // The old node would seem to answer pings, so that its copies would never be replaced.
-Task<Status> check_address_is_free(MetaStore& meta, const NodeRecord& record) {
-  VARVE_CO_ASSIGN_OR_RETURN(const ListResult nodes, co_await meta.list(node_key_prefix));
-  for (const KeyValue& entry : nodes.entries) {
-    VARVE_CO_ASSIGN_OR_RETURN(const auto node, parse_versioned<NodeRecord>(entry));
+Task<Status> check_address_is_free(meta::MetaStore& meta, const meta::NodeRecord& record) {
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult nodes,
+                            co_await meta.list(meta::node_key_prefix));
+  for (const meta::KeyValue& entry : nodes.entries) {
+    VARVE_CO_ASSIGN_OR_RETURN(const auto node, meta::parse_versioned<meta::NodeRecord>(entry));
     if (node.value.id() != record.id() && !node.value.is_removed() &&
         node.value.control_address() == record.control_address()) {
       co_return make_error(StatusCode::kFailedPrecondition,
@@ -70,9 +74,9 @@ Status make_removed_node_error(NodeId id) {
                     "node {} was removed from the cluster; a replacement needs a new id", id);
 }
 
-Task<Status> register_node(MetaStore& meta, NodeRecord record) {
+Task<Status> register_node(meta::MetaStore& meta, meta::NodeRecord record) {
   const NodeId id{record.id()};
-  const auto replace_record = [&](Versioned<NodeRecord>& existing) {
+  const auto replace_record = [&](meta::Versioned<meta::NodeRecord>& existing) {
     if (existing.value.is_removed()) return make_removed_node_error(id);
     record.set_is_draining(existing.value.is_draining());
     existing.value = record;
@@ -81,8 +85,9 @@ Task<Status> register_node(MetaStore& meta, NodeRecord record) {
   for (uint64_t attempt_count = 1;; ++attempt_count) {
     Status status = co_await check_address_is_free(meta, record);
     if (status.ok()) {
-      status =
-          (co_await update_versioned<NodeRecord>(meta, get_node_key(id), replace_record)).status();
+      status = (co_await meta::update_versioned<meta::NodeRecord>(meta, meta::get_node_key(id),
+                                                                  replace_record))
+                   .status();
     }
     if (status.ok() || absl::IsFailedPrecondition(status)) co_return status;
     if (std::has_single_bit(attempt_count))
@@ -91,35 +96,36 @@ Task<Status> register_node(MetaStore& meta, NodeRecord record) {
   }
 }
 
-Task<Status> set_node_state(MetaStore& meta, NodeId id, NodeState state) {
-  return update_node(meta, id, [state](NodeRecord& node) {
+Task<Status> set_node_state(meta::MetaStore& meta, NodeId id, meta::NodeState state) {
+  return update_node(meta, id, [state](meta::NodeRecord& node) {
     if (!node.is_removed()) node.set_state(state);
     return Status();
   });
 }
 
-Task<Status> set_node_draining(NodeContext context, NodeId id, bool is_draining) {
+Task<Status> set_node_draining(meta::NodeContext context, NodeId id, bool is_draining) {
   VARVE_CO_RETURN_IF_ERROR(co_await context.membership.refresh());
-  co_return co_await update_node(context.meta, id, [&](NodeRecord& node) {
+  co_return co_await update_node(context.meta, id, [&](meta::NodeRecord& node) {
     if (node.is_removed()) return make_removed_node_error(id);
     node.set_is_draining(is_draining);
     return is_draining ? check_remaining_nodes(context.membership, node) : Status();
   });
 }
 
-Task<Status> remove_node(NodeContext context, NodeId id) {
+Task<Status> remove_node(meta::NodeContext context, NodeId id) {
   VARVE_CO_RETURN_IF_ERROR(co_await context.membership.refresh());
-  co_return co_await update_node(context.meta, id, [&](NodeRecord& node) {
+  co_return co_await update_node(context.meta, id, [&](meta::NodeRecord& node) {
     node.set_is_removed(true);
-    node.set_state(NODE_STATE_LOST);
+    node.set_state(meta::NODE_STATE_LOST);
     return check_remaining_nodes(context.membership, node);
   });
 }
 
-Task<bool> ping_node(NodeContext context, NodeId id, Duration timeout) {
-  const NodeRecord* node = context.membership.find_node(id);
+Task<bool> ping_node(meta::NodeContext context, NodeId id, Duration timeout) {
+  const meta::NodeRecord* node = context.membership.find_node(id);
   if (node == nullptr) co_return false;
-  co_return (co_await context.rpc.call(node->control_address(), ping_method, {}, timeout)).ok();
+  co_return (co_await context.rpc.call(node->control_address(), rpc::ping_method, {}, timeout))
+      .ok();
 }
 
-}  // namespace varve
+}  // namespace varve::control

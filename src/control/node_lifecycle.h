@@ -3,21 +3,21 @@
 #include "meta/node_context.h"
 
 // The changes to a node's record. Each is a compare-and-swap, so any node may make them.
-namespace varve {
+namespace varve::control {
 
 // Publishes the addresses, failure domain and capacity of record, and marks the node up. Keeps a
 // drain, waits through an etcd outage, and refuses a removed node, and the address of another node
 // that has not been removed.
-Task<Status> register_node(MetaStore& meta, NodeRecord record);
+Task<Status> register_node(meta::MetaStore& meta, meta::NodeRecord record);
 // Has no effect on a removed node.
-Task<Status> set_node_state(MetaStore& meta, NodeId id, NodeState state);
+Task<Status> set_node_state(meta::MetaStore& meta, NodeId id, meta::NodeState state);
 // These two refuse to leave fewer than three log or store nodes, or no server, in service.
-Task<Status> set_node_draining(NodeContext context, NodeId id, bool is_draining);
-Task<Status> remove_node(NodeContext context, NodeId id);
+Task<Status> set_node_draining(meta::NodeContext context, NodeId id, bool is_draining);
+Task<Status> remove_node(meta::NodeContext context, NodeId id);
 
 Status make_removed_node_error(NodeId id);
 
 // False if the node's control loop does not answer within timeout.
-Task<bool> ping_node(NodeContext context, NodeId id, Duration timeout);
+Task<bool> ping_node(meta::NodeContext context, NodeId id, Duration timeout);
 
-}  // namespace varve
+}  // namespace varve::control

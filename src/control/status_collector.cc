@@ -7,7 +7,7 @@
 #include "runtime/combinators.h"
 #include "store/placement/store_controller.h"
 
-namespace varve {
+namespace varve::control {
 namespace {
 
 constexpr size_t min_cached_record_count = 2000;
@@ -15,14 +15,15 @@ constexpr Duration catalog_cache_lifetime = 60s;
 // A read through the etcd client may first wait for a paused member.
 constexpr int etcd_timeout_factor = 3;
 
-Task<Result<std::set<NodeId>>> list_impaired_holders(MetaStore& meta,
-                                                     const std::map<NodeId, NodeRecord>& nodes) {
-  VARVE_CO_ASSIGN_OR_RETURN(const LogNodeRecords log_nodes, co_await list_log_node_records(meta));
-  VARVE_CO_ASSIGN_OR_RETURN(const auto streams,
-                            co_await list_messages<StreamRecord>(meta, stream_key_prefix));
+Task<Result<std::set<NodeId>>> list_impaired_holders(
+    meta::MetaStore& meta, const std::map<NodeId, meta::NodeRecord>& nodes) {
+  VARVE_CO_ASSIGN_OR_RETURN(const log::LogNodeRecords log_nodes,
+                            co_await log::list_log_node_records(meta));
+  VARVE_CO_ASSIGN_OR_RETURN(const auto streams, co_await meta::list_messages<log::StreamRecord>(
+                                                    meta, log::stream_key_prefix));
   std::set<NodeId> holders;
-  for (const StreamRecord& stream : streams) {
-    for (const NodeId id : find_impaired_holders(stream, nodes, log_nodes)) holders.insert(id);
+  for (const log::StreamRecord& stream : streams) {
+    for (const NodeId id : log::find_impaired_holders(stream, nodes, log_nodes)) holders.insert(id);
   }
   co_return holders;
 }
@@ -55,7 +56,7 @@ Duration StatusCollector::get_probe_timeout() const {
          (1 + std::ssize(context_.membership.get_nodes()) / node_count_per_timeout);
 }
 
-Task<> StatusCollector::probe_node(NodeRecord node, ClusterObservation& observation) {
+Task<> StatusCollector::probe_node(meta::NodeRecord node, ClusterObservation& observation) {
   auto report = co_await context_.rpc.call_with_message<admin::NodeReport>(
       node.control_address(), node_report_method, admin::Empty(), get_probe_timeout());
   // A replacement may answer at the address of a node that is not removed yet.
@@ -65,14 +66,16 @@ Task<> StatusCollector::probe_node(NodeRecord node, ClusterObservation& observat
 }
 
 Task<> StatusCollector::probe_etcd_member(std::string endpoint, ClusterObservation& observation) {
-  const Result<KeyValue> entry = co_await run_with_timeout(
-      get_probe_timeout(), options_.etcd_members.at(endpoint)->get(get_node_key(context_.node_id)));
+  const Result<meta::KeyValue> entry = co_await run_with_timeout(
+      get_probe_timeout(),
+      options_.etcd_members.at(endpoint)->get(meta::get_node_key(context_.node_id)));
   observation.is_etcd_member_up[endpoint] = entry.ok();
 }
 
 Task<> StatusCollector::probe_store(ClusterObservation& observation) {
-  observation.store = co_await run_with_timeout(get_probe_timeout() * etcd_timeout_factor,
-                                                get_store_status(context_, get_probe_timeout()));
+  observation.store =
+      co_await run_with_timeout(get_probe_timeout() * etcd_timeout_factor,
+                                store::get_store_status(context_, get_probe_timeout()));
 }
 
 Task<> StatusCollector::probe_streams(ClusterObservation& observation) {
@@ -97,10 +100,10 @@ Task<> StatusCollector::probe_catalog(ClusterObservation& observation) {
 Task<> StatusCollector::refresh_catalog_totals() { (co_await read_catalog_totals()).IgnoreError(); }
 
 Task<Result<CatalogTotals>> StatusCollector::read_catalog_totals() {
-  VARVE_CO_ASSIGN_OR_RETURN(const auto records,
-                            co_await list_messages<DiskRecord>(context_.meta, disk_key_prefix));
+  VARVE_CO_ASSIGN_OR_RETURN(const auto records, co_await meta::list_messages<disk::DiskRecord>(
+                                                    context_.meta, disk::disk_key_prefix));
   CatalogTotals totals{.record_count = records.size()};
-  for (const DiskRecord& record : records) {
+  for (const disk::DiskRecord& record : records) {
     if (record.is_deleted() || record.is_temporary()) continue;
     totals.logical_bytes += record.size_bytes();
     ++(record.is_image() ? totals.image_count : totals.disk_count);
@@ -110,4 +113,4 @@ Task<Result<CatalogTotals>> StatusCollector::read_catalog_totals() {
   co_return totals;
 }
 
-}  // namespace varve
+}  // namespace varve::control

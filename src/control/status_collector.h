@@ -8,12 +8,12 @@
 #include "runtime/task_group.h"
 #include "store/placement/store_status.h"
 
-namespace varve {
+namespace varve::control {
 
 struct StatusOptions {
   Duration probe_timeout = 1s;
   // A client of each single etcd member, by endpoint. They belong to the control loop.
-  std::map<std::string, MetaStore*> etcd_members;
+  std::map<std::string, meta::MetaStore*> etcd_members;
 };
 
 struct CatalogTotals {
@@ -25,10 +25,10 @@ struct CatalogTotals {
 
 // What one round of probes found.
 struct ClusterObservation {
-  std::map<NodeId, NodeRecord> nodes;
+  std::map<NodeId, meta::NodeRecord> nodes;
   std::map<NodeId, admin::NodeReport> reports;  // Of the nodes that answered.
   std::map<std::string, bool> is_etcd_member_up;
-  Result<StoreStatus> store;
+  Result<store::StoreStatus> store;
   Result<CatalogTotals> catalog;
   // The nodes that may hold unfolded entries, and are not up or have lost them.
   Result<std::set<NodeId>> impaired_log_holders;
@@ -41,14 +41,14 @@ admin::ClusterStatus summarize_cluster(const ClusterObservation& observation);
 // Probes every node and etcd member at the time of the call. Thread: the control loop.
 class StatusCollector {
  public:
-  StatusCollector(NodeContext context, StatusOptions options)
+  StatusCollector(meta::NodeContext context, StatusOptions options)
       : context_(context), options_(std::move(options)) {}
 
   Task<admin::ClusterStatus> collect_status();
 
  private:
   Duration get_probe_timeout() const;
-  Task<> probe_node(NodeRecord node, ClusterObservation& observation);
+  Task<> probe_node(meta::NodeRecord node, ClusterObservation& observation);
   Task<> probe_etcd_member(std::string endpoint, ClusterObservation& observation);
   Task<> probe_store(ClusterObservation& observation);
   Task<> probe_streams(ClusterObservation& observation);
@@ -56,7 +56,7 @@ class StatusCollector {
   Task<> refresh_catalog_totals();
   Task<Result<CatalogTotals>> read_catalog_totals();
 
-  NodeContext context_;
+  meta::NodeContext context_;
   StatusOptions options_;
   // The totals of a large catalog are reused, and refreshed in the background.
   CatalogTotals cached_totals_;
@@ -64,4 +64,4 @@ class StatusCollector {
   TaskGroup refresh_task_;
 };
 
-}  // namespace varve
+}  // namespace varve::control

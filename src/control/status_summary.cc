@@ -3,7 +3,7 @@
 #include "base/parse.h"
 #include "control/status_collector.h"
 
-namespace varve {
+namespace varve::control {
 namespace {
 
 constexpr int write_quorum = 3;
@@ -37,7 +37,7 @@ class StatusBuilder {
     status_.add_wait_reasons(fmt::format(format, std::forward<Arguments>(arguments)...));
   }
 
-  void add_node(NodeId id, const NodeRecord& record) {
+  void add_node(NodeId id, const meta::NodeRecord& record) {
     admin::NodeStatus& node = *status_.add_nodes();
     node.set_id(record.id());
     node.set_nbd_address(record.nbd_address());
@@ -50,7 +50,7 @@ class StatusBuilder {
       node.set_state(record.is_draining() ? "draining" : "up");
       add_running_node(record, node);
     } else {
-      node.set_state(record.state() == NODE_STATE_LOST ? "lost" : "down");
+      node.set_state(record.state() == meta::NODE_STATE_LOST ? "lost" : "down");
       if (!record.is_removed()) {
         add_reason(Health::degraded, "node {} is {}", id,
                    node.has_report() ? "starting" : node.state());
@@ -61,7 +61,7 @@ class StatusBuilder {
     }
   }
 
-  void add_running_node(const NodeRecord& record, admin::NodeStatus& node) {
+  void add_running_node(const meta::NodeRecord& record, admin::NodeStatus& node) {
     admin::NodeReport& report = *node.mutable_report();
     status_.set_unfolded_bytes(status_.unfolded_bytes() + report.unfolded_bytes());
     log_node_count_ += report.accepts_appends() ? 1 : 0;
@@ -70,7 +70,7 @@ class StatusBuilder {
       add_reason(Health::degraded, "node {} has unfolded entries with fewer than three live copies",
                  record.id());
     }
-    if (record.state() != NODE_STATE_UP) {
+    if (record.state() != meta::NODE_STATE_UP) {
       add_reason(Health::degraded, "node {} is rejoining", record.id());
     }
     bool holds_objects = !observation_.store.ok();
@@ -88,7 +88,7 @@ class StatusBuilder {
     node.set_is_drained(record.is_draining() && !holds_objects && report.owned_disk_count() == 0);
   }
 
-  void add_capacity_warning(uint32_t node_id, const StoreReport& report) {
+  void add_capacity_warning(uint32_t node_id, const store::StoreReport& report) {
     if (report.is_full()) {
       status_.add_warnings(fmt::format("node {} is full; add nodes, or purge disks", node_id));
     } else if (report.available_bytes() < (1 - capacity_warning_ratio) * report.capacity_bytes()) {
@@ -130,9 +130,9 @@ class StatusBuilder {
       return add_reason(Health::unavailable, "cannot read the state of the store from etcd: {}",
                         observation_.store.status());
     }
-    const StoreStatus& store = *observation_.store;
+    const store::StoreStatus& store = *observation_.store;
     status_.set_stored_bytes(store.stored_bytes);
-    status_.set_unique_bytes(store.live_bytes / copy_count);
+    status_.set_unique_bytes(store.live_bytes / store::copy_count);
     status_.set_capacity_bytes(store.capacity_bytes);
     status_.set_available_bytes(store.available_bytes);
     status_.set_under_replicated_partitions(store.under_replicated_partition_count);
@@ -181,4 +181,4 @@ admin::ClusterStatus summarize_cluster(const ClusterObservation& observation) {
   return StatusBuilder(observation).build_status();
 }
 
-}  // namespace varve
+}  // namespace varve::control

@@ -10,13 +10,13 @@
 #include "history/history_queries.h"
 #include "meta/gc_epoch.h"
 
-namespace varve {
+namespace varve::disk {
 
 namespace {
 
-ExportInfo make_snapshot_info(const DiskPoint& point, const ResolvedVersion& version,
-                              const BlockMap& block_map) {
-  ExportInfo info = make_export_info(version.record);
+exports::ExportInfo make_snapshot_info(const DiskPoint& point, const ResolvedVersion& version,
+                                       const history::BlockMap& block_map) {
+  exports::ExportInfo info = make_export_info(version.record);
   info.size_bytes = block_map.get_size_bytes();
   info.is_read_only = true;
   // Each connection resolves a time such as "1m ago" anew, perhaps to another state.
@@ -25,7 +25,7 @@ ExportInfo make_snapshot_info(const DiskPoint& point, const ResolvedVersion& ver
   return info;
 }
 
-bool is_point_folded(const DiskHead& head, const DiskPoint& point) {
+bool is_point_folded(const history::DiskHead& head, const DiskPoint& point) {
   if (const auto* sequence = std::get_if<SequenceNumber>(&point)) {
     return head.oldest_sequence <= *sequence && *sequence <= head.last_sequence;
   }
@@ -36,14 +36,14 @@ bool is_point_folded(const DiskHead& head, const DiskPoint& point) {
 // version has every write that was acknowledged before complete_time.
 Task<Result<SequenceNumber>> resolve_point(ServerContext& context, const ResolvedVersion& version,
                                            DiskPoint point, WallTime complete_time) {
-  const DiskHead& head = version.head;
+  const history::DiskHead& head = version.head;
   if (const auto* time = std::get_if<WallTime>(&point)) {
     const WallTime now = context.get_cluster_time().wall_time;
     if (head.oldest_timestamp <= *time && *time <= std::max(now, head.last_timestamp)) {
       if (*time > std::max(complete_time, head.last_timestamp)) {
         co_return absl::AbortedError("the time has passed during the fold");
       }
-      co_return co_await find_sequence_at_time(context.history, head, *time);
+      co_return co_await history::find_sequence_at_time(context.history, head, *time);
     }
     co_return make_error(StatusCode::kOutOfRange,
                          "time {} is outside the history of '{}', which spans {} to {} (now)",
@@ -65,7 +65,7 @@ bool is_repeatable(const OwnerRequest& request) {
 
 }  // namespace
 
-DiskServer::DiskServer(NodeContext node, uint32_t thread_index, ObjectStore& store,
+DiskServer::DiskServer(meta::NodeContext node, uint32_t thread_index, store::ObjectStore& store,
                        ThreadAssignment& thread_assignment, const DiskServerOptions& options)
     : history_(store, options.history_cache_bytes),
       context_{node, thread_index, store, history_, thread_assignment, options} {}
@@ -81,7 +81,7 @@ Task<Result<DiskServer::NamedVersion>> DiskServer::find_export(std::string expor
   co_return NamedVersion{std::move(disk.value), version.point};
 }
 
-Task<Result<AttachResult>> DiskServer::attach(AttachRequest request) {
+Task<Result<exports::AttachResult>> DiskServer::attach(exports::AttachRequest request) {
   LocateRequest locate_request{request.resumed_disk_id, request.owner_unresponsive_duration};
   locate_request.is_resumption = request.resumed_attachment_id != AttachmentId{};
   if (!locate_request.is_resumption) {
@@ -91,31 +91,31 @@ Task<Result<AttachResult>> DiskServer::attach(AttachRequest request) {
     locate_request.takes_idle_disk = true;
   }
   VARVE_CO_ASSIGN_OR_RETURN(DiskLocation location, co_await locator_.locate_disk(locate_request));
-  if (const auto* remote = std::get_if<RemoteOwner>(&location)) co_return *remote;
-  if (const auto* thread = std::get_if<LocalOwner>(&location)) co_return *thread;
-  VARVE_CO_ASSIGN_OR_RETURN(std::unique_ptr<Attachment> attachment,
+  if (const auto* remote = std::get_if<exports::RemoteOwner>(&location)) co_return *remote;
+  if (const auto* thread = std::get_if<exports::LocalOwner>(&location)) co_return *thread;
+  VARVE_CO_ASSIGN_OR_RETURN(std::unique_ptr<exports::Attachment> attachment,
                             open_disk_attachment(std::get<LocalDisk>(location), request));
   co_return std::move(attachment);
 }
 
-Task<Result<AttachResult>> DiskServer::attach_snapshot(NamedVersion version) {
+Task<Result<exports::AttachResult>> DiskServer::attach_snapshot(NamedVersion version) {
   VARVE_CO_ASSIGN_OR_RETURN(PinnedVersion pinned,
                             co_await pin_version(std::move(version.record), version.point));
   VARVE_CO_ASSIGN_OR_RETURN(
-      std::unique_ptr<BlockMap> block_map,
-      co_await open_block_map_at(history_, pinned.version.head, pinned.version.sequence));
-  ExportInfo info = make_snapshot_info(version.point, pinned.version, *block_map);
+      std::unique_ptr<history::BlockMap> block_map,
+      co_await history::open_block_map_at(history_, pinned.version.head, pinned.version.sequence));
+  exports::ExportInfo info = make_snapshot_info(version.point, pinned.version, *block_map);
   co_return open_snapshot_attachment(std::move(info), std::move(block_map), std::move(pinned.pin),
                                      std::move(pinned.holder));
 }
 
-Task<Result<ExportInfo>> DiskServer::describe_export(std::string export_name) {
+Task<Result<exports::ExportInfo>> DiskServer::describe_export(std::string export_name) {
   VARVE_CO_ASSIGN_OR_RETURN(const NamedVersion named, co_await find_export(std::move(export_name)));
   if (std::holds_alternative<LatestPoint>(named.point)) co_return make_export_info(named.record);
   VARVE_CO_ASSIGN_OR_RETURN(const ResolvedVersion version,
                             co_await resolve_version(named.record, named.point));
-  VARVE_CO_ASSIGN_OR_RETURN(const auto block_map,
-                            co_await open_block_map_at(history_, version.head, version.sequence));
+  VARVE_CO_ASSIGN_OR_RETURN(const auto block_map, co_await history::open_block_map_at(
+                                                      history_, version.head, version.sequence));
   co_return make_snapshot_info(named.point, version, *block_map);
 }
 
@@ -137,7 +137,7 @@ Task<Result<OwnerResponse>> DiskServer::call_owner(OwnerRequest request) {
 Task<Result<OwnerResponse>> DiskServer::try_call_owner(OwnerRequest request) {
   VARVE_CO_ASSIGN_OR_RETURN(const DiskLocation location,
                             co_await locator_.locate_disk({DiskId{request.disk_id()}}));
-  const auto* remote = std::get_if<RemoteOwner>(&location);
+  const auto* remote = std::get_if<exports::RemoteOwner>(&location);
   // A local owner is reached by RPC too, so that cancelling the caller never interrupts it. A
   // repeatable request times out early, to notice an owner that has failed meanwhile.
   const Duration timeout = is_repeatable(request) ? 5 * context_.options.owner_timeout
@@ -168,8 +168,9 @@ Task<Result<ResolvedVersion>> DiskServer::try_resolve_version(DiskRecord record,
                               co_await read_published_head(context_.meta, context_.store, record));
     record = std::move(published.record.value);
     ResolvedVersion version{.record = record, .head_hash = published.head_hash};
-    VARVE_CO_ASSIGN_OR_RETURN(version.head, convert_missing_to_conflict(co_await load_disk_head(
-                                                history_, version.head_hash)));
+    VARVE_CO_ASSIGN_OR_RETURN(
+        version.head,
+        convert_missing_to_conflict(co_await history::load_disk_head(history_, version.head_hash)));
     if (has_folded || record.owner_stream_id() == 0 || is_point_folded(version.head, point)) {
       VARVE_CO_ASSIGN_OR_RETURN(version.sequence,
                                 convert_missing_to_conflict(
@@ -190,7 +191,7 @@ Task<Result<PinnedVersion>> DiskServer::pin_version(DiskRecord record, DiskPoint
   co_return co_await retry_with_backoff(timeout, [&](bool) -> Task<Result<PinnedVersion>> {
     PinnedVersion pinned;
     VARVE_CO_ASSIGN_OR_RETURN(pinned.holder, co_await streams_.wait_for_stream(timeout));
-    VARVE_CO_ASSIGN_OR_RETURN(const GcEpoch gc_epoch, co_await read_gc_epoch(context_.meta));
+    VARVE_CO_ASSIGN_OR_RETURN(const GcEpoch gc_epoch, co_await meta::read_gc_epoch(context_.meta));
     VARVE_CO_ASSIGN_OR_RETURN(pinned.version, co_await resolve_version(record, point));
     point = pinned.version.sequence;
     VARVE_CO_ASSIGN_OR_RETURN(
@@ -215,13 +216,13 @@ ProbeResponse DiskServer::handle_probe(const ProbeRequest& request) {
   return response;
 }
 
-Task<Result<std::variant<OwnerResponse, LocalOwner>>> DiskServer::serve_owner_request(
+Task<Result<std::variant<OwnerResponse, exports::LocalOwner>>> DiskServer::serve_owner_request(
     OwnerRequest request) {
   const Result<DiskLocation> location = co_await locator_.locate_disk({DiskId{request.disk_id()}});
   if (is_retryable_error(location.status()))
     co_return absl::AbortedError(location.status().message());
   VARVE_CO_RETURN_IF_ERROR(location.status());
-  if (const auto* thread = std::get_if<LocalOwner>(&*location)) co_return *thread;
+  if (const auto* thread = std::get_if<exports::LocalOwner>(&*location)) co_return *thread;
   const auto* local = std::get_if<LocalDisk>(&*location);
   if (local == nullptr) co_return absl::AbortedError("another node owns the disk");
 
@@ -263,4 +264,4 @@ DiskServerStatus DiskServer::get_status() const {
   return status;
 }
 
-}  // namespace varve
+}  // namespace varve::disk

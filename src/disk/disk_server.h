@@ -4,13 +4,13 @@
 #include "disk/catalog/head_pins.h"
 #include "disk/ownership/disk_locator.h"
 
-namespace varve {
+namespace varve::disk {
 
 // A state of a disk that is folded, and inside its window.
 struct ResolvedVersion {
   DiskRecord record;
   Hash head_hash;
-  DiskHead head;
+  history::DiskHead head;
   SequenceNumber sequence{};
 };
 
@@ -22,9 +22,9 @@ struct PinnedVersion {
 
 // The disks of one server thread, and its access to all others. Thread: that event loop;
 // the constructor starts no task, and may run on another.
-class DiskServer final : public ExportProvider {
+class DiskServer final : public exports::ExportProvider {
  public:
-  DiskServer(NodeContext node, uint32_t thread_index, ObjectStore& store,
+  DiskServer(meta::NodeContext node, uint32_t thread_index, store::ObjectStore& store,
              ThreadAssignment& thread_assignment, const DiskServerOptions& options);
 
   ServerContext& get_context() { return context_; }
@@ -32,8 +32,8 @@ class DiskServer final : public ExportProvider {
   // The tasks that other threads start on this one.
   TaskGroup& get_remote_tasks() { return remote_tasks_; }
 
-  Task<Result<AttachResult>> attach(AttachRequest request) override;
-  Task<Result<ExportInfo>> describe_export(std::string export_name) override;
+  Task<Result<exports::AttachResult>> attach(exports::AttachRequest request) override;
+  Task<Result<exports::ExportInfo>> describe_export(std::string export_name) override;
   Task<Result<std::vector<std::string>>> list_exports() override;
 
   // Sends request to the disk's owner, wherever that is or comes to be. kUnknown means that the
@@ -46,7 +46,8 @@ class DiskServer final : public ExportProvider {
 
   // The receiving side of owner_protocol.h.
   ProbeResponse handle_probe(const ProbeRequest& request);
-  Task<Result<std::variant<OwnerResponse, LocalOwner>>> serve_owner_request(OwnerRequest request);
+  Task<Result<std::variant<OwnerResponse, exports::LocalOwner>>> serve_owner_request(
+      OwnerRequest request);
   Task<Status> mark_stream(MarkRequest request);
   Task<Status> fold_and_maintain(MaintenanceRequest request);
   DiskServerStatus get_status() const;
@@ -63,11 +64,11 @@ class DiskServer final : public ExportProvider {
   };
 
   Task<Result<NamedVersion>> find_export(std::string export_name);
-  Task<Result<AttachResult>> attach_snapshot(NamedVersion version);
+  Task<Result<exports::AttachResult>> attach_snapshot(NamedVersion version);
   Task<Result<OwnerResponse>> try_call_owner(OwnerRequest request);
   Task<Result<ResolvedVersion>> try_resolve_version(DiskRecord record, DiskPoint point);
 
-  HistoryContext history_;
+  history::HistoryContext history_;
   ServerContext context_;
   HeadPins pins_{context_.meta};
   StreamSupervisor streams_{context_};
@@ -76,4 +77,4 @@ class DiskServer final : public ExportProvider {
   TaskGroup remote_tasks_;
 };
 
-}  // namespace varve
+}  // namespace varve::disk

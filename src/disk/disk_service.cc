@@ -3,7 +3,7 @@
 #include "disk/disk_server.h"
 #include "runtime/cross_thread.h"
 
-namespace varve {
+namespace varve::disk {
 
 template <typename Function>
 auto DiskService::run_on_server(uint32_t thread_index, Function function) {
@@ -12,7 +12,7 @@ auto DiskService::run_on_server(uint32_t thread_index, Function function) {
                 [&server, function = std::move(function)] { return function(server); });
 }
 
-DiskService::DiskService(std::vector<Thread> threads, RpcServer& rpc_server,
+DiskService::DiskService(std::vector<Thread> threads, rpc::RpcServer& rpc_server,
                          DiskServerOptions options)
     : thread_assignment_(threads.size()) {
   for (const Thread& thread : threads) {
@@ -35,7 +35,7 @@ DiskService::DiskService(std::vector<Thread> threads, RpcServer& rpc_server,
 
 DiskService::~DiskService() = default;
 
-ExportProvider& DiskService::get_export_provider(uint32_t thread_index) {
+exports::ExportProvider& DiskService::get_export_provider(uint32_t thread_index) {
   return *servers_[thread_index];
 }
 
@@ -71,7 +71,7 @@ Task<Result<OwnerResponse>> DiskService::handle_owner_request(OwnerRequest reque
                                 return server.serve_owner_request(request);
                               }));
     if (const auto* response = std::get_if<OwnerResponse>(&outcome)) co_return *response;
-    thread_index = std::get<LocalOwner>(outcome).thread_index;
+    thread_index = std::get<exports::LocalOwner>(outcome).thread_index;
   }
   co_return absl::AbortedError("the owner has changed");
 }
@@ -102,4 +102,4 @@ Task<Result<MaintenanceResponse>> DiskService::handle_maintenance(MaintenanceReq
   co_return MaintenanceResponse();
 }
 
-}  // namespace varve
+}  // namespace varve::disk

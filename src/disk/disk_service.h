@@ -7,23 +7,23 @@
 #include "exports/export_provider.h"
 #include "rpc/rpc_server.h"
 
-namespace varve {
+namespace varve::disk {
 
 // The server role of one node: one DiskServer per server thread.
 class DiskService {
  public:
   struct Thread {
-    NodeContext context;
-    ObjectStore& store;
+    meta::NodeContext context;
+    store::ObjectStore& store;
   };
 
   // Call it on the event loop of threads[0], to which rpc_server (on NodeRecord::server_address)
   // belongs. Destroy it only when none of the loops runs.
-  DiskService(std::vector<Thread> threads, RpcServer& rpc_server, DiskServerOptions options);
+  DiskService(std::vector<Thread> threads, rpc::RpcServer& rpc_server, DiskServerOptions options);
   ~DiskService();
 
   // For use on that thread only.
-  ExportProvider& get_export_provider(uint32_t thread_index);
+  exports::ExportProvider& get_export_provider(uint32_t thread_index);
 
   // Thread: the event loop of threads[0].
   DiskAdmin& get_admin();
@@ -45,4 +45,4 @@ class DiskService {
   std::unique_ptr<DiskAdmin> admin_;
 };
 
-}  // namespace varve
+}  // namespace varve::disk

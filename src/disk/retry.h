@@ -5,7 +5,7 @@
 #include "base/result.h"
 #include "runtime/runtime.h"
 
-namespace varve {
+namespace varve::disk {
 
 // A conflict, or a failure to reach a node or etcd.
 inline bool is_retryable_error(const Status& status) {
@@ -36,4 +36,4 @@ Task<T> retry_with_backoff(Duration timeout, Attempt attempt) {
   }
 }
 
-}  // namespace varve
+}  // namespace varve::disk

@@ -5,7 +5,7 @@
 #include "history/disk_history.h"
 #include "log/stream_writer.h"
 
-namespace varve {
+namespace varve::disk {
 
 struct DiskServerOptions {
   // Per server thread. A fold starts at fold_threshold_bytes or after max_fold_delay. Admission
@@ -33,15 +33,15 @@ struct DiskServerOptions {
   Duration operation_timeout = 30s;
   size_t max_stream_disk_count = StreamTable::max_disk_count;
   uint64_t history_cache_bytes = 256 * mebibyte;
-  StreamOptions stream;
-  HistoryOptions history;
+  log::StreamOptions stream;
+  history::HistoryOptions history;
 };
 
 // The services of one server thread. They outlive everything that refers to them.
-struct ServerContext : NodeContext {
+struct ServerContext : meta::NodeContext {
   uint32_t thread_index = 0;
-  ObjectStore& store;
-  HistoryContext& history;
+  store::ObjectStore& store;
+  history::HistoryContext& history;
   ThreadAssignment& thread_assignment;
   DiskServerOptions options;
 
@@ -50,4 +50,4 @@ struct ServerContext : NodeContext {
   }
 };
 
-}  // namespace varve
+}  // namespace varve::disk

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-namespace varve {
+namespace varve::disk {
 
 struct DiskServerStatus {
   uint64_t unfolded_bytes = 0;
@@ -16,4 +16,4 @@ struct DiskServerStatus {
   std::vector<std::string> wait_reasons;
 };
 
-}  // namespace varve
+}  // namespace varve::disk

@@ -8,7 +8,7 @@
 #include "base/result.h"
 #include "runtime/task.h"
 
-namespace varve {
+namespace varve::exports {
 
 struct ExportInfo {
   DiskId disk_id{};
@@ -85,4 +85,4 @@ class Attachment {
   virtual Task<Status> wait_until_closed() = 0;
 };
 
-}  // namespace varve
+}  // namespace varve::exports

@@ -6,7 +6,7 @@
 #include "base/units.h"
 #include "exports/attachment.h"
 
-namespace varve {
+namespace varve::exports {
 
 struct AttachRequest {
   std::string export_name;    // NAME, NAME@SEQUENCE or NAME@RFC3339
@@ -46,4 +46,4 @@ class ExportProvider {
   virtual Task<Result<std::vector<std::string>>> list_exports() = 0;
 };
 
-}  // namespace varve
+}  // namespace varve::exports

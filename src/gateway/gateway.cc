@@ -2,14 +2,14 @@
 
 #include "gateway/gateway_attachment.h"
 
-namespace varve {
+namespace varve::gateway {
 
 Gateway::Gateway(Runtime& runtime, GatewayOptions options)
     : router_(runtime, std::move(options)),
       server_({{.runtime = runtime, .provider = *this}}, nullptr, router_.get_options().front_end) {
 }
 
-Task<Result<AttachResult>> Gateway::attach(AttachRequest request) {
+Task<Result<exports::AttachResult>> Gateway::attach(exports::AttachRequest request) {
   if (request.resumed_disk_id != DiskId{}) {
     co_return absl::InvalidArgumentError(
         "a gateway cannot resume an attachment; connect to a node");
@@ -19,7 +19,7 @@ Task<Result<AttachResult>> Gateway::attach(AttachRequest request) {
   TaskGroup slot_holder;
   slot_holder.spawn(
       release_after(co_await attach_slots_.acquire(), router_.get_options().attempt_timeout));
-  Result<OpenedExport> opened =
+  Result<nbd::OpenedExport> opened =
       co_await router_.open_export(GatewayAttachment::make_choice(std::move(request.export_name)));
   if (absl::IsUnauthenticated(opened.status())) {  // It is not the client that lacks TLS.
     co_return make_error(StatusCode::kPermissionDenied, "the cluster refused the gateway: {}",
@@ -29,10 +29,10 @@ Task<Result<AttachResult>> Gateway::attach(AttachRequest request) {
   co_return std::make_unique<GatewayAttachment>(router_, *std::move(opened));
 }
 
-Task<Result<ExportInfo>> Gateway::describe_export(std::string export_name) {
+Task<Result<exports::ExportInfo>> Gateway::describe_export(std::string export_name) {
   return router_.describe_export(std::move(export_name));
 }
 
 Task<Result<std::vector<std::string>>> Gateway::list_exports() { return router_.list_exports(); }
 
-}  // namespace varve
+}  // namespace varve::gateway

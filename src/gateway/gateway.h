@@ -3,11 +3,11 @@
 #include "gateway/gateway_router.h"
 #include "nbd/nbd_server.h"
 
-namespace varve {
+namespace varve::gateway {
 
 // An NBD server for the hypervisor, without TLS, that hides the failure of a disk's owner from its
 // clients. Thread: one event loop.
-class Gateway : private ExportProvider {
+class Gateway : private exports::ExportProvider {
  public:
   Gateway(Runtime& runtime, GatewayOptions options);
 
@@ -15,13 +15,13 @@ class Gateway : private ExportProvider {
   Result<std::string> listen(const std::string& address) { return server_.listen(address); }
 
  private:
-  Task<Result<AttachResult>> attach(AttachRequest request) override;
-  Task<Result<ExportInfo>> describe_export(std::string export_name) override;
+  Task<Result<exports::AttachResult>> attach(exports::AttachRequest request) override;
+  Task<Result<exports::ExportInfo>> describe_export(std::string export_name) override;
   Task<Result<std::vector<std::string>>> list_exports() override;
 
   GatewayRouter router_;
   Semaphore attach_slots_{16};
-  NbdServer server_;
+  nbd::NbdServer server_;
 };
 
-}  // namespace varve
+}  // namespace varve::gateway

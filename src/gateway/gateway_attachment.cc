@@ -5,22 +5,22 @@
 #include "base/metrics.h"
 #include "base/safety_rule.h"
 
-namespace varve {
+namespace varve::gateway {
 namespace {
 
-NbdCommand get_command(Operation operation) {
-  if (operation == Operation::write) return NbdCommand::write;
-  return operation == Operation::trim ? NbdCommand::trim : NbdCommand::write_zeroes;
+nbd::NbdCommand get_command(Operation operation) {
+  if (operation == Operation::write) return nbd::NbdCommand::write;
+  return operation == Operation::trim ? nbd::NbdCommand::trim : nbd::NbdCommand::write_zeroes;
 }
 
 }  // namespace
 
-ExportChoice GatewayAttachment::make_choice(std::string export_name) {
+nbd::ExportChoice GatewayAttachment::make_choice(std::string export_name) {
   return {.export_name = std::move(export_name),
-          .extension = NbdAttachOption{.flags = nbd_attach_flag_numbered}};
+          .extension = nbd::NbdAttachOption{.flags = nbd::nbd_attach_flag_numbered}};
 }
 
-GatewayAttachment::GatewayAttachment(GatewayRouter& router, OpenedExport opened)
+GatewayAttachment::GatewayAttachment(GatewayRouter& router, nbd::OpenedExport opened)
     : router_(router),
       runtime_(router.get_monitor().get_runtime()),
       info_(opened.info),
@@ -40,7 +40,7 @@ Task<Status> GatewayAttachment::admit(bool is_write, uint64_t payload_size) {
   co_return Status();
 }
 
-Result<SequenceNumber> GatewayAttachment::submit_write(const WriteRequest& request) {
+Result<SequenceNumber> GatewayAttachment::submit_write(const exports::WriteRequest& request) {
   VARVE_RETURN_IF_ERROR(final_error_);
   pending_payload_size_ += request.payload.size();
   const uint64_t number =
@@ -67,29 +67,30 @@ Task<Status> GatewayAttachment::wait_until_durable(SequenceNumber sequence) {
   co_return Status();
 }
 
-Task<Result<NbdReply>> GatewayAttachment::run_query(NbdCommand command, uint64_t offset,
-                                                    uint64_t length) {
+Task<Result<nbd::NbdReply>> GatewayAttachment::run_query(nbd::NbdCommand command, uint64_t offset,
+                                                         uint64_t length) {
   VARVE_CO_RETURN_IF_ERROR(final_error_);
-  const Future<Result<NbdReply>> reply;
+  const Future<Result<nbd::NbdReply>> reply;
   add_request(
       {{.command = command, .offset = offset, .length = static_cast<uint32_t>(length)}, reply});
   co_return co_await reply.wait_for_value();
 }
 
 Task<Result<BufferChain>> GatewayAttachment::read(uint64_t offset, uint32_t length) {
-  VARVE_CO_ASSIGN_OR_RETURN(NbdReply reply, co_await run_query(NbdCommand::read, offset, length));
+  VARVE_CO_ASSIGN_OR_RETURN(nbd::NbdReply reply,
+                            co_await run_query(nbd::NbdCommand::read, offset, length));
   co_return BufferChain{std::move(reply.data)};
 }
 
-Task<Result<std::vector<AllocationExtent>>> GatewayAttachment::get_allocation(uint64_t offset,
-                                                                              uint64_t length) {
-  VARVE_CO_ASSIGN_OR_RETURN(NbdReply reply,
-                            co_await run_query(NbdCommand::block_status, offset, length));
+Task<Result<std::vector<exports::AllocationExtent>>> GatewayAttachment::get_allocation(
+    uint64_t offset, uint64_t length) {
+  VARVE_CO_ASSIGN_OR_RETURN(nbd::NbdReply reply,
+                            co_await run_query(nbd::NbdCommand::block_status, offset, length));
   co_return std::move(reply.extents);
 }
 
 Task<Status> GatewayAttachment::prefetch(uint64_t offset, uint64_t length) {
-  co_return (co_await run_query(NbdCommand::cache, offset, length)).status();
+  co_return (co_await run_query(nbd::NbdCommand::cache, offset, length)).status();
 }
 
 Task<Status> GatewayAttachment::wait_until_closed() {
@@ -109,13 +110,13 @@ uint64_t GatewayAttachment::add_request(PendingRequest pending) {
 
 void GatewayAttachment::send_request(PendingRequest& pending) {
   ++pending.pending_send_count;
-  const NbdRequest& request = pending.request;
-  client_->submit(request, [this, number = request.cookie](Result<NbdReply> reply) {
+  const nbd::NbdRequest& request = pending.request;
+  client_->submit(request, [this, number = request.cookie](Result<nbd::NbdReply> reply) {
     handle_reply(number, std::move(reply));
   });
 }
 
-void GatewayAttachment::handle_reply(uint64_t number, Result<NbdReply> reply) {
+void GatewayAttachment::handle_reply(uint64_t number, Result<nbd::NbdReply> reply) {
   if (absl::IsUnavailable(reply.status())) return abandon_connection();
   last_progress_time_ = runtime_.get_monotonic_time();
   router_.get_monitor().record_reply(server_address_);
@@ -125,7 +126,7 @@ void GatewayAttachment::handle_reply(uint64_t number, Result<NbdReply> reply) {
   complete_request(number, std::move(reply));
 }
 
-void GatewayAttachment::complete_request(uint64_t number, Result<NbdReply> reply) {
+void GatewayAttachment::complete_request(uint64_t number, Result<nbd::NbdReply> reply) {
   const auto entry = pending_requests_.find(number);
   if (entry->second.reply) {
     entry->second.reply->set_value(std::move(reply));
@@ -145,10 +146,10 @@ void GatewayAttachment::complete_request(uint64_t number, Result<NbdReply> reply
   pending_requests_.erase(entry);
 }
 
-void GatewayAttachment::adopt_connection(OpenedExport opened) {
+void GatewayAttachment::adopt_connection(nbd::OpenedExport opened) {
   connection_tasks_.cancel_all();
   server_address_ = opened.address;
-  client_ = std::make_unique<NbdClient>(std::move(opened));
+  client_ = std::make_unique<nbd::NbdClient>(std::move(opened));
   is_connection_usable_ = true;
   last_progress_time_ = runtime_.get_monotonic_time();
   for (auto& [number, pending] : pending_requests_) send_request(pending);
@@ -166,8 +167,9 @@ void GatewayAttachment::abandon_connection() {
   has_work_.notify_all();
 }
 
-ExportChoice GatewayAttachment::make_resumption_choice(Duration owner_unresponsive_duration) const {
-  ExportChoice choice = make_choice(info_.canonical_name);
+nbd::ExportChoice GatewayAttachment::make_resumption_choice(
+    Duration owner_unresponsive_duration) const {
+  nbd::ExportChoice choice = make_choice(info_.canonical_name);
   choice.extension->owner_unresponsive_duration_ms = owner_unresponsive_duration / 1ms;
   // As a new attachment, the gateway would apply resent writes a second time, and would fence a
   // writer that had replaced it. A read-only export has no attachment and is opened again by name.
@@ -192,7 +194,7 @@ bool GatewayAttachment::has_outlasted_outage() {
 }
 
 // A stalled connection stays in use until another is open, so a slow owner costs no reconnection.
-Task<Result<OpenedExport>> GatewayAttachment::find_next_connection() {
+Task<Result<nbd::OpenedExport>> GatewayAttachment::find_next_connection() {
   while (is_connection_usable_) {
     if (pending_requests_.empty()) {
       co_await has_work_.wait();
@@ -218,7 +220,7 @@ Task<Result<OpenedExport>> GatewayAttachment::find_next_connection() {
 
 Task<> GatewayAttachment::maintain_connection() {
   while (final_error_.ok()) {
-    Result<OpenedExport> opened = co_await find_next_connection();
+    Result<nbd::OpenedExport> opened = co_await find_next_connection();
     if (!opened.ok()) {
       final_error_ = opened.status();
     } else if (opened->info.disk_id != info_.disk_id) {
@@ -241,4 +243,4 @@ Task<> GatewayAttachment::maintain_connection() {
   }
 }
 
-}  // namespace varve
+}  // namespace varve::gateway

@@ -3,7 +3,7 @@
 #include "gateway/gateway_router.h"
 #include "nbd/nbd_client.h"
 
-namespace varve {
+namespace varve::gateway {
 
 // One attachment of the cluster, kept across any number of connections to its changing owner.
 //
@@ -13,50 +13,50 @@ namespace varve {
 // Once the attachment is fenced or the disk is gone, every request fails. The client's connection
 // stays open, because a client that reconnected would resend its writes as the newest attachment.
 // Thread: the event loop of the router.
-class GatewayAttachment : public Attachment {
+class GatewayAttachment : public exports::Attachment {
  public:
-  static ExportChoice make_choice(std::string export_name);
+  static nbd::ExportChoice make_choice(std::string export_name);
 
-  GatewayAttachment(GatewayRouter& router, OpenedExport opened);
+  GatewayAttachment(GatewayRouter& router, nbd::OpenedExport opened);
 
-  const ExportInfo& get_info() const override { return info_; }
+  const exports::ExportInfo& get_info() const override { return info_; }
   bool try_admit(bool is_write, uint64_t payload_size) override;
   Task<Status> admit(bool is_write, uint64_t payload_size) override;
-  Result<SequenceNumber> submit_write(const WriteRequest& request) override;
+  Result<SequenceNumber> submit_write(const exports::WriteRequest& request) override;
   SequenceNumber get_durable_sequence() const override;
   // Returns the error of a refused write once; the durable sequence passes it only afterwards.
   Task<Status> wait_until_durable(SequenceNumber sequence) override;
   Task<Result<BufferChain>> read(uint64_t offset, uint32_t length) override;
-  Task<Result<std::vector<AllocationExtent>>> get_allocation(uint64_t offset,
-                                                             uint64_t length) override;
+  Task<Result<std::vector<exports::AllocationExtent>>> get_allocation(uint64_t offset,
+                                                                      uint64_t length) override;
   Task<Status> prefetch(uint64_t offset, uint64_t length) override;
   Task<Status> wait_until_closed() override;
 
  private:
   struct PendingRequest {
-    NbdRequest request;
-    std::optional<Future<Result<NbdReply>>> reply;  // Empty for a write.
+    nbd::NbdRequest request;
+    std::optional<Future<Result<nbd::NbdReply>>> reply;  // Empty for a write.
     size_t pending_send_count = 0;
   };
 
   uint64_t add_request(PendingRequest pending);
-  Task<Result<NbdReply>> run_query(NbdCommand command, uint64_t offset, uint64_t length);
+  Task<Result<nbd::NbdReply>> run_query(nbd::NbdCommand command, uint64_t offset, uint64_t length);
   void send_request(PendingRequest& pending);
-  void handle_reply(uint64_t number, Result<NbdReply> reply);
-  void complete_request(uint64_t number, Result<NbdReply> reply);
+  void handle_reply(uint64_t number, Result<nbd::NbdReply> reply);
+  void complete_request(uint64_t number, Result<nbd::NbdReply> reply);
 
-  void adopt_connection(OpenedExport opened);
+  void adopt_connection(nbd::OpenedExport opened);
   Task<> watch_connection();
   void abandon_connection();
-  ExportChoice make_resumption_choice(Duration owner_unresponsive_duration) const;
+  nbd::ExportChoice make_resumption_choice(Duration owner_unresponsive_duration) const;
   bool has_outlasted_outage();
-  Task<Result<OpenedExport>> find_next_connection();
+  Task<Result<nbd::OpenedExport>> find_next_connection();
   Task<> maintain_connection();
 
   GatewayRouter& router_;
   Runtime& runtime_;
-  const ExportInfo info_;
-  OwnerCheckSchedule check_schedule_;
+  const exports::ExportInfo info_;
+  nbd::OwnerCheckSchedule check_schedule_;
   Status final_error_;
 
   uint64_t last_number_ = 0;
@@ -67,7 +67,7 @@ class GatewayAttachment : public Attachment {
   Condition has_completed_write_;
 
   std::string server_address_;
-  std::unique_ptr<NbdClient> client_;
+  std::unique_ptr<nbd::NbdClient> client_;
   bool is_connection_usable_ = false;
   MonotonicTime last_progress_time_;
   MonotonicTime last_outage_time_ = MonotonicTime::min();  // The server had long been silent.
@@ -77,4 +77,4 @@ class GatewayAttachment : public Attachment {
   TaskGroup tasks_;
 };
 
-}  // namespace varve
+}  // namespace varve::gateway

@@ -6,7 +6,7 @@
 #include "nbd/nbd_options.h"
 #include "rpc/tls.h"
 
-namespace varve {
+namespace varve::gateway {
 
 struct GatewayOptions {
   // NBD addresses of some nodes. The gateway learns the others from them.
@@ -14,15 +14,15 @@ struct GatewayOptions {
   // The node that is asked first for a new attachment, and so gets the disk if it has no owner.
   std::string preferred_address;
   // The credential for connections to the nodes; null is plaintext.
-  const TlsContext* tls = nullptr;
+  const rpc::TlsContext* tls = nullptr;
   // The time that one node gets to complete a handshake, including a takeover.
   Duration attempt_timeout = 5s;
   // An owner that is silent for this long, but healthy according to another node, is reached
   // through that node.
   Duration relay_delay = 1s;
   Duration server_list_refresh_interval = 30s;
-  OwnerWatchOptions owner_watch;
-  NbdServerOptions front_end;
+  nbd::OwnerWatchOptions owner_watch;
+  nbd::NbdServerOptions front_end;
 };
 
-}  // namespace varve
+}  // namespace varve::gateway

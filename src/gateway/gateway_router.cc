@@ -4,7 +4,7 @@
 
 #include <set>
 
-namespace varve {
+namespace varve::gateway {
 namespace {
 
 constexpr int max_redirect_count = 4;
@@ -62,23 +62,23 @@ Task<T> GatewayRouter::run_attempt(std::string address, Duration response_timeou
       monitor_.run_while_responsive(std::move(address), response_timeout, std::move(task)));
 }
 
-Task<Result<std::optional<OpenedExport>>> GatewayRouter::follow_redirects(
-    std::string address, ExportChoice choice, Duration response_timeout,
+Task<Result<std::optional<nbd::OpenedExport>>> GatewayRouter::follow_redirects(
+    std::string address, nbd::ExportChoice choice, Duration response_timeout,
     std::string known_owner_address) {
   // All disks of a failed node resume at once, and their handshakes would delay the pings.
   TaskGroup slot_holder;
   slot_holder.spawn(
       release_after(co_await handshake_slots_.acquire(), options_.owner_watch.stall_timeout));
   for (int redirect_count = 0; redirect_count <= max_redirect_count; ++redirect_count) {
-    VARVE_CO_ASSIGN_OR_RETURN(OpenResult result,
+    VARVE_CO_ASSIGN_OR_RETURN(nbd::OpenResult result,
                               co_await run_attempt(address, response_timeout,
-                                                   ClientHandshake::open_export(
+                                                   nbd::ClientHandshake::open_export(
                                                        runtime_, address, options_.tls, choice)));
-    if (auto* opened = std::get_if<OpenedExport>(&result)) co_return std::move(*opened);
-    const std::string& owner_address = std::get<Redirect>(result).owner_address;
+    if (auto* opened = std::get_if<nbd::OpenedExport>(&result)) co_return std::move(*opened);
+    const std::string& owner_address = std::get<nbd::Redirect>(result).owner_address;
     if (monitor_.get_unresponsive_duration(owner_address) >= options_.relay_delay) {
       monitor_.request_ping(owner_address);
-      choice.extension->flags |= nbd_attach_flag_relay;
+      choice.extension->flags |= nbd::nbd_attach_flag_relay;
     } else if (owner_address == known_owner_address) {
       co_return std::nullopt;
     } else {
@@ -89,9 +89,9 @@ Task<Result<std::optional<OpenedExport>>> GatewayRouter::follow_redirects(
                        max_redirect_count);
 }
 
-Task<Result<OpenedExport>> GatewayRouter::open_export(ExportChoice choice,
-                                                      std::string failed_address,
-                                                      std::optional<MonotonicTime> failure_time) {
+Task<Result<nbd::OpenedExport>> GatewayRouter::open_export(
+    nbd::ExportChoice choice, std::string failed_address,
+    std::optional<MonotonicTime> failure_time) {
   // The disks of a failed node must not all go to one other node.
   const std::string first_address = failure_time ? "" : options_.preferred_address;
   for (size_t attempt_count = 0;;) {
@@ -120,8 +120,8 @@ Task<Result<OpenedExport>> GatewayRouter::open_export(ExportChoice choice,
   }
 }
 
-Task<Result<std::optional<OpenedExport>>> GatewayRouter::check_owner(ExportChoice choice,
-                                                                     std::string owner_address) {
+Task<Result<std::optional<nbd::OpenedExport>>> GatewayRouter::check_owner(
+    nbd::ExportChoice choice, std::string owner_address) {
   const std::string address = get_candidates(owner_address).front();
   if (address == owner_address) co_return std::nullopt;
   auto result = co_await follow_redirects(address, std::move(choice),
@@ -134,8 +134,9 @@ Task<Result<std::optional<OpenedExport>>> GatewayRouter::check_owner(ExportChoic
 template <typename T, typename Query>
 Task<Result<T>> GatewayRouter::query_any_server(Query query) {
   const auto connect_and_query = [&](std::string address) -> Task<Result<T>> {
-    VARVE_CO_ASSIGN_OR_RETURN(ClientHandshake handshake,
-                              co_await ClientHandshake::connect(runtime_, address, options_.tls));
+    VARVE_CO_ASSIGN_OR_RETURN(
+        nbd::ClientHandshake handshake,
+        co_await nbd::ClientHandshake::connect(runtime_, address, options_.tls));
     co_return co_await query(handshake);
   };
   Result<T> result;
@@ -147,22 +148,22 @@ Task<Result<T>> GatewayRouter::query_any_server(Query query) {
   co_return make_error(StatusCode::kUnavailable, "no node answers: {}", result.status());
 }
 
-Task<Result<ExportInfo>> GatewayRouter::describe_export(std::string export_name) {
-  return query_any_server<ExportInfo>(
-      [export_name = std::move(export_name)](ClientHandshake& handshake) {
+Task<Result<exports::ExportInfo>> GatewayRouter::describe_export(std::string export_name) {
+  return query_any_server<exports::ExportInfo>(
+      [export_name = std::move(export_name)](nbd::ClientHandshake& handshake) {
         return handshake.describe_export(export_name);
       });
 }
 
 Task<Result<std::vector<std::string>>> GatewayRouter::list_exports() {
   return query_any_server<std::vector<std::string>>(
-      [](ClientHandshake& handshake) { return handshake.list_exports(); });
+      [](nbd::ClientHandshake& handshake) { return handshake.list_exports(); });
 }
 
 Task<> GatewayRouter::refresh_server_list() {
   while (true) {
     auto addresses = co_await query_any_server<std::vector<std::string>>(
-        [](ClientHandshake& handshake) { return handshake.list_servers(); });
+        [](nbd::ClientHandshake& handshake) { return handshake.list_servers(); });
     const bool has_addresses = addresses.ok() && !addresses->empty();
     if (has_addresses) learned_addresses_ = *std::move(addresses);
     co_await sleep_for(has_addresses ? options_.server_list_refresh_interval
@@ -170,4 +171,4 @@ Task<> GatewayRouter::refresh_server_list() {
   }
 }
 
-}  // namespace varve
+}  // namespace varve::gateway

@@ -4,12 +4,12 @@
 #include "gc/gc_protocol.h"
 #include "rpc/rpc_client.h"
 
-namespace varve {
+namespace varve::gc {
 
 // Calls the GcService at address, repeating the request while the connection fails.
 template <typename Response, typename Request>
-Task<Result<Response>> call_gc_service(RpcClient& rpc, const GcOptions& options,
-                                       std::string address, Method method, Request request) {
+Task<Result<Response>> call_gc_service(rpc::RpcClient& rpc, const GcOptions& options,
+                                       std::string address, rpc::Method method, Request request) {
   for (size_t attempt_count = 1;; ++attempt_count) {
     Result<Response> response =
         co_await rpc.call_with_message<Response>(address, method, request, options.request_timeout);
@@ -22,8 +22,8 @@ Task<Result<Response>> call_gc_service(RpcClient& rpc, const GcOptions& options,
 
 // Repeats the request for a long job until the response has is_finished.
 template <typename Response, typename Request>
-Task<Result<Response>> wait_for_gc_job(RpcClient& rpc, const GcOptions& options,
-                                       std::string address, Method method, Request request) {
+Task<Result<Response>> wait_for_gc_job(rpc::RpcClient& rpc, const GcOptions& options,
+                                       std::string address, rpc::Method method, Request request) {
   while (true) {
     Result<Response> response =
         co_await call_gc_service<Response>(rpc, options, address, method, request);
@@ -31,4 +31,4 @@ Task<Result<Response>> wait_for_gc_job(RpcClient& rpc, const GcOptions& options,
   }
 }
 
-}  // namespace varve
+}  // namespace varve::gc

@@ -9,19 +9,21 @@
 #include "meta/transactions.h"
 #include "runtime/combinators.h"
 
-namespace varve {
+namespace varve::gc {
 
 namespace {
 
 // Returns how long ago the epoch of record began, between zero and max_age.
-Duration get_epoch_age(const NodeContext& context, const GcEpochRecord& record, Duration max_age) {
+Duration get_epoch_age(const meta::NodeContext& context, const GcEpochRecord& record,
+                       Duration max_age) {
   const WallTime start_time{Duration(record.start_time_ns())};
   return std::clamp(context.get_cluster_time().wall_time - start_time, Duration(), max_age);
 }
 
 }  // namespace
 
-GcCoordinator::GcCoordinator(NodeContext context, GcDiskCallbacks callbacks, GcOptions options)
+GcCoordinator::GcCoordinator(meta::NodeContext context, GcDiskCallbacks callbacks,
+                             GcOptions options)
     : context_(context), callbacks_(std::move(callbacks)), options_(options) {}
 
 void GcCoordinator::set_phase(GcPhase phase) {
@@ -31,17 +33,17 @@ void GcCoordinator::set_phase(GcPhase phase) {
 }
 
 Task<Result<GcEpoch>> GcCoordinator::begin_epoch() {
-  VARVE_CO_ASSIGN_OR_RETURN(const auto previous,
-                            co_await get_versioned<GcEpochRecord>(context_.meta, gc_epoch_key));
+  VARVE_CO_ASSIGN_OR_RETURN(const auto previous, co_await meta::get_versioned<GcEpochRecord>(
+                                                     context_.meta, meta::gc_epoch_key));
   const Duration interval = options_.min_epoch_interval;
   co_await sleep_for(interval - get_epoch_age(context_, previous.value, interval));
   GcEpochRecord record;
   record.set_cycle_id(context_.runtime.get_random());
   record.set_start_time_ns(context_.get_cluster_time().wall_time.time_since_epoch().count());
-  Transaction transaction;
-  transaction.put(gc_epoch_key, previous.revision, record.SerializeAsString());
+  meta::Transaction transaction;
+  transaction.put(meta::gc_epoch_key, previous.revision, record.SerializeAsString());
   // An ambiguous commit that lands later only begins an epoch in which nothing is swept.
-  VARVE_CO_ASSIGN_OR_RETURN(const CommitResult result,
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::CommitResult result,
                             co_await context_.meta.commit(std::move(transaction)));
   if (result.is_applied) co_return static_cast<GcEpoch>(result.revision);
   co_return make_error(StatusCode::kAborted, "another cycle began after revision={}",
@@ -58,8 +60,8 @@ Task<Status> GcCoordinator::run_phases() {
   set_phase(GcPhase::waiting);
   VARVE_CO_ASSIGN_OR_RETURN(summary.epoch, co_await begin_epoch());
   set_phase(GcPhase::marking);
-  VARVE_CO_ASSIGN_OR_RETURN(DiskRoots roots,
-                            co_await callbacks_.list_roots(static_cast<Revision>(summary.epoch)));
+  VARVE_CO_ASSIGN_OR_RETURN(disk::DiskRoots roots, co_await callbacks_.list_roots(
+                                                       static_cast<meta::Revision>(summary.epoch)));
   GcCycle cycle(context_, options_, summary);
   VARVE_CO_RETURN_IF_ERROR(co_await cycle.mark_objects(std::move(roots)));
   set_phase(GcPhase::sweeping);
@@ -131,7 +133,7 @@ Task<UsageByNode> GcCoordinator::read_usage() {
 
 Task<> GcCoordinator::run_schedule() {
   // The interval continues from the last epoch, whichever node began it.
-  const auto epoch = co_await get_versioned<GcEpochRecord>(context_.meta, gc_epoch_key);
+  const auto epoch = co_await meta::get_versioned<GcEpochRecord>(context_.meta, meta::gc_epoch_key);
   last_end_time_ = context_.runtime.get_monotonic_time();
   if (epoch.ok() && epoch->exists()) {
     last_end_time_ -= get_epoch_age(context_, epoch->value, options_.schedule.max_interval);
@@ -150,4 +152,4 @@ Task<> GcCoordinator::run_schedule() {
   }
 }
 
-}  // namespace varve
+}  // namespace varve::gc

@@ -8,12 +8,12 @@
 #include "meta/node_context.h"
 #include "runtime/semaphore.h"
 
-namespace varve {
+namespace varve::gc {
 
 // What a cycle needs from the disk layer. Both are called on the coordinator's event loop.
 struct GcDiskCallbacks {
   std::function<Task<Status>()> expire_history;  // DiskAdmin::expire_history.
-  std::function<Task<Result<DiskRoots>>(Revision)>
+  std::function<Task<Result<disk::DiskRoots>>(meta::Revision)>
       list_roots;  // DiskAdmin::mark_log_and_list_roots.
 };
 
@@ -22,7 +22,7 @@ struct GcDiskCallbacks {
 // at any point is safe. Thread: one event loop.
 class GcCoordinator {
  public:
-  GcCoordinator(NodeContext context, GcDiskCallbacks callbacks, GcOptions options = {});
+  GcCoordinator(meta::NodeContext context, GcDiskCallbacks callbacks, GcOptions options = {});
 
   // Waits for a whole cycle that starts after this call: expiry, marking, sweeping and compaction.
   // A node that is down keeps its garbage, which is a warning and not an error.
@@ -39,7 +39,7 @@ class GcCoordinator {
   void set_phase(GcPhase phase);
   void record_result(const Status& result, Duration duration);
 
-  NodeContext context_;
+  meta::NodeContext context_;
   GcDiskCallbacks callbacks_;
   GcOptions options_;
   GcStatus status_;
@@ -50,4 +50,4 @@ class GcCoordinator {
   GcBaseline baseline_;
 };
 
-}  // namespace varve
+}  // namespace varve::gc

@@ -4,7 +4,7 @@
 
 #include "runtime/combinators.h"
 
-namespace varve {
+namespace varve::gc {
 
 namespace {
 
@@ -15,16 +15,16 @@ bool is_permanent(const Status& error) {
 
 }  // namespace
 
-std::map<NodeId, std::string> list_store_addresses(const Membership& membership) {
+std::map<NodeId, std::string> list_store_addresses(const meta::Membership& membership) {
   std::map<NodeId, std::string> addresses;
   for (const auto& [id, record] : membership.get_nodes()) {
-    if (record.state() == NODE_STATE_LOST || record.store_address().empty()) continue;
+    if (record.state() == meta::NODE_STATE_LOST || record.store_address().empty()) continue;
     addresses[id] = record.store_address();
   }
   return addresses;
 }
 
-GcCycle::GcCycle(NodeContext context, const GcOptions& options, GcSummary& summary)
+GcCycle::GcCycle(meta::NodeContext context, const GcOptions& options, GcSummary& summary)
     : context_(context),
       options_(options),
       summary_(summary),
@@ -120,7 +120,7 @@ Task<Status> GcCycle::run_mark_tasks(std::deque<MarkTask> mark_tasks) {
                        last_mark_task_error_);
 }
 
-Task<Status> GcCycle::mark_objects(DiskRoots roots) {
+Task<Status> GcCycle::mark_objects(disk::DiskRoots roots) {
   summary_.root_count = roots.table_hashes.size() + roots.head_hashes.size();
   const size_t half_count = std::max<size_t>(
       std::min(roots.head_hashes.size(), addresses_.size() * options_.mark_tasks_per_worker), 1);
@@ -166,4 +166,4 @@ Task<Status> GcCycle::sweep_node(std::string address) {
 
 Task<Status> GcCycle::sweep_nodes() { return run_on_all_nodes(&GcCycle::sweep_node); }
 
-}  // namespace varve
+}  // namespace varve::gc

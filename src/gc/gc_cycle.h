@@ -9,10 +9,10 @@
 #include "gc/gc_status.h"
 #include "meta/node_context.h"
 
-namespace varve {
+namespace varve::gc {
 
 // Returns the store address of every store node that is not lost.
-std::map<NodeId, std::string> list_store_addresses(const Membership& membership);
+std::map<NodeId, std::string> list_store_addresses(const meta::Membership& membership);
 
 // The marking and sweeping of one epoch. Every node subscribes first. The first half of the mark
 // tasks then walks the heads, and the second half the distinct base layers that the first has
@@ -21,9 +21,9 @@ std::map<NodeId, std::string> list_store_addresses(const Membership& membership)
 class GcCycle {
  public:
   // Reports into summary, whose epoch is set.
-  GcCycle(NodeContext context, const GcOptions& options, GcSummary& summary);
+  GcCycle(meta::NodeContext context, const GcOptions& options, GcSummary& summary);
 
-  Task<Status> mark_objects(DiskRoots roots);
+  Task<Status> mark_objects(disk::DiskRoots roots);
   Task<Status> sweep_nodes();
 
  private:
@@ -42,7 +42,7 @@ class GcCycle {
   // means that a newer epoch has begun, is returned instead.
   Task<Status> run_on_all_nodes(Task<Status> (GcCycle::*step)(std::string));
 
-  NodeContext context_;
+  meta::NodeContext context_;
   const GcOptions& options_;
   GcSummary& summary_;
   std::map<NodeId, std::string> addresses_;
@@ -57,4 +57,4 @@ class GcCycle {
   Condition has_mark_task_ended_;
 };
 
-}  // namespace varve
+}  // namespace varve::gc

@@ -2,7 +2,7 @@
 
 #include "base/units.h"
 
-namespace varve {
+namespace varve::gc {
 
 // When cycles start by themselves.
 struct GcScheduleOptions {
@@ -39,4 +39,4 @@ struct GcOptions {
   GcScheduleOptions schedule;
 };
 
-}  // namespace varve
+}  // namespace varve::gc

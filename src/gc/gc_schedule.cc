@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace varve {
+namespace varve::gc {
 
 namespace {
 
@@ -45,4 +45,4 @@ std::string_view find_cycle_reason(const GcScheduleOptions& options, const GcBas
   return baseline.age >= std::min(interval, options.max_interval) ? "interval" : "";
 }
 
-}  // namespace varve
+}  // namespace varve::gc

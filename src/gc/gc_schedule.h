@@ -6,7 +6,7 @@
 #include "gc/gc_messages.pb.h"
 #include "gc/gc_options.h"
 
-namespace varve {
+namespace varve::gc {
 
 using UsageByNode = std::map<NodeId, GcUsage>;
 
@@ -22,4 +22,4 @@ struct GcBaseline {
 std::string_view find_cycle_reason(const GcScheduleOptions& options, const GcBaseline& baseline,
                                    const UsageByNode& usage);
 
-}  // namespace varve
+}  // namespace varve::gc

@@ -4,24 +4,24 @@
 #include "gc/mark_sender.h"
 #include "runtime/combinators.h"
 
-namespace varve {
+namespace varve::gc {
 
 namespace {
 
 constexpr size_t max_concurrent_walks = 8;
 
 template <typename Request, typename Response>
-void register_method(RpcServer& server, Method method, GcService& service,
+void register_method(rpc::RpcServer& server, rpc::Method method, GcService& service,
                      Task<Result<Response>> (GcService::*handler)(Request)) {
   server.register_message_handler<Request>(method, std::bind_front(handler, &service));
 }
 
 Status validate_subscriptions(const GcMarkTaskRequest& request) {
   for (const GcSubscription& subscription : request.subscriptions()) {
-    for (const PartitionIndex partition : subscription.partitions()) {
-      if (partition < partition_count) continue;
+    for (const store::PartitionIndex partition : subscription.partitions()) {
+      if (partition < store::partition_count) continue;
       return make_error(StatusCode::kInvalidArgument, "partition={} is not below {}", partition,
-                        partition_count);
+                        store::partition_count);
     }
   }
   return {};
@@ -34,15 +34,15 @@ Task<Status> walk_encoded_head(ObjectWalker& walker, const std::string& encoded_
 
 Task<Status> walk_encoded_layer(ObjectWalker& walker, const std::string& encoded_layer) {
   ByteReader reader(to_bytes(encoded_layer));
-  const PageTree layer = read_page_tree(reader);
-  VARVE_CO_RETURN_IF_ERROR(finish_object(TreePage::kind, reader));
+  const history::PageTree layer = history::read_page_tree(reader);
+  VARVE_CO_RETURN_IF_ERROR(history::finish_object(history::TreePage::kind, reader));
   co_return co_await walker.walk_layer(layer);
 }
 
 }  // namespace
 
-GcService::GcService(RpcClient& rpc, RpcServer& server, ObjectStore& cluster_store,
-                     StoreNode& store_node, GcOptions options)
+GcService::GcService(rpc::RpcClient& rpc, rpc::RpcServer& server, store::ObjectStore& cluster_store,
+                     store::StoreNode& store_node, GcOptions options)
     : rpc_(rpc),
       cluster_store_(cluster_store),
       store_node_(store_node),
@@ -60,7 +60,7 @@ GcService::GcService(RpcClient& rpc, RpcServer& server, ObjectStore& cluster_sto
 }
 
 Task<Result<GcUsage>> GcService::get_usage(GcEmpty /*request*/) {
-  const StoreUsage usage = local_store_.get_usage();
+  const store::StoreUsage usage = local_store_.get_usage();
   GcUsage response;
   response.set_stored_bytes(usage.stored_bytes);
   response.set_available_bytes(usage.available_bytes);
@@ -72,7 +72,7 @@ Task<Result<GcSubscription>> GcService::subscribe_to_marks(GcSubscribeRequest re
   const GcEpoch epoch{request.epoch()};
   if (subscribed_epoch_ == epoch) co_return subscription_;
   // These include the partitions of misplaced and stand-in copies. No other partition is swept.
-  const std::vector<PartitionIndex> partitions = store_node_.get_held_partitions();
+  const std::vector<store::PartitionIndex> partitions = store_node_.get_held_partitions();
   VARVE_CO_RETURN_IF_ERROR(local_store_.begin_cycle(epoch, partitions, request.mark_task_count()));
   subscribed_epoch_ = epoch;
   subscription_.mutable_partitions()->Assign(partitions.begin(), partitions.end());
@@ -80,8 +80,9 @@ Task<Result<GcSubscription>> GcService::subscribe_to_marks(GcSubscribeRequest re
 }
 
 Task<Result<GcEmpty>> GcService::add_marks(GcMarkBatch batch) {
-  std::vector<Mark> marks(batch.marks_size());
-  std::ranges::transform(batch.marks(), marks.begin(), [](uint64_t mark) { return Mark{mark}; });
+  std::vector<store::Mark> marks(batch.marks_size());
+  std::ranges::transform(batch.marks(), marks.begin(),
+                         [](uint64_t mark) { return store::Mark{mark}; });
   VARVE_CO_RETURN_IF_ERROR(local_store_.add_marks(GcEpoch{batch.epoch()}, marks));
   co_return GcEmpty();
 }
@@ -126,9 +127,9 @@ Task<Result<GcMarkTaskResponse>> GcService::walk_mark_task(GcMarkTaskRequest req
       request.layers_size(), max_concurrent_walks,
       [&](size_t index) { return walk_encoded_layer(walker, request.layers(index)); }));
   GcMarkTaskResponse response = co_await sender.finish();
-  for (const PageTree& layer : walker.get_base_layers()) {
+  for (const history::PageTree& layer : walker.get_base_layers()) {
     ByteWriter writer;
-    write_page_tree(writer, layer);
+    history::write_page_tree(writer, layer);
     response.add_base_layers(std::string(to_string_view(writer.get_bytes())));
   }
   get_counter("varve_gc_marks_total", "Object references found by this node's walks")
@@ -138,7 +139,7 @@ Task<Result<GcMarkTaskResponse>> GcService::walk_mark_task(GcMarkTaskRequest req
 
 Task<Result<GcSweepResponse>> GcService::sweep_and_compact(GcEpoch epoch) {
   GcSweepResponse response;
-  const Result<SweepResult> sweep = co_await local_store_.sweep(epoch);
+  const Result<store::SweepResult> sweep = co_await local_store_.sweep(epoch);
   if (sweep.ok()) {
     response.set_retained_count(sweep->retained_count);
     response.set_deleted_count(sweep->deleted_count);
@@ -146,10 +147,11 @@ Task<Result<GcSweepResponse>> GcService::sweep_and_compact(GcEpoch epoch) {
   } else {
     response.set_sweep_error(fmt::format("{}", sweep.status()));
   }
-  VARVE_CO_ASSIGN_OR_RETURN(const CompactionResult compaction, co_await local_store_.compact());
+  VARVE_CO_ASSIGN_OR_RETURN(const store::CompactionResult compaction,
+                            co_await local_store_.compact());
   response.set_reclaimed_bytes(compaction.deleted_bytes -
                                std::min(compaction.copied_bytes, compaction.deleted_bytes));
   co_return response;
 }
 
-}  // namespace varve
+}  // namespace varve::gc

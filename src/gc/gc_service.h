@@ -7,7 +7,7 @@
 #include "rpc/rpc_server.h"
 #include "store/server/store_node.h"
 
-namespace varve {
+namespace varve::gc {
 
 // A store node's part in garbage collection: it walks the mark tasks that a coordinator
 // assigns, passes marks to its LocalStore, and sweeps and compacts that. It keeps nothing durable.
@@ -15,8 +15,8 @@ namespace varve {
 class GcService {
  public:
   // server listens on NodeRecord::store_address. cluster_store reads from all nodes.
-  GcService(RpcClient& rpc, RpcServer& server, ObjectStore& cluster_store, StoreNode& store_node,
-            GcOptions options = {});
+  GcService(rpc::RpcClient& rpc, rpc::RpcServer& server, store::ObjectStore& cluster_store,
+            store::StoreNode& store_node, GcOptions options = {});
 
  private:
   Task<Result<GcUsage>> get_usage(GcEmpty request);
@@ -30,10 +30,10 @@ class GcService {
   Task<Result<GcSweepResponse>> sweep_and_compact(GcEpoch epoch);
   Status validate_epoch(GcEpoch epoch);
 
-  RpcClient& rpc_;
-  ObjectStore& cluster_store_;
-  StoreNode& store_node_;
-  LocalStore& local_store_;
+  rpc::RpcClient& rpc_;
+  store::ObjectStore& cluster_store_;
+  store::StoreNode& store_node_;
+  store::LocalStore& local_store_;
   GcOptions options_;
   // A repeated request gets the partitions that the LocalStore subscribed to, not the current ones.
   std::optional<GcEpoch> subscribed_epoch_;
@@ -42,4 +42,4 @@ class GcService {
   PolledJob<GcSweepResponse> sweep_job_;
 };
 
-}  // namespace varve
+}  // namespace varve::gc

@@ -8,7 +8,7 @@
 #include "base/result.h"
 #include "base/units.h"
 
-namespace varve {
+namespace varve::gc {
 
 enum class GcPhase { idle, waiting, expiring, marking, sweeping };
 
@@ -36,4 +36,4 @@ struct GcStatus {
   Status last_error;  // Ok if the last cycle succeeded.
 };
 
-}  // namespace varve
+}  // namespace varve::gc

@@ -3,12 +3,13 @@
 #include "base/safety_rule.h"
 #include "runtime/combinators.h"
 
-namespace varve {
+namespace varve::gc {
 
-MarkSender::MarkSender(RpcClient& rpc, const GcOptions& options, const GcMarkTaskRequest& request)
-    : rpc_(rpc), options_(options), request_(request), subscriber_indexes_(partition_count) {
+MarkSender::MarkSender(rpc::RpcClient& rpc, const GcOptions& options,
+                       const GcMarkTaskRequest& request)
+    : rpc_(rpc), options_(options), request_(request), subscriber_indexes_(store::partition_count) {
   for (const GcSubscription& subscription : request.subscriptions()) {
-    for (const PartitionIndex partition : subscription.partitions()) {
+    for (const store::PartitionIndex partition : subscription.partitions()) {
       subscriber_indexes_[partition].push_back(subscribers_.size());
     }
     subscribers_.push_back({.address = subscription.address()});
@@ -16,9 +17,9 @@ MarkSender::MarkSender(RpcClient& rpc, const GcOptions& options, const GcMarkTas
 }
 
 void MarkSender::add_mark(const Hash& hash) {
-  const Mark mark = compute_mark(hash, GcEpoch{request_.epoch()});
-  for (const uint32_t subscriber_index : subscriber_indexes_[get_partition(mark)]) {
-    std::vector<Mark>& marks = subscribers_[subscriber_index].marks;
+  const store::Mark mark = store::compute_mark(hash, GcEpoch{request_.epoch()});
+  for (const uint32_t subscriber_index : subscriber_indexes_[store::get_partition(mark)]) {
+    std::vector<store::Mark>& marks = subscribers_[subscriber_index].marks;
     marks.push_back(mark);
     has_full_batch_ |= marks.size() >= options_.marks_per_batch;
   }
@@ -26,12 +27,12 @@ void MarkSender::add_mark(const Hash& hash) {
 }
 
 Task<Status> MarkSender::send_marks(Subscriber& subscriber) {
-  const std::vector<Mark> marks = std::exchange(subscriber.marks, {});
+  const std::vector<store::Mark> marks = std::exchange(subscriber.marks, {});
   if (subscriber.has_failed) co_return Status();
   GcMarkBatch batch;
   batch.set_epoch(request_.epoch());
   batch.mutable_marks()->Reserve(static_cast<int>(marks.size()));
-  for (const Mark mark : marks) batch.add_marks(get_value(mark));
+  for (const store::Mark mark : marks) batch.add_marks(get_value(mark));
   const Result<GcEmpty> response = co_await call_gc_service<GcEmpty>(
       rpc_, options_, subscriber.address, gc_add_marks_method, std::move(batch));
   // With an end marker after a lost batch, the subscriber would sweep the objects of that batch.
@@ -95,4 +96,4 @@ Task<GcMarkTaskResponse> MarkSender::finish() {
   co_return response;
 }
 
-}  // namespace varve
+}  // namespace varve::gc

@@ -4,7 +4,7 @@
 #include "gc/object_walker.h"
 #include "store/mark.h"
 
-namespace varve {
+namespace varve::gc {
 
 // Sends the marks of one mark task to every node that subscribed to their partition, at a rate that
 // yields to the other work of the event loop. Invariant: a subscriber receives the end marker only
@@ -12,7 +12,7 @@ namespace varve {
 class MarkSender : public MarkSink {
  public:
   // request and options outlive the sender. Precondition: the subscribed partitions are valid.
-  MarkSender(RpcClient& rpc, const GcOptions& options, const GcMarkTaskRequest& request);
+  MarkSender(rpc::RpcClient& rpc, const GcOptions& options, const GcMarkTaskRequest& request);
 
   void add_mark(const Hash& hash) override;
   Task<Status> flush_if_full() override;
@@ -22,7 +22,7 @@ class MarkSender : public MarkSink {
  private:
   struct Subscriber {
     std::string address;
-    std::vector<Mark> marks;
+    std::vector<store::Mark> marks;
     bool has_failed = false;
   };
 
@@ -32,7 +32,7 @@ class MarkSender : public MarkSink {
   Task<Status> send_end_marker(Subscriber& subscriber);
   Task<> limit_rate();
 
-  RpcClient& rpc_;
+  rpc::RpcClient& rpc_;
   const GcOptions& options_;
   const GcMarkTaskRequest& request_;
   std::vector<Subscriber> subscribers_;
@@ -44,4 +44,4 @@ class MarkSender : public MarkSink {
   Semaphore pacing_mutex_{1};
 };
 
-}  // namespace varve
+}  // namespace varve::gc

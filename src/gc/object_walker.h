@@ -8,7 +8,7 @@
 #include "runtime/semaphore.h"
 #include "store/object_store.h"
 
-namespace varve {
+namespace varve::gc {
 
 class MarkSink {
  public:
@@ -29,23 +29,23 @@ class MarkSink {
 // Thread: one event loop; calls may overlap. After any error the walker must be discarded.
 class ObjectWalker {
  public:
-  ObjectWalker(ObjectStore& store, MarkSink& sink) : store_(store), sink_(sink) {}
+  ObjectWalker(store::ObjectStore& store, MarkSink& sink) : store_(store), sink_(sink) {}
 
   Task<Status> walk_head(Hash head_hash);
-  const std::vector<PageTree>& get_base_layers() const { return base_layers_; }
+  const std::vector<history::PageTree>& get_base_layers() const { return base_layers_; }
   // Marks the pages and all blocks of layer.
-  Task<Status> walk_layer(PageTree layer);
+  Task<Status> walk_layer(history::PageTree layer);
 
  private:
   // Of all heads together, which bounds the reads in flight.
   static constexpr size_t max_concurrent_interval_count = 8;
 
   enum class WalkMode : uint8_t { pages_only, full };
-  using VisitKey = std::tuple<ObjectKind, Hash, WalkMode>;
+  using VisitKey = std::tuple<history::ObjectKind, Hash, WalkMode>;
 
   // Returns false if the object has been visited in at least that mode.
-  bool begin_visit(ObjectKind kind, const Hash& hash, WalkMode mode);
-  void add_base_layers(const Checkpoint& checkpoint);
+  bool begin_visit(history::ObjectKind kind, const Hash& hash, WalkMode mode);
+  void add_base_layers(const history::Checkpoint& checkpoint);
   void mark_blocks(std::span<const Hash> hashes);
 
   // Marks, reads and decodes objects of type T, and awaits visit(const T&) for each.
@@ -53,19 +53,19 @@ class ObjectWalker {
   Task<Status> visit_objects(std::vector<Hash> hashes, Visitor visit);
   // Calls visit_objects on the leaves below references, which have that height.
   template <typename Leaf, typename Visitor>
-  Task<Status> visit_leaves(std::span<const PageReference> references, uint8_t height,
+  Task<Status> visit_leaves(std::span<const history::PageReference> references, uint8_t height,
                             WalkMode mode, Visitor& visit);
-  Task<Status> walk_interval(const Interval& interval, SequenceNumber oldest_sequence);
-  Task<Status> walk_layer_in_mode(PageTree layer, WalkMode mode);
+  Task<Status> walk_interval(const history::Interval& interval, SequenceNumber oldest_sequence);
+  Task<Status> walk_layer_in_mode(history::PageTree layer, WalkMode mode);
 
-  ObjectStore& store_;
+  store::ObjectStore& store_;
   MarkSink& sink_;
-  TimeSlicer slicer_;
+  history::TimeSlicer slicer_;
   Semaphore interval_slots_{max_concurrent_interval_count};
   // The visited set, in two generations, so that it keeps the layers that are still being met.
   absl::flat_hash_set<VisitKey> recent_visits_;
   absl::flat_hash_set<VisitKey> older_visits_;
-  std::vector<PageTree> base_layers_;
+  std::vector<history::PageTree> base_layers_;
 };
 
-}  // namespace varve
+}  // namespace varve::gc

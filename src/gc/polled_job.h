@@ -3,7 +3,7 @@
 #include "base/result.h"
 #include "runtime/task_group.h"
 
-namespace varve {
+namespace varve::gc {
 
 // Runs at most one long task for a remote caller, which repeats its request until the Response has
 // is_finished. Short requests let the caller notice a dead node, and the node a dead caller.
@@ -62,4 +62,4 @@ class PolledJob {
   TaskGroup supervisor_;
 };
 
-}  // namespace varve
+}  // namespace varve::gc

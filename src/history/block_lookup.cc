@@ -1,6 +1,6 @@
 #include "history/block_lookup.h"
 
-namespace varve {
+namespace varve::history {
 
 BlockLookup::BlockLookup(HistoryContext& context, std::shared_ptr<const MapStack> stack,
                          size_t block_count, bool is_sequential)
@@ -135,4 +135,4 @@ Task<Result<std::vector<Hash>>> BlockLookup::run() {
   co_return std::move(results_);
 }
 
-}  // namespace varve
+}  // namespace varve::history

@@ -6,7 +6,7 @@
 #include "history/layer_page.h"
 #include "history/map_stack.h"
 
-namespace varve {
+namespace varve::history {
 
 // Finds the hashes of some blocks in a MapStack. A pass resolves what the overlay and the cached
 // pages can, and lists the pages that are missing in all layers, so that a cold look-up takes one
@@ -68,4 +68,4 @@ class BlockLookup {
   const HashPage* last_hash_page_ = nullptr;
 };
 
-}  // namespace varve
+}  // namespace varve::history

@@ -3,7 +3,7 @@
 #include "history/block_lookup.h"
 #include "history/map_scanner.h"
 
-namespace varve {
+namespace varve::history {
 
 namespace {
 
@@ -79,4 +79,4 @@ Task<Result<std::vector<BlockRun>>> BlockMap::get_runs(uint64_t first_block,
   co_return runs;
 }
 
-}  // namespace varve
+}  // namespace varve::history

@@ -5,7 +5,7 @@
 #include "history/leaf_preloader.h"
 #include "history/map_stack.h"
 
-namespace varve {
+namespace varve::history {
 
 // A range of blocks that are all stored, or all zero.
 struct BlockRun {
@@ -44,4 +44,4 @@ class BlockMap {
   std::shared_ptr<LeafPreloader> preloader_ = std::make_shared<LeafPreloader>();
 };
 
-}  // namespace varve
+}  // namespace varve::history

@@ -1,6 +1,6 @@
 #include "history/checkpoint.h"
 
-namespace varve {
+namespace varve::history {
 
 namespace {
 constexpr uint64_t LayerReference::* layer_counters[] = {
@@ -32,4 +32,4 @@ Checkpoint read_checkpoint(ByteReader& reader) {
   return checkpoint;
 }
 
-}  // namespace varve
+}  // namespace varve::history

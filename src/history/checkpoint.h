@@ -3,7 +3,7 @@
 #include "base/ids.h"
 #include "history/tree_page.h"
 
-namespace varve {
+namespace varve::history {
 
 // Refers to an immutable, non-empty layer of a block map. Only tree affects what the map reads as;
 // the other fields guide merging.
@@ -32,4 +32,4 @@ struct Checkpoint {
 void write_checkpoint(ByteWriter& writer, const Checkpoint& checkpoint);
 Checkpoint read_checkpoint(ByteReader& reader);
 
-}  // namespace varve
+}  // namespace varve::history

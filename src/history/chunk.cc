@@ -1,6 +1,6 @@
 #include "history/chunk.h"
 
-namespace varve {
+namespace varve::history {
 
 namespace {
 
@@ -73,4 +73,4 @@ void ChunkEncoder::add_entry(const HistoryEntry& entry) {
   if (entry.operation == Operation::restore) write_checkpoint(writer_, *entry.restored_checkpoint);
 }
 
-}  // namespace varve
+}  // namespace varve::history

@@ -2,7 +2,7 @@
 
 #include "history/history_entry.h"
 
-namespace varve {
+namespace varve::history {
 
 // Consecutive entries of one disk, as stored in one object.
 struct Chunk {
@@ -30,4 +30,4 @@ class ChunkEncoder {
   HistoryPosition position_;
 };
 
-}  // namespace varve
+}  // namespace varve::history

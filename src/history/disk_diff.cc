@@ -5,7 +5,7 @@
 #include "history/map_scanner.h"
 #include "history/overlay.h"
 
-namespace varve {
+namespace varve::history {
 
 namespace {
 
@@ -151,4 +151,4 @@ Task<Result<DiffPage>> find_changed_extents(HistoryContext& context, DiskHead he
   co_return page;
 }
 
-}  // namespace varve
+}  // namespace varve::history

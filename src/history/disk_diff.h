@@ -5,7 +5,7 @@
 #include "history/disk_head.h"
 #include "history/history_context.h"
 
-namespace varve {
+namespace varve::history {
 
 struct ChangedExtent {
   uint64_t offset = 0;
@@ -28,4 +28,4 @@ Task<Result<DiffPage>> find_changed_extents(HistoryContext& context, DiskHead he
                                             SequenceNumber from_sequence,
                                             SequenceNumber to_sequence, uint64_t start_offset = 0);
 
-}  // namespace varve
+}  // namespace varve::history

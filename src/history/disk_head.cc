@@ -1,6 +1,6 @@
 #include "history/disk_head.h"
 
-namespace varve {
+namespace varve::history {
 
 void DiskHead::set_last_position(const HistoryPosition& position) {
   last_sequence = position.sequence;
@@ -60,4 +60,4 @@ Buffer DiskHead::encode() const {
   return writer.to_buffer();
 }
 
-}  // namespace varve
+}  // namespace varve::history

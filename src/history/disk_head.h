@@ -5,7 +5,7 @@
 #include "history/interval.h"
 #include "history/retention.h"
 
-namespace varve {
+namespace varve::history {
 
 // What a new owner needs in order to fence old attachments and to apply requests exactly once.
 struct AttachmentState {
@@ -45,7 +45,7 @@ struct DiskHead {
   // The closed intervals, keyed by the sequences whose states they can rebuild.
   PageTree index;
   // When the last entry of the first interval of index was written, if there is one.
-  ClusterTime oldest_interval_end;
+  meta::ClusterTime oldest_interval_end;
   RetentionSchedule retention_schedule;
   Interval open_interval;
   // The block updates in open_interval, and the uptime at which its first chunk was folded.
@@ -53,4 +53,4 @@ struct DiskHead {
   Duration open_uptime{};
 };
 
-}  // namespace varve
+}  // namespace varve::history

@@ -6,7 +6,7 @@
 #include "history/layer_writer.h"
 #include "history/overlay.h"
 
-namespace varve {
+namespace varve::history {
 
 namespace {
 
@@ -18,7 +18,7 @@ uint64_t apply_jitter(uint64_t limit, const Interval& interval) {
   return limit - interval.chunks.front().hash.get_word(0) % (limit / 4 + 1);
 }
 
-bool is_flush_due(const DiskHead& head, const HistoryOptions& options, ClusterTime now,
+bool is_flush_due(const DiskHead& head, const HistoryOptions& options, meta::ClusterTime now,
                   Duration retention) {
   const Interval& interval = head.open_interval;
   if (interval.chunks.empty()) return false;
@@ -64,7 +64,7 @@ Status validate_entry(const HistoryEntry& entry, SequenceNumber previous, uint64
 class UpdateBuilder {
  public:
   UpdateBuilder(HistoryContext& context, HistoryOptions options, HistoryUpdate previous,
-                HistoryChange change, ObjectWriter& writer)
+                HistoryChange change, store::ObjectWriter& writer)
       : context_(context),
         options_(options),
         writer_(writer),
@@ -151,7 +151,7 @@ class UpdateBuilder {
 
   HistoryContext& context_;
   HistoryOptions options_;
-  ObjectWriter& writer_;
+  store::ObjectWriter& writer_;
   HistoryChange change_;
   HistoryUpdate update_;
   DiskHead& head_ = update_.head;
@@ -159,7 +159,7 @@ class UpdateBuilder {
 };
 
 Task<Status> share_layers(HistoryContext& context, std::vector<LayerReference>& layers,
-                          DiskId image_id, ObjectWriter& writer) {
+                          DiskId image_id, store::ObjectWriter& writer) {
   if (layers.size() > max_image_layer_count) {
     VARVE_CO_RETURN_IF_ERROR(co_await writer.flush());  // The newest layer may still be queued.
     MergePlan plan{.inputs = {layers.begin(), layers.end() - (max_image_layer_count - 1)}};
@@ -189,7 +189,7 @@ Task<Result<std::unique_ptr<DiskHistory>>> DiskHistory::open(HistoryContext& con
 }
 
 Task<Result<HistoryUpdate>> DiskHistory::prepare_update(HistoryChange change,
-                                                        ObjectWriter& writer) const {
+                                                        store::ObjectWriter& writer) const {
   UpdateBuilder builder(context_, options_, {head_hash_, head_, block_map_.get_stack()},
                         std::move(change), writer);
   co_return co_await builder.build();
@@ -201,7 +201,7 @@ void DiskHistory::apply_update(HistoryUpdate update) {
   block_map_.set_stack(std::move(update.stack));
 }
 
-bool DiskHistory::is_maintenance_due(ClusterTime now, Duration retention) const {
+bool DiskHistory::is_maintenance_due(meta::ClusterTime now, Duration retention) const {
   if (head_.oldest_sequence == head_.last_sequence) return false;
   return is_flush_due(head_, options_, now, retention) || is_expiry_due(head_, now, retention) ||
          retention > head_.retention_schedule.get_retention(head_.last_sequence);
@@ -214,8 +214,9 @@ std::optional<MergePlan> DiskHistory::plan_merge(const ImagePredicate& is_image_
   return choose_merge(block_map_.get_stack().layers, has_history, is_image_live);
 }
 
-Task<Result<Hash>> create_disk_head(HistoryContext& context, Checkpoint checkpoint, ClusterTime now,
-                                    ObjectWriter& writer, DiskId image_id) {
+Task<Result<Hash>> create_disk_head(HistoryContext& context, Checkpoint checkpoint,
+                                    meta::ClusterTime now, store::ObjectWriter& writer,
+                                    DiskId image_id) {
   if (checkpoint.size_bytes > max_disk_size) {
     co_return make_error(StatusCode::kInvalidArgument, "size_bytes={} exceeds max_disk_size={}",
                          checkpoint.size_bytes, max_disk_size);
@@ -232,4 +233,4 @@ Task<Result<Hash>> create_disk_head(HistoryContext& context, Checkpoint checkpoi
   co_return writer.add_object(head.encode());
 }
 
-}  // namespace varve
+}  // namespace varve::history

@@ -6,7 +6,7 @@
 #include "meta/cluster_clock.h"
 #include "store/client/object_writer.h"
 
-namespace varve {
+namespace varve::history {
 
 struct HistoryOptions {
   // The overlay is flushed as a layer at this many block updates or chunks, with jitter.
@@ -21,7 +21,7 @@ struct HistoryChange {
   AttachmentState attachments;
   // Installed only if its inputs are still in the stack.
   std::optional<MergeResult> merge;
-  ClusterTime now;
+  meta::ClusterTime now;
   // Applies to these entries; earlier ones keep the longest retention that they ever had.
   Duration retention{};
 };
@@ -48,13 +48,14 @@ class DiskHistory {
 
   // Adds the chunks, a checkpoint if one is due, and the new head to writer, and expires history.
   // It does not modify this object, so a failed fold drops the result and prepares again.
-  Task<Result<HistoryUpdate>> prepare_update(HistoryChange change, ObjectWriter& writer) const;
+  Task<Result<HistoryUpdate>> prepare_update(HistoryChange change,
+                                             store::ObjectWriter& writer) const;
   // update is the result of the latest prepare_update.
   void apply_update(HistoryUpdate update);
 
   // True if an update without entries would flush the overlay, expire history, or record that
   // retention is longer than before.
-  bool is_maintenance_due(ClusterTime now, Duration retention) const;
+  bool is_maintenance_due(meta::ClusterTime now, Duration retention) const;
   // The layers of an image for which is_image_live holds are left alone.
   std::optional<MergePlan> plan_merge(const ImagePredicate& is_image_live =
                                           [](DiskId /*image_id*/) { return true; }) const;
@@ -69,7 +70,8 @@ class DiskHistory {
 
 // Adds the head of a new disk or image whose sequence 0 is checkpoint, and returns its hash. For an
 // image, pass its image_id: that merges its newest layers, and marks all as shared with its clones.
-Task<Result<Hash>> create_disk_head(HistoryContext& context, Checkpoint checkpoint, ClusterTime now,
-                                    ObjectWriter& writer, DiskId image_id = {});
+Task<Result<Hash>> create_disk_head(HistoryContext& context, Checkpoint checkpoint,
+                                    meta::ClusterTime now, store::ObjectWriter& writer,
+                                    DiskId image_id = {});
 
-}  // namespace varve
+}  // namespace varve::history

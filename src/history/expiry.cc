@@ -2,13 +2,13 @@
 
 #include "history/page_tree.h"
 
-namespace varve {
+namespace varve::history {
 
 namespace {
 
 constexpr size_t max_interval_batch_size = 64;
 
-ClusterTime get_end_time(const Interval& interval) {
+meta::ClusterTime get_end_time(const Interval& interval) {
   return {interval.get_last_timestamp(), interval.last_uptime};
 }
 
@@ -18,7 +18,8 @@ void set_oldest_interval(DiskHead& head, const Interval& interval) {
   head.oldest_interval_end = get_end_time(interval);
 }
 
-bool has_oldest_interval_expired(const DiskHead& head, ClusterTime now, Duration min_retention) {
+bool has_oldest_interval_expired(const DiskHead& head, meta::ClusterTime now,
+                                 Duration min_retention) {
   const Duration retention = head.retention_schedule.get_retention(get_next(head.oldest_sequence));
   return has_expired(head.oldest_interval_end, now, std::max(retention, min_retention));
 }
@@ -26,7 +27,7 @@ bool has_oldest_interval_expired(const DiskHead& head, ClusterTime now, Duration
 // Advances the oldest position of head to the first interval of its index that has not expired,
 // and returns false if there is none.
 Task<Result<bool>> skip_expired_intervals(HistoryContext& context, DiskHead& head,
-                                          ClusterTime now) {
+                                          meta::ClusterTime now) {
   if (!head.index.empty() && !is_expiry_due(head, now, {})) co_return true;
   uint64_t key = get_value(head.oldest_sequence);
   for (size_t batch_size = 2;; batch_size = std::min(2 * batch_size, max_interval_batch_size)) {
@@ -48,13 +49,13 @@ Task<Result<bool>> skip_expired_intervals(HistoryContext& context, DiskHead& hea
 
 }  // namespace
 
-bool is_expiry_due(const DiskHead& head, ClusterTime now, Duration min_retention) {
+bool is_expiry_due(const DiskHead& head, meta::ClusterTime now, Duration min_retention) {
   return !head.index.empty() && has_oldest_interval_expired(head, now, min_retention);
 }
 
 Task<Status> update_history_index(HistoryContext& context, DiskHead& head,
-                                  std::vector<Interval> closed_intervals, ClusterTime now,
-                                  ObjectWriter& writer) {
+                                  std::vector<Interval> closed_intervals, meta::ClusterTime now,
+                                  store::ObjectWriter& writer) {
   VARVE_CO_ASSIGN_OR_RETURN(bool has_retained_interval,
                             co_await skip_expired_intervals(context, head, now));
   PageReferences appended_leaves;
@@ -76,4 +77,4 @@ Task<Status> update_history_index(HistoryContext& context, DiskHead& head,
   co_return Status();
 }
 
-}  // namespace varve
+}  // namespace varve::history

@@ -7,14 +7,14 @@
 // Maintains the history index of a head. An interval expires when its last entry is older than the
 // retention of its first, and all earlier intervals have expired. The next interval's checkpoint is
 // then the state at the start of the window, so that state is always kept.
-namespace varve {
+namespace varve::history {
 
 // True if the oldest closed interval has expired, given a retention of at least min_retention.
-bool is_expiry_due(const DiskHead& head, ClusterTime now, Duration min_retention);
+bool is_expiry_due(const DiskHead& head, meta::ClusterTime now, Duration min_retention);
 
 // Appends closed_intervals to the index of head, and drops the expired intervals from both.
 Task<Status> update_history_index(HistoryContext& context, DiskHead& head,
-                                  std::vector<Interval> closed_intervals, ClusterTime now,
-                                  ObjectWriter& writer);
+                                  std::vector<Interval> closed_intervals, meta::ClusterTime now,
+                                  store::ObjectWriter& writer);
 
-}  // namespace varve
+}  // namespace varve::history

@@ -2,7 +2,7 @@
 
 #include <queue>
 
-namespace varve {
+namespace varve::history {
 
 std::vector<Extent> resolve_overlaps(std::span<const Extent> extents) {
   const auto is_older = [](const Extent* left, const Extent* right) {
@@ -35,4 +35,4 @@ std::vector<Extent> resolve_overlaps(std::span<const Extent> extents) {
   return visible;
 }
 
-}  // namespace varve
+}  // namespace varve::history

@@ -5,7 +5,7 @@
 
 #include "base/hash.h"
 
-namespace varve {
+namespace varve::history {
 
 // Consecutive blocks that are all zero or all stored: the unit in which block maps are combined.
 struct Extent {
@@ -31,4 +31,4 @@ struct Extent {
 // Returns the visible parts of extents, which are sorted by first_block, in ascending order.
 std::vector<Extent> resolve_overlaps(std::span<const Extent> extents);
 
-}  // namespace varve
+}  // namespace varve::history

@@ -1,6 +1,6 @@
 #include "history/extent_list.h"
 
-namespace varve {
+namespace varve::history {
 
 void ExtentList::index_extent(const Extent& extent, size_t byte_offset) {
   if (extent_count_++ % extents_per_group == 0) {
@@ -94,4 +94,4 @@ uint64_t ExtentCursor::get_address_ahead(size_t group_count) const {
   return group < list_->groups_.size() ? list_->groups_[group].previous_end_block : UINT64_MAX;
 }
 
-}  // namespace varve
+}  // namespace varve::history

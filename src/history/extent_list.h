@@ -3,7 +3,7 @@
 #include "history/extent.h"
 #include "history/object_format.h"
 
-namespace varve {
+namespace varve::history {
 
 // Ascending, disjoint extents without their hashes, in about two bytes each for random writes and
 // three for a run of any length. It is searched in encoded form, and serves as an exact filter.
@@ -107,4 +107,4 @@ class ExtentCursor {
   size_t decoded_count_ = 0;
 };
 
-}  // namespace varve
+}  // namespace varve::history

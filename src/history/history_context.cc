@@ -1,6 +1,6 @@
 #include "history/history_context.h"
 
-namespace varve {
+namespace varve::history {
 
 namespace {
 // Look-ups do not queue behind background work in the TimeSlicer, so they slice by this count.
@@ -28,7 +28,7 @@ Task<Result<PageList>> HistoryContext::load_pages(std::vector<PageRequest> reque
   if (missing_hashes.empty()) co_return pages;
   VARVE_CO_ASSIGN_OR_RETURN(
       const std::vector<Buffer> objects,
-      co_await store_.get_many(std::move(missing_hashes), CachePolicy::retain));
+      co_await store_.get_many(std::move(missing_hashes), store::CachePolicy::retain));
   size_t parsed_count = 0;
   for (size_t index = 0; index < requests.size(); ++index) {
     if (pages[index] != nullptr) continue;
@@ -41,4 +41,4 @@ Task<Result<PageList>> HistoryContext::load_pages(std::vector<PageRequest> reque
   co_return pages;
 }
 
-}  // namespace varve
+}  // namespace varve::history

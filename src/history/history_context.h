@@ -5,7 +5,7 @@
 #include "runtime/task_group.h"
 #include "store/object_store.h"
 
-namespace varve {
+namespace varve::history {
 
 // The sizes at which writers split objects. Readers accept any.
 struct PageGeometry {
@@ -36,10 +36,10 @@ using PageList = std::vector<std::shared_ptr<const Page>>;
 // writers put every object that they produce, and garbage collection reads from the store.
 class HistoryContext {
  public:
-  HistoryContext(ObjectStore& store, uint64_t cache_bytes, PageGeometry geometry = {})
+  HistoryContext(store::ObjectStore& store, uint64_t cache_bytes, PageGeometry geometry = {})
       : store_(store), geometry_(geometry), cache_(cache_bytes) {}
 
-  ObjectStore& get_store() const { return store_; }
+  store::ObjectStore& get_store() const { return store_; }
   const PageGeometry& get_geometry() const { return geometry_; }
   Task<> yield_if_due() { return slicer_.yield_if_due(); }
   uint64_t get_cached_bytes() const { return cache_.get_used_bytes(); }
@@ -71,11 +71,11 @@ class HistoryContext {
  private:
   Result<std::shared_ptr<const Page>> parse_and_cache(const PageRequest& request, ByteSpan bytes);
 
-  ObjectStore& store_;
+  store::ObjectStore& store_;
   PageGeometry geometry_;
   PageCache cache_;
   TimeSlicer slicer_;
   TaskGroup preloads_;
 };
 
-}  // namespace varve
+}  // namespace varve::history

@@ -1,6 +1,6 @@
 #include "history/history_entry.h"
 
-namespace varve {
+namespace varve::history {
 
 namespace {
 
@@ -93,4 +93,4 @@ HistoryPosition read_position(ByteReader& reader) {
   return position;
 }
 
-}  // namespace varve
+}  // namespace varve::history

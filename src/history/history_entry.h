@@ -11,7 +11,7 @@
 #include "history/checkpoint.h"
 #include "history/extent.h"
 
-namespace varve {
+namespace varve::history {
 
 // One folded entry.
 struct HistoryEntry {
@@ -65,4 +65,4 @@ struct HistoryPosition {
 void write_position(ByteWriter& writer, const HistoryPosition& position);
 HistoryPosition read_position(ByteReader& reader);
 
-}  // namespace varve
+}  // namespace varve::history

@@ -3,7 +3,7 @@
 #include "history/overlay.h"
 #include "history/page_tree.h"
 
-namespace varve {
+namespace varve::history {
 
 namespace {
 
@@ -71,7 +71,7 @@ Task<Result<std::vector<Buffer>>> read_chunks(HistoryContext& context, const Int
     position = chunk.last_sequence;
   }
   if (hashes.empty()) co_return std::vector<Buffer>();
-  co_return co_await context.get_store().get_many(std::move(hashes), CachePolicy::retain);
+  co_return co_await context.get_store().get_many(std::move(hashes), store::CachePolicy::retain);
 }
 
 Task<Result<std::vector<HistoryEntry>>> decode_entries(HistoryContext& context, Buffer object,
@@ -100,4 +100,4 @@ Task<Result<MapStack>> load_stack_at(HistoryContext& context, const DiskHead& he
   co_return stack;
 }
 
-}  // namespace varve
+}  // namespace varve::history

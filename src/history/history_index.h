@@ -6,7 +6,7 @@
 #include "history/map_stack.h"
 
 // Finds and loads the intervals and chunks of a head. head must outlive the tasks.
-namespace varve {
+namespace varve::history {
 
 // Returns kOutOfRange, with the valid range, unless the state at sequence is retained.
 Status validate_sequence(const DiskHead& head, SequenceNumber sequence);
@@ -34,4 +34,4 @@ Task<Result<std::vector<HistoryEntry>>> decode_entries(HistoryContext& context, 
 Task<Result<MapStack>> load_stack_at(HistoryContext& context, const DiskHead& head,
                                      SequenceNumber sequence);
 
-}  // namespace varve
+}  // namespace varve::history

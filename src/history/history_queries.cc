@@ -5,7 +5,7 @@
 #include "history/history_index.h"
 #include "history/layer_writer.h"
 
-namespace varve {
+namespace varve::history {
 
 namespace {
 
@@ -67,9 +67,9 @@ Task<Result<std::unique_ptr<BlockMap>>> open_block_map_at(HistoryContext& contex
 }
 
 Task<Result<Checkpoint>> write_checkpoint_at(HistoryContext& context, DiskHead head,
-                                             SequenceNumber sequence, ObjectWriter& writer) {
+                                             SequenceNumber sequence, store::ObjectWriter& writer) {
   VARVE_CO_ASSIGN_OR_RETURN(MapStack stack, co_await load_stack_at(context, head, sequence));
   co_return co_await flush_overlay(context, std::move(stack), writer);
 }
 
-}  // namespace varve
+}  // namespace varve::history

@@ -6,7 +6,7 @@
 
 // Read-only questions about a head. A point outside its window is kOutOfRange, with the valid
 // range in the message. The cost of each is independent of the length of the history.
-namespace varve {
+namespace varve::history {
 
 Task<Result<DiskHead>> load_disk_head(HistoryContext& context, Hash head_hash);
 
@@ -26,6 +26,6 @@ Task<Result<std::unique_ptr<BlockMap>>> open_block_map_at(HistoryContext& contex
 // Returns the state at sequence as a checkpoint that shares the disk's layers and depends on no
 // chunk, adding at most one new layer to writer.
 Task<Result<Checkpoint>> write_checkpoint_at(HistoryContext& context, DiskHead head,
-                                             SequenceNumber sequence, ObjectWriter& writer);
+                                             SequenceNumber sequence, store::ObjectWriter& writer);
 
-}  // namespace varve
+}  // namespace varve::history

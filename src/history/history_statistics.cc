@@ -4,7 +4,7 @@
 #include "history/map_scanner.h"
 #include "runtime/combinators.h"
 
-namespace varve {
+namespace varve::history {
 
 namespace {
 
@@ -98,4 +98,4 @@ Task<Result<DiskUsage>> measure_disk_usage(HistoryContext& context, DiskHead hea
                       (head.totals - head.oldest_totals).stored_block_count * block_size};
 }
 
-}  // namespace varve
+}  // namespace varve::history

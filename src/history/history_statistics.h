@@ -4,7 +4,7 @@
 #include "history/history_context.h"
 
 // Summaries of a head for administrators. The cost of each is independent of the history's length.
-namespace varve {
+namespace varve::history {
 
 inline constexpr size_t max_timeline_bucket_count = 4096;
 
@@ -39,4 +39,4 @@ struct DiskUsage {
 
 Task<Result<DiskUsage>> measure_disk_usage(HistoryContext& context, DiskHead head);
 
-}  // namespace varve
+}  // namespace varve::history

@@ -1,6 +1,6 @@
 #include "history/interval.h"
 
-namespace varve {
+namespace varve::history {
 
 Interval Interval::read(ByteReader& reader) {
   Interval interval;
@@ -55,4 +55,4 @@ size_t Interval::get_memory_size() const {
          checkpoint.layers.capacity() * sizeof(LayerReference);
 }
 
-}  // namespace varve
+}  // namespace varve::history

@@ -2,7 +2,7 @@
 
 #include "history/history_entry.h"
 
-namespace varve {
+namespace varve::history {
 
 struct ChunkReference {
   Hash hash;
@@ -37,4 +37,4 @@ struct Interval : Page {
   Duration last_uptime{};
 };
 
-}  // namespace varve
+}  // namespace varve::history

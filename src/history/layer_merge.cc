@@ -5,7 +5,7 @@
 #include "history/layer_writer.h"
 #include "history/map_scanner.h"
 
-namespace varve {
+namespace varve::history {
 
 namespace {
 
@@ -47,7 +47,7 @@ void inherit_counts(std::span<const LayerReference> inputs, LayerReference& outp
 }  // namespace
 
 Task<Result<MergeResult>> merge_layers(HistoryContext& context, MergePlan plan,
-                                       ObjectWriter& writer) {
+                                       store::ObjectWriter& writer) {
   static prometheus::Counter& merged_block_counter =
       get_counter("varve_history_merged_blocks_total", "Block hashes written by layer merges");
   std::vector<LayerReference> inputs = plan.inputs;
@@ -83,4 +83,4 @@ void install_merge(const MergeResult& merge, std::vector<LayerReference>& layers
                 merge.outputs.end());
 }
 
-}  // namespace varve
+}  // namespace varve::history

@@ -4,7 +4,7 @@
 #include "history/merge_policy.h"
 #include "store/client/object_writer.h"
 
-namespace varve {
+namespace varve::history {
 
 // outputs read the same as plan.inputs, and hold no block hash that plan.inputs lack.
 struct MergeResult {
@@ -14,9 +14,9 @@ struct MergeResult {
 
 // Streams the inputs, in bounded memory and in time slices.
 Task<Result<MergeResult>> merge_layers(HistoryContext& context, MergePlan plan,
-                                       ObjectWriter& writer);
+                                       store::ObjectWriter& writer);
 
 // Replaces the inputs of merge in layers, if they are still there.
 void install_merge(const MergeResult& merge, std::vector<LayerReference>& layers);
 
-}  // namespace varve
+}  // namespace varve::history

@@ -1,6 +1,6 @@
 #include "history/layer_page.h"
 
-namespace varve {
+namespace varve::history {
 
 Result<LayerLeaf> LayerLeaf::decode(ByteSpan bytes) {
   VARVE_ASSIGN_OR_RETURN(ByteReader reader, open_object(kind, bytes));
@@ -45,4 +45,4 @@ Result<HashPage> HashPage::decode(ByteSpan bytes) {
   return page;
 }
 
-}  // namespace varve
+}  // namespace varve::history

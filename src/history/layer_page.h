@@ -5,7 +5,7 @@
 
 // The two lowest levels of a layer. Addresses are kept apart from hashes, so that a look-up which
 // misses a layer, and any question about allocation, reads a sixteenth of its bytes.
-namespace varve {
+namespace varve::history {
 
 // A leaf of a layer's PageTree: which blocks the layer defines, and where their hashes are.
 // Invariant: hash_pages has one element per hashes_per_page stored blocks, rounded up.
@@ -35,4 +35,4 @@ struct HashPage : Page {
   std::vector<Hash> hashes;
 };
 
-}  // namespace varve
+}  // namespace varve::history

@@ -3,14 +3,14 @@
 #include "history/map_scanner.h"
 #include "history/page_tree.h"
 
-namespace varve {
+namespace varve::history {
 
 namespace {
 
 // Cuts ascending extents into hash pages and leaves.
 class LayerBuilder {
  public:
-  LayerBuilder(HistoryContext& context, ObjectWriter& writer)
+  LayerBuilder(HistoryContext& context, store::ObjectWriter& writer)
       : context_(context),
         writer_(writer),
         geometry_(context.get_geometry()),
@@ -85,7 +85,7 @@ class LayerBuilder {
   }
 
   HistoryContext& context_;
-  ObjectWriter& writer_;
+  store::ObjectWriter& writer_;
   const PageGeometry& geometry_;
   const uint64_t leaf_capacity_ = geometry_.hash_pages_per_leaf * geometry_.hashes_per_page;
   PageTreeBuilder tree_builder_;
@@ -100,7 +100,8 @@ class LayerBuilder {
 }  // namespace
 
 Task<Result<std::optional<LayerReference>>> write_layer(HistoryContext& context, MapStack stack,
-                                                        bool is_bottom, ObjectWriter& writer) {
+                                                        bool is_bottom,
+                                                        store::ObjectWriter& writer) {
   LayerBuilder builder(context, writer);
   for (MapScanner scanner(context, stack, ScanMode::with_hashes); !scanner.is_done();) {
     VARVE_CO_ASSIGN_OR_RETURN(std::vector<Extent> extents, co_await scanner.read_batch());
@@ -111,7 +112,7 @@ Task<Result<std::optional<LayerReference>>> write_layer(HistoryContext& context,
 }
 
 Task<Result<Checkpoint>> flush_overlay(HistoryContext& context, MapStack stack,
-                                       ObjectWriter& writer) {
+                                       store::ObjectWriter& writer) {
   Checkpoint checkpoint{stack.size_bytes, std::exchange(stack.layers, {})};
   VARVE_CO_ASSIGN_OR_RETURN(
       const std::optional<LayerReference> layer,
@@ -120,4 +121,4 @@ Task<Result<Checkpoint>> flush_overlay(HistoryContext& context, MapStack stack,
   co_return checkpoint;
 }
 
-}  // namespace varve
+}  // namespace varve::history

@@ -6,17 +6,18 @@
 #include "history/map_stack.h"
 #include "store/client/object_writer.h"
 
-namespace varve {
+namespace varve::history {
 
 // Adds one layer with the visible extents of stack to writer, in bounded memory, and returns it
 // unless it is empty. If is_bottom, no layer will lie below it, so it omits the zero extents.
 // Every block of the result counts as unmeasured.
 Task<Result<std::optional<LayerReference>>> write_layer(HistoryContext& context, MapStack stack,
-                                                        bool is_bottom, ObjectWriter& writer);
+                                                        bool is_bottom,
+                                                        store::ObjectWriter& writer);
 
 // Returns the state of stack as a checkpoint: its layers below one new layer for its overlay.
 // It reads nothing from the store.
 Task<Result<Checkpoint>> flush_overlay(HistoryContext& context, MapStack stack,
-                                       ObjectWriter& writer);
+                                       store::ObjectWriter& writer);
 
-}  // namespace varve
+}  // namespace varve::history

@@ -3,7 +3,7 @@
 #include "history/layer_page.h"
 #include "history/page_tree.h"
 
-namespace varve {
+namespace varve::history {
 
 namespace {
 
@@ -54,4 +54,4 @@ void LeafPreloader::record_miss(HistoryContext& context,
   context.get_preloads().spawn(preload_leaves(context, layers));
 }
 
-}  // namespace varve
+}  // namespace varve::history

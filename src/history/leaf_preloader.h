@@ -3,7 +3,7 @@
 #include "history/checkpoint.h"
 #include "history/history_context.h"
 
-namespace varve {
+namespace varve::history {
 
 // Decides when the leaves of one block map are loaded ahead of its look-ups. A random read of a
 // large map needs a leaf of every layer, so without them it takes a further store round trip.
@@ -24,4 +24,4 @@ class LeafPreloader {
   bool has_started_ = false;
 };
 
-}  // namespace varve
+}  // namespace varve::history

@@ -3,7 +3,7 @@
 #include "history/page_tree.h"
 #include "runtime/combinators.h"
 
-namespace varve {
+namespace varve::history {
 
 namespace {
 constexpr size_t groups_per_batch = 64;
@@ -50,8 +50,9 @@ Task<Status> MapScanner::fetch_leaves(Source& source) {
     VARVE_CO_ASSIGN_OR_RETURN(leaf.page,
                               co_await context_.load_page<LayerLeaf>(references[index].hash));
     if (!needs_hashes) co_return Status();
-    VARVE_CO_ASSIGN_OR_RETURN(leaf.hash_pages, co_await context_.get_store().get_many(
-                                                   leaf.page->hash_pages, CachePolicy::bypass));
+    VARVE_CO_ASSIGN_OR_RETURN(
+        leaf.hash_pages,
+        co_await context_.get_store().get_many(leaf.page->hash_pages, store::CachePolicy::bypass));
     co_return Status();
   };
   if (references.empty()) co_return Status();
@@ -135,4 +136,4 @@ Task<Result<std::vector<Extent>>> MapScanner::read_batch() {
   co_return resolve_overlaps(extents);
 }
 
-}  // namespace varve
+}  // namespace varve::history

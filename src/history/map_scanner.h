@@ -6,7 +6,7 @@
 #include "history/layer_page.h"
 #include "history/map_stack.h"
 
-namespace varve {
+namespace varve::history {
 
 enum class ScanMode { addresses_only, with_hashes };
 
@@ -55,4 +55,4 @@ class MapScanner {
   std::vector<Source> sources_;
 };
 
-}  // namespace varve
+}  // namespace varve::history

@@ -3,7 +3,7 @@
 #include "history/checkpoint.h"
 #include "history/extent_list.h"
 
-namespace varve {
+namespace varve::history {
 
 // An in-memory layer, of about 36 bytes per block.
 struct OverlayRun {
@@ -23,4 +23,4 @@ struct MapStack {
   std::vector<LayerReference> layers;
 };
 
-}  // namespace varve
+}  // namespace varve::history

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-namespace varve {
+namespace varve::history {
 
 namespace {
 
@@ -82,4 +82,4 @@ std::optional<MergePlan> choose_merge(std::span<const LayerReference> layers, bo
   return std::nullopt;
 }
 
-}  // namespace varve
+}  // namespace varve::history

@@ -6,7 +6,7 @@
 #include "history/checkpoint.h"
 
 // Decides which layers to merge. It performs no I/O. journal/map.md compares the alternatives.
-namespace varve {
+namespace varve::history {
 
 // With a limit of 10, slow random writes to a full 100 GiB disk retain 315 bytes each, not 290.
 inline constexpr size_t max_layer_count = 12;
@@ -39,4 +39,4 @@ using ImagePredicate = std::function<bool(DiskId image_id)>;
 std::optional<MergePlan> choose_merge(std::span<const LayerReference> layers, bool has_history,
                                       const ImagePredicate& is_image_live);
 
-}  // namespace varve
+}  // namespace varve::history

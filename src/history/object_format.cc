@@ -1,6 +1,6 @@
 #include "history/object_format.h"
 
-namespace varve {
+namespace varve::history {
 
 namespace {
 
@@ -54,4 +54,4 @@ size_t read_list_length(ByteReader& reader, size_t min_element_size) {
   return 0;
 }
 
-}  // namespace varve
+}  // namespace varve::history

@@ -6,7 +6,7 @@
 
 // What all history objects have in common. An object's checksum is the SHA-256 that names it.
 // docs/formats/history.md describes the formats.
-namespace varve {
+namespace varve::history {
 
 // The values are persistent. A data block and a hash page have no header, and so no stored kind.
 enum class ObjectKind : uint8_t {
@@ -49,4 +49,4 @@ inline void write_duration(ByteWriter& writer, Duration duration) {
 }
 inline Duration read_duration(ByteReader& reader) { return read_time(reader).time_since_epoch(); }
 
-}  // namespace varve
+}  // namespace varve::history

@@ -3,7 +3,7 @@
 #include "history/map_scanner.h"
 #include "history/merge_policy.h"
 
-namespace varve {
+namespace varve::history {
 
 namespace {
 
@@ -97,4 +97,4 @@ Task<Status> apply_entries(HistoryContext& context, std::span<const HistoryEntry
   co_return co_await reduce_run_count(context, stack);
 }
 
-}  // namespace varve
+}  // namespace varve::history

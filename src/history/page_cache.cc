@@ -1,6 +1,6 @@
 #include "history/page_cache.h"
 
-namespace varve {
+namespace varve::history {
 
 namespace {
 
@@ -38,4 +38,4 @@ void PageCache::evict_pages() {
   }
 }
 
-}  // namespace varve
+}  // namespace varve::history

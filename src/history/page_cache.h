@@ -8,7 +8,7 @@
 #include "base/hash.h"
 #include "history/object_format.h"
 
-namespace varve {
+namespace varve::history {
 
 // A parsed, immutable object. A subclass T has T::kind and `static Result<T> decode(ByteSpan)`.
 struct Page {
@@ -56,4 +56,4 @@ class PageCache {
   std::deque<PageKey> clock_order_;
 };
 
-}  // namespace varve
+}  // namespace varve::history

@@ -2,12 +2,12 @@
 
 #include <algorithm>
 
-namespace varve {
+namespace varve::history {
 
 namespace {
 
 PageReference write_tree_page(HistoryContext& context, std::span<const PageReference> children,
-                              ObjectWriter& writer) {
+                              store::ObjectWriter& writer) {
   TreePage page;
   page.children.assign(children.begin(), children.end());
   const PageReference reference{writer.add_object(page.encode()), children.front().first_key,
@@ -67,7 +67,7 @@ struct TreeUpdate {
   }
 
   HistoryContext& context;
-  ObjectWriter& writer;
+  store::ObjectWriter& writer;
   uint64_t first_kept_key;
 };
 
@@ -85,7 +85,7 @@ Task<Result<PageReferences>> find_leaf_after_time(HistoryContext& context, PageT
 
 Task<Result<PageTree>> update_page_tree(HistoryContext& context, PageTree tree,
                                         uint64_t first_kept_key, PageReferences appended_leaves,
-                                        ObjectWriter& writer) {
+                                        store::ObjectWriter& writer) {
   if (tree.root.end_key <= first_kept_key) tree = {};
   PageReferences top_level;
   if (!tree.empty()) top_level.push_back(tree.root);
@@ -123,4 +123,4 @@ PageTree PageTreeBuilder::finish() {
   return {levels_[level].front(), static_cast<uint8_t>(level)};
 }
 
-}  // namespace varve
+}  // namespace varve::history

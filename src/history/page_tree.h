@@ -5,7 +5,7 @@
 #include "store/client/object_writer.h"
 
 // Searches and updates of a PageTree. An update shares the unchanged pages with the old tree.
-namespace varve {
+namespace varve::history {
 
 using PageReferences = std::vector<PageReference>;
 
@@ -21,12 +21,12 @@ Task<Result<PageReferences>> find_leaf_after_time(HistoryContext& context, PageT
 // at its end. It reads only pages of tree, on its leftmost and rightmost remaining paths.
 Task<Result<PageTree>> update_page_tree(HistoryContext& context, PageTree tree,
                                         uint64_t first_kept_key, PageReferences appended_leaves,
-                                        ObjectWriter& writer);
+                                        store::ObjectWriter& writer);
 
 // Builds a tree from leaves in key order, holding one partial page per level.
 class PageTreeBuilder {
  public:
-  PageTreeBuilder(HistoryContext& context, ObjectWriter& writer)
+  PageTreeBuilder(HistoryContext& context, store::ObjectWriter& writer)
       : context_(context), writer_(writer) {}
 
   void add_child(const PageReference& child, size_t level = 0);
@@ -36,8 +36,8 @@ class PageTreeBuilder {
   void write_level(size_t level);
 
   HistoryContext& context_;
-  ObjectWriter& writer_;
+  store::ObjectWriter& writer_;
   std::vector<PageReferences> levels_;
 };
 
-}  // namespace varve
+}  // namespace varve::history

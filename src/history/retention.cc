@@ -4,7 +4,7 @@
 
 #include "base/safety_rule.h"
 
-namespace varve {
+namespace varve::history {
 
 namespace {
 constexpr size_t max_step_count = 16;
@@ -47,11 +47,11 @@ Duration RetentionSchedule::get_retention(SequenceNumber sequence) const {
   return step == steps_.end() ? Duration{} : step->retention;
 }
 
-bool has_expired(ClusterTime event_time, ClusterTime now, Duration retention) {
+bool has_expired(meta::ClusterTime event_time, meta::ClusterTime now, Duration retention) {
   if (now.wall_time - event_time.wall_time <= retention) return false;
   // Wall time alone would expire the whole window when the cluster restarts with its clocks ahead.
   if (!is_rule_enforced("history.expiry_requires_uptime")) return true;
   return now.uptime - event_time.uptime > retention;
 }
 
-}  // namespace varve
+}  // namespace varve::history

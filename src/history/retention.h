@@ -6,7 +6,7 @@
 #include "history/object_format.h"
 #include "meta/cluster_clock.h"
 
-namespace varve {
+namespace varve::history {
 
 // The longest retention that each retained entry of a disk has had since it was written.
 // Invariant: in steps_, last_sequence ascends and retention descends.
@@ -31,6 +31,6 @@ class RetentionSchedule {
 };
 
 // True if something that happened at event_time is older than retention by both clocks.
-bool has_expired(ClusterTime event_time, ClusterTime now, Duration retention);
+bool has_expired(meta::ClusterTime event_time, meta::ClusterTime now, Duration retention);
 
-}  // namespace varve
+}  // namespace varve::history

@@ -3,7 +3,7 @@
 #include "runtime/runtime.h"
 #include "runtime/semaphore.h"
 
-namespace varve {
+namespace varve::history {
 
 // Gives any number of background tasks one shared slice of each loop iteration of their event loop.
 // Unlike Runtime::should_yield, it grants the slice even when foreground work has made the loop
@@ -28,4 +28,4 @@ class TimeSlicer {
   MonotonicTime slice_end_;
 };
 
-}  // namespace varve
+}  // namespace varve::history

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace varve {
+namespace varve::history {
 
 namespace {
 
@@ -69,4 +69,4 @@ PageTree read_page_tree(ByteReader& reader) {
   return {read_reference(reader, {}), static_cast<uint8_t>(level_count - 1)};
 }
 
-}  // namespace varve
+}  // namespace varve::history

@@ -4,7 +4,7 @@
 
 #include "history/page_cache.h"
 
-namespace varve {
+namespace varve::history {
 
 // Refers to a leaf or a subtree that holds the keys [first_key, end_key).
 struct PageReference {
@@ -42,4 +42,4 @@ struct TreePage : Page {
 void write_page_tree(ByteWriter& writer, const PageTree& tree);
 PageTree read_page_tree(ByteReader& reader);
 
-}  // namespace varve
+}  // namespace varve::history

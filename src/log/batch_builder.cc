@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace varve {
+namespace varve::log {
 
 BatchBuilder::BatchBuilder(StreamId stream_id, const StreamOptions& options)
     : stream_id_(stream_id),
@@ -61,4 +61,4 @@ void BatchBuilder::attach_arena_bytes() {
   attached_size_ = used_size_;
 }
 
-}  // namespace varve
+}  // namespace varve::log

@@ -5,7 +5,7 @@
 #include "log/batch_format.h"
 #include "log/stream_options.h"
 
-namespace varve {
+namespace varve::log {
 
 struct AppendedEntry {
   BatchNumber batch_number{};
@@ -51,4 +51,4 @@ class BatchBuilder {
   size_t used_size_ = 0;
 };
 
-}  // namespace varve
+}  // namespace varve::log

@@ -7,7 +7,7 @@
 #include "base/encoding.h"
 #include "log/entry.h"
 
-namespace varve {
+namespace varve::log {
 namespace {
 
 constexpr int delay_smoothing_divisor = 32;
@@ -67,4 +67,4 @@ Result<Buffer> decompress_batch(ByteSpan bytes) {
   return batch;
 }
 
-}  // namespace varve
+}  // namespace varve::log

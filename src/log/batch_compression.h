@@ -6,7 +6,7 @@
 #include "base/result.h"
 #include "log/stream_options.h"
 
-namespace varve {
+namespace varve::log {
 
 // Compresses batches for their way to remote log nodes, but only while the network is slow: a
 // fast network does not repay the CPU time
@@ -34,4 +34,4 @@ class BatchCompressor {
 // Malformed input is kInvalidArgument. The batch itself is not verified.
 Result<Buffer> decompress_batch(ByteSpan bytes);
 
-}  // namespace varve
+}  // namespace varve::log

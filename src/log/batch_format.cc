@@ -4,7 +4,7 @@
 
 #include "base/checksum.h"
 
-namespace varve {
+namespace varve::log {
 namespace {
 
 uint32_t compute_prefix_checksum(ByteSpan prefix) {
@@ -87,4 +87,4 @@ Result<BatchHeader> verify_batch(ByteSpan bytes) {
   return header;
 }
 
-}  // namespace varve
+}  // namespace varve::log

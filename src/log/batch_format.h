@@ -7,7 +7,7 @@
 // A batch is a BatchHeader, entry_count EntryRecords and their payloads. It has the same bytes on
 // the wire and on disk, and in every segment. See docs/formats/log.md.
 
-namespace varve {
+namespace varve::log {
 
 inline constexpr uint32_t batch_format_version = 1;
 inline constexpr uint32_t max_batch_entry_count = 4096;
@@ -74,4 +74,4 @@ void for_each_entry_record(ByteSpan prefix, Visitor visit) {
   }
 }
 
-}  // namespace varve
+}  // namespace varve::log

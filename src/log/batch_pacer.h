@@ -4,7 +4,7 @@
 
 #include "base/units.h"
 
-namespace varve {
+namespace varve::log {
 
 // Decides when a batch that is not full leaves. A batch costs the cluster as much CPU time as
 // dozens of entries, so it waits until it has most of the entries that the clients usually keep
@@ -74,4 +74,4 @@ class BatchPacer {
   MonotonicTime read_time_;
 };
 
-}  // namespace varve
+}  // namespace varve::log

@@ -5,7 +5,7 @@
 #include "base/checksum.h"
 #include "runtime/combinators.h"
 
-namespace varve {
+namespace varve::log {
 namespace {
 
 constexpr size_t entries_page_size = 1 * mebibyte;
@@ -155,4 +155,4 @@ Task<> BatchReader::discard_damaged_batches() {
   }
 }
 
-}  // namespace varve
+}  // namespace varve::log

@@ -4,7 +4,7 @@
 #include "log/log_node_registration.h"
 #include "log/log_protocol.h"
 
-namespace varve {
+namespace varve::log {
 
 // Serves a log node's reads of sealed streams. A batch that turns out to be damaged leaves the
 // index only after a loss mark is recorded, so its absence is never evidence.
@@ -33,4 +33,4 @@ class BatchReader {
   TaskGroup tasks_;
 };
 
-}  // namespace varve
+}  // namespace varve::log

@@ -5,7 +5,7 @@
 #include "base/safety_rule.h"
 #include "log/log_node_client.h"
 
-namespace varve {
+namespace varve::log {
 namespace {
 
 constexpr int hedge_latency_multiple = 3;
@@ -23,7 +23,7 @@ size_t BatchReplicator::InFlightBatch::count_durable_copies() const {
   return std::ranges::count(copies, CopyState::durable, &Copy::state);
 }
 
-BatchReplicator::BatchReplicator(NodeContext context, StreamId stream_id,
+BatchReplicator::BatchReplicator(meta::NodeContext context, StreamId stream_id,
                                  const SegmentRecord& segment, const StreamOptions& options)
     : context_(context),
       stream_id_(stream_id),
@@ -268,7 +268,7 @@ Task<Result<Buffer>> BatchReplicator::send_batch(size_t member_index, const InFl
   return send_request(member_index, append_method, batch.bytes, timeout);
 }
 
-Task<Result<Buffer>> BatchReplicator::send_request(size_t member_index, Method method,
+Task<Result<Buffer>> BatchReplicator::send_request(size_t member_index, rpc::Method method,
                                                    const BufferChain& batch, Duration timeout) {
   const SegmentMember& member = members_[member_index].identity;
   const AppendHeader header{.node_id = NodeId{member.node_id()},
@@ -313,4 +313,4 @@ void BatchReplicator::mark_suspect(size_t member_index, MonotonicTime now) {
   if (!members_.has_write_quorum()) has_failure_.notify_all();
 }
 
-}  // namespace varve
+}  // namespace varve::log

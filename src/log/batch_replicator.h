@@ -10,7 +10,7 @@
 #include "meta/node_context.h"
 #include "runtime/task_group.h"
 
-namespace varve {
+namespace varve::log {
 
 // Sends a stream's batches and heartbeats to the members of its current segment. It never calls
 // etcd. A batch goes to the three best members; a copy that fails, or is late after another copy
@@ -19,7 +19,7 @@ namespace varve {
 // Thread: one event loop.
 class BatchReplicator {
  public:
-  BatchReplicator(NodeContext context, StreamId stream_id, const SegmentRecord& segment,
+  BatchReplicator(meta::NodeContext context, StreamId stream_id, const SegmentRecord& segment,
                   const StreamOptions& options);
 
   AppendedEntry append(const EntryHeader& header, ByteSpan payload);
@@ -79,8 +79,8 @@ class BatchReplicator {
   void send_heartbeats(MonotonicTime threshold, bool include_spares);
   Task<> send_heartbeat(size_t member_index, MonotonicTime now);
 
-  Task<Result<Buffer>> send_request(size_t member_index, Method method, const BufferChain& batch,
-                                    Duration timeout);
+  Task<Result<Buffer>> send_request(size_t member_index, rpc::Method method,
+                                    const BufferChain& batch, Duration timeout);
   Task<Result<Buffer>> send_batch(size_t member_index, const InFlightBatch& batch);
   bool is_local_member(size_t member_index) {
     return NodeId{members_[member_index].identity.node_id()} == context_.node_id;
@@ -90,7 +90,7 @@ class BatchReplicator {
                        MonotonicTime send_time);
   void mark_suspect(size_t member_index, MonotonicTime now);
 
-  NodeContext context_;
+  meta::NodeContext context_;
   const StreamId stream_id_;
   const StreamOptions options_;
   BatchBuilder builder_;
@@ -121,4 +121,4 @@ class BatchReplicator {
   TaskGroup tasks_;
 };
 
-}  // namespace varve
+}  // namespace varve::log

@@ -4,7 +4,7 @@
 #include "base/operation.h"
 #include "base/units.h"
 
-namespace varve {
+namespace varve::log {
 
 // The size of the payload that names length bytes of blocks that are already in the block store.
 constexpr uint32_t get_reference_size(uint32_t length) { return 16 + length / block_size * 32; }
@@ -38,4 +38,4 @@ struct RecoveredEntry {
   PayloadLocation payload_location;
 };
 
-}  // namespace varve
+}  // namespace varve::log

@@ -4,7 +4,7 @@
 
 #include "base/checksum.h"
 
-namespace varve {
+namespace varve::log {
 namespace {
 
 uint32_t compute_header_checksum(const LogFrameHeader& header) {
@@ -92,4 +92,4 @@ std::vector<LogFrame> parse_log_frames(ByteSpan file_bytes, uint64_t salt,
   return frames;
 }
 
-}  // namespace varve
+}  // namespace varve::log

@@ -8,7 +8,7 @@
 // A log file is a sequence of page-aligned frames, each written by one synced device write. The
 // first frame is a manifest; the others hold batches. See docs/formats/log.md.
 
-namespace varve {
+namespace varve::log {
 
 inline constexpr uint32_t log_frame_magic = 0x474f4c56;  // "VLOG"
 inline constexpr uint16_t log_frame_format_version = 1;
@@ -76,4 +76,4 @@ std::optional<LogFrameHeader> parse_log_frame_header(ByteSpan bytes);
 std::vector<LogFrame> parse_log_frames(ByteSpan file_bytes, uint64_t salt,
                                        FramePosition min_position);
 
-}  // namespace varve
+}  // namespace varve::log

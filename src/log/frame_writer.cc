@@ -5,7 +5,7 @@
 #include "base/safety_rule.h"
 #include "base/streaming_copy.h"
 
-namespace varve {
+namespace varve::log {
 namespace {
 
 // The current file, the prepared one, one that awaits a manifest, and one for recoverers' copies.
@@ -184,4 +184,4 @@ void FrameWriter::record_error(const Status& status) {
   }
 }
 
-}  // namespace varve
+}  // namespace varve::log

@@ -7,7 +7,7 @@
 #include "runtime/runtime.h"
 #include "runtime/task_group.h"
 
-namespace varve {
+namespace varve::log {
 
 // Group-commits the batches of all streams. One frame is in flight at a time, so every frame proves
 // that its predecessors are synced. After a failed write or sync nothing is written any more.
@@ -76,4 +76,4 @@ class FrameWriter {
   TaskGroup tasks_;
 };
 
-}  // namespace varve
+}  // namespace varve::log

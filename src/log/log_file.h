@@ -3,7 +3,7 @@
 #include "log/frame_format.h"
 #include "runtime/file_system.h"
 
-namespace varve {
+namespace varve::log {
 
 inline constexpr std::string_view log_file_prefix = "log-";
 // Bounds the memory of a scan. It exceeds the largest frame.
@@ -42,4 +42,4 @@ struct StoredBatch {
   BatchHeader get_header() const { return ByteReader(prefix).read<BatchHeader>(); }
 };
 
-}  // namespace varve
+}  // namespace varve::log

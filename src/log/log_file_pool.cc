@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <set>
 
-namespace varve {
+namespace varve::log {
 namespace {
 
 // Small enough that a frame which queues behind one such write is barely delayed.
@@ -139,4 +139,4 @@ Task<Status> LogFilePool::fill_with_zeros(LogFile& file) {
   co_return Status();
 }
 
-}  // namespace varve
+}  // namespace varve::log

@@ -4,7 +4,7 @@
 #include "log/log_node_options.h"
 #include "runtime/semaphore.h"
 
-namespace varve {
+namespace varve::log {
 
 // Creates, recycles and deletes the files of a log node. A synced write into a hole or an unwritten
 // extent also commits the file system's journal, so a new file is filled with zeros ahead of use.
@@ -53,4 +53,4 @@ class LogFilePool {
   Semaphore mutex_{1};  // Held while a file is created, taken or deleted.
 };
 
-}  // namespace varve
+}  // namespace varve::log

@@ -3,14 +3,14 @@
 #include "base/safety_rule.h"
 #include "log/stream_record.h"
 
-namespace varve {
+namespace varve::log {
 namespace {
 
 constexpr size_t dropped_batches_per_iteration = 512;
 
 }  // namespace
 
-LogIndex::LogIndex(NodeContext context, Duration maintenance_interval)
+LogIndex::LogIndex(meta::NodeContext context, Duration maintenance_interval)
     : context_(context),
       response_timeout_(maintenance_interval),
       // The previous process may have renewed a lease just before this one started.
@@ -63,7 +63,7 @@ Task<> LogIndex::refresh_unresponsive_streams() {
   std::vector<std::vector<StreamId>> groups;
   for (const auto& [id, stream] : streams_) {
     if (stream->is_deleted || !is_unresponsive(*stream)) continue;
-    if (groups.empty() || groups.back().size() == max_transaction_operation_count - 1) {
+    if (groups.empty() || groups.back().size() == meta::max_transaction_operation_count - 1) {
       groups.emplace_back();
     }
     groups.back().push_back(id);
@@ -75,15 +75,15 @@ Task<> LogIndex::refresh_streams(std::vector<StreamId> ids) {
   std::vector<std::string> keys;
   keys.reserve(ids.size());
   for (const StreamId id : ids) keys.push_back(get_stream_key(id));
-  Result<std::vector<KeyValue>> entries = co_await context_.meta.get_many(keys);
+  Result<std::vector<meta::KeyValue>> entries = co_await context_.meta.get_many(keys);
   // A stale fold point is merely lower, but a stale read can precede the creation of the stream.
-  if (entries.ok() && !std::ranges::all_of(*entries, &KeyValue::exists) &&
+  if (entries.ok() && !std::ranges::all_of(*entries, &meta::KeyValue::exists) &&
       is_rule_enforced("log.confirm_deletion")) {
-    entries = co_await read_current_values(context_.meta, keys);
+    entries = co_await meta::read_current_values(context_.meta, keys);
   }
   if (!entries.ok()) co_return;
   for (size_t index = 0; index < ids.size(); ++index) {
-    const auto record = parse_versioned<StreamRecord>((*entries)[index]);
+    const auto record = meta::parse_versioned<StreamRecord>((*entries)[index]);
     if (!record.ok()) continue;
     const std::shared_ptr<IndexedStream> stream = get_stream(ids[index]);
     if (!record->exists()) stream->is_sealed = stream->is_deleted = true;
@@ -123,4 +123,4 @@ void LogIndex::forget_empty_streams() {
   });
 }
 
-}  // namespace varve
+}  // namespace varve::log

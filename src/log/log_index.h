@@ -9,7 +9,7 @@
 #include "meta/node_context.h"
 #include "runtime/task_group.h"
 
-namespace varve {
+namespace varve::log {
 
 // What a log node knows about one stream, over all its segments.
 struct IndexedStream {
@@ -28,7 +28,7 @@ struct IndexedStream {
 // deleted, and remembers every seal until the process ends. Thread: one event loop.
 class LogIndex {
  public:
-  LogIndex(NodeContext context, Duration maintenance_interval);
+  LogIndex(meta::NodeContext context, Duration maintenance_interval);
 
   // Creates the state if there is none. The table keeps it while the caller does.
   std::shared_ptr<IndexedStream> get_stream(StreamId id);
@@ -48,7 +48,7 @@ class LogIndex {
   bool is_unresponsive(const IndexedStream& stream) const;
   void forget_empty_streams();
 
-  NodeContext context_;
+  meta::NodeContext context_;
   const Duration response_timeout_;
   std::map<StreamId, std::shared_ptr<IndexedStream>> streams_;
   absl::flat_hash_set<StreamId> forgotten_sealed_streams_;
@@ -61,4 +61,4 @@ class LogIndex {
   TaskGroup tasks_;
 };
 
-}  // namespace varve
+}  // namespace varve::log

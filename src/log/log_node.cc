@@ -6,7 +6,7 @@
 #include "log/batch_compression.h"
 #include "log/log_scan.h"
 
-namespace varve {
+namespace varve::log {
 namespace {
 
 constexpr uint64_t min_capacity_bytes = 256 * kibibyte;
@@ -17,7 +17,8 @@ BufferChain encode_outcome(AppendOutcome outcome) {
 
 }  // namespace
 
-Task<Result<std::unique_ptr<LogNode>>> LogNode::open(NodeContext context, RpcServer& server,
+Task<Result<std::unique_ptr<LogNode>>> LogNode::open(meta::NodeContext context,
+                                                     rpc::RpcServer& server,
                                                      LogNodeOptions options) {
   if (options.capacity_bytes < min_capacity_bytes ||
       std::max(options.max_file_size, 2 * options.max_frame_size) > max_log_file_size) {
@@ -33,7 +34,7 @@ Task<Result<std::unique_ptr<LogNode>>> LogNode::open(NodeContext context, RpcSer
   co_return node;
 }
 
-LogNode::LogNode(NodeContext context, LogNodeOptions options)
+LogNode::LogNode(meta::NodeContext context, LogNodeOptions options)
     : context_(context),
       options_(std::move(options)),
       registration_(context),
@@ -62,9 +63,9 @@ Task<Status> LogNode::start() {
   co_return registration_.get_status();
 }
 
-void LogNode::register_handlers(RpcServer& server) {
-  const auto register_raw = [&](Method method, auto handler) {
-    server.register_handler(method, [this, handler](RpcRequest request) {
+void LogNode::register_handlers(rpc::RpcServer& server) {
+  const auto register_raw = [&](rpc::Method method, auto handler) {
+    server.register_handler(method, [this, handler](rpc::RpcRequest request) {
       return (this->*handler)(std::move(request.body));
     });
   };
@@ -260,4 +261,4 @@ Task<Result<CopyBatchResponse>> LogNode::handle_copy_batch(CopyBatchRequest requ
   co_return response;
 }
 
-}  // namespace varve
+}  // namespace varve::log

@@ -6,7 +6,7 @@
 #include "meta/node_context.h"
 #include "rpc/rpc_server.h"
 
-namespace varve {
+namespace varve::log {
 
 struct LogNodeStatus {
   uint64_t start_count = 0;
@@ -26,16 +26,17 @@ class LogNode {
  public:
   // Scans the files, obtains a start count from etcd, waiting through an outage, and registers the
   // handlers. The caller makes server listen afterwards.
-  static Task<Result<std::unique_ptr<LogNode>>> open(NodeContext context, RpcServer& server,
+  static Task<Result<std::unique_ptr<LogNode>>> open(meta::NodeContext context,
+                                                     rpc::RpcServer& server,
                                                      LogNodeOptions options);
 
   LogNodeStatus get_status() const;
 
  private:
-  LogNode(NodeContext context, LogNodeOptions options);
+  LogNode(meta::NodeContext context, LogNodeOptions options);
 
   Task<Status> start();
-  void register_handlers(RpcServer& server);
+  void register_handlers(rpc::RpcServer& server);
   Task<> run_high_water_mark_publisher();
   Task<> run_stream_refresher();
 
@@ -55,7 +56,7 @@ class LogNode {
   Task<Result<BufferChain>> handle_read_batch(Buffer body);
   Task<Result<CopyBatchResponse>> handle_copy_batch(CopyBatchRequest request);
 
-  NodeContext context_;
+  meta::NodeContext context_;
   const LogNodeOptions options_;
   LogNodeRegistration registration_;
   SerialWriterDetector serial_writer_;
@@ -65,4 +66,4 @@ class LogNode {
   TaskGroup tasks_;
 };
 
-}  // namespace varve
+}  // namespace varve::log

@@ -6,11 +6,11 @@
 
 // Requests to log nodes, addressed by node id.
 
-namespace varve {
+namespace varve::log {
 
-inline Task<Result<Buffer>> call_log_node(NodeContext context, NodeId node_id, Method method,
-                                          BufferChain body, Duration timeout) {
-  const NodeRecord* node = context.membership.find_node(node_id);
+inline Task<Result<Buffer>> call_log_node(meta::NodeContext context, NodeId node_id,
+                                          rpc::Method method, BufferChain body, Duration timeout) {
+  const meta::NodeRecord* node = context.membership.find_node(node_id);
   if (node == nullptr || node->log_address().empty()) {
     co_return make_error(StatusCode::kUnavailable, "node_id={} has no known log address", node_id);
   }
@@ -19,8 +19,9 @@ inline Task<Result<Buffer>> call_log_node(NodeContext context, NodeId node_id, M
 
 // Sets the target of request, and sends it.
 template <typename Request>
-Task<Result<Buffer>> send_recovery_request(NodeContext context, NodeId node_id, StreamId stream_id,
-                                           Method method, Request request, Duration timeout) {
+Task<Result<Buffer>> send_recovery_request(meta::NodeContext context, NodeId node_id,
+                                           StreamId stream_id, rpc::Method method, Request request,
+                                           Duration timeout) {
   request.mutable_target()->set_node_id(get_value(node_id));
   request.mutable_target()->set_stream_id(get_value(stream_id));
   return call_log_node(context, node_id, method, {serialize_message(request)}, timeout);
@@ -62,4 +63,4 @@ Task<Status> call_nodes_with_hedging(std::vector<NodeId> nodes, size_t required_
   co_return Status();
 }
 
-}  // namespace varve
+}  // namespace varve::log

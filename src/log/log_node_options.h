@@ -5,7 +5,7 @@
 
 #include "base/units.h"
 
-namespace varve {
+namespace varve::log {
 
 struct LogNodeOptions {
   // Holds only log files. It is created if it is missing.
@@ -32,4 +32,4 @@ struct LogNodeOptions {
   std::function<void(MonotonicTime)> report_append = [](MonotonicTime /*time*/) {};
 };
 
-}  // namespace varve
+}  // namespace varve::log

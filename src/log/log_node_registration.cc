@@ -4,7 +4,7 @@
 
 #include "base/safety_rule.h"
 
-namespace varve {
+namespace varve::log {
 namespace {
 
 constexpr Duration etcd_retry_interval = 100ms;
@@ -24,12 +24,13 @@ std::string get_log_node_key(NodeId id) { return fmt::format("{}{}", log_node_ke
 
 Task<Status> LogNodeRegistration::load_record() {
   const std::vector<std::string> keys{get_log_node_key(context_.node_id)};
-  Result<std::vector<KeyValue>> entries = co_await read_current_values(context_.meta, keys);
+  Result<std::vector<meta::KeyValue>> entries =
+      co_await meta::read_current_values(context_.meta, keys);
   while (!entries.ok()) {
     co_await sleep_for(etcd_retry_interval);
-    entries = co_await read_current_values(context_.meta, keys);
+    entries = co_await meta::read_current_values(context_.meta, keys);
   }
-  VARVE_CO_ASSIGN_OR_RETURN(record_, parse_versioned<LogNodeRecord>(entries->front()));
+  VARVE_CO_ASSIGN_OR_RETURN(record_, meta::parse_versioned<LogNodeRecord>(entries->front()));
   if (!record_.exists()) record_.value.set_salt(context_.runtime.get_random());
   co_return Status();
 }
@@ -75,15 +76,17 @@ Task<> LogNodeRegistration::update_record(std::function<void(LogNodeRecord&)> mu
 }
 
 Task<Result<bool>> LogNodeRegistration::replace_record(LogNodeRecord value) {
-  Transaction transaction;
+  meta::Transaction transaction;
   transaction.put(get_log_node_key(context_.node_id), record_.revision, value.SerializeAsString());
-  const CommitResult result = co_await commit_until_settled(context_.meta, std::move(transaction));
+  const meta::CommitResult result =
+      co_await meta::commit_until_settled(context_.meta, std::move(transaction));
   if (result.is_applied) {
     record_ = {std::move(value), result.revision};
   } else {
-    VARVE_CO_ASSIGN_OR_RETURN(record_, parse_versioned<LogNodeRecord>(result.current_values[0]));
+    VARVE_CO_ASSIGN_OR_RETURN(record_,
+                              meta::parse_versioned<LogNodeRecord>(result.current_values[0]));
   }
   co_return result.is_applied;
 }
 
-}  // namespace varve
+}  // namespace varve::log

@@ -6,7 +6,7 @@
 #include "meta/transactions.h"
 #include "runtime/semaphore.h"
 
-namespace varve {
+namespace varve::log {
 
 inline constexpr const char* log_node_key_prefix = "log_nodes/";
 std::string get_log_node_key(NodeId id);
@@ -14,7 +14,7 @@ std::string get_log_node_key(NodeId id);
 // A log node's own record in etcd. Every call waits through etcd outages. Thread: one event loop.
 class LogNodeRegistration {
  public:
-  explicit LogNodeRegistration(NodeContext context) : context_(context) {}
+  explicit LogNodeRegistration(meta::NodeContext context) : context_(context) {}
 
   // Reads the record, and chooses a salt if there is none.
   Task<Status> load_record();
@@ -33,10 +33,10 @@ class LogNodeRegistration {
   // Returns whether value was written; otherwise adopts the current record.
   Task<Result<bool>> replace_record(LogNodeRecord value);
 
-  NodeContext context_;
-  Versioned<LogNodeRecord> record_;
+  meta::NodeContext context_;
+  meta::Versioned<LogNodeRecord> record_;
   Status status_;
   Semaphore mutex_{1};
 };
 
-}  // namespace varve
+}  // namespace varve::log

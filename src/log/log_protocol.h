@@ -6,18 +6,18 @@
 
 // The requests that a log node serves. See docs/formats/log.md.
 
-namespace varve {
+namespace varve::log {
 
 // An AppendHeader and a batch, or an AppendHeader alone as a heartbeat. Returns an AppendOutcome.
-inline constexpr Method append_method{0x0201};
-inline constexpr Method probe_log_node_method{0x0202};
-inline constexpr Method seal_method{0x0203};
-inline constexpr Method read_entries_method{0x0204};
-inline constexpr Method read_payloads_method{0x0205};
-inline constexpr Method read_batch_method{0x0206};
-inline constexpr Method copy_batch_method{0x0207};
+inline constexpr rpc::Method append_method{0x0201};
+inline constexpr rpc::Method probe_log_node_method{0x0202};
+inline constexpr rpc::Method seal_method{0x0203};
+inline constexpr rpc::Method read_entries_method{0x0204};
+inline constexpr rpc::Method read_payloads_method{0x0205};
+inline constexpr rpc::Method read_batch_method{0x0206};
+inline constexpr rpc::Method copy_batch_method{0x0207};
 // Like append_method, with a batch from BatchCompressor.
-inline constexpr Method append_compressed_method{0x0208};
+inline constexpr rpc::Method append_compressed_method{0x0208};
 
 inline constexpr uint32_t append_protocol_version = 1;
 
@@ -51,4 +51,4 @@ static_assert(sizeof(IndexedEntry) == 80 && PlainData<IndexedEntry>);
 // Limits of one ReadPayloadsRequest; the payloads total at most max_payload_size.
 inline constexpr size_t max_payload_location_count = 4096;
 
-}  // namespace varve
+}  // namespace varve::log

@@ -8,7 +8,7 @@
 
 #include "base/safety_rule.h"
 
-namespace varve {
+namespace varve::log {
 namespace {
 
 class LogScanner {
@@ -139,4 +139,4 @@ Task<Result<ScannedLog>> scan_log_directory(FileSystem& file_system, std::string
   co_return co_await scanner.scan_directory();
 }
 
-}  // namespace varve
+}  // namespace varve::log

@@ -2,7 +2,7 @@
 
 #include "log/log_file.h"
 
-namespace varve {
+namespace varve::log {
 
 struct ScannedLog {
   std::vector<std::shared_ptr<LogFile>> files;
@@ -17,4 +17,4 @@ struct ScannedLog {
 Task<Result<ScannedLog>> scan_log_directory(FileSystem& file_system, std::string directory,
                                             uint64_t salt);
 
-}  // namespace varve
+}  // namespace varve::log

@@ -4,7 +4,7 @@
 
 #include "log/log_node_client.h"
 
-namespace varve {
+namespace varve::log {
 namespace {
 
 using StartCounts = std::map<NodeId, uint64_t>;
@@ -19,8 +19,8 @@ constexpr size_t probe_group_size = 8;
 // Fibonacci hashing. It interleaves the failure domains of nodes with consecutive ids.
 uint64_t get_ring_position(NodeId node_id) { return get_value(node_id) * 0x9e3779b97f4a7c15ULL; }
 
-Task<> probe_node(NodeContext context, NodeId node_id, Duration timeout, ProbeResults& results,
-                  Condition& is_probe_finished) {
+Task<> probe_node(meta::NodeContext context, NodeId node_id, Duration timeout,
+                  ProbeResults& results, Condition& is_probe_finished) {
   LogProbeRequest request;
   request.set_node_id(get_value(node_id));
   const auto response = co_await parse_log_response<LogProbeResponse>(call_log_node(
@@ -32,8 +32,8 @@ Task<> probe_node(NodeContext context, NodeId node_id, Duration timeout, ProbeRe
   is_probe_finished.notify_all();
 }
 
-Task<> probe_nodes(NodeContext context, std::span<const NodeId> nodes, const StreamOptions& options,
-                   ProbeResults& results) {
+Task<> probe_nodes(meta::NodeContext context, std::span<const NodeId> nodes,
+                   const StreamOptions& options, ProbeResults& results) {
   const StartCounts& live_nodes = results.live_nodes;
   // If appends are waiting for this segment, paused nodes must not delay it for long.
   const bool is_high_priority = live_nodes.size() < write_quorum;
@@ -55,8 +55,8 @@ Task<> probe_nodes(NodeContext context, std::span<const NodeId> nodes, const Str
 
 }  // namespace
 
-std::vector<NodeId> rank_log_nodes(const std::map<NodeId, NodeRecord>& nodes, NodeId local_node,
-                                   uint32_t thread_index) {
+std::vector<NodeId> rank_log_nodes(const std::map<NodeId, meta::NodeRecord>& nodes,
+                                   NodeId local_node, uint32_t thread_index) {
   std::vector<NodeId> ring;
   for (const auto& [node_id, node] : nodes) {
     if (!node.log_address().empty() && !node.is_removed()) ring.push_back(node_id);
@@ -71,8 +71,8 @@ std::vector<NodeId> rank_log_nodes(const std::map<NodeId, NodeRecord>& nodes, No
   std::map<std::tuple<bool, bool, std::string>, size_t> domain_sizes;
   std::map<NodeId, std::tuple<bool, bool, size_t, size_t>> ranks;
   for (const NodeId node_id : ring) {
-    const NodeRecord& node = nodes.at(node_id);
-    const bool is_down = node.state() != NODE_STATE_UP;
+    const meta::NodeRecord& node = nodes.at(node_id);
+    const bool is_down = node.state() != meta::NODE_STATE_UP;
     const size_t domain_rank = domain_sizes[{node.is_draining(), is_down, node.failure_domain()}]++;
     ranks.emplace(node_id, std::tuple(node.is_draining(), is_down, domain_rank, ranks.size()));
   }
@@ -80,17 +80,17 @@ std::vector<NodeId> rank_log_nodes(const std::map<NodeId, NodeRecord>& nodes, No
   return ring;
 }
 
-Task<std::vector<SegmentMember>> select_members(NodeContext context, uint32_t thread_index,
+Task<std::vector<SegmentMember>> select_members(meta::NodeContext context, uint32_t thread_index,
                                                 std::vector<SegmentMember> healthy_members,
                                                 StreamOptions options) {
-  const std::map<NodeId, NodeRecord> nodes = context.membership.get_nodes();
+  const std::map<NodeId, meta::NodeRecord> nodes = context.membership.get_nodes();
   const std::vector<NodeId> candidates = rank_log_nodes(nodes, context.node_id, thread_index);
   ProbeResults results;
   StartCounts& live_nodes = results.live_nodes;
   for (const SegmentMember& member : healthy_members) {
     live_nodes[NodeId{member.node_id()}] = member.start_count();
   }
-  std::map<NodeId, NodeRecord> live_candidates;
+  std::map<NodeId, meta::NodeRecord> live_candidates;
   for (size_t index = 0; index < candidates.size() && live_candidates.size() < max_member_count;
        index += probe_group_size) {
     const auto group =
@@ -117,4 +117,4 @@ Task<std::vector<SegmentMember>> select_members(NodeContext context, uint32_t th
   co_return members;
 }
 
-}  // namespace varve
+}  // namespace varve::log

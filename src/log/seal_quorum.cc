@@ -4,7 +4,7 @@
 
 #include "base/safety_rule.h"
 
-namespace varve {
+namespace varve::log {
 namespace {
 
 // The clocks of a writer, a log node and a recoverer may run at rates that differ by 2%.
@@ -86,4 +86,4 @@ StreamTail find_stream_tail(const StreamRecord& record, const SealReplies& repli
   return tail;
 }
 
-}  // namespace varve
+}  // namespace varve::log

@@ -8,7 +8,7 @@
 
 // What a recoverer may conclude from the replies to its seals. These functions perform no I/O.
 
-namespace varve {
+namespace varve::log {
 
 struct SealReply {
   SealResponse response;
@@ -42,4 +42,4 @@ struct StreamTail {
 
 StreamTail find_stream_tail(const StreamRecord& record, const SealReplies& replies);
 
-}  // namespace varve
+}  // namespace varve::log

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace varve {
+namespace varve::log {
 
 SegmentMembers::SegmentMembers(const SegmentRecord& segment, const StreamOptions& options)
     : demotion_period_(options.demotion_period), failure_timeout_(options.member_failure_timeout) {
@@ -51,4 +51,4 @@ MonotonicTime SegmentMembers::get_renewal_time() const {
   return times[write_quorum - 1];
 }
 
-}  // namespace varve
+}  // namespace varve::log

@@ -5,7 +5,7 @@
 #include "log/stream_options.h"
 #include "log/stream_record.h"
 
-namespace varve {
+namespace varve::log {
 
 // The writer's view of one member of its current segment.
 struct MemberState {
@@ -46,4 +46,4 @@ class SegmentMembers {
   std::vector<MemberState> members_;
 };
 
-}  // namespace varve
+}  // namespace varve::log

@@ -8,15 +8,15 @@
 #include "log/stream_redundancy.h"
 #include "log/stream_sealer.h"
 
-namespace varve {
+namespace varve::log {
 namespace {
 
-bool is_node_removed(const Membership& membership, NodeId id) {
-  const NodeRecord* node = membership.find_node(id);
+bool is_node_removed(const meta::Membership& membership, NodeId id) {
+  const meta::NodeRecord* node = membership.find_node(id);
   return node != nullptr && node->is_removed();
 }
 
-bool has_lost_segment(const StreamRecord& record, const Membership& membership,
+bool has_lost_segment(const StreamRecord& record, const meta::Membership& membership,
                       const LogNodeRecords& log_nodes) {
   const auto is_lost = [&](const SegmentMember& member) {
     const auto log_node = log_nodes.find(NodeId{member.node_id()});
@@ -31,8 +31,8 @@ bool has_lost_segment(const StreamRecord& record, const Membership& membership,
 }
 
 // Also seals the stream on that node.
-Task<Status> add_stored_batches(NodeContext context, NodeId node_id, StreamId id, Duration timeout,
-                                std::set<uint64_t>& batch_numbers) {
+Task<Status> add_stored_batches(meta::NodeContext context, NodeId node_id, StreamId id,
+                                Duration timeout, std::set<uint64_t>& batch_numbers) {
   ReadEntriesRequest request;
   request.set_last_batch(UINT64_MAX);
   while (true) {
@@ -45,9 +45,9 @@ Task<Status> add_stored_batches(NodeContext context, NodeId node_id, StreamId id
   }
 }
 
-Task<Result<std::optional<StreamLoss>>> survey_holders(NodeContext context, StreamId id,
+Task<Result<std::optional<StreamLoss>>> survey_holders(meta::NodeContext context, StreamId id,
                                                        Duration timeout,
-                                                       Versioned<StreamRecord> record) {
+                                                       meta::Versioned<StreamRecord> record) {
   std::set<uint64_t> batch_numbers;
   Status unresponsive_duration;
   for (const NodeId node_id : list_distinct_nodes(list_batch_holders(record.value))) {
@@ -69,14 +69,14 @@ Task<Result<std::optional<StreamLoss>>> survey_holders(NodeContext context, Stre
 
 }  // namespace
 
-Task<Result<std::optional<StreamLoss>>> find_stream_loss(NodeContext context, StreamId id,
+Task<Result<std::optional<StreamLoss>>> find_stream_loss(meta::NodeContext context, StreamId id,
                                                          StreamOptions options) {
   const Status recovery_status = (co_await record_stream_end(context, id, options)).status();
   VARVE_CO_RETURN_IF_ERROR(co_await context.membership.refresh());
   VARVE_CO_ASSIGN_OR_RETURN(const auto log_nodes, co_await list_log_node_records(context.meta));
   VARVE_CO_ASSIGN_OR_RETURN(const auto entries,
-                            co_await read_current_values(context.meta, {get_stream_key(id)}));
-  VARVE_CO_ASSIGN_OR_RETURN(auto record, parse_versioned<StreamRecord>(entries.front()));
+                            co_await meta::read_current_values(context.meta, {get_stream_key(id)}));
+  VARVE_CO_ASSIGN_OR_RETURN(auto record, meta::parse_versioned<StreamRecord>(entries.front()));
   if (!record.exists()) co_return std::nullopt;
   if (!record.value.is_recovered() &&
       !(record.value.is_fenced() &&
@@ -86,7 +86,7 @@ Task<Result<std::optional<StreamLoss>>> find_stream_loss(NodeContext context, St
   co_return co_await survey_holders(context, id, options.long_request_timeout, std::move(record));
 }
 
-Task<Status> accept_stream_loss(NodeContext context, StreamId id, StreamLoss loss) {
+Task<Status> accept_stream_loss(meta::NodeContext context, StreamId id, StreamLoss loss) {
   StreamRecord& record = loss.record.value;
   // The survey has sealed every member that is not removed, so no lease is renewed after it.
   co_await sleep_for(2 * Duration(record.lease_period_ns()));
@@ -94,9 +94,10 @@ Task<Status> accept_stream_loss(NodeContext context, StreamId id, StreamLoss los
   record.set_last_batch(get_value(loss.last_intact_batch));
   record.set_accepted_loss_count(record.accepted_loss_count() + 1);
   close_segments(record, record.segments_size(), loss.last_intact_batch);
-  Transaction transaction;
+  meta::Transaction transaction;
   transaction.put(get_stream_key(id), loss.record.revision, record.SerializeAsString());
-  const CommitResult result = co_await commit_until_settled(context.meta, std::move(transaction));
+  const meta::CommitResult result =
+      co_await meta::commit_until_settled(context.meta, std::move(transaction));
   if (!result.is_applied) {
     co_return make_error(StatusCode::kAborted, "the record of stream_id={} has changed", id);
   }
@@ -105,4 +106,4 @@ Task<Status> accept_stream_loss(NodeContext context, StreamId id, StreamLoss los
   co_return Status();
 }
 
-}  // namespace varve
+}  // namespace varve::log

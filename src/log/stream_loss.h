@@ -7,20 +7,20 @@
 
 // Ends a stream that has lost more members than recovery tolerates. Only an administrator's command
 // calls this, because it gives up acknowledged batches.
-namespace varve {
+namespace varve::log {
 
 struct StreamLoss {
-  Versioned<StreamRecord> record;
+  meta::Versioned<StreamRecord> record;
   // The end of the gapless run of batches that the remaining holders have.
   BatchNumber last_intact_batch{};
 };
 
 // Fences the stream. Returns nullopt if it can be recovered in full, or has been deleted.
 // kUnavailable means that a node which may have the missing batches is silent but not removed.
-Task<Result<std::optional<StreamLoss>>> find_stream_loss(NodeContext context, StreamId id,
+Task<Result<std::optional<StreamLoss>>> find_stream_loss(meta::NodeContext context, StreamId id,
                                                          StreamOptions options);
 
 // Records last_intact_batch as the stream's end. kAborted means that its record has changed.
-Task<Status> accept_stream_loss(NodeContext context, StreamId id, StreamLoss loss);
+Task<Status> accept_stream_loss(meta::NodeContext context, StreamId id, StreamLoss loss);
 
-}  // namespace varve
+}  // namespace varve::log

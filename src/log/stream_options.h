@@ -2,7 +2,7 @@
 
 #include "base/units.h"
 
-namespace varve {
+namespace varve::log {
 
 struct StreamOptions {
   Duration lease_period = 500ms;
@@ -38,4 +38,4 @@ struct StreamOptions {
   uint64_t max_read_size = 1 * mebibyte;
 };
 
-}  // namespace varve
+}  // namespace varve::log

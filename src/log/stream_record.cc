@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-namespace varve {
+namespace varve::log {
 namespace {
 
 bool is_folded(const SegmentRecord& segment, const StreamRecord& record) {
@@ -61,4 +61,4 @@ void remove_folded_segments(StreamRecord& record) {
       segments.end());
 }
 
-}  // namespace varve
+}  // namespace varve::log

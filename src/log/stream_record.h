@@ -4,7 +4,7 @@
 #include "log/stream_record.pb.h"
 #include "meta/transactions.h"
 
-namespace varve {
+namespace varve::log {
 
 // The number of copies that make a batch durable, and the number of node losses that it survives.
 inline constexpr size_t write_quorum = 3;
@@ -25,4 +25,4 @@ void close_segments(StreamRecord& record, int segment_count, BatchNumber last_ba
 // Removes the closed segments that hold no unfolded batch.
 void remove_folded_segments(StreamRecord& record);
 
-}  // namespace varve
+}  // namespace varve::log

@@ -2,10 +2,10 @@
 
 #include "base/safety_rule.h"
 
-namespace varve {
+namespace varve::log {
 
-Task<Result<Revision>> StreamRecordWriter::commit(Transaction transaction,
-                                                  std::function<void(StreamRecord&)> mutate) {
+Task<Result<meta::Revision>> StreamRecordWriter::commit(meta::Transaction transaction,
+                                                        std::function<void(StreamRecord&)> mutate) {
   const Semaphore::Permit lock = co_await mutex_.acquire();
   StreamRecord record = record_.value;
   mutate(record);
@@ -15,9 +15,9 @@ Task<Result<Revision>> StreamRecordWriter::commit(Transaction transaction,
   transaction.put(key_, record_.revision, value);
   // Without that comparison, a fenced writer would publish a root and erase its own fence.
   if (!is_rule_enforced("log.commit_compares_revision")) transaction.comparisons.pop_back();
-  CommitResult result = co_await commit_until_settled(meta_, std::move(transaction));
+  meta::CommitResult result = co_await meta::commit_until_settled(meta_, std::move(transaction));
   if (!result.is_applied) {
-    const KeyValue& current = result.current_values.back();
+    const meta::KeyValue& current = result.current_values.back();
     if (current.revision != record_.revision && current.value != value) {
       co_return make_error(StatusCode::kFailedPrecondition, "the stream at key={} is fenced", key_);
     }
@@ -34,17 +34,17 @@ Task<Result<Revision>> StreamRecordWriter::commit(Transaction transaction,
 
 Task<> StreamRecordWriter::wait_until_fenced(std::function<Task<>()> pause) {
   // The revision of an idle stream's record gets compacted, and a watch from it then ends at once.
-  Revision seen_revision{};
+  meta::Revision seen_revision{};
   while (true) {
     co_await meta_.wait_for_change(key_, std::max(seen_revision, record_.revision));
-    const Result<ListResult> listing = co_await meta_.list(key_);
+    const Result<meta::ListResult> listing = co_await meta_.list(key_);
     if (listing.ok()) seen_revision = listing->revision;
     if (listing.ok() && !listing->entries.empty() && listing->entries.front().key == key_) {
-      const auto record = parse_versioned<StreamRecord>(listing->entries.front());
+      const auto record = meta::parse_versioned<StreamRecord>(listing->entries.front());
       if (record.ok() && record->value.is_fenced()) co_return;
     }
     co_await pause();
   }
 }
 
-}  // namespace varve
+}  // namespace varve::log

@@ -9,7 +9,7 @@
 #include "log/stream_sealer.h"
 #include "runtime/combinators.h"
 
-namespace varve {
+namespace varve::log {
 namespace {
 
 constexpr size_t max_concurrent_read_count = 4;
@@ -101,7 +101,7 @@ std::vector<ReadGroup> group_locations(std::span<const PayloadLocation> location
 
 }  // namespace
 
-Task<Result<std::shared_ptr<RecoveredStream>>> RecoveredStream::recover(NodeContext context,
+Task<Result<std::shared_ptr<RecoveredStream>>> RecoveredStream::recover(meta::NodeContext context,
                                                                         StreamId id,
                                                                         StreamOptions options) {
   VARVE_CO_ASSIGN_OR_RETURN(const StreamRecord record,
@@ -111,7 +111,7 @@ Task<Result<std::shared_ptr<RecoveredStream>>> RecoveredStream::recover(NodeCont
       new RecoveredStream(context, id, options, record, root));
 }
 
-RecoveredStream::RecoveredStream(NodeContext context, StreamId id, StreamOptions options,
+RecoveredStream::RecoveredStream(meta::NodeContext context, StreamId id, StreamOptions options,
                                  const StreamRecord& record, Hash root)
     : context_(context),
       id_(id),
@@ -227,19 +227,21 @@ void RecoveredStream::prefer_holder(NodeId node_id) {
   std::rotate(holders_.begin(), holder, holder + 1);
 }
 
-Task<Status> delete_stream(NodeContext context, StreamId id) {
+Task<Status> delete_stream(meta::NodeContext context, StreamId id) {
   const std::string key = get_stream_key(id);
-  VARVE_CO_ASSIGN_OR_RETURN(const auto entries, co_await read_current_values(context.meta, {key}));
-  VARVE_CO_ASSIGN_OR_RETURN(const auto record, parse_versioned<StreamRecord>(entries.front()));
+  VARVE_CO_ASSIGN_OR_RETURN(const auto entries,
+                            co_await meta::read_current_values(context.meta, {key}));
+  VARVE_CO_ASSIGN_OR_RETURN(const auto record,
+                            meta::parse_versioned<StreamRecord>(entries.front()));
   if (!record.exists()) co_return Status();
   if (!record.value.is_recovered()) {
     co_return make_error(StatusCode::kFailedPrecondition, "stream_id={} is not recovered", id);
   }
   // After a failed comparison the record is deleted, or the controller's next pass deletes it.
-  Transaction transaction;
+  meta::Transaction transaction;
   transaction.remove(key, record.revision);
-  co_await commit_until_settled(context.meta, std::move(transaction));
+  co_await meta::commit_until_settled(context.meta, std::move(transaction));
   co_return Status();
 }
 
-}  // namespace varve
+}  // namespace varve::log

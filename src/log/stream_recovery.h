@@ -7,7 +7,7 @@
 #include "meta/node_context.h"
 #include "runtime/task_group.h"
 
-namespace varve {
+namespace varve::log {
 
 // The unfolded entries of a fenced stream whose end is recorded. Thread: one event loop.
 class RecoveredStream {
@@ -16,8 +16,8 @@ class RecoveredStream {
   // until the former writer's lease has expired. Safe at any time, and concurrently on many nodes.
   // Returns kNotFound if the stream has been deleted, or kUnavailable, naming the nodes that it
   // needs, if it cannot finish now; the caller retries.
-  static Task<Result<std::shared_ptr<RecoveredStream>>> recover(NodeContext context, StreamId id,
-                                                                StreamOptions options);
+  static Task<Result<std::shared_ptr<RecoveredStream>>> recover(meta::NodeContext context,
+                                                                StreamId id, StreamOptions options);
 
   // The final root of the stream; zero if it never folded.
   Hash get_root() const { return root_; }
@@ -32,7 +32,7 @@ class RecoveredStream {
  private:
   using EntryList = Result<std::vector<RecoveredEntry>>;
 
-  RecoveredStream(NodeContext context, StreamId id, StreamOptions options,
+  RecoveredStream(meta::NodeContext context, StreamId id, StreamOptions options,
                   const StreamRecord& record, Hash root);
 
   Task<> serve_entry_requests();
@@ -44,7 +44,7 @@ class RecoveredStream {
                               std::span<Buffer> payloads);
   void prefer_holder(NodeId node_id);
 
-  NodeContext context_;
+  meta::NodeContext context_;
   const StreamId id_;
   const StreamOptions options_;
   const Hash root_;
@@ -58,6 +58,6 @@ class RecoveredStream {
 
 // Deletes the record of a recovered stream, which no disk record may name any more. Log nodes then
 // drop its batches.
-Task<Status> delete_stream(NodeContext context, StreamId id);
+Task<Status> delete_stream(meta::NodeContext context, StreamId id);
 
-}  // namespace varve
+}  // namespace varve::log

@@ -12,7 +12,7 @@
 #include "log/seal_quorum.h"
 #include "runtime/combinators.h"
 
-namespace varve {
+namespace varve::log {
 namespace {
 
 constexpr size_t max_concurrent_copy_count = 8;
@@ -20,7 +20,7 @@ constexpr size_t max_concurrent_copy_count = 8;
 // One attempt to recover a stream.
 class StreamSealer {
  public:
-  StreamSealer(NodeContext context, StreamId id, StreamOptions options)
+  StreamSealer(meta::NodeContext context, StreamId id, StreamOptions options)
       : context_(context), id_(id), key_(get_stream_key(id)), options_(options) {}
 
   Task<Result<StreamRecord>> record_end() {
@@ -48,19 +48,20 @@ class StreamSealer {
   }
 
  private:
-  Status adopt_record(const KeyValue& entry) {
+  Status adopt_record(const meta::KeyValue& entry) {
     if (!entry.exists()) {
       return make_error(StatusCode::kNotFound, "stream_id={} does not exist", id_);
     }
-    VARVE_ASSIGN_OR_RETURN(record_, parse_versioned<StreamRecord>(entry));
+    VARVE_ASSIGN_OR_RETURN(record_, meta::parse_versioned<StreamRecord>(entry));
     return {};
   }
 
   // Afterwards record_ is value, or the newer record that prevented the write.
   Task<Status> replace_record(StreamRecord value) {
-    Transaction transaction;
+    meta::Transaction transaction;
     transaction.put(key_, record_.revision, value.SerializeAsString());
-    const CommitResult result = co_await commit_until_settled(context_.meta, transaction);
+    const meta::CommitResult result =
+        co_await meta::commit_until_settled(context_.meta, transaction);
     if (!result.is_applied) co_return adopt_record(result.current_values.front());
     record_ = {std::move(value), result.revision};
     co_return Status();
@@ -68,7 +69,7 @@ class StreamSealer {
 
   Task<Status> fence_stream() {
     VARVE_CO_ASSIGN_OR_RETURN(const auto entries,
-                              co_await read_current_values(context_.meta, {key_}));
+                              co_await meta::read_current_values(context_.meta, {key_}));
     VARVE_CO_RETURN_IF_ERROR(adopt_record(entries.front()));
     while (!record_.value.is_fenced()) {
       StreamRecord fenced_record = record_.value;
@@ -147,14 +148,14 @@ class StreamSealer {
   Task<> read_loss_marks(std::vector<NodeId> nodes) {
     std::vector<std::string> keys;
     for (const NodeId node_id : nodes) {
-      keys.insert(keys.end(), {get_node_key(node_id), get_log_node_key(node_id)});
+      keys.insert(keys.end(), {meta::get_node_key(node_id), get_log_node_key(node_id)});
     }
-    const auto entries = co_await read_current_values(context_.meta, std::move(keys));
+    const auto entries = co_await meta::read_current_values(context_.meta, std::move(keys));
     for (size_t index = 0; entries.ok() && index < nodes.size(); ++index) {
-      const auto node = parse_versioned<NodeRecord>((*entries)[2 * index]);
-      const auto log_node = parse_versioned<LogNodeRecord>((*entries)[2 * index + 1]);
+      const auto node = meta::parse_versioned<meta::NodeRecord>((*entries)[2 * index]);
+      const auto log_node = meta::parse_versioned<LogNodeRecord>((*entries)[2 * index + 1]);
       if (!node.ok() || !log_node.ok()) continue;
-      loss_marks_[nodes[index]] = node->value.state() == NODE_STATE_LOST
+      loss_marks_[nodes[index]] = node->value.state() == meta::NODE_STATE_LOST
                                       ? UINT64_MAX
                                       : log_node->value.lost_through_start_count();
     }
@@ -237,11 +238,11 @@ class StreamSealer {
     }
   }
 
-  NodeContext context_;
+  meta::NodeContext context_;
   const StreamId id_;
   const std::string key_;
   const StreamOptions options_;
-  Versioned<StreamRecord> record_;
+  meta::Versioned<StreamRecord> record_;
   std::vector<SegmentRecord> open_segments_;
   SealReplies replies_;
   LossMarks loss_marks_;
@@ -253,10 +254,10 @@ class StreamSealer {
 
 }  // namespace
 
-Task<Result<StreamRecord>> record_stream_end(NodeContext context, StreamId id,
+Task<Result<StreamRecord>> record_stream_end(meta::NodeContext context, StreamId id,
                                              StreamOptions options) {
   StreamSealer sealer(context, id, options);
   co_return co_await sealer.record_end();
 }
 
-}  // namespace varve
+}  // namespace varve::log

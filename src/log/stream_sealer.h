@@ -4,13 +4,13 @@
 #include "log/stream_record.h"
 #include "meta/node_context.h"
 
-namespace varve {
+namespace varve::log {
 
 // Fences a stream and returns its record once is_recovered is set, by this call or by another.
 // The end is recorded only after the writer's lease has expired and every batch up to it has had
 // three copies, so whoever reads it may serve at once. Errors are those of
 // RecoveredStream::recover.
-Task<Result<StreamRecord>> record_stream_end(NodeContext context, StreamId id,
+Task<Result<StreamRecord>> record_stream_end(meta::NodeContext context, StreamId id,
                                              StreamOptions options);
 
-}  // namespace varve
+}  // namespace varve::log

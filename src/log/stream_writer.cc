@@ -8,7 +8,7 @@
 #include "base/safety_rule.h"
 #include "log/member_selection.h"
 
-namespace varve {
+namespace varve::log {
 namespace {
 
 constexpr Duration creation_retry_interval = 50ms;
@@ -32,7 +32,8 @@ bool includes_all_members(std::span<const SegmentMember> members, const SegmentR
 
 }  // namespace
 
-Task<std::unique_ptr<StreamWriter>> StreamWriter::create(NodeContext context, uint32_t thread_index,
+Task<std::unique_ptr<StreamWriter>> StreamWriter::create(meta::NodeContext context,
+                                                         uint32_t thread_index,
                                                          StreamOptions options) {
   while (true) {
     std::unique_ptr<StreamWriter> writer(new StreamWriter(context, thread_index, options));
@@ -41,7 +42,7 @@ Task<std::unique_ptr<StreamWriter>> StreamWriter::create(NodeContext context, ui
   }
 }
 
-StreamWriter::StreamWriter(NodeContext context, uint32_t thread_index, StreamOptions options)
+StreamWriter::StreamWriter(meta::NodeContext context, uint32_t thread_index, StreamOptions options)
     : context_(context),
       thread_index_(thread_index),
       options_(options),
@@ -64,8 +65,8 @@ Task<Status> StreamWriter::record_first_segment() {
   const std::string creator_key =
       fmt::format("stream_creators/{}/{}", context_.node_id, thread_index_);
   VARVE_CO_ASSIGN_OR_RETURN(const auto creator,
-                            co_await read_current_values(context_.meta, {creator_key}));
-  Transaction transaction;
+                            co_await meta::read_current_values(context_.meta, {creator_key}));
+  meta::Transaction transaction;
   if (is_rule_enforced("log.create_stream_once")) {
     transaction.put(creator_key, creator.front().revision, get_stream_key(id_));
   }
@@ -77,15 +78,15 @@ Task<Status> StreamWriter::record_first_segment() {
   co_return Status();
 }
 
-Task<Result<Revision>> StreamWriter::commit(Transaction transaction,
-                                            std::optional<FoldPoint> fold_point) {
-  const Future<Result<Revision>> result;
+Task<Result<meta::Revision>> StreamWriter::commit(meta::Transaction transaction,
+                                                  std::optional<FoldPoint> fold_point) {
+  const Future<Result<meta::Revision>> result;
   tasks_.spawn(run_commit(std::move(transaction), fold_point, result));
   co_return co_await result.wait_for_value();
 }
 
-Task<> StreamWriter::run_commit(Transaction transaction, std::optional<FoldPoint> fold_point,
-                                Future<Result<Revision>> result) {
+Task<> StreamWriter::run_commit(meta::Transaction transaction, std::optional<FoldPoint> fold_point,
+                                Future<Result<meta::Revision>> result) {
   result.set_value(co_await update_record(std::move(transaction), [&](StreamRecord& record) {
     if (!fold_point) return;
     VARVE_CHECK(get_value(fold_point->folded_through) >= record.folded_through() &&
@@ -97,9 +98,9 @@ Task<> StreamWriter::run_commit(Transaction transaction, std::optional<FoldPoint
   }));
 }
 
-Task<Result<Revision>> StreamWriter::update_record(Transaction transaction,
-                                                   std::function<void(StreamRecord&)> mutate) {
-  Result<Revision> revision =
+Task<Result<meta::Revision>> StreamWriter::update_record(
+    meta::Transaction transaction, std::function<void(StreamRecord&)> mutate) {
+  Result<meta::Revision> revision =
       co_await record_writer_.commit(std::move(transaction), std::move(mutate));
   if (revision.status().code() == StatusCode::kFailedPrecondition) replicator_->mark_fenced();
   replicator_->set_fold_point(BatchNumber{record_writer_.get_record().folded_through()});
@@ -176,4 +177,4 @@ Task<Status> StreamWriter::roll_segment(std::vector<SegmentMember> members) {
   co_return (co_await update_record({}, close_old_segment)).status();
 }
 
-}  // namespace varve
+}  // namespace varve::log

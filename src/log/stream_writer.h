@@ -4,7 +4,7 @@
 #include "log/batch_replicator.h"
 #include "log/stream_record_writer.h"
 
-namespace varve {
+namespace varve::log {
 
 // The progress of a fold, recorded in the stream's record.
 struct FoldPoint {
@@ -17,8 +17,8 @@ struct FoldPoint {
 class StreamWriter {
  public:
   // Records a new stream with a random id and its first segment; waits for three live log nodes.
-  static Task<std::unique_ptr<StreamWriter>> create(NodeContext context, uint32_t thread_index,
-                                                    StreamOptions options);
+  static Task<std::unique_ptr<StreamWriter>> create(meta::NodeContext context,
+                                                    uint32_t thread_index, StreamOptions options);
 
   StreamId get_id() const { return id_; }
 
@@ -51,16 +51,17 @@ class StreamWriter {
   // kAborted if a comparison of transaction failed and nothing was applied; or kFailedPrecondition
   // if the stream is fenced, in which case the outcome is unknown. Cancelling the caller does not
   // stop the commit.
-  Task<Result<Revision>> commit(Transaction transaction, std::optional<FoldPoint> fold_point);
+  Task<Result<meta::Revision>> commit(meta::Transaction transaction,
+                                      std::optional<FoldPoint> fold_point);
 
  private:
-  StreamWriter(NodeContext context, uint32_t thread_index, StreamOptions options);
+  StreamWriter(meta::NodeContext context, uint32_t thread_index, StreamOptions options);
 
   Task<Status> record_first_segment();
-  Task<Result<Revision>> update_record(Transaction transaction,
-                                       std::function<void(StreamRecord&)> mutate);
-  Task<> run_commit(Transaction transaction, std::optional<FoldPoint> fold_point,
-                    Future<Result<Revision>> result);
+  Task<Result<meta::Revision>> update_record(meta::Transaction transaction,
+                                             std::function<void(StreamRecord&)> mutate);
+  Task<> run_commit(meta::Transaction transaction, std::optional<FoldPoint> fold_point,
+                    Future<Result<meta::Revision>> result);
   Task<> watch_for_fence();
 
   Task<> run_rolls();
@@ -69,7 +70,7 @@ class StreamWriter {
   bool can_improve_segment() const;
   Task<Status> roll_segment(std::vector<SegmentMember> members);
 
-  NodeContext context_;
+  meta::NodeContext context_;
   const uint32_t thread_index_;
   const StreamOptions options_;
   const StreamId id_;
@@ -78,4 +79,4 @@ class StreamWriter {
   TaskGroup tasks_;
 };
 
-}  // namespace varve
+}  // namespace varve::log

@@ -2,7 +2,7 @@
 
 #include "base/units.h"
 
-namespace varve {
+namespace varve::meta {
 
 // A reading of the two clocks that must both agree before history expires.
 struct ClusterTime {
@@ -21,4 +21,4 @@ class ClusterClock {
   virtual ClusterTime get_time(MonotonicTime monotonic_time) const = 0;
 };
 
-}  // namespace varve
+}  // namespace varve::meta

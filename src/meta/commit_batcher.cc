@@ -4,7 +4,7 @@
 
 #include "meta/transactions.h"
 
-namespace varve {
+namespace varve::meta {
 namespace {
 
 bool mutates_key(const Transaction& transaction, const std::string& key) {
@@ -91,4 +91,4 @@ void CommitBatcher::finish_batch(const Requests& batch, const CommitResult& resu
   }
 }
 
-}  // namespace varve
+}  // namespace varve::meta

@@ -6,7 +6,7 @@
 #include "meta/meta_store.h"
 #include "runtime/task_group.h"
 
-namespace varve {
+namespace varve::meta {
 
 // Merges concurrent transactions into few, since etcd's cost is mostly per request.
 // Invariant: two transactions are merged only if neither mutates a key that the other compares.
@@ -37,4 +37,4 @@ class CommitBatcher {
   TaskGroup tasks_;
 };
 
-}  // namespace varve
+}  // namespace varve::meta

@@ -7,7 +7,7 @@
 #include "base/metrics.h"
 #include "runtime/cross_thread.h"
 
-namespace varve {
+namespace varve::meta {
 namespace {
 
 // A larger response is parsed on a worker thread.
@@ -54,7 +54,7 @@ Result<std::unique_ptr<EtcdClient>> EtcdClient::create(EtcdOptions options) {
                         endpoint, options.tls ? "with" : "without");
     }
   }
-  if (options.tls) VARVE_RETURN_IF_ERROR(TlsContext::load(*options.tls).status());
+  if (options.tls) VARVE_RETURN_IF_ERROR(rpc::TlsContext::load(*options.tls).status());
   return std::unique_ptr<EtcdClient>(new EtcdClient(std::move(options)));
 }
 
@@ -259,4 +259,4 @@ Task<> EtcdClient::watch_on_member(size_t member_index, std::string body, Outcom
   }
 }
 
-}  // namespace varve
+}  // namespace varve::meta

@@ -5,13 +5,13 @@
 #include "meta/etcd_messages.h"
 #include "meta/http_client.h"
 
-namespace varve {
+namespace varve::meta {
 
 struct EtcdOptions {
   // HOST:PORT of each member, optionally after http:// or https://. tls decides the scheme.
   std::vector<std::string> endpoints;
   std::string key_prefix = "/varve/";
-  std::optional<TlsFiles> tls;
+  std::optional<rpc::TlsFiles> tls;
   Duration request_timeout = 5s;
   // A read that is unanswered for this long is also sent to the next member. The delay grows with
   // etcd's latency, so that hedges do not add to an overload.
@@ -69,4 +69,4 @@ class EtcdClient {
   HttpClient http_;
 };
 
-}  // namespace varve
+}  // namespace varve::meta

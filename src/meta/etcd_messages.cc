@@ -7,7 +7,7 @@
 
 #include "base/ids.h"
 
-namespace varve {
+namespace varve::meta {
 namespace {
 
 using Json = nlohmann::json;
@@ -159,4 +159,4 @@ bool has_watch_ended(std::string_view stream) {
          stream.find(R"("cancel_reason":)") != std::string_view::npos;
 }
 
-}  // namespace varve
+}  // namespace varve::meta

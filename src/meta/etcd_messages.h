@@ -5,7 +5,7 @@
 
 #include "meta/meta_store.h"
 
-namespace varve {
+namespace varve::meta {
 
 // The response to a transaction.
 struct EtcdResponse {
@@ -41,4 +41,4 @@ bool has_watch_fired(std::string_view stream);
 // True if the stream of a watch has fired, or reports that it has failed.
 bool has_watch_ended(std::string_view stream);
 
-}  // namespace varve
+}  // namespace varve::meta

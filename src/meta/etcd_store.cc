@@ -2,7 +2,7 @@
 
 #include "base/slices.h"
 
-namespace varve {
+namespace varve::meta {
 namespace {
 
 // Returns one element per key, from a response that has one range per key.
@@ -126,4 +126,4 @@ Task<> EtcdStore::wait_for_change(std::string prefix, Revision revision) {
   return client_.wait_for_watch(encode_watch_request(get_key_prefix(), prefix, revision));
 }
 
-}  // namespace varve
+}  // namespace varve::meta

@@ -4,7 +4,7 @@
 #include "runtime/semaphore.h"
 #include "runtime/task_group.h"
 
-namespace varve {
+namespace varve::meta {
 
 // The production MetaStore. Gets that are issued in one loop iteration of the loop, or while an
 // earlier request is in flight, share one request. Thread: owned by one event loop.
@@ -52,4 +52,4 @@ class EtcdStore final : public MetaStore {
   TaskGroup tasks_;
 };
 
-}  // namespace varve
+}  // namespace varve::meta

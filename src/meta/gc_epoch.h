@@ -4,7 +4,7 @@
 #include "base/safety_rule.h"
 #include "meta/meta_store.h"
 
-namespace varve {
+namespace varve::meta {
 
 // The garbage collection epoch is the revision of this key: zero before the first cycle, and larger
 // with every write to it. The roots of a cycle are those in etcd at exactly that revision.
@@ -24,4 +24,4 @@ inline void require_gc_epoch(Transaction& transaction, GcEpoch epoch) {
   transaction.require_revision(gc_epoch_key, static_cast<Revision>(epoch));
 }
 
-}  // namespace varve
+}  // namespace varve::meta

@@ -7,7 +7,7 @@
 #include "runtime/condition.h"
 #include "runtime/thread_pool.h"
 
-namespace varve {
+namespace varve::meta {
 namespace {
 
 constexpr size_t max_response_size = 512 * mebibyte;
@@ -53,7 +53,7 @@ struct HttpClient::Transfer {
   Condition is_complete;  // Used by origin.
 };
 
-HttpClient::HttpClient(std::optional<TlsFiles> tls) : tls_(std::move(tls)) {
+HttpClient::HttpClient(std::optional<rpc::TlsFiles> tls) : tls_(std::move(tls)) {
   static const CURLcode init_result = curl_global_init(CURL_GLOBAL_DEFAULT);
   multi_handle_ = curl_multi_init();
   VARVE_CHECK(init_result == CURLE_OK && multi_handle_ != nullptr, "cannot initialize libcurl: {}",
@@ -173,4 +173,4 @@ void HttpClient::finish_transfer(CURL* handle, CURLcode result) {
     transfer->origin->post([transfer] { transfer->is_complete.notify_all(); });
 }
 
-}  // namespace varve
+}  // namespace varve::meta

@@ -10,7 +10,7 @@
 #include "rpc/tls.h"
 #include "runtime/runtime.h"
 
-namespace varve {
+namespace varve::meta {
 
 struct HttpRequest {
   std::string url;
@@ -37,7 +37,7 @@ struct HttpResponse {
 // through a proxy. Thread: post_request may be called on any event loop.
 class HttpClient {
  public:
-  explicit HttpClient(std::optional<TlsFiles> tls);
+  explicit HttpClient(std::optional<rpc::TlsFiles> tls);
   // No request may be pending.
   ~HttpClient();
 
@@ -52,7 +52,7 @@ class HttpClient {
   void start_transfer(const std::shared_ptr<Transfer>& transfer);
   void finish_transfer(CURL* handle, CURLcode result);
 
-  const std::optional<TlsFiles> tls_;
+  const std::optional<rpc::TlsFiles> tls_;
   CURLM* multi_handle_;
   std::map<CURL*, std::shared_ptr<Transfer>> active_transfers_;  // Only on thread_.
 
@@ -62,4 +62,4 @@ class HttpClient {
   std::jthread thread_;
 };
 
-}  // namespace varve
+}  // namespace varve::meta

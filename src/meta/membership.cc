@@ -4,7 +4,7 @@
 
 #include "base/message.h"
 
-namespace varve {
+namespace varve::meta {
 
 std::string get_node_key(NodeId id) { return fmt::format("{}{}", node_key_prefix, get_value(id)); }
 
@@ -29,4 +29,4 @@ void Membership::replace_nodes(const std::vector<KeyValue>& entries) {
   }
 }
 
-}  // namespace varve
+}  // namespace varve::meta

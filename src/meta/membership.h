@@ -6,7 +6,7 @@
 #include "meta/node_record.pb.h"
 #include "meta/prefix_watcher.h"
 
-namespace varve {
+namespace varve::meta {
 
 inline constexpr const char* node_key_prefix = "nodes/";
 std::string get_node_key(NodeId id);
@@ -36,4 +36,4 @@ class Membership {
   PrefixWatcher watcher_;
 };
 
-}  // namespace varve
+}  // namespace varve::meta

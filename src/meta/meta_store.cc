@@ -1,6 +1,6 @@
 #include "meta/meta_store.h"
 
-namespace varve {
+namespace varve::meta {
 namespace {
 
 // No transaction creates this key, so comparing it with a non-zero revision always fails.
@@ -29,4 +29,4 @@ Task<Result<ChangeList>> MetaStore::list_changes(std::string prefix, Revision kn
   co_return ChangeList{std::move(changes), key_count};
 }
 
-}  // namespace varve
+}  // namespace varve::meta

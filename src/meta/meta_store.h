@@ -4,11 +4,14 @@
 #include <string>
 #include <vector>
 
+#include "base/ids.h"
 #include "base/result.h"
 #include "base/units.h"
 #include "runtime/task.h"
 
-namespace varve {
+namespace varve::meta {
+
+using varve::format_as;
 
 // An etcd revision. The revision of an absent key is zero.
 enum class Revision : int64_t {};
@@ -99,4 +102,4 @@ class MetaStore {
   }
 };
 
-}  // namespace varve
+}  // namespace varve::meta

@@ -6,18 +6,18 @@
 #include "rpc/rpc_client.h"
 #include "runtime/runtime.h"
 
-namespace varve {
+namespace varve::meta {
 
 // The services of one event loop of a node. They outlive everything that holds a copy.
 struct NodeContext {
   NodeId node_id;
   Runtime& runtime;
   MetaStore& meta;
-  RpcClient& rpc;
+  rpc::RpcClient& rpc;
   Membership& membership;
   const ClusterClock& clock;
 
   ClusterTime get_cluster_time() const { return clock.get_time(runtime.get_monotonic_time()); }
 };
 
-}  // namespace varve
+}  // namespace varve::meta

@@ -4,7 +4,7 @@
 
 #include "runtime/runtime.h"
 
-namespace varve {
+namespace varve::meta {
 
 namespace {
 
@@ -89,4 +89,4 @@ Task<> PrefixWatcher::refresh_periodically() {
   }
 }
 
-}  // namespace varve
+}  // namespace varve::meta

@@ -5,7 +5,7 @@
 #include "meta/meta_store.h"
 #include "runtime/task_group.h"
 
-namespace varve {
+namespace varve::meta {
 
 // Follows the keys with one prefix, and passes each changed snapshot of them to a callback.
 // Every loop of every node has watchers, so it reads only the modified keys, except after a
@@ -41,4 +41,4 @@ class PrefixWatcher {
   TaskGroup tasks_;
 };
 
-}  // namespace varve
+}  // namespace varve::meta

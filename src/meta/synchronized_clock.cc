@@ -7,7 +7,7 @@
 #include "meta/transactions.h"
 #include "runtime/combinators.h"
 
-namespace varve {
+namespace varve::meta {
 
 namespace {
 
@@ -34,8 +34,8 @@ bool is_in_range(const ClockSampleResponse& response) {
 }  // namespace
 
 SynchronizedClock::SynchronizedClock(NodeId node_id, Runtime& runtime, MetaStore& meta,
-                                     RpcClient& rpc, Membership& membership, RpcServer& server,
-                                     ClockOptions options)
+                                     rpc::RpcClient& rpc, Membership& membership,
+                                     rpc::RpcServer& server, ClockOptions options)
     : node_id_(node_id),
       runtime_(runtime),
       meta_(meta),
@@ -208,4 +208,4 @@ Duration SynchronizedClock::get_host_offset() const {
   return offset;
 }
 
-}  // namespace varve
+}  // namespace varve::meta

@@ -7,9 +7,9 @@
 #include "rpc/rpc_client.h"
 #include "rpc/rpc_server.h"
 
-namespace varve {
+namespace varve::meta {
 
-inline constexpr Method sample_clock_method{0x0101};
+inline constexpr rpc::Method sample_clock_method{0x0101};
 inline constexpr const char* uptime_key = "clock/uptime";
 
 struct ClockOptions {
@@ -31,8 +31,8 @@ struct ClockOptions {
 class SynchronizedClock : public ClusterClock {
  public:
   // server listens on the node's control_address, and is destroyed before this clock.
-  SynchronizedClock(NodeId node_id, Runtime& runtime, MetaStore& meta, RpcClient& rpc,
-                    Membership& membership, RpcServer& server, ClockOptions options = {});
+  SynchronizedClock(NodeId node_id, Runtime& runtime, MetaStore& meta, rpc::RpcClient& rpc,
+                    Membership& membership, rpc::RpcServer& server, ClockOptions options = {});
 
   ClusterTime get_time(MonotonicTime monotonic_time) const override;
 
@@ -75,7 +75,7 @@ class SynchronizedClock : public ClusterClock {
   NodeId node_id_;
   Runtime& runtime_;
   MetaStore& meta_;
-  RpcClient& rpc_;
+  rpc::RpcClient& rpc_;
   Membership& membership_;
   ClockOptions options_;
   SequenceLock<Trajectory> trajectory_;
@@ -85,4 +85,4 @@ class SynchronizedClock : public ClusterClock {
   TaskGroup tasks_;
 };
 
-}  // namespace varve
+}  // namespace varve::meta

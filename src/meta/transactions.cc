@@ -6,7 +6,7 @@
 
 #include "runtime/scheduler.h"
 
-namespace varve {
+namespace varve::meta {
 
 namespace {
 
@@ -56,4 +56,4 @@ Task<CommitResult> commit_until_settled(MetaStore& meta, Transaction transaction
   }
 }
 
-}  // namespace varve
+}  // namespace varve::meta

@@ -6,7 +6,7 @@
 #include "base/message.h"
 #include "meta/meta_store.h"
 
-namespace varve {
+namespace varve::meta {
 
 // Resends transaction, which has at least one mutation, until etcd answers. Afterwards no copy of
 // it can be applied any more. If an attempt was ambiguous and the answer is a failed comparison,
@@ -73,4 +73,4 @@ Task<Result<Versioned<Message>>> update_versioned(
   }
 }
 
-}  // namespace varve
+}  // namespace varve::meta

@@ -2,7 +2,7 @@
 
 #include "base/units.h"
 
-namespace varve {
+namespace varve::nbd {
 namespace {
 
 // Bounds the replies to one option. A list of 40,000 disks has at most 6 MiB.
@@ -17,9 +17,9 @@ Buffer encode_info_request(std::string_view export_name) {
   return writer.to_buffer();
 }
 
-Result<ExportInfo> decode_export_info(std::string export_name,
-                                      const std::vector<ClientHandshake::Reply>& replies) {
-  ExportInfo info{.canonical_name = std::move(export_name)};
+Result<exports::ExportInfo> decode_export_info(std::string export_name,
+                                               const std::vector<ClientHandshake::Reply>& replies) {
+  exports::ExportInfo info{.canonical_name = std::move(export_name)};
   bool has_size = false;
   for (const auto& [type, data] : replies) {
     ByteReader reader(data);
@@ -50,7 +50,7 @@ Result<ExportInfo> decode_export_info(std::string export_name,
 }  // namespace
 
 Task<Result<ClientHandshake>> ClientHandshake::connect(Runtime& runtime, std::string address,
-                                                       const TlsContext* tls) {
+                                                       const rpc::TlsContext* tls) {
   VARVE_CO_ASSIGN_OR_RETURN(auto socket, co_await runtime.connect(std::move(address)));
   ClientHandshake handshake{NbdConnection(std::move(socket))};
   VARVE_CO_RETURN_IF_ERROR(co_await handshake.exchange_greeting());
@@ -73,7 +73,7 @@ Task<Status> ClientHandshake::exchange_greeting() {
   co_return co_await connection_.get_socket().send({Buffer::copy_from(get_object_bytes(flags))});
 }
 
-Task<Status> ClientHandshake::start_tls(const TlsContext& tls) {
+Task<Status> ClientHandshake::start_tls(const rpc::TlsContext& tls) {
   VARVE_CO_RETURN_IF_ERROR((co_await exchange_option(NbdOption::start_tls)).status());
   co_return (co_await connection_.start_tls(tls, NbdConnection::Side::client)).status();
 }
@@ -124,7 +124,8 @@ Task<Status> ClientHandshake::negotiate_features(const ExportChoice& choice) {
 }
 
 Task<Result<OpenResult>> ClientHandshake::open_export(Runtime& runtime, std::string address,
-                                                      const TlsContext* tls, ExportChoice choice) {
+                                                      const rpc::TlsContext* tls,
+                                                      ExportChoice choice) {
   VARVE_CO_ASSIGN_OR_RETURN(ClientHandshake handshake, co_await connect(runtime, address, tls));
   VARVE_CO_RETURN_IF_ERROR(co_await handshake.negotiate_features(choice));
   VARVE_CO_ASSIGN_OR_RETURN(
@@ -134,11 +135,12 @@ Task<Result<OpenResult>> ClientHandshake::open_export(Runtime& runtime, std::str
       replies.back().type == NbdOptionReply::error_varve_redirect) {
     co_return Redirect{std::string(to_string_view(replies.back().data))};
   }
-  VARVE_CO_ASSIGN_OR_RETURN(ExportInfo info, decode_export_info(choice.export_name, replies));
+  VARVE_CO_ASSIGN_OR_RETURN(exports::ExportInfo info,
+                            decode_export_info(choice.export_name, replies));
   co_return OpenedExport{std::move(handshake.connection_), std::move(info), std::move(address)};
 }
 
-Task<Result<ExportInfo>> ClientHandshake::describe_export(std::string export_name) {
+Task<Result<exports::ExportInfo>> ClientHandshake::describe_export(std::string export_name) {
   VARVE_CO_ASSIGN_OR_RETURN(
       const auto replies,
       co_await exchange_option(NbdOption::info, encode_info_request(export_name)));
@@ -170,4 +172,4 @@ Task<Status> ClientHandshake::ping_server() {
   co_return (co_await exchange_option(NbdOption::varve_ping)).status();
 }
 
-}  // namespace varve
+}  // namespace varve::nbd

@@ -10,7 +10,7 @@
 #include "nbd/wire_format.h"
 #include "runtime/runtime.h"
 
-namespace varve {
+namespace varve::nbd {
 
 // What a client has negotiated for the transmission phase.
 struct ExportChoice {
@@ -27,7 +27,7 @@ struct ExportChoice {
 // A connection in the transmission phase.
 struct OpenedExport {
   NbdConnection connection;
-  ExportInfo info;
+  exports::ExportInfo info;
   std::string address;
 };
 
@@ -45,12 +45,12 @@ using OpenResult = std::variant<OpenedExport, Redirect>;
 class ClientHandshake {
  public:
   static Task<Result<ClientHandshake>> connect(Runtime& runtime, std::string address,
-                                               const TlsContext* tls);
+                                               const rpc::TlsContext* tls);
   // Connects and enters transmission. Only a choice with the extension can be redirected.
   static Task<Result<OpenResult>> open_export(Runtime& runtime, std::string address,
-                                              const TlsContext* tls, ExportChoice choice);
+                                              const rpc::TlsContext* tls, ExportChoice choice);
 
-  Task<Result<ExportInfo>> describe_export(std::string export_name);
+  Task<Result<exports::ExportInfo>> describe_export(std::string export_name);
   Task<Result<std::vector<std::string>>> list_exports();
   Task<Result<std::vector<std::string>>> list_servers();
   Task<Status> ping_server();
@@ -66,11 +66,11 @@ class ClientHandshake {
   explicit ClientHandshake(NbdConnection connection) : connection_(std::move(connection)) {}
 
   Task<Status> exchange_greeting();
-  Task<Status> start_tls(const TlsContext& tls);
+  Task<Status> start_tls(const rpc::TlsContext& tls);
   Task<Status> negotiate_features(const ExportChoice& choice);
   Task<Result<std::vector<std::string>>> list_names(NbdOption option);
 
   NbdConnection connection_;
 };
 
-}  // namespace varve
+}  // namespace varve::nbd

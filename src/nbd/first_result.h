@@ -3,7 +3,7 @@
 #include "base/result.h"
 #include "runtime/task_group.h"
 
-namespace varve {
+namespace varve::nbd {
 
 // Runs the tasks of one connection and yields the Status of the first that ends. Destroying it
 // cancels the others.
@@ -20,4 +20,4 @@ class FirstResult {
   TaskGroup tasks_;
 };
 
-}  // namespace varve
+}  // namespace varve::nbd

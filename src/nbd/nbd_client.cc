@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace varve {
+namespace varve::nbd {
 namespace {
 
 Status make_protocol_error(std::string_view problem) {
@@ -13,7 +13,7 @@ Status make_protocol_error(std::string_view problem) {
 
 Task<Result<std::unique_ptr<NbdClient>>> NbdClient::connect(Runtime& runtime, std::string address,
                                                             std::string export_name,
-                                                            const TlsContext* tls) {
+                                                            const rpc::TlsContext* tls) {
   VARVE_CO_ASSIGN_OR_RETURN(OpenResult result, co_await ClientHandshake::open_export(
                                                    runtime, std::move(address), tls,
                                                    {.export_name = std::move(export_name)}));
@@ -202,4 +202,4 @@ Status NbdClient::apply_read_chunk(PendingRequest& request, NbdChunk type, const
   return {};
 }
 
-}  // namespace varve
+}  // namespace varve::nbd

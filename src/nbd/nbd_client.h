@@ -9,7 +9,7 @@
 #include "nbd/client_handshake.h"
 #include "runtime/socket_writer.h"
 
-namespace varve {
+namespace varve::nbd {
 
 struct NbdRequest {
   NbdCommand command = NbdCommand::read;
@@ -22,8 +22,8 @@ struct NbdRequest {
 };
 
 struct NbdReply {
-  Buffer data;                            // Of a read.
-  std::vector<AllocationExtent> extents;  // Of a block status request.
+  Buffer data;                                     // Of a read.
+  std::vector<exports::AllocationExtent> extents;  // Of a block status request.
 };
 
 // A pipelined connection to one export of any NBD server. Requests leave in the order submitted,
@@ -41,12 +41,12 @@ class NbdClient {
   // Uses STARTTLS if tls is not null. An unknown export is kNotFound. It has no timeout.
   static Task<Result<std::unique_ptr<NbdClient>>> connect(Runtime& runtime, std::string address,
                                                           std::string export_name,
-                                                          const TlsContext* tls = nullptr);
+                                                          const rpc::TlsContext* tls = nullptr);
 
   explicit NbdClient(OpenedExport opened);
 
   // The ids are set only by a handshake that uses Varve's extension.
-  const ExportInfo& get_info() const { return info_; }
+  const exports::ExportInfo& get_info() const { return info_; }
 
   // Calls handler once, never before returning, unless the NbdClient is destroyed first. A handler
   // may submit requests, but must not destroy the NbdClient.
@@ -92,7 +92,7 @@ class NbdClient {
 
   NbdConnection connection_;
   SocketWriter writer_;
-  ExportInfo info_;
+  exports::ExportInfo info_;
   absl::btree_map<uint64_t, PendingRequest> pending_requests_;  // By cookie.
   uint64_t last_cookie_ = 0;
   Status status_;
@@ -101,4 +101,4 @@ class NbdClient {
   TaskGroup tasks_;
 };
 
-}  // namespace varve
+}  // namespace varve::nbd

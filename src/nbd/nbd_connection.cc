@@ -1,8 +1,8 @@
 #include "nbd/nbd_connection.h"
 
-namespace varve {
+namespace varve::nbd {
 
-Task<Result<PeerIdentity>> NbdConnection::start_tls(const TlsContext& tls, Side side) {
+Task<Result<rpc::PeerIdentity>> NbdConnection::start_tls(const rpc::TlsContext& tls, Side side) {
   // Bytes that arrived in plaintext must never be taken for part of the secured stream.
   if (const size_t size = reader_->get_buffered_bytes().size(); size > 0) {
     co_return make_error(StatusCode::kInvalidArgument, "size={} plaintext bytes follow STARTTLS",
@@ -11,7 +11,7 @@ Task<Result<PeerIdentity>> NbdConnection::start_tls(const TlsContext& tls, Side 
   reader_.reset();
   auto handshake =
       side == Side::client ? tls.connect(std::move(socket_)) : tls.accept(std::move(socket_));
-  VARVE_CO_ASSIGN_OR_RETURN(SecuredSocket secured, co_await handshake);
+  VARVE_CO_ASSIGN_OR_RETURN(rpc::SecuredSocket secured, co_await handshake);
   *this = NbdConnection(std::move(secured.socket));
   co_return std::move(secured.peer);
 }
@@ -26,4 +26,4 @@ Task<Status> NbdConnection::discard_input(uint64_t size) {
   co_return Status();
 }
 
-}  // namespace varve
+}  // namespace varve::nbd

@@ -6,7 +6,7 @@
 #include "rpc/tls.h"
 #include "runtime/socket_reader.h"
 
-namespace varve {
+namespace varve::nbd {
 
 // A socket and its buffered input, which pass together from the handshake to transmission.
 class NbdConnection {
@@ -33,7 +33,7 @@ class NbdConnection {
   // Runs the TLS handshake on one side and returns the peer. After an error the connection may only
   // be destroyed.
   enum class Side { client, server };
-  Task<Result<PeerIdentity>> start_tls(const TlsContext& tls, Side side);
+  Task<Result<rpc::PeerIdentity>> start_tls(const rpc::TlsContext& tls, Side side);
 
   Task<Status> discard_input(uint64_t size);
 
@@ -42,4 +42,4 @@ class NbdConnection {
   std::unique_ptr<SocketReader> reader_;
 };
 
-}  // namespace varve
+}  // namespace varve::nbd

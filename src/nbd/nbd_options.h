@@ -2,7 +2,7 @@
 
 #include "base/units.h"
 
-namespace varve {
+namespace varve::nbd {
 
 // When a gateway or a relay suspects the owner of a disk.
 struct OwnerWatchOptions {
@@ -37,4 +37,4 @@ struct NbdServerOptions {
   OwnerWatchOptions relay;
 };
 
-}  // namespace varve
+}  // namespace varve::nbd

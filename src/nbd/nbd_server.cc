@@ -9,7 +9,7 @@
 #include "nbd/relay.h"
 #include "nbd/server_handshake.h"
 
-namespace varve {
+namespace varve::nbd {
 namespace {
 
 constexpr Duration retry_delay = 50ms;
@@ -21,9 +21,10 @@ struct Client {
 };
 
 // What serves a client's choice of export.
-using Route = std::variant<std::unique_ptr<Attachment>, LocalOwner, OpenedExport, Redirect>;
+using Route =
+    std::variant<std::unique_ptr<exports::Attachment>, exports::LocalOwner, OpenedExport, Redirect>;
 
-AttachRequest make_attach_request(const ExportChoice& choice) {
+exports::AttachRequest make_attach_request(const ExportChoice& choice) {
   const NbdAttachOption extension = choice.extension.value_or(NbdAttachOption{});
   return {.export_name = choice.export_name,
           .is_resumable = choice.has_extension_flag(nbd_attach_flag_numbered),
@@ -71,7 +72,7 @@ class NbdServer::Worker {
 
  private:
   Task<> run_client(std::unique_ptr<Client> client) {
-    const Result<LocalOwner> result = co_await serve_client(client->handshake);
+    const Result<exports::LocalOwner> result = co_await serve_client(client->handshake);
     if (result.ok()) {
       server_.workers_.at(result->thread_index)->adopt_client(std::move(client));
     } else if (!absl::IsUnavailable(result.status()) && !absl::IsCancelled(result.status()) &&
@@ -83,7 +84,7 @@ class NbdServer::Worker {
   }
 
   // Returns the thread to which the client must move, or why its connection must close.
-  Task<Result<LocalOwner>> serve_client(ServerHandshake& handshake) {
+  Task<Result<exports::LocalOwner>> serve_client(ServerHandshake& handshake) {
     while (true) {
       VARVE_CO_RETURN_IF_ERROR(co_await handshake.receive_choice(thread_, buffer_pool_));
       Result<Route> route = co_await find_route_in_time(handshake);
@@ -91,7 +92,7 @@ class NbdServer::Worker {
         VARVE_CO_RETURN_IF_ERROR(co_await handshake.refuse_choice(route.status()));
       } else if (const auto* redirect = std::get_if<Redirect>(&*route)) {
         VARVE_CO_RETURN_IF_ERROR(co_await handshake.redirect_choice(redirect->owner_address));
-      } else if (const auto* local_owner = std::get_if<LocalOwner>(&*route)) {
+      } else if (const auto* local_owner = std::get_if<exports::LocalOwner>(&*route)) {
         co_return *local_owner;
       } else {
         const Status status = co_await run_transmission(handshake, *std::move(route));
@@ -106,7 +107,7 @@ class NbdServer::Worker {
       Relay relay(handshake.get_connection(), *owner, thread_.provider, monitor_);
       co_return co_await run_counted(get_connection_gauge("relayed"), relay.run());
     }
-    Attachment& attachment = *std::get<std::unique_ptr<Attachment>>(route);
+    exports::Attachment& attachment = *std::get<std::unique_ptr<exports::Attachment>>(route);
     VARVE_CO_RETURN_IF_ERROR(co_await handshake.accept_choice(attachment.get_info()));
     NbdSession session(handshake.get_connection(), handshake.get_choice(), attachment, buffer_pool_,
                        options_);
@@ -117,7 +118,7 @@ class NbdServer::Worker {
   Task<Result<Route>> find_route_in_time(ServerHandshake& handshake) {
     const ExportChoice& choice = handshake.get_choice();
     const MonotonicTime deadline = handshake.get_choice_time() + options_.attach_timeout;
-    AttachRequest request = make_attach_request(choice);
+    exports::AttachRequest request = make_attach_request(choice);
     Status last_error = absl::UnavailableError("the cluster did not answer");
     for (MonotonicTime now; (now = thread_.runtime.get_monotonic_time()) < deadline;) {
       Result<Route> route =
@@ -131,16 +132,16 @@ class NbdServer::Worker {
   }
 
   // Updates request.owner_unresponsive_duration for the next attempt.
-  Task<Result<Route>> find_route(ServerHandshake& handshake, AttachRequest& request) {
+  Task<Result<Route>> find_route(ServerHandshake& handshake, exports::AttachRequest& request) {
     const ExportAccess access(thread_, handshake.get_peer());
     VARVE_CO_RETURN_IF_ERROR(co_await access.authorize_request(request));
-    VARVE_CO_ASSIGN_OR_RETURN(AttachResult result, co_await access.attach(request));
-    if (auto* attachment = std::get_if<std::unique_ptr<Attachment>>(&result)) {
+    VARVE_CO_ASSIGN_OR_RETURN(exports::AttachResult result, co_await access.attach(request));
+    if (auto* attachment = std::get_if<std::unique_ptr<exports::Attachment>>(&result)) {
       co_return std::move(*attachment);
     }
-    if (const auto* local_owner = std::get_if<LocalOwner>(&result)) co_return *local_owner;
+    if (const auto* local_owner = std::get_if<exports::LocalOwner>(&result)) co_return *local_owner;
 
-    const std::string address = std::get<RemoteOwner>(result).nbd_address;
+    const std::string address = std::get<exports::RemoteOwner>(result).nbd_address;
     const ExportChoice& choice = handshake.get_choice();
     if (choice.extension && !choice.has_extension_flag(nbd_attach_flag_relay)) {
       co_return Redirect{address};
@@ -171,7 +172,7 @@ class NbdServer::Worker {
   TaskGroup tasks_;
 };
 
-NbdServer::NbdServer(std::vector<NbdThread> threads, const TlsContext* tls,
+NbdServer::NbdServer(std::vector<NbdThread> threads, const rpc::TlsContext* tls,
                      NbdServerOptions options)
     : runtime_(threads.at(0).runtime), tls_(tls), options_(options) {
   for (NbdThread& thread : threads) {
@@ -205,4 +206,4 @@ Task<> NbdServer::accept_connections(std::unique_ptr<Listener> listener) {
   }
 }
 
-}  // namespace varve
+}  // namespace varve::nbd

@@ -8,7 +8,7 @@
 #include "nbd/nbd_thread.h"
 #include "runtime/task_group.h"
 
-namespace varve {
+namespace varve::nbd {
 
 // Serves NBD clients. Connections are spread over the threads, move to the thread that owns their
 // disk, and are relayed if another node owns it.
@@ -17,7 +17,8 @@ namespace varve {
 class NbdServer {
  public:
   // The index in threads is LocalOwner::thread_index. If tls is not null, clients must use it.
-  NbdServer(std::vector<NbdThread> threads, const TlsContext* tls, NbdServerOptions options = {});
+  NbdServer(std::vector<NbdThread> threads, const rpc::TlsContext* tls,
+            NbdServerOptions options = {});
   ~NbdServer();
 
   // Returns the bound address.
@@ -29,7 +30,7 @@ class NbdServer {
   Task<> accept_connections(std::unique_ptr<Listener> listener);
 
   Runtime& runtime_;
-  const TlsContext* tls_;
+  const rpc::TlsContext* tls_;
   NbdServerOptions options_;
   // Each open connection holds one copy, so the use count is the number of connections plus one.
   std::shared_ptr<void> connection_token_ = std::make_shared<char>();
@@ -38,4 +39,4 @@ class NbdServer {
   TaskGroup tasks_;
 };
 
-}  // namespace varve
+}  // namespace varve::nbd

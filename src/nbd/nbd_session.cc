@@ -6,7 +6,7 @@
 #include "base/safety_rule.h"
 #include "nbd/request_validation.h"
 
-namespace varve {
+namespace varve::nbd {
 namespace {
 
 constexpr size_t max_extent_count = 8192;
@@ -35,8 +35,9 @@ uint64_t get_reply_space_size(const NbdRequestHeader& request) {
 
 }  // namespace
 
-NbdSession::NbdSession(NbdConnection& connection, ExportChoice choice, Attachment& attachment,
-                       SharedBufferPool& buffer_pool, const NbdServerOptions& options)
+NbdSession::NbdSession(NbdConnection& connection, ExportChoice choice,
+                       exports::Attachment& attachment, SharedBufferPool& buffer_pool,
+                       const NbdServerOptions& options)
     : connection_(connection),
       choice_(std::move(choice)),
       attachment_(attachment),
@@ -197,12 +198,13 @@ Task<Status> NbdSession::submit_stored_writes() {
 
 Status NbdSession::submit_write(const NbdRequestHeader& request, ByteSpan payload,
                                 ByteSpan reference) {
-  const WriteRequest write{.operation = get_operation(get_command(request)),
-                           .offset = request.offset,
-                           .length = request.length,
-                           .payload = payload,
-                           .request_number = has_numbered_writes_ ? request.cookie.value() : 0,
-                           .reference = reference};
+  const exports::WriteRequest write{
+      .operation = get_operation(get_command(request)),
+      .offset = request.offset,
+      .length = request.length,
+      .payload = payload,
+      .request_number = has_numbered_writes_ ? request.cookie.value() : 0,
+      .reference = reference};
   VARVE_ASSIGN_OR_RETURN(const SequenceNumber sequence, attachment_.submit_write(write));
   pending_writes_.push_back({request.cookie, sequence});
   has_pending_write_.notify_all();
@@ -276,7 +278,7 @@ Task<> NbdSession::run_query(NbdRequestHeader request, ReplySpace space) {
 }
 
 Task<Status> NbdSession::handle_block_status(const NbdRequestHeader& request) {
-  VARVE_CO_ASSIGN_OR_RETURN(const std::vector<AllocationExtent> extents,
+  VARVE_CO_ASSIGN_OR_RETURN(const std::vector<exports::AllocationExtent> extents,
                             co_await attachment_.get_allocation(request.offset, request.length));
   const size_t max_count = (request.flags & nbd_command_flag_req_one) != 0 ? 1 : max_extent_count;
   replies_.write_extents(request.cookie,
@@ -290,4 +292,4 @@ Task<Status> NbdSession::handle_cache(const NbdRequestHeader& request) {
   co_return Status();
 }
 
-}  // namespace varve
+}  // namespace varve::nbd

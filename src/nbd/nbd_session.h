@@ -8,7 +8,7 @@
 #include "nbd/reply_writer.h"
 #include "nbd/shared_buffer_pool.h"
 
-namespace varve {
+namespace varve::nbd {
 
 // The server side of the transmission phase of one connection.
 //
@@ -19,7 +19,7 @@ namespace varve {
 // means "retry". Thread: the event loop of the attachment.
 class NbdSession {
  public:
-  NbdSession(NbdConnection& connection, ExportChoice choice, Attachment& attachment,
+  NbdSession(NbdConnection& connection, ExportChoice choice, exports::Attachment& attachment,
              SharedBufferPool& buffer_pool, const NbdServerOptions& options);
 
   // Returns why the connection must close: OK after NBD_CMD_DISC.
@@ -67,7 +67,7 @@ class NbdSession {
 
   NbdConnection& connection_;
   const ExportChoice choice_;
-  Attachment& attachment_;
+  exports::Attachment& attachment_;
   SharedBufferPool& buffer_pool_;
   const NbdServerOptions& options_;
   const bool has_numbered_writes_;
@@ -89,4 +89,4 @@ class NbdSession {
   FirstResult close_reason_;
 };
 
-}  // namespace varve
+}  // namespace varve::nbd

@@ -2,7 +2,7 @@
 
 #include "nbd/first_result.h"
 
-namespace varve {
+namespace varve::nbd {
 
 Task<Status> Relay::run() {
   last_request_time_ = last_reply_time_ = monitor_.get_runtime().get_monotonic_time();
@@ -64,14 +64,14 @@ Task<Status> Relay::wait_until_owner_replaced() {
 }
 
 Task<Status> Relay::check_owner(Duration owner_unresponsive_duration) {
-  const Result<AttachResult> result =
+  const Result<exports::AttachResult> result =
       co_await provider_.attach({.export_name = owner_.info.canonical_name,
                                  .owner_unresponsive_duration = owner_unresponsive_duration});
   if (!result.ok()) co_return absl::IsUnavailable(result.status()) ? Status() : result.status();
-  const auto* remote_owner = std::get_if<RemoteOwner>(&*result);
+  const auto* remote_owner = std::get_if<exports::RemoteOwner>(&*result);
   if (remote_owner != nullptr && remote_owner->nbd_address == owner_.address) co_return Status();
   co_return make_error(StatusCode::kAborted, "address={} no longer owns export={}", owner_.address,
                        owner_.info.canonical_name);
 }
 
-}  // namespace varve
+}  // namespace varve::nbd

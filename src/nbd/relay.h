@@ -3,7 +3,7 @@
 #include "exports/export_provider.h"
 #include "nbd/server_monitor.h"
 
-namespace varve {
+namespace varve::nbd {
 
 // Copies the transmission phase between a client and the owner of its disk, without parsing it.
 // It never resends: it ends when the owner closes or a send to the client fails, or when
@@ -11,7 +11,7 @@ namespace varve {
 // Thread: the event loop of provider.
 class Relay {
  public:
-  Relay(NbdConnection& client, OpenedExport& owner, ExportProvider& provider,
+  Relay(NbdConnection& client, OpenedExport& owner, exports::ExportProvider& provider,
         ServerMonitor& monitor)
       : client_(client), owner_(owner), provider_(provider), monitor_(monitor) {}
 
@@ -30,11 +30,11 @@ class Relay {
 
   NbdConnection& client_;
   OpenedExport& owner_;
-  ExportProvider& provider_;
+  exports::ExportProvider& provider_;
   ServerMonitor& monitor_;
   MonotonicTime last_request_time_;
   MonotonicTime last_reply_time_;
   Condition has_traffic_;
 };
 
-}  // namespace varve
+}  // namespace varve::nbd

@@ -1,6 +1,6 @@
 #include "nbd/reply_writer.h"
 
-namespace varve {
+namespace varve::nbd {
 
 void ReplyWriter::write_error(uint64_t cookie, const Status& status) {
   const Big32 error = encode_nbd_error(status);
@@ -26,11 +26,12 @@ void ReplyWriter::write_data(uint64_t cookie, uint64_t offset, BufferChain data)
   for (Buffer& buffer : data) output_.write_buffer(std::move(buffer));
 }
 
-void ReplyWriter::write_extents(uint64_t cookie, std::span<const AllocationExtent> extents) {
+void ReplyWriter::write_extents(uint64_t cookie,
+                                std::span<const exports::AllocationExtent> extents) {
   write_chunk_header(cookie, NbdChunk::block_status,
                      sizeof(Big32) + extents.size() * sizeof(NbdExtent));
   output_.write_bytes(get_object_bytes(Big32(nbd_allocation_context_id)));
-  for (const AllocationExtent& extent : extents) {
+  for (const exports::AllocationExtent& extent : extents) {
     const uint32_t state = extent.is_zero ? nbd_state_hole | nbd_state_zero : 0;
     output_.write_bytes(get_object_bytes(NbdExtent{Big32(extent.length), state}));
   }
@@ -41,4 +42,4 @@ void ReplyWriter::write_chunk_header(uint64_t cookie, NbdChunk type, size_t payl
       NbdChunkHeader{.type = get_value(type), .cookie = cookie, .length = Big32(payload_size)}));
 }
 
-}  // namespace varve
+}  // namespace varve::nbd

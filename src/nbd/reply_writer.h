@@ -4,7 +4,7 @@
 #include "nbd/wire_format.h"
 #include "runtime/socket_writer.h"
 
-namespace varve {
+namespace varve::nbd {
 
 // Encodes the replies of the transmission phase. Each reply is one simple reply or one chunk, which
 // also satisfies NBD_CMD_FLAG_DF.
@@ -19,7 +19,7 @@ class ReplyWriter {
   }
   void write_error(uint64_t cookie, const Status& status);
   void write_data(uint64_t cookie, uint64_t offset, BufferChain data);
-  void write_extents(uint64_t cookie, std::span<const AllocationExtent> extents);
+  void write_extents(uint64_t cookie, std::span<const exports::AllocationExtent> extents);
 
  private:
   void write_chunk_header(uint64_t cookie, NbdChunk type, size_t payload_size);
@@ -28,4 +28,4 @@ class ReplyWriter {
   bool has_structured_replies_;
 };
 
-}  // namespace varve
+}  // namespace varve::nbd

@@ -2,7 +2,7 @@
 
 #include "base/units.h"
 
-namespace varve {
+namespace varve::nbd {
 namespace {
 
 // The protocol requires that every command accepts FUA.
@@ -21,7 +21,7 @@ uint16_t get_allowed_flags(NbdCommand command, const ExportChoice& choice) {
 
 }  // namespace
 
-uint16_t get_transmission_flags(const ExportInfo& info, const ExportChoice& choice) {
+uint16_t get_transmission_flags(const exports::ExportInfo& info, const ExportChoice& choice) {
   constexpr uint16_t write_flags =
       nbd_flag_send_trim | nbd_flag_send_write_zeroes | nbd_flag_send_fast_zero;
   return nbd_flag_has_flags | nbd_flag_send_flush | nbd_flag_send_fua | nbd_flag_send_cache |
@@ -30,7 +30,7 @@ uint16_t get_transmission_flags(const ExportInfo& info, const ExportChoice& choi
          (choice.has_structured_replies ? nbd_flag_send_df : 0);
 }
 
-Status validate_request(const NbdRequestHeader& request, const ExportInfo& info,
+Status validate_request(const NbdRequestHeader& request, const exports::ExportInfo& info,
                         const ExportChoice& choice) {
   constexpr StatusCode invalid = StatusCode::kInvalidArgument;
   const NbdCommand command{request.command.value()};
@@ -63,4 +63,4 @@ Status validate_request(const NbdRequestHeader& request, const ExportInfo& info,
   return length > 0 ? Status() : make_error(invalid, "block status needs a length above 0");
 }
 
-}  // namespace varve
+}  // namespace varve::nbd

@@ -2,13 +2,13 @@
 
 #include "nbd/client_handshake.h"
 
-namespace varve {
+namespace varve::nbd {
 
 // Returns the transmission flags that advertise what validate_request accepts.
-uint16_t get_transmission_flags(const ExportInfo& info, const ExportChoice& choice);
+uint16_t get_transmission_flags(const exports::ExportInfo& info, const ExportChoice& choice);
 
 // Returns the error that the protocol specifies for the request, or OK.
-Status validate_request(const NbdRequestHeader& request, const ExportInfo& info,
+Status validate_request(const NbdRequestHeader& request, const exports::ExportInfo& info,
                         const ExportChoice& choice);
 
-}  // namespace varve
+}  // namespace varve::nbd

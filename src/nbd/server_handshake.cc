@@ -4,7 +4,7 @@
 #include "nbd/request_validation.h"
 #include "runtime/combinators.h"
 
-namespace varve {
+namespace varve::nbd {
 namespace {
 
 constexpr StatusCode invalid = StatusCode::kInvalidArgument;
@@ -25,7 +25,7 @@ Status validate_option_end(const ByteReader& reader, NbdOption option) {
 
 }  // namespace
 
-ServerHandshake::ServerHandshake(std::unique_ptr<Socket> socket, const TlsContext* tls,
+ServerHandshake::ServerHandshake(std::unique_ptr<Socket> socket, const rpc::TlsContext* tls,
                                  const NbdServerOptions& options)
     : connection_(std::move(socket)),
       tls_(tls),
@@ -222,7 +222,7 @@ Result<std::string> ServerHandshake::parse_info_request(ByteSpan data) {
 Task<Status> ServerHandshake::handle_info(const NbdThread& thread, Buffer data) {
   VARVE_CO_ASSIGN_OR_RETURN(std::string export_name, parse_info_request(data));
   const ExportAccess access(thread, peer_);
-  VARVE_CO_ASSIGN_OR_RETURN(const ExportInfo info,
+  VARVE_CO_ASSIGN_OR_RETURN(const exports::ExportInfo info,
                             co_await access.describe_export(std::move(export_name)));
   queue_export_info(info);
   // A client may describe every export on one connection, as `nbdinfo --list` does.
@@ -244,7 +244,7 @@ void ServerHandshake::record_choice(std::string export_name) {
   has_choice_ = true;
 }
 
-Task<Status> ServerHandshake::accept_choice(ExportInfo info) {
+Task<Status> ServerHandshake::accept_choice(exports::ExportInfo info) {
   if (option_ == NbdOption::export_name) {
     output_.write(NbdExportSize{info.size_bytes, get_transmission_flags(info, choice_)});
     if (!omits_zeroes_) output_.write(std::array<uint8_t, 124>{});
@@ -297,7 +297,7 @@ void ServerHandshake::queue_names(NbdOptionReply type, const std::vector<std::st
   }
 }
 
-void ServerHandshake::queue_export_info(const ExportInfo& info) {
+void ServerHandshake::queue_export_info(const exports::ExportInfo& info) {
   const auto queue_info = [this](NbdInfo type, ByteSpan data) {
     ByteWriter reply;
     reply.write(Big16(get_value(type)));
@@ -313,4 +313,4 @@ void ServerHandshake::queue_export_info(const ExportInfo& info) {
   if (is_name_requested_) queue_info(NbdInfo::name, to_bytes(info.canonical_name));
 }
 
-}  // namespace varve
+}  // namespace varve::nbd

@@ -5,13 +5,13 @@
 #include "nbd/nbd_thread.h"
 #include "nbd/shared_buffer_pool.h"
 
-namespace varve {
+namespace varve::nbd {
 
 // The server side of the option phase of one connection. An error from any method means that the
 // connection must close. Thread: one event loop at a time; it may move while no method is pending.
 class ServerHandshake {
  public:
-  ServerHandshake(std::unique_ptr<Socket> socket, const TlsContext* tls,
+  ServerHandshake(std::unique_ptr<Socket> socket, const rpc::TlsContext* tls,
                   const NbdServerOptions& options);
 
   // Answers options until the client asks for an export with NBD_OPT_GO or NBD_OPT_EXPORT_NAME.
@@ -19,13 +19,13 @@ class ServerHandshake {
   Task<Status> receive_choice(const NbdThread& thread, SharedBufferPool& buffer_pool);
 
   // Each of these answers the request. Transmission follows accept_choice.
-  Task<Status> accept_choice(ExportInfo info);
+  Task<Status> accept_choice(exports::ExportInfo info);
   Task<Status> refuse_choice(Status reason);
   Task<Status> redirect_choice(std::string owner_address);
 
   const ExportChoice& get_choice() const { return choice_; }
   MonotonicTime get_choice_time() const { return choice_time_; }
-  const PeerIdentity& get_peer() const { return peer_; }
+  const rpc::PeerIdentity& get_peer() const { return peer_; }
   NbdConnection& get_connection() { return connection_; }
 
  private:
@@ -51,10 +51,10 @@ class ServerHandshake {
   void queue_reply(NbdOptionReply type, ByteSpan data = {});
   void queue_final_reply(const Status& status);
   void queue_names(NbdOptionReply type, const std::vector<std::string>& names);
-  void queue_export_info(const ExportInfo& info);
+  void queue_export_info(const exports::ExportInfo& info);
 
   NbdConnection connection_;
-  const TlsContext* tls_;
+  const rpc::TlsContext* tls_;
   const NbdServerOptions& options_;
   Duration remaining_client_time_;
   ByteWriter output_;
@@ -62,7 +62,7 @@ class ServerHandshake {
   bool has_greeted_ = false;
   bool omits_zeroes_ = false;
   bool is_secured_ = false;
-  PeerIdentity peer_;
+  rpc::PeerIdentity peer_;
   NbdOption option_{};  // The one that is being answered.
   bool is_name_requested_ = false;
   std::optional<std::string> allocation_export_name_;
@@ -71,4 +71,4 @@ class ServerHandshake {
   MonotonicTime choice_time_;
 };
 
-}  // namespace varve
+}  // namespace varve::nbd

@@ -1,6 +1,6 @@
 #include "nbd/server_monitor.h"
 
-namespace varve {
+namespace varve::nbd {
 namespace {
 
 constexpr int busy_owner_timeout_factor = 4;
@@ -113,4 +113,4 @@ std::optional<Duration> OwnerCheckSchedule::poll_owner(const std::string& addres
                          : Duration::zero();
 }
 
-}  // namespace varve
+}  // namespace varve::nbd

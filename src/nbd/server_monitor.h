@@ -6,13 +6,13 @@
 #include "nbd/nbd_options.h"
 #include "runtime/combinators.h"
 
-namespace varve {
+namespace varve::nbd {
 
 // Tells a slow server from a silent one, with one ping connection per server for all disks. It
 // sends nothing unless a caller finds a reply late. Thread: one event loop.
 class ServerMonitor {
  public:
-  ServerMonitor(Runtime& runtime, const TlsContext* tls, const OwnerWatchOptions& options)
+  ServerMonitor(Runtime& runtime, const rpc::TlsContext* tls, const OwnerWatchOptions& options)
       : runtime_(runtime), tls_(tls), options_(options) {}
 
   // A reply to any request proves as much as one to a ping.
@@ -63,7 +63,7 @@ class ServerMonitor {
   Task<Status> exchange_ping(std::string address, Server& server);
 
   Runtime& runtime_;
-  const TlsContext* tls_;
+  const rpc::TlsContext* tls_;
   OwnerWatchOptions options_;
   std::map<std::string, Server> servers_;
   MonotonicTime budget_end_time_;
@@ -90,4 +90,4 @@ class OwnerCheckSchedule {
   Duration check_interval_{};
 };
 
-}  // namespace varve
+}  // namespace varve::nbd

@@ -3,7 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
-namespace varve {
+namespace varve::nbd {
 
 Task<Semaphore::Permit> SharedBufferPool::acquire_bytes(uint64_t size) {
   if (auto permit = available_bytes_.try_acquire(size)) co_return std::move(*permit);
@@ -37,4 +37,4 @@ Task<> SharedBufferPool::evict_slow_clients() {
   }
 }
 
-}  // namespace varve
+}  // namespace varve::nbd

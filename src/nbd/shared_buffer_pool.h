@@ -4,7 +4,7 @@
 #include "runtime/socket.h"
 #include "runtime/task_group.h"
 
-namespace varve {
+namespace varve::nbd {
 
 // Bounds the bytes of large payloads and replies that the connections of one thread buffer. A slow
 // client keeps its share only as long as nobody waits for it. Thread: one event loop.
@@ -36,4 +36,4 @@ class SharedBufferPool {
   TaskGroup tasks_;
 };
 
-}  // namespace varve
+}  // namespace varve::nbd

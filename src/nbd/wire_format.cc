@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-namespace varve {
+namespace varve::nbd {
 namespace {
 
 constexpr uint32_t nbd_eperm = 1;
@@ -85,4 +85,4 @@ std::string_view read_sized_string(ByteReader& reader) {
   return to_string_view(reader.read_bytes(reader.read<Big32>()));
 }
 
-}  // namespace varve
+}  // namespace varve::nbd

@@ -6,9 +6,12 @@
 #include <string>
 
 #include "base/encoding.h"
+#include "base/ids.h"
 #include "base/result.h"
 
-namespace varve {
+namespace varve::nbd {
+
+using varve::format_as;
 
 // Big-endian integers without alignment, so that a struct of them is its own encoding.
 using Big16 = boost::endian::big_uint16_t;
@@ -203,4 +206,4 @@ std::string get_wire_message(const Status& status);
 void write_sized_string(ByteWriter& writer, std::string_view text);
 std::string_view read_sized_string(ByteReader& reader);
 
-}  // namespace varve
+}  // namespace varve::nbd

@@ -6,7 +6,7 @@
 
 #include "base/parse.h"
 
-namespace varve {
+namespace varve::node {
 namespace {
 
 Status validate_node_config(const NodeConfig& node) {
@@ -146,15 +146,16 @@ Status save_cluster_config(const ClusterConfig& config) {
   return write_private_file(config.directory / config_file_name, format_cluster_config(config));
 }
 
-TlsFiles get_tls_files(const Path& credentials_directory) {
+rpc::TlsFiles get_tls_files(const Path& credentials_directory) {
   return {.ca_certificate_path = credentials_directory / "ca-cert.pem",
           .certificate_path = credentials_directory / "client-cert.pem",
           .private_key_path = credentials_directory / "client-key.pem"};
 }
 
-Result<std::unique_ptr<TlsContext>> load_tls_context(const ClusterConfig& config) {
-  if (config.is_plaintext) return std::unique_ptr<TlsContext>();
-  return TlsContext::load(get_tls_files(config.credentials_directory), config.revoked_credentials);
+Result<std::unique_ptr<rpc::TlsContext>> load_tls_context(const ClusterConfig& config) {
+  if (config.is_plaintext) return std::unique_ptr<rpc::TlsContext>();
+  return rpc::TlsContext::load(get_tls_files(config.credentials_directory),
+                               config.revoked_credentials);
 }
 
 std::string format_address(std::string_view host, uint32_t port) {
@@ -173,4 +174,4 @@ std::string generate_cluster_id() {
 
 std::string get_node_name(NodeId id) { return fmt::format("node-{}", id); }
 
-}  // namespace varve
+}  // namespace varve::node

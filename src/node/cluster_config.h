@@ -10,7 +10,7 @@
 #include "rpc/tls.h"
 
 // The contents of cluster.toml, which docs/configuration.md describes.
-namespace varve {
+namespace varve::node {
 
 inline constexpr const char* config_file_name = "cluster.toml";
 inline constexpr uint16_t default_node_port = 10809;
@@ -78,9 +78,9 @@ std::string format_cluster_config(const ClusterConfig& config);
 Status save_cluster_config(const ClusterConfig& config);
 
 // The file names are those that QEMU and libnbd expect in a client's certificate directory.
-TlsFiles get_tls_files(const Path& credentials_directory);
+rpc::TlsFiles get_tls_files(const Path& credentials_directory);
 // Returns null for a plaintext cluster.
-Result<std::unique_ptr<TlsContext>> load_tls_context(const ClusterConfig& config);
+Result<std::unique_ptr<rpc::TlsContext>> load_tls_context(const ClusterConfig& config);
 // Brackets an IPv6 host.
 std::string format_address(std::string_view host, uint32_t port);
 // Locked by the running process of a member of a local cluster, such as "node-1" or "etcd-1".
@@ -88,4 +88,4 @@ Path get_process_lock_path(const ClusterConfig& config, std::string_view member_
 std::string generate_cluster_id();
 std::string get_node_name(NodeId id);
 
-}  // namespace varve
+}  // namespace varve::node

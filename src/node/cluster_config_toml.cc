@@ -9,7 +9,7 @@
 #include "base/parse.h"
 #include "node/cluster_config.h"
 
-namespace varve {
+namespace varve::node {
 namespace {
 
 constexpr uint32_t config_version = 1;
@@ -231,4 +231,4 @@ std::string format_cluster_config(const ClusterConfig& config) {
   return writer.get_text();
 }
 
-}  // namespace varve
+}  // namespace varve::node

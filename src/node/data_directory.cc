@@ -6,7 +6,7 @@
 
 #include <map>
 
-namespace varve {
+namespace varve::node {
 
 Result<HostFile> claim_data_directory(const Path& directory, std::string_view cluster_id,
                                       NodeId id) {
@@ -46,4 +46,4 @@ Result<uint64_t> measure_capacity(const NodeConfig& node) {
   return capacity_bytes;
 }
 
-}  // namespace varve
+}  // namespace varve::node

@@ -2,7 +2,7 @@
 
 #include "node/cluster_config.h"
 
-namespace varve {
+namespace varve::node {
 
 // Locks directory against other processes, and checks that it is new or belongs to this node of
 // this cluster. The lock lasts as long as the result.
@@ -12,4 +12,4 @@ Result<HostFile> claim_data_directory(const Path& directory, std::string_view cl
 // The configured capacity, or else the total size of the node's distinct file systems.
 Result<uint64_t> measure_capacity(const NodeConfig& node);
 
-}  // namespace varve
+}  // namespace varve::node

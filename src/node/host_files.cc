@@ -7,7 +7,7 @@
 #include "base/buffer.h"
 #include "base/units.h"
 
-namespace varve {
+namespace varve::node {
 namespace {
 
 constexpr uint64_t max_text_file_size = 16 * mebibyte;
@@ -130,4 +130,4 @@ std::optional<int> find_lock_holder(const Path& path) {
   return lock.l_pid;
 }
 
-}  // namespace varve
+}  // namespace varve::node

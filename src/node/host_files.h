@@ -11,7 +11,7 @@
 
 // Blocking file operations for process start-up and the command line. Protocol code uses
 // runtime/file_system.h instead.
-namespace varve {
+namespace varve::node {
 
 using Path = std::filesystem::path;
 
@@ -56,4 +56,4 @@ Result<HostFile> acquire_file_lock(const Path& path);
 // Returns the other process that holds the lock. Unlike a recorded pid, the answer is never stale.
 std::optional<int> find_lock_holder(const Path& path);
 
-}  // namespace varve
+}  // namespace varve::node

@@ -6,7 +6,7 @@
 #include "base/metrics.h"
 #include "runtime/thread_pool.h"
 
-namespace varve {
+namespace varve::node {
 namespace {
 
 constexpr size_t handler_thread_count = 4;
@@ -15,9 +15,9 @@ constexpr int service_unavailable_status = 503;
 // Replaces OpenSSL's verification with one that also refuses clients and revoked names.
 int verify_peer(X509_STORE_CTX* store, void* revoked_names) {
   if (X509_verify_cert(store) != 1) return 0;
-  const Result<PeerIdentity> peer = identify_peer(
+  const Result<rpc::PeerIdentity> peer = rpc::identify_peer(
       X509_STORE_CTX_get0_cert(store), *static_cast<std::vector<std::string>*>(revoked_names));
-  if (peer.ok() && peer->role != PeerRole::client) return 1;
+  if (peer.ok() && peer->role != rpc::PeerRole::client) return 1;
   X509_STORE_CTX_set_error(store, X509_V_ERR_CERT_REJECTED);
   return 0;
 }
@@ -25,7 +25,7 @@ int verify_peer(X509_STORE_CTX* store, void* revoked_names) {
 std::unique_ptr<httplib::Server> create_server(const ClusterConfig& config,
                                                std::vector<std::string>& revoked_names) {
   if (config.is_plaintext) return std::make_unique<httplib::Server>();
-  const TlsFiles files = get_tls_files(config.credentials_directory);
+  const rpc::TlsFiles files = get_tls_files(config.credentials_directory);
   auto server = std::make_unique<httplib::SSLServer>(files.certificate_path.c_str(),
                                                      files.private_key_path.c_str(),
                                                      files.ca_certificate_path.c_str());
@@ -81,4 +81,4 @@ MetricsServer::~MetricsServer() {
   if (server_) server_->stop();
 }
 
-}  // namespace varve
+}  // namespace varve::node

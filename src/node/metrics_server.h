@@ -10,7 +10,7 @@ namespace httplib {
 class Server;
 }
 
-namespace varve {
+namespace varve::node {
 
 // Serves GET /metrics (Prometheus text) and GET /health on threads of its own. On a secured cluster
 // it speaks HTTPS and requires a node, admin or monitor credential.
@@ -30,4 +30,4 @@ class MetricsServer {
   std::jthread thread_;
 };
 
-}  // namespace varve
+}  // namespace varve::node

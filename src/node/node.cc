@@ -8,17 +8,18 @@
 #include "control/node_lifecycle.h"
 #include "runtime/combinators.h"
 
-namespace varve {
+namespace varve::node {
 namespace {
 
 constexpr Duration membership_retry_delay = 100ms;
 
-NbdThread make_nbd_thread(NodeContext context, ExportProvider& provider) {
+nbd::NbdThread make_nbd_thread(meta::NodeContext context, exports::ExportProvider& provider) {
   return {.runtime = context.runtime,
           .provider = provider,
           .authorize =
-              [context](PeerIdentity peer, std::string disk_name) {
-                return is_disk_granted(context.meta, std::move(peer.name), std::move(disk_name));
+              [context](rpc::PeerIdentity peer, std::string disk_name) {
+                return control::is_disk_granted(context.meta, std::move(peer.name),
+                                                std::move(disk_name));
               },
           .list_server_addresses =
               [context] {
@@ -101,21 +102,23 @@ Task<Status> Node::start_roles() {
 }
 
 Task<Status> Node::start_control_loop() {
-  RpcServer& server = control_loop_.get_rpc_server();
+  rpc::RpcServer& server = control_loop_.get_rpc_server();
   clock_.emplace(get_id(), control_loop_.get_runtime(), control_loop_.get_meta(),
                  control_loop_.get_rpc_client(), control_loop_.get_membership(), server,
                  options_.clock);
   server.register_message_handler<admin::HelloRequest>(
-      hello_method, [this](const admin::HelloRequest& /*request*/) { return handle_hello(); },
-      PeerRole::admin);
+      control::hello_method,
+      [this](const admin::HelloRequest& /*request*/) { return handle_hello(); },
+      rpc::PeerRole::admin);
   server.register_message_handler<admin::Empty>(
-      node_report_method, [this](const admin::Empty& /*request*/) { return collect_report(); });
+      control::node_report_method,
+      [this](const admin::Empty& /*request*/) { return collect_report(); });
   VARVE_CO_RETURN_IF_ERROR(server.listen(options_.record.control_address()));
-  co_return co_await register_node(control_loop_.get_meta(), options_.record);
+  co_return co_await control::register_node(control_loop_.get_meta(), options_.record);
 }
 
 // Returns once the loop's view of the membership includes this node.
-Task<NodeContext> Node::open_loop(NodeLoop& loop) {
+Task<meta::NodeContext> Node::open_loop(NodeLoop& loop) {
   loop.open_clients(environment_);
   while (loop.get_membership().find_node(get_id()) == nullptr) {
     co_await loop.get_membership().wait_for_change(membership_retry_delay);
@@ -124,67 +127,69 @@ Task<NodeContext> Node::open_loop(NodeLoop& loop) {
 }
 
 Task<Status> Node::start_log_role() {
-  const NodeContext context = co_await open_loop(*log_loop_);
-  RpcServer& server = log_loop_->get_rpc_server();
-  LogNodeOptions options = options_.log;
+  const meta::NodeContext context = co_await open_loop(*log_loop_);
+  rpc::RpcServer& server = log_loop_->get_rpc_server();
+  log::LogNodeOptions options = options_.log;
   options.report_append = [this](MonotonicTime time) {
     last_append_time_.store(time, std::memory_order_relaxed);
   };
-  VARVE_CO_ASSIGN_OR_RETURN(log_node_, co_await LogNode::open(context, server, std::move(options)));
+  VARVE_CO_ASSIGN_OR_RETURN(log_node_,
+                            co_await log::LogNode::open(context, server, std::move(options)));
   co_return server.listen(options_.record.log_address());
 }
 
 Task<Status> Node::start_store_role() {
-  const NodeContext context = co_await open_loop(*store_loop_);
-  RpcServer& server = store_loop_->get_rpc_server();
-  StoreNodeOptions options = options_.store;
+  const meta::NodeContext context = co_await open_loop(*store_loop_);
+  rpc::RpcServer& server = store_loop_->get_rpc_server();
+  store::StoreNodeOptions options = options_.store;
   options.local_store.get_last_append_time = [this] { return last_append_time_.load(); };
   VARVE_CO_ASSIGN_OR_RETURN(store_node_,
-                            co_await StoreNode::open(context, server, std::move(options)));
-  StoreClient& store =
+                            co_await store::StoreNode::open(context, server, std::move(options)));
+  store::StoreClient& store =
       store_loop_->create_store_client(context, object_cache_, options_.store_client);
   gc_service_.emplace(context.rpc, server, store, *store_node_, options_.control.gc);
   co_return server.listen(options_.record.store_address());
 }
 
 // The client delegates its puts to upload_loop, unless that is null.
-Task<DiskService::Thread> Node::open_store_client(NodeLoop& loop, NodeLoop* upload_loop) {
-  const NodeContext context = co_await open_loop(loop);
+Task<disk::DiskService::Thread> Node::open_store_client(NodeLoop& loop, NodeLoop* upload_loop) {
+  const meta::NodeContext context = co_await open_loop(loop);
   if (log_loop_) {
     context.rpc.add_local_server(options_.record.log_address(), log_loop_->get_rpc_server());
   }
   if (store_loop_) {
     context.rpc.add_local_server(options_.record.store_address(), store_loop_->get_rpc_server());
   }
-  StoreClient& store = loop.create_store_client(context, object_cache_, options_.store_client);
+  store::StoreClient& store =
+      loop.create_store_client(context, object_cache_, options_.store_client);
   if (upload_loop != nullptr)
     store.delegate_puts(upload_loop->get_store_client(), upload_loop->get_tasks());
-  co_return DiskService::Thread{context, store};
+  co_return disk::DiskService::Thread{context, store};
 }
 
 Task<Status> Node::start_server_role() {
   for (NodeLoop& loop : upload_loops_) {
     co_await loop.call([this, &loop] { return open_store_client(loop, nullptr); });
   }
-  std::vector<Task<DiskService::Thread>> openings;
+  std::vector<Task<disk::DiskService::Thread>> openings;
   openings.reserve(server_loops_.size());
   for (NodeLoop& loop : server_loops_) {
     NodeLoop* const upload_loop = &upload_loops_[openings.size() % upload_loops_.size()];
     openings.push_back(
         loop.call([this, &loop, upload_loop] { return open_store_client(loop, upload_loop); }));
   }
-  const std::vector<DiskService::Thread> threads = co_await wait_for_all(std::move(openings));
+  const std::vector<disk::DiskService::Thread> threads = co_await wait_for_all(std::move(openings));
   // No loop uses its StoreClient before the DiskService has posted to it.
   for (NodeLoop& loop : server_loops_) {
     for (NodeLoop& other : server_loops_) {
       if (&other != &loop) loop.get_store_client().add_sibling(other.get_store_client());
     }
   }
-  RpcServer& server = server_loops_.front().get_rpc_server();
+  rpc::RpcServer& server = server_loops_.front().get_rpc_server();
   disk_service_.emplace(threads, server, options_.disk);
   VARVE_CO_RETURN_IF_ERROR(server.listen(options_.record.server_address()));
 
-  std::vector<NbdThread> nbd_threads;
+  std::vector<nbd::NbdThread> nbd_threads;
   nbd_threads.reserve(threads.size());
   for (uint32_t index = 0; index < threads.size(); ++index) {
     nbd_threads.push_back(
@@ -195,9 +200,9 @@ Task<Status> Node::start_server_role() {
 }
 
 void Node::start_control_plane() {
-  const NodeContext context = control_loop_.create_context(get_id(), *clock_);
+  const meta::NodeContext context = control_loop_.create_context(get_id(), *clock_);
   NodeLoop& server_loop = server_loops_.front();
-  ControlPlane::Services services{
+  control::ControlPlane::Services services{
       .disks = {disk_service_->get_admin(), server_loop.get_runtime(), server_loop.get_tasks()},
       .store = control_loop_.create_store_client(context, object_cache_, options_.store_client),
       .clock = *clock_};
@@ -210,10 +215,11 @@ void Node::start_control_plane() {
 
 Task<Status> Node::wait_for_failure() {
   VARVE_CO_RETURN_IF_ERROR(co_await wait_until_ready());
-  Membership& membership = control_loop_.get_membership();
+  meta::Membership& membership = control_loop_.get_membership();
   while (true) {
-    const NodeRecord* record = membership.find_node(get_id());
-    if (record != nullptr && record->is_removed()) co_return make_removed_node_error(get_id());
+    const meta::NodeRecord* record = membership.find_node(get_id());
+    if (record != nullptr && record->is_removed())
+      co_return control::make_removed_node_error(get_id());
     co_await membership.wait_for_change();
   }
 }
@@ -226,8 +232,8 @@ Task<Result<admin::HelloResponse>> Node::handle_hello() {
   admin::HelloResponse response;
   response.set_cluster_id(options_.cluster_id);
   response.set_controller_address(control_plane_->find_controller_address());
-  response.set_cluster_time_ns(
-      get_time_ns(clock_->get_time(control_loop_.get_runtime().get_monotonic_time()).wall_time));
+  response.set_cluster_time_ns(control::get_time_ns(
+      clock_->get_time(control_loop_.get_runtime().get_monotonic_time()).wall_time));
   co_return response;
 }
 
@@ -251,8 +257,8 @@ Task<Result<admin::NodeReport>> Node::collect_report() {
 }
 
 Task<Status> Node::add_log_report(admin::NodeReport& report) {
-  const LogNodeStatus log = co_await log_loop_->call(
-      [this]() -> Task<LogNodeStatus> { co_return log_node_->get_status(); });
+  const log::LogNodeStatus log = co_await log_loop_->call(
+      [this]() -> Task<log::LogNodeStatus> { co_return log_node_->get_status(); });
   report.set_accepts_appends(log.device_status.ok() && !log.is_full);
   if (log.is_full) report.add_wait_reasons("its log is full");
   if (!log.device_status.ok()) {
@@ -262,7 +268,7 @@ Task<Status> Node::add_log_report(admin::NodeReport& report) {
 }
 
 Task<Status> Node::add_server_report(admin::NodeReport& report) {
-  const DiskServerStatus server =
+  const disk::DiskServerStatus server =
       co_await server_loops_.front().call([this] { return disk_service_->get_status(); });
   report.set_unfolded_bytes(server.unfolded_bytes);
   report.set_owned_disk_count(server.owned_disk_count);
@@ -272,4 +278,4 @@ Task<Status> Node::add_server_report(admin::NodeReport& report) {
   co_return Status();
 }
 
-}  // namespace varve
+}  // namespace varve::node

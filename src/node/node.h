@@ -9,7 +9,7 @@
 #include "store/client/object_cache.h"
 #include "store/server/store_node.h"
 
-namespace varve {
+namespace varve::node {
 
 // One node with all its roles: the same wiring in production and in the simulator. It starts in
 // the background, and waits through an etcd outage and for two other nodes' clocks.
@@ -36,8 +36,8 @@ class Node {
   Task<Status> start_store_role();
   Task<Status> start_server_role();
   void start_control_plane();
-  Task<NodeContext> open_loop(NodeLoop& loop);
-  Task<DiskService::Thread> open_store_client(NodeLoop& loop, NodeLoop* upload_loop);
+  Task<meta::NodeContext> open_loop(NodeLoop& loop);
+  Task<disk::DiskService::Thread> open_store_client(NodeLoop& loop, NodeLoop* upload_loop);
   Task<Result<admin::HelloResponse>> handle_hello();
   Task<Status> add_log_report(admin::NodeReport& report);
   Task<Status> add_server_report(admin::NodeReport& report);
@@ -45,27 +45,27 @@ class Node {
 
   const NodeOptions options_;
   const NodeEnvironment environment_;
-  ObjectCache object_cache_;
+  store::ObjectCache object_cache_;
   Future<Status> start_status_;
   std::string_view start_phase_;
   bool is_ready_ = false;
   std::atomic<MonotonicTime> last_append_time_ =
       MonotonicTime::min();  // From the log to the store.
 
-  std::optional<SynchronizedClock> clock_;
+  std::optional<meta::SynchronizedClock> clock_;
   NodeLoop control_loop_;
   std::optional<NodeLoop> log_loop_;
   std::optional<NodeLoop> store_loop_;
   std::deque<NodeLoop> upload_loops_;
   std::deque<NodeLoop> server_loops_;
 
-  std::unique_ptr<LogNode> log_node_;
-  std::unique_ptr<StoreNode> store_node_;
-  std::optional<GcService> gc_service_;
-  std::optional<DiskService> disk_service_;
-  std::optional<NbdServer> nbd_server_;
-  std::vector<std::unique_ptr<MetaStore>> etcd_members_;
-  std::optional<ControlPlane> control_plane_;
+  std::unique_ptr<log::LogNode> log_node_;
+  std::unique_ptr<store::StoreNode> store_node_;
+  std::optional<gc::GcService> gc_service_;
+  std::optional<disk::DiskService> disk_service_;
+  std::optional<nbd::NbdServer> nbd_server_;
+  std::vector<std::unique_ptr<meta::MetaStore>> etcd_members_;
+  std::optional<control::ControlPlane> control_plane_;
 };
 
-}  // namespace varve
+}  // namespace varve::node

@@ -8,7 +8,7 @@
 #include "runtime/cross_thread.h"
 #include "store/client/store_client.h"
 
-namespace varve {
+namespace varve::node {
 
 // The services that one role, or one server thread, has on its event loop.
 // Thread: call and get_runtime on any loop; everything else on its own.
@@ -30,11 +30,11 @@ class NodeLoop {
     rpc_server_.emplace(runtime_, environment.tls);
     membership_.emplace(*meta_);
   }
-  NodeContext create_context(NodeId node_id, const ClusterClock& clock) {
+  meta::NodeContext create_context(NodeId node_id, const meta::ClusterClock& clock) {
     return {node_id, runtime_, *meta_, *rpc_client_, *membership_, clock};
   }
-  StoreClient& create_store_client(NodeContext context, ObjectCache& cache,
-                                   StoreClientOptions options) {
+  store::StoreClient& create_store_client(meta::NodeContext context, store::ObjectCache& cache,
+                                          store::StoreClientOptions options) {
     return store_client_.emplace(context, cache, options);
   }
 
@@ -58,20 +58,20 @@ class NodeLoop {
 
   Runtime& get_runtime() const { return runtime_; }
   TaskGroup& get_tasks() { return tasks_; }
-  MetaStore& get_meta() { return *meta_; }
-  RpcClient& get_rpc_client() { return *rpc_client_; }
-  RpcServer& get_rpc_server() { return *rpc_server_; }
-  StoreClient& get_store_client() { return *store_client_; }
-  Membership& get_membership() { return *membership_; }
+  meta::MetaStore& get_meta() { return *meta_; }
+  rpc::RpcClient& get_rpc_client() { return *rpc_client_; }
+  rpc::RpcServer& get_rpc_server() { return *rpc_server_; }
+  store::StoreClient& get_store_client() { return *store_client_; }
+  meta::Membership& get_membership() { return *membership_; }
 
  private:
   Runtime& runtime_;
-  std::unique_ptr<MetaStore> meta_;
-  std::optional<RpcClient> rpc_client_;
-  std::optional<Membership> membership_;
-  std::optional<StoreClient> store_client_;
-  std::optional<RpcServer> rpc_server_;
+  std::unique_ptr<meta::MetaStore> meta_;
+  std::optional<rpc::RpcClient> rpc_client_;
+  std::optional<meta::Membership> membership_;
+  std::optional<store::StoreClient> store_client_;
+  std::optional<rpc::RpcServer> rpc_server_;
   TaskGroup tasks_;
 };
 
-}  // namespace varve
+}  // namespace varve::node

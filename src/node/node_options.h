@@ -9,24 +9,24 @@
 #include "nbd/nbd_options.h"
 #include "store/server/store_node_options.h"
 
-namespace varve {
+namespace varve::node {
 
 struct NodeOptions {
   std::string cluster_id;
   // The node listens on these addresses, and has each role whose address is not empty. The server
   // role needs server_address and nbd_address.
-  NodeRecord record;
+  meta::NodeRecord record;
   uint64_t object_cache_bytes = gibibyte;
-  ClockOptions clock;
-  LogNodeOptions log;
-  StoreNodeOptions store;
-  StoreClientOptions store_client;
-  DiskServerOptions disk;
-  NbdServerOptions nbd;
-  ControlPlaneOptions control;
+  meta::ClockOptions clock;
+  log::LogNodeOptions log;
+  store::StoreNodeOptions store;
+  store::StoreClientOptions store_client;
+  disk::DiskServerOptions disk;
+  nbd::NbdServerOptions nbd;
+  control::ControlPlaneOptions control;
 };
 
-using MetaStoreFactory = std::function<std::unique_ptr<MetaStore>()>;
+using MetaStoreFactory = std::function<std::unique_ptr<meta::MetaStore>()>;
 
 // What a node takes from its process. Everything here outlives the Node. Roles may share a loop.
 struct NodeEnvironment {
@@ -38,11 +38,11 @@ struct NodeEnvironment {
   std::vector<Runtime*> upload_runtimes;
   // Called once per role and server thread, on the loop that will own the result.
   MetaStoreFactory create_meta_store;
-  const TlsContext* tls = nullptr;
+  const rpc::TlsContext* tls = nullptr;
   // For `cluster status`, and both optional: a client of each single etcd member, by endpoint, and
   // a function that fills in the pid, directories and resource usage of the process.
   std::map<std::string, MetaStoreFactory> etcd_member_factories;
   std::function<void(admin::NodeReport&)> describe_process;
 };
 
-}  // namespace varve
+}  // namespace varve::node

@@ -15,7 +15,7 @@
 #include "node/node.h"
 #include "runtime/loop_thread.h"
 
-namespace varve {
+namespace varve::node {
 namespace {
 
 constexpr uint64_t rusage_block_size = 512;
@@ -48,8 +48,8 @@ uint32_t choose_server_thread_count(const ClusterConfig& config, const NodeConfi
   return std::clamp<size_t>(CPU_COUNT(&processors) / sharing_count / 2, 1, 16);
 }
 
-NodeRecord make_node_record(const NodeConfig& node, uint64_t capacity_bytes) {
-  NodeRecord record;
+meta::NodeRecord make_node_record(const NodeConfig& node, uint64_t capacity_bytes) {
+  meta::NodeRecord record;
   record.set_id(get_value(node.id));
   record.set_failure_domain(node.failure_domain.empty() ? get_node_name(node.id)
                                                         : node.failure_domain);
@@ -80,7 +80,7 @@ Result<NodeOptions> make_node_options(const ClusterConfig& config, const NodeCon
                             .allow_purge = config.allow_purge};
   options.control.controller.failure_detector.lost_after = config.lost_after;
   options.control.controller.is_gc_automatic = config.gc_interval != 0s;
-  GcScheduleOptions& schedule = options.control.gc.schedule;
+  gc::GcScheduleOptions& schedule = options.control.gc.schedule;
   schedule.retention = config.retention;
   schedule.max_interval = std::max(config.gc_interval, schedule.min_interval);
   // A cycle starts at a poll, and with a short retention a late cycle leaves much garbage.
@@ -154,12 +154,12 @@ class NodeProcess {
   }
 
   Result<MetaStoreFactory> connect_to_etcd(std::vector<std::string> endpoints) {
-    EtcdOptions options{.endpoints = std::move(endpoints),
-                        .key_prefix = fmt::format("/varve/{}/", config_.cluster_id)};
+    meta::EtcdOptions options{.endpoints = std::move(endpoints),
+                              .key_prefix = fmt::format("/varve/{}/", config_.cluster_id)};
     if (!config_.is_plaintext) options.tls = get_tls_files(config_.etcd_credentials_directory);
-    VARVE_ASSIGN_OR_RETURN(const std::shared_ptr<EtcdClient> client,
-                           EtcdClient::create(std::move(options)));
-    return MetaStoreFactory([client] { return std::make_unique<EtcdStore>(*client); });
+    VARVE_ASSIGN_OR_RETURN(const std::shared_ptr<meta::EtcdClient> client,
+                           meta::EtcdClient::create(std::move(options)));
+    return MetaStoreFactory([client] { return std::make_unique<meta::EtcdStore>(*client); });
   }
 
   Result<Runtime*> start_loop(std::string name) {
@@ -211,7 +211,7 @@ class NodeProcess {
   const ClusterConfig& config_;
   const NodeConfig& node_;
   std::vector<HostFile> locks_;
-  std::unique_ptr<TlsContext> tls_;
+  std::unique_ptr<rpc::TlsContext> tls_;
   std::unique_ptr<UringRuntime> runtime_;
   std::vector<std::unique_ptr<LoopThread>> threads_;
   TaskGroup tasks_;
@@ -238,4 +238,4 @@ Status run_node_process(const ClusterConfig& config, NodeId id) {
   return NodeProcess(config, *node).run_process();
 }
 
-}  // namespace varve
+}  // namespace varve::node

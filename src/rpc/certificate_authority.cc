@@ -7,7 +7,7 @@
 #include "rpc/openssl.h"
 #include "runtime/file_descriptor.h"
 
-namespace varve {
+namespace varve::rpc {
 namespace {
 
 constexpr int validity_days = 3653;
@@ -173,4 +173,4 @@ Status CertificateAuthority::issue_credential(const PeerIdentity& identity,
   return write_certificate(files.ca_certificate_path, certificate_.get());
 }
 
-}  // namespace varve
+}  // namespace varve::rpc

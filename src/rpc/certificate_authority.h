@@ -6,7 +6,7 @@
 
 #include "rpc/tls.h"
 
-namespace varve {
+namespace varve::rpc {
 
 // Issues ECDSA P-256 credentials that are valid for ten years. Only PeerRole::node is also valid
 // as a TLS server, so etcd members and gateways have that role.
@@ -31,4 +31,4 @@ class CertificateAuthority {
   std::shared_ptr<EVP_PKEY> private_key_;
 };
 
-}  // namespace varve
+}  // namespace varve::rpc

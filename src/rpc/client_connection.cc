@@ -1,6 +1,6 @@
 #include "rpc/client_connection.h"
 
-namespace varve {
+namespace varve::rpc {
 namespace {
 
 // Below this size a copy is cheaper, and lets the request share a send with others.
@@ -151,4 +151,4 @@ void ClientConnection::complete_call(PendingCall& call, Result<Buffer> result) {
   call.has_result.notify_all();
 }
 
-}  // namespace varve
+}  // namespace varve::rpc

@@ -7,7 +7,7 @@
 #include "rpc/tls.h"
 #include "runtime/runtime.h"
 
-namespace varve {
+namespace varve::rpc {
 
 struct RpcClientOptions {
   // Calls fail while this many bytes are unsent on their connection.
@@ -90,4 +90,4 @@ class ClientConnection {
   TaskGroup tasks_;
 };
 
-}  // namespace varve
+}  // namespace varve::rpc

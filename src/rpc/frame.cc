@@ -4,7 +4,7 @@
 #include "base/encoding.h"
 #include "base/ids.h"
 
-namespace varve {
+namespace varve::rpc {
 namespace {
 
 constexpr std::string_view preamble_magic = "VARVERPC";
@@ -92,4 +92,4 @@ Status check_body_size(Method method, const BufferChain& body) {
                     get_value(method), max_rpc_body_size);
 }
 
-}  // namespace varve
+}  // namespace varve::rpc

@@ -9,7 +9,7 @@
 #include "runtime/socket_reader.h"
 #include "runtime/socket_writer.h"
 
-namespace varve {
+namespace varve::rpc {
 
 // The largest request or response body.
 inline constexpr size_t max_rpc_body_size = 40 * mebibyte;
@@ -43,4 +43,4 @@ Task<Result<Frame>> read_frame(SocketReader& reader);
 // Returns kInvalidArgument if body is too large for a frame.
 Status check_body_size(Method method, const BufferChain& body);
 
-}  // namespace varve
+}  // namespace varve::rpc

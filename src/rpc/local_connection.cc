@@ -1,6 +1,6 @@
 #include "rpc/local_connection.h"
 
-namespace varve {
+namespace varve::rpc {
 namespace {
 
 // Approximates the memory of a request apart from its body.
@@ -29,4 +29,4 @@ Task<> LocalConnection::deliver_request(Method method, BufferChain body,
   response.set_value(chain.ok() ? Result<Buffer>(concatenate_buffers(*chain)) : chain.status());
 }
 
-}  // namespace varve
+}  // namespace varve::rpc

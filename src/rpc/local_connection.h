@@ -2,7 +2,7 @@
 
 #include "rpc/rpc_server.h"
 
-namespace varve {
+namespace varve::rpc {
 
 // Delivers requests, in order, to an RpcServer on any event loop of this process, without a socket
 // or TLS. A body is copied once, by its receiver. Thread: owned by the caller's event loop.
@@ -24,4 +24,4 @@ class LocalConnection {
   TaskGroup requests_;
 };
 
-}  // namespace varve
+}  // namespace varve::rpc

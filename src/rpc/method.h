@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-namespace varve {
+namespace varve::rpc {
 
 // Identifies a request type on the wire. Each layer declares its constants in its own range:
 // rpc 0x00xx, meta 0x01xx, log 0x02xx, store 0x03xx, disk 0x04xx, gc 0x05xx, control 0x06xx.
@@ -11,4 +11,4 @@ enum class Method : uint16_t {};
 // Every RpcServer answers this with an empty body.
 inline constexpr Method ping_method{0x0001};
 
-}  // namespace varve
+}  // namespace varve::rpc

@@ -6,7 +6,7 @@
 #include <string>
 #include <system_error>
 
-namespace varve {
+namespace varve::rpc {
 
 template <auto free_function>
 struct OpenSslDeleter {
@@ -28,4 +28,4 @@ inline std::string take_openssl_error() {
   return reason == nullptr ? "unknown OpenSSL error" : reason;
 }
 
-}  // namespace varve
+}  // namespace varve::rpc

@@ -3,7 +3,7 @@
 #include "base/ids.h"
 #include "runtime/combinators.h"
 
-namespace varve {
+namespace varve::rpc {
 
 Task<Result<Buffer>> RpcClient::call(std::string address, Method method, BufferChain body,
                                      Duration timeout) {
@@ -37,4 +37,4 @@ void RpcClient::refresh_connection(const std::string& address,
   connection = std::make_unique<ClientConnection>(runtime_, tls_, address, options_, has_failed);
 }
 
-}  // namespace varve
+}  // namespace varve::rpc

@@ -10,7 +10,7 @@
 #include "rpc/tls.h"
 #include "runtime/runtime.h"
 
-namespace varve {
+namespace varve::rpc {
 
 // Sends requests over one lazily opened connection per address. Requests that are issued in one
 // turn of the loop leave in one send. Requests arrive at most once, and in order unless the
@@ -57,4 +57,4 @@ class RpcClient {
   std::map<std::string, LocalConnection> local_connections_;
 };
 
-}  // namespace varve
+}  // namespace varve::rpc

@@ -7,7 +7,7 @@
 #include "runtime/combinators.h"
 #include "runtime/cross_thread.h"
 
-namespace varve {
+namespace varve::rpc {
 namespace {
 
 constexpr Duration accept_retry_delay = 100ms;
@@ -161,4 +161,4 @@ Result<const RpcServer::Handler*> RpcServer::find_handler(Method method,
   return &entry->second.handler;
 }
 
-}  // namespace varve
+}  // namespace varve::rpc

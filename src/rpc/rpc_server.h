@@ -13,7 +13,7 @@
 #include "runtime/semaphore.h"
 #include "runtime/task_group.h"
 
-namespace varve {
+namespace varve::rpc {
 
 struct RpcRequest {
   Buffer body;
@@ -93,4 +93,4 @@ class RpcServer {
   TaskGroup accept_task_;
 };
 
-}  // namespace varve
+}  // namespace varve::rpc

@@ -5,7 +5,7 @@
 
 #include "rpc/tls_socket.h"
 
-namespace varve {
+namespace varve::rpc {
 namespace {
 
 // Returns the value of the attribute nid, or an empty string unless subject has exactly one.
@@ -104,4 +104,4 @@ Task<Result<SecuredSocket>> TlsContext::accept(std::unique_ptr<Socket> socket) c
   return secure_socket(context_.get(), TlsSocket::Side::server, std::move(socket), revoked_names_);
 }
 
-}  // namespace varve
+}  // namespace varve::rpc

@@ -9,7 +9,7 @@
 
 #include "runtime/socket.h"
 
-namespace varve {
+namespace varve::rpc {
 
 // A monitor may only read metrics, so no TlsContext accepts it.
 enum class PeerRole { node, admin, client, monitor };
@@ -55,4 +55,4 @@ class TlsContext {
   std::vector<std::string> revoked_names_;
 };
 
-}  // namespace varve
+}  // namespace varve::rpc

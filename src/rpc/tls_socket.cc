@@ -4,7 +4,7 @@
 
 #include "runtime/runtime.h"
 
-namespace varve {
+namespace varve::rpc {
 namespace {
 
 constexpr size_t max_record_size = SSL3_RT_MAX_PLAIN_LENGTH;
@@ -135,4 +135,4 @@ Task<Status> TlsSocket::send_ciphertext() {
   co_return co_await transport_->send(std::exchange(ciphertext_, {}));
 }
 
-}  // namespace varve
+}  // namespace varve::rpc

@@ -5,7 +5,7 @@
 #include "rpc/openssl.h"
 #include "runtime/socket_reader.h"
 
-namespace varve {
+namespace varve::rpc {
 
 // A TLS session over any Socket. OpenSSL performs no I/O: its BIO reads from reader_ and appends to
 // ciphertext_, so the session has no affinity to an event loop.
@@ -41,4 +41,4 @@ class TlsSocket final : public Socket {
   OpenSslPointer<SSL, SSL_free> session_;
 };
 
-}  // namespace varve
+}  // namespace varve::rpc

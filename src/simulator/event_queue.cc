@@ -1,6 +1,6 @@
 #include "simulator/event_queue.h"
 
-namespace varve {
+namespace varve::simulator {
 
 void EventQueue::schedule_after(Duration delay, Callback callback) {
   if (free_callback_indexes_.empty()) {
@@ -28,4 +28,4 @@ bool EventQueue::run_next_event(Duration deadline) {
   return true;
 }
 
-}  // namespace varve
+}  // namespace varve::simulator

@@ -7,7 +7,7 @@
 
 #include "simulator/random.h"
 
-namespace varve {
+namespace varve::simulator {
 
 // Virtual time and the only source of randomness of a simulation. Events run in order of time,
 // then of scheduling, outside every event loop.
@@ -53,4 +53,4 @@ class EventQueue {
   std::vector<size_t> free_callback_indexes_;
 };
 
-}  // namespace varve
+}  // namespace varve::simulator

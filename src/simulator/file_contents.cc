@@ -2,7 +2,7 @@
 
 #include <cstring>
 
-namespace varve {
+namespace varve::simulator {
 
 Buffer FileContents::read(uint64_t offset, size_t size) const {
   if (offset >= size_) return {};
@@ -125,4 +125,4 @@ void FileContents::tear_page(uint64_t offset, const std::vector<ReplacedPage>& v
   set_page(offset, page);
 }
 
-}  // namespace varve
+}  // namespace varve::simulator

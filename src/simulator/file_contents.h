@@ -7,7 +7,7 @@
 #include "base/buffer.h"
 #include "simulator/random.h"
 
-namespace varve {
+namespace varve::simulator {
 
 // The bytes of one simulated file, with every version that a power loss could leave. Pages are
 // immutable and shared between copies, and all-zero pages take no memory.
@@ -57,4 +57,4 @@ class FileContents {
   absl::btree_map<uint64_t, std::vector<ReplacedPage>> unsynced_pages_;  // Oldest first.
 };
 
-}  // namespace varve
+}  // namespace varve::simulator

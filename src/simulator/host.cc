@@ -2,7 +2,7 @@
 
 #include "simulator/simulator.h"
 
-namespace varve {
+namespace varve::simulator {
 namespace {
 
 constexpr DurationRange initial_uptime{10s, 1000s};
@@ -83,4 +83,4 @@ void Host::schedule_work(uint64_t work_id) {
   });
 }
 
-}  // namespace varve
+}  // namespace varve::simulator

@@ -7,7 +7,7 @@
 #include "simulator/simulated_disk.h"
 #include "simulator/simulated_runtime.h"
 
-namespace varve {
+namespace varve::simulator {
 
 class Simulator;
 
@@ -76,4 +76,4 @@ class Host {
   std::vector<std::pair<SimulatedRuntime*, std::shared_ptr<void>>> objects_;
 };
 
-}  // namespace varve
+}  // namespace varve::simulator

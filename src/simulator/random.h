@@ -6,7 +6,7 @@
 
 #include "base/units.h"
 
-namespace varve {
+namespace varve::simulator {
 
 struct DurationRange {
   Duration min{};
@@ -42,4 +42,4 @@ class Random {
   std::mt19937_64 engine_;
 };
 
-}  // namespace varve
+}  // namespace varve::simulator

@@ -5,29 +5,29 @@
 
 #include "base/ids.h"
 
-namespace varve {
+namespace varve::simulator {
 
-KeyValue RevisionedStore::get(const std::string& key, Revision revision) const {
+meta::KeyValue RevisionedStore::get(const std::string& key, meta::Revision revision) const {
   const auto position = versions_.find(key);
   if (position == versions_.end()) return {.key = key};
   const std::vector<Version>& versions = position->second;
   const auto next = std::ranges::upper_bound(
-      versions, revision == Revision{} ? revision_ : revision, {}, &Version::revision);
+      versions, revision == meta::Revision{} ? revision_ : revision, {}, &Version::revision);
   if (next == versions.begin() || !std::prev(next)->value) return {.key = key};
   return {key, *std::prev(next)->value, std::prev(next)->revision};
 }
 
-ListResult RevisionedStore::list(const std::string& prefix, Revision revision) const {
-  ListResult result{.revision = revision == Revision{} ? revision_ : revision};
+meta::ListResult RevisionedStore::list(const std::string& prefix, meta::Revision revision) const {
+  meta::ListResult result{.revision = revision == meta::Revision{} ? revision_ : revision};
   for (auto position = versions_.lower_bound(prefix);
        position != versions_.end() && position->first.starts_with(prefix); ++position) {
-    KeyValue entry = get(position->first, revision);
+    meta::KeyValue entry = get(position->first, revision);
     if (entry.exists()) result.entries.push_back(std::move(entry));
   }
   return result;
 }
 
-bool RevisionedStore::has_change_after(const std::string& prefix, Revision revision) const {
+bool RevisionedStore::has_change_after(const std::string& prefix, meta::Revision revision) const {
   for (auto position = versions_.lower_bound(prefix);
        position != versions_.end() && position->first.starts_with(prefix); ++position) {
     if (position->second.back().revision > revision) return true;
@@ -35,10 +35,10 @@ bool RevisionedStore::has_change_after(const std::string& prefix, Revision revis
   return false;
 }
 
-Status RevisionedStore::validate(const Transaction& transaction) {
+Status RevisionedStore::validate(const meta::Transaction& transaction) {
   const size_t operation_count =
       std::max(transaction.comparisons.size(), transaction.mutations.size());
-  if (operation_count > max_transaction_operation_count) {
+  if (operation_count > meta::max_transaction_operation_count) {
     return make_error(StatusCode::kInvalidArgument, "too many operations: operation_count={}",
                       operation_count);
   }
@@ -50,19 +50,19 @@ Status RevisionedStore::validate(const Transaction& transaction) {
       return make_error(StatusCode::kInvalidArgument, "duplicate key={} in a transaction", key);
     }
   }
-  if (size <= max_transaction_size) return {};
+  if (size <= meta::max_transaction_size) return {};
   return make_error(StatusCode::kInvalidArgument, "transaction size={} is too large", size);
 }
 
-CommitResult RevisionedStore::apply(const Transaction& transaction) {
-  CommitResult result{.is_applied = true};
+meta::CommitResult RevisionedStore::apply(const meta::Transaction& transaction) {
+  meta::CommitResult result{.is_applied = true};
   for (const auto& [key, expected_revision] : transaction.comparisons) {
     result.current_values.push_back(get(key));
     result.is_applied &= result.current_values.back().revision == expected_revision;
   }
   if (result.is_applied) {
     result.current_values.clear();
-    const Revision new_revision = get_next(revision_);
+    const meta::Revision new_revision = get_next(revision_);
     for (const auto& [key, value] : transaction.mutations) {
       if (!value && !get(key).exists()) continue;  // Deleting nothing makes no revision.
       versions_[key].push_back({new_revision, value});
@@ -73,4 +73,4 @@ CommitResult RevisionedStore::apply(const Transaction& transaction) {
   return result;
 }
 
-}  // namespace varve
+}  // namespace varve::simulator

@@ -5,7 +5,7 @@
 
 #include "simulator/simulated_file.h"
 
-namespace varve {
+namespace varve::simulator {
 namespace {
 
 // Returns "/a/b" for "a/b", "/a//b/" and the like. The root is "".
@@ -212,4 +212,4 @@ void SimulatedDisk::interrupt_operations() {
   }
 }
 
-}  // namespace varve
+}  // namespace varve::simulator

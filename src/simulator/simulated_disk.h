@@ -8,7 +8,7 @@
 #include "simulator/event_queue.h"
 #include "simulator/file_contents.h"
 
-namespace varve {
+namespace varve::simulator {
 
 struct SimulatedDiskOptions {
   uint64_t capacity_bytes = 1024 * gibibyte;
@@ -85,4 +85,4 @@ class SimulatedDisk final : public FileSystem {
   std::map<uint64_t, Effect> pending_effects_;
 };
 
-}  // namespace varve
+}  // namespace varve::simulator

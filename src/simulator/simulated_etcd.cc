@@ -3,7 +3,7 @@
 #include "base/ids.h"
 #include "simulator/simulator.h"
 
-namespace varve {
+namespace varve::simulator {
 namespace {
 
 Status make_unavailable_error() {
@@ -12,34 +12,34 @@ Status make_unavailable_error() {
 
 }  // namespace
 
-class SimulatedEtcd::Client final : public MetaStore {
+class SimulatedEtcd::Client final : public meta::MetaStore {
  public:
   Client(SimulatedEtcd& etcd, const Host& host)
       : etcd_(etcd), options_(etcd.options_), random_(etcd.simulator_.get_random()), host_(host) {}
 
-  Task<Result<std::vector<KeyValue>>> get_many(std::vector<std::string> keys) override {
+  Task<Result<std::vector<meta::KeyValue>>> get_many(std::vector<std::string> keys) override {
     VARVE_CO_RETURN_IF_ERROR(co_await send_request());
-    const Revision revision = draw_read_revision();
-    std::vector<KeyValue> values;
+    const meta::Revision revision = draw_read_revision();
+    std::vector<meta::KeyValue> values;
     values.reserve(keys.size());
     for (const std::string& key : keys) values.push_back(etcd_.store_.get(key, revision));
     VARVE_CO_RETURN_IF_ERROR(co_await receive_reply());
     co_return values;
   }
 
-  Task<Result<ListResult>> list(std::string prefix, Revision revision) override {
+  Task<Result<meta::ListResult>> list(std::string prefix, meta::Revision revision) override {
     VARVE_CO_RETURN_IF_ERROR(co_await send_request());
-    if (revision == Revision{}) revision = draw_read_revision();
+    if (revision == meta::Revision{}) revision = draw_read_revision();
     if (revision < etcd_.compacted_revision_ || revision > etcd_.store_.get_revision()) {
       co_return make_error(StatusCode::kOutOfRange, "revision={} is compacted or in the future",
                            revision);
     }
-    ListResult result = etcd_.store_.list(prefix, revision);
+    meta::ListResult result = etcd_.store_.list(prefix, revision);
     VARVE_CO_RETURN_IF_ERROR(co_await receive_reply());
     co_return result;
   }
 
-  Task<Result<CommitResult>> commit(Transaction transaction) override {
+  Task<Result<meta::CommitResult>> commit(meta::Transaction transaction) override {
     VARVE_CO_RETURN_IF_ERROR(RevisionedStore::validate(transaction));
     if (!is_reachable(host_, etcd_.host_)) co_return co_await wait_for_timeout();
     const CommitFault fault = etcd_.choose_commit_fault(host_, transaction);
@@ -62,7 +62,7 @@ class SimulatedEtcd::Client final : public MetaStore {
     co_return std::move(*commit->result);
   }
 
-  Task<> wait_for_change(std::string prefix, Revision revision) override {
+  Task<> wait_for_change(std::string prefix, meta::Revision revision) override {
     constexpr Duration watch_timeout = 10s;
     if (!(co_await send_request()).ok()) co_return;
     ++etcd_.watch_count_;
@@ -92,8 +92,8 @@ class SimulatedEtcd::Client final : public MetaStore {
   Task<Status> send_request() { return transfer_message(host_, etcd_.host_); }
   Task<Status> receive_reply() { return transfer_message(etcd_.host_, host_); }
 
-  Revision draw_read_revision() {
-    const Revision revision = etcd_.store_.get_revision();
+  meta::Revision draw_read_revision() {
+    const meta::Revision revision = etcd_.store_.get_revision();
     if (!random_.draw_bool(options_.stale_read_probability)) return revision;
     const auto lag =
         static_cast<int64_t>(random_.draw_between(1, options_.max_stale_revision_count));
@@ -109,15 +109,15 @@ class SimulatedEtcd::Client final : public MetaStore {
 SimulatedEtcd::SimulatedEtcd(Simulator& simulator)
     : simulator_(simulator), host_(simulator.add_host("etcd")) {}
 
-std::unique_ptr<MetaStore> SimulatedEtcd::create_client(const Host& host) {
+std::unique_ptr<meta::MetaStore> SimulatedEtcd::create_client(const Host& host) {
   return std::make_unique<Client>(*this, host);
 }
 
-CommitResult SimulatedEtcd::apply(const Transaction& transaction) {
-  CommitResult result = store_.apply(transaction);
+meta::CommitResult SimulatedEtcd::apply(const meta::Transaction& transaction) {
+  meta::CommitResult result = store_.apply(transaction);
   if (!result.is_applied) return result;
   for (Watch& watch : watches_) {
-    for (const Transaction::Mutation& mutation : transaction.mutations) {
+    for (const meta::Transaction::Mutation& mutation : transaction.mutations) {
       if (mutation.key.starts_with(watch.prefix)) watch.has_changed.notify_all();
     }
   }
@@ -125,7 +125,7 @@ CommitResult SimulatedEtcd::apply(const Transaction& transaction) {
 }
 
 void SimulatedEtcd::put(const std::string& key, std::string value) {
-  Transaction transaction;
+  meta::Transaction transaction;
   transaction.put(key, store_.get(key).revision, std::move(value));
   apply(transaction);
 }
@@ -134,7 +134,8 @@ void SimulatedEtcd::release_held_commits() {
   for (const auto& commit : std::exchange(held_commits_, {})) apply_pending_commit(*commit);
 }
 
-CommitFault SimulatedEtcd::choose_commit_fault(const Host& client, const Transaction& transaction) {
+CommitFault SimulatedEtcd::choose_commit_fault(const Host& client,
+                                               const meta::Transaction& transaction) {
   if (commit_hook_) {
     // The copy lets a hook replace itself.
     const CommitFault fault = CommitHook(commit_hook_)(client, transaction);
@@ -152,4 +153,4 @@ void SimulatedEtcd::apply_pending_commit(PendingCommit& commit) {
   commit.is_applied.notify_all();
 }
 
-}  // namespace varve
+}  // namespace varve::simulator

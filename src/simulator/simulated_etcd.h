@@ -7,7 +7,7 @@
 #include "simulator/random.h"
 #include "simulator/revisioned_store.h"
 
-namespace varve {
+namespace varve::simulator {
 
 class Host;
 class Simulator;
@@ -35,18 +35,19 @@ enum class CommitFault {
 // The cluster's etcd, on a host of its own, so that network partitions affect its clients.
 class SimulatedEtcd {
  public:
-  using CommitHook = std::function<CommitFault(const Host& client, const Transaction& transaction)>;
+  using CommitHook =
+      std::function<CommitFault(const Host& client, const meta::Transaction& transaction)>;
 
   explicit SimulatedEtcd(Simulator& simulator);
 
-  std::unique_ptr<MetaStore> create_client(const Host& host);
+  std::unique_ptr<meta::MetaStore> create_client(const Host& host);
   Host& get_host() { return host_; }
   // May be changed at any time.
   SimulatedEtcdOptions& get_options() { return options_; }
 
   // Immediate access for a test, without latency or faults.
   const RevisionedStore& get_store() const { return store_; }
-  CommitResult apply(const Transaction& transaction);
+  meta::CommitResult apply(const meta::Transaction& transaction);
   void put(const std::string& key, std::string value);
   // Makes reads at earlier revisions fail, and watches from them end at once.
   void compact() { compacted_revision_ = store_.get_revision(); }
@@ -62,8 +63,8 @@ class SimulatedEtcd {
  private:
   class Client;
   struct PendingCommit {
-    Transaction transaction;
-    std::optional<CommitResult> result;
+    meta::Transaction transaction;
+    std::optional<meta::CommitResult> result;
     Condition is_applied;
   };
   struct Watch : ListHook {
@@ -71,18 +72,18 @@ class SimulatedEtcd {
     Condition has_changed;
   };
 
-  CommitFault choose_commit_fault(const Host& client, const Transaction& transaction);
+  CommitFault choose_commit_fault(const Host& client, const meta::Transaction& transaction);
   void apply_pending_commit(PendingCommit& commit);
 
   Simulator& simulator_;
   Host& host_;
   SimulatedEtcdOptions options_;
   RevisionedStore store_;
-  Revision compacted_revision_{1};
+  meta::Revision compacted_revision_{1};
   uint64_t watch_count_ = 0;
   CommitHook commit_hook_;
   std::vector<std::shared_ptr<PendingCommit>> held_commits_;
   IntrusiveList<Watch> watches_;
 };
 
-}  // namespace varve
+}  // namespace varve::simulator

@@ -2,7 +2,7 @@
 
 #include "base/checksum.h"
 
-namespace varve {
+namespace varve::simulator {
 namespace {
 
 Status make_io_error(std::string_view operation) {
@@ -78,4 +78,4 @@ Task<Status> SimulatedFile::resize(uint64_t size, bool may_shrink) {
   });
 }
 
-}  // namespace varve
+}  // namespace varve::simulator

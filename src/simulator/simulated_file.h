@@ -2,7 +2,7 @@
 
 #include "simulator/simulated_disk.h"
 
-namespace varve {
+namespace varve::simulator {
 
 // An open file of a SimulatedDisk. Breaking the alignment rules of direct I/O fails a check.
 class SimulatedFile final : public File {
@@ -25,4 +25,4 @@ class SimulatedFile final : public File {
   std::shared_ptr<FileContents> contents_;
 };
 
-}  // namespace varve
+}  // namespace varve::simulator

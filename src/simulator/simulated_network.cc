@@ -5,7 +5,7 @@
 #include "simulator/simulator.h"
 #include "simulator/tcp_endpoint.h"
 
-namespace varve {
+namespace varve::simulator {
 namespace {
 
 struct ParsedAddress {
@@ -145,4 +145,4 @@ Duration SimulatedNetwork::draw_latency() {
   return random.draw_duration(is_lost ? options_.retransmission_delay : options_.latency);
 }
 
-}  // namespace varve
+}  // namespace varve::simulator

@@ -8,7 +8,7 @@
 #include "runtime/socket.h"
 #include "simulator/random.h"
 
-namespace varve {
+namespace varve::simulator {
 
 class Host;
 class SimulatedListener;
@@ -88,4 +88,4 @@ class SimulatedNetwork {
   std::vector<std::shared_ptr<TcpEndpoint>> blocked_receivers_;
 };
 
-}  // namespace varve
+}  // namespace varve::simulator

@@ -2,7 +2,7 @@
 
 #include "simulator/simulator.h"
 
-namespace varve {
+namespace varve::simulator {
 namespace {
 
 // A turn takes virtual time, so that a task that yields in a loop cannot stop the clock.
@@ -83,4 +83,4 @@ void SimulatedRuntime::terminate() {
   tasks_.cancel_all();
 }
 
-}  // namespace varve
+}  // namespace varve::simulator

@@ -10,7 +10,7 @@
 #include "runtime/runtime.h"
 #include "runtime/task_group.h"
 
-namespace varve {
+namespace varve::simulator {
 
 class Host;
 
@@ -103,4 +103,4 @@ Task<T> SimulatedRuntime::call(Task<T> task) {
   if constexpr (!std::is_void_v<T>) co_return std::move(*result);
 }
 
-}  // namespace varve
+}  // namespace varve::simulator

@@ -2,7 +2,7 @@
 
 #include "base/checksum.h"
 
-namespace varve {
+namespace varve::simulator {
 
 Simulator::Simulator(uint64_t seed)
     : EventQueue(seed),
@@ -60,4 +60,4 @@ bool Simulator::should_inject_fault(std::string_view point_name) {
   return get_random().draw_bool(probabilities[point_hash >> 61]);
 }
 
-}  // namespace varve
+}  // namespace varve::simulator

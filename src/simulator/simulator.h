@@ -7,7 +7,7 @@
 #include "simulator/simulated_etcd.h"
 #include "simulator/simulated_network.h"
 
-namespace varve {
+namespace varve::simulator {
 
 // Runs any number of hosts, a network and etcd on one thread, in virtual time. A run is a function
 // of the seed. The test itself runs on the driver, a host that is never faulted and whose loop is
@@ -76,4 +76,4 @@ T Simulator::run(Task<T> task, Duration time_limit) {
   }
 }
 
-}  // namespace varve
+}  // namespace varve::simulator

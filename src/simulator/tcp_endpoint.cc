@@ -3,7 +3,7 @@
 #include "base/checksum.h"
 #include "simulator/simulator.h"
 
-namespace varve {
+namespace varve::simulator {
 namespace {
 
 Status make_reset_error() { return make_error(StatusCode::kUnavailable, "connection reset"); }
@@ -184,4 +184,4 @@ void TcpEndpoint::set_reset() {
   is_writable_.notify_all();
 }
 
-}  // namespace varve
+}  // namespace varve::simulator

@@ -5,7 +5,7 @@
 #include "runtime/condition.h"
 #include "simulator/simulated_network.h"
 
-namespace varve {
+namespace varve::simulator {
 
 // The kernel's state for one end of a simulated connection, with the packets on their way to it.
 // It is kept alive by its Socket and by those packets.
@@ -60,4 +60,4 @@ class TcpEndpoint : public std::enable_shared_from_this<TcpEndpoint> {
   friend class SimulatedNetwork;
 };
 
-}  // namespace varve
+}  // namespace varve::simulator

@@ -2,7 +2,7 @@
 
 #include "store/placement/partition.h"
 
-namespace varve {
+namespace varve::store {
 
 // Says that an object is reachable in one collection cycle: its partition in the high 12 bits and
 // a fingerprint, salted with the cycle's epoch, in the low 52. A batch of marks is sent as a
@@ -27,4 +27,4 @@ inline PartitionIndex get_partition(Mark mark) {
   return get_value(mark) >> (64 - partition_bit_count);
 }
 
-}  // namespace varve
+}  // namespace varve::store

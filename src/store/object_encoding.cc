@@ -7,7 +7,7 @@
 #include "base/checksum.h"
 #include "base/encoding.h"
 
-namespace varve {
+namespace varve::store {
 
 namespace {
 
@@ -99,4 +99,4 @@ std::vector<Result<Buffer>> decode_objects(std::span<const EncodedObject> object
   return results;
 }
 
-}  // namespace varve
+}  // namespace varve::store

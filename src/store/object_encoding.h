@@ -2,7 +2,7 @@
 
 #include "store/object_store.h"
 
-namespace varve {
+namespace varve::store {
 
 // Returns the expected value of object.checksum.
 uint32_t compute_object_checksum(const EncodedObject& object);
@@ -11,4 +11,4 @@ uint32_t compute_object_checksum(const EncodedObject& object);
 // contents do not have its hash. Uncompressed contents share object.bytes. Thread: any.
 std::vector<Result<Buffer>> decode_objects(std::span<const EncodedObject> objects);
 
-}  // namespace varve
+}  // namespace varve::store

@@ -8,7 +8,7 @@
 #include "base/units.h"
 #include "runtime/task.h"
 
-namespace varve {
+namespace varve::store {
 
 inline constexpr size_t max_object_size = mebibyte;
 
@@ -69,4 +69,4 @@ class ObjectStore {
   }
 };
 
-}  // namespace varve
+}  // namespace varve::store

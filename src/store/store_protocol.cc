@@ -1,6 +1,6 @@
 #include "store/store_protocol.h"
 
-namespace varve {
+namespace varve::store {
 
 namespace {
 
@@ -103,4 +103,4 @@ std::vector<EncodedObject> collect_present_objects(
   return present_objects;
 }
 
-}  // namespace varve
+}  // namespace varve::store

@@ -6,15 +6,15 @@
 #include "store/object_store.h"
 #include "store/placement/partition_table.h"
 
-namespace varve {
+namespace varve::store {
 
 // The messages between store clients and nodes: see docs/formats/store-protocol.md.
 
-inline constexpr Method put_objects_method{0x0301};
-inline constexpr Method probe_objects_method{0x0302};
-inline constexpr Method get_objects_method{0x0303};
-inline constexpr Method get_store_report_method{0x0304};
-inline constexpr Method scrub_store_method{0x0305};
+inline constexpr rpc::Method put_objects_method{0x0301};
+inline constexpr rpc::Method probe_objects_method{0x0302};
+inline constexpr rpc::Method get_objects_method{0x0303};
+inline constexpr rpc::Method get_store_report_method{0x0304};
+inline constexpr rpc::Method scrub_store_method{0x0305};
 
 inline constexpr uint8_t store_protocol_version = 1;
 // The most elements in one list.
@@ -94,4 +94,4 @@ std::vector<Hash> collect_hashes(std::span<const EncodedObject> objects);
 std::vector<EncodedObject> collect_present_objects(
     std::vector<std::optional<EncodedObject>> objects);
 
-}  // namespace varve
+}  // namespace varve::store

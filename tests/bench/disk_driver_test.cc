@@ -2,7 +2,7 @@
 
 #include "nbd/nbd_cluster.h"
 
-namespace varve {
+namespace varve::bench {
 namespace {
 
 class DiskDriverTest : public testing::Test {
@@ -11,10 +11,10 @@ class DiskDriverTest : public testing::Test {
   void start_workload(BenchOptions options) {
     options.disk_count = 1;
     options.disk_size = 16 * mebibyte;
-    options.nbd_addresses = {NbdCluster::get_address(0), NbdCluster::get_address(1)};
+    options.nbd_addresses = {nbd::NbdCluster::get_address(0), nbd::NbdCluster::get_address(1)};
     options_ = resolve_options(options, 1).value();
     context_.emplace(cluster_.get_driver(), nullptr, options_);
-    driver_.emplace(*context_, "bench", 0, ContentId{});
+    driver_.emplace(*context_, "bench", 0, checker::ContentId{});
     ASSERT_OK(cluster_.run(driver_->attach()));
     ASSERT_OK(cluster_.run(driver_->fill_disk(get_prefill_content(options_, 0))));
     tasks_.spawn(run_workload());
@@ -27,8 +27,8 @@ class DiskDriverTest : public testing::Test {
     return context_->result;
   }
 
-  NbdCluster cluster_;
-  MemoryDisk& disk_ = cluster_.get_exports().add_disk("bench", 16 * mebibyte);
+  nbd::NbdCluster cluster_;
+  nbd::MemoryDisk& disk_ = cluster_.get_exports().add_disk("bench", 16 * mebibyte);
   BenchOptions options_;
   std::optional<DriverContext> context_;
   std::optional<DiskDriver> driver_;
@@ -74,7 +74,8 @@ TEST_F(DiskDriverTest, DetectsLostWrites) {
   const std::vector<std::byte> old_data = disk_.data;
   finish_workload();
   disk_.data = old_data;
-  EXPECT_THAT(cluster_.run(driver_->read_back_samples()), HasError(StatusCode::kDataLoss, "stale"));
+  EXPECT_THAT(cluster_.run(driver_->read_back_samples()),
+              nbd::HasError(StatusCode::kDataLoss, "stale"));
   EXPECT_EQ(context_->result.failed_disk_count(), 1);
 }
 
@@ -83,8 +84,8 @@ TEST_F(DiskDriverTest, FailsAfterTheFailureTimeout) {
   cluster_.get_host(0).pause();
   cluster_.get_host(1).kill();
   EXPECT_GE(Duration(finish_workload().longest_stall_ns()), 5s);
-  EXPECT_THAT(status_, HasError(StatusCode::kUnavailable, "no progress"));
+  EXPECT_THAT(status_, nbd::HasError(StatusCode::kUnavailable, "no progress"));
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::bench

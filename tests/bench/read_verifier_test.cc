@@ -2,23 +2,23 @@
 
 #include "support/status_matchers.h"
 
-namespace varve {
+namespace varve::bench {
 namespace {
 
-constexpr ContentId zeros{};
-constexpr ContentId image{1};
-constexpr ContentId first{2};
-constexpr ContentId second{3};
-constexpr ByteRange block{0, 4096};
+constexpr checker::ContentId zeros{};
+constexpr checker::ContentId image{1};
+constexpr checker::ContentId first{2};
+constexpr checker::ContentId second{3};
+constexpr checker::ByteRange block{0, 4096};
 
 class ReadVerifierTest : public testing::Test {
  protected:
-  bool accepts_read(const ContentRuns& runs, uint64_t offset = 0) {
+  bool accepts_read(const checker::ContentRuns& runs, uint64_t offset = 0) {
     return verifier_.finish_read(verifier_.begin_read(), offset, runs).ok();
   }
-  bool accepts_block(ContentId content) { return accepts_read({{4096, content}}); }
+  bool accepts_block(checker::ContentId content) { return accepts_read({{4096, content}}); }
 
-  PayloadCodec codec_{1};
+  checker::PayloadCodec codec_{1};
   ReadVerifier verifier_{codec_, {0, 8192}, image};
 };
 
@@ -59,4 +59,4 @@ TEST_F(ReadVerifierTest, RejectsOneFlippedBit) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::bench

@@ -8,7 +8,7 @@
 #include "support/status_matchers.h"
 #include "support/temporary_directory.h"
 
-namespace varve {
+namespace varve::bench {
 namespace {
 
 // One shard of two, which completed write_count writes with latency in the second of its 2 s.
@@ -82,4 +82,4 @@ TEST(StatisticsTest, RefusesRepeatedShardsOtherRunsAndMalformedFiles) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::bench

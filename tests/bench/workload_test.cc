@@ -4,7 +4,7 @@
 
 #include <set>
 
-namespace varve {
+namespace varve::bench {
 namespace {
 
 TEST(WorkloadTest, EveryRequestFitsItsDiskAndUniqueContentNeverRepeats) {
@@ -15,14 +15,15 @@ TEST(WorkloadTest, EveryRequestFitsItsDiskAndUniqueContentNeverRepeats) {
                                                   .read_percent = 50},
                                                  1)
                                      .value();
-    std::set<ContentId> contents{get_image_content(options, 0), get_prefill_content(options, 0)};
+    std::set<checker::ContentId> contents{get_image_content(options, 0),
+                                          get_prefill_content(options, 0)};
     for (uint32_t disk_index = 0; disk_index < options.disk_count; ++disk_index) {
       RequestGenerator generator(options, disk_index);
       for (int count = 0; count < 1000; ++count) {
         const DiskRequest request = generator.generate_request();
         ASSERT_GT(request.length, 0) << name;
         ASSERT_LE(request.offset + request.length, options.disk_size) << name;
-        ASSERT_EQ((request.offset | request.length) % sector_size, 0) << name;
+        ASSERT_EQ((request.offset | request.length) % checker::sector_size, 0) << name;
         ASSERT_TRUE(workload != Workload::unaligned || request.offset % block_size != 0);
         ASSERT_TRUE(request.is_read || workload == Workload::upgrade ||
                     contents.insert(request.content).second)
@@ -88,4 +89,4 @@ TEST(WorkloadTest, NamesTheInvalidOption) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::bench

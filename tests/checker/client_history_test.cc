@@ -8,7 +8,7 @@
 
 #include "support/status_matchers.h"
 
-namespace varve {
+namespace varve::checker {
 namespace {
 
 ClientHistory make_history(const std::string& disk_name, uint64_t run_seed = 9) {
@@ -73,4 +73,4 @@ TEST_F(ClientHistoryFileTest, MergesFilesByDiskNameWithDistinctAttachments) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::checker

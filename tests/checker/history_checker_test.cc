@@ -6,7 +6,7 @@
 
 #include "support/status_matchers.h"
 
-namespace varve {
+namespace varve::checker {
 namespace {
 
 struct Interval {
@@ -262,4 +262,4 @@ TEST_F(HistoryCheckerTest, ChecksLongPipelinedHistory) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::checker

@@ -8,7 +8,7 @@
 #include "base/hash.h"
 #include "base/units.h"
 
-namespace varve {
+namespace varve::checker {
 namespace {
 
 constexpr ContentId content{5};
@@ -75,4 +75,4 @@ TEST(PayloadTest, DeduplicatesOnlyInDuplicateHeavyMode) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::checker

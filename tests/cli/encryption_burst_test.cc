@@ -3,7 +3,7 @@
 #include "simulator/simulator.h"
 #include "support/status_matchers.h"
 
-namespace varve {
+namespace varve::cli {
 namespace {
 
 constexpr int64_t millisecond_ns = 1'000'000;
@@ -27,7 +27,7 @@ Timeline make_timeline(int64_t burst_sequence, int64_t first_ms, int64_t last_ms
 }
 
 TEST(EncryptionBurstTest, FindsTheExactStartWhereverItFallsInABucket) {
-  Simulator simulator;
+  simulator::Simulator simulator;
   for (int64_t burst_sequence = 1; burst_sequence < 90'000; burst_sequence += 997) {
     const Timeline timeline = make_timeline(burst_sequence, 0, entry_count - 1);
     const std::vector<bool> is_burst = find_bursts(timeline);
@@ -48,4 +48,4 @@ TEST(EncryptionBurstTest, FlagsNeitherCompressibleNorEmptyBuckets) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::cli

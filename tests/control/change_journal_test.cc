@@ -6,7 +6,7 @@
 #include "support/simulated_cluster.h"
 #include "support/status_matchers.h"
 
-namespace varve {
+namespace varve::control {
 namespace {
 
 constexpr size_t node_count = 3;
@@ -32,17 +32,17 @@ class JournalCluster : public SimulatedCluster {
   uint64_t apply_count = 0;
   Status apply_status;
   // Each is called once, on the node that answers the next hello, or starts to apply a change.
-  std::function<void(Host&)> after_hello;
-  std::function<void(Host&)> during_apply;
+  std::function<void(simulator::Host&)> after_hello;
+  std::function<void(simulator::Host&)> during_apply;
   std::map<NodeId, ChangeJournal*> journals;
   std::optional<AdminClient> client;
 
  private:
-  Task<> run_fault(std::function<void(Host&)> fault, Host& host) {
+  Task<> run_fault(std::function<void(simulator::Host&)> fault, simulator::Host& host) {
     co_await sleep_for(1ns);
     fault(host);
   }
-  void trigger_fault(std::function<void(Host&)>& fault, SimulatedNode& node) {
+  void trigger_fault(std::function<void(simulator::Host&)>& fault, SimulatedNode& node) {
     if (fault) get_driver().spawn(run_fault(std::exchange(fault, nullptr), node.get_host()));
   }
 
@@ -66,7 +66,7 @@ class JournalCluster : public SimulatedCluster {
   Task<Status> start_service(SimulatedNode& node, ChangeJournalOptions options) {
     auto& journal = node.create_object<ChangeJournal>(node.get_context(), options);
     journals[node.get_id()] = &journal;
-    RpcServer& server = node.get_rpc_server();
+    rpc::RpcServer& server = node.get_rpc_server();
     server.register_message_handler<admin::HelloRequest>(
         hello_method, [this, &node](const auto& /*request*/) { return handle_hello(node); });
     server.register_message_handler<admin::ChangeRequest>(
@@ -88,8 +88,8 @@ class JournalCluster : public SimulatedCluster {
 TEST(ChangeJournalTest, DoesNotApplyARequestThatWaitedInAPausedNode) {
   expect_rule_is_necessary("control.claim_change_once", [] {
     JournalCluster cluster;
-    Host* paused_host = nullptr;
-    cluster.after_hello = [&](Host& host) { (paused_host = &host)->pause(); };
+    simulator::Host* paused_host = nullptr;
+    cluster.after_hello = [&](simulator::Host& host) { (paused_host = &host)->pause(); };
     VARVE_RETURN_IF_ERROR(cluster.apply_change().status());
     paused_host->resume();
     cluster.run_for(10s);
@@ -102,7 +102,7 @@ TEST(ChangeJournalTest, ReturnsTheFirstOutcomeWhenItsReplyIsLost) {
   for (const Status& expected : {Status(), absl::AlreadyExistsError("the name is taken")}) {
     JournalCluster cluster;
     cluster.apply_status = expected;
-    cluster.during_apply = [&](Host& host) {
+    cluster.during_apply = [&](simulator::Host& host) {
       cluster.get_network().partition(host, cluster.get_driver().get_host());
     };
     EXPECT_EQ(cluster.apply_change().status(), expected);
@@ -111,7 +111,8 @@ TEST(ChangeJournalTest, ReturnsTheFirstOutcomeWhenItsReplyIsLost) {
 }
 
 TEST(ChangeJournalTest, ReportsAnUnknownOutcomeWhenTheApplyingNodeFails) {
-  for (const auto fault : {&Host::kill, &Host::pause, &Host::cut_power}) {
+  for (const auto fault :
+       {&simulator::Host::kill, &simulator::Host::pause, &simulator::Host::cut_power}) {
     JournalCluster cluster;
     cluster.during_apply = fault;
     EXPECT_EQ(cluster.apply_change().status().code(), StatusCode::kUnknown);
@@ -133,8 +134,8 @@ TEST(ChangeJournalTest, AppliesEachChangeOnceDespiteAmbiguousCommits) {
 TEST(ChangeJournalTest, RefusesARequestWhoseRecordHasBeenTrimmed) {
   JournalCluster cluster(
       1, {.max_change_age = 10s, .min_record_age = 20s, .retained_record_count = 0});
-  Host* paused_host = nullptr;
-  cluster.after_hello = [&](Host& host) { (paused_host = &host)->pause(); };
+  simulator::Host* paused_host = nullptr;
+  cluster.after_hello = [&](simulator::Host& host) { (paused_host = &host)->pause(); };
   ASSERT_OK(cluster.apply_change());
   SimulatedNode& node = cluster.get_node(paused_host == &cluster.get_host(0) ? 1 : 0);
   ChangeJournal& journal = *cluster.journals[node.get_id()];
@@ -166,4 +167,4 @@ TEST(AdminClientTest, RefusesANodeOfAnotherCluster) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::control

@@ -7,7 +7,7 @@
 #include "support/simulated_cluster.h"
 #include "support/status_matchers.h"
 
-namespace varve {
+namespace varve::control {
 namespace {
 
 constexpr Duration lost_after = 30s;
@@ -28,9 +28,9 @@ class ElectionCluster : public SimulatedCluster {
     VARVE_CHECK(controller_indexes.size() == 1, "controller_count={}", controller_indexes.size());
     return *controller_indexes.begin();
   }
-  NodeState get_state(size_t node_index) {
-    const std::string key = get_node_key(get_node(node_index).get_id());
-    return run(get_versioned<NodeRecord>(*meta_, key))->value.state();
+  meta::NodeState get_state(size_t node_index) {
+    const std::string key = meta::get_node_key(get_node(node_index).get_id());
+    return run(meta::get_versioned<meta::NodeRecord>(*meta_, key))->value.state();
   }
 
   std::set<size_t> controller_indexes;
@@ -63,12 +63,12 @@ class ElectionCluster : public SimulatedCluster {
     co_return Status();
   }
 
-  std::unique_ptr<MetaStore> meta_ = get_etcd().create_client(get_driver().get_host());
+  std::unique_ptr<meta::MetaStore> meta_ = get_etcd().create_client(get_driver().get_host());
 };
 
 TEST(ControllerTest, WritesNothingToEtcdWhileTheClusterIsStable) {
   ElectionCluster cluster;
-  const Revision revision = cluster.get_etcd().get_store().get_revision();
+  const meta::Revision revision = cluster.get_etcd().get_store().get_revision();
   cluster.run_for(1min);
   EXPECT_EQ(cluster.controller_indexes.size(), 1);
   EXPECT_EQ(cluster.get_etcd().get_store().get_revision(), revision);
@@ -80,12 +80,12 @@ TEST(ControllerTest, ReplacesAKilledControllerAndMarksItDownThenLostThenUp) {
   cluster.get_host(index).kill();
   cluster.run_for(10s);
   EXPECT_NE(cluster.get_controller_index(), index);
-  EXPECT_EQ(cluster.get_state(index), NODE_STATE_DOWN);
+  EXPECT_EQ(cluster.get_state(index), meta::NODE_STATE_DOWN);
   cluster.run_for(lost_after);
-  EXPECT_EQ(cluster.get_state(index), NODE_STATE_LOST);
+  EXPECT_EQ(cluster.get_state(index), meta::NODE_STATE_LOST);
   ASSERT_OK(cluster.run(cluster.start_node(index)));
   cluster.run_for(5s);
-  EXPECT_EQ(cluster.get_state(index), NODE_STATE_UP);
+  EXPECT_EQ(cluster.get_state(index), meta::NODE_STATE_UP);
 }
 
 TEST(ControllerTest, ResignsAfterAPauseWithoutMarkingOthers) {
@@ -96,7 +96,7 @@ TEST(ControllerTest, ResignsAfterAPauseWithoutMarkingOthers) {
   cluster.get_host(index).resume();
   for (int round = 0; round < 50; ++round) {
     cluster.run_for(100ms);
-    ASSERT_EQ(cluster.get_state((index + 1) % 5), NODE_STATE_UP);
+    ASSERT_EQ(cluster.get_state((index + 1) % 5), meta::NODE_STATE_UP);
   }
   EXPECT_NE(cluster.get_controller_index(), index);
 }
@@ -117,7 +117,7 @@ TEST(ControllerTest, DeclaresNoNodeLostFromAMinority) {
       cluster.get_network().isolate(cluster.get_host((index + distance) % 5));
     }
     cluster.run_for(2 * lost_after);
-    if (cluster.get_state((index + 1) % 5) != NODE_STATE_LOST) return Status();
+    if (cluster.get_state((index + 1) % 5) != meta::NODE_STATE_LOST) return Status();
     return absl::InternalError("three nodes were declared lost");
   });
 }
@@ -128,7 +128,7 @@ TEST(NodeLifecycleTest, KeepsThreeNodesAndNeverReadmitsARemovedOne) {
   const auto run = [&](Task<Status> task) {
     return cluster.run(node.call(std::move(task))).code();
   };
-  const NodeContext context = node.get_context();
+  const meta::NodeContext context = node.get_context();
   EXPECT_EQ(run(remove_node(context, NodeId{9})), StatusCode::kNotFound);
   EXPECT_EQ(run(remove_node(context, NodeId{5})), StatusCode::kOk);
   EXPECT_EQ(run(set_node_draining(context, NodeId{4}, true)), StatusCode::kOk);
@@ -139,14 +139,14 @@ TEST(NodeLifecycleTest, KeepsThreeNodesAndNeverReadmitsARemovedOne) {
   EXPECT_EQ(run(register_node(context.meta, cluster.get_node(4).get_record())),
             StatusCode::kFailedPrecondition);
   cluster.run_for(5s);
-  EXPECT_EQ(cluster.get_state(4), NODE_STATE_LOST);
+  EXPECT_EQ(cluster.get_state(4), meta::NODE_STATE_LOST);
   for (const auto& [node_index, expected] :
        {std::pair(3, StatusCode::kFailedPrecondition), {4, StatusCode::kOk}}) {
-    NodeRecord replacement = cluster.get_node(node_index).get_record();
+    meta::NodeRecord replacement = cluster.get_node(node_index).get_record();
     replacement.set_id(9);
     EXPECT_EQ(run(register_node(context.meta, replacement)), expected);
   }
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::control

@@ -2,7 +2,7 @@
 
 #include "control/status_collector.h"
 
-namespace varve {
+namespace varve::control {
 namespace {
 
 using testing::Contains;
@@ -10,7 +10,7 @@ using testing::HasSubstr;
 
 ClusterObservation observe_healthy_cluster(uint32_t node_count = 5) {
   ClusterObservation observation;
-  observation.store = StoreStatus{.is_writable = true};
+  observation.store = store::StoreStatus{.is_writable = true};
   observation.catalog = CatalogTotals();
   observation.impaired_log_holders = std::set<NodeId>();
   for (uint32_t number = 1; number <= node_count; ++number) {
@@ -61,7 +61,7 @@ TEST(StatusSummaryTest, ExplainsEveryDepartureFromOk) {
 TEST(StatusSummaryTest, IsOkAgainOnceARemovedNodeIsReplaced) {
   ClusterObservation observation = observe_healthy_cluster(6);
   observation.nodes[NodeId{1}].set_is_removed(true);
-  observation.nodes[NodeId{1}].set_state(NODE_STATE_LOST);
+  observation.nodes[NodeId{1}].set_state(meta::NODE_STATE_LOST);
   observation.reports.erase(NodeId{1});
   const admin::ClusterStatus status = summarize_cluster(observation);
   EXPECT_EQ(status.health(), "ok");
@@ -70,11 +70,11 @@ TEST(StatusSummaryTest, IsOkAgainOnceARemovedNodeIsReplaced) {
 
 TEST(StatusSummaryTest, WarnsBeforeANodeIsFull) {
   ClusterObservation observation = observe_healthy_cluster();
-  StoreReport& report = observation.store->nodes[NodeId{3}].report;
+  store::StoreReport& report = observation.store->nodes[NodeId{3}].report;
   report.set_capacity_bytes(100 * gibibyte);
   report.set_available_bytes(19 * gibibyte);
   EXPECT_THAT(summarize_cluster(observation).warnings(), Contains(HasSubstr("node 3 has only 19")));
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::control

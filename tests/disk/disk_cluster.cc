@@ -5,7 +5,7 @@
 #include "store/client/store_client.h"
 #include "store/placement/store_controller.h"
 
-namespace varve {
+namespace varve::disk {
 
 DiskServerOptions DiskCluster::get_small_options() {
   return {.fold_threshold_bytes = 64 * kibibyte,
@@ -19,38 +19,41 @@ DiskCluster::DiskCluster(uint64_t seed, DiskServerOptions options)
     : SimulatedCluster(seed, node_count, [this](SimulatedNode& node) { return start_roles(node); }),
       options_(options) {
   EXPECT_OK(run(start_stopped_nodes()));
-  EXPECT_OK(run_admin(update_partition_table(get_node(node_count - 1).get_context())));
+  EXPECT_OK(run_admin(store::update_partition_table(get_node(node_count - 1).get_context())));
   run_for(1s);
 }
 
 Task<Status> DiskCluster::start_roles(SimulatedNode& node) {
-  NodeContext& context = node.get_context();
-  RpcServer& server = node.get_rpc_server();
-  const LogNodeOptions log_options{
+  meta::NodeContext& context = node.get_context();
+  rpc::RpcServer& server = node.get_rpc_server();
+  const log::LogNodeOptions log_options{
       .directory = "/data/log", .capacity_bytes = 64 * mebibyte, .min_file_size = 256 * kibibyte};
-  VARVE_CO_ASSIGN_OR_RETURN(auto log_node, co_await LogNode::open(context, server, log_options));
+  VARVE_CO_ASSIGN_OR_RETURN(auto log_node,
+                            co_await log::LogNode::open(context, server, log_options));
   node.adopt_object(std::move(log_node));
 
-  StoreNodeOptions store_options;
+  store::StoreNodeOptions store_options;
   store_options.local_store.directories = {"/data/store"};
   store_options.local_store.min_pack_size = 256 * kibibyte;
   store_options.local_store.index_shard_count = 2;
-  VARVE_CO_ASSIGN_OR_RETURN(auto opened, co_await StoreNode::open(context, server, store_options));
-  StoreNode& store_node = node.adopt_object(std::move(opened));
-  auto& store = node.create_object<StoreClient>(context, node.create_object<ObjectCache>(mebibyte));
-  node.create_object<GcService>(context.rpc, server, store, store_node);
+  VARVE_CO_ASSIGN_OR_RETURN(auto opened,
+                            co_await store::StoreNode::open(context, server, store_options));
+  store::StoreNode& store_node = node.adopt_object(std::move(opened));
+  auto& store = node.create_object<store::StoreClient>(
+      context, node.create_object<store::ObjectCache>(mebibyte));
+  node.create_object<gc::GcService>(context.rpc, server, store, store_node);
 
   const size_t node_index = get_value(node.get_id()) - 1;
   stores_[node_index] = &store;
   const std::vector<DiskService::Thread> threads{{context, store}};
   services_[node_index] = &node.create_object<DiskService>(threads, server, options_);
-  const GcDiskCallbacks callbacks{
+  const gc::GcDiskCallbacks callbacks{
       .expire_history = []() -> Task<Status> { co_return Status(); },
-      .list_roots = [this, node_index](Revision revision) -> Task<Result<DiskRoots>> {
+      .list_roots = [this, node_index](meta::Revision revision) -> Task<Result<DiskRoots>> {
         if (before_marking_) co_await before_marking_();
         co_return co_await get_admin(node_index).mark_log_and_list_roots(revision);
       }};
-  coordinators_[node_index] = &node.create_object<GcCoordinator>(context, callbacks);
+  coordinators_[node_index] = &node.create_object<gc::GcCoordinator>(context, callbacks);
   co_return Status();
 }
 
@@ -79,24 +82,25 @@ Status DiskCluster::collect_garbage() {
   return run_admin(coordinators_.back()->run_cycle()).status();
 }
 
-Result<TestClient> DiskCluster::attach(size_t node_index, AttachRequest request) {
+Result<TestClient> DiskCluster::attach(size_t node_index, exports::AttachRequest request) {
   SimulatedNode& node = get_node(node_index);
-  ExportProvider& provider = get_service(node_index).get_export_provider(0);
-  VARVE_ASSIGN_OR_RETURN(AttachResult result, run(node.call(provider.attach(std::move(request)))));
-  if (const auto* remote = std::get_if<RemoteOwner>(&result)) {
+  exports::ExportProvider& provider = get_service(node_index).get_export_provider(0);
+  VARVE_ASSIGN_OR_RETURN(exports::AttachResult result,
+                         run(node.call(provider.attach(std::move(request)))));
+  if (const auto* remote = std::get_if<exports::RemoteOwner>(&result)) {
     return make_error(StatusCode::kAlreadyExists, "node {} owns the disk", remote->node_id);
   }
-  return TestClient{node_index, &node.create_object<std::unique_ptr<Attachment>>(
-                                    std::move(std::get<std::unique_ptr<Attachment>>(result)))};
+  return TestClient{node_index, &node.create_object<std::unique_ptr<exports::Attachment>>(std::move(
+                                    std::get<std::unique_ptr<exports::Attachment>>(result)))};
 }
 
 void DiskCluster::detach(TestClient client) {
   get_node(client.node_index).get_runtime().run_in_scope([&] { client.slot->reset(); });
 }
 
-Task<Status> DiskCluster::submit_and_wait(TestClient client, WriteRequest request) {
+Task<Status> DiskCluster::submit_and_wait(TestClient client, exports::WriteRequest request) {
   const auto submit = [&]() -> Task<Status> {
-    Attachment& attachment = client.get_attachment();
+    exports::Attachment& attachment = client.get_attachment();
     if (!attachment.try_admit(true, request.payload.size())) {
       VARVE_CO_RETURN_IF_ERROR(co_await attachment.admit(true, request.payload.size()));
     }
@@ -126,7 +130,7 @@ Status DiskCluster::write_reference(TestClient client, std::string text, Buffer 
 
 Result<std::string> DiskCluster::read_text(TestClient client, uint64_t offset, uint32_t length) {
   const auto read = [&]() -> Task<Result<BufferChain>> {
-    Attachment& attachment = client.get_attachment();
+    exports::Attachment& attachment = client.get_attachment();
     if (auto bytes = attachment.try_read_cached(offset, length)) co_return BufferChain{*bytes};
     co_return co_await attachment.read(offset, length);
   };
@@ -146,4 +150,4 @@ Status DiskCluster::check_contents(size_t node_index, std::string export_name,
                     export_name, std::ranges::mismatch(*actual, expected).in1 - actual->begin());
 }
 
-}  // namespace varve
+}  // namespace varve::disk

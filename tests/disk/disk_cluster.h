@@ -5,16 +5,16 @@
 #include "support/simulated_cluster.h"
 #include "support/status_matchers.h"
 
-namespace varve {
+namespace varve::disk {
 
 inline constexpr uint64_t test_disk_size = 64 * block_size + 512;
 
 // An attachment on one node. It is usable until that node's process ends.
 struct TestClient {
   size_t node_index = 0;
-  std::unique_ptr<Attachment>* slot = nullptr;
+  std::unique_ptr<exports::Attachment>* slot = nullptr;
 
-  Attachment& get_attachment() const { return **slot; }
+  exports::Attachment& get_attachment() const { return **slot; }
 };
 
 // Five simulated nodes with the log, store and server roles, and blocking calls into them.
@@ -26,7 +26,7 @@ class DiskCluster : public SimulatedCluster {
   explicit DiskCluster(uint64_t seed = 1, DiskServerOptions options = {});
 
   DiskService& get_service(size_t node_index) { return *services_.at(node_index); }
-  ObjectStore& get_store(size_t node_index) { return *stores_.at(node_index); }
+  store::ObjectStore& get_store(size_t node_index) { return *stores_.at(node_index); }
   DiskAdmin& get_admin(size_t node_index = node_count - 1) {
     return get_service(node_index).get_admin();
   }
@@ -46,12 +46,12 @@ class DiskCluster : public SimulatedCluster {
   void set_before_marking(std::function<Task<>()> hook) { before_marking_ = std::move(hook); }
 
   // Fails unless node_index owns the disk afterwards.
-  Result<TestClient> attach(size_t node_index, AttachRequest request);
+  Result<TestClient> attach(size_t node_index, exports::AttachRequest request);
   Result<TestClient> attach(size_t node_index, std::string export_name) {
-    return attach(node_index, AttachRequest{.export_name = std::move(export_name)});
+    return attach(node_index, exports::AttachRequest{.export_name = std::move(export_name)});
   }
   void detach(TestClient client);
-  Task<Status> submit_and_wait(TestClient client, WriteRequest request);
+  Task<Status> submit_and_wait(TestClient client, exports::WriteRequest request);
   Status write_text(TestClient client, std::string text, uint64_t request_number = 0);
   // Puts text into the block store, and returns the reference for write_reference.
   Buffer store_text(TestClient client, std::string text);
@@ -66,8 +66,8 @@ class DiskCluster : public SimulatedCluster {
   DiskServerOptions options_;
   std::function<Task<>()> before_marking_;
   std::array<DiskService*, node_count> services_{};
-  std::array<ObjectStore*, node_count> stores_{};
-  std::array<GcCoordinator*, node_count> coordinators_{};
+  std::array<store::ObjectStore*, node_count> stores_{};
+  std::array<gc::GcCoordinator*, node_count> coordinators_{};
 };
 
-}  // namespace varve
+}  // namespace varve::disk

@@ -2,7 +2,7 @@
 
 #include "disk/disk_cluster.h"
 
-namespace varve {
+namespace varve::disk {
 namespace {
 
 struct Change {
@@ -35,7 +35,7 @@ class DiskModelTest : public testing::TestWithParam<uint64_t> {
 
   void write_round(TestClient client) {
     std::vector<Change> changes(1 + random_() % 6);
-    Attachment& attachment = client.get_attachment();
+    exports::Attachment& attachment = client.get_attachment();
     const auto submit_all = [&]() -> Task<Status> {
       SequenceNumber sequence{};
       for (Change& change : changes) {
@@ -68,7 +68,7 @@ class DiskModelTest : public testing::TestWithParam<uint64_t> {
                                               range.offset, test_disk_size - range.offset)));
     ASSERT_OK(extents);
     uint64_t offset = range.offset;
-    for (const AllocationExtent& extent : *extents) {
+    for (const exports::AllocationExtent& extent : *extents) {
       ASSERT_GT(extent.length, 0);
       ASSERT_LE(offset + extent.length, test_disk_size);
       if (extent.is_zero)
@@ -136,4 +136,4 @@ TEST_P(DiskModelTest, ReplayChangesOnlyTheWrittenBytes) {
 INSTANTIATE_TEST_SUITE_P(Seeds, DiskModelTest, testing::Range<uint64_t>(1, 7));
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::disk

@@ -2,23 +2,26 @@
 #include "disk/disk_cluster.h"
 #include "log/stream_recovery.h"
 
-namespace varve {
+namespace varve::disk {
 namespace {
 
 const std::string old_text(block_size, 'o');
 const std::string new_text(block_size, 'n');
 
-bool mutates_prefix(const Transaction& transaction, std::string_view prefix) {
-  return std::ranges::any_of(transaction.mutations, [&](const Transaction::Mutation& mutation) {
-    return mutation.key.starts_with(prefix);
-  });
+bool mutates_prefix(const meta::Transaction& transaction, std::string_view prefix) {
+  return std::ranges::any_of(transaction.mutations,
+                             [&](const meta::Transaction::Mutation& mutation) {
+                               return mutation.key.starts_with(prefix);
+                             });
 }
 
 // Holds the transactions of host that write a key with prefix.
-void hold_commits(DiskCluster& cluster, const Host& host, std::string_view prefix) {
-  cluster.get_etcd().set_commit_hook([&host, prefix](const Host& client, const Transaction& sent) {
-    return &client == &host && mutates_prefix(sent, prefix) ? CommitFault::hold : CommitFault::none;
-  });
+void hold_commits(DiskCluster& cluster, const simulator::Host& host, std::string_view prefix) {
+  cluster.get_etcd().set_commit_hook(
+      [&host, prefix](const simulator::Host& client, const meta::Transaction& sent) {
+        return &client == &host && mutates_prefix(sent, prefix) ? simulator::CommitFault::hold
+                                                                : simulator::CommitFault::none;
+      });
 }
 
 Status wait_for_held_commit(DiskCluster& cluster) {
@@ -74,7 +77,7 @@ TEST(DiskSafetyRulesTest, ResentRequestIsAppliedOnce) {
       DiskCluster cluster;
       VARVE_ASSIGN_OR_RETURN(const TestClient client, create_written_disk(cluster, 7));
       if (is_folded) VARVE_RETURN_IF_ERROR(cluster.fold_disk("a"));
-      const ExportInfo info = client.get_attachment().get_info();
+      const exports::ExportInfo info = client.get_attachment().get_info();
       cluster.get_host(0).kill();
       VARVE_ASSIGN_OR_RETURN(const TestClient resumed,
                              cluster.attach(1, {.resumed_disk_id = info.disk_id,
@@ -102,7 +105,7 @@ TEST(DiskSafetyRulesTest, RestoreFencesAttachmentsAcrossFailover) {
   expect_rule_is_necessary("disk.restore_fences_attachments", []() -> Status {
     DiskCluster cluster;
     VARVE_ASSIGN_OR_RETURN(const TestClient client, create_written_disk(cluster));
-    const ExportInfo info = client.get_attachment().get_info();
+    const exports::ExportInfo info = client.get_attachment().get_info();
     VARVE_RETURN_IF_ERROR(cluster.write_text(client, new_text));
     VARVE_RETURN_IF_ERROR(
         cluster.run_admin(cluster.get_admin().restore_in_place({"a", SequenceNumber{1}}, true))
@@ -162,7 +165,7 @@ TEST(DiskSafetyRulesTest, FoldThatLosesTheRaceWithCollectionPutsItsBlocksAgain) 
   expect_rule_is_necessary("disk.fold_requires_gc_epoch", []() -> Status {
     DiskCluster cluster;
     VARVE_RETURN_IF_ERROR(create_written_disk(cluster).status());
-    hold_commits(cluster, cluster.get_host(0), stream_key_prefix);
+    hold_commits(cluster, cluster.get_host(0), log::stream_key_prefix);
     VARVE_RETURN_IF_ERROR(wait_for_held_commit(cluster));
     VARVE_RETURN_IF_ERROR(cluster.collect_garbage());
     release_commits(cluster);
@@ -212,12 +215,13 @@ TEST(DiskSafetyRulesTest, DelayedCreationDoesNotRecreateAPurgedDisk) {
   expect_rule_is_necessary("disk.create_precedes_removals", []() -> Status {
     DiskCluster cluster;
     // Only the first copy of the transaction is held; the second creates the disk.
-    cluster.get_etcd().set_commit_hook([&](const Host& /*client*/, const Transaction& sent) {
-      return mutates_prefix(sent, name_key_prefix) &&
-                     cluster.get_etcd().get_held_commit_count() == 0
-                 ? CommitFault::hold
-                 : CommitFault::none;
-    });
+    cluster.get_etcd().set_commit_hook(
+        [&](const simulator::Host& /*client*/, const meta::Transaction& sent) {
+          return mutates_prefix(sent, name_key_prefix) &&
+                         cluster.get_etcd().get_held_commit_count() == 0
+                     ? simulator::CommitFault::hold
+                     : simulator::CommitFault::none;
+        });
     VARVE_RETURN_IF_ERROR(cluster.create_disk("a"));
     VARVE_RETURN_IF_ERROR(cluster.run_admin(cluster.get_admin().delete_disk("a")));
     VARVE_RETURN_IF_ERROR(cluster.run_admin(cluster.get_admin().purge_disk("a")));
@@ -255,11 +259,11 @@ TEST(DiskSafetyRulesTest, TakeoverDoesNotNeedAStreamWhoseEntriesAreFolded) {
     VARVE_RETURN_IF_ERROR(wait_for_held_commit(cluster));
     cluster.get_host(1).kill();
 
-    const RevisionedStore& etcd = cluster.get_etcd().get_store();
-    VARVE_ASSIGN_OR_RETURN(const auto disk, parse_versioned<DiskRecord>(etcd.get(disk_key)));
+    const simulator::RevisionedStore& etcd = cluster.get_etcd().get_store();
+    VARVE_ASSIGN_OR_RETURN(const auto disk, meta::parse_versioned<DiskRecord>(etcd.get(disk_key)));
     const std::string stream_key =
-        get_stream_key(StreamId{disk.value.fenced_streams(0).stream_id()});
-    Transaction lose_stream;
+        log::get_stream_key(StreamId{disk.value.fenced_streams(0).stream_id()});
+    meta::Transaction lose_stream;
     lose_stream.remove(stream_key, etcd.get(stream_key).revision);
     cluster.get_etcd().apply(lose_stream);
     return cluster.check_contents(2, "a", old_text);
@@ -275,7 +279,7 @@ TEST(DiskSafetyRulesTest, ReplayWhosePinIsDroppedRefersToNoCollectedBlock) {
     VARVE_RETURN_IF_ERROR(cluster.attach(1, "target").status());
     VARVE_ASSIGN_OR_RETURN(const TestClient other, cluster.attach(1, "other"));
     VARVE_RETURN_IF_ERROR(cluster.write_text(other, new_text));
-    hold_commits(cluster, cluster.get_host(1), stream_key_prefix);
+    hold_commits(cluster, cluster.get_host(1), log::stream_key_prefix);
     VARVE_RETURN_IF_ERROR(wait_for_held_commit(cluster));
     TaskGroup tasks;
     tasks.spawn(discard_result(
@@ -294,4 +298,4 @@ TEST(DiskSafetyRulesTest, ReplayWhosePinIsDroppedRefersToNoCollectedBlock) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::disk

@@ -19,23 +19,23 @@ void check_round_trip(ByteSpan bytes) {
 }
 
 void check_chunk(ByteSpan bytes) {
-  const Result<Chunk> chunk = Chunk::decode(bytes);
+  const Result<history::Chunk> chunk = history::Chunk::decode(bytes);
   if (!chunk.ok()) return;
-  ChunkEncoder encoder(chunk->start);
-  std::vector<Extent> extents;
-  for (const HistoryEntry& entry : chunk->entries) {
+  history::ChunkEncoder encoder(chunk->start);
+  std::vector<history::Extent> extents;
+  for (const history::HistoryEntry& entry : chunk->entries) {
     encoder.add_entry(entry);
-    append_extents(entry, 0, extents);
+    history::append_extents(entry, 0, extents);
   }
-  const Result<Chunk> copy = Chunk::decode(encoder.to_buffer());
+  const Result<history::Chunk> copy = history::Chunk::decode(encoder.to_buffer());
   VARVE_CHECK(copy.ok() && copy->entries.size() == chunk->entries.size(), "a chunk changed: {}",
               copy.status());
 }
 
 void check_leaf_search(ByteSpan bytes) {
-  const Result<LayerLeaf> leaf = LayerLeaf::decode(bytes);
+  const Result<history::LayerLeaf> leaf = history::LayerLeaf::decode(bytes);
   if (!leaf.ok()) return;
-  ExtentCursor cursor(leaf->extents);
+  history::ExtentCursor cursor(leaf->extents);
   for (uint64_t block = 0; block < leaf->extents.get_end_block(); block = 2 * block + 1) {
     cursor.seek(block);
     if (cursor.get_extent().is_zero) continue;
@@ -51,12 +51,12 @@ void check_leaf_search(ByteSpan bytes) {
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace varve;
   const ByteSpan bytes = std::as_bytes(std::span(data, size));
-  check_round_trip<DiskHead>(bytes);
-  check_round_trip<Interval>(bytes);
-  check_round_trip<TreePage>(bytes);
-  check_round_trip<LayerLeaf>(bytes);
+  check_round_trip<history::DiskHead>(bytes);
+  check_round_trip<history::Interval>(bytes);
+  check_round_trip<history::TreePage>(bytes);
+  check_round_trip<history::LayerLeaf>(bytes);
   check_chunk(bytes);
   check_leaf_search(bytes);
-  HashPage::decode(bytes).IgnoreError();
+  history::HashPage::decode(bytes).IgnoreError();
   return 0;
 }

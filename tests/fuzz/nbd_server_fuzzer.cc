@@ -19,18 +19,18 @@ Task<Status> run_clients(Runtime& runtime, Buffer input) {
   sender.spawn(send_input(*socket, std::move(input)));
   co_await sleep_for(1s);
   VARVE_CO_ASSIGN_OR_RETURN(const auto client,
-                            co_await NbdClient::connect(runtime, address, "disk"));
+                            co_await nbd::NbdClient::connect(runtime, address, "disk"));
   co_return (co_await client->read(0, block_size)).status();
 }
 
 void serve_input(ByteSpan input) {
-  Simulator simulator;
-  MemoryExports exports;
+  simulator::Simulator simulator;
+  nbd::MemoryExports exports;
   exports.add_disk("disk", 16 * block_size);
-  MemoryExportProvider provider(exports, {});
+  nbd::MemoryExportProvider provider(exports, {});
   Runtime& runtime = simulator.get_driver();
-  NbdServer server({{.runtime = runtime, .provider = provider}}, nullptr,
-                   {.max_connection_requests = 4, .private_buffer_bytes = block_size});
+  nbd::NbdServer server({{.runtime = runtime, .provider = provider}}, nullptr,
+                        {.max_connection_requests = 4, .private_buffer_bytes = block_size});
   Status status = server.listen(address).status();
   status.Update(simulator.run(run_clients(runtime, Buffer::copy_from(input))));
   VARVE_CHECK(status.ok(), "the second client failed: {}", status);

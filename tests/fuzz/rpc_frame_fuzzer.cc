@@ -8,11 +8,11 @@ namespace {
 Task<> parse_frames(ByteSpan stream, size_t piece_size) {
   InputSocket socket(stream, piece_size);
   SocketReader reader(socket);
-  if (!(co_await read_preamble(reader)).ok()) co_return;
+  if (!(co_await rpc::read_preamble(reader)).ok()) co_return;
   for (size_t offset = 12;;) {
-    const Result<Frame> frame = co_await read_frame(reader);
+    const Result<rpc::Frame> frame = co_await rpc::read_frame(reader);
     if (!frame.ok()) co_return;
-    offset += sizeof(FrameHeader);
+    offset += sizeof(rpc::FrameHeader);
     VARVE_CHECK(std::ranges::equal(frame->body, stream.subspan(offset, frame->header.body_size)),
                 "the body at offset={} differs from the input", offset);
     offset += frame->body.size();

@@ -8,17 +8,19 @@
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace varve;
   const Buffer input = Buffer::copy_from(std::as_bytes(std::span(data, size)));
-  parse_store_message<StoreRequestHeader>(input).IgnoreError();
-  parse_hash_list(input, max_list_length).IgnoreError();
-  if (const auto objects = parse_object_list(input); objects.ok()) {
-    VARVE_CHECK(std::ranges::equal(concatenate_buffers(encode_object_list(*objects)), input),
+  store::parse_store_message<store::StoreRequestHeader>(input).IgnoreError();
+  store::parse_hash_list(input, store::max_list_length).IgnoreError();
+  if (const auto objects = store::parse_object_list(input); objects.ok()) {
+    VARVE_CHECK(std::ranges::equal(concatenate_buffers(store::encode_object_list(*objects)), input),
                 "an object list of size={} does not encode to its input", size);
-    decode_objects(std::span(*objects).first(std::min(objects->size(), max_get_count)));
+    store::decode_objects(
+        std::span(*objects).first(std::min(objects->size(), store::max_get_count)));
   }
-  if (const auto record = parse_message<InventoryRecord>(input); record.ok()) {
-    parse_inventory(*record).IgnoreError();
+  if (const auto record = parse_message<store::InventoryRecord>(input); record.ok()) {
+    store::parse_inventory(*record).IgnoreError();
   }
-  PartitionTable::parse({.value = std::string(to_string_view(input)), .revision = Revision{1}})
+  store::PartitionTable::parse(
+      {.value = std::string(to_string_view(input)), .revision = meta::Revision{1}})
       .IgnoreError();
   return 0;
 }

@@ -5,7 +5,7 @@
 #include "meta/transactions.h"
 #include "support/status_matchers.h"
 
-namespace varve {
+namespace varve::gc {
 
 namespace {
 
@@ -13,10 +13,11 @@ constexpr const char* head_key_prefix = "heads/";
 
 std::string get_head_key(size_t disk_id) { return fmt::format("{}{}", head_key_prefix, disk_id); }
 
-StoreClusterOptions get_store_options(uint64_t seed, const GcOptions& gc_options) {
-  return {.seed = seed, .add_services = [gc_options](SimulatedNode& node, StoreNode& store_node) {
-            auto& cache = node.create_object<ObjectCache>(mebibyte);
-            auto& client = node.create_object<StoreClient>(node.get_context(), cache);
+store::StoreClusterOptions get_store_options(uint64_t seed, const GcOptions& gc_options) {
+  return {.seed = seed,
+          .add_services = [gc_options](SimulatedNode& node, store::StoreNode& store_node) {
+            auto& cache = node.create_object<store::ObjectCache>(mebibyte);
+            auto& client = node.create_object<store::StoreClient>(node.get_context(), cache);
             node.create_object<GcService>(node.get_context().rpc, node.get_rpc_server(), client,
                                           store_node, gc_options);
           }};
@@ -34,7 +35,7 @@ GcOptions GcCluster::get_test_options() {
 }
 
 GcCluster::GcCluster(uint64_t seed, GcOptions options)
-    : StoreCluster(get_store_options(seed, options)), gc_options_(options) {}
+    : store::StoreCluster(get_store_options(seed, options)), gc_options_(options) {}
 
 GcCoordinator& GcCluster::create_coordinator() {
   const GcDiskCallbacks callbacks{[]() -> Task<Status> { co_return Status(); },
@@ -42,28 +43,29 @@ GcCoordinator& GcCluster::create_coordinator() {
   return get_client_node().create_object<GcCoordinator>(context_, callbacks, gc_options_);
 }
 
-Task<Result<DiskRoots>> GcCluster::list_roots(Revision revision) {
-  VARVE_CO_ASSIGN_OR_RETURN(const ListResult heads,
+Task<Result<disk::DiskRoots>> GcCluster::list_roots(meta::Revision revision) {
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult heads,
                             co_await context_.meta.list(head_key_prefix, revision));
-  DiskRoots roots;
-  for (const KeyValue& head : heads.entries) {
+  disk::DiskRoots roots;
+  for (const meta::KeyValue& head : heads.entries) {
     roots.head_hashes.push_back(parse_hash(head.value).value());
   }
   co_return roots;
 }
 
-Task<Status> GcCluster::publish_head(size_t disk_id, Hash head_hash, ObjectWriter& writer) {
+Task<Status> GcCluster::publish_head(size_t disk_id, Hash head_hash, store::ObjectWriter& writer) {
   const std::string key = get_head_key(disk_id);
-  Transaction transaction;
+  meta::Transaction transaction;
   transaction.put(key, get_etcd().get_store().get(key).revision, serialize_hash(head_hash));
-  require_gc_epoch(transaction, writer.get_gc_epoch());
-  const CommitResult result = co_await commit_until_settled(context_.meta, std::move(transaction));
+  meta::require_gc_epoch(transaction, writer.get_gc_epoch());
+  const meta::CommitResult result =
+      co_await meta::commit_until_settled(context_.meta, std::move(transaction));
   co_return result.is_applied ? Status() : absl::AbortedError("a cycle began meanwhile");
 }
 
-Task<Status> GcCluster::publish_disk(Task<Result<std::unique_ptr<ModelDisk>>> creation,
-                                     ObjectWriter& writer) {
-  VARVE_CO_ASSIGN_OR_RETURN(std::unique_ptr<ModelDisk> disk, co_await creation);
+Task<Status> GcCluster::publish_disk(Task<Result<std::unique_ptr<history::ModelDisk>>> creation,
+                                     store::ObjectWriter& writer) {
+  VARVE_CO_ASSIGN_OR_RETURN(std::unique_ptr<history::ModelDisk> disk, co_await creation);
   const size_t disk_id = next_disk_id_++;
   VARVE_CO_RETURN_IF_ERROR(
       co_await publish_head(disk_id, disk->get_history().get_head_hash(), writer));
@@ -72,40 +74,41 @@ Task<Status> GcCluster::publish_disk(Task<Result<std::unique_ptr<ModelDisk>>> cr
 }
 
 Task<Status> GcCluster::add_empty_disk(uint64_t block_count) {
-  VARVE_CO_ASSIGN_OR_RETURN(const GcEpoch epoch, co_await read_gc_epoch(context_.meta));
-  ObjectWriter writer(get_client(), epoch);
-  co_return co_await publish_disk(ModelDisk::create_empty(history_, block_count * block_size,
-                                                          context_.get_cluster_time(), writer),
-                                  writer);
+  VARVE_CO_ASSIGN_OR_RETURN(const GcEpoch epoch, co_await meta::read_gc_epoch(context_.meta));
+  store::ObjectWriter writer(get_client(), epoch);
+  co_return co_await publish_disk(
+      history::ModelDisk::create_empty(history_, block_count * block_size,
+                                       context_.get_cluster_time(), writer),
+      writer);
 }
 
-Task<Status> GcCluster::add_clone(ModelDisk& source, SequenceNumber sequence) {
-  VARVE_CO_ASSIGN_OR_RETURN(const GcEpoch epoch, co_await read_gc_epoch(context_.meta));
-  ObjectWriter writer(get_client(), epoch);
+Task<Status> GcCluster::add_clone(history::ModelDisk& source, SequenceNumber sequence) {
+  VARVE_CO_ASSIGN_OR_RETURN(const GcEpoch epoch, co_await meta::read_gc_epoch(context_.meta));
+  store::ObjectWriter writer(get_client(), epoch);
   co_return co_await publish_disk(
       source.create_clone(sequence, context_.get_cluster_time(), writer), writer);
 }
 
 Task<Status> GcCluster::delete_disk(size_t disk_id) {
   const std::string key = get_head_key(disk_id);
-  Transaction transaction;
+  meta::Transaction transaction;
   transaction.remove(key, get_etcd().get_store().get(key).revision);
   disks.erase(disk_id);
-  co_await commit_until_settled(context_.meta, std::move(transaction));
+  co_await meta::commit_until_settled(context_.meta, std::move(transaction));
   co_return Status();
 }
 
 Task<Status> GcCluster::fold_disk(size_t disk_id) {
-  ModelDisk& disk = *disks.at(disk_id);
-  VARVE_CO_ASSIGN_OR_RETURN(const GcEpoch epoch, co_await read_gc_epoch(context_.meta));
-  ObjectWriter writer(get_client(), epoch);
+  history::ModelDisk& disk = *disks.at(disk_id);
+  VARVE_CO_ASSIGN_OR_RETURN(const GcEpoch epoch, co_await meta::read_gc_epoch(context_.meta));
+  store::ObjectWriter writer(get_client(), epoch);
   VARVE_CO_RETURN_IF_ERROR((co_await disk.run_merge(writer)).status());
   VARVE_CO_ASSIGN_OR_RETURN(
       const Hash head_hash,
       co_await disk.prepare_fold(context_.get_cluster_time(), retention, writer));
   if (delay_commit) co_await delay_commit();
   while (!(co_await publish_head(disk_id, head_hash, writer)).ok()) {
-    VARVE_CO_ASSIGN_OR_RETURN(const GcEpoch new_epoch, co_await read_gc_epoch(context_.meta));
+    VARVE_CO_ASSIGN_OR_RETURN(const GcEpoch new_epoch, co_await meta::read_gc_epoch(context_.meta));
     VARVE_CO_RETURN_IF_ERROR(co_await writer.renew(std::max(new_epoch, writer.get_gc_epoch())));
   }
   disk.apply_fold();
@@ -121,11 +124,11 @@ size_t GcCluster::add_full_disk(uint64_t block_count) {
 }
 
 Status GcCluster::verify_all_disks() {
-  StoreClient& uncached_client = create_client();
+  store::StoreClient& uncached_client = create_client();
   for (const auto& [disk_id, disk] : disks) {
     VARVE_RETURN_IF_ERROR(call(disk->verify_history(uncached_client)));
   }
   return {};
 }
 
-}  // namespace varve
+}  // namespace varve::gc

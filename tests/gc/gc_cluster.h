@@ -4,11 +4,11 @@
 #include "history_model/model_disk.h"
 #include "store_cluster/store_cluster.h"
 
-namespace varve {
+namespace varve::gc {
 
 // A StoreCluster with a GcService on each store node. Its client node owns ModelDisks, whose heads
 // it publishes in etcd as roots under the epoch rule, and runs coordinators.
-class GcCluster : public StoreCluster {
+class GcCluster : public store::StoreCluster {
  public:
   explicit GcCluster(uint64_t seed = 1, GcOptions options = get_test_options());
 
@@ -20,7 +20,7 @@ class GcCluster : public StoreCluster {
 
   // The tasks run on the client node.
   Task<Status> add_empty_disk(uint64_t block_count);
-  Task<Status> add_clone(ModelDisk& source, SequenceNumber sequence);
+  Task<Status> add_clone(history::ModelDisk& source, SequenceNumber sequence);
   Task<Status> delete_disk(size_t disk_id);
   // Merges and folds. After an error, the entries stay queued.
   Task<Status> fold_disk(size_t disk_id);
@@ -30,22 +30,22 @@ class GcCluster : public StoreCluster {
   Status verify_all_disks();
 
   Duration retention = 72h;
-  std::map<size_t, std::unique_ptr<ModelDisk>> disks;
+  std::map<size_t, std::unique_ptr<history::ModelDisk>> disks;
   // Runs between the puts of a fold and its commit.
   std::function<Task<>()> delay_commit;
 
  private:
-  Task<Status> publish_head(size_t disk_id, Hash head_hash, ObjectWriter& writer);
-  Task<Status> publish_disk(Task<Result<std::unique_ptr<ModelDisk>>> creation,
-                            ObjectWriter& writer);
-  Task<Result<DiskRoots>> list_roots(Revision revision);
+  Task<Status> publish_head(size_t disk_id, Hash head_hash, store::ObjectWriter& writer);
+  Task<Status> publish_disk(Task<Result<std::unique_ptr<history::ModelDisk>>> creation,
+                            store::ObjectWriter& writer);
+  Task<Result<disk::DiskRoots>> list_roots(meta::Revision revision);
 
   GcOptions gc_options_;
-  NodeContext& context_ = get_client_node().get_context();
-  HistoryContext& history_ =
-      get_client_node().create_object<HistoryContext>(get_client(), 0, tiny_page_geometry);
+  meta::NodeContext& context_ = get_client_node().get_context();
+  history::HistoryContext& history_ = get_client_node().create_object<history::HistoryContext>(
+      get_client(), 0, history::tiny_page_geometry);
   size_t next_disk_id_ = 0;
   GcCoordinator& coordinator_ = create_coordinator();
 };
 
-}  // namespace varve
+}  // namespace varve::gc

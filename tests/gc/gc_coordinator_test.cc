@@ -6,7 +6,7 @@
 #include "store/placement/store_controller.h"
 #include "support/status_matchers.h"
 
-namespace varve {
+namespace varve::gc {
 namespace {
 
 using testing::ElementsAre;
@@ -74,7 +74,7 @@ TEST_F(GcCoordinatorTest, ANodeThatRestartsOrPausesDuringMarkingDoesNotSweep) {
 
 TEST_F(GcCoordinatorTest, AnUnreadableRootAbortsTheCycle) {
   const uint64_t copy_count_before = count_all_copies();
-  get_etcd().put("heads/absent", serialize_hash(get_model_hash(1)));
+  get_etcd().put("heads/absent", serialize_hash(history::get_model_hash(1)));
   const Status status = run_cycle().status();
   EXPECT_EQ(status.code(), StatusCode::kNotFound);
   EXPECT_THAT(status.ToString(), HasSubstr("nothing was swept"));
@@ -136,7 +136,7 @@ TEST_F(GcCoordinatorTest, RejectsMalformedMarkTasks) {
   EXPECT_THAT(walk_mark_task(request), HasSubstr("malformed tree page"));
   request.add_head_hashes("short");
   EXPECT_THAT(walk_mark_task(request), HasSubstr("size=5"));
-  request.add_subscriptions()->add_partitions(partition_count);
+  request.add_subscriptions()->add_partitions(store::partition_count);
   EXPECT_THAT(walk_mark_task(request), HasSubstr("partition=4096"));
 }
 
@@ -161,7 +161,8 @@ TEST(GcScrubTest, RestoresGarbageThatOneNodeHasNotSwept) {
   cluster.add_full_disk(100);
   ASSERT_OK(cluster.call(cluster.delete_disk(cluster.add_full_disk(100))));
   const auto count_restored_copies = [&] {
-    return cluster.call(scrub_store(cluster.get_client_node().get_context()))->restored_copy_count;
+    return cluster.call(store::scrub_store(cluster.get_client_node().get_context()))
+        ->restored_copy_count;
   };
   EXPECT_EQ(count_restored_copies(), 0);
   cluster.get_store_host(NodeId{2}).pause();
@@ -175,4 +176,4 @@ TEST(GcScrubTest, RestoresGarbageThatOneNodeHasNotSwept) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::gc

@@ -1,7 +1,7 @@
 #include "gc/gc_cluster.h"
 #include "support/status_matchers.h"
 
-namespace varve {
+namespace varve::gc {
 namespace {
 
 // Two coordinators collect continuously, with a short retention, while few contents are written
@@ -44,11 +44,11 @@ class GcFaultTest : public testing::TestWithParam<uint64_t>, public GcCluster {
 
   void inject_fault() {
     const NodeId id{static_cast<uint32_t>(random.draw_between(2, 6))};
-    Host& host = get_store_host(id);
+    simulator::Host& host = get_store_host(id);
     const Duration duration = random.draw_duration({0s, 4s});
     const uint64_t choice = random.draw_below(3);
     if (choice == 0) {
-      const SimulatedNetwork::BlockId block_id = get_network().isolate(host);
+      const simulator::SimulatedNetwork::BlockId block_id = get_network().isolate(host);
       run_for(duration);
       get_network().unblock(block_id);
     } else if (choice == 1) {
@@ -62,7 +62,7 @@ class GcFaultTest : public testing::TestWithParam<uint64_t>, public GcCluster {
     }
   }
 
-  Random random{GetParam()};
+  simulator::Random random{GetParam()};
   bool is_stopping = false;
   int running_task_count = 3;
   uint64_t deleted_count = 0;
@@ -72,7 +72,7 @@ TEST_P(GcFaultTest, EveryRetainedStateKeepsAllItsBlocks) {
   add_full_disk(30);
   get_etcd().get_options().stale_read_probability = 0.1;
   get_etcd().get_options().commit_fault_probability = 0.01;
-  SimulatedRuntime& runtime = get_client_node().get_runtime();
+  simulator::SimulatedRuntime& runtime = get_client_node().get_runtime();
   runtime.spawn(change_disks());
   runtime.spawn(collect_continuously(get_coordinator(), 0s));
   runtime.spawn(collect_continuously(create_coordinator(), 20s));
@@ -96,4 +96,4 @@ TEST_P(GcFaultTest, EveryRetainedStateKeepsAllItsBlocks) {
 INSTANTIATE_TEST_SUITE_P(Seeds, GcFaultTest, testing::Range<uint64_t>(1, 7));
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::gc

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace varve {
+namespace varve::gc {
 namespace {
 
 UsageByNode create_usage(uint64_t stored_gibibytes, uint64_t available_gibibytes) {
@@ -43,4 +43,4 @@ TEST(GcScheduleTest, FollowsRetentionGrowthAndFreeSpace) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::gc

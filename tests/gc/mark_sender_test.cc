@@ -6,7 +6,7 @@
 #include "support/simulated_cluster.h"
 #include "support/status_matchers.h"
 
-namespace varve {
+namespace varve::gc {
 namespace {
 
 // A subscriber to the even partitions, which can refuse its first batch.
@@ -14,11 +14,11 @@ struct MarkSenderHarness {
   MarkSenderHarness() {
     options.marks_per_batch = 100;
     EXPECT_OK(cluster.run(cluster.start_stopped_nodes()));
-    RpcServer& server = cluster.get_node(1).get_rpc_server();
+    rpc::RpcServer& server = cluster.get_node(1).get_rpc_server();
     server.register_message_handler<GcMarkBatch>(
         gc_add_marks_method, [this](GcMarkBatch batch) -> Task<Result<GcEmpty>> {
           if (std::exchange(refuses_batch, false)) co_return absl::DeadlineExceededError("late");
-          for (const uint64_t mark : batch.marks()) received_marks.insert(Mark{mark});
+          for (const uint64_t mark : batch.marks()) received_marks.insert(store::Mark{mark});
           co_return GcEmpty();
         });
     server.register_message_handler<GcEndMarker>(
@@ -29,7 +29,7 @@ struct MarkSenderHarness {
     request.set_epoch(9);
     GcSubscription& subscription = *request.add_subscriptions();
     subscription.set_address(cluster.get_node(1).get_address());
-    for (PartitionIndex index = 0; index < partition_count; index += 2) {
+    for (store::PartitionIndex index = 0; index < store::partition_count; index += 2) {
       subscription.add_partitions(index);
     }
   }
@@ -37,8 +37,9 @@ struct MarkSenderHarness {
   Task<GcMarkTaskResponse> send_marks() {
     MarkSender sender(cluster.get_node(0).get_context().rpc, options, request);
     for (uint64_t id = 1; id <= 1000; ++id) {
-      const Hash hash = get_model_hash(id);
-      if (get_partition(hash) % 2 == 0) expected_marks.insert(compute_mark(hash, GcEpoch{9}));
+      const Hash hash = history::get_model_hash(id);
+      if (store::get_partition(hash) % 2 == 0)
+        expected_marks.insert(store::compute_mark(hash, GcEpoch{9}));
       sender.add_mark(hash);
       EXPECT_OK(co_await sender.flush_if_full());
     }
@@ -49,9 +50,9 @@ struct MarkSenderHarness {
   GcOptions options;
   GcMarkTaskRequest request;
   bool refuses_batch = false;
-  std::set<Mark> expected_marks;
-  std::set<Mark> received_marks;
-  std::optional<std::set<Mark>> marks_at_end_marker;
+  std::set<store::Mark> expected_marks;
+  std::set<store::Mark> received_marks;
+  std::optional<std::set<store::Mark>> marks_at_end_marker;
   SimulatedCluster cluster{1, 2};
 };
 
@@ -75,4 +76,4 @@ TEST(MarkSenderTest, WithholdsTheEndMarkerAfterALostBatch) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::gc

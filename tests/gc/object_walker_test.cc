@@ -4,7 +4,7 @@
 
 #include "history_model/random_history.h"
 
-namespace varve {
+namespace varve::gc {
 namespace {
 
 struct RecordingSink : MarkSink {
@@ -19,13 +19,13 @@ struct RecordingSink : MarkSink {
 };
 
 // Marks from the disks of harness, in order, and erases all other objects. Returns the mark count.
-Result<uint64_t> collect_garbage(HistoryHarness& harness) {
+Result<uint64_t> collect_garbage(history::HistoryHarness& harness) {
   RecordingSink sink;
   ObjectWalker walker(harness.store, sink);
   for (const auto& disk : harness.disks) {
     VARVE_RETURN_IF_ERROR(harness.run(walker.walk_head(disk->get_history().get_head_hash())));
   }
-  for (const PageTree& layer : walker.get_base_layers()) {
+  for (const history::PageTree& layer : walker.get_base_layers()) {
     VARVE_RETURN_IF_ERROR(harness.run(walker.walk_layer(layer)));
   }
   std::erase_if(harness.store.objects,
@@ -33,7 +33,7 @@ Result<uint64_t> collect_garbage(HistoryHarness& harness) {
   return sink.mark_count;
 }
 
-Status collect_and_verify(HistoryHarness& harness) {
+Status collect_and_verify(history::HistoryHarness& harness) {
   VARVE_RETURN_IF_ERROR(collect_garbage(harness).status());
   return harness.verify_all_disks();
 }
@@ -41,7 +41,7 @@ Status collect_and_verify(HistoryHarness& harness) {
 class CollectionModelTest : public testing::TestWithParam<uint64_t> {};
 
 TEST_P(CollectionModelTest, KeepsEveryRetainedStateAndInTheEndNoOtherBlock) {
-  RandomHistory history(GetParam());
+  history::RandomHistory history(GetParam());
   for (int step_index = 1; step_index <= 100; ++step_index) {
     ASSERT_OK(history.run_step()) << "step_index=" << step_index;
     ASSERT_OK(collect_garbage(history)) << "step_index=" << step_index;
@@ -49,7 +49,7 @@ TEST_P(CollectionModelTest, KeepsEveryRetainedStateAndInTheEndNoOtherBlock) {
   }
 
   history.disks.resize(1);
-  ModelDisk& disk = *history.disks.front();
+  history::ModelDisk& disk = *history.disks.front();
   disk.is_image_live = [](DiskId /*image_id*/) { return false; };
   disk.add_write(history.now.wall_time, 0, 1, 1);
   ASSERT_OK(history.fold_entries(disk));
@@ -61,7 +61,7 @@ TEST_P(CollectionModelTest, KeepsEveryRetainedStateAndInTheEndNoOtherBlock) {
     live_hashes.insert(hash);
   }
   for (uint64_t content_id = 1; content_id < 600; ++content_id) {
-    const Hash hash = get_model_hash(content_id);
+    const Hash hash = history::get_model_hash(content_id);
     EXPECT_EQ(history.store.objects.contains(hash), live_hashes.contains(hash)) << content_id;
   }
 }
@@ -69,8 +69,8 @@ TEST_P(CollectionModelTest, KeepsEveryRetainedStateAndInTheEndNoOtherBlock) {
 INSTANTIATE_TEST_SUITE_P(Seeds, CollectionModelTest, testing::Range<uint64_t>(101, 113));
 
 TEST(ObjectWalkerTest, OverlapsTheReadsOfALongHistory) {
-  HistoryHarness harness;
-  ModelDisk& disk = harness.create_disk(64);
+  history::HistoryHarness harness;
+  history::ModelDisk& disk = harness.create_disk(64);
   for (int interval_count = 0; interval_count < 100; ++interval_count) {
     harness.write_blocks(disk, 0, 50);
     ASSERT_OK(harness.run_maintenance(disk));
@@ -90,8 +90,8 @@ TEST(ObjectWalkerTest, OverlapsTheReadsOfALongHistory) {
 
 TEST(ObjectWalkerTest, MarksTheBlocksOfARestoreWhoseSourceHasExpired) {
   expect_rule_is_necessary("gc.mark_restore_entries", [] {
-    HistoryHarness harness;
-    ModelDisk& disk = harness.create_disk(64);
+    history::HistoryHarness harness;
+    history::ModelDisk& disk = harness.create_disk(64);
     harness.write_blocks(disk, 0, 50);
     harness.write_blocks(disk, 0, 50);
     VARVE_RETURN_IF_ERROR(harness.run_maintenance(disk));
@@ -110,12 +110,12 @@ TEST(ObjectWalkerTest, MarksTheBlocksOfARestoreWhoseSourceHasExpired) {
 
 TEST(ObjectWalkerTest, MarksTheBlocksOfALayerThatOneCloneShadowsAndAnotherReads) {
   expect_rule_is_necessary("gc.mark_shadowed_entries", [] {
-    HistoryHarness harness;
-    ModelDisk& source = harness.create_disk(1000);
+    history::HistoryHarness harness;
+    history::ModelDisk& source = harness.create_disk(1000);
     harness.write_blocks(source, 0, 40);
     harness.write_blocks(source, 0, 1000);
     VARVE_RETURN_IF_ERROR(harness.run_maintenance(source));
-    EXPECT_EQ(get_layers(harness.create_clone(source, SequenceNumber{2})).size(), 2);
+    EXPECT_EQ(history::get_layers(harness.create_clone(source, SequenceNumber{2})).size(), 2);
     harness.create_clone(source, SequenceNumber{1});
     harness.delete_disk(source);
     return collect_and_verify(harness);
@@ -124,31 +124,32 @@ TEST(ObjectWalkerTest, MarksTheBlocksOfALayerThatOneCloneShadowsAndAnotherReads)
 
 TEST(ObjectWalkerTest, MarksTheBlocksOfALayerThatWasFirstVisitedForItsPages) {
   expect_rule_is_necessary("gc.visited_key_has_kind_and_mode", []() -> Status {
-    HistoryHarness harness;
-    ModelDisk& disk = harness.create_disk(64);
+    history::HistoryHarness harness;
+    history::ModelDisk& disk = harness.create_disk(64);
     harness.write_blocks(disk, 0, 50);
     VARVE_RETURN_IF_ERROR(harness.fold_entries(disk));
-    const ModelDisk& clone = harness.create_clone(disk, SequenceNumber{1});
+    const history::ModelDisk& clone = harness.create_clone(disk, SequenceNumber{1});
     RecordingSink sink;
     ObjectWalker walker(harness.store, sink);
     VARVE_RETURN_IF_ERROR(harness.run(walker.walk_head(disk.get_history().get_head_hash())));
     VARVE_RETURN_IF_ERROR(harness.run(walker.walk_head(clone.get_history().get_head_hash())));
-    if (walker.get_base_layers() == std::vector{get_layers(clone).front().tree}) return {};
+    if (walker.get_base_layers() == std::vector{history::get_layers(clone).front().tree}) return {};
     return absl::InternalError("the blocks of the clone's layer are not walked");
   });
 }
 
 TEST(ObjectWalkerTest, WalksAPageThatAnotherDiskHasWrittenAsABlock) {
-  HistoryHarness harness;
-  ModelDisk& source = harness.create_disk(64);
+  history::HistoryHarness harness;
+  history::ModelDisk& source = harness.create_disk(64);
   harness.write_blocks(source, 0, 50);
   ASSERT_OK(harness.fold_entries(source));
-  const ModelDisk& victim = harness.create_clone(source, SequenceNumber{1});
-  const ModelDisk& tenant = harness.create_disk(1);
-  const HistoryEntry entry{.sequence = SequenceNumber{1},
-                           .timestamp = harness.now.wall_time,
-                           .length = block_size,
-                           .block_hashes = {get_layers(victim).front().tree.root.hash}};
+  const history::ModelDisk& victim = harness.create_clone(source, SequenceNumber{1});
+  const history::ModelDisk& tenant = harness.create_disk(1);
+  const history::HistoryEntry entry{
+      .sequence = SequenceNumber{1},
+      .timestamp = harness.now.wall_time,
+      .length = block_size,
+      .block_hashes = {history::get_layers(victim).front().tree.root.hash}};
   const auto update = harness.run(tenant.get_history().prepare_update(
       {.entries = {entry}, .now = harness.now, .retention = 1h}, harness.writer));
   ASSERT_OK(harness.run(harness.writer.flush()));
@@ -166,11 +167,11 @@ TEST(ObjectWalkerTest, WalksAPageThatAnotherDiskHasWrittenAsABlock) {
 
 TEST(ObjectWalkerTest, AnyUnreadableObjectAbortsTheWalk) {
   expect_rule_is_necessary("gc.abort_on_unreadable_object", []() -> Status {
-    HistoryHarness harness;
-    ModelDisk& source = harness.create_disk(64);
+    history::HistoryHarness harness;
+    history::ModelDisk& source = harness.create_disk(64);
     harness.write_blocks(source, 0, 50);
     VARVE_RETURN_IF_ERROR(harness.fold_entries(source));
-    ModelDisk& clone = harness.create_clone(source, SequenceNumber{1});
+    history::ModelDisk& clone = harness.create_clone(source, SequenceNumber{1});
     harness.delete_disk(source);
     for (int count = 0; count < 2; ++count) harness.write_blocks(clone, 10, 45);
     VARVE_RETURN_IF_ERROR(harness.fold_entries(clone));
@@ -187,14 +188,14 @@ TEST(ObjectWalkerTest, AnyUnreadableObjectAbortsTheWalk) {
 }
 
 TEST(ObjectWalkerTest, TheCostFollowsTheDataAndNotTheCheckpointsOrTheClones) {
-  HistoryHarness harness(1, PageGeometry());
-  ModelDisk& source = harness.create_disk(2000, {.max_overlay_chunk_count = 1});
+  history::HistoryHarness harness(1, history::PageGeometry());
+  history::ModelDisk& source = harness.create_disk(2000, {.max_overlay_chunk_count = 1});
   harness.write_blocks(source, 0, 2000);
   ASSERT_OK(harness.fold_entries(source));
-  ModelDisk& image = harness.create_clone(source, SequenceNumber{1}, DiskId{1});
+  history::ModelDisk& image = harness.create_clone(source, SequenceNumber{1}, DiskId{1});
   harness.delete_disk(source);
   for (int clone_index = 0; clone_index < 10; ++clone_index) {
-    ModelDisk& clone = harness.create_clone(image, SequenceNumber{0});
+    history::ModelDisk& clone = harness.create_clone(image, SequenceNumber{0});
     for (uint64_t block = 0; block < 10; ++block) {
       harness.write_blocks(clone, block, 1);
       ASSERT_OK(harness.run_maintenance(clone));
@@ -205,4 +206,4 @@ TEST(ObjectWalkerTest, TheCostFollowsTheDataAndNotTheCheckpointsOrTheClones) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::gc

@@ -4,7 +4,7 @@
 #include "simulator/simulator.h"
 #include "support/status_matchers.h"
 
-namespace varve {
+namespace varve::gc {
 namespace {
 
 class PolledJobTest : public testing::Test {
@@ -19,7 +19,7 @@ class PolledJobTest : public testing::Test {
     return simulator.run(job.poll({id, 0}, run_job(duration))).value().is_finished();
   }
 
-  Simulator simulator;
+  simulator::Simulator simulator;
   int start_count = 0;
   int finish_count = 0;
   PolledJob<GcSweepResponse> job{1s, 10s};
@@ -40,4 +40,4 @@ TEST_F(PolledJobTest, CancelsAJobThatIsReplacedOrAbandoned) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::gc

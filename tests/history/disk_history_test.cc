@@ -5,7 +5,7 @@
 #include "history/history_statistics.h"
 #include "history_model/history_harness.h"
 
-namespace varve {
+namespace varve::history {
 namespace {
 
 // One disk of 2 TiB with the production geometry, and without a model.
@@ -50,7 +50,7 @@ class DiskHistoryTest : public testing::Test, public HistoryHarness {
     return run(DiskHistory::open(cold_context, history->get_head_hash(), {})).value();
   }
 
-  Random random{1};
+  simulator::Random random{1};
   HistoryContext cold_context{store, 64 * mebibyte};
   std::unique_ptr<DiskHistory> history;
   HistoryChange change;
@@ -97,7 +97,7 @@ TEST_F(DiskHistoryTest, SplitsALargeChangeIntoBoundedObjects) {
   ASSERT_EQ(hashes.size(), 8193);
   ASSERT_OK(fold_change());
   for (const auto& [hash, object] : store.objects)
-    ASSERT_LE(object.contents.size(), max_object_size);
+    ASSERT_LE(object.contents.size(), store::max_object_size);
   EXPECT_THAT(run(open_cold()->get_block_map().get_hashes(0, 8193)).value(),
               testing::ElementsAreArray(hashes));
 }
@@ -218,7 +218,7 @@ TEST_F(DiskHistoryTest, ASuspendedLookupKeepsItsStateAndOutlivesItsMap) {
 TEST_F(DiskHistoryTest, ARepeatedUpdatePutsEveryObjectAgainDespiteTheCache) {
   add_random_writes(70'000, mebibyte);
   const HistoryChange repeated_change = change;
-  ObjectWriter failed_writer(store, GcEpoch{});
+  store::ObjectWriter failed_writer(store, GcEpoch{});
   ASSERT_OK(run(history->prepare_update(change, failed_writer)));
   store.objects.clear();  // Nothing referred to them, so they were collected.
   ASSERT_OK(fold_change());
@@ -309,4 +309,4 @@ TEST_F(DiskHistoryTest, SamplesTheUsageAndPagesTheDiffOfAFragmentedDisk) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::history

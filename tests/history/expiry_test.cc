@@ -3,7 +3,7 @@
 #include "history/history_queries.h"
 #include "history_model/history_harness.h"
 
-namespace varve {
+namespace varve::history {
 namespace {
 
 // Each write_interval call makes one interval of one entry.
@@ -124,4 +124,4 @@ TEST_F(ExpiryTest, AnIdleDiskEndsWithOnlyItsLiveBlocks) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::history

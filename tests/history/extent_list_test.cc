@@ -4,11 +4,11 @@
 
 #include "simulator/random.h"
 
-namespace varve {
+namespace varve::history {
 namespace {
 
 TEST(ExtentListTest, SeeksToTheSameExtentAndHashIndexAsALinearSearch) {
-  Random random(1);
+  simulator::Random random(1);
   ExtentListBuilder builder;
   constexpr int64_t absent = -2;
   constexpr int64_t zero = -1;
@@ -45,7 +45,7 @@ TEST(ExtentListTest, SeeksToTheSameExtentAndHashIndexAsALinearSearch) {
 }
 
 TEST(ResolveOverlapsTest, ShowsTheLowestSourceOfEveryBlock) {
-  Random random(2);
+  simulator::Random random(2);
   for (int round_index = 0; round_index < 500; ++round_index) {
     std::vector<Extent> extents(random.draw_below(12));
     std::vector<uint32_t> expected_sources(60, UINT32_MAX);
@@ -68,4 +68,4 @@ TEST(ResolveOverlapsTest, ShowsTheLowestSourceOfEveryBlock) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::history

@@ -6,7 +6,7 @@
 #include "history/layer_page.h"
 #include "support/status_matchers.h"
 
-namespace varve {
+namespace varve::history {
 namespace {
 
 Hash create_hash(uint8_t byte) {
@@ -157,4 +157,4 @@ INSTANTIATE_TEST_SUITE_P(Objects, FormatTest, testing::Range<size_t>(0, std::siz
                          [](const auto& info) { return format_cases[info.param].name; });
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::history

@@ -1,7 +1,7 @@
 #include "history/layer_page.h"
 #include "history_model/history_harness.h"
 
-namespace varve {
+namespace varve::history {
 namespace {
 
 TEST(HistoryContextTest, StaysWithinItsCapacityAndKeepsHeldAndHotPages) {
@@ -23,7 +23,7 @@ TEST(HistoryContextTest, StaysWithinItsCapacityAndKeepsHeldAndHotPages) {
 }
 
 TEST(TimeSlicerTest, LetsOtherTasksRunOnceTheSliceHasPassed) {
-  Simulator simulator;
+  simulator::Simulator simulator;
   TimeSlicer slicer;
   int finished_count = 0;
   const auto run_step = [&]() -> Task<> {
@@ -43,4 +43,4 @@ TEST(TimeSlicerTest, LetsOtherTasksRunOnceTheSliceHasPassed) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::history

@@ -3,7 +3,7 @@
 #include "history/history_statistics.h"
 #include "history_model/random_history.h"
 
-namespace varve {
+namespace varve::history {
 namespace {
 
 class HistoryModelTest : public testing::TestWithParam<uint64_t>, public RandomHistory {
@@ -102,4 +102,4 @@ TEST_P(HistoryModelTest, EveryRetainedStateAndQueryMatchesTheModel) {
 INSTANTIATE_TEST_SUITE_P(Seeds, HistoryModelTest, testing::Range<uint64_t>(1, 17));
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::history

@@ -1,6 +1,6 @@
 #include "history_model/history_harness.h"
 
-namespace varve {
+namespace varve::history {
 namespace {
 
 class LayerMergeTest : public testing::Test, public HistoryHarness {
@@ -103,4 +103,4 @@ TEST_F(LayerMergeTest, MergesAShallowStackOnlyWhenItsBlocksAreShadowed) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::history

@@ -4,7 +4,7 @@
 
 #include "history_model/history_harness.h"
 
-namespace varve {
+namespace varve::history {
 namespace {
 
 class PageTreeTest : public testing::Test, public HistoryHarness {
@@ -34,7 +34,7 @@ class PageTreeTest : public testing::Test, public HistoryHarness {
 };
 
 TEST_F(PageTreeTest, AppendsAndPrefixDropsMatchAQueueAndLeaveOldVersionsIntact) {
-  Random random(7);
+  simulator::Random random(7);
   std::vector<std::pair<PageTree, std::deque<PageReference>>> versions(1);
   for (uint64_t leaf_count = 0; versions.size() < 200;) {
     auto [tree, leaves] = versions.back();
@@ -71,4 +71,4 @@ TEST_F(PageTreeTest, AnAppendOrASearchTouchesOnePagePerLevel) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::history

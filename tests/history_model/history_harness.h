@@ -5,7 +5,7 @@
 #include "support/memory_object_store.h"
 #include "support/status_matchers.h"
 
-namespace varve {
+namespace varve::history {
 
 // ModelDisks in a MemoryObjectStore, with a cluster time that the test sets.
 struct HistoryHarness {
@@ -49,11 +49,11 @@ struct HistoryHarness {
     return {};
   }
 
-  Simulator simulator;
+  simulator::Simulator simulator;
   MemoryObjectStore store;
   HistoryContext context;
-  ObjectWriter writer{store, GcEpoch{}};
-  ClusterTime now{WallTime(1'800'000'000s), 1000s};
+  store::ObjectWriter writer{store, GcEpoch{}};
+  meta::ClusterTime now{WallTime(1'800'000'000s), 1000s};
   Duration retention = 72h;
   uint64_t next_content_id = uint64_t{1} << 32;
   std::vector<std::unique_ptr<ModelDisk>> disks;
@@ -63,4 +63,4 @@ inline const std::vector<LayerReference>& get_layers(const ModelDisk& disk) {
   return disk.get_history().get_block_map().get_stack().layers;
 }
 
-}  // namespace varve
+}  // namespace varve::history

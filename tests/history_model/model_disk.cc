@@ -4,7 +4,7 @@
 
 #include "history/history_queries.h"
 
-namespace varve {
+namespace varve::history {
 
 namespace {
 
@@ -49,8 +49,8 @@ Hash get_model_hash(uint64_t content_id) {
 
 Task<Result<std::unique_ptr<ModelDisk>>> ModelDisk::open_new_head(std::unique_ptr<ModelDisk> disk,
                                                                   Checkpoint checkpoint,
-                                                                  ClusterTime now,
-                                                                  ObjectWriter& writer,
+                                                                  meta::ClusterTime now,
+                                                                  store::ObjectWriter& writer,
                                                                   DiskId image_id) {
   VARVE_CO_ASSIGN_OR_RETURN(
       const Hash hash,
@@ -63,8 +63,8 @@ Task<Result<std::unique_ptr<ModelDisk>>> ModelDisk::open_new_head(std::unique_pt
 
 Task<Result<std::unique_ptr<ModelDisk>>> ModelDisk::create_empty(HistoryContext& context,
                                                                  uint64_t size_bytes,
-                                                                 ClusterTime now,
-                                                                 ObjectWriter& writer,
+                                                                 meta::ClusterTime now,
+                                                                 store::ObjectWriter& writer,
                                                                  HistoryOptions options) {
   return open_new_head(
       std::make_unique<ModelDisk>(context, options, ModelState{.size_bytes = size_bytes}),
@@ -72,8 +72,8 @@ Task<Result<std::unique_ptr<ModelDisk>>> ModelDisk::create_empty(HistoryContext&
 }
 
 Task<Result<std::unique_ptr<ModelDisk>>> ModelDisk::create_clone(SequenceNumber sequence,
-                                                                 ClusterTime now,
-                                                                 ObjectWriter& writer,
+                                                                 meta::ClusterTime now,
+                                                                 store::ObjectWriter& writer,
                                                                  DiskId image_id) {
   VARVE_CO_ASSIGN_OR_RETURN(Checkpoint checkpoint,
                             co_await write_checkpoint_at(context_, get_head(), sequence, writer));
@@ -134,13 +134,13 @@ void ModelDisk::add_restore(WallTime time, SequenceNumber sequence) {
   states_.back() = get_state(sequence);
 }
 
-SequenceNumber ModelDisk::draw_retained_sequence(Random& random) const {
+SequenceNumber ModelDisk::draw_retained_sequence(simulator::Random& random) const {
   if (random.draw_bool(0.2)) return get_head().oldest_sequence;
   return SequenceNumber{random.draw_between(get_value(get_head().oldest_sequence),
                                             get_value(get_head().last_sequence))};
 }
 
-void ModelDisk::add_random_entry(WallTime time, Random& random, uint64_t content_count) {
+void ModelDisk::add_random_entry(WallTime time, simulator::Random& random, uint64_t content_count) {
   const uint64_t size_bytes = states_.back().size_bytes;
   const uint64_t unit = random.draw_one_of<uint64_t>({1, block_size, block_size});
   const uint64_t offset = align_down(random.draw_below(size_bytes), unit);
@@ -162,7 +162,7 @@ void ModelDisk::add_random_entry(WallTime time, Random& random, uint64_t content
   }
 }
 
-Task<Result<bool>> ModelDisk::run_merge(ObjectWriter& writer) {
+Task<Result<bool>> ModelDisk::run_merge(store::ObjectWriter& writer) {
   merge_.reset();
   std::optional<MergePlan> plan = history_->plan_merge(is_image_live);
   if (!plan) co_return false;
@@ -171,8 +171,8 @@ Task<Result<bool>> ModelDisk::run_merge(ObjectWriter& writer) {
   co_return true;
 }
 
-Task<Result<Hash>> ModelDisk::prepare_fold(ClusterTime now, Duration retention,
-                                           ObjectWriter& writer) {
+Task<Result<Hash>> ModelDisk::prepare_fold(meta::ClusterTime now, Duration retention,
+                                           store::ObjectWriter& writer) {
   HistoryChange change{.merge = merge_, .now = now, .retention = retention};
   change.entries.assign(entries_.begin() + get_value(get_head().last_sequence), entries_.end());
   for (HistoryEntry& entry : change.entries) {
@@ -195,17 +195,17 @@ void ModelDisk::apply_fold() {
   merge_.reset();
 }
 
-Task<Status> ModelDisk::fold_entries(ClusterTime now, Duration retention) {
-  ObjectWriter writer(context_.get_store(), GcEpoch{});
+Task<Status> ModelDisk::fold_entries(meta::ClusterTime now, Duration retention) {
+  store::ObjectWriter writer(context_.get_store(), GcEpoch{});
   VARVE_CO_RETURN_IF_ERROR((co_await prepare_fold(now, retention, writer)).status());
   apply_fold();
   co_return Status();
 }
 
-Task<Status> ModelDisk::run_maintenance(ClusterTime now, Duration retention) {
+Task<Status> ModelDisk::run_maintenance(meta::ClusterTime now, Duration retention) {
   for (int round_count = 0; round_count < 20; ++round_count) {
     VARVE_CO_RETURN_IF_ERROR(co_await fold_entries(now, retention));
-    ObjectWriter writer(context_.get_store(), GcEpoch{});
+    store::ObjectWriter writer(context_.get_store(), GcEpoch{});
     VARVE_CO_ASSIGN_OR_RETURN(const bool has_merged, co_await run_merge(writer));
     if (!has_merged && !history_->is_maintenance_due(now, retention)) co_return Status();
   }
@@ -248,7 +248,7 @@ Task<Status> ModelDisk::verify_entries(HistoryContext& reader) const {
   co_return Status();
 }
 
-Task<Status> ModelDisk::verify_history(ObjectStore& store) const {
+Task<Status> ModelDisk::verify_history(store::ObjectStore& store) const {
   HistoryContext reader(store, mebibyte);
   std::set<Hash> block_hashes;
   for (SequenceNumber sequence = get_head().oldest_sequence; sequence <= get_head().last_sequence;
@@ -257,8 +257,8 @@ Task<Status> ModelDisk::verify_history(ObjectStore& store) const {
     for (const auto& [block, hash] : get_state(sequence).blocks) block_hashes.insert(hash);
   }
   std::vector<Hash> hashes(block_hashes.begin(), block_hashes.end());
-  VARVE_CO_RETURN_IF_ERROR((co_await store.get_many(hashes, CachePolicy::bypass)).status());
+  VARVE_CO_RETURN_IF_ERROR((co_await store.get_many(hashes, store::CachePolicy::bypass)).status());
   co_return co_await verify_entries(reader);
 }
 
-}  // namespace varve
+}  // namespace varve::history

@@ -3,7 +3,7 @@
 #include "history/disk_history.h"
 #include "simulator/random.h"
 
-namespace varve {
+namespace varve::history {
 
 // The contents of a disk: the hash of every block that is not all zero.
 struct ModelState {
@@ -27,10 +27,12 @@ class ModelDisk {
  public:
   // Each flushes writer. A clone of an image_id other than zero is that image.
   static Task<Result<std::unique_ptr<ModelDisk>>> create_empty(
-      HistoryContext& context, uint64_t size_bytes, ClusterTime now, ObjectWriter& writer,
-      HistoryOptions options = tiny_history_options);
-  Task<Result<std::unique_ptr<ModelDisk>>> create_clone(SequenceNumber sequence, ClusterTime now,
-                                                        ObjectWriter& writer, DiskId image_id = {});
+      HistoryContext& context, uint64_t size_bytes, meta::ClusterTime now,
+      store::ObjectWriter& writer, HistoryOptions options = tiny_history_options);
+  Task<Result<std::unique_ptr<ModelDisk>>> create_clone(SequenceNumber sequence,
+                                                        meta::ClusterTime now,
+                                                        store::ObjectWriter& writer,
+                                                        DiskId image_id = {});
 
   ModelDisk(HistoryContext& context, HistoryOptions options, ModelState state)
       : context_(context), options_(options), states_{std::move(state)} {}
@@ -42,25 +44,26 @@ class ModelDisk {
   // sequence is folded and retained.
   void add_restore(WallTime time, SequenceNumber sequence);
   // Contents are drawn below content_count, so a small one makes them recur.
-  void add_random_entry(WallTime time, Random& random, uint64_t content_count);
+  void add_random_entry(WallTime time, simulator::Random& random, uint64_t content_count);
 
   // Runs the merge that is due, if any, for the next fold to install. Returns whether there was
   // one.
-  Task<Result<bool>> run_merge(ObjectWriter& writer);
+  Task<Result<bool>> run_merge(store::ObjectWriter& writer);
   // Flushes writer and returns the new head's hash. It may be repeated before apply_fold.
-  Task<Result<Hash>> prepare_fold(ClusterTime now, Duration retention, ObjectWriter& writer);
+  Task<Result<Hash>> prepare_fold(meta::ClusterTime now, Duration retention,
+                                  store::ObjectWriter& writer);
   void apply_fold();
   // Both steps, under epoch zero.
-  Task<Status> fold_entries(ClusterTime now, Duration retention);
+  Task<Status> fold_entries(meta::ClusterTime now, Duration retention);
   // Folds and merges until neither is due.
-  Task<Status> run_maintenance(ClusterTime now, Duration retention);
+  Task<Status> run_maintenance(meta::ClusterTime now, Duration retention);
   Task<Status> reopen_history();
 
   // Compares the state at sequence, read through reader, with the model.
   Task<Status> verify_state(HistoryContext& reader, SequenceNumber sequence) const;
   Task<Status> verify_map(const BlockMap& map, SequenceNumber sequence) const;
   // Verifies every retained state and entry with an empty cache, and reads all their blocks.
-  Task<Status> verify_history(ObjectStore& store) const;
+  Task<Status> verify_history(store::ObjectStore& store) const;
 
   const DiskHistory& get_history() const { return *history_; }
   const DiskHead& get_head() const { return history_->get_head(); }
@@ -70,15 +73,15 @@ class ModelDisk {
   const HistoryEntry& get_entry(SequenceNumber sequence) const {
     return entries_.at(get_value(sequence) - 1);
   }
-  SequenceNumber draw_retained_sequence(Random& random) const;
+  SequenceNumber draw_retained_sequence(simulator::Random& random) const;
 
   ImagePredicate is_image_live = [](DiskId /*image_id*/) { return true; };
 
  private:
   static Task<Result<std::unique_ptr<ModelDisk>>> open_new_head(std::unique_ptr<ModelDisk> disk,
                                                                 Checkpoint checkpoint,
-                                                                ClusterTime now,
-                                                                ObjectWriter& writer,
+                                                                meta::ClusterTime now,
+                                                                store::ObjectWriter& writer,
                                                                 DiskId image_id);
   HistoryEntry& add_entry(WallTime time, Operation operation, uint64_t offset, uint64_t length);
   void set_block(HistoryEntry& entry, uint64_t block, uint64_t content_id);
@@ -95,4 +98,4 @@ class ModelDisk {
   HistoryUpdate update_;
 };
 
-}  // namespace varve
+}  // namespace varve::history

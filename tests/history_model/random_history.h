@@ -2,7 +2,7 @@
 
 #include "history_model/history_harness.h"
 
-namespace varve {
+namespace varve::history {
 
 // Applies random folds, merges, clones, images, deletions and clock steps to a HistoryHarness.
 class RandomHistory : public HistoryHarness {
@@ -38,7 +38,7 @@ class RandomHistory : public HistoryHarness {
     return &disk;
   }
 
-  Random random;
+  simulator::Random random;
 };
 
-}  // namespace varve
+}  // namespace varve::history

@@ -6,7 +6,7 @@
 
 #include "base/encoding.h"
 
-namespace varve {
+namespace varve::log {
 namespace {
 
 BatchCompressor create_compressor(Duration network_delay) {
@@ -55,4 +55,4 @@ TEST(BatchCompressionTest, ReadsCommittedBytesAndRejectsMalformedOnes) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::log

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace varve {
+namespace varve::log {
 namespace {
 
 constexpr MonotonicTime start_time{1s};
@@ -80,4 +80,4 @@ TEST(BatchPacerTest, DelaysInputOnlyWhileSeveralEntriesAreExpected) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::log

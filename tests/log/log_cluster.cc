@@ -6,7 +6,7 @@
 
 #include "runtime/combinators.h"
 
-namespace varve {
+namespace varve::log {
 namespace {
 
 Status check_entry(const RecoveredEntry& entry, ByteSpan payload, uint64_t expected_sequence) {
@@ -44,7 +44,7 @@ Hash create_test_root(uint64_t folded_count) {
   return root;
 }
 
-Task<Result<RecoveredRange>> recover_range(NodeContext context, StreamId id,
+Task<Result<RecoveredRange>> recover_range(meta::NodeContext context, StreamId id,
                                            StreamOptions options) {
   VARVE_CO_ASSIGN_OR_RETURN(const auto stream,
                             co_await RecoveredStream::recover(context, id, options));
@@ -75,7 +75,7 @@ LogCluster::LogCluster(size_t log_node_count, uint64_t seed, LogNodeOptions opti
       log_nodes_(log_node_count) {
   spdlog::set_level(spdlog::level::off);
   for (size_t index = 0; index < client_count; ++index) {
-    get_client(index).update_record([](NodeRecord& record) { record.clear_log_address(); });
+    get_client(index).update_record([](meta::NodeRecord& record) { record.clear_log_address(); });
   }
   const Status status = run(start_stopped_nodes());
   VARVE_CHECK(status.ok(), "cannot start the cluster: {}", status);
@@ -90,7 +90,7 @@ Task<Status> LogCluster::open_log_node(SimulatedNode& node) {
 }
 
 StreamRecord LogCluster::get_stream_record(StreamId id) {
-  return parse_versioned<StreamRecord>(get_etcd().get_store().get(get_stream_key(id)))->value;
+  return meta::parse_versioned<StreamRecord>(get_etcd().get_store().get(get_stream_key(id)))->value;
 }
 
 void LogCluster::restart_node(size_t node_index) {
@@ -110,9 +110,9 @@ void LogCluster::restart_log_nodes() {
 
 void LogCluster::damage_entry(size_t node_index, uint64_t sequence) {
   const Buffer payload = create_test_entry(sequence, TestStream::default_payload_size).payload;
-  SimulatedDisk& disk = get_host(node_index).get_disk();
+  simulator::SimulatedDisk& disk = get_host(node_index).get_disk();
   for (const std::string& path : disk.list_files()) {
-    FileContents& contents = disk.get_contents(path);
+    simulator::FileContents& contents = disk.get_contents(path);
     const Buffer bytes = contents.read(0, contents.get_size());
     const size_t offset = to_string_view(bytes).find(to_string_view(payload));
     if (offset != std::string_view::npos) return contents.flip_bit(offset, 0);
@@ -161,7 +161,7 @@ Status TestStream::write_entries(size_t entry_count, uint32_t payload_size) {
   return {};
 }
 
-Result<Revision> TestStream::commit_fold(Transaction transaction) {
+Result<meta::Revision> TestStream::commit_fold(meta::Transaction transaction) {
   const FoldPoint fold_point{writer_->get_durable_batch_number(),
                              create_test_root(get_acknowledged_count())};
   return cluster_.run(
@@ -174,7 +174,8 @@ void TestStream::kill_writer() {
   get_writer_host().kill();
 }
 
-void TestStream::block_members(const Host& host, std::initializer_list<size_t> member_indexes) {
+void TestStream::block_members(const simulator::Host& host,
+                               std::initializer_list<size_t> member_indexes) {
   for (const size_t index : member_indexes) {
     cluster_.get_network().partition(host, get_member_host(index));
   }
@@ -205,4 +206,4 @@ Status TestStream::recover_and_check() {
   return check_range(range);
 }
 
-}  // namespace varve
+}  // namespace varve::log

@@ -6,7 +6,7 @@
 #include "log/test_entries.h"
 #include "support/simulated_cluster.h"
 
-namespace varve {
+namespace varve::log {
 
 // The sequence numbers of a recovered stream, whose entries all equal create_test_entry's.
 struct RecoveredRange {
@@ -19,7 +19,8 @@ struct RecoveredRange {
 // Returns a root from which recover_range learns folded_count.
 Hash create_test_root(uint64_t folded_count);
 // Recovers a stream once, reads all of it, and verifies that it is gapless and intact.
-Task<Result<RecoveredRange>> recover_range(NodeContext context, StreamId id, StreamOptions options);
+Task<Result<RecoveredRange>> recover_range(meta::NodeContext context, StreamId id,
+                                           StreamOptions options);
 
 LogNodeOptions create_small_log_options();
 
@@ -62,10 +63,12 @@ class TestStream {
   StreamId get_id() const { return id_; }
   StreamRecord get_record() { return cluster_.get_stream_record(id_); }
   StreamWriter& get_writer() { return *writer_; }
-  Host& get_writer_host() { return cluster_.get_client(0).get_host(); }
+  simulator::Host& get_writer_host() { return cluster_.get_client(0).get_host(); }
   // The node index of a member of the first segment. Members 0 to 2 get the batches.
   size_t get_member(size_t member_index) const { return members_.at(member_index); }
-  Host& get_member_host(size_t member_index) { return cluster_.get_host(get_member(member_index)); }
+  simulator::Host& get_member_host(size_t member_index) {
+    return cluster_.get_host(get_member(member_index));
+  }
 
   // Appends the next entry without advancing the simulation.
   AppendedEntry append_entry(uint32_t payload_size = default_payload_size);
@@ -75,9 +78,9 @@ class TestStream {
   // Appends entries one at a time, each after the previous one is acknowledged.
   Status write_entries(size_t entry_count, uint32_t payload_size = default_payload_size);
   // Folds the acknowledged entries.
-  Result<Revision> commit_fold(Transaction transaction = {});
+  Result<meta::Revision> commit_fold(meta::Transaction transaction = {});
   void kill_writer();
-  void block_members(const Host& host, std::initializer_list<size_t> member_indexes);
+  void block_members(const simulator::Host& host, std::initializer_list<size_t> member_indexes);
   void block_writer_from_etcd();
 
   Task<Result<RecoveredRange>> start_recovery(size_t client_index = 1);
@@ -96,4 +99,4 @@ class TestStream {
   BatchNumber durable_through_{};
 };
 
-}  // namespace varve
+}  // namespace varve::log

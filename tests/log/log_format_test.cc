@@ -5,7 +5,7 @@
 #include "log/test_entries.h"
 #include "support/status_matchers.h"
 
-namespace varve {
+namespace varve::log {
 namespace {
 
 constexpr uint64_t salt = 0x1122334455667788;
@@ -100,4 +100,4 @@ TEST(LogFormatTest, RejectsBatchWhoseEntriesDoNotMatchItsPayloads) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::log

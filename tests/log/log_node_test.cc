@@ -4,7 +4,7 @@
 #include "log/log_node_client.h"
 #include "support/status_matchers.h"
 
-namespace varve {
+namespace varve::log {
 namespace {
 
 LogNodeOptions create_bounded_options() {
@@ -22,7 +22,7 @@ class LogNodeTest : public testing::Test {
     cluster_.restart_node(node_index_);
     return get_node_status().lost_through_start_count == start_count;
   }
-  Result<Buffer> send_request(Method method, Buffer body) {
+  Result<Buffer> send_request(rpc::Method method, Buffer body) {
     SimulatedNode& client = cluster_.get_client(1);
     return cluster_.run(
         client.call(call_log_node(client.get_context(), node_id_, method, {std::move(body)}, 1s)));
@@ -36,8 +36,8 @@ class LogNodeTest : public testing::Test {
   LogCluster& cluster_ = stream_.get_cluster();
   const size_t node_index_ = stream_.get_member(0);
   const NodeId node_id_ = cluster_.get_node(node_index_).get_id();
-  Host& host_ = cluster_.get_host(node_index_);
-  SimulatedDisk& disk_ = host_.get_disk();
+  simulator::Host& host_ = cluster_.get_host(node_index_);
+  simulator::SimulatedDisk& disk_ = host_.get_disk();
 };
 
 TEST_F(LogNodeTest, KeepsBatchesAcrossRestarts) {
@@ -58,7 +58,7 @@ TEST_F(LogNodeTest, DetectsEmptyDisk) {
 }
 
 TEST_F(LogNodeTest, DetectsRollbackBehindHighWaterMark) {
-  const SimulatedDisk::Snapshot snapshot = disk_.take_snapshot();
+  const simulator::SimulatedDisk::Snapshot snapshot = disk_.take_snapshot();
   ASSERT_OK(stream_.write_entries(1));
   cluster_.run_for(3s);
   host_.kill();
@@ -157,7 +157,7 @@ TEST_F(LogNodeTest, StoresEachCopyForRecoveryOnceEvenBeyondCapacity) {
 
 TEST_F(LogNodeTest, RecyclesFilesAndRecoversWhenEveryDeviceIsFull) {
   for (size_t index = 0; index < max_member_count; ++index) {
-    SimulatedDisk& disk = stream_.get_member_host(index).get_disk();
+    simulator::SimulatedDisk& disk = stream_.get_member_host(index).get_disk();
     disk.get_options().capacity_bytes = disk.get_used_bytes();
   }
   for (int round = 0; round < 5; ++round) {
@@ -214,7 +214,7 @@ TEST_F(LogNodeTest, RejectsBadRequestsWithoutHarm) {
   oversized_read.mutable_target()->set_node_id(get_value(node_id_));
   oversized_read.set_locations(
       std::string(to_string_view(get_object_bytes(PayloadLocation{.size = UINT32_MAX}))));
-  const std::tuple<Method, Buffer, const char*> cases[] = {
+  const std::tuple<rpc::Method, Buffer, const char*> cases[] = {
       {append_method, Buffer::allocate_zeroed(3), "truncated"},
       {append_method, Buffer::allocate_zeroed(sizeof(AppendHeader)), "version=0"},
       {append_method, create_append(batch.slice(0, 50)), "size=50"},
@@ -248,4 +248,4 @@ TEST_F(LogNodeTest, DoesNotTakeWrongChecksumInRequestForDamage) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::log

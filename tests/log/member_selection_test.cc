@@ -4,13 +4,13 @@
 
 #include <set>
 
-namespace varve {
+namespace varve::log {
 namespace {
 
-std::map<NodeId, NodeRecord> create_nodes(uint32_t node_count, uint32_t nodes_per_domain) {
-  std::map<NodeId, NodeRecord> nodes;
+std::map<NodeId, meta::NodeRecord> create_nodes(uint32_t node_count, uint32_t nodes_per_domain) {
+  std::map<NodeId, meta::NodeRecord> nodes;
   for (uint32_t index = 0; index < node_count; ++index) {
-    NodeRecord& node = nodes[NodeId{index + 1}];
+    meta::NodeRecord& node = nodes[NodeId{index + 1}];
     node.set_log_address("address");
     node.set_failure_domain(fmt::format("rack{}", index / nodes_per_domain));
   }
@@ -49,11 +49,11 @@ TEST(MemberSelectionTest, SpreadsStreamsEvenly) {
 TEST(MemberSelectionTest, RanksUnfitNodesLastOrOmitsThem) {
   auto nodes = create_nodes(5, 1);
   nodes[NodeId{1}].set_is_draining(true);
-  nodes[NodeId{2}].set_state(NODE_STATE_DOWN);
+  nodes[NodeId{2}].set_state(meta::NODE_STATE_DOWN);
   nodes[NodeId{3}].set_is_removed(true);
   nodes[NodeId{4}].clear_log_address();
   EXPECT_EQ(rank_log_nodes(nodes, NodeId{1}, 0), (std::vector{NodeId{5}, NodeId{2}, NodeId{1}}));
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::log

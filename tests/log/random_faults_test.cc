@@ -8,7 +8,7 @@
 #include "support/seed_range.h"
 #include "support/status_matchers.h"
 
-namespace varve {
+namespace varve::log {
 namespace {
 
 constexpr size_t writer_count = 2;
@@ -17,7 +17,7 @@ constexpr Duration fault_phase_duration = 8s;
 // What a writer has been told, kept outside its process.
 struct StreamModel {
   StreamWriter* writer = nullptr;  // Null once its process has ended.
-  const Host* host = nullptr;
+  const simulator::Host* host = nullptr;
   StreamId id{};
   std::vector<BatchNumber> batch_numbers;  // Per entry.
   uint64_t acknowledged_count = 0;
@@ -101,7 +101,7 @@ class RandomFaultRun {
     co_return Status();
   }
 
-  void kill_writer(Host& host) {
+  void kill_writer(simulator::Host& host) {
     for (StreamModel& model : models_) {
       if (model.host == &host) model.writer = nullptr;
     }
@@ -182,10 +182,10 @@ class RandomFaultRun {
 
   void enable_background_faults() {
     cluster_.enable_random_fault_points();
-    SimulatedEtcdOptions& etcd = cluster_.get_etcd().get_options();
+    simulator::SimulatedEtcdOptions& etcd = cluster_.get_etcd().get_options();
     etcd.stale_read_probability = random_.draw_one_of({0.0, 0.3});
     etcd.commit_fault_probability = random_.draw_one_of({0.0, 0.02, 0.1});
-    SimulatedNetworkOptions& network = cluster_.get_network().get_options();
+    simulator::SimulatedNetworkOptions& network = cluster_.get_network().get_options();
     network.loss_probability = random_.draw_one_of({0.0, 0.01});
     network.reset_probability = random_.draw_one_of({0.0, 0.003});
     for (size_t index = 0; index < cluster_.get_log_node_count(); ++index) {
@@ -207,7 +207,7 @@ class RandomFaultRun {
 
   Task<> inject_fault(Duration duration) {
     const size_t log_index = random_.draw_below(cluster_.get_log_node_count());
-    Host& host = cluster_.get_host(random_.draw_below(cluster_.get_node_count()));
+    simulator::Host& host = cluster_.get_host(random_.draw_below(cluster_.get_node_count()));
     switch (random_.draw_below(10)) {
       case 0:
         host.pause();
@@ -249,15 +249,17 @@ class RandomFaultRun {
     }
   }
 
-  Task<> block_traffic(const Host& host, Duration duration) {
-    std::vector<LinkFilter> filters;
+  Task<> block_traffic(const simulator::Host& host, Duration duration) {
+    std::vector<simulator::LinkFilter> filters;
     for (size_t index = 0; index <= cluster_.get_node_count(); ++index) {
-      const Host* peer = index < cluster_.get_node_count() ? &cluster_.get_host(index)
-                                                           : &cluster_.get_etcd().get_host();
+      const simulator::Host* peer = index < cluster_.get_node_count()
+                                        ? &cluster_.get_host(index)
+                                        : &cluster_.get_etcd().get_host();
       if (random_.draw_bool(0.4)) filters.push_back({&host, peer});
       if (random_.draw_bool(0.4)) filters.push_back({peer, &host});
     }
-    const SimulatedNetwork::BlockId block = cluster_.get_network().block(std::move(filters));
+    const simulator::SimulatedNetwork::BlockId block =
+        cluster_.get_network().block(std::move(filters));
     co_await sleep_for(duration);
     cluster_.get_network().unblock(block);
   }
@@ -266,19 +268,20 @@ class RandomFaultRun {
   Task<> drain_nodes(Duration duration) {
     for (const double probability : {0.5, 0.0}) {
       for (size_t index = 0; index < cluster_.get_log_node_count(); ++index) {
-        cluster_.get_node(index).update_record(
-            [&](NodeRecord& record) { record.set_is_draining(random_.draw_bool(probability)); });
+        cluster_.get_node(index).update_record([&](meta::NodeRecord& record) {
+          record.set_is_draining(random_.draw_bool(probability));
+        });
       }
       co_await sleep_for(duration);
     }
   }
 
-  void set_node_state(size_t node_index, NodeState state) {
+  void set_node_state(size_t node_index, meta::NodeState state) {
     cluster_.get_node(node_index).update_record([&](auto& record) { record.set_state(state); });
   }
 
   Task<> fail_disk(size_t node_index, Duration duration) {
-    SimulatedDisk& disk = cluster_.get_host(node_index).get_disk();
+    simulator::SimulatedDisk& disk = cluster_.get_host(node_index).get_disk();
     const bool is_full = random_.draw_bool(0.4);
     if (is_full) {
       disk.get_options().capacity_bytes = disk.get_used_bytes();
@@ -293,30 +296,30 @@ class RandomFaultRun {
 
   // A crash interrupts a start that is in progress; that start's own task then retries.
   Task<> crash_node(size_t node_index, Duration downtime, bool loses_data) {
-    Host& host = cluster_.get_host(node_index);
+    simulator::Host& host = cluster_.get_host(node_index);
     random_.draw_bool(0.5) ? host.kill() : host.cut_power();
     if (loses_data) {
-      host.get_disk().roll_back(random_.draw_bool(0.3) ? SimulatedDisk::Snapshot()
+      host.get_disk().roll_back(random_.draw_bool(0.3) ? simulator::SimulatedDisk::Snapshot()
                                                        : snapshots_[node_index]);
     }
     if (is_starting_[node_index]) co_return;
     is_starting_[node_index] = true;
-    if (loses_data && random_.draw_bool(0.5)) set_node_state(node_index, NODE_STATE_LOST);
+    if (loses_data && random_.draw_bool(0.5)) set_node_state(node_index, meta::NODE_STATE_LOST);
     co_await sleep_for(downtime);
     while (!(co_await cluster_.start_node(node_index)).ok() || !host.is_running()) {
       co_await sleep_for(100ms);
     }
     is_starting_[node_index] = false;
-    set_node_state(node_index, NODE_STATE_UP);
+    set_node_state(node_index, meta::NODE_STATE_UP);
   }
 
   // Declared before the cluster, whose tasks refer to it.
   std::deque<StreamModel> models_;
   LogCluster cluster_;
-  Random& random_;
+  simulator::Random& random_;
   StreamOptions options_;
   std::array<size_t, tolerated_loss_count> lossy_nodes_{};
-  std::vector<SimulatedDisk::Snapshot> snapshots_;
+  std::vector<simulator::SimulatedDisk::Snapshot> snapshots_;
   std::vector<bool> is_starting_;
   TaskGroup tasks_;
 };
@@ -347,4 +350,4 @@ TEST(LogRandomFaultsTest, ReplaysSeedExactly) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::log

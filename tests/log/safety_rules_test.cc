@@ -3,7 +3,7 @@
 #include "log/log_cluster.h"
 #include "support/status_matchers.h"
 
-namespace varve {
+namespace varve::log {
 namespace {
 
 Status require(bool condition, std::string_view violation) {
@@ -11,9 +11,9 @@ Status require(bool condition, std::string_view violation) {
 }
 
 // Returns the stream record that transaction writes, or an empty one.
-StreamRecord get_proposed_record(const Transaction& transaction) {
+StreamRecord get_proposed_record(const meta::Transaction& transaction) {
   StreamRecord record;
-  const Transaction::Mutation& mutation = transaction.mutations.back();
+  const meta::Transaction::Mutation& mutation = transaction.mutations.back();
   if (mutation.key.starts_with(stream_key_prefix))
     record.ParseFromString(mutation.value.value_or(""));
   return record;
@@ -22,9 +22,9 @@ StreamRecord get_proposed_record(const Transaction& transaction) {
 // Makes the writer of a ten-node cluster roll to five other nodes while its members are healthy.
 void drain_first_segment(TestStream& stream) {
   for (size_t index = 0; index < max_member_count; ++index) {
-    stream.get_cluster().get_node(stream.get_member(index)).update_record([](NodeRecord& record) {
-      record.set_is_draining(true);
-    });
+    stream.get_cluster()
+        .get_node(stream.get_member(index))
+        .update_record([](meta::NodeRecord& record) { record.set_is_draining(true); });
   }
 }
 
@@ -32,10 +32,11 @@ void drain_first_segment(TestStream& stream) {
 Status recover_during_roll() {
   TestStream stream(10);
   LogCluster& cluster = stream.get_cluster();
-  cluster.get_etcd().set_commit_hook([&](const Host& client, const Transaction& /*transaction*/) {
-    if (&client == &stream.get_writer_host()) stream.block_writer_from_etcd();
-    return CommitFault::none;
-  });
+  cluster.get_etcd().set_commit_hook(
+      [&](const simulator::Host& client, const meta::Transaction& /*transaction*/) {
+        if (&client == &stream.get_writer_host()) stream.block_writer_from_etcd();
+        return simulator::CommitFault::none;
+      });
   drain_first_segment(stream);
   cluster.run_for(1s);
   VARVE_RETURN_IF_ERROR(stream.write_entries(3));
@@ -115,15 +116,16 @@ TEST(LogSafetyRuleTest, CountsCopiesInOneSegment) {
     TestStream stream(10);
     LogCluster& cluster = stream.get_cluster();
     StreamRecord proposed_record;
-    cluster.get_etcd().set_commit_hook([&](const Host& client, const Transaction& transaction) {
-      if (&client != &stream.get_writer_host()) return CommitFault::none;
-      proposed_record = get_proposed_record(transaction);
-      return CommitFault::hold;
-    });
+    cluster.get_etcd().set_commit_hook(
+        [&](const simulator::Host& client, const meta::Transaction& transaction) {
+          if (&client != &stream.get_writer_host()) return simulator::CommitFault::none;
+          proposed_record = get_proposed_record(transaction);
+          return simulator::CommitFault::hold;
+        });
     drain_first_segment(stream);
     cluster.run_until([&] { return proposed_record.segments_size() == 2; });
     cluster.get_etcd().set_commit_hook({});
-    const auto get_new_member_host = [&](int member_index) -> Host& {
+    const auto get_new_member_host = [&](int member_index) -> simulator::Host& {
       return cluster.get_host(proposed_record.segments(1).members(member_index).node_id() - 1);
     };
     // Two copies reach the old segment, and one reaches the new.
@@ -196,11 +198,12 @@ TEST(LogSafetyRuleTest, KeepsFirstRecordedEnd) {
     TestStream stream;
     LogCluster& cluster = stream.get_cluster();
     write_single_copy(stream);
-    Host& slow_host = cluster.get_client(1).get_host();
+    simulator::Host& slow_host = cluster.get_client(1).get_host();
     stream.block_members(slow_host, {0});
-    cluster.get_etcd().set_commit_hook([&](const Host& client, const Transaction& transaction) {
+    cluster.get_etcd().set_commit_hook([&](const simulator::Host& client,
+                                           const meta::Transaction& transaction) {
       const bool is_end = &client == &slow_host && get_proposed_record(transaction).is_recovered();
-      return is_end ? CommitFault::hold : CommitFault::none;
+      return is_end ? simulator::CommitFault::hold : simulator::CommitFault::none;
     });
     std::optional<Result<RecoveredRange>> slow_range;
     const auto recover_slowly = [&]() -> Task<> { slow_range = co_await stream.start_recovery(1); };
@@ -241,8 +244,8 @@ TEST(LogSafetyRuleTest, TakesNoEvidenceFromRestartedNode) {
   expect_rule_is_necessary("log.absence_needs_start_count", [] {
     TestStream stream;
     LogCluster& cluster = stream.get_cluster();
-    Host& host = stream.get_member_host(0);
-    const SimulatedDisk::Snapshot snapshot = host.get_disk().take_snapshot();
+    simulator::Host& host = stream.get_member_host(0);
+    const simulator::SimulatedDisk::Snapshot snapshot = host.get_disk().take_snapshot();
     VARVE_RETURN_IF_ERROR(stream.write_entries(1));
     stream.kill_writer();
     // The high-water mark is not published yet, so the node cannot detect this rollback.
@@ -306,16 +309,17 @@ TEST(LogSafetyRuleTest, FencedWriterCommitsNothing) {
 TEST(LogSafetyRuleTest, SettlesAmbiguousCommit) {
   expect_rule_is_necessary("log.settle_ambiguous_commit", [] {
     TestStream stream;
-    SimulatedEtcd& etcd = stream.get_cluster().get_etcd();
+    simulator::SimulatedEtcd& etcd = stream.get_cluster().get_etcd();
     VARVE_RETURN_IF_ERROR(stream.write_entries(1));
     size_t attempt_count = 0;
-    etcd.set_commit_hook([&](const Host& /*client*/, const Transaction& /*transaction*/) {
-      if (++attempt_count == 1) return CommitFault::lose_reply;
-      etcd.put("disks/1", "taken by another stream");
-      return CommitFault::none;
-    });
-    Transaction transaction;
-    transaction.put("disks/1", Revision{}, "released");
+    etcd.set_commit_hook(
+        [&](const simulator::Host& /*client*/, const meta::Transaction& /*transaction*/) {
+          if (++attempt_count == 1) return simulator::CommitFault::lose_reply;
+          etcd.put("disks/1", "taken by another stream");
+          return simulator::CommitFault::none;
+        });
+    meta::Transaction transaction;
+    transaction.put("disks/1", meta::Revision{}, "released");
     const bool is_reported = stream.commit_fold(std::move(transaction)).ok();
     return require(is_reported && stream.get_record().folded_through() == 1,
                    "an applied commit was reported as aborted");
@@ -325,14 +329,15 @@ TEST(LogSafetyRuleTest, SettlesAmbiguousCommit) {
 TEST(LogSafetyRuleTest, CreatesStreamOnce) {
   expect_rule_is_necessary("log.create_stream_once", [] {
     LogCluster cluster;
-    SimulatedEtcd& etcd = cluster.get_etcd();
-    etcd.set_commit_hook([&](const Host& /*client*/, const Transaction& transaction) {
-      const bool is_creation = get_proposed_record(transaction).write_count() == 1;
-      return is_creation && etcd.get_held_commit_count() == 0 ? CommitFault::hold
-                                                              : CommitFault::none;
-    });
+    simulator::SimulatedEtcd& etcd = cluster.get_etcd();
+    etcd.set_commit_hook(
+        [&](const simulator::Host& /*client*/, const meta::Transaction& transaction) {
+          const bool is_creation = get_proposed_record(transaction).write_count() == 1;
+          return is_creation && etcd.get_held_commit_count() == 0 ? simulator::CommitFault::hold
+                                                                  : simulator::CommitFault::none;
+        });
     SimulatedNode& node = cluster.get_client(0);
-    NodeContext& context = node.get_context();
+    meta::NodeContext& context = node.get_context();
     const StreamId id =
         node.adopt_object(cluster.run(node.call(StreamWriter::create(context, 0, {})))).get_id();
     VARVE_RETURN_IF_ERROR(cluster.run(node.call(recover_range(context, id, {}))).status());
@@ -343,4 +348,4 @@ TEST(LogSafetyRuleTest, CreatesStreamOnce) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::log

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace varve {
+namespace varve::log {
 namespace {
 
 class SerialWriterDetectorTest : public testing::Test {
@@ -40,4 +40,4 @@ TEST_F(SerialWriterDetectorTest, DoesNotPollForOverlappingWrites) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::log

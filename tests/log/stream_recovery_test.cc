@@ -6,7 +6,7 @@
 #include "log/stream_redundancy.h"
 #include "support/status_matchers.h"
 
-namespace varve {
+namespace varve::log {
 namespace {
 
 Status delete_test_stream(TestStream& stream) {
@@ -24,7 +24,7 @@ bool is_redundant(TestStream& stream) {
       .empty();
 }
 
-void set_member_state(TestStream& stream, size_t member_index, NodeState state) {
+void set_member_state(TestStream& stream, size_t member_index, meta::NodeState state) {
   stream.get_cluster().get_node(stream.get_member(member_index)).update_record([&](auto& record) {
     record.set_state(state);
   });
@@ -82,7 +82,7 @@ TEST(StreamRecoveryTest, AfterRestartsWaitsForSilentMemberUntilItIsLost) {
   EXPECT_EQ(status.code(), StatusCode::kUnavailable);
   EXPECT_THAT(status.ToString(), testing::HasSubstr(fmt::format("waits for log nodes [{}]",
                                                                 stream.get_member(1) + 1)));
-  set_member_state(stream, 1, NODE_STATE_LOST);
+  set_member_state(stream, 1, meta::NODE_STATE_LOST);
   EXPECT_OK(stream.recover_and_check());
 }
 
@@ -146,9 +146,9 @@ TEST(StreamRedundancyTest, IsRestoredByRollAndFold) {
   TestStream stream(6);
   ASSERT_OK(stream.write_entries(1));
   EXPECT_TRUE(is_redundant(stream));
-  set_member_state(stream, 0, NODE_STATE_DOWN);
+  set_member_state(stream, 0, meta::NODE_STATE_DOWN);
   EXPECT_FALSE(is_redundant(stream));
-  set_member_state(stream, 0, NODE_STATE_UP);
+  set_member_state(stream, 0, meta::NODE_STATE_UP);
   EXPECT_TRUE(is_redundant(stream));
   // The node may have been rolled back by less than its high-water mark can show.
   stream.get_cluster().restart_node(stream.get_member(1));
@@ -168,4 +168,4 @@ TEST(StreamKeyTest, ParsesOnlyItsOwnKeys) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::log

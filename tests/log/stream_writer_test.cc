@@ -3,7 +3,7 @@
 #include "log/log_cluster.h"
 #include "support/status_matchers.h"
 
-namespace varve {
+namespace varve::log {
 namespace {
 
 // Returns the longest time to acknowledge one of entry_count entries, written 5 ms apart.
@@ -64,7 +64,8 @@ TEST(StreamWriterTest, StoresEveryEntrySize) {
 }
 
 TEST(StreamWriterTest, HedgesOnceAroundAnyTwoFailedMembers) {
-  for (const auto fail : {&Host::pause, &Host::kill, &Host::cut_power}) {
+  for (const auto fail :
+       {&simulator::Host::pause, &simulator::Host::kill, &simulator::Host::cut_power}) {
     for (const auto& [first, second] : {std::pair(0, 1), std::pair(2, 3), std::pair(1, 4)}) {
       TestStream stream;
       ASSERT_OK(stream.write_entries(5));
@@ -128,7 +129,7 @@ TEST(StreamWriterTest, WritesNothingWhileIdle) {
   TestStream stream;
   ASSERT_OK(stream.write_entries(1));
   stream.get_cluster().run_for(5s);
-  const Revision revision = stream.get_cluster().get_etcd().get_store().get_revision();
+  const meta::Revision revision = stream.get_cluster().get_etcd().get_store().get_revision();
   stream.get_cluster().run_for(1min);
   EXPECT_EQ(stream.get_cluster().get_etcd().get_store().get_revision(), revision);
 }
@@ -169,8 +170,8 @@ TEST(StreamWriterTest, WorksWithoutEtcdThroughTwoFailures) {
 TEST(StreamWriterTest, ReportsAbortedAndFencedCommits) {
   TestStream stream;
   ASSERT_OK(stream.write_entries(1));
-  Transaction transaction;
-  transaction.require_revision("other", Revision{1});
+  meta::Transaction transaction;
+  transaction.require_revision("other", meta::Revision{1});
   EXPECT_EQ(stream.commit_fold(transaction).status().code(), StatusCode::kAborted);
   EXPECT_EQ(stream.get_record().folded_through(), 0);
 
@@ -185,7 +186,7 @@ TEST(StreamWriterTest, ReportsAbortedAndFencedCommits) {
 
 TEST(StreamWriterTest, IdleStreamDoesNotPollEtcdAfterCompaction) {
   TestStream stream;
-  SimulatedEtcd& etcd = stream.get_cluster().get_etcd();
+  simulator::SimulatedEtcd& etcd = stream.get_cluster().get_etcd();
   const auto count_watches = [&] {
     const uint64_t initial_count = etcd.get_watch_count();
     stream.get_cluster().run_for(1min);
@@ -198,4 +199,4 @@ TEST(StreamWriterTest, IdleStreamDoesNotPollEtcdAfterCompaction) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::log

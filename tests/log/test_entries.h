@@ -2,7 +2,7 @@
 
 #include "log/batch_format.h"
 
-namespace varve {
+namespace varve::log {
 
 inline constexpr uint64_t test_disk_count = 3;
 
@@ -36,4 +36,4 @@ inline Buffer create_test_batch(StreamId stream_id, uint64_t batch_number, uint3
   return concatenate_buffers({encode_batch_prefix(header, {&record, 1}), entry.payload});
 }
 
-}  // namespace varve
+}  // namespace varve::log

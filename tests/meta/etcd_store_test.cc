@@ -14,7 +14,7 @@
 #include "runtime/file_descriptor.h"
 #include "support/uring_test.h"
 
-namespace varve {
+namespace varve::meta {
 namespace {
 
 // Runs against real etcd processes on loopback.
@@ -264,9 +264,9 @@ TEST_F(EtcdStoreTest, ContinuesWhileAnyOneMemberIsPausedOrKilled) {
 }
 
 TEST_F(EtcdStoreTest, MutualTlsAdmitsOnlyCredentialsOfTheEtcdAuthority) {
-  const auto authority = CertificateAuthority::create("etcd").value();
-  const TlsFiles member = issue_credential(authority, {PeerRole::node, "member"});
-  options_.tls = issue_credential(authority, {PeerRole::node, "node1"});
+  const auto authority = rpc::CertificateAuthority::create("etcd").value();
+  const rpc::TlsFiles member = issue_credential(authority, {rpc::PeerRole::node, "member"});
+  options_.tls = issue_credential(authority, {rpc::PeerRole::node, "node1"});
   start_cluster(
       1, {"--client-cert-auth", "--trusted-ca-file=" + member.ca_certificate_path,
           "--cert-file=" + member.certificate_path, "--key-file=" + member.private_key_path});
@@ -274,8 +274,8 @@ TEST_F(EtcdStoreTest, MutualTlsAdmitsOnlyCredentialsOfTheEtcdAuthority) {
   put("w/b", "");
   EXPECT_OK(run(run_with_timeout(1min, wait_for_watches())));
 
-  options_.tls =
-      issue_credential(CertificateAuthority::create("cluster").value(), {PeerRole::admin, "admin"});
+  options_.tls = issue_credential(rpc::CertificateAuthority::create("cluster").value(),
+                                  {rpc::PeerRole::admin, "admin"});
   options_.tls->ca_certificate_path = member.ca_certificate_path;
   options_.request_timeout = 500ms;
   connect_client();
@@ -321,4 +321,4 @@ TEST(EtcdMessagesTest, RejectsMalformedResponses) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::meta

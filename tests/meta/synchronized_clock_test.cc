@@ -3,7 +3,7 @@
 #include "support/simulated_cluster.h"
 #include "support/status_matchers.h"
 
-namespace varve {
+namespace varve::meta {
 namespace {
 
 class ClockCluster : public SimulatedCluster {
@@ -145,4 +145,4 @@ TEST(SynchronizedClockTest, KeepsTimeAndBoundsUptimeWithoutEtcd) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::meta

@@ -6,27 +6,28 @@
 #include "support/simulated_cluster.h"
 #include "support/status_matchers.h"
 
-namespace varve {
+namespace varve::meta {
 namespace {
 
 class TransactionsTest : public testing::Test {
  protected:
-  void inject_commit_fault_once(CommitFault fault) {
-    etcd_.set_commit_hook([this, fault](const Host&, const Transaction&) {
+  void inject_commit_fault_once(simulator::CommitFault fault) {
+    etcd_.set_commit_hook([this, fault](const simulator::Host&, const Transaction&) {
       etcd_.set_commit_hook({});
       return fault;
     });
   }
   KeyValue get_entry(const std::string& key) { return etcd_.get_store().get(key); }
 
-  Simulator simulator_;
-  SimulatedEtcd& etcd_ = simulator_.get_etcd();
+  simulator::Simulator simulator_;
+  simulator::SimulatedEtcd& etcd_ = simulator_.get_etcd();
   std::unique_ptr<MetaStore> meta_ = etcd_.create_client(simulator_.get_driver().get_host());
 };
 
 TEST_F(TransactionsTest, SettlesEveryAmbiguousCommitAsApplied) {
-  for (const CommitFault fault :
-       {CommitFault::lose_request, CommitFault::lose_reply, CommitFault::apply_late}) {
+  for (const simulator::CommitFault fault :
+       {simulator::CommitFault::lose_request, simulator::CommitFault::lose_reply,
+        simulator::CommitFault::apply_late}) {
     etcd_.put("removed", "value");
     Transaction transaction;
     transaction.put("key", get_entry("key").revision, "value");
@@ -47,7 +48,7 @@ TEST_F(TransactionsTest, UnchangedValueIsNoEvidenceOfApplication) {
   Transaction transaction;
   transaction.put("key", get_entry("key").revision, "value");
   transaction.require_revision("fence", Revision{});
-  inject_commit_fault_once(CommitFault::lose_reply);
+  inject_commit_fault_once(simulator::CommitFault::lose_reply);
   EXPECT_FALSE(simulator_.run(commit_until_settled(*meta_, transaction)).is_applied);
 }
 
@@ -84,9 +85,9 @@ TEST_F(TransactionsTest, BatcherMergesIndependentTransactionsAndFailsOnlyConflic
   etcd_.put("epoch", "1");
   etcd_.put("key-5", "existing");
   int commit_count = 0;
-  etcd_.set_commit_hook([&](const Host&, const Transaction&) {
+  etcd_.set_commit_hook([&](const simulator::Host&, const Transaction&) {
     ++commit_count;
-    return CommitFault::none;
+    return simulator::CommitFault::none;
   });
   CommitBatcher batcher(*meta_);
   std::vector<Task<CommitResult>> commits;
@@ -134,4 +135,4 @@ TEST_F(TransactionsTest, WatcherAppliesModificationsAndDeletions) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::meta

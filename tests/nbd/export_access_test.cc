@@ -2,16 +2,16 @@
 #include "rpc/certificate_authority.h"
 #include "support/temporary_directory.h"
 
-namespace varve {
+namespace varve::nbd {
 namespace {
 
-std::unique_ptr<TlsContext> issue_credential(const CertificateAuthority& authority,
-                                             const PeerIdentity& identity) {
+std::unique_ptr<rpc::TlsContext> issue_credential(const rpc::CertificateAuthority& authority,
+                                                  const rpc::PeerIdentity& identity) {
   const TemporaryDirectory directory;
-  const TlsFiles files{directory.get_path("ca"), directory.get_path("certificate"),
-                       directory.get_path("key")};
+  const rpc::TlsFiles files{directory.get_path("ca"), directory.get_path("certificate"),
+                            directory.get_path("key")};
   EXPECT_OK(authority.issue_credential(identity, {}, files));
-  return TlsContext::load(files).value();
+  return rpc::TlsContext::load(files).value();
 }
 
 // Node 0 owns both disks. The parameter is the node that the client connects to.
@@ -27,10 +27,11 @@ class ExportAccessTest : public testing::TestWithParam<size_t> {
         address_, {.export_name = std::move(export_name), .extension = extension}, client_.get());
   }
 
-  const CertificateAuthority authority_ = CertificateAuthority::create("cluster").value();
-  const std::unique_ptr<TlsContext> node_ = issue_credential(authority_, {PeerRole::node, "node"});
-  const std::unique_ptr<TlsContext> client_ =
-      issue_credential(authority_, {PeerRole::client, "disk"});
+  const rpc::CertificateAuthority authority_ = rpc::CertificateAuthority::create("cluster").value();
+  const std::unique_ptr<rpc::TlsContext> node_ =
+      issue_credential(authority_, {rpc::PeerRole::node, "node"});
+  const std::unique_ptr<rpc::TlsContext> client_ =
+      issue_credential(authority_, {rpc::PeerRole::client, "disk"});
   const std::string address_ = NbdCluster::get_address(GetParam());
   NbdCluster cluster_{1, {}, node_.get()};
   MemoryDisk& other_disk_ = cluster_.get_exports().add_disk("other", block_size);
@@ -50,8 +51,8 @@ TEST_P(ExportAccessTest, RequiresTls) {
 }
 
 TEST_P(ExportAccessTest, RefusesCredentialOfAnotherAuthority) {
-  const auto foreign_node =
-      issue_credential(CertificateAuthority::create("foreign").value(), {PeerRole::node, "disk"});
+  const auto foreign_node = issue_credential(rpc::CertificateAuthority::create("foreign").value(),
+                                             {rpc::PeerRole::node, "disk"});
   EXPECT_FALSE(cluster_.try_connect(address_, "disk", foreign_node.get()).ok());
   EXPECT_EQ(cluster_.get_exports().attach_call_count, 0);
 }
@@ -95,7 +96,7 @@ TEST_P(ExportAccessTest, BindsResumedDiskIdToGrantedName) {
 }
 
 TEST_P(ExportAccessTest, AdminUsesEveryDisk) {
-  const auto admin = issue_credential(authority_, {PeerRole::admin, "admin"});
+  const auto admin = issue_credential(authority_, {rpc::PeerRole::admin, "admin"});
   EXPECT_OK(cluster_.try_connect(address_, "other", admin.get()));
 }
 
@@ -116,4 +117,4 @@ TEST_P(ExportAccessTest, GatewayWithoutCredentialTellsItsClient) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::nbd

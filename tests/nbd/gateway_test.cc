@@ -2,7 +2,7 @@
 
 #include "nbd/nbd_cluster.h"
 
-namespace varve {
+namespace varve::nbd {
 namespace {
 
 using testing::ElementsAre;
@@ -61,7 +61,7 @@ struct GatewayCluster : NbdCluster {
     return run(client.write(offset, make_filled_buffer(1, 1)));
   }
 
-  Host& gateway_host;
+  simulator::Host& gateway_host;
 };
 
 using Fault = std::function<void(GatewayCluster&)>;
@@ -156,7 +156,7 @@ TEST(GatewayTest, AppliesEachWriteOnceUnderRandomFaults) {
     cluster.get_network().get_options().loss_probability = 0.002;
     for (int round = 0; round < 10; ++round) {
       const size_t node_index = cluster.get_owner_index();
-      Host& host = cluster.get_host(node_index);
+      simulator::Host& host = cluster.get_host(node_index);
       const uint64_t random = cluster.get_driver().get_random();
       if (random % 3 == 0) host.kill();
       if (random % 3 == 1) host.pause();
@@ -264,4 +264,4 @@ TEST(GatewayRuleTest, RefusedWriteIsNeverAcknowledgedAfterResend) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::nbd

@@ -6,7 +6,7 @@
 #include "runtime/loop_thread.h"
 #include "support/temporary_directory.h"
 
-namespace varve {
+namespace varve::nbd {
 namespace {
 
 constexpr uint64_t disk_size = 40 * mebibyte;
@@ -19,7 +19,7 @@ Task<> run_servers(std::promise<std::array<std::string, 2>>& uris) {
   MemoryExportProvider provider(exports, {});
   NbdServer server({{.runtime = runtime, .provider = provider}}, nullptr);
   const std::string address = server.listen("127.0.0.1:0").value();
-  Gateway gateway(runtime, {.seed_addresses = {address}});
+  gateway::Gateway gateway(runtime, {.seed_addresses = {address}});
   const TemporaryDirectory directory;
   const std::string path = directory.get_path("gateway.sock");
   uris.set_value({fmt::format("nbd://{}/disk", address),
@@ -99,4 +99,4 @@ TEST_P(LibnbdTest, ReportsAllocationAndErrors) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::nbd

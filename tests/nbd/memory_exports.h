@@ -9,7 +9,7 @@
 #include "exports/export_provider.h"
 #include "runtime/condition.h"
 
-namespace varve {
+namespace varve::nbd {
 
 struct MemoryOwner {
   size_t node_index = 0;
@@ -17,7 +17,7 @@ struct MemoryOwner {
 };
 
 struct MemoryDisk {
-  ExportInfo info;
+  exports::ExportInfo info;
   std::vector<std::byte> data;
   std::vector<uint64_t> applied_offsets;  // One per sequence number.
   std::optional<MemoryOwner> owner;
@@ -63,12 +63,12 @@ struct MemoryExports {
   Condition has_changed;
 };
 
-class MemoryAttachment : public Attachment {
+class MemoryAttachment : public exports::Attachment {
  public:
-  MemoryAttachment(MemoryExports& exports, MemoryDisk& disk, ExportInfo info)
+  MemoryAttachment(MemoryExports& exports, MemoryDisk& disk, exports::ExportInfo info)
       : exports_(exports), disk_(disk), info_(std::move(info)) {}
 
-  const ExportInfo& get_info() const override { return info_; }
+  const exports::ExportInfo& get_info() const override { return info_; }
   // Alternates between the two admission paths.
   bool try_admit(bool, uint64_t) override { return ++admission_count_ % 8 != 0; }
   Task<Status> admit(bool, uint64_t) override {
@@ -84,7 +84,7 @@ class MemoryAttachment : public Attachment {
     while (true) co_await sleep_until(MonotonicTime::max());
   }
 
-  Result<SequenceNumber> submit_write(const WriteRequest& request) override {
+  Result<SequenceNumber> submit_write(const exports::WriteRequest& request) override {
     if (!get_ownership_status().ok()) return SequenceNumber{~uint64_t{0}};  // Never durable.
     uint64_t& last_number = disk_.last_request_numbers[info_.attachment_id];
     if (request.request_number == 0 || request.request_number > last_number) {
@@ -114,10 +114,10 @@ class MemoryAttachment : public Attachment {
     const Buffer data = Buffer::copy_from(ByteSpan(disk_.data).subspan(offset, length));
     co_return BufferChain{data.slice(0, length / 2), data.slice(length / 2)};
   }
-  Task<Result<std::vector<AllocationExtent>>> get_allocation(uint64_t offset,
-                                                             uint64_t length) override {
+  Task<Result<std::vector<exports::AllocationExtent>>> get_allocation(uint64_t offset,
+                                                                      uint64_t length) override {
     VARVE_CO_RETURN_IF_ERROR(co_await wait_for_io());
-    std::vector<AllocationExtent> extents;
+    std::vector<exports::AllocationExtent> extents;
     for (const uint64_t end = offset + length; offset < end;) {
       const uint64_t size = std::min(end, align_up(offset + 1, block_size)) - offset;
       const bool is_zero = is_all_zero(ByteSpan(disk_.data).subspan(offset, size));
@@ -147,7 +147,7 @@ class MemoryAttachment : public Attachment {
 
   MemoryExports& exports_;
   MemoryDisk& disk_;
-  ExportInfo info_;
+  exports::ExportInfo info_;
   uint64_t epoch_ = disk_.epoch;
   size_t node_index_ = disk_.owner->node_index;
   SequenceNumber durable_sequence_{};
@@ -155,11 +155,11 @@ class MemoryAttachment : public Attachment {
 };
 
 // NAME@ANYTHING is a read-only export of the disk's current state.
-class MemoryExportProvider : public ExportProvider {
+class MemoryExportProvider : public exports::ExportProvider {
  public:
   MemoryExportProvider(MemoryExports& exports, MemoryOwner self) : exports_(exports), self_(self) {}
 
-  Task<Result<AttachResult>> attach(AttachRequest request) override {
+  Task<Result<exports::AttachResult>> attach(exports::AttachRequest request) override {
     ++exports_.attach_call_count;
     VARVE_CO_ASSIGN_OR_RETURN(MemoryDisk* const disk, find_disk(request));
     if (has_failed_owner(*disk)) {
@@ -169,12 +169,12 @@ class MemoryExportProvider : public ExportProvider {
     }
     if (!disk->owner || has_failed_owner(*disk)) exports_.set_owner(*disk, self_);
     if (const size_t node_index = disk->owner->node_index; node_index != self_.node_index) {
-      co_return RemoteOwner{.nbd_address = MemoryExports::get_address(node_index)};
+      co_return exports::RemoteOwner{.nbd_address = MemoryExports::get_address(node_index)};
     }
     if (disk->owner->thread_index != self_.thread_index) {
-      co_return LocalOwner{disk->owner->thread_index};
+      co_return exports::LocalOwner{disk->owner->thread_index};
     }
-    ExportInfo info = make_info(*disk, request.export_name);
+    exports::ExportInfo info = make_info(*disk, request.export_name);
     if (request.resumed_disk_id != DiskId{}) {
       if (request.resumed_attachment_id < disk->newest_writer) {
         co_return absl::PermissionDeniedError("the attachment is fenced");
@@ -187,7 +187,7 @@ class MemoryExportProvider : public ExportProvider {
     co_return std::make_unique<MemoryAttachment>(exports_, *disk, std::move(info));
   }
 
-  Task<Result<ExportInfo>> describe_export(std::string export_name) override {
+  Task<Result<exports::ExportInfo>> describe_export(std::string export_name) override {
     VARVE_CO_ASSIGN_OR_RETURN(const MemoryDisk* disk, find_disk({.export_name = export_name}));
     co_return make_info(*disk, export_name);
   }
@@ -200,13 +200,13 @@ class MemoryExportProvider : public ExportProvider {
   }
 
  private:
-  static ExportInfo make_info(const MemoryDisk& disk, const std::string& export_name) {
-    ExportInfo info = disk.info;
+  static exports::ExportInfo make_info(const MemoryDisk& disk, const std::string& export_name) {
+    exports::ExportInfo info = disk.info;
     info.is_read_only = export_name.find('@') != std::string::npos;
     info.canonical_name = export_name;
     return info;
   }
-  Result<MemoryDisk*> find_disk(const AttachRequest& request) {
+  Result<MemoryDisk*> find_disk(const exports::AttachRequest& request) {
     const std::string name = request.export_name.substr(0, request.export_name.find('@'));
     VARVE_RETURN_IF_ERROR(validate_name(name));
     const bool is_resumed = request.resumed_disk_id != DiskId{};
@@ -227,4 +227,4 @@ class MemoryExportProvider : public ExportProvider {
   MemoryOwner self_;
 };
 
-}  // namespace varve
+}  // namespace varve::nbd

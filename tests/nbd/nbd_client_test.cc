@@ -2,12 +2,12 @@
 
 #include "nbd/nbd_cluster.h"
 
-namespace varve {
+namespace varve::nbd {
 namespace {
 
 // Answers a read of offset 16 and length 4 with the given bytes, and closes.
 Result<Buffer> read_with_reply(const std::string& reply_hex) {
-  Simulator simulator;
+  simulator::Simulator simulator;
   Runtime& runtime = simulator.get_driver();
   const auto listener = runtime.listen("127.0.0.1:10809").value();
   NbdClient client(
@@ -65,4 +65,4 @@ TEST(NbdClientTest, FailsRequestsThatAreSubmittedAfterClose) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::nbd

@@ -1,9 +1,9 @@
 #include "nbd/nbd_cluster.h"
 
-namespace varve {
+namespace varve::nbd {
 namespace {
 
-Task<Result<bool>> is_named_after_disk(PeerIdentity peer, std::string disk_name) {
+Task<Result<bool>> is_named_after_disk(rpc::PeerIdentity peer, std::string disk_name) {
   co_await sleep_for(1ms);
   co_return peer.name == disk_name;
 }
@@ -38,8 +38,8 @@ Buffer make_filled_buffer(size_t size, uint8_t value) {
   return buffer;
 }
 
-NbdCluster::NbdCluster(uint64_t seed, NbdServerOptions options, const TlsContext* tls)
-    : Simulator(seed), options_(options), tls_(tls) {
+NbdCluster::NbdCluster(uint64_t seed, NbdServerOptions options, const rpc::TlsContext* tls)
+    : simulator::Simulator(seed), options_(options), tls_(tls) {
   exports_.add_disk("disk", disk_size);
   exports_.is_node_running = [this](size_t node_index) {
     return get_host(node_index).is_running() && !get_host(node_index).is_paused();
@@ -51,14 +51,14 @@ NbdCluster::NbdCluster(uint64_t seed, NbdServerOptions options, const TlsContext
 }
 
 NbdCluster::~NbdCluster() {
-  for (Host* host : hosts_) host->kill();
+  for (simulator::Host* host : hosts_) host->kill();
 }
 
 void NbdCluster::start_node(size_t node_index) {
-  Host& host = get_host(node_index);
+  simulator::Host& host = get_host(node_index);
   std::vector<NbdThread> threads;
   for (uint32_t thread_index = 0; thread_index < 2; ++thread_index) {
-    SimulatedRuntime& runtime = host.add_runtime();
+    simulator::SimulatedRuntime& runtime = host.add_runtime();
     auto& provider = host.create_object<MemoryExportProvider>(
         runtime, exports_, MemoryOwner{node_index, thread_index});
     threads.push_back({runtime, provider, is_named_after_disk, list_addresses});
@@ -67,14 +67,15 @@ void NbdCluster::start_node(size_t node_index) {
   host.get_runtime().run_in_scope([&] { EXPECT_OK(server.listen(get_address(node_index))); });
 }
 
-Host& NbdCluster::start_gateway(const TlsContext* tls, std::string preferred_address) {
-  Host& host = add_host("gateway");
-  SimulatedRuntime& runtime = host.get_runtime();
-  auto& gateway =
-      host.create_object<Gateway>(runtime, runtime,
-                                  GatewayOptions{.seed_addresses = {get_address(0)},
-                                                 .preferred_address = std::move(preferred_address),
-                                                 .tls = tls});
+simulator::Host& NbdCluster::start_gateway(const rpc::TlsContext* tls,
+                                           std::string preferred_address) {
+  simulator::Host& host = add_host("gateway");
+  simulator::SimulatedRuntime& runtime = host.get_runtime();
+  auto& gateway = host.create_object<gateway::Gateway>(
+      runtime, runtime,
+      gateway::GatewayOptions{.seed_addresses = {get_address(0)},
+                              .preferred_address = std::move(preferred_address),
+                              .tls = tls});
   runtime.run_in_scope([&] { EXPECT_OK(gateway.listen(gateway_address)); });
   run_for(100ms);
   return host;
@@ -82,17 +83,17 @@ Host& NbdCluster::start_gateway(const TlsContext* tls, std::string preferred_add
 
 Result<std::unique_ptr<NbdClient>> NbdCluster::try_connect(std::string address,
                                                            std::string export_name,
-                                                           const TlsContext* tls) {
+                                                           const rpc::TlsContext* tls) {
   return run(NbdClient::connect(get_driver(), std::move(address), std::move(export_name), tls));
 }
 
 std::unique_ptr<NbdClient> NbdCluster::connect(std::string address, std::string export_name,
-                                               const TlsContext* tls) {
+                                               const rpc::TlsContext* tls) {
   return get_checked_value(try_connect(std::move(address), std::move(export_name), tls));
 }
 
 Result<OpenResult> NbdCluster::open_export(std::string address, ExportChoice choice,
-                                           const TlsContext* tls) {
+                                           const rpc::TlsContext* tls) {
   return run(
       ClientHandshake::open_export(get_driver(), std::move(address), tls, std::move(choice)));
 }
@@ -102,7 +103,7 @@ NbdConnection NbdCluster::open_raw(std::string export_name) {
   return std::get<OpenedExport>(get_checked_value(open_export(get_address(0), choice))).connection;
 }
 
-ClientHandshake NbdCluster::start_handshake(std::string address, const TlsContext* tls) {
+ClientHandshake NbdCluster::start_handshake(std::string address, const rpc::TlsContext* tls) {
   return get_checked_value(run(ClientHandshake::connect(get_driver(), std::move(address), tls)));
 }
 
@@ -115,4 +116,4 @@ Result<std::string> NbdCluster::receive_until_closed(NbdConnection& connection,
   return run(receive_remaining_bytes(connection.get_reader()), time_limit);
 }
 
-}  // namespace varve
+}  // namespace varve::nbd

@@ -1,6 +1,6 @@
 #include "nbd/nbd_cluster.h"
 
-namespace varve {
+namespace varve::nbd {
 namespace {
 
 using testing::ElementsAre;
@@ -259,4 +259,4 @@ TEST_F(SlowClientTest, StopsReadingClientThatIgnoresSmallReplies) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::nbd

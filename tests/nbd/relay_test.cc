@@ -1,6 +1,6 @@
 #include "nbd/nbd_cluster.h"
 
-namespace varve {
+namespace varve::nbd {
 namespace {
 
 // Node 0 owns the disk, and the client is connected to node 1.
@@ -73,4 +73,4 @@ TEST_F(RelayTest, FollowsOwnerThatChangesDuringHandshakeWithoutChaining) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::nbd

@@ -2,7 +2,7 @@
 
 #include "nbd/nbd_cluster.h"
 
-namespace varve {
+namespace varve::nbd {
 namespace {
 
 using testing::ElementsAre;
@@ -152,7 +152,7 @@ TEST_F(ServerHandshakeTest, ListsAndDescribesWithoutAcquiring) {
   EXPECT_THAT(*cluster_.run(handshake_.list_exports()), ElementsAre("disk", "odd"));
   EXPECT_THAT(*cluster_.run(handshake_.list_servers()), SizeIs(NbdCluster::node_count));
   EXPECT_THAT(*exchange_option(NbdOption::list_meta_context, "0000000000000000"), SizeIs(1));
-  const ExportInfo info = *cluster_.run(handshake_.describe_export("odd"));
+  const exports::ExportInfo info = *cluster_.run(handshake_.describe_export("odd"));
   EXPECT_EQ(info.size_bytes, 1000);
   EXPECT_TRUE(info.allows_multiple_connections);
   EXPECT_EQ(cluster_.get_exports().attach_call_count, 0);
@@ -197,4 +197,4 @@ TEST_F(ServerHandshakeTest, ContinuesAfterAnOversizedOption) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::nbd

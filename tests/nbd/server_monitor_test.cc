@@ -4,11 +4,11 @@
 
 #include "simulator/simulator.h"
 
-namespace varve {
+namespace varve::nbd {
 namespace {
 
 TEST(ServerMonitorTest, SharesAPingBudgetOnlyWhenManyServersAreSlow) {
-  Simulator simulator;
+  simulator::Simulator simulator;
   ServerMonitor monitor(simulator.get_driver(), nullptr, {});
   // No address has a listener, so each one that has been pinged is silent afterwards.
   const auto count_pings = [&](int round_index, int server_count) {
@@ -31,7 +31,7 @@ TEST(ServerMonitorTest, SharesAPingBudgetOnlyWhenManyServersAreSlow) {
 }
 
 TEST(ServerMonitorTest, PostponesTheCheckOfAnOwnerThatAnswersOtherDisks) {
-  Simulator simulator;
+  simulator::Simulator simulator;
   ServerMonitor monitor(simulator.get_driver(), nullptr, {});
   OwnerCheckSchedule schedule(monitor);
   const std::string address = "server:1";
@@ -45,4 +45,4 @@ TEST(ServerMonitorTest, PostponesTheCheckOfAnOwnerThatAnswersOtherDisks) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::nbd

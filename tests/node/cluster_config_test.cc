@@ -5,7 +5,7 @@
 
 #include "support/status_matchers.h"
 
-namespace varve {
+namespace varve::node {
 namespace {
 
 using testing::HasSubstr;
@@ -89,4 +89,4 @@ TEST(ClusterConfigTest, NamesTheCauseOfEachError) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::node

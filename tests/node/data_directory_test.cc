@@ -3,7 +3,7 @@
 #include "support/status_matchers.h"
 #include "support/temporary_directory.h"
 
-namespace varve {
+namespace varve::node {
 namespace {
 
 TEST(DataDirectoryTest, BelongsToTheFirstNodeThatClaimsIt) {
@@ -30,4 +30,4 @@ TEST(DataDirectoryTest, CountsASharedFileSystemOnce) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::node

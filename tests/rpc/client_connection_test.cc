@@ -4,7 +4,7 @@
 #include "rpc/rpc_client.h"
 #include "support/uring_test.h"
 
-namespace varve {
+namespace varve::rpc {
 namespace {
 
 using ClientConnectionTest = UringTest;
@@ -65,4 +65,4 @@ TEST(ClientConnectionDeathTest, CopiesRequestsOnceAbandonedPagesCannotBeUnmapped
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::rpc

@@ -7,7 +7,7 @@
 #include "base/encoding.h"
 #include "support/uring_test.h"
 
-namespace varve {
+namespace varve::rpc {
 namespace {
 
 using testing::HasSubstr;
@@ -73,4 +73,4 @@ TEST_F(FrameTest, NamesTheInvalidFieldOfAChecksummedHeader) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::rpc

@@ -6,7 +6,7 @@
 #include "simulator/simulator.h"
 #include "support/status_matchers.h"
 
-namespace varve {
+namespace varve::rpc {
 namespace {
 
 using testing::HasSubstr;
@@ -21,7 +21,7 @@ constexpr const char* address = "server:1";
 class RpcTest : public testing::Test {
  protected:
   void start_server(RpcServerOptions options = {}) {
-    SimulatedRuntime& runtime = host_.get_runtime();
+    simulator::SimulatedRuntime& runtime = host_.get_runtime();
     auto& server = host_.create_object<RpcServer>(runtime, runtime, nullptr, options);
     server_ = &server;
     server.register_handler(echo_method, [this](RpcRequest request) -> Task<Result<BufferChain>> {
@@ -59,8 +59,8 @@ class RpcTest : public testing::Test {
   std::vector<size_t> received_sizes_;
   size_t started_count_ = 0;
   size_t finished_count_ = 0;
-  Simulator simulator_;
-  Host& host_ = simulator_.add_host("server");
+  simulator::Simulator simulator_;
+  simulator::Host& host_ = simulator_.add_host("server");
   RpcClient client_{simulator_.get_driver(), nullptr, {.max_send_queue_size = 8 * mebibyte}};
   TaskGroup tasks_;
 };
@@ -230,4 +230,4 @@ TEST_F(RpcTest, StopsReadingFromAClientThatDoesNotReadItsResponses) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::rpc

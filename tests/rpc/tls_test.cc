@@ -7,7 +7,7 @@
 #include "runtime/loop_thread.h"
 #include "support/uring_test.h"
 
-namespace varve {
+namespace varve::rpc {
 namespace {
 
 using testing::HasSubstr;
@@ -126,4 +126,4 @@ TEST_F(TlsTest, NamesTheFileOrValueThatIsInvalid) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::rpc

@@ -26,7 +26,7 @@ Task<bool> wait_with_timeout(Condition& condition) { co_return co_await conditio
 
 class CoroutineTest : public testing::Test {
  protected:
-  Simulator simulator_;
+  simulator::Simulator simulator_;
   std::vector<int> values_;
   Semaphore semaphore_{3};
   TaskGroup tasks_;

@@ -8,7 +8,7 @@ namespace varve {
 namespace {
 
 TEST(SocketReaderTest, ReceivesGrowForAConsumerThatCopiesEverything) {
-  Simulator simulator;
+  simulator::Simulator simulator;
   const Buffer input = Buffer::allocate_zeroed(8 * mebibyte);
   InputSocket socket(input, input.size());
   SocketReader reader(socket);
@@ -19,7 +19,7 @@ TEST(SocketReaderTest, ReceivesGrowForAConsumerThatCopiesEverything) {
 }
 
 TEST(SocketReaderTest, ShrinkingReleasesALargeMessageAndKeepsTheBytesAfterIt) {
-  Simulator simulator;
+  simulator::Simulator simulator;
   const Buffer input = Buffer::allocate_zeroed(8 * mebibyte + 1);
   input.data()[8 * mebibyte] = std::byte{1};
   InputSocket socket(input, input.size());

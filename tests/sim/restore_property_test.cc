@@ -42,7 +42,7 @@ TEST_P(RestorePropertyTest, LogIsGaplessAndEverySequenceRestoresExactly) {
   NodeCluster cluster(GetParam());
   WorkloadState state(cluster);
   ASSERT_OK(cluster.run(write_and_restore(state)));
-  const Result<CheckSummary> summary = check_observations(state);
+  const Result<checker::CheckSummary> summary = check_observations(state);
   ASSERT_OK(summary);
   EXPECT_GT(summary->acknowledged_write_count, 200);
   EXPECT_EQ(summary->restored_range_count, summary->acknowledged_write_count + 1);

@@ -10,11 +10,11 @@ namespace {
 
 constexpr size_t max_live_disk_count = 5;
 
-Outcome classify_outcome(const Status& status) {
-  if (status.ok()) return Outcome::acknowledged;
+checker::Outcome classify_outcome(const Status& status) {
+  if (status.ok()) return checker::Outcome::acknowledged;
   const bool is_refused = absl::IsOutOfRange(status) || absl::IsInvalidArgument(status) ||
                           absl::IsFailedPrecondition(status);
-  return is_refused ? Outcome::refused : Outcome::unknown;
+  return is_refused ? checker::Outcome::refused : checker::Outcome::unknown;
 }
 
 // One operation on one disk, which no other administrative change affects meanwhile.
@@ -57,7 +57,7 @@ class AdminOperation {
     version.mutable_point()->set_sequence(sequence);
   }
 
-  Task<Status> apply_and_record(admin::Change change, AdminChange record) {
+  Task<Status> apply_and_record(admin::Change change, checker::AdminChange record) {
     record.invoke_time = state_.get_time();
     disk_.request_times.insert(disk_.request_times.end(), record.entry_count, record.invoke_time);
     const size_t record_index = disk_.observations.admin_changes.size();
@@ -109,10 +109,10 @@ class AdminOperation {
     change.mutable_restore_in_place()->set_is_forced(random_.draw_bool(0.8));
     ++disk_.fence_count;
     const Status status =
-        co_await apply_and_record(change, {.kind = AdminChange::Kind::restore,
+        co_await apply_and_record(change, {.kind = checker::AdminChange::Kind::restore,
                                            .source = {disk_.get_name(), SequenceNumber{sequence}}});
     ++disk_.fence_count;
-    disk_.may_have_pending_restore |= classify_outcome(status) == Outcome::unknown;
+    disk_.may_have_pending_restore |= classify_outcome(status) == checker::Outcome::unknown;
     co_return status;
   }
 
@@ -136,7 +136,7 @@ class AdminOperation {
     range.mutable_last()->set_sequence(last);
     change.mutable_replay()->set_target_name(disk_.get_name());
     co_return co_await apply_and_record(change,
-                                        {.kind = AdminChange::Kind::replay,
+                                        {.kind = checker::AdminChange::Kind::replay,
                                          .source = {source.get_name(), SequenceNumber{first}},
                                          .entry_count = last - first + 1});
   }
@@ -146,7 +146,7 @@ class AdminOperation {
     change.mutable_resize()->set_name(disk_.get_name());
     change.mutable_resize()->set_size_bytes(details_.disk().size_bytes() +
                                             random_.draw_between(1, 4 * block_size));
-    return apply_and_record(change, {.kind = AdminChange::Kind::resize});
+    return apply_and_record(change, {.kind = checker::AdminChange::Kind::resize});
   }
 
   Task<Status> move() {
@@ -161,7 +161,7 @@ class AdminOperation {
     const int64_t time_ns = random_.draw_element(disk_.log_timestamps);
     const auto index =
         std::ranges::upper_bound(disk_.log_timestamps, time_ns) - disk_.log_timestamps.begin();
-    const std::vector<LoggedEntry>& log = disk_.observations.log;
+    const std::vector<checker::LoggedEntry>& log = disk_.observations.log;
     const SequenceNumber expected = log[index - 1].sequence;
     if (index == std::ssize(log) || log[index].sequence != get_next(expected)) co_return Status();
     admin::Query query;
@@ -176,7 +176,7 @@ class AdminOperation {
 
   WorkloadState& state_;
   NodeCluster& cluster_;
-  Random& random_;
+  simulator::Random& random_;
   TrackedDisk& disk_;
   admin::DiskDetails details_;
 };

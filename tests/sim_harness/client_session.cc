@@ -4,7 +4,7 @@
 
 namespace varve {
 
-TrafficProfile TrafficProfile::draw(Random& random) {
+TrafficProfile TrafficProfile::draw(simulator::Random& random) {
   const auto queue_depth = random.draw_one_of<size_t>({1, 1, 4, 16});
   return {.queue_depth = queue_depth,
           .max_think_time = random.draw_one_of<Duration>({10ms, 40ms, 100ms, 200ms}) * queue_depth,
@@ -18,9 +18,9 @@ Task<Result<std::unique_ptr<ClientSession>>> ClientSession::open(WorkloadState& 
                                                                  TrackedDisk& disk,
                                                                  std::string address) {
   const Duration invoke_time = state.get_time();
-  VARVE_CO_ASSIGN_OR_RETURN(auto client, co_await NbdClient::connect(state.cluster.get_driver(),
-                                                                     address, disk.get_name()));
-  const RecordedAttachment attachment = state.history.record_attach(
+  VARVE_CO_ASSIGN_OR_RETURN(auto client, co_await nbd::NbdClient::connect(
+                                             state.cluster.get_driver(), address, disk.get_name()));
+  const checker::RecordedAttachment attachment = state.history.record_attach(
       state.history.add_disk(disk.get_name()), invoke_time, state.get_time());
   spdlog::debug("attached: disk={} attachment={} address={} invoke_time={}", disk.get_name(),
                 attachment.attachment_index, address, invoke_time.count());
@@ -51,12 +51,12 @@ Duration ClientSession::get_stall_duration() const {
   return pending_count_ == 0 ? Duration::zero() : state_.get_time() - progress_time_;
 }
 
-NbdRequest ClientSession::draw_range(const TrafficProfile& profile) {
-  Random& random = state_.random;
+nbd::NbdRequest ClientSession::draw_range(const TrafficProfile& profile) {
+  simulator::Random& random = state_.random;
   const uint64_t disk_size = client_->get_info().size_bytes;
   const uint64_t hot_size = std::min(disk_size, 6 * block_size);
   const uint64_t alignment = random.draw_bool(profile.unaligned_ratio)
-                                 ? random.draw_one_of<uint64_t>({1, sector_size})
+                                 ? random.draw_one_of<uint64_t>({1, checker::sector_size})
                                  : block_size;
   const uint64_t offset =
       align_down(random.draw_below(random.draw_bool(0.4) ? hot_size : disk_size), alignment);
@@ -66,24 +66,24 @@ NbdRequest ClientSession::draw_range(const TrafficProfile& profile) {
   return {.offset = offset, .length = static_cast<uint32_t>(std::min(length, disk_size - offset))};
 }
 
-ContentId ClientSession::draw_content(const TrafficProfile& profile) {
-  Random& random = state_.random;
+checker::ContentId ClientSession::draw_content(const TrafficProfile& profile) {
+  simulator::Random& random = state_.random;
   if (random.draw_bool(0.02)) return {};
   if (!random.draw_bool(profile.duplicate_ratio)) {
-    return make_content_id(
-        random.draw_one_of({PayloadMode::incompressible, PayloadMode::compressible}),
-        state_.next_write_id++);
+    return checker::make_content_id(random.draw_one_of({checker::PayloadMode::incompressible,
+                                                        checker::PayloadMode::compressible}),
+                                    state_.next_write_id++);
   }
   // Each of these contents is written for a while, then overwritten, and returns at about the time
   // at which its old blocks become garbage.
   const auto phase = static_cast<uint64_t>(state_.get_time() * 2 / disk_.retention);
-  return make_repeating_content_id(phase % 5 * 2 + random.draw_below(2));
+  return checker::make_repeating_content_id(phase % 5 * 2 + random.draw_below(2));
 }
 
-void ClientSession::submit_read(NbdRequest request) {
+void ClientSession::submit_read(nbd::NbdRequest request) {
   begin_request();
   client_->submit(request, [this, offset = request.offset,
-                            invoke_time = state_.get_time()](Result<NbdReply> reply) {
+                            invoke_time = state_.get_time()](Result<nbd::NbdReply> reply) {
     if (reply.ok()) {
       state_.history.record_read(attachment_, offset, state_.codec.describe(offset, reply->data),
                                  invoke_time, state_.get_time());
@@ -96,16 +96,16 @@ void ClientSession::submit_read(NbdRequest request) {
   });
 }
 
-void ClientSession::submit_write(NbdRequest request, const TrafficProfile& profile) {
+void ClientSession::submit_write(nbd::NbdRequest request, const TrafficProfile& profile) {
   Operation operation = Operation::write;
-  ContentId content{};
+  checker::ContentId content{};
   if (state_.random.draw_bool(0.12)) {
     const bool is_trim = state_.random.draw_bool(0.5);
     operation = is_trim ? Operation::trim : Operation::write_zeroes;
-    request.command = is_trim ? NbdCommand::trim : NbdCommand::write_zeroes;
+    request.command = is_trim ? nbd::NbdCommand::trim : nbd::NbdCommand::write_zeroes;
   } else {
     content = draw_content(profile);
-    request.command = NbdCommand::write;
+    request.command = nbd::NbdCommand::write;
     request.payload = Buffer::allocate(request.length);
     state_.codec.generate(content, request.offset, request.payload.get_span());
   }
@@ -113,9 +113,9 @@ void ClientSession::submit_write(NbdRequest request, const TrafficProfile& profi
   disk_.request_times.push_back(state_.get_time());
   const size_t record_index = state_.history.begin_write(
       attachment_, operation, request.offset, request.length, content, state_.get_time());
-  client_->submit(std::move(request), [this, record_index](Result<NbdReply> reply) {
+  client_->submit(std::move(request), [this, record_index](Result<nbd::NbdReply> reply) {
     state_.history.complete_write(record_index, reply.status(), state_.get_time());
-    const OperationRecord& record = state_.history.get_records()[record_index];
+    const checker::OperationRecord& record = state_.history.get_records()[record_index];
     spdlog::trace(
         "write ends: disk={} attachment={} operation={} offset={} length={} content={:#x} "
         "invoke_time={} status={}",

@@ -13,7 +13,7 @@ struct TrafficProfile {
   double duplicate_ratio = 0;
   uint64_t max_block_count = 1;  // Of one request.
 
-  static TrafficProfile draw(Random& random);
+  static TrafficProfile draw(simulator::Random& random);
 };
 
 // One NBD connection that sends random requests and records them in the history.
@@ -21,8 +21,8 @@ class ClientSession {
  public:
   static Task<Result<std::unique_ptr<ClientSession>>> open(WorkloadState& state, TrackedDisk& disk,
                                                            std::string address);
-  ClientSession(WorkloadState& state, TrackedDisk& disk, std::unique_ptr<NbdClient> client,
-                RecordedAttachment attachment)
+  ClientSession(WorkloadState& state, TrackedDisk& disk, std::unique_ptr<nbd::NbdClient> client,
+                checker::RecordedAttachment attachment)
       : state_(state), disk_(disk), attachment_(attachment), client_(std::move(client)) {}
 
   // Sends request_count requests and waits for the replies. It stops at the first error.
@@ -32,22 +32,22 @@ class ClientSession {
   Duration get_stall_duration() const;
 
  private:
-  NbdRequest draw_range(const TrafficProfile& profile);
-  ContentId draw_content(const TrafficProfile& profile);
-  void submit_read(NbdRequest request);
-  void submit_write(NbdRequest request, const TrafficProfile& profile);
+  nbd::NbdRequest draw_range(const TrafficProfile& profile);
+  checker::ContentId draw_content(const TrafficProfile& profile);
+  void submit_read(nbd::NbdRequest request);
+  void submit_write(nbd::NbdRequest request, const TrafficProfile& profile);
   void begin_request();
   void complete_request(const Status& status);
   Task<Status> wait_for_pending_count(size_t max_count);
 
   WorkloadState& state_;
   TrackedDisk& disk_;
-  RecordedAttachment attachment_;
+  checker::RecordedAttachment attachment_;
   size_t pending_count_ = 0;
   Duration progress_time_{};
   Status status_;
   Condition has_reply_;
-  std::unique_ptr<NbdClient> client_;
+  std::unique_ptr<nbd::NbdClient> client_;
 };
 
 }  // namespace varve

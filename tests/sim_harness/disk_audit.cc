@@ -8,10 +8,10 @@ namespace varve {
 namespace {
 
 Status merge_log_entry(TrackedDisk& disk, const admin::LogEntry& message) {
-  const LoggedEntry entry{SequenceNumber{message.sequence()},
-                          static_cast<Operation>(message.operation()), message.offset(),
-                          message.length()};
-  std::vector<LoggedEntry>& log = disk.observations.log;
+  const checker::LoggedEntry entry{SequenceNumber{message.sequence()},
+                                   static_cast<Operation>(message.operation()), message.offset(),
+                                   message.length()};
+  std::vector<checker::LoggedEntry>& log = disk.observations.log;
   if (message.sequence() > disk.get_audited_sequence()) {
     if (!log.empty() && message.time_ns() < disk.log_timestamps.back()) {
       return make_error(StatusCode::kDataLoss, "the time decreases at sequence={}", entry.sequence);
@@ -21,19 +21,20 @@ Status merge_log_entry(TrackedDisk& disk, const admin::LogEntry& message) {
     disk.log_timestamps.push_back(message.time_ns());
     return {};
   }
-  const auto known = std::ranges::lower_bound(log, entry.sequence, {}, &LoggedEntry::sequence);
+  const auto known =
+      std::ranges::lower_bound(log, entry.sequence, {}, &checker::LoggedEntry::sequence);
   if (known == log.end() || known->sequence != entry.sequence) return {};
   if (*known == entry && disk.log_timestamps[known - log.begin()] == message.time_ns()) return {};
   return make_error(StatusCode::kDataLoss, "the entry with sequence={} changed", entry.sequence);
 }
 
 Task<Status> record_export(WorkloadState& state, TrackedDisk& disk, std::string name,
-                           LoggedEntry range, Duration delay) {
+                           checker::LoggedEntry range, Duration delay) {
   const bool uses_gateway = state.random.draw_bool(0.2);
   VARVE_CO_ASSIGN_OR_RETURN(
       const auto client,
-      co_await NbdClient::connect(state.cluster.get_driver(),
-                                  state.cluster.draw_nbd_address(uses_gateway), name));
+      co_await nbd::NbdClient::connect(state.cluster.get_driver(),
+                                       state.cluster.draw_nbd_address(uses_gateway), name));
   co_await sleep_for(delay);
   const uint64_t size = client->get_info().size_bytes;
   const uint64_t start = align_down(range.offset, block_size);
@@ -93,7 +94,7 @@ Task<Status> audit_log(WorkloadState& state, TrackedDisk& disk) {
   }
 }
 
-Task<Status> read_past_state(WorkloadState& state, TrackedDisk& disk, LoggedEntry range,
+Task<Status> read_past_state(WorkloadState& state, TrackedDisk& disk, checker::LoggedEntry range,
                              Duration delay) {
   return record_export(state, disk, fmt::format("{}@{}", disk.get_name(), range.sequence), range,
                        delay);
@@ -107,17 +108,17 @@ Task<Status> read_origin_state(WorkloadState& state, TrackedDisk& origin,
 
 Task<Status> read_retained_states(WorkloadState& state, TrackedDisk& disk, size_t max_entry_count) {
   VARVE_CO_ASSIGN_OR_RETURN(const admin::DiskDetails details, co_await describe_disk(state, disk));
-  std::vector<LoggedEntry> ranges{{.sequence = SequenceNumber{details.oldest_sequence()}},
-                                  {.sequence = SequenceNumber{details.last_sequence()}}};
+  std::vector<checker::LoggedEntry> ranges{{.sequence = SequenceNumber{details.oldest_sequence()}},
+                                           {.sequence = SequenceNumber{details.last_sequence()}}};
   const double probability =
       static_cast<double>(max_entry_count) /
       static_cast<double>(details.last_sequence() - details.oldest_sequence() + 1);
-  for (const LoggedEntry& entry : disk.observations.log) {
+  for (const checker::LoggedEntry& entry : disk.observations.log) {
     if (entry.sequence > ranges.front().sequence && state.random.draw_bool(probability)) {
       ranges.push_back(entry);
     }
   }
-  for (const LoggedEntry& range : ranges) {
+  for (const checker::LoggedEntry& range : ranges) {
     Status status = co_await read_past_state(state, disk, range);
     // The chosen node may have been destroyed.
     for (int count = 0; count < 10 && absl::IsUnavailable(status); ++count) {
@@ -128,11 +129,11 @@ Task<Status> read_retained_states(WorkloadState& state, TrackedDisk& disk, size_
   co_return Status();
 }
 
-Result<CheckSummary> check_observations(const WorkloadState& state) {
-  std::vector<DiskObservations> observations;
+Result<checker::CheckSummary> check_observations(const WorkloadState& state) {
+  std::vector<checker::DiskObservations> observations;
   observations.reserve(state.disks.size());
   for (const TrackedDisk& disk : state.disks) observations.push_back(disk.observations);
-  return check_history(state.history, observations);
+  return checker::check_history(state.history, observations);
 }
 
 }  // namespace varve

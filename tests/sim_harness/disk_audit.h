@@ -14,7 +14,7 @@ Task<Result<admin::DiskDetails>> describe_disk(WorkloadState& state, TrackedDisk
 Task<Status> audit_log(WorkloadState& state, TrackedDisk& disk);
 // Reads a range of a past state through its export, delay after opening it. A length of zero reads
 // the whole disk.
-Task<Status> read_past_state(WorkloadState& state, TrackedDisk& disk, LoggedEntry range,
+Task<Status> read_past_state(WorkloadState& state, TrackedDisk& disk, checker::LoggedEntry range,
                              Duration delay = {});
 // Reads a new clone as evidence of its origin's state, which the checker settles before the clone.
 Task<Status> read_origin_state(WorkloadState& state, TrackedDisk& origin, const TrackedDisk& clone);
@@ -22,6 +22,6 @@ Task<Status> read_origin_state(WorkloadState& state, TrackedDisk& origin, const 
 // those of max_entry_count random entries.
 Task<Status> read_retained_states(WorkloadState& state, TrackedDisk& disk, size_t max_entry_count);
 // Runs the history checker on all evidence.
-Result<CheckSummary> check_observations(const WorkloadState& state);
+Result<checker::CheckSummary> check_observations(const WorkloadState& state);
 
 }  // namespace varve

@@ -50,13 +50,13 @@ Task<Status> FaultInjector::stop() {
 
 void FaultInjector::draw_background_faults() {
   cluster_.enable_random_fault_points(random_.draw_bool(0.7));
-  SimulatedNetworkOptions& network = cluster_.get_network().get_options();
+  simulator::SimulatedNetworkOptions& network = cluster_.get_network().get_options();
   network.latency.max = random_.draw_one_of<Duration>({100us, 1ms, 10ms});
   network.loss_probability = random_.draw_one_of({0.0, 0.0, 0.001, 0.02});
   network.reset_probability = random_.draw_one_of({0.0, 0.0, 0.0002, 0.002});
   network.short_read_probability = random_.draw_one_of({0.0, 0.05, 0.5});
   network.buffer_size = random_.draw_one_of({16 * kibibyte, mebibyte});
-  SimulatedEtcdOptions& etcd = cluster_.get_etcd().get_options();
+  simulator::SimulatedEtcdOptions& etcd = cluster_.get_etcd().get_options();
   etcd.latency.max = random_.draw_one_of<Duration>({1ms, 5ms, 40ms});
   etcd.stale_read_probability = random_.draw_one_of({0.0, 0.02, 0.2});
   etcd.commit_fault_probability = random_.draw_one_of({0.0, 0.01, 0.08});
@@ -70,18 +70,18 @@ Task<> FaultInjector::inject_faults() {
     const FaultType type = random_.draw_element(fault_types_);
     // Two nodes that fail at the same moment leave no time for a fold or a repair in between.
     for (int count = random_.draw_bool(0.25) ? 2 : 1; count > 0; --count) {
-      Host& host = cluster_.draw_host();
+      simulator::Host& host = cluster_.draw_host();
       if (can_inject(type, host)) active_faults_.spawn(inject_fault(type, host));
     }
   }
 }
 
-bool FaultInjector::can_inject(const FaultType& type, const Host& host) const {
+bool FaultInjector::can_inject(const FaultType& type, const simulator::Host& host) const {
   if (faulty_hosts_.contains(host.get_name())) return false;
   return !type.loses_node || lost_hosts_.size() < 2 || lost_hosts_.contains(host.get_name());
 }
 
-Task<> FaultInjector::inject_fault(FaultType type, Host& host) {
+Task<> FaultInjector::inject_fault(FaultType type, simulator::Host& host) {
   spdlog::info("fault begins: type={} host={}", type.name, host.get_name());
   ++fault_count_;
   faulty_hosts_.insert(host.get_name());
@@ -117,12 +117,12 @@ Task<Status> FaultInjector::verify_repair() {
   co_return co_await cluster_.check_health();
 }
 
-bool FaultInjector::is_registered(const Host& host) const {
-  const std::string key = get_node_key(NodeId{cluster_.get_node_id(host)});
+bool FaultInjector::is_registered(const simulator::Host& host) const {
+  const std::string key = meta::get_node_key(NodeId{cluster_.get_node_id(host)});
   return cluster_.get_etcd().get_store().get(key).exists();
 }
 
-Task<> FaultInjector::apply_until_acknowledged(Host& host, admin::Change change) {
+Task<> FaultInjector::apply_until_acknowledged(simulator::Host& host, admin::Change change) {
   while (!(co_await cluster_.apply_change(change)).ok()) {
     // After a power loss of all nodes, the change may need this one.
     cluster_.start_node_if_stopped(host);
@@ -135,105 +135,106 @@ Task<> FaultInjector::wait_for_fault_duration() {
       random_.draw_duration({0s, random_.draw_one_of<Duration>({50ms, 1s, 2s, 7s})}));
 }
 
-Task<> FaultInjector::block_links(std::vector<LinkFilter> filters) {
-  const SimulatedNetwork::BlockId id = cluster_.get_network().block(std::move(filters));
+Task<> FaultInjector::block_links(std::vector<simulator::LinkFilter> filters) {
+  const simulator::SimulatedNetwork::BlockId id = cluster_.get_network().block(std::move(filters));
   co_await wait_for_fault_duration();
   cluster_.get_network().unblock(id);
 }
 
-void FaultInjector::end_process(Host& host) {
+void FaultInjector::end_process(simulator::Host& host) {
   random_.draw_bool(0.5) ? host.kill() : host.cut_power();
 }
 
-Task<> FaultInjector::kill_node(Host& host) {
+Task<> FaultInjector::kill_node(simulator::Host& host) {
   host.kill();
   return wait_for_fault_duration();
 }
 
-Task<> FaultInjector::cut_power(Host& host) {
+Task<> FaultInjector::cut_power(simulator::Host& host) {
   host.cut_power();
   return wait_for_fault_duration();
 }
 
-Task<> FaultInjector::cut_all_power(Host& /*host*/) {
+Task<> FaultInjector::cut_all_power(simulator::Host& /*host*/) {
   for (size_t index = 0; index < cluster_.get_node_count(); ++index) {
     cluster_.get_host(index).cut_power();
   }
   for (size_t index = 0; index < cluster_.get_node_count(); ++index) {
     co_await sleep_for(random_.draw_duration({0s, 200ms}));
-    Host& host = cluster_.get_host(index);
+    simulator::Host& host = cluster_.get_host(index);
     if (!faulty_hosts_.contains(host.get_name())) cluster_.start_node_if_stopped(host);
   }
 }
 
-Task<> FaultInjector::pause_node(Host& host) {
+Task<> FaultInjector::pause_node(simulator::Host& host) {
   host.pause();
   co_await wait_for_fault_duration();
   host.resume();
 }
 
-Task<> FaultInjector::pause_loop(Host& host) {
+Task<> FaultInjector::pause_loop(simulator::Host& host) {
   if (!host.is_running()) co_return;
-  SimulatedRuntime& runtime = *random_.draw_element(host.get_runtimes());
+  simulator::SimulatedRuntime& runtime = *random_.draw_element(host.get_runtimes());
   runtime.pause();
   co_await wait_for_fault_duration();
   runtime.resume();
 }
 
-Task<> FaultInjector::isolate_node(Host& host) {
+Task<> FaultInjector::isolate_node(simulator::Host& host) {
   return block_links({{&host, nullptr}, {nullptr, &host}});
 }
 
 // Clients still reach the node.
-Task<> FaultInjector::isolate_from_peers(Host& host) {
-  std::vector<LinkFilter> filters;
+Task<> FaultInjector::isolate_from_peers(simulator::Host& host) {
+  std::vector<simulator::LinkFilter> filters;
   for (size_t index = 0; index < cluster_.get_node_count(); ++index) {
-    const Host* peer = &cluster_.get_host(index);
+    const simulator::Host* peer = &cluster_.get_host(index);
     if (peer != &host) filters.insert(filters.end(), {{&host, peer}, {peer, &host}});
   }
-  const Host* etcd = &cluster_.get_etcd().get_host();
+  const simulator::Host* etcd = &cluster_.get_etcd().get_host();
   if (random_.draw_bool(0.7)) filters.insert(filters.end(), {{&host, etcd}, {etcd, &host}});
   return block_links(std::move(filters));
 }
 
-Task<> FaultInjector::block_one_way(Host& host) {
-  const Host* peer = random_.draw_one_of<const Host*>({nullptr, &cluster_.draw_host(),
-                                                       &cluster_.get_etcd().get_host(),
-                                                       &cluster_.get_driver().get_host()});
-  return block_links({random_.draw_bool(0.5) ? LinkFilter{&host, peer} : LinkFilter{peer, &host}});
+Task<> FaultInjector::block_one_way(simulator::Host& host) {
+  const simulator::Host* peer = random_.draw_one_of<const simulator::Host*>(
+      {nullptr, &cluster_.draw_host(), &cluster_.get_etcd().get_host(),
+       &cluster_.get_driver().get_host()});
+  return block_links({random_.draw_bool(0.5) ? simulator::LinkFilter{&host, peer}
+                                             : simulator::LinkFilter{peer, &host}});
 }
 
-Task<> FaultInjector::reset_connections(Host& host) {
+Task<> FaultInjector::reset_connections(simulator::Host& host) {
   cluster_.get_network().reset_connections({.source = &host});
   co_return;
 }
 
-Task<> FaultInjector::slow_down_disk(Host& host) {
+Task<> FaultInjector::slow_down_disk(simulator::Host& host) {
   host.get_disk().get_options().stall_probability = random_.draw_one_of({0.05, 1.0});
   host.get_disk().get_options().stall_duration.max = random_.draw_one_of<Duration>({100ms, 2s});
   co_await wait_for_fault_duration();
   host.get_disk().get_options() = {};
 }
 
-Task<> FaultInjector::fill_disk(Host& host) {
+Task<> FaultInjector::fill_disk(simulator::Host& host) {
   host.get_disk().get_options().capacity_bytes = host.get_disk().get_used_bytes();
   co_await wait_for_fault_duration();
   host.get_disk().get_options() = {};
 }
 
-Task<> FaultInjector::step_clock(Host& host) {
+Task<> FaultInjector::step_clock(simulator::Host& host) {
   const auto distance = random_.draw_one_of<Duration>({100ms, 10s, 100h});
   host.step_wall_clock(random_.draw_bool(0.5) ? distance : -distance);
   co_await wait_for_fault_duration();
   if (random_.draw_bool(0.7)) host.step_wall_clock(-host.get_wall_clock_error());
 }
 
-Task<> FaultInjector::stop_etcd(Host& /*host*/) {
-  const Host* etcd = &cluster_.get_etcd().get_host();
+Task<> FaultInjector::stop_etcd(simulator::Host& /*host*/) {
+  const simulator::Host* etcd = &cluster_.get_etcd().get_host();
   return block_links({{etcd, nullptr}, {nullptr, etcd}});
 }
 
-Task<> FaultInjector::drain_node(Host& host) {
+Task<> FaultInjector::drain_node(simulator::Host& host) {
   if (!is_registered(host)) co_return;
   admin::Change change;
   change.set_drain_node(cluster_.get_node_id(host));
@@ -243,7 +244,7 @@ Task<> FaultInjector::drain_node(Host& host) {
   co_await apply_until_acknowledged(host, change);
 }
 
-Task<> FaultInjector::replace_node(Host& host) {
+Task<> FaultInjector::replace_node(simulator::Host& host) {
   if (!is_registered(host)) co_return;
   admin::Change change;
   change.set_remove_node(cluster_.get_node_id(host));
@@ -253,21 +254,21 @@ Task<> FaultInjector::replace_node(Host& host) {
   co_await apply_until_acknowledged(host, change);
 }
 
-Task<> FaultInjector::wipe_disk(Host& host) {
+Task<> FaultInjector::wipe_disk(simulator::Host& host) {
   end_process(host);
   host.get_disk().wipe();
   return wait_for_fault_duration();
 }
 
-Task<> FaultInjector::roll_back_disk(Host& host) {
-  const SimulatedDisk::Snapshot snapshot = host.get_disk().take_snapshot();
+Task<> FaultInjector::roll_back_disk(simulator::Host& host) {
+  const simulator::SimulatedDisk::Snapshot snapshot = host.get_disk().take_snapshot();
   co_await wait_for_fault_duration();
   end_process(host);
   host.get_disk().roll_back(snapshot);
   co_await wait_for_fault_duration();
 }
 
-Task<> FaultInjector::flip_bits(Host& host) {
+Task<> FaultInjector::flip_bits(simulator::Host& host) {
   has_unscrubbed_corruption_ = true;
   const auto path_substring = random_.draw_one_of<const char*>({"", "log", "store"});
   for (int count = random_.draw_one_of({1, 5, 50}); count > 0; --count) {
@@ -278,8 +279,8 @@ Task<> FaultInjector::flip_bits(Host& host) {
   host.kill();
 }
 
-Task<> FaultInjector::fail_disk(Host& host) {
-  SimulatedDiskOptions& options = host.get_disk().get_options();
+Task<> FaultInjector::fail_disk(simulator::Host& host) {
+  simulator::SimulatedDiskOptions& options = host.get_disk().get_options();
   *random_.draw_one_of({&options.write_error_probability, &options.sync_error_probability,
                         &options.read_error_probability}) = random_.draw_one_of({0.05, 1.0});
   co_await wait_for_fault_duration();

@@ -20,7 +20,7 @@ class FaultInjector {
 
  private:
   // Each returns when its fault has ended.
-  using Fault = Task<> (FaultInjector::*)(Host& host);
+  using Fault = Task<> (FaultInjector::*)(simulator::Host& host);
   struct FaultType {
     const char* name;
     Fault inject;
@@ -29,38 +29,38 @@ class FaultInjector {
 
   void draw_background_faults();
   Task<> inject_faults();
-  bool can_inject(const FaultType& type, const Host& host) const;
-  Task<> inject_fault(FaultType type, Host& host);
+  bool can_inject(const FaultType& type, const simulator::Host& host) const;
+  Task<> inject_fault(FaultType type, simulator::Host& host);
   Task<> track_repair();
   Task<Status> verify_repair();
-  bool is_registered(const Host& host) const;
-  Task<> apply_until_acknowledged(Host& host, admin::Change change);
+  bool is_registered(const simulator::Host& host) const;
+  Task<> apply_until_acknowledged(simulator::Host& host, admin::Change change);
   Task<> wait_for_fault_duration();
-  Task<> block_links(std::vector<LinkFilter> filters);
-  void end_process(Host& host);
+  Task<> block_links(std::vector<simulator::LinkFilter> filters);
+  void end_process(simulator::Host& host);
 
-  Task<> kill_node(Host& host);
-  Task<> cut_power(Host& host);
-  Task<> cut_all_power(Host& host);
-  Task<> pause_node(Host& host);
-  Task<> pause_loop(Host& host);
-  Task<> isolate_node(Host& host);
-  Task<> isolate_from_peers(Host& host);
-  Task<> block_one_way(Host& host);
-  Task<> reset_connections(Host& host);
-  Task<> slow_down_disk(Host& host);
-  Task<> fill_disk(Host& host);
-  Task<> step_clock(Host& host);
-  Task<> stop_etcd(Host& host);
-  Task<> drain_node(Host& host);
-  Task<> replace_node(Host& host);
-  Task<> wipe_disk(Host& host);
-  Task<> roll_back_disk(Host& host);
-  Task<> flip_bits(Host& host);
-  Task<> fail_disk(Host& host);
+  Task<> kill_node(simulator::Host& host);
+  Task<> cut_power(simulator::Host& host);
+  Task<> cut_all_power(simulator::Host& host);
+  Task<> pause_node(simulator::Host& host);
+  Task<> pause_loop(simulator::Host& host);
+  Task<> isolate_node(simulator::Host& host);
+  Task<> isolate_from_peers(simulator::Host& host);
+  Task<> block_one_way(simulator::Host& host);
+  Task<> reset_connections(simulator::Host& host);
+  Task<> slow_down_disk(simulator::Host& host);
+  Task<> fill_disk(simulator::Host& host);
+  Task<> step_clock(simulator::Host& host);
+  Task<> stop_etcd(simulator::Host& host);
+  Task<> drain_node(simulator::Host& host);
+  Task<> replace_node(simulator::Host& host);
+  Task<> wipe_disk(simulator::Host& host);
+  Task<> roll_back_disk(simulator::Host& host);
+  Task<> flip_bits(simulator::Host& host);
+  Task<> fail_disk(simulator::Host& host);
 
   NodeCluster& cluster_;
-  Random& random_;
+  simulator::Random& random_;
   std::vector<FaultType> fault_types_;
   size_t fault_count_ = 0;
   bool has_unscrubbed_corruption_ = false;

@@ -20,7 +20,7 @@ Task<> run_session(WorkloadState& state, TrackedDisk& disk, std::shared_ptr<Clie
 }
 
 Task<> run_client(WorkloadState& state, TrackedDisk& disk, bool is_reader) {
-  Random& random = state.random;
+  simulator::Random& random = state.random;
   TaskGroup sessions;
   while (true) {
     co_await sleep_for(random.draw_bool(0.1) ? 3s : random.draw_duration({1ms, 200ms}));

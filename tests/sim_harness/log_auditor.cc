@@ -8,7 +8,7 @@ namespace varve {
 namespace {
 
 Duration parse_uptime(const std::string& value) {
-  UptimeRecord record;
+  meta::UptimeRecord record;
   record.ParseFromString(value);
   return Duration(record.uptime_ns());
 }
@@ -18,7 +18,7 @@ Duration parse_uptime(const std::string& value) {
 LogAuditor::LogAuditor(WorkloadState& state, Duration retention)
     : state_(state), retention_(retention), max_uptime_(get_safe_uptime()) {
   state_.cluster.get_etcd().set_commit_hook(
-      [this](const Host& /*client*/, const Transaction& transaction) {
+      [this](const simulator::Host& /*client*/, const meta::Transaction& transaction) {
         return filter_commit(transaction);
       });
   tasks_.spawn(audit_periodically());
@@ -26,16 +26,16 @@ LogAuditor::LogAuditor(WorkloadState& state, Duration retention)
 
 // Until the persisted uptime passes the result, no entry that is written from now on expires.
 Duration LogAuditor::get_safe_uptime() const {
-  return parse_uptime(state_.cluster.get_etcd().get_store().get(uptime_key).value) + retention_ -
-         state_.cluster.get_options().clock.max_unpersisted_uptime;
+  return parse_uptime(state_.cluster.get_etcd().get_store().get(meta::uptime_key).value) +
+         retention_ - state_.cluster.get_options().clock.max_unpersisted_uptime;
 }
 
-CommitFault LogAuditor::filter_commit(const Transaction& transaction) const {
+simulator::CommitFault LogAuditor::filter_commit(const meta::Transaction& transaction) const {
   const bool is_too_early = std::ranges::any_of(transaction.mutations, [&](const auto& mutation) {
-    return mutation.key == uptime_key && mutation.value &&
+    return mutation.key == meta::uptime_key && mutation.value &&
            parse_uptime(*mutation.value) > max_uptime_;
   });
-  return is_too_early ? CommitFault::lose_request : CommitFault::none;
+  return is_too_early ? simulator::CommitFault::lose_request : simulator::CommitFault::none;
 }
 
 // Reading a log forces a fold, so it is done only as often as expiry requires.

@@ -15,7 +15,7 @@ class LogAuditor {
 
  private:
   Duration get_safe_uptime() const;
-  CommitFault filter_commit(const Transaction& transaction) const;
+  simulator::CommitFault filter_commit(const meta::Transaction& transaction) const;
   Task<> audit_periodically();
 
   WorkloadState& state_;

@@ -30,7 +30,7 @@ int run_seed(uint64_t seed) {
     fmt::print("seed={} FAILED: {}\n", seed, report.status());
     return 1;
   }
-  const CheckSummary& checked = report->checked;
+  const checker::CheckSummary& checked = report->checked;
   fmt::print(
       "seed={} passed writes={} unknown_writes={} reads={} restores={} faults={} "
       "reclaimed_bytes={} events={} digest={:016x}\n",

@@ -9,8 +9,8 @@
 namespace varve {
 namespace {
 
-NodeRecord make_node_record(uint32_t node_id, const Host& host) {
-  NodeRecord record;
+meta::NodeRecord make_node_record(uint32_t node_id, const simulator::Host& host) {
+  meta::NodeRecord record;
   record.set_id(node_id);
   record.set_failure_domain(host.get_name());
   record.set_control_address(host.get_name() + ":7000");
@@ -22,7 +22,7 @@ NodeRecord make_node_record(uint32_t node_id, const Host& host) {
   return record;
 }
 
-Task<> restart_after_failure(NodeCluster& cluster, Host& host, Node& node) {
+Task<> restart_after_failure(NodeCluster& cluster, simulator::Host& host, node::Node& node) {
   const Status status = co_await node.wait_for_failure();
   spdlog::warn("the node exits: error={}", status);
   cluster.schedule_after(0s, [&host] { host.kill(); });
@@ -32,33 +32,35 @@ Task<> restart_after_failure(NodeCluster& cluster, Host& host, Node& node) {
 }  // namespace
 
 NodeCluster::NodeCluster(uint64_t seed)
-    : Simulator(seed), options_(draw_node_options(get_random())) {
-  AdminClientOptions admin_options{.cluster_id = options_.cluster_id};
-  GatewayOptions gateway_options;
+    : simulator::Simulator(seed), options_(draw_node_options(get_random())) {
+  control::AdminClientOptions admin_options{.cluster_id = options_.cluster_id};
+  gateway::GatewayOptions gateway_options;
   for (size_t count = get_random().draw_one_of({5, 5, 6, 7}); count > 0; --count) {
-    Host& host = add_host(fmt::format("node{}", node_hosts_.size() + 1));
+    simulator::Host& host = add_host(fmt::format("node{}", node_hosts_.size() + 1));
     assign_new_node_id(host);
-    const NodeRecord record = make_node_record(get_node_id(host), host);
+    const meta::NodeRecord record = make_node_record(get_node_id(host), host);
     admin_options.control_addresses.push_back(record.control_address());
     gateway_options.seed_addresses.push_back(record.nbd_address());
     node_hosts_.push_back(&host);
   }
   restart_all_nodes();
-  SimulatedRuntime& driver = get_driver();
-  admin_ = &driver.get_host().create_object<AdminClient>(driver, driver, nullptr, admin_options);
-  auto& gateway = driver.get_host().create_object<Gateway>(driver, driver, gateway_options);
+  simulator::SimulatedRuntime& driver = get_driver();
+  admin_ = &driver.get_host().create_object<control::AdminClient>(driver, driver, nullptr,
+                                                                  admin_options);
+  auto& gateway =
+      driver.get_host().create_object<gateway::Gateway>(driver, driver, gateway_options);
   gateway_address_ = *gateway.listen("/run/gateway.sock");
 }
 
 NodeCluster::~NodeCluster() {
-  for (Host* host : node_hosts_) host->kill();
+  for (simulator::Host* host : node_hosts_) host->kill();
 }
 
 std::string NodeCluster::draw_nbd_address(bool uses_gateway) {
   if (uses_gateway) return gateway_address_;
   // A client that finds a node dead tries another at once.
-  Host& first_choice = draw_host();
-  const Host& host = first_choice.is_running() ? first_choice : draw_host();
+  simulator::Host& first_choice = draw_host();
+  const simulator::Host& host = first_choice.is_running() ? first_choice : draw_host();
   return make_node_record(get_node_id(host), host).nbd_address();
 }
 
@@ -66,12 +68,12 @@ bool NodeCluster::is_unresponsive_node_lost() const {
   return options_.control.controller.failure_detector.lost_after < 1min;
 }
 
-void NodeCluster::start_node_if_stopped(Host& host) {
+void NodeCluster::start_node_if_stopped(simulator::Host& host) {
   if (host.is_running()) return;
-  NodeOptions options = options_;
+  node::NodeOptions options = options_;
   options.record = make_node_record(get_node_id(host), host);
-  SimulatedRuntime& control_runtime = host.add_runtime();
-  NodeEnvironment environment{
+  simulator::SimulatedRuntime& control_runtime = host.add_runtime();
+  node::NodeEnvironment environment{
       .control_runtime = control_runtime,
       .log_runtime = &host.add_runtime(),
       .store_runtime = &host.add_runtime(),
@@ -81,12 +83,12 @@ void NodeCluster::start_node_if_stopped(Host& host) {
     environment.server_runtimes.push_back(&host.add_runtime());
   }
   auto& node =
-      host.create_object<Node>(control_runtime, std::move(options), std::move(environment));
+      host.create_object<node::Node>(control_runtime, std::move(options), std::move(environment));
   control_runtime.spawn(restart_after_failure(*this, host, node));
 }
 
 void NodeCluster::restart_all_nodes() {
-  for (Host* host : node_hosts_) {
+  for (simulator::Host* host : node_hosts_) {
     host->cut_power();
     start_node_if_stopped(*host);
   }

@@ -9,24 +9,24 @@ namespace varve {
 // Five to seven hosts that each run a real Node with all roles, and a driver with a gateway and an
 // admin client. Sizes, timeouts and thread counts are small and drawn from the seed. A Node that
 // fails is restarted, as by a service manager.
-class NodeCluster : public Simulator {
+class NodeCluster : public simulator::Simulator {
  public:
   explicit NodeCluster(uint64_t seed);
   ~NodeCluster();
 
   size_t get_node_count() const { return node_hosts_.size(); }
-  Host& get_host(size_t node_index) { return *node_hosts_[node_index]; }
-  Host& draw_host() { return *get_random().draw_element(node_hosts_); }
-  const NodeOptions& get_options() const { return options_; }
-  AdminClient& get_admin() { return *admin_; }
+  simulator::Host& get_host(size_t node_index) { return *node_hosts_[node_index]; }
+  simulator::Host& draw_host() { return *get_random().draw_element(node_hosts_); }
+  const node::NodeOptions& get_options() const { return options_; }
+  control::AdminClient& get_admin() { return *admin_; }
   std::string draw_nbd_address(bool uses_gateway);
   // Whether lost_after is so short that a node can count as lost because it was silent.
   bool is_unresponsive_node_lost() const;
 
-  uint32_t get_node_id(const Host& host) const { return node_ids_.at(&host); }
+  uint32_t get_node_id(const simulator::Host& host) const { return node_ids_.at(&host); }
   // The host's next process joins as a new node.
-  void assign_new_node_id(const Host& host) { node_ids_[&host] = ++last_node_id_; }
-  void start_node_if_stopped(Host& host);
+  void assign_new_node_id(const simulator::Host& host) { node_ids_[&host] = ++last_node_id_; }
+  void start_node_if_stopped(simulator::Host& host);
   void restart_all_nodes();
   // Fails, with the reasons, unless the health is "ok".
   Task<Status> check_health();
@@ -34,12 +34,12 @@ class NodeCluster : public Simulator {
   Task<Status> apply_change(admin::Change change);
 
  private:
-  NodeOptions options_;
-  std::vector<Host*> node_hosts_;
-  std::map<const Host*, uint32_t> node_ids_;
+  node::NodeOptions options_;
+  std::vector<simulator::Host*> node_hosts_;
+  std::map<const simulator::Host*, uint32_t> node_ids_;
   uint32_t last_node_id_ = 0;
   std::string gateway_address_;
-  AdminClient* admin_;
+  control::AdminClient* admin_;
 };
 
 }  // namespace varve

@@ -3,11 +3,11 @@
 namespace varve {
 namespace {
 
-uint64_t draw_kibibytes(Random& random, std::initializer_list<uint64_t> counts) {
+uint64_t draw_kibibytes(simulator::Random& random, std::initializer_list<uint64_t> counts) {
   return random.draw_one_of(counts) * kibibyte;
 }
 
-void draw_log_options(Random& random, LogNodeOptions& log) {
+void draw_log_options(simulator::Random& random, log::LogNodeOptions& log) {
   log.directory = "/data/log";
   log.capacity_bytes = draw_kibibytes(random, {8192, 65536});
   log.min_file_size = 64 * kibibyte;
@@ -17,8 +17,8 @@ void draw_log_options(Random& random, LogNodeOptions& log) {
   log.idle_timeout = random.draw_one_of<Duration>({2s, 30s});
 }
 
-void draw_store_options(Random& random, StoreNodeOptions& store) {
-  LocalStoreOptions& local = store.local_store;
+void draw_store_options(simulator::Random& random, store::StoreNodeOptions& store) {
+  store::LocalStoreOptions& local = store.local_store;
   local.directories = {"/data/store"};
   local.capacity_limit_bytes = gibibyte;
   local.min_pack_size = local.max_pack_size = draw_kibibytes(random, {64, 256, 2048});
@@ -31,7 +31,7 @@ void draw_store_options(Random& random, StoreNodeOptions& store) {
   store.repair_batch_hash_count = random.draw_one_of({8, 256});
 }
 
-void draw_disk_options(Random& random, DiskServerOptions& disk) {
+void draw_disk_options(simulator::Random& random, disk::DiskServerOptions& disk) {
   disk.fold_threshold_bytes = draw_kibibytes(random, {32, 128, 1024});
   disk.max_unfolded_bytes = disk.fold_threshold_bytes * random.draw_one_of({2, 8});
   disk.max_fold_delay = random.draw_one_of<Duration>({200ms, 1s, 10s});
@@ -52,7 +52,7 @@ void draw_disk_options(Random& random, DiskServerOptions& disk) {
   disk.stream.max_read_size = draw_kibibytes(random, {8, 1024});
 }
 
-void draw_control_options(Random& random, ControlPlaneOptions& control) {
+void draw_control_options(simulator::Random& random, control::ControlPlaneOptions& control) {
   control.policy.allow_purge = true;
   control.log_page_entry_count = random.draw_one_of({50, 32768});
   control.controller.orphan_recovery_interval = random.draw_one_of<Duration>({500ms, 2s});
@@ -65,8 +65,8 @@ void draw_control_options(Random& random, ControlPlaneOptions& control) {
 
 }  // namespace
 
-NodeOptions draw_node_options(Random& random) {
-  NodeOptions options{.cluster_id = "simulation"};
+node::NodeOptions draw_node_options(simulator::Random& random) {
+  node::NodeOptions options{.cluster_id = "simulation"};
   // A small cache does not hide a block that the store has lost.
   options.object_cache_bytes = draw_kibibytes(random, {64, 64, 4096});
   options.clock.sample_interval = 2s;

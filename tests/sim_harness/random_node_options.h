@@ -7,6 +7,6 @@ namespace varve {
 
 // Returns options with which a few hundred requests in a few seconds reach every background
 // activity: folds, flushes, merges, file rolls, index merges, compaction, expiry and collection.
-NodeOptions draw_node_options(Random& random);
+node::NodeOptions draw_node_options(simulator::Random& random);
 
 }  // namespace varve

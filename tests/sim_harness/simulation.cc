@@ -67,7 +67,7 @@ class Simulation {
     VARVE_CO_RETURN_IF_ERROR(co_await retry_on_live_disks("I/O after a restart", exercise_disk));
     VARVE_CO_RETURN_IF_ERROR(co_await retry("restart", [&] { return cluster_.check_health(); }));
     for (int count = 0; count < 2;) {
-      Host& host = cluster_.draw_host();
+      simulator::Host& host = cluster_.draw_host();
       if (!host.is_running()) continue;
       spdlog::info("destroying host={}", host.get_name());
       // Refused connections spare the clients the timeouts that a power loss would cost them.
@@ -78,7 +78,7 @@ class Simulation {
   }
 
   Task<Status> create_disks() {
-    Random& random = state_.random;
+    simulator::Random& random = state_.random;
     retention_ = random.draw_one_of<Duration>({1s, 2s, 5s, long_retention});
     for (uint64_t count = random.draw_between(1, 3); count > 0; --count) {
       admin::NewDisk disk;

@@ -5,7 +5,7 @@
 namespace varve {
 
 struct SimulationReport {
-  CheckSummary checked;
+  checker::CheckSummary checked;
   size_t fault_count = 0;
   uint64_t reclaimed_bytes = 0;
   uint64_t event_count = 0;

@@ -12,7 +12,8 @@ class VirtualTimeFormatter final : public spdlog::custom_flag_formatter {
  public:
   void format(const spdlog::details::log_msg& /*message*/, const std::tm& /*time*/,
               spdlog::memory_buf_t& destination) override {
-    Host& host = static_cast<SimulatedRuntime&>(Runtime::get_current()).get_host();
+    simulator::Host& host =
+        static_cast<simulator::SimulatedRuntime&>(Runtime::get_current()).get_host();
     fmt::format_to(std::back_inserter(destination), "{:.6f} {}",
                    std::chrono::duration<double>(host.get_simulator().get_time()).count(),
                    host.get_name());

@@ -9,7 +9,7 @@ namespace varve {
 
 // A disk of the simulated cluster, with everything that the workloads have learned about it.
 struct TrackedDisk {
-  DiskObservations observations;
+  checker::DiskObservations observations;
 
   Duration retention{};
   bool is_image = false;
@@ -49,9 +49,9 @@ struct WorkloadState {
   }
 
   NodeCluster& cluster;
-  Random& random;
-  ClientHistory history;
-  PayloadCodec codec;
+  simulator::Random& random;
+  checker::ClientHistory history;
+  checker::PayloadCodec codec;
   uint64_t next_write_id = 1;
   uint64_t next_disk_number = 1;
   Status failure;

@@ -3,7 +3,7 @@
 #include "simulator/simulator.h"
 #include "support/status_matchers.h"
 
-namespace varve {
+namespace varve::simulator {
 namespace {
 
 using testing::ElementsAre;
@@ -122,4 +122,4 @@ TEST_F(SimulatedDiskTest, TruncatedBytesReadAsZerosAfterAllocate) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::simulator

@@ -1,15 +1,16 @@
 #include "simulator/simulator.h"
 #include "support/status_matchers.h"
 
-namespace varve {
+namespace varve::simulator {
 namespace {
 
 class SimulatedEtcdTest : public testing::Test {
  protected:
-  Result<CommitResult> create_key(const std::string& key, CommitFault fault = CommitFault::none) {
-    etcd_.set_commit_hook([fault](const Host&, const Transaction&) { return fault; });
-    Transaction transaction;
-    transaction.put(key, Revision{}, "value");
+  Result<meta::CommitResult> create_key(const std::string& key,
+                                        CommitFault fault = CommitFault::none) {
+    etcd_.set_commit_hook([fault](const Host&, const meta::Transaction&) { return fault; });
+    meta::Transaction transaction;
+    transaction.put(key, meta::Revision{}, "value");
     return simulator_.run(meta_->commit(transaction));
   }
   bool has_key(const std::string& key) const { return etcd_.get_store().get(key).exists(); }
@@ -17,22 +18,22 @@ class SimulatedEtcdTest : public testing::Test {
   Simulator simulator_;
   SimulatedEtcd& etcd_ = simulator_.get_etcd();
   Host& host_ = simulator_.add_host("host");
-  std::unique_ptr<MetaStore> meta_ = etcd_.create_client(host_);
+  std::unique_ptr<meta::MetaStore> meta_ = etcd_.create_client(host_);
 };
 
 TEST_F(SimulatedEtcdTest, FailedComparisonReturnsCurrentValues) {
-  const CommitResult first = *create_key("a");
-  const CommitResult second = *create_key("a");
+  const meta::CommitResult first = *create_key("a");
+  const meta::CommitResult second = *create_key("a");
   EXPECT_TRUE(first.is_applied);
   ASSERT_FALSE(second.is_applied);
   EXPECT_EQ(second.current_values.at(0).revision, first.revision);
 }
 
 TEST_F(SimulatedEtcdTest, ListsPastRevisionUntilCompacted) {
-  const Revision revision = create_key("p/a")->revision;
+  const meta::Revision revision = create_key("p/a")->revision;
   etcd_.put("p/a", "new");
   etcd_.put("p/b", "new");
-  const ListResult past = *simulator_.run(meta_->list("p/", revision));
+  const meta::ListResult past = *simulator_.run(meta_->list("p/", revision));
   ASSERT_EQ(past.entries.size(), 1);
   EXPECT_EQ(past.entries[0].value, "value");
   etcd_.compact();
@@ -40,13 +41,13 @@ TEST_F(SimulatedEtcdTest, ListsPastRevisionUntilCompacted) {
 }
 
 TEST_F(SimulatedEtcdTest, RejectsDuplicateKeysAndTooManyOperations) {
-  Transaction duplicate;
-  Transaction oversized;
-  for (size_t index = 0; index < 2; ++index) duplicate.put("a", Revision{}, "");
-  for (size_t index = 0; index <= max_transaction_operation_count; ++index) {
-    oversized.put(std::to_string(index), Revision{}, "");
+  meta::Transaction duplicate;
+  meta::Transaction oversized;
+  for (size_t index = 0; index < 2; ++index) duplicate.put("a", meta::Revision{}, "");
+  for (size_t index = 0; index <= meta::max_transaction_operation_count; ++index) {
+    oversized.put(std::to_string(index), meta::Revision{}, "");
   }
-  for (const Transaction& transaction : {duplicate, oversized}) {
+  for (const meta::Transaction& transaction : {duplicate, oversized}) {
     EXPECT_EQ(simulator_.run(meta_->commit(transaction)).status().code(),
               StatusCode::kInvalidArgument);
   }
@@ -83,4 +84,4 @@ TEST_F(SimulatedEtcdTest, WatchWakesOnlyForItsPrefix) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::simulator

@@ -2,7 +2,7 @@
 #include "simulator/simulator.h"
 #include "support/status_matchers.h"
 
-namespace varve {
+namespace varve::simulator {
 namespace {
 
 class SimulatedNetworkTest : public testing::Test {
@@ -85,4 +85,4 @@ TEST_F(SimulatedNetworkTest, RefusesUnusedPortAndSecondListener) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::simulator

@@ -1,7 +1,7 @@
 #include "support/simulated_cluster.h"
 #include "support/status_matchers.h"
 
-namespace varve {
+namespace varve::simulator {
 namespace {
 
 Task<> count_ticks(int& tick_count) {
@@ -18,7 +18,8 @@ Task<Status> sleep_and_succeed(Duration duration) {
 
 Task<> ping_forever(SimulatedNode& node, std::string address, int& reply_count) {
   while (true) {
-    if ((co_await node.get_context().rpc.call(address, ping_method, {}, 50ms)).ok()) ++reply_count;
+    if ((co_await node.get_context().rpc.call(address, rpc::ping_method, {}, 50ms)).ok())
+      ++reply_count;
     co_await sleep_for(1ms);
   }
 }
@@ -110,4 +111,4 @@ TEST(SimulatorTest, EnablesEachFaultPointInSomeSeeds) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::simulator

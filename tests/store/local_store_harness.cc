@@ -2,7 +2,7 @@
 
 #include <numeric>
 
-namespace varve {
+namespace varve::store {
 
 ObjectNumbers make_number_range(uint64_t first, uint64_t end, uint64_t step) {
   ObjectNumbers numbers;
@@ -14,7 +14,7 @@ const EncodedObject& get_numbered_object(uint64_t number) {
   static std::map<uint64_t, EncodedObject> objects;
   const auto [iterator, is_new] = objects.try_emplace(number);
   if (!is_new) return iterator->second;
-  Random random(number);
+  simulator::Random random(number);
   const size_t size = random.draw_bool(0.01) ? 20'000 : random.draw_between(16, block_size);
   const Buffer contents = Buffer::allocate_zeroed(size);
   for (std::byte& byte : contents.get_span().first(random.draw_bool(0.5) ? size : size / 2)) {
@@ -133,11 +133,11 @@ void LocalStoreHarness::damage_object(uint64_t number) {
   std::vector<std::string> paths = disk.list_files("pack-");
   std::ranges::reverse(paths);
   for (const std::string& path : paths) {
-    FileContents& contents = disk.get_contents(path);
+    simulator::FileContents& contents = disk.get_contents(path);
     const size_t offset = to_string_view(contents.read(0, contents.get_size())).rfind(stored_bytes);
     if (offset != std::string_view::npos) return contents.flip_bit(offset, 0);
   }
   VARVE_CHECK(false, "number={} is in no pack", number);
 }
 
-}  // namespace varve
+}  // namespace varve::store

@@ -3,7 +3,7 @@
 #include "simulator/simulator.h"
 #include "store/engine/local_store.h"
 
-namespace varve {
+namespace varve::store {
 
 // Test objects are named by numbers, which determine their size and contents.
 using ObjectNumbers = std::vector<uint64_t>;
@@ -49,9 +49,9 @@ class LocalStoreHarness {
   // Flips a bit in the stored bytes of the newest copy of an object.
   void damage_object(uint64_t number);
 
-  Simulator simulator;
-  Host& host = simulator.add_host("store");
-  SimulatedDisk& disk = host.get_disk();
+  simulator::Simulator simulator;
+  simulator::Host& host = simulator.add_host("store");
+  simulator::SimulatedDisk& disk = host.get_disk();
   LocalStoreOptions options = make_small_store_options();
   GcEpoch epoch{1};
   LocalStore* store = nullptr;
@@ -63,4 +63,4 @@ class LocalStoreHarness {
   }
 };
 
-}  // namespace varve
+}  // namespace varve::store

@@ -7,7 +7,7 @@
 #include "store/object_encoding.h"
 #include "support/status_matchers.h"
 
-namespace varve {
+namespace varve::store {
 namespace {
 
 // A block whose first random_size bytes of every 512 are random, and whose others are zero.
@@ -99,4 +99,4 @@ TEST(StoreProtocolTest, BoundsHashAndPresenceLists) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::store

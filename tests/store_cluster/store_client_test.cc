@@ -3,7 +3,7 @@
 #include "store_cluster/store_cluster.h"
 #include "support/status_matchers.h"
 
-namespace varve {
+namespace varve::store {
 namespace {
 
 double get_fetched_object_count() {
@@ -32,7 +32,7 @@ TEST(StoreClientTest, MissingObjectIsNotFoundOnlyIfEveryNodeAnswers) {
   const NodeId id = cluster.get_non_owners(objects[0])[0];
   cluster.get_store_host(id).kill();
   EXPECT_EQ(cluster.read_and_compare(objects).code(), StatusCode::kUnavailable);
-  cluster.set_node_state(id, NODE_STATE_LOST);
+  cluster.set_node_state(id, meta::NODE_STATE_LOST);
   EXPECT_EQ(cluster.read_and_compare(objects).code(), StatusCode::kNotFound);
 }
 
@@ -302,14 +302,14 @@ TEST(StoreClientTest, ReadRestoresCopyThatOwnerLacks) {
 TEST(StoreClientTest, NodeRejectsMalformedRequestsAndKeepsServing) {
   StoreCluster cluster;
   const auto objects = cluster.create_objects(1);
-  const auto send_request = [&](Method method, BufferChain body) {
+  const auto send_request = [&](rpc::Method method, BufferChain body) {
     const std::string& address = cluster.get_store_node(NodeId{2}).get_address();
-    RpcClient& rpc = cluster.get_client_node().get_context().rpc;
+    rpc::RpcClient& rpc = cluster.get_client_node().get_context().rpc;
     return cluster.call(rpc.call(address, method, std::move(body), 1s)).status().code();
   };
   const StoreRequestHeader header{.table_version = cluster.read_table().version,
                                   .node_id = NodeId{2}};
-  for (const Method method : {put_objects_method, probe_objects_method, get_objects_method}) {
+  for (const rpc::Method method : {put_objects_method, probe_objects_method, get_objects_method}) {
     EXPECT_EQ(send_request(method, {}), StatusCode::kInvalidArgument);
     EXPECT_EQ(send_request(method, encode_store_message(header, {Buffer::allocate_zeroed(33)})),
               StatusCode::kInvalidArgument);
@@ -327,7 +327,7 @@ TEST(StoreClientTest, NodeAtAddressOfAnotherCountsAsOneCopy) {
     StoreCluster cluster;
     SimulatedNode& replaced_node = cluster.get_store_node(NodeId{3});
     replaced_node.get_host().kill();
-    replaced_node.update_record([&](NodeRecord& record) {
+    replaced_node.update_record([&](meta::NodeRecord& record) {
       record.set_store_address(cluster.get_store_node(NodeId{2}).get_address());
     });
     cluster.run_for(100ms);
@@ -354,4 +354,4 @@ TEST(ProbePolicyTest, ProbesOnlyWhileDuplicatesAreFrequent) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::store

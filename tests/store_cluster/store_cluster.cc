@@ -8,7 +8,7 @@
 #include "store/object_encoding.h"
 #include "support/status_matchers.h"
 
-namespace varve {
+namespace varve::store {
 
 namespace {
 
@@ -32,7 +32,7 @@ StoreCluster::StoreCluster(StoreClusterOptions options)
   options_.node.local_store.directories = {"/data/store"};
   options_.node.local_store.min_pack_size = 256 * kibibyte;
   options_.node.local_store.memtable_entry_count = 512;
-  get_client_node().update_record([](NodeRecord& record) { record.clear_store_address(); });
+  get_client_node().update_record([](meta::NodeRecord& record) { record.clear_store_address(); });
   EXPECT_OK(run(start_stopped_nodes()));
   client_ = &create_client();
   get_client_node().get_runtime().spawn(maintain_partition_table(get_client_node().get_context()));
@@ -107,7 +107,8 @@ Status StoreCluster::read_and_compare(const Objects& objects) {
 Status StoreCluster::check_copy_counts(const Objects& objects, size_t min_count, size_t max_count) {
   std::vector<size_t> counts(objects.size());
   // A copy that moved during the count could be missed.
-  const SimulatedNetwork::BlockId block_id = get_network().block({LinkFilter{}});
+  const simulator::SimulatedNetwork::BlockId block_id =
+      get_network().block({simulator::LinkFilter{}});
   const absl::Cleanup unblock = [&] { get_network().unblock(block_id); };
   for (const NodeId id : get_running_store_ids()) {
     VARVE_ASSIGN_OR_RETURN(
@@ -157,8 +158,8 @@ Status StoreCluster::wipe_and_restart_node(NodeId id) {
   return restart_node(id);
 }
 
-void StoreCluster::set_node_state(NodeId id, NodeState state) {
-  get_store_node(id).update_record([&](NodeRecord& record) { record.set_state(state); });
+void StoreCluster::set_node_state(NodeId id, meta::NodeState state) {
+  get_store_node(id).update_record([&](meta::NodeRecord& record) { record.set_state(state); });
 }
 
 PartitionTable StoreCluster::read_table() {
@@ -180,8 +181,8 @@ void StoreCluster::set_owners(const EncodedObject& object, Owners owners) {
 }
 
 GcEpoch StoreCluster::increment_gc_epoch() {
-  get_etcd().put(gc_epoch_key, "");
-  return static_cast<GcEpoch>(get_etcd().get_store().get(gc_epoch_key).revision);
+  get_etcd().put(meta::gc_epoch_key, "");
+  return static_cast<GcEpoch>(get_etcd().get_store().get(meta::gc_epoch_key).revision);
 }
 
 void StoreCluster::collect_garbage(GcEpoch epoch, const Objects& live_objects) {
@@ -194,4 +195,4 @@ void StoreCluster::collect_garbage(GcEpoch epoch, const Objects& live_objects) {
   }
 }
 
-}  // namespace varve
+}  // namespace varve::store

@@ -5,7 +5,7 @@
 #include "store/server/store_node.h"
 #include "support/simulated_cluster.h"
 
-namespace varve {
+namespace varve::store {
 
 struct StoreClusterOptions {
   uint64_t seed = 1;
@@ -26,12 +26,12 @@ class StoreCluster : public SimulatedCluster {
   explicit StoreCluster(StoreClusterOptions options = {});
 
   SimulatedNode& get_client_node() { return get_node(0); }
-  Host& get_client_host() { return get_host(0); }
+  simulator::Host& get_client_host() { return get_host(0); }
   StoreClient& get_client() { return *client_; }
   // Returns another client on the client node, with an empty cache.
   StoreClient& create_client();
   SimulatedNode& get_store_node(NodeId id) { return get_node(get_value(id) - 1); }
-  Host& get_store_host(NodeId id) { return get_store_node(id).get_host(); }
+  simulator::Host& get_store_host(NodeId id) { return get_store_node(id).get_host(); }
   // Null unless the node's process has finished starting.
   LocalStore* find_store(NodeId id);
   std::vector<NodeId> get_store_ids();
@@ -58,7 +58,7 @@ class StoreCluster : public SimulatedCluster {
 
   Status restart_node(NodeId id) { return run(start_node(get_value(id) - 1)); }
   Status wipe_and_restart_node(NodeId id);
-  void set_node_state(NodeId id, NodeState state);
+  void set_node_state(NodeId id, meta::NodeState state);
 
   PartitionTable read_table();
   Owners get_owners(const EncodedObject& object) {
@@ -81,4 +81,4 @@ class StoreCluster : public SimulatedCluster {
   std::map<NodeId, std::weak_ptr<StoreNode>> store_nodes_;
 };
 
-}  // namespace varve
+}  // namespace varve::store

@@ -4,7 +4,7 @@
 #include "support/seed_range.h"
 #include "support/status_matchers.h"
 
-namespace varve {
+namespace varve::store {
 namespace {
 
 class FaultScenario {
@@ -12,7 +12,7 @@ class FaultScenario {
   explicit FaultScenario(uint64_t seed)
       : cluster_({.seed = seed, .store_node_count = 5 + seed % 3}) {
     cluster_.enable_random_fault_points();
-    SimulatedEtcdOptions& etcd_options = cluster_.get_etcd().get_options();
+    simulator::SimulatedEtcdOptions& etcd_options = cluster_.get_etcd().get_options();
     etcd_options.stale_read_probability = random_.draw_one_of({0.0, 0.2});
     etcd_options.commit_fault_probability = random_.draw_one_of({0.0, 0.03});
     cluster_.get_network().get_options().loss_probability = random_.draw_one_of({0.0, 0.002});
@@ -80,23 +80,23 @@ class FaultScenario {
   }
 
   void destroy_data(NodeId id) {
-    Host& host = cluster_.get_store_host(id);
+    simulator::Host& host = cluster_.get_store_host(id);
     if (random_.draw_bool(0.3)) {
-      const SimulatedDisk::Snapshot snapshot = host.get_disk().take_snapshot();
+      const simulator::SimulatedDisk::Snapshot snapshot = host.get_disk().take_snapshot();
       cluster_.run_for(random_.draw_duration({1ms, 1s}));
       host.kill();
       host.get_disk().roll_back(snapshot);
     } else {
       host.kill();
       host.get_disk().wipe();
-      if (random_.draw_bool(0.4)) cluster_.set_node_state(id, NODE_STATE_LOST);
+      if (random_.draw_bool(0.4)) cluster_.set_node_state(id, meta::NODE_STATE_LOST);
     }
   }
 
   void inject_fault() {
     const std::vector<NodeId> ids = cluster_.get_store_ids();
     const NodeId id = random_.draw_element(ids);
-    Host& host = cluster_.get_store_host(id);
+    simulator::Host& host = cluster_.get_store_host(id);
     switch (random_.draw_below(8)) {
       case 0:
         return host.kill();
@@ -110,7 +110,7 @@ class FaultScenario {
         return void(cluster_.get_network().block_one_way(host, cluster_.get_client_host()));
       case 5:
         return cluster_.get_store_node(id).update_record(
-            [](NodeRecord& record) { record.set_is_draining(!record.is_draining()); });
+            [](meta::NodeRecord& record) { record.set_is_draining(!record.is_draining()); });
       default:
         return heal_faults();
     }
@@ -125,7 +125,8 @@ class FaultScenario {
   // As soon as the status reports full redundancy, every published object must have it.
   Status heal_and_check_status() {
     heal_faults();
-    for (const NodeId id : cluster_.get_store_ids()) cluster_.set_node_state(id, NODE_STATE_UP);
+    for (const NodeId id : cluster_.get_store_ids())
+      cluster_.set_node_state(id, meta::NODE_STATE_UP);
     // A rollback that is newer than the published write mark shows at the client's next request.
     cluster_.run_for(2s);
     const Duration deadline = cluster_.get_time() + 2min;
@@ -144,7 +145,7 @@ class FaultScenario {
   GcEpoch epoch_{};
   Status read_error_;
   StoreCluster cluster_;
-  Random& random_ = cluster_.get_random();
+  simulator::Random& random_ = cluster_.get_random();
 };
 
 class StoreFaultTest : public testing::TestWithParam<uint64_t> {};
@@ -165,4 +166,4 @@ TEST(StoreFaultReplayTest, SeedDeterminesRun) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::store

@@ -3,7 +3,7 @@
 #include "store_cluster/store_cluster.h"
 #include "support/status_matchers.h"
 
-namespace varve {
+namespace varve::store {
 namespace {
 
 using testing::Contains;
@@ -20,7 +20,7 @@ class StoreRepairTest : public testing::Test {
   StoreCluster cluster_;
   const StoreCluster::Objects objects_ = cluster_.create_objects(400);
   const NodeId id_{2};
-  Host& host_ = cluster_.get_store_host(id_);
+  simulator::Host& host_ = cluster_.get_store_host(id_);
 };
 
 TEST_F(StoreRepairTest, StandInsHandOffAfterTheirRestart) {
@@ -46,17 +46,17 @@ TEST_F(StoreRepairTest, IntactRestartCausesNoRepair) {
 
 TEST_F(StoreRepairTest, ReplacesLostNodeAndTakesItBack) {
   host_.kill();
-  cluster_.set_node_state(id_, NODE_STATE_LOST);
+  cluster_.set_node_state(id_, meta::NODE_STATE_LOST);
   EXPECT_OK(cluster_.check_repair(objects_));
   ASSERT_OK(cluster_.restart_node(id_));
-  cluster_.set_node_state(id_, NODE_STATE_UP);
+  cluster_.set_node_state(id_, meta::NODE_STATE_UP);
   cluster_.run_for(1s);
   EXPECT_OK(cluster_.check_repair(objects_));
   EXPECT_GT(cluster_.find_store(id_)->get_usage().object_count, objects_.size() / 2);
 }
 
 TEST_F(StoreRepairTest, RefillsRolledBackNode) {
-  const SimulatedDisk::Snapshot snapshot = host_.get_disk().take_snapshot();
+  const simulator::SimulatedDisk::Snapshot snapshot = host_.get_disk().take_snapshot();
   const auto new_objects = cluster_.create_objects(100);
   ASSERT_OK(cluster_.put(new_objects));
   cluster_.run_for(1s);
@@ -81,7 +81,7 @@ TEST_F(StoreRepairTest, JoinSendsLittleMoreThanTheNewNodesShare) {
 
 TEST_F(StoreRepairTest, DrainEmptiesNodeWithoutReducingRedundancy) {
   cluster_.get_store_node(id_).update_record(
-      [](NodeRecord& record) { record.set_is_draining(true); });
+      [](meta::NodeRecord& record) { record.set_is_draining(true); });
   for (int poll_count = 0; !cluster_.read_status().nodes.at(id_).is_drained; ++poll_count) {
     ASSERT_LT(poll_count, 200);
     ASSERT_EQ(cluster_.read_status().under_replicated_partition_count, 0);
@@ -134,12 +134,12 @@ TEST(StoreStatusTest, PartitionOfThreeLostNodesStaysUnderReplicatedUntilOneRetur
   const StoreCluster::Owners owners = cluster.get_owners(objects[0]);
   for (const NodeId id : owners) {
     cluster.get_store_host(id).kill();
-    cluster.set_node_state(id, NODE_STATE_LOST);
+    cluster.set_node_state(id, meta::NODE_STATE_LOST);
   }
   cluster.run_for(5s);
   EXPECT_GT(cluster.read_status().under_replicated_partition_count, 0);
   ASSERT_OK(cluster.restart_node(owners[0]));
-  cluster.set_node_state(owners[0], NODE_STATE_UP);
+  cluster.set_node_state(owners[0], meta::NODE_STATE_UP);
   EXPECT_OK(cluster.check_repair(objects));
 }
 
@@ -179,4 +179,4 @@ TEST(FullStoreTest, RefusesBlocksButServesReadsAndRecoversAfterCollection) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::store

@@ -5,7 +5,7 @@
 #include "store_cluster/store_cluster.h"
 #include "support/status_matchers.h"
 
-namespace varve {
+namespace varve::store {
 namespace {
 
 // Starts task on the client node, and returns its eventual result.
@@ -67,7 +67,7 @@ TEST(StoreRulesTest, DropFollowsMarkingProbes) {
 
 // The node notices only when it reads the damaged copies.
 void damage_packs(StoreCluster& cluster, NodeId id, int bit_count) {
-  SimulatedDisk& disk = cluster.get_store_host(id).get_disk();
+  simulator::SimulatedDisk& disk = cluster.get_store_host(id).get_disk();
   for (int count = 0; count < bit_count; ++count) ASSERT_TRUE(disk.flip_random_bit("pack"));
 }
 
@@ -107,7 +107,7 @@ TEST(StoreRulesTest, RestartDoesNotReviveAPublishedLoss) {
     const auto get_revision = [&] {
       return cluster.get_etcd().get_store().get(get_inventory_key(NodeId{2})).revision;
     };
-    const Revision initial_revision = get_revision();
+    const meta::Revision initial_revision = get_revision();
     VARVE_ASSIGN_OR_RETURN(const size_t intact_count, count_present());
     EXPECT_TRUE(cluster.run_until([&] { return get_revision() != initial_revision; }));
     VARVE_RETURN_IF_ERROR(cluster.restart_node(NodeId{2}));
@@ -164,8 +164,8 @@ TEST(StoreRulesTest, RollbackOfTheFirstPutAfterAnIdlePeriodIsDetected) {
     StoreCluster cluster({.node = {.publish_interval = 10s}});
     const auto objects = cluster.create_objects(1);
     const NodeId owner = cluster.get_owners(objects[0])[0];
-    Host& host = cluster.get_store_host(owner);
-    const SimulatedDisk::Snapshot snapshot = host.get_disk().take_snapshot();
+    simulator::Host& host = cluster.get_store_host(owner);
+    const simulator::SimulatedDisk::Snapshot snapshot = host.get_disk().take_snapshot();
     cluster.run_for(5s);
     VARVE_RETURN_IF_ERROR(cluster.put(objects));
     host.kill();
@@ -178,8 +178,8 @@ TEST(StoreRulesTest, RollbackOfTheFirstPutAfterAnIdlePeriodIsDetected) {
 TEST(StoreRulesTest, ClientsRevealRollbackThatEtcdMisses) {
   expect_rule_is_necessary("store.clients_reveal_rollback", []() -> Status {
     StoreCluster cluster({.node = {.publish_interval = 1h}});
-    Host& host = cluster.get_store_host(NodeId{2});
-    const SimulatedDisk::Snapshot snapshot = host.get_disk().take_snapshot();
+    simulator::Host& host = cluster.get_store_host(NodeId{2});
+    const simulator::SimulatedDisk::Snapshot snapshot = host.get_disk().take_snapshot();
     const auto objects = cluster.create_objects(50);
     VARVE_RETURN_IF_ERROR(cluster.put(objects));
     host.kill();
@@ -197,8 +197,8 @@ TEST(StoreRulesTest, ClientsRevealRollbackOfStandInThatHasReleasedItsPartition) 
     const auto objects = cluster.create_objects(1);
     const NodeId owner = cluster.get_owners(objects[0])[0];
     const NodeId stand_in = cluster.get_non_owners(objects[0])[0];
-    Host& host = cluster.get_store_host(stand_in);
-    const SimulatedDisk::Snapshot snapshot = host.get_disk().take_snapshot();
+    simulator::Host& host = cluster.get_store_host(stand_in);
+    const simulator::SimulatedDisk::Snapshot snapshot = host.get_disk().take_snapshot();
     cluster.get_store_host(owner).kill();
     ASSERT_OK(cluster.put(objects));
     host.kill();
@@ -222,7 +222,7 @@ TEST(StoreRulesTest, InventoryPrecedesCopies) {
     cluster.get_store_host(owner).kill();
     VARVE_RETURN_IF_ERROR(cluster.put(objects));
     cluster.get_store_host(stand_in).kill();
-    cluster.set_node_state(stand_in, NODE_STATE_LOST);
+    cluster.set_node_state(stand_in, meta::NODE_STATE_LOST);
     VARVE_RETURN_IF_ERROR(cluster.restart_node(owner));
     return cluster.check_repair(objects);
   });
@@ -251,17 +251,17 @@ TEST(StoreRulesTest, StaleTableIsRefused) {
 TEST(StoreRulesTest, AbsenceNeedsTwoRounds) {
   expect_rule_is_necessary("store.absence_needs_two_rounds", []() -> Status {
     StoreCluster cluster({.store_node_count = 6});
-    SimulatedNetwork& network = cluster.get_network();
+    simulator::SimulatedNetwork& network = cluster.get_network();
     const auto objects = cluster.create_objects(1);
     VARVE_RETURN_IF_ERROR(cluster.put(objects));
     const std::vector<NodeId> new_owners = cluster.get_non_owners(objects[0]);
-    std::vector<LinkFilter> handoff_links;
+    std::vector<simulator::LinkFilter> handoff_links;
     for (const NodeId old_owner : cluster.get_owners(objects[0])) {
       network.block_one_way(cluster.get_client_host(), cluster.get_store_host(old_owner));
       handoff_links.push_back(
           {&cluster.get_store_host(old_owner), &cluster.get_store_host(new_owners[0])});
     }
-    const SimulatedNetwork::BlockId handoff_block = network.block(handoff_links);
+    const simulator::SimulatedNetwork::BlockId handoff_block = network.block(handoff_links);
     cluster.set_owners(objects[0], {new_owners[0], new_owners[1], new_owners[2]});
     cluster.run_for(200ms);
     // The new owners answer before the handoff, and the old ones after it.
@@ -275,4 +275,4 @@ TEST(StoreRulesTest, AbsenceNeedsTwoRounds) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::store

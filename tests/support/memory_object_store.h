@@ -10,7 +10,7 @@ namespace varve {
 
 // An ObjectStore in memory, for tests of the layers above the store. With zero latency no call
 // suspends. Thread: one event loop, or all loops of a simulation.
-class MemoryObjectStore : public ObjectStore {
+class MemoryObjectStore : public store::ObjectStore {
  public:
   struct StoredObject {
     Buffer contents;
@@ -25,18 +25,18 @@ class MemoryObjectStore : public ObjectStore {
   };
   enum class CallKind { put, retain, get };
 
-  Task<Status> put(std::vector<EncodedObject> encoded_objects, ObjectClass object_class,
-                   GcEpoch gc_epoch) override {
+  Task<Status> put(std::vector<store::EncodedObject> encoded_objects,
+                   store::ObjectClass object_class, GcEpoch gc_epoch) override {
     VARVE_CO_RETURN_IF_ERROR(co_await begin_call(CallKind::put));
-    if (rejects_blocks && object_class != ObjectClass::metadata) {
+    if (rejects_blocks && object_class != store::ObjectClass::metadata) {
       co_return make_error(StatusCode::kResourceExhausted, "the store is full");
     }
     ++counters.put_call_count;
     counters.put_object_count += encoded_objects.size();
-    std::vector<Result<Buffer>> contents = decode_objects(encoded_objects);
+    std::vector<Result<Buffer>> contents = store::decode_objects(encoded_objects);
     for (size_t index = 0; index < contents.size(); ++index) {
       VARVE_CO_RETURN_IF_ERROR(contents[index].status());
-      const EncodedObject& object = encoded_objects[index];
+      const store::EncodedObject& object = encoded_objects[index];
       const auto [position, is_new] = objects.try_emplace(
           object.hash, StoredObject{Buffer::copy_from(*contents[index]), object.bytes.size()});
       position->second.gc_epoch = std::max(position->second.gc_epoch, gc_epoch);
@@ -57,7 +57,7 @@ class MemoryObjectStore : public ObjectStore {
   }
 
   Task<Result<std::vector<Buffer>>> get_many(std::vector<Hash> hashes,
-                                             CachePolicy /*cache_policy*/) override {
+                                             store::CachePolicy /*cache_policy*/) override {
     VARVE_CO_RETURN_IF_ERROR(co_await begin_call(CallKind::get));
     ++counters.get_call_count;
     std::vector<Buffer> contents;

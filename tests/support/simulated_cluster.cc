@@ -6,22 +6,22 @@ namespace varve {
 namespace {
 
 // Reports the true time, whatever the clocks of the hosts say.
-class TrueClusterClock final : public ClusterClock {
+class TrueClusterClock final : public meta::ClusterClock {
  public:
-  explicit TrueClusterClock(const Simulator& simulator) : simulator_(simulator) {}
+  explicit TrueClusterClock(const simulator::Simulator& simulator) : simulator_(simulator) {}
 
-  ClusterTime get_time(MonotonicTime /*monotonic_time*/) const override {
+  meta::ClusterTime get_time(MonotonicTime /*monotonic_time*/) const override {
     return {simulator_.get_wall_time(), simulator_.get_time()};
   }
 
  private:
-  const Simulator& simulator_;
+  const simulator::Simulator& simulator_;
 };
 
 }  // namespace
 
 struct SimulatedNode::Process {
-  Process(NodeId id, SimulatedRuntime& runtime, Simulator& simulator)
+  Process(NodeId id, simulator::SimulatedRuntime& runtime, simulator::Simulator& simulator)
       : meta(simulator.get_etcd().create_client(runtime.get_host())),
         rpc_client(runtime, nullptr),
         membership(*meta),
@@ -33,18 +33,18 @@ struct SimulatedNode::Process {
     while (!objects.empty()) objects.pop_back();
   }
 
-  std::unique_ptr<MetaStore> meta;
-  RpcClient rpc_client;
-  Membership membership;
+  std::unique_ptr<meta::MetaStore> meta;
+  rpc::RpcClient rpc_client;
+  meta::Membership membership;
   TrueClusterClock clock;
-  NodeContext context;
+  meta::NodeContext context;
   std::vector<std::shared_ptr<void>> objects;
-  std::optional<RpcServer> rpc_server;
+  std::optional<rpc::RpcServer> rpc_server;
 };
 
-SimulatedNode::SimulatedNode(Simulator& simulator, NodeId id)
+SimulatedNode::SimulatedNode(simulator::Simulator& simulator, NodeId id)
     : host_(simulator.add_host(fmt::format("node{}", id))) {
-  update_record([&](NodeRecord& record) {
+  update_record([&](meta::NodeRecord& record) {
     const std::string address = fmt::format("{}:{}", host_.get_name(), rpc_port);
     record.set_id(get_value(id));
     record.set_failure_domain(host_.get_name());
@@ -57,16 +57,16 @@ SimulatedNode::SimulatedNode(Simulator& simulator, NodeId id)
   });
 }
 
-void SimulatedNode::update_record(const std::function<void(NodeRecord&)>& mutate) {
-  SimulatedEtcd& etcd = host_.get_simulator().get_etcd();
-  record_.ParseFromString(etcd.get_store().get(get_node_key(get_id())).value);
+void SimulatedNode::update_record(const std::function<void(meta::NodeRecord&)>& mutate) {
+  simulator::SimulatedEtcd& etcd = host_.get_simulator().get_etcd();
+  record_.ParseFromString(etcd.get_store().get(meta::get_node_key(get_id())).value);
   mutate(record_);
-  etcd.put(get_node_key(get_id()), record_.SerializeAsString());
+  etcd.put(meta::get_node_key(get_id()), record_.SerializeAsString());
 }
 
 void SimulatedNode::start_process() {
   host_.kill();
-  SimulatedRuntime& runtime = host_.add_runtime();
+  simulator::SimulatedRuntime& runtime = host_.add_runtime();
   auto& process = host_.create_object<Process>(runtime, get_id(), runtime, host_.get_simulator());
   context_ = &process.context;
   rpc_server_ = &*process.rpc_server;
@@ -74,7 +74,7 @@ void SimulatedNode::start_process() {
 }
 
 SimulatedCluster::SimulatedCluster(uint64_t seed, size_t node_count, NodeFactory factory)
-    : Simulator(seed), factory_(std::move(factory)) {
+    : simulator::Simulator(seed), factory_(std::move(factory)) {
   while (nodes_.size() < node_count) add_node();
 }
 
@@ -100,7 +100,7 @@ Task<Status> SimulatedCluster::start_stopped_nodes() {
 }
 
 Task<Status> SimulatedCluster::initialize_node(SimulatedNode& node) {
-  NodeContext& context = node.get_context();
+  meta::NodeContext& context = node.get_context();
   VARVE_CO_RETURN_IF_ERROR(
       co_await context.runtime.get_file_system().create_directories(SimulatedNode::data_directory));
   while (!(co_await context.membership.refresh()).ok()) co_await sleep_for(100ms);

@@ -16,20 +16,20 @@ class SimulatedNode {
   static constexpr int nbd_port = 10809;
   static constexpr const char* data_directory = "/data";
 
-  SimulatedNode(Simulator& simulator, NodeId id);
+  SimulatedNode(simulator::Simulator& simulator, NodeId id);
 
   NodeId get_id() const { return NodeId{record_.id()}; }
-  Host& get_host() { return host_; }
+  simulator::Host& get_host() { return host_; }
   // The address of every role except NBD.
   const std::string& get_address() const { return record_.control_address(); }
-  const NodeRecord& get_record() const { return record_; }
+  const meta::NodeRecord& get_record() const { return record_; }
   // Applies mutate to the node's record in etcd.
-  void update_record(const std::function<void(NodeRecord&)>& mutate);
+  void update_record(const std::function<void(meta::NodeRecord&)>& mutate);
 
   // These require a running process, and their results end with it.
-  SimulatedRuntime& get_runtime() { return host_.get_runtime(); }
-  NodeContext& get_context() { return *context_; }
-  RpcServer& get_rpc_server() { return *rpc_server_; }
+  simulator::SimulatedRuntime& get_runtime() { return host_.get_runtime(); }
+  meta::NodeContext& get_context() { return *context_; }
+  rpc::RpcServer& get_rpc_server() { return *rpc_server_; }
   // Constructs an object of the process. Objects are destroyed newest first, after the RpcServer.
   template <typename T, typename... Arguments>
   T& create_object(Arguments&&... arguments) {
@@ -54,17 +54,17 @@ class SimulatedNode {
 
   void start_process();
 
-  Host& host_;
-  NodeRecord record_;
-  NodeContext* context_ = nullptr;
-  RpcServer* rpc_server_ = nullptr;
+  simulator::Host& host_;
+  meta::NodeRecord record_;
+  meta::NodeContext* context_ = nullptr;
+  rpc::RpcServer* rpc_server_ = nullptr;
   std::vector<std::shared_ptr<void>>* objects_ = nullptr;
 };
 
 // A Simulator with nodes "node1", "node2"..., whose ids are their index plus one. Each has a
 // NodeRecord in etcd with its own failure domain. Nodes are created stopped. Inject faults through
 // get_host: kill, cut_power, pause, get_disk.
-class SimulatedCluster : public Simulator {
+class SimulatedCluster : public simulator::Simulator {
  public:
   // Runs on the node's loop at each start, after Membership is loaded and before the RpcServer
   // listens. It creates the objects under test with SimulatedNode::create_object.
@@ -75,7 +75,7 @@ class SimulatedCluster : public Simulator {
 
   size_t get_node_count() const { return nodes_.size(); }
   SimulatedNode& get_node(size_t node_index) { return nodes_.at(node_index); }
-  Host& get_host(size_t node_index) { return get_node(node_index).get_host(); }
+  simulator::Host& get_host(size_t node_index) { return get_node(node_index).get_host(); }
   SimulatedNode& add_node();
 
   // Kills the node's process, if it has one, and starts a new one.

@@ -38,9 +38,10 @@ class UringTest : public testing::Test {
   }
 
   // The certificate is valid for 127.0.0.1.
-  TlsFiles issue_credential(const CertificateAuthority& authority, const PeerIdentity& identity) {
+  rpc::TlsFiles issue_credential(const rpc::CertificateAuthority& authority,
+                                 const rpc::PeerIdentity& identity) {
     const std::string stem = directory_.get_path(identity.name);
-    TlsFiles files{stem + "-ca.pem", stem + "-cert.pem", stem + "-key.pem"};
+    rpc::TlsFiles files{stem + "-ca.pem", stem + "-cert.pem", stem + "-key.pem"};
     EXPECT_OK(authority.issue_credential(identity, {"127.0.0.1", "localhost"}, files));
     return files;
   }

@@ -5,20 +5,20 @@
 #include "disk/retry.h"
 #include "log/stream_recovery.h"
 
-namespace varve {
+namespace varve::disk {
 
 namespace {
 
-Result<std::vector<VersionedDisk>> parse_disk_records(const ListResult& listing) {
+Result<std::vector<VersionedDisk>> parse_disk_records(const meta::ListResult& listing) {
   std::vector<VersionedDisk> disks;
   disks.reserve(listing.entries.size());
-  for (const KeyValue& entry : listing.entries) {
-    VARVE_ASSIGN_OR_RETURN(disks.emplace_back(), parse_versioned<DiskRecord>(entry));
+  for (const meta::KeyValue& entry : listing.entries) {
+    VARVE_ASSIGN_OR_RETURN(disks.emplace_back(), meta::parse_versioned<DiskRecord>(entry));
   }
   return disks;
 }
 
-Task<Result<VersionedDisk>> resolve_disk_name(MetaStore& meta, std::string name,
+Task<Result<VersionedDisk>> resolve_disk_name(meta::MetaStore& meta, std::string name,
                                               ReadMode name_mode) {
   VARVE_CO_RETURN_IF_ERROR(validate_name(name));
   VARVE_CO_ASSIGN_OR_RETURN(const auto name_record,
@@ -43,11 +43,11 @@ std::string get_image_key(const DiskRecord& record) {
 
 }  // namespace
 
-Task<Result<Revision>> read_current_revision(MetaStore& meta) {
-  Transaction transaction;
+Task<Result<meta::Revision>> read_current_revision(meta::MetaStore& meta) {
+  meta::Transaction transaction;
   // Deleting an absent key goes through etcd's log and changes nothing.
-  transaction.remove("barrier", Revision{});
-  VARVE_CO_ASSIGN_OR_RETURN(const CommitResult result, co_await meta.commit(transaction));
+  transaction.remove("barrier", meta::Revision{});
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::CommitResult result, co_await meta.commit(transaction));
   co_return result.revision;
 }
 
@@ -66,24 +66,25 @@ bool references_stream(const DiskRecord& record, StreamId stream_id) {
          });
 }
 
-Task<Result<VersionedDisk>> find_live_disk(MetaStore& meta, std::string name) {
+Task<Result<VersionedDisk>> find_live_disk(meta::MetaStore& meta, std::string name) {
   return resolve_disk_name(meta, std::move(name), ReadMode::current);
 }
 
-Task<Result<VersionedDisk>> find_live_disk_hint(MetaStore& meta, std::string name) {
+Task<Result<VersionedDisk>> find_live_disk_hint(meta::MetaStore& meta, std::string name) {
   Result<VersionedDisk> disk = co_await resolve_disk_name(meta, name, ReadMode::hint);
   co_return absl::IsNotFound(disk.status()) ? co_await find_live_disk(meta, name) : disk;
 }
 
-Task<Result<VersionedDisk>> find_deleted_disk(MetaStore& meta, std::string name) {
+Task<Result<VersionedDisk>> find_deleted_disk(meta::MetaStore& meta, std::string name) {
   VARVE_CO_RETURN_IF_ERROR(validate_name(name));
-  VARVE_CO_ASSIGN_OR_RETURN(const Revision revision, co_await read_current_revision(meta));
-  VARVE_CO_ASSIGN_OR_RETURN(const ListResult names,
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::Revision revision, co_await read_current_revision(meta));
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult names,
                             co_await meta.list(get_deleted_name_prefix(name), revision));
   VersionedDisk newest;
-  for (const KeyValue& entry : names.entries) {
+  for (const meta::KeyValue& entry : names.entries) {
     // Only a listing can be read at a revision. The value is the disk's key.
-    VARVE_CO_ASSIGN_OR_RETURN(const ListResult listing, co_await meta.list(entry.value, revision));
+    VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult listing,
+                              co_await meta.list(entry.value, revision));
     VARVE_CO_ASSIGN_OR_RETURN(std::vector<VersionedDisk> disks, parse_disk_records(listing));
     for (VersionedDisk& disk : disks) {
       if (!newest.exists() || disk.value.deleted_at_ns() > newest.value.deleted_at_ns())
@@ -94,44 +95,45 @@ Task<Result<VersionedDisk>> find_deleted_disk(MetaStore& meta, std::string name)
   co_return make_error(StatusCode::kNotFound, "no deleted disk is named '{}'", name);
 }
 
-Task<Result<VersionedDisk>> find_live_or_deleted_disk(MetaStore& meta, std::string name) {
+Task<Result<VersionedDisk>> find_live_or_deleted_disk(meta::MetaStore& meta, std::string name) {
   Result<VersionedDisk> live = co_await find_live_disk(meta, name);
   if (!absl::IsNotFound(live.status())) co_return live;
   Result<VersionedDisk> deleted = co_await find_deleted_disk(meta, name);
   co_return absl::IsNotFound(deleted.status()) ? live : deleted;
 }
 
-Result<StreamRecords> parse_stream_records(const ListResult& listing) {
+Result<StreamRecords> parse_stream_records(const meta::ListResult& listing) {
   StreamRecords streams;
-  for (const KeyValue& entry : listing.entries) {
-    VARVE_ASSIGN_OR_RETURN(const StreamId id, parse_stream_key(entry.key));
-    VARVE_ASSIGN_OR_RETURN(streams[id], parse_versioned<StreamRecord>(entry));
+  for (const meta::KeyValue& entry : listing.entries) {
+    VARVE_ASSIGN_OR_RETURN(const StreamId id, log::parse_stream_key(entry.key));
+    VARVE_ASSIGN_OR_RETURN(streams[id], meta::parse_versioned<log::StreamRecord>(entry));
   }
   return streams;
 }
 
-Task<Result<StreamRecords>> read_stream_records(MetaStore& meta, Revision revision) {
-  VARVE_CO_ASSIGN_OR_RETURN(const ListResult streams,
-                            co_await meta.list(stream_key_prefix, revision));
+Task<Result<StreamRecords>> read_stream_records(meta::MetaStore& meta, meta::Revision revision) {
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult streams,
+                            co_await meta.list(log::stream_key_prefix, revision));
   co_return parse_stream_records(streams);
 }
 
-Task<Result<CatalogSnapshot>> read_catalog(MetaStore& meta, Revision revision) {
-  if (revision == Revision{}) {
+Task<Result<CatalogSnapshot>> read_catalog(meta::MetaStore& meta, meta::Revision revision) {
+  if (revision == meta::Revision{}) {
     VARVE_CO_ASSIGN_OR_RETURN(revision, co_await read_current_revision(meta));
   }
-  VARVE_CO_ASSIGN_OR_RETURN(const ListResult disks, co_await meta.list(disk_key_prefix, revision));
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult disks,
+                            co_await meta.list(disk_key_prefix, revision));
   CatalogSnapshot catalog{.revision = revision};
   VARVE_CO_ASSIGN_OR_RETURN(catalog.disks, parse_disk_records(disks));
   VARVE_CO_ASSIGN_OR_RETURN(catalog.streams, co_await read_stream_records(meta, revision));
   co_return catalog;
 }
 
-void add_image_key(Transaction& transaction, const DiskRecord& record) {
+void add_image_key(meta::Transaction& transaction, const DiskRecord& record) {
   transaction.mutations.push_back({get_image_key(record), get_disk_key(DiskId{record.id()})});
 }
 
-void remove_disk_record(Transaction& transaction, const VersionedDisk& disk) {
+void remove_disk_record(meta::Transaction& transaction, const VersionedDisk& disk) {
   const std::string key = get_disk_key(DiskId{disk.value.id()});
   transaction.remove(key, disk.revision);
   // etcd refuses two mutations of one key, and prepare_deletion may have added one.
@@ -144,7 +146,8 @@ void remove_disk_record(Transaction& transaction, const VersionedDisk& disk) {
   transaction.mutations.push_back({last_removal_key, key});
 }
 
-Task<Result<Transaction>> prepare_deletion(MetaStore& meta, DiskRecord& record, ClusterTime now) {
+Task<Result<meta::Transaction>> prepare_deletion(meta::MetaStore& meta, DiskRecord& record,
+                                                 meta::ClusterTime now) {
   const std::string key = get_name_key(record.name());
   VARVE_CO_ASSIGN_OR_RETURN(const auto name_record,
                             co_await read_record<NameRecord>(meta, key, ReadMode::current));
@@ -154,39 +157,40 @@ Task<Result<Transaction>> prepare_deletion(MetaStore& meta, DiskRecord& record, 
   record.set_is_deleted(true);
   record.set_deleted_at_ns(now.wall_time.time_since_epoch().count());
   record.set_deleted_at_uptime_ns(now.uptime.count());
-  Transaction transaction;
+  meta::Transaction transaction;
   transaction.remove(key, name_record.revision);
   transaction.mutations.push_back(
       {get_deleted_name_key(record), get_disk_key(DiskId{record.id()})});
   co_return transaction;
 }
 
-Task<Result<bool>> try_drop_disk(MetaStore& meta, VersionedDisk disk, ClusterTime now) {
-  Transaction transaction;
+Task<Result<bool>> try_drop_disk(meta::MetaStore& meta, VersionedDisk disk, meta::ClusterTime now) {
+  meta::Transaction transaction;
   if (!disk.value.is_deleted()) {
     VARVE_CO_ASSIGN_OR_RETURN(transaction, co_await prepare_deletion(meta, disk.value, now));
   }
   remove_disk_record(transaction, disk);
-  VARVE_CO_ASSIGN_OR_RETURN(const CommitResult result,
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::CommitResult result,
                             co_await meta.commit(std::move(transaction)));
   co_return result.is_applied;
 }
 
-Task<Result<PublishedHead>> read_published_head(MetaStore& meta, ObjectStore& store,
+Task<Result<PublishedHead>> read_published_head(meta::MetaStore& meta, store::ObjectStore& store,
                                                 DiskRecord record_hint) {
   uint64_t stream_id = record_hint.owner_stream_id();
   while (true) {
     std::vector<std::string> keys{get_disk_key(DiskId{record_hint.id()}),
-                                  get_stream_key(StreamId{stream_id})};
-    VARVE_CO_ASSIGN_OR_RETURN(const auto values, co_await read_current_values(meta, keys));
-    VARVE_CO_ASSIGN_OR_RETURN(VersionedDisk disk, parse_versioned<DiskRecord>(values[0]));
+                                  log::get_stream_key(StreamId{stream_id})};
+    VARVE_CO_ASSIGN_OR_RETURN(const auto values, co_await meta::read_current_values(meta, keys));
+    VARVE_CO_ASSIGN_OR_RETURN(VersionedDisk disk, meta::parse_versioned<DiskRecord>(values[0]));
     if (!disk.exists()) {
       co_return make_error(StatusCode::kNotFound, "'{}' has been deleted", record_hint.name());
     }
     const uint64_t read_stream_id = std::exchange(stream_id, disk.value.owner_stream_id());
     if (read_stream_id != stream_id) continue;
 
-    VARVE_CO_ASSIGN_OR_RETURN(const auto stream, parse_versioned<StreamRecord>(values[1]));
+    VARVE_CO_ASSIGN_OR_RETURN(const auto stream,
+                              meta::parse_versioned<log::StreamRecord>(values[1]));
     VARVE_CO_ASSIGN_OR_RETURN(const Hash root, parse_hash(stream.value.root()));
     VARVE_CO_ASSIGN_OR_RETURN(const StreamTable table,
                               convert_missing_to_conflict(co_await StreamTable::load(store, root)));
@@ -195,4 +199,4 @@ Task<Result<PublishedHead>> read_published_head(MetaStore& meta, ObjectStore& st
   }
 }
 
-}  // namespace varve
+}  // namespace varve::disk

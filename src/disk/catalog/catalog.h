@@ -7,7 +7,7 @@
 #include "store/object_store.h"
 
 // The etcd keys of disks, and the reads of them.
-namespace varve {
+namespace varve::disk {
 
 inline constexpr const char* disk_key_prefix = "disks/";
 inline constexpr const char* name_key_prefix = "names/";
@@ -24,8 +24,8 @@ std::string get_name_key(std::string_view name);
 // This key exists exactly while record is deleted and not yet removed; record's revision guards it.
 std::string get_deleted_name_key(const DiskRecord& record);
 
-using VersionedDisk = Versioned<DiskRecord>;
-using StreamRecords = std::map<StreamId, Versioned<StreamRecord>>;
+using VersionedDisk = meta::Versioned<DiskRecord>;
+using StreamRecords = std::map<StreamId, meta::Versioned<log::StreamRecord>>;
 
 // True if the stream owns the disk, or may hold unfolded entries of it.
 bool references_stream(const DiskRecord& record, StreamId stream_id);
@@ -34,48 +34,51 @@ bool references_stream(const DiskRecord& record, StreamId stream_id);
 enum class ReadMode { hint, current };
 
 template <typename Message>
-Task<Result<Versioned<Message>>> read_record(MetaStore& meta, std::string key, ReadMode mode) {
-  if (mode == ReadMode::hint) co_return co_await get_versioned<Message>(meta, std::move(key));
+Task<Result<meta::Versioned<Message>>> read_record(meta::MetaStore& meta, std::string key,
+                                                   ReadMode mode) {
+  if (mode == ReadMode::hint) co_return co_await meta::get_versioned<Message>(meta, std::move(key));
   std::vector<std::string> keys{std::move(key)};
-  VARVE_CO_ASSIGN_OR_RETURN(const auto values, co_await read_current_values(meta, std::move(keys)));
-  co_return parse_versioned<Message>(values.front());
+  VARVE_CO_ASSIGN_OR_RETURN(const auto values,
+                            co_await meta::read_current_values(meta, std::move(keys)));
+  co_return meta::parse_versioned<Message>(values.front());
 }
 
 // Returns a revision that includes every transaction that has completed.
-Task<Result<Revision>> read_current_revision(MetaStore& meta);
+Task<Result<meta::Revision>> read_current_revision(meta::MetaStore& meta);
 
 // Returns the disk or image that has name at some moment during the call. Its record may be stale.
-Task<Result<VersionedDisk>> find_live_disk(MetaStore& meta, std::string name);
+Task<Result<VersionedDisk>> find_live_disk(meta::MetaStore& meta, std::string name);
 // Costs etcd no write if it succeeds, but may return a deleted disk that had name. kNotFound is
 // never stale.
-Task<Result<VersionedDisk>> find_live_disk_hint(MetaStore& meta, std::string name);
+Task<Result<VersionedDisk>> find_live_disk_hint(meta::MetaStore& meta, std::string name);
 // Returns the most recently deleted disk that had name.
-Task<Result<VersionedDisk>> find_deleted_disk(MetaStore& meta, std::string name);
-Task<Result<VersionedDisk>> find_live_or_deleted_disk(MetaStore& meta, std::string name);
+Task<Result<VersionedDisk>> find_deleted_disk(meta::MetaStore& meta, std::string name);
+Task<Result<VersionedDisk>> find_live_or_deleted_disk(meta::MetaStore& meta, std::string name);
 
 // The records of all disks and streams at one revision.
 struct CatalogSnapshot {
-  Revision revision{};
+  meta::Revision revision{};
   std::vector<VersionedDisk> disks;
   StreamRecords streams;
 };
 
 // A zero revision selects the current one.
-Task<Result<CatalogSnapshot>> read_catalog(MetaStore& meta, Revision revision = {});
-Result<StreamRecords> parse_stream_records(const ListResult& listing);
-Task<Result<StreamRecords>> read_stream_records(MetaStore& meta, Revision revision);
+Task<Result<CatalogSnapshot>> read_catalog(meta::MetaStore& meta, meta::Revision revision = {});
+Result<StreamRecords> parse_stream_records(const meta::ListResult& listing);
+Task<Result<StreamRecords>> read_stream_records(meta::MetaStore& meta, meta::Revision revision);
 
 // Adds record to the image index. transaction must compare the revision of record.
-void add_image_key(Transaction& transaction, const DiskRecord& record);
+void add_image_key(meta::Transaction& transaction, const DiskRecord& record);
 // Adds the removal of disk's record to transaction.
-void remove_disk_record(Transaction& transaction, const VersionedDisk& disk);
+void remove_disk_record(meta::Transaction& transaction, const VersionedDisk& disk);
 
 // Marks record as deleted, and returns the transaction that frees its name. The caller adds the
 // write of record, whose revision guards the name.
-Task<Result<Transaction>> prepare_deletion(MetaStore& meta, DiskRecord& record, ClusterTime now);
+Task<Result<meta::Transaction>> prepare_deletion(meta::MetaStore& meta, DiskRecord& record,
+                                                 meta::ClusterTime now);
 
 // Removes the record of disk, and its name if it has one. Returns false if the record has changed.
-Task<Result<bool>> try_drop_disk(MetaStore& meta, VersionedDisk disk, ClusterTime now);
+Task<Result<bool>> try_drop_disk(meta::MetaStore& meta, VersionedDisk disk, meta::ClusterTime now);
 
 struct PublishedHead {
   VersionedDisk record;
@@ -84,7 +87,7 @@ struct PublishedHead {
 
 // Returns the head that is a root of garbage collection at some moment during the call. It lacks
 // the unfolded entries of an owned disk.
-Task<Result<PublishedHead>> read_published_head(MetaStore& meta, ObjectStore& store,
+Task<Result<PublishedHead>> read_published_head(meta::MetaStore& meta, store::ObjectStore& store,
                                                 DiskRecord record_hint);
 
-}  // namespace varve
+}  // namespace varve::disk

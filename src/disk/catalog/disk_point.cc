@@ -2,7 +2,7 @@
 
 #include "base/parse.h"
 
-namespace varve {
+namespace varve::disk {
 
 Result<DiskVersion> parse_disk_version(std::string_view text, WallTime now) {
   const size_t separator_index = text.find('@');
@@ -20,4 +20,4 @@ Result<DiskVersion> parse_disk_version(std::string_view text, WallTime now) {
   return version;
 }
 
-}  // namespace varve
+}  // namespace varve::disk

@@ -7,7 +7,7 @@
 #include "base/result.h"
 #include "base/units.h"
 
-namespace varve {
+namespace varve::disk {
 
 struct LatestPoint {};
 using DiskPoint = std::variant<LatestPoint, SequenceNumber, WallTime>;
@@ -21,4 +21,4 @@ struct DiskVersion {
 // Parses NAME, NAME@SEQUENCE or NAME@TIME.
 Result<DiskVersion> parse_disk_version(std::string_view text, WallTime now);
 
-}  // namespace varve
+}  // namespace varve::disk

@@ -7,12 +7,14 @@
 #include "disk/catalog/stream_table.h"
 #include "runtime/combinators.h"
 
-namespace varve {
+namespace varve::disk {
 
-Task<Result<DiskRoots>> list_disk_roots(MetaStore& meta, ObjectStore& store, Revision revision) {
+Task<Result<DiskRoots>> list_disk_roots(meta::MetaStore& meta, store::ObjectStore& store,
+                                        meta::Revision revision) {
   constexpr size_t max_concurrent_table_loads = 16;
   VARVE_CO_ASSIGN_OR_RETURN(const CatalogSnapshot catalog, co_await read_catalog(meta, revision));
-  VARVE_CO_ASSIGN_OR_RETURN(const ListResult pins, co_await meta.list(pin_key_prefix, revision));
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult pins,
+                            co_await meta.list(pin_key_prefix, revision));
 
   DiskRoots roots;
   // An unowned disk resolves through the empty table of stream 0.
@@ -42,10 +44,10 @@ Task<Result<DiskRoots>> list_disk_roots(MetaStore& meta, ObjectStore& store, Rev
     VARVE_CO_ASSIGN_OR_RETURN(const Hash head_hash, table->second.resolve_head(disk.value));
     head_hashes.insert(head_hash);
   }
-  for (const KeyValue& entry : pins.entries) {
+  for (const meta::KeyValue& entry : pins.entries) {
     // Otherwise a past state is swept under its reader once it expires or its disk is purged.
     if (!is_rule_enforced("disk.pins_are_roots")) break;
-    VARVE_CO_ASSIGN_OR_RETURN(const auto pin, parse_versioned<PinRecord>(entry));
+    VARVE_CO_ASSIGN_OR_RETURN(const auto pin, meta::parse_versioned<PinRecord>(entry));
     VARVE_CO_ASSIGN_OR_RETURN(const Hash head_hash, parse_hash(pin.value.head()));
     head_hashes.insert(head_hash);
   }
@@ -53,4 +55,4 @@ Task<Result<DiskRoots>> list_disk_roots(MetaStore& meta, ObjectStore& store, Rev
   co_return roots;
 }
 
-}  // namespace varve
+}  // namespace varve::disk

@@ -3,7 +3,7 @@
 #include "meta/meta_store.h"
 #include "store/object_store.h"
 
-namespace varve {
+namespace varve::disk {
 
 struct DiskRoots {
   std::vector<Hash>
@@ -12,6 +12,7 @@ struct DiskRoots {
 };
 
 // Returns the roots of garbage collection at revision, or an error if any is unreadable.
-Task<Result<DiskRoots>> list_disk_roots(MetaStore& meta, ObjectStore& store, Revision revision);
+Task<Result<DiskRoots>> list_disk_roots(meta::MetaStore& meta, store::ObjectStore& store,
+                                        meta::Revision revision);
 
-}  // namespace varve
+}  // namespace varve::disk

@@ -3,7 +3,7 @@
 #include "meta/gc_epoch.h"
 #include "runtime/runtime.h"
 
-namespace varve {
+namespace varve::disk {
 
 HeadPins::Pin::~Pin() {
   pins_.withdrawn_keys_.push_back(std::move(key_));
@@ -19,10 +19,11 @@ Task<Result<std::unique_ptr<HeadPins::Pin>>> HeadPins::create_pin(Hash head_hash
   PinRecord record;
   record.set_head(serialize_hash(head_hash));
   record.set_stream_id(get_value(holder));
-  Transaction transaction;
-  transaction.put(key, Revision{}, record.SerializeAsString());
-  require_gc_epoch(transaction, gc_epoch);
-  const CommitResult result = co_await commit_until_settled(meta_, std::move(transaction));
+  meta::Transaction transaction;
+  transaction.put(key, meta::Revision{}, record.SerializeAsString());
+  meta::require_gc_epoch(transaction, gc_epoch);
+  const meta::CommitResult result =
+      co_await meta::commit_until_settled(meta_, std::move(transaction));
   if (!result.is_applied) co_return absl::AbortedError("a collection cycle began meanwhile");
   co_return pin;
 }
@@ -32,10 +33,11 @@ Task<> HeadPins::remove_withdrawn_pins() {
     while (withdrawn_keys_.empty()) co_await pin_withdrawn_.wait();
     const std::string key = withdrawn_keys_.front();
     // The first attempt learns the revision from its failed comparison.
-    for (Revision revision{};;) {
-      Transaction transaction;
+    for (meta::Revision revision{};;) {
+      meta::Transaction transaction;
       transaction.remove(key, revision);
-      const CommitResult result = co_await commit_until_settled(meta_, std::move(transaction));
+      const meta::CommitResult result =
+          co_await meta::commit_until_settled(meta_, std::move(transaction));
       if (result.is_applied) break;
       revision = result.current_values.front().revision;
     }
@@ -43,4 +45,4 @@ Task<> HeadPins::remove_withdrawn_pins() {
   }
 }
 
-}  // namespace varve
+}  // namespace varve::disk

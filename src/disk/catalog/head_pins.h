@@ -5,7 +5,7 @@
 #include "disk/catalog/catalog.h"
 #include "runtime/task_group.h"
 
-namespace varve {
+namespace varve::disk {
 
 // Publishes heads as temporary roots of garbage collection, and withdraws them. It outlives its
 // pins. Thread: one event loop.
@@ -23,7 +23,7 @@ class HeadPins {
     std::string key_;
   };
 
-  explicit HeadPins(MetaStore& meta) : meta_(meta) {}
+  explicit HeadPins(meta::MetaStore& meta) : meta_(meta) {}
 
   // head_hash was a root after gc_epoch was read. The controller withdraws the pin if the stream
   // holder is fenced. kAborted means that a collection cycle has begun since.
@@ -32,10 +32,10 @@ class HeadPins {
  private:
   Task<> remove_withdrawn_pins();
 
-  MetaStore& meta_;
+  meta::MetaStore& meta_;
   std::deque<std::string> withdrawn_keys_;
   Condition pin_withdrawn_;
   TaskGroup tasks_;
 };
 
-}  // namespace varve
+}  // namespace varve::disk

@@ -5,29 +5,29 @@
 #include "log/stream_writer.h"
 #include "runtime/task_group.h"
 
-namespace varve {
+namespace varve::disk {
 
 // Commits changes to disk records on condition that a stream is not fenced. Changes that queue up
 // share one etcd transaction.
 class RecordCommitter {
  public:
-  explicit RecordCommitter(StreamWriter& writer) : writer_(writer) {}
+  explicit RecordCommitter(log::StreamWriter& writer) : writer_(writer) {}
 
   // Returns what StreamWriter::commit does for transaction alone.
-  Task<Result<Revision>> commit(Transaction transaction);
+  Task<Result<meta::Revision>> commit(meta::Transaction transaction);
 
  private:
   struct Change {
-    Transaction transaction;
-    Future<Result<Revision>> result;
+    meta::Transaction transaction;
+    Future<Result<meta::Revision>> result;
   };
 
   Task<> commit_queued_changes();
   Task<> commit_changes(std::span<const Change> changes);
 
-  StreamWriter& writer_;
+  log::StreamWriter& writer_;
   std::deque<Change> queue_;
   TaskGroup tasks_;
 };
 
-}  // namespace varve
+}  // namespace varve::disk

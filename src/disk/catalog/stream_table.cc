@@ -3,14 +3,14 @@
 #include "base/encoding.h"
 #include "base/safety_rule.h"
 
-namespace varve {
+namespace varve::disk {
 
 namespace {
 constexpr uint32_t table_magic = 0x42545356;  // "VSTB"
 constexpr uint32_t table_version = 1;
 }  // namespace
 
-Task<Result<StreamTable>> StreamTable::load(ObjectStore& store, Hash root) {
+Task<Result<StreamTable>> StreamTable::load(store::ObjectStore& store, Hash root) {
   if (root.is_zero()) co_return StreamTable();
   VARVE_CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await store.get(root));
   co_return decode(bytes);
@@ -61,4 +61,4 @@ Result<Hash> StreamTable::resolve_head(const DiskRecord& record) const {
   return parse_hash(record.head());
 }
 
-}  // namespace varve
+}  // namespace varve::disk

@@ -5,7 +5,7 @@
 #include "disk/disk_record.pb.h"
 #include "store/object_store.h"
 
-namespace varve {
+namespace varve::disk {
 
 // The heads of the disks that a stream owned at its latest fold: the object that the stream's root
 // names.
@@ -15,7 +15,7 @@ class StreamTable {
   static constexpr size_t max_disk_count = 20'000;
 
   // The zero root is the empty table.
-  static Task<Result<StreamTable>> load(ObjectStore& store, Hash root);
+  static Task<Result<StreamTable>> load(store::ObjectStore& store, Hash root);
   static Result<StreamTable> decode(ByteSpan bytes);
   Buffer encode() const;
 
@@ -32,4 +32,4 @@ class StreamTable {
   std::map<DiskId, Row> rows_;
 };
 
-}  // namespace varve
+}  // namespace varve::disk

@@ -2,9 +2,9 @@
 
 #include "base/metrics.h"
 
-namespace varve {
+namespace varve::disk {
 
-uint64_t Backlog::compute_entry_bytes(const EntryHeader& entry) {
+uint64_t Backlog::compute_entry_bytes(const log::EntryHeader& entry) {
   constexpr uint64_t bookkeeping_bytes = 256;
   const auto range = ByteRange::from_length(entry.offset, entry.length);
   // A reference needs memory only for its hashes, in the log entry and in the history.
@@ -15,7 +15,7 @@ uint64_t Backlog::compute_entry_bytes(const EntryHeader& entry) {
   return bookkeeping_bytes + block_count * block_size;
 }
 
-void Backlog::add_entry(OwnedDisk& disk, const EntryHeader& entry, BatchNumber batch,
+void Backlog::add_entry(OwnedDisk& disk, const log::EntryHeader& entry, BatchNumber batch,
                         MonotonicTime now) {
   if (runs_.empty() || runs_.back().disk != &disk || runs_.back().batch != batch) {
     runs_.push_back({.disk = &disk, .batch = batch, .submit_time = now});
@@ -67,4 +67,4 @@ void Backlog::drop_folded(const FoldCut& cut) {
   folded_batch_ = cut.last_batch;
 }
 
-}  // namespace varve
+}  // namespace varve::disk

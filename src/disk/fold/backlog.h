@@ -4,7 +4,7 @@
 
 #include "disk/ownership/owned_disk.h"
 
-namespace varve {
+namespace varve::disk {
 
 // The entries that one fold takes: all entries of the batches through last_batch, and entries that
 // the disks have inherited.
@@ -27,9 +27,10 @@ struct FoldCut {
 // is released only when they are folded.
 class Backlog {
  public:
-  static uint64_t compute_entry_bytes(const EntryHeader& entry);
+  static uint64_t compute_entry_bytes(const log::EntryHeader& entry);
 
-  void add_entry(OwnedDisk& disk, const EntryHeader& entry, BatchNumber batch, MonotonicTime now);
+  void add_entry(OwnedDisk& disk, const log::EntryHeader& entry, BatchNumber batch,
+                 MonotonicTime now);
   // Makes the entries of the batches through batch visible in their disks.
   void mark_durable(BatchNumber batch, MonotonicTime now);
   // Returns the oldest durable batches, stopping after the one that reaches max_bytes.
@@ -62,4 +63,4 @@ class Backlog {
   uint64_t durable_bytes_ = 0;
 };
 
-}  // namespace varve
+}  // namespace varve::disk

@@ -2,7 +2,7 @@
 
 #include "runtime/cross_thread.h"
 
-namespace varve {
+namespace varve::disk {
 
 namespace {
 
@@ -12,7 +12,7 @@ constexpr size_t max_extra_concurrency = 6;
 constexpr Duration max_fast_put_duration = 200ms;
 
 struct EncodedSlice {
-  std::vector<EncodedObject> objects;
+  std::vector<store::EncodedObject> objects;
   std::vector<size_t> block_indexes;  // Of each object; all-zero blocks have no object.
 };
 
@@ -23,7 +23,7 @@ EncodedSlice encode_slice(std::vector<Buffer> blocks) {
     std::swap(blocks[encoded.block_indexes.size()], blocks[index]);
     encoded.block_indexes.push_back(index);
   }
-  encoded.objects = encode_objects(std::span(blocks).first(encoded.block_indexes.size()));
+  encoded.objects = store::encode_objects(std::span(blocks).first(encoded.block_indexes.size()));
   return encoded;
 }
 
@@ -61,7 +61,7 @@ Task<> BlockUploader::upload_slice(Slice slice) {
   EncodedSlice encoded = co_await run_in_worker(
       [blocks = std::move(slice.blocks)]() mutable { return encode_slice(std::move(blocks)); });
   for (size_t index = 0; index < encoded.objects.size(); ++index) {
-    const EncodedObject& object = encoded.objects[index];
+    const store::EncodedObject& object = encoded.objects[index];
     const Destination& destination = slice.destinations[encoded.block_indexes[index]];
     *destination.hash = object.hash;
     *destination.stored_bytes += object.bytes.size();
@@ -79,4 +79,4 @@ Task<> BlockUploader::upload_slice(Slice slice) {
   slice_finished_.notify_all();
 }
 
-}  // namespace varve
+}  // namespace varve::disk

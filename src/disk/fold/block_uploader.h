@@ -5,14 +5,14 @@
 #include "runtime/task_group.h"
 #include "store/client/object_writer.h"
 
-namespace varve {
+namespace varve::disk {
 
 // Hashes, compresses and puts the block versions of one fold, in slices that mix its disks. Worker
 // threads do the computation, so one hot disk can use several cores.
 class BlockUploader {
  public:
   struct Options {
-    ObjectClass object_class = ObjectClass::block;
+    store::ObjectClass object_class = store::ObjectClass::block;
     size_t slice_block_count = 256;
     // Asked before each slice starts. While puts are fast, a few more slices are in flight.
     std::function<size_t()> get_max_concurrency = [] { return 1; };
@@ -23,7 +23,7 @@ class BlockUploader {
   };
 
   // The blocks are put under the epoch of writer, and take part in its renewals.
-  BlockUploader(ObjectStore& store, ObjectWriter& writer, Options options)
+  BlockUploader(store::ObjectStore& store, store::ObjectWriter& writer, Options options)
       : store_(store), writer_(writer), options_(std::move(options)) {}
 
   // By the end of finish, hash is set and the stored size is added to stored_bytes. Both must
@@ -46,8 +46,8 @@ class BlockUploader {
 
   Task<> upload_slice(Slice slice);
 
-  ObjectStore& store_;
-  ObjectWriter& writer_;
+  store::ObjectStore& store_;
+  store::ObjectWriter& writer_;
   Options options_;
   Slice slice_;
   MonotonicTime next_slice_time_;
@@ -57,4 +57,4 @@ class BlockUploader {
   TaskGroup uploads_;
 };
 
-}  // namespace varve
+}  // namespace varve::disk

@@ -1,6 +1,6 @@
 #include "disk/fold/entry_converter.h"
 
-namespace varve {
+namespace varve::disk {
 
 namespace {
 
@@ -13,13 +13,14 @@ bool is_zeroing(Operation operation) {
 
 }  // namespace
 
-void EntryConverter::add_change(HistoryEntry entry, const Buffer* payload) {
+void EntryConverter::add_change(history::HistoryEntry entry, const Buffer* payload) {
   const Change& change = changes_.emplace_back(Change{std::move(entry), payload});
   if (change.entry.operation != Operation::write && !is_zeroing(change.entry.operation)) return;
   for (const uint64_t block : change.get_range().get_partial_blocks()) partial_blocks_[block];
 }
 
-Task<Status> EntryConverter::load_partial_blocks(ObjectStore& store, const BlockMap& block_map) {
+Task<Status> EntryConverter::load_partial_blocks(store::ObjectStore& store,
+                                                 const history::BlockMap& block_map) {
   if (partial_blocks_.empty()) co_return Status();
   zero_block_ = Buffer::allocate_zeroed(block_size);
   for (auto next = partial_blocks_.begin(); next != partial_blocks_.end();) {
@@ -30,14 +31,15 @@ Task<Status> EntryConverter::load_partial_blocks(ObjectStore& store, const Block
     }
     VARVE_CO_ASSIGN_OR_RETURN(std::vector<Hash> hashes,
                               co_await block_map.get_hashes_at(std::move(addresses)));
-    VARVE_CO_ASSIGN_OR_RETURN(std::vector<Buffer> versions,
-                              co_await store.get_many(std::move(hashes), CachePolicy::bypass));
+    VARVE_CO_ASSIGN_OR_RETURN(
+        std::vector<Buffer> versions,
+        co_await store.get_many(std::move(hashes), store::CachePolicy::bypass));
     for (Buffer& version : versions) (next++)->second = std::move(version);
   }
   co_return co_await load_replayed_blocks(store);
 }
 
-Task<Status> EntryConverter::load_replayed_blocks(ObjectStore& store) {
+Task<Status> EntryConverter::load_replayed_blocks(store::ObjectStore& store) {
   std::vector<Hash> hashes;
   for (const Change& change : changes_) {
     if (change.entry.operation != Operation::write || change.payload != nullptr) continue;
@@ -49,7 +51,7 @@ Task<Status> EntryConverter::load_replayed_blocks(ObjectStore& store) {
   }
   if (hashes.empty()) co_return Status();
   VARVE_CO_ASSIGN_OR_RETURN(std::vector<Buffer> blocks,
-                            co_await store.get_many(hashes, CachePolicy::bypass));
+                            co_await store.get_many(hashes, store::CachePolicy::bypass));
   for (size_t index = 0; index < hashes.size(); ++index) {
     replayed_blocks_[hashes[index]] = std::move(blocks[index]);
   }
@@ -124,8 +126,8 @@ void EntryConverter::convert_zeroing(Change& change, BlockUploader& uploader) {
   }
 }
 
-std::vector<HistoryEntry> EntryConverter::take_entries() {
-  std::vector<HistoryEntry> entries;
+std::vector<history::HistoryEntry> EntryConverter::take_entries() {
+  std::vector<history::HistoryEntry> entries;
   entries.reserve(changes_.size());
   for (Change& change : changes_) {
     if (change.entry.operation == Operation::write && change.payload != nullptr) {
@@ -138,4 +140,4 @@ std::vector<HistoryEntry> EntryConverter::take_entries() {
   return entries;
 }
 
-}  // namespace varve
+}  // namespace varve::disk

@@ -7,7 +7,7 @@
 #include "disk/io/block_range.h"
 #include "history/block_map.h"
 
-namespace varve {
+namespace varve::disk {
 
 // Turns consecutive changes to one disk into history entries: it gives each block that a change
 // touches a whole new version, merging a partial write with the version before it.
@@ -17,22 +17,22 @@ class EntryConverter {
  public:
   // The bytes of a write are payload or, if that is null, the blocks that entry.block_hashes names,
   // which are replayed by reference. payload outlives the call of convert_changes.
-  void add_change(HistoryEntry entry, const Buffer* payload);
+  void add_change(history::HistoryEntry entry, const Buffer* payload);
   // block_map is the state before the first change.
-  Task<Status> load_partial_blocks(ObjectStore& store, const BlockMap& block_map);
+  Task<Status> load_partial_blocks(store::ObjectStore& store, const history::BlockMap& block_map);
   Task<Status> convert_changes(BlockUploader& uploader);
-  std::vector<HistoryEntry> take_entries();
+  std::vector<history::HistoryEntry> take_entries();
 
  private:
   struct Change {
-    HistoryEntry entry;
+    history::HistoryEntry entry;
     const Buffer* payload = nullptr;
     uint32_t stored_bytes = 0;
 
     ByteRange get_range() const { return ByteRange::from_length(entry.offset, entry.length); }
   };
 
-  Task<Status> load_replayed_blocks(ObjectStore& store);
+  Task<Status> load_replayed_blocks(store::ObjectStore& store);
   // Returns the bytes that a write puts into block.
   Buffer get_written_bytes(const Change& change, uint64_t block) const;
   // Returns the new version of block after bytes, or zeros if bytes is empty, replace part of it.
@@ -47,4 +47,4 @@ class EntryConverter {
   Buffer zero_block_;
 };
 
-}  // namespace varve
+}  // namespace varve::disk

@@ -9,7 +9,7 @@
 #include "meta/gc_epoch.h"
 #include "runtime/combinators.h"
 
-namespace varve {
+namespace varve::disk {
 
 namespace {
 // Disks whose store reads overlap within one fold.
@@ -124,7 +124,7 @@ FoldCut FoldPipeline::select_cut() const {
 }
 
 std::vector<FoldPipeline::DiskFold> FoldPipeline::select_disks(const FoldCut& cut) const {
-  const ClusterTime now = stream_.context.get_cluster_time();
+  const meta::ClusterTime now = stream_.context.get_cluster_time();
   std::vector<DiskFold> folds;
   for (const auto& [disk_id, disk] : stream_.disks) {
     if (disk->is_closed()) continue;
@@ -147,7 +147,8 @@ Task<Status> FoldPipeline::fold_once() {
   const MonotonicTime start_time = stream_.context.runtime.get_monotonic_time();
   uint64_t request_count = request_count_;
   if (stream_.backlog.get_durable_bytes() > 0 || !select_disks(select_cut()).empty()) {
-    VARVE_CO_ASSIGN_OR_RETURN(const GcEpoch gc_epoch, co_await read_gc_epoch(stream_.context.meta));
+    VARVE_CO_ASSIGN_OR_RETURN(const GcEpoch gc_epoch,
+                              co_await meta::read_gc_epoch(stream_.context.meta));
     merger_.observe_gc_epoch(gc_epoch);
     const FoldCut cut = select_cut();
     // Acquiring a disk with recovered entries is a request, so the next fold follows at once.
@@ -252,7 +253,7 @@ Task<Status> FoldPipeline::publish_disks(std::vector<DiskFold>& folds, HeadPubli
   co_return (co_await publication.commit(last_batch, {})).status();
 }
 
-Task<Status> FoldPipeline::convert_entries(DiskFold& fold, ObjectWriter& writer,
+Task<Status> FoldPipeline::convert_entries(DiskFold& fold, store::ObjectWriter& writer,
                                            BlockUploader& uploader) {
   Runtime& runtime = stream_.context.runtime;
   OwnedDisk& disk = *fold.disk;
@@ -263,11 +264,11 @@ Task<Status> FoldPipeline::convert_entries(DiskFold& fold, ObjectWriter& writer,
        sequence <= fold.last_sequence; sequence = get_next(sequence)) {
     const auto& [header, payload] = disk.unfolded.get_entry(sequence);
     record_entry(fold.attachments, header, disk.get_settings().is_shared());
-    HistoryEntry entry{.sequence = sequence,
-                       .timestamp = header.timestamp,
-                       .operation = header.operation,
-                       .offset = header.offset,
-                       .length = header.length};
+    history::HistoryEntry entry{.sequence = sequence,
+                                .timestamp = header.timestamp,
+                                .operation = header.operation,
+                                .offset = header.offset,
+                                .length = header.length};
     if (header.has_reference) {
       const std::span<const Hash> hashes = get_reference_hashes(payload);
       entry.block_hashes.assign(hashes.begin(), hashes.end());
@@ -289,4 +290,4 @@ Task<Status> FoldPipeline::convert_entries(DiskFold& fold, ObjectWriter& writer,
   co_return co_await fold.converter.convert_changes(uploader);
 }
 
-}  // namespace varve
+}  // namespace varve::disk

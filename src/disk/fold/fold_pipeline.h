@@ -4,7 +4,7 @@
 #include "disk/fold/head_publication.h"
 #include "disk/fold/layer_merger.h"
 
-namespace varve {
+namespace varve::disk {
 
 // Folds the durable entries of one stream into its disks' histories, one fold at a time, retrying
 // after every failure. A fold also installs finished merges, and flushes and expires history.
@@ -29,7 +29,7 @@ class FoldPipeline {
   struct DiskFold {
     OwnedDisk* disk = nullptr;
     SequenceNumber last_sequence{};
-    AttachmentState attachments;
+    history::AttachmentState attachments;
     EntryConverter converter;
   };
 
@@ -40,7 +40,8 @@ class FoldPipeline {
   // Returns the disks of cut, and those whose head must change for another reason.
   std::vector<DiskFold> select_disks(const FoldCut& cut) const;
   Task<Status> fold_once();
-  Task<Status> convert_entries(DiskFold& fold, ObjectWriter& writer, BlockUploader& uploader);
+  Task<Status> convert_entries(DiskFold& fold, store::ObjectWriter& writer,
+                               BlockUploader& uploader);
   Task<Status> publish_disks(std::vector<DiskFold>& folds, HeadPublication& publication,
                              BatchNumber last_batch);
   void select_threshold(uint64_t folded_bytes);
@@ -65,4 +66,4 @@ class FoldPipeline {
   TaskGroup tasks_;
 };
 
-}  // namespace varve
+}  // namespace varve::disk

@@ -4,7 +4,7 @@
 #include "disk/catalog/stream_table.h"
 #include "meta/gc_epoch.h"
 
-namespace varve {
+namespace varve::disk {
 
 HeadPublication::~HeadPublication() {
   for (const auto& [disk_id, head] : heads_) {
@@ -18,7 +18,7 @@ void HeadPublication::add_disk(OwnedDisk& disk) {
   heads_[disk.get_id()].disk = stream_.disks.at(disk.get_id());
 }
 
-Task<std::optional<MergeResult>> HeadPublication::take_finished_merge(OwnedDisk& disk) {
+Task<std::optional<history::MergeResult>> HeadPublication::take_finished_merge(OwnedDisk& disk) {
   if (!disk.finished_merge) co_return std::nullopt;
   FinishedMerge& merge = *disk.finished_merge;
   heads_.at(disk.get_id()).installs_merge = true;
@@ -28,9 +28,11 @@ Task<std::optional<MergeResult>> HeadPublication::take_finished_merge(OwnedDisk&
   co_return merge.result;
 }
 
-Task<Status> HeadPublication::prepare_head(OwnedDisk& disk, std::vector<HistoryEntry> entries,
-                                           AttachmentState attachments) {
-  HistoryChange change{.entries = std::move(entries), .attachments = std::move(attachments)};
+Task<Status> HeadPublication::prepare_head(OwnedDisk& disk,
+                                           std::vector<history::HistoryEntry> entries,
+                                           history::AttachmentState attachments) {
+  history::HistoryChange change{.entries = std::move(entries),
+                                .attachments = std::move(attachments)};
   change.merge = co_await take_finished_merge(disk);
   change.now = stream_.context.get_cluster_time();
   change.retention = disk.get_retention();
@@ -50,23 +52,24 @@ Buffer HeadPublication::encode_table() const {
   return table.encode();
 }
 
-Task<Result<Revision>> HeadPublication::commit(BatchNumber folded_through,
-                                               Transaction transaction) {
+Task<Result<meta::Revision>> HeadPublication::commit(BatchNumber folded_through,
+                                                     meta::Transaction transaction) {
   constexpr int max_attempt_count = 8;
-  const FoldPoint fold_point{folded_through, writer_.add_object(encode_table())};
+  const log::FoldPoint fold_point{folded_through, writer_.add_object(encode_table())};
   VARVE_CO_RETURN_IF_ERROR(co_await writer_.flush());
   for (int attempt_count = 1;; ++attempt_count) {
-    Transaction attempt = transaction;
+    meta::Transaction attempt = transaction;
     // A cycle that began after the puts has not marked their objects, and its roots lack them.
     if (is_rule_enforced("disk.fold_requires_gc_epoch")) {
-      require_gc_epoch(attempt, writer_.get_gc_epoch());
+      meta::require_gc_epoch(attempt, writer_.get_gc_epoch());
     }
-    const Result<Revision> revision = co_await stream_.writer->commit(attempt, fold_point);
+    const Result<meta::Revision> revision = co_await stream_.writer->commit(attempt, fold_point);
     if (revision.ok()) co_await install_heads();
     if (!absl::IsAborted(revision.status()) || attempt_count == max_attempt_count) {
       co_return revision;
     }
-    VARVE_CO_ASSIGN_OR_RETURN(const GcEpoch gc_epoch, co_await read_gc_epoch(stream_.context.meta));
+    VARVE_CO_ASSIGN_OR_RETURN(const GcEpoch gc_epoch,
+                              co_await meta::read_gc_epoch(stream_.context.meta));
     VARVE_CO_RETURN_IF_ERROR(co_await writer_.renew(std::max(gc_epoch, writer_.get_gc_epoch())));
   }
 }
@@ -83,4 +86,4 @@ Task<> HeadPublication::install_heads() {
   }
 }
 
-}  // namespace varve
+}  // namespace varve::disk

@@ -2,7 +2,7 @@
 
 #include "disk/ownership/stream_state.h"
 
-namespace varve {
+namespace varve::disk {
 
 // New heads for some disks of a stream, which take effect together in one etcd transaction. The
 // creator holds StreamState::head_mutex for the lifetime of this object.
@@ -13,31 +13,31 @@ class HeadPublication {
   HeadPublication(const HeadPublication&) = delete;
   ~HeadPublication();
 
-  ObjectWriter& get_writer() { return writer_; }
+  store::ObjectWriter& get_writer() { return writer_; }
 
   // Keeps disk, which is not closed, from being released. Call it before reading the disk's head.
   void add_disk(OwnedDisk& disk);
   // Stores the head that results from entries, and from the disk's finished merge if it has one.
-  Task<Status> prepare_head(OwnedDisk& disk, std::vector<HistoryEntry> entries,
-                            AttachmentState attachments);
+  Task<Status> prepare_head(OwnedDisk& disk, std::vector<history::HistoryEntry> entries,
+                            history::AttachmentState attachments);
   // Publishes the stream's table together with transaction, and installs the heads. Returns the
   // revision. After an error nothing was published, unless the stream is fenced.
-  Task<Result<Revision>> commit(BatchNumber folded_through, Transaction transaction);
+  Task<Result<meta::Revision>> commit(BatchNumber folded_through, meta::Transaction transaction);
 
  private:
   struct PendingHead {
     std::shared_ptr<OwnedDisk> disk;
-    std::optional<HistoryUpdate> update;
+    std::optional<history::HistoryUpdate> update;
     bool installs_merge = false;
   };
 
-  Task<std::optional<MergeResult>> take_finished_merge(OwnedDisk& disk);
+  Task<std::optional<history::MergeResult>> take_finished_merge(OwnedDisk& disk);
   Buffer encode_table() const;
   Task<> install_heads();
 
   StreamState& stream_;
-  ObjectWriter writer_;
+  store::ObjectWriter writer_;
   std::map<DiskId, PendingHead> heads_;
 };
 
-}  // namespace varve
+}  // namespace varve::disk

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-namespace varve {
+namespace varve::disk {
 
 void LayerMerger::start_merge_if_due(const std::shared_ptr<OwnedDisk>& disk) {
   if (disk->is_merge_started || !disk->plan_merge()) return;
@@ -20,14 +20,15 @@ Task<> LayerMerger::run_merge(std::shared_ptr<OwnedDisk> disk) {
 
 Task<Status> LayerMerger::merge_disk(OwnedDisk& disk) {
   if (disk.is_closed()) co_return Status();
-  std::optional<MergePlan> plan = disk.plan_merge();
+  std::optional<history::MergePlan> plan = disk.plan_merge();
   if (!plan) co_return Status();
-  ObjectWriter writer(context_.store, gc_epoch_);
-  VARVE_CO_ASSIGN_OR_RETURN(MergeResult result,
-                            co_await merge_layers(context_.history, std::move(*plan), writer));
+  store::ObjectWriter writer(context_.store, gc_epoch_);
+  VARVE_CO_ASSIGN_OR_RETURN(
+      history::MergeResult result,
+      co_await history::merge_layers(context_.history, std::move(*plan), writer));
   VARVE_CO_RETURN_IF_ERROR(co_await writer.flush());
   disk.finished_merge.emplace(FinishedMerge{std::move(result), std::move(writer)});
   co_return Status();
 }
 
-}  // namespace varve
+}  // namespace varve::disk

@@ -4,7 +4,7 @@
 #include "disk/server_context.h"
 #include "runtime/task_group.h"
 
-namespace varve {
+namespace varve::disk {
 
 // Merges the layers of a stream's disks in the background, one merge per disk at a time. It leaves
 // each result in OwnedDisk::finished_merge for the next fold to install.
@@ -28,4 +28,4 @@ class LayerMerger {
   TaskGroup merges_;
 };
 
-}  // namespace varve
+}  // namespace varve::disk

@@ -6,7 +6,7 @@
 #include "disk/retry.h"
 #include "runtime/combinators.h"
 
-namespace varve {
+namespace varve::disk {
 
 namespace {
 
@@ -15,14 +15,14 @@ constexpr size_t max_concurrent_stream_count = 256;
 // An entry of a disk that no longer names the stream has been folded, and the fold marked it.
 Task<Status> mark_fenced_stream(ServerContext& context, StreamId stream_id, GcEpoch gc_epoch) {
   if (!is_rule_enforced("disk.mark_references_of_fenced_streams")) co_return Status();
-  VARVE_CO_ASSIGN_OR_RETURN(const auto log, co_await RecoveredStream::recover(
+  VARVE_CO_ASSIGN_OR_RETURN(const auto log, co_await log::RecoveredStream::recover(
                                                 context, stream_id, context.options.stream));
   VARVE_CO_ASSIGN_OR_RETURN(const CatalogSnapshot catalog, co_await read_catalog(context.meta));
-  std::vector<PayloadLocation> locations;
+  std::vector<log::PayloadLocation> locations;
   for (const auto& [record, revision] : catalog.disks) {
     if (!references_stream(record, stream_id)) continue;
     VARVE_CO_ASSIGN_OR_RETURN(const auto entries, co_await log->read_entries(DiskId{record.id()}));
-    for (const RecoveredEntry& entry : entries) {
+    for (const log::RecoveredEntry& entry : entries) {
       if (entry.header.has_reference) locations.push_back(entry.payload_location);
     }
   }
@@ -34,11 +34,12 @@ Task<Status> mark_fenced_stream(ServerContext& context, StreamId stream_id, GcEp
 }
 
 Task<Status> try_mark_stream(ServerContext& context, StreamId stream_id,
-                             Versioned<StreamRecord> stream, GcEpoch gc_epoch, bool is_retry) {
+                             meta::Versioned<log::StreamRecord> stream, GcEpoch gc_epoch,
+                             bool is_retry) {
   if (is_retry) {
-    VARVE_CO_ASSIGN_OR_RETURN(
-        stream, co_await read_record<StreamRecord>(context.meta, get_stream_key(stream_id),
-                                                   ReadMode::current));
+    VARVE_CO_ASSIGN_OR_RETURN(stream,
+                              co_await read_record<log::StreamRecord>(
+                                  context.meta, log::get_stream_key(stream_id), ReadMode::current));
     if (!stream.exists()) co_return Status();
   }
   Status status;
@@ -64,8 +65,8 @@ Task<Status> try_mark_stream(ServerContext& context, StreamId stream_id,
 Task<Status> mark_unfolded_blocks(ServerContext& context, GcEpoch gc_epoch) {
   // A stream that is created later reads an epoch that is at least this one.
   VARVE_CO_ASSIGN_OR_RETURN(
-      const ListResult listing,
-      co_await context.meta.list(stream_key_prefix, static_cast<Revision>(gc_epoch)));
+      const meta::ListResult listing,
+      co_await context.meta.list(log::stream_key_prefix, static_cast<meta::Revision>(gc_epoch)));
   VARVE_CO_ASSIGN_OR_RETURN(const StreamRecords records, parse_stream_records(listing));
   const std::vector streams(records.begin(), records.end());
   co_return co_await for_each_concurrently(
@@ -93,4 +94,4 @@ Task<Status> mark_own_unfolded_blocks(StreamState& stream, GcEpoch gc_epoch) {
   co_return co_await stream.context.store.retain(std::move(hashes), gc_epoch);
 }
 
-}  // namespace varve
+}  // namespace varve::disk

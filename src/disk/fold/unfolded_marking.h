@@ -2,7 +2,7 @@
 
 #include "disk/ownership/stream_state.h"
 
-namespace varve {
+namespace varve::disk {
 
 // Marks, for the collection cycle gc_epoch, the blocks that unfolded entries of any stream refer to
 // (stored_payload.h). Afterwards no stream logs a reference to blocks that the cycle has not
@@ -13,4 +13,4 @@ Task<Status> mark_unfolded_blocks(ServerContext& context, GcEpoch gc_epoch);
 // The part of it that the writer of a live stream performs.
 Task<Status> mark_own_unfolded_blocks(StreamState& stream, GcEpoch gc_epoch);
 
-}  // namespace varve
+}  // namespace varve::disk

@@ -2,30 +2,32 @@
 
 #include "base/safety_rule.h"
 
-namespace varve {
+namespace varve::disk {
 
 AttachmentId make_attachment_id(DiskEpoch epoch, uint32_t counter) {
   return AttachmentId{uint64_t{get_value(epoch)} << 32 | counter};
 }
 
-bool is_attachment_fenced(const AttachmentState& state, AttachmentId id) {
+bool is_attachment_fenced(const history::AttachmentState& state, AttachmentId id) {
   return id < state.oldest_writable;
 }
 
-bool is_request_applied(const AttachmentState& state, AttachmentId id, uint64_t request_number) {
+bool is_request_applied(const history::AttachmentState& state, AttachmentId id,
+                        uint64_t request_number) {
   if (request_number == 0 || !is_rule_enforced("disk.skip_applied_requests")) return false;
   const auto last_applied = state.last_request_numbers.find(id);
   return last_applied != state.last_request_numbers.end() && request_number <= last_applied->second;
 }
 
-void fence_attachments_below(AttachmentState& state, AttachmentId id) {
+void fence_attachments_below(history::AttachmentState& state, AttachmentId id) {
   if (id <= state.oldest_writable) return;
   state.oldest_writable = id;
   state.last_request_numbers.erase(state.last_request_numbers.begin(),
                                    state.last_request_numbers.lower_bound(id));
 }
 
-void record_entry(AttachmentState& state, const EntryHeader& entry, bool is_disk_shared) {
+void record_entry(history::AttachmentState& state, const log::EntryHeader& entry,
+                  bool is_disk_shared) {
   // Otherwise a request that was stuck in an older connection could overwrite this entry.
   if (!is_disk_shared && is_rule_enforced("disk.write_fences_older_attachments")) {
     fence_attachments_below(state, entry.attachment_id);
@@ -37,4 +39,4 @@ void record_entry(AttachmentState& state, const EntryHeader& entry, bool is_disk
   }
 }
 
-}  // namespace varve
+}  // namespace varve::disk

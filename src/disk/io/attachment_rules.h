@@ -5,16 +5,18 @@
 
 // How entries change a disk's AttachmentState. The owner applies the rules when it sequences an
 // entry, the fold when it writes a head, and a new owner to the entries that it inherits.
-namespace varve {
+namespace varve::disk {
 
 // A shared disk remembers this many writers that number their requests, and fences older ones.
 inline constexpr size_t max_numbered_attachment_count = 1024;
 
 AttachmentId make_attachment_id(DiskEpoch epoch, uint32_t counter);
 
-bool is_attachment_fenced(const AttachmentState& state, AttachmentId id);
-bool is_request_applied(const AttachmentState& state, AttachmentId id, uint64_t request_number);
-void fence_attachments_below(AttachmentState& state, AttachmentId id);
-void record_entry(AttachmentState& state, const EntryHeader& entry, bool is_disk_shared);
+bool is_attachment_fenced(const history::AttachmentState& state, AttachmentId id);
+bool is_request_applied(const history::AttachmentState& state, AttachmentId id,
+                        uint64_t request_number);
+void fence_attachments_below(history::AttachmentState& state, AttachmentId id);
+void record_entry(history::AttachmentState& state, const log::EntryHeader& entry,
+                  bool is_disk_shared);
 
-}  // namespace varve
+}  // namespace varve::disk

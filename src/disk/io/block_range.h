@@ -6,7 +6,7 @@
 
 #include "base/units.h"
 
-namespace varve {
+namespace varve::disk {
 
 // The bytes [begin, end) of a disk, and the blocks that they touch.
 struct ByteRange {
@@ -42,4 +42,4 @@ struct ByteRange {
   }
 };
 
-}  // namespace varve
+}  // namespace varve::disk

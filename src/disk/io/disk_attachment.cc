@@ -5,7 +5,7 @@
 #include "disk/io/reading_attachment.h"
 #include "disk/io/stored_payload.h"
 
-namespace varve {
+namespace varve::disk {
 
 namespace {
 
@@ -21,7 +21,7 @@ Status make_fenced_error(const OwnedDisk& disk) {
 
 class DiskAttachment final : public ReadingAttachment {
  public:
-  DiskAttachment(LocalDisk local, ExportInfo info, bool is_resumable)
+  DiskAttachment(LocalDisk local, exports::ExportInfo info, bool is_resumable)
       : ReadingAttachment(local.stream->get_state().context.store, std::move(info)),
         local_(std::move(local)) {
     OpenAttachment*& slot = disk_.open_attachments[get_info().attachment_id];
@@ -83,11 +83,11 @@ class DiskAttachment final : public ReadingAttachment {
 
   Task<Buffer> store_payload(Buffer payload) override {
     const Result<Buffer> reference =
-        co_await varve::store_payload(get_store(), std::move(payload), *stream_.gc_epoch);
+        co_await varve::disk::store_payload(get_store(), std::move(payload), *stream_.gc_epoch);
     co_return reference.value_or(Buffer());
   }
 
-  Result<SequenceNumber> submit_write(const WriteRequest& request) override {
+  Result<SequenceNumber> submit_write(const exports::WriteRequest& request) override {
     const AttachmentId id = get_info().attachment_id;
     VARVE_RETURN_IF_ERROR(state_.close_reason);
     VARVE_RETURN_IF_ERROR(check_range(request.offset, request.length));
@@ -104,12 +104,12 @@ class DiskAttachment final : public ReadingAttachment {
         !request.reference.empty() &&
         (get_reference_header(request.reference).gc_epoch == stream_.gc_epoch ||
          !is_rule_enforced("disk.reference_needs_current_epoch"));
-    const EntryHeader header{.operation = request.operation,
-                             .attachment_id = id,
-                             .request_number = request.request_number,
-                             .offset = request.offset,
-                             .length = request.length,
-                             .has_reference = has_reference};
+    const log::EntryHeader header{.operation = request.operation,
+                                  .attachment_id = id,
+                                  .request_number = request.request_number,
+                                  .offset = request.offset,
+                                  .length = request.length,
+                                  .has_reference = has_reference};
     return local_.stream->append_entry(disk_, header,
                                        has_reference ? request.reference : request.payload);
   }
@@ -132,7 +132,7 @@ class DiskAttachment final : public ReadingAttachment {
   }
 
  private:
-  const BlockMap& get_block_map() const override { return disk_.history->get_block_map(); }
+  const history::BlockMap& get_block_map() const override { return disk_.history->get_block_map(); }
   Status get_close_reason() const override { return state_.close_reason; }
 
   // A successor acknowledges nothing while the lease holds, so a version that was chosen before
@@ -164,7 +164,8 @@ class DiskAttachment final : public ReadingAttachment {
     co_return bytes;
   }
 
-  Task<Result<std::vector<AllocationExtent>>> try_get_allocation(ByteRange range) override {
+  Task<Result<std::vector<exports::AllocationExtent>>> try_get_allocation(
+      ByteRange range) override {
     std::vector<Patch> patches = disk_.unfolded.get_patches(range, max_allocation_patch_count);
     if (patches.size() == max_allocation_patch_count) range.end = patches.back().range.end;
     auto extents = co_await read_allocation(get_block_map(), range, std::move(patches));
@@ -181,7 +182,7 @@ class DiskAttachment final : public ReadingAttachment {
 
 }  // namespace
 
-ExportInfo make_export_info(const DiskRecord& record) {
+exports::ExportInfo make_export_info(const DiskRecord& record) {
   return {.disk_id = DiskId{record.id()},
           .size_bytes = record.size_bytes(),
           .is_read_only = record.is_image(),
@@ -189,11 +190,11 @@ ExportInfo make_export_info(const DiskRecord& record) {
           .canonical_name = record.name()};
 }
 
-Result<std::unique_ptr<Attachment>> open_disk_attachment(LocalDisk local,
-                                                         const AttachRequest& request) {
+Result<std::unique_ptr<exports::Attachment>> open_disk_attachment(
+    LocalDisk local, const exports::AttachRequest& request) {
   const AttachmentId resumed_id = request.resumed_attachment_id;
   OwnedDisk& disk = *local.disk;
-  ExportInfo info = make_export_info(disk.record.value);
+  exports::ExportInfo info = make_export_info(disk.record.value);
   if (resumed_id == AttachmentId{}) {
     info.attachment_id = disk.allocate_attachment_id();
   } else if (resumed_id > make_attachment_id(disk.get_epoch(), disk.attachment_count)) {
@@ -207,4 +208,4 @@ Result<std::unique_ptr<Attachment>> open_disk_attachment(LocalDisk local,
   return std::make_unique<DiskAttachment>(std::move(local), std::move(info), request.is_resumable);
 }
 
-}  // namespace varve
+}  // namespace varve::disk

@@ -3,13 +3,13 @@
 #include "disk/ownership/owned_stream.h"
 #include "exports/export_provider.h"
 
-namespace varve {
+namespace varve::disk {
 
-ExportInfo make_export_info(const DiskRecord& record);
+exports::ExportInfo make_export_info(const DiskRecord& record);
 
 // Opens a new attachment of a live disk, or resumes the one that request names, in which case the
 // connection that had it on this server is closed.
-Result<std::unique_ptr<Attachment>> open_disk_attachment(LocalDisk local,
-                                                         const AttachRequest& request);
+Result<std::unique_ptr<exports::Attachment>> open_disk_attachment(
+    LocalDisk local, const exports::AttachRequest& request);
 
-}  // namespace varve
+}  // namespace varve::disk

@@ -7,7 +7,7 @@
 
 #include "runtime/condition.h"
 
-namespace varve {
+namespace varve::disk {
 
 // Orders the writes that wait for room by start-time fair queueing: every disk with waiting writes
 // gets the same bytes per second, and a disk that has been quiet goes first.
@@ -42,4 +42,4 @@ class FairQueue {
   uint64_t virtual_time_ = 0;
 };
 
-}  // namespace varve
+}  // namespace varve::disk

@@ -2,7 +2,7 @@
 
 #include "base/encoding.h"
 
-namespace varve {
+namespace varve::disk {
 
 namespace {
 
@@ -37,15 +37,15 @@ std::vector<Hash> list_needed_hashes(ByteRange range, const std::vector<Hash>& m
   return hashes;
 }
 
-void append_extent(std::vector<AllocationExtent>& extents, uint64_t length, bool is_zero) {
+void append_extent(std::vector<exports::AllocationExtent>& extents, uint64_t length, bool is_zero) {
   if (extents.empty() || extents.back().is_zero != is_zero) extents.push_back({.is_zero = is_zero});
   extents.back().length += length;
 }
 
 }  // namespace
 
-Task<Result<BufferChain>> read_range(ObjectStore& store, const BlockMap& block_map, ByteRange range,
-                                     std::vector<Patch> patches) {
+Task<Result<BufferChain>> read_range(store::ObjectStore& store, const history::BlockMap& block_map,
+                                     ByteRange range, std::vector<Patch> patches) {
   uint64_t patched_bytes = 0;
   for (const Patch& patch : patches) patched_bytes += patch.range.size();
   std::vector<Hash> hashes;
@@ -56,8 +56,8 @@ Task<Result<BufferChain>> read_range(ObjectStore& store, const BlockMap& block_m
   if (!patches.empty()) hashes = list_needed_hashes(range, hashes, patches);
   std::vector<Buffer> blocks;
   if (!hashes.empty()) {
-    VARVE_CO_ASSIGN_OR_RETURN(blocks,
-                              co_await store.get_many(std::move(hashes), CachePolicy::retain));
+    VARVE_CO_ASSIGN_OR_RETURN(
+        blocks, co_await store.get_many(std::move(hashes), store::CachePolicy::retain));
   }
 
   BufferChain chain;
@@ -76,18 +76,17 @@ Task<Result<BufferChain>> read_range(ObjectStore& store, const BlockMap& block_m
   co_return chain;
 }
 
-Task<Result<std::vector<AllocationExtent>>> read_allocation(const BlockMap& block_map,
-                                                            ByteRange range,
-                                                            std::vector<Patch> patches) {
+Task<Result<std::vector<exports::AllocationExtent>>> read_allocation(
+    const history::BlockMap& block_map, ByteRange range, std::vector<Patch> patches) {
   VARVE_CO_ASSIGN_OR_RETURN(
-      const std::vector<BlockRun> runs,
+      const std::vector<history::BlockRun> runs,
       co_await block_map.get_runs(range.get_first_block(), range.get_block_count()));
   uint64_t described_end = range.get_first_block() * block_size;
-  for (const BlockRun& run : runs) described_end += run.block_count * block_size;
+  for (const history::BlockRun& run : runs) described_end += run.block_count * block_size;
   range.end = std::min(range.end, described_end);
   std::erase_if(patches, [&](const Patch& patch) { return patch.range.begin >= range.end; });
 
-  std::vector<AllocationExtent> extents;
+  std::vector<exports::AllocationExtent> extents;
   auto next_run = runs.begin();
   uint64_t run_end = range.get_first_block() * block_size;
   const auto add_gap = [&](ByteRange gap) {
@@ -104,7 +103,8 @@ Task<Result<std::vector<AllocationExtent>>> read_allocation(const BlockMap& bloc
   co_return extents;
 }
 
-Task<Status> prefetch_range(ObjectStore& store, const BlockMap& block_map, ByteRange range) {
+Task<Status> prefetch_range(store::ObjectStore& store, const history::BlockMap& block_map,
+                            ByteRange range) {
   VARVE_CO_ASSIGN_OR_RETURN(
       std::vector<Hash> hashes,
       co_await block_map.get_hashes(range.get_first_block(), range.get_block_count()));
@@ -112,4 +112,4 @@ Task<Status> prefetch_range(ObjectStore& store, const BlockMap& block_map, ByteR
   co_return co_await store.prefetch(std::move(hashes));
 }
 
-}  // namespace varve
+}  // namespace varve::disk

@@ -6,17 +6,17 @@
 
 // Reads of a block map with patches on top. Each takes the state of block_map at the moment at
 // which its task starts. patches lie within range, in address order.
-namespace varve {
+namespace varve::disk {
 
 // The patches have their bytes.
-Task<Result<BufferChain>> read_range(ObjectStore& store, const BlockMap& block_map, ByteRange range,
-                                     std::vector<Patch> patches);
+Task<Result<BufferChain>> read_range(store::ObjectStore& store, const history::BlockMap& block_map,
+                                     ByteRange range, std::vector<Patch> patches);
 
 // Describes a non-empty prefix of range.
-Task<Result<std::vector<AllocationExtent>>> read_allocation(const BlockMap& block_map,
-                                                            ByteRange range,
-                                                            std::vector<Patch> patches);
+Task<Result<std::vector<exports::AllocationExtent>>> read_allocation(
+    const history::BlockMap& block_map, ByteRange range, std::vector<Patch> patches);
 
-Task<Status> prefetch_range(ObjectStore& store, const BlockMap& block_map, ByteRange range);
+Task<Status> prefetch_range(store::ObjectStore& store, const history::BlockMap& block_map,
+                            ByteRange range);
 
-}  // namespace varve
+}  // namespace varve::disk

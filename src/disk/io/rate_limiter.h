@@ -5,7 +5,7 @@
 #include "base/units.h"
 #include "disk/disk_record.pb.h"
 
-namespace varve {
+namespace varve::disk {
 
 // Enforces a disk's IOPS and bandwidth limits, with a burst of 100 ms, by the generic cell rate
 // algorithm: each request advances the time at which the disk's allowance is used up.
@@ -35,4 +35,4 @@ class RateLimiter {
   MonotonicTime bytes_used_until_;
 };
 
-}  // namespace varve
+}  // namespace varve::disk

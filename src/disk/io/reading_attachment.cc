@@ -4,7 +4,7 @@
 
 #include "base/metrics.h"
 
-namespace varve {
+namespace varve::disk {
 
 namespace {
 constexpr uint64_t min_sequential_bytes = 128 * kibibyte;
@@ -88,8 +88,8 @@ std::optional<Buffer> ReadingAttachment::try_read_cached(uint64_t offset, uint32
   return block->slice(offset % block_size, length);
 }
 
-Task<Result<std::vector<AllocationExtent>>> ReadingAttachment::get_allocation(uint64_t offset,
-                                                                              uint64_t length) {
+Task<Result<std::vector<exports::AllocationExtent>>> ReadingAttachment::get_allocation(
+    uint64_t offset, uint64_t length) {
   return retry_request(&ReadingAttachment::try_get_allocation, offset, length);
 }
 
@@ -126,4 +126,4 @@ Task<> ReadingAttachment::read_ahead(ByteRange range) {
   has_read_ahead_ended_.notify_all();
 }
 
-}  // namespace varve
+}  // namespace varve::disk

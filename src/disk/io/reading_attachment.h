@@ -5,33 +5,35 @@
 #include "disk/io/range_reader.h"
 #include "runtime/task_group.h"
 
-namespace varve {
+namespace varve::disk {
 
 // The read side that all attachments share: range checks, retries and read-ahead.
-class ReadingAttachment : public Attachment {
+class ReadingAttachment : public exports::Attachment {
  public:
-  const ExportInfo& get_info() const final { return info_; }
+  const exports::ExportInfo& get_info() const final { return info_; }
   Task<Result<BufferChain>> read(uint64_t offset, uint32_t length) final;
   // Serves only ranges within one block; longer ones amortize the coroutines of read.
   std::optional<Buffer> try_read_cached(uint64_t offset, uint32_t length) final;
-  Task<Result<std::vector<AllocationExtent>>> get_allocation(uint64_t offset,
-                                                             uint64_t length) final;
+  Task<Result<std::vector<exports::AllocationExtent>>> get_allocation(uint64_t offset,
+                                                                      uint64_t length) final;
   Task<Status> prefetch(uint64_t offset, uint64_t length) final;
 
  protected:
-  ReadingAttachment(ObjectStore& store, ExportInfo info) : store_(store), info_(std::move(info)) {}
+  ReadingAttachment(store::ObjectStore& store, exports::ExportInfo info)
+      : store_(store), info_(std::move(info)) {}
 
   Status check_range(uint64_t offset, uint64_t length) const;
-  ObjectStore& get_store() const { return store_; }
+  store::ObjectStore& get_store() const { return store_; }
 
-  virtual const BlockMap& get_block_map() const = 0;
+  virtual const history::BlockMap& get_block_map() const = 0;
   // Not ok once the connection must close.
   virtual Status get_close_reason() const = 0;
   // Called after a look-up of range in the block map. True if its result may be served at once.
   virtual bool is_block_map_current(ByteRange range) = 0;
   // One attempt each.
   virtual Task<Result<BufferChain>> try_read(ByteRange range) = 0;
-  virtual Task<Result<std::vector<AllocationExtent>>> try_get_allocation(ByteRange range) = 0;
+  virtual Task<Result<std::vector<exports::AllocationExtent>>> try_get_allocation(
+      ByteRange range) = 0;
 
  private:
   template <typename T>
@@ -41,8 +43,8 @@ class ReadingAttachment : public Attachment {
   void start_read_ahead(ByteRange range);
   Task<> read_ahead(ByteRange range);
 
-  ObjectStore& store_;
-  ExportInfo info_;
+  store::ObjectStore& store_;
+  exports::ExportInfo info_;
   // The latest run of adjacent reads, and how far it has been prefetched.
   ByteRange sequential_range_;
   uint64_t read_ahead_end_ = 0;
@@ -52,4 +54,4 @@ class ReadingAttachment : public Attachment {
   TaskGroup read_ahead_tasks_;
 };
 
-}  // namespace varve
+}  // namespace varve::disk

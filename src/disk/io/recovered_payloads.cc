@@ -1,9 +1,9 @@
 #include "disk/io/recovered_payloads.h"
 
-namespace varve {
+namespace varve::disk {
 
-void RecoveredPayloads::add_entry(const std::shared_ptr<RecoveredStream>& stream,
-                                  const RecoveredEntry& entry) {
+void RecoveredPayloads::add_entry(const std::shared_ptr<log::RecoveredStream>& stream,
+                                  const log::RecoveredEntry& entry) {
   if (sources_.empty() || sources_.back().stream != stream) {
     sources_.push_back({.stream = stream, .first_sequence = entry.header.sequence});
   }
@@ -31,7 +31,7 @@ Task<Status> RecoveredPayloads::load_payloads(UnfoldedEntries& entries,
   for (size_t source_index = 0; source_index < sources_.size(); ++source_index) {
     const Source& source = sources_[source_index];
     std::vector<SequenceNumber> requested_sequences;
-    std::vector<PayloadLocation> locations;
+    std::vector<log::PayloadLocation> locations;
     for (const SequenceNumber sequence : sequences) {
       const uint64_t index = get_value(sequence) - get_value(source.first_sequence);
       if (index >= source.locations.size() || !lacks_payload(sequence)) continue;
@@ -40,7 +40,7 @@ Task<Status> RecoveredPayloads::load_payloads(UnfoldedEntries& entries,
     }
     if (locations.empty()) continue;
 
-    const std::shared_ptr<RecoveredStream> stream = source.stream;
+    const std::shared_ptr<log::RecoveredStream> stream = source.stream;
     VARVE_CO_ASSIGN_OR_RETURN(std::vector<Buffer> payloads,
                               co_await stream->read_payloads(std::move(locations)));
     for (size_t index = 0; index < payloads.size(); ++index) {
@@ -51,4 +51,4 @@ Task<Status> RecoveredPayloads::load_payloads(UnfoldedEntries& entries,
   co_return Status();
 }
 
-}  // namespace varve
+}  // namespace varve::disk

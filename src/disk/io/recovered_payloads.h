@@ -3,13 +3,14 @@
 #include "disk/io/unfolded_entries.h"
 #include "log/stream_recovery.h"
 
-namespace varve {
+namespace varve::disk {
 
 // Fetches, on demand, the payloads of the entries that a disk's former owners left unfolded.
 class RecoveredPayloads {
  public:
   // Records where the payload of the next sequence is.
-  void add_entry(const std::shared_ptr<RecoveredStream>& stream, const RecoveredEntry& entry);
+  void add_entry(const std::shared_ptr<log::RecoveredStream>& stream,
+                 const log::RecoveredEntry& entry);
 
   // Zero if nothing is inherited.
   SequenceNumber get_last_sequence() const { return last_sequence_; }
@@ -23,9 +24,9 @@ class RecoveredPayloads {
  private:
   // The consecutive entries that one stream holds.
   struct Source {
-    std::shared_ptr<RecoveredStream> stream;
+    std::shared_ptr<log::RecoveredStream> stream;
     SequenceNumber first_sequence{};
-    std::vector<PayloadLocation> locations;
+    std::vector<log::PayloadLocation> locations;
   };
 
   std::vector<Source> sources_;
@@ -33,4 +34,4 @@ class RecoveredPayloads {
   uint64_t total_bytes_ = 0;
 };
 
-}  // namespace varve
+}  // namespace varve::disk

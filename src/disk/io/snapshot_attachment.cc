@@ -2,13 +2,13 @@
 
 #include "disk/io/reading_attachment.h"
 
-namespace varve {
+namespace varve::disk {
 
 namespace {
 
 class SnapshotAttachment final : public ReadingAttachment {
  public:
-  SnapshotAttachment(ExportInfo info, std::unique_ptr<BlockMap> block_map,
+  SnapshotAttachment(exports::ExportInfo info, std::unique_ptr<history::BlockMap> block_map,
                      std::unique_ptr<HeadPins::Pin> pin, std::shared_ptr<OwnedStream> holder)
       : ReadingAttachment(holder->get_state().context.store, std::move(info)),
         block_map_(std::move(block_map)),
@@ -18,7 +18,7 @@ class SnapshotAttachment final : public ReadingAttachment {
   bool try_admit(bool /*is_write*/, uint64_t /*payload_size*/) override { return true; }
   Task<Status> admit(bool /*is_write*/, uint64_t /*payload_size*/) override { co_return Status(); }
 
-  Result<SequenceNumber> submit_write(const WriteRequest& /*request*/) override {
+  Result<SequenceNumber> submit_write(const exports::WriteRequest& /*request*/) override {
     return make_error(StatusCode::kPermissionDenied, "'{}' is read-only",
                       get_info().canonical_name);
   }
@@ -31,7 +31,7 @@ class SnapshotAttachment final : public ReadingAttachment {
   }
 
  private:
-  const BlockMap& get_block_map() const override { return *block_map_; }
+  const history::BlockMap& get_block_map() const override { return *block_map_; }
   Status get_close_reason() const override {
     return holder_->is_fenced() ? absl::UnavailableError("this server has been fenced") : Status();
   }
@@ -39,23 +39,23 @@ class SnapshotAttachment final : public ReadingAttachment {
   Task<Result<BufferChain>> try_read(ByteRange range) override {
     return read_range(get_store(), *block_map_, range, {});
   }
-  Task<Result<std::vector<AllocationExtent>>> try_get_allocation(ByteRange range) override {
+  Task<Result<std::vector<exports::AllocationExtent>>> try_get_allocation(
+      ByteRange range) override {
     return read_allocation(*block_map_, range, {});
   }
 
-  std::unique_ptr<BlockMap> block_map_;
+  std::unique_ptr<history::BlockMap> block_map_;
   std::unique_ptr<HeadPins::Pin> pin_;
   std::shared_ptr<OwnedStream> holder_;
 };
 
 }  // namespace
 
-std::unique_ptr<Attachment> open_snapshot_attachment(ExportInfo info,
-                                                     std::unique_ptr<BlockMap> block_map,
-                                                     std::unique_ptr<HeadPins::Pin> pin,
-                                                     std::shared_ptr<OwnedStream> holder) {
+std::unique_ptr<exports::Attachment> open_snapshot_attachment(
+    exports::ExportInfo info, std::unique_ptr<history::BlockMap> block_map,
+    std::unique_ptr<HeadPins::Pin> pin, std::shared_ptr<OwnedStream> holder) {
   return std::make_unique<SnapshotAttachment>(std::move(info), std::move(block_map), std::move(pin),
                                               std::move(holder));
 }
 
-}  // namespace varve
+}  // namespace varve::disk

@@ -4,13 +4,12 @@
 #include "disk/ownership/owned_stream.h"
 #include "exports/attachment.h"
 
-namespace varve {
+namespace varve::disk {
 
 // Opens a read-only attachment of block_map, whose objects pin retains as long as holder is not
 // fenced. The attachment closes when it is.
-std::unique_ptr<Attachment> open_snapshot_attachment(ExportInfo info,
-                                                     std::unique_ptr<BlockMap> block_map,
-                                                     std::unique_ptr<HeadPins::Pin> pin,
-                                                     std::shared_ptr<OwnedStream> holder);
+std::unique_ptr<exports::Attachment> open_snapshot_attachment(
+    exports::ExportInfo info, std::unique_ptr<history::BlockMap> block_map,
+    std::unique_ptr<HeadPins::Pin> pin, std::shared_ptr<OwnedStream> holder);
 
-}  // namespace varve
+}  // namespace varve::disk

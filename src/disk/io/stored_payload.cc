@@ -3,15 +3,15 @@
 #include "base/encoding.h"
 #include "disk/fold/block_uploader.h"
 
-namespace varve {
+namespace varve::disk {
 
-Task<Result<Buffer>> store_payload(ObjectStore& store, Buffer payload, GcEpoch gc_epoch) {
+Task<Result<Buffer>> store_payload(store::ObjectStore& store, Buffer payload, GcEpoch gc_epoch) {
   std::vector<Hash> hashes(payload.size() / block_size);
   uint32_t stored_bytes = 0;
-  ObjectWriter writer(store, gc_epoch);
-  BlockUploader uploader(
-      store, writer,
-      {.object_class = ObjectClass::high_priority_block, .get_max_concurrency = [] { return 8; }});
+  store::ObjectWriter writer(store, gc_epoch);
+  BlockUploader uploader(store, writer,
+                         {.object_class = store::ObjectClass::high_priority_block,
+                          .get_max_concurrency = [] { return 8; }});
   for (size_t index = 0; index < hashes.size(); ++index) {
     uploader.add_block(payload.slice(index * block_size, block_size), hashes[index], stored_bytes);
     if (uploader.has_full_slice()) VARVE_CO_RETURN_IF_ERROR(co_await uploader.start_slice());
@@ -39,4 +39,4 @@ void append_unmarked_hashes(ByteSpan reference, GcEpoch gc_epoch, std::vector<Ha
   std::ranges::remove_copy(get_reference_hashes(reference), std::back_inserter(hashes), Hash{});
 }
 
-}  // namespace varve
+}  // namespace varve::disk

@@ -2,7 +2,7 @@
 
 #include "base/hash.h"
 
-namespace varve {
+namespace varve::disk {
 
 void UnfoldedEntries::append(UnfoldedEntry entry) {
   VARVE_CHECK(entry.header.sequence == get_next(get_last_sequence()),
@@ -70,7 +70,7 @@ std::vector<Patch> UnfoldedEntries::get_patches(ByteRange range, size_t max_coun
     if (entry.payload.empty()) continue;
     if (patch.has_hashes) {
       const uint32_t skipped_bytes = patch.range.begin - entry.header.offset;
-      patch.bytes = entry.payload.slice(get_reference_size(skipped_bytes),
+      patch.bytes = entry.payload.slice(log::get_reference_size(skipped_bytes),
                                         patch.range.get_block_count() * sizeof(Hash));
     } else {
       patch.bytes =
@@ -80,4 +80,4 @@ std::vector<Patch> UnfoldedEntries::get_patches(ByteRange range, size_t max_coun
   return patches;
 }
 
-}  // namespace varve
+}  // namespace varve::disk

@@ -8,10 +8,10 @@
 #include "disk/io/block_range.h"
 #include "log/entry.h"
 
-namespace varve {
+namespace varve::disk {
 
 struct UnfoldedEntry {
-  EntryHeader header;
+  log::EntryHeader header;
   // Of a write. It is empty while the payload of a recovered entry has not been fetched.
   Buffer payload;
 
@@ -75,4 +75,4 @@ class UnfoldedEntries {
   absl::btree_map<uint64_t, Extent> extents_;
 };
 
-}  // namespace varve
+}  // namespace varve::disk

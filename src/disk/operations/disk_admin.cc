@@ -10,7 +10,7 @@
 #include "history/history_queries.h"
 #include "meta/gc_epoch.h"
 
-namespace varve {
+namespace varve::disk {
 
 namespace {
 
@@ -36,7 +36,7 @@ OwnerRequest make_owner_request(const DiskRecord& record) {
 Task<Result<SequenceNumber>> resolve_first_sequence(ServerContext& context,
                                                     const ResolvedVersion& version,
                                                     DiskPoint first) {
-  const DiskHead& head = version.head;
+  const history::DiskHead& head = version.head;
   if (const auto* time = std::get_if<WallTime>(&first)) {
     if (const WallTime now = context.get_cluster_time().wall_time;
         *time > std::max(now, head.last_timestamp)) {
@@ -49,8 +49,9 @@ Task<Result<SequenceNumber>> resolve_first_sequence(ServerContext& context,
     if (*time <= head.oldest_timestamp && head.oldest_sequence == SequenceNumber{}) {
       co_return SequenceNumber{1};
     }
-    VARVE_CO_ASSIGN_OR_RETURN(const SequenceNumber previous_sequence,
-                              co_await find_sequence_at_time(context.history, head, *time - 1ns));
+    VARVE_CO_ASSIGN_OR_RETURN(
+        const SequenceNumber previous_sequence,
+        co_await history::find_sequence_at_time(context.history, head, *time - 1ns));
     co_return get_next(previous_sequence);
   }
   const auto* sequence = std::get_if<SequenceNumber>(&first);
@@ -90,11 +91,12 @@ Task<Result<DiskRecord>> DiskAdmin::create_disk(NewDisk disk) {
   co_return record;
 }
 
-Task<Result<Checkpoint>> DiskAdmin::write_initial_checkpoint(NewDisk& disk, ObjectWriter& writer) {
+Task<Result<history::Checkpoint>> DiskAdmin::write_initial_checkpoint(NewDisk& disk,
+                                                                      store::ObjectWriter& writer) {
   auto* source = std::get_if<DiskVersion>(&disk.source);
   if (source == nullptr) {
     VARVE_CO_RETURN_IF_ERROR(check_disk_size(std::get<uint64_t>(disk.source)));
-    co_return Checkpoint{.size_bytes = std::get<uint64_t>(disk.source)};
+    co_return history::Checkpoint{.size_bytes = std::get<uint64_t>(disk.source)};
   }
   const auto find_disk = std::holds_alternative<LatestPoint>(source->point)
                              ? find_live_disk
@@ -105,37 +107,39 @@ Task<Result<Checkpoint>> DiskAdmin::write_initial_checkpoint(NewDisk& disk, Obje
                             co_await server_.resolve_version(origin.value, source->point));
   // A retry then needs no fold, so it is quick enough to fit between two collection cycles.
   source->point = version.sequence;
-  co_return convert_missing_to_conflict(
-      co_await write_checkpoint_at(context_.history, version.head, version.sequence, writer));
+  co_return convert_missing_to_conflict(co_await history::write_checkpoint_at(
+      context_.history, version.head, version.sequence, writer));
 }
 
 Task<Status> DiskAdmin::try_create_disk(NewDisk& disk, DiskRecord& record) {
-  VARVE_CO_ASSIGN_OR_RETURN(const GcEpoch gc_epoch, co_await read_gc_epoch(context_.meta));
-  ObjectWriter writer(context_.store, gc_epoch);
-  VARVE_CO_ASSIGN_OR_RETURN(Checkpoint checkpoint, co_await write_initial_checkpoint(disk, writer));
-  const ClusterTime now = context_.get_cluster_time();
+  VARVE_CO_ASSIGN_OR_RETURN(const GcEpoch gc_epoch, co_await meta::read_gc_epoch(context_.meta));
+  store::ObjectWriter writer(context_.store, gc_epoch);
+  VARVE_CO_ASSIGN_OR_RETURN(history::Checkpoint checkpoint,
+                            co_await write_initial_checkpoint(disk, writer));
+  const meta::ClusterTime now = context_.get_cluster_time();
   record.set_size_bytes(checkpoint.size_bytes);
   record.set_created_at_ns(now.wall_time.time_since_epoch().count());
   VARVE_CO_ASSIGN_OR_RETURN(
       const Hash head_hash,
-      co_await create_disk_head(context_.history, std::move(checkpoint), now, writer,
-                                DiskId{record.is_image() ? record.id() : 0}));
+      co_await history::create_disk_head(context_.history, std::move(checkpoint), now, writer,
+                                         DiskId{record.is_image() ? record.id() : 0}));
   VARVE_CO_RETURN_IF_ERROR(co_await writer.flush());
   record.set_head(serialize_hash(head_hash));
-  VARVE_CO_ASSIGN_OR_RETURN(const KeyValue last_removal,
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::KeyValue last_removal,
                             co_await context_.meta.get(last_removal_key));
 
   NameRecord name_record;
   name_record.set_disk_id(record.id());
-  Transaction transaction;
-  transaction.put(get_name_key(record.name()), Revision{}, name_record.SerializeAsString());
-  transaction.put(get_disk_key(DiskId{record.id()}), Revision{}, record.SerializeAsString());
+  meta::Transaction transaction;
+  transaction.put(get_name_key(record.name()), meta::Revision{}, name_record.SerializeAsString());
+  transaction.put(get_disk_key(DiskId{record.id()}), meta::Revision{}, record.SerializeAsString());
   if (record.is_image()) add_image_key(transaction, record);
   if (is_rule_enforced("disk.create_precedes_removals"))
     transaction.require_revision(last_removal_key, last_removal.revision);
   // The source may have stopped being a root, and a later cycle has not seen the new head.
-  if (is_rule_enforced("disk.create_requires_gc_epoch")) require_gc_epoch(transaction, gc_epoch);
-  const CommitResult result = co_await creations_.commit(std::move(transaction));
+  if (is_rule_enforced("disk.create_requires_gc_epoch"))
+    meta::require_gc_epoch(transaction, gc_epoch);
+  const meta::CommitResult result = co_await creations_.commit(std::move(transaction));
   // The record exists if an earlier copy of the transaction was applied.
   if (result.is_applied || result.current_values[1].exists()) co_return Status();
   if (result.current_values[0].exists()) co_return make_name_conflict(record.name());
@@ -152,9 +156,9 @@ Task<Result<DiskDescription>> DiskAdmin::describe_disk(std::string name) {
 Task<Result<DiskDescription>> DiskAdmin::try_describe_disk(DiskRecord record) {
   VARVE_CO_ASSIGN_OR_RETURN(const PublishedHead published,
                             co_await read_published_head(context_.meta, context_.store, record));
-  VARVE_CO_ASSIGN_OR_RETURN(
-      const DiskHead head,
-      convert_missing_to_conflict(co_await load_disk_head(context_.history, published.head_hash)));
+  VARVE_CO_ASSIGN_OR_RETURN(const history::DiskHead head,
+                            convert_missing_to_conflict(co_await history::load_disk_head(
+                                context_.history, published.head_hash)));
   DiskDescription description{{.record = published.record.value},
                               head.last_sequence,
                               head.oldest_sequence,
@@ -206,10 +210,10 @@ Task<Status> DiskAdmin::check_replay_range(const ResolvedVersion& source,
   for (SequenceNumber next_sequence = first_sequence; next_sequence <= source.sequence;) {
     const uint64_t entry_count = get_value(source.sequence) - get_value(next_sequence) + 1;
     VARVE_CO_ASSIGN_OR_RETURN(
-        const std::vector<HistoryEntry> entries,
-        co_await read_history_entries(context_.history, source.head, next_sequence,
-                                      std::min(entry_count, max_entry_count)));
-    for (const HistoryEntry& entry : entries)
+        const std::vector<history::HistoryEntry> entries,
+        co_await history::read_history_entries(context_.history, source.head, next_sequence,
+                                               std::min(entry_count, max_entry_count)));
+    for (const history::HistoryEntry& entry : entries)
       VARVE_CO_RETURN_IF_ERROR(check_replayable(entry, target));
     next_sequence = get_next(next_sequence, entries.size());
     co_await context_.runtime.wait_for_next_iteration();
@@ -303,7 +307,7 @@ Task<Status> DiskAdmin::try_delete_disk(DiskId disk_id) {
         convert_missing_to_conflict(co_await server_.call_owner(request)).status());
     co_return keeps_history ? Status() : absl::AbortedError("the record is still to be removed");
   }
-  Transaction transaction;
+  meta::Transaction transaction;
   if (!record.is_deleted()) {
     VARVE_CO_ASSIGN_OR_RETURN(
         transaction, co_await prepare_deletion(context_.meta, record, context_.get_cluster_time()));
@@ -313,7 +317,8 @@ Task<Status> DiskAdmin::try_delete_disk(DiskId disk_id) {
   } else {
     remove_disk_record(transaction, disk);
   }
-  VARVE_CO_ASSIGN_OR_RETURN(const CommitResult result, co_await context_.meta.commit(transaction));
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::CommitResult result,
+                            co_await context_.meta.commit(transaction));
   co_return result.is_applied ? Status() : absl::AbortedError("the disk has changed meanwhile");
 }
 
@@ -325,15 +330,15 @@ Task<Status> DiskAdmin::undelete_disk(std::string name) {
     disk.value.clear_is_deleted();
     disk.value.clear_deleted_at_ns();
     disk.value.clear_deleted_at_uptime_ns();
-    Transaction transaction;
+    meta::Transaction transaction;
     transaction.put(get_disk_key(DiskId{disk.value.id()}), disk.revision,
                     disk.value.SerializeAsString());
-    transaction.put(get_name_key(name), Revision{}, name_record.SerializeAsString());
+    transaction.put(get_name_key(name), meta::Revision{}, name_record.SerializeAsString());
     transaction.mutations.push_back({get_deleted_name_key(disk.value), std::nullopt});
-    const CommitResult result =
-        co_await commit_until_settled(context_.meta, std::move(transaction));
+    const meta::CommitResult result =
+        co_await meta::commit_until_settled(context_.meta, std::move(transaction));
     if (result.is_applied) break;
-    VARVE_CO_ASSIGN_OR_RETURN(disk, parse_versioned<DiskRecord>(result.current_values[0]));
+    VARVE_CO_ASSIGN_OR_RETURN(disk, meta::parse_versioned<DiskRecord>(result.current_values[0]));
     if (!disk.exists()) co_return make_error(StatusCode::kNotFound, "'{}' has been purged", name);
     if (disk.value.is_deleted() && result.current_values[1].exists())
       co_return make_name_conflict(name);
@@ -351,9 +356,9 @@ Task<Status> DiskAdmin::purge_disk(std::string name) {
     if (!disk->value.is_deleted()) {
       co_return make_error(StatusCode::kFailedPrecondition, "'{}' has been undeleted", name);
     }
-    Transaction transaction;
+    meta::Transaction transaction;
     remove_disk_record(transaction, *disk);
-    const Result<CommitResult> result = co_await context_.meta.commit(std::move(transaction));
+    const Result<meta::CommitResult> result = co_await context_.meta.commit(std::move(transaction));
     if (result.ok() && result->is_applied) break;
     disk = co_await read_record<DiskRecord>(context_.meta, get_disk_key(DiskId{disk->value.id()}),
                                             ReadMode::current);
@@ -370,11 +375,11 @@ Task<Status> DiskAdmin::recover_orphans() { return orphan_recovery_.run_pass(); 
 
 Task<Status> DiskAdmin::balance_load() { return balance_disk_load(server_); }
 
-Task<Result<DiskRoots>> DiskAdmin::mark_log_and_list_roots(Revision revision) {
+Task<Result<DiskRoots>> DiskAdmin::mark_log_and_list_roots(meta::Revision revision) {
   VARVE_CO_RETURN_IF_ERROR(co_await mark_unfolded_blocks(context_, static_cast<GcEpoch>(revision)));
   co_return co_await list_disk_roots(context_.meta, context_.store, revision);
 }
 
 Task<Status> DiskAdmin::expire_history() { return expire_all_history(context_); }
 
-}  // namespace varve
+}  // namespace varve::disk

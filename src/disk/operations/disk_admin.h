@@ -10,7 +10,7 @@
 #include "disk/server_context.h"
 #include "meta/commit_batcher.h"
 
-namespace varve {
+namespace varve::disk {
 
 class DiskServer;
 struct ResolvedVersion;
@@ -99,11 +99,12 @@ class DiskAdmin {
   Task<Status> expire_history();
   // For the controller, once a cycle has begun: marks the blocks that only the log refers to, and
   // returns the roots of everything else.
-  Task<Result<DiskRoots>> mark_log_and_list_roots(Revision revision);
+  Task<Result<DiskRoots>> mark_log_and_list_roots(meta::Revision revision);
 
  private:
   Task<Result<DiskRecord>> find_writable_disk(std::string name);
-  Task<Result<Checkpoint>> write_initial_checkpoint(NewDisk& disk, ObjectWriter& writer);
+  Task<Result<history::Checkpoint>> write_initial_checkpoint(NewDisk& disk,
+                                                             store::ObjectWriter& writer);
   Task<Status> try_create_disk(NewDisk& disk, DiskRecord& record);
   Task<Result<DiskDescription>> try_describe_disk(DiskRecord record);
   Task<Status> check_replay_range(const ResolvedVersion& source, SequenceNumber first_sequence,
@@ -113,7 +114,7 @@ class DiskAdmin {
   DiskServer& server_;
   ServerContext& context_;
   OrphanRecovery orphan_recovery_;
-  CommitBatcher creations_{context_.meta};
+  meta::CommitBatcher creations_{context_.meta};
 };
 
-}  // namespace varve
+}  // namespace varve::disk

@@ -9,7 +9,7 @@
 #include "meta/gc_epoch.h"
 #include "runtime/combinators.h"
 
-namespace varve {
+namespace varve::disk {
 
 namespace {
 
@@ -23,7 +23,8 @@ struct ExpiryPass {
   std::set<uint64_t> live_image_ids;
 };
 
-bool has_deletion_expired(const DiskRecord& record, const DiskHead& head, ClusterTime now) {
+bool has_deletion_expired(const DiskRecord& record, const history::DiskHead& head,
+                          meta::ClusterTime now) {
   const Duration retention(record.settings().retention_ns());
   // Entries from before a shortening of the retention keep their own.
   return record.is_deleted() && head.oldest_sequence == head.last_sequence &&
@@ -38,19 +39,19 @@ Task<Status> drop_disk(ServerContext& context, VersionedDisk disk) {
 
 // Returns the hash of the head after one flush, merge and expiry; zero if none is due.
 Task<Result<Hash>> write_maintained_head(ServerContext& context, const ExpiryPass& pass,
-                                         const DiskHistory& history, Duration retention,
-                                         ObjectWriter& writer) {
-  HistoryChange change{.attachments = history.get_head().attachments,
-                       .now = context.get_cluster_time(),
-                       .retention = retention};
+                                         const history::DiskHistory& history, Duration retention,
+                                         store::ObjectWriter& writer) {
+  history::HistoryChange change{.attachments = history.get_head().attachments,
+                                .now = context.get_cluster_time(),
+                                .retention = retention};
   const auto is_image_live = [&](DiskId id) { return pass.live_image_ids.contains(get_value(id)); };
-  if (std::optional<MergePlan> plan = history.plan_merge(is_image_live)) {
-    VARVE_CO_ASSIGN_OR_RETURN(change.merge,
-                              co_await merge_layers(context.history, std::move(*plan), writer));
+  if (std::optional<history::MergePlan> plan = history.plan_merge(is_image_live)) {
+    VARVE_CO_ASSIGN_OR_RETURN(
+        change.merge, co_await history::merge_layers(context.history, std::move(*plan), writer));
   } else if (!history.is_maintenance_due(change.now, retention)) {
     co_return Hash{};
   }
-  VARVE_CO_ASSIGN_OR_RETURN(const HistoryUpdate update,
+  VARVE_CO_ASSIGN_OR_RETURN(const history::HistoryUpdate update,
                             co_await history.prepare_update(std::move(change), writer));
   VARVE_CO_RETURN_IF_ERROR(co_await writer.flush());
   co_return update.head_hash;
@@ -65,11 +66,11 @@ Task<Status> maintain_unowned_disk(ServerContext& context, VersionedDisk disk,
     VARVE_CO_ASSIGN_OR_RETURN(const Hash head_hash, parse_hash(record.head()));
     VARVE_CO_ASSIGN_OR_RETURN(
         const auto history,
-        co_await DiskHistory::open(context.history, head_hash, context.options.history));
+        co_await history::DiskHistory::open(context.history, head_hash, context.options.history));
     if (has_deletion_expired(record, history->get_head(), context.get_cluster_time())) {
       co_return co_await drop_disk(context, std::move(disk));
     }
-    ObjectWriter writer(context.store, pass.gc_epoch);
+    store::ObjectWriter writer(context.store, pass.gc_epoch);
     const Duration retention(record.settings().retention_ns());
     VARVE_CO_ASSIGN_OR_RETURN(
         const Hash new_head_hash,
@@ -77,10 +78,11 @@ Task<Status> maintain_unowned_disk(ServerContext& context, VersionedDisk disk,
     if (new_head_hash.is_zero()) break;
 
     record.set_head(serialize_hash(new_head_hash));
-    Transaction transaction;
+    meta::Transaction transaction;
     transaction.put(get_disk_key(DiskId{record.id()}), disk.revision, record.SerializeAsString());
-    require_gc_epoch(transaction, pass.gc_epoch);
-    VARVE_CO_ASSIGN_OR_RETURN(const CommitResult result, co_await context.meta.commit(transaction));
+    meta::require_gc_epoch(transaction, pass.gc_epoch);
+    VARVE_CO_ASSIGN_OR_RETURN(const meta::CommitResult result,
+                              co_await context.meta.commit(transaction));
     if (!result.is_applied) break;
     disk.revision = result.revision;
   }
@@ -99,10 +101,11 @@ Task<Status> expire_disk(ServerContext& context, const VersionedDisk& disk,
   co_return Status();
 }
 
-Task<Status> maintain_stream(ServerContext& context, const StreamRecord& stream,
+Task<Status> maintain_stream(ServerContext& context, const log::StreamRecord& stream,
                              const ExpiryPass& pass) {
-  const NodeRecord* node = context.membership.find_node(NodeId{stream.node_id()});
-  if (stream.is_fenced() || node == nullptr || node->state() != NODE_STATE_UP) co_return Status();
+  const meta::NodeRecord* node = context.membership.find_node(NodeId{stream.node_id()});
+  if (stream.is_fenced() || node == nullptr || node->state() != meta::NODE_STATE_UP)
+    co_return Status();
   MaintenanceRequest request;
   request.set_thread_index(stream.thread_index());
   request.mutable_live_image_ids()->Add(pass.live_image_ids.begin(), pass.live_image_ids.end());
@@ -117,12 +120,12 @@ Task<Status> maintain_stream(ServerContext& context, const StreamRecord& stream,
 
 Task<Status> expire_all_history(ServerContext& context) {
   ExpiryPass pass;
-  VARVE_CO_ASSIGN_OR_RETURN(pass.gc_epoch, co_await read_gc_epoch(context.meta));
+  VARVE_CO_ASSIGN_OR_RETURN(pass.gc_epoch, co_await meta::read_gc_epoch(context.meta));
   VARVE_CO_ASSIGN_OR_RETURN(const CatalogSnapshot catalog, co_await read_catalog(context.meta));
   for (const auto& [record, revision] : catalog.disks) {
     if (record.is_image()) pass.live_image_ids.insert(record.id());
   }
-  std::vector<const StreamRecord*> streams;
+  std::vector<const log::StreamRecord*> streams;
   for (const auto& [stream_id, stream] : catalog.streams) streams.push_back(&stream.value);
 
   Status status = co_await attempt_each_concurrently(
@@ -135,4 +138,4 @@ Task<Status> expire_all_history(ServerContext& context) {
   co_return Status();
 }
 
-}  // namespace varve
+}  // namespace varve::disk

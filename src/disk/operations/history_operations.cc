@@ -5,7 +5,7 @@
 #include "history/history_queries.h"
 #include "meta/gc_epoch.h"
 
-namespace varve {
+namespace varve::disk {
 
 namespace {
 
@@ -14,8 +14,8 @@ constexpr size_t max_replay_entry_count = 16 * kibibyte;
 constexpr size_t max_replay_hash_count = 256 * kibibyte;
 
 struct NewEntries {
-  std::vector<HistoryEntry> entries;  // Without sequence numbers and timestamps.
-  uint64_t size_bytes = 0;            // Of the disk afterwards.
+  std::vector<history::HistoryEntry> entries;  // Without sequence numbers and timestamps.
+  uint64_t size_bytes = 0;                     // Of the disk afterwards.
   bool fences_attachments = false;
 };
 
@@ -24,7 +24,8 @@ template <typename Function>
 Task<Status> publish_entries(OwnedStream& stream, OwnedDisk& disk, Function make_entries) {
   StreamState& state = stream.get_state();
   const Semaphore::Permit lock = co_await state.head_mutex.acquire();
-  VARVE_CO_ASSIGN_OR_RETURN(const GcEpoch gc_epoch, co_await read_gc_epoch(state.context.meta));
+  VARVE_CO_ASSIGN_OR_RETURN(const GcEpoch gc_epoch,
+                            co_await meta::read_gc_epoch(state.context.meta));
   if (disk.is_closed()) co_return absl::AbortedError("the owner has been fenced");
   HeadPublication publication(state, gc_epoch);
   publication.add_disk(disk);
@@ -32,11 +33,11 @@ Task<Status> publish_entries(OwnedStream& stream, OwnedDisk& disk, Function make
 
   SequenceNumber sequence = disk.unfolded.get_last_sequence();
   const WallTime timestamp = disk.get_next_timestamp(state.context.get_cluster_time().wall_time);
-  for (HistoryEntry& entry : change.entries) {
+  for (history::HistoryEntry& entry : change.entries) {
     entry.sequence = sequence = get_next(sequence);
     entry.timestamp = timestamp;
   }
-  AttachmentState attachments = disk.attachment_state;
+  history::AttachmentState attachments = disk.attachment_state;
   if (change.fences_attachments)
     fence_attachments_below(attachments, disk.allocate_attachment_id());
   VARVE_CO_RETURN_IF_ERROR(
@@ -44,9 +45,9 @@ Task<Status> publish_entries(OwnedStream& stream, OwnedDisk& disk, Function make
 
   DiskRecord record = disk.record.value;
   record.set_size_bytes(change.size_bytes);
-  Transaction transaction;
+  meta::Transaction transaction;
   transaction.put(get_disk_key(disk.get_id()), disk.record.revision, record.SerializeAsString());
-  const Result<Revision> revision =
+  const Result<meta::Revision> revision =
       co_await publication.commit(state.backlog.get_folded_batch(), std::move(transaction));
   if (absl::IsFailedPrecondition(revision.status())) {
     co_return absl::UnknownError("the owner was fenced while it committed the operation");
@@ -56,17 +57,18 @@ Task<Status> publish_entries(OwnedStream& stream, OwnedDisk& disk, Function make
   co_return Status();
 }
 
-Task<Result<std::vector<HistoryEntry>>> read_replay_step(HistoryContext& history,
-                                                         OwnerRequest::Replay request) {
+Task<Result<std::vector<history::HistoryEntry>>> read_replay_step(history::HistoryContext& history,
+                                                                  OwnerRequest::Replay request) {
   VARVE_CO_ASSIGN_OR_RETURN(const Hash head_hash, parse_hash(request.source_head()));
-  VARVE_CO_ASSIGN_OR_RETURN(const DiskHead head, co_await load_disk_head(history, head_hash));
+  VARVE_CO_ASSIGN_OR_RETURN(const history::DiskHead head,
+                            co_await history::load_disk_head(history, head_hash));
   const uint64_t entry_count = request.last_sequence() - request.first_sequence() + 1;
-  VARVE_CO_ASSIGN_OR_RETURN(
-      std::vector<HistoryEntry> entries,
-      co_await read_history_entries(history, head, SequenceNumber{request.first_sequence()},
-                                    std::min(entry_count, max_replay_entry_count)));
+  VARVE_CO_ASSIGN_OR_RETURN(std::vector<history::HistoryEntry> entries,
+                            co_await history::read_history_entries(
+                                history, head, SequenceNumber{request.first_sequence()},
+                                std::min(entry_count, max_replay_entry_count)));
   size_t hash_count = 0;
-  const auto end = std::ranges::find_if(entries, [&](const HistoryEntry& entry) {
+  const auto end = std::ranges::find_if(entries, [&](const history::HistoryEntry& entry) {
     return std::exchange(hash_count, hash_count + entry.block_hashes.size()) >
            max_replay_hash_count;
   });
@@ -77,17 +79,17 @@ Task<Result<std::vector<HistoryEntry>>> read_replay_step(HistoryContext& history
 }  // namespace
 
 Task<Status> restore_disk(OwnedStream& stream, OwnedDisk& disk, SequenceNumber sequence) {
-  VARVE_CO_RETURN_IF_ERROR(
-      co_await publish_entries(stream, disk, [&](ObjectWriter& writer) -> Task<Result<NewEntries>> {
+  VARVE_CO_RETURN_IF_ERROR(co_await publish_entries(
+      stream, disk, [&](store::ObjectWriter& writer) -> Task<Result<NewEntries>> {
         VARVE_CO_ASSIGN_OR_RETURN(
-            Checkpoint checkpoint,
-            co_await write_checkpoint_at(stream.get_state().context.history,
-                                         disk.history->get_head(), sequence, writer));
+            history::Checkpoint checkpoint,
+            co_await history::write_checkpoint_at(stream.get_state().context.history,
+                                                  disk.history->get_head(), sequence, writer));
         const uint64_t size_bytes = checkpoint.size_bytes;
-        const HistoryEntry entry{
+        const history::HistoryEntry entry{
             .operation = Operation::restore,
             .length = size_bytes,
-            .restored_checkpoint = std::make_shared<Checkpoint>(std::move(checkpoint))};
+            .restored_checkpoint = std::make_shared<history::Checkpoint>(std::move(checkpoint))};
         // A guest that is still running would write its cached state over the restored one.
         co_return NewEntries{
             {entry}, size_bytes, is_rule_enforced("disk.restore_fences_attachments")};
@@ -103,13 +105,14 @@ Task<Status> resize_disk(OwnedStream& stream, OwnedDisk& disk, uint64_t size_byt
                          "a disk can only grow: '{}' has {} bytes, more than {}", record.name(),
                          record.size_bytes(), size_bytes);
   }
-  co_return co_await publish_entries(stream, disk, [&](ObjectWriter&) -> Task<Result<NewEntries>> {
-    const HistoryEntry entry{.operation = Operation::resize, .length = size_bytes};
-    co_return NewEntries{{entry}, size_bytes};
-  });
+  co_return co_await publish_entries(
+      stream, disk, [&](store::ObjectWriter&) -> Task<Result<NewEntries>> {
+        const history::HistoryEntry entry{.operation = Operation::resize, .length = size_bytes};
+        co_return NewEntries{{entry}, size_bytes};
+      });
 }
 
-Status check_replayable(const HistoryEntry& entry, const DiskRecord& target) {
+Status check_replayable(const history::HistoryEntry& entry, const DiskRecord& target) {
   if (entry.operation == Operation::restore) {
     return make_error(StatusCode::kFailedPrecondition,
                       "the range contains a restore at sequence {}, which cannot be replayed",
@@ -128,19 +131,19 @@ Task<Result<uint64_t>> replay_entries(OwnedStream& stream, OwnedDisk& disk,
                                       OwnerRequest::Replay request) {
   ServerContext& context = stream.get_state().context;
   if (context.store.is_full()) co_return absl::ResourceExhaustedError("the cluster is full");
-  VARVE_CO_ASSIGN_OR_RETURN(std::vector<HistoryEntry> entries,
+  VARVE_CO_ASSIGN_OR_RETURN(std::vector<history::HistoryEntry> entries,
                             co_await read_replay_step(context.history, std::move(request)));
   const uint64_t size_bytes = disk.record.value.size_bytes();
   EntryConverter converter;
   std::vector<Hash> hashes;
-  for (HistoryEntry& entry : entries) {
+  for (history::HistoryEntry& entry : entries) {
     VARVE_CO_RETURN_IF_ERROR(check_replayable(entry, disk.record.value));
     if (entry.operation == Operation::resize) entry.length = size_bytes;
     std::ranges::remove_copy(entry.block_hashes, std::back_inserter(hashes), Hash{});
     converter.add_change(std::move(entry), nullptr);
   }
-  VARVE_CO_RETURN_IF_ERROR(
-      co_await publish_entries(stream, disk, [&](ObjectWriter& writer) -> Task<Result<NewEntries>> {
+  VARVE_CO_RETURN_IF_ERROR(co_await publish_entries(
+      stream, disk, [&](store::ObjectWriter& writer) -> Task<Result<NewEntries>> {
         // The source's pin is dropped when its holder fails. Marking the blocks makes the result
         // independent of it.
         if (is_rule_enforced("disk.replay_marks_blocks")) {
@@ -157,4 +160,4 @@ Task<Result<uint64_t>> replay_entries(OwnedStream& stream, OwnedDisk& disk,
   co_return entries.size();
 }
 
-}  // namespace varve
+}  // namespace varve::disk

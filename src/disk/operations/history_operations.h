@@ -7,7 +7,7 @@
 // publishes the new head makes them durable and atomic. The caller holds disk.operation_mutex, has
 // blocked writes, and has folded every entry. kUnknown means that the owner was fenced during that
 // transaction, so that the operation may have taken effect.
-namespace varve {
+namespace varve::disk {
 
 Task<Status> restore_disk(OwnedStream& stream, OwnedDisk& disk, SequenceNumber sequence);
 Task<Status> resize_disk(OwnedStream& stream, OwnedDisk& disk, uint64_t size_bytes);
@@ -16,6 +16,6 @@ Task<Result<uint64_t>> replay_entries(OwnedStream& stream, OwnedDisk& disk,
                                       OwnerRequest::Replay request);
 
 // Returns an error unless entry of another disk can be replayed onto target.
-Status check_replayable(const HistoryEntry& entry, const DiskRecord& target);
+Status check_replayable(const history::HistoryEntry& entry, const DiskRecord& target);
 
-}  // namespace varve
+}  // namespace varve::disk

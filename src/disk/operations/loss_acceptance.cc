@@ -7,14 +7,14 @@
 #include "log/stream_loss.h"
 #include "runtime/combinators.h"
 
-namespace varve {
+namespace varve::disk {
 namespace {
 
 constexpr size_t max_concurrent_stream_count = 16;
 
 // Unlike a recovery, this also succeeds for a stream that has lost batches.
 Task<Status> fence_stream(ServerContext& context, StreamId id) {
-  co_return (co_await find_stream_loss(context, id, context.options.stream)).status();
+  co_return (co_await log::find_stream_loss(context, id, context.options.stream)).status();
 }
 
 // An owner that has inherited the lost entries can never fold them. Once it is fenced, nobody
@@ -33,15 +33,15 @@ Task<Status> fence_successors(ServerContext& context, StreamId id) {
 }
 
 Task<Status> try_end_lost_stream(ServerContext& context, StreamId id) {
-  VARVE_CO_ASSIGN_OR_RETURN(
-      const auto stream,
-      co_await read_record<StreamRecord>(context.meta, get_stream_key(id), ReadMode::current));
+  VARVE_CO_ASSIGN_OR_RETURN(const auto stream,
+                            co_await read_record<log::StreamRecord>(
+                                context.meta, log::get_stream_key(id), ReadMode::current));
   if (!stream.value.is_fenced()) co_return Status();
-  VARVE_CO_ASSIGN_OR_RETURN(std::optional<StreamLoss> loss,
-                            co_await find_stream_loss(context, id, context.options.stream));
+  VARVE_CO_ASSIGN_OR_RETURN(std::optional<log::StreamLoss> loss,
+                            co_await log::find_stream_loss(context, id, context.options.stream));
   if (!loss) co_return Status();
   VARVE_CO_RETURN_IF_ERROR(co_await fence_successors(context, id));
-  co_return co_await accept_stream_loss(context, id, *std::move(loss));
+  co_return co_await log::accept_stream_loss(context, id, *std::move(loss));
 }
 
 Task<Status> try_discard_disk_record(ServerContext& context, DiskId id) {
@@ -69,8 +69,8 @@ Task<Result<std::vector<LostStream>>> find_lost_streams(ServerContext& context) 
   std::vector<LostStream> streams;
   const auto add_if_lost = [&](size_t index) -> Task<Status> {
     const StreamId id = fenced_ids[index];
-    VARVE_CO_ASSIGN_OR_RETURN(const std::optional<StreamLoss> loss,
-                              co_await find_stream_loss(context, id, context.options.stream));
+    VARVE_CO_ASSIGN_OR_RETURN(const std::optional<log::StreamLoss> loss,
+                              co_await log::find_stream_loss(context, id, context.options.stream));
     if (!loss) co_return Status();
     LostStream& stream = streams.emplace_back(LostStream{.id = id});
     for (const auto& [record, revision] : catalog.disks) {
@@ -93,4 +93,4 @@ Task<Status> discard_disk_record(ServerContext& context, DiskId id) {
                             [&context, id](bool) { return try_discard_disk_record(context, id); });
 }
 
-}  // namespace varve
+}  // namespace varve::disk

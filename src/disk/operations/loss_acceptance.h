@@ -3,7 +3,7 @@
 #include "disk/server_context.h"
 
 // What an administrator can give up after the cluster has lost more than two nodes.
-namespace varve {
+namespace varve::disk {
 
 // A fenced stream of which acknowledged entries may have no copy left.
 struct LostStream {
@@ -22,4 +22,4 @@ Task<Status> end_lost_stream(ServerContext& context, StreamId id);
 // fenced, so that owner's other disks fail over.
 Task<Status> discard_disk_record(ServerContext& context, DiskId id);
 
-}  // namespace varve
+}  // namespace varve::disk

@@ -3,7 +3,7 @@
 #include "disk/io/attachment_rules.h"
 #include "disk/operations/history_operations.h"
 
-namespace varve {
+namespace varve::disk {
 
 namespace {
 
@@ -132,7 +132,7 @@ class OwnerOperation {
     VARVE_CO_RETURN_IF_ERROR(co_await quiesce_writes());
     DiskRecord record = disk_.record.value;
     VARVE_CO_ASSIGN_OR_RETURN(
-        Transaction transaction,
+        meta::Transaction transaction,
         co_await prepare_deletion(context_.meta, record, context_.get_cluster_time()));
     co_return co_await stream_.release_disk(disk_, std::move(record), std::move(transaction));
   }
@@ -168,4 +168,4 @@ Task<Result<OwnerResponse>> perform_owner_request(LocalDisk local, OwnerRequest 
   co_return response;
 }
 
-}  // namespace varve
+}  // namespace varve::disk

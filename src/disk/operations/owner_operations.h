@@ -3,11 +3,11 @@
 #include "disk/owner_protocol.pb.h"
 #include "disk/ownership/owned_stream.h"
 
-namespace varve {
+namespace varve::disk {
 
 // Performs request on a disk that this thread owns. Operations on one disk run one at a time.
 // Returns kAborted, having changed nothing, if the disk has left. The task must not be cancelled,
 // except at shutdown.
 Task<Result<OwnerResponse>> perform_owner_request(LocalDisk local, OwnerRequest request);
 
-}  // namespace varve
+}  // namespace varve::disk

@@ -4,7 +4,7 @@
 
 #include "disk/ownership/thread_assignment.h"
 
-namespace varve {
+namespace varve::disk {
 
 namespace {
 
@@ -167,4 +167,4 @@ std::vector<DiskMove> plan_node_moves(const std::map<NodeId, LoadResponse>& load
   return moves;
 }
 
-}  // namespace varve
+}  // namespace varve::disk

@@ -5,7 +5,7 @@
 #include "base/ids.h"
 #include "disk/owner_protocol.pb.h"
 
-namespace varve {
+namespace varve::disk {
 
 struct DiskMove {
   DiskId disk_id{};
@@ -24,4 +24,4 @@ std::vector<DiskMove> plan_disk_moves(const std::map<NodeId, LoadResponse>& load
 std::vector<DiskMove> plan_node_moves(const std::map<NodeId, LoadResponse>& loads,
                                       size_t max_move_count);
 
-}  // namespace varve
+}  // namespace varve::disk

@@ -6,7 +6,7 @@
 #include "base/safety_rule.h"
 #include "disk/io/attachment_rules.h"
 
-namespace varve {
+namespace varve::disk {
 
 Task<Status> DiskAcquirer::acquire_disk(std::shared_ptr<OwnedStream> stream, VersionedDisk record) {
   const auto [acquisition, is_new] = acquisitions_.try_emplace(DiskId{record.value.id()});
@@ -52,8 +52,9 @@ Task<Result<std::shared_ptr<OwnedDisk>>> DiskAcquirer::load_disk(VersionedDisk r
   record.value.set_epoch(record.value.epoch() + 1);
   record.value.clear_fenced_streams();
 
-  VARVE_CO_ASSIGN_OR_RETURN(auto history, co_await DiskHistory::open(context_.history, head_hash,
-                                                                     context_.options.history));
+  VARVE_CO_ASSIGN_OR_RETURN(
+      auto history,
+      co_await history::DiskHistory::open(context_.history, head_hash, context_.options.history));
   auto disk = std::make_shared<OwnedDisk>(std::move(record), std::move(history));
   for (FencedStream& fenced_stream : fenced_streams) {
     // The record names a stream for a moment after the fold, when its copies may already be lost.
@@ -78,7 +79,7 @@ Task<Result<bool>> DiskAcquirer::adopt_recovered_entries(OwnedDisk& disk,
                                                          FencedStream& fenced_stream) {
   VARVE_CO_ASSIGN_OR_RETURN(const auto owner,
                             co_await recover_owner(StreamId{fenced_stream.stream_id()}));
-  VARVE_CO_ASSIGN_OR_RETURN(const std::vector<RecoveredEntry> entries,
+  VARVE_CO_ASSIGN_OR_RETURN(const std::vector<log::RecoveredEntry> entries,
                             co_await owner->log->read_entries(disk.get_id()));
   DiskRecord& record = disk.record.value;
   if (owner->log->get_accepted_loss_count() > fenced_stream.accepted_loss_count()) {
@@ -86,7 +87,7 @@ Task<Result<bool>> DiskAcquirer::adopt_recovered_entries(OwnedDisk& disk,
     record.set_loss_epoch(record.epoch());
   }
   const SequenceNumber initial_sequence = disk.unfolded.get_last_sequence();
-  for (const RecoveredEntry& entry : entries) {
+  for (const log::RecoveredEntry& entry : entries) {
     if (entry.header.disk_epoch != DiskEpoch{fenced_stream.epoch()} ||
         entry.header.sequence <= initial_sequence) {
       continue;
@@ -133,11 +134,11 @@ Task<> DiskAcquirer::run_recovery(StreamId stream_id, Recovery recovery) {
 Task<Result<std::shared_ptr<const DiskAcquirer::FencedOwner>>> DiskAcquirer::load_owner(
     StreamId stream_id) {
   auto owner = std::make_shared<FencedOwner>();
-  VARVE_CO_ASSIGN_OR_RETURN(
-      owner->log, co_await RecoveredStream::recover(context_, stream_id, context_.options.stream));
+  VARVE_CO_ASSIGN_OR_RETURN(owner->log, co_await log::RecoveredStream::recover(
+                                            context_, stream_id, context_.options.stream));
   VARVE_CO_ASSIGN_OR_RETURN(owner->table,
                             co_await StreamTable::load(context_.store, owner->log->get_root()));
   co_return owner;
 }
 
-}  // namespace varve
+}  // namespace varve::disk

@@ -3,7 +3,7 @@
 #include "disk/catalog/stream_table.h"
 #include "disk/ownership/owned_stream.h"
 
-namespace varve {
+namespace varve::disk {
 
 // Makes a stream of this thread the owner of a disk that is unowned, or whose owner the caller has
 // decided to fence. The work continues if the caller is cancelled.
@@ -17,7 +17,7 @@ class DiskAcquirer {
 
  private:
   struct FencedOwner {
-    std::shared_ptr<RecoveredStream> log;
+    std::shared_ptr<log::RecoveredStream> log;
     StreamTable table;
   };
   using Recovery = Future<Result<std::shared_ptr<const FencedOwner>>>;
@@ -43,4 +43,4 @@ class DiskAcquirer {
   TaskGroup tasks_;
 };
 
-}  // namespace varve
+}  // namespace varve::disk

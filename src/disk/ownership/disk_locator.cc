@@ -5,7 +5,7 @@
 #include "disk/ownership/takeover_quota.h"
 #include "disk/retry.h"
 
-namespace varve {
+namespace varve::disk {
 namespace {
 
 constexpr int over_quota_timeout_factor = 8;
@@ -53,9 +53,9 @@ Task<Result<DiskLocation>> DiskLocator::try_locate_disk(LocateRequest& request,
 Task<Result<std::optional<DiskLocation>>> DiskLocator::check_owner(LocateRequest& request,
                                                                    StreamId stream_id,
                                                                    ReadMode read_mode) {
-  VARVE_CO_ASSIGN_OR_RETURN(
-      const auto stream,
-      co_await read_record<StreamRecord>(context_.meta, get_stream_key(stream_id), read_mode));
+  VARVE_CO_ASSIGN_OR_RETURN(const auto stream,
+                            co_await read_record<log::StreamRecord>(
+                                context_.meta, log::get_stream_key(stream_id), read_mode));
   if (!stream.exists()) co_return absl::AbortedError("the owner has changed");
   if (stream.value.is_fenced()) co_return std::nullopt;
 
@@ -66,7 +66,7 @@ Task<Result<std::optional<DiskLocation>>> DiskLocator::check_owner(LocateRequest
   if (const uint32_t thread_index = context_.thread_assignment.choose_thread(request.disk_id);
       request.is_resumption && node_id != context_.node_id &&
       thread_index != context_.thread_index) {
-    co_return LocalOwner{thread_index};
+    co_return exports::LocalOwner{thread_index};
   }
   const Result<ProbeResponse> probe = co_await probe_stream(
       context_, stream_id, stream.value, request.disk_id,
@@ -95,7 +95,7 @@ Task<Result<std::optional<DiskLocation>>> DiskLocator::check_owner(LocateRequest
     if (stream.value.thread_index() == context_.thread_index) {
       co_return absl::AbortedError("the disk is being acquired or released");
     }
-    co_return LocalOwner{stream.value.thread_index()};
+    co_return exports::LocalOwner{stream.value.thread_index()};
   }
   if (probe->is_disk_idle() && std::exchange(request.takes_idle_disk, false)) {
     OwnerRequest release;
@@ -119,7 +119,7 @@ Duration DiskLocator::get_owner_timeout() const {
                     min_timeout, max_timeout_factor * min_timeout);
 }
 
-Task<bool> DiskLocator::confirm_failure(StreamId stream_id, StreamRecord stream) {
+Task<bool> DiskLocator::confirm_failure(StreamId stream_id, log::StreamRecord stream) {
   if (co_await claim_takeover_quota(context_, context_.options.takeover_quota_period,
                                     NodeId{stream.node_id()}))
     co_return true;
@@ -132,7 +132,7 @@ Task<bool> DiskLocator::confirm_failure(StreamId stream_id, StreamRecord stream)
 Task<Result<DiskLocation>> DiskLocator::acquire_disk(VersionedDisk record) {
   const DiskId disk_id{record.value.id()};
   const uint32_t thread_index = context_.thread_assignment.choose_thread(disk_id);
-  if (thread_index != context_.thread_index) co_return LocalOwner{thread_index};
+  if (thread_index != context_.thread_index) co_return exports::LocalOwner{thread_index};
 
   VARVE_CO_ASSIGN_OR_RETURN(const std::shared_ptr<OwnedStream> stream,
                             co_await streams_.wait_for_stream(context_.options.owner_timeout));
@@ -147,8 +147,9 @@ Task<Result<DiskLocation>> DiskLocator::acquire_disk(VersionedDisk record) {
 }
 
 Task<Result<DiskLocation>> DiskLocator::describe_remote_owner(NodeId node_id) {
-  VARVE_CO_ASSIGN_OR_RETURN(const NodeRecord node, co_await find_server_node(context_, node_id));
-  co_return RemoteOwner{node_id, node.nbd_address()};
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::NodeRecord node,
+                            co_await find_server_node(context_, node_id));
+  co_return exports::RemoteOwner{node_id, node.nbd_address()};
 }
 
 Task<bool> DiskLocator::is_node_reachable(NodeId node_id) {
@@ -157,4 +158,4 @@ Task<bool> DiskLocator::is_node_reachable(NodeId node_id) {
   co_return response.ok();
 }
 
-}  // namespace varve
+}  // namespace varve::disk

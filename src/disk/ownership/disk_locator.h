@@ -5,7 +5,7 @@
 #include "disk/ownership/stream_supervisor.h"
 #include "exports/export_provider.h"
 
-namespace varve {
+namespace varve::disk {
 
 struct LocateRequest {
   DiskId disk_id{};
@@ -17,7 +17,7 @@ struct LocateRequest {
   bool is_resumption = false;
 };
 
-using DiskLocation = std::variant<LocalDisk, RemoteOwner, LocalOwner>;
+using DiskLocation = std::variant<LocalDisk, exports::RemoteOwner, exports::LocalOwner>;
 
 // Finds the live owner of a disk. If there is none, this node becomes it.
 class DiskLocator {
@@ -35,7 +35,7 @@ class DiskLocator {
   Task<Result<std::optional<DiskLocation>>> check_owner(LocateRequest& request, StreamId stream_id,
                                                         ReadMode read_mode);
   // Returns whether to take over from an owner that has exceeded owner_timeout.
-  Task<bool> confirm_failure(StreamId stream_id, StreamRecord stream);
+  Task<bool> confirm_failure(StreamId stream_id, log::StreamRecord stream);
   Duration get_owner_timeout() const;
   Task<Result<DiskLocation>> acquire_disk(VersionedDisk record);
   Task<Result<DiskLocation>> describe_remote_owner(NodeId node_id);
@@ -47,4 +47,4 @@ class DiskLocator {
   DiskAcquirer& acquirer_;
 };
 
-}  // namespace varve
+}  // namespace varve::disk

@@ -6,7 +6,7 @@
 #include "disk/retry.h"
 #include "runtime/combinators.h"
 
-namespace varve {
+namespace varve::disk {
 
 namespace {
 
@@ -69,7 +69,7 @@ Task<Status> balance_disk_load(DiskServer& server) {
   ServerContext& context = server.get_context();
   std::vector<NodeId> node_ids;
   for (const auto& [node_id, node] : context.membership.get_nodes()) {
-    if (is_available_server(node)) node_ids.push_back(node_id);
+    if (meta::is_available_server(node)) node_ids.push_back(node_id);
   }
   std::map<NodeId, LoadResponse> loads;
   Status status = co_await attempt_each_concurrently(
@@ -97,4 +97,4 @@ Task<Status> balance_disk_load(DiskServer& server) {
   co_return status;
 }
 
-}  // namespace varve
+}  // namespace varve::disk

@@ -2,7 +2,7 @@
 
 #include "disk/disk_server.h"
 
-namespace varve {
+namespace varve::disk {
 
 // Has the owner release the disk, and destination acquire it.
 Task<Status> move_disk_to_node(DiskServer& server, DiskId disk_id, NodeId destination);
@@ -11,4 +11,4 @@ Task<Status> move_disk_to_node(DiskServer& server, DiskId disk_id, NodeId destin
 // clients all use a gateway, since any other client would lose its connection.
 Task<Status> balance_disk_load(DiskServer& server);
 
-}  // namespace varve
+}  // namespace varve::disk

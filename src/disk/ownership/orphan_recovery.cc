@@ -3,7 +3,7 @@
 #include "disk/disk_server.h"
 #include "runtime/combinators.h"
 
-namespace varve {
+namespace varve::disk {
 
 namespace {
 
@@ -20,8 +20,8 @@ Task<Status> OrphanRecovery::run_pass() {
     unresponsive_start_times_.clear();
     co_return own_stream.status();
   }
-  VARVE_CO_ASSIGN_OR_RETURN(const ListResult listing,
-                            co_await context.meta.list(stream_key_prefix));
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult listing,
+                            co_await context.meta.list(log::stream_key_prefix));
   VARVE_CO_ASSIGN_OR_RETURN(const StreamRecords streams, parse_stream_records(listing));
   const std::set<StreamId> orphans = co_await find_orphaned_streams(streams);
   if (orphans.empty()) co_return Status();
@@ -51,7 +51,7 @@ Task<std::set<StreamId>> OrphanRecovery::find_orphaned_streams(const StreamRecor
   co_return orphans;
 }
 
-Task<bool> OrphanRecovery::is_stream_orphaned(StreamId stream_id, StreamRecord stream) {
+Task<bool> OrphanRecovery::is_stream_orphaned(StreamId stream_id, log::StreamRecord stream) {
   if (stream.is_fenced()) co_return true;
   ServerContext& context = server_.get_context();
   const Result<ProbeResponse> probe =
@@ -73,7 +73,8 @@ Task<Status> OrphanRecovery::recover_stream(StreamId stream_id, const CatalogSna
   const auto stream = catalog.streams.find(stream_id);
   if (stream == catalog.streams.end()) co_return Status();
   VARVE_CO_RETURN_IF_ERROR(
-      (co_await RecoveredStream::recover(context, stream_id, context.options.stream)).status());
+      (co_await log::RecoveredStream::recover(context, stream_id, context.options.stream))
+          .status());
 
   bool is_named = false;
   std::vector<DiskId> owned_disk_ids;
@@ -85,7 +86,7 @@ Task<Status> OrphanRecovery::recover_stream(StreamId stream_id, const CatalogSna
   // Until it is fenced, a stream can acquire disks that the catalog does not show.
   if (!is_named && stream->second.value.is_fenced()) {
     VARVE_CO_RETURN_IF_ERROR(co_await remove_abandoned_pins());
-    co_return co_await delete_stream(context, stream_id);
+    co_return co_await log::delete_stream(context, stream_id);
   }
   const NodeId failed_node_id{stream->second.value.node_id()};
   co_return co_await attempt_each_concurrently(
@@ -97,7 +98,8 @@ Task<Status> OrphanRecovery::assign_disk(DiskId disk_id, NodeId failed_node_id) 
   ServerContext& context = server_.get_context();
   std::vector<NodeId> candidates{context.node_id};
   for (const auto& [node_id, node] : context.membership.get_nodes()) {
-    if (node_id != failed_node_id && node_id != context.node_id && is_available_server(node)) {
+    if (node_id != failed_node_id && node_id != context.node_id &&
+        meta::is_available_server(node)) {
       candidates.push_back(node_id);
     }
   }
@@ -112,22 +114,23 @@ Task<Status> OrphanRecovery::assign_disk(DiskId disk_id, NodeId failed_node_id) 
 }
 
 Task<Status> OrphanRecovery::remove_abandoned_pins() {
-  MetaStore& meta = server_.get_context().meta;
-  VARVE_CO_ASSIGN_OR_RETURN(const Revision revision, co_await read_current_revision(meta));
-  VARVE_CO_ASSIGN_OR_RETURN(const ListResult pins, co_await meta.list(pin_key_prefix, revision));
+  meta::MetaStore& meta = server_.get_context().meta;
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::Revision revision, co_await read_current_revision(meta));
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult pins,
+                            co_await meta.list(pin_key_prefix, revision));
   if (pins.entries.empty()) co_return Status();
-  VARVE_CO_ASSIGN_OR_RETURN(const ListResult listing,
-                            co_await meta.list(stream_key_prefix, revision));
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult listing,
+                            co_await meta.list(log::stream_key_prefix, revision));
   VARVE_CO_ASSIGN_OR_RETURN(const StreamRecords streams, parse_stream_records(listing));
-  for (const KeyValue& entry : pins.entries) {
-    VARVE_CO_ASSIGN_OR_RETURN(const auto pin, parse_versioned<PinRecord>(entry));
+  for (const meta::KeyValue& entry : pins.entries) {
+    VARVE_CO_ASSIGN_OR_RETURN(const auto pin, meta::parse_versioned<PinRecord>(entry));
     const auto holder = streams.find(StreamId{pin.value.stream_id()});
     if (holder != streams.end() && !holder->second.value.is_fenced()) continue;
-    Transaction transaction;
+    meta::Transaction transaction;
     transaction.remove(entry.key, entry.revision);
     VARVE_CO_RETURN_IF_ERROR((co_await meta.commit(std::move(transaction))).status());
   }
   co_return Status();
 }
 
-}  // namespace varve
+}  // namespace varve::disk

@@ -4,7 +4,7 @@
 
 #include "disk/catalog/catalog.h"
 
-namespace varve {
+namespace varve::disk {
 
 class DiskServer;
 
@@ -19,7 +19,7 @@ class OrphanRecovery {
 
  private:
   Task<std::set<StreamId>> find_orphaned_streams(const StreamRecords& streams);
-  Task<bool> is_stream_orphaned(StreamId stream_id, StreamRecord stream);
+  Task<bool> is_stream_orphaned(StreamId stream_id, log::StreamRecord stream);
   Task<Status> recover_stream(StreamId stream_id, const CatalogSnapshot& catalog);
   Task<Status> assign_disk(DiskId disk_id, NodeId failed_node_id);
   Task<Status> remove_abandoned_pins();
@@ -30,4 +30,4 @@ class OrphanRecovery {
   size_t next_node_index_ = 0;
 };
 
-}  // namespace varve
+}  // namespace varve::disk

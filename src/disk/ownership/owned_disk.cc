@@ -2,9 +2,10 @@
 
 #include "disk/io/attachment_rules.h"
 
-namespace varve {
+namespace varve::disk {
 
-OwnedDisk::OwnedDisk(VersionedDisk initial_record, std::unique_ptr<DiskHistory> initial_history)
+OwnedDisk::OwnedDisk(VersionedDisk initial_record,
+                     std::unique_ptr<history::DiskHistory> initial_history)
     : record(std::move(initial_record)),
       history(std::move(initial_history)),
       unfolded(history->get_head().last_sequence),
@@ -22,9 +23,9 @@ void OwnedDisk::append_entry(UnfoldedEntry entry) {
   unfolded.append(std::move(entry));
 }
 
-void OwnedDisk::apply_update(HistoryUpdate update) {
+void OwnedDisk::apply_update(history::HistoryUpdate update) {
   history->apply_update(std::move(update));
-  const DiskHead& head = history->get_head();
+  const history::DiskHead& head = history->get_head();
   unfolded.drop_folded(head.last_sequence);
   if (head.last_sequence >= recovered.get_last_sequence()) recovered = {};
   last_timestamp = std::max(last_timestamp, head.last_timestamp);
@@ -32,7 +33,7 @@ void OwnedDisk::apply_update(HistoryUpdate update) {
   changed.notify_all();
 }
 
-std::optional<MergePlan> OwnedDisk::plan_merge() const {
+std::optional<history::MergePlan> OwnedDisk::plan_merge() const {
   return history->plan_merge([this](DiskId image_id) {
     return live_image_ids == nullptr || live_image_ids->contains(get_value(image_id));
   });
@@ -40,7 +41,7 @@ std::optional<MergePlan> OwnedDisk::plan_merge() const {
 
 bool OwnedDisk::is_merge_lagging() const {
   return is_merge_started && !finished_merge &&
-         history->get_block_map().get_stack().layers.size() >= 2 * max_layer_count;
+         history->get_block_map().get_stack().layers.size() >= 2 * history::max_layer_count;
 }
 
 AttachmentId OwnedDisk::allocate_attachment_id() {
@@ -59,4 +60,4 @@ void OwnedDisk::close(const Status& reason) {
   changed.notify_all();
 }
 
-}  // namespace varve
+}  // namespace varve::disk

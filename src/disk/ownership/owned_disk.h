@@ -8,7 +8,7 @@
 #include "history/disk_history.h"
 #include "runtime/semaphore.h"
 
-namespace varve {
+namespace varve::disk {
 
 // What a disk knows of one client connection.
 struct OpenAttachment {
@@ -20,14 +20,14 @@ struct OpenAttachment {
 
 // A merge whose layers are stored, waiting for the fold that installs it.
 struct FinishedMerge {
-  MergeResult result;
-  ObjectWriter writer;
+  history::MergeResult result;
+  store::ObjectWriter writer;
 };
 
 // A disk for the time during which one stream owns it, under one epoch. Its contents are the block
 // map of history, patched with the visible entries of unfolded. Thread: the stream's event loop.
 struct OwnedDisk {
-  OwnedDisk(VersionedDisk initial_record, std::unique_ptr<DiskHistory> initial_history);
+  OwnedDisk(VersionedDisk initial_record, std::unique_ptr<history::DiskHistory> initial_history);
 
   DiskId get_id() const { return DiskId{record.value.id()}; }
   DiskEpoch get_epoch() const { return DiskEpoch{record.value.epoch()}; }
@@ -41,8 +41,8 @@ struct OwnedDisk {
   // Adds the entry that has the next sequence number.
   void append_entry(UnfoldedEntry entry);
   // Installs a head that has been published.
-  void apply_update(HistoryUpdate update);
-  std::optional<MergePlan> plan_merge() const;
+  void apply_update(history::HistoryUpdate update);
+  std::optional<history::MergePlan> plan_merge() const;
   // True while a merge runs on a stack that has grown to twice its limit.
   bool is_merge_lagging() const;
   // Returns an id that is newer than that of every attachment so far.
@@ -56,11 +56,11 @@ struct OwnedDisk {
 
   // While the stream is not fenced, only the owner writes the record.
   VersionedDisk record;
-  std::unique_ptr<DiskHistory> history;
+  std::unique_ptr<history::DiskHistory> history;
   UnfoldedEntries unfolded;
   RecoveredPayloads recovered;
   // As of the last entry, durable or not.
-  AttachmentState attachment_state;
+  history::AttachmentState attachment_state;
   WallTime last_timestamp;
 
   std::map<AttachmentId, OpenAttachment*> open_attachments;
@@ -87,4 +87,4 @@ struct OwnedDisk {
   Condition changed;
 };
 
-}  // namespace varve
+}  // namespace varve::disk

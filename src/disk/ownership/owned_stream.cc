@@ -6,7 +6,7 @@
 #include "base/safety_rule.h"
 #include "meta/gc_epoch.h"
 
-namespace varve {
+namespace varve::disk {
 
 namespace {
 
@@ -18,7 +18,7 @@ Status convert_fence_to_conflict(const Status& status) {
 
 }  // namespace
 
-OwnedStream::OwnedStream(ServerContext& context, std::unique_ptr<StreamWriter> writer)
+OwnedStream::OwnedStream(ServerContext& context, std::unique_ptr<log::StreamWriter> writer)
     : state_(context, std::move(writer)) {
   tasks_.spawn(learn_gc_epoch());
   tasks_.spawn(follow_log_progress());
@@ -48,9 +48,9 @@ std::shared_ptr<OwnedDisk> OwnedStream::find_disk(DiskId disk_id) const {
 }
 
 Task<Status> OwnedStream::update_record(OwnedDisk& disk, DiskRecord record,
-                                        Transaction transaction) {
+                                        meta::Transaction transaction) {
   transaction.put(get_disk_key(disk.get_id()), disk.record.revision, record.SerializeAsString());
-  const Result<Revision> revision = co_await committer_.commit(std::move(transaction));
+  const Result<meta::Revision> revision = co_await committer_.commit(std::move(transaction));
   if (revision.ok()) disk.record = {std::move(record), *revision};
   co_return convert_fence_to_conflict(revision.status());
 }
@@ -71,7 +71,7 @@ Task<Status> OwnedStream::acquire_disk(std::shared_ptr<OwnedDisk> disk) {
 }
 
 Task<Status> OwnedStream::release_disk(OwnedDisk& disk, DiskRecord record,
-                                       Transaction transaction) {
+                                       meta::Transaction transaction) {
   VARVE_CHECK(disk.unfolded.empty(), "disk_id={} has unfolded entries", disk.get_id());
   // The next owner may acknowledge a write as soon as the record is committed.
   if (is_rule_enforced("disk.release_stops_serving_first")) {
@@ -94,13 +94,14 @@ Task<Status> OwnedStream::release_disk(OwnedDisk& disk, DiskRecord record,
   co_return status;
 }
 
-SequenceNumber OwnedStream::append_entry(OwnedDisk& disk, EntryHeader header, ByteSpan payload) {
+SequenceNumber OwnedStream::append_entry(OwnedDisk& disk, log::EntryHeader header,
+                                         ByteSpan payload) {
   const MonotonicTime now = state_.context.runtime.get_monotonic_time();
   header.disk_id = disk.get_id();
   header.disk_epoch = disk.get_epoch();
   header.sequence = get_next(disk.unfolded.get_last_sequence());
   header.timestamp = disk.get_next_timestamp(state_.context.clock.get_time(now).wall_time);
-  AppendedEntry appended = state_.writer->append(header, payload);
+  log::AppendedEntry appended = state_.writer->append(header, payload);
   state_.backlog.add_entry(disk, header, appended.batch_number, now);
   disk.append_entry({header, std::move(appended.payload)});
   return header.sequence;
@@ -123,7 +124,8 @@ Task<> OwnedStream::wait_until_fenced() {
 // A cycle that began before the stream existed does not ask it to mark, so this read is not stale.
 Task<> OwnedStream::learn_gc_epoch() {
   while (true) {
-    const auto values = co_await read_current_values(state_.context.meta, {gc_epoch_key});
+    const auto values =
+        co_await meta::read_current_values(state_.context.meta, {meta::gc_epoch_key});
     if (values.ok())
       co_return state_.advance_gc_epoch(static_cast<GcEpoch>(values->front().revision));
     co_await sleep_for(1s);
@@ -183,4 +185,4 @@ Task<> OwnedStream::release_or_update_disk(std::shared_ptr<OwnedDisk> disk,
       .IgnoreError();
 }
 
-}  // namespace varve
+}  // namespace varve::disk

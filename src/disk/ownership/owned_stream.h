@@ -4,13 +4,13 @@
 #include "disk/fold/fold_pipeline.h"
 #include "disk/server_status.h"
 
-namespace varve {
+namespace varve::disk {
 
 // A stream and the disks that it owns, from its creation until it is fenced. Attachments and
 // operations share ownership of it, so that it outlives them. Thread: one server thread.
 class OwnedStream {
  public:
-  OwnedStream(ServerContext& context, std::unique_ptr<StreamWriter> writer);
+  OwnedStream(ServerContext& context, std::unique_ptr<log::StreamWriter> writer);
 
   StreamId get_id() const { return state_.writer->get_id(); }
   bool is_fenced() const { return state_.writer->is_fenced(); }
@@ -24,13 +24,14 @@ class OwnedStream {
   // that it replaces. kAborted means that the record has changed or the stream is fenced.
   Task<Status> acquire_disk(std::shared_ptr<OwnedDisk> disk);
   // Replaces the record of disk. The caller holds disk.operation_mutex.
-  Task<Status> update_record(OwnedDisk& disk, DiskRecord record, Transaction transaction = {});
+  Task<Status> update_record(OwnedDisk& disk, DiskRecord record,
+                             meta::Transaction transaction = {});
   // Stops serving disk, which has no unfolded entry, and replaces its record with an unowned copy
   // of record that holds its head. The caller holds disk.operation_mutex.
-  Task<Status> release_disk(OwnedDisk& disk, DiskRecord record, Transaction transaction = {});
+  Task<Status> release_disk(OwnedDisk& disk, DiskRecord record, meta::Transaction transaction = {});
 
   // Sequences an entry of disk and appends it to the log.
-  SequenceNumber append_entry(OwnedDisk& disk, EntryHeader header, ByteSpan payload);
+  SequenceNumber append_entry(OwnedDisk& disk, log::EntryHeader header, ByteSpan payload);
 
   bool has_lease() const { return state_.writer->has_lease(); }
   // kUnavailable after the deadline or once the stream is fenced.
@@ -59,4 +60,4 @@ struct LocalDisk {
   std::shared_ptr<OwnedDisk> disk;
 };
 
-}  // namespace varve
+}  // namespace varve::disk

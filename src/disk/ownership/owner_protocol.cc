@@ -1,12 +1,12 @@
 #include "disk/ownership/owner_protocol.h"
 
-namespace varve {
+namespace varve::disk {
 
-Task<Result<NodeRecord>> find_server_node(NodeContext context, NodeId node_id) {
+Task<Result<meta::NodeRecord>> find_server_node(meta::NodeContext context, NodeId node_id) {
   if (context.membership.find_node(node_id) == nullptr) {
     VARVE_CO_RETURN_IF_ERROR(co_await context.membership.refresh());
   }
-  const NodeRecord* node = context.membership.find_node(node_id);
+  const meta::NodeRecord* node = context.membership.find_node(node_id);
   if (node == nullptr || node->is_removed() || node->server_address().empty()) {
     co_return make_error(StatusCode::kUnavailable, "node {} is not a disk server of this cluster",
                          node_id);
@@ -14,8 +14,9 @@ Task<Result<NodeRecord>> find_server_node(NodeContext context, NodeId node_id) {
   co_return *node;
 }
 
-Task<Result<ProbeResponse>> probe_stream(NodeContext context, StreamId stream_id,
-                                         StreamRecord stream, DiskId disk_id, Duration timeout) {
+Task<Result<ProbeResponse>> probe_stream(meta::NodeContext context, StreamId stream_id,
+                                         log::StreamRecord stream, DiskId disk_id,
+                                         Duration timeout) {
   ProbeRequest request;
   request.set_stream_id(get_value(stream_id));
   request.set_thread_index(stream.thread_index());
@@ -31,4 +32,4 @@ Task<Result<ProbeResponse>> probe_stream(NodeContext context, StreamId stream_id
   }
 }
 
-}  // namespace varve
+}  // namespace varve::disk

@@ -4,27 +4,29 @@
 #include "log/stream_record.pb.h"
 #include "meta/node_context.h"
 
-namespace varve {
+namespace varve::disk {
 
-inline constexpr Method probe_method{0x0401};
-inline constexpr Method owner_request_method{0x0402};
-inline constexpr Method maintenance_method{0x0403};
-inline constexpr Method load_method{0x0404};
-inline constexpr Method mark_method{0x0405};
+inline constexpr rpc::Method probe_method{0x0401};
+inline constexpr rpc::Method owner_request_method{0x0402};
+inline constexpr rpc::Method maintenance_method{0x0403};
+inline constexpr rpc::Method load_method{0x0404};
+inline constexpr rpc::Method mark_method{0x0405};
 
 // Returns the record of a node that has the server role.
-Task<Result<NodeRecord>> find_server_node(NodeContext context, NodeId node_id);
+Task<Result<meta::NodeRecord>> find_server_node(meta::NodeContext context, NodeId node_id);
 
 template <typename Response, typename Request>
-Task<Result<Response>> call_server_node(NodeContext context, NodeId node_id, Method method,
-                                        Request request, Duration timeout) {
-  VARVE_CO_ASSIGN_OR_RETURN(const NodeRecord node, co_await find_server_node(context, node_id));
+Task<Result<Response>> call_server_node(meta::NodeContext context, NodeId node_id,
+                                        rpc::Method method, Request request, Duration timeout) {
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::NodeRecord node,
+                            co_await find_server_node(context, node_id));
   co_return co_await context.rpc.call_with_message<Response>(node.server_address(), method,
                                                              std::move(request), timeout);
 }
 
 // Asks the writer of a stream about it, repeating after failed connections until timeout.
-Task<Result<ProbeResponse>> probe_stream(NodeContext context, StreamId stream_id,
-                                         StreamRecord stream, DiskId disk_id, Duration timeout);
+Task<Result<ProbeResponse>> probe_stream(meta::NodeContext context, StreamId stream_id,
+                                         log::StreamRecord stream, DiskId disk_id,
+                                         Duration timeout);
 
-}  // namespace varve
+}  // namespace varve::disk

@@ -4,11 +4,11 @@
 #include "disk/io/fair_queue.h"
 #include "disk/server_context.h"
 
-namespace varve {
+namespace varve::disk {
 
 // What the parts of an OwnedStream share.
 struct StreamState {
-  StreamState(ServerContext& server_context, std::unique_ptr<StreamWriter> stream_writer)
+  StreamState(ServerContext& server_context, std::unique_ptr<log::StreamWriter> stream_writer)
       : context(server_context), writer(std::move(stream_writer)) {}
 
   // As the store fills, the backlogs of a node's threads shrink to half of its headroom in total,
@@ -41,7 +41,7 @@ struct StreamState {
   }
 
   ServerContext& context;
-  std::unique_ptr<StreamWriter> writer;
+  std::unique_ptr<log::StreamWriter> writer;
   // The stream logs references only to blocks that were put under this epoch; none while unknown.
   std::optional<GcEpoch> gc_epoch;
   std::map<DiskId, std::shared_ptr<OwnedDisk>> disks;
@@ -52,4 +52,4 @@ struct StreamState {
   Semaphore head_mutex{1};
 };
 
-}  // namespace varve
+}  // namespace varve::disk

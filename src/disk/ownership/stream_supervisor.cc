@@ -3,7 +3,7 @@
 #include <cmath>
 #include <numeric>
 
-namespace varve {
+namespace varve::disk {
 
 void StreamSupervisor::start() {
   if (!tasks_.empty()) return;
@@ -30,8 +30,8 @@ Task<Result<std::shared_ptr<OwnedStream>>> StreamSupervisor::wait_for_stream(Dur
 
 Task<> StreamSupervisor::supervise_stream() {
   while (true) {
-    auto writer =
-        co_await StreamWriter::create(context_, context_.thread_index, context_.options.stream);
+    auto writer = co_await log::StreamWriter::create(context_, context_.thread_index,
+                                                     context_.options.stream);
     stream_ = std::make_shared<OwnedStream>(context_, std::move(writer));
     changed_.notify_all();
     co_await stream_->wait_until_fenced();
@@ -83,4 +83,4 @@ ThreadLoad StreamSupervisor::get_load() const {
   return load;
 }
 
-}  // namespace varve
+}  // namespace varve::disk

@@ -3,7 +3,7 @@
 #include "disk/owner_protocol.pb.h"
 #include "disk/ownership/owned_stream.h"
 
-namespace varve {
+namespace varve::disk {
 
 // Keeps one live stream for a server thread, and replaces it when it is fenced. It also measures
 // the load of the thread.
@@ -33,4 +33,4 @@ class StreamSupervisor {
   TaskGroup tasks_;
 };
 
-}  // namespace varve
+}  // namespace varve::disk

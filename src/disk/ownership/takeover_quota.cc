@@ -3,7 +3,7 @@
 #include "disk/disk_record.pb.h"
 #include "meta/transactions.h"
 
-namespace varve {
+namespace varve::disk {
 namespace {
 
 constexpr const char* takeover_quota_key = "takeovers";
@@ -12,9 +12,9 @@ constexpr int max_claim_count = 2;
 
 }  // namespace
 
-Task<bool> claim_takeover_quota(NodeContext context, Duration period, NodeId node_id) {
-  Result<Versioned<TakeoverRecord>> record =
-      co_await get_versioned<TakeoverRecord>(context.meta, takeover_quota_key);
+Task<bool> claim_takeover_quota(meta::NodeContext context, Duration period, NodeId node_id) {
+  Result<meta::Versioned<TakeoverRecord>> record =
+      co_await meta::get_versioned<TakeoverRecord>(context.meta, takeover_quota_key);
   while (record.ok()) {
     const Duration now = context.get_cluster_time().wall_time.time_since_epoch();
     TakeoverRecord updated;
@@ -28,13 +28,13 @@ Task<bool> claim_takeover_quota(NodeContext context, Duration period, NodeId nod
     TakeoverRecord::Claim& claim = *updated.add_claims();
     claim.set_node_id(get_value(node_id));
     claim.set_time_ns(now.count());
-    Transaction transaction;
+    meta::Transaction transaction;
     transaction.put(takeover_quota_key, record->revision, updated.SerializeAsString());
-    const Result<CommitResult> result = co_await context.meta.commit(std::move(transaction));
+    const Result<meta::CommitResult> result = co_await context.meta.commit(std::move(transaction));
     if (!result.ok() || result->is_applied) co_return result.ok();
-    record = parse_versioned<TakeoverRecord>(result->current_values.front());
+    record = meta::parse_versioned<TakeoverRecord>(result->current_values.front());
   }
   co_return false;
 }
 
-}  // namespace varve
+}  // namespace varve::disk

@@ -5,7 +5,7 @@
 
 #include "base/ids.h"
 
-namespace varve {
+namespace varve::disk {
 
 // A server thread above either of these gets no further disk while its node has another thread.
 // The count matters because disks attach before they have load, as in a boot storm.
@@ -42,4 +42,4 @@ class ThreadAssignment {
   std::vector<std::atomic<bool>> is_busy_;
 };
 
-}  // namespace varve
+}  // namespace varve::disk

@@ -10,7 +10,7 @@
 
 #include "base/units.h"
 
-namespace varve {
+namespace varve::store {
 
 namespace {
 
@@ -189,4 +189,4 @@ void ObjectCache::release_claims(std::span<const Hash> hashes) {
   for (const auto& [listener, released_hashes] : notifications) (*listener)(released_hashes);
 }
 
-}  // namespace varve
+}  // namespace varve::store

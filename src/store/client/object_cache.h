@@ -7,7 +7,7 @@
 
 #include "base/hash.h"
 
-namespace varve {
+namespace varve::store {
 
 // Verified objects by hash, evicted by S3-FIFO: a new object enters a small queue, and moves to the
 // main one only if it is used again, so a scan displaces at most a tenth of the cache. The small
@@ -43,4 +43,4 @@ class ObjectCache {
   std::vector<std::unique_ptr<Shard>> shards_;
 };
 
-}  // namespace varve
+}  // namespace varve::store

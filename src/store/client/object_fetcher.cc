@@ -7,7 +7,7 @@
 #include "base/slices.h"
 #include "store/mark.h"
 
-namespace varve {
+namespace varve::store {
 
 namespace {
 
@@ -30,7 +30,7 @@ void send_in_batches(std::vector<Element>& elements, Function send) {
 
 }  // namespace
 
-ObjectFetcher::ObjectFetcher(NodeContext context, PlacementView& placement, StorePeers& peers,
+ObjectFetcher::ObjectFetcher(meta::NodeContext context, PlacementView& placement, StorePeers& peers,
                              ObjectCache& cache, const StoreClientOptions& options)
     : context_(context), placement_(placement), peers_(peers), cache_(cache), options_(options) {
   claim_listener_ = std::make_shared<ObjectCache::ClaimListener::element_type>(
@@ -219,8 +219,8 @@ Task<Status> ObjectFetcher::run_search_round(const FetchList& fetches) {
 Task<> ObjectFetcher::ask_during_search(NodeId id, const FetchList& fetches, SearchRound& round) {
   const Status status = co_await request_objects({.node_id = id}, fetches);
   // A lost node may still have the object, but its silence does not keep the result open.
-  const NodeRecord* const record = context_.membership.find_node(id);
-  if (record == nullptr || record->state() != NODE_STATE_LOST) round.status.Update(status);
+  const meta::NodeRecord* const record = context_.membership.find_node(id);
+  if (record == nullptr || record->state() != meta::NODE_STATE_LOST) round.status.Update(status);
   --round.pending_count;
   round.has_changed.notify_all();
 }
@@ -305,4 +305,4 @@ Task<> ObjectFetcher::send_read_repair(NodeId id, EncodedObject object) {
       .IgnoreError();
 }
 
-}  // namespace varve
+}  // namespace varve::store

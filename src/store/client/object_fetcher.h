@@ -9,7 +9,7 @@
 #include "store/client/object_verifier.h"
 #include "store/client/store_peers.h"
 
-namespace varve {
+namespace varve::store {
 
 // Fetches and verifies objects. An object is requested from one owner, then from the next whenever
 // one is late or lacks it, and finally from every node. The requests of one loop iteration are
@@ -26,7 +26,7 @@ class ObjectFetcher {
     Condition is_done;  // Notified when missing_count is zero or status is not ok.
   };
 
-  ObjectFetcher(NodeContext context, PlacementView& placement, StorePeers& peers,
+  ObjectFetcher(meta::NodeContext context, PlacementView& placement, StorePeers& peers,
                 ObjectCache& cache, const StoreClientOptions& options);
   ~ObjectFetcher();
 
@@ -89,7 +89,7 @@ class ObjectFetcher {
   void repair_lacking_owners(const Fetch& fetch, const EncodedObject& object);
   Task<> send_read_repair(NodeId id, EncodedObject object);
 
-  NodeContext context_;
+  meta::NodeContext context_;
   PlacementView& placement_;
   StorePeers& peers_;
   ObjectCache& cache_;
@@ -108,4 +108,4 @@ class ObjectFetcher {
   TaskGroup tasks_;
 };
 
-}  // namespace varve
+}  // namespace varve::store

@@ -3,7 +3,7 @@
 #include "runtime/cross_thread.h"
 #include "store/object_encoding.h"
 
-namespace varve {
+namespace varve::store {
 
 namespace {
 
@@ -49,4 +49,4 @@ Task<> ObjectVerifier::verify_batch(std::shared_ptr<Batch> batch) {
   batch->is_verified.notify_all();
 }
 
-}  // namespace varve
+}  // namespace varve::store

@@ -3,7 +3,7 @@
 #include "runtime/task_group.h"
 #include "store/object_store.h"
 
-namespace varve {
+namespace varve::store {
 
 // Decompresses fetched objects and checks their hashes. The objects of one loop iteration form
 // batches, because hashing 16 blocks together takes less than half the time of hashing each. A full
@@ -30,4 +30,4 @@ class ObjectVerifier {
   TaskGroup tasks_;
 };
 
-}  // namespace varve
+}  // namespace varve::store

@@ -1,6 +1,6 @@
 #include "store/client/object_writer.h"
 
-namespace varve {
+namespace varve::store {
 
 namespace {
 constexpr size_t flush_threshold_bytes = 4 * mebibyte;
@@ -33,4 +33,4 @@ Task<Status> ObjectWriter::renew(GcEpoch gc_epoch) {
   co_return Status();
 }
 
-}  // namespace varve
+}  // namespace varve::store

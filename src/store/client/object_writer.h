@@ -4,7 +4,7 @@
 
 #include "store/object_store.h"
 
-namespace varve {
+namespace varve::store {
 
 // Collects the metadata objects of one piece of work under one garbage collection epoch. Several
 // tasks of one event loop may share it. An object is readable only after a flush.
@@ -37,4 +37,4 @@ class ObjectWriter {
   Status first_error_;
 };
 
-}  // namespace varve
+}  // namespace varve::store

@@ -2,7 +2,7 @@
 
 #include <numeric>
 
-namespace varve {
+namespace varve::store {
 
 namespace {
 
@@ -197,4 +197,4 @@ void PutOperation::set_target_states(NodeId id, std::span<const uint32_t> object
   has_changed_.notify_all();
 }
 
-}  // namespace varve
+}  // namespace varve::store

@@ -6,7 +6,7 @@
 
 #include "store/client/store_peers.h"
 
-namespace varve {
+namespace varve::store {
 
 // Decides whether a put asks a node which objects it has before sending them.
 class ProbePolicy {
@@ -95,4 +95,4 @@ class PutOperation {
   TaskGroup deliveries_;
 };
 
-}  // namespace varve
+}  // namespace varve::store

@@ -6,7 +6,7 @@
 #include "runtime/combinators.h"
 #include "runtime/cross_thread.h"
 
-namespace varve {
+namespace varve::store {
 
 namespace {
 
@@ -32,7 +32,7 @@ Task<> remove_duplicates(Runtime& runtime, std::vector<EncodedObject>& objects) 
 
 }  // namespace
 
-StoreClient::StoreClient(NodeContext context, ObjectCache& cache, StoreClientOptions options)
+StoreClient::StoreClient(meta::NodeContext context, ObjectCache& cache, StoreClientOptions options)
     : context_(context),
       cache_(cache),
       options_(options),
@@ -190,8 +190,8 @@ bool StoreClient::is_full() const {
   if (!placement_.has_full_nodes()) return false;
   size_t full_count = 0, usable_count = 0;
   for (const auto& [id, member] : placement_.get_table()->members) {
-    const NodeRecord* const record = context_.membership.find_node(id);
-    if (member.is_draining || record == nullptr || record->state() != NODE_STATE_UP) continue;
+    const meta::NodeRecord* const record = context_.membership.find_node(id);
+    if (member.is_draining || record == nullptr || record->state() != meta::NODE_STATE_UP) continue;
     ++(placement_.is_node_full(id) ? full_count : usable_count);
   }
   return full_count > 0 && usable_count < std::max(copy_count, full_count);
@@ -205,4 +205,4 @@ Task<> StoreClient::wait_for_table() {
   while (placement_.get_table()->version == TableVersion{}) co_await placement_.wait_for_change();
 }
 
-}  // namespace varve
+}  // namespace varve::store

@@ -3,14 +3,14 @@
 #include "store/client/object_fetcher.h"
 #include "store/client/put_operation.h"
 
-namespace varve {
+namespace varve::store {
 
 // The ObjectStore of one event loop, over the cluster's store nodes. Any call may be cancelled;
 // all must end before the StoreClient is destroyed. Thread: owned by one event loop.
 class StoreClient : public ObjectStore {
  public:
   // The clients of one node share cache, which outlives them.
-  StoreClient(NodeContext context, ObjectCache& cache, StoreClientOptions options = {});
+  StoreClient(meta::NodeContext context, ObjectCache& cache, StoreClientOptions options = {});
 
   Task<Status> put(std::vector<EncodedObject> objects, ObjectClass object_class,
                    GcEpoch gc_epoch) override;
@@ -43,7 +43,7 @@ class StoreClient : public ObjectStore {
   Task<std::vector<Hash>> find_unconfirmed_hashes(std::span<const Hash> hashes, GcEpoch gc_epoch);
   Task<Status> rewrite_objects(std::span<const Hash> hashes, GcEpoch gc_epoch);
 
-  NodeContext context_;
+  meta::NodeContext context_;
   ObjectCache& cache_;
   StoreClientOptions options_;
   Buffer zero_block_ = Buffer::allocate_zeroed(block_size);
@@ -58,4 +58,4 @@ class StoreClient : public ObjectStore {
   TaskGroup tasks_;
 };
 
-}  // namespace varve
+}  // namespace varve::store

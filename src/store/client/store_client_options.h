@@ -2,7 +2,7 @@
 
 #include "base/units.h"
 
-namespace varve {
+namespace varve::store {
 
 struct StoreClientOptions {
   // A request is late after the node's smoothed latency plus four deviations, but at least this.
@@ -30,4 +30,4 @@ struct StoreClientOptions {
   double min_duplicate_ratio_for_probing = 0.25;
 };
 
-}  // namespace varve
+}  // namespace varve::store

@@ -3,7 +3,7 @@
 #include "base/metrics.h"
 #include "base/safety_rule.h"
 
-namespace varve {
+namespace varve::store {
 namespace {
 
 constexpr size_t min_suspect_limit = 4;
@@ -11,7 +11,7 @@ constexpr size_t peers_per_suspect = 64;
 
 }  // namespace
 
-StorePeers::StorePeers(NodeContext context, PlacementView& placement,
+StorePeers::StorePeers(meta::NodeContext context, PlacementView& placement,
                        const StoreClientOptions& options)
     : context_(context), placement_(placement), options_(options) {}
 
@@ -44,8 +44,8 @@ Task<Result<std::vector<EncodedObject>>> StorePeers::get(Request request,
 }
 
 bool StorePeers::is_responsive(NodeId id, Channel Peer::* channel) const {
-  const NodeRecord* const record = context_.membership.find_node(id);
-  if (record == nullptr || record->state() != NODE_STATE_UP) return false;
+  const meta::NodeRecord* const record = context_.membership.find_node(id);
+  if (record == nullptr || record->state() != meta::NODE_STATE_UP) return false;
   const auto peer = peers_.find(id);
   return peer == peers_.end() || !(peer->second.*channel).is_suspected;
 }
@@ -63,7 +63,7 @@ Duration StorePeers::get_hedge_delay(const Channel& channel) const {
 }
 
 Task<Result<Buffer>> StorePeers::call(const Request& request, Channel& channel, uint64_t unit_count,
-                                      Method method, BufferChain payload) {
+                                      rpc::Method method, BufferChain payload) {
   std::optional<MonotonicTime> send_time;
   TaskGroup hedge_timeout_task;
   if (request.handle_hedge_timeout)
@@ -118,9 +118,9 @@ Task<> StorePeers::detect_hedge_timeout(const Request& request, Channel& channel
   request.handle_hedge_timeout();
 }
 
-Task<Result<Buffer>> StorePeers::exchange_messages(const Request& request, Method method,
+Task<Result<Buffer>> StorePeers::exchange_messages(const Request& request, rpc::Method method,
                                                    BufferChain payload) {
-  const NodeRecord* const record = context_.membership.find_node(request.node_id);
+  const meta::NodeRecord* const record = context_.membership.find_node(request.node_id);
   if (record == nullptr) {
     co_return make_error(StatusCode::kUnavailable, "store node_id={} is unknown", request.node_id);
   }
@@ -185,11 +185,11 @@ Task<> StorePeers::ping_until_responsive(NodeId id, Channel& channel) {
   // A node whose device hangs still answers pings, so it is avoided for some hedge delays at least.
   co_await sleep_for(4 * channel.min_hedge_delay);
   while (!(co_await exchange_messages(request, probe_objects_method, {})).ok()) {
-    const NodeRecord* const record = context_.membership.find_node(id);
-    if (record != nullptr && record->state() == NODE_STATE_LOST) break;
+    const meta::NodeRecord* const record = context_.membership.find_node(id);
+    if (record != nullptr && record->state() == meta::NODE_STATE_LOST) break;
     co_await sleep_for(options_.ping_interval);
   }
   channel.is_suspected = false;
 }
 
-}  // namespace varve
+}  // namespace varve::store

@@ -6,7 +6,7 @@
 #include "store/placement/placement_view.h"
 #include "store/store_protocol.h"
 
-namespace varve {
+namespace varve::store {
 
 // Sends single requests to store nodes, bounds those in flight, and tracks which nodes respond.
 // Thread: owned by one event loop.
@@ -22,7 +22,8 @@ class StorePeers {
     bool is_high_priority = false;
   };
 
-  StorePeers(NodeContext context, PlacementView& placement, const StoreClientOptions& options);
+  StorePeers(meta::NodeContext context, PlacementView& placement,
+             const StoreClientOptions& options);
 
   // put and probe return kFailedPrecondition if the node knows newer owners than table_version.
   Task<Status> put(Request request, std::vector<EncodedObject> objects);
@@ -72,16 +73,16 @@ class StorePeers {
   bool are_many_peers_suspected() const;
   Duration get_hedge_delay(const Channel& channel) const;
   Task<Result<Buffer>> call(const Request& request, Channel& channel, uint64_t unit_count,
-                            Method method, BufferChain payload);
+                            rpc::Method method, BufferChain payload);
   Task<> detect_hedge_timeout(const Request& request, Channel& channel,
                               const std::optional<MonotonicTime>& send_time);
-  Task<Result<Buffer>> exchange_messages(const Request& request, Method method,
+  Task<Result<Buffer>> exchange_messages(const Request& request, rpc::Method method,
                                          BufferChain payload);
   void record_headroom(uint64_t sample_bytes);
   void suspect_node(NodeId id, Channel& channel);
   Task<> ping_until_responsive(NodeId id, Channel& channel);
 
-  NodeContext context_;
+  meta::NodeContext context_;
   PlacementView& placement_;
   StoreClientOptions options_;
   std::map<NodeId, Peer> peers_;
@@ -90,4 +91,4 @@ class StorePeers {
   TaskGroup ping_tasks_;
 };
 
-}  // namespace varve
+}  // namespace varve::store

@@ -4,7 +4,7 @@
 #include "runtime/task.h"
 #include "store/engine/local_store_types.h"
 
-namespace varve {
+namespace varve::store {
 
 // Makes the reads of scrubs and compaction yield to client I/O. While the node is busy, they read
 // small steps one at a time, and pause for a multiple of each step's latency. So a client request
@@ -38,4 +38,4 @@ class BackgroundPacer {
   MonotonicTime last_request_time_ = MonotonicTime::min();
 };
 
-}  // namespace varve
+}  // namespace varve::store

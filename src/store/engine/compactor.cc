@@ -5,7 +5,7 @@
 
 #include "base/safety_rule.h"
 
-namespace varve {
+namespace varve::store {
 
 namespace {
 
@@ -189,4 +189,4 @@ Task<Status> Compactor::delete_packs(std::vector<PackId> pack_ids, CompactionRes
   co_return Status();
 }
 
-}  // namespace varve
+}  // namespace varve::store

@@ -4,7 +4,7 @@
 #include "store/engine/local_store_space.h"
 #include "store/pack/pack_reader.h"
 
-namespace varve {
+namespace varve::store {
 
 struct CompactionCandidate {
   PackId pack_id{};
@@ -66,4 +66,4 @@ class Compactor {
   Semaphore step_mutex_{1};
 };
 
-}  // namespace varve
+}  // namespace varve::store

@@ -10,7 +10,7 @@
 #include "store/engine/sweeper.h"
 #include "store/object_encoding.h"
 
-namespace varve {
+namespace varve::store {
 
 namespace {
 
@@ -385,4 +385,4 @@ Task<Result<CompactionResult>> LocalStore::compact() {
   co_return co_await components_->run_to_completion(components_->compactor.compact());
 }
 
-}  // namespace varve
+}  // namespace varve::store

@@ -8,7 +8,7 @@
 #include "store/mark.h"
 #include "store/object_store.h"
 
-namespace varve {
+namespace varve::store {
 
 // The objects of one store node: append-only packs, and an index that is derived from them.
 //
@@ -91,4 +91,4 @@ class LocalStore {
   std::unique_ptr<Components> components_;
 };
 
-}  // namespace varve
+}  // namespace varve::store

@@ -7,7 +7,7 @@
 
 #include "base/checksum.h"
 
-namespace varve {
+namespace varve::store {
 
 namespace {
 
@@ -264,4 +264,4 @@ size_t StoreFiles::get_emptiest_directory() const {
   return std::ranges::max_element(space_, {}, &SpaceUsage::available_bytes) - space_.begin();
 }
 
-}  // namespace varve
+}  // namespace varve::store

@@ -2,10 +2,13 @@
 
 #include <map>
 
+#include "base/ids.h"
 #include "runtime/runtime.h"
 #include "store/pack/pack_format.h"
 
-namespace varve {
+namespace varve::store {
+
+using varve::format_as;
 
 // A file is named <prefix>-<decimal number>.
 enum class FileKind : uint32_t { identity, reserve_file, temporary, manifest, table, run, pack };
@@ -80,4 +83,4 @@ class StoreFiles {
   uint64_t next_temporary_number_ = 0;
 };
 
-}  // namespace varve
+}  // namespace varve::store

@@ -4,7 +4,7 @@
 
 #include "base/safety_rule.h"
 
-namespace varve {
+namespace varve::store {
 
 namespace {
 constexpr size_t slice_entry_count = 2048;
@@ -85,4 +85,4 @@ Task<Status> StoreRecovery::index_pack(PackId pack_id, std::vector<IndexEntry> e
   co_return Status();
 }
 
-}  // namespace varve
+}  // namespace varve::store

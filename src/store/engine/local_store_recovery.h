@@ -3,7 +3,7 @@
 #include "store/pack/pack_reader.h"
 #include "store/pack/pack_writer.h"
 
-namespace varve {
+namespace varve::store {
 
 // Derives the pack table and the index from the packs. It never changes a pack.
 class StoreRecovery {
@@ -27,4 +27,4 @@ class StoreRecovery {
   PackReader& reader_;
 };
 
-}  // namespace varve
+}  // namespace varve::store

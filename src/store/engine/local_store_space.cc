@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace varve {
+namespace varve::store {
 
 namespace {
 
@@ -90,4 +90,4 @@ Task<Status> SpaceManager::resize_reserve_file(uint64_t size) {
   co_return files_.check_write(co_await file->sync());
 }
 
-}  // namespace varve
+}  // namespace varve::store

@@ -2,7 +2,7 @@
 
 #include "store/pack/pack_writer.h"
 
-namespace varve {
+namespace varve::store {
 
 // Decides which puts fit, and keeps the reserve file: an allocated file of one pack and a half,
 // which compaction frees when another user of the device has taken the reserves.
@@ -36,4 +36,4 @@ class SpaceManager {
   Semaphore mutex_{1};
 };
 
-}  // namespace varve
+}  // namespace varve::store

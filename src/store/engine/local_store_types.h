@@ -8,7 +8,7 @@
 #include "base/hash.h"
 #include "base/units.h"
 
-namespace varve {
+namespace varve::store {
 
 // An amount of free space: fraction of the capacity, but at most max_bytes.
 struct SpaceReserve {
@@ -120,4 +120,4 @@ struct CompactionResult {
   uint64_t copied_bytes = 0;
 };
 
-}  // namespace varve
+}  // namespace varve::store

@@ -4,7 +4,7 @@
 
 #include "base/safety_rule.h"
 
-namespace varve {
+namespace varve::store {
 
 namespace {
 
@@ -167,4 +167,4 @@ bool Sweeper::is_reachable(const Cycle& cycle, const IndexEntry& entry) const {
          table_.is_marked(entry.location);
 }
 
-}  // namespace varve
+}  // namespace varve::store

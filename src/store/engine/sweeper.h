@@ -4,7 +4,7 @@
 
 #include "store/index/index_reader.h"
 
-namespace varve {
+namespace varve::store {
 
 // The node's side of one collection cycle at a time; LocalStore documents the methods.
 // Invariant: an epoch has at most one subscription, so a late duplicate of a request cannot start a
@@ -47,4 +47,4 @@ class Sweeper {
   std::shared_ptr<Cycle> cycle_;
 };
 
-}  // namespace varve
+}  // namespace varve::store

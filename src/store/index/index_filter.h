@@ -7,7 +7,7 @@
 #include "base/units.h"
 #include "store/mark.h"
 
-namespace varve {
+namespace varve::store {
 
 // A Bloom filter in which a key sets one bit in each word of one cache line. The low 32 bits of a
 // key must be uniform. False positives: about 1% at 10 bits per key, and 0.2% at 14.
@@ -50,4 +50,4 @@ class BloomFilter {
   std::vector<Block> blocks_;
 };
 
-}  // namespace varve
+}  // namespace varve::store

@@ -4,7 +4,7 @@
 
 #include "base/checksum.h"
 
-namespace varve {
+namespace varve::store {
 
 namespace {
 
@@ -79,4 +79,4 @@ Result<Manifest> decode_manifest(ByteSpan payload) {
   return manifest;
 }
 
-}  // namespace varve
+}  // namespace varve::store

@@ -1,12 +1,15 @@
 #pragma once
 
+#include "base/ids.h"
 #include "store/pack/pack_format.h"
 #include "store/placement/partition.h"
 
 // The bytes of the index: run pages and the manifest. See docs/formats/store.md. These functions
 // perform no I/O and accept arbitrary input.
 
-namespace varve {
+namespace varve::store {
+
+using varve::format_as;
 
 struct IndexEntry {
   Hash hash;
@@ -76,4 +79,4 @@ struct Manifest {
 Buffer encode_manifest(const Manifest& manifest);
 Result<Manifest> decode_manifest(ByteSpan payload);
 
-}  // namespace varve
+}  // namespace varve::store

@@ -1,6 +1,6 @@
 #include "store/index/index_memtable.h"
 
-namespace varve {
+namespace varve::store {
 
 size_t Memtable::find_slot(const Hash& hash) const {
   const std::vector<IndexEntry>& entries = partitions_[get_partition(hash)];
@@ -43,4 +43,4 @@ void Memtable::append_entries(KeyRange range, std::vector<IndexEntry>& entries) 
   }
 }
 
-}  // namespace varve
+}  // namespace varve::store

@@ -3,7 +3,7 @@
 #include "store/index/index_format.h"
 #include "store/mark.h"
 
-namespace varve {
+namespace varve::store {
 
 // The newest location of each recently written object. Entries are appended to one array per
 // partition, which keeps every sort short and a partition cheap to list. One open-addressing table
@@ -55,4 +55,4 @@ class Memtable {
   size_t entry_count_ = 0;
 };
 
-}  // namespace varve
+}  // namespace varve::store

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace varve {
+namespace varve::store {
 
 namespace {
 
@@ -116,4 +116,4 @@ Task<Status> copy_memtable(const Memtable& memtable, KeyRange range, const PackT
   co_return Status();
 }
 
-}  // namespace varve
+}  // namespace varve::store

@@ -6,7 +6,7 @@
 
 // The sources of new runs. Each leaves out entries that are not live, and yields between slices.
 
-namespace varve {
+namespace varve::store {
 
 // Returns the runs of one shard that are due to be merged, or none. The result is at least three
 // times as large as each input, so an entry is rewritten at most log3(entries / memtable) times.
@@ -17,4 +17,4 @@ Task<Status> merge_runs(const IndexRuns& runs, const PackTable& table, IndexRunW
 Task<Status> copy_memtable(const Memtable& memtable, KeyRange range, const PackTable& table,
                            IndexRunWriter& writer);
 
-}  // namespace varve
+}  // namespace varve::store

@@ -5,7 +5,7 @@
 #include "base/safety_rule.h"
 #include "runtime/combinators.h"
 
-namespace varve {
+namespace varve::store {
 
 namespace {
 
@@ -192,4 +192,4 @@ Task<Result<IndexScan>> IndexReader::scan(KeyRange range) {
   }
 }
 
-}  // namespace varve
+}  // namespace varve::store

@@ -3,7 +3,7 @@
 #include "store/index/index_state.h"
 #include "store/pack/pack_table.h"
 
-namespace varve {
+namespace varve::store {
 
 struct IndexScan {
   std::vector<IndexEntry> entries;  // Live, and sorted by sort_entries.
@@ -63,4 +63,4 @@ class IndexReader {
   IndexState& state_;
 };
 
-}  // namespace varve
+}  // namespace varve::store

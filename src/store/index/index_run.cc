@@ -5,7 +5,7 @@
 #include "base/checksum.h"
 #include "runtime/cross_thread.h"
 
-namespace varve {
+namespace varve::store {
 
 namespace {
 
@@ -197,4 +197,4 @@ Task<Result<std::shared_ptr<IndexRun>>> IndexRunWriter::finish() {
   co_return run_;
 }
 
-}  // namespace varve
+}  // namespace varve::store

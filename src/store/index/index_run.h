@@ -7,7 +7,7 @@
 #include "store/index/index_filter.h"
 #include "store/index/index_format.h"
 
-namespace varve {
+namespace varve::store {
 
 class IndexRun;
 using IndexRuns = std::vector<std::shared_ptr<IndexRun>>;
@@ -111,4 +111,4 @@ class IndexRunWriter {
   uint64_t last_key_ = 0;
 };
 
-}  // namespace varve
+}  // namespace varve::store

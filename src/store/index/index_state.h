@@ -4,7 +4,7 @@
 #include "store/index/index_memtable.h"
 #include "store/index/index_run.h"
 
-namespace varve {
+namespace varve::store {
 
 // The contents of the index. IndexWriter changes them, and IndexReader searches them.
 // Invariant: unless is_damaged is set, every live location is in a memtable or a run.
@@ -45,4 +45,4 @@ struct IndexState {
   Condition has_changed;
 };
 
-}  // namespace varve
+}  // namespace varve::store

@@ -7,7 +7,7 @@
 #include "runtime/combinators.h"
 #include "store/index/index_merge.h"
 
-namespace varve {
+namespace varve::store {
 
 namespace {
 
@@ -299,4 +299,4 @@ Task<Status> IndexWriter::purge_dead_entries() {
   co_return Status();
 }
 
-}  // namespace varve
+}  // namespace varve::store

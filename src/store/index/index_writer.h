@@ -6,7 +6,7 @@
 #include "store/index/index_state.h"
 #include "store/pack/pack_table.h"
 
-namespace varve {
+namespace varve::store {
 
 struct IndexSize {
   uint64_t file_bytes = 0;
@@ -81,4 +81,4 @@ class IndexWriter {
   TaskGroup tasks_;
 };
 
-}  // namespace varve
+}  // namespace varve::store

@@ -2,7 +2,7 @@
 
 #include <cstring>
 
-namespace varve {
+namespace varve::store {
 
 namespace {
 
@@ -52,4 +52,4 @@ Buffer ExtentBuilder::finish(ExtentHeader& header) {
   return extent.slice(0, header.size);
 }
 
-}  // namespace varve
+}  // namespace varve::store

@@ -2,7 +2,7 @@
 
 #include "store/pack/pack_format.h"
 
-namespace varve {
+namespace varve::store {
 
 // Assembles one data extent in an aligned buffer. A record is copied when it is added, while its
 // bytes are in the processor's cache. The directory, whose size is known only at the end, is then
@@ -32,4 +32,4 @@ class ExtentBuilder {
   std::vector<PackEntry> entries_;
 };
 
-}  // namespace varve
+}  // namespace varve::store

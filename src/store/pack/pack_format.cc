@@ -6,7 +6,7 @@
 #include "base/streaming_copy.h"
 #include "store/object_encoding.h"
 
-namespace varve {
+namespace varve::store {
 
 namespace {
 
@@ -88,4 +88,4 @@ std::optional<std::vector<PackEntry>> decode_extent_entries(const ExtentHeader& 
   return entries;
 }
 
-}  // namespace varve
+}  // namespace varve::store

@@ -4,13 +4,16 @@
 #include <vector>
 
 #include "base/encoding.h"
+#include "base/ids.h"
 #include "store/engine/local_store_types.h"
 #include "store/object_store.h"
 
 // The bytes of a pack file: data extents, one per group commit, and then a footer extent. See
 // docs/formats/store.md. These functions perform no I/O and accept arbitrary input.
 
-namespace varve {
+namespace varve::store {
+
+using varve::format_as;
 
 // Increasing from 1, and never reused.
 enum class PackId : uint32_t {};
@@ -86,4 +89,4 @@ std::optional<ExtentHeader> decode_extent_header(ByteSpan bytes, PackId pack_id)
 std::optional<std::vector<PackEntry>> decode_extent_entries(const ExtentHeader& header,
                                                             ByteSpan extent);
 
-}  // namespace varve
+}  // namespace varve::store

@@ -4,7 +4,7 @@
 
 #include "store/engine/local_store_files.h"
 
-namespace varve {
+namespace varve::store {
 
 namespace {
 
@@ -113,4 +113,4 @@ Task<Result<PackListing>> read_pack_listing(File& file, PackId pack_id, StoreId 
   co_return co_await scanner.read_listing();
 }
 
-}  // namespace varve
+}  // namespace varve::store

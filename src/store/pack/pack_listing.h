@@ -3,7 +3,7 @@
 #include "runtime/file_system.h"
 #include "store/pack/pack_format.h"
 
-namespace varve {
+namespace varve::store {
 
 struct PackListing {
   std::vector<PackEntry> entries;  // By ordinal.
@@ -16,4 +16,4 @@ struct PackListing {
 // continues after damage. store_id is the salt to expect if the first header is damaged.
 Task<Result<PackListing>> read_pack_listing(File& file, PackId pack_id, StoreId store_id);
 
-}  // namespace varve
+}  // namespace varve::store

@@ -5,7 +5,7 @@
 
 #include "runtime/combinators.h"
 
-namespace varve {
+namespace varve::store {
 
 namespace {
 
@@ -156,4 +156,4 @@ uint64_t sum_record_sizes(std::span<const IndexEntry> entries) {
   return byte_count;
 }
 
-}  // namespace varve
+}  // namespace varve::store

@@ -7,7 +7,7 @@
 #include "store/pack/pack_listing.h"
 #include "store/pack/pack_table.h"
 
-namespace varve {
+namespace varve::store {
 
 // Reads packs through a bounded cache of open files, and marks as deleted the copies that are
 // damaged.
@@ -67,4 +67,4 @@ inline Waiter limit_rate(MonotonicTime start_time, uint64_t byte_count, uint64_t
   return sleep_until(start_time + Duration(1s) * byte_count / bytes_per_second);
 }
 
-}  // namespace varve
+}  // namespace varve::store

@@ -7,7 +7,7 @@
 #include "base/metrics.h"
 #include "base/safety_rule.h"
 
-namespace varve {
+namespace varve::store {
 
 namespace {
 
@@ -239,4 +239,4 @@ void PackTable::update_totals(const PackState& pack, int64_t sign) {
   file_bytes_ += sign * pack.file_size;
 }
 
-}  // namespace varve
+}  // namespace varve::store

@@ -7,7 +7,7 @@
 #include "runtime/semaphore.h"
 #include "store/engine/local_store_files.h"
 
-namespace varve {
+namespace varve::store {
 
 // One bit per ordinal; it takes no memory until a bit is set.
 struct OrdinalSet {
@@ -128,4 +128,4 @@ class PackTable {
   uint64_t file_bytes_ = 0;
 };
 
-}  // namespace varve
+}  // namespace varve::store

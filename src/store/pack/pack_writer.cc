@@ -5,7 +5,7 @@
 #include "base/metrics.h"
 #include "base/safety_rule.h"
 
-namespace varve {
+namespace varve::store {
 
 namespace {
 
@@ -261,4 +261,4 @@ void PackWriter::close_pack() {
   pack_.reset();
 }
 
-}  // namespace varve
+}  // namespace varve::store

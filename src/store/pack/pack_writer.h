@@ -8,7 +8,7 @@
 #include "store/index/index_writer.h"
 #include "store/pack/extent_builder.h"
 
-namespace varve {
+namespace varve::store {
 
 // The outcomes of the group commits that one caller depends on.
 class CommitSet {
@@ -122,4 +122,4 @@ class PackWriter {
   TaskGroup tasks_;
 };
 
-}  // namespace varve
+}  // namespace varve::store

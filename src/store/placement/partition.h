@@ -3,7 +3,7 @@
 #include "base/hash.h"
 #include "base/ids.h"
 
-namespace varve {
+namespace varve::store {
 
 inline constexpr uint32_t partition_bit_count = 12;
 inline constexpr uint32_t partition_count = 1U << partition_bit_count;
@@ -16,4 +16,4 @@ inline PartitionIndex get_partition(const Hash& hash) {
   return PartitionIndex{hash.bytes[0]} << 4 | PartitionIndex{hash.bytes[1]} >> 4;
 }
 
-}  // namespace varve
+}  // namespace varve::store

@@ -1,6 +1,6 @@
 #include "store/placement/partition_assignment.h"
 
-namespace varve {
+namespace varve::store {
 
 namespace {
 
@@ -138,4 +138,4 @@ void assign_partitions(PartitionTable& table) {
   assigner.write_owners(table);
 }
 
-}  // namespace varve
+}  // namespace varve::store

@@ -2,7 +2,7 @@
 
 #include "store/placement/partition_table.h"
 
-namespace varve {
+namespace varve::store {
 
 // Changes as few owners of table as it can, so that each partition has three of table.members, in
 // as many failure domains as exist, and each member's share follows its capacity. A draining member
@@ -10,4 +10,4 @@ namespace varve {
 // Thread: any; it is pure computation, of some tens of milliseconds for 200 members.
 void assign_partitions(PartitionTable& table);
 
-}  // namespace varve
+}  // namespace varve::store

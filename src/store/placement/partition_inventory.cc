@@ -1,6 +1,6 @@
 #include "store/placement/partition_inventory.h"
 
-namespace varve {
+namespace varve::store {
 
 std::string get_inventory_key(NodeId id) {
   return fmt::format("{}{}", inventory_key_prefix, get_value(id));
@@ -30,4 +30,4 @@ void serialize_inventory(const PartitionInventory& inventory, InventoryRecord& r
   }
 }
 
-}  // namespace varve
+}  // namespace varve::store

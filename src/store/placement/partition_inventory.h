@@ -3,7 +3,7 @@
 #include "store/placement/partition_table.h"
 #include "store/store_records.pb.h"
 
-namespace varve {
+namespace varve::store {
 
 inline constexpr const char* inventory_key_prefix = "store/holdings/";
 std::string get_inventory_key(NodeId id);
@@ -29,4 +29,4 @@ Result<PartitionInventory> parse_inventory(const InventoryRecord& record);
 // Appends inventory to the lists of record.
 void serialize_inventory(const PartitionInventory& inventory, InventoryRecord& record);
 
-}  // namespace varve
+}  // namespace varve::store

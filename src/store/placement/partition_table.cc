@@ -4,9 +4,9 @@
 #include "store/mark.h"
 #include "store/store_records.pb.h"
 
-namespace varve {
+namespace varve::store {
 
-Result<PartitionTable> PartitionTable::parse(const KeyValue& entry) {
+Result<PartitionTable> PartitionTable::parse(const meta::KeyValue& entry) {
   PartitionTable table;
   if (!entry.exists()) return table;
   VARVE_ASSIGN_OR_RETURN(const auto record,
@@ -62,4 +62,4 @@ uint64_t compute_rendezvous_score(PartitionIndex partition, NodeId id) {
   return mix_bits(uint64_t{partition} << 32 | get_value(id));
 }
 
-}  // namespace varve
+}  // namespace varve::store

@@ -3,10 +3,13 @@
 #include <algorithm>
 #include <map>
 
+#include "base/ids.h"
 #include "meta/meta_store.h"
 #include "store/placement/partition.h"
 
-namespace varve {
+namespace varve::store {
+
+using varve::format_as;
 
 inline constexpr const char* partition_table_key = "store/table";
 inline constexpr size_t copy_count = 3;
@@ -41,13 +44,13 @@ struct PartitionEntry {
 // Where objects belong. A published table is immutable, so any thread may read it.
 struct PartitionTable {
   // An absent entry yields the table of version zero.
-  static Result<PartitionTable> parse(const KeyValue& entry);
+  static Result<PartitionTable> parse(const meta::KeyValue& entry);
   std::string serialize() const;
 
   const PartitionEntry& get_entry(const Hash& hash) const { return entries[get_partition(hash)]; }
 
   TableVersion version{};
-  Revision revision{};  // Of partition_table_key.
+  meta::Revision revision{};  // Of partition_table_key.
   std::map<NodeId, TableMember> members;
   std::vector<PartitionEntry> entries = std::vector<PartitionEntry>(partition_count);
 };
@@ -55,4 +58,4 @@ struct PartitionTable {
 // A pseudo-random rank that every node computes alike. It orders the stand-ins of a partition.
 uint64_t compute_rendezvous_score(PartitionIndex partition, NodeId id);
 
-}  // namespace varve
+}  // namespace varve::store

@@ -3,13 +3,14 @@
 #include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
-namespace varve {
+namespace varve::store {
 
 namespace {
 constexpr Duration fetch_retry_delay = 100ms;
 }  // namespace
 
-std::set<NodeId> list_possible_holders(const PartitionTable& table, const Membership& membership) {
+std::set<NodeId> list_possible_holders(const PartitionTable& table,
+                                       const meta::Membership& membership) {
   std::set<NodeId> ids;
   for (const auto& [id, member] : table.members) ids.insert(id);
   for (const auto& [id, record] : membership.get_nodes()) {
@@ -18,7 +19,7 @@ std::set<NodeId> list_possible_holders(const PartitionTable& table, const Member
   return ids;
 }
 
-PlacementView::PlacementView(MetaStore& meta)
+PlacementView::PlacementView(meta::MetaStore& meta)
     : table_watcher_(meta, partition_table_key,
                      std::bind_front(&PlacementView::replace_table, this)),
       full_node_watcher_(meta, full_node_key_prefix,
@@ -30,7 +31,7 @@ void PlacementView::observe_version(TableVersion version) {
   if (fetch_task_.empty()) fetch_task_.spawn(fetch_newest_table());
 }
 
-void PlacementView::replace_table(const std::vector<KeyValue>& entries) {
+void PlacementView::replace_table(const std::vector<meta::KeyValue>& entries) {
   if (entries.empty()) return;
   Result<PartitionTable> table = PartitionTable::parse(entries.front());
   if (!table.ok()) {
@@ -41,9 +42,9 @@ void PlacementView::replace_table(const std::vector<KeyValue>& entries) {
   newest_version_ = std::max(newest_version_, table_->version);
 }
 
-void PlacementView::replace_full_nodes(const std::vector<KeyValue>& entries) {
+void PlacementView::replace_full_nodes(const std::vector<meta::KeyValue>& entries) {
   full_node_ids_.clear();
-  for (const KeyValue& entry : entries) {
+  for (const meta::KeyValue& entry : entries) {
     uint32_t id = 0;
     if (absl::SimpleAtoi(entry.key.substr(std::strlen(full_node_key_prefix)), &id)) {
       full_node_ids_.insert(NodeId{id});
@@ -58,4 +59,4 @@ Task<> PlacementView::fetch_newest_table() {
   }
 }
 
-}  // namespace varve
+}  // namespace varve::store

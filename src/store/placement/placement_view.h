@@ -5,19 +5,20 @@
 #include "meta/membership.h"
 #include "store/placement/partition_table.h"
 
-namespace varve {
+namespace varve::store {
 
 // A node's key with this prefix exists while the node has only its reserves left.
 inline constexpr const char* full_node_key_prefix = "store/full/";
 
 // Returns the members of table and all other store nodes that are not removed.
-std::set<NodeId> list_possible_holders(const PartitionTable& table, const Membership& membership);
+std::set<NodeId> list_possible_holders(const PartitionTable& table,
+                                       const meta::Membership& membership);
 
 // One event loop's view of the partition table and of which nodes are full. It is a hint.
 // Thread: owned by one event loop.
 class PlacementView {
  public:
-  explicit PlacementView(MetaStore& meta);
+  explicit PlacementView(meta::MetaStore& meta);
 
   // Never null. Copy the pointer to keep one version across a suspension.
   const std::shared_ptr<const PartitionTable>& get_table() const { return table_; }
@@ -34,16 +35,16 @@ class PlacementView {
   bool has_full_nodes() const { return !full_node_ids_.empty(); }
 
  private:
-  void replace_table(const std::vector<KeyValue>& entries);
-  void replace_full_nodes(const std::vector<KeyValue>& entries);
+  void replace_table(const std::vector<meta::KeyValue>& entries);
+  void replace_full_nodes(const std::vector<meta::KeyValue>& entries);
   Task<> fetch_newest_table();
 
   std::shared_ptr<const PartitionTable> table_ = std::make_shared<PartitionTable>();
   TableVersion newest_version_{};
   std::set<NodeId> full_node_ids_;
-  PrefixWatcher table_watcher_;
-  PrefixWatcher full_node_watcher_;
+  meta::PrefixWatcher table_watcher_;
+  meta::PrefixWatcher full_node_watcher_;
   TaskGroup fetch_task_;
 };
 
-}  // namespace varve
+}  // namespace varve::store

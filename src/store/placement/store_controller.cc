@@ -9,7 +9,7 @@
 #include "store/placement/table_update.h"
 #include "store/store_protocol.h"
 
-namespace varve {
+namespace varve::store {
 
 namespace {
 
@@ -17,51 +17,51 @@ constexpr Duration update_retry_delay = 250ms;
 constexpr Duration min_update_interval = 100ms;
 constexpr Duration max_update_interval = 5s;
 // Each departure adds a comparison to the transaction that updates the table.
-constexpr size_t max_departure_count = max_transaction_operation_count - 1;
+constexpr size_t max_departure_count = meta::max_transaction_operation_count - 1;
 constexpr Duration scrub_poll_timeout = 10s;
 
-using InventoryRecords = std::map<NodeId, Versioned<InventoryRecord>>;
+using InventoryRecords = std::map<NodeId, meta::Versioned<InventoryRecord>>;
 
-Task<Result<InventoryRecords>> read_inventory_records(MetaStore& meta) {
-  VARVE_CO_ASSIGN_OR_RETURN(const ListResult list, co_await meta.list(inventory_key_prefix));
+Task<Result<InventoryRecords>> read_inventory_records(meta::MetaStore& meta) {
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult list, co_await meta.list(inventory_key_prefix));
   InventoryRecords records;
-  for (const KeyValue& entry : list.entries) {
-    VARVE_CO_ASSIGN_OR_RETURN(auto record, parse_versioned<InventoryRecord>(entry));
+  for (const meta::KeyValue& entry : list.entries) {
+    VARVE_CO_ASSIGN_OR_RETURN(auto record, meta::parse_versioned<InventoryRecord>(entry));
     const NodeId id{record.value.node_id()};
     records.emplace(id, std::move(record));
   }
   co_return records;
 }
 
-std::map<NodeId, NodeRecord> get_store_nodes(const Membership& membership) {
-  std::map<NodeId, NodeRecord> nodes = membership.get_nodes();
+std::map<NodeId, meta::NodeRecord> get_store_nodes(const meta::Membership& membership) {
+  std::map<NodeId, meta::NodeRecord> nodes = membership.get_nodes();
   std::erase_if(nodes, [](const auto& node) {
-    const NodeRecord& record = node.second;
-    return record.store_address().empty() || record.state() == NODE_STATE_LOST;
+    const meta::NodeRecord& record = node.second;
+    return record.store_address().empty() || record.state() == meta::NODE_STATE_LOST;
   });
   return nodes;
 }
 
-std::map<NodeId, TableMember> select_members(const Membership& membership,
+std::map<NodeId, TableMember> select_members(const meta::Membership& membership,
                                              InventoryRecords& records) {
   std::map<NodeId, TableMember> members;
   for (const auto& [id, node] : get_store_nodes(membership)) {
     if (records[id].value.has_failed_device()) continue;
     const std::string& domain = node.failure_domain();
-    members[id] = {domain.empty() ? get_node_key(id) : domain, node.capacity_bytes(),
+    members[id] = {domain.empty() ? meta::get_node_key(id) : domain, node.capacity_bytes(),
                    node.is_draining()};
   }
   return members;
 }
 
-Task<Result<StoreReport>> request_report(NodeContext context, std::string address,
+Task<Result<StoreReport>> request_report(meta::NodeContext context, std::string address,
                                          Duration timeout) {
   return context.rpc.call_with_message<StoreReport>(std::move(address), get_store_report_method,
                                                     StoreReportRequest(), timeout);
 }
 
 // Adds the inventory in etcd of the members and the lost nodes that have sent no report.
-Task<Status> add_unresponsive_nodes(NodeContext context, const PartitionTable& table,
+Task<Status> add_unresponsive_nodes(meta::NodeContext context, const PartitionTable& table,
                                     std::map<NodeId, StoreNodeStatus>& nodes) {
   std::set<NodeId> unresponsive_ids = list_possible_holders(table, context.membership);
   std::erase_if(unresponsive_ids, [&](NodeId id) { return nodes.contains(id); });
@@ -74,7 +74,7 @@ Task<Status> add_unresponsive_nodes(NodeContext context, const PartitionTable& t
   co_return Status();
 }
 
-Task<Result<StoreScrubResponse>> run_scrub_phase(NodeContext context, std::string address,
+Task<Result<StoreScrubResponse>> run_scrub_phase(meta::NodeContext context, std::string address,
                                                  ScrubPhase phase) {
   StoreScrubRequest request;
   request.set_scrub_id(context.runtime.get_random());
@@ -89,15 +89,16 @@ Task<Result<StoreScrubResponse>> run_scrub_phase(NodeContext context, std::strin
 
 }  // namespace
 
-Task<Status> update_partition_table(NodeContext context) {
-  VARVE_CO_ASSIGN_OR_RETURN(const KeyValue entry, co_await context.meta.get(partition_table_key));
+Task<Status> update_partition_table(meta::NodeContext context) {
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::KeyValue entry,
+                            co_await context.meta.get(partition_table_key));
   VARVE_CO_ASSIGN_OR_RETURN(PartitionTable table, PartitionTable::parse(entry));
   VARVE_CO_ASSIGN_OR_RETURN(InventoryRecords records,
                             co_await read_inventory_records(context.meta));
   VARVE_CO_RETURN_IF_ERROR(co_await context.membership.refresh());
   std::map<NodeId, TableMember> members = select_members(context.membership, records);
 
-  Transaction transaction;
+  meta::Transaction transaction;
   for (const auto& [id, member] : table.members) {
     if (members.contains(id)) continue;
     // A departing node may still be running, and must not add a partition unnoticed.
@@ -117,7 +118,7 @@ Task<Status> update_partition_table(NodeContext context) {
       });
   if (!next) co_return Status();
   transaction.put(partition_table_key, entry.revision, next->serialize());
-  VARVE_CO_ASSIGN_OR_RETURN(const CommitResult result,
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::CommitResult result,
                             co_await context.meta.commit(std::move(transaction)));
   if (!result.is_applied) {
     co_return make_error(StatusCode::kAborted, "the inputs of table_version={} have changed",
@@ -128,17 +129,17 @@ Task<Status> update_partition_table(NodeContext context) {
   co_return Status();
 }
 
-Task<> maintain_partition_table(NodeContext context) {
+Task<> maintain_partition_table(meta::NodeContext context) {
   bool needs_update = true;
   Condition has_input_changed;
-  const auto request_update = [&](const std::vector<KeyValue>& /*entries*/) {
+  const auto request_update = [&](const std::vector<meta::KeyValue>& /*entries*/) {
     needs_update = true;
     has_input_changed.notify_all();
   };
   // Watching the table too undoes an update by a former controller that had stale inputs.
-  const PrefixWatcher table_watcher(context.meta, partition_table_key, request_update);
-  const PrefixWatcher node_watcher(context.meta, node_key_prefix, request_update);
-  const PrefixWatcher inventory_watcher(context.meta, inventory_key_prefix, request_update);
+  const meta::PrefixWatcher table_watcher(context.meta, partition_table_key, request_update);
+  const meta::PrefixWatcher node_watcher(context.meta, meta::node_key_prefix, request_update);
+  const meta::PrefixWatcher inventory_watcher(context.meta, inventory_key_prefix, request_update);
   while (true) {
     // The timeout recovers from an update that was based on a stale read.
     if (!needs_update) co_await has_input_changed.wait_for(max_update_interval);
@@ -149,8 +150,8 @@ Task<> maintain_partition_table(NodeContext context) {
   }
 }
 
-Task<Result<StoreStatus>> get_store_status(NodeContext context, Duration timeout) {
-  const std::map<NodeId, NodeRecord> store_nodes = get_store_nodes(context.membership);
+Task<Result<StoreStatus>> get_store_status(meta::NodeContext context, Duration timeout) {
+  const std::map<NodeId, meta::NodeRecord> store_nodes = get_store_nodes(context.membership);
   std::vector<Task<Result<StoreReport>>> requests;
   requests.reserve(store_nodes.size());
   for (const auto& [id, record] : store_nodes) {
@@ -165,15 +166,15 @@ Task<Result<StoreStatus>> get_store_status(NodeContext context, Duration timeout
   }
   std::vector<std::string> keys{partition_table_key};
   VARVE_CO_ASSIGN_OR_RETURN(const auto entries,
-                            co_await read_current_values(context.meta, std::move(keys)));
+                            co_await meta::read_current_values(context.meta, std::move(keys)));
   VARVE_CO_ASSIGN_OR_RETURN(const PartitionTable table, PartitionTable::parse(entries.front()));
   VARVE_CO_RETURN_IF_ERROR(co_await add_unresponsive_nodes(context, table, nodes));
   co_return compute_store_status(table, std::move(nodes));
 }
 
-Task<Result<ScrubSummary>> scrub_store(NodeContext context) {
+Task<Result<ScrubSummary>> scrub_store(meta::NodeContext context) {
   VARVE_CO_RETURN_IF_ERROR(co_await context.membership.refresh());
-  std::map<NodeId, NodeRecord> nodes = get_store_nodes(context.membership);
+  std::map<NodeId, meta::NodeRecord> nodes = get_store_nodes(context.membership);
   ScrubSummary summary;
   for (const ScrubPhase phase : {SCRUB_PHASE_VERIFY_PACKS, SCRUB_PHASE_CHECK_COPIES}) {
     std::vector<Task<Result<StoreScrubResponse>>> requests;
@@ -198,4 +199,4 @@ Task<Result<ScrubSummary>> scrub_store(NodeContext context) {
   co_return summary;
 }
 
-}  // namespace varve
+}  // namespace varve::store

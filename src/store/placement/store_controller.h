@@ -3,7 +3,7 @@
 #include "meta/node_context.h"
 #include "store/placement/store_status.h"
 
-namespace varve {
+namespace varve::store {
 
 struct ScrubSummary {
   uint64_t verified_object_count = 0;  // Over all copies.
@@ -17,15 +17,15 @@ struct ScrubSummary {
 
 // Brings the partition table up to date with context.membership and with the losses that nodes
 // have reported. Creates the table once there are three store nodes.
-Task<Status> update_partition_table(NodeContext context);
+Task<Status> update_partition_table(meta::NodeContext context);
 // Calls update_partition_table whenever its inputs change, and never returns. The controller runs
 // it while it holds that role.
-Task<> maintain_partition_table(NodeContext context);
+Task<> maintain_partition_table(meta::NodeContext context);
 
 // Asks every store node, waiting at most timeout for each.
-Task<Result<StoreStatus>> get_store_status(NodeContext context, Duration timeout = 1s);
+Task<Result<StoreStatus>> get_store_status(meta::NodeContext context, Duration timeout = 1s);
 
 // Has every store node verify its packs, and then restore the copies that other nodes lack.
-Task<Result<ScrubSummary>> scrub_store(NodeContext context);
+Task<Result<ScrubSummary>> scrub_store(meta::NodeContext context);
 
-}  // namespace varve
+}  // namespace varve::store

@@ -4,7 +4,7 @@
 
 #include "store/placement/partition_inventory.h"
 
-namespace varve {
+namespace varve::store {
 
 namespace {
 
@@ -118,4 +118,4 @@ Result<StoreStatus> compute_store_status(const PartitionTable& table,
   return std::move(builder).finish();
 }
 
-}  // namespace varve
+}  // namespace varve::store

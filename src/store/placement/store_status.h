@@ -3,7 +3,7 @@
 #include "store/placement/partition_table.h"
 #include "store/store_records.pb.h"
 
-namespace varve {
+namespace varve::store {
 
 struct StoreNodeStatus {
   // False if the node did not answer; report then has only its inventory, from etcd.
@@ -37,4 +37,4 @@ struct StoreStatus {
 Result<StoreStatus> compute_store_status(const PartitionTable& table,
                                          std::map<NodeId, StoreNodeStatus> nodes);
 
-}  // namespace varve
+}  // namespace varve::store

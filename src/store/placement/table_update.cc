@@ -2,7 +2,7 @@
 
 #include "store/placement/partition_assignment.h"
 
-namespace varve {
+namespace varve::store {
 
 std::optional<PartitionTable> compute_next_table(
     const PartitionTable& table, std::map<NodeId, TableMember> members,
@@ -36,4 +36,4 @@ std::optional<PartitionTable> compute_next_table(
   return next;
 }
 
-}  // namespace varve
+}  // namespace varve::store

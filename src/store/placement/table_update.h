@@ -2,7 +2,7 @@
 
 #include "store/placement/partition_inventory.h"
 
-namespace varve {
+namespace varve::store {
 
 // Returns the successor of table for members, or nullopt if it needs none. inventory has an element
 // for each node that has published its inventory. Thread: any; it is pure computation.
@@ -10,4 +10,4 @@ std::optional<PartitionTable> compute_next_table(
     const PartitionTable& table, std::map<NodeId, TableMember> members,
     const std::map<NodeId, PartitionInventory>& inventory);
 
-}  // namespace varve
+}  // namespace varve::store

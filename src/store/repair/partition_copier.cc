@@ -4,10 +4,10 @@
 #include "base/safety_rule.h"
 #include "base/slices.h"
 
-namespace varve {
+namespace varve::store {
 
-PartitionCopier::PartitionCopier(NodeContext context, LocalStore& store, PlacementView& placement,
-                                 const StoreNodeOptions& options)
+PartitionCopier::PartitionCopier(meta::NodeContext context, LocalStore& store,
+                                 PlacementView& placement, const StoreNodeOptions& options)
     : context_(context),
       store_(store),
       placement_(placement),
@@ -130,4 +130,4 @@ Task<Result<PartitionCopier::BatchOutcome>> PartitionCopier::send_missing_object
   co_return outcome;
 }
 
-}  // namespace varve
+}  // namespace varve::store

@@ -4,7 +4,7 @@
 #include "store/engine/local_store.h"
 #include "store/server/store_node_options.h"
 
-namespace varve {
+namespace varve::store {
 
 // Copies the local objects of one partition to other nodes, by marking probes and puts, in batches
 // that yield to client I/O. Thread: owned by one event loop.
@@ -18,7 +18,7 @@ class PartitionCopier {
     uint64_t sent_object_count = 0;
   };
 
-  PartitionCopier(NodeContext context, LocalStore& store, PlacementView& placement,
+  PartitionCopier(meta::NodeContext context, LocalStore& store, PlacementView& placement,
                   const StoreNodeOptions& options);
 
   // Succeeds once the node has every object that the store had when progress was created.
@@ -42,7 +42,7 @@ class PartitionCopier {
   Task<Result<BatchOutcome>> send_missing_objects(const StorePeers::Request& request,
                                                   std::span<const Hash> hashes);
 
-  NodeContext context_;
+  meta::NodeContext context_;
   LocalStore& store_;
   PlacementView& placement_;
   const StoreNodeOptions& options_;
@@ -51,4 +51,4 @@ class PartitionCopier {
   uint64_t sent_bytes_ = 0;
 };
 
-}  // namespace varve
+}  // namespace varve::store

@@ -2,7 +2,7 @@
 
 #include "runtime/combinators.h"
 
-namespace varve {
+namespace varve::store {
 
 namespace {
 
@@ -18,7 +18,7 @@ Task<Result<bool>> has_objects(LocalStore& store, PartitionIndex partition) {
 
 }  // namespace
 
-Repairer::Repairer(NodeContext context, LocalStore& store, PlacementView& placement,
+Repairer::Repairer(meta::NodeContext context, LocalStore& store, PlacementView& placement,
                    InventoryPublisher& publisher, StoreService& service, PartitionCopier& copier,
                    const StoreNodeOptions& options)
     : context_(context),
@@ -139,4 +139,4 @@ Task<bool> Repairer::copy_to_owners(const PartitionTable& table, PartitionIndex 
   co_return std::ranges::all_of(state.copies, &CopyState::is_done);
 }
 
-}  // namespace varve
+}  // namespace varve::store

@@ -3,7 +3,7 @@
 #include "store/repair/partition_copier.h"
 #include "store/server/store_service.h"
 
-namespace varve {
+namespace varve::store {
 
 // Decides which partitions a store node copies to their owners, or hands off. Repair, rebalancing
 // and the return of stand-in copies are all this one process.
@@ -11,7 +11,7 @@ namespace varve {
 // Thread: owned by one event loop.
 class Repairer {
  public:
-  Repairer(NodeContext context, LocalStore& store, PlacementView& placement,
+  Repairer(meta::NodeContext context, LocalStore& store, PlacementView& placement,
            InventoryPublisher& publisher, StoreService& service, PartitionCopier& copier,
            const StoreNodeOptions& options);
 
@@ -40,7 +40,7 @@ class Repairer {
   Task<bool> copy_to_owners(const PartitionTable& table, PartitionIndex partition,
                             PartitionState& state);
 
-  NodeContext context_;
+  meta::NodeContext context_;
   LocalStore& store_;
   PlacementView& placement_;
   InventoryPublisher& publisher_;
@@ -51,4 +51,4 @@ class Repairer {
   TaskGroup tasks_;
 };
 
-}  // namespace varve
+}  // namespace varve::store

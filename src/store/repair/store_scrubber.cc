@@ -4,7 +4,7 @@
 
 #include "runtime/combinators.h"
 
-namespace varve {
+namespace varve::store {
 
 namespace {
 
@@ -15,7 +15,7 @@ constexpr size_t max_running_scrub_count = 4;
 
 }  // namespace
 
-StoreScrubber::StoreScrubber(NodeContext context, LocalStore& store, PlacementView& placement,
+StoreScrubber::StoreScrubber(meta::NodeContext context, LocalStore& store, PlacementView& placement,
                              InventoryPublisher& publisher, PartitionCopier& copier,
                              const StoreNodeOptions& options)
     : context_(context),
@@ -25,7 +25,7 @@ StoreScrubber::StoreScrubber(NodeContext context, LocalStore& store, PlacementVi
       copier_(copier),
       options_(options) {}
 
-void StoreScrubber::start(RpcServer& server) {
+void StoreScrubber::start(rpc::RpcServer& server) {
   server.register_message_handler<StoreScrubRequest>(
       scrub_store_method, std::bind_front(&StoreScrubber::handle_request, this));
   tasks_.spawn(scrub_periodically());
@@ -119,4 +119,4 @@ Task<Result<uint64_t>> StoreScrubber::check_partition(PartitionIndex partition) 
   co_return restored_count;
 }
 
-}  // namespace varve
+}  // namespace varve::store

@@ -4,18 +4,18 @@
 #include "store/repair/partition_copier.h"
 #include "store/server/inventory_publisher.h"
 
-namespace varve {
+namespace varve::store {
 
 // Rereads a store node's packs and checks that the owners have its objects: periodically, and when
 // scrub_store asks. Thread: owned by one event loop.
 class StoreScrubber {
  public:
-  StoreScrubber(NodeContext context, LocalStore& store, PlacementView& placement,
+  StoreScrubber(meta::NodeContext context, LocalStore& store, PlacementView& placement,
                 InventoryPublisher& publisher, PartitionCopier& copier,
                 const StoreNodeOptions& options);
 
   // Registers the handler and schedules the periodic scrub.
-  void start(RpcServer& server);
+  void start(rpc::RpcServer& server);
 
  private:
   struct RequestedScrub {
@@ -31,7 +31,7 @@ class StoreScrubber {
   // Returns the number of copies that it has restored.
   Task<Result<uint64_t>> check_partition(PartitionIndex partition);
 
-  NodeContext context_;
+  meta::NodeContext context_;
   LocalStore& store_;
   PlacementView& placement_;
   InventoryPublisher& publisher_;
@@ -42,4 +42,4 @@ class StoreScrubber {
   TaskGroup tasks_;
 };
 
-}  // namespace varve
+}  // namespace varve::store

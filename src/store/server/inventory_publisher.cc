@@ -6,7 +6,7 @@
 #include "meta/gc_epoch.h"
 #include "meta/transactions.h"
 
-namespace varve {
+namespace varve::store {
 
 namespace {
 
@@ -22,7 +22,7 @@ constexpr TableVersion unpublished_loss_version{UINT32_MAX};
 
 }  // namespace
 
-InventoryPublisher::InventoryPublisher(NodeContext context, LocalStore& store,
+InventoryPublisher::InventoryPublisher(meta::NodeContext context, LocalStore& store,
                                        PlacementView& placement, const StoreNodeOptions& options)
     : context_(context),
       store_(store),
@@ -33,14 +33,14 @@ InventoryPublisher::InventoryPublisher(NodeContext context, LocalStore& store,
       full_key_(fmt::format("{}{}", full_node_key_prefix, get_value(context.node_id))),
       process_id_(context.runtime.get_random() | 1) {}
 
-Task<Result<Revision>> InventoryPublisher::start() {
+Task<Result<meta::Revision>> InventoryPublisher::start() {
   Status status;
   while (absl::IsUnavailable(status = co_await load_records())) {
     co_await sleep_for(etcd_retry_delay);
   }
   if (!status.ok()) co_return status;
   observe_store();
-  std::optional<Revision> revision;
+  std::optional<meta::Revision> revision;
   while (!(revision = co_await publish_records())) co_await sleep_for(conflict_retry_delay);
   tasks_.spawn(publish_periodically());
   tasks_.spawn(admit_owned_partitions());
@@ -49,10 +49,11 @@ Task<Result<Revision>> InventoryPublisher::start() {
 
 Task<Status> InventoryPublisher::load_records() {
   VARVE_CO_RETURN_IF_ERROR(co_await placement_.refresh());
-  std::vector<std::string> keys{inventory_key_, mark_key_, full_key_, gc_epoch_key};
-  VARVE_CO_ASSIGN_OR_RETURN(const auto entries, co_await read_current_values(context_.meta, keys));
-  VARVE_CO_ASSIGN_OR_RETURN(const auto record, parse_versioned<InventoryRecord>(entries[0]));
-  VARVE_CO_ASSIGN_OR_RETURN(const auto mark, parse_versioned<WriteMarkRecord>(entries[1]));
+  std::vector<std::string> keys{inventory_key_, mark_key_, full_key_, meta::gc_epoch_key};
+  VARVE_CO_ASSIGN_OR_RETURN(const auto entries,
+                            co_await meta::read_current_values(context_.meta, keys));
+  VARVE_CO_ASSIGN_OR_RETURN(const auto record, meta::parse_versioned<InventoryRecord>(entries[0]));
+  VARVE_CO_ASSIGN_OR_RETURN(const auto mark, meta::parse_versioned<WriteMarkRecord>(entries[1]));
   VARVE_CO_ASSIGN_OR_RETURN(inventory_, parse_inventory(record.value));
   for (size_t index = 0; index < 3; ++index) revisions_[keys[index]] = entries[index].revision;
   // Repair requests must carry an epoch at least as new as any that this node has marked for.
@@ -264,9 +265,9 @@ PartitionSet InventoryPublisher::get_held_partition_set() const {
   return partitions;
 }
 
-Transaction InventoryPublisher::create_transaction(const PartitionTable& table,
-                                                   bool includes_inventory) {
-  Transaction transaction;
+meta::Transaction InventoryPublisher::create_transaction(const PartitionTable& table,
+                                                         bool includes_inventory) {
+  meta::Transaction transaction;
   if (includes_inventory) {
     transaction.put(inventory_key_, revisions_[inventory_key_],
                     create_record(inventory_).SerializeAsString());
@@ -283,13 +284,13 @@ Transaction InventoryPublisher::create_transaction(const PartitionTable& table,
     end_record.set_write_mark(get_value(end.write_mark));
   }
   transaction.put(mark_key_, revisions_[mark_key_], mark.SerializeAsString());
-  const Revision full_revision = revisions_[full_key_];
-  if (is_full_ && full_revision == Revision{}) transaction.put(full_key_, full_revision, "1");
-  if (!is_full_ && full_revision != Revision{}) transaction.remove(full_key_, full_revision);
+  const meta::Revision full_revision = revisions_[full_key_];
+  if (is_full_ && full_revision == meta::Revision{}) transaction.put(full_key_, full_revision, "1");
+  if (!is_full_ && full_revision != meta::Revision{}) transaction.remove(full_key_, full_revision);
   return transaction;
 }
 
-Task<std::optional<Revision>> InventoryPublisher::publish_records() {
+Task<std::optional<meta::Revision>> InventoryPublisher::publish_records() {
   // A restart would revive a damaged copy whose condemnation is not saved, and repair's probes
   // would then find it present. If saving fails, publishing the loss is still better than hiding
   // it.
@@ -306,8 +307,8 @@ Task<std::optional<Revision>> InventoryPublisher::publish_records() {
   const PartitionSet published_partitions = get_held_partition_set();
   const WriteMark write_mark = store_.get_write_mark();
   const uint64_t loss_count = reported_loss_count_;
-  const Transaction transaction = create_transaction(table, includes_inventory);
-  const CommitResult result = co_await commit_until_settled(context_.meta, transaction);
+  const meta::Transaction transaction = create_transaction(table, includes_inventory);
+  const meta::CommitResult result = co_await meta::commit_until_settled(context_.meta, transaction);
   const PartitionSet published_damage = std::exchange(unconfirmed_damage_, {});
   if (!result.is_applied) {
     for (size_t index = 0; index < result.current_values.size(); ++index) {
@@ -318,8 +319,8 @@ Task<std::optional<Revision>> InventoryPublisher::publish_records() {
     (co_await placement_.refresh()).IgnoreError();
     co_return std::nullopt;
   }
-  for (const Transaction::Mutation& mutation : transaction.mutations) {
-    revisions_[mutation.key] = mutation.value ? result.revision : Revision{};
+  for (const meta::Transaction::Mutation& mutation : transaction.mutations) {
+    revisions_[mutation.key] = mutation.value ? result.revision : meta::Revision{};
   }
   published_mark_ = write_mark;
   store_.confirm_losses(loss_count);
@@ -328,4 +329,4 @@ Task<std::optional<Revision>> InventoryPublisher::publish_records() {
   co_return result.revision;
 }
 
-}  // namespace varve
+}  // namespace varve::store

@@ -9,7 +9,7 @@
 #include "store/server/store_node_options.h"
 #include "store/store_protocol.h"
 
-namespace varve {
+namespace varve::store {
 
 using PartitionSet = std::bitset<partition_count>;
 
@@ -20,12 +20,12 @@ using PartitionSet = std::bitset<partition_count>;
 // Thread: owned by one event loop.
 class InventoryPublisher {
  public:
-  InventoryPublisher(NodeContext context, LocalStore& store, PlacementView& placement,
+  InventoryPublisher(meta::NodeContext context, LocalStore& store, PlacementView& placement,
                      const StoreNodeOptions& options);
 
   // Compares the store with what the previous process published, and publishes the outcome.
   // Returns the revision of that write.
-  Task<Result<Revision>> start();
+  Task<Result<meta::Revision>> start();
 
   const PartitionInventory& get_inventory() const { return inventory_; }
   std::vector<PartitionIndex> get_held_partitions() const;
@@ -68,13 +68,13 @@ class InventoryPublisher {
   Task<> publish_periodically();
   Task<> admit_owned_partitions();
   // Returns the revision of the write, or nullopt after a conflict.
-  Task<std::optional<Revision>> publish_records();
+  Task<std::optional<meta::Revision>> publish_records();
   void apply_pending_changes(const PartitionTable& table);
-  Transaction create_transaction(const PartitionTable& table, bool includes_inventory);
+  meta::Transaction create_transaction(const PartitionTable& table, bool includes_inventory);
   InventoryRecord create_record(const PartitionInventory& inventory) const;
   PartitionSet get_held_partition_set() const;
 
-  NodeContext context_;
+  meta::NodeContext context_;
   LocalStore& store_;
   PlacementView& placement_;
   const StoreNodeOptions& options_;
@@ -99,9 +99,9 @@ class InventoryPublisher {
   bool is_publication_requested_ = false;
   WriteMark published_mark_{};
   MonotonicTime last_put_time_ = context_.runtime.get_monotonic_time();
-  std::map<std::string, Revision> revisions_;  // Of this node's three keys.
+  std::map<std::string, meta::Revision> revisions_;  // Of this node's three keys.
   Condition has_request_, was_published_;
   TaskGroup tasks_;
 };
 
-}  // namespace varve
+}  // namespace varve::store

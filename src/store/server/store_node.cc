@@ -3,10 +3,10 @@
 #include "store/repair/repairer.h"
 #include "store/repair/store_scrubber.h"
 
-namespace varve {
+namespace varve::store {
 
 struct StoreNode::Components {
-  Components(NodeContext context, StoreNodeOptions node_options,
+  Components(meta::NodeContext context, StoreNodeOptions node_options,
              std::unique_ptr<LocalStore> local_store)
       : options(std::move(node_options)),
         store(std::move(local_store)),
@@ -43,12 +43,14 @@ struct StoreNode::Components {
   StoreScrubber scrubber;
 };
 
-Task<Result<std::unique_ptr<StoreNode>>> StoreNode::open(NodeContext context, RpcServer& server,
+Task<Result<std::unique_ptr<StoreNode>>> StoreNode::open(meta::NodeContext context,
+                                                         rpc::RpcServer& server,
                                                          StoreNodeOptions options) {
   VARVE_CO_ASSIGN_OR_RETURN(std::unique_ptr<LocalStore> store,
                             co_await LocalStore::open(context.runtime, options.local_store));
   auto components = std::make_unique<Components>(context, std::move(options), std::move(store));
-  VARVE_CO_ASSIGN_OR_RETURN(const Revision start_revision, co_await components->publisher.start());
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::Revision start_revision,
+                            co_await components->publisher.start());
   components->store->enable_collection(static_cast<GcEpoch>(start_revision));
   components->service.register_handlers(server);
   server.register_message_handler<StoreReportRequest>(
@@ -68,4 +70,4 @@ std::vector<PartitionIndex> StoreNode::get_held_partitions() const {
   return components_->publisher.get_held_partitions();
 }
 
-}  // namespace varve
+}  // namespace varve::store

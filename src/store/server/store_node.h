@@ -5,7 +5,7 @@
 #include "store/engine/local_store.h"
 #include "store/server/store_node_options.h"
 
-namespace varve {
+namespace varve::store {
 
 // The store role: serves a LocalStore to the cluster, and repairs, hands off and scrubs its
 // objects. Thread: owned by one event loop. Destroy the RpcServer first.
@@ -13,7 +13,8 @@ class StoreNode {
  public:
   // Opens the LocalStore, reports to etcd whether it has lost data, waiting through an outage,
   // enables collection and registers the handlers. The caller makes server listen afterwards.
-  static Task<Result<std::unique_ptr<StoreNode>>> open(NodeContext context, RpcServer& server,
+  static Task<Result<std::unique_ptr<StoreNode>>> open(meta::NodeContext context,
+                                                       rpc::RpcServer& server,
                                                        StoreNodeOptions options);
   ~StoreNode();
 
@@ -29,4 +30,4 @@ class StoreNode {
   std::unique_ptr<Components> components_;
 };
 
-}  // namespace varve
+}  // namespace varve::store

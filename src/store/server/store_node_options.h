@@ -3,7 +3,7 @@
 #include "store/client/store_client_options.h"
 #include "store/engine/local_store_types.h"
 
-namespace varve {
+namespace varve::store {
 
 struct StoreNodeOptions {
   LocalStoreOptions local_store;
@@ -30,4 +30,4 @@ struct StoreNodeOptions {
   uint64_t requested_scrub_bytes_per_second = 256 * mebibyte;
 };
 
-}  // namespace varve
+}  // namespace varve::store

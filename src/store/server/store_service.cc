@@ -5,14 +5,14 @@
 #include "base/metrics.h"
 #include "base/safety_rule.h"
 
-namespace varve {
+namespace varve::store {
 
-StoreService::StoreService(NodeContext context, LocalStore& store, PlacementView& placement,
+StoreService::StoreService(meta::NodeContext context, LocalStore& store, PlacementView& placement,
                            InventoryPublisher& publisher)
     : context_(context), store_(store), placement_(placement), publisher_(publisher) {}
 
-void StoreService::register_handlers(RpcServer& server) {
-  const std::pair<Method, PayloadHandler> handlers[] = {
+void StoreService::register_handlers(rpc::RpcServer& server) {
+  const std::pair<rpc::Method, PayloadHandler> handlers[] = {
       {put_objects_method, &StoreService::put_objects},
       {probe_objects_method, &StoreService::probe_objects},
       {get_objects_method, &StoreService::get_objects}};
@@ -30,7 +30,7 @@ Task<StoreService::WriteNumber> StoreService::wait_for_earlier_writes() {
 }
 
 Task<Result<BufferChain>> StoreService::handle_request(PayloadHandler handler,
-                                                       RpcRequest rpc_request) {
+                                                       rpc::RpcRequest rpc_request) {
   VARVE_CO_ASSIGN_OR_RETURN(Request request,
                             parse_store_message<StoreRequestHeader>(rpc_request.body));
   rpc_request.body = {};
@@ -142,4 +142,4 @@ void StoreService::end_write(WriteNumber number) {
   has_write_ended_.notify_all();
 }
 
-}  // namespace varve
+}  // namespace varve::store

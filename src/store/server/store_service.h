@@ -5,7 +5,7 @@
 #include "rpc/rpc_server.h"
 #include "store/server/inventory_publisher.h"
 
-namespace varve {
+namespace varve::store {
 
 // Serves puts, probes and gets from a LocalStore. Puts and probes are both writes here, because
 // either acknowledges a copy.
@@ -17,10 +17,10 @@ class StoreService {
   // Numbers the accepted writes, from one.
   using WriteNumber = uint64_t;
 
-  StoreService(NodeContext context, LocalStore& store, PlacementView& placement,
+  StoreService(meta::NodeContext context, LocalStore& store, PlacementView& placement,
                InventoryPublisher& publisher);
 
-  void register_handlers(RpcServer& server);
+  void register_handlers(rpc::RpcServer& server);
 
   // Returns the number of the last write that was accepted before the call, once all through it
   // have ended.
@@ -41,7 +41,7 @@ class StoreService {
   using Request = StoreMessage<StoreRequestHeader>;
   using PayloadHandler = Task<Result<BufferChain>> (StoreService::*)(Request&);
 
-  Task<Result<BufferChain>> handle_request(PayloadHandler handler, RpcRequest rpc_request);
+  Task<Result<BufferChain>> handle_request(PayloadHandler handler, rpc::RpcRequest rpc_request);
   Task<Result<BufferChain>> put_objects(Request& request);
   Urgency get_urgency(const StoreRequestHeader& header) const;
   Task<Result<BufferChain>> probe_objects(Request& request);
@@ -51,7 +51,7 @@ class StoreService {
   Status check_routing(const Request& request, std::span<const Hash> hashes) const;
   void end_write(WriteNumber number);
 
-  NodeContext context_;
+  meta::NodeContext context_;
   LocalStore& store_;
   PlacementView& placement_;
   InventoryPublisher& publisher_;
@@ -62,4 +62,4 @@ class StoreService {
   Condition has_write_ended_;
 };
 
-}  // namespace varve
+}  // namespace varve::store

@@ -4,17 +4,18 @@
 #include "runtime/combinators.h"
 #include "support/status_matchers.h"
 
-namespace varve {
+namespace varve::disk {
 namespace {
 
-Task<std::vector<Result<Revision>>> create_keys_concurrently(NodeContext context,
-                                                             std::vector<std::string> keys) {
-  const std::unique_ptr<StreamWriter> writer = co_await StreamWriter::create(context, 1, {});
+Task<std::vector<Result<meta::Revision>>> create_keys_concurrently(meta::NodeContext context,
+                                                                   std::vector<std::string> keys) {
+  const std::unique_ptr<log::StreamWriter> writer =
+      co_await log::StreamWriter::create(context, 1, {});
   RecordCommitter committer(*writer);
-  std::vector<Task<Result<Revision>>> commits;
+  std::vector<Task<Result<meta::Revision>>> commits;
   for (const std::string& key : keys) {
-    Transaction transaction;
-    transaction.put(key, Revision{}, std::to_string(commits.size()));
+    meta::Transaction transaction;
+    transaction.put(key, meta::Revision{}, std::to_string(commits.size()));
     transaction.mutations.push_back({"uncompared/" + key, "value"});
     commits.push_back(committer.commit(std::move(transaction)));
   }
@@ -34,11 +35,11 @@ TEST(RecordCommitterTest, SharesTransactionsOnlyAmongDistinctKeys) {
 TEST(RecordCommitterTest, KeepsTheMutationCountWithinTheLimitOfEtcd) {
   DiskCluster cluster;
   SimulatedNode& node = cluster.get_node(0);
-  std::vector<std::string> keys(max_transaction_operation_count);
+  std::vector<std::string> keys(meta::max_transaction_operation_count);
   for (size_t index = 0; index < keys.size(); ++index) keys[index] = std::to_string(index);
   const auto revisions = cluster.run(node.call(create_keys_concurrently(node.get_context(), keys)));
-  for (const Result<Revision>& revision : revisions) EXPECT_OK(revision);
+  for (const Result<meta::Revision>& revision : revisions) EXPECT_OK(revision);
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::disk

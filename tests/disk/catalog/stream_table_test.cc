@@ -4,7 +4,7 @@
 
 #include "support/status_matchers.h"
 
-namespace varve {
+namespace varve::disk {
 namespace {
 
 const std::string version_1_table = absl::HexStringToBytes(
@@ -37,8 +37,8 @@ TEST(StreamTableTest, FullTableFitsOneObject) {
   for (uint64_t id = 1; id <= StreamTable::max_disk_count; ++id) {
     table.set_head(DiskId{id}, DiskEpoch{1}, Hash{{1}});
   }
-  EXPECT_LE(table.encode().size(), max_object_size);
+  EXPECT_LE(table.encode().size(), store::max_object_size);
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::disk

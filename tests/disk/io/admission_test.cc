@@ -2,13 +2,13 @@
 
 #include "disk/disk_cluster.h"
 
-namespace varve {
+namespace varve::disk {
 namespace {
 
 Task<> write_repeatedly(DiskCluster& cluster, TestClient client, std::string payload,
                         uint64_t& written_bytes) {
-  const WriteRequest request{.length = static_cast<uint32_t>(payload.size()),
-                             .payload = to_bytes(payload)};
+  const exports::WriteRequest request{.length = static_cast<uint32_t>(payload.size()),
+                                      .payload = to_bytes(payload)};
   while ((co_await cluster.submit_and_wait(client, request)).ok()) written_bytes += payload.size();
 }
 
@@ -43,9 +43,9 @@ TEST(AdmissionTest, DrainsABacklogThatTakesLongerToFoldThanACollectionCycle) {
   std::string payload(128 * kibibyte, 0);
   for (uint64_t offset = 0; offset < disk_size; offset += payload.size()) {
     std::ranges::generate(payload, [&] { return static_cast<char>(random()); });
-    const WriteRequest request{.offset = offset,
-                               .length = static_cast<uint32_t>(payload.size()),
-                               .payload = to_bytes(payload)};
+    const exports::WriteRequest request{.offset = offset,
+                                        .length = static_cast<uint32_t>(payload.size()),
+                                        .payload = to_bytes(payload)};
     ASSERT_OK(cluster.run(cluster.submit_and_wait(client, request)));
   }
   cluster.get_network().get_options().latency = {20ms, 20ms};
@@ -64,9 +64,9 @@ TEST(AdmissionTest, SpreadsTheFoldOfACollectionCycleButNotThatOfAnOperator) {
   const std::string payload(128 * kibibyte, 'a');
   const auto measure_fold = [&](const std::function<Status()>& fold) {
     for (uint64_t offset = 0; offset < disk_size; offset += payload.size()) {
-      const WriteRequest request{.offset = offset,
-                                 .length = static_cast<uint32_t>(payload.size()),
-                                 .payload = to_bytes(payload)};
+      const exports::WriteRequest request{.offset = offset,
+                                          .length = static_cast<uint32_t>(payload.size()),
+                                          .payload = to_bytes(payload)};
       EXPECT_OK(cluster.run(cluster.submit_and_wait(client, request)));
       cluster.run_for(50ms);
     }
@@ -106,7 +106,7 @@ TEST(AdmissionTest, ConcurrentAttachesStayWithinTheDiskLimitOfAStream) {
   }
   SimulatedNode& node = cluster.get_node(0);
   const auto attach = [&](size_t index) -> Task<Status> {
-    ExportProvider& provider = cluster.get_service(0).get_export_provider(0);
+    exports::ExportProvider& provider = cluster.get_service(0).get_export_provider(0);
     co_return (co_await provider.attach({.export_name = fmt::to_string(index)})).status();
   };
   size_t attached_count = 0;
@@ -126,8 +126,9 @@ TEST(AdmissionTest, FoldsInheritedEntriesInBoundedPieces) {
   DiskCluster cluster(1, options);
   ASSERT_OK(cluster.create_disk("a"));
   const TestClient client = cluster.attach(0, "a").value();
-  cluster.get_etcd().set_commit_hook([&](const Host& host, const Transaction&) {
-    return &host == &cluster.get_host(0) ? CommitFault::hold : CommitFault::none;
+  cluster.get_etcd().set_commit_hook([&](const simulator::Host& host, const meta::Transaction&) {
+    return &host == &cluster.get_host(0) ? simulator::CommitFault::hold
+                                         : simulator::CommitFault::none;
   });
   constexpr uint64_t write_count = 80;
   for (uint64_t index = 1; index <= write_count; ++index) {
@@ -136,14 +137,16 @@ TEST(AdmissionTest, FoldsInheritedEntriesInBoundedPieces) {
   cluster.get_host(0).kill();
 
   std::set<std::string> roots;
-  cluster.get_etcd().set_commit_hook([&](const Host& host, const Transaction& transaction) {
-    for (const auto& [key, value] : transaction.mutations) {
-      if (&host != &cluster.get_host(1) || !key.starts_with(stream_key_prefix)) continue;
-      const StreamRecord record = parse_message<StreamRecord>(to_bytes(value.value())).value();
-      if (!record.is_fenced() && !record.root().empty()) roots.insert(record.root());
-    }
-    return CommitFault::none;
-  });
+  cluster.get_etcd().set_commit_hook(
+      [&](const simulator::Host& host, const meta::Transaction& transaction) {
+        for (const auto& [key, value] : transaction.mutations) {
+          if (&host != &cluster.get_host(1) || !key.starts_with(log::stream_key_prefix)) continue;
+          const log::StreamRecord record =
+              parse_message<log::StreamRecord>(to_bytes(value.value())).value();
+          if (!record.is_fenced() && !record.root().empty()) roots.insert(record.root());
+        }
+        return simulator::CommitFault::none;
+      });
   const TestClient successor = cluster.attach(1, "a").value();
   ASSERT_OK(cluster.write_text(successor, "new"));
   ASSERT_OK(cluster.fold_disk("a"));
@@ -158,4 +161,4 @@ TEST(AdmissionTest, FoldsInheritedEntriesInBoundedPieces) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::disk

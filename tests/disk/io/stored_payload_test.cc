@@ -1,6 +1,6 @@
 #include "disk/disk_cluster.h"
 
-namespace varve {
+namespace varve::disk {
 namespace {
 
 const std::string text =
@@ -41,7 +41,7 @@ TEST(StoredPayloadTest, LogsOnlyHashesAndMergesWithLaterPartialWrites) {
 
 TEST(StoredPayloadTest, RateLimitedDiskQueuesNoPayloads) {
   StoredPayloadScenario cluster;
-  Attachment& attachment = cluster.client.get_attachment();
+  exports::Attachment& attachment = cluster.client.get_attachment();
   EXPECT_TRUE(attachment.should_store_payload(0, max_payload_size));
   ASSERT_OK(cluster.run_admin(cluster.get_admin().change_settings("a", {.max_iops = 1})));
   EXPECT_FALSE(attachment.should_store_payload(0, max_payload_size));
@@ -89,4 +89,4 @@ TEST(StoredPayloadTest, FoldThatPrecedesTheMarkingMarksItsReferences) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::disk

@@ -4,7 +4,7 @@
 #include "disk/disk_cluster.h"
 #include "runtime/combinators.h"
 
-namespace varve {
+namespace varve::disk {
 namespace {
 
 using testing::ElementsAre;
@@ -21,7 +21,7 @@ class DiskAdminTest : public testing::Test {
   }
 
   CatalogSnapshot get_catalog() { return cluster_.run_admin(read_catalog(get_meta())).value(); }
-  MetaStore& get_meta() { return cluster_.get_node(4).get_context().meta; }
+  meta::MetaStore& get_meta() { return cluster_.get_node(4).get_context().meta; }
   Status create_image(std::string name) {
     NewDisk image = DiskCluster::make_new_disk(std::move(name), DiskVersion{"a", {}});
     image.is_image = true;
@@ -53,8 +53,8 @@ TEST_F(DiskAdminTest, RefusesDuplicateNamesUnknownSourcesAndPointsOutsideTheHist
 
 TEST_F(DiskAdminTest, ImageIndexGainsEarlierImagesAndReadsNoOtherRecord) {
   ASSERT_OK(create_image("earlier"));
-  const KeyValue entry = cluster_.run_admin(get_meta().list(image_key_prefix))->entries.at(0);
-  Transaction removal;
+  const meta::KeyValue entry = cluster_.run_admin(get_meta().list(image_key_prefix))->entries.at(0);
+  meta::Transaction removal;
   removal.remove(entry.key, entry.revision);
   ASSERT_TRUE(cluster_.run_admin(get_meta().commit(removal))->is_applied);
   EXPECT_THAT(list_names(read_image_catalog(get_meta())), testing::Contains("earlier"));
@@ -69,7 +69,7 @@ TEST_F(DiskAdminTest, ImageIndexGainsEarlierImagesAndReadsNoOtherRecord) {
 
 TEST_F(DiskAdminTest, DeletedCatalogSpansSeveralTransactionsAndReadsNoOtherRecord) {
   std::set<std::string> expected_names;
-  for (size_t index = 0; index < max_transaction_operation_count + 2; ++index) {
+  for (size_t index = 0; index < meta::max_transaction_operation_count + 2; ++index) {
     const std::string name = *expected_names.insert(fmt::format("deleted-{}", index)).first;
     ASSERT_OK(cluster_.create_disk(name));
     ASSERT_OK(cluster_.run_admin(admin_.delete_disk(name)));
@@ -101,8 +101,9 @@ TEST_F(DiskAdminTest, RestoresToATimeBetweenTwoWrites) {
 }
 
 TEST_F(DiskAdminTest, RestoreToATimeThatPassesDuringItsFoldHasEveryEarlierWrite) {
-  cluster_.get_etcd().set_commit_hook([&](const Host& client, const Transaction&) {
-    return &client == &cluster_.get_host(0) ? CommitFault::hold : CommitFault::none;
+  cluster_.get_etcd().set_commit_hook([&](const simulator::Host& client, const meta::Transaction&) {
+    return &client == &cluster_.get_host(0) ? simulator::CommitFault::hold
+                                            : simulator::CommitFault::none;
   });
   const DiskVersion version{"a", cluster_.get_wall_time() + 300ms};
   std::optional<Result<DiskRecord>> clone;
@@ -136,7 +137,7 @@ TEST_F(DiskAdminTest, StaleReadsNeverSelectAnEarlierDiskOfTheSameName) {
 
 TEST_F(DiskAdminTest, InPlaceRestoreNeedsForceUnderAWriterThatResumedAtANewOwner) {
   ASSERT_OK(cluster_.write_text(client_, "numbered", 1));
-  const ExportInfo info = client_.get_attachment().get_info();
+  const exports::ExportInfo info = client_.get_attachment().get_info();
   cluster_.get_host(0).kill();
   ASSERT_OK(cluster_.attach(
       1, {.resumed_disk_id = info.disk_id, .resumed_attachment_id = info.attachment_id}));
@@ -170,12 +171,13 @@ TEST(ReplayTest, KeepsTheTargetsStackShallow) {
   ASSERT_OK(cluster.write_text(cluster.attach(0, "source").value(), "first"));
   DiskAdmin& admin = cluster.get_admin();
   ASSERT_OK(cluster.attach(DiskCluster::node_count - 1, "target"));
-  for (size_t count = 0; count < 4 * max_layer_count; ++count)
+  for (size_t count = 0; count < 4 * history::max_layer_count; ++count)
     ASSERT_OK(cluster.run_admin(admin.replay_entries("source", {}, "target")));
   const Hash head_hash = cluster.run_admin(admin.describe_disk("target")).value().head_hash;
-  ObjectStore& store = cluster.get_store(DiskCluster::node_count - 1);
-  const DiskHead head = DiskHead::decode(cluster.run_admin(store.get(head_hash)).value()).value();
-  EXPECT_LE(head.open_interval.checkpoint.layers.size(), 2 * max_layer_count);
+  store::ObjectStore& store = cluster.get_store(DiskCluster::node_count - 1);
+  const history::DiskHead head =
+      history::DiskHead::decode(cluster.run_admin(store.get(head_hash)).value()).value();
+  EXPECT_LE(head.open_interval.checkpoint.layers.size(), 2 * history::max_layer_count);
   EXPECT_OK(cluster.check_contents(DiskCluster::node_count - 1, "target", "first"));
 }
 
@@ -237,7 +239,7 @@ TEST_F(DiskAdminTest, ControllerFoldsOrphanedDisksAndDeletesTheirStreamAndPins) 
   const CatalogSnapshot catalog = get_catalog();
   EXPECT_EQ(catalog.streams.size(), DiskCluster::node_count - 1);
   for (const VersionedDisk& disk : catalog.disks) EXPECT_EQ(disk.value.owner_stream_id(), 0);
-  MetaStore& meta = cluster_.get_node(4).get_context().meta;
+  meta::MetaStore& meta = cluster_.get_node(4).get_context().meta;
   EXPECT_TRUE(cluster_.run_admin(meta.list(pin_key_prefix))->entries.empty());
   EXPECT_OK(cluster_.check_contents(1, "a", "first"));
 }
@@ -288,4 +290,4 @@ TEST(ImageCreationTest, ManyConcurrentCreationsFitEtcdTransactions) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::disk

@@ -3,7 +3,7 @@
 #include "disk/catalog/catalog.h"
 #include "disk/disk_cluster.h"
 
-namespace varve {
+namespace varve::disk {
 namespace {
 
 using testing::ElementsAre;
@@ -30,10 +30,10 @@ class LossAcceptanceTest : public testing::Test {
   std::vector<size_t> list_member_indexes() {
     const CatalogSnapshot catalog =
         cluster_.run_admin(read_catalog(cluster_.get_node(4).get_context().meta)).value();
-    const StreamRecord& stream =
+    const log::StreamRecord& stream =
         catalog.streams.at(StreamId{catalog.disks.at(0).value.owner_stream_id()}).value;
     std::vector<size_t> indexes;
-    for (const SegmentMember& member : stream.segments().rbegin()->members())
+    for (const log::SegmentMember& member : stream.segments().rbegin()->members())
       indexes.push_back(member.node_id() - 1);
     return indexes;
   }
@@ -69,7 +69,7 @@ class LossAcceptanceTest : public testing::Test {
     }
     return names;
   }
-  Status resume_attachment(size_t node_index, const ExportInfo& info) {
+  Status resume_attachment(size_t node_index, const exports::ExportInfo& info) {
     return cluster_
         .attach(node_index,
                 {.resumed_disk_id = info.disk_id, .resumed_attachment_id = info.attachment_id})
@@ -82,7 +82,7 @@ class LossAcceptanceTest : public testing::Test {
   }
 
   DiskCluster cluster_{1, {.max_fold_delay = 1h, .operation_timeout = 15s}};
-  ExportInfo info_;
+  exports::ExportInfo info_;
 };
 
 TEST_F(LossAcceptanceTest, TwoLostNodesLeaveNothingToAccept) {
@@ -112,7 +112,7 @@ TEST_F(LossAcceptanceTest, RewindsToTheLastIntactWriteAndFencesItsClients) {
   EXPECT_EQ(resume_attachment(1, info_).code(), StatusCode::kPermissionDenied);
   EXPECT_OK(cluster_.check_contents(1, "a", folded_text));
   // The fence outlasts a failover, which does not fence a client that attached after the loss.
-  const ExportInfo later_info = cluster_.attach(1, "a")->get_attachment().get_info();
+  const exports::ExportInfo later_info = cluster_.attach(1, "a")->get_attachment().get_info();
   cluster_.get_host(1).kill();
   EXPECT_EQ(resume_attachment(2, info_).code(), StatusCode::kPermissionDenied);
   EXPECT_OK(resume_attachment(2, later_info));
@@ -125,11 +125,12 @@ TEST_F(LossAcceptanceTest, RewindsToTheLastIntactWriteAndFencesItsClients) {
 TEST_F(LossAcceptanceTest, WaitsForASilentNodeUnlessItIsRemoved) {
   wipe_logs({0, 1, 2, 3, 4});
   recover_orphans();
-  cluster_.get_node(0).update_record([](NodeRecord& node) { node.set_state(NODE_STATE_LOST); });
+  cluster_.get_node(0).update_record(
+      [](meta::NodeRecord& node) { node.set_state(meta::NODE_STATE_LOST); });
   cluster_.get_host(0).kill();
   EXPECT_THAT(std::string(list_lost_streams().status().message()),
               testing::HasSubstr("start it or remove it"));
-  cluster_.get_node(0).update_record([](NodeRecord& node) { node.set_is_removed(true); });
+  cluster_.get_node(0).update_record([](meta::NodeRecord& node) { node.set_is_removed(true); });
   EXPECT_THAT(accept_losses(), ElementsAre("a"));
   EXPECT_OK(cluster_.check_contents(1, "a", folded_text));
 }
@@ -141,13 +142,14 @@ TEST_F(LossAcceptanceTest, DropsTheWritesThatASuccessorAddedAfterTheLostOnes) {
   cluster_.run_for(1s);  // The members learn of the acknowledgement, so recovery makes no copy.
   cluster_.get_host(0).kill();
   // The spare member takes the disk over, but is cut off before it can fetch the second write.
-  cluster_.get_etcd().set_commit_hook([&](const Host&, const Transaction& transaction) {
-    if (transaction.mutations.front().key.starts_with(disk_key_prefix)) {
-      for (const size_t index : other_indexes)
-        cluster_.get_network().isolate(cluster_.get_host(index));
-    }
-    return CommitFault::none;
-  });
+  cluster_.get_etcd().set_commit_hook(
+      [&](const simulator::Host&, const meta::Transaction& transaction) {
+        if (transaction.mutations.front().key.starts_with(disk_key_prefix)) {
+          for (const size_t index : other_indexes)
+            cluster_.get_network().isolate(cluster_.get_host(index));
+        }
+        return simulator::CommitFault::none;
+      });
   const TestClient successor = cluster_.attach(spare_index, "a").value();
   cluster_.get_etcd().set_commit_hook({});
   wipe_logs(other_indexes);
@@ -178,4 +180,4 @@ TEST_F(LossAcceptanceTest, DiscardingADiskWithALostHeadLetsCollectionRun) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::disk

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-namespace varve {
+namespace varve::disk {
 namespace {
 
 using testing::ElementsAre;
@@ -97,4 +97,4 @@ TEST(BalancePlanTest, PrefersAFreeThreadOfTheSameNode) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::disk

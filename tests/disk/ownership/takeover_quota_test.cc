@@ -2,7 +2,7 @@
 
 #include "disk/disk_cluster.h"
 
-namespace varve {
+namespace varve::disk {
 namespace {
 
 TEST(TakeoverQuotaTest, AllowsTwoNodesPerPeriodAcrossTheCluster) {
@@ -23,7 +23,7 @@ TEST(TakeoverQuotaTest, AllowsTwoNodesPerPeriodAcrossTheCluster) {
 }
 
 TEST(TakeoverQuotaTest, DelaysTheTakeoverOfAPausedOwnerButNotOfAKilledOne) {
-  const auto measure_takeover = [](const std::function<void(Host&)>& inject_fault) {
+  const auto measure_takeover = [](const std::function<void(simulator::Host&)>& inject_fault) {
     DiskCluster cluster;
     EXPECT_OK(cluster.create_disk("a"));
     EXPECT_OK(cluster.attach(0, "a").status());
@@ -37,9 +37,9 @@ TEST(TakeoverQuotaTest, DelaysTheTakeoverOfAPausedOwnerButNotOfAKilledOne) {
     EXPECT_OK(cluster.attach(1, "a").status());
     return cluster.get_time() - start_time;
   };
-  EXPECT_GT(measure_takeover([](Host& host) { host.pause(); }), 3s);
-  EXPECT_LT(measure_takeover([](Host& host) { host.kill(); }), 1s);
+  EXPECT_GT(measure_takeover([](simulator::Host& host) { host.pause(); }), 3s);
+  EXPECT_LT(measure_takeover([](simulator::Host& host) { host.kill(); }), 1s);
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::disk

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-namespace varve {
+namespace varve::disk {
 namespace {
 
 using testing::ElementsAre;
@@ -32,4 +32,4 @@ TEST(ThreadAssignmentTest, AvoidsThreadOnlyWhileItIsBusy) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::disk

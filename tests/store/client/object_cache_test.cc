@@ -7,7 +7,7 @@
 #include "base/encoding.h"
 #include "base/units.h"
 
-namespace varve {
+namespace varve::store {
 namespace {
 
 // Reads the object with this number through cache, and returns whether it was a hit.
@@ -116,4 +116,4 @@ TEST(ObjectCacheTest, ServesConcurrentThreads) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::store

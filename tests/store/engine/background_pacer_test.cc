@@ -6,7 +6,7 @@
 #include "store/local_store_harness.h"
 #include "support/status_matchers.h"
 
-namespace varve {
+namespace varve::store {
 namespace {
 
 class BackgroundPacerTest : public testing::Test, public LocalStoreHarness {
@@ -89,4 +89,4 @@ TEST_F(BackgroundPacerTest, AStallDoesNotCauseALongerPause) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::store

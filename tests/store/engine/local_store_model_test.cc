@@ -7,7 +7,7 @@
 #include "store/local_store_harness.h"
 #include "support/status_matchers.h"
 
-namespace varve {
+namespace varve::store {
 namespace {
 
 constexpr uint64_t shared_object_count = 800;
@@ -80,7 +80,7 @@ class StoreModel : public LocalStoreHarness {
   void end_process() { random_.draw_bool(0.5) ? host.kill() : host.cut_power(); }
 
   void choose_disk_faults() {
-    SimulatedDiskOptions& faults = disk.get_options() = {};
+    simulator::SimulatedDiskOptions& faults = disk.get_options() = {};
     faults.stall_probability = random_.draw_one_of({0.0, 0.01});
     faults.stall_duration = {1ms, 30ms};
     has_disk_faults_ = random_.draw_bool(0.4);
@@ -246,12 +246,12 @@ class StoreModel : public LocalStoreHarness {
   }
 
   bool has_footer(const std::string& path) {
-    const FileContents& contents = disk.get_contents(path);
+    const simulator::FileContents& contents = disk.get_contents(path);
     return contents.get_size() > 0 &&
            to_string_view(contents.read(contents.get_size() - 48, 4)) == "VRPK";
   }
 
-  Random random_;
+  simulator::Random random_;
   const bool damages_packs_ = random_.draw_bool(0.25);
   bool has_pack_damage_ = false;
   bool has_disk_faults_ = false;
@@ -279,4 +279,4 @@ TEST(LocalStoreModelTest, KeepsEveryRootThroughFaults) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::store

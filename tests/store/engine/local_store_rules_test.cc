@@ -3,7 +3,7 @@
 #include "store/local_store_harness.h"
 #include "support/status_matchers.h"
 
-namespace varve {
+namespace varve::store {
 namespace {
 
 constexpr uint64_t seed_count = 20;
@@ -207,4 +207,4 @@ TEST(LocalStoreRulesTest, DeletesAPackOnlyAfterItsSurvivorsAreDurable) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::store

@@ -4,7 +4,7 @@
 #include "store/object_encoding.h"
 #include "support/status_matchers.h"
 
-namespace varve {
+namespace varve::store {
 namespace {
 
 using testing::ElementsAreArray;
@@ -52,7 +52,7 @@ TEST_F(LocalStoreTest, KeepsObjectsAcrossPowerLoss) {
 TEST_F(LocalStoreTest, StoresEmptyAndLargestObjects) {
   ASSERT_OK(start());
   Buffer largest = Buffer::allocate(max_object_size);
-  Random random(1);
+  simulator::Random random(1);
   for (std::byte& byte : largest) byte = static_cast<std::byte>(random.draw_word());
   const std::vector<EncodedObject> objects = encode_objects(std::vector{Buffer(), largest});
   ASSERT_OK(run(store->put(objects, ObjectClass::metadata, epoch)));
@@ -265,7 +265,7 @@ TEST_F(LocalStoreTest, FillsAnEmptyIndexCacheInGroupsOfPages) {
 TEST_F(LocalStoreTest, RevealsAnEmptyOrRolledBackDisk) {
   ASSERT_OK(start());
   ASSERT_OK(put({1}));
-  const SimulatedDisk::Snapshot snapshot = disk.take_snapshot();
+  const simulator::SimulatedDisk::Snapshot snapshot = disk.take_snapshot();
   ASSERT_OK(put({2}));
   const StoreId store_id = store->get_store_id();
   const WriteMark write_mark = store->get_write_mark();
@@ -358,7 +358,7 @@ TEST_F(LocalStoreTest, KeepsDiskUseNearTheLiveBytes) {
   options.max_pack_size = mebibyte;
   ASSERT_OK(start());
   ObjectNumbers roots;
-  Random random(1);
+  simulator::Random random(1);
   for (uint64_t round = 0; round < 16; ++round) {
     std::erase_if(roots, [&](uint64_t /*number*/) { return random.draw_bool(0.2); });
     const ObjectNumbers new_numbers = make_number_range(round * 1000, (round + 1) * 1000);
@@ -407,4 +407,4 @@ TEST_F(LocalStoreTest, RestartsSweepsAndCompactsOnADeviceWithoutFreeSpace) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::store

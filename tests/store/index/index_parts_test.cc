@@ -4,7 +4,7 @@
 #include "store/engine/compactor.h"
 #include "store/index/index_merge.h"
 
-namespace varve {
+namespace varve::store {
 namespace {
 
 TEST(BloomFilterTest, HasNoFalseNegativesAndFewFalsePositives) {
@@ -22,7 +22,7 @@ TEST(BloomFilterTest, HasNoFalseNegativesAndFewFalsePositives) {
 TEST(MemtableTest, AgreesWithAnOrderedMapWhileItGrows) {
   Memtable memtable(1, 1);
   std::map<Hash, Location> expected;
-  Random random(1);
+  simulator::Random random(1);
   for (uint32_t ordinal = 0; ordinal < 20'000; ++ordinal) {
     const Hash hash = compute_hash(get_object_bytes(random.draw_below(15'000)));
     const Location location{.ordinal = ordinal};
@@ -77,4 +77,4 @@ TEST(VictimSelectionTest, PrefersCheapAndOldPacksAndStopsAtTheGarbageRatio) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::store

@@ -8,7 +8,7 @@
 #include "store/pack/pack_table.h"
 #include "support/status_matchers.h"
 
-namespace varve {
+namespace varve::store {
 namespace {
 
 constexpr PackId pack_id{7};
@@ -136,4 +136,4 @@ TEST(MarkTest, KeepsThePartitionAndDependsOnTheEpoch) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::store

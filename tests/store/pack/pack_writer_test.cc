@@ -3,7 +3,7 @@
 #include "store/local_store_harness.h"
 #include "support/status_matchers.h"
 
-namespace varve {
+namespace varve::store {
 namespace {
 
 class PackWriterTest : public testing::Test, public LocalStoreHarness {
@@ -70,4 +70,4 @@ TEST_F(PackWriterTest, RecoversLargeAndSmallExtentsWithoutAFooter) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::store

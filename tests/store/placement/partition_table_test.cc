@@ -4,7 +4,7 @@
 #include "store/placement/table_update.h"
 #include "support/status_matchers.h"
 
-namespace varve {
+namespace varve::store {
 namespace {
 
 using Members = std::map<NodeId, TableMember>;
@@ -124,7 +124,7 @@ TEST(PartitionTableTest, UsesAsManyDomainsAsExist) {
   for (const uint32_t domain_count : {1, 2, 3}) {
     const PartitionTable table = create_table(create_members(5, domain_count));
     EXPECT_EQ(count_min_domains(table), domain_count);
-    EXPECT_OK(PartitionTable::parse({"", table.serialize(), Revision{1}}));
+    EXPECT_OK(PartitionTable::parse({"", table.serialize(), meta::Revision{1}}));
   }
 }
 
@@ -153,7 +153,7 @@ TEST(PartitionTableTest, RecordsEachReportedLossOnce) {
 TEST(PartitionTableTest, RoundTripsAndRejectsInvalidRecords) {
   PartitionTable table = create_table(create_members(5, 5));
   const auto parse = [](const std::string& value) {
-    return PartitionTable::parse({"", value, Revision{1}});
+    return PartitionTable::parse({"", value, meta::Revision{1}});
   };
   const Result<PartitionTable> parsed = parse(table.serialize());
   ASSERT_OK(parsed);
@@ -167,4 +167,4 @@ TEST(PartitionTableTest, RoundTripsAndRejectsInvalidRecords) {
 }
 
 }  // namespace
-}  // namespace varve
+}  // namespace varve::store
