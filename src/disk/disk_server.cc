@@ -253,8 +253,15 @@ Task<Status> DiskServer::fold_and_maintain(MaintenanceRequest request) {
     disk->live_image_ids = live_image_ids;
     if (disk->get_retention() < min_gradual_retention) pace = FoldPipeline::Pace::immediate;
   }
-  co_return co_await stream->get_fold_pipeline().wait_for_fold(
-      context_.get_deadline(context_.options.operation_timeout), pace);
+  FoldPipeline& pipeline = stream->get_fold_pipeline();
+  const MonotonicTime deadline = context_.get_deadline(context_.options.operation_timeout);
+  VARVE_CO_RETURN_IF_ERROR(co_await pipeline.wait_for_fold(deadline, pace));
+  // Only a merge drops what an idle disk has trimmed. A longer one is left to the next cycle.
+  constexpr Duration merge_timeout = 1s;
+  if (!co_await pipeline.get_merger().wait_for_idle_disks(context_.get_deadline(merge_timeout))) {
+    co_return Status();
+  }
+  co_return co_await pipeline.wait_for_fold(deadline, pace);
 }
 
 DiskServerStatus DiskServer::get_status() const {

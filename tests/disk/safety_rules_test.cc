@@ -167,6 +167,12 @@ TEST(DiskSafetyRulesTest, FoldThatLosesTheRaceWithCollectionPutsItsBlocksAgain) 
     VARVE_RETURN_IF_ERROR(create_written_disk(cluster).status());
     hold_commits(cluster, cluster.get_host(0), log::stream_key_prefix);
     VARVE_RETURN_IF_ERROR(wait_for_held_commit(cluster));
+    // The commit arrives after the epoch has begun, and before the stream is asked to mark.
+    cluster.set_before_marking([&]() -> Task<> {
+      cluster.get_etcd().set_commit_hook({});
+      cluster.get_etcd().release_held_commits();
+      co_await sleep_for(10s);
+    });
     VARVE_RETURN_IF_ERROR(cluster.collect_garbage());
     release_commits(cluster);
     cluster.get_host(0).kill();

@@ -60,12 +60,14 @@ Task<Status> BlockUploader::finish() {
 Task<> BlockUploader::upload_slice(Slice slice) {
   EncodedSlice encoded = co_await run_in_worker(
       [blocks = std::move(slice.blocks)]() mutable { return encode_slice(std::move(blocks)); });
+  std::vector<Hash> hashes;
+  hashes.reserve(encoded.objects.size());
   for (size_t index = 0; index < encoded.objects.size(); ++index) {
     const store::EncodedObject& object = encoded.objects[index];
     const Destination& destination = slice.destinations[encoded.block_indexes[index]];
     *destination.hash = object.hash;
     *destination.stored_bytes += object.bytes.size();
-    writer_.add_stored_objects(std::span(&object.hash, 1));
+    hashes.push_back(object.hash);
   }
   if (!encoded.objects.empty()) {
     Runtime& runtime = Runtime::get_current();
@@ -75,6 +77,7 @@ Task<> BlockUploader::upload_slice(Slice slice) {
     const bool is_fast = runtime.get_monotonic_time() - start_time <= max_fast_put_duration;
     extra_concurrency_ = is_fast ? std::min(extra_concurrency_ + 1, max_extra_concurrency) : 0;
   }
+  if (status_.ok()) writer_.add_stored_objects(hashes);
   if (status_.ok()) options_.report_progress(slice.destinations.size() * block_size);
   slice_finished_.notify_all();
 }

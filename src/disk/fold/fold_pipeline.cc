@@ -23,8 +23,7 @@ constexpr Duration max_paced_duration = 2s;
 
 FoldPipeline::FoldPipeline(StreamState& stream)
     : stream_(stream),
-      merger_(stream.context),
-      cut_limit_bytes_(stream.context.options.max_unfolded_bytes),
+      merger_(stream),
       last_fold_time_(stream.context.runtime.get_monotonic_time()) {
   select_threshold(0);
   tasks_.spawn(run_folds());
@@ -100,7 +99,7 @@ Task<> FoldPipeline::run_folds() {
 
 // A disk's recovered entries precede its own, so the backlog waits until all of them fit.
 FoldCut FoldPipeline::select_cut() const {
-  const uint64_t max_bytes = std::min(stream_.get_max_fold_bytes(), cut_limit_bytes_);
+  const uint64_t max_bytes = stream_.get_max_fold_bytes();
   FoldCut recovered_cut{.last_batch = stream_.backlog.get_folded_batch()};
   for (const auto& [disk_id, disk] : stream_.disks) {
     if (disk->is_closed()) continue;
@@ -156,9 +155,7 @@ Task<Status> FoldPipeline::fold_once() {
     std::vector<DiskFold> folds = select_disks(cut);
     HeadPublication publication(stream_, gc_epoch);
     for (const DiskFold& fold : folds) publication.add_disk(*fold.disk);
-    const Status status = co_await publish_disks(folds, publication, cut.last_batch);
-    adjust_cut_limit(cut, status);
-    VARVE_CO_RETURN_IF_ERROR(status);
+    VARVE_CO_RETURN_IF_ERROR(co_await publish_disks(folds, publication, cut.last_batch));
     stream_.backlog.drop_folded(cut);
     select_threshold(has_unserved_request() ? 0 : cut.bytes);
     fold_duration.Observe((stream_.context.runtime.get_monotonic_time() - start_time) / 1.0s);
@@ -176,17 +173,6 @@ void FoldPipeline::select_threshold(uint64_t folded_bytes) {
   threshold_bytes_ = folded_bytes >= min_bytes ? max_bytes
                                                : max_bytes - stream_.context.runtime.get_random() %
                                                                  (max_bytes - min_bytes + 1);
-}
-
-// A fold that outlasts a collection cycle loses its first objects and is redone. Unless it shrinks,
-// frequent cycles can starve it forever.
-void FoldPipeline::adjust_cut_limit(const FoldCut& cut, const Status& fold_status) {
-  if (absl::IsNotFound(fold_status)) {
-    cut_limit_bytes_ = (cut.bytes + cut.recovered_bytes) / 4 + 1;
-  } else if (fold_status.ok()) {
-    cut_limit_bytes_ = std::min(cut_limit_bytes_ + cut_limit_bytes_ / 4 + block_size,
-                                stream_.context.options.max_unfolded_bytes);
-  }
 }
 
 size_t FoldPipeline::get_max_slice_concurrency() const {

@@ -45,14 +45,12 @@ class FoldPipeline {
   Task<Status> publish_disks(std::vector<DiskFold>& folds, HeadPublication& publication,
                              BatchNumber last_batch);
   void select_threshold(uint64_t folded_bytes);
-  void adjust_cut_limit(const FoldCut& cut, const Status& fold_status);
   size_t get_max_slice_concurrency() const;
   Duration get_slice_interval(uint64_t slice_bytes) const;
   BlockUploader::Options get_uploader_options();
 
   StreamState& stream_;
   LayerMerger merger_;
-  uint64_t cut_limit_bytes_;
   uint64_t threshold_bytes_ = 0;
   MonotonicTime last_fold_time_;
   BatchNumber requested_batch_{};

@@ -23,8 +23,8 @@ Task<std::optional<history::MergeResult>> HeadPublication::take_finished_merge(O
   FinishedMerge& merge = *disk.finished_merge;
   heads_.at(disk.get_id()).installs_merge = true;
   // A merge whose layers have been collected is dropped, and planned again.
-  if (!(co_await merge.writer.renew(writer_.get_gc_epoch())).ok()) co_return std::nullopt;
-  writer_.add_stored_objects(merge.writer.get_added_hashes());
+  if (!(co_await merge.writer->renew(writer_.get_gc_epoch())).ok()) co_return std::nullopt;
+  writer_.add_stored_objects(merge.writer->get_stored_hashes());
   co_return merge.result;
 }
 

@@ -9,7 +9,7 @@ namespace varve::disk {
 class HeadPublication {
  public:
   HeadPublication(StreamState& stream, GcEpoch gc_epoch)
-      : stream_(stream), writer_(stream.context.store, gc_epoch) {}
+      : stream_(stream), shared_writer_(stream.create_object_writer(gc_epoch)) {}
   HeadPublication(const HeadPublication&) = delete;
   ~HeadPublication();
 
@@ -36,7 +36,8 @@ class HeadPublication {
   Task<> install_heads();
 
   StreamState& stream_;
-  store::ObjectWriter writer_;
+  std::shared_ptr<store::ObjectWriter> shared_writer_;
+  store::ObjectWriter& writer_ = *shared_writer_;
   std::map<DiskId, PendingHead> heads_;
 };
 

@@ -16,17 +16,31 @@ Task<> LayerMerger::run_merge(std::shared_ptr<OwnedDisk> disk) {
   if (!status.ok())
     spdlog::info("merge failed disk={} error={}", disk->record.value.name(), status);
   disk->is_merge_started = disk->finished_merge.has_value();
+  has_merge_ended_.notify_all();
+}
+
+Task<bool> LayerMerger::wait_for_idle_disks(MonotonicTime deadline) {
+  while (true) {
+    bool is_any_running = false;
+    bool is_any_finished = false;
+    for (const auto& [disk_id, disk] : stream_.disks) {
+      if (!disk->is_merge_started || !disk->unfolded.empty()) continue;
+      (disk->finished_merge ? is_any_finished : is_any_running) = true;
+    }
+    if (!is_any_running) co_return is_any_finished;
+    if (!co_await has_merge_ended_.wait_until(deadline)) co_return is_any_finished;
+  }
 }
 
 Task<Status> LayerMerger::merge_disk(OwnedDisk& disk) {
   if (disk.is_closed()) co_return Status();
   std::optional<history::MergePlan> plan = disk.plan_merge();
   if (!plan) co_return Status();
-  store::ObjectWriter writer(context_.store, gc_epoch_);
+  std::shared_ptr<store::ObjectWriter> writer = stream_.create_object_writer(gc_epoch_);
   VARVE_CO_ASSIGN_OR_RETURN(
       history::MergeResult result,
-      co_await history::merge_layers(context_.history, std::move(*plan), writer));
-  VARVE_CO_RETURN_IF_ERROR(co_await writer.flush());
+      co_await history::merge_layers(stream_.context.history, std::move(*plan), *writer));
+  VARVE_CO_RETURN_IF_ERROR(co_await writer->flush());
   disk.finished_merge.emplace(FinishedMerge{std::move(result), std::move(writer)});
   co_return Status();
 }

@@ -60,6 +60,24 @@ Task<Status> try_mark_stream(ServerContext& context, StreamId stream_id,
                        stream.value.node_id(), status);
 }
 
+// Otherwise cycles that are shorter than a fold or a merge would sweep each attempt at it. Safety
+// does not rest on this, since publishing renews the objects. So a repeated request does not wait.
+Task<> retain_unpublished_objects(StreamState& stream, GcEpoch gc_epoch) {
+  if (gc_epoch <= stream.retained_epoch ||
+      stream.context.runtime.should_inject_fault("disk.skip_unpublished_objects")) {
+    co_return;
+  }
+  stream.retained_epoch = gc_epoch;
+  std::vector<Task<Status>> retentions;
+  for (const auto& pointer : stream.object_writers) {
+    const std::shared_ptr<store::ObjectWriter> writer = pointer.lock();
+    if (writer == nullptr) continue;
+    const std::span<const Hash> hashes = writer->get_stored_hashes();
+    retentions.push_back(stream.context.store.retain({hashes.begin(), hashes.end()}, gc_epoch));
+  }
+  co_await wait_for_all(std::move(retentions));
+}
+
 }  // namespace
 
 Task<Status> mark_unfolded_blocks(ServerContext& context, GcEpoch gc_epoch) {
@@ -80,6 +98,7 @@ Task<Status> mark_unfolded_blocks(ServerContext& context, GcEpoch gc_epoch) {
 
 Task<Status> mark_own_unfolded_blocks(StreamState& stream, GcEpoch gc_epoch) {
   stream.advance_gc_epoch(gc_epoch);
+  co_await retain_unpublished_objects(stream, gc_epoch);
   std::vector<Hash> hashes;
   for (const auto& [disk_id, disk] : stream.disks) {
     // Inherited entries are marked with the fenced stream that holds them.

@@ -21,7 +21,7 @@ struct OpenAttachment {
 // A merge whose layers are stored, waiting for the fold that installs it.
 struct FinishedMerge {
   history::MergeResult result;
-  store::ObjectWriter writer;
+  std::shared_ptr<store::ObjectWriter> writer;
 };
 
 // A disk for the time during which one stream owns it, under one epoch. Its contents are the block

@@ -35,6 +35,14 @@ struct StreamState {
 
   void advance_gc_epoch(GcEpoch epoch) { gc_epoch = std::max(gc_epoch.value_or(epoch), epoch); }
 
+  // While the result exists, each collection cycle keeps the objects that it has stored.
+  std::shared_ptr<store::ObjectWriter> create_object_writer(GcEpoch epoch) {
+    std::erase_if(object_writers, [](const auto& pointer) { return pointer.expired(); });
+    auto object_writer = std::make_shared<store::ObjectWriter>(context.store, epoch);
+    object_writers.push_back(object_writer);
+    return object_writer;
+  }
+
   bool is_congested() const {
     return backlog.get_in_flight_bytes() > context.options.max_in_flight_bytes / 8 ||
            backlog.get_total_bytes() > get_max_unfolded_bytes() * 5 / 8;
@@ -44,6 +52,9 @@ struct StreamState {
   std::unique_ptr<log::StreamWriter> writer;
   // The stream logs references only to blocks that were put under this epoch; none while unknown.
   std::optional<GcEpoch> gc_epoch;
+  // Of the folds and merges that are not published, and the last cycle that has retained them.
+  std::vector<std::weak_ptr<store::ObjectWriter>> object_writers;
+  GcEpoch retained_epoch{};
   std::map<DiskId, std::shared_ptr<OwnedDisk>> disks;
   Backlog backlog;
   uint64_t fold_progress_bytes = 0;

@@ -1,5 +1,7 @@
 #include "store/client/object_writer.h"
 
+#include "store/store_protocol.h"
+
 namespace varve::store {
 
 namespace {
@@ -9,8 +11,7 @@ constexpr size_t flush_threshold_bytes = 4 * mebibyte;
 Hash ObjectWriter::add_object(Buffer object) {
   queued_bytes_ += object.size();
   queued_objects_.push_back(std::move(encode_objects(std::span(&object, 1)).front()));
-  added_hashes_.push_back(queued_objects_.back().hash);
-  return added_hashes_.back();
+  return queued_objects_.back().hash;
 }
 
 Task<Status> ObjectWriter::flush_if_full() {
@@ -21,14 +22,16 @@ Task<Status> ObjectWriter::flush_if_full() {
 Task<Status> ObjectWriter::flush() {
   if (queued_objects_.empty()) co_return first_error_;
   queued_bytes_ = 0;
+  const std::vector<Hash> hashes = collect_hashes(queued_objects_);
   first_error_.Update(
       co_await store_.put(std::exchange(queued_objects_, {}), ObjectClass::metadata, gc_epoch_));
+  if (first_error_.ok()) add_stored_objects(hashes);
   co_return first_error_;
 }
 
 Task<Status> ObjectWriter::renew(GcEpoch gc_epoch) {
   if (gc_epoch == gc_epoch_) co_return Status();
-  VARVE_CO_RETURN_IF_ERROR(co_await store_.retain(added_hashes_, gc_epoch));
+  VARVE_CO_RETURN_IF_ERROR(co_await store_.retain(stored_hashes_, gc_epoch));
   gc_epoch_ = gc_epoch;
   co_return Status();
 }

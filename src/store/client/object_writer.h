@@ -16,7 +16,7 @@ class ObjectWriter {
   Hash add_object(Buffer object);
   // Includes objects that were put by other means, under the same epoch, in later renewals.
   void add_stored_objects(std::span<const Hash> hashes) {
-    std::ranges::remove_copy(hashes, std::back_inserter(added_hashes_), Hash{});
+    std::ranges::remove_copy(hashes, std::back_inserter(stored_hashes_), Hash{});
   }
   // Bounds the queued bytes; a producer of many objects awaits it after each.
   Task<Status> flush_if_full();
@@ -25,7 +25,7 @@ class ObjectWriter {
   // Moves flushed work to a later epoch, after the publishing transaction has lost the race with a
   // collection cycle. kNotFound means that an object was collected and the work must be redone.
   Task<Status> renew(GcEpoch gc_epoch);
-  std::span<const Hash> get_added_hashes() const { return added_hashes_; }
+  std::span<const Hash> get_stored_hashes() const { return stored_hashes_; }
   GcEpoch get_gc_epoch() const { return gc_epoch_; }
 
  private:
@@ -33,7 +33,7 @@ class ObjectWriter {
   GcEpoch gc_epoch_;
   std::vector<EncodedObject> queued_objects_;
   size_t queued_bytes_ = 0;
-  std::vector<Hash> added_hashes_;
+  std::vector<Hash> stored_hashes_;
   Status first_error_;
 };
 
