@@ -22,7 +22,7 @@ class Runtime : public Scheduler {
   virtual WallTime get_wall_time() = 0;
   // The total time that this loop has spent running tasks and system calls, not waiting.
   virtual Duration get_busy_time() = 0;
-  // Uniform and unique across processes, but not suitable for keys.
+  // Uniform, unique across processes, and unpredictable from other results.
   virtual uint64_t get_random() = 0;
   // Always false in production. The simulator enables a random subset of the named points per
   // seed, which then sometimes return true, to force a legal but rare path.

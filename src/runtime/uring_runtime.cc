@@ -4,6 +4,9 @@
 #include <sys/eventfd.h>
 #include <sys/resource.h>
 
+#include <random>
+
+#include "base/encoding.h"
 #include "runtime/uring_socket.h"
 
 namespace varve {
@@ -29,9 +32,7 @@ void raise_open_file_limit() {
 
 UringRuntime::UringRuntime() {
   std::random_device device;
-  std::seed_seq seed{device(), device(), device(), device(),
-                     device(), device(), device(), device()};
-  random_engine_.seed(seed);
+  random_key_ = ChecksumKey{std::uniform_int_distribution<uint64_t>()(device)};
 }
 
 Result<std::unique_ptr<UringRuntime>> UringRuntime::create() {
@@ -63,6 +64,10 @@ MonotonicTime UringRuntime::get_monotonic_time() {
 
 Duration UringRuntime::get_busy_time() {
   return read_clock(CLOCK_THREAD_CPUTIME_ID) - polling_time_;
+}
+
+uint64_t UringRuntime::get_random() {
+  return compute_keyed_checksum(random_key_, get_object_bytes(++random_count_));
 }
 
 void UringRuntime::post(Callback callback) {

@@ -2,8 +2,8 @@
 
 #include <condition_variable>
 #include <mutex>
-#include <random>
 
+#include "base/checksum.h"
 #include "runtime/combinators.h"
 #include "runtime/cross_thread.h"
 #include "runtime/splice_pipe.h"
@@ -51,7 +51,7 @@ class UringRuntime final : public Runtime {
   MonotonicTime get_monotonic_time() override;
   WallTime get_wall_time() override { return std::chrono::system_clock::now(); }
   Duration get_busy_time() override;
-  uint64_t get_random() override { return random_engine_(); }
+  uint64_t get_random() override;
   void poll_until(MonotonicTime deadline) override {
     poll_deadline_ = std::max(poll_deadline_, deadline);
   }
@@ -82,7 +82,8 @@ class UringRuntime final : public Runtime {
   UringQueue queue_;
   SplicePipe splice_pipe_;
   UringFileSystem file_system_{*this};
-  std::mt19937_64 random_engine_;
+  ChecksumKey random_key_{};
+  uint64_t random_count_ = 0;
   SharedDescriptor wake_up_event_;
   std::vector<Callback> running_callbacks_;
   MonotonicTime poll_deadline_;
