@@ -1,8 +1,6 @@
 #include "base/buffer.h"
 
 #include <isa-l/mem_routines.h>
-#include <sys/mman.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <new>
@@ -10,50 +8,15 @@
 #include "base/units.h"
 
 namespace varve {
-namespace {
-
-std::atomic<bool> has_unmapping_failed = false;
-
-size_t get_page_size() {
-  static const size_t page_size = ::getpagesize();
-  return page_size;
-}
-
-// Returns false if any of pages stays mapped, as those of hugetlbfs and locked ones do.
-bool unmap_pages(MutableByteSpan pages) {
-  std::vector<unsigned char> residency(pages.size() / get_page_size());
-  return ::madvise(pages.data(), pages.size(), MADV_DONTNEED) == 0 &&
-         ::mincore(pages.data(), pages.size(), residency.data()) == 0 &&
-         std::ranges::none_of(residency, [](unsigned char flags) { return (flags & 1) != 0; });
-}
-
-}  // namespace
 
 std::byte* Buffer::Storage::get_data() {
   return detached_data != nullptr ? static_cast<std::byte*>(detached_data)
                                   : reinterpret_cast<std::byte*>(this + 1);
 }
 
-MutableByteSpan Buffer::Storage::get_pages() {
-  const size_t offset = -reinterpret_cast<uintptr_t>(get_data()) & (get_page_size() - 1);
-  return {get_data() + offset, page_count * get_page_size()};
-}
-
 void Buffer::cover_storage(size_t size) {
   data_ = storage_->get_data();
   size_ = size;
-  if (size < block_size) return;
-  const size_t offset = storage_->get_pages().data() - data_;
-  storage_->page_count =
-      std::min<size_t>(subtract_saturating(size, offset) / get_page_size(), UINT16_MAX);
-}
-
-bool Buffer::can_reclaim_abandoned_pages() { return !has_unmapping_failed; }
-
-bool Buffer::owns_pages() const {
-  if (storage_ == nullptr || storage_->page_count == 0) return false;
-  const MutableByteSpan pages = storage_->get_pages();
-  return begin() >= pages.data() && end() <= pages.data() + pages.size();
 }
 
 Buffer Buffer::allocate(size_t size) {
@@ -88,11 +51,6 @@ Buffer Buffer::copy_from(ByteSpan bytes) {
 
 void Buffer::release_storage() {
   if (storage_->reference_count.fetch_sub(1, std::memory_order_acq_rel) != 1) return;
-  // Memory that cannot be detached from the kernel's references must never be reused.
-  if (storage_->has_abandoned_pages && !unmap_pages(storage_->get_pages())) {
-    has_unmapping_failed = true;
-    return;
-  }
   if (storage_->is_aligned) {
     ::operator delete(storage_->detached_data, std::align_val_t{direct_io_alignment});
   } else if (storage_->detached_data != nullptr) {

@@ -62,18 +62,8 @@ class Buffer {
   MutableByteSpan get_span() const { return {data_, size_}; }
   // True if nothing else shares the allocation, so that it may be overwritten.
   bool is_unique() const {
-    return storage_ != nullptr && storage_->reference_count.load(std::memory_order_acquire) == 1 &&
-           !storage_->has_abandoned_pages;
+    return storage_ != nullptr && storage_->reference_count.load(std::memory_order_acquire) == 1;
   }
-  // True if every memory page that holds these bytes belongs to this allocation alone.
-  bool owns_pages() const;
-  // Says that the kernel may keep reading such pages for an unknown time. They then leave the
-  // address space unchanged when the allocation is freed, and later allocations get new ones.
-  void abandon_pages() const {
-    if (owns_pages()) storage_->has_abandoned_pages = true;
-  }
-  // False once that has failed in this process, and has leaked an allocation.
-  static bool can_reclaim_abandoned_pages();
 
   Buffer slice(size_t offset, size_t size) const {
     VARVE_CHECK(offset <= size_ && size <= size_ - offset,
@@ -88,13 +78,9 @@ class Buffer {
  private:
   struct alignas(16) Storage {
     std::byte* get_data();
-    // The whole pages within the allocation.
-    MutableByteSpan get_pages();
 
     std::atomic<uint32_t> reference_count = 1;
     bool is_aligned = false;
-    std::atomic<bool> has_abandoned_pages = false;
-    uint16_t page_count = 0;        // Of get_pages; saturated.
     void* detached_data = nullptr;  // Null if the data follows this struct.
   };
 

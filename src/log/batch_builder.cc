@@ -46,7 +46,7 @@ Buffer BatchBuilder::copy_payload(ByteSpan payload) {
     if (payload.size() > chunk_size_ / 8) {
       return batches_.back().payloads.emplace_back(Buffer::copy_from(payload));
     }
-    chunk_ = Buffer::allocate_aligned(chunk_size_);  // Whole pages can be sent by reference.
+    chunk_ = Buffer::allocate_aligned(chunk_size_);
     attached_size_ = used_size_ = 0;
   }
   Buffer copy = chunk_.slice(used_size_, payload.size());

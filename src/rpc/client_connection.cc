@@ -1,20 +1,6 @@
 #include "rpc/client_connection.h"
 
 namespace varve::rpc {
-namespace {
-
-// Below this size a copy is cheaper, and lets the request share a send with others.
-constexpr size_t min_referenced_size = 32 * kibibyte;
-
-bool is_worth_referencing(const BufferChain& body) {
-  const size_t total_size = get_total_size(body);
-  if (total_size < min_referenced_size || !Buffer::can_reclaim_abandoned_pages()) return false;
-  size_t referenced_size = 0;
-  for (const Buffer& piece : body) referenced_size += piece.owns_pages() ? piece.size() : 0;
-  return referenced_size >= total_size / 2;
-}
-
-}  // namespace
 
 ClientConnection::PendingCall::~PendingCall() {
   if (!is_linked() || connection_->received_frame_count_ != initial_frame_count_) return;
@@ -43,14 +29,7 @@ Status ClientConnection::send_request(Method method, BufferChain body, PendingCa
   call.call_id_ = ++last_call_id_;
   call.initial_frame_count_ = received_frame_count_;
   pending_calls_.push_back(call);
-  const FrameHeader header{.call_id = call.call_id_, .method = method};
-  // TLS encrypts into buffers of its own.
-  if (tls_ == nullptr && is_worth_referencing(body)) {
-    referenced_bodies_.emplace(call.call_id_, body);
-    write_frame_by_reference(*writer_, header, std::move(body));
-  } else {
-    write_frame(*writer_, header, std::move(body));
-  }
+  write_frame(*writer_, {.call_id = call.call_id_, .method = method}, std::move(body));
   return {};
 }
 
@@ -62,15 +41,6 @@ Task<> ClientConnection::run_connection() {
   io_tasks.cancel_all();
   writer_.reset();
   socket_.reset();
-  abandon_referenced_bodies();
-}
-
-// A paused peer can still read the requests of a closed connection. Checksums would not reject the
-// pages' next contents reliably, since all blocks that end in their own CRC32C have the same one.
-void ClientConnection::abandon_referenced_bodies() {
-  for (const auto& [call_id, body] : std::exchange(referenced_bodies_, {})) {
-    for (const Buffer& piece : body) piece.abandon_pages();
-  }
 }
 
 Task<> ClientConnection::close_after(Task<Status> task) {
@@ -99,8 +69,6 @@ Task<Status> ClientConnection::receive_responses() {
   while (true) {
     record_received_frame();
     VARVE_CO_ASSIGN_OR_RETURN(Frame frame, co_await read_frame(reader));
-    referenced_bodies_.erase(referenced_bodies_.begin(),
-                             referenced_bodies_.upper_bound(frame.header.call_id));
     const auto call = pending_calls_.find(frame.header.call_id);
     if (call == pending_calls_.end()) continue;
     const auto code = static_cast<StatusCode>(frame.header.status_code);

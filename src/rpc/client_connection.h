@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <string>
 
 #include "rpc/frame.h"
@@ -45,7 +44,6 @@ class ClientConnection {
 
   ClientConnection(Runtime& runtime, const TlsContext* tls, std::string address,
                    const RpcClientOptions& options, bool is_unresponsive);
-  ~ClientConnection() { abandon_referenced_bodies(); }
 
   Status send_request(Method method, BufferChain body, PendingCall& call);
   bool is_unresponsive() const { return is_unresponsive_; }
@@ -64,7 +62,6 @@ class ClientConnection {
   Task<Status> detect_unresponsiveness();
   Task<> close_after(Task<Status> task);
   void record_received_frame();
-  void abandon_referenced_bodies();
   static void complete_call(PendingCall& call, Result<Buffer> result);
 
   Runtime& runtime_;
@@ -83,8 +80,6 @@ class ClientConnection {
   boost::intrusive::set<PendingCall, boost::intrusive::key_of_value<CallIdOf>,
                         boost::intrusive::constant_time_size<false>>
       pending_calls_;
-  // By call_id. The kernel may read these until the peer has answered that call or a later one.
-  std::map<uint64_t, BufferChain> referenced_bodies_;
   std::unique_ptr<Socket> socket_;
   std::optional<SocketWriter> writer_;
   TaskGroup tasks_;

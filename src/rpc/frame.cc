@@ -14,12 +14,6 @@ uint32_t compute_header_checksum(const FrameHeader& header) {
   return compute_crc32c(get_object_bytes(header).first(offsetof(FrameHeader, checksum)));
 }
 
-void write_header(SocketWriter& writer, FrameHeader header, const BufferChain& body) {
-  header.body_size = static_cast<uint32_t>(get_total_size(body));
-  header.checksum = compute_header_checksum(header);
-  writer.write_bytes(get_object_bytes(header));
-}
-
 Status validate_header(const FrameHeader& header) {
   const uint32_t expected_checksum = compute_header_checksum(header);
   if (header.checksum != expected_checksum) {
@@ -62,13 +56,10 @@ Task<Status> read_preamble(SocketReader& reader) {
 }
 
 void write_frame(SocketWriter& writer, FrameHeader header, BufferChain body) {
-  write_header(writer, header, body);
+  header.body_size = static_cast<uint32_t>(get_total_size(body));
+  header.checksum = compute_header_checksum(header);
+  writer.write_bytes(get_object_bytes(header));
   for (Buffer& piece : body) writer.write_buffer(std::move(piece));
-}
-
-void write_frame_by_reference(SocketWriter& writer, FrameHeader header, BufferChain body) {
-  write_header(writer, header, body);
-  writer.write_by_reference(std::move(body));
 }
 
 Task<Result<Frame>> read_frame(SocketReader& reader) {

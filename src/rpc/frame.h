@@ -35,8 +35,6 @@ Task<Status> read_preamble(SocketReader& reader);
 
 // Fills in header.body_size and header.checksum. body is at most max_rpc_body_size.
 void write_frame(SocketWriter& writer, FrameHeader header, BufferChain body);
-// The same, under the conditions of Socket::send_by_reference.
-void write_frame_by_reference(SocketWriter& writer, FrameHeader header, BufferChain body);
 // Malformed input is kInvalidArgument, after which the stream is unusable.
 Task<Result<Frame>> read_frame(SocketReader& reader);
 

@@ -24,13 +24,6 @@ class Socket {
   virtual void expect_input(size_t /*size*/) {}
   // Completes when the kernel has accepted every byte.
   virtual Task<Status> send(BufferChain chain) = 0;
-  // Sends copied and then referenced. The kernel may read the pieces of referenced that own their
-  // pages in place, until the peer has received them, even after the Socket is destroyed. The
-  // caller holds them until then, or calls Buffer::abandon_pages.
-  virtual Task<Status> send_by_reference(BufferChain copied, BufferChain referenced) {
-    append_buffers(std::move(referenced), copied);
-    return send(std::move(copied));
-  }
   // Ends both directions; pending and later operations fail or see the end of the stream.
   virtual void shutdown() = 0;
   // The peer sees the end of the stream, and can still send. No send may be pending or follow.

@@ -37,14 +37,6 @@ void SocketWriter::write_buffer(Buffer buffer) {
   has_output_.notify_all();
 }
 
-void SocketWriter::write_by_reference(BufferChain chain) {
-  if (!status_.ok()) return;
-  move_staged_bytes_to_chain();
-  queued_size_ += get_total_size(chain);
-  referencing_sends_.push_back({std::exchange(chain_, {}), std::move(chain)});
-  has_output_.notify_all();
-}
-
 void SocketWriter::move_staged_bytes_to_chain() {
   if (staged_begin_ == staged_end_) return;
   chain_.push_back(staging_buffer_.slice(staged_begin_, staged_end_ - staged_begin_));
@@ -62,31 +54,19 @@ Task<Status> SocketWriter::wait_for_earlier_output() {
   co_return status_;
 }
 
-void SocketWriter::record_send(size_t size, Status status) {
-  status_ = std::move(status);
-  queued_size_ -= size;
-  sent_size_ += size;
-  has_sent_.notify_all();
-}
-
 Task<> SocketWriter::send_batches(Socket& socket) {
   while (status_.ok()) {
     while (queued_size_ == 0) co_await has_output_.wait();
     co_await Scheduler::get_current().wait_for_end_of_iteration();
-    for (auto& [copied, referenced] : std::exchange(referencing_sends_, {})) {
-      if (!status_.ok()) break;
-      const size_t size = get_total_size(copied) + get_total_size(referenced);
-      record_send(size,
-                  co_await socket.send_by_reference(std::move(copied), std::move(referenced)));
-    }
-    if (!status_.ok() || !referencing_sends_.empty()) continue;
     move_staged_bytes_to_chain();
     staging_buffer_ = {};
     staged_begin_ = staged_end_ = 0;
     const size_t batch_size = queued_size_;
-    if (batch_size > 0) record_send(batch_size, co_await socket.send(std::exchange(chain_, {})));
+    status_ = co_await socket.send(std::exchange(chain_, {}));
+    queued_size_ -= batch_size;
+    sent_size_ += batch_size;
+    has_sent_.notify_all();
   }
-  referencing_sends_.clear();
   chain_.clear();
   queued_size_ = 0;
   socket.shutdown();

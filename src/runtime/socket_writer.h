@@ -22,8 +22,6 @@ class SocketWriter {
 
   void write_bytes(ByteSpan bytes);
   void write_buffer(Buffer buffer);
-  // chain gets a send of its own, under the conditions of Socket::send_by_reference.
-  void write_by_reference(BufferChain chain);
 
   // The number of bytes that are written and not yet accepted by the kernel.
   size_t get_queued_size() const { return queued_size_; }
@@ -34,16 +32,9 @@ class SocketWriter {
   Task<Status> wait_for_earlier_output();
 
  private:
-  struct ReferencingSend {
-    BufferChain copied;
-    BufferChain referenced;
-  };
-
   Task<> send_batches(Socket& socket);
-  void record_send(size_t size, Status status);
   void move_staged_bytes_to_chain();
 
-  std::vector<ReferencingSend> referencing_sends_;  // Precede chain_ in the stream.
   BufferChain chain_;
   Buffer staging_buffer_;  // [staged_begin_, staged_end_) follows chain_ in the stream.
   size_t staged_begin_ = 0;

@@ -6,7 +6,6 @@
 #include "base/checksum.h"
 #include "runtime/combinators.h"
 #include "runtime/cross_thread.h"
-#include "runtime/splice_pipe.h"
 #include "runtime/thread_pool.h"
 #include "runtime/uring_file_system.h"
 #include "runtime/uring_queue.h"
@@ -66,7 +65,6 @@ class UringRuntime final : public Runtime {
 
   void post_to_pool(ThreadPool& pool, Callback work);
   UringQueue& get_queue() { return queue_; }
-  SplicePipe& get_splice_pipe() { return splice_pipe_; }
 
  private:
   UringRuntime();
@@ -80,7 +78,6 @@ class UringRuntime final : public Runtime {
 
   Scope scope_{*this};
   UringQueue queue_;
-  SplicePipe splice_pipe_;
   UringFileSystem file_system_{*this};
   ChecksumKey random_key_{};
   uint64_t random_count_ = 0;

@@ -1,6 +1,5 @@
 #include "runtime/uring_socket.h"
 
-#include <fcntl.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
@@ -120,18 +119,20 @@ class UringSocket final : public Socket {
     set_option(*descriptor_, SOL_SOCKET, SO_RCVLOWAT, static_cast<int>(low_water_mark));
   }
 
-  Task<Status> send(BufferChain chain) override { return send_from(std::move(chain), 0); }
-
-  // What the socket does not take at once is copied.
-  Task<Status> send_by_reference(BufferChain copied, BufferChain referenced) override {
-    // The flag has no effect on the sends and receives of io_uring.
-    if (!is_non_blocking_)
-      is_non_blocking_ = ::fcntl(descriptor_->get_number(), F_SETFL, O_NONBLOCK) == 0;
-    const size_t sent_size = is_non_blocking_ ? runtime_->get_splice_pipe().splice_chains(
-                                                    *descriptor_, copied, referenced)
-                                              : 0;
-    append_buffers(std::move(referenced), copied);
-    co_return co_await send_from(std::move(copied), sent_size);
+  Task<Status> send(BufferChain chain) override {
+    UringOperation<SendRequest> operation(runtime_->get_queue());
+    operation->descriptor = descriptor_;
+    operation->chain = std::move(chain);
+    for (size_t sent_size = 0; operation->prepare_message(sent_size);
+         sent_size = std::max(operation->result, 0)) {
+      io_uring_sqe entry{};
+      io_uring_prep_sendmsg(&entry, descriptor_->get_number(), &operation->message, MSG_NOSIGNAL);
+      co_await operation.execute(entry);
+      if (operation->result < 0 && !operation.should_retry()) {
+        co_return make_socket_error("send to", peer_address_, -operation->result);
+      }
+    }
+    co_return Status();
   }
 
   void shutdown() override { ::shutdown(descriptor_->get_number(), SHUT_RDWR); }
@@ -143,26 +144,10 @@ class UringSocket final : public Socket {
   std::string get_peer_address() const override { return peer_address_; }
 
  private:
-  Task<Status> send_from(BufferChain chain, size_t sent_size) {
-    UringOperation<SendRequest> operation(runtime_->get_queue());
-    operation->descriptor = descriptor_;
-    operation->chain = std::move(chain);
-    for (; operation->prepare_message(sent_size); sent_size = std::max(operation->result, 0)) {
-      io_uring_sqe entry{};
-      io_uring_prep_sendmsg(&entry, descriptor_->get_number(), &operation->message, MSG_NOSIGNAL);
-      co_await operation.execute(entry);
-      if (operation->result < 0 && !operation.should_retry()) {
-        co_return make_socket_error("send to", peer_address_, -operation->result);
-      }
-    }
-    co_return Status();
-  }
-
   UringRuntime* runtime_;
   SharedDescriptor descriptor_;
   std::string peer_address_;
   bool has_unread_input_ = false;
-  bool is_non_blocking_ = false;
   size_t low_water_mark_ = 1;
 };
 

@@ -155,22 +155,6 @@ TEST_F(RpcTest, CancelledCallRevealsAPausedPeer) {
   EXPECT_EQ(received_sizes_.size(), 1);
 }
 
-TEST_F(RpcTest, HoldsReferencedPiecesOfAnAbandonedCallUntilThePeerAnswers) {
-  start_server();
-  ASSERT_OK(get_call_status(ping_method));
-  host_.pause();
-  const Buffer payload = Buffer::allocate_aligned(64 * kibibyte);
-  std::ranges::fill(payload, std::byte{1});
-  const Result<Buffer> response =
-      simulator_.run(client_.call(address, echo_method, {payload}, 200ms));
-  EXPECT_EQ(response.status().code(), StatusCode::kDeadlineExceeded);
-  EXPECT_FALSE(payload.is_unique());
-  host_.resume();
-  simulator_.run_for(100ms);
-  EXPECT_THAT(received_sizes_, testing::ElementsAre(payload.size()));
-  EXPECT_TRUE(payload.is_unique());
-}
-
 TEST_F(RpcTest, ReplacesASilentConnection) {
   start_server();
   ASSERT_OK(get_call_status(ping_method));

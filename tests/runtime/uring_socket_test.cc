@@ -35,58 +35,11 @@ TEST_F(UringSocketTest, SendsMorePiecesThanOneSystemCallTakesOverTcpAndUnixSocke
   }
 }
 
-TEST_F(UringSocketTest, KeepsTheOrderOfCopiedAndReferencedOutputWhileSocketsFill) {
-  // Both sockets use the loop's one pipe.
-  const std::array pairs{create_socket_pair(), create_socket_pair()};
-  std::array writers{SocketWriter(*pairs[0].client), SocketWriter(*pairs[1].client)};
-  std::array readers{SocketReader(*pairs[0].server), SocketReader(*pairs[1].server)};
-  const Buffer source = create_random_buffer(4 * mebibyte);
-  const auto draw_piece = [&](size_t max_size) {
-    return source.slice(random_() % (source.size() - max_size), random_() % max_size);
-  };
-  for (size_t round_index = 0; round_index < 24; ++round_index) {
-    std::array<BufferChain, 2> expected_chains;
-    for (size_t message_index = 0; message_index < 8; ++message_index) {
-      const size_t index = random_() % 2;
-      // The largest copied piece exceeds the pipe, and the largest chain the socket's buffer.
-      const Buffer copied = draw_piece(size_t{1} << random_() % 22);
-      BufferChain referenced(random_() % (size_t{1} << round_index % 12));
-      for (Buffer& piece : referenced) {
-        piece = random_() % 8 == 0 ? Buffer::copy_from(draw_piece(3000)) : draw_piece(10'000);
-      }
-      expected_chains[index].push_back(copied);
-      append_buffers(referenced, expected_chains[index]);
-      writers[index].write_buffer(copied);
-      if (random_() % 4 == 0) run_for(100us);
-      writers[index].write_by_reference(referenced);
-    }
-    for (size_t index = 0; index < 2; ++index) {
-      const Buffer expected = concatenate_buffers(expected_chains[index]);
-      ASSERT_TRUE(to_string_view(run(readers[index].read(expected.size())).value()) ==
-                  to_string_view(expected));
-      ASSERT_OK(run(writers[index].flush()));
-    }
-  }
-}
-
-TEST_F(UringSocketTest, PeerReadsOnlyReferencedPiecesThatOwnTheirPagesInPlace) {
-  const SocketPair pair = create_socket_pair();
-  const BufferChain pieces{create_random_buffer(64 * kibibyte), create_random_buffer(100),
-                           create_random_buffer(64 * kibibyte)};
-  ASSERT_OK(run(pair.client->send_by_reference({pieces[0].slice(0, 100)},
-                                               {pieces[1], pieces[2].slice(0, 100)})));
-  for (const Buffer& piece : pieces) std::ranges::fill(piece, std::byte{0});
-  SocketReader reader(*pair.server);
-  EXPECT_FALSE(is_all_zero(run(reader.read(100)).value()));
-  EXPECT_FALSE(is_all_zero(run(reader.read(100)).value()));
-  EXPECT_TRUE(is_all_zero(run(reader.read(100)).value()));
-}
-
-TEST_F(UringSocketTest, SendByReferenceToAClosedPeerFailsWithoutASignal) {
+TEST_F(UringSocketTest, SendToAClosedPeerFailsWithoutASignal) {
   SocketPair pair = create_socket_pair();
   pair.server.reset();
   const Buffer payload = create_random_buffer(64 * kibibyte);
-  const auto send_payload = [&] { return run(pair.client->send_by_reference({}, {payload})); };
+  const auto send_payload = [&] { return run(pair.client->send({payload})); };
   while (send_payload().ok()) run_for(1ms);
   EXPECT_EQ(send_payload().code(), StatusCode::kUnavailable);
 }
