@@ -21,6 +21,7 @@ class TlsSocket final : public Socket {
   X509* get_peer_certificate() const { return SSL_get0_peer_certificate(session_.get()); }
 
   Task<Result<size_t>> receive(Buffer destination) override;
+  void allow_deferred_input() override { transport_->allow_deferred_input(); }
   Task<Status> send(BufferChain chain) override;
   void shutdown() override { transport_->shutdown(); }
   Task<> shutdown_output() override;

@@ -4,6 +4,7 @@
 
 #include <string_view>
 
+#include "runtime/deferred_input.h"
 #include "runtime/file_system.h"
 #include "runtime/scheduler.h"
 #include "runtime/socket.h"
@@ -36,6 +37,9 @@ class Runtime : public Scheduler {
   // If the loop sleeps after this loop iteration, only a timer wakes it before deadline, so that
   // the I/O completions and posted callbacks of that time share one wake-up.
   virtual void defer_events_until(MonotonicTime /*deadline*/) {}
+  virtual DeferredInput& get_deferred_input() = 0;
+  // When this loop next sends a periodic batch. In the past while it sends none.
+  MonotonicTime get_next_reaping_time() { return get_deferred_input().get_next_reaping_time(); }
 
   // Runs callback on this loop, later, in order per calling thread.
   virtual void post(Callback callback) = 0;

@@ -22,6 +22,8 @@ class Socket {
   virtual Task<Result<size_t>> receive(Buffer destination) = 0;
   // Says that the next receive need not return before size bytes have arrived or the stream ends.
   virtual void expect_input(size_t /*size*/) {}
+  // Lets later receives wait for DeferredInput::reap while that is called periodically.
+  virtual void allow_deferred_input() {}
   // Completes when the kernel has accepted every byte.
   virtual Task<Status> send(BufferChain chain) = 0;
   // Ends both directions; pending and later operations fail or see the end of the stream.

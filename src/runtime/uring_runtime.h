@@ -6,6 +6,7 @@
 #include "base/checksum.h"
 #include "runtime/combinators.h"
 #include "runtime/cross_thread.h"
+#include "runtime/epoll_deferred_input.h"
 #include "runtime/thread_pool.h"
 #include "runtime/uring_file_system.h"
 #include "runtime/uring_queue.h"
@@ -55,6 +56,7 @@ class UringRuntime final : public Runtime {
     poll_deadline_ = std::max(poll_deadline_, deadline);
   }
   void defer_events_until(MonotonicTime deadline) override { deferral_deadline_ = deadline; }
+  EpollDeferredInput& get_deferred_input() override { return deferred_input_; }
   void post(Callback callback) override;
   void post_to_worker(Callback work) override {
     post_to_pool(ThreadPool::get_worker_pool(), std::move(work));
@@ -78,6 +80,7 @@ class UringRuntime final : public Runtime {
 
   Scope scope_{*this};
   UringQueue queue_;
+  EpollDeferredInput deferred_input_;
   UringFileSystem file_system_{*this};
   ChecksumKey random_key_{};
   uint64_t random_count_ = 0;

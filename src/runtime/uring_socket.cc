@@ -93,6 +93,10 @@ class UringSocket final : public Socket {
   ~UringSocket() override { shutdown(); }
 
   Task<Result<size_t>> receive(Buffer destination) override {
+    if (should_defer_receive()) {
+      co_await runtime_->get_deferred_input().wait_until_reaped(*descriptor_);
+      has_unread_input_ = true;
+    }
     UringOperation<BufferRequest> operation(runtime_->get_queue());
     operation->descriptor = descriptor_;
     io_uring_sqe entry{};
@@ -108,8 +112,12 @@ class UringSocket final : public Socket {
       co_return make_socket_error("receive from", peer_address_, -operation->result);
     }
     has_unread_input_ = (operation->flags & IORING_CQE_F_SOCK_NONEMPTY) != 0;
+    if (has_unread_input_ && allows_deferred_input_)
+      runtime_->get_deferred_input().record_unread_input();
     co_return static_cast<size_t>(operation->result);
   }
+
+  void allow_deferred_input() override { allows_deferred_input_ = true; }
 
   // A large message otherwise wakes the loop for every few segments.
   void expect_input(size_t size) override {
@@ -140,14 +148,26 @@ class UringSocket final : public Socket {
     ::shutdown(descriptor_->get_number(), SHUT_WR);
     co_return;
   }
-  void move_to(Runtime& runtime) override { runtime_ = &static_cast<UringRuntime&>(runtime); }
+  void move_to(Runtime& runtime) override {
+    runtime_ = &static_cast<UringRuntime&>(runtime);
+    is_registered_ = false;
+  }
   std::string get_peer_address() const override { return peer_address_; }
 
  private:
+  bool should_defer_receive() {
+    EpollDeferredInput& deferred_input = runtime_->get_deferred_input();
+    if (!allows_deferred_input_ || has_unread_input_ || !deferred_input.is_active()) return false;
+    if (!is_registered_) is_registered_ = deferred_input.register_socket(*descriptor_);
+    return is_registered_;
+  }
+
   UringRuntime* runtime_;
   SharedDescriptor descriptor_;
   std::string peer_address_;
   bool has_unread_input_ = false;
+  bool allows_deferred_input_ = false;
+  bool is_registered_ = false;  // With the EpollDeferredInput of runtime_.
   size_t low_water_mark_ = 1;
 };
 

@@ -47,6 +47,7 @@ class SimulatedRuntime final : public Runtime {
   void add_busy_time(Duration duration) { busy_time_ += duration; }
   uint64_t get_random() override;
   bool should_inject_fault(std::string_view point_name) override;
+  DeferredInput& get_deferred_input() override { return deferred_input_; }
   void post(Callback callback) override;
   void post_to_worker(Callback work) override;
   Task<Result<std::unique_ptr<Socket>>> connect(std::string address) override;
@@ -81,6 +82,7 @@ class SimulatedRuntime final : public Runtime {
   bool is_terminated_ = false;
   Duration scheduled_iteration_time_ = Duration::max();
   Duration busy_time_{};
+  DeferredInput deferred_input_;
   std::deque<Callback> posted_callbacks_;
   IntrusiveList<Call> calls_;
   TaskGroup tasks_;

@@ -17,8 +17,16 @@ class TcpEndpoint::SimulatedSocket final : public Socket {
   ~SimulatedSocket() override { endpoint_->close(); }
 
   Task<Result<size_t>> receive(Buffer destination) override {
-    return TcpEndpoint::receive(endpoint_, std::move(destination));
+    const Result<size_t> size = co_await TcpEndpoint::receive(endpoint_, destination);
+    DeferredInput& deferred_input = Runtime::get_current().get_deferred_input();
+    if (allows_deferred_input_ && !has_unread_input_ && deferred_input.is_active()) {
+      co_await deferred_input.wait_for_reaping();
+    }
+    has_unread_input_ = !endpoint_->receive_buffer_.empty();
+    if (has_unread_input_ && allows_deferred_input_) deferred_input.record_unread_input();
+    co_return size;
   }
+  void allow_deferred_input() override { allows_deferred_input_ = true; }
   Task<Status> send(BufferChain chain) override {
     return TcpEndpoint::send(endpoint_, std::move(chain));
   }
@@ -34,6 +42,8 @@ class TcpEndpoint::SimulatedSocket final : public Socket {
 
  private:
   std::shared_ptr<TcpEndpoint> endpoint_;
+  bool allows_deferred_input_ = false;
+  bool has_unread_input_ = false;
 };
 
 std::pair<std::unique_ptr<Socket>, std::unique_ptr<Socket>> TcpEndpoint::create_connection(
