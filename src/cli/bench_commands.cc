@@ -5,10 +5,6 @@
 #include "cli/command.h"
 #include "cli/output.h"
 
-namespace varve::nbd {
-class NbdClient;
-}
-
 namespace varve::cli {
 namespace {
 

@@ -2,10 +2,6 @@
 #include "cli/deployment.h"
 #include "cli/disk_output.h"
 
-namespace varve::nbd {
-class NbdClient;
-}
-
 namespace varve::cli {
 namespace {
 

@@ -8,10 +8,6 @@
 #include "cli/local_cluster.h"
 #include "cli/output.h"
 
-namespace varve::nbd {
-class NbdClient;
-}
-
 namespace varve::cli {
 namespace {
 

@@ -5,10 +5,6 @@
 #include "cli/output.h"
 #include "runtime/combinators.h"
 
-namespace varve::nbd {
-class NbdClient;
-}
-
 namespace varve::cli {
 namespace {
 

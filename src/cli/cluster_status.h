@@ -2,10 +2,6 @@
 
 #include "cli/session.h"
 
-namespace varve::nbd {
-class NbdClient;
-}
-
 namespace varve::cli {
 
 // Like AdminClient::get_status, but a cluster that does not answer yields the health "unavailable",

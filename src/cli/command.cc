@@ -4,10 +4,6 @@
 
 #include "cli/output.h"
 
-namespace varve::nbd {
-class NbdClient;
-}
-
 namespace varve::cli {
 namespace {
 

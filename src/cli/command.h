@@ -8,10 +8,6 @@
 #include "base/parse.h"
 #include "cli/session.h"
 
-namespace varve::nbd {
-class NbdClient;
-}
-
 namespace varve::cli {
 
 struct CommandHelp {

@@ -6,10 +6,6 @@
 #include "cli/etcd_config.h"
 #include "rpc/certificate_authority.h"
 
-namespace varve::nbd {
-class NbdClient;
-}
-
 namespace varve::cli {
 namespace {
 

@@ -4,10 +4,6 @@
 
 // Writes the directories of a multi-host cluster, which docs/configuration.md describes: the
 // administrator's, and inside it one to copy to each node, etcd member and client.
-namespace varve::nbd {
-class NbdClient;
-}
-
 namespace varve::cli {
 
 struct DeploymentSettings {

@@ -4,10 +4,6 @@
 #include "cli/disk_output.h"
 #include "cli/disk_transfer.h"
 
-namespace varve::nbd {
-class NbdClient;
-}
-
 namespace varve::cli {
 namespace {
 

@@ -2,10 +2,6 @@
 
 #include "base/parse.h"
 
-namespace varve::nbd {
-class NbdClient;
-}
-
 namespace varve::cli {
 namespace {
 

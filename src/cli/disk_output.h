@@ -4,10 +4,6 @@
 #include "cli/session.h"
 
 // Operations and output that the disk, image and history commands share.
-namespace varve::nbd {
-class NbdClient;
-}
-
 namespace varve::cli {
 
 // Prints the disks or images that filter selects.

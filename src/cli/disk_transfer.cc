@@ -8,10 +8,6 @@
 #include "nbd/nbd_client.h"
 #include "runtime/combinators.h"
 
-namespace varve::nbd {
-class NbdClient;
-}
-
 namespace varve::cli {
 namespace {
 

@@ -5,10 +5,6 @@
 
 // Pipelined copies between files and disks over NBD. They skip zeros, and continue on another node
 // when theirs fails.
-namespace varve::nbd {
-class NbdClient;
-}
-
 namespace varve::cli {
 
 // Copies source onto the disk, which is empty and has the same size.

@@ -3,10 +3,6 @@
 #include <algorithm>
 #include <optional>
 
-namespace varve::nbd {
-class NbdClient;
-}
-
 namespace varve::cli {
 namespace {
 

@@ -8,10 +8,6 @@
 #include "runtime/task.h"
 
 // Finds bursts of incompressible writes, which is what encryption looks like in a timeline.
-namespace varve::nbd {
-class NbdClient;
-}
-
 namespace varve::cli {
 
 using Timeline = std::vector<admin::TimelineBucket>;

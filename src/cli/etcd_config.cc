@@ -5,10 +5,6 @@
 #include "cli/output.h"
 #include "node/cluster_config.h"
 
-namespace varve::nbd {
-class NbdClient;
-}
-
 namespace varve::cli {
 namespace {
 

@@ -5,10 +5,6 @@
 
 #include "node/host_files.h"
 
-namespace varve::nbd {
-class NbdClient;
-}
-
 namespace varve::cli {
 
 // The names of files in the directory in which an etcd member runs.

@@ -5,10 +5,6 @@
 #include "cli/disk_output.h"
 #include "cli/timeline_chart.h"
 
-namespace varve::nbd {
-class NbdClient;
-}
-
 namespace varve::cli {
 namespace {
 

@@ -2,10 +2,6 @@
 #include "cli/disk_output.h"
 #include "cli/disk_transfer.h"
 
-namespace varve::nbd {
-class NbdClient;
-}
-
 namespace varve::cli {
 namespace {
 

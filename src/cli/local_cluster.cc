@@ -9,10 +9,6 @@
 #include "cli/output.h"
 #include "runtime/uring_runtime.h"
 
-namespace varve::nbd {
-class NbdClient;
-}
-
 namespace varve::cli {
 namespace {
 

@@ -3,10 +3,6 @@
 #include "cli/session.h"
 
 // A cluster whose nodes and etcd members are processes on this host, on loopback.
-namespace varve::nbd {
-class NbdClient;
-}
-
 namespace varve::cli {
 
 inline constexpr uint32_t min_local_node_count = 3;

@@ -4,10 +4,6 @@
 #include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
 
-namespace varve::nbd {
-class NbdClient;
-}
-
 namespace varve::cli {
 namespace {
 

@@ -3,10 +3,6 @@
 #include "cli/etcd_config.h"
 #include "cli/local_process.h"
 
-namespace varve::nbd {
-class NbdClient;
-}
-
 namespace varve::cli {
 
 // The members of a local cluster whose ports start at base_port.

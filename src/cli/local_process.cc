@@ -4,10 +4,6 @@
 
 #include <csignal>
 
-namespace varve::nbd {
-class NbdClient;
-}
-
 namespace varve::cli {
 namespace {
 

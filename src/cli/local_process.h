@@ -3,10 +3,6 @@
 #include "cli/process.h"
 #include "cli/session.h"
 
-namespace varve::nbd {
-class NbdClient;
-}
-
 namespace varve::cli {
 
 // One node or etcd member of a local cluster. Its process is identified by the lock that it holds,

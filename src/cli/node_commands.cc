@@ -3,10 +3,6 @@
 #include "cli/disk_output.h"
 #include "node/node_process.h"
 
-namespace varve::nbd {
-class NbdClient;
-}
-
 namespace varve::cli {
 namespace {
 

@@ -6,10 +6,6 @@
 
 #include "base/parse.h"
 
-namespace varve::nbd {
-class NbdClient;
-}
-
 namespace varve::cli {
 namespace {
 

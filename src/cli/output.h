@@ -9,10 +9,6 @@
 #include "runtime/task_group.h"
 
 // Results go to stdout; progress goes to stderr, and only if that is a terminal.
-namespace varve::nbd {
-class NbdClient;
-}
-
 namespace varve::cli {
 
 using Json = nlohmann::ordered_json;

@@ -12,10 +12,6 @@
 #include <csignal>
 #include <functional>
 
-namespace varve::nbd {
-class NbdClient;
-}
-
 namespace varve::cli {
 namespace {
 

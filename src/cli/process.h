@@ -9,10 +9,6 @@
 #include "node/host_files.h"
 
 // Starts other programs, without a shell. A program name without a slash is looked up in PATH.
-namespace varve::nbd {
-class NbdClient;
-}
-
 namespace varve::cli {
 
 using ProgramArguments = std::vector<std::string>;

@@ -7,10 +7,6 @@
 #include "node/host_files.h"
 #include "runtime/combinators.h"
 
-namespace varve::nbd {
-class NbdClient;
-}
-
 namespace varve::cli {
 namespace {
 

@@ -2,10 +2,6 @@
 
 #include "runtime/uring_runtime.h"
 
-namespace varve::nbd {
-class NbdClient;
-}
-
 namespace varve::cli {
 
 node::Path GlobalOptions::get_cluster_path() const {

@@ -5,10 +5,6 @@
 #include "control/admin_client.h"
 #include "node/cluster_config.h"
 
-namespace varve::nbd {
-class NbdClient;
-}
-
 namespace varve::cli {
 
 struct GlobalOptions {

@@ -4,10 +4,6 @@
 
 #include <atomic>
 
-namespace varve::nbd {
-class NbdClient;
-}
-
 namespace varve::cli {
 namespace {
 

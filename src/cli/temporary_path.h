@@ -5,10 +5,6 @@
 
 #include "node/host_files.h"
 
-namespace varve::nbd {
-class NbdClient;
-}
-
 namespace varve::cli {
 
 // Removes the file at a path on destruction, or before SIGHUP, SIGINT or SIGTERM ends the process.

@@ -5,10 +5,6 @@
 
 #include "cli/encryption_burst.h"
 
-namespace varve::nbd {
-class NbdClient;
-}
-
 namespace varve::cli {
 
 // Prints one row per bucket, and marks bursts of incompressible writes. burst_sequence is the first
