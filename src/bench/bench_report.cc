@@ -130,6 +130,7 @@ Json create_report(const bench::BenchResult& result) {
           {"shards", result.shard_indexes_size()},
           {"shard_count", result.shard_count()},
           {"duration_seconds", convert_to_seconds(result.duration_ns())},
+          {"start_unix_seconds", convert_to_seconds(result.start_time_ns())},
           {"attach_seconds", convert_to_seconds(result.attach_ns())},
           {"reads", describe_traffic(result.reads(), result.duration_ns())},
           {"writes", describe_traffic(result.writes(), result.duration_ns())},

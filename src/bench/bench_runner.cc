@@ -148,6 +148,8 @@ class BenchRun {
 
   Task<Status> measure_workload() {
     VARVE_CO_ASSIGN_OR_RETURN(const MonotonicTime start_time, co_await wait_for_start());
+    result_.set_start_time_ns(
+        (context_.runtime.get_wall_time() + (start_time - get_time())).time_since_epoch() / 1ns);
     if (is_first_shard())
       meter_.start_backlog_sampling(start_time + options_.warmup, options_.duration);
     begin_phase_("Running the workload");

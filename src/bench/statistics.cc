@@ -99,6 +99,7 @@ void add_measurements(bench::BenchResult& target, const bench::BenchResult& sour
     add_reads_and_writes(get_interval(target, index), source.intervals(index));
   }
   target.set_disk_count(target.disk_count() + source.disk_count());
+  target.set_start_time_ns(std::max(target.start_time_ns(), source.start_time_ns()));
   target.set_attach_ns(std::max(target.attach_ns(), source.attach_ns()));
   target.set_longest_stall_ns(std::max(target.longest_stall_ns(), source.longest_stall_ns()));
   target.set_unsent_request_count(target.unsent_request_count() + source.unsent_request_count());

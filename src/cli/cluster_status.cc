@@ -55,6 +55,7 @@ Json convert_to_json(const node::ClusterConfig& config, const admin::NodeStatus&
       {"controller", report.is_controller()},
       {"drained", node.is_drained()},
       {"removed", node.is_removed()},
+      {"supported_version", node.supported_version()},
       {"stored_bytes", report.stored_bytes()},
       {"capacity_bytes", report.capacity_bytes()},
       {"unfolded_bytes", report.unfolded_bytes()},
@@ -89,6 +90,7 @@ Json convert_to_json(const node::ClusterConfig& config, const admin::ClusterStat
     return values;
   };
   return {{"health", status.health()},
+          {"cluster_version", status.cluster_version()},
           {"logical_bytes", status.logical_bytes()},
           {"stored_bytes", status.stored_bytes()},
           {"unique_bytes", status.unique_bytes()},
@@ -126,6 +128,8 @@ void print_summary(const admin::ClusterStatus& status) {
        fmt::format("{} of {} members up",
                    std::ranges::count_if(status.etcd_members(), &admin::EtcdMemberStatus::is_up),
                    status.etcd_members_size())}};
+  if (status.cluster_version() > 0)
+    rows.push_back({"version", fmt::to_string(status.cluster_version())});
   for (const std::string& reason : status.wait_reasons()) rows.push_back({"waiting", reason});
   for (const std::string& warning : status.warnings()) rows.push_back({"warning", warning});
   print_table(rows);

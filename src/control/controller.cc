@@ -7,6 +7,7 @@
 #include "control/grants.h"
 #include "control/node_lifecycle.h"
 #include "control/usage_estimate.h"
+#include "control/version_upgrade.h"
 #include "disk/catalog/catalog_index.h"
 #include "runtime/combinators.h"
 #include "store/placement/store_controller.h"
@@ -15,6 +16,7 @@ namespace varve::control {
 namespace {
 
 constexpr size_t max_concurrent_move_count = 16;
+constexpr Duration version_join_delay = 2s;
 
 // Logs an error only when it differs from that of the previous run.
 Task<> run_periodic_task(std::string name, Duration interval, std::function<Task<Status>()> task,
@@ -61,6 +63,12 @@ Task<> Controller::run_leader_tasks() {
   }));
   tasks.spawn(run_periodic_task("remove_obsolete_records", options_.record_cleanup_interval,
                                 [this] { return remove_obsolete_records(); }));
+  tasks.spawn(
+      run_periodic_task("raise_version", options_.version_check_interval, [this]() -> Task<Status> {
+        if (context_.membership.get_cluster_version() >= meta::supported_cluster_version)
+          co_return Status();
+        co_return co_await raise_cluster_version(context_.meta, version_join_delay);
+      }));
   // It repeats because a node of release 0.1.0 can create an image during a rolling upgrade.
   tasks.spawn(run_periodic_task(
       "complete_image_index", options_.record_cleanup_interval,

@@ -19,6 +19,7 @@ struct ControllerOptions {
   Duration metrics_interval = 15s;
   Duration usage_estimate_interval = 5min;
   Duration record_cleanup_interval = 10min;
+  Duration version_check_interval = 1s;
   bool is_gc_automatic = true;
 };
 

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "control/version_upgrade.h"
 #include "meta/transactions.h"
 
 namespace varve::control {
@@ -56,6 +57,7 @@ Task<Status> check_address_is_free(meta::MetaStore& meta, const meta::NodeRecord
   VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult nodes,
                             co_await meta.list(meta::node_key_prefix));
   for (const meta::KeyValue& entry : nodes.entries) {
+    if (entry.key == meta::cluster_version_key) continue;
     VARVE_CO_ASSIGN_OR_RETURN(const auto node, meta::parse_versioned<meta::NodeRecord>(entry));
     if (node.value.id() != record.id() && !node.value.is_removed() &&
         node.value.control_address() == record.control_address()) {
@@ -76,6 +78,7 @@ Status make_removed_node_error(NodeId id) {
 
 Task<Status> register_node(meta::MetaStore& meta, meta::NodeRecord record) {
   const NodeId id{record.id()};
+  record.set_supported_version(get_value(meta::supported_cluster_version));
   const auto replace_record = [&](meta::Versioned<meta::NodeRecord>& existing) {
     if (existing.value.is_removed()) return make_removed_node_error(id);
     record.set_is_draining(existing.value.is_draining());
@@ -83,7 +86,8 @@ Task<Status> register_node(meta::MetaStore& meta, meta::NodeRecord record) {
     return Status();
   };
   for (uint64_t attempt_count = 1;; ++attempt_count) {
-    Status status = co_await check_address_is_free(meta, record);
+    Status status = co_await join_cluster_version(meta);
+    if (status.ok()) status = co_await check_address_is_free(meta, record);
     if (status.ok()) {
       status = (co_await meta::update_versioned<meta::NodeRecord>(meta, meta::get_node_key(id),
                                                                   replace_record))

@@ -46,7 +46,9 @@ Task<admin::ClusterStatus> StatusCollector::collect_status() {
   probes.spawn(probe_streams(observation));
   probes.spawn(probe_catalog(observation));
   co_await probes.wait_until_empty();
-  co_return summarize_cluster(observation);
+  admin::ClusterStatus status = summarize_cluster(observation);
+  status.set_cluster_version(get_value(context_.membership.get_cluster_version()));
+  co_return status;
 }
 
 // A node's first status opens two TLS connections to every other node.

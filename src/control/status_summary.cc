@@ -43,6 +43,7 @@ class StatusBuilder {
     node.set_nbd_address(record.nbd_address());
     node.set_failure_domain(record.failure_domain());
     node.set_is_removed(record.is_removed());
+    node.set_supported_version(std::max(record.supported_version(), 1U));
     const auto report = observation_.reports.find(id);
     if (report != observation_.reports.end()) *node.mutable_report() = report->second;
 

@@ -19,6 +19,11 @@ const NodeRecord* Membership::find_node(NodeId id) const {
 void Membership::replace_nodes(const std::vector<KeyValue>& entries) {
   nodes_.clear();
   for (const KeyValue& entry : entries) {
+    if (entry.key == cluster_version_key) {
+      cluster_version_ =
+          std::max(cluster_version_, parse_version_record(entry).value_or(VersionRecord()).version);
+      continue;
+    }
     Result<NodeRecord> record = parse_message<NodeRecord>(to_bytes(entry.value));
     if (!record.ok()) {
       spdlog::error("ignoring a node record: key={} error={}", entry.key, record.status());

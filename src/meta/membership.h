@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/ids.h"
+#include "meta/cluster_version.h"
 #include "meta/node_record.pb.h"
 #include "meta/prefix_watcher.h"
 
@@ -26,6 +27,8 @@ class Membership {
   // References and pointers into the view are valid until the next suspension.
   const std::map<NodeId, NodeRecord>& get_nodes() const { return nodes_; }
   const NodeRecord* find_node(NodeId id) const;
+  // Only rises. Other loops and nodes can see a higher version earlier.
+  ClusterVersion get_cluster_version() const { return cluster_version_; }
   Waiter wait_for_change() { return watcher_.wait_for_change(); }
   Waiter wait_for_change(Duration timeout) { return watcher_.wait_for_change(timeout); }
 
@@ -33,6 +36,7 @@ class Membership {
   void replace_nodes(const std::vector<KeyValue>& entries);
 
   std::map<NodeId, NodeRecord> nodes_;
+  ClusterVersion cluster_version_ = ClusterVersion::v1;
   PrefixWatcher watcher_;
 };
 

@@ -43,6 +43,11 @@ NodeCluster::NodeCluster(uint64_t seed)
     gateway_options.seed_addresses.push_back(record.nbd_address());
     node_hosts_.push_back(&host);
   }
+  // The record of an older binary makes the cluster start at version 1, and upgrade under load.
+  if (get_random().draw_bool(0.2)) {
+    const meta::NodeRecord record = make_node_record(get_node_id(*node_hosts_[0]), *node_hosts_[0]);
+    get_etcd().put(meta::get_node_key(NodeId{record.id()}), record.SerializeAsString());
+  }
   restart_all_nodes();
   simulator::SimulatedRuntime& driver = get_driver();
   admin_ = &driver.get_host().create_object<control::AdminClient>(driver, driver, nullptr,

@@ -76,6 +76,11 @@ void SimulatedNode::start_process() {
 SimulatedCluster::SimulatedCluster(uint64_t seed, size_t node_count, NodeFactory factory)
     : simulator::Simulator(seed), factory_(std::move(factory)) {
   while (nodes_.size() < node_count) add_node();
+  set_cluster_version(meta::supported_cluster_version);
+}
+
+void SimulatedCluster::set_cluster_version(meta::ClusterVersion version) {
+  get_etcd().put(meta::cluster_version_key, meta::serialize_version_record({version, version}));
 }
 
 SimulatedCluster::~SimulatedCluster() {

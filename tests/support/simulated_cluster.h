@@ -77,6 +77,8 @@ class SimulatedCluster : public simulator::Simulator {
   SimulatedNode& get_node(size_t node_index) { return nodes_.at(node_index); }
   simulator::Host& get_host(size_t node_index) { return get_node(node_index).get_host(); }
   SimulatedNode& add_node();
+  // The default is the latest. A running node never sees the version fall.
+  void set_cluster_version(meta::ClusterVersion version);
 
   // Kills the node's process, if it has one, and starts a new one.
   Task<Status> start_node(size_t node_index);
