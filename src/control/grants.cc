@@ -6,16 +6,6 @@
 namespace varve::control {
 namespace {
 
-constexpr const char* grant_key_prefix = "grants/";
-
-std::string get_client_prefix(std::string_view client_name) {
-  return fmt::format("{}{}/", grant_key_prefix, client_name);
-}
-
-std::string get_grant_key(std::string_view client_name, uint64_t disk_id) {
-  return fmt::format("{}{:016x}", get_client_prefix(client_name), disk_id);
-}
-
 Task<Status> remove_entry(meta::MetaStore& meta, meta::KeyValue entry) {
   while (entry.exists()) {
     meta::Transaction transaction;
@@ -29,6 +19,14 @@ Task<Status> remove_entry(meta::MetaStore& meta, meta::KeyValue entry) {
 
 }  // namespace
 
+std::string get_client_prefix(std::string_view client_name) {
+  return fmt::format("{}{}/", grant_key_prefix, client_name);
+}
+
+std::string get_grant_key(std::string_view client_name, DiskId disk_id) {
+  return fmt::format("{}{:016x}", get_client_prefix(client_name), disk_id);
+}
+
 Task<Status> add_grant(meta::MetaStore& meta, admin::Grant grant) {
   VARVE_CO_RETURN_IF_ERROR(validate_name(grant.client_name()));
   VARVE_CO_ASSIGN_OR_RETURN(const disk::VersionedDisk disk,
@@ -39,14 +37,16 @@ Task<Status> add_grant(meta::MetaStore& meta, admin::Grant grant) {
     return Status();
   };
   co_return (co_await meta::update_versioned<admin::Grant>(
-                 meta, get_grant_key(grant.client_name(), grant.disk_id()), replace_value))
+                 meta, get_grant_key(grant.client_name(), DiskId{grant.disk_id()}), replace_value))
       .status();
 }
 
 Task<Status> remove_grant(meta::MetaStore& meta, admin::Grant grant) {
   VARVE_CO_RETURN_IF_ERROR(validate_name(grant.client_name()));
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::Revision revision,
+                            co_await disk::read_current_revision(meta));
   VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult listing,
-                            co_await meta.list(get_client_prefix(grant.client_name())));
+                            co_await meta.list(get_client_prefix(grant.client_name()), revision));
   bool is_found = false;
   // A deleted disk of the same name could be undeleted, so its grant goes too.
   for (const meta::KeyValue& entry : listing.entries) {
@@ -62,18 +62,6 @@ Task<Status> remove_grant(meta::MetaStore& meta, admin::Grant grant) {
 
 Task<Result<std::vector<admin::Grant>>> list_grants(meta::MetaStore& meta) {
   return meta::list_messages<admin::Grant>(meta, grant_key_prefix);
-}
-
-Task<Result<bool>> is_disk_granted(meta::MetaStore& meta, std::string client_name,
-                                   std::string disk_name) {
-  if (!validate_name(client_name).ok() || !validate_name(disk_name).ok()) co_return false;
-  const Result<disk::VersionedDisk> disk =
-      co_await disk::find_live_disk_hint(meta, std::move(disk_name));
-  if (absl::IsNotFound(disk.status())) co_return false;
-  VARVE_CO_RETURN_IF_ERROR(disk.status());
-  VARVE_CO_ASSIGN_OR_RETURN(const meta::KeyValue grant,
-                            co_await meta.get(get_grant_key(client_name, disk->value.id())));
-  co_return grant.exists();
 }
 
 Task<Status> remove_obsolete_grants(meta::MetaStore& meta) {

@@ -7,13 +7,18 @@
 // a later disk of the same name.
 namespace varve::control {
 
+inline constexpr const char* grant_key_prefix = "grants/";
+
+std::string get_client_prefix(std::string_view client_name);
+std::string get_grant_key(std::string_view client_name, DiskId disk_id);
+
 Task<Status> add_grant(meta::MetaStore& meta, admin::Grant grant);
 Task<Status> remove_grant(meta::MetaStore& meta, admin::Grant grant);
 // Sorted by client name.
 Task<Result<std::vector<admin::Grant>>> list_grants(meta::MetaStore& meta);
-Task<Result<bool>> is_disk_granted(meta::MetaStore& meta, std::string client_name,
-                                   std::string disk_name);
-// Removes the grants of disks that have been purged or have expired.
+
+// Removes the grants of disks that have been purged or have expired, and of which no past state is
+// open.
 Task<Status> remove_obsolete_grants(meta::MetaStore& meta);
 
 }  // namespace varve::control

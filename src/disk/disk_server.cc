@@ -86,6 +86,8 @@ Task<Result<exports::AttachResult>> DiskServer::attach(exports::AttachRequest re
   locate_request.is_resumption = request.resumed_attachment_id != AttachmentId{};
   if (!locate_request.is_resumption) {
     VARVE_CO_ASSIGN_OR_RETURN(NamedVersion version, co_await find_export(request.export_name));
+    VARVE_CO_RETURN_IF_ERROR(
+        exports::check_authorized_disk(request.authorized_disk_id, DiskId{version.record.id()}));
     if (!version.is_live_disk()) co_return co_await attach_snapshot(std::move(version));
     locate_request.disk_id = DiskId{version.record.id()};
     locate_request.takes_idle_disk = true;

@@ -3,6 +3,7 @@
 #include <memory>
 #include <variant>
 
+#include "base/safety_rule.h"
 #include "base/units.h"
 #include "exports/attachment.h"
 
@@ -16,7 +17,22 @@ struct AttachRequest {
   AttachmentId resumed_attachment_id{};
   // How long the client has already waited for the owner, which shortens the check of its health.
   Duration owner_unresponsive_duration{};
+  // If it is not zero and export_name denotes another disk, the result is kUnavailable.
+  DiskId authorized_disk_id{};
+  // The credential and the address of the peer, for administrators.
+  std::string client_name;
+  std::string client_address;
 };
+
+// Fails if the name that was authorized has since passed to another disk, whose id is disk_id.
+inline Status check_authorized_disk(DiskId authorized_disk_id, DiskId disk_id) {
+  if (authorized_disk_id == DiskId{} || authorized_disk_id == disk_id ||
+      !is_rule_enforced("nbd.attach_authorized_disk_id")) {
+    return {};
+  }
+  return make_error(StatusCode::kUnavailable, "the name no longer denotes authorized_disk_id={}",
+                    authorized_disk_id);
+}
 
 // The disk is owned by another node.
 struct RemoteOwner {

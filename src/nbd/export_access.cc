@@ -1,5 +1,7 @@
 #include "nbd/export_access.h"
 
+#include <set>
+
 namespace varve::nbd {
 namespace {
 
@@ -9,34 +11,42 @@ Status translate_provider_error(const Status& status) {
   return absl::NotFoundError(status.message());
 }
 
-}  // namespace
-
-Task<Status> ExportAccess::authorize_name(std::string export_name) const {
-  if (peer_.role != rpc::PeerRole::client) co_return Status();
-  const std::string disk_name = export_name.substr(0, export_name.find('@'));
-  if (thread_.authorize) {
-    const Result<bool> is_granted = co_await thread_.authorize(peer_, disk_name);
-    // A failed look-up must not look like a refusal, on which a gateway fails its client.
-    if (!is_granted.ok()) co_return absl::UnavailableError(is_granted.status().message());
-    if (*is_granted) co_return Status();
-  }
-  co_return make_error(StatusCode::kPermissionDenied, "client={} is not granted disk={}",
-                       peer_.name, disk_name);
+// A failed look-up must not look like a refusal, on which a gateway fails its client.
+template <typename T>
+Result<T> translate_grant_error(Result<T> result) {
+  return result.ok() ? std::move(result) : absl::UnavailableError(result.status().message());
 }
 
-Task<Status> ExportAccess::authorize_request(exports::AttachRequest request) const {
-  if (peer_.role != rpc::PeerRole::client || request.resumed_disk_id == DiskId{}) {
-    co_return co_await authorize_name(std::move(request.export_name));
+}  // namespace
+
+Status ExportAccess::make_refusal(std::string_view disk_name) const {
+  return make_error(StatusCode::kPermissionDenied, "client={} is not granted disk={}", peer_.name,
+                    disk_name);
+}
+
+Task<Result<DiskId>> ExportAccess::authorize_request(exports::AttachRequest request) const {
+  if (peer_.role != rpc::PeerRole::client) co_return DiskId{};
+  const std::string disk_name = request.export_name.substr(0, request.export_name.find('@'));
+  if (thread_.grants == nullptr) co_return make_refusal(disk_name);
+  if (request.resumed_disk_id != DiskId{}) {
+    VARVE_CO_ASSIGN_OR_RETURN(const bool is_granted,
+                              translate_grant_error(co_await thread_.grants->is_granted(
+                                  peer_.name, request.resumed_disk_id)));
+    if (is_granted) co_return request.resumed_disk_id;
+  } else {
+    VARVE_CO_ASSIGN_OR_RETURN(
+        const DiskId disk_id,
+        translate_grant_error(co_await thread_.grants->find_granted_disk(peer_.name, disk_name)));
+    if (disk_id != DiskId{}) co_return disk_id;
   }
-  // The provider ignores the name of a resumption, so the grant covers it only if they agree.
-  VARVE_CO_ASSIGN_OR_RETURN(const exports::ExportInfo info,
-                            co_await describe_export(request.export_name));
-  if (info.disk_id == request.resumed_disk_id &&
-      request.export_name.find('@') == std::string::npos) {
-    co_return Status();
-  }
-  co_return make_error(StatusCode::kNotFound, "export={} is not resumed_disk_id={}",
-                       request.export_name, request.resumed_disk_id);
+  co_return make_refusal(disk_name);
+}
+
+Task<Status> ExportAccess::wait_until_revoked(DiskId disk_id) const {
+  while (peer_.role != rpc::PeerRole::client) co_await sleep_until(MonotonicTime::max());
+  co_await thread_.grants->wait_until_revoked(peer_.name, disk_id);
+  co_return make_error(StatusCode::kAborted, "the grant of disk_id={} to client={} was revoked",
+                       disk_id, peer_.name);
 }
 
 Task<Result<exports::AttachResult>> ExportAccess::attach(exports::AttachRequest request) const {
@@ -46,20 +56,30 @@ Task<Result<exports::AttachResult>> ExportAccess::attach(exports::AttachRequest 
 }
 
 Task<Result<exports::ExportInfo>> ExportAccess::describe_export(std::string export_name) const {
-  VARVE_CO_RETURN_IF_ERROR(co_await authorize_name(export_name));
-  Result<exports::ExportInfo> info =
-      co_await thread_.provider.describe_export(std::move(export_name));
-  if (!info.ok()) co_return translate_provider_error(info.status());
+  const exports::AttachRequest request{.export_name = std::move(export_name)};
+  VARVE_CO_ASSIGN_OR_RETURN(const DiskId disk_id, co_await authorize_request(request));
+  Result<exports::ExportInfo> info = co_await thread_.provider.describe_export(request.export_name);
+  if (!info.ok()) {
+    // The error may describe the history of a later disk of that name.
+    VARVE_CO_RETURN_IF_ERROR(co_await authorize_request(request));
+    co_return translate_provider_error(info.status());
+  }
+  VARVE_CO_RETURN_IF_ERROR(exports::check_authorized_disk(disk_id, info->disk_id));
   co_return info;
 }
 
 Task<Result<std::vector<std::string>>> ExportAccess::list_exports() const {
   VARVE_CO_ASSIGN_OR_RETURN(auto names, co_await thread_.provider.list_exports());
   if (peer_.role != rpc::PeerRole::client) co_return names;
+  if (thread_.grants == nullptr) co_return std::vector<std::string>();
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const auto grant_names,
+      translate_grant_error(co_await thread_.grants->list_granted_names(peer_.name)));
+  const std::set<std::string> candidates(grant_names.begin(), grant_names.end());
   std::vector<std::string> granted_names;
   for (std::string& name : names) {
-    if (thread_.runtime.should_yield()) co_await thread_.runtime.wait_for_next_iteration();
-    const Status status = co_await authorize_name(name);
+    if (!candidates.contains(name)) continue;
+    const Status status = (co_await authorize_request({.export_name = name})).status();
     if (absl::IsUnavailable(status)) co_return status;
     if (status.ok()) granted_names.push_back(std::move(name));
   }

@@ -12,15 +12,18 @@ class ExportAccess {
   ExportAccess(const NbdThread& thread, const rpc::PeerIdentity& peer)
       : thread_(thread), peer_(peer) {}
 
-  // OK if the peer may make the request, here or through a relay.
-  Task<Status> authorize_request(exports::AttachRequest request) const;
+  // Succeeds if the peer may make the request, here or through a relay. Returns the only disk that
+  // it may attach, or zero if it may attach any.
+  Task<Result<DiskId>> authorize_request(exports::AttachRequest request) const;
+  // Returns, with the reason, once the peer may no longer use the disk.
+  Task<Status> wait_until_revoked(DiskId disk_id) const;
   // Precondition: the request is authorized.
   Task<Result<exports::AttachResult>> attach(exports::AttachRequest request) const;
   Task<Result<exports::ExportInfo>> describe_export(std::string export_name) const;
   Task<Result<std::vector<std::string>>> list_exports() const;
 
  private:
-  Task<Status> authorize_name(std::string export_name) const;
+  Status make_refusal(std::string_view disk_name) const;
 
   const NbdThread& thread_;
   const rpc::PeerIdentity& peer_;

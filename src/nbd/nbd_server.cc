@@ -44,12 +44,6 @@ prometheus::Counter& get_rejection_counter(const std::string& reason) {
                      {{"reason", reason}});
 }
 
-Task<Status> run_counted(prometheus::Gauge& gauge, Task<Status> task) {
-  gauge.Increment();
-  const absl::Cleanup decrement = [&gauge] { gauge.Decrement(); };
-  co_return co_await task;
-}
-
 }  // namespace
 
 // The connections of one event loop.
@@ -105,13 +99,27 @@ class NbdServer::Worker {
     if (auto* owner = std::get_if<OpenedExport>(&route)) {
       VARVE_CO_RETURN_IF_ERROR(co_await handshake.accept_choice(owner->info));
       Relay relay(handshake.get_connection(), *owner, thread_.provider, monitor_);
-      co_return co_await run_counted(get_connection_gauge("relayed"), relay.run());
+      co_return co_await run_while_granted(handshake.get_peer(), owner->info.disk_id, "relayed",
+                                           relay.run());
     }
     exports::Attachment& attachment = *std::get<std::unique_ptr<exports::Attachment>>(route);
     VARVE_CO_RETURN_IF_ERROR(co_await handshake.accept_choice(attachment.get_info()));
     NbdSession session(handshake.get_connection(), handshake.get_choice(), attachment, buffer_pool_,
                        options_);
-    co_return co_await run_counted(get_connection_gauge("served"), session.run());
+    co_return co_await run_while_granted(handshake.get_peer(), attachment.get_info().disk_id,
+                                         "served", session.run());
+  }
+
+  Task<Status> run_while_granted(const rpc::PeerIdentity& peer, DiskId disk_id, std::string mode,
+                                 Task<Status> transmission) {
+    prometheus::Gauge& gauge = get_connection_gauge(mode);
+    gauge.Increment();
+    const absl::Cleanup decrement = [&gauge] { gauge.Decrement(); };
+    const ExportAccess access(thread_, peer);
+    FirstResult close_reason;
+    close_reason.spawn(access.wait_until_revoked(disk_id));
+    close_reason.spawn(std::move(transmission));
+    co_return co_await close_reason.wait_for_status();
   }
 
   // A client with the extension knows other nodes and retries by itself; any other waits here.
@@ -119,6 +127,8 @@ class NbdServer::Worker {
     const ExportChoice& choice = handshake.get_choice();
     const MonotonicTime deadline = handshake.get_choice_time() + options_.attach_timeout;
     exports::AttachRequest request = make_attach_request(choice);
+    request.client_name = handshake.get_peer().name;
+    request.client_address = handshake.get_connection().get_socket().get_peer_address();
     Status last_error = absl::UnavailableError("the cluster did not answer");
     for (MonotonicTime now; (now = thread_.runtime.get_monotonic_time()) < deadline;) {
       Result<Route> route =
@@ -134,7 +144,8 @@ class NbdServer::Worker {
   // Updates request.owner_unresponsive_duration for the next attempt.
   Task<Result<Route>> find_route(ServerHandshake& handshake, exports::AttachRequest& request) {
     const ExportAccess access(thread_, handshake.get_peer());
-    VARVE_CO_RETURN_IF_ERROR(co_await access.authorize_request(request));
+    VARVE_CO_ASSIGN_OR_RETURN(request.authorized_disk_id,
+                              co_await access.authorize_request(request));
     VARVE_CO_ASSIGN_OR_RETURN(exports::AttachResult result, co_await access.attach(request));
     if (auto* attachment = std::get_if<std::unique_ptr<exports::Attachment>>(&result)) {
       co_return std::move(*attachment);
@@ -146,13 +157,17 @@ class NbdServer::Worker {
     if (choice.extension && !choice.has_extension_flag(nbd_attach_flag_relay)) {
       co_return Redirect{address};
     }
-    Result<Route> route = co_await connect_to_owner(address, choice);
+    Result<OpenedExport> opened = co_await connect_to_owner(address, choice);
     request.owner_unresponsive_duration = monitor_.get_unresponsive_duration(address);
-    co_return route;
+    VARVE_CO_RETURN_IF_ERROR(opened.status());
+    // The owner has resolved the name again, for this node's credential.
+    VARVE_CO_RETURN_IF_ERROR(
+        exports::check_authorized_disk(request.authorized_disk_id, opened->info.disk_id));
+    co_return *std::move(opened);
   }
 
   // The owner is asked to redirect, never to relay in turn, so relays cannot form a loop.
-  Task<Result<Route>> connect_to_owner(std::string address, ExportChoice choice) {
+  Task<Result<OpenedExport>> connect_to_owner(std::string address, ExportChoice choice) {
     if (!choice.extension) choice.extension.emplace();
     choice.extension->flags &= ~nbd_attach_flag_relay;
     VARVE_CO_ASSIGN_OR_RETURN(

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "exports/export_provider.h"
+#include "exports/grant_checker.h"
 #include "rpc/tls.h"
 #include "runtime/runtime.h"
 
@@ -14,9 +15,9 @@ namespace varve::nbd {
 struct NbdThread {
   Runtime& runtime;
   exports::ExportProvider& provider;
-  // Tells whether a peer with PeerRole::client may use the disk or image. Other roles may use every
-  // disk. If it is empty, such a peer may use none.
-  std::function<Task<Result<bool>>(rpc::PeerIdentity peer, std::string disk_name)> authorize;
+  // Decides which disks a peer with PeerRole::client may use: none if it is null. Other roles may
+  // use every disk.
+  std::shared_ptr<exports::GrantChecker> grants;
   // Returns the NBD addresses of the cluster's servers, for gateways. It may be empty.
   std::function<std::vector<std::string>()> list_server_addresses;
 };

@@ -4,7 +4,7 @@
 
 #include "control/admin_conversions.h"
 #include "control/control_methods.h"
-#include "control/grants.h"
+#include "control/etcd_grant_checker.h"
 #include "control/node_lifecycle.h"
 #include "runtime/combinators.h"
 
@@ -16,21 +16,16 @@ constexpr Duration membership_retry_delay = 100ms;
 nbd::NbdThread make_nbd_thread(meta::NodeContext context, exports::ExportProvider& provider) {
   return {.runtime = context.runtime,
           .provider = provider,
-          .authorize =
-              [context](rpc::PeerIdentity peer, std::string disk_name) {
-                return control::is_disk_granted(context.meta, std::move(peer.name),
-                                                std::move(disk_name));
-              },
-          .list_server_addresses =
-              [context] {
-                std::vector<std::string> addresses;
-                for (const auto& [id, node] : context.membership.get_nodes()) {
-                  if (!node.nbd_address().empty() && !node.is_removed() && !node.is_draining()) {
-                    addresses.push_back(node.nbd_address());
-                  }
-                }
-                return addresses;
-              }};
+          .grants = std::make_shared<control::EtcdGrantChecker>(context.meta),
+          .list_server_addresses = [context] {
+            std::vector<std::string> addresses;
+            for (const auto& [id, node] : context.membership.get_nodes()) {
+              if (!node.nbd_address().empty() && !node.is_removed() && !node.is_draining()) {
+                addresses.push_back(node.nbd_address());
+              }
+            }
+            return addresses;
+          }};
 }
 
 }  // namespace

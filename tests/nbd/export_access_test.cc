@@ -86,13 +86,41 @@ TEST_P(ExportAccessTest, ClientOpensOnlyGrantedDisk) {
   EXPECT_EQ(other_disk_.attachment_count, 0);
 }
 
-TEST_P(ExportAccessTest, BindsResumedDiskIdToGrantedName) {
+TEST_P(ExportAccessTest, ResumesOnlyAGrantedDiskId) {
   EXPECT_THAT(resume_attachment("disk", other_disk_.info.disk_id),
-              HasError(StatusCode::kNotFound, "resumed_disk_id"));
+              HasError(StatusCode::kPermissionDenied, "not granted"));
   EXPECT_THAT(resume_attachment("other", other_disk_.info.disk_id),
               HasError(StatusCode::kPermissionDenied, "not granted"));
   EXPECT_EQ(cluster_.get_exports().attach_call_count, 0);
   EXPECT_OK(resume_attachment("disk", cluster_.get_disk().info.disk_id));
+}
+
+// The name passes to a disk without a grant just before the owner resolves it.
+TEST_P(ExportAccessTest, AttachesOnlyTheDiskIdThatWasAuthorized) {
+  expect_rule_is_necessary("nbd.attach_authorized_disk_id", [this]() -> Status {
+    MemoryExports& exports = cluster_.get_exports();
+    MemoryDisk& disk = cluster_.get_disk();
+    disk.is_granted = true;
+    exports.before_attach = [&, owner_call_count = exports.attach_call_count + 1 + GetParam()] {
+      if (exports.attach_call_count != owner_call_count) return;
+      disk.info.disk_id = DiskId{get_value(disk.info.disk_id) + 100};
+      disk.is_granted = false;
+    };
+    const Status status = cluster_.try_connect(address_, "disk", client_.get()).status();
+    if (status.ok()) return absl::InternalError("the client attached a disk without a grant");
+    return absl::IsPermissionDenied(status) ? Status() : status;
+  });
+}
+
+TEST_P(ExportAccessTest, RevocationClosesConnectionsAndFailsClientsOfTheGateway) {
+  cluster_.start_gateway(client_.get());
+  const auto client = cluster_.connect(address_, "disk", client_.get());
+  const auto gateway_client = cluster_.connect(NbdCluster::gateway_address);
+  cluster_.get_disk().is_granted = false;
+  cluster_.get_exports().has_changed.notify_all();
+  EXPECT_EQ(cluster_.run(client->wait_until_closed(), 1s).code(), StatusCode::kUnavailable);
+  EXPECT_THAT(cluster_.run(gateway_client->read(0, 1)),
+              HasError(StatusCode::kPermissionDenied, "not granted"));
 }
 
 TEST_P(ExportAccessTest, AdminUsesEveryDisk) {

@@ -29,6 +29,7 @@ struct MemoryDisk {
   std::set<uint64_t> refused_offsets;  // A write at one of these gets kResourceExhausted.
   Status read_status;
   bool is_deleted = false;
+  bool is_granted = true;  // To the client that has the name of the disk.
 };
 
 // The disks of a cluster whose durable state is shared memory. A write is applied when it is
@@ -58,6 +59,8 @@ struct MemoryExports {
   Duration owner_timeout = 400ms;
   Duration takeover_delay = 100ms;
   uint64_t attach_call_count = 0;
+  // Runs at the start of each call of attach.
+  std::function<void()> before_attach = [] {};
   // If set, every payload is stored before admission, which never completes, and is counted here.
   std::optional<uint64_t> stalled_payload_bytes;
   Condition has_changed;
@@ -161,7 +164,10 @@ class MemoryExportProvider : public exports::ExportProvider {
 
   Task<Result<exports::AttachResult>> attach(exports::AttachRequest request) override {
     ++exports_.attach_call_count;
+    exports_.before_attach();
     VARVE_CO_ASSIGN_OR_RETURN(MemoryDisk* const disk, find_disk(request));
+    VARVE_CO_RETURN_IF_ERROR(
+        exports::check_authorized_disk(request.authorized_disk_id, disk->info.disk_id));
     if (has_failed_owner(*disk)) {
       co_await sleep_for(
           std::max<Duration>(exports_.owner_timeout - request.owner_unresponsive_duration, 0s) +

@@ -3,10 +3,34 @@
 namespace varve::nbd {
 namespace {
 
-Task<Result<bool>> is_named_after_disk(rpc::PeerIdentity peer, std::string disk_name) {
-  co_await sleep_for(1ms);
-  co_return peer.name == disk_name;
-}
+class MemoryGrantChecker final : public exports::GrantChecker {
+ public:
+  explicit MemoryGrantChecker(MemoryExports& exports) : exports_(exports) {}
+
+  Task<Result<DiskId>> find_granted_disk(std::string client_name, std::string disk_name) override {
+    co_await sleep_for(1ms);
+    co_return client_name == disk_name ? get_granted_id(client_name) : DiskId{};
+  }
+  Task<Result<bool>> is_granted(std::string client_name, DiskId disk_id) override {
+    co_return get_granted_id(client_name) == disk_id;
+  }
+  Task<Result<std::vector<std::string>>> list_granted_names(std::string client_name) override {
+    co_return std::vector{client_name};
+  }
+  Task<> wait_until_revoked(std::string client_name, DiskId /*disk_id*/) override {
+    do {
+      co_await exports_.has_changed.wait();
+    } while (get_granted_id(client_name) != DiskId{});
+  }
+
+ private:
+  DiskId get_granted_id(const std::string& client_name) const {
+    const MemoryDisk& disk = exports_.disks.at(client_name);
+    return disk.is_granted ? disk.info.disk_id : DiskId{};
+  }
+
+  MemoryExports& exports_;
+};
 
 std::vector<std::string> list_addresses() {
   std::vector<std::string> addresses(NbdCluster::node_count);
@@ -61,7 +85,8 @@ void NbdCluster::start_node(size_t node_index) {
     simulator::SimulatedRuntime& runtime = host.add_runtime();
     auto& provider = host.create_object<MemoryExportProvider>(
         runtime, exports_, MemoryOwner{node_index, thread_index});
-    threads.push_back({runtime, provider, is_named_after_disk, list_addresses});
+    threads.push_back(
+        {runtime, provider, std::make_shared<MemoryGrantChecker>(exports_), list_addresses});
   }
   auto& server = host.create_object<NbdServer>(host.get_runtime(), threads, tls_, options_);
   host.get_runtime().run_in_scope([&] { EXPECT_OK(server.listen(get_address(node_index))); });

@@ -21,7 +21,7 @@ Status make_fenced_error(const OwnedDisk& disk) {
 
 class DiskAttachment final : public ReadingAttachment {
  public:
-  DiskAttachment(LocalDisk local, exports::ExportInfo info, bool is_resumable)
+  DiskAttachment(LocalDisk local, exports::ExportInfo info, const exports::AttachRequest& request)
       : ReadingAttachment(local.stream->get_state().context.store, std::move(info)),
         local_(std::move(local)) {
     OpenAttachment*& slot = disk_.open_attachments[get_info().attachment_id];
@@ -33,7 +33,9 @@ class DiskAttachment final : public ReadingAttachment {
       disk_.close_attachment(*slot, absl::UnavailableError("another connection resumed this one"));
     }
     slot = &state_;
-    state_.is_resumable = is_resumable;
+    state_.is_resumable = request.is_resumable;
+    state_.client_name = request.client_name;
+    state_.client_address = request.client_address;
   }
 
   ~DiskAttachment() override {
@@ -205,7 +207,7 @@ Result<std::unique_ptr<exports::Attachment>> open_disk_attachment(
   } else {
     info.attachment_id = resumed_id;
   }
-  return std::make_unique<DiskAttachment>(std::move(local), std::move(info), request.is_resumable);
+  return std::make_unique<DiskAttachment>(std::move(local), std::move(info), request);
 }
 
 }  // namespace varve::disk

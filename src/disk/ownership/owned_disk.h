@@ -16,6 +16,8 @@ struct OpenAttachment {
   Condition is_closed;
   bool has_written = false;
   bool is_resumable = false;  // The client is a gateway.
+  std::string client_name;
+  std::string client_address;
 };
 
 // A merge whose layers are stored, waiting for the fold that installs it.

@@ -1,0 +1,65 @@
+#include "control/etcd_grant_checker.h"
+
+#include "control/grants.h"
+#include "meta/transactions.h"
+#include "support/simulated_cluster.h"
+#include "support/status_matchers.h"
+
+namespace varve::control {
+namespace {
+
+struct GrantCluster : SimulatedCluster {
+  GrantCluster() : SimulatedCluster(1, 1, {}) {}
+
+  static admin::Grant make_grant(DiskId disk_id) {
+    admin::Grant grant;
+    grant.set_client_name("client");
+    grant.set_disk_name(fmt::format("disk-{}", disk_id));
+    return grant;
+  }
+  void grant_disk(DiskId disk_id) {
+    meta::Transaction transaction;
+    transaction.put(get_grant_key("client", disk_id), {}, make_grant(disk_id).SerializeAsString());
+    EXPECT_OK(run(meta->commit(transaction)));
+  }
+
+  std::unique_ptr<meta::MetaStore> meta = get_etcd().create_client(get_driver().get_host());
+  EtcdGrantChecker checker{*meta};
+};
+
+TEST(EtcdGrantCheckerTest, RevokedGrantIsRefusedDespiteStaleReads) {
+  expect_rule_is_necessary("control.grant_reads_are_current", []() -> Status {
+    GrantCluster cluster;
+    cluster.get_etcd().get_options().stale_read_probability = 1;
+    for (int round = 0; round < 20; ++round) {
+      cluster.grant_disk(DiskId{1});
+      VARVE_RETURN_IF_ERROR(
+          cluster.run(remove_grant(*cluster.meta, GrantCluster::make_grant(DiskId{1}))));
+      VARVE_ASSIGN_OR_RETURN(const bool is_granted,
+                             cluster.run(cluster.checker.is_granted("client", DiskId{1})));
+      if (is_granted) return absl::InternalError("a revoked grant was accepted");
+    }
+    return {};
+  });
+}
+
+TEST(EtcdGrantCheckerTest, ReportsOnlyTheRevokedGrants) {
+  GrantCluster cluster;
+  std::array<TaskGroup, 3> watches;
+  for (const uint64_t index : {0, 1}) {
+    cluster.grant_disk(DiskId{index});
+    watches[index].spawn(cluster.checker.wait_until_revoked("client", DiskId{index}));
+  }
+  cluster.run_for(1min);
+  watches[2].spawn(cluster.checker.wait_until_revoked("client", DiskId{2}));
+  cluster.run_for(1s);
+  EXPECT_TRUE(watches[2].empty());
+  EXPECT_FALSE(watches[1].empty());
+  ASSERT_OK(cluster.run(remove_grant(*cluster.meta, GrantCluster::make_grant(DiskId{1}))));
+  cluster.run_for(1s);
+  EXPECT_TRUE(watches[1].empty());
+  EXPECT_FALSE(watches[0].empty());
+}
+
+}  // namespace
+}  // namespace varve::control
