@@ -77,6 +77,7 @@ build/sanitize/bin/varve_simulate 1 --count 20 --without-rule GUARD        # ran
 | | `store.release_follows_loss_report` | `store_cluster`: `StandInReportsDamageThatItsHandoffFinds` | [simulator](simulator.md) |
 | | `store.save_loss_before_publishing` | `store_cluster`: `RestartDoesNotReviveAPublishedLoss` | [simulator](simulator.md) |
 | | `store.publish_mark_after_idle_period` | `store_cluster`: `RollbackOfTheFirstPutAfterAnIdlePeriodIsDetected` | [store-placement-and-repair](store-placement-and-repair.md) |
+| An object on lost nodes is not reported as missing. | `store.absence_needs_every_node` | `store_cluster`: `GetWaitsForThreeLostOwners` | |
 | An object that moves is not reported as missing. | `store.absence_needs_two_rounds` | `store_cluster`: `AbsenceNeedsTwoRounds` | [store-placement-and-repair](store-placement-and-repair.md) |
 
 ## History and time

@@ -45,7 +45,7 @@ class ObjectStore {
   // Like put, without the contents: returns kNotFound unless three nodes hold each object.
   virtual Task<Status> retain(std::vector<Hash> hashes, GcEpoch gc_epoch) = 0;
   // Returns the verified contents, in order; the zero Hash yields the all-zero block. Returns
-  // kNotFound if every node answered and none has an object, and otherwise kUnavailable.
+  // kNotFound if every node that is not removed lacks an object, and otherwise kUnavailable.
   virtual Task<Result<std::vector<Buffer>>> get_many(std::vector<Hash> hashes,
                                                      CachePolicy cache_policy) = 0;
   // Loads the objects into the cache.

@@ -33,7 +33,26 @@ TEST(StoreClientTest, MissingObjectIsNotFoundOnlyIfEveryNodeAnswers) {
   cluster.get_store_host(id).kill();
   EXPECT_EQ(cluster.read_and_compare(objects).code(), StatusCode::kUnavailable);
   cluster.set_node_state(id, meta::NODE_STATE_LOST);
+  EXPECT_EQ(cluster.read_and_compare(objects).code(), StatusCode::kUnavailable);
+  cluster.remove_node(id);
   EXPECT_EQ(cluster.read_and_compare(objects).code(), StatusCode::kNotFound);
+}
+
+TEST(StoreClientTest, GetWaitsForThreeLostOwners) {
+  expect_rule_is_necessary("store.absence_needs_every_node", [] {
+    StoreCluster cluster({.store_node_count = 7});
+    const auto objects = cluster.create_objects(1);
+    VARVE_RETURN_IF_ERROR(cluster.put(objects));
+    const StoreCluster::Owners owners = cluster.get_owners(objects[0]);
+    for (const NodeId id : owners) cluster.get_store_host(id).kill();
+    for (const NodeId id : owners) cluster.set_node_state(id, meta::NODE_STATE_LOST);
+    cluster.run_for(5s);
+    const Status status = cluster.read_and_compare(objects);
+    if (!absl::IsUnavailable(status)) return make_error(StatusCode::kInternal, "get={}", status);
+    cluster.set_node_state(owners[0], meta::NODE_STATE_UP);
+    VARVE_RETURN_IF_ERROR(cluster.restart_node(owners[0]));
+    return cluster.read_and_compare(objects);
+  });
 }
 
 TEST(StoreClientTest, GetAfterPutDoesNotShareTheFailureOfAnEarlierSearch) {

@@ -162,6 +162,14 @@ void StoreCluster::set_node_state(NodeId id, meta::NodeState state) {
   get_store_node(id).update_record([&](meta::NodeRecord& record) { record.set_state(state); });
 }
 
+void StoreCluster::remove_node(NodeId id) {
+  get_store_host(id).kill();
+  get_store_node(id).update_record([](meta::NodeRecord& record) {
+    record.set_state(meta::NODE_STATE_LOST);
+    record.set_is_removed(true);
+  });
+}
+
 PartitionTable StoreCluster::read_table() {
   return PartitionTable::parse(get_etcd().get_store().get(partition_table_key)).value();
 }

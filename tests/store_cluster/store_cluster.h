@@ -60,6 +60,7 @@ class StoreCluster : public SimulatedCluster {
   Status wipe_and_restart_node(NodeId id);
   void set_node_state(NodeId id, meta::NodeState state);
 
+  void remove_node(NodeId id);
   PartitionTable read_table();
   Owners get_owners(const EncodedObject& object) {
     return read_table().get_entry(object.hash).owners;

@@ -218,9 +218,13 @@ Task<Status> ObjectFetcher::run_search_round(const FetchList& fetches) {
 
 Task<> ObjectFetcher::ask_during_search(NodeId id, const FetchList& fetches, SearchRound& round) {
   const Status status = co_await request_objects({.node_id = id}, fetches);
-  // A lost node may still have the object, but its silence does not keep the result open.
+  // A lost node can return with the object, so only its removal makes up for its response.
   const meta::NodeRecord* const record = context_.membership.find_node(id);
-  if (record == nullptr || record->state() != meta::NODE_STATE_LOST) round.status.Update(status);
+  const bool is_dispensable =
+      record != nullptr && (is_rule_enforced("store.absence_needs_every_node")
+                                ? record->is_removed()
+                                : record->state() == meta::NODE_STATE_LOST);
+  if (!is_dispensable) round.status.Update(status);
   --round.pending_count;
   round.has_changed.notify_all();
 }
