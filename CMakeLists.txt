@@ -37,7 +37,7 @@ enable_testing()
 include(cmake/layers.cmake)
 
 # Each layer depends only on layers before it.
-foreach(layer base checker runtime rpc meta simulator log store history exports disk gc nbd gateway control node bench cli)
+foreach(layer base checker runtime health rpc meta simulator log store history exports disk gc nbd gateway control node bench cli)
   add_subdirectory(src/${layer})
 endforeach()
 add_subdirectory(tests)

@@ -31,7 +31,8 @@ struct LoopServices {
         membership(meta),
         server(runtime, nullptr),
         clock(id, runtime, meta, rpc, membership, server),
-        context{id, runtime, meta, rpc, membership, clock} {}
+        health(runtime),
+        context{id, runtime, meta, rpc, membership, clock, health} {}
 
   Runtime& runtime = Runtime::get_current();
   meta::EtcdStore meta;
@@ -39,6 +40,7 @@ struct LoopServices {
   meta::Membership membership;
   rpc::RpcServer server;
   meta::SynchronizedClock clock;
+  health::PeerHealth health;
   meta::NodeContext context;
 };
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "health/peer_health.h"
 #include "meta/cluster_clock.h"
 #include "meta/membership.h"
 #include "meta/meta_store.h"
@@ -16,6 +17,7 @@ struct NodeContext {
   rpc::RpcClient& rpc;
   Membership& membership;
   const ClusterClock& clock;
+  health::PeerHealth& health;  // Shared by all event loops of the node.
 
   ClusterTime get_cluster_time() const { return clock.get_time(runtime.get_monotonic_time()); }
 };

@@ -118,7 +118,7 @@ Task<meta::NodeContext> Node::open_loop(NodeLoop& loop) {
   while (loop.get_membership().find_node(get_id()) == nullptr) {
     co_await loop.get_membership().wait_for_change(membership_retry_delay);
   }
-  co_return loop.create_context(get_id(), *clock_);
+  co_return loop.create_context(get_id(), *clock_, health_);
 }
 
 Task<Status> Node::start_log_role() {
@@ -195,7 +195,7 @@ Task<Status> Node::start_server_role() {
 }
 
 void Node::start_control_plane() {
-  const meta::NodeContext context = control_loop_.create_context(get_id(), *clock_);
+  const meta::NodeContext context = control_loop_.create_context(get_id(), *clock_, health_);
   NodeLoop& server_loop = server_loops_.front();
   control::ControlPlane::Services services{
       .disks = {disk_service_->get_admin(), server_loop.get_runtime(), server_loop.get_tasks()},

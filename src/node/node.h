@@ -53,6 +53,7 @@ class Node {
       MonotonicTime::min();  // From the log to the store.
 
   std::optional<meta::SynchronizedClock> clock_;
+  health::PeerHealth health_{environment_.control_runtime};
   NodeLoop control_loop_;
   std::optional<NodeLoop> log_loop_;
   std::optional<NodeLoop> store_loop_;

@@ -30,8 +30,9 @@ class NodeLoop {
     rpc_server_.emplace(runtime_, environment.tls);
     membership_.emplace(*meta_);
   }
-  meta::NodeContext create_context(NodeId node_id, const meta::ClusterClock& clock) {
-    return {node_id, runtime_, *meta_, *rpc_client_, *membership_, clock};
+  meta::NodeContext create_context(NodeId node_id, const meta::ClusterClock& clock,
+                                   health::PeerHealth& health) {
+    return {node_id, runtime_, *meta_, *rpc_client_, *membership_, clock, health};
   }
   store::StoreClient& create_store_client(meta::NodeContext context, store::ObjectCache& cache,
                                           store::StoreClientOptions options) {

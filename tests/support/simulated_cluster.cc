@@ -26,7 +26,8 @@ struct SimulatedNode::Process {
         rpc_client(runtime, nullptr),
         membership(*meta),
         clock(simulator),
-        context{id, runtime, *meta, rpc_client, membership, clock},
+        health(runtime),
+        context{id, runtime, *meta, rpc_client, membership, clock, health},
         rpc_server(std::in_place, runtime, nullptr) {}
   ~Process() {
     rpc_server.reset();
@@ -37,6 +38,7 @@ struct SimulatedNode::Process {
   rpc::RpcClient rpc_client;
   meta::Membership membership;
   TrueClusterClock clock;
+  health::PeerHealth health;
   meta::NodeContext context;
   std::vector<std::shared_ptr<void>> objects;
   std::optional<rpc::RpcServer> rpc_server;

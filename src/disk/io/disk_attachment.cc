@@ -49,7 +49,7 @@ class DiskAttachment final : public ReadingAttachment {
   bool try_admit(bool is_write, uint64_t payload_size) override {
     disk_.unsampled_cost += (1 + payload_size / block_size) * (is_write ? write_cost_factor : 1);
     if (RateLimiter::has_limits(disk_.get_settings())) return false;
-    return !is_write || (!disk_.are_writes_blocked && stream_.admission.can_bypass());
+    return !is_write || (disk_.accepts_writes() && stream_.admission.can_bypass());
   }
 
   Task<Status> admit(bool is_write, uint64_t payload_size) override {
@@ -61,7 +61,7 @@ class DiskAttachment final : public ReadingAttachment {
       co_await stream_.admission.wait_for_dispatch(disk_.admission_finish_tag,
                                                    std::max(payload_size, block_size));
     }
-    while (is_write && disk_.are_writes_blocked && state_.close_reason.ok()) {
+    while (is_write && !disk_.accepts_writes() && state_.close_reason.ok()) {
       co_await disk_.changed.wait();
     }
     co_return state_.close_reason;
@@ -93,8 +93,7 @@ class DiskAttachment final : public ReadingAttachment {
     const AttachmentId id = get_info().attachment_id;
     VARVE_RETURN_IF_ERROR(state_.close_reason);
     VARVE_RETURN_IF_ERROR(check_range(request.offset, request.length));
-    VARVE_CHECK(!disk_.are_writes_blocked, "disk_id={} got a write without admission",
-                disk_.get_id());
+    VARVE_CHECK(disk_.accepts_writes(), "disk_id={} got a write without admission", disk_.get_id());
     if (is_attachment_fenced(disk_.attachment_state, id)) return make_fenced_error(disk_);
     if (is_request_applied(disk_.attachment_state, id, request.request_number)) {
       return disk_.unfolded.get_last_sequence();

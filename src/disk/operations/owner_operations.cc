@@ -19,10 +19,7 @@ class OwnerOperation {
  public:
   explicit OwnerOperation(const LocalDisk& local) : stream_(*local.stream), disk_(*local.disk) {}
   OwnerOperation(const OwnerOperation&) = delete;
-  ~OwnerOperation() {
-    disk_.are_writes_blocked = false;
-    disk_.changed.notify_all();
-  }
+  ~OwnerOperation() { disk_.unblock_writes(); }
 
   Task<Status> perform(const OwnerRequest& request, OwnerResponse& response) {
     switch (request.operation_case()) {
@@ -48,7 +45,7 @@ class OwnerOperation {
   // The first fold takes most entries while writes go on, so they are blocked only briefly.
   Task<Status> quiesce_writes() {
     VARVE_CO_RETURN_IF_ERROR(co_await fold_entries(stream_, disk_));
-    disk_.are_writes_blocked = true;
+    disk_.block_writes();
     co_return co_await fold_entries(stream_, disk_);
   }
 

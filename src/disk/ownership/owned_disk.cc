@@ -55,8 +55,15 @@ void OwnedDisk::close_attachment(OpenAttachment& attachment, Status reason) {
 }
 
 void OwnedDisk::close(const Status& reason) {
-  close_reason.Update(reason);
+  change_state(DiskState::closed);
   for (const auto& [id, attachment] : open_attachments) close_attachment(*attachment, reason);
+}
+
+void OwnedDisk::change_state(DiskState next_state) {
+  VARVE_CHECK(next_state == DiskState::closed || operation_mutex.get_used_count() > 0,
+              "disk_id={} enters state={} without its operation_mutex", get_id(),
+              get_value(next_state));
+  if (!is_closed()) state_ = next_state;
   changed.notify_all();
 }
 

@@ -26,16 +26,25 @@ struct FinishedMerge {
   std::shared_ptr<store::ObjectWriter> writer;
 };
 
+// The valid transitions are serving <-> quiesced, and from either to closed, which is final.
+enum class DiskState : uint8_t {
+  serving,
+  quiesced,  // An operation holds the writes back. Reads continue.
+  closed,
+};
+
 // A disk for the time during which one stream owns it, under one epoch. Its contents are the block
 // map of history, patched with the visible entries of unfolded. Thread: the stream's event loop.
-struct OwnedDisk {
+class OwnedDisk {
+ public:
   OwnedDisk(VersionedDisk initial_record, std::unique_ptr<history::DiskHistory> initial_history);
 
   DiskId get_id() const { return DiskId{record.value.id()}; }
   DiskEpoch get_epoch() const { return DiskEpoch{record.value.epoch()}; }
   const DiskSettings& get_settings() const { return record.value.settings(); }
   Duration get_retention() const { return Duration(get_settings().retention_ns()); }
-  bool is_closed() const { return !close_reason.ok(); }
+  bool is_closed() const { return state_ == DiskState::closed; }
+  bool accepts_writes() const { return state_ == DiskState::serving; }
 
   // True if no client would notice a change of owner.
   bool is_movable() const;
@@ -53,6 +62,9 @@ struct OwnedDisk {
   WallTime get_next_timestamp(WallTime now) const { return std::max(now, last_timestamp); }
 
   void close_attachment(OpenAttachment& attachment, Status reason);
+  // The caller holds operation_mutex. These have no effect on a closed disk.
+  void block_writes() { change_state(DiskState::quiesced); }
+  void unblock_writes() { change_state(DiskState::serving); }
   // Permanently stops serving the disk under this epoch.
   void close(const Status& reason);
 
@@ -76,7 +88,6 @@ struct OwnedDisk {
 
   // Held by the operation that changes the record or writes to the history past the log.
   Semaphore operation_mutex{1};
-  bool are_writes_blocked = false;
   // From the moment that a new head is being prepared until it is installed or dropped.
   bool is_head_changing = false;
   // As of the latest collection cycle; null before the first.
@@ -84,9 +95,13 @@ struct OwnedDisk {
   bool is_merge_started = false;
   std::optional<FinishedMerge> finished_merge;
 
-  Status close_reason;
   // Notified when entries become visible or folded, writes are unblocked, or anything is closed.
   Condition changed;
+
+ private:
+  void change_state(DiskState next_state);
+
+  DiskState state_ = DiskState::serving;
 };
 
 }  // namespace varve::disk

@@ -8,13 +8,10 @@ struct StoreClientOptions {
   // A request is late after the node's smoothed latency plus four deviations, but at least this.
   Duration min_get_hedge_delay = 10ms;
   Duration min_put_hedge_delay = 250ms;
-  Duration max_hedge_delay = 2s;
   // For puts the smoothed latency counts this many times. A stand-in's copies are written twice and
   // recorded in etcd, which prolongs an overload.
   int put_latency_multiple = 4;
   Duration request_timeout = 5s;
-  // A node that was late or failed is pinged at this interval, and avoided until it answers.
-  Duration ping_interval = 250ms;
   // A client that receives no response for this long pings a node for its free space.
   Duration headroom_poll_interval = 2s;
   // How long a put or a get is retried after it has first run out of nodes.

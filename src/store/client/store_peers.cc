@@ -4,12 +4,6 @@
 #include "base/safety_rule.h"
 
 namespace varve::store {
-namespace {
-
-constexpr size_t min_suspect_limit = 4;
-constexpr size_t peers_per_suspect = 64;
-
-}  // namespace
 
 StorePeers::StorePeers(meta::NodeContext context, PlacementView& placement,
                        const StoreClientOptions& options)
@@ -43,23 +37,10 @@ Task<Result<std::vector<EncodedObject>>> StorePeers::get(Request request,
   co_return parse_object_list(response);
 }
 
-bool StorePeers::is_responsive(NodeId id, Channel Peer::* channel) const {
+bool StorePeers::is_writable(NodeId id) const {
   const meta::NodeRecord* const record = context_.membership.find_node(id);
-  if (record == nullptr || record->state() != meta::NODE_STATE_UP) return false;
-  const auto peer = peers_.find(id);
-  return peer == peers_.end() || !(peer->second.*channel).is_suspected;
-}
-
-bool StorePeers::are_many_peers_suspected() const {
-  const size_t count = std::ranges::count_if(
-      peers_, [](const auto& entry) { return entry.second.writes.is_suspected; });
-  return count >= min_suspect_limit + peers_.size() / peers_per_suspect;
-}
-
-Duration StorePeers::get_hedge_delay(const Channel& channel) const {
-  return std::clamp(channel.latency_multiple * channel.mean_latency + 4 * channel.latency_deviation,
-                    channel.min_hedge_delay,
-                    std::max(channel.min_hedge_delay, options_.max_hedge_delay));
+  return record != nullptr && record->state() == meta::NODE_STATE_UP &&
+         context_.health.is_healthy(id, health::RequestKind::put);
 }
 
 Task<Result<Buffer>> StorePeers::call(const Request& request, Channel& channel, uint64_t unit_count,
@@ -74,15 +55,10 @@ Task<Result<Buffer>> StorePeers::call(const Request& request, Channel& channel, 
   if (response.ok()) {
     channel.last_response_time = context_.runtime.get_monotonic_time();
     channel.last_acknowledged_send_time = *send_time;
-    // TCP's estimator (RFC 6298). The bound keeps one pause from inflating later delays.
-    const Duration latency =
-        std::min(channel.last_response_time - *send_time, 2 * get_hedge_delay(channel));
-    const Duration error = latency - channel.mean_latency;
-    channel.mean_latency += error / 8;
-    channel.latency_deviation += (std::chrono::abs(error) - channel.latency_deviation) / 4;
+    context_.health.record_response(request.node_id, channel.kind, *send_time);
   } else if (!absl::IsFailedPrecondition(response.status()) &&
              !absl::IsResourceExhausted(response.status())) {
-    suspect_node(request.node_id, channel);
+    suspect_node(request.node_id, channel.kind, *send_time);
   }
   co_return response;
 }
@@ -90,13 +66,16 @@ Task<Result<Buffer>> StorePeers::call(const Request& request, Channel& channel, 
 Task<> StorePeers::detect_hedge_timeout(const Request& request, Channel& channel,
                                         const std::optional<MonotonicTime>& send_time) {
   const Duration delay =
-      context_.runtime.should_inject_fault("store.early_hedge") ? 1us : get_hedge_delay(channel);
+      context_.runtime.should_inject_fault("store.early_hedge")
+          ? 1us
+          : context_.health.get_hedge_delay(request.node_id, channel.kind, channel.min_hedge_delay,
+                                            channel.latency_multiple);
+  const auto is_healthy = [&] { return context_.health.is_healthy(request.node_id, channel.kind); };
   // A request that waits for the window is late only if the requests ahead of it are.
   co_await sleep_for(delay);
-  while (!send_time && !channel.is_suspected) co_await sleep_for(channel.min_hedge_delay);
+  while (!send_time && is_healthy()) co_await sleep_for(channel.min_hedge_delay);
   // A request is not late while the node works through earlier ones: all nodes have a queue during
   // a burst or on slow devices, and hedging would only lengthen it.
-  const bool is_get = &channel == &get_peer(request.node_id).reads;
   for (std::optional<MonotonicTime> start_time = send_time; start_time;) {
     co_await sleep_until(*start_time + delay);
     co_await context_.runtime.wait_for_end_of_iteration();  // The response may have been received.
@@ -106,15 +85,17 @@ Task<> StorePeers::detect_hedge_timeout(const Request& request, Channel& channel
   }
   // A late put becomes one message per stand-in, which is dozens in a large cluster. If many nodes
   // are late at once, the cause is this node or the network, and those messages would prolong it.
-  const MonotonicTime deadline = context_.runtime.get_monotonic_time() + options_.max_hedge_delay;
-  while (!is_get && !channel.is_suspected && are_many_peers_suspected() &&
+  const MonotonicTime deadline =
+      context_.runtime.get_monotonic_time() + health::PeerHealth::max_hedge_delay;
+  while (channel.kind == health::RequestKind::put && is_healthy() &&
+         context_.health.are_many_nodes_suspected(channel.kind) &&
          context_.runtime.get_monotonic_time() < deadline) {
     co_await sleep_for(channel.min_hedge_delay);
   }
   static prometheus::Counter& timed_out_requests =
       get_counter("varve_store_late_requests_total", "Store requests that were hedged.");
   timed_out_requests.Increment();
-  suspect_node(request.node_id, channel);
+  if (send_time) suspect_node(request.node_id, channel.kind, *send_time);
   request.handle_hedge_timeout();
 }
 
@@ -170,26 +151,22 @@ Task<> StorePeers::poll_headroom() {
                           .traffic_class = TrafficClass::repair};
     if (!is_writable(request.node_id) ||
         !(co_await exchange_messages(request, probe_objects_method, {})).ok()) {
-      co_await sleep_for(options_.ping_interval);
+      co_await sleep_for(options_.retry_delay);
     }
   }
 }
 
-void StorePeers::suspect_node(NodeId id, Channel& channel) {
-  if (std::exchange(channel.is_suspected, true)) return;
-  ping_tasks_.spawn(ping_until_responsive(id, channel));
+void StorePeers::suspect_node(NodeId id, health::RequestKind kind, MonotonicTime send_time) {
+  context_.health.record_failure(id, kind, send_time);
+  ping_tasks_.spawn(context_.health.probe_until_responsive(
+      id, kind, std::bind_front(&StorePeers::ping_node, this, id)));
 }
 
-Task<> StorePeers::ping_until_responsive(NodeId id, Channel& channel) {
+Task<bool> StorePeers::ping_node(NodeId id) {
   const Request request{.node_id = id, .traffic_class = TrafficClass::repair};
-  // A node whose device hangs still answers pings, so it is avoided for some hedge delays at least.
-  co_await sleep_for(4 * channel.min_hedge_delay);
-  while (!(co_await exchange_messages(request, probe_objects_method, {})).ok()) {
-    const meta::NodeRecord* const record = context_.membership.find_node(id);
-    if (record != nullptr && record->state() == meta::NODE_STATE_LOST) break;
-    co_await sleep_for(options_.ping_interval);
-  }
-  channel.is_suspected = false;
+  if ((co_await exchange_messages(request, probe_objects_method, {})).ok()) co_return true;
+  const meta::NodeRecord* const record = context_.membership.find_node(id);
+  co_return record != nullptr && record->state() == meta::NODE_STATE_LOST;
 }
 
 }  // namespace varve::store

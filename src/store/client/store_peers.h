@@ -8,8 +8,8 @@
 
 namespace varve::store {
 
-// Sends single requests to store nodes, bounds those in flight, and tracks which nodes respond.
-// Thread: owned by one event loop.
+// Sends single requests to store nodes, bounds those in flight, and reports their outcomes to
+// PeerHealth. Thread: owned by one event loop.
 class StorePeers {
  public:
   struct Request {
@@ -32,10 +32,14 @@ class StorePeers {
   Task<Result<std::vector<EncodedObject>>> get(Request request, std::vector<Hash> hashes);
 
   // Hints. Slow gets do not divert puts, because a stand-in costs far more than another replica.
-  bool is_writable(NodeId id) const { return is_responsive(id, &Peer::writes); }
-  bool is_readable(NodeId id) const { return is_writable(id) && is_responsive(id, &Peer::reads); }
+  bool is_writable(NodeId id) const;
+  bool is_readable(NodeId id) const {
+    return is_writable(id) && context_.health.is_healthy(id, health::RequestKind::get);
+  }
   bool is_busy(NodeId id) { return get_peer(id).is_busy; }
-  Duration get_mean_read_latency(NodeId id) { return get_peer(id).reads.mean_latency; }
+  Duration get_mean_read_latency(NodeId id) const {
+    return context_.health.get_smoothed_latency(id, health::RequestKind::get);
+  }
   // The free space for blocks of a typical node, from recent responses; nullopt before the first.
   std::optional<uint64_t> get_headroom_bytes() const { return headroom_bytes_; }
   void set_headroom_bytes(uint64_t headroom_bytes) { headroom_bytes_ = headroom_bytes; }
@@ -45,23 +49,25 @@ class StorePeers {
  private:
   // The reads or the writes of one node.
   struct Channel {
-    Channel(uint64_t capacity, Duration min_delay, int multiple)
-        : window(capacity), min_hedge_delay(min_delay), latency_multiple(multiple) {}
+    Channel(health::RequestKind request_kind, uint64_t capacity, Duration min_delay, int multiple)
+        : kind(request_kind),
+          window(capacity),
+          min_hedge_delay(min_delay),
+          latency_multiple(multiple) {}
 
+    health::RequestKind kind;
     Semaphore window;
     Duration min_hedge_delay;
     int latency_multiple;
-    Duration mean_latency{};
-    Duration latency_deviation{};
     // Of the most recent response, and of its request.
     MonotonicTime last_response_time, last_acknowledged_send_time;
-    bool is_suspected = false;
   };
   struct Peer {
     explicit Peer(const StoreClientOptions& options)
-        : writes(options.max_put_bytes_per_node, options.min_put_hedge_delay,
-                 options.put_latency_multiple),
-          reads(options.max_get_count_per_node, options.min_get_hedge_delay, 1) {}
+        : writes(health::RequestKind::put, options.max_put_bytes_per_node,
+                 options.min_put_hedge_delay, options.put_latency_multiple),
+          reads(health::RequestKind::get, options.max_get_count_per_node,
+                options.min_get_hedge_delay, 1) {}
 
     Channel writes, reads;
     WriteProgress progress;
@@ -69,9 +75,6 @@ class StorePeers {
   };
 
   Peer& get_peer(NodeId id) { return peers_.try_emplace(id, options_).first->second; }
-  bool is_responsive(NodeId id, Channel Peer::* channel) const;
-  bool are_many_peers_suspected() const;
-  Duration get_hedge_delay(const Channel& channel) const;
   Task<Result<Buffer>> call(const Request& request, Channel& channel, uint64_t unit_count,
                             rpc::Method method, BufferChain payload);
   Task<> detect_hedge_timeout(const Request& request, Channel& channel,
@@ -79,8 +82,9 @@ class StorePeers {
   Task<Result<Buffer>> exchange_messages(const Request& request, rpc::Method method,
                                          BufferChain payload);
   void record_headroom(uint64_t sample_bytes);
-  void suspect_node(NodeId id, Channel& channel);
-  Task<> ping_until_responsive(NodeId id, Channel& channel);
+  void suspect_node(NodeId id, health::RequestKind kind, MonotonicTime send_time);
+  // Returns false while the node should be probed again.
+  Task<bool> ping_node(NodeId id);
 
   meta::NodeContext context_;
   PlacementView& placement_;

@@ -1,0 +1,1 @@
+varve_add_layer(health varve_runtime)

@@ -1,0 +1,64 @@
+#include "health/device_monitor.h"
+
+#include <spdlog/spdlog.h>
+
+#include "runtime/combinators.h"
+
+namespace varve::health {
+namespace {
+
+constexpr Duration probe_interval = 1s;
+constexpr size_t probe_size = Buffer::direct_io_alignment;
+
+}  // namespace
+
+DeviceMonitor::DeviceMonitor(Runtime& runtime, const std::vector<Device>& devices)
+    : runtime_(runtime) {
+  for (const Device& device : devices) {
+    DeviceReport& report = reports_.emplace_back();
+    report.set_directory(device.directory);
+    report.set_has_log(device.has_log);
+    report.set_has_store(device.has_store);
+    tasks_.spawn(probe_periodically(report));
+  }
+}
+
+Task<> DeviceMonitor::probe_periodically(DeviceReport& report) {
+  std::unique_ptr<File> file;
+  std::array<Duration, 3> latencies{};
+  for (size_t probe_count = 0;; ++probe_count) {
+    co_await sleep_for(probe_interval);
+    const MonotonicTime start_time = runtime_.get_monotonic_time();
+    std::optional<Status> status;
+    Condition is_done;
+    TaskGroup probe;
+    probe.spawn(store_result(write_probe(report.directory(), file), status, is_done));
+    while (!status && !co_await is_done.wait_for(probe_interval)) {
+      report.set_pending_ns(report.pending_ns() + probe_interval.count());
+    }
+    report.set_pending_ns(0);
+    latencies[probe_count % latencies.size()] = runtime_.get_monotonic_time() - start_time;
+    report.set_latency_ns(std::ranges::min(latencies).count());
+    // The roles report a full device.
+    if (status->ok() || absl::IsResourceExhausted(*status)) {
+      report.clear_error();
+      continue;
+    }
+    if (report.error().empty()) spdlog::error("event=device_probe_failed error=\"{}\"", *status);
+    report.set_error(std::string(status->message()));
+    file.reset();
+  }
+}
+
+Task<Status> DeviceMonitor::write_probe(const std::string& directory, std::unique_ptr<File>& file) {
+  if (file == nullptr) {
+    VARVE_CO_ASSIGN_OR_RETURN(file, co_await runtime_.get_file_system().open_file(
+                                        directory + "/probe", OpenMode::create));
+  }
+  const Buffer block = Buffer::allocate_aligned(probe_size);
+  std::ranges::fill(block, std::byte{0});
+  // Unlike write, this runs on a thread of the blocking pool, which a frozen file system may stop.
+  co_return co_await file->write_and_sync(0, block, {.piece_size = probe_size});
+}
+
+}  // namespace varve::health

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <deque>
+
+#include "health/health.pb.h"
+#include "runtime/runtime.h"
+#include "runtime/task_group.h"
+
+namespace varve::health {
+
+struct Device {
+  std::string directory;
+  bool has_log = false;
+  bool has_store = false;
+};
+
+inline bool is_device_stalled(const DeviceReport& device) {
+  return Duration(device.pending_ns()) >= 3s;
+}
+
+inline bool is_device_working(const DeviceReport& device) {
+  return !is_device_stalled(device) && device.error().empty();
+}
+
+// Overwrites and syncs one block of the file "probe" in each data directory once a second. A probe
+// queues with the device's real work, and also finds the fault of a device that has none.
+// Thread: one event loop, which never blocks on a device.
+class DeviceMonitor {
+ public:
+  DeviceMonitor(Runtime& runtime, const std::vector<Device>& devices);
+
+  const std::deque<DeviceReport>& get_reports() const { return reports_; }
+
+ private:
+  Task<> probe_periodically(DeviceReport& report);
+  Task<Status> write_probe(const std::string& directory, std::unique_ptr<File>& file);
+
+  Runtime& runtime_;
+  std::deque<DeviceReport> reports_;
+  TaskGroup tasks_;
+};
+
+}  // namespace varve::health

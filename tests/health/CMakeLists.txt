@@ -1,0 +1,1 @@
+varve_add_tests(health varve_test_support)
