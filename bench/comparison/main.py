@@ -15,7 +15,7 @@ from comparison.load_sweep import summarize_sweep
 from comparison.report import Results
 from comparison.system import Deployment, System
 from comparison.varve_system import VarveSystem
-from resilience.cluster import add_comparison_arguments, get_binaries
+from resilience.cluster_setup import add_comparison_arguments, get_binaries
 
 DEFAULT_JOB_NAMES = [
     "randread-4k-16x32", "randwrite-4k-1x1", "randwrite-4k-16x1", "randwrite-4k-16x2",

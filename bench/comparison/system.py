@@ -10,6 +10,11 @@ DISK_COUNT = 16
 DISK_SIZE_MIB = 256
 
 
+def read_cpu_tick_count(pid: int) -> int:
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].split()
+    return int(fields[11]) + int(fields[12])
+
+
 @dataclass(frozen=True)
 class Deployment:
     """How fio reaches the disks of a running system, and which processes serve them."""
@@ -20,11 +25,7 @@ class Deployment:
 
     def read_cpu_seconds(self) -> float:
         """Returns the user and system time of all server processes."""
-        tick_count = 0
-        for pid in self.server_pids:
-            fields = Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].split()
-            tick_count += int(fields[11]) + int(fields[12])
-        return tick_count / os.sysconf("SC_CLK_TCK")
+        return sum(map(read_cpu_tick_count, self.server_pids)) / os.sysconf("SC_CLK_TCK")
 
 
 class System(ABC):

@@ -7,7 +7,7 @@ from pathlib import Path
 from comparison.load_sweep import summarize_sweep
 from comparison.report import Results
 from latency.bench_metrics import summarize_backlog, summarize_latency
-from resilience.cluster import add_comparison_arguments, create_cluster, get_binaries
+from resilience.cluster_setup import add_comparison_arguments, create_cluster, get_binaries
 
 
 def parse_arguments() -> argparse.Namespace:

@@ -9,8 +9,8 @@ from itertools import product
 from comparison.report import Metrics, Results
 from latency.background_work import measure_background_work
 from latency.bench_metrics import summarize_latency, summarize_report
-from resilience.cluster import (MEBIBYTE, Cluster, add_comparison_arguments, create_cluster,
-                                get_binaries)
+from resilience.cluster import MEBIBYTE, Cluster
+from resilience.cluster_setup import add_comparison_arguments, create_cluster, get_binaries
 
 HOT_DISK_RATE = 60_000
 NEIGHBOUR_RATE = 5000

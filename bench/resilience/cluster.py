@@ -1,13 +1,13 @@
 """A temporary five-node `varve cluster up` cluster with one gateway."""
 
-import argparse
 import json
+import ssl
 import subprocess
 import tempfile
 import time
 import urllib.request
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import contextmanager
 from datetime import datetime, timezone
 from pathlib import Path
 from typing import IO, Any
@@ -25,6 +25,7 @@ class Cluster:
         self._up_arguments = up_arguments
         self.directory = directory
         self.gateway_path = directory / "gateway.sock"
+        self.credentials_directory: Path | None = None
 
     def get_command(self, *arguments: object) -> list[str]:
         return [*self._command, *map(str, arguments)]
@@ -43,6 +44,9 @@ class Cluster:
         """Starts every member that is down."""
         self.run_varve("cluster", "up", *self._up_arguments)
 
+    def stop_members(self) -> None:
+        self.run_varve("cluster", "down")
+
     def get_status(self) -> Any:
         return self.run_varve("cluster", "status")
 
@@ -52,10 +56,15 @@ class Cluster:
     def read_counter(self, series: str) -> list[float]:
         """Returns the value of one Prometheus series on each node."""
         values = []
+        context = None
+        if directory := self.credentials_directory:
+            context = ssl.create_default_context(cafile=directory / "ca-cert.pem")
+            context.load_cert_chain(directory / "client-cert.pem", directory / "client-key.pem")
+        scheme = "https" if context else "http"
         for address in self.list_nbd_addresses():
             host, _, port = address.rpartition(":")
-            url = f"http://{host}:{int(port) + METRICS_PORT_OFFSET}/metrics"
-            with urllib.request.urlopen(url, timeout=10) as response:
+            url = f"{scheme}://{host}:{int(port) + METRICS_PORT_OFFSET}/metrics"
+            with urllib.request.urlopen(url, timeout=10, context=context) as response:
                 samples = [line.rpartition(" ") for line in response.read().decode().splitlines()]
             values.append(sum(float(value) for name, _, value in samples if name == series))
         return values
@@ -71,16 +80,17 @@ def sleep_until(unix_time: float) -> None:
 
 
 @contextmanager
-def run_gateway(cluster: Cluster, log_file: IO[bytes] | None = None) -> Iterator[None]:
-    """The gateway listens on cluster.gateway_path, which must not exist yet."""
-    with cluster.spawn_varve("gateway", "--listen", cluster.gateway_path,
-                             stderr=log_file) as gateway:
+def run_gateway(cluster: Cluster, log_file: IO[bytes] | None = None,
+                socket_path: Path | None = None) -> Iterator[int]:
+    """Yields the pid. socket_path defaults to cluster.gateway_path, and must not exist yet."""
+    socket_path = socket_path or cluster.gateway_path
+    with cluster.spawn_varve("gateway", "--listen", socket_path, stderr=log_file) as gateway:
         try:
-            while not cluster.gateway_path.exists():
+            while not socket_path.exists():
                 if gateway.poll() is not None:
                     raise RuntimeError(f"the gateway exited with {gateway.returncode}")
                 time.sleep(0.05)
-            yield
+            yield gateway.pid
         finally:
             gateway.kill()
 
@@ -93,39 +103,3 @@ def open_cluster(binary: Path, directory: Path) -> Iterator[Cluster]:
         cluster.gateway_path = Path(socket_directory) / "gateway.sock"
         with run_gateway(cluster):
             yield cluster
-
-
-def add_cluster_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("directory", type=Path, help="on the device to test, with 50 GB free")
-    parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
-    parser.add_argument("--base-port", type=int, default=30000)
-    parser.add_argument("--output", type=Path, help="receives the measurements as JSON")
-
-
-def add_comparison_arguments(parser: argparse.ArgumentParser) -> None:
-    add_cluster_arguments(parser)
-    parser.add_argument("--baseline", type=Path, help="another varve binary to alternate with")
-    parser.add_argument("--rounds", type=int, default=3)
-
-
-def get_binaries(arguments: argparse.Namespace) -> dict[str, Path]:
-    """Returns the binaries to compare, by system name."""
-    binaries = {"varve": arguments.binary, "baseline": arguments.baseline}
-    return {name: binary for name, binary in binaries.items() if binary}
-
-
-@contextmanager
-def create_cluster(arguments: argparse.Namespace, *up_arguments: object,
-                   binary: Path | None = None) -> Iterator[Cluster]:
-    """Leaving the context ends the processes and deletes the data."""
-    arguments.directory.mkdir(parents=True, exist_ok=True)
-    with ExitStack() as stack:
-        directory = stack.enter_context(
-            tempfile.TemporaryDirectory(dir=arguments.directory.resolve()))
-        cluster = Cluster(binary or arguments.binary, Path(directory),
-                          ["--base-port", arguments.base_port, *up_arguments])
-        stack.callback(cluster.run_varve, "cluster", "down")
-        cluster.start_members()
-        log_file = stack.enter_context((cluster.directory / "logs/gateway.log").open("wb"))
-        stack.enter_context(run_gateway(cluster, log_file))
-        yield cluster

@@ -14,8 +14,8 @@ from typing import Any
 
 from comparison.plot import Point, save_plot
 from comparison.report import Metrics, Results
-from resilience.cluster import (Cluster, add_comparison_arguments, create_cluster, get_binaries,
-                                sleep_until)
+from resilience.cluster import Cluster, sleep_until
+from resilience.cluster_setup import add_comparison_arguments, create_cluster, get_binaries
 
 LOAD_SHARE = 0.7
 # The peak is measured after a warm-up of the same length, which fills the backlog of the fold.

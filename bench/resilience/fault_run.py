@@ -13,7 +13,8 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 
-from resilience.cluster import Cluster, add_cluster_arguments, create_cluster
+from resilience.cluster import Cluster
+from resilience.cluster_setup import add_cluster_arguments, create_cluster
 from resilience.fault_injector import FaultInjector
 from resilience.planted_violations import VIOLATIONS, keep_records, rewrite_history
 

@@ -14,7 +14,8 @@ from dataclasses import asdict, dataclass
 from pathlib import Path
 
 from comparison.system import run_command
-from resilience.cluster import MEBIBYTE, Cluster, add_cluster_arguments, create_cluster
+from resilience.cluster import MEBIBYTE, Cluster
+from resilience.cluster_setup import add_cluster_arguments, create_cluster
 from resilience.disk_writer import DiskWriter, purge_disk
 
 DISK_COUNT = 8

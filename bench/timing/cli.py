@@ -10,7 +10,8 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from comparison.system import run_command
-from resilience.cluster import MEBIBYTE, Cluster, add_cluster_arguments, create_cluster
+from resilience.cluster import MEBIBYTE, Cluster
+from resilience.cluster_setup import add_cluster_arguments, create_cluster
 from timing.history import History, create_history
 
 DISK_SIZE = 100 << 30

@@ -1,0 +1,49 @@
+"""The options that the benchmarks share, and the temporary cluster that they describe."""
+
+import argparse
+import tempfile
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+
+from resilience.cluster import DEFAULT_BINARY, Cluster, run_gateway
+from resilience.secured_cluster import SecuredCluster
+
+
+def add_cluster_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("directory", type=Path, help="on the device to test, with 50 GB free")
+    parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
+    parser.add_argument("--base-port", type=int, default=30000)
+    parser.add_argument("--tls", action=argparse.BooleanOptionalAction, default=False,
+                        help="use a `cluster init` cluster instead of `cluster up`")
+    parser.add_argument("--output", type=Path, help="receives the measurements as JSON")
+
+
+def add_comparison_arguments(parser: argparse.ArgumentParser) -> None:
+    add_cluster_arguments(parser)
+    parser.add_argument("--baseline", type=Path, help="another varve binary to alternate with")
+    parser.add_argument("--rounds", type=int, default=3)
+
+
+def get_binaries(arguments: argparse.Namespace) -> dict[str, Path]:
+    """Returns the binaries to compare, by system name."""
+    binaries = {"varve": arguments.binary, "baseline": arguments.baseline}
+    return {name: binary for name, binary in binaries.items() if binary}
+
+
+@contextmanager
+def create_cluster(arguments: argparse.Namespace, *up_arguments: object,
+                   binary: Path | None = None) -> Iterator[Cluster]:
+    """Leaving the context ends the processes and deletes the data."""
+    arguments.directory.mkdir(parents=True, exist_ok=True)
+    with ExitStack() as stack:
+        directory = stack.enter_context(
+            tempfile.TemporaryDirectory(dir=arguments.directory.resolve()))
+        cluster_type = SecuredCluster if arguments.tls else Cluster
+        cluster = cluster_type(binary or arguments.binary, Path(directory),
+                               ["--base-port", arguments.base_port, *up_arguments])
+        stack.callback(cluster.stop_members)
+        cluster.start_members()
+        log_file = stack.enter_context((cluster.directory / "logs/gateway.log").open("wb"))
+        stack.enter_context(run_gateway(cluster, log_file))
+        yield cluster
