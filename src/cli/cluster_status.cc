@@ -89,6 +89,8 @@ Json convert_to_json(const node::ClusterConfig& config, const admin::ClusterStat
     for (const auto& message : messages) values.push_back(convert_to_json(config, message));
     return values;
   };
+  const Json repair_seconds =
+      status.has_remaining_repair_seconds() ? Json(status.remaining_repair_seconds()) : Json();
   return {{"health", status.health()},
           {"cluster_version", status.cluster_version()},
           {"logical_bytes", status.logical_bytes()},
@@ -102,12 +104,22 @@ Json convert_to_json(const node::ClusterConfig& config, const admin::ClusterStat
           {"available_bytes", status.available_bytes()},
           {"under_replicated_partitions", status.under_replicated_partitions()},
           {"pending_partitions", status.pending_partitions()},
+          {"remaining_repair_bytes", status.remaining_repair_bytes()},
+          {"remaining_repair_seconds", repair_seconds},
           {"disks", status.disk_count()},
           {"images", status.image_count()},
           {"wait_reasons", status.wait_reasons()},
           {"warnings", status.warnings()},
           {"nodes", convert_all(status.nodes())},
           {"etcd_members", convert_all(status.etcd_members())}};
+}
+
+std::string describe_repair(const admin::ClusterStatus& status) {
+  const std::chrono::seconds time(status.remaining_repair_seconds());
+  return fmt::format(
+      "about {} left in {} partitions{}", format_size(status.remaining_repair_bytes()),
+      status.pending_partitions(),
+      status.has_remaining_repair_seconds() ? ", done in about " + format_duration(time) : "");
 }
 
 void print_summary(const admin::ClusterStatus& status) {
@@ -130,6 +142,7 @@ void print_summary(const admin::ClusterStatus& status) {
                    status.etcd_members_size())}};
   if (status.cluster_version() > 0)
     rows.push_back({"version", fmt::to_string(status.cluster_version())});
+  if (status.pending_partitions() > 0) rows.push_back({"repair", describe_repair(status)});
   for (const std::string& reason : status.wait_reasons()) rows.push_back({"waiting", reason});
   for (const std::string& warning : status.warnings()) rows.push_back({"warning", warning});
   print_table(rows);

@@ -138,6 +138,10 @@ class StatusBuilder {
     status_.set_available_bytes(store.available_bytes);
     status_.set_under_replicated_partitions(store.under_replicated_partition_count);
     status_.set_pending_partitions(store.pending_partition_count);
+    status_.set_remaining_repair_bytes(store.remaining_repair_bytes);
+    if (store.remaining_repair_seconds) {
+      status_.set_remaining_repair_seconds(*store.remaining_repair_seconds);
+    }
     if (!store.is_writable)
       add_reason(Health::unavailable, "fewer than three store nodes accept data");
     if (store.under_replicated_partition_count > 0) {

@@ -20,11 +20,19 @@ Duration get_epoch_age(const meta::NodeContext& context, const GcEpochRecord& re
   return std::clamp(context.get_cluster_time().wall_time - start_time, Duration(), max_age);
 }
 
+prometheus::Counter& get_cycle_counter(bool is_successful) {
+  return get_counter("varve_gc_cycles_total", "Collection cycles that this node coordinated",
+                     {{"result", is_successful ? "ok" : "error"}});
+}
+
 }  // namespace
 
 GcCoordinator::GcCoordinator(meta::NodeContext context, GcDiskCallbacks callbacks,
                              GcOptions options)
-    : context_(context), callbacks_(std::move(callbacks)), options_(options) {}
+    : context_(context), callbacks_(std::move(callbacks)), options_(options) {
+  // An alert on the increase of a counter misses the event that creates it.
+  for (const bool is_successful : {false, true}) get_cycle_counter(is_successful);
+}
 
 void GcCoordinator::set_phase(GcPhase phase) {
   status_.phase = phase;
@@ -72,9 +80,7 @@ void GcCoordinator::record_result(const Status& result, Duration duration) {
   status_.last_error = result;
   last_end_time_ = context_.runtime.get_monotonic_time();
   baseline_ = {.duration = duration, .has_failed = !result.ok()};
-  get_counter("varve_gc_cycles_total", "Collection cycles that this node coordinated",
-              {{"result", result.ok() ? "ok" : "error"}})
-      .Increment();
+  get_cycle_counter(result.ok()).Increment();
   if (!result.ok()) {
     spdlog::warn("gc cycle failed gc_epoch={} error={}", status_.progress.epoch, result);
     return;

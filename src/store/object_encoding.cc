@@ -99,4 +99,11 @@ std::vector<Result<Buffer>> decode_objects(std::span<const EncodedObject> object
   return results;
 }
 
+std::vector<bool> verify_hashes(std::span<const EncodedObject> objects) {
+  std::vector<bool> is_intact;
+  is_intact.reserve(objects.size());
+  for (const Result<Buffer>& contents : decode_objects(objects)) is_intact.push_back(contents.ok());
+  return is_intact;
+}
+
 }  // namespace varve::store

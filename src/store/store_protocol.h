@@ -25,21 +25,15 @@ inline constexpr size_t max_get_count = 32;
 // On whose behalf a request is made. Repair is paced, and never uses a node's space reserves.
 enum class TrafficClass : uint8_t { block = 0, metadata = 1, repair = 2 };
 
-// How far a store node's process has written. Clients return it to the node, whose next process
-// can then detect a rollback that the write mark in etcd is too old to show.
-struct WriteProgress {
-  uint64_t process_id = 0;
-  WriteMark write_mark{};
-};
-
 struct StoreRequestHeader {
   uint8_t version = store_protocol_version;
   TrafficClass traffic_class = TrafficClass::block;
-  uint8_t is_high_priority = 0;  // A client's write awaits this put of blocks.
-  uint8_t reserved = 0;
-  TableVersion table_version{};  // By which the request was routed.
+  uint8_t is_high_priority = 0;       // A client's write awaits this put of blocks.
+  uint8_t awaits_published_mark = 0;  // The node replies once etcd has its write mark.
+  TableVersion table_version{};       // By which the request was routed.
   GcEpoch gc_epoch{};
-  WriteProgress observed_progress;
+  uint64_t reserved = 0;  // Clients of cluster version 1 set it, and their timestamp is invalid.
+  PutTimestamp timestamp{};
   NodeId node_id{};  // The receiver.
   uint32_t padding = 0;
 };
@@ -47,12 +41,13 @@ static_assert(sizeof(StoreRequestHeader) == 40);
 
 struct StoreResponseHeader {
   uint8_t version = store_protocol_version;
-  uint8_t is_table_stale = 0;  // The request was refused and the response has no payload.
-  uint8_t is_busy = 0;         // The node has recently served requests other than repair.
-  uint8_t reserved = 0;
+  uint8_t is_table_stale = 0;    // The request was refused and the response has no payload.
+  uint8_t is_busy = 0;           // The node has recently served requests other than repair.
+  uint8_t has_timestamp = 0;     // From cluster version 2 on.
   TableVersion table_version{};  // The newest that the node knows of.
-  WriteProgress progress;
-  uint64_t headroom_bytes = 0;  // As in StoreUsage.
+  uint64_t process_id = 0;       // Random, or zero if it is unknown.
+  PutTimestamp timestamp{};      // The newest that the node knows of.
+  uint64_t headroom_bytes = 0;   // As in StoreUsage.
 };
 static_assert(sizeof(StoreResponseHeader) == 32);
 

@@ -1,6 +1,7 @@
 """Acknowledged writes survive crashes, and the loss of any two nodes."""
 
 import itertools
+import os
 import shutil
 import signal
 import time
@@ -110,6 +111,33 @@ def test_two_nodes_return_with_old_disks(cluster):
         cluster.nodes[node_id].destroy()
     for workload in workloads:
         workload.verify()
+
+
+def test_short_rollback_of_a_busy_store_node_is_repaired(cluster):
+    server, victim = cluster.nodes[1], cluster.nodes[2]
+    snapshot = cluster.scratch_directory / "old-store"
+    expected = os.urandom(MEBIBYTE)
+    for name in ("disk", "load"):
+        cluster.create_disk(name, 64 * MEBIBYTE if name == "load" else MEBIBYTE)
+    time.sleep(1)  # A repeat of the initial rebalancing would hide the rollback.
+    with NbdClient(server.address, "disk") as client, NbdClient(server.address, "load") as load:
+        for offset in range(0, MEBIBYTE, 65536):
+            client.write(offset, expected[offset:offset + 65536])
+        for index in range(16):  # Large sequential writes go straight to the store.
+            load.write(index * MEBIBYTE, os.urandom(MEBIBYTE))
+        victim.pause()
+        shutil.copytree(victim.directory / "store", snapshot)
+        victim.resume()
+        cluster.read_log("disk")
+        kill_all_nodes(cluster, [])
+    shutil.rmtree(victim.directory / "store")
+    shutil.move(snapshot, victim.directory / "store")
+    cluster.start()
+    cluster.wait_until_healthy()
+    for node_id in (3, 4):
+        cluster.nodes[node_id].destroy()
+    cluster.start()
+    assert read_export(cluster.nodes[5].address, "disk") == expected
 
 
 def test_administrator_accepts_the_loss_of_the_whole_log(cluster):

@@ -41,6 +41,16 @@ def test_nodes_export_valid_metrics_health_and_logs(cluster):
     assert lines and all(re.match(r"time=\S+Z level=\w+ ", line) for line in lines)
 
 
+def test_every_counter_of_an_alert_exists_before_its_first_event(cluster):
+    """rate() and increase() miss the event that creates a series."""
+    selectors = re.findall(r"(?:rate|increase)\((varve_[^[]+)\[",
+                           (MONITORING_DIRECTORY / "alerts.yml").read_text())
+    assert "varve_store_damaged_objects_total" in selectors
+    for node in cluster.nodes.values():
+        metrics = fetch(node, "/metrics")[1]
+        assert [selector for selector in selectors if f"\n{selector}" not in metrics] == []
+
+
 def test_alert_rules_pass_their_tests():
     run_program("promtool", "check", "config", "--syntax-only",
                 MONITORING_DIRECTORY / "prometheus.yml")

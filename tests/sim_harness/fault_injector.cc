@@ -24,6 +24,7 @@ FaultInjector::FaultInjector(NodeCluster& cluster)
       {"replace_node", &FaultInjector::replace_node, true},
       {"wipe_disk", &FaultInjector::wipe_disk, true},
       {"roll_back_disk", &FaultInjector::roll_back_disk, true},
+      {"roll_back_disk_briefly", &FaultInjector::roll_back_disk_briefly, true},
       {"flip_bits", &FaultInjector::flip_bits, true},
       {"fail_disk", &FaultInjector::fail_disk, true},
   };
@@ -112,7 +113,9 @@ Task<> FaultInjector::track_repair() {
 
 Task<Status> FaultInjector::verify_repair() {
   VARVE_CO_RETURN_IF_ERROR(co_await cluster_.check_health());
-  // The health cannot account for corruption that nothing has read yet.
+  // The health cannot account for corruption that nothing has read yet. Otherwise no scrub runs,
+  // since its copy check would hide a fault of the repair.
+  if (!has_unscrubbed_corruption_) co_return Status();
   VARVE_CO_RETURN_IF_ERROR(co_await cluster_.scrub());
   co_return co_await cluster_.check_health();
 }
@@ -266,6 +269,15 @@ Task<> FaultInjector::roll_back_disk(simulator::Host& host) {
   end_process(host);
   host.get_disk().roll_back(snapshot);
   co_await wait_for_fault_duration();
+}
+
+// Every node that has seen the lost writes restarts too.
+Task<> FaultInjector::roll_back_disk_briefly(simulator::Host& host) {
+  const simulator::SimulatedDisk::Snapshot snapshot = host.get_disk().take_snapshot();
+  co_await sleep_for(random_.draw_duration({1ms, 400ms}));
+  host.kill();
+  host.get_disk().roll_back(snapshot);
+  co_await cut_all_power(host);
 }
 
 Task<> FaultInjector::flip_bits(simulator::Host& host) {

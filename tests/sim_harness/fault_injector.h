@@ -56,6 +56,7 @@ class FaultInjector {
   Task<> replace_node(simulator::Host& host);
   Task<> wipe_disk(simulator::Host& host);
   Task<> roll_back_disk(simulator::Host& host);
+  Task<> roll_back_disk_briefly(simulator::Host& host);
   Task<> flip_bits(simulator::Host& host);
   Task<> fail_disk(simulator::Host& host);
 

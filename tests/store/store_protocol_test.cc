@@ -25,7 +25,8 @@ Buffer encode_example_put() {
   const StoreRequestHeader header{.traffic_class = TrafficClass::metadata,
                                   .table_version = TableVersion{2},
                                   .gc_epoch = GcEpoch{3},
-                                  .observed_progress = {4, WriteMark{5}},
+                                  .reserved = 4,
+                                  .timestamp = PutTimestamp{5},
                                   .node_id = NodeId{6}};
   return concatenate_buffers(
       encode_store_message(header, encode_object_list(encode_objects(contents))));

@@ -127,8 +127,6 @@ class FaultScenario {
     heal_faults();
     for (const NodeId id : cluster_.get_store_ids())
       cluster_.set_node_state(id, meta::NODE_STATE_UP);
-    // A rollback that is newer than the published write mark shows at the client's next request.
-    cluster_.run_for(2s);
     const Duration deadline = cluster_.get_time() + 2min;
     while (cluster_.get_time() < deadline) {
       const StoreCluster::Objects objects = live_objects_;

@@ -35,15 +35,6 @@ TEST_F(StoreRepairTest, StandInsHandOffAfterTheirRestart) {
   EXPECT_OK(cluster_.check_repair(new_objects));
 }
 
-TEST_F(StoreRepairTest, IntactRestartCausesNoRepair) {
-  const TableVersion version = cluster_.read_table().version;
-  cluster_.run_for(1s);
-  host_.cut_power();
-  ASSERT_OK(cluster_.restart_node(id_));
-  EXPECT_OK(cluster_.check_repair(objects_));
-  EXPECT_EQ(cluster_.read_table().version, version);
-}
-
 TEST_F(StoreRepairTest, ReplacesLostNodeAndTakesItBack) {
   host_.kill();
   cluster_.set_node_state(id_, meta::NODE_STATE_LOST);
@@ -107,6 +98,7 @@ TEST_F(StoreRepairTest, ScrubFindsAndRepairsDamagedCopies) {
   EXPECT_THAT(summary.node_errors, testing::IsEmpty());
   EXPECT_EQ(summary.verified_object_count, copy_count * objects_.size());
   EXPECT_GT(summary.damaged_copy_count, 0);
+  EXPECT_EQ(summary.restored_copy_count, summary.damaged_copy_count);
   EXPECT_OK(cluster_.check_copy_counts(objects_, 3, 3));
 }
 

@@ -159,60 +159,6 @@ TEST(StoreRulesTest, RestartDetectsLoss) {
   });
 }
 
-TEST(StoreRulesTest, RollbackOfTheFirstPutAfterAnIdlePeriodIsDetected) {
-  expect_rule_is_necessary("store.publish_mark_after_idle_period", []() -> Status {
-    StoreCluster cluster({.node = {.publish_interval = 10s}});
-    const auto objects = cluster.create_objects(1);
-    const NodeId owner = cluster.get_owners(objects[0])[0];
-    simulator::Host& host = cluster.get_store_host(owner);
-    const simulator::SimulatedDisk::Snapshot snapshot = host.get_disk().take_snapshot();
-    cluster.run_for(5s);
-    VARVE_RETURN_IF_ERROR(cluster.put(objects));
-    host.kill();
-    host.get_disk().roll_back(snapshot);
-    VARVE_RETURN_IF_ERROR(cluster.restart_node(owner));
-    return cluster.check_repair(objects);
-  });
-}
-
-TEST(StoreRulesTest, ClientsRevealRollbackThatEtcdMisses) {
-  expect_rule_is_necessary("store.clients_reveal_rollback", []() -> Status {
-    StoreCluster cluster({.node = {.publish_interval = 1h}});
-    simulator::Host& host = cluster.get_store_host(NodeId{2});
-    const simulator::SimulatedDisk::Snapshot snapshot = host.get_disk().take_snapshot();
-    const auto objects = cluster.create_objects(50);
-    VARVE_RETURN_IF_ERROR(cluster.put(objects));
-    host.kill();
-    host.get_disk().roll_back(snapshot);
-    VARVE_RETURN_IF_ERROR(cluster.restart_node(NodeId{2}));
-    cluster.run_for(1s);
-    VARVE_RETURN_IF_ERROR(cluster.put(cluster.create_objects(50)));
-    return cluster.check_repair(objects);
-  });
-}
-
-TEST(StoreRulesTest, ClientsRevealRollbackOfStandInThatHasReleasedItsPartition) {
-  for (const int restart_count : {1, 2}) {
-    StoreCluster cluster({.store_node_count = 4, .node = {.publish_interval = 1h}});
-    const auto objects = cluster.create_objects(1);
-    const NodeId owner = cluster.get_owners(objects[0])[0];
-    const NodeId stand_in = cluster.get_non_owners(objects[0])[0];
-    simulator::Host& host = cluster.get_store_host(stand_in);
-    const simulator::SimulatedDisk::Snapshot snapshot = host.get_disk().take_snapshot();
-    cluster.get_store_host(owner).kill();
-    ASSERT_OK(cluster.put(objects));
-    host.kill();
-    host.get_disk().roll_back(snapshot);
-    ASSERT_OK(cluster.restart_node(owner));
-    for (int count = 0; count < restart_count; ++count) {
-      ASSERT_OK(cluster.restart_node(stand_in));
-      cluster.run_for(2s);
-    }
-    ASSERT_OK(cluster.put(cluster.create_objects(50)));
-    EXPECT_OK(cluster.check_repair(objects));
-  }
-}
-
 TEST(StoreRulesTest, InventoryPrecedesCopies) {
   expect_rule_is_necessary("store.holdings_precede_copies", []() -> Status {
     StoreCluster cluster({.store_node_count = 4});

@@ -29,15 +29,12 @@ void Backlog::add_entry(OwnedDisk& disk, const log::EntryHeader& entry, BatchNum
 
 void Backlog::mark_durable(BatchNumber batch, MonotonicTime now) {
   static auto& write_count = get_counter("varve_writes_total", "Acknowledged write requests.");
-  static auto& write_latency = get_latency_histogram(
-      "varve_write_latency_seconds",
-      "Time from sequencing to durability, sampled from the oldest write of each acknowledgement.");
 
   uint64_t entry_count = 0;
   for (; durable_run_count_ < runs_.size(); ++durable_run_count_) {
     const Run& run = runs_[durable_run_count_];
     if (run.batch > batch) break;
-    if (entry_count == 0) write_latency.Observe((now - run.submit_time) / 1.0s);
+    if (entry_count == 0) write_latency_.Observe((now - run.submit_time) / 1.0s);
     UnfoldedEntries& entries = run.disk->unfolded;
     entry_count += get_value(run.last_sequence) - get_value(entries.get_visible_sequence());
     entries.make_visible(run.last_sequence);

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "base/metrics.h"
 #include "disk/ownership/owned_disk.h"
 
 namespace varve::disk {
@@ -61,6 +62,9 @@ class Backlog {
   BatchNumber folded_batch_{};
   uint64_t total_bytes_ = 0;
   uint64_t durable_bytes_ = 0;
+  prometheus::Histogram& write_latency_ = get_latency_histogram(
+      "varve_write_latency_seconds",
+      "Time from sequencing to durability, sampled from the oldest write of each acknowledgement.");
 };
 
 }  // namespace varve::disk

@@ -162,7 +162,8 @@ Task<Status> PutOperation::transfer_objects(NodeId id, const std::vector<uint32_
             permit = {};
             set_target_states(id, object_indexes, TargetState::late);
           },
-      .is_high_priority = object_class_ == ObjectClass::high_priority_block};
+      .is_high_priority = object_class_ == ObjectClass::high_priority_block,
+      .timestamp = timestamp_};
   std::vector<bool> is_present(object_indexes.size());
   if (services_.probe_policy.should_probe(size) ||
       services_.runtime.should_inject_fault("store.probe_first")) {

@@ -84,6 +84,7 @@ class PutOperation {
   std::span<const EncodedObject> objects_;
   ObjectClass object_class_;
   GcEpoch gc_epoch_;
+  PutTimestamp timestamp_ = services_.placement.get_newest_timestamp();
   std::vector<ObjectState> states_;
   size_t unstored_count_;
   std::deque<uint32_t> dispatch_queue_;         // Objects that may need another target.

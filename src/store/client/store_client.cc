@@ -101,6 +101,7 @@ Task<Status> StoreClient::retain_slice(std::span<const Hash> hashes, GcEpoch gc_
 Task<std::vector<Hash>> StoreClient::find_unconfirmed_hashes(std::span<const Hash> hashes,
                                                              GcEpoch gc_epoch) {
   const std::shared_ptr<const PartitionTable> table = placement_.get_table();
+  const PutTimestamp timestamp = placement_.get_newest_timestamp();
   std::map<NodeId, std::vector<size_t>> indexes_by_owner;
   for (size_t index = 0; index < hashes.size(); ++index) {
     for (const NodeId id : table->get_entry(hashes[index]).owners) {
@@ -119,9 +120,10 @@ Task<std::vector<Hash>> StoreClient::find_unconfirmed_hashes(std::span<const Has
     ++awaited_count;
     std::vector<Hash> owned_hashes(indexes.size());
     std::ranges::transform(indexes, owned_hashes.begin(), [&](size_t i) { return hashes[i]; });
-    const auto is_present =
-        co_await peers_.probe({id, TrafficClass::metadata, table->version, gc_epoch, stop_awaiting},
-                              std::move(owned_hashes));
+    StorePeers::Request request{id, TrafficClass::metadata, table->version, gc_epoch,
+                                stop_awaiting};
+    request.timestamp = timestamp;
+    const auto is_present = co_await peers_.probe(request, std::move(owned_hashes));
     for (size_t position = 0; is_present.ok() && position < indexes.size(); ++position) {
       if ((*is_present)[position]) ++confirmation_counts[indexes[position]];
     }

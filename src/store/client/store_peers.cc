@@ -37,6 +37,11 @@ Task<Result<std::vector<EncodedObject>>> StorePeers::get(Request request,
   co_return parse_object_list(response);
 }
 
+Task<Status> StorePeers::publish_write_mark(Request request) {
+  request.awaits_published_mark = true;
+  co_return (co_await exchange_messages(request, probe_objects_method, {})).status();
+}
+
 bool StorePeers::is_writable(NodeId id) const {
   const meta::NodeRecord* const record = context_.membership.find_node(id);
   return record != nullptr && record->state() == meta::NODE_STATE_UP &&
@@ -110,16 +115,21 @@ Task<Result<Buffer>> StorePeers::exchange_messages(const Request& request, rpc::
   const StoreRequestHeader header{
       .traffic_class = request.traffic_class,
       .is_high_priority = request.is_high_priority,
+      .awaits_published_mark = request.awaits_published_mark,
       .table_version = request.table_version,
       .gc_epoch = is_rule_enforced("store.requests_carry_epoch") ? request.gc_epoch : GcEpoch{},
-      .observed_progress = peer.progress,
+      .timestamp = request.timestamp,
       .node_id = request.node_id};
   VARVE_CO_ASSIGN_OR_RETURN(const Buffer body, co_await context_.rpc.call(
                                                    record->store_address(), method,
                                                    encode_store_message(header, std::move(payload)),
                                                    options_.request_timeout));
   VARVE_CO_ASSIGN_OR_RETURN(auto response, parse_store_message<StoreResponseHeader>(body));
-  if (response.header.progress.process_id != 0) peer.progress = response.header.progress;
+  if (const uint64_t process_id = response.header.process_id; process_id != 0) {
+    if (peer.process_id != 0 && peer.process_id != process_id) ++peer.restart_count;
+    peer.process_id = process_id;
+  }
+  if (response.header.has_timestamp != 0) placement_.observe_timestamp(response.header.timestamp);
   peer.is_busy = response.header.is_busy != 0;
   record_headroom(response.header.headroom_bytes);
   placement_.observe_version(response.header.table_version);

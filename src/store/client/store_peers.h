@@ -20,6 +20,8 @@ class StorePeers {
     // Called once if the response is late; the request continues.
     std::function<void()> handle_hedge_timeout{};
     bool is_high_priority = false;
+    bool awaits_published_mark = false;
+    PutTimestamp timestamp{};  // An old one makes a client's put or probe wait for etcd.
   };
 
   StorePeers(meta::NodeContext context, PlacementView& placement,
@@ -30,6 +32,11 @@ class StorePeers {
   Task<Result<std::vector<bool>>> probe(Request request, std::vector<Hash> hashes);
   // Returns the objects that the node has, in order and unverified.
   Task<Result<std::vector<EncodedObject>>> get(Request request, std::vector<Hash> hashes);
+
+  // Succeeds once etcd has a write mark of the node that covers all its earlier responses.
+  Task<Status> publish_write_mark(Request request);
+  // Grows whenever a response comes from another process than the previous one did.
+  uint64_t get_restart_count(NodeId id) { return get_peer(id).restart_count; }
 
   // Hints. Slow gets do not divert puts, because a stand-in costs far more than another replica.
   bool is_writable(NodeId id) const;
@@ -70,7 +77,8 @@ class StorePeers {
                 options.min_get_hedge_delay, 1) {}
 
     Channel writes, reads;
-    WriteProgress progress;
+    uint64_t process_id = 0;
+    uint64_t restart_count = 0;
     bool is_busy = false;
   };
 

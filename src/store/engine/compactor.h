@@ -34,6 +34,8 @@ class Compactor {
         pacer_(pacer) {}
 
   Task<Result<CompactionResult>> compact();
+  // Closes the open pack if it has a deleted object.
+  Task<Status> close_pack_with_garbage();
   // No object moves and no pack is deleted while the result is held.
   Task<Semaphore::Permit> pause() { return step_mutex_.acquire(); }
 
@@ -46,7 +48,6 @@ class Compactor {
   };
 
   Task<Status> compact_packs(CompactionResult& result);
-  Task<Status> close_pack_with_garbage();
   Task<Status> compact_pack(PackId pack_id, CompactionResult& result);
   Task<Status> copy_live_objects(PackId pack_id, CompactionResult& result);
   Pace select_pace(const CompactionResult& result) const;

@@ -7,6 +7,7 @@
 #include "base/safety_rule.h"
 #include "store/engine/compactor.h"
 #include "store/engine/local_store_recovery.h"
+#include "store/engine/put_journal.h"
 #include "store/engine/sweeper.h"
 #include "store/object_encoding.h"
 
@@ -91,9 +92,11 @@ struct LocalStore::Components {
   }
 
   Task<Status> put_slice(std::span<EncodedObject> objects, ObjectClass object_class,
-                         Urgency urgency, CommitSet& commits);
+                         Urgency urgency, CommitSet& commits, std::vector<Hash>& duplicates);
+  void acknowledge_duplicate(const IndexEntry& entry, std::vector<Hash>& duplicates);
   Task<Status> get_slice(std::span<const Hash> hashes,
-                         std::span<std::optional<EncodedObject>> objects);
+                         std::span<std::optional<EncodedObject>> objects,
+                         Verification verification);
   Task<Status> drop_slice(std::span<const Hash> hashes, GcEpoch epoch,
                           const std::function<bool()>& is_allowed);
   Task<Status> scrub_pack(PackId pack_id, uint64_t bytes_per_second);
@@ -110,6 +113,7 @@ struct LocalStore::Components {
   IndexReader index_reader{options, files, table, index_state};
   PackReader reader{options, files, table};
   PackWriter writer{options, files, table, index_writer, pacer};
+  PutJournal journal{options, files, writer};
   SpaceManager space{options, files, table, index_writer, writer};
   StoreRecovery recovery{files, table, index_writer, reader};
   Sweeper sweeper{table, index_reader};
@@ -120,7 +124,7 @@ struct LocalStore::Components {
 
 Task<Status> LocalStore::Components::put_slice(std::span<EncodedObject> objects,
                                                ObjectClass object_class, Urgency urgency,
-                                               CommitSet& commits) {
+                                               CommitSet& commits, std::vector<Hash>& duplicates) {
   co_await writer.wait_for_capacity();
   const Status index_status = co_await index_writer.wait_for_capacity();
   std::vector<Hash> hashes;
@@ -139,7 +143,7 @@ Task<Status> LocalStore::Components::put_slice(std::span<EncodedObject> objects,
     // The checksum brings the bytes into the first-level cache, from which append copies them.
     VARVE_CO_RETURN_IF_ERROR(validate_object(objects[index]));
     if (locations[index]) {
-      table.mark(*locations[index]);
+      acknowledge_duplicate({hashes[index], *locations[index]}, duplicates);
     } else {
       writer.append(objects[index], urgency, commits);
     }
@@ -147,15 +151,26 @@ Task<Status> LocalStore::Components::put_slice(std::span<EncodedObject> objects,
   co_return Status();
 }
 
+void LocalStore::Components::acknowledge_duplicate(const IndexEntry& entry,
+                                                   std::vector<Hash>& duplicates) {
+  table.mark(entry.location);
+  // The object may be new to another node of the same put, which then loses it in a rollback.
+  if (journal.needs_record(entry.location) && is_rule_enforced("store.journal_duplicates")) {
+    duplicates.push_back(entry.hash);
+  }
+}
+
 Task<Status> LocalStore::Components::get_slice(std::span<const Hash> hashes,
-                                               std::span<std::optional<EncodedObject>> objects) {
+                                               std::span<std::optional<EncodedObject>> objects,
+                                               Verification verification) {
   VARVE_CO_ASSIGN_OR_RETURN(const auto locations, co_await index_reader.find(hashes));
   std::vector<IndexEntry> entries;
   entries.reserve(hashes.size());
   for (size_t index = 0; index < hashes.size(); ++index) {
     if (locations[index]) entries.push_back({hashes[index], *locations[index]});
   }
-  VARVE_CO_ASSIGN_OR_RETURN(auto found_objects, co_await reader.read_objects(entries));
+  VARVE_CO_ASSIGN_OR_RETURN(auto found_objects,
+                            co_await reader.read_objects(entries, verification));
   auto next_object = found_objects.begin();
   for (size_t index = 0; index < hashes.size(); ++index) {
     if (!locations[index]) continue;
@@ -163,7 +178,7 @@ Task<Status> LocalStore::Components::get_slice(std::span<const Hash> hashes,
     if (objects[index]) continue;
     // The copy was damaged, or compaction has moved it. Another one may exist.
     VARVE_CO_RETURN_IF_ERROR(
-        co_await get_slice(hashes.subspan(index, 1), objects.subspan(index, 1)));
+        co_await get_slice(hashes.subspan(index, 1), objects.subspan(index, 1), verification));
   }
   co_return Status();
 }
@@ -196,7 +211,7 @@ Task<Status> LocalStore::Components::scrub_pack(PackId pack_id, uint64_t bytes_p
     const MonotonicTime start_time = Scheduler::get_current().get_monotonic_time();
     const std::span<const IndexEntry> batch =
         take_entry_batch(rest, pacer.get_step_size(options.max_io_size));
-    VARVE_CO_RETURN_IF_ERROR((co_await reader.read_objects(batch)).status());
+    VARVE_CO_RETURN_IF_ERROR((co_await reader.read_objects(batch, Verification::hash)).status());
     co_await pacer.yield_after_step(start_time);
     co_await limit_rate(start_time, sum_record_sizes(batch), bytes_per_second);
   }
@@ -241,6 +256,7 @@ Task<Result<std::unique_ptr<LocalStore>>> LocalStore::open(Runtime& runtime,
   auto components = std::make_unique<Components>(std::move(options), runtime.get_file_system());
   VARVE_CO_ASSIGN_OR_RETURN(const PackId next_pack_id, co_await components->recovery.recover());
   components->writer.start(next_pack_id);
+  VARVE_CO_RETURN_IF_ERROR(co_await components->journal.open());
   VARVE_CO_RETURN_IF_ERROR(co_await components->space.refresh());
   components->tasks.spawn(components->run_space_polls());
   components->tasks.spawn(components->run_cleanups());
@@ -254,39 +270,52 @@ LocalStore::LocalStore(std::unique_ptr<Components> components)
 LocalStore::~LocalStore() = default;
 
 Task<Status> LocalStore::put(std::vector<EncodedObject> objects, ObjectClass object_class,
-                             GcEpoch epoch, Urgency urgency) {
+                             GcEpoch epoch, Urgency urgency, PutTimestamp timestamp) {
   observe_epoch(epoch);
+  observe_timestamp(timestamp);
   CommitSet commits;
+  std::vector<Hash> duplicates;
   VARVE_CO_RETURN_IF_ERROR(co_await for_each_slice(objects, [&](auto slice, size_t /*first*/) {
-    return components_->put_slice(slice, object_class, urgency, commits);
+    return components_->put_slice(slice, object_class, urgency, commits, duplicates);
   }));
   // The connection can now receive into the same buffer again, which is still in the cache.
   objects.clear();
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await components_->journal.record_duplicates(timestamp, std::move(duplicates)));
   co_return co_await commits.wait_until_durable();
 }
 
-Task<Result<std::vector<bool>>> LocalStore::probe(std::vector<Hash> hashes, GcEpoch epoch) {
+Task<Result<std::vector<bool>>> LocalStore::probe(std::vector<Hash> hashes, GcEpoch epoch,
+                                                  PutTimestamp timestamp) {
   observe_epoch(epoch);
+  observe_timestamp(timestamp);
   std::vector<bool> is_present;
+  std::vector<Hash> duplicates;
   VARVE_CO_RETURN_IF_ERROR(
       co_await for_each_slice(hashes, [&](auto slice, size_t /*first*/) -> Task<Status> {
         VARVE_CO_ASSIGN_OR_RETURN(const auto locations,
                                   co_await components_->index_reader.find(slice));
         for (size_t index = 0; index < slice.size(); ++index) {
-          if (locations[index]) components_->table.mark(*locations[index]);
+          if (locations[index]) {
+            components_->acknowledge_duplicate({slice[index], *locations[index]}, duplicates);
+          }
           // A queued object is not durable yet, and the sender omits the bytes of a present one.
           is_present.push_back(locations[index] || (!is_rule_enforced("store.probe_only_synced") &&
                                                     components_->writer.is_queued(slice[index])));
         }
         co_return Status();
       }));
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await components_->journal.record_duplicates(timestamp, std::move(duplicates)));
   co_return is_present;
 }
 
-Task<Result<std::vector<std::optional<EncodedObject>>>> LocalStore::get(std::vector<Hash> hashes) {
+Task<Result<std::vector<std::optional<EncodedObject>>>> LocalStore::get(std::vector<Hash> hashes,
+                                                                        Verification verification) {
   std::vector<std::optional<EncodedObject>> objects(hashes.size());
   VARVE_CO_RETURN_IF_ERROR(co_await for_each_slice(hashes, [&](auto slice, size_t first) {
-    return components_->get_slice(slice, std::span(objects).subspan(first, slice.size()));
+    return components_->get_slice(slice, std::span(objects).subspan(first, slice.size()),
+                                  verification);
   }));
   co_return objects;
 }
@@ -304,6 +333,30 @@ Task<Result<HashPage>> LocalStore::list_partition(PartitionIndex partition, uint
     if (page.hashes.empty() || page.hashes.back() != entry.hash) page.hashes.push_back(entry.hash);
   }
   co_return page;
+}
+
+Task<Result<HashesByPartition>> LocalStore::list_recent_hashes(PutTimestamp timestamp,
+                                                               PartitionSet partitions) {
+  const std::optional<RecentPuts> puts = co_await components_->journal.find_recent_puts(timestamp);
+  if (!puts) {
+    co_return make_error(StatusCode::kNotFound, "the put journal begins after timestamp={}",
+                         timestamp);
+  }
+  // An object that moved into a newer pack during the listing would be missed.
+  const Semaphore::Permit pause = co_await components_->compactor.pause();
+  co_return co_await list_hashes(*puts, partitions, components_->table, components_->reader);
+}
+
+void LocalStore::observe_timestamp(PutTimestamp timestamp) {
+  components_->journal.observe_timestamp(timestamp);
+}
+
+PutTimestamp LocalStore::get_newest_timestamp() const {
+  return components_->journal.get_newest_timestamp();
+}
+
+std::vector<PartitionSize> LocalStore::estimate_partition_sizes() const {
+  return components_->index_reader.estimate_partition_sizes();
 }
 
 Task<Status> LocalStore::drop(std::vector<Hash> hashes, GcEpoch epoch,
@@ -339,7 +392,12 @@ void LocalStore::confirm_losses(uint64_t loss_count) {
   components_->is_cleanup_due |= components_->table.confirm_losses(loss_count);
 }
 
-Task<Status> LocalStore::save_deletion_marks() { return components_->table.save(); }
+Task<Status> LocalStore::save_deletion_marks() {
+  // Only a closed pack has a saved state, and recovery does not verify every hash.
+  VARVE_CO_RETURN_IF_ERROR(
+      ignore_full_device(co_await components_->compactor.close_pack_with_garbage()));
+  co_return co_await components_->table.save();
+}
 
 StoreId LocalStore::get_store_id() const { return components_->files.get_store_id(); }
 

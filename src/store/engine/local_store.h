@@ -7,6 +7,7 @@
 #include "store/engine/local_store_types.h"
 #include "store/mark.h"
 #include "store/object_store.h"
+#include "store/put_timestamp.h"
 
 namespace varve::store {
 
@@ -27,14 +28,24 @@ class LocalStore {
   // Succeeds when every object is durable and marked. Returns kInvalidArgument for a wrong size or
   // checksum, and kResourceExhausted if an absent object does not fit the space for object_class.
   Task<Status> put(std::vector<EncodedObject> objects, ObjectClass object_class, GcEpoch epoch,
-                   Urgency urgency = Urgency::high_priority);
+                   Urgency urgency = Urgency::high_priority, PutTimestamp timestamp = {});
   // Returns which objects are present, and marks those.
-  Task<Result<std::vector<bool>>> probe(std::vector<Hash> hashes, GcEpoch epoch);
-  // Returns the checksum-verified stored forms, in order, and nullopt for each absent object. A
+  Task<Result<std::vector<bool>>> probe(std::vector<Hash> hashes, GcEpoch epoch,
+                                        PutTimestamp timestamp = {});
+  // Returns the verified stored forms, in order, and nullopt for each absent object. A
   // damaged copy becomes absent and enters the loss report. Objects may share an allocation.
-  Task<Result<std::vector<std::optional<EncodedObject>>>> get(std::vector<Hash> hashes);
+  Task<Result<std::vector<std::optional<EncodedObject>>>> get(
+      std::vector<Hash> hashes, Verification verification = Verification::checksum);
   // Returns the next few thousand hashes at most. cursor is zero or a next_cursor.
   Task<Result<HashPage>> list_partition(PartitionIndex partition, uint64_t cursor = 0);
+  // Returns, in ascending order, a superset of the hashes in partitions that are present and were
+  // put or probed with timestamp or a later one. Returns kNotFound if timestamp is too old.
+  Task<Result<HashesByPartition>> list_recent_hashes(PutTimestamp timestamp,
+                                                     PartitionSet partitions);
+  // Before the first put or probe, pass a timestamp that none of an earlier process exceeded.
+  void observe_timestamp(PutTimestamp timestamp);
+  PutTimestamp get_newest_timestamp() const;
+  std::vector<PartitionSize> estimate_partition_sizes() const;
   // Makes objects absent, atomically with checking that get_epoch() is still epoch and that
   // is_allowed, if set, returns true; otherwise returns kAborted. Their space is reclaimed in the
   // background.
@@ -51,7 +62,7 @@ class LocalStore {
   // Says that the reports through loss_count are recorded elsewhere. Until then a restart reports
   // an unknown loss, or else finds the damaged copies still in place.
   void confirm_losses(uint64_t loss_count);
-  // Keeps a restart from reviving the copies in closed packs that are absent now.
+  // Keeps a restart from reviving the copies that are absent now.
   Task<Status> save_deletion_marks();
 
   // A store whose id differs from, or whose mark is below, a pair that it published has lost data.

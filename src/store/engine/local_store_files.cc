@@ -28,7 +28,7 @@ struct Identity {
 
 std::string format_file_name(FileKind kind, uint64_t number) {
   constexpr std::array prefixes{"identity", "ballast", "temporary", "manifest",
-                                "table",    "run",     "pack"};
+                                "table",    "run",     "pack",      "journal"};
   return fmt::format("{}-{:010}", prefixes.at(get_value(kind)), number);
 }
 
@@ -46,6 +46,10 @@ Buffer encode_envelope(FileKind kind, ByteSpan payload) {
   writer.write_bytes(payload);
   writer.write(compute_crc32c(writer.get_bytes()));
   return copy_to_aligned_buffer(writer.get_bytes());
+}
+
+uint64_t get_envelope_size(uint64_t payload_size) {
+  return align_up(sizeof(EnvelopeHeader) + payload_size + sizeof(uint32_t), io_alignment);
 }
 
 Result<Buffer> decode_envelope(FileKind kind, const Buffer& bytes) {
@@ -86,8 +90,8 @@ Task<Status> StoreFiles::open() {
     VARVE_CO_RETURN_IF_ERROR(co_await remove_files(FileKind::temporary, index));
     if (index == 0 && !is_new) continue;
     // Derived files are valid only in the first directory of an unchanged set.
-    for (const FileKind kind :
-         {FileKind::manifest, FileKind::table, FileKind::run, FileKind::reserve_file}) {
+    for (const FileKind kind : {FileKind::manifest, FileKind::table, FileKind::run,
+                                FileKind::reserve_file, FileKind::journal}) {
       VARVE_CO_RETURN_IF_ERROR(co_await remove_files(kind, index));
     }
     if (!is_new) continue;

@@ -11,11 +11,21 @@ namespace varve::store {
 using varve::format_as;
 
 // A file is named <prefix>-<decimal number>.
-enum class FileKind : uint32_t { identity, reserve_file, temporary, manifest, table, run, pack };
+enum class FileKind : uint32_t {
+  identity,
+  reserve_file,
+  temporary,
+  manifest,
+  table,
+  run,
+  pack,
+  journal
+};
 
 // Wraps the contents of an identity, manifest or table file in a versioned, checksummed envelope,
 // padded for direct I/O.
 Buffer encode_envelope(FileKind kind, ByteSpan payload);
+uint64_t get_envelope_size(uint64_t payload_size);
 // Returns kDataLoss for damage, and kFailedPrecondition for an unknown version.
 Result<Buffer> decode_envelope(FileKind kind, const Buffer& bytes);
 

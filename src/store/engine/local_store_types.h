@@ -60,6 +60,9 @@ struct LocalStoreOptions {
   // The pages of each run that one step of a listing or a sweep reads.
   uint32_t index_scan_page_count = 16;
 
+  // The put journal starts a file at this interval, and keeps 64 of them.
+  Duration journal_rotation_interval = 10s;
+
   // Compaction ends when at most this share of the pack bytes is garbage.
   double max_garbage_ratio = 0.05;
   uint64_t compaction_bytes_per_second = 256 * mebibyte;
@@ -77,6 +80,10 @@ struct LocalStoreOptions {
 
 // Whether a put may wait to share its sync with later ones.
 enum class Urgency : uint8_t { deferrable, high_priority };
+
+// What a read checks. A guest can choose data whose CRC32C survives a torn or misplaced write, so
+// only a caller that verifies the hash itself may rely on the checksum.
+enum class Verification : uint8_t { checksum, hash };
 
 // Random; replaced whenever the store opens with a directory that is empty or not its own.
 enum class StoreId : uint64_t {};
@@ -97,6 +104,13 @@ struct StoreUsage {
 struct HashPage {
   std::vector<Hash> hashes;  // Ascending; may be empty although next_cursor is set.
   std::optional<uint64_t> next_cursor;
+};
+
+using HashesByPartition = std::vector<std::vector<Hash>>;
+
+struct PartitionSize {
+  uint64_t object_count = 0;
+  uint64_t byte_count = 0;
 };
 
 // Copies that were found damaged and are now absent.

@@ -146,6 +146,21 @@ uint64_t IndexReader::estimate_entry_count(PartitionIndex partition) const {
   return entry_count;
 }
 
+std::vector<PartitionSize> IndexReader::estimate_partition_sizes() const {
+  std::vector<PartitionSize> sizes(partition_count);
+  double total_count = 0;
+  for (PartitionIndex partition = 0; partition < partition_count; ++partition) {
+    sizes[partition].object_count = estimate_entry_count(partition);
+    total_count += sizes[partition].object_count;
+  }
+  for (PartitionSize& size : sizes) {
+    const double share = size.object_count / std::max(total_count, 1.0);
+    size = {static_cast<uint64_t>(share * table_.get_live_count()),
+            static_cast<uint64_t>(share * table_.get_live_bytes())};
+  }
+  return sizes;
+}
+
 KeyRange IndexReader::limit_scan_range(KeyRange range) const {
   const PartitionIndex first = range.get_first_partition();
   const KeyRange shard_range = state_.get_shard_range(first / state_.partitions_per_shard);

@@ -26,6 +26,8 @@ class IndexReader {
   Task<Result<IndexScan>> scan(KeyRange range);
   // Returns an upper bound.
   uint64_t estimate_entry_count(PartitionIndex partition) const;
+  // Divides the live objects among the partitions in proportion to their entries.
+  std::vector<PartitionSize> estimate_partition_sizes() const;
 
  private:
   struct Match {

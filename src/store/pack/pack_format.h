@@ -32,6 +32,11 @@ struct Location {
   auto operator<=>(const Location&) const = default;
 };
 
+// Returns the write mark that the store had just before it appended the object at location.
+inline WriteMark to_write_mark(const Location& location) {
+  return WriteMark{uint64_t{get_value(location.pack_id)} << 32 | location.ordinal};
+}
+
 struct RecordHeader {
   uint32_t size;
   uint32_t checksum;  // CRC32C of the hash, the stored bytes and size.

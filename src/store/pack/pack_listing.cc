@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "store/engine/local_store_files.h"
+#include "store/object_encoding.h"
 
 namespace varve::store {
 
@@ -63,7 +64,16 @@ class PackScanner {
       has_unreadable_part |= !add_extent(*header, extent);
       offset += header->size;
     }
+    verify_last_extent();
     co_return Status();
+  }
+
+  // Only the last extent can be torn, and a guest can choose data whose CRC32C a tear preserves.
+  void verify_last_extent() {
+    const std::vector<bool> is_intact = verify_hashes(last_objects_);
+    for (size_t index = 0; index < is_intact.size(); ++index) {
+      if (!is_intact[index]) listing_.entries[last_ordinals_[index]].offset = 0;
+    }
   }
 
   // Returns true if the whole extent is intact.
@@ -72,11 +82,19 @@ class PackScanner {
     if (!entries) return false;
     bool is_intact = true;
     listing_.entries.resize(header.first_ordinal);
+    last_objects_.clear();
+    last_ordinals_.clear();
     for (PackEntry entry : *entries) {
       const uint64_t position = entry.offset - header.offset;
       const uint64_t size = get_record_size(entry.stored_size);
-      if (position + size > extent.size() ||
-          !decode_record(entry.hash, extent.slice(position, size))) {
+      std::optional<EncodedObject> object;
+      if (position + size <= extent.size()) {
+        object = decode_record(entry.hash, extent.slice(position, size));
+      }
+      if (object) {
+        last_objects_.push_back(*std::move(object));
+        last_ordinals_.push_back(listing_.entries.size());
+      } else {
         entry.offset = 0;
         is_intact = false;
       }
@@ -101,6 +119,9 @@ class PackScanner {
   PackId pack_id_;
   StoreId salt_;
   PackListing listing_;
+  // The records of the last extent that have a valid checksum.
+  std::vector<EncodedObject> last_objects_;
+  std::vector<size_t> last_ordinals_;
   Buffer window_;
   uint64_t window_offset_ = 0;
 };

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "runtime/combinators.h"
+#include "store/object_encoding.h"
 
 namespace varve::store {
 
@@ -15,6 +16,8 @@ constexpr uint64_t max_read_gap = 32 * kibibyte;
 // Once the block layer's queue is full, a submission blocks the event loop in the kernel.
 constexpr size_t max_reads_per_device = 32;
 constexpr size_t max_batch_entry_count = 1024;
+// Decompressing and hashing this many blocks takes about 100 microseconds.
+constexpr size_t hash_batch_object_count = 32;
 
 }  // namespace
 
@@ -102,7 +105,8 @@ Task<Status> PackReader::read_range(RangeRead range, std::span<const IndexEntry>
   co_return Status();
 }
 
-Task<Result<PackReader::Objects>> PackReader::read_objects(std::span<const IndexEntry> entries) {
+Task<Result<PackReader::Objects>> PackReader::read_objects(std::span<const IndexEntry> entries,
+                                                           Verification verification) {
   std::vector<size_t> indexes(entries.size());
   std::iota(indexes.begin(), indexes.end(), 0);
   std::ranges::sort(indexes, {}, [&](size_t index) { return entries[index].location; });
@@ -111,7 +115,27 @@ Task<Result<PackReader::Objects>> PackReader::read_objects(std::span<const Index
   VARVE_CO_RETURN_IF_ERROR(co_await for_each_concurrently(
       ranges.size(), max_concurrent_read_count,
       [&](size_t index) { return read_range(ranges[index], entries, objects); }));
+  if (verification == Verification::hash) co_await remove_wrong_contents(entries, objects);
   co_return objects;
+}
+
+Task<> PackReader::remove_wrong_contents(std::span<const IndexEntry> entries, Objects& objects) {
+  for (size_t next_index = 0; next_index < objects.size();) {
+    if (next_index > 0) co_await Scheduler::get_current().wait_for_next_iteration();
+    std::vector<size_t> indexes;
+    std::vector<EncodedObject> batch;
+    for (; next_index < objects.size() && batch.size() < hash_batch_object_count; ++next_index) {
+      if (!objects[next_index]) continue;
+      indexes.push_back(next_index);
+      batch.push_back(*objects[next_index]);
+    }
+    const std::vector<bool> is_intact = verify_hashes(batch);
+    for (size_t position = 0; position < indexes.size(); ++position) {
+      if (is_intact[position]) continue;
+      table_.mark_damaged_deleted(batch[position].hash, entries[indexes[position]].location);
+      objects[indexes[position]].reset();
+    }
+  }
 }
 
 Task<Result<std::vector<IndexEntry>>> PackReader::read_live_entries(PackId pack_id) {

@@ -19,7 +19,8 @@ class PackReader {
 
   // Returns the objects of entries, in order. An element is nullopt only if its location is no
   // longer live. Records that are close together are read together.
-  Task<Result<Objects>> read_objects(std::span<const IndexEntry> entries);
+  Task<Result<Objects>> read_objects(std::span<const IndexEntry> entries,
+                                     Verification verification = Verification::checksum);
   // Returns the entries of pack_id that are live, in file order.
   Task<Result<std::vector<IndexEntry>>> read_live_entries(PackId pack_id);
   // Returns the elements of listing that are live. Marks as deleted the live ordinals below
@@ -48,6 +49,7 @@ class PackReader {
   // Returns an empty Buffer if the record is lost, and an error if its whole device is unreadable.
   Task<Result<Buffer>> reread_record(File& file, Location location);
   Task<Status> read_range(RangeRead range, std::span<const IndexEntry> entries, Objects& objects);
+  Task<> remove_wrong_contents(std::span<const IndexEntry> entries, Objects& objects);
 
   const LocalStoreOptions& options_;
   StoreFiles& files_;

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "base/metrics.h"
 #include "base/safety_rule.h"
 
 namespace varve::store {
@@ -193,8 +192,6 @@ void PackTable::mark_deleted(const Location& location) {
 void PackTable::mark_damaged_deleted(const Hash& hash, const Location& location) {
   if (!is_live(location)) return;
   mark_deleted(location);
-  get_counter("varve_store_damaged_objects_total", "Stored copies that were found damaged.")
-      .Increment();
   if (!has_losses()) {
     spdlog::warn("damaged object: pack_id={} ordinal={}", location.pack_id, location.ordinal);
   }
@@ -203,6 +200,7 @@ void PackTable::mark_damaged_deleted(const Hash& hash, const Location& location)
   } else {
     losses_.hashes.push_back(hash);
     ++losses_.loss_count;
+    damaged_objects_.Increment();
   }
 }
 

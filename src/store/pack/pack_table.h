@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "base/metrics.h"
 #include "runtime/semaphore.h"
 #include "store/engine/local_store_files.h"
 
@@ -87,6 +88,7 @@ class PackTable {
   void report_unknown_loss() {
     losses_.has_unknown_losses = true;
     ++losses_.loss_count;
+    damaged_objects_.Increment();
   }
   bool has_losses() const { return losses_.has_unknown_losses || !losses_.hashes.empty(); }
   LossReport take_loss_report() {
@@ -120,6 +122,9 @@ class PackTable {
   Semaphore save_mutex_{1};
   GcEpoch epoch_{};
   LossReport losses_;
+  prometheus::Counter& damaged_objects_ =
+      get_counter("varve_store_damaged_objects_total",
+                  "Stored copies that were found damaged; a loss of unknown size counts as one.");
   uint64_t confirmed_loss_count_ = 0;
   bool has_loss_marker_ = false;
   uint64_t ordinal_count_ = 0;

@@ -48,9 +48,7 @@ class PackWriter {
   uint64_t get_queued_bytes() const { return queued_bytes_; }
   uint64_t get_target_pack_size() const;
   // The newest pack file and its object count, so that file is deleted only after rotate_pack.
-  WriteMark get_write_mark() const {
-    return WriteMark{uint64_t{get_value(newest_pack_)} << 32 | newest_object_count_};
-  }
+  WriteMark get_write_mark() const { return to_write_mark({newest_pack_, newest_object_count_}); }
   PackId get_newest_pack() const { return newest_pack_; }
 
  private:

@@ -9,15 +9,20 @@ std::string get_inventory_key(NodeId id) {
 Result<PartitionInventory> parse_inventory(const InventoryRecord& record) {
   const int count = record.partitions_size();
   if (record.synchronized_versions_size() != count || record.loss_versions_size() != count ||
+      (record.restart_versions_size() != count && record.restart_versions_size() != 0) ||
       (count > 0 && std::ranges::max(record.partitions()) >= partition_count)) {
     return make_error(StatusCode::kDataLoss, "the holdings of node_id={} are malformed",
                       record.node_id());
   }
   PartitionInventory inventory;
   for (int index = 0; index < count; ++index) {
-    inventory.emplace_hint(inventory.end(), record.partitions(index),
-                           InventoryEntry{TableVersion{record.synchronized_versions(index)},
-                                          TableVersion{record.loss_versions(index)}});
+    InventoryEntry inventory_entry{TableVersion{record.synchronized_versions(index)},
+                                   TableVersion{record.loss_versions(index)}};
+    if (record.restart_versions_size() > 0) {
+      inventory_entry.restart_version = TableVersion{record.restart_versions(index)};
+      inventory_entry.comparison_start = PutTimestamp{record.comparison_start()};
+    }
+    inventory.emplace_hint(inventory.end(), record.partitions(index), inventory_entry);
   }
   return inventory;
 }
@@ -27,6 +32,10 @@ void serialize_inventory(const PartitionInventory& inventory, InventoryRecord& r
     record.add_partitions(partition);
     record.add_synchronized_versions(get_value(inventory_entry.synchronized_version));
     record.add_loss_versions(get_value(inventory_entry.loss_version));
+    record.add_restart_versions(get_value(inventory_entry.restart_version));
+    if (inventory_entry.restart_version != TableVersion{}) {
+      record.set_comparison_start(get_value(inventory_entry.comparison_start));
+    }
   }
 }
 

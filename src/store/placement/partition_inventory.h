@@ -12,15 +12,24 @@ std::string get_inventory_key(NodeId id);
 struct InventoryEntry {
   // The node has yet to copy its objects to the current owners.
   bool needs_synchronization(const PartitionEntry& entry) const {
-    return synchronized_version < entry.change_version;
+    return synchronized_version < entry.get_required_version();
+  }
+  // The node may have objects that another holder has lost.
+  bool needs_repair(const PartitionEntry& entry) const {
+    return synchronized_version < std::max(entry.loss_version, entry.restart_version);
   }
   // The node has lost objects, and the table has not made the other holders repeat their copying.
   bool has_unrecorded_loss(const PartitionEntry& entry) const {
     return loss_version != TableVersion{} && loss_version >= entry.loss_version;
   }
+  bool has_unrecorded_restart(const PartitionEntry& entry) const {
+    return restart_version != TableVersion{} && restart_version >= entry.restart_version;
+  }
 
   TableVersion synchronized_version{};
   TableVersion loss_version{};
+  TableVersion restart_version{};
+  PutTimestamp comparison_start{};  // The same in all entries that have a restart_version.
 };
 
 using PartitionInventory = std::map<PartitionIndex, InventoryEntry>;

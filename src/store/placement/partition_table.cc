@@ -6,6 +6,28 @@
 
 namespace varve::store {
 
+namespace {
+
+void add_repair_states(std::span<const PartitionEntry> entries, PartitionTableRecord& record) {
+  using Key = std::tuple<uint32_t, TableVersion, PutTimestamp>;
+  std::map<Key, PartitionTableRecord::RepairState*> states;
+  for (PartitionIndex partition = 0; partition < partition_count; ++partition) {
+    const PartitionEntry& entry = entries[partition];
+    const Key key(entry.lost_copy_count, entry.restart_version, entry.comparison_start);
+    if (key == Key()) continue;
+    PartitionTableRecord::RepairState*& state = states[key];
+    if (state == nullptr) {
+      state = record.add_repair_states();
+      state->set_lost_copy_count(entry.lost_copy_count);
+      state->set_restart_version(get_value(entry.restart_version));
+      state->set_comparison_start(get_value(entry.comparison_start));
+    }
+    state->add_partitions(partition);
+  }
+}
+
+}  // namespace
+
 Result<PartitionTable> PartitionTable::parse(const meta::KeyValue& entry) {
   PartitionTable table;
   if (!entry.exists()) return table;
@@ -37,6 +59,17 @@ Result<PartitionTable> PartitionTable::parse(const meta::KeyValue& entry) {
     partition_entry.change_version = TableVersion{record.change_versions()[partition]};
     partition_entry.loss_version = TableVersion{record.loss_versions()[partition]};
   }
+  for (const PartitionTableRecord::RepairState& state : record.repair_states()) {
+    for (const PartitionIndex partition : state.partitions()) {
+      if (partition >= partition_count) {
+        return make_error(StatusCode::kDataLoss, "a repair state names partition={}", partition);
+      }
+      PartitionEntry& partition_entry = table.entries[partition];
+      partition_entry.lost_copy_count = state.lost_copy_count();
+      partition_entry.restart_version = TableVersion{state.restart_version()};
+      partition_entry.comparison_start = PutTimestamp{state.comparison_start()};
+    }
+  }
   return table;
 }
 
@@ -55,6 +88,7 @@ std::string PartitionTable::serialize() const {
     record.add_change_versions(get_value(entry.change_version));
     record.add_loss_versions(get_value(entry.loss_version));
   }
+  add_repair_states(entries, record);
   return record.SerializeAsString();
 }
 

@@ -6,6 +6,7 @@
 #include "base/ids.h"
 #include "meta/meta_store.h"
 #include "store/placement/partition.h"
+#include "store/put_timestamp.h"
 
 namespace varve::store {
 
@@ -30,15 +31,23 @@ struct PartitionEntry {
   bool has_owner(NodeId id) const { return std::ranges::find(owners, id) != owners.end(); }
   bool has_vacancy() const { return has_owner(NodeId{}); }
 
+  // Nodes refuse writes that were routed by an older table.
+  TableVersion get_required_version() const { return std::max(change_version, restart_version); }
   friend bool operator==(const PartitionEntry&, const PartitionEntry&) = default;
 
   // Distinct members, with vacancies only while there are fewer than copy_count members.
   std::array<NodeId, copy_count> owners{};
-  // When the owners last changed, or a copy was lost. Nodes refuse writes that were routed by an
-  // older table, and each holder then copies its objects to the owners once.
+  // When the owners last changed, or a copy was lost. Each holder that was synchronized
+  // earlier copies all its objects to the owners.
   TableVersion change_version{};
   // When a copy was last lost; at most change_version.
   TableVersion loss_version{};
+  // The holders that have lost copies since the last complete repair. It only orders the repairs.
+  uint32_t lost_copy_count = 0;
+  // When a holder last restarted, and so may have been rolled back. Each holder that was
+  // synchronized earlier copies the objects of the puts from comparison_start on.
+  TableVersion restart_version{};
+  PutTimestamp comparison_start{};
 };
 
 // Where objects belong. A published table is immutable, so any thread may read it.

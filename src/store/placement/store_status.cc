@@ -56,6 +56,7 @@ class StatusBuilder {
     }
     status_.table_version = table_.version;
     status_.under_replicated_partition_count = is_under_replicated_.count();
+    status_.under_replicated_partitions = is_under_replicated_;
     status_.pending_partition_count = is_pending_.count();
     status_.is_writable = usable_node_count_ >= copy_count;
     return std::move(status_);
@@ -66,9 +67,11 @@ class StatusBuilder {
   bool add_inventory_entry(NodeId id, PartitionIndex partition,
                            const InventoryEntry& inventory_entry) {
     const PartitionEntry& entry = table_.entries[partition];
-    // After a loss, any holder may have objects that are left with fewer than three copies.
+    // After a loss or a restart, any holder may have objects that are left with fewer than three
+    // copies.
     const bool is_damaged = inventory_entry.has_unrecorded_loss(entry) ||
-                            inventory_entry.synchronized_version < entry.loss_version;
+                            inventory_entry.has_unrecorded_restart(entry) ||
+                            inventory_entry.needs_repair(entry);
     const bool is_pending =
         is_damaged || inventory_entry.needs_synchronization(entry) || !entry.has_owner(id);
     if (is_damaged) is_under_replicated_.set(partition);
@@ -82,6 +85,11 @@ class StatusBuilder {
     status_.object_copy_count += report.object_count();
     status_.capacity_bytes += report.capacity_bytes();
     status_.available_bytes += report.available_bytes();
+    status_.remaining_repair_bytes += report.remaining_repair_bytes();
+    if (report.remaining_repair_bytes() > 0 && report.has_remaining_repair_seconds()) {
+      status_.remaining_repair_seconds =
+          std::max(status_.remaining_repair_seconds.value_or(0), report.remaining_repair_seconds());
+    }
   }
 
   void describe_node(NodeId id, const StoreNodeStatus& node) {

@@ -23,8 +23,12 @@ struct StoreStatus {
   uint64_t capacity_bytes = 0, available_bytes = 0;
   // Zero only if every object has three copies on nodes that are up.
   uint32_t under_replicated_partition_count = 0;
+  PartitionSet under_replicated_partitions;
   // Partitions with outstanding repair, rebalancing or handoff.
   uint32_t pending_partition_count = 0;
+  // Estimates of that work. The time is that of the slowest node, and unknown until it has a rate.
+  uint64_t remaining_repair_bytes = 0;
+  std::optional<uint64_t> remaining_repair_seconds;
   // At least three nodes accept puts.
   bool is_writable = false;
   // One line for each condition that repair is waiting for.

@@ -4,6 +4,51 @@
 
 namespace varve::store {
 
+namespace {
+
+// What the holders of one partition have published.
+struct HolderSummary {
+  uint32_t loss_count = 0;                       // Departures and losses that the table lacks.
+  std::optional<PutTimestamp> comparison_start;  // Of the restarts that the table lacks.
+  bool is_repairing = false;                     // After the last loss that the table has.
+  bool is_comparing = false;                     // After the last restart that the table has.
+};
+
+std::vector<HolderSummary> summarize_holders(
+    const PartitionTable& table, const std::map<NodeId, TableMember>& next_members,
+    const std::map<NodeId, PartitionInventory>& inventory) {
+  std::vector<HolderSummary> summaries(partition_count);
+  for (const auto& [id, node_inventory] : inventory) {
+    const bool is_member = next_members.contains(id);
+    if (!is_member && !table.members.contains(id)) continue;
+    for (const auto& [partition, inventory_entry] : node_inventory) {
+      const PartitionEntry& entry = table.entries[partition];
+      HolderSummary& summary = summaries[partition];
+      if (!is_member || inventory_entry.has_unrecorded_loss(entry)) ++summary.loss_count;
+      summary.is_repairing |= inventory_entry.synchronized_version < entry.loss_version;
+      summary.is_comparing |= inventory_entry.synchronized_version < entry.restart_version;
+      if (!inventory_entry.has_unrecorded_restart(entry)) continue;
+      summary.comparison_start =
+          std::min(inventory_entry.comparison_start,
+                   summary.comparison_start.value_or(inventory_entry.comparison_start));
+    }
+  }
+  return summaries;
+}
+
+void record_restart(const HolderSummary& holders, TableVersion version, PartitionEntry& entry) {
+  if (holders.is_comparing) {
+    entry.comparison_start = std::min(entry.comparison_start, *holders.comparison_start);
+  } else {
+    // A holder that a stale read has hidden, and that missed the previous restart, copies all.
+    entry.change_version = entry.get_required_version();
+    entry.comparison_start = *holders.comparison_start;
+  }
+  entry.restart_version = version;
+}
+
+}  // namespace
+
 std::optional<PartitionTable> compute_next_table(
     const PartitionTable& table, std::map<NodeId, TableMember> members,
     const std::map<NodeId, PartitionInventory>& inventory) {
@@ -14,23 +59,21 @@ std::optional<PartitionTable> compute_next_table(
   next.members = std::move(members);
   if (next.members != table.members) assign_partitions(next);
 
-  for (const auto& [id, node_inventory] : inventory) {
-    const bool is_member = next.members.contains(id);
-    const bool has_departed = !is_member && table.members.contains(id);
-    for (const auto& [partition, inventory_entry] : node_inventory) {
-      if (has_departed ||
-          (is_member && inventory_entry.has_unrecorded_loss(table.entries[partition]))) {
-        next.entries[partition].loss_version = next.version;
-      }
-    }
-  }
+  const std::vector<HolderSummary> summaries = summarize_holders(table, next.members, inventory);
   for (PartitionIndex partition = 0; partition < partition_count; ++partition) {
     const PartitionEntry& previous_entry = table.entries[partition];
     PartitionEntry& entry = next.entries[partition];
-    const bool fills_vacancy =
-        previous_entry.has_vacancy() && previous_entry.owners != entry.owners;
-    if (fills_vacancy && !is_first_table) entry.loss_version = next.version;
+    HolderSummary holders = summaries[partition];
+    if (previous_entry.has_vacancy() && previous_entry.owners != entry.owners && !is_first_table) {
+      holders.loss_count = std::max(holders.loss_count, 1U);
+    }
+    if (holders.loss_count > 0) {
+      entry.loss_version = next.version;
+      entry.lost_copy_count =
+          holders.loss_count + (holders.is_repairing ? entry.lost_copy_count : 0);
+    }
     if (entry != previous_entry) entry.change_version = next.version;
+    if (holders.comparison_start) record_restart(holders, next.version, entry);
   }
   if (next.members == table.members && next.entries == table.entries) return std::nullopt;
   return next;

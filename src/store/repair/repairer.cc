@@ -1,10 +1,17 @@
 #include "store/repair/repairer.h"
 
-#include "runtime/combinators.h"
+#include <spdlog/spdlog.h>
+
+#include <deque>
+
+#include "base/safety_rule.h"
 
 namespace varve::store {
 
 namespace {
+
+// The weight that each step leaves to the earlier ones in the estimated rate.
+constexpr double rate_decay = 0.9;
 
 Task<Result<bool>> has_objects(LocalStore& store, PartitionIndex partition) {
   for (std::optional<uint64_t> cursor = 0; cursor;) {
@@ -16,10 +23,23 @@ Task<Result<bool>> has_objects(LocalStore& store, PartitionIndex partition) {
   co_return false;
 }
 
+std::span<const NodeId> get_receivers(const PartitionEntry& entry, size_t target) {
+  const std::span<const NodeId> owners = entry.owners;
+  return target == handoff_target ? owners : owners.subspan(target, 1);
+}
+
+HashPage select_page(std::span<const Hash> hashes, uint64_t cursor, size_t max_count) {
+  const auto first = std::ranges::lower_bound(hashes, cursor, {}, get_sort_key);
+  if (std::cmp_less_equal(hashes.end() - first, max_count)) return {{first, hashes.end()}, {}};
+  const auto end =
+      std::ranges::upper_bound(hashes, get_sort_key(first[max_count]), {}, get_sort_key);
+  return {{first, end}, end == hashes.end() ? std::nullopt : std::optional(get_sort_key(*end))};
+}
+
 }  // namespace
 
 Repairer::Repairer(meta::NodeContext context, LocalStore& store, PlacementView& placement,
-                   InventoryPublisher& publisher, StoreService& service, PartitionCopier& copier,
+                   InventoryPublisher& publisher, StoreService& service, ObjectCopier& copier,
                    const StoreNodeOptions& options)
     : context_(context),
       store_(store),
@@ -32,6 +52,23 @@ Repairer::Repairer(meta::NodeContext context, LocalStore& store, PlacementView& 
 void Repairer::start() {
   if (store_.get_usage().object_count > 0) tasks_.spawn(adopt_unlisted_partitions());
   tasks_.spawn(repair_continuously());
+}
+
+RepairProgress Repairer::estimate_progress() const {
+  RepairProgress progress{.remaining_bytes = estimate_remaining_bytes()};
+  if (completed_bytes_ >= 1) {
+    const auto time = working_time_ * (progress.remaining_bytes / completed_bytes_);
+    progress.remaining_time = duration_cast<Duration>(std::min<decltype(time)>(time, 365 * 24h));
+  }
+  return progress;
+}
+
+uint64_t Repairer::estimate_remaining_bytes() const {
+  double byte_count = 0;
+  for (const auto& [partition, repair] : repairs_) {
+    byte_count += repair.byte_count * repair.estimate_remaining_share();
+  }
+  return static_cast<uint64_t>(byte_count);
 }
 
 // A crash or a rollback can undo a drop after its partition has been released.
@@ -49,94 +86,239 @@ Task<> Repairer::repair_continuously() {
   while (true) {
     const std::shared_ptr<const PartitionTable> table = placement_.get_table();
     const uint64_t addition_count = publisher_.get_addition_count();
-    const std::vector<PartitionIndex> partitions = select_partitions(*table);
-    const StoreService::WriteNumber last_write_number = co_await service_.wait_for_earlier_writes();
-    const Status status = co_await for_each_concurrently(
-        partitions.size(), options_.idle_repair_concurrency, [&](size_t index) {
-          return repair_partition(*table, partitions[index], last_write_number);
-        });
-    status.IgnoreError();  // The table has changed.
+    plan_repairs(*table, co_await service_.wait_for_earlier_writes());
+    const bool had_work = !repairs_.empty();
+    co_await read_recent_hashes();
+    for (std::vector<RangeReference>& ranges : order_ranges(repairs_, context_.node_id)) {
+      const uint64_t sent_bytes = copier_.get_sent_bytes();
+      co_await repair_ranges(*table, std::move(ranges));
+      if (placement_.get_table() != table) break;
+      // The other holders are about to finish sending the ranges of this node's next pass.
+      if (copier_.get_sent_bytes() != sent_bytes) {
+        co_await placement_.wait_for_change(options_.repair_retry_interval / 4);
+      }
+    }
     while (placement_.get_table() == table) {
       co_await placement_.wait_for_change(options_.repair_retry_interval);
-      if (!partitions.empty() || publisher_.get_addition_count() != addition_count) break;
+      if (had_work || publisher_.get_addition_count() != addition_count) break;
     }
   }
 }
 
-// Partitions that have lost a copy come first. Each node has an order of its own, so that two
-// holders seldom send the same objects at the same time.
-std::vector<PartitionIndex> Repairer::select_partitions(const PartitionTable& table) const {
-  std::vector<std::tuple<bool, uint64_t, PartitionIndex>> keys;
+void Repairer::plan_repairs(const PartitionTable& table,
+                            StoreService::WriteNumber last_write_number) {
+  std::vector<PartitionSize> sizes;
   for (const auto& [partition, inventory_entry] : publisher_.get_inventory()) {
     const PartitionEntry& entry = table.entries[partition];
-    if (entry.has_owner(context_.node_id) && !inventory_entry.needs_synchronization(entry))
-      continue;
-    keys.emplace_back(inventory_entry.synchronized_version >= entry.loss_version,
-                      compute_rendezvous_score(partition, context_.node_id), partition);
-  }
-  std::ranges::sort(keys);
-  std::vector<PartitionIndex> partitions;
-  partitions.reserve(keys.size());
-  for (const auto& key : keys) partitions.push_back(std::get<PartitionIndex>(key));
-  return partitions;
-}
-
-// Returns an error only if the table has changed. After any other failure the next round retries.
-Task<Status> Repairer::repair_partition(const PartitionTable& table, PartitionIndex partition,
-                                        StoreService::WriteNumber last_write_number) {
-  co_await context_.runtime.wait_for_next_iteration();
-  if (placement_.get_newest_version() != table.version) {
-    co_return make_error(StatusCode::kAborted, "table_version={} is stale", table.version);
-  }
-  const PartitionEntry& entry = table.entries[partition];
-  PartitionState& state = states_[partition];
-  if (state.change_version != entry.change_version)
-    state = {.change_version = entry.change_version};
-
-  if (can_hand_off(entry, state)) {
-    const Status status = co_await copier_.hand_off_partition(table, partition);
-    state.handoff_lacks_space = absl::IsResourceExhausted(status);
-    if (!status.ok()) co_return Status();
-    publisher_.set_synchronized_version(partition, table.version);
-    if (!service_.has_write_after(partition, last_write_number) &&
-        !is_release_deferred(partition)) {
-      publisher_.release_partition(partition);
+    // A restart does not invalidate a copy in progress; a comparison follows it.
+    const auto previous = repairs_.find(partition);
+    if (previous != repairs_.end()) {
+      if (previous->second.table_version >= entry.change_version) continue;
+      repairs_.erase(previous);
     }
-    states_.erase(partition);
-  } else if (publisher_.get_inventory().at(partition).needs_synchronization(entry) &&
-             co_await copy_to_owners(table, partition, state)) {
-    publisher_.set_synchronized_version(partition, table.version);
-    if (entry.has_owner(context_.node_id)) states_.erase(partition);
+    const bool is_owner = entry.has_owner(context_.node_id);
+    if (is_owner && !inventory_entry.needs_synchronization(entry)) continue;
+
+    PartitionRepair& repair = repairs_[partition];
+    repair.table_version = table.version;
+    repair.last_write_number = last_write_number;
+    if (inventory_entry.synchronized_version < entry.loss_version) {
+      repair.lost_copy_count = std::clamp<uint32_t>(entry.lost_copy_count, 1, copy_count - 1);
+    }
+    PartitionSize size;
+    if (is_owner && inventory_entry.synchronized_version >= entry.change_version) {
+      repair.comparison_start = entry.comparison_start;
+    } else {
+      if (sizes.empty()) sizes = store_.estimate_partition_sizes();
+      size = sizes[partition];
+    }
+    repair.byte_count = size.byte_count;
+    repair.plan_ranges(partition, entry, context_.node_id, size.object_count);
   }
-  co_return Status();
 }
 
-bool Repairer::can_hand_off(const PartitionEntry& entry, const PartitionState& state) const {
-  return std::ranges::all_of(entry.owners, [&](NodeId id) {
-    return id != context_.node_id && copier_.is_writable(id) &&
-           !(state.handoff_lacks_space && placement_.is_node_full(id));
-  });
+Task<> Repairer::read_recent_hashes() {
+  PartitionSet partitions;
+  PutTimestamp timestamp{UINT64_MAX};
+  for (const auto& [partition, repair] : repairs_) {
+    if (!repair.comparison_start || repair.recent_hashes) continue;
+    partitions.set(partition);
+    timestamp = std::min(timestamp, *repair.comparison_start);
+  }
+  if (partitions.none()) co_return;
+  Result<HashesByPartition> hashes = co_await store_.list_recent_hashes(timestamp, partitions);
+  if (!hashes.ok()) {
+    spdlog::info("comparing whole partitions: count={} cause={}", partitions.count(),
+                 hashes.status());
+  }
+  for (auto& [partition, repair] : repairs_) {
+    if (!partitions[partition]) continue;
+    if (hashes.ok()) {
+      repair.recent_hashes = std::move((*hashes)[partition]);
+    } else {
+      repair.comparison_start.reset();
+    }
+  }
+}
+
+Task<> Repairer::repair_ranges(const PartitionTable& table, std::vector<RangeReference> ranges) {
+  std::deque<RangeReference> queue(ranges.begin(), ranges.end());
+  while (!queue.empty() && placement_.get_newest_version() == table.version) {
+    const MonotonicTime start_time = context_.runtime.get_monotonic_time();
+    const uint64_t initial_bytes = estimate_remaining_bytes();
+    std::vector<Transfer> transfers;
+    for (size_t hash_count = 0; hash_count < options_.repair_step_hash_count && !queue.empty();) {
+      co_await context_.runtime.wait_for_next_iteration();
+      const RangeReference range = queue.front();
+      queue.pop_front();
+      finish_partition_if_done(range.partition);
+      if (!repairs_.contains(range.partition)) continue;
+      const Targets targets = select_targets(table.entries[range.partition], range);
+      if (targets.none()) continue;
+      Result<Transfer> transfer =
+          co_await list_transfer(range, targets, options_.repair_step_hash_count - hash_count);
+      if (!transfer.ok()) continue;
+      hash_count += transfer->hashes.size();
+      transfers.push_back(*std::move(transfer));
+    }
+    transfers = co_await run_transfers(table, std::move(transfers));
+    for (const Transfer& transfer : transfers) {
+      finish_partition_if_done(transfer.range.partition);
+      queue.push_front(transfer.range);
+    }
+    const uint64_t completed_bytes = subtract_saturating(initial_bytes, estimate_remaining_bytes());
+    if (completed_bytes == 0) continue;
+    completed_bytes_ = completed_bytes_ * rate_decay + completed_bytes;
+    working_time_ =
+        working_time_ * rate_decay + (context_.runtime.get_monotonic_time() - start_time);
+  }
+}
+
+Repairer::Targets Repairer::select_targets(const PartitionEntry& entry,
+                                           RangeReference range) const {
+  const PartitionRepair& repair = repairs_.at(range.partition);
+  const auto& cursors = repair.ranges[range.range_index].cursors;
+  const auto can_accept = [&](size_t target) {
+    return std::ranges::all_of(get_receivers(entry, target), [&](NodeId id) {
+      return copier_.is_writable(id) &&
+             !(repair.lacks_space[target] && placement_.is_node_full(id));
+    });
+  };
+  Targets targets;
+  if (!repair.is_owner && can_accept(handoff_target)) {
+    return targets.set(handoff_target, cursors[handoff_target].has_value());
+  }
+  if (!publisher_.get_inventory().at(range.partition).needs_synchronization(entry)) return targets;
+  std::optional<uint64_t> cursor;
+  for (size_t target = 0; target < copy_count; ++target) {
+    if (!cursors[target] || !can_accept(target)) continue;
+    if (!cursor) cursor = cursors[target];
+    targets[target] = cursors[target] == cursor;
+  }
+  return targets;
+}
+
+Task<Result<Repairer::Transfer>> Repairer::list_transfer(RangeReference range, Targets targets,
+                                                         size_t max_count) {
+  const PartitionRepair& repair = repairs_.at(range.partition);
+  const RepairRange& state = repair.ranges[range.range_index];
+  Transfer transfer{.range = range,
+                    .targets = targets,
+                    .next_cursor = state.cursors[std::countr_zero(targets.to_ulong())]};
+  std::optional<uint64_t>& cursor = transfer.next_cursor;
+  while (cursor && transfer.hashes.size() < max_count) {
+    HashPage page;
+    if (repair.recent_hashes) {
+      page = select_page(*repair.recent_hashes, *cursor, max_count);
+    } else {
+      VARVE_CO_ASSIGN_OR_RETURN(page, co_await store_.list_partition(range.partition, *cursor));
+    }
+    std::ranges::copy_if(page.hashes, std::back_inserter(transfer.hashes),
+                         [&](const Hash& hash) { return state.keys.contains(hash); });
+    cursor = page.next_cursor > state.keys.last_key ? std::nullopt : page.next_cursor;
+  }
+  co_return transfer;
+}
+
+Task<std::vector<Repairer::Transfer>> Repairer::run_transfers(const PartitionTable& table,
+                                                              std::vector<Transfer> transfers) {
+  HashesByNode hashes;
+  for (const Transfer& transfer : transfers) {
+    for (size_t target = 0; target < target_count; ++target) {
+      if (!transfer.targets[target]) continue;
+      for (const NodeId id : get_receivers(table.entries[transfer.range.partition], target)) {
+        std::ranges::copy(transfer.hashes, std::back_inserter(hashes[id]));
+      }
+    }
+  }
+  // Without this rule, a stand-in drops the third copy of an object that an owner lacks.
+  if (!is_rule_enforced("store.drop_follows_marking_probes")) {
+    for (auto& [id, node_hashes] : hashes) node_hashes.clear();
+  }
+  const GcEpoch epoch = store_.get_epoch();
+  const CopyOutcomes outcomes = co_await copier_.copy_objects(table.version, std::move(hashes));
+
+  for (Transfer& transfer : transfers) {
+    PartitionRepair& repair = repairs_.at(transfer.range.partition);
+    for (size_t target = 0; target < target_count; ++target) {
+      if (!transfer.targets[target]) continue;
+      Status status;
+      for (const NodeId id : get_receivers(table.entries[transfer.range.partition], target)) {
+        const Result<CopyOutcome>& outcome = outcomes.at(id);
+        if (!transfer.hashes.empty()) status.Update(outcome.status());
+        if (!outcome.ok() || target != handoff_target) continue;
+        // A client may put a skipped object here again before the drop.
+        std::erase_if(transfer.hashes,
+                      [&](const Hash& hash) { return outcome->skipped_hashes.contains(hash); });
+      }
+      if (status.ok() && target == handoff_target) {
+        status = co_await drop_copies(table, epoch, std::move(transfer.hashes));
+        co_await context_.runtime.wait_for_next_iteration();
+      }
+      repair.lacks_space[target] = absl::IsResourceExhausted(status);
+      transfer.targets[target] = status.ok();
+      if (!status.ok()) continue;
+      repair.ranges[transfer.range.range_index].cursors[target] = transfer.next_cursor;
+    }
+  }
+  std::erase_if(transfers, [](const Transfer& transfer) { return transfer.targets.none(); });
+  co_return transfers;
+}
+
+Task<Status> Repairer::drop_copies(const PartitionTable& table, GcEpoch epoch,
+                                   std::vector<Hash> hashes) {
+  // Without the version check, two nodes with different tables each drop their copy because the
+  // other has one. Without the epoch check, a node drops a copy that a client has just had marked,
+  // in favour of copies that are unmarked in the new cycle.
+  const auto is_table_current = [&] {
+    return placement_.get_newest_version() == table.version ||
+           !is_rule_enforced("store.drop_checks_table_version");
+  };
+  co_return co_await store_.drop(
+      std::move(hashes), is_rule_enforced("store.drop_checks_epoch") ? epoch : store_.get_epoch(),
+      is_table_current);
+}
+
+void Repairer::finish_partition_if_done(PartitionIndex partition) {
+  const auto position = repairs_.find(partition);
+  if (position == repairs_.end()) return;
+  const PartitionRepair& repair = position->second;
+  const bool is_handed_off = !repair.is_owner && repair.is_done(handoff_target);
+  for (size_t target = 0; target < copy_count && !is_handed_off; ++target) {
+    if (!repair.is_done(target)) return;
+  }
+  publisher_.set_synchronized_version(partition, repair.table_version);
+  if (is_handed_off && !service_.has_write_after(partition, repair.last_write_number) &&
+      !is_release_deferred(partition)) {
+    publisher_.release_partition(partition);
+  }
+  repairs_.erase(position);
 }
 
 bool Repairer::is_release_deferred(PartitionIndex partition) const {
   return store_.is_busy() &&
          service_.get_last_write_time(partition) >
              context_.runtime.get_monotonic_time() - options_.stand_in_release_delay;
-}
-
-Task<bool> Repairer::copy_to_owners(const PartitionTable& table, PartitionIndex partition,
-                                    PartitionState& state) {
-  for (size_t slot_index = 0; slot_index < copy_count; ++slot_index) {
-    const NodeId id = table.entries[partition].owners[slot_index];
-    CopyState& copy = state.copies[slot_index];
-    copy.is_done |= id == context_.node_id || id == NodeId{};
-    if (copy.is_done || !copier_.is_writable(id)) continue;
-    if (copy.lacks_space && placement_.is_node_full(id)) continue;
-    const Status status = co_await copier_.copy_partition(table, partition, id, copy.progress);
-    copy.is_done = status.ok();
-    copy.lacks_space = absl::IsResourceExhausted(status);
-  }
-  co_return std::ranges::all_of(state.copies, &CopyState::is_done);
 }
 
 }  // namespace varve::store

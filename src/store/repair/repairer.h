@@ -1,53 +1,68 @@
 #pragma once
 
-#include "store/repair/partition_copier.h"
+#include "store/repair/object_copier.h"
+#include "store/repair/repair_plan.h"
 #include "store/server/store_service.h"
 
 namespace varve::store {
 
-// Decides which partitions a store node copies to their owners, or hands off. Repair, rebalancing
-// and the return of stand-in copies are all this one process.
+// Estimates of a node's outstanding repair and rebalancing.
+struct RepairProgress {
+  uint64_t remaining_bytes = 0;
+  std::optional<Duration> remaining_time;  // Unknown until some of the work is done.
+};
+
+// Copies a store node's partitions to their owners, or hands them off. Repair, rebalancing, the
+// return of stand-in copies and the comparison after a restart are all this one process.
 // Invariant: it does not probe for work that cannot finish, since probes keep garbage alive.
 // Thread: owned by one event loop.
 class Repairer {
  public:
   Repairer(meta::NodeContext context, LocalStore& store, PlacementView& placement,
-           InventoryPublisher& publisher, StoreService& service, PartitionCopier& copier,
+           InventoryPublisher& publisher, StoreService& service, ObjectCopier& copier,
            const StoreNodeOptions& options);
 
   void start();
+  RepairProgress estimate_progress() const;
 
  private:
-  struct CopyState {
-    PartitionCopier::Progress progress;
-    bool is_done = false;
-    bool lacks_space = false;
-  };
-  // The unfinished work for one change_version of a partition.
-  struct PartitionState {
-    TableVersion change_version{};
-    std::array<CopyState, copy_count> copies;  // By owner slot.
-    bool handoff_lacks_space = false;
+  using Targets = std::bitset<target_count>;
+  // The next hashes of one range.
+  struct Transfer {
+    RangeReference range;
+    Targets targets;
+    std::vector<Hash> hashes;
+    std::optional<uint64_t> next_cursor;
   };
 
   Task<> adopt_unlisted_partitions();
   Task<> repair_continuously();
-  std::vector<PartitionIndex> select_partitions(const PartitionTable& table) const;
-  Task<Status> repair_partition(const PartitionTable& table, PartitionIndex partition,
-                                StoreService::WriteNumber last_write_number);
-  bool can_hand_off(const PartitionEntry& entry, const PartitionState& state) const;
+  void plan_repairs(const PartitionTable& table, StoreService::WriteNumber last_write_number);
+  Task<> read_recent_hashes();
+  // Returns when each range is done or has failed, or the table has changed.
+  Task<> repair_ranges(const PartitionTable& table, std::vector<RangeReference> ranges);
+  // Returns the targets that can accept the range now, and resume at the same key.
+  Targets select_targets(const PartitionEntry& entry, RangeReference range) const;
+  Task<Result<Transfer>> list_transfer(RangeReference range, Targets targets, size_t max_count);
+  // Returns the transfers that have succeeded for some target.
+  Task<std::vector<Transfer>> run_transfers(const PartitionTable& table,
+                                            std::vector<Transfer> transfers);
+  Task<Status> drop_copies(const PartitionTable& table, GcEpoch epoch, std::vector<Hash> hashes);
+  void finish_partition_if_done(PartitionIndex partition);
   bool is_release_deferred(PartitionIndex partition) const;
-  Task<bool> copy_to_owners(const PartitionTable& table, PartitionIndex partition,
-                            PartitionState& state);
+  uint64_t estimate_remaining_bytes() const;
 
   meta::NodeContext context_;
   LocalStore& store_;
   PlacementView& placement_;
   InventoryPublisher& publisher_;
   StoreService& service_;
-  PartitionCopier& copier_;
+  ObjectCopier& copier_;
   const StoreNodeOptions& options_;
-  std::map<PartitionIndex, PartitionState> states_;
+  PartitionRepairs repairs_;
+  // Decaying sums over the recent steps.
+  double completed_bytes_ = 0;
+  std::chrono::duration<double> working_time_{};
   TaskGroup tasks_;
 };
 

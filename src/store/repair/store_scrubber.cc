@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/slices.h"
 #include "runtime/combinators.h"
 
 namespace varve::store {
@@ -16,7 +17,7 @@ constexpr size_t max_running_scrub_count = 4;
 }  // namespace
 
 StoreScrubber::StoreScrubber(meta::NodeContext context, LocalStore& store, PlacementView& placement,
-                             InventoryPublisher& publisher, PartitionCopier& copier,
+                             InventoryPublisher& publisher, ObjectCopier& copier,
                              const StoreNodeOptions& options)
     : context_(context),
       store_(store),
@@ -51,7 +52,7 @@ Task<Result<StoreScrubResponse>> StoreScrubber::handle_request(StoreScrubRequest
 Task<> StoreScrubber::run_requested_scrub(ScrubPhase phase, RequestedScrub& scrub) {
   scrub.result = co_await (phase == SCRUB_PHASE_VERIFY_PACKS
                                ? verify_packs(options_.requested_scrub_bytes_per_second)
-                               : check_copies(options_.idle_repair_concurrency));
+                               : check_copies());
   scrub.end_time = context_.runtime.get_monotonic_time();
   has_scrub_ended_.notify_all();
 }
@@ -68,7 +69,7 @@ Task<> StoreScrubber::scrub_periodically() {
         store_.get_usage().stored_bytes / std::max<uint64_t>(interval / 2s, 1);
     Result<StoreScrubResponse> result =
         co_await verify_packs(std::max(required_rate, options_.periodic_scrub_bytes_per_second));
-    if (result.ok()) result = co_await check_copies(1);
+    if (result.ok()) result = co_await check_copies();
     spdlog::info("periodic scrub ended: node_id={} status={}", context_.node_id, result.status());
   }
 }
@@ -83,40 +84,74 @@ Task<Result<StoreScrubResponse>> StoreScrubber::verify_packs(uint64_t bytes_per_
   response.set_verified_object_count(usage.object_count);
   response.set_verified_bytes(usage.live_bytes);
   response.set_damaged_copy_count(publisher_.get_damaged_copy_count() - initial_damaged_count);
+  co_await restore_damaged_copies(response);
   co_return response;
 }
 
-Task<Result<StoreScrubResponse>> StoreScrubber::check_copies(size_t concurrency) {
-  const std::vector<PartitionIndex> partitions = publisher_.get_held_partitions();
+// Repair would restore them too, but only by comparing their whole partitions.
+Task<> StoreScrubber::restore_damaged_copies(StoreScrubResponse& response) {
+  HashesByPartition hashes(partition_count);
+  for (const Hash& hash : publisher_.get_damaged_hashes(response.damaged_copy_count())) {
+    hashes[get_partition(hash)].push_back(hash);
+  }
+  std::vector<std::span<Hash>> batches;
+  for (std::vector<Hash>& partition_hashes : hashes) {
+    std::ranges::copy(split_into_slices(std::span(partition_hashes), max_get_count),
+                      std::back_inserter(batches));
+  }
+  const auto restore_batch = [&](size_t index) -> Task<Status> {
+    std::vector<Hash> batch(batches[index].begin(), batches[index].end());
+    const uint64_t restored_count = co_await copier_.restore_objects(std::move(batch));
+    response.set_restored_copy_count(response.restored_copy_count() + restored_count);
+    co_return Status();
+  };
+  (co_await for_each_concurrently(batches.size(), options_.repair_concurrency, restore_batch))
+      .IgnoreError();
+}
+
+Task<Result<StoreScrubResponse>> StoreScrubber::check_copies() {
   StoreScrubResponse response;
   response.set_is_finished(true);
   Status first_error;
-  const auto check_one = [&](size_t index) -> Task<Status> {
-    const Result<uint64_t> restored_count = co_await check_partition(partitions[index]);
-    response.set_restored_copy_count(response.restored_copy_count() + restored_count.value_or(0));
-    first_error.Update(restored_count.status());
-    co_return Status();
-  };
-  first_error.Update(co_await for_each_concurrently(partitions.size(), concurrency, check_one));
+  std::vector<Hash> hashes;
+  for (const PartitionIndex partition : publisher_.get_held_partitions()) {
+    for (std::optional<uint64_t> cursor = 0; cursor;) {
+      co_await context_.runtime.wait_for_next_iteration();
+      VARVE_CO_ASSIGN_OR_RETURN(const HashPage page,
+                                co_await store_.list_partition(partition, *cursor));
+      hashes.insert(hashes.end(), page.hashes.begin(), page.hashes.end());
+      cursor = page.next_cursor;
+      if (hashes.size() < options_.repair_step_hash_count) continue;
+      first_error.Update(co_await copy_to_owners(std::exchange(hashes, {}), response));
+    }
+  }
+  first_error.Update(co_await copy_to_owners(std::move(hashes), response));
   if (!first_error.ok()) co_return first_error;
   co_return response;
 }
 
-Task<Result<uint64_t>> StoreScrubber::check_partition(PartitionIndex partition) {
-  co_await context_.runtime.wait_for_next_iteration();
-  const std::shared_ptr<const PartitionTable> table = placement_.get_table();
-  uint64_t restored_count = 0;
-  Status first_error;
-  for (const NodeId id : table->entries[partition].owners) {
-    if (id == context_.node_id || id == NodeId{}) continue;
-    PartitionCopier::Progress progress;
-    const Status status = co_await copier_.copy_partition(*table, partition, id, progress);
-    restored_count += progress.sent_object_count;
-    // A change of the partition makes the Repairer copy all of it anyway.
-    if (!absl::IsFailedPrecondition(status)) first_error.Update(status);
+Task<Status> StoreScrubber::copy_to_owners(std::vector<Hash> hashes, StoreScrubResponse& response) {
+  while (true) {
+    const std::shared_ptr<const PartitionTable> table = placement_.get_table();
+    HashesByNode hashes_by_owner;
+    for (const Hash& hash : hashes) {
+      for (const NodeId id : table->get_entry(hash).owners) {
+        if (id != context_.node_id && id != NodeId{}) hashes_by_owner[id].push_back(hash);
+      }
+    }
+    const CopyOutcomes outcomes =
+        co_await copier_.copy_objects(table->version, std::move(hashes_by_owner));
+    Status status;
+    for (const auto& [id, outcome] : outcomes) {
+      status.Update(outcome.status());
+      if (!outcome.ok()) continue;
+      response.set_restored_copy_count(response.restored_copy_count() + outcome->sent_object_count);
+    }
+    if (status.ok() || placement_.get_newest_version() == table->version) co_return status;
+    if (placement_.get_table() == table) {
+      co_await placement_.wait_for_change(options_.repair_retry_interval);
+    }
   }
-  if (!first_error.ok()) co_return first_error;
-  co_return restored_count;
 }
 
 }  // namespace varve::store

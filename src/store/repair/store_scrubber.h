@@ -1,7 +1,7 @@
 #pragma once
 
 #include "rpc/rpc_server.h"
-#include "store/repair/partition_copier.h"
+#include "store/repair/object_copier.h"
 #include "store/server/inventory_publisher.h"
 
 namespace varve::store {
@@ -11,7 +11,7 @@ namespace varve::store {
 class StoreScrubber {
  public:
   StoreScrubber(meta::NodeContext context, LocalStore& store, PlacementView& placement,
-                InventoryPublisher& publisher, PartitionCopier& copier,
+                InventoryPublisher& publisher, ObjectCopier& copier,
                 const StoreNodeOptions& options);
 
   // Registers the handler and schedules the periodic scrub.
@@ -27,15 +27,16 @@ class StoreScrubber {
   Task<> run_requested_scrub(ScrubPhase phase, RequestedScrub& scrub);
   Task<> scrub_periodically();
   Task<Result<StoreScrubResponse>> verify_packs(uint64_t bytes_per_second);
-  Task<Result<StoreScrubResponse>> check_copies(size_t concurrency);
-  // Returns the number of copies that it has restored.
-  Task<Result<uint64_t>> check_partition(PartitionIndex partition);
+  Task<Result<StoreScrubResponse>> check_copies();
+  // These add the copies that they have restored to response.
+  Task<> restore_damaged_copies(StoreScrubResponse& response);
+  Task<Status> copy_to_owners(std::vector<Hash> hashes, StoreScrubResponse& response);
 
   meta::NodeContext context_;
   LocalStore& store_;
   PlacementView& placement_;
   InventoryPublisher& publisher_;
-  PartitionCopier& copier_;
+  ObjectCopier& copier_;
   const StoreNodeOptions& options_;
   std::map<uint64_t, RequestedScrub> requested_scrubs_;  // By scrub_id.
   Condition has_scrub_ended_;

@@ -12,11 +12,11 @@ namespace {
 
 constexpr Duration conflict_retry_delay = 10ms;
 constexpr Duration etcd_retry_delay = 250ms;
-// Puts go on without etcd.
-constexpr Duration mark_publication_timeout = 250ms;
 // Bounds the rate of the whole cluster's periodic writes to etcd.
 constexpr size_t node_count_per_publish_interval = 50;
-constexpr size_t max_process_end_count = 8;
+constexpr size_t max_damaged_hash_count = 1024 * 1024;
+// As a comparison start, it makes every put wait until etcd has the write mark.
+constexpr PutTimestamp no_comparison{UINT64_MAX};
 // Exceeds every real version, so the loss counts as unrecorded.
 constexpr TableVersion unpublished_loss_version{UINT32_MAX};
 
@@ -30,8 +30,7 @@ InventoryPublisher::InventoryPublisher(meta::NodeContext context, LocalStore& st
       options_(options),
       inventory_key_(get_inventory_key(context.node_id)),
       mark_key_(fmt::format("store/marks/{}", get_value(context.node_id))),
-      full_key_(fmt::format("{}{}", full_node_key_prefix, get_value(context.node_id))),
-      process_id_(context.runtime.get_random() | 1) {}
+      full_key_(fmt::format("{}{}", full_node_key_prefix, get_value(context.node_id))) {}
 
 Task<Result<meta::Revision>> InventoryPublisher::start() {
   Status status;
@@ -42,6 +41,8 @@ Task<Result<meta::Revision>> InventoryPublisher::start() {
   observe_store();
   std::optional<meta::Revision> revision;
   while (!(revision = co_await publish_records())) co_await sleep_for(conflict_retry_delay);
+  next_comparison_start_ = store_.get_newest_timestamp();
+  next_start_time_ = context_.runtime.get_monotonic_time();
   tasks_.spawn(publish_periodically());
   tasks_.spawn(admit_owned_partitions());
   co_return *revision;
@@ -59,13 +60,9 @@ Task<Status> InventoryPublisher::load_records() {
   // Repair requests must carry an epoch at least as new as any that this node has marked for.
   store_.observe_epoch(static_cast<GcEpoch>(entries[3].revision));
 
-  previous_process_id_ = mark.value.process_id();
-  previous_partitions_ = get_held_partition_set();
-  for (const WriteMarkRecord::ProcessEnd& end : mark.value.process_ends()) {
-    process_ends_.push_back({end.process_id(), WriteMark{end.write_mark()}});
-  }
-  if (process_ends_.size() >= max_process_end_count) process_ends_.erase(process_ends_.begin());
-
+  const PutTimestamp previous_start{mark.value.comparison_start()};
+  comparison_start_ = previous_start == PutTimestamp{} ? no_comparison : previous_start;
+  if (comparison_start_ != no_comparison) next_comparison_start_ = comparison_start_;
   // Without this rule, a node that returns empty or rolled back is never refilled.
   if (!mark.exists() || !is_rule_enforced("store.restart_detects_loss")) co_return Status();
   if (StoreId{mark.value.store_id()} != store_.get_store_id()) {
@@ -73,9 +70,24 @@ Task<Status> InventoryPublisher::load_records() {
   } else if (WriteMark{mark.value.write_mark()} > store_.get_write_mark()) {
     report_unknown_losses("it is behind its published write mark");
   } else {
-    process_ends_.push_back({previous_process_id_, store_.get_write_mark()});
+    report_restart(previous_start);
   }
   co_return Status();
+}
+
+// The store may have been rolled back to any point after its published write mark.
+void InventoryPublisher::report_restart(PutTimestamp comparison_start) {
+  if (!is_rule_enforced("store.restart_is_compared")) return;
+  if (comparison_start == PutTimestamp{}) {
+    return report_unknown_losses("the previous release cannot rule out a rollback");
+  }
+  if (comparison_start == no_comparison) return;
+  for (const auto& [partition, inventory_entry] : inventory_) {
+    if (!inventory_entry.has_unrecorded_restart(placement_.get_table()->entries[partition]))
+      continue;
+    comparison_start = std::min(comparison_start, inventory_entry.comparison_start);
+  }
+  unpublished_restart_ = comparison_start;
 }
 
 std::vector<PartitionIndex> InventoryPublisher::get_held_partitions() const {
@@ -131,8 +143,9 @@ void InventoryPublisher::release_partition(PartitionIndex partition) {
   // recorded, so the owner that this node stood in for would never get the object.
   if (is_rule_enforced("store.release_follows_loss_report")) observe_store();
   const InventoryEntry& inventory_entry = inventory_.at(partition);
-  if (has_unpublished_loss(partition) ||
-      inventory_entry.has_unrecorded_loss(placement_.get_table()->entries[partition])) {
+  const PartitionEntry& entry = placement_.get_table()->entries[partition];
+  if (has_unpublished_loss(partition) || inventory_entry.has_unrecorded_loss(entry) ||
+      inventory_entry.has_unrecorded_restart(entry)) {
     return;
   }
   inventory_.erase(partition);
@@ -165,31 +178,21 @@ void InventoryPublisher::report_losses(const LossReport& report) {
   spdlog::warn("store has damaged copies: node_id={} count={}", context_.node_id,
                report.hashes.size());
   damaged_copy_count_ += report.hashes.size();
-  for (const Hash& hash : report.hashes) damaged_partitions_.set(get_partition(hash));
+  for (const Hash& hash : report.hashes) {
+    damaged_partitions_.set(get_partition(hash));
+    damaged_hashes_.push_back(hash);
+    if (damaged_hashes_.size() > max_damaged_hash_count) damaged_hashes_.pop_front();
+  }
   request_publication();
 }
 
-WriteProgress InventoryPublisher::get_progress() const {
-  if (damaged_partitions_.any() || unconfirmed_damage_.any()) return {};
-  return {process_id_, store_.get_write_mark()};
-}
-
-void InventoryPublisher::check_observed_progress(const WriteProgress& progress) {
-  const auto end =
-      std::ranges::find(process_ends_, progress.process_id, &WriteProgress::process_id);
-  if (end == process_ends_.end() || progress.write_mark <= end->write_mark ||
-      !is_rule_enforced("store.clients_reveal_rollback")) {
-    return;
-  }
-  process_ends_.erase(end);
-  // The rollback may have emptied a partition, which has been released since.
-  requested_partitions_ |=
-      progress.process_id == previous_process_id_ ? previous_partitions_ : ~PartitionSet();
-  report_unknown_losses("it is behind a write mark that a client has seen");
+std::vector<Hash> InventoryPublisher::get_damaged_hashes(size_t count) const {
+  const auto available_count = static_cast<ptrdiff_t>(std::min(count, damaged_hashes_.size()));
+  return {damaged_hashes_.end() - available_count, damaged_hashes_.end()};
 }
 
 void InventoryPublisher::report_unknown_losses(std::string_view cause) {
-  spdlog::warn("store has lost data, since {}: node_id={}", cause, context_.node_id);
+  spdlog::warn("store may have lost data, since {}: node_id={}", cause, context_.node_id);
   damaged_partitions_.set();
   request_publication();
 }
@@ -204,27 +207,26 @@ Duration InventoryPublisher::get_publish_interval() const {
   return options_.publish_interval * (1 + member_count / (node_count_per_publish_interval + 1));
 }
 
-// An idle node's mark stands still, so a copy of its disk of any age would pass for current until
-// the next periodic publication.
-Task<> InventoryPublisher::publish_mark_after_idle_period() {
-  const MonotonicTime now = context_.runtime.get_monotonic_time();
-  const bool was_idle = now - std::exchange(last_put_time_, now) > get_publish_interval() / 4;
+Task<Status> InventoryPublisher::publish_write_mark(Duration timeout) {
+  const MonotonicTime deadline = context_.runtime.get_monotonic_time() + timeout;
   const WriteMark write_mark = store_.get_write_mark();
-  if (!was_idle || published_mark_ >= write_mark ||
-      !is_rule_enforced("store.publish_mark_after_idle_period"))
-    co_return;
-  request_publication();
   while (published_mark_ < write_mark) {
-    if (!co_await was_published_.wait_until(now + mark_publication_timeout)) break;
+    if (publishing_mark_ < write_mark) request_publication();
+    if (co_await was_published_.wait_until(deadline)) continue;
+    co_return make_error(StatusCode::kFailedPrecondition, "etcd lacks write_mark={} of node_id={}",
+                         write_mark, context_.node_id);
   }
+  co_return Status();
 }
 
 Task<> InventoryPublisher::publish_periodically() {
   while (true) {
     if (!is_publication_requested_) co_await has_request_.wait_for(get_publish_interval());
     observe_store();
-    if (is_publication_requested_ || has_inventory_changed_ ||
-        store_.get_write_mark() != published_mark_) {
+    const bool is_mark_due =
+        store_.get_write_mark() != published_mark_ &&
+        context_.runtime.get_monotonic_time() >= publication_time_ + options_.write_mark_interval;
+    if (is_publication_requested_ || has_inventory_changed_ || is_mark_due) {
       while (!co_await publish_records()) co_await sleep_for(conflict_retry_delay);
     }
   }
@@ -257,6 +259,23 @@ void InventoryPublisher::apply_pending_changes(const PartitionTable& table) {
     }
   }
   requested_partitions_.reset();
+  // The departure of a node that is not a member has caused a repair of all its partitions.
+  if (!unpublished_restart_ || !table.members.contains(context_.node_id)) return;
+  for (auto& [partition, inventory_entry] : inventory_) {
+    inventory_entry.restart_version = table.version;
+    inventory_entry.comparison_start = *unpublished_restart_;
+  }
+}
+
+void InventoryPublisher::advance_comparison_start() {
+  const MonotonicTime now = context_.runtime.get_monotonic_time();
+  if (comparison_start_ == no_comparison && !has_timestamps()) return;
+  if (comparison_start_ != no_comparison && now < next_start_time_ + options_.write_mark_interval) {
+    return;
+  }
+  comparison_start_ = next_comparison_start_;
+  next_comparison_start_ = std::max(next_comparison_start_, store_.get_newest_timestamp());
+  next_start_time_ = now;
 }
 
 PartitionSet InventoryPublisher::get_held_partition_set() const {
@@ -277,12 +296,7 @@ meta::Transaction InventoryPublisher::create_transaction(const PartitionTable& t
   WriteMarkRecord mark;
   mark.set_store_id(get_value(store_.get_store_id()));
   mark.set_write_mark(get_value(store_.get_write_mark()));
-  mark.set_process_id(process_id_);
-  for (const WriteProgress& end : process_ends_) {
-    WriteMarkRecord::ProcessEnd& end_record = *mark.add_process_ends();
-    end_record.set_process_id(end.process_id);
-    end_record.set_write_mark(get_value(end.write_mark));
-  }
+  mark.set_comparison_start(get_value(comparison_start_));
   transaction.put(mark_key_, revisions_[mark_key_], mark.SerializeAsString());
   const meta::Revision full_revision = revisions_[full_key_];
   if (is_full_ && full_revision == meta::Revision{}) transaction.put(full_key_, full_revision, "1");
@@ -302,10 +316,11 @@ Task<std::optional<meta::Revision>> InventoryPublisher::publish_records() {
   is_publication_requested_ = false;
   const PartitionTable& table = *placement_.get_table();
   apply_pending_changes(table);
+  advance_comparison_start();
   unconfirmed_damage_ = std::exchange(damaged_partitions_, {});
   const bool includes_inventory = std::exchange(has_inventory_changed_, false);
   const PartitionSet published_partitions = get_held_partition_set();
-  const WriteMark write_mark = store_.get_write_mark();
+  publishing_mark_ = store_.get_write_mark();
   const uint64_t loss_count = reported_loss_count_;
   const meta::Transaction transaction = create_transaction(table, includes_inventory);
   const meta::CommitResult result = co_await meta::commit_until_settled(context_.meta, transaction);
@@ -322,7 +337,11 @@ Task<std::optional<meta::Revision>> InventoryPublisher::publish_records() {
   for (const meta::Transaction::Mutation& mutation : transaction.mutations) {
     revisions_[mutation.key] = mutation.value ? result.revision : meta::Revision{};
   }
-  published_mark_ = write_mark;
+  published_mark_ = publishing_mark_;
+  published_comparison_start_ = comparison_start_;
+  publication_time_ = context_.runtime.get_monotonic_time();
+  unpublished_restart_.reset();
+  store_.observe_timestamp(static_cast<PutTimestamp>(result.revision));
   store_.confirm_losses(loss_count);
   admitted_partitions_ = published_partitions & get_held_partition_set();
   was_published_.notify_all();

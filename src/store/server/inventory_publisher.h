@@ -1,6 +1,6 @@
 #pragma once
 
-#include <bitset>
+#include <deque>
 
 #include "meta/node_context.h"
 #include "store/engine/local_store.h"
@@ -11,10 +11,8 @@
 
 namespace varve::store {
 
-using PartitionSet = std::bitset<partition_count>;
-
-// Keeps etcd informed of which partitions a store node holds, of what it has lost, of its write
-// mark and of whether it is full.
+// Keeps etcd informed of which partitions a store node holds, of its losses and restarts, of its
+// write mark and of whether it is full.
 // Invariant: a node acknowledges a copy only in a partition that its record in etcd lists, so the
 // record tells what must be repaired when the node is lost, even if it was only a stand-in.
 // Thread: owned by one event loop.
@@ -39,9 +37,16 @@ class InventoryPublisher {
   }
   // Returns once are_admitted(partitions), or kUnavailable.
   Task<Status> admit_partitions(PartitionSet partitions);
-  // A put awaits this before its reply. It delays only the first put after an idle period, briefly,
-  // until etcd has the write mark.
-  Task<> publish_mark_after_idle_period();
+  // Returns once etcd has the current write mark, or kFailedPrecondition after timeout.
+  Task<Status> publish_write_mark(Duration timeout);
+  // After a restart, the peers compare the puts with this timestamp or a later one. Never zero.
+  PutTimestamp get_comparison_start() const {
+    return std::max(comparison_start_, published_comparison_start_);
+  }
+  // False until every node keeps a put journal.
+  bool has_timestamps() const {
+    return context_.membership.get_cluster_version() >= meta::ClusterVersion::v2;
+  }
   // Holds a partition in which the store has objects that a restart has brought back.
   void adopt_partition(PartitionIndex partition);
   // Stops holding a partition that is empty and has no write in progress.
@@ -52,16 +57,16 @@ class InventoryPublisher {
   void observe_store();
   void report_losses(const LossReport& report);
   uint64_t get_damaged_copy_count() const { return damaged_copy_count_; }
-  // Zero while a loss is unpublished, so that clients keep their evidence of it.
-  WriteProgress get_progress() const;
-  // Reports a loss if a client has seen an earlier process write more than the store has.
-  void check_observed_progress(const WriteProgress& progress);
+  // Returns the last count damaged copies, or as many as it remembers.
+  std::vector<Hash> get_damaged_hashes(size_t count) const;
 
  private:
   Task<Status> load_records();
   bool has_unpublished_loss(PartitionIndex partition) const {
     return damaged_partitions_[partition] || unconfirmed_damage_[partition];
   }
+  void report_restart(PutTimestamp comparison_start);
+  void advance_comparison_start();
   void report_unknown_losses(std::string_view cause);
   void request_publication();
   Duration get_publish_interval() const;
@@ -79,14 +84,10 @@ class InventoryPublisher {
   PlacementView& placement_;
   const StoreNodeOptions& options_;
   const std::string inventory_key_, mark_key_, full_key_;
-  const uint64_t process_id_;
-  std::vector<WriteProgress> process_ends_;  // As in WriteMarkRecord; oldest first.
-  uint64_t previous_process_id_ = 0;
-  PartitionSet previous_partitions_;  // Those that the previous process held.
-
   PartitionInventory inventory_;
   uint64_t addition_count_ = 0;
   uint64_t damaged_copy_count_ = 0;
+  std::deque<Hash> damaged_hashes_;
   uint64_t reported_loss_count_ = 0;
   uint64_t saved_loss_count_ = 0;
   PartitionSet admitted_partitions_;   // In etcd for certain, and in inventory_.
@@ -97,8 +98,16 @@ class InventoryPublisher {
   bool is_full_ = false;
   bool has_failed_device_ = false;
   bool is_publication_requested_ = false;
+  WriteMark publishing_mark_{};  // Of the last attempt, which is repeated until it succeeds.
   WriteMark published_mark_{};
-  MonotonicTime last_put_time_ = context_.runtime.get_monotonic_time();
+  MonotonicTime publication_time_;
+  PutTimestamp comparison_start_{1};  // Of the last attempt.
+  PutTimestamp published_comparison_start_{};
+  // It becomes comparison_start_ once the puts that began before next_start_time_ should have
+  // ended.
+  PutTimestamp next_comparison_start_{1};
+  MonotonicTime next_start_time_;
+  std::optional<PutTimestamp> unpublished_restart_;  // Its comparison start.
   std::map<std::string, meta::Revision> revisions_;  // Of this node's three keys.
   Condition has_request_, was_published_;
   TaskGroup tasks_;

@@ -9,17 +9,19 @@ struct StoreNodeOptions {
   LocalStoreOptions local_store;
   StoreClientOptions peers;  // For repair requests to other nodes.
 
-  // The write mark and repair progress go to etcd at this interval, while they change. It grows
-  // in proportion beyond 50 nodes.
+  // Repair progress goes to etcd at this interval, which grows in proportion beyond 50 nodes.
   Duration publish_interval = 500ms;
+  // The write mark goes to etcd at this interval while it changes. After a restart the peers
+  // compare the puts of about three intervals, and a put that lasts longer than one waits for etcd.
+  Duration write_mark_interval = 10s;
   // How long a write waits for etcd to record that this node holds its partition.
   Duration admission_timeout = 2s;
 
   Duration repair_retry_interval = 500ms;
+  // Repair confirms its progress after each step, which costs every receiver a write to etcd.
+  size_t repair_step_hash_count = 64 * 1024;
   size_t repair_batch_hash_count = 256;
-  size_t idle_repair_concurrency = 16;
-  // While either node is busy, this many full batches run at a time, for half of the time.
-  size_t busy_repair_concurrency = 2;
+  size_t repair_concurrency = 16;  // Batches in flight.
   // A busy stand-in keeps an emptied partition in its inventory for this long after its last write.
   // A slow owner is usually late again soon, and each admission costs a write to etcd.
   Duration stand_in_release_delay = 30s;

@@ -7,6 +7,13 @@
 
 namespace varve::store {
 
+namespace {
+
+constexpr Duration requested_publication_timeout = 2s;
+constexpr Duration old_put_timeout = 200ms;
+
+}  // namespace
+
 StoreService::StoreService(meta::NodeContext context, LocalStore& store, PlacementView& placement,
                            InventoryPublisher& publisher)
     : context_(context), store_(store), placement_(placement), publisher_(publisher) {}
@@ -34,6 +41,7 @@ Task<Result<BufferChain>> StoreService::handle_request(PayloadHandler handler,
   VARVE_CO_ASSIGN_OR_RETURN(Request request,
                             parse_store_message<StoreRequestHeader>(rpc_request.body));
   rpc_request.body = {};
+  if (request.header.reserved != 0) request.header.timestamp = {};
   // A replacement can have the address of a removed node, and would then count as two copies.
   if (request.header.node_id != context_.node_id && is_rule_enforced("store.requests_name_node")) {
     co_return make_error(StatusCode::kUnavailable, "a request for node_id={} reached node_id={}",
@@ -45,15 +53,16 @@ Task<Result<BufferChain>> StoreService::handle_request(PayloadHandler handler,
   }
   if (request.header.traffic_class != TrafficClass::repair) store_.record_client_request();
   placement_.observe_version(request.header.table_version);
-  publisher_.check_observed_progress(request.header.observed_progress);
   Result<BufferChain> payload = co_await (this->*handler)(request);
   publisher_.observe_store();
   const bool is_table_stale = absl::IsFailedPrecondition(payload.status());
   if (!payload.ok() && !is_table_stale) co_return payload.status();
   const StoreResponseHeader header{.is_table_stale = is_table_stale,
                                    .is_busy = store_.is_busy(),
+                                   .has_timestamp = publisher_.has_timestamps(),
                                    .table_version = placement_.get_newest_version(),
-                                   .progress = publisher_.get_progress(),
+                                   .process_id = process_id_,
+                                   .timestamp = store_.get_newest_timestamp(),
                                    .headroom_bytes = store_.get_usage().headroom_bytes};
   co_return encode_store_message(header, std::move(payload).value_or(BufferChain()));
 }
@@ -72,9 +81,10 @@ Task<Result<BufferChain>> StoreService::put_objects(Request& request) {
   const absl::Cleanup write_guard = [&] { end_write(number); };
   const ObjectClass object_class =
       traffic_class == TrafficClass::metadata ? ObjectClass::metadata : ObjectClass::block;
-  VARVE_CO_RETURN_IF_ERROR(co_await store_.put(
-      std::move(objects), object_class, request.header.gc_epoch, get_urgency(request.header)));
-  co_await publisher_.publish_mark_after_idle_period();
+  VARVE_CO_RETURN_IF_ERROR(co_await store_.put(std::move(objects), object_class,
+                                               request.header.gc_epoch, get_urgency(request.header),
+                                               request.header.timestamp));
+  VARVE_CO_RETURN_IF_ERROR(co_await make_rollback_detectable(request.header));
   co_return BufferChain();
 }
 
@@ -91,9 +101,26 @@ Task<Result<BufferChain>> StoreService::probe_objects(Request& request) {
                             parse_hash_list(request.payload, max_list_length));
   VARVE_CO_ASSIGN_OR_RETURN(const WriteNumber number, co_await begin_write(request, hashes));
   const absl::Cleanup write_guard = [&] { end_write(number); };
-  VARVE_CO_ASSIGN_OR_RETURN(const std::vector<bool> is_present,
-                            co_await store_.probe(std::move(hashes), request.header.gc_epoch));
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const std::vector<bool> is_present,
+      co_await store_.probe(std::move(hashes), request.header.gc_epoch, request.header.timestamp));
+  VARVE_CO_RETURN_IF_ERROR(co_await make_rollback_detectable(request.header));
   co_return BufferChain{encode_presence_list(is_present)};
+}
+
+// After a restart, the write mark in etcd reveals the loss of earlier copies, and the peers compare
+// the puts from comparison_start on. No copy that counts may fall between the two.
+Task<Status> StoreService::make_rollback_detectable(const StoreRequestHeader& header) {
+  if (header.awaits_published_mark != 0) {
+    co_return co_await publisher_.publish_write_mark(requested_publication_timeout);
+  }
+  if (header.traffic_class == TrafficClass::repair ||
+      header.timestamp >= publisher_.get_comparison_start() ||
+      !is_rule_enforced("store.old_put_awaits_published_mark")) {
+    co_return Status();
+  }
+  // Puts go on without etcd: the client starts over with the timestamp of this response.
+  co_return co_await publisher_.publish_write_mark(old_put_timeout);
 }
 
 Task<Result<BufferChain>> StoreService::get_objects(Request& request) {
@@ -131,7 +158,7 @@ Status StoreService::check_routing(const Request& request, std::span<const Hash>
   if (version >= table.version || !is_rule_enforced("store.stale_table_is_refused")) return {};
   const bool is_member = table.members.contains(context_.node_id);
   const auto is_routed_correctly = [&](const Hash& hash) {
-    return is_member && table.get_entry(hash).change_version <= version;
+    return is_member && table.get_entry(hash).get_required_version() <= version;
   };
   if (std::ranges::all_of(hashes, is_routed_correctly)) return {};
   return make_error(StatusCode::kFailedPrecondition, "table_version={} is stale", version);

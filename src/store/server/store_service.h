@@ -9,8 +9,9 @@ namespace varve::store {
 
 // Serves puts, probes and gets from a LocalStore. Puts and probes are both writes here, because
 // either acknowledges a copy.
-// Invariant: a write that was routed by a table older than its partition's change_version is either
-// refused, or is an earlier write to a wait_for_earlier_writes that follows the table's arrival.
+// Invariant: a write that was routed by a table older than its partition's required version is
+// either refused, or is an earlier write to a wait_for_earlier_writes that follows the table's
+// arrival.
 // Thread: owned by one event loop.
 class StoreService {
  public:
@@ -45,6 +46,7 @@ class StoreService {
   Task<Result<BufferChain>> put_objects(Request& request);
   Urgency get_urgency(const StoreRequestHeader& header) const;
   Task<Result<BufferChain>> probe_objects(Request& request);
+  Task<Status> make_rollback_detectable(const StoreRequestHeader& header);
   Task<Result<BufferChain>> get_objects(Request& request);
   // Returns kFailedPrecondition if the table that routed the write is stale.
   Task<Result<WriteNumber>> begin_write(const Request& request, std::span<const Hash> hashes);
@@ -55,6 +57,7 @@ class StoreService {
   LocalStore& store_;
   PlacementView& placement_;
   InventoryPublisher& publisher_;
+  const uint64_t process_id_ = context_.runtime.get_random() | 1;
   uint64_t requested_object_count_ = 0;
   WriteNumber last_write_number_ = 0;
   std::vector<LastWrite> last_writes_ = std::vector<LastWrite>(partition_count);

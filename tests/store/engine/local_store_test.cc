@@ -160,6 +160,24 @@ TEST_F(LocalStoreTest, ScrubsAtTheRequestedRateAndReturnsLostHashes) {
   EXPECT_THAT(run(store->scrub(gibibyte)).value().hashes, IsEmpty());
 }
 
+// Like a torn or misplaced write of data that a guest has chosen to preserve the CRC32C.
+TEST_F(LocalStoreTest, FindsWrongContentsThatHaveAValidChecksum) {
+  const EncodedObject object = make_colliding_object(1, 0);
+  const std::function<Status()> checks[] = {
+      [&] { return run(store->scrub(gibibyte)).status(); },
+      [&] { return run(store->get({object.hash}, Verification::hash)).status(); },
+      [&] { return restart_after_power_loss(); }};
+  ASSERT_OK(start());
+  for (const auto& check : checks) {
+    ASSERT_OK(run(store->put({object, get_numbered_object(2)}, ObjectClass::block, epoch)));
+    ASSERT_TRUE(run(store->probe({object.hash}, epoch)).value().front());
+    ASSERT_OK(check());
+    EXPECT_FALSE(run(store->probe({object.hash}, epoch)).value().front());
+    EXPECT_OK(verify_present({2}));
+    ASSERT_OK(run(store->save_deletion_marks()));
+  }
+}
+
 TEST_F(LocalStoreTest, ReportsALossAfterEachRestartUntilItIsConfirmed) {
   uint64_t damaged_number = 0;
   ASSERT_OK(start());

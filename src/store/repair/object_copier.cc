@@ -1,0 +1,121 @@
+#include "store/repair/object_copier.h"
+
+#include "base/safety_rule.h"
+#include "base/slices.h"
+#include "runtime/combinators.h"
+#include "store/object_encoding.h"
+
+namespace varve::store {
+
+ObjectCopier::ObjectCopier(meta::NodeContext context, LocalStore& store, PlacementView& placement,
+                           const StoreNodeOptions& options)
+    : context_(context),
+      store_(store),
+      placement_(placement),
+      options_(options),
+      peers_(context, placement, options.peers),
+      batch_slots_(options.repair_concurrency) {}
+
+StorePeers::Request ObjectCopier::create_request(NodeId id, TableVersion table_version) const {
+  return {id, TrafficClass::repair, table_version, store_.get_epoch()};
+}
+
+Task<CopyOutcomes> ObjectCopier::copy_objects(TableVersion table_version, HashesByNode hashes) {
+  std::vector<Task<Result<CopyOutcome>>> copies;
+  copies.reserve(hashes.size());
+  for (const auto& [id, node_hashes] : hashes) {
+    copies.push_back(copy_to_node(id, table_version, node_hashes));
+  }
+  std::vector<Result<CopyOutcome>> results = co_await wait_for_all(std::move(copies));
+  CopyOutcomes outcomes;
+  for (const auto& [id, node_hashes] : hashes) {
+    outcomes.emplace(id, std::move(results[outcomes.size()]));
+  }
+  co_return outcomes;
+}
+
+Task<Result<CopyOutcome>> ObjectCopier::copy_to_node(NodeId id, TableVersion table_version,
+                                                     std::span<const Hash> hashes) {
+  CopyOutcome outcome;
+  if (hashes.empty()) co_return outcome;
+  const auto batches = split_into_slices(hashes, options_.repair_batch_hash_count);
+  while (true) {
+    const uint64_t restart_count = peers_.get_restart_count(id);
+    VARVE_CO_RETURN_IF_ERROR(co_await for_each_concurrently(
+        batches.size(), options_.repair_concurrency,
+        [&](size_t index) { return copy_batch(id, table_version, batches[index], outcome); }));
+    // These objects are recent on no other node, so the comparison that follows a restart of the
+    // receiver would not cover them.
+    if (!is_rule_enforced("store.repair_awaits_published_mark")) co_return outcome;
+    VARVE_CO_RETURN_IF_ERROR(co_await peers_.publish_write_mark(create_request(id, table_version)));
+    if (peers_.get_restart_count(id) == restart_count) co_return outcome;
+  }
+}
+
+Task<Status> ObjectCopier::copy_batch(NodeId id, TableVersion table_version,
+                                      std::span<const Hash> hashes, CopyOutcome& outcome) {
+  const Semaphore::Permit permit = co_await batch_slots_.acquire();
+  if (!peers_.is_writable(id)) {
+    co_return make_error(StatusCode::kUnavailable, "store node_id={} is unresponsive", id);
+  }
+  const StorePeers::Request request = create_request(id, table_version);
+  probed_object_count_ += hashes.size();
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const std::vector<bool> is_present,
+      co_await peers_.probe(request, std::vector(hashes.begin(), hashes.end())));
+  std::vector<Hash> missing_hashes;
+  for (size_t index = 0; index < hashes.size(); ++index) {
+    if (!is_present[index]) missing_hashes.push_back(hashes[index]);
+  }
+
+  // Each put costs the receiver a sync, so it combines the objects of several reads.
+  std::vector<EncodedObject> objects;
+  uint64_t size = 0;
+  for (std::span<const Hash> rest = missing_hashes; !rest.empty();) {
+    const std::span<const Hash> slice = rest.first(std::min(rest.size(), max_get_count));
+    rest = rest.subspan(slice.size());
+    VARVE_CO_ASSIGN_OR_RETURN(
+        auto found_objects,
+        co_await store_.get(std::vector(slice.begin(), slice.end()), Verification::hash));
+    for (size_t index = 0; index < slice.size(); ++index) {
+      if (!found_objects[index]) {
+        outcome.skipped_hashes.insert(slice[index]);
+        continue;
+      }
+      size += found_objects[index]->bytes.size();
+      objects.push_back(*std::move(found_objects[index]));
+    }
+    if (size < options_.peers.max_put_message_size && !rest.empty()) continue;
+    const size_t object_count = objects.size();
+    VARVE_CO_RETURN_IF_ERROR(co_await peers_.put(request, std::exchange(objects, {})));
+    outcome.sent_object_count += object_count;
+    sent_bytes_ += size;
+    repaired_bytes_.Increment(static_cast<double>(std::exchange(size, 0)));
+  }
+  co_return Status();
+}
+
+Task<uint64_t> ObjectCopier::restore_objects(std::vector<Hash> hashes) {
+  const PartitionEntry entry = placement_.get_table()->get_entry(hashes.front());
+  std::vector<EncodedObject> objects;
+  for (const NodeId id : entry.owners) {
+    if (hashes.empty() || !peers_.is_readable(id)) continue;
+    const auto copies = co_await peers_.get(create_request(id, {}), hashes);
+    if (!copies.ok()) continue;
+    const std::vector<bool> is_intact = verify_hashes(*copies);
+    for (size_t index = 0; index < copies->size(); ++index) {
+      const EncodedObject& copy = (*copies)[index];
+      if (is_intact[index] && std::erase(hashes, copy.hash) > 0) objects.push_back(copy);
+    }
+  }
+  // Through the node's own service, which keeps the partition in its inventory. Reporting the
+  // damage changes the table at about this time.
+  Status status;
+  do {
+    status = co_await peers_.put(create_request(context_.node_id, placement_.get_table()->version),
+                                 objects);
+  } while (absl::IsFailedPrecondition(status));
+  co_return status.ok() ? objects.size() : 0;
+}
+
+}  // namespace varve::store

@@ -1,0 +1,53 @@
+#pragma once
+
+#include "base/metrics.h"
+#include "store/client/store_peers.h"
+#include "store/engine/local_store.h"
+#include "store/server/store_node_options.h"
+
+namespace varve::store {
+
+struct CopyOutcome {
+  uint64_t sent_object_count = 0;
+  std::set<Hash> skipped_hashes;  // On neither node.
+};
+using HashesByNode = std::map<NodeId, std::vector<Hash>>;
+using CopyOutcomes = std::map<NodeId, Result<CopyOutcome>>;
+
+// Copies objects between this node and others, by marking probes and puts.
+// Thread: owned by one event loop.
+class ObjectCopier {
+ public:
+  ObjectCopier(meta::NodeContext context, LocalStore& store, PlacementView& placement,
+               const StoreNodeOptions& options);
+
+  // Sends each node those of its hashes that it lacks, to all nodes at once. An outcome is ok once
+  // the node has the objects, and would report a loss if a rollback took them.
+  Task<CopyOutcomes> copy_objects(TableVersion table_version, HashesByNode hashes);
+  // Fetches objects of one partition from its owners into this node, and returns their count.
+  Task<uint64_t> restore_objects(std::vector<Hash> hashes);
+
+  bool is_writable(NodeId id) const { return peers_.is_writable(id); }
+  uint64_t get_sent_bytes() const { return sent_bytes_; }
+  uint64_t get_probed_object_count() const { return probed_object_count_; }
+
+ private:
+  StorePeers::Request create_request(NodeId id, TableVersion table_version) const;
+  Task<Result<CopyOutcome>> copy_to_node(NodeId id, TableVersion table_version,
+                                         std::span<const Hash> hashes);
+  Task<Status> copy_batch(NodeId id, TableVersion table_version, std::span<const Hash> hashes,
+                          CopyOutcome& outcome);
+
+  meta::NodeContext context_;
+  LocalStore& store_;
+  PlacementView& placement_;
+  const StoreNodeOptions& options_;
+  StorePeers peers_;
+  Semaphore batch_slots_;
+  uint64_t sent_bytes_ = 0;
+  uint64_t probed_object_count_ = 0;
+  prometheus::Counter& repaired_bytes_ = get_counter(
+      "varve_store_repaired_bytes_total", "Bytes sent for repair, handoff and rebalancing.");
+};
+
+}  // namespace varve::store
