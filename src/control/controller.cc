@@ -9,6 +9,7 @@
 #include "control/usage_estimate.h"
 #include "control/version_upgrade.h"
 #include "disk/catalog/catalog_index.h"
+#include "disk/catalog/head_pins.h"
 #include "runtime/combinators.h"
 #include "store/placement/store_controller.h"
 
@@ -118,6 +119,8 @@ Task<Status> Controller::move_disks_off_draining_nodes() {
 
 Task<Status> Controller::remove_obsolete_records() {
   VARVE_CO_RETURN_IF_ERROR(co_await services_.journal.trim_records());
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await disk::remove_abandoned_pins(context_.meta, context_.get_cluster_time()));
   co_return co_await remove_obsolete_grants(context_.meta);
 }
 

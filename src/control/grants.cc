@@ -1,5 +1,7 @@
 #include "control/grants.h"
 
+#include <set>
+
 #include "base/parse.h"
 #include "disk/catalog/catalog.h"
 
@@ -69,8 +71,16 @@ Task<Status> remove_obsolete_grants(meta::MetaStore& meta) {
   if (grants.entries.empty()) co_return Status();
   VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult disks,
                             co_await meta.list(disk::disk_key_prefix, grants.revision));
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult pins,
+                            co_await meta.list(disk::pin_key_prefix, grants.revision));
+  std::set<uint64_t> pinned_disk_ids;
+  for (const meta::KeyValue& entry : pins.entries) {
+    VARVE_CO_ASSIGN_OR_RETURN(const auto pin, meta::parse_versioned<disk::PinRecord>(entry));
+    pinned_disk_ids.insert(pin.value.disk_id());
+  }
   for (const meta::KeyValue& entry : grants.entries) {
     VARVE_CO_ASSIGN_OR_RETURN(const auto grant, meta::parse_versioned<admin::Grant>(entry));
+    if (pinned_disk_ids.contains(grant.value.disk_id())) continue;
     const std::string disk_key = disk::get_disk_key(DiskId{grant.value.disk_id()});
     if (!std::ranges::binary_search(disks.entries, disk_key, {}, &meta::KeyValue::key)) {
       VARVE_CO_RETURN_IF_ERROR(co_await remove_entry(meta, entry));

@@ -14,6 +14,10 @@ namespace varve::disk {
 
 namespace {
 
+// Tells the random id of a read-only attachment from those of live disks, which start with an
+// epoch.
+constexpr uint64_t snapshot_attachment_bit = uint64_t{1} << 63;
+
 exports::ExportInfo make_snapshot_info(const DiskPoint& point, const ResolvedVersion& version,
                                        const history::BlockMap& block_map) {
   exports::ExportInfo info = make_export_info(version.record);
@@ -82,13 +86,20 @@ Task<Result<DiskServer::NamedVersion>> DiskServer::find_export(std::string expor
 }
 
 Task<Result<exports::AttachResult>> DiskServer::attach(exports::AttachRequest request) {
+  if ((get_value(request.resumed_attachment_id) & snapshot_attachment_bit) != 0) {
+    co_return co_await resume_snapshot(std::move(request));
+  }
   LocateRequest locate_request{request.resumed_disk_id, request.owner_unresponsive_duration};
   locate_request.is_resumption = request.resumed_attachment_id != AttachmentId{};
   if (!locate_request.is_resumption) {
     VARVE_CO_ASSIGN_OR_RETURN(NamedVersion version, co_await find_export(request.export_name));
     VARVE_CO_RETURN_IF_ERROR(
         exports::check_authorized_disk(request.authorized_disk_id, DiskId{version.record.id()}));
-    if (!version.is_live_disk()) co_return co_await attach_snapshot(std::move(version));
+    if (!version.is_live_disk()) {
+      const bool has_id = request.is_resumable /*V2*/;
+      const AttachmentId id{has_id ? context_.runtime.get_random() | snapshot_attachment_bit : 0};
+      co_return co_await attach_snapshot(std::move(version), id);
+    }
     locate_request.disk_id = DiskId{version.record.id()};
     locate_request.takes_idle_disk = true;
   }
@@ -100,15 +111,48 @@ Task<Result<exports::AttachResult>> DiskServer::attach(exports::AttachRequest re
   co_return std::move(attachment);
 }
 
-Task<Result<exports::AttachResult>> DiskServer::attach_snapshot(NamedVersion version) {
-  VARVE_CO_ASSIGN_OR_RETURN(PinnedVersion pinned,
-                            co_await pin_version(std::move(version.record), version.point));
+Task<Result<exports::AttachResult>> DiskServer::attach_snapshot(NamedVersion version,
+                                                                AttachmentId attachment_id) {
+  VARVE_CO_ASSIGN_OR_RETURN(
+      PinnedVersion pinned,
+      co_await pin_version(std::move(version.record), version.point, attachment_id));
   VARVE_CO_ASSIGN_OR_RETURN(
       std::unique_ptr<history::BlockMap> block_map,
       co_await history::open_block_map_at(history_, pinned.version.head, pinned.version.sequence));
   exports::ExportInfo info = make_snapshot_info(version.point, pinned.version, *block_map);
+  info.attachment_id = attachment_id;
   co_return open_snapshot_attachment(std::move(info), std::move(block_map), std::move(pinned.pin),
                                      std::move(pinned.holder));
+}
+
+Task<Result<exports::AttachResult>> DiskServer::resume_snapshot(exports::AttachRequest request) {
+  const Duration timeout = context_.options.operation_timeout;
+  VARVE_CO_ASSIGN_OR_RETURN(auto holder, co_await streams_.wait_for_stream(timeout));
+  Result<std::unique_ptr<HeadPins::Pin>> pin = co_await retry_with_backoff(timeout, [&](bool) {
+    return pins_.copy_pin(request.resumed_disk_id, request.resumed_attachment_id, holder->get_id());
+  });
+  if (absl::IsNotFound(pin.status())) {  // The state may still be inside its retention window.
+    VARVE_CO_ASSIGN_OR_RETURN(NamedVersion version, co_await find_export(request.export_name));
+    if (version.is_live_disk() || DiskId{version.record.id()} != request.resumed_disk_id) {
+      co_return pin.status();
+    }
+    co_return co_await attach_snapshot(std::move(version), request.resumed_attachment_id);
+  }
+  VARVE_CO_RETURN_IF_ERROR(pin.status());
+  const PinRecord& record = (*pin)->get_record();
+  VARVE_CO_ASSIGN_OR_RETURN(const Hash head_hash, parse_hash(record.head()));
+  VARVE_CO_ASSIGN_OR_RETURN(history::DiskHead head,
+                            co_await history::load_disk_head(history_, head_hash));
+  VARVE_CO_ASSIGN_OR_RETURN(auto block_map,
+                            co_await history::open_block_map_at(history_, std::move(head),
+                                                                SequenceNumber{record.sequence()}));
+  exports::ExportInfo info{.disk_id = request.resumed_disk_id,
+                           .attachment_id = request.resumed_attachment_id,
+                           .size_bytes = block_map->get_size_bytes(),
+                           .is_read_only = true,
+                           .canonical_name = std::move(request.export_name)};
+  co_return open_snapshot_attachment(std::move(info), std::move(block_map), *std::move(pin),
+                                     std::move(holder));
 }
 
 Task<Result<exports::ExportInfo>> DiskServer::describe_export(std::string export_name) {
@@ -188,7 +232,8 @@ Task<Result<ResolvedVersion>> DiskServer::try_resolve_version(DiskRecord record,
   }
 }
 
-Task<Result<PinnedVersion>> DiskServer::pin_version(DiskRecord record, DiskPoint point) {
+Task<Result<PinnedVersion>> DiskServer::pin_version(DiskRecord record, DiskPoint point,
+                                                    AttachmentId attachment_id) {
   const Duration timeout = context_.options.operation_timeout;
   co_return co_await retry_with_backoff(timeout, [&](bool) -> Task<Result<PinnedVersion>> {
     PinnedVersion pinned;
@@ -196,9 +241,13 @@ Task<Result<PinnedVersion>> DiskServer::pin_version(DiskRecord record, DiskPoint
     VARVE_CO_ASSIGN_OR_RETURN(const GcEpoch gc_epoch, co_await meta::read_gc_epoch(context_.meta));
     VARVE_CO_ASSIGN_OR_RETURN(pinned.version, co_await resolve_version(record, point));
     point = pinned.version.sequence;
-    VARVE_CO_ASSIGN_OR_RETURN(
-        pinned.pin,
-        co_await pins_.create_pin(pinned.version.head_hash, gc_epoch, pinned.holder->get_id()));
+    PinRecord pin;
+    pin.set_head(serialize_hash(pinned.version.head_hash));
+    pin.set_stream_id(get_value(pinned.holder->get_id()));
+    pin.set_attachment_id(get_value(attachment_id));
+    pin.set_disk_id(record.id());
+    pin.set_sequence(get_value(pinned.version.sequence));
+    VARVE_CO_ASSIGN_OR_RETURN(pinned.pin, co_await pins_.create_pin(std::move(pin), gc_epoch));
     co_return pinned;
   });
 }

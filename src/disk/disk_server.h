@@ -42,7 +42,9 @@ class DiskServer final : public exports::ExportProvider {
   // Resolves point against a head that was a root of garbage collection during the call, having
   // the owner fold if the point is not folded yet.
   Task<Result<ResolvedVersion>> resolve_version(DiskRecord record, DiskPoint point);
-  Task<Result<PinnedVersion>> pin_version(DiskRecord record, DiskPoint point);
+  // attachment_id is not zero if a gateway is to resume the pin.
+  Task<Result<PinnedVersion>> pin_version(DiskRecord record, DiskPoint point,
+                                          AttachmentId attachment_id = {});
 
   // The receiving side of owner_protocol.h.
   ProbeResponse handle_probe(const ProbeRequest& request);
@@ -64,7 +66,9 @@ class DiskServer final : public exports::ExportProvider {
   };
 
   Task<Result<NamedVersion>> find_export(std::string export_name);
-  Task<Result<exports::AttachResult>> attach_snapshot(NamedVersion version);
+  Task<Result<exports::AttachResult>> attach_snapshot(NamedVersion version,
+                                                      AttachmentId attachment_id);
+  Task<Result<exports::AttachResult>> resume_snapshot(exports::AttachRequest request);
   Task<Result<OwnerResponse>> try_call_owner(OwnerRequest request);
   Task<Result<ResolvedVersion>> try_resolve_version(DiskRecord record, DiskPoint point);
 

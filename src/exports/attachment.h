@@ -12,7 +12,7 @@ namespace varve::exports {
 
 struct ExportInfo {
   DiskId disk_id{};
-  AttachmentId attachment_id{};  // Zero for a read-only export, and in a description.
+  AttachmentId attachment_id{};  // Zero in a description, and if the export is reopened by name.
   uint64_t size_bytes = 0;
   bool is_read_only = false;
   bool allows_multiple_connections = false;
@@ -81,6 +81,8 @@ class Attachment {
   // Loads a bounded prefix of the range into the cache.
   virtual Task<Status> prefetch(uint64_t offset, uint64_t length) = 0;
 
+  // Says that every request is answered, and that the client will not resume the attachment.
+  virtual void detach() {}
   // Returns when the connection must close, with the reason.
   virtual Task<Status> wait_until_closed() = 0;
 };

@@ -29,6 +29,13 @@ GatewayAttachment::GatewayAttachment(GatewayRouter& router, nbd::OpenedExport op
   tasks_.spawn(maintain_connection());
 }
 
+// Closing the connection instead withdraws the pending writes that the owner has not applied.
+GatewayAttachment::~GatewayAttachment() {
+  tasks_.cancel_all();
+  connection_tasks_.cancel_all();
+  if (client_ != nullptr && incomplete_writes_.empty()) router_.detach(std::move(client_));
+}
+
 bool GatewayAttachment::try_admit(bool is_write, uint64_t payload_size) {
   const uint64_t max_size = router_.get_options().front_end.max_connection_bytes;
   return !is_write || pending_payload_size_ == 0 ||
@@ -172,7 +179,7 @@ nbd::ExportChoice GatewayAttachment::make_resumption_choice(
   nbd::ExportChoice choice = make_choice(info_.canonical_name);
   choice.extension->owner_unresponsive_duration_ms = owner_unresponsive_duration / 1ms;
   // As a new attachment, the gateway would apply resent writes a second time, and would fence a
-  // writer that had replaced it. A read-only export has no attachment and is opened again by name.
+  // writer that had replaced it. An export without an attachment id is opened again by name.
   if (info_.attachment_id != AttachmentId{} && is_rule_enforced("nbd.resume_attachment")) {
     choice.extension->resumed_disk_id = get_value(info_.disk_id);
     choice.extension->resumed_attachment_id = get_value(info_.attachment_id);

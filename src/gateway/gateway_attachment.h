@@ -18,6 +18,7 @@ class GatewayAttachment : public exports::Attachment {
   static nbd::ExportChoice make_choice(std::string export_name);
 
   GatewayAttachment(GatewayRouter& router, nbd::OpenedExport opened);
+  ~GatewayAttachment() override;
 
   const exports::ExportInfo& get_info() const override { return info_; }
   bool try_admit(bool is_write, uint64_t payload_size) override;

@@ -19,6 +19,11 @@ bool is_refusal(const Status& status) {
   return absl::IsNotFound(status) || absl::IsPermissionDenied(status);
 }
 
+Task<> disconnect(std::unique_ptr<nbd::NbdClient> client, Duration timeout) {
+  client->request_disconnect();
+  (co_await run_with_timeout(timeout, client->wait_until_closed())).IgnoreError();
+}
+
 }  // namespace
 
 Task<> release_after(Semaphore::Permit permit, Duration timeout) {
@@ -158,6 +163,11 @@ Task<Result<exports::ExportInfo>> GatewayRouter::describe_export(std::string exp
 Task<Result<std::vector<std::string>>> GatewayRouter::list_exports() {
   return query_any_server<std::vector<std::string>>(
       [](nbd::ClientHandshake& handshake) { return handshake.list_exports(); });
+}
+
+void GatewayRouter::detach(std::unique_ptr<nbd::NbdClient> client) {
+  client->discard_handlers();
+  tasks_.spawn(disconnect(std::move(client), options_.attempt_timeout));
 }
 
 Task<> GatewayRouter::refresh_server_list() {

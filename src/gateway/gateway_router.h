@@ -1,6 +1,7 @@
 #pragma once
 
 #include "gateway/gateway_options.h"
+#include "nbd/nbd_client.h"
 #include "nbd/server_monitor.h"
 #include "runtime/semaphore.h"
 
@@ -26,6 +27,9 @@ class GatewayRouter {
                                                              std::string owner_address);
   Task<Result<exports::ExportInfo>> describe_export(std::string export_name);
   Task<Result<std::vector<std::string>>> list_exports();
+
+  // Tells the server of client that its attachment will not be resumed.
+  void detach(std::unique_ptr<nbd::NbdClient> client);
 
   // Bounds the checks of owners that answer pings. Each check costs a TLS handshake, so those of
   // all disks at once would prolong the overload that has made the owners slow.

@@ -67,9 +67,18 @@ Task<Status> NbdClient::wait_until_closed() {
   co_return status_;
 }
 
-Task<> NbdClient::disconnect() {
+void NbdClient::discard_handlers() {
+  for (auto& [cookie, request] : pending_requests_)
+    request.handler = [](const Result<NbdReply>&) {};
+}
+
+void NbdClient::request_disconnect() {
   writer_.write_bytes(
       get_object_bytes(NbdRequestHeader{.command = get_value(NbdCommand::disconnect)}));
+}
+
+Task<> NbdClient::disconnect() {
+  request_disconnect();
   (co_await wait_until_closed()).IgnoreError();
 }
 

@@ -60,8 +60,12 @@ class NbdClient {
   // The error that ended the connection, or OK.
   const Status& get_status() const { return status_; }
   Task<Status> wait_until_closed();
-  // Sends NBD_CMD_DISC and waits until the server has replied to everything and closed.
+  // Sends NBD_CMD_DISC, after which the server replies to everything and closes.
+  void request_disconnect();
+  // Also waits for that.
   Task<> disconnect();
+  // The replies to the pending requests will be ignored.
+  void discard_handlers();
 
  private:
   struct PendingRequest {

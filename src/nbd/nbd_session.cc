@@ -149,6 +149,7 @@ bool NbdSession::has_too_much_output() const {
 Task<Status> NbdSession::finish_outstanding_requests() {
   while (!storing_writes_.empty() || !pending_writes_.empty() || !queries_.empty())
     co_await has_finished_request_.wait();
+  attachment_.detach();
   VARVE_CO_RETURN_IF_ERROR(co_await output_.flush());
   co_await connection_.get_socket().shutdown_output();
   co_return Status();

@@ -1,48 +1,140 @@
 #include "disk/catalog/head_pins.h"
 
+#include "base/safety_rule.h"
 #include "meta/gc_epoch.h"
 #include "runtime/runtime.h"
 
 namespace varve::disk {
+namespace {
+
+// Bounds the etcd space that a client takes by dropping one connection after another.
+constexpr size_t max_abandoned_pin_count_per_disk = 4096;
+
+std::string get_pin_prefix(uint64_t attachment_id) {
+  return attachment_id == 0 ? pin_key_prefix
+                            : fmt::format("{}{:016x}/", pin_key_prefix, attachment_id);
+}
+
+}  // namespace
+
+HeadPins::Pin::Pin(HeadPins& pins, PinRecord record)
+    : pins_(pins),
+      record_(std::move(record)),
+      key_(fmt::format("{}{:016x}", get_pin_prefix(record_.attachment_id()),
+                       Runtime::get_current().get_random())) {}
 
 HeadPins::Pin::~Pin() {
-  pins_.withdrawn_keys_.push_back(std::move(key_));
+  const bool is_abandoned = record_.attachment_id() != 0 && !has_attachment_ended_;
+  record_.clear_stream_id();
+  pins_.withdrawals_.push_back(
+      pins_.replace_pin(key_, is_abandoned ? record_.SerializeAsString() : ""));
+  if (record_.attachment_id() != 0 && has_attachment_ended_) {
+    pins_.withdrawals_.push_back(pins_.remove_pins(get_pin_prefix(record_.attachment_id())));
+  }
   pins_.pin_withdrawn_.notify_all();
 }
 
-Task<Result<std::unique_ptr<HeadPins::Pin>>> HeadPins::create_pin(Hash head_hash, GcEpoch gc_epoch,
-                                                                  StreamId holder) {
-  if (tasks_.empty()) tasks_.spawn(remove_withdrawn_pins());
-  const std::string key =
-      fmt::format("{}{:016x}", pin_key_prefix, Runtime::get_current().get_random());
-  auto pin = std::make_unique<Pin>(*this, key);
-  PinRecord record;
-  record.set_head(serialize_hash(head_hash));
-  record.set_stream_id(get_value(holder));
+Task<Result<std::unique_ptr<HeadPins::Pin>>> HeadPins::create_pin(PinRecord record,
+                                                                  GcEpoch gc_epoch) {
   meta::Transaction transaction;
-  transaction.put(key, meta::Revision{}, record.SerializeAsString());
   meta::require_gc_epoch(transaction, gc_epoch);
+  return publish_pin(std::move(record), std::move(transaction));
+}
+
+// The source is a root until the copy is one, so the copy needs no epoch. The source stays with its
+// holder, because this may be a delayed attempt that the gateway has given up.
+Task<Result<std::unique_ptr<HeadPins::Pin>>> HeadPins::copy_pin(DiskId disk_id,
+                                                                AttachmentId attachment_id,
+                                                                StreamId holder) {
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::Revision revision, co_await read_current_revision(meta_));
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const meta::ListResult pins,
+      co_await meta_.list(get_pin_prefix(get_value(attachment_id)), revision));
+  for (const meta::KeyValue& source : pins.entries) {
+    VARVE_CO_ASSIGN_OR_RETURN(auto pin, meta::parse_versioned<PinRecord>(source));
+    if (DiskId{pin.value.disk_id()} != disk_id) continue;
+    pin.value.set_stream_id(get_value(holder));
+    pin.value.clear_abandoned_at_uptime_ns();
+    meta::Transaction transaction;
+    transaction.require_revision(source.key, source.revision);
+    co_return co_await publish_pin(std::move(pin.value), std::move(transaction));
+  }
+  co_return make_error(StatusCode::kNotFound, "attachment_id={:#x} has no pin", attachment_id);
+}
+
+Task<Result<std::unique_ptr<HeadPins::Pin>>> HeadPins::publish_pin(PinRecord record,
+                                                                   meta::Transaction transaction) {
+  if (tasks_.empty()) tasks_.spawn(run_withdrawals());
+  auto pin = std::make_unique<Pin>(*this, std::move(record));
+  transaction.put(pin->get_key(), meta::Revision{}, pin->get_record().SerializeAsString());
   const meta::CommitResult result =
       co_await meta::commit_until_settled(meta_, std::move(transaction));
-  if (!result.is_applied) co_return absl::AbortedError("a collection cycle began meanwhile");
+  if (!result.is_applied)
+    co_return absl::AbortedError("the head may have been collected meanwhile");
   co_return pin;
 }
 
-Task<> HeadPins::remove_withdrawn_pins() {
-  while (true) {
-    while (withdrawn_keys_.empty()) co_await pin_withdrawn_.wait();
-    const std::string key = withdrawn_keys_.front();
-    // The first attempt learns the revision from its failed comparison.
-    for (meta::Revision revision{};;) {
-      meta::Transaction transaction;
+Task<> HeadPins::replace_pin(std::string key, std::string value) {
+  // The first attempt learns the revision from its failed comparison.
+  for (meta::Revision revision{};;) {
+    meta::Transaction transaction;
+    if (value.empty() || revision == meta::Revision{}) {
       transaction.remove(key, revision);
-      const meta::CommitResult result =
-          co_await meta::commit_until_settled(meta_, std::move(transaction));
-      if (result.is_applied) break;
-      revision = result.current_values.front().revision;
+    } else {
+      transaction.put(key, revision, value);
     }
-    withdrawn_keys_.pop_front();
+    const meta::CommitResult result =
+        co_await meta::commit_until_settled(meta_, std::move(transaction));
+    if (result.is_applied) co_return;
+    revision = result.current_values.front().revision;
   }
+}
+
+// The controller removes what this misses.
+Task<> HeadPins::remove_pins(std::string prefix) {
+  const Result<meta::ListResult> pins = co_await meta_.list(std::move(prefix));
+  if (!pins.ok()) co_return;
+  for (const meta::KeyValue& entry : pins->entries) co_await replace_pin(entry.key, "");
+}
+
+Task<> HeadPins::run_withdrawals() {
+  while (true) {
+    while (withdrawals_.empty()) co_await pin_withdrawn_.wait();
+    co_await withdrawals_.front();
+    withdrawals_.pop_front();
+  }
+}
+
+Task<Status> remove_abandoned_pins(meta::MetaStore& meta, meta::ClusterTime now) {
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::Revision revision, co_await read_current_revision(meta));
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult pins,
+                            co_await meta.list(pin_key_prefix, revision));
+  if (pins.entries.empty()) co_return Status();
+  VARVE_CO_ASSIGN_OR_RETURN(const StreamRecords streams,
+                            co_await read_stream_records(meta, revision));
+  std::map<uint64_t, size_t> kept_counts;  // By disk id.
+  for (const meta::KeyValue& entry : pins.entries) {
+    VARVE_CO_ASSIGN_OR_RETURN(auto versioned_pin, meta::parse_versioned<PinRecord>(entry));
+    PinRecord& pin = versioned_pin.value;
+    const auto holder = streams.find(StreamId{pin.stream_id()});
+    if (holder != streams.end() && !holder->second.value.is_fenced()) continue;
+    const bool is_newly_abandoned = pin.abandoned_at_uptime_ns() == 0;
+    if (is_newly_abandoned) pin.set_abandoned_at_uptime_ns(now.uptime.count());
+    const bool is_kept =
+        pin.attachment_id() != 0 &&
+        now.uptime - Duration(pin.abandoned_at_uptime_ns()) < abandoned_pin_lifetime &&
+        ++kept_counts[pin.disk_id()] <= max_abandoned_pin_count_per_disk &&
+        is_rule_enforced("disk.attachment_pin_outlasts_holder");
+    if (is_kept && !is_newly_abandoned) continue;
+    meta::Transaction transaction;
+    if (is_kept) {
+      transaction.put(entry.key, entry.revision, pin.SerializeAsString());
+    } else {
+      transaction.remove(entry.key, entry.revision);
+    }
+    VARVE_CO_RETURN_IF_ERROR((co_await meta.commit(std::move(transaction))).status());
+  }
+  co_return Status();
 }
 
 }  // namespace varve::disk

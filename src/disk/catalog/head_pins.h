@@ -7,35 +7,56 @@
 
 namespace varve::disk {
 
+// In cluster uptime. It bounds the space that a gateway which never returns keeps from collection.
+inline constexpr Duration abandoned_pin_lifetime = 1h;
+
 // Publishes heads as temporary roots of garbage collection, and withdraws them. It outlives its
 // pins. Thread: one event loop.
 class HeadPins {
  public:
-  // Withdraws the pin when it is destroyed.
+  // Withdraws the pin when it is destroyed. The pin of an attachment is only abandoned, unless
+  // end_attachment has been called.
   class Pin {
    public:
-    Pin(HeadPins& pins, std::string key) : pins_(pins), key_(std::move(key)) {}
+    Pin(HeadPins& pins, PinRecord record);
     Pin(const Pin&) = delete;
     ~Pin();
 
+    const std::string& get_key() const { return key_; }
+    const PinRecord& get_record() const { return record_; }
+    void end_attachment() { has_attachment_ended_ = true; }
+
    private:
     HeadPins& pins_;
+    PinRecord record_;
     std::string key_;
+    bool has_attachment_ended_ = false;
   };
 
   explicit HeadPins(meta::MetaStore& meta) : meta_(meta) {}
 
-  // head_hash was a root after gc_epoch was read. The controller withdraws the pin if the stream
-  // holder is fenced. kAborted means that a collection cycle has begun since.
-  Task<Result<std::unique_ptr<Pin>>> create_pin(Hash head_hash, GcEpoch gc_epoch, StreamId holder);
+  // record.head() was a root after gc_epoch was read. kAborted means that a collection cycle has
+  // begun since.
+  Task<Result<std::unique_ptr<Pin>>> create_pin(PinRecord record, GcEpoch gc_epoch);
+  // Gives holder a pin of the state that the attachment has pinned. kNotFound means that it has no
+  // pin any more, and kAborted that the call must be repeated.
+  Task<Result<std::unique_ptr<Pin>>> copy_pin(DiskId disk_id, AttachmentId attachment_id,
+                                              StreamId holder);
 
  private:
-  Task<> remove_withdrawn_pins();
+  Task<Result<std::unique_ptr<Pin>>> publish_pin(PinRecord record, meta::Transaction transaction);
+  // Removes the key if value is empty. An absent key stays absent.
+  Task<> replace_pin(std::string key, std::string value);
+  Task<> remove_pins(std::string prefix);
+  Task<> run_withdrawals();
 
   meta::MetaStore& meta_;
-  std::deque<std::string> withdrawn_keys_;
+  std::deque<Task<>> withdrawals_;
   Condition pin_withdrawn_;
   TaskGroup tasks_;
 };
+
+// The controller's removal of the pins whose holder is fenced or gone.
+Task<Status> remove_abandoned_pins(meta::MetaStore& meta, meta::ClusterTime now);
 
 }  // namespace varve::disk

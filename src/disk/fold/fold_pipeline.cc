@@ -245,11 +245,17 @@ Task<Status> FoldPipeline::convert_entries(DiskFold& fold, store::ObjectWriter& 
   OwnedDisk& disk = *fold.disk;
   VARVE_CO_RETURN_IF_ERROR(
       co_await disk.recovered.load_payloads_through(disk.unfolded, fold.last_sequence));
+  const bool is_shared = disk.get_settings().is_shared();
+  std::erase_if(fold.attachments.last_request_numbers, [&](const auto& entry) {
+    return has_detached(disk.attachment_state, entry.first);
+  });
   std::vector<Hash> unmarked_hashes;
   for (auto sequence = get_next(disk.unfolded.get_folded_sequence());
        sequence <= fold.last_sequence; sequence = get_next(sequence)) {
     const auto& [header, payload] = disk.unfolded.get_entry(sequence);
-    record_entry(fold.attachments, header, disk.get_settings().is_shared());
+    if (!is_shared || !has_detached(disk.attachment_state, header.attachment_id)) {
+      record_entry(fold.attachments, header, is_shared);
+    }
     history::HistoryEntry entry{.sequence = sequence,
                                 .timestamp = header.timestamp,
                                 .operation = header.operation,

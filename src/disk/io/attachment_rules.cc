@@ -12,6 +12,10 @@ bool is_attachment_fenced(const history::AttachmentState& state, AttachmentId id
   return id < state.oldest_writable;
 }
 
+bool has_detached(const history::AttachmentState& state, AttachmentId id) {
+  return !is_attachment_fenced(state, id) && !state.last_request_numbers.contains(id);
+}
+
 bool is_request_applied(const history::AttachmentState& state, AttachmentId id,
                         uint64_t request_number) {
   if (request_number == 0 || !is_rule_enforced("disk.skip_applied_requests")) return false;

@@ -7,12 +7,16 @@
 // entry, the fold when it writes a head, and a new owner to the entries that it inherits.
 namespace varve::disk {
 
-// A shared disk remembers this many writers that number their requests, and fences older ones.
+// A shared disk remembers this many writers that number their requests and have not detached, and
+// fences older ones.
 inline constexpr size_t max_numbered_attachment_count = 1024;
 
 AttachmentId make_attachment_id(DiskEpoch epoch, uint32_t counter);
 
 bool is_attachment_fenced(const history::AttachmentState& state, AttachmentId id);
+// True if an attachment that has written numbered requests has since detached, so that no head
+// needs its last request number. state is the owner's.
+bool has_detached(const history::AttachmentState& state, AttachmentId id);
 bool is_request_applied(const history::AttachmentState& state, AttachmentId id,
                         uint64_t request_number);
 void fence_attachments_below(history::AttachmentState& state, AttachmentId id);

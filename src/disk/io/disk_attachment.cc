@@ -127,6 +127,12 @@ class DiskAttachment final : public ReadingAttachment {
     co_return Status();
   }
 
+  void detach() override {
+    if (disk_.get_settings().is_shared() && state_.close_reason.ok()) {
+      disk_.attachment_state.last_request_numbers.erase(get_info().attachment_id);
+    }
+  }
+
   Task<Status> wait_until_closed() override {
     while (state_.close_reason.ok()) co_await state_.is_closed.wait();
     co_return state_.close_reason;

@@ -25,6 +25,7 @@ class SnapshotAttachment final : public ReadingAttachment {
   SequenceNumber get_durable_sequence() const override { return {}; }
   Task<Status> wait_until_durable(SequenceNumber /*sequence*/) override { co_return Status(); }
 
+  void detach() override { pin_->end_attachment(); }
   Task<Status> wait_until_closed() override {
     co_await holder_->wait_until_fenced();
     co_return get_close_reason();

@@ -85,7 +85,8 @@ Task<Status> OrphanRecovery::recover_stream(StreamId stream_id, const CatalogSna
   }
   // Until it is fenced, a stream can acquire disks that the catalog does not show.
   if (!is_named && stream->second.value.is_fenced()) {
-    VARVE_CO_RETURN_IF_ERROR(co_await remove_abandoned_pins());
+    VARVE_CO_RETURN_IF_ERROR(
+        co_await remove_abandoned_pins(context.meta, context.get_cluster_time()));
     co_return co_await log::delete_stream(context, stream_id);
   }
   const NodeId failed_node_id{stream->second.value.node_id()};
@@ -111,26 +112,6 @@ Task<Status> OrphanRecovery::assign_disk(DiskId disk_id, NodeId failed_node_id) 
       context.options.orphan_timeout);
   // kAborted: a client has had another node take the disk over.
   co_return absl::IsAborted(response.status()) ? Status() : response.status();
-}
-
-Task<Status> OrphanRecovery::remove_abandoned_pins() {
-  meta::MetaStore& meta = server_.get_context().meta;
-  VARVE_CO_ASSIGN_OR_RETURN(const meta::Revision revision, co_await read_current_revision(meta));
-  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult pins,
-                            co_await meta.list(pin_key_prefix, revision));
-  if (pins.entries.empty()) co_return Status();
-  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult listing,
-                            co_await meta.list(log::stream_key_prefix, revision));
-  VARVE_CO_ASSIGN_OR_RETURN(const StreamRecords streams, parse_stream_records(listing));
-  for (const meta::KeyValue& entry : pins.entries) {
-    VARVE_CO_ASSIGN_OR_RETURN(const auto pin, meta::parse_versioned<PinRecord>(entry));
-    const auto holder = streams.find(StreamId{pin.value.stream_id()});
-    if (holder != streams.end() && !holder->second.value.is_fenced()) continue;
-    meta::Transaction transaction;
-    transaction.remove(entry.key, entry.revision);
-    VARVE_CO_RETURN_IF_ERROR((co_await meta.commit(std::move(transaction))).status());
-  }
-  co_return Status();
 }
 
 }  // namespace varve::disk

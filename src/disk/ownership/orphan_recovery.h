@@ -22,7 +22,6 @@ class OrphanRecovery {
   Task<bool> is_stream_orphaned(StreamId stream_id, log::StreamRecord stream);
   Task<Status> recover_stream(StreamId stream_id, const CatalogSnapshot& catalog);
   Task<Status> assign_disk(DiskId disk_id, NodeId failed_node_id);
-  Task<Status> remove_abandoned_pins();
 
   DiskServer& server_;
   // When each stream's writer first failed to answer.

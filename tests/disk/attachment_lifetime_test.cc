@@ -1,0 +1,120 @@
+#include "disk/catalog/head_pins.h"
+#include "disk/disk_cluster.h"
+#include "disk/io/attachment_rules.h"
+
+namespace varve::disk {
+namespace {
+
+const std::string text(block_size, 't');
+
+Result<TestClient> attach_gateway(DiskCluster& cluster, size_t node_index, std::string name) {
+  return cluster.attach(node_index, {.export_name = std::move(name), .is_resumable = true});
+}
+
+exports::AttachRequest make_resumption(TestClient client) {
+  const exports::ExportInfo& info = client.get_attachment().get_info();
+  return {.export_name = info.canonical_name,
+          .is_resumable = true,
+          .resumed_disk_id = info.disk_id,
+          .resumed_attachment_id = info.attachment_id};
+}
+
+void disconnect(DiskCluster& cluster, TestClient client) {
+  client.get_attachment().detach();
+  cluster.detach(client);
+}
+
+// Returns an attachment of "a@1" on node 1.
+Result<TestClient> open_past_state(DiskCluster& cluster) {
+  VARVE_RETURN_IF_ERROR(cluster.create_disk("a"));
+  VARVE_ASSIGN_OR_RETURN(const TestClient writer, cluster.attach(0, "a"));
+  VARVE_RETURN_IF_ERROR(cluster.write_text(writer, text));
+  cluster.detach(writer);
+  return attach_gateway(cluster, 1, "a@1");
+}
+
+// Runs the controller's removal of pins as if elapsed_time had passed.
+size_t count_remaining_pins(DiskCluster& cluster, Duration elapsed_time) {
+  cluster.run_for(1s);
+  meta::NodeContext& context = cluster.get_node(DiskCluster::node_count - 1).get_context();
+  meta::ClusterTime time = context.get_cluster_time();
+  time.uptime += elapsed_time;
+  EXPECT_OK(cluster.run_admin(remove_abandoned_pins(context.meta, time)));
+  return cluster.run_admin(context.meta.list(pin_key_prefix))->entries.size();
+}
+
+Status create_shared_disk(DiskCluster& cluster) {
+  NewDisk disk = DiskCluster::make_new_disk("a", test_disk_size);
+  disk.settings.set_is_shared(true);
+  return get_status(cluster.run_admin(cluster.get_admin().create_disk(disk)));
+}
+
+TEST(AttachmentLifetimeTest, PastStateIsResumedAfterItsPurgeAndTheFailureOfItsServer) {
+  expect_rule_is_necessary("disk.attachment_pin_outlasts_holder", []() -> Status {
+    DiskCluster cluster;
+    VARVE_ASSIGN_OR_RETURN(const TestClient snapshot, open_past_state(cluster));
+    const exports::AttachRequest resumption = make_resumption(snapshot);
+    VARVE_RETURN_IF_ERROR(cluster.run_admin(cluster.get_admin().delete_disk("a")));
+    VARVE_RETURN_IF_ERROR(cluster.run_admin(cluster.get_admin().purge_disk("a")));
+    VARVE_RETURN_IF_ERROR(cluster.create_disk("a"));
+    cluster.get_host(1).kill();
+    for (int pass = 0; pass < 20; ++pass) {
+      cluster.run_admin(cluster.get_admin().recover_orphans()).IgnoreError();
+      cluster.run_for(1s);
+    }
+    VARVE_RETURN_IF_ERROR(cluster.run(cluster.start_stopped_nodes()));
+    VARVE_RETURN_IF_ERROR(cluster.collect_garbage());
+    const Result<TestClient> resumed = cluster.attach(2, resumption);
+    if (!resumed.ok())
+      return make_error(StatusCode::kDataLoss, "the state is gone: {}", resumed.status());
+    VARVE_ASSIGN_OR_RETURN(const std::string read_text, cluster.read_text(*resumed, 0, block_size));
+    return read_text == text ? Status() : absl::DataLossError("the state has changed");
+  });
+}
+
+TEST(AttachmentLifetimeTest, DisconnectRemovesEveryPinOfTheAttachment) {
+  DiskCluster cluster;
+  const TestClient snapshot = open_past_state(cluster).value();
+  const exports::AttachRequest resumption = make_resumption(snapshot);
+  cluster.detach(snapshot);
+  const TestClient resumed = cluster.attach(2, resumption).value();
+  EXPECT_EQ(count_remaining_pins(cluster, 0s), 2);
+  disconnect(cluster, resumed);
+  EXPECT_EQ(count_remaining_pins(cluster, 0s), 0);
+}
+
+TEST(AttachmentLifetimeTest, AbandonedPinExpiresAndTheStateIsThenResumedByName) {
+  DiskCluster cluster;
+  const TestClient snapshot = open_past_state(cluster).value();
+  exports::AttachRequest resumption = make_resumption(snapshot);
+  cluster.detach(snapshot);
+  EXPECT_EQ(count_remaining_pins(cluster, 0s), 1);
+  EXPECT_EQ(count_remaining_pins(cluster, abandoned_pin_lifetime / 2), 1);
+  EXPECT_EQ(count_remaining_pins(cluster, abandoned_pin_lifetime), 0);
+  EXPECT_EQ(cluster.read_text(cluster.attach(2, resumption).value(), 0, block_size).value(), text);
+  resumption.resumed_disk_id = get_next(resumption.resumed_disk_id);
+  EXPECT_TRUE(absl::IsNotFound(cluster.attach(2, resumption).status()));
+}
+
+TEST(AttachmentLifetimeTest, DisconnectedWritersOfASharedDiskFenceNobody) {
+  DiskCluster cluster;
+  ASSERT_OK(create_shared_disk(cluster));
+  const TestClient oldest = attach_gateway(cluster, 0, "a").value();
+  ASSERT_OK(cluster.write_text(oldest, "first", 1));
+  for (size_t index = 0; index < 2 * max_numbered_attachment_count; ++index) {
+    const TestClient client = attach_gateway(cluster, 0, "a").value();
+    ASSERT_OK(cluster.write_text(client, "other", 1));
+    disconnect(cluster, client);
+  }
+  EXPECT_OK(cluster.write_text(oldest, "second", 2));
+
+  const exports::AttachRequest resumption = make_resumption(oldest);
+  ASSERT_OK(cluster.fold_disk("a"));
+  cluster.get_host(0).kill();
+  const TestClient resumed = cluster.attach(1, resumption).value();
+  EXPECT_OK(cluster.write_text(resumed, "resent", 2));
+  EXPECT_EQ(cluster.read_text(resumed, 0, 6).value(), "second");
+}
+
+}  // namespace
+}  // namespace varve::disk
