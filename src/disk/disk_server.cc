@@ -96,7 +96,8 @@ Task<Result<exports::AttachResult>> DiskServer::attach(exports::AttachRequest re
     VARVE_CO_RETURN_IF_ERROR(
         exports::check_authorized_disk(request.authorized_disk_id, DiskId{version.record.id()}));
     if (!version.is_live_disk()) {
-      const bool has_id = request.is_resumable /*V2*/;
+      const bool has_id = request.is_resumable &&
+                          context_.membership.get_cluster_version() >= meta::ClusterVersion::v2;
       const AttachmentId id{has_id ? context_.runtime.get_random() | snapshot_attachment_bit : 0};
       co_return co_await attach_snapshot(std::move(version), id);
     }

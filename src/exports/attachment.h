@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 
 #include "base/buffer.h"
@@ -52,8 +53,16 @@ class Attachment {
 
   virtual const ExportInfo& get_info() const = 0;
 
-  // Admission. A connection admits each read and write in the order received, and reads nothing
-  // further while it waits. try_admit is the fast path; call admit only after it returned false.
+  // probe succeeds only if the client had not closed its connection when probe was called. It is
+  // valid while the attachment's tasks run.
+  using ClientProbe = std::function<Task<Status>()>;
+  virtual void set_client_probe(ClientProbe /*probe*/) {}
+
+  // If the disk has a rate limit, each request waits for it before it takes any buffer space.
+  virtual bool has_rate_limit() const { return false; }
+  virtual Task<Status> wait_for_rate_limit(uint64_t /*payload_size*/) { co_return Status(); }
+  // Admission. A connection admits its writes one at a time, in the order received, and likewise
+  // its reads. try_admit is the fast path; call admit only after it returned false.
   virtual bool try_admit(bool is_write, uint64_t payload_size) = 0;
   virtual Task<Status> admit(bool is_write, uint64_t payload_size) = 0;
 

@@ -22,6 +22,7 @@ struct AttachRequest {
   // The credential and the address of the peer, for administrators.
   std::string client_name;
   std::string client_address;
+  uint64_t gateway_id = 0;  // Random per gateway process; zero for any other client.
 };
 
 // Fails if the name that was authorized has since passed to another disk, whose id is disk_id.

@@ -14,11 +14,7 @@ Task<Result<exports::AttachResult>> Gateway::attach(exports::AttachRequest reque
     co_return absl::InvalidArgumentError(
         "a gateway cannot resume an attachment; connect to a node");
   }
-  // The handshakes of hundreds of disks at once would occupy this loop until every node seems
-  // silent.
-  TaskGroup slot_holder;
-  slot_holder.spawn(
-      release_after(co_await attach_slots_.acquire(), router_.get_options().attempt_timeout));
+
   Result<nbd::OpenedExport> opened =
       co_await router_.open_export(GatewayAttachment::make_choice(std::move(request.export_name)));
   if (absl::IsUnauthenticated(opened.status())) {  // It is not the client that lacks TLS.

@@ -20,7 +20,7 @@ class Gateway : private exports::ExportProvider {
   Task<Result<std::vector<std::string>>> list_exports() override;
 
   GatewayRouter router_;
-  Semaphore attach_slots_{16};
+
   nbd::NbdServer server_;
 };
 

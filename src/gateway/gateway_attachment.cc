@@ -21,11 +21,9 @@ nbd::ExportChoice GatewayAttachment::make_choice(std::string export_name) {
 }
 
 GatewayAttachment::GatewayAttachment(GatewayRouter& router, nbd::OpenedExport opened)
-    : router_(router),
-      runtime_(router.get_monitor().get_runtime()),
-      info_(opened.info),
-      check_schedule_(router.get_monitor()) {
+    : router_(router), runtime_(router.get_runtime()), info_(opened.info) {
   adopt_connection(std::move(opened));
+  router.add_route(route_);
   tasks_.spawn(maintain_connection());
 }
 
@@ -33,7 +31,7 @@ GatewayAttachment::GatewayAttachment(GatewayRouter& router, nbd::OpenedExport op
 GatewayAttachment::~GatewayAttachment() {
   tasks_.cancel_all();
   connection_tasks_.cancel_all();
-  if (client_ != nullptr && incomplete_writes_.empty()) router_.detach(std::move(client_));
+  if (client_ != nullptr && writes_.empty()) router_.detach(std::move(client_));
 }
 
 bool GatewayAttachment::try_admit(bool is_write, uint64_t payload_size) {
@@ -50,24 +48,23 @@ Task<Status> GatewayAttachment::admit(bool is_write, uint64_t payload_size) {
 Result<SequenceNumber> GatewayAttachment::submit_write(const exports::WriteRequest& request) {
   VARVE_RETURN_IF_ERROR(final_error_);
   pending_payload_size_ += request.payload.size();
-  const uint64_t number =
-      add_request({.request = {get_command(request.operation), 0, request.offset, request.length,
-                               Buffer::copy_from(request.payload)}});
-  incomplete_writes_.emplace_hint(incomplete_writes_.end(), number, Status());
-  return SequenceNumber{number};
+  add_pending_request();
+  writes_.push_back({.request = {get_command(request.operation), 0, request.offset, request.length,
+                                 Buffer::copy_from(request.payload), ++last_write_number_}});
+  if (is_connection_usable_) send_write(writes_.back());
+  return SequenceNumber{last_write_number_};
 }
 
 SequenceNumber GatewayAttachment::get_durable_sequence() const {
-  return SequenceNumber{incomplete_writes_.empty() ? last_number_
-                                                   : incomplete_writes_.begin()->first - 1};
+  return SequenceNumber{writes_.empty() ? last_write_number_ : writes_.front().request.cookie - 1};
 }
 
 Task<Status> GatewayAttachment::wait_until_durable(SequenceNumber sequence) {
   while (get_durable_sequence() < sequence) {
-    const auto first_write = incomplete_writes_.begin();
-    if (Status status = first_write->second; !status.ok()) {
-      incomplete_writes_.erase(first_write);
-      co_return status;
+    if (std::optional<Status>& outcome = writes_.front().outcome) {
+      Status error = std::exchange(*outcome, Status());
+      drop_durable_writes();
+      co_return error;
     }
     co_await has_completed_write_.wait();
   }
@@ -77,10 +74,14 @@ Task<Status> GatewayAttachment::wait_until_durable(SequenceNumber sequence) {
 Task<Result<nbd::NbdReply>> GatewayAttachment::run_query(nbd::NbdCommand command, uint64_t offset,
                                                          uint64_t length) {
   VARVE_CO_RETURN_IF_ERROR(final_error_);
-  const Future<Result<nbd::NbdReply>> reply;
-  add_request(
-      {{.command = command, .offset = offset, .length = static_cast<uint32_t>(length)}, reply});
-  co_return co_await reply.wait_for_value();
+  const PendingQuery query{.request = {.command = command,
+                                       .offset = offset,
+                                       .length = static_cast<uint32_t>(length),
+                                       .cookie = ++last_query_cookie_}};
+  queries_.emplace_hint(queries_.end(), last_query_cookie_, query);
+  add_pending_request();
+  if (is_connection_usable_) send_query(query.request);
+  co_return co_await query.reply.wait_for_value();
 }
 
 Task<Result<BufferChain>> GatewayAttachment::read(uint64_t offset, uint32_t length) {
@@ -100,78 +101,90 @@ Task<Status> GatewayAttachment::prefetch(uint64_t offset, uint64_t length) {
   co_return (co_await run_query(nbd::NbdCommand::cache, offset, length)).status();
 }
 
-Task<Status> GatewayAttachment::wait_until_closed() {
-  while (true) co_await sleep_until(MonotonicTime::max());
+Task<Status> GatewayAttachment::wait_until_closed() { return close_reason_.wait_for_value(); }
+
+void GatewayAttachment::add_pending_request() {
+  if (pending_request_count_++ > 0) return;
+  route_.has_pending_requests = true;
+  route_.last_progress_time = runtime_.get_monotonic_time();
 }
 
-uint64_t GatewayAttachment::add_request(PendingRequest pending) {
-  if (pending_requests_.empty()) {
-    last_progress_time_ = runtime_.get_monotonic_time();
-    has_work_.notify_all();
-  }
-  pending.request.cookie = ++last_number_;
-  if (is_connection_usable_) send_request(pending);
-  pending_requests_.emplace_hint(pending_requests_.end(), last_number_, std::move(pending));
-  return last_number_;
+void GatewayAttachment::record_reply() {
+  route_.has_pending_requests = --pending_request_count_ > 0;
+  route_.last_progress_time = runtime_.get_monotonic_time();
+  route_.server->record_reply(route_.last_progress_time);
 }
 
-void GatewayAttachment::send_request(PendingRequest& pending) {
-  ++pending.pending_send_count;
-  const nbd::NbdRequest& request = pending.request;
-  client_->submit(request, [this, number = request.cookie](Result<nbd::NbdReply> reply) {
-    handle_reply(number, std::move(reply));
+void GatewayAttachment::send_write(PendingWrite& write) {
+  ++write.send_count;
+  client_->submit(write.request, [this, &write](const Result<nbd::NbdReply>& reply) {
+    handle_write_reply(write, reply.status());
   });
 }
 
-void GatewayAttachment::handle_reply(uint64_t number, Result<nbd::NbdReply> reply) {
-  if (absl::IsUnavailable(reply.status())) return abandon_connection();
-  last_progress_time_ = runtime_.get_monotonic_time();
-  router_.get_monitor().record_reply(server_address_);
-  --pending_requests_.at(number).pending_send_count;
+void GatewayAttachment::handle_write_reply(PendingWrite& write, const Status& status) {
   // The owner ignores everything that follows a refused write on its connection.
-  if (!reply.ok() && incomplete_writes_.contains(number)) abandon_connection();
-  complete_request(number, std::move(reply));
+  if (!status.ok()) abandon_connection();
+  if (absl::IsUnavailable(status)) return;
+  record_reply();
+  --write.send_count;
+  complete_write(write, status);
+  drop_durable_writes();
 }
 
-void GatewayAttachment::complete_request(uint64_t number, Result<nbd::NbdReply> reply) {
-  const auto entry = pending_requests_.find(number);
-  if (entry->second.reply) {
-    entry->second.reply->set_value(std::move(reply));
-  } else {
-    if (reply.ok()) {
-      incomplete_writes_.erase(number);
-    } else if (absl::IsPermissionDenied(reply.status()) && entry->second.pending_send_count > 0) {
-      // EPERM means "not applied", but a fence erases the evidence of what preceded it.
-      incomplete_writes_[number] = make_error(
-          StatusCode::kUnknown, "the write may have been applied before: {}", reply.status());
-    } else {
-      incomplete_writes_[number] = reply.status();
-    }
-    pending_payload_size_ -= entry->second.request.payload.size();
-    has_completed_write_.notify_all();
+void GatewayAttachment::complete_write(PendingWrite& write, Status status) {
+  if (absl::IsPermissionDenied(status) && write.send_count > 0) {
+    // EPERM means "not applied", but a fence erases the record of what preceded it.
+    status = make_error(StatusCode::kUnknown, "the write may have been applied before: {}", status);
   }
-  pending_requests_.erase(entry);
+  write.outcome = std::move(status);
+  pending_payload_size_ -= std::exchange(write.request.payload, {}).size();
+  has_completed_write_.notify_all();
+}
+
+void GatewayAttachment::drop_durable_writes() {
+  while (!writes_.empty() && writes_.front().outcome == Status()) writes_.pop_front();
+}
+
+void GatewayAttachment::send_query(const nbd::NbdRequest& request) {
+  client_->submit(request, [this, cookie = request.cookie](Result<nbd::NbdReply> reply) {
+    if (absl::IsUnavailable(reply.status())) return abandon_connection();
+    record_reply();
+    queries_.extract(cookie).mapped().reply.set_value(std::move(reply));
+  });
 }
 
 void GatewayAttachment::adopt_connection(nbd::OpenedExport opened) {
   connection_tasks_.cancel_all();
-  server_address_ = opened.address;
+  route_.server = &router_.get_server(opened.address);
+  route_.last_progress_time = runtime_.get_monotonic_time();
+  nbd::Channel* const channel = opened.channel;
   client_ = std::make_unique<nbd::NbdClient>(std::move(opened));
   is_connection_usable_ = true;
-  last_progress_time_ = runtime_.get_monotonic_time();
-  for (auto& [number, pending] : pending_requests_) send_request(pending);
-  connection_tasks_.spawn(watch_connection());
+  for (PendingWrite& write : writes_) {
+    if (!write.outcome) send_write(write);
+  }
+  for (const auto& [cookie, query] : queries_) send_query(query.request);
+  connection_tasks_.spawn(abandon_connection_after(client_->wait_until_closed()));
+  if (channel == nullptr) return;
+  connection_tasks_.spawn(abandon_connection_after(
+      channel->forward_confirmations([this] { return confirm_client(); })));
 }
 
-Task<> GatewayAttachment::watch_connection() {
-  (co_await client_->wait_until_closed()).IgnoreError();
+Task<Status> GatewayAttachment::confirm_client() {
+  Status status = co_await probe_client_();
+  if (!status.ok()) close_reason_.set_value(status);
+  co_return status;
+}
+
+Task<> GatewayAttachment::abandon_connection_after(Task<Status> task) {
+  (co_await task).IgnoreError();
   abandon_connection();
 }
 
 void GatewayAttachment::abandon_connection() {
   is_connection_usable_ = false;
-  has_lost_connection_.notify_all();
-  has_work_.notify_all();
+  route_.needs_check.notify_all();
 }
 
 nbd::ExportChoice GatewayAttachment::make_resumption_choice(
@@ -192,37 +205,32 @@ nbd::ExportChoice GatewayAttachment::make_resumption_choice(
 bool GatewayAttachment::has_outlasted_outage() {
   const GatewayOptions& options = router_.get_options();
   const MonotonicTime now = runtime_.get_monotonic_time();
-  if (router_.get_monitor().get_unresponsive_duration(server_address_) >= options.relay_delay) {
+  if (route_.server->get_unresponsive_duration() >= options.relay_delay) {
     last_outage_time_ = now;
     return false;
   }
-  return last_outage_time_ > last_progress_time_ &&
+  return last_outage_time_ > route_.last_progress_time &&
          now - last_outage_time_ >= options.owner_watch.stall_timeout;
 }
 
 // A stalled connection stays in use until another is open, so a slow owner costs no reconnection.
 Task<Result<nbd::OpenedExport>> GatewayAttachment::find_next_connection() {
   while (is_connection_usable_) {
-    if (pending_requests_.empty()) {
-      co_await has_work_.wait();
-      continue;
-    }
-    co_await has_lost_connection_.wait_for(router_.get_options().owner_watch.ping_interval);
-    if (!is_connection_usable_ || pending_requests_.empty()) continue;
-    if (has_outlasted_outage()) break;
-    const Duration stall = runtime_.get_monotonic_time() - last_progress_time_;
+    co_await route_.needs_check.wait();
+    if (!is_connection_usable_ || has_outlasted_outage()) break;
+    const Duration stall = runtime_.get_monotonic_time() - route_.last_progress_time;
     const std::optional<Semaphore::Permit> slot = router_.try_acquire_check_slot();
     const std::optional<Duration> unresponsive_duration =
-        check_schedule_.poll_owner(server_address_, stall, slot.has_value());
+        check_schedule_.poll_owner(*route_.server, stall, slot && route_.has_pending_requests);
     if (!unresponsive_duration) continue;
     auto result = co_await router_.check_owner(make_resumption_choice(*unresponsive_duration),
-                                               server_address_);
+                                               route_.server->get_address());
     if (absl::IsUnavailable(result.status())) continue;
     VARVE_CO_RETURN_IF_ERROR(result.status());
     if (*result) co_return std::move(**result);
   }
-  co_return co_await router_.open_export(make_resumption_choice({}), server_address_,
-                                         runtime_.get_monotonic_time());
+  co_return co_await router_.resume_export(make_resumption_choice({}),
+                                           route_.server->get_address());
 }
 
 Task<> GatewayAttachment::maintain_connection() {
@@ -234,8 +242,8 @@ Task<> GatewayAttachment::maintain_connection() {
       final_error_ = absl::NotFoundError("the name now belongs to another disk");
     } else {
       spdlog::info("resumed export={} old_address={} new_address={} resent_count={}",
-                   info_.canonical_name, server_address_, opened->address,
-                   pending_requests_.size());
+                   info_.canonical_name, route_.server->get_address(), opened->address,
+                   pending_request_count_);
       get_counter("varve_gateway_resumptions_total", "Attachments resumed on a new connection.")
           .Increment();
       adopt_connection(*std::move(opened));
@@ -245,9 +253,12 @@ Task<> GatewayAttachment::maintain_connection() {
                 final_error_);
   connection_tasks_.cancel_all();
   client_.reset();
-  while (!pending_requests_.empty()) {
-    complete_request(pending_requests_.begin()->first, final_error_);
+  route_.unlink();
+  for (PendingWrite& write : writes_) {
+    if (!write.outcome) complete_write(write, final_error_);
   }
+  for (const auto& [cookie, query] : std::exchange(queries_, {}))
+    query.reply.set_value(final_error_);
 }
 
 }  // namespace varve::gateway

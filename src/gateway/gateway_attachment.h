@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "gateway/gateway_router.h"
 #include "nbd/nbd_client.h"
 
@@ -7,12 +9,12 @@ namespace varve::gateway {
 
 // One attachment of the cluster, kept across any number of connections to its changing owner.
 //
-// Every request gets the next number and is kept until it is answered. A new connection resumes the
-// same attachment and resends those requests in order; the owner skips the writes that it has
-// applied. The numbers also serve as this Attachment's sequence numbers.
-// Once the attachment is fenced or the disk is gone, every request fails. The client's connection
-// stays open, because a client that reconnected would resend its writes as the newest attachment.
-// Thread: the event loop of the router.
+// Every request is kept until it is answered, and every write gets the next number. A new
+// connection resumes the same attachment and resends those requests in order; the owner skips the
+// writes that it has applied. The numbers also serve as this Attachment's sequence numbers. Once
+// the attachment is fenced or the disk is gone, every request fails. The client's connection stays
+// open, because a client that reconnected would resend its writes as the newest attachment. Thread:
+// the event loop of the router.
 class GatewayAttachment : public exports::Attachment {
  public:
   static nbd::ExportChoice make_choice(std::string export_name);
@@ -21,6 +23,7 @@ class GatewayAttachment : public exports::Attachment {
   ~GatewayAttachment() override;
 
   const exports::ExportInfo& get_info() const override { return info_; }
+  void set_client_probe(ClientProbe probe) override { probe_client_ = std::move(probe); }
   bool try_admit(bool is_write, uint64_t payload_size) override;
   Task<Status> admit(bool is_write, uint64_t payload_size) override;
   Result<SequenceNumber> submit_write(const exports::WriteRequest& request) override;
@@ -34,20 +37,28 @@ class GatewayAttachment : public exports::Attachment {
   Task<Status> wait_until_closed() override;
 
  private:
-  struct PendingRequest {
+  struct PendingWrite {
+    nbd::NbdRequest request;  // The cookie is the number.
+    size_t send_count = 0;
+    std::optional<Status> outcome;
+  };
+  struct PendingQuery {
     nbd::NbdRequest request;
-    std::optional<Future<Result<nbd::NbdReply>>> reply;  // Empty for a write.
-    size_t pending_send_count = 0;
+    Future<Result<nbd::NbdReply>> reply;
   };
 
-  uint64_t add_request(PendingRequest pending);
+  void add_pending_request();
+  void record_reply();
+  void send_write(PendingWrite& write);
+  void handle_write_reply(PendingWrite& write, const Status& status);
+  void complete_write(PendingWrite& write, Status status);
+  void drop_durable_writes();
   Task<Result<nbd::NbdReply>> run_query(nbd::NbdCommand command, uint64_t offset, uint64_t length);
-  void send_request(PendingRequest& pending);
-  void handle_reply(uint64_t number, Result<nbd::NbdReply> reply);
-  void complete_request(uint64_t number, Result<nbd::NbdReply> reply);
+  void send_query(const nbd::NbdRequest& request);
 
   void adopt_connection(nbd::OpenedExport opened);
-  Task<> watch_connection();
+  Task<Status> confirm_client();
+  Task<> abandon_connection_after(Task<Status> task);
   void abandon_connection();
   nbd::ExportChoice make_resumption_choice(Duration owner_unresponsive_duration) const;
   bool has_outlasted_outage();
@@ -57,23 +68,23 @@ class GatewayAttachment : public exports::Attachment {
   GatewayRouter& router_;
   Runtime& runtime_;
   const exports::ExportInfo info_;
-  nbd::OwnerCheckSchedule check_schedule_;
+  ClientProbe probe_client_;
   Status final_error_;
+  Future<Status> close_reason_;
 
-  uint64_t last_number_ = 0;
-  absl::btree_map<uint64_t, PendingRequest> pending_requests_;
-  // The writes above the durable sequence that have not succeeded: OK while unanswered.
-  absl::btree_map<uint64_t, Status> incomplete_writes_;
+  uint64_t last_write_number_ = 0;
+  std::deque<PendingWrite> writes_;  // All above the durable sequence.
   uint64_t pending_payload_size_ = 0;
   Condition has_completed_write_;
+  uint64_t last_query_cookie_ = uint64_t{1} << 63;
+  absl::btree_map<uint64_t, PendingQuery> queries_;
+  size_t pending_request_count_ = 0;
 
-  std::string server_address_;
+  AttachmentRoute route_;
+  nbd::OwnerCheckSchedule check_schedule_;
   std::unique_ptr<nbd::NbdClient> client_;
   bool is_connection_usable_ = false;
-  MonotonicTime last_progress_time_;
-  MonotonicTime last_outage_time_ = MonotonicTime::min();  // The server had long been silent.
-  Condition has_lost_connection_;
-  Condition has_work_;  // The first unanswered request, or a lost connection.
+  MonotonicTime last_outage_time_ = MonotonicTime::min();  // The server had long been unresponsive.
   TaskGroup connection_tasks_;
   TaskGroup tasks_;
 };

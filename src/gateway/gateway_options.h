@@ -13,6 +13,8 @@ struct GatewayOptions {
   std::vector<std::string> seed_addresses;
   // The node that is asked first for a new attachment, and so gets the disk if it has no owner.
   std::string preferred_address;
+  // Otherwise that is one node until it has this many of the gateway's disks, and then another.
+  size_t max_disks_per_home = 128;
   // The credential for connections to the nodes; null is plaintext.
   const rpc::TlsContext* tls = nullptr;
   // The time that one node gets to complete a handshake, including a takeover.
@@ -22,7 +24,10 @@ struct GatewayOptions {
   Duration relay_delay = 1s;
   Duration server_list_refresh_interval = 30s;
   nbd::OwnerWatchOptions owner_watch;
-  nbd::NbdServerOptions front_end;
+  // Only the quota of each disk bounds the buffers. A request holds its space until the owner
+  // replies, so a few rate-limited disks would exhaust any pool that all disks share.
+  nbd::NbdServerOptions front_end{.allows_multiplexing = false,
+                                  .shared_buffer_bytes = 1024 * gibibyte};
 };
 
 }  // namespace varve::gateway

@@ -4,6 +4,8 @@
 
 #include <set>
 
+#include "health/successors.h"
+
 namespace varve::gateway {
 namespace {
 
@@ -13,8 +15,10 @@ constexpr size_t undelayed_attempt_count = 2;
 constexpr Duration retry_delay_step = 10ms;
 constexpr Duration max_retry_delay = 250ms;
 constexpr Duration server_list_retry_delay = 1s;
+constexpr Duration idle_ping_interval = 1s;
+constexpr size_t home_candidate_count = 8;
 
-// A refusal is the cluster's answer; any other error is one node's.
+// A refusal is the cluster's response; any other error is one node's.
 bool is_refusal(const Status& status) {
   return absl::IsNotFound(status) || absl::IsPermissionDenied(status);
 }
@@ -26,63 +30,121 @@ Task<> disconnect(std::unique_ptr<nbd::NbdClient> client, Duration timeout) {
 
 }  // namespace
 
-Task<> release_after(Semaphore::Permit permit, Duration timeout) {
-  const Semaphore::Permit held_permit = std::move(permit);
-  co_await sleep_for(timeout);
-}
-
 GatewayRouter::GatewayRouter(Runtime& runtime, GatewayOptions options)
     : runtime_(runtime),
       options_(std::move(options)),
-      monitor_(runtime, options_.tls, options_.owner_watch) {
+      gateway_id_(std::max<uint64_t>(runtime.get_random(), 1)),
+      servers_(runtime, options_.tls, options_.owner_watch, gateway_id_) {
   VARVE_CHECK(!options_.seed_addresses.empty(), "seed_addresses is empty");
   tasks_.spawn(refresh_server_list());
+  tasks_.spawn(watch_routes());
 }
 
-// The order is random, so that the disks of a failed node spread over the others. Seeds that the
-// cluster does not list follow, then the servers that are known to be silent.
-std::vector<std::string> GatewayRouter::get_candidates(const std::string& last_address,
-                                                       const std::string& first_address) {
-  std::set<std::tuple<bool, bool, bool, bool, uint64_t, std::string>> ranked_addresses;
-  const auto add_address = [&](const std::string& address, bool is_unlisted_seed) {
-    const bool is_unresponsive =
-        monitor_.get_unresponsive_duration(address) >= options_.owner_watch.ping_interval;
-    ranked_addresses.emplace(address == last_address, is_unresponsive, is_unlisted_seed,
-                             address != first_address, runtime_.get_random(), address);
-  };
-  for (const std::string& address : learned_addresses_) add_address(address, false);
+bool GatewayRouter::is_responsive(const std::string& address) {
+  return get_server(address).get_unresponsive_duration() <
+         options_.owner_watch.response_timeout / 2;
+}
+
+// The cluster does not list a draining node.
+bool GatewayRouter::can_take_disks(const std::string& address) {
+  return is_responsive(address) &&
+         (learned_addresses_.empty() || std::ranges::count(learned_addresses_, address) > 0);
+}
+
+// Seeds that the cluster does not list follow, then the servers that are unresponsive.
+std::vector<std::string> GatewayRouter::order_candidates(
+    std::vector<std::string> listed_addresses) {
   for (const std::string& seed : options_.seed_addresses) {
-    if (std::ranges::count(learned_addresses_, seed) == 0) add_address(seed, true);
+    if (std::ranges::count(listed_addresses, seed) == 0) listed_addresses.push_back(seed);
   }
   std::vector<std::string> addresses;
-  addresses.reserve(ranked_addresses.size());
-  for (const auto& entry : ranked_addresses) addresses.push_back(std::get<std::string>(entry));
+  std::vector<std::string> unresponsive_addresses;
+  for (std::string& address : listed_addresses) {
+    (is_responsive(address) ? addresses : unresponsive_addresses).push_back(std::move(address));
+  }
+  std::ranges::move(unresponsive_addresses, std::back_inserter(addresses));
   return addresses;
 }
 
+std::vector<std::string> GatewayRouter::list_random_candidates() {
+  std::vector<std::string> addresses =
+      learned_addresses_.empty() ? options_.seed_addresses : learned_addresses_;
+  for (size_t count = addresses.size(); count > 1; --count) {
+    std::swap(addresses[count - 1], addresses[runtime_.get_random() % count]);
+  }
+  return order_candidates(std::move(addresses));
+}
+
+// Gateways start at different successors, so that a failed node's load spreads. The last element is
+// failed_address.
+std::vector<std::string> GatewayRouter::list_successors(const std::string& failed_address) {
+  std::vector<std::string> addresses = health::rank_successors(failed_address, learned_addresses_);
+  const auto successors =
+      std::span(addresses).first(std::min(addresses.size(), health::successor_count));
+  if (!successors.empty()) {
+    std::ranges::rotate(successors, successors.subspan(gateway_id_ % successors.size()).begin());
+  }
+  addresses = order_candidates(std::move(addresses));
+  std::erase(addresses, failed_address);
+  addresses.push_back(failed_address);
+  return addresses;
+}
+
+Task<std::string> GatewayRouter::choose_home() {
+  if (!options_.preferred_address.empty()) co_return options_.preferred_address;
+  std::map<std::string_view, size_t> disk_counts;
+  for (const AttachmentRoute& route : routes_) ++disk_counts[route.server->get_address()];
+  const auto get_disk_count = [&](const std::string& address) {
+    const auto count = disk_counts.find(address);
+    return count == disk_counts.end() ? 0 : count->second;
+  };
+  std::vector<std::string> addresses = list_random_candidates();
+  const std::string random_address = addresses.front();
+  std::erase_if(addresses, [&](const std::string& address) {
+    return get_disk_count(address) >= options_.max_disks_per_home || !can_take_disks(address);
+  });
+  if (addresses.empty()) co_return random_address;
+  const std::string& most_used_address = *std::ranges::max_element(addresses, {}, get_disk_count);
+  if (get_disk_count(most_used_address) > 0) co_return most_used_address;
+  addresses.resize(std::min(addresses.size(), home_candidate_count));
+  co_return co_await claim_least_used_server(std::move(addresses));
+}
+
+// A claim succeeds only while the server has as few gateways as expected, so gateways that start
+// together spread as evenly as those that start one by one.
+Task<std::string> GatewayRouter::claim_least_used_server(std::vector<std::string> addresses) {
+  std::multimap<uint32_t, std::string> addresses_by_count;
+  for (const std::string& address : addresses) addresses_by_count.emplace(0, address);
+  while (!addresses_by_count.empty()) {
+    auto entry = addresses_by_count.extract(addresses_by_count.begin());
+    const Result<uint32_t> count = co_await query_server<uint32_t>(
+        entry.mapped(),
+        [&](nbd::ClientHandshake& handshake) { return handshake.claim_home(entry.key()); });
+    if (!count.ok()) continue;
+    if (*count <= entry.key()) co_return entry.mapped();
+    addresses_by_count.emplace(*count, entry.mapped());
+  }
+  co_return addresses.front();
+}
+
 template <typename T>
-Task<T> GatewayRouter::run_attempt(std::string address, Duration response_timeout, Task<T> task) {
-  return run_with_timeout(
-      options_.attempt_timeout,
-      monitor_.run_while_responsive(std::move(address), response_timeout, std::move(task)));
+Task<T> GatewayRouter::run_attempt(const std::string& address, Duration response_timeout,
+                                   Task<T> task) {
+  return run_with_timeout(options_.attempt_timeout, get_server(address).run_while_responsive(
+                                                        response_timeout, std::move(task)));
 }
 
 Task<Result<std::optional<nbd::OpenedExport>>> GatewayRouter::follow_redirects(
     std::string address, nbd::ExportChoice choice, Duration response_timeout,
     std::string known_owner_address) {
-  // All disks of a failed node resume at once, and their handshakes would delay the pings.
-  TaskGroup slot_holder;
-  slot_holder.spawn(
-      release_after(co_await handshake_slots_.acquire(), options_.owner_watch.stall_timeout));
   for (int redirect_count = 0; redirect_count <= max_redirect_count; ++redirect_count) {
-    VARVE_CO_ASSIGN_OR_RETURN(nbd::OpenResult result,
-                              co_await run_attempt(address, response_timeout,
-                                                   nbd::ClientHandshake::open_export(
-                                                       runtime_, address, options_.tls, choice)));
+    VARVE_CO_ASSIGN_OR_RETURN(
+        nbd::OpenResult result,
+        co_await run_attempt(address, response_timeout, get_server(address).open_export(choice)));
     if (auto* opened = std::get_if<nbd::OpenedExport>(&result)) co_return std::move(*opened);
     const std::string& owner_address = std::get<nbd::Redirect>(result).owner_address;
-    if (monitor_.get_unresponsive_duration(owner_address) >= options_.relay_delay) {
-      monitor_.request_ping(owner_address);
+    if (get_server(owner_address).get_unresponsive_duration() >= options_.relay_delay) {
+      get_server(owner_address).request_ping();
       choice.extension->flags |= nbd::nbd_attach_flag_relay;
     } else if (owner_address == known_owner_address) {
       co_return std::nullopt;
@@ -94,27 +156,45 @@ Task<Result<std::optional<nbd::OpenedExport>>> GatewayRouter::follow_redirects(
                        max_redirect_count);
 }
 
-Task<Result<nbd::OpenedExport>> GatewayRouter::open_export(
-    nbd::ExportChoice choice, std::string failed_address,
-    std::optional<MonotonicTime> failure_time) {
-  // The disks of a failed node must not all go to one other node.
-  const std::string first_address = failure_time ? "" : options_.preferred_address;
+Task<Result<nbd::OpenedExport>> GatewayRouter::open_export(nbd::ExportChoice choice) {
+  AttachmentRoute route;  // Counts the disk while others choose their home.
+  {
+    const Semaphore::Permit lock = co_await home_mutex_.acquire();
+    route.server = &get_server(co_await choose_home());
+    add_route(route);
+  }
+  co_return co_await open_on_any_server(std::move(choice), route.server->get_address(), false);
+}
+
+Task<Result<nbd::OpenedExport>> GatewayRouter::resume_export(nbd::ExportChoice choice,
+                                                             std::string failed_address) {
+  return open_on_any_server(std::move(choice), std::move(failed_address), true);
+}
+
+// Tries address first, or last if it has_failed.
+Task<Result<nbd::OpenedExport>> GatewayRouter::open_on_any_server(nbd::ExportChoice choice,
+                                                                  std::string address,
+                                                                  bool has_failed) {
+  const MonotonicTime start_time = runtime_.get_monotonic_time();
   for (size_t attempt_count = 0;;) {
+    std::vector<std::string> candidates = list_successors(address);
+    if (!has_failed && can_take_disks(address))
+      std::ranges::rotate(candidates, candidates.end() - 1);
     Status last_error;
-    for (const std::string& address : get_candidates(failed_address, first_address)) {
-      if (failure_time) {
+    for (const std::string& candidate : candidates) {
+      if (has_failed) {
         choice.extension->owner_unresponsive_duration_ms =
-            (runtime_.get_monotonic_time() - *failure_time) / 1ms;
+            (runtime_.get_monotonic_time() - start_time) / 1ms;
       }
-      // Only two nodes may fail, so further silence means overload, which more attempts prolong.
+      // Only two nodes may fail, so a third timeout means overload, which more attempts prolong.
       const Duration response_timeout =
           options_.owner_watch.stall_timeout *
           std::max<int64_t>(1, static_cast<int64_t>(attempt_count) - 1);
-      auto result = co_await follow_redirects(address, choice, response_timeout, {});
+      auto result = co_await follow_redirects(candidate, choice, response_timeout, {});
       if (result.ok()) co_return std::move(**result);
       last_error = result.status();
       // A wrong credential fails a new client at once; a running one waits for its repair.
-      if (is_refusal(last_error) || (!failure_time && absl::IsUnauthenticated(last_error))) {
+      if (is_refusal(last_error) || (!has_failed && absl::IsUnauthenticated(last_error))) {
         co_return last_error;
       }
       if (++attempt_count <= undelayed_attempt_count) continue;
@@ -127,7 +207,7 @@ Task<Result<nbd::OpenedExport>> GatewayRouter::open_export(
 
 Task<Result<std::optional<nbd::OpenedExport>>> GatewayRouter::check_owner(
     nbd::ExportChoice choice, std::string owner_address) {
-  const std::string address = get_candidates(owner_address).front();
+  const std::string address = list_successors(owner_address).front();
   if (address == owner_address) co_return std::nullopt;
   auto result = co_await follow_redirects(address, std::move(choice),
                                           options_.owner_watch.stall_timeout, owner_address);
@@ -135,22 +215,26 @@ Task<Result<std::optional<nbd::OpenedExport>>> GatewayRouter::check_owner(
   co_return absl::UnavailableError(result.status().message());
 }
 
-// query is called as Task<Result<T>>(ClientHandshake&).
+// query is called as Task<Result<T>>(nbd::ClientHandshake&).
 template <typename T, typename Query>
-Task<Result<T>> GatewayRouter::query_any_server(Query query) {
-  const auto connect_and_query = [&](std::string address) -> Task<Result<T>> {
-    VARVE_CO_ASSIGN_OR_RETURN(
-        nbd::ClientHandshake handshake,
-        co_await nbd::ClientHandshake::connect(runtime_, address, options_.tls));
+Task<Result<T>> GatewayRouter::query_server(std::string address, Query query) {
+  const auto connect_and_query = [&]() -> Task<Result<T>> {
+    VARVE_CO_ASSIGN_OR_RETURN(nbd::ClientHandshake handshake,
+                              co_await get_server(address).start_handshake());
     co_return co_await query(handshake);
   };
+  co_return co_await run_attempt(address, 2 * options_.owner_watch.stall_timeout,
+                                 connect_and_query());
+}
+
+template <typename T, typename Query>
+Task<Result<T>> GatewayRouter::query_any_server(Query query) {
   Result<T> result;
-  for (const std::string& address : get_candidates({})) {
-    result = co_await run_attempt(address, 2 * options_.owner_watch.stall_timeout,
-                                  connect_and_query(address));
+  for (const std::string& address : list_random_candidates()) {
+    result = co_await query_server<T>(address, query);
     if (result.ok() || is_refusal(result.status())) co_return result;
   }
-  co_return make_error(StatusCode::kUnavailable, "no node answers: {}", result.status());
+  co_return make_error(StatusCode::kUnavailable, "no node responds: {}", result.status());
 }
 
 Task<Result<exports::ExportInfo>> GatewayRouter::describe_export(std::string export_name) {
@@ -165,9 +249,41 @@ Task<Result<std::vector<std::string>>> GatewayRouter::list_exports() {
       [](nbd::ClientHandshake& handshake) { return handshake.list_exports(); });
 }
 
+void GatewayRouter::add_route(AttachmentRoute& route) {
+  routes_.push_back(route);
+  has_routes_.notify_all();
+}
+
 void GatewayRouter::detach(std::unique_ptr<nbd::NbdClient> client) {
   client->discard_handlers();
   tasks_.spawn(disconnect(std::move(client), options_.attempt_timeout));
+}
+
+Task<> GatewayRouter::watch_routes() {
+  const Duration interval = options_.owner_watch.ping_interval;
+  for (int64_t check_count = 0;; ++check_count) {
+    while (routes_.empty()) co_await has_routes_.wait();
+    co_await sleep_for(interval);
+    if (check_count % (idle_ping_interval / interval) == 0) ping_servers_in_use();
+    const MonotonicTime now = runtime_.get_monotonic_time();
+    for (AttachmentRoute& route : routes_) {
+      if ((route.has_pending_requests && now - route.last_progress_time >= interval) ||
+          route.server->get_unresponsive_duration() >= options_.relay_delay) {
+        route.needs_check.notify_all();
+      }
+    }
+  }
+}
+
+// An idle attachment must follow a takeover too, or the new owner would not know of its client. The
+// ping of the successor keeps that connection open.
+void GatewayRouter::ping_servers_in_use() {
+  std::set<std::string> addresses;
+  for (const AttachmentRoute& route : routes_) addresses.insert(route.server->get_address());
+  for (const std::string& address : addresses) {
+    get_server(address).request_ping();
+    get_server(list_successors(address).front()).request_ping();
+  }
 }
 
 Task<> GatewayRouter::refresh_server_list() {

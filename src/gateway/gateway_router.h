@@ -2,61 +2,83 @@
 
 #include "gateway/gateway_options.h"
 #include "nbd/nbd_client.h"
-#include "nbd/server_monitor.h"
-#include "runtime/semaphore.h"
+#include "nbd/remote_server.h"
 
 namespace varve::gateway {
 
-// A handshake that hangs must not keep others waiting for its permit for longer than timeout.
-Task<> release_after(Semaphore::Permit permit, Duration timeout);
+// What the router knows of one attachment. One timer watches all of them.
+struct AttachmentRoute : ListHook {
+  nbd::RemoteServer* server = nullptr;
+  bool has_pending_requests = false;
+  MonotonicTime last_progress_time;
+  // Notified every ping_interval while a reply is late, or the server has long been unresponsive.
+  Condition needs_check;
+};
 
-// Finds the owners of disks for a gateway. Any node answers, by serving the disk or by naming its
-// owner. Thread: one event loop.
+// Finds the owners of disks for a gateway. Any node responds, by serving the disk or by naming its
+// owner. Disks without an owner go to one home node, and those of a failed node to one successor,
+// because each further node costs both sides a send per batch. Thread: one event loop.
 class GatewayRouter {
  public:
   GatewayRouter(Runtime& runtime, GatewayOptions options);
 
-  // Tries one node after another until one accepts or refuses; it never gives up. failed_address
-  // is tried last. The owner is reported as silent since failure_time, if that is given.
-  Task<Result<nbd::OpenedExport>> open_export(nbd::ExportChoice choice,
-                                              std::string failed_address = {},
-                                              std::optional<MonotonicTime> failure_time = {});
+  // These try one node after another until one accepts or refuses; they never give up.
+  Task<Result<nbd::OpenedExport>> open_export(nbd::ExportChoice choice);
+  Task<Result<nbd::OpenedExport>> resume_export(nbd::ExportChoice choice,
+                                                std::string failed_address);
   // Asks another node than owner_address to open the export. Returns nothing if that node names
-  // owner_address, and kUnavailable if it does not answer.
+  // owner_address, and kUnavailable if it does not respond.
   Task<Result<std::optional<nbd::OpenedExport>>> check_owner(nbd::ExportChoice choice,
                                                              std::string owner_address);
   Task<Result<exports::ExportInfo>> describe_export(std::string export_name);
   Task<Result<std::vector<std::string>>> list_exports();
 
+  // The route is watched until it is destroyed.
+  void add_route(AttachmentRoute& route);
   // Tells the server of client that its attachment will not be resumed.
   void detach(std::unique_ptr<nbd::NbdClient> client);
-
-  // Bounds the checks of owners that answer pings. Each check costs a TLS handshake, so those of
-  // all disks at once would prolong the overload that has made the owners slow.
+  // Bounds the checks of owners that answer pings. Those of all disks at once would prolong the
+  // overload that has made the owners slow.
   std::optional<Semaphore::Permit> try_acquire_check_slot() { return check_slots_.try_acquire(); }
 
-  nbd::ServerMonitor& get_monitor() { return monitor_; }
+  Runtime& get_runtime() const { return runtime_; }
+  nbd::RemoteServer& get_server(const std::string& address) { return servers_.get_server(address); }
   const GatewayOptions& get_options() const { return options_; }
 
  private:
-  std::vector<std::string> get_candidates(const std::string& last_address,
-                                          const std::string& first_address = {});
+  bool is_responsive(const std::string& address);
+  bool can_take_disks(const std::string& address);
+  std::vector<std::string> order_candidates(std::vector<std::string> listed_addresses);
+  std::vector<std::string> list_random_candidates();
+  std::vector<std::string> list_successors(const std::string& failed_address);
+  Task<std::string> choose_home();
+  Task<std::string> claim_least_used_server(std::vector<std::string> addresses);
+
   template <typename T>
-  Task<T> run_attempt(std::string address, Duration response_timeout, Task<T> task);
+  Task<T> run_attempt(const std::string& address, Duration response_timeout, Task<T> task);
+  template <typename T, typename Query>
+  Task<Result<T>> query_server(std::string address, Query query);
   template <typename T, typename Query>
   Task<Result<T>> query_any_server(Query query);
+  Task<Result<nbd::OpenedExport>> open_on_any_server(nbd::ExportChoice choice, std::string address,
+                                                     bool has_failed);
   Task<Result<std::optional<nbd::OpenedExport>>> follow_redirects(std::string address,
                                                                   nbd::ExportChoice choice,
                                                                   Duration response_timeout,
                                                                   std::string known_owner_address);
+  Task<> watch_routes();
+  void ping_servers_in_use();
   Task<> refresh_server_list();
 
   Runtime& runtime_;
   GatewayOptions options_;
-  nbd::ServerMonitor monitor_;
+  const uint64_t gateway_id_;
+  nbd::RemoteServers servers_;
   std::vector<std::string> learned_addresses_;
+  IntrusiveList<AttachmentRoute> routes_;
+  Condition has_routes_;
+  Semaphore home_mutex_{1};
   Semaphore check_slots_{4};
-  Semaphore handshake_slots_{64};
   TaskGroup tasks_;
 };
 

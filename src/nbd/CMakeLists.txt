@@ -1,1 +1,1 @@
-varve_add_layer(nbd varve_exports varve_health varve_rpc)
+varve_add_layer(nbd varve_exports varve_health varve_rpc absl::cord)

@@ -17,6 +17,25 @@ Buffer encode_info_request(std::string_view export_name) {
   return writer.to_buffer();
 }
 
+// The last option is NBD_OPT_GO.
+std::vector<std::pair<NbdOption, Buffer>> encode_choice(const ExportChoice& choice) {
+  std::vector<std::pair<NbdOption, Buffer>> options;
+  if (choice.extension) {
+    options.emplace_back(NbdOption::varve_attach,
+                         Buffer::copy_from(get_object_bytes(*choice.extension)));
+  }
+  if (choice.has_structured_replies) options.emplace_back(NbdOption::structured_reply, Buffer());
+  if (choice.has_structured_replies && choice.has_allocation_context) {
+    ByteWriter writer;
+    write_sized_string(writer, choice.export_name);
+    writer.write(Big32(1));
+    write_sized_string(writer, nbd_allocation_context);
+    options.emplace_back(NbdOption::set_meta_context, writer.to_buffer());
+  }
+  options.emplace_back(NbdOption::go, encode_info_request(choice.export_name));
+  return options;
+}
+
 Result<exports::ExportInfo> decode_export_info(std::string export_name,
                                                const std::vector<ClientHandshake::Reply>& replies) {
   exports::ExportInfo info{.canonical_name = std::move(export_name)};
@@ -78,13 +97,24 @@ Task<Status> ClientHandshake::start_tls(const rpc::TlsContext& tls) {
   co_return (co_await connection_.start_tls(tls, NbdConnection::Side::client)).status();
 }
 
-Task<Result<std::vector<ClientHandshake::Reply>>> ClientHandshake::exchange_option(NbdOption option,
-                                                                                   Buffer data) {
+Task<Status> ClientHandshake::send_option(NbdOption option, ByteSpan data) {
   ByteWriter writer;
   writer.write(NbdOptionHeader{.option = get_value(option), .length = Big32(data.size())});
   writer.write_bytes(data);
-  VARVE_CO_RETURN_IF_ERROR(co_await connection_.get_socket().send({writer.to_buffer()}));
+  return connection_.get_socket().send({writer.to_buffer()});
+}
 
+Task<Result<std::vector<ClientHandshake::Reply>>> ClientHandshake::exchange_option(NbdOption option,
+                                                                                   Buffer data) {
+  const Status status = co_await send_option(option, data);
+  // A server that has refused the certificate has closed, and the reason is still to be read.
+  Result<std::vector<Reply>> replies = co_await receive_replies(option);
+  if (!absl::IsUnauthenticated(replies.status())) VARVE_CO_RETURN_IF_ERROR(status);
+  co_return replies;
+}
+
+Task<Result<std::vector<ClientHandshake::Reply>>> ClientHandshake::receive_replies(
+    NbdOption option) {
   std::vector<Reply> replies;
   for (size_t total_size = 0; total_size < max_total_reply_size;) {
     VARVE_CO_ASSIGN_OR_RETURN(const auto header,
@@ -95,7 +125,8 @@ Task<Result<std::vector<ClientHandshake::Reply>>> ClientHandshake::exchange_opti
     }
     VARVE_CO_ASSIGN_OR_RETURN(Buffer reply, co_await connection_.get_reader().read(header.length));
     const NbdOptionReply type{header.type.value()};
-    const bool is_redirect = type == NbdOptionReply::error_varve_redirect;
+    const bool is_redirect = type == NbdOptionReply::error_varve_redirect ||
+                             type == NbdOptionReply::error_varve_other_thread;
     if ((header.type & nbd_option_error_bit) != 0 && !is_redirect) {
       co_return decode_option_error(type, to_string_view(reply));
     }
@@ -108,36 +139,51 @@ Task<Result<std::vector<ClientHandshake::Reply>>> ClientHandshake::exchange_opti
                        option, max_total_reply_size);
 }
 
-Task<Status> ClientHandshake::negotiate_features(const ExportChoice& choice) {
-  if (choice.extension) {
-    const Buffer data = Buffer::copy_from(get_object_bytes(*choice.extension));
-    VARVE_CO_RETURN_IF_ERROR((co_await exchange_option(NbdOption::varve_attach, data)).status());
-  }
-  if (!choice.has_structured_replies) co_return Status();
-  VARVE_CO_RETURN_IF_ERROR((co_await exchange_option(NbdOption::structured_reply)).status());
-  if (!choice.has_allocation_context) co_return Status();
-  ByteWriter writer;
-  write_sized_string(writer, choice.export_name);
-  writer.write(Big32(1));
-  write_sized_string(writer, nbd_allocation_context);
-  co_return (co_await exchange_option(NbdOption::set_meta_context, writer.to_buffer())).status();
-}
-
 Task<Result<OpenResult>> ClientHandshake::open_export(Runtime& runtime, std::string address,
                                                       const rpc::TlsContext* tls,
                                                       ExportChoice choice) {
   VARVE_CO_ASSIGN_OR_RETURN(ClientHandshake handshake, co_await connect(runtime, address, tls));
-  VARVE_CO_RETURN_IF_ERROR(co_await handshake.negotiate_features(choice));
-  VARVE_CO_ASSIGN_OR_RETURN(
-      const auto replies,
-      co_await handshake.exchange_option(NbdOption::go, encode_info_request(choice.export_name)));
-  if (choice.extension && !replies.empty() &&
-      replies.back().type == NbdOptionReply::error_varve_redirect) {
-    co_return Redirect{std::string(to_string_view(replies.back().data))};
+  co_return co_await handshake.enter_transmission(std::move(choice), std::move(address));
+}
+
+Task<Result<OpenResult>> ClientHandshake::enter_transmission(ExportChoice choice,
+                                                             std::string address) {
+  const auto options = encode_choice(choice);
+  // Only on a channel may an option precede the replies to the previous one.
+  if (is_multiplexed()) {
+    for (const auto& [option, data] : options)
+      VARVE_CO_RETURN_IF_ERROR(co_await send_option(option, data));
+  }
+  std::vector<Reply> replies;
+  for (const auto& [option, data] : options) {
+    VARVE_CO_ASSIGN_OR_RETURN(replies, co_await (is_multiplexed() ? receive_replies(option)
+                                                                  : exchange_option(option, data)));
+  }
+  if (choice.extension && !replies.empty()) {
+    const auto& [type, data] = replies.back();
+    if (type == NbdOptionReply::error_varve_redirect)
+      co_return Redirect{.owner_address = std::string(to_string_view(data))};
+    if (type == NbdOptionReply::error_varve_other_thread)
+      co_return Redirect{.thread_index = ByteReader(data).read<Big32>()};
   }
   VARVE_CO_ASSIGN_OR_RETURN(exports::ExportInfo info,
                             decode_export_info(choice.export_name, replies));
-  co_return OpenedExport{std::move(handshake.connection_), std::move(info), std::move(address)};
+  co_return OpenedExport{std::move(connection_), std::move(info), std::move(address), channel_};
+}
+
+Task<Result<NbdConnection>> ClientHandshake::enter_multiplexing(NbdMultiplexOption option) {
+  VARVE_CO_RETURN_IF_ERROR(co_await exchange_option(NbdOption::varve_multiplex,
+                                                    Buffer::copy_from(get_object_bytes(option))));
+  co_return std::move(connection_);
+}
+
+Task<Result<uint32_t>> ClientHandshake::claim_home(uint32_t max_count) {
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const auto replies,
+      co_await exchange_option(NbdOption::varve_claim_home,
+                               Buffer::copy_from(get_object_bytes(Big32(max_count)))));
+  if (replies.empty()) co_return absl::UnavailableError("the server sent no home count");
+  co_return ByteReader(replies.front().data).read<Big32>().value();
 }
 
 Task<Result<exports::ExportInfo>> ClientHandshake::describe_export(std::string export_name) {

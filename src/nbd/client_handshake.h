@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "exports/attachment.h"
+#include "nbd/channel.h"
 #include "nbd/nbd_connection.h"
 #include "nbd/wire_format.h"
 #include "runtime/runtime.h"
@@ -29,10 +30,13 @@ struct OpenedExport {
   NbdConnection connection;
   exports::ExportInfo info;
   std::string address;
+  Channel* channel = nullptr;  // The socket of connection, if that is multiplexed.
 };
 
 struct Redirect {
   std::string owner_address;
+  // Set instead if a channel has reached the owner on another thread than that of the disk.
+  std::optional<uint32_t> thread_index;
 };
 
 using OpenResult = std::variant<OpenedExport, Redirect>;
@@ -50,6 +54,19 @@ class ClientHandshake {
   static Task<Result<OpenResult>> open_export(Runtime& runtime, std::string address,
                                               const rpc::TlsContext* tls, ExportChoice choice);
 
+  // A channel starts in the option phase.
+  explicit ClientHandshake(std::unique_ptr<Channel> channel)
+      : channel_(channel.get()), connection_(std::move(channel)) {}
+
+  bool is_multiplexed() const { return channel_ != nullptr; }
+  // These consume the handshake if they succeed. address is only copied to the result.
+  Task<Result<OpenResult>> enter_transmission(ExportChoice choice, std::string address);
+  // kUnimplemented means that the server cannot multiplex.
+  Task<Result<NbdConnection>> enter_multiplexing(NbdMultiplexOption option);
+
+  // Makes the server count the channel's connection as that of a gateway whose home it is, unless
+  // it already counts more than max_count others. Returns their number.
+  Task<Result<uint32_t>> claim_home(uint32_t max_count);
   Task<Result<exports::ExportInfo>> describe_export(std::string export_name);
   Task<Result<std::vector<std::string>>> list_exports();
   Task<Result<std::vector<std::string>>> list_servers();
@@ -67,9 +84,11 @@ class ClientHandshake {
 
   Task<Status> exchange_greeting();
   Task<Status> start_tls(const rpc::TlsContext& tls);
-  Task<Status> negotiate_features(const ExportChoice& choice);
+  Task<Status> send_option(NbdOption option, ByteSpan data);
+  Task<Result<std::vector<Reply>>> receive_replies(NbdOption option);
   Task<Result<std::vector<std::string>>> list_names(NbdOption option);
 
+  Channel* channel_ = nullptr;
   NbdConnection connection_;
 };
 

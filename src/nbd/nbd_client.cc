@@ -28,10 +28,8 @@ NbdClient::NbdClient(OpenedExport opened)
 }
 
 void NbdClient::submit(NbdRequest request, ReplyHandler handler) {
-  VARVE_CHECK(request.cookie == 0 || request.cookie > last_cookie_,
-              "cookie={} is not above last_cookie={}", request.cookie, last_cookie_);
-  last_cookie_ = request.cookie == 0 ? last_cookie_ + 1 : request.cookie;
-  pending_requests_.emplace_hint(pending_requests_.end(), last_cookie_,
+  const uint64_t cookie = request.cookie == 0 ? ++last_cookie_ : request.cookie;
+  pending_requests_.emplace_hint(pending_requests_.end(), cookie,
                                  PendingRequest{.command = request.command,
                                                 .offset = request.offset,
                                                 .length = request.length,
@@ -39,7 +37,7 @@ void NbdClient::submit(NbdRequest request, ReplyHandler handler) {
   if (!status_.ok()) return is_closed_.notify_all();
   writer_.write_bytes(get_object_bytes(NbdRequestHeader{.flags = request.flags,
                                                         .command = get_value(request.command),
-                                                        .cookie = last_cookie_,
+                                                        .cookie = cookie,
                                                         .offset = request.offset,
                                                         .length = request.length}));
   writer_.write_buffer(std::move(request.payload));

@@ -17,7 +17,7 @@ struct NbdRequest {
   uint64_t offset = 0;
   uint32_t length = 0;
   Buffer payload;  // Of a write; its size is length. It is sent without a copy.
-  // Zero takes the next number. Otherwise it is above every earlier cookie of the connection.
+  // Zero takes the next number. A caller that chooses cookies chooses all, and distinct ones.
   uint64_t cookie = 0;
 };
 

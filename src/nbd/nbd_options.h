@@ -7,8 +7,10 @@ namespace varve::nbd {
 // When a gateway or a relay suspects the owner of a disk.
 struct OwnerWatchOptions {
   // A server is pinged at this interval while a reply from it is later than this.
-  Duration ping_interval = 50ms;
-  // After this long without a reply, another node is asked who owns the disk.
+  Duration ping_interval = 25ms;
+  // Another node is asked who owns the disk after this long without any response from the owner,
+  Duration response_timeout = 100ms;
+  // or after this long without a reply for that disk.
   Duration stall_timeout = 250ms;
   // While the owner answers pings, the interval between such questions doubles up to this.
   Duration max_check_interval = 4s;
@@ -17,7 +19,8 @@ struct OwnerWatchOptions {
 };
 
 struct NbdServerOptions {
-  size_t max_connections = 16384;
+  size_t max_connections = 16384;  // A channel counts as one.
+  bool allows_multiplexing = true;
   // The total time that a handshake may wait for the client.
   Duration handshake_timeout = 10s;
   // The time that one option may wait for the cluster, for example through a takeover.
@@ -27,7 +30,8 @@ struct NbdServerOptions {
   size_t max_connection_requests = 1024;
   uint64_t max_connection_bytes = 32 * mebibyte;
   // Each connection may buffer private_buffer_bytes of payloads and of replies. Anything more comes
-  // from shared_buffer_bytes, which all connections of a thread share.
+  // from the SharedBufferPool of its thread, of which payloads can take shared_buffer_bytes. The
+  // receive windows of the thread's channels can grow by as much again.
   uint64_t private_buffer_bytes = 256 * kibibyte;
   uint64_t shared_buffer_bytes = 256 * mebibyte;
   // While others wait for shared buffer space, a connection that holds some is closed if its client

@@ -5,6 +5,7 @@
 
 #include "base/metrics.h"
 #include "nbd/export_access.h"
+#include "nbd/multiplexed_connection.h"
 #include "nbd/nbd_session.h"
 #include "nbd/relay.h"
 #include "nbd/server_handshake.h"
@@ -53,8 +54,9 @@ class NbdServer::Worker {
       : server_(server),
         options_(server.options_),
         thread_(std::move(thread)),
-        buffer_pool_(options_.shared_buffer_bytes, options_.slow_client_timeout),
-        monitor_(thread_.runtime, server.tls_, options_.relay) {}
+        buffer_pool_(options_),
+        window_budget_(options_.shared_buffer_bytes),
+        owners_(thread_.runtime, server.tls_, options_.relay) {}
 
   // Thread: the event loop that the client is leaving.
   void adopt_client(std::unique_ptr<Client> client) {
@@ -81,11 +83,13 @@ class NbdServer::Worker {
   Task<Result<exports::LocalOwner>> serve_client(ServerHandshake& handshake) {
     while (true) {
       VARVE_CO_RETURN_IF_ERROR(co_await handshake.receive_choice(thread_, buffer_pool_));
+      if (const auto& option = handshake.get_multiplex_option())
+        co_return co_await serve_channels(handshake, *option);
       Result<Route> route = co_await find_route_in_time(handshake);
       if (!route.ok()) {
         VARVE_CO_RETURN_IF_ERROR(co_await handshake.refuse_choice(route.status()));
       } else if (const auto* redirect = std::get_if<Redirect>(&*route)) {
-        VARVE_CO_RETURN_IF_ERROR(co_await handshake.redirect_choice(redirect->owner_address));
+        VARVE_CO_RETURN_IF_ERROR(co_await handshake.redirect_choice(*redirect));
       } else if (const auto* local_owner = std::get_if<exports::LocalOwner>(&*route)) {
         co_return *local_owner;
       } else {
@@ -95,15 +99,42 @@ class NbdServer::Worker {
     }
   }
 
+  Task<Result<exports::LocalOwner>> serve_channels(ServerHandshake& handshake,
+                                                   NbdMultiplexOption option) {
+    const uint32_t thread_index = option.thread_index % server_.workers_.size();
+    if (server_.workers_[thread_index].get() != this) co_return exports::LocalOwner{thread_index};
+    VARVE_CO_RETURN_IF_ERROR(co_await handshake.accept_multiplexing());
+    handshake.get_connection().get_socket().allow_deferred_input();
+    const auto origin =
+        std::make_shared<ChannelOrigin>(ChannelOrigin{.peer = handshake.get_peer(),
+                                                      .gateway_id = option.gateway_id,
+                                                      .server_home_token = server_.home_token_});
+    MultiplexedConnection connection(std::move(handshake.get_connection()), window_budget_,
+                                     std::bind_front(&Worker::accept_channel, this, origin));
+    while (connection.get_status().ok()) co_await connection.wait_for_close();
+    co_return connection.get_status();
+  }
+
+  void accept_channel(std::shared_ptr<ChannelOrigin> origin, std::unique_ptr<Channel> channel) {
+    std::shared_ptr<void> token = server_.try_take_connection_token();
+    if (token == nullptr) return;
+    std::string peer_address = channel->get_peer_address();
+    tasks_.spawn(run_client(
+        std::make_unique<Client>(ServerHandshake(std::move(channel), std::move(origin), options_),
+                                 std::move(peer_address), std::move(token))));
+  }
+
   Task<Status> run_transmission(ServerHandshake& handshake, Route route) {
     if (auto* owner = std::get_if<OpenedExport>(&route)) {
       VARVE_CO_RETURN_IF_ERROR(co_await handshake.accept_choice(owner->info));
-      Relay relay(handshake.get_connection(), *owner, thread_.provider, monitor_);
+      Relay relay(handshake.get_connection(), *owner, thread_.provider,
+                  owners_.get_server(owner->address));
       co_return co_await run_while_granted(handshake.get_peer(), owner->info.disk_id, "relayed",
                                            relay.run());
     }
     exports::Attachment& attachment = *std::get<std::unique_ptr<exports::Attachment>>(route);
     VARVE_CO_RETURN_IF_ERROR(co_await handshake.accept_choice(attachment.get_info()));
+    handshake.get_connection().get_socket().allow_deferred_input();
     NbdSession session(handshake.get_connection(), handshake.get_choice(), attachment, buffer_pool_,
                        options_);
     co_return co_await run_while_granted(handshake.get_peer(), attachment.get_info().disk_id,
@@ -127,6 +158,8 @@ class NbdServer::Worker {
     const ExportChoice& choice = handshake.get_choice();
     const MonotonicTime deadline = handshake.get_choice_time() + options_.attach_timeout;
     exports::AttachRequest request = make_attach_request(choice);
+    if (const ChannelOrigin* origin = handshake.get_channel_origin())
+      request.gateway_id = origin->gateway_id;
     request.client_name = handshake.get_peer().name;
     request.client_address = handshake.get_connection().get_socket().get_peer_address();
     Status last_error = absl::UnavailableError("the cluster did not answer");
@@ -150,15 +183,18 @@ class NbdServer::Worker {
     if (auto* attachment = std::get_if<std::unique_ptr<exports::Attachment>>(&result)) {
       co_return std::move(*attachment);
     }
-    if (const auto* local_owner = std::get_if<exports::LocalOwner>(&result)) co_return *local_owner;
+    if (const auto* local_owner = std::get_if<exports::LocalOwner>(&result)) {
+      if (handshake.get_channel_origin() == nullptr) co_return *local_owner;
+      co_return Redirect{.thread_index = local_owner->thread_index};
+    }
 
     const std::string address = std::get<exports::RemoteOwner>(result).nbd_address;
     const ExportChoice& choice = handshake.get_choice();
     if (choice.extension && !choice.has_extension_flag(nbd_attach_flag_relay)) {
-      co_return Redirect{address};
+      co_return Redirect{.owner_address = address};
     }
     Result<OpenedExport> opened = co_await connect_to_owner(address, choice);
-    request.owner_unresponsive_duration = monitor_.get_unresponsive_duration(address);
+    request.owner_unresponsive_duration = owners_.get_server(address).get_unresponsive_duration();
     VARVE_CO_RETURN_IF_ERROR(opened.status());
     // The owner has resolved the name again, for this node's credential.
     VARVE_CO_RETURN_IF_ERROR(
@@ -170,11 +206,10 @@ class NbdServer::Worker {
   Task<Result<OpenedExport>> connect_to_owner(std::string address, ExportChoice choice) {
     if (!choice.extension) choice.extension.emplace();
     choice.extension->flags &= ~nbd_attach_flag_relay;
-    VARVE_CO_ASSIGN_OR_RETURN(
-        OpenResult result,
-        co_await monitor_.run_while_responsive(
-            address, options_.relay.stall_timeout,
-            ClientHandshake::open_export(thread_.runtime, address, server_.tls_, choice)));
+    RemoteServer& owner = owners_.get_server(address);
+    VARVE_CO_ASSIGN_OR_RETURN(OpenResult result,
+                              co_await owner.run_while_responsive(options_.relay.stall_timeout,
+                                                                  owner.open_export(choice)));
     if (auto* opened = std::get_if<OpenedExport>(&result)) co_return std::move(*opened);
     co_return make_error(StatusCode::kUnavailable, "address={} no longer owns the disk", address);
   }
@@ -183,7 +218,8 @@ class NbdServer::Worker {
   const NbdServerOptions& options_;
   NbdThread thread_;
   SharedBufferPool buffer_pool_;
-  ServerMonitor monitor_;
+  Semaphore window_budget_;
+  RemoteServers owners_;
   TaskGroup tasks_;
 };
 
@@ -204,18 +240,23 @@ Result<std::string> NbdServer::listen(const std::string& address) {
   return bound_address;
 }
 
+std::shared_ptr<void> NbdServer::try_take_connection_token() const {
+  if (std::cmp_less_equal(connection_token_.use_count(), options_.max_connections))
+    return connection_token_;
+  get_rejection_counter("max_connections").Increment();
+  return nullptr;
+}
+
 Task<> NbdServer::accept_connections(std::unique_ptr<Listener> listener) {
   while (true) {
     Result<std::unique_ptr<Socket>> socket = co_await listener->accept();
     if (!socket.ok()) {
       spdlog::warn("cannot accept an NBD connection error=\"{}\"", socket.status());
       co_await sleep_for(retry_delay);
-    } else if (std::cmp_greater(connection_token_.use_count(), options_.max_connections)) {
-      get_rejection_counter("max_connections").Increment();
-    } else {
+    } else if (std::shared_ptr<void> token = try_take_connection_token()) {
       std::string peer_address = (*socket)->get_peer_address();
       auto client = std::make_unique<Client>(ServerHandshake(*std::move(socket), tls_, options_),
-                                             std::move(peer_address), connection_token_);
+                                             std::move(peer_address), std::move(token));
       workers_[accepted_count_++ % workers_.size()]->adopt_client(std::move(client));
     }
   }

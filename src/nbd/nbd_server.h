@@ -27,6 +27,8 @@ class NbdServer {
  private:
   class Worker;
 
+  // Returns null if there are max_connections. Thread: any.
+  std::shared_ptr<void> try_take_connection_token() const;
   Task<> accept_connections(std::unique_ptr<Listener> listener);
 
   Runtime& runtime_;
@@ -34,6 +36,7 @@ class NbdServer {
   NbdServerOptions options_;
   // Each open connection holds one copy, so the use count is the number of connections plus one.
   std::shared_ptr<void> connection_token_ = std::make_shared<char>();
+  std::shared_ptr<void> home_token_ = std::make_shared<char>();  // See ChannelOrigin.
   std::vector<std::unique_ptr<Worker>> workers_;
   size_t accepted_count_ = 0;
   TaskGroup tasks_;

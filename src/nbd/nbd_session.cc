@@ -28,6 +28,10 @@ uint32_t get_transfer_size(const NbdRequestHeader& request) {
   return command == NbdCommand::read || command == NbdCommand::write ? request.length.value() : 0;
 }
 
+bool is_shared_disk(const exports::ExportInfo& info) {
+  return info.allows_multiple_connections && !info.is_read_only;
+}
+
 uint64_t get_reply_space_size(const NbdRequestHeader& request) {
   if (get_command(request) == NbdCommand::block_status) return max_extent_count * sizeof(NbdExtent);
   return std::max<uint64_t>(get_transfer_size(request), min_query_size);
@@ -42,15 +46,18 @@ NbdSession::NbdSession(NbdConnection& connection, ExportChoice choice,
       choice_(std::move(choice)),
       attachment_(attachment),
       buffer_pool_(buffer_pool),
+      quota_(buffer_pool.get_quota(attachment.get_info().disk_id)),
       options_(options),
       has_numbered_writes_(choice_.has_extension_flag(nbd_attach_flag_numbered)),
       output_(connection.get_socket()),
-      replies_(output_, choice_.has_structured_replies) {}
+      replies_(output_, choice_.has_structured_replies, is_shared_disk(attachment.get_info())) {
+  attachment.set_client_probe([this] { return probe_client(); });
+}
 
 Task<Status> NbdSession::run() {
   close_reason_.spawn(attachment_.wait_until_closed());
   close_reason_.spawn(acknowledge_writes());
-  close_reason_.spawn(submit_stored_writes());
+  close_reason_.spawn(submit_queued_writes());
   close_reason_.spawn(receive_requests());
   co_return co_await close_reason_.wait_for_status();
 }
@@ -58,7 +65,7 @@ Task<Status> NbdSession::run() {
 // Each co_await below is behind a test, so that a buffered write runs without a coroutine call.
 Task<Status> NbdSession::receive_requests() {
   SocketReader& reader = connection_.get_reader();
-  while (!has_refused_numbered_write_) {
+  while (!ignores_requests_) {
     // The pool no longer accounts for the previous payload, and any wait below can be long.
     reader.shrink_buffer();
     while (has_too_many_requests()) co_await has_finished_request_.wait();
@@ -75,7 +82,7 @@ Task<Status> NbdSession::receive_requests() {
     if (command == NbdCommand::disconnect) co_return co_await finish_outstanding_requests();
     const uint32_t payload_size = command == NbdCommand::write ? request.length.value() : 0;
 
-    Status status = validate_request(request, attachment_.get_info(), choice_);
+    const Status status = validate_request(request, attachment_.get_info(), choice_);
     if (!status.ok()) {
       VARVE_CO_RETURN_IF_ERROR(co_await connection_.discard_input(payload_size));
       refuse_request(request, status);
@@ -83,31 +90,28 @@ Task<Status> NbdSession::receive_requests() {
     }
     if (try_serve_without_disk(request)) continue;
 
-    // The payload comes before admission, so that a stalled client holds nothing of the disk.
-    std::optional<Semaphore::Permit> payload_permit;
-    if (payload_size > options_.private_buffer_bytes) {
-      VARVE_CO_ASSIGN_OR_RETURN(payload_permit, co_await receive_large_payload(payload_size));
-    } else if (reader.get_buffered_bytes().size() < payload_size) {
-      VARVE_CO_RETURN_IF_ERROR(co_await reader.fill(payload_size));
+    if (attachment_.has_rate_limit()) {
+      VARVE_CO_RETURN_IF_ERROR(
+          co_await attachment_.wait_for_rate_limit(get_transfer_size(request)));
     }
-    if (payload_size > 0 && try_store_payload(request, payload_permit)) continue;
-    const bool is_write = is_write_command(command);
-    while (is_write && !storing_writes_.empty()) co_await has_finished_request_.wait();
-    if (has_refused_numbered_write_) break;
-    if (!attachment_.try_admit(is_write, get_transfer_size(request))) {
-      status = co_await attachment_.admit(is_write, get_transfer_size(request));
+    if (is_write_command(command)) {
+      // The payload comes before admission, so that a stalled client holds nothing of the disk.
+      std::optional<SharedBufferPool::Permit> permit;
+      if (!queued_writes_.empty() || !fits_private_space(payload_size) ||
+          reader.get_buffered_bytes().size() < payload_size) {
+        VARVE_CO_ASSIGN_OR_RETURN(permit, co_await receive_payload(payload_size));
+      }
+      if (!ignores_requests_) start_write(request, std::move(permit));
+      continue;
     }
-    if (status.ok() && is_write) {
-      status = submit_write(request, reader.get_buffered_bytes().first(payload_size));
-    } else if (status.ok() && !try_serve_from_cache(request)) {
-      const uint64_t size = get_reply_space_size(request);
-      std::optional<ReplySpace> space = try_reserve_private_space(size);
-      if (!space) space = co_await reserve_shared_space(size);
-      queries_.spawn(run_query(request, std::move(*space)));
+    if (!attachment_.try_admit(false, get_transfer_size(request))) {
+      VARVE_CO_RETURN_IF_ERROR(co_await attachment_.admit(false, get_transfer_size(request)));
     }
-    reader.skip(payload_size);
-    if (absl::IsUnavailable(status)) co_return status;
-    if (!status.ok()) refuse_request(request, status);
+    if (try_serve_from_cache(request)) continue;
+    const uint64_t size = get_reply_space_size(request);
+    std::optional<ReplySpace> space = try_reserve_private_space(size);
+    if (!space) space = co_await reserve_shared_space(size);
+    queries_.spawn(run_query(request, std::move(*space)));
   }
   // Closing with unread input would reset the connection, which could drop the refusal.
   co_return co_await connection_.discard_input(std::numeric_limits<uint64_t>::max());
@@ -124,22 +128,9 @@ bool NbdSession::try_serve_without_disk(const NbdRequestHeader& request) {
   return true;
 }
 
-bool NbdSession::try_store_payload(const NbdRequestHeader& request,
-                                   std::optional<Semaphore::Permit>& permit) {
-  const uint32_t size = request.length;
-  if (!attachment_.should_store_payload(request.offset, size)) return false;
-  // Such payloads queue up, so even a small one needs shared space, but never waits for it.
-  if (!permit) permit = buffer_pool_.try_acquire_bytes(size);
-  if (!permit) return false;
-  storing_writes_.push_back({request, connection_.get_reader().take(size), std::move(*permit), {}});
-  storing_bytes_ += size;
-  payload_puts_.spawn(store_payload(storing_writes_.back()));
-  return true;
-}
-
 bool NbdSession::has_too_many_requests() const {
-  return pending_writes_.size() + queries_.size() >= options_.max_connection_requests ||
-         storing_bytes_ >= options_.max_connection_bytes;
+  return queued_writes_.size() + pending_writes_.size() + queries_.size() >=
+         options_.max_connection_requests;
 }
 
 bool NbdSession::has_too_much_output() const {
@@ -147,52 +138,105 @@ bool NbdSession::has_too_much_output() const {
 }
 
 Task<Status> NbdSession::finish_outstanding_requests() {
-  while (!storing_writes_.empty() || !pending_writes_.empty() || !queries_.empty())
+  while (!queued_writes_.empty() || !pending_writes_.empty() || !queries_.empty())
     co_await has_finished_request_.wait();
-  attachment_.detach();
+  if (!ignores_requests_) attachment_.detach();
   VARVE_CO_RETURN_IF_ERROR(co_await output_.flush());
   co_await connection_.get_socket().shutdown_output();
   co_return Status();
 }
 
-Task<Result<Semaphore::Permit>> NbdSession::receive_large_payload(uint32_t size) {
-  Semaphore::Permit permit = co_await buffer_pool_.acquire_bytes(size);
-  VARVE_CO_RETURN_IF_ERROR(co_await buffer_pool_.wait_for_client(
-      connection_.get_socket(), connection_.get_reader().fill(size)));
-  co_return permit;
+Task<Status> NbdSession::probe_client() {
+  if (is_shared_disk(attachment_.get_info())) replies_.send_byte_ahead();
+  VARVE_CO_RETURN_IF_ERROR(co_await output_.wait_for_earlier_output());
+  co_return co_await connection_.get_socket().confirm_peer();
 }
 
 void NbdSession::refuse_request(const NbdRequestHeader& request, const Status& status) {
-  if (absl::IsUnavailable(status)) return close_reason_.set_status(status);
+  if (absl::IsUnavailable(status)) {
+    ignores_requests_ = true;
+    return close_reason_.set_status(status);
+  }
   replies_.write_error(request.cookie, status);
   // The disk remembers only the last applied number. If a later write were applied and this reply
   // lost, the resent write would count as applied and be acknowledged without its data.
   if (has_numbered_writes_ && is_write_command(get_command(request)) &&
       is_rule_enforced("nbd.stop_after_refused_write")) {
-    has_refused_numbered_write_ = true;
+    ignores_requests_ = true;
   }
 }
 
-Task<> NbdSession::store_payload(StoringWrite& write) {
-  write.reference = co_await attachment_.store_payload(write.payload);
-  has_stored_write_.notify_all();
+bool NbdSession::fits_private_space(uint32_t payload_size) const {
+  return private_queued_bytes_ + payload_size <= options_.private_buffer_bytes;
 }
 
-Task<Status> NbdSession::submit_stored_writes() {
+// Behind other writes a payload takes only spare space, so that a disk whose writes wait for long
+// holds little that others need.
+Task<Result<std::optional<SharedBufferPool::Permit>>> NbdSession::receive_payload(uint32_t size) {
+  while (queued_bytes_ >= options_.max_connection_bytes) co_await has_finished_request_.wait();
+  std::optional<SharedBufferPool::Permit> permit;
+  while (!permit && !fits_private_space(size)) {
+    if (queued_writes_.empty()) {
+      permit = co_await buffer_pool_.acquire_for_payload(*quota_, size);
+    } else if (buffer_pool_.has_spare_space(size)) {
+      permit = buffer_pool_.try_acquire_for_payload(*quota_, size);
+    }
+    if (!permit) co_await has_finished_request_.wait();
+  }
+  Task<Status> transfer = connection_.get_reader().fill(size);
+  if (permit)
+    transfer = buffer_pool_.wait_for_client(connection_.get_socket(), *quota_, std::move(transfer));
+  VARVE_CO_RETURN_IF_ERROR(co_await transfer);
+  co_return permit;
+}
+
+void NbdSession::start_write(const NbdRequestHeader& request,
+                             std::optional<SharedBufferPool::Permit> permit) {
+  SocketReader& reader = connection_.get_reader();
+  const uint32_t size = get_transfer_size(request);
+  bool is_stored = size > 0 && attachment_.should_store_payload(request.offset, size);
+  // Such payloads queue up, so even a small one needs shared space, but never waits for it.
+  if (is_stored && !permit) permit = buffer_pool_.try_acquire_for_payload(*quota_, size);
+  is_stored &= permit.has_value();
+  const bool tries_admission = !is_stored && queued_writes_.empty();
+  if (tries_admission && attachment_.try_admit(true, size)) {
+    const Status status = submit_write(request, reader.get_buffered_bytes().first(size));
+    if (!status.ok()) refuse_request(request, status);
+    return reader.skip(size);
+  }
+  Buffer payload = reader.take(size);
+  // A small slice would keep the whole receive buffer allocated.
+  if (size < options_.private_buffer_bytes) payload = Buffer::copy_from(payload);
+  queued_bytes_ += size;
+  if (!permit) private_queued_bytes_ += size;
+  queued_writes_.push_back(
+      {request, std::move(payload), std::move(permit), Buffer(), tries_admission});
+  if (is_stored) payload_puts_.spawn(store_payload(queued_writes_.back()));
+  has_queued_write_.notify_all();
+}
+
+Task<> NbdSession::store_payload(QueuedWrite& write) {
+  write.reference.reset();
+  write.reference = co_await attachment_.store_payload(write.payload);
+  has_queued_write_.notify_all();
+}
+
+Task<Status> NbdSession::submit_queued_writes() {
   while (true) {
-    while (storing_writes_.empty() || !storing_writes_.front().reference)
-      co_await has_stored_write_.wait();
-    const StoringWrite& write = storing_writes_.front();
+    while (queued_writes_.empty() || !queued_writes_.front().reference)
+      co_await has_queued_write_.wait();
+    const QueuedWrite& write = queued_writes_.front();
+    const size_t size = write.payload.size();
     Status status;
-    if (!attachment_.try_admit(true, write.payload.size()))
-      status = co_await attachment_.admit(true, write.payload.size());
-    if (!has_refused_numbered_write_) {
+    if (write.has_tried_admission || !attachment_.try_admit(true, size))
+      status = co_await attachment_.admit(true, size);
+    if (!ignores_requests_) {
       if (status.ok()) status = submit_write(write.request, write.payload, *write.reference);
-      if (absl::IsUnavailable(status)) co_return status;
       if (!status.ok()) refuse_request(write.request, status);
     }
-    storing_bytes_ -= write.payload.size();
-    storing_writes_.pop_front();
+    queued_bytes_ -= size;
+    if (!write.permit) private_queued_bytes_ -= size;
+    queued_writes_.pop_front();
     has_finished_request_.notify_all();
   }
 }
@@ -252,7 +296,7 @@ Task<NbdSession::ReplySpace> NbdSession::reserve_shared_space(uint64_t size) {
   while (shared_query_bytes_ > 0 && shared_query_bytes_ + size > options_.max_connection_bytes) {
     co_await has_finished_request_.wait();
   }
-  co_return ReplySpace{size, co_await buffer_pool_.acquire_bytes(size)};
+  co_return ReplySpace{size, co_await buffer_pool_.acquire_for_reply(*quota_, size)};
 }
 
 Task<> NbdSession::run_query(NbdRequestHeader request, ReplySpace space) {
@@ -270,7 +314,7 @@ Task<> NbdSession::run_query(NbdRequestHeader request, ReplySpace space) {
   }
   if (!status.ok()) refuse_request(request, status);
   if (space.permit) {
-    status = co_await buffer_pool_.wait_for_client(connection_.get_socket(),
+    status = co_await buffer_pool_.wait_for_client(connection_.get_socket(), *quota_,
                                                    output_.wait_for_earlier_output());
     if (!status.ok()) close_reason_.set_status(status);
   }

@@ -12,11 +12,11 @@ namespace varve::nbd {
 
 // The server side of the transmission phase of one connection.
 //
-// Requests are admitted, and writes sequenced, in the order received. Writes become durable in that
-// order, so one task acknowledges all of them and a write costs no coroutine. Each query (a read,
-// block status or cache request) runs as a task of its own, unless it reads within one cached
-// block. A transient failure closes the connection without a reply, because NBD has no error that
-// means "retry". Thread: the event loop of the attachment.
+// Writes are admitted and sequenced in the order received; those that must wait queue up, and
+// queries (read, block status and cache requests) pass them. Writes become durable in order, so one
+// task acknowledges all of them and a write costs no coroutine. Each query runs as a task of its
+// own, unless it reads within one cached block. A transient failure closes the connection without a
+// reply, because NBD has no error that means "retry". Thread: the event loop of the attachment.
 class NbdSession {
  public:
   NbdSession(NbdConnection& connection, ExportChoice choice, exports::Attachment& attachment,
@@ -30,32 +30,36 @@ class NbdSession {
     uint64_t cookie = 0;
     SequenceNumber sequence{};
   };
-  // A write whose payload is being put into the block store.
-  struct StoringWrite {
+  struct QueuedWrite {
     NbdRequestHeader request;
     Buffer payload;
-    Semaphore::Permit permit;
-    std::optional<Buffer> reference;
+    std::optional<SharedBufferPool::Permit> permit;  // Empty if the space is private.
+    std::optional<Buffer> reference;  // Empty while the payload is being put into the block store.
+    bool has_tried_admission = false;
   };
   // Buffer space for the reply to a query. It is private to the connection if permit is empty.
   struct ReplySpace {
     uint64_t size = 0;
-    std::optional<Semaphore::Permit> permit;
+    std::optional<SharedBufferPool::Permit> permit;
   };
 
   Task<Status> receive_requests();
   bool try_serve_without_disk(const NbdRequestHeader& request);
-  // Takes the buffered payload and permit, if the write is to bypass the log.
-  bool try_store_payload(const NbdRequestHeader& request, std::optional<Semaphore::Permit>& permit);
+
   bool has_too_many_requests() const;
   bool has_too_much_output() const;
   Task<Status> finish_outstanding_requests();
-  Task<Result<Semaphore::Permit>> receive_large_payload(uint32_t size);
+  Task<Status> probe_client();
   void refuse_request(const NbdRequestHeader& request, const Status& status);
 
+  bool fits_private_space(uint32_t payload_size) const;
+  // Returns the permit for a payload that does not fit the private space.
+  Task<Result<std::optional<SharedBufferPool::Permit>>> receive_payload(uint32_t size);
+  // Consumes the buffered payload.
+  void start_write(const NbdRequestHeader& request, std::optional<SharedBufferPool::Permit> permit);
   Status submit_write(const NbdRequestHeader& request, ByteSpan payload, ByteSpan reference = {});
-  Task<> store_payload(StoringWrite& write);
-  Task<Status> submit_stored_writes();
+  Task<> store_payload(QueuedWrite& write);
+  Task<Status> submit_queued_writes();
   Task<Status> acknowledge_writes();
 
   bool try_serve_from_cache(const NbdRequestHeader& request);
@@ -69,19 +73,20 @@ class NbdSession {
   const ExportChoice choice_;
   exports::Attachment& attachment_;
   SharedBufferPool& buffer_pool_;
+  const std::shared_ptr<SharedBufferPool::DiskQuota> quota_;
   const NbdServerOptions& options_;
   const bool has_numbered_writes_;
   SocketWriter output_;
   ReplyWriter replies_;
 
-  // In the order received. Any other write waits until these have been submitted.
-  std::deque<StoringWrite> storing_writes_;
-  uint64_t storing_bytes_ = 0;
-  Condition has_stored_write_;
+  std::deque<QueuedWrite> queued_writes_;  // In the order received.
+  uint64_t queued_bytes_ = 0;
+  uint64_t private_queued_bytes_ = 0;
+  Condition has_queued_write_;
   std::deque<PendingWrite> pending_writes_;
   uint64_t private_query_bytes_ = 0;  // Reserved until the reply is queued.
   uint64_t shared_query_bytes_ = 0;   // Reserved until the reply is sent.
-  bool has_refused_numbered_write_ = false;
+  bool ignores_requests_ = false;
   Condition has_pending_write_;
   Condition has_finished_request_;
   TaskGroup queries_;

@@ -5,11 +5,14 @@
 namespace varve::nbd {
 
 Task<Status> Relay::run() {
-  last_request_time_ = last_reply_time_ = monitor_.get_runtime().get_monotonic_time();
+  last_request_time_ = last_reply_time_ = server_.get_runtime().get_monotonic_time();
   FirstResult close_reason;
   close_reason.spawn(forward_requests());
   close_reason.spawn(copy_stream(owner_.connection, client_, last_reply_time_));
   close_reason.spawn(wait_until_owner_replaced());
+  if (owner_.channel != nullptr) {
+    close_reason.spawn(owner_.channel->forward_confirmations([this] { return confirm_client(); }));
+  }
   co_return co_await close_reason.wait_for_status();
 }
 
@@ -27,37 +30,43 @@ Task<Status> Relay::copy_stream(NbdConnection& source, NbdConnection& destinatio
       co_await destination.get_socket().shutdown_output();
       co_return status;
     }
-    last_receive_time = monitor_.get_runtime().get_monotonic_time();
+    last_receive_time = server_.get_runtime().get_monotonic_time();
     has_traffic_.notify_all();
     BufferChain chain{reader.take(reader.get_buffered_bytes().size())};
     VARVE_CO_RETURN_IF_ERROR(co_await destination.get_socket().send(std::move(chain)));
   }
 }
 
+// The bytes whose delivery is the proof precede the owner's request.
+Task<Status> Relay::confirm_client() {
+  while (!owner_.channel->is_reader_waiting()) co_await sleep_for(1ms);
+  co_return co_await client_.get_socket().confirm_peer();
+}
+
 bool Relay::is_idle() const {
-  const Duration quiet_time = monitor_.get_runtime().get_monotonic_time() - last_reply_time_;
-  return !is_reply_expected() && quiet_time > 2 * monitor_.get_options().stall_timeout &&
-         monitor_.get_unresponsive_duration(owner_.address) == Duration::zero();
+  const Duration quiet_time = server_.get_runtime().get_monotonic_time() - last_reply_time_;
+  return !is_reply_expected() && quiet_time > 2 * server_.get_options().stall_timeout &&
+         server_.get_unresponsive_duration() == Duration::zero();
 }
 
 // Without parsing, the relay cannot know that no request is outstanding. It therefore watches
 // closely after any traffic, and pings once per max_check_interval when it is idle.
 Task<Status> Relay::wait_until_owner_replaced() {
-  Runtime& runtime = monitor_.get_runtime();
-  const OwnerWatchOptions& options = monitor_.get_options();
-  OwnerCheckSchedule schedule(monitor_);
+  Runtime& runtime = server_.get_runtime();
+  const OwnerWatchOptions& options = server_.get_options();
+  OwnerCheckSchedule schedule;
   MonotonicTime idle_end_time;
   while (true) {
     co_await sleep_for(options.ping_interval);
     if (is_idle()) {
       const bool has_traffic = co_await has_traffic_.wait_for(options.max_check_interval);
-      if (!has_traffic) monitor_.request_ping(owner_.address);
+      if (!has_traffic) server_.request_ping();
       idle_end_time = runtime.get_monotonic_time();
       continue;
     }
     const Duration stall = runtime.get_monotonic_time() - std::max(idle_end_time, last_reply_time_);
     if (const auto unresponsive_duration =
-            schedule.poll_owner(owner_.address, stall, is_reply_expected())) {
+            schedule.poll_owner(server_, stall, is_reply_expected())) {
       VARVE_CO_RETURN_IF_ERROR(co_await check_owner(*unresponsive_duration));
     }
   }

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "exports/export_provider.h"
-#include "nbd/server_monitor.h"
+#include "nbd/remote_server.h"
 
 namespace varve::nbd {
 
@@ -12,8 +12,8 @@ namespace varve::nbd {
 class Relay {
  public:
   Relay(NbdConnection& client, OpenedExport& owner, exports::ExportProvider& provider,
-        ServerMonitor& monitor)
-      : client_(client), owner_(owner), provider_(provider), monitor_(monitor) {}
+        RemoteServer& server)
+      : client_(client), owner_(owner), provider_(provider), server_(server) {}
 
   // Returns why both connections must close.
   Task<Status> run();
@@ -22,6 +22,7 @@ class Relay {
   Task<Status> forward_requests();
   Task<Status> copy_stream(NbdConnection& source, NbdConnection& destination,
                            MonotonicTime& last_receive_time);
+  Task<Status> confirm_client();
   bool is_reply_expected() const { return last_request_time_ > last_reply_time_; }
   bool is_idle() const;
   Task<Status> wait_until_owner_replaced();
@@ -31,7 +32,7 @@ class Relay {
   NbdConnection& client_;
   OpenedExport& owner_;
   exports::ExportProvider& provider_;
-  ServerMonitor& monitor_;
+  RemoteServer& server_;
   MonotonicTime last_request_time_;
   MonotonicTime last_reply_time_;
   Condition has_traffic_;

@@ -2,10 +2,16 @@
 
 namespace varve::nbd {
 
+void ReplyWriter::send_byte_ahead() {
+  const Big32 magic = has_only_chunks_ ? nbd_chunk_magic : nbd_simple_reply_magic;
+  if (sent_ahead_size_ == sizeof(magic)) return;
+  output_.write_bytes(get_object_bytes(magic).subspan(sent_ahead_size_++, 1));
+}
+
 void ReplyWriter::write_error(uint64_t cookie, const Status& status) {
   const Big32 error = encode_nbd_error(status);
   if (!has_structured_replies_) {
-    return output_.write_bytes(get_object_bytes(NbdSimpleReply{.error = error, .cookie = cookie}));
+    return write_header(get_object_bytes(NbdSimpleReply{.error = error, .cookie = cookie}));
   }
   const std::string message = get_wire_message(status);
   write_chunk_header(cookie, NbdChunk::error, sizeof(error) + sizeof(Big16) + message.size());
@@ -38,7 +44,7 @@ void ReplyWriter::write_extents(uint64_t cookie,
 }
 
 void ReplyWriter::write_chunk_header(uint64_t cookie, NbdChunk type, size_t payload_size) {
-  output_.write_bytes(get_object_bytes(
+  write_header(get_object_bytes(
       NbdChunkHeader{.type = get_value(type), .cookie = cookie, .length = Big32(payload_size)}));
 }
 

@@ -10,22 +10,34 @@ namespace varve::nbd {
 // also satisfies NBD_CMD_FLAG_DF.
 class ReplyWriter {
  public:
-  ReplyWriter(SocketWriter& output, bool has_structured_replies)
-      : output_(output), has_structured_replies_(has_structured_replies) {}
+  // Only a writer with can_send_ahead may call send_byte_ahead.
+  ReplyWriter(SocketWriter& output, bool has_structured_replies, bool can_send_ahead)
+      : output_(output),
+        has_structured_replies_(has_structured_replies),
+        has_only_chunks_(has_structured_replies && can_send_ahead) {}
 
+  // Sends one more byte of the next reply's magic number, if any is left. NBD has no other message
+  // that a server may send unasked.
+  void send_byte_ahead();
   // For any command except read and block status.
   void write_success(uint64_t cookie) {
-    output_.write_bytes(get_object_bytes(NbdSimpleReply{.cookie = cookie}));
+    if (has_only_chunks_) return write_chunk_header(cookie, NbdChunk::none, 0);
+    write_header(get_object_bytes(NbdSimpleReply{.cookie = cookie}));
   }
   void write_error(uint64_t cookie, const Status& status);
   void write_data(uint64_t cookie, uint64_t offset, BufferChain data);
   void write_extents(uint64_t cookie, std::span<const exports::AllocationExtent> extents);
 
  private:
+  void write_header(ByteSpan header) {
+    output_.write_bytes(header.subspan(std::exchange(sent_ahead_size_, 0)));
+  }
   void write_chunk_header(uint64_t cookie, NbdChunk type, size_t payload_size);
 
   SocketWriter& output_;
   bool has_structured_replies_;
+  bool has_only_chunks_;  // So that all replies have the same magic number.
+  size_t sent_ahead_size_ = 0;
 };
 
 }  // namespace varve::nbd

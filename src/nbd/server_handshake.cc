@@ -32,6 +32,15 @@ ServerHandshake::ServerHandshake(std::unique_ptr<Socket> socket, const rpc::TlsC
       options_(options),
       remaining_client_time_(options.handshake_timeout) {}
 
+ServerHandshake::ServerHandshake(std::unique_ptr<Channel> channel,
+                                 std::shared_ptr<ChannelOrigin> origin,
+                                 const NbdServerOptions& options)
+    : ServerHandshake(std::unique_ptr<Socket>(std::move(channel)), nullptr, options) {
+  has_greeted_ = true;
+  peer_ = origin->peer;
+  origin_ = std::move(origin);
+}
+
 Task<Status> ServerHandshake::wait_for_client(Task<Status> transfer) {
   const MonotonicTime start_time = Scheduler::get_current().get_monotonic_time();
   Status status = co_await run_with_timeout(remaining_client_time_, std::move(transfer));
@@ -94,14 +103,16 @@ Task<Status> ServerHandshake::receive_choice(const NbdThread& thread,
     VARVE_CO_ASSIGN_OR_RETURN(std::optional<Buffer> data, co_await receive_option());
     if (!data) continue;
     const bool is_listing = option_ == NbdOption::list && !awaits_tls();
-    Semaphore::Permit permit;
-    if (is_listing) permit = co_await buffer_pool.acquire_bytes(export_list_size);
+    const auto quota = is_listing ? buffer_pool.get_quota(DiskId{}) : nullptr;
+    SharedBufferPool::Permit permit;
+    if (is_listing) permit = co_await buffer_pool.acquire_for_reply(*quota, export_list_size);
     const Status status =
         co_await run_with_timeout(options_.attach_timeout, handle_option(thread, *std::move(data)));
     if (option_ == NbdOption::export_name || has_choice_) co_return status;
     queue_final_reply(status);
     Task<Status> send = send_output();
-    if (is_listing) send = buffer_pool.wait_for_client(connection_.get_socket(), std::move(send));
+    if (is_listing)
+      send = buffer_pool.wait_for_client(connection_.get_socket(), *quota, std::move(send));
     VARVE_CO_RETURN_IF_ERROR(co_await send);
     if (option_ == NbdOption::abort) co_return absl::CancelledError("the client aborted");
     if (option_ == NbdOption::start_tls && status.ok()) {
@@ -148,6 +159,10 @@ Task<Status> ServerHandshake::handle_option(const NbdThread& thread, Buffer data
       co_return handle_meta_context(data);
     case NbdOption::varve_attach:
       co_return handle_attach_option(data);
+    case NbdOption::varve_multiplex:
+      co_return handle_multiplex_option(data);
+    case NbdOption::varve_claim_home:
+      co_return handle_claim_home(data);
     case NbdOption::varve_ping:
       co_return is_empty;
     case NbdOption::varve_list_servers:
@@ -204,6 +219,31 @@ Status ServerHandshake::handle_attach_option(ByteSpan data) {
     return make_error(invalid, "resumed_disk_id and resumed_attachment_id must be set together");
   }
   choice_.extension = extension;
+  return {};
+}
+
+Status ServerHandshake::handle_multiplex_option(ByteSpan data) {
+  if (!options_.allows_multiplexing || origin_ != nullptr ||
+      ByteReader(data).read<Big32>() != nbd_multiplex_version) {
+    return absl::UnimplementedError("this connection cannot be multiplexed in that version");
+  }
+  ByteReader reader(data);
+  const auto option = reader.read<NbdMultiplexOption>();
+  VARVE_RETURN_IF_ERROR(validate_option_end(reader, option_));
+  multiplex_option_ = option;
+  has_choice_ = true;
+  return {};
+}
+
+Status ServerHandshake::handle_claim_home(ByteSpan data) {
+  if (origin_ == nullptr) return absl::UnimplementedError("only a channel can claim a home");
+  ByteReader reader(data);
+  const uint32_t max_count = reader.read<Big32>();
+  VARVE_RETURN_IF_ERROR(validate_option_end(reader, option_));
+  origin_->home_token.reset();
+  const auto other_count = static_cast<uint32_t>(origin_->server_home_token.use_count() - 1);
+  if (other_count <= max_count) origin_->home_token = origin_->server_home_token.lock();
+  queue_reply(NbdOptionReply::varve_home_count, get_object_bytes(Big32(other_count)));
   return {};
 }
 
@@ -266,11 +306,21 @@ Task<Status> ServerHandshake::refuse_choice(Status reason) {
   co_return co_await send_output();
 }
 
-Task<Status> ServerHandshake::redirect_choice(std::string owner_address) {
+Task<Status> ServerHandshake::accept_multiplexing() {
+  queue_reply(NbdOptionReply::ack);
+  return send_output();
+}
+
+Task<Status> ServerHandshake::redirect_choice(Redirect redirect) {
   if (option_ == NbdOption::export_name)
     co_return make_error(invalid, "a redirect needs NBD_OPT_GO");
   has_choice_ = false;
-  queue_reply(NbdOptionReply::error_varve_redirect, to_bytes(owner_address));
+  if (redirect.thread_index) {
+    queue_reply(NbdOptionReply::error_varve_other_thread,
+                get_object_bytes(Big32(*redirect.thread_index)));
+  } else {
+    queue_reply(NbdOptionReply::error_varve_redirect, to_bytes(redirect.owner_address));
+  }
   co_return co_await send_output();
 }
 

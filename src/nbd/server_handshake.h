@@ -7,6 +7,15 @@
 
 namespace varve::nbd {
 
+// What the channels of one multiplexed connection share.
+struct ChannelOrigin {
+  rpc::PeerIdentity peer;
+  uint64_t gateway_id = 0;
+  // A server has one token, and each connection of a gateway whose home it is holds a copy.
+  std::weak_ptr<void> server_home_token;
+  std::shared_ptr<void> home_token;
+};
+
 // The server side of the option phase of one connection. An error from any method means that the
 // connection must close. Thread: one event loop at a time; it may move while no method is pending.
 class ServerHandshake {
@@ -14,16 +23,27 @@ class ServerHandshake {
   ServerHandshake(std::unique_ptr<Socket> socket, const rpc::TlsContext* tls,
                   const NbdServerOptions& options);
 
-  // Answers options until the client asks for an export with NBD_OPT_GO or NBD_OPT_EXPORT_NAME.
-  // Returns at once while such a request is unanswered.
+  // Starts in the option phase, with the credential of the channel's connection.
+  ServerHandshake(std::unique_ptr<Channel> channel, std::shared_ptr<ChannelOrigin> origin,
+                  const NbdServerOptions& options);
+
+  // Answers options until the client asks for an export, with NBD_OPT_GO or NBD_OPT_EXPORT_NAME, or
+  // for multiplexing. Returns at once while such a request is pending.
   Task<Status> receive_choice(const NbdThread& thread, SharedBufferPool& buffer_pool);
 
   // Each of these answers the request. Transmission follows accept_choice.
   Task<Status> accept_choice(exports::ExportInfo info);
   Task<Status> refuse_choice(Status reason);
-  Task<Status> redirect_choice(std::string owner_address);
+  Task<Status> redirect_choice(Redirect redirect);
+  Task<Status> accept_multiplexing();
 
   const ExportChoice& get_choice() const { return choice_; }
+  // Set if the pending request is for multiplexing.
+  const std::optional<NbdMultiplexOption>& get_multiplex_option() const {
+    return multiplex_option_;
+  }
+  // Null unless the connection is a channel.
+  const ChannelOrigin* get_channel_origin() const { return origin_.get(); }
   MonotonicTime get_choice_time() const { return choice_time_; }
   const rpc::PeerIdentity& get_peer() const { return peer_; }
   NbdConnection& get_connection() { return connection_; }
@@ -43,6 +63,8 @@ class ServerHandshake {
   Status handle_start_tls() const;
   Status handle_meta_context(ByteSpan data);
   Status handle_attach_option(ByteSpan data);
+  Status handle_multiplex_option(ByteSpan data);
+  Status handle_claim_home(ByteSpan data);
   Result<std::string> parse_info_request(ByteSpan data);
   Task<Status> handle_info(const NbdThread& thread, Buffer data);
   Task<Status> handle_list(const NbdThread& thread);
@@ -63,11 +85,13 @@ class ServerHandshake {
   bool omits_zeroes_ = false;
   bool is_secured_ = false;
   rpc::PeerIdentity peer_;
+  std::shared_ptr<ChannelOrigin> origin_;
   NbdOption option_{};  // The one that is being answered.
   bool is_name_requested_ = false;
   std::optional<std::string> allocation_export_name_;
   bool has_choice_ = false;
   ExportChoice choice_{.has_structured_replies = false};
+  std::optional<NbdMultiplexOption> multiplex_option_;
   MonotonicTime choice_time_;
 };
 

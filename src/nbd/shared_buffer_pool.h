@@ -1,37 +1,69 @@
 #pragma once
 
+#include <map>
+
+#include "base/ids.h"
+#include "nbd/nbd_options.h"
 #include "runtime/semaphore.h"
 #include "runtime/socket.h"
 #include "runtime/task_group.h"
 
 namespace varve::nbd {
 
-// Bounds the bytes of large payloads and replies that the connections of one thread buffer. A slow
-// client keeps its share only as long as nobody waits for it. Thread: one event loop.
+// Bounds the bytes of large payloads and replies that the connections of one thread buffer. No disk
+// can take more than its quota, and payloads, which may wait long for admission, leave a fifth of
+// the pool to replies. A slow client keeps its space only as long as nobody waits for it.
+// Thread: one event loop.
 class SharedBufferPool {
  public:
-  SharedBufferPool(uint64_t capacity_bytes, Duration slow_client_timeout)
-      : available_bytes_(capacity_bytes), slow_client_timeout_(slow_client_timeout) {}
+  // What the connections of one disk may hold together. It must outlive its permits.
+  struct DiskQuota {
+    explicit DiskQuota(uint64_t size) : payload_bytes(size), reply_bytes(size) {}
 
-  Task<Semaphore::Permit> acquire_bytes(uint64_t size);
-  std::optional<Semaphore::Permit> try_acquire_bytes(uint64_t size) {
-    return available_bytes_.try_acquire(size);
+    Semaphore payload_bytes;
+    Semaphore reply_bytes;
+    size_t waiter_count = 0;
+  };
+  struct Permit {
+    Semaphore::Permit of_quota;
+    Semaphore::Permit of_payloads;
+    Semaphore::Permit of_pool;
+  };
+
+  explicit SharedBufferPool(const NbdServerOptions& options)
+      : options_(options),
+        payload_bytes_(options.shared_buffer_bytes),
+        total_bytes_(options.shared_buffer_bytes / 4 * 5) {}
+
+  // The id zero stands for all handshakes.
+  std::shared_ptr<DiskQuota> get_quota(DiskId disk_id);
+  Task<Permit> acquire_for_reply(DiskQuota& quota, uint64_t size);
+  Task<Permit> acquire_for_payload(DiskQuota& quota, uint64_t size);
+  std::optional<Permit> try_acquire_for_payload(DiskQuota& quota, uint64_t size);
+  // Whether a connection may buffer a payload behind others that wait for admission.
+  bool has_spare_space(uint64_t size) const {
+    return payload_bytes_.get_used_count() + size <= options_.shared_buffer_bytes / 2;
   }
   // Awaits transfer, which waits for the client of socket while the caller holds a permit. Shuts
-  // socket down if that outlasts slow_client_timeout while the pool is exhausted.
-  Task<Status> wait_for_client(Socket& socket, Task<Status> transfer);
+  // socket down if that outlasts slow_client_timeout while others wait for the pool or for quota.
+  Task<Status> wait_for_client(Socket& socket, const DiskQuota& quota, Task<Status> transfer);
 
  private:
   struct Transfer : ListHook {
     Socket* socket = nullptr;
+    const DiskQuota* quota = nullptr;
     MonotonicTime start_time;
   };
 
+  Task<Semaphore::Permit> acquire_bytes(Semaphore& bytes, uint64_t size, size_t& waiter_count);
   Task<> evict_slow_clients();
 
-  Semaphore available_bytes_;
-  Duration slow_client_timeout_;
-  size_t waiter_count_ = 0;
+  const NbdServerOptions& options_;
+  Semaphore payload_bytes_;
+  Semaphore total_bytes_;
+  std::map<DiskId, std::weak_ptr<DiskQuota>> quotas_;
+  size_t pool_waiter_count_ = 0;
+  size_t total_waiter_count_ = 0;      // With those that wait for a quota.
   IntrusiveList<Transfer> transfers_;  // Oldest first.
   TaskGroup tasks_;
 };

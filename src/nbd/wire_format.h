@@ -30,6 +30,8 @@ inline constexpr size_t nbd_max_option_size = 16 * 1024;
 inline constexpr std::string_view nbd_allocation_context = "base:allocation";
 inline constexpr uint32_t nbd_allocation_context_id = 1;
 inline constexpr uint32_t nbd_extension_version = 1;
+inline constexpr uint32_t nbd_multiplex_version = 1;
+inline constexpr size_t initial_channel_credit = 256 * 1024;
 
 // Handshake flags, of the server and of the client.
 inline constexpr uint16_t nbd_flag_fixed_newstyle = 1 << 0;
@@ -75,6 +77,8 @@ enum class NbdOption : uint32_t {
   varve_attach = 0x56560001,
   varve_ping = 0x56560002,
   varve_list_servers = 0x56560003,
+  varve_multiplex = 0x56560004,
+  varve_claim_home = 0x56560005,
 };
 
 inline constexpr uint32_t nbd_option_error_bit = 1U << 31;
@@ -85,6 +89,7 @@ enum class NbdOptionReply : uint32_t {
   meta_context = 4,
   varve_attachment = 0x56560001,
   varve_address = 0x56560002,
+  varve_home_count = 0x56560003,
   error_unsupported = nbd_option_error_bit | 1,
   error_policy = nbd_option_error_bit | 2,
   error_invalid = nbd_option_error_bit | 3,
@@ -93,6 +98,7 @@ enum class NbdOptionReply : uint32_t {
   error_shutdown = nbd_option_error_bit | 7,
   error_too_big = nbd_option_error_bit | 9,
   error_varve_redirect = nbd_option_error_bit | 0x56560001,
+  error_varve_other_thread = nbd_option_error_bit | 0x56560002,
 };
 
 enum class NbdInfo : uint16_t { export_size = 0, name = 1, block_sizes = 3 };
@@ -156,6 +162,30 @@ struct NbdAttachmentIds {
   Big64 attachment_id = 0;
 };
 
+// The data of NbdOption::varve_multiplex.
+struct NbdMultiplexOption {
+  Big32 version = nbd_multiplex_version;
+  Big32 thread_index = 0;
+  Big64 gateway_id = 0;
+};
+
+enum class FrameType : uint8_t {
+  data = 0,
+  open = 1,
+  credit = 2,
+  end_of_output = 3,
+  close = 4,
+  confirmation_request = 5,
+  confirmation = 6,
+};
+
+// Of a multiplexed connection.
+struct FrameHeader {
+  Big32 channel_id = 0;
+  FrameType type = FrameType::data;
+  boost::endian::big_uint24_t value = 0;  // The size of the data that follows, or of the credit.
+};
+
 struct NbdRequestHeader {
   Big32 magic = nbd_request_magic;
   Big16 flags = 0;
@@ -187,7 +217,7 @@ struct NbdExtent {
 static_assert(sizeof(NbdGreeting) == 18 && sizeof(NbdOptionHeader) == 16);
 static_assert(sizeof(NbdOptionReplyHeader) == 20 && sizeof(NbdAttachOption) == 28);
 static_assert(sizeof(NbdRequestHeader) == 28 && sizeof(NbdSimpleReply) == 16);
-static_assert(sizeof(NbdChunkHeader) == 20);
+static_assert(sizeof(NbdChunkHeader) == 20 && sizeof(FrameHeader) == 8);
 
 constexpr bool is_write_command(NbdCommand command) {
   return command == NbdCommand::write || command == NbdCommand::trim ||

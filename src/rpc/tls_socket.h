@@ -23,6 +23,7 @@ class TlsSocket final : public Socket {
   Task<Result<size_t>> receive(Buffer destination) override;
   void allow_deferred_input() override { transport_->allow_deferred_input(); }
   Task<Status> send(BufferChain chain) override;
+  Task<Status> confirm_peer() override { return transport_->confirm_peer(); }
   void shutdown() override { transport_->shutdown(); }
   Task<> shutdown_output() override;
   void move_to(Runtime& runtime) override { transport_->move_to(runtime); }

@@ -26,6 +26,10 @@ class Socket {
   virtual void allow_deferred_input() {}
   // Completes when the kernel has accepted every byte.
   virtual Task<Status> send(BufferChain chain) = 0;
+
+  // Waits until the peer has received everything that was sent. That proves that it had not closed
+  // its socket when the last byte was sent, because a closed socket responds with a reset.
+  virtual Task<Status> confirm_peer() = 0;
   // Ends both directions; pending and later operations fail or see the end of the stream.
   virtual void shutdown() = 0;
   // The peer sees the end of the stream, and can still send. No send may be pending or follow.

@@ -1,8 +1,11 @@
 #include "runtime/uring_socket.h"
 
+#include <linux/sockios.h>
+#include <linux/tcp.h>
 #include <netinet/in.h>
-#include <netinet/tcp.h>
+#include <poll.h>
 #include <spdlog/spdlog.h>
+#include <sys/ioctl.h>
 
 #include <climits>
 #include <filesystem>
@@ -56,6 +59,20 @@ std::string get_local_address(const FileDescriptor& descriptor) {
   SocketAddress address;
   ::getsockname(descriptor.get_number(), address.get_pointer(), &address.size);
   return format_address(address);
+}
+
+// The bytes that were sent on a TCP socket and are not acknowledged.
+uint64_t get_queued_size(const FileDescriptor& descriptor) {
+  int size = 0;
+  ::ioctl(descriptor.get_number(), SIOCOUTQ, &size);
+  return size;
+}
+
+uint64_t get_acknowledged_size(const FileDescriptor& descriptor) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  ::getsockopt(descriptor.get_number(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info.tcpi_bytes_acked;
 }
 
 struct SendRequest : UringQueue::Request {
@@ -125,6 +142,22 @@ class UringSocket final : public Socket {
         size < min_low_water_mark ? 1 : std::min(size, max_low_water_mark);
     if (std::exchange(low_water_mark_, low_water_mark) == low_water_mark) return;
     set_option(*descriptor_, SOL_SOCKET, SO_RCVLOWAT, static_cast<int>(low_water_mark));
+  }
+
+  // A send to a closed Unix socket fails at once. TCP has no event for an acknowledgement.
+  Task<Status> confirm_peer() override {
+    SocketAddress address;
+    ::getsockname(descriptor_->get_number(), address.get_pointer(), &address.size);
+    uint64_t end_position = address.get_family() == AF_UNIX ? 0 : get_queued_size(*descriptor_);
+    end_position += get_acknowledged_size(*descriptor_);
+    for (Duration delay = 100us;; delay = std::min<Duration>(2 * delay, 10ms)) {
+      pollfd state{.fd = descriptor_->get_number()};
+      if (::poll(&state, 1, 0) > 0) co_return make_socket_error("send to", peer_address_, EPIPE);
+      // end_position is too high if an acknowledgement arrived while it was computed.
+      if (get_acknowledged_size(*descriptor_) >= end_position || get_queued_size(*descriptor_) == 0)
+        co_return Status();
+      co_await sleep_for(delay);
+    }
   }
 
   Task<Status> send(BufferChain chain) override {

@@ -30,6 +30,7 @@ class TcpEndpoint::SimulatedSocket final : public Socket {
   Task<Status> send(BufferChain chain) override {
     return TcpEndpoint::send(endpoint_, std::move(chain));
   }
+  Task<Status> confirm_peer() override { return TcpEndpoint::confirm_peer(endpoint_); }
   void shutdown() override { endpoint_->close(); }
   Task<> shutdown_output() override { co_return endpoint_->transmit(PacketKind::finish); }
   void move_to(Runtime& /*runtime*/) override {
@@ -144,6 +145,15 @@ Task<Status> TcpEndpoint::send(std::shared_ptr<TcpEndpoint> self, BufferChain ch
   co_return Status();
 }
 
+Task<Status> TcpEndpoint::confirm_peer(std::shared_ptr<TcpEndpoint> self) {
+  const uint64_t end_position = self->sent_size_;
+  while (!self->is_reset_ && self->open_peer_ != nullptr) {
+    if (self->open_peer_->accepted_size_ >= end_position) co_return Status();
+    co_await sleep_for(1ms);
+  }
+  co_return make_reset_error();
+}
+
 void TcpEndpoint::transmit(PacketKind kind, Buffer bytes) {
   std::shared_ptr<TcpEndpoint> peer = peer_.lock();
   if (peer == nullptr) return;
@@ -153,6 +163,7 @@ void TcpEndpoint::transmit(PacketKind kind, Buffer bytes) {
     arrival_time = std::max(arrival_time, peer->incoming_packets_.back().arrival_time);
   }
   peer->unread_size_ += bytes.size();
+  sent_size_ += bytes.size();
   peer->incoming_packets_.push_back({kind, std::move(bytes), arrival_time});
   network_.simulator_.schedule_after(arrival_time - now, [peer] { peer->deliver_packets(); });
 }
@@ -166,6 +177,7 @@ void TcpEndpoint::accept_packet(Packet packet) {
     is_reset_ = true;
     transmit(PacketKind::reset);
   } else {
+    accepted_size_ += packet.bytes.size();
     receive_buffer_.push_back(std::move(packet.bytes));
   }
   is_readable_.notify_all();

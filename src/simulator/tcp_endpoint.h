@@ -35,6 +35,7 @@ class TcpEndpoint : public std::enable_shared_from_this<TcpEndpoint> {
 
   static Task<Result<size_t>> receive(std::shared_ptr<TcpEndpoint> self, Buffer destination);
   static Task<Status> send(std::shared_ptr<TcpEndpoint> self, BufferChain chain);
+  static Task<Status> confirm_peer(std::shared_ptr<TcpEndpoint> self);
   size_t consume_bytes(MutableByteSpan destination);
   void transmit(PacketKind kind, Buffer bytes = {});
   void accept_packet(Packet packet);
@@ -51,6 +52,8 @@ class TcpEndpoint : public std::enable_shared_from_this<TcpEndpoint> {
   std::deque<Packet> incoming_packets_;
   std::deque<Buffer> receive_buffer_;
   size_t unread_size_ = 0;  // In flight and buffered.
+  uint64_t sent_size_ = 0;
+  uint64_t accepted_size_ = 0;  // Of the bytes that the peer has sent.
   bool is_blocked_ = false;
   bool is_finished_ = false;
   bool is_reset_ = false;

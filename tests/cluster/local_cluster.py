@@ -36,6 +36,12 @@ def wait_until(predicate, description, timeout=TIMEOUT):
     return result
 
 
+def wait_until_stopped(pid):
+    tasks = Path(f"/proc/{pid}/task")
+    wait_until(lambda: all("\tT (stopped)" in (task / "status").read_text()
+                           for task in tasks.iterdir()), f"pid={pid} stopped")
+
+
 def run_program(*arguments, check=True, **options):
     result = subprocess.run([str(argument) for argument in arguments], capture_output=True,
                             text=True, timeout=TIMEOUT, **options)
@@ -116,9 +122,7 @@ class Node:
 
     def pause(self):
         self.send_signal(signal.SIGSTOP)
-        tasks = Path(f"/proc/{self.pid}/task")
-        wait_until(lambda: all("\tT (stopped)" in (task / "status").read_text()
-                               for task in tasks.iterdir()), f"node_id={self.id} stopped")
+        wait_until_stopped(self.pid)
 
     def resume(self):
         self.send_signal(signal.SIGCONT)
@@ -141,6 +145,7 @@ class LocalCluster:
         self._up_arguments = up_arguments
         self._children = []
         self.nodes = {}
+        self.gateways = {}  # The latest process of each address.
         self.base_port, self._reservation = wait_until(lambda: try_reserve_ports(base_ports),
                                                        "a port range was free")
         self.scratch_directory = Path(tempfile.mkdtemp(prefix="varve-test-"))
@@ -189,14 +194,16 @@ class LocalCluster:
                 stderr=log_file))
         return self._children[-1]
 
-    def start_gateway(self, uses_tcp=False):
+    def start_gateway(self, *arguments, uses_tcp=False, address=None):
         """Returns the address of a new gateway."""
         index = len(self._children)
         port = self.base_port + RESERVATION_PORT_OFFSET + 1 + index
-        address = f"127.0.0.1:{port}" if uses_tcp else f"{self.scratch_directory}/{index}.sock"
-        process = self.spawn(f"gateway-{index}", "gateway", "--listen", address)
+        if address is None:
+            address = f"127.0.0.1:{port}" if uses_tcp else f"{self.scratch_directory}/{index}.sock"
+        process = self.spawn(f"gateway-{index}", "gateway", "--listen", address, *arguments)
         wait_until(lambda: is_listening(address) or process.poll() is not None, "the gateway ran")
         assert process.poll() is None, f"the gateway exited with {process.returncode}"
+        self.gateways[address] = process
         return address
 
     def get_status(self):

@@ -2,10 +2,12 @@
 
 import contextlib
 import errno
+import signal
 
+import nbd
 import pytest
 
-from local_cluster import MEBIBYTE
+from local_cluster import MEBIBYTE, format_uri, wait_until_stopped
 from nbd_client import READ, WRITE, NbdClient, NbdError
 
 OLD_DATA, STALE_DATA, NEW_DATA = (bytes([value]) * 4096 for value in (1, 2, 3))
@@ -44,6 +46,43 @@ def test_shared_disk_accepts_several_writers(cluster):
         second_client.write(0, OLD_DATA)
         first_client.write(0, NEW_DATA)
         assert second_client.read(0, 4096) == NEW_DATA
+
+
+@pytest.mark.parametrize("route", ["relay", "unix_gateway", "tcp_gateway"])
+def test_delayed_write_to_shared_disk_never_replaces_newer_data(cluster, route):
+    cluster.create_disk("disk", MEBIBYTE, "--shared")
+    owner_address = cluster.nodes[1].address
+    address, process = cluster.nodes[2].address, cluster.nodes[2]
+    if route != "relay":
+        address = cluster.start_gateway(uses_tcp=route == "tcp_gateway")
+        process = cluster.gateways[address]
+    with NbdClient(owner_address, "disk") as reader, NbdClient(address, "disk") as other_client:
+        with NbdClient(address, "disk") as old_client:
+            process.send_signal(signal.SIGSTOP)
+            wait_until_stopped(process.pid)
+            # These fill the socket's buffers, so that the end of the stream cannot follow them.
+            old_client.socket.settimeout(0.2)
+            with pytest.raises(TimeoutError):
+                while True:
+                    old_client.send_request(WRITE, 0, 4096, STALE_DATA)
+        with NbdClient(owner_address, "disk") as new_client:
+            new_client.write(0, NEW_DATA)
+        process.send_signal(signal.SIGCONT)
+        for _ in range(20):
+            other_client.write(4096, OLD_DATA)
+            assert reader.read(0, 8192) == NEW_DATA + OLD_DATA
+
+
+def test_libnbd_keeps_writing_to_shared_disk_beside_newer_writers(cluster):
+    cluster.create_disk("disk", MEBIBYTE, "--shared")
+    handles = []
+    for address in (cluster.nodes[1].address, cluster.nodes[2].address, cluster.start_gateway(),
+                    cluster.nodes[1].address):
+        handles.insert(0, nbd.NBD())
+        handles[0].connect_uri(format_uri(address, "disk"))
+        for index, handle in enumerate(handles):
+            handle.pwrite(bytes([index]) * 512, 0)
+            assert handle.pread(512, 0) == bytes([index]) * 512
 
 
 def test_forced_restore_fences_writer(cluster, old_client):

@@ -1,7 +1,11 @@
 """A client of the gateway sees only a pause, and each of its requests is applied once."""
 
+import os
+
 import pytest
 
+from local_cluster import MEBIBYTE
+from nbd_client import NbdClient
 from workload import Workload, stop_and_verify
 
 
@@ -55,3 +59,18 @@ def test_restart_of_whole_cluster_is_hidden(cluster, workload):
     cluster.start()
     workload.wait_for_progress()
     stop_and_verify([workload])
+
+
+def test_open_past_state_outlasts_its_history_and_its_server(cluster):
+    cluster.create_disk("disk", MEBIBYTE)
+    contents = os.urandom(MEBIBYTE)
+    with NbdClient(cluster.nodes[2].address, "disk") as writer:
+        writer.write(0, contents)
+    with NbdClient(cluster.start_gateway("--prefer-node", 1), "disk@1") as reader:
+        cluster.run("disk", "delete", "disk")
+        cluster.run("disk", "purge", "disk", "--yes")
+        cluster.nodes[1].kill()
+        cluster.start()
+        cluster.wait_until_healthy()
+        cluster.run("cluster", "gc")
+        assert reader.read_all() == contents

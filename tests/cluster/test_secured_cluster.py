@@ -195,8 +195,10 @@ def test_client_opens_only_the_disks_granted_to_it(cluster):
     cluster.create_disk("granted", MEBIBYTE)
     assert not can_open("granted")
     cluster.run("client", "grant", "tenant", "granted")
-    assert can_open("granted")
-    cluster.run("client", "revoke", "tenant", "granted")
+    with cluster.open_nbd(bundle, "granted") as disk:
+        cluster.run("client", "revoke", "tenant", "granted")
+        with pytest.raises(nbd.Error):
+            wait_until(lambda: not disk.pread(512, 0), "the connection closed")
     assert not can_open("granted")
     assert "tenant" not in [grant["client"] for grant in cluster.run_json("client", "list")]
 

@@ -19,6 +19,7 @@ class InputSocket final : public Socket {
     co_return size;
   }
   Task<Status> send(BufferChain /*chain*/) override { co_return Status(); }
+  Task<Status> confirm_peer() override { co_return Status(); }
   void shutdown() override { input_ = {}; }
   Task<> shutdown_output() override { co_return; }
   void move_to(Runtime& /*runtime*/) override {}

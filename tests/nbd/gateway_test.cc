@@ -192,6 +192,70 @@ TEST(GatewayTest, GivesUnownedDiskToPreferredNodeUnlessThatIsDown) {
   }
 }
 
+// Creates one more disk, and connects to it.
+std::unique_ptr<NbdClient> connect_new_disk(NbdCluster& cluster, std::string address) {
+  const std::string name = fmt::format("disk-{}", cluster.get_exports().disks.size());
+  cluster.get_exports().add_disk(name, block_size);
+  return cluster.connect(std::move(address), name);
+}
+
+std::multiset<size_t> count_disks_per_owner(NbdCluster& cluster) {
+  std::map<size_t, size_t> counts_by_node;
+  for (const auto& [name, disk] : cluster.get_exports().disks) {
+    if (disk.owner) ++counts_by_node[disk.owner->node_index];
+  }
+  std::multiset<size_t> counts;
+  for (const auto& [node_index, count] : counts_by_node) counts.insert(count);
+  return counts;
+}
+
+TEST(GatewayTest, FillsOneHomeNodeBeforeTheNext) {
+  GatewayCluster cluster;
+  std::vector<std::unique_ptr<NbdClient>> clients(130);
+  for (auto& client : clients) client = connect_new_disk(cluster, NbdCluster::gateway_address);
+  EXPECT_THAT(count_disks_per_owner(cluster), ElementsAre(2, 128));
+}
+
+TEST(GatewayTest, GatewaysSpreadEvenlyOverTheNodes) {
+  NbdCluster cluster;
+  std::vector<std::unique_ptr<NbdClient>> clients;
+  for (int index = 0; index < 12; ++index) {
+    const std::string name = fmt::format("gateway{}", index);
+    cluster.add_gateway(name, {.seed_addresses = {NbdCluster::get_address(0)}});
+    cluster.run_for(100ms);
+    clients.push_back(connect_new_disk(cluster, name + ":10809"));
+  }
+  EXPECT_THAT(count_disks_per_owner(cluster), ElementsAre(3, 3, 3, 3));
+}
+
+TEST(GatewayTest, ResumesEvenIdleDisksOfAPausedOwnerOnOneSuccessor) {
+  GatewayCluster cluster;
+  std::vector<std::unique_ptr<NbdClient>> clients(20);
+  for (auto& client : clients) client = connect_new_disk(cluster, NbdCluster::gateway_address);
+  clients.push_back(cluster.connect(NbdCluster::gateway_address));
+  const size_t paused_index = cluster.get_owner_index();
+  cluster.get_host(paused_index).pause();
+  cluster.run_for(2500ms);
+  EXPECT_NE(cluster.get_owner_index(), paused_index);
+  EXPECT_THAT(count_disks_per_owner(cluster), ElementsAre(21));
+}
+
+TEST(GatewayTest, HidesTheUpgradeOfNodesThatCannotMultiplex) {
+  NbdCluster cluster(1, {.allows_multiplexing = false});
+  cluster.start_gateway();
+  cluster.get_exports().io_delay = 10ms;
+  Workload workload(cluster);
+  cluster.get_options().allows_multiplexing = true;
+  for (size_t index = 0; index < NbdCluster::node_count; ++index) {
+    cluster.get_host(index).kill();
+    cluster.run_for(1s);
+    cluster.start_node(index);
+    cluster.get_exports().set_owner(cluster.get_disk(), MemoryOwner{index / 2 * 2, 1});
+    cluster.run_for(1s);
+  }
+  EXPECT_OK(workload.finish());
+}
+
 TEST(GatewayTest, ResumesReadOnlyExportByName) {
   GatewayCluster cluster;
   const auto client = cluster.connect(NbdCluster::gateway_address, "disk@0");

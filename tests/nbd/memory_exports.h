@@ -29,6 +29,8 @@ struct MemoryDisk {
   std::set<uint64_t> refused_offsets;  // A write at one of these gets kResourceExhausted.
   Status read_status;
   bool is_deleted = false;
+  Duration rate_limit_delay{};  // Of each request.
+  bool admits_writes = true;
   bool is_granted = true;  // To the client that has the name of the disk.
 };
 
@@ -72,10 +74,18 @@ class MemoryAttachment : public exports::Attachment {
       : exports_(exports), disk_(disk), info_(std::move(info)) {}
 
   const exports::ExportInfo& get_info() const override { return info_; }
+  bool has_rate_limit() const override { return disk_.rate_limit_delay > 0s; }
+  Task<Status> wait_for_rate_limit(uint64_t) override {
+    co_await sleep_for(disk_.rate_limit_delay);
+    co_return Status();
+  }
   // Alternates between the two admission paths.
-  bool try_admit(bool, uint64_t) override { return ++admission_count_ % 8 != 0; }
-  Task<Status> admit(bool, uint64_t) override {
+  bool try_admit(bool, uint64_t) override {
+    return disk_.admits_writes && ++admission_count_ % 8 != 0;
+  }
+  Task<Status> admit(bool is_write, uint64_t) override {
     co_await Scheduler::get_current().wait_for_next_iteration();
+    while (is_write && !disk_.admits_writes) co_await exports_.has_changed.wait();
     co_return Status();
   }
 

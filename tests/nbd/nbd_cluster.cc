@@ -92,16 +92,20 @@ void NbdCluster::start_node(size_t node_index) {
   host.get_runtime().run_in_scope([&] { EXPECT_OK(server.listen(get_address(node_index))); });
 }
 
+simulator::Host& NbdCluster::add_gateway(const std::string& host_name,
+                                         gateway::GatewayOptions options) {
+  simulator::Host& host = add_host(host_name);
+  simulator::SimulatedRuntime& runtime = host.get_runtime();
+  auto& gateway = host.create_object<gateway::Gateway>(runtime, runtime, std::move(options));
+  runtime.run_in_scope([&] { EXPECT_OK(gateway.listen(host_name + ":10809")); });
+  return host;
+}
+
 simulator::Host& NbdCluster::start_gateway(const rpc::TlsContext* tls,
                                            std::string preferred_address) {
-  simulator::Host& host = add_host("gateway");
-  simulator::SimulatedRuntime& runtime = host.get_runtime();
-  auto& gateway = host.create_object<gateway::Gateway>(
-      runtime, runtime,
-      gateway::GatewayOptions{.seed_addresses = {get_address(0)},
-                              .preferred_address = std::move(preferred_address),
-                              .tls = tls});
-  runtime.run_in_scope([&] { EXPECT_OK(gateway.listen(gateway_address)); });
+  simulator::Host& host = add_gateway("gateway", {.seed_addresses = {get_address(0)},
+                                                  .preferred_address = std::move(preferred_address),
+                                                  .tls = tls});
   run_for(100ms);
   return host;
 }

@@ -151,6 +151,70 @@ TEST_P(NbdSessionTest, AnswersOutstandingRequestsBeforeDisconnecting) {
   EXPECT_EQ(success_count, 2);
 }
 
+TEST_P(NbdSessionTest, ReadPassesWritesThatAwaitAdmission) {
+  cluster_.get_disk().admits_writes = false;
+  size_t success_count = 0;
+  for (const uint32_t length : {block_size, disk_size, disk_size, block_size}) {
+    client_->submit({NbdCommand::write, 0, 0, length, make_filled_buffer(length, 1)},
+                    [&](Result<NbdReply> reply) { success_count += reply.ok(); });
+  }
+  EXPECT_OK(cluster_.run(client_->read(0, disk_size), 1s));
+  EXPECT_EQ(success_count, 0);
+  cluster_.get_disk().admits_writes = true;
+  cluster_.get_exports().has_changed.notify_all();
+  EXPECT_TRUE(cluster_.run_until([&] { return success_count == 4; }));
+}
+
+// The pool of the disks' thread has room for four large writes.
+class NeighbourTest : public testing::TestWithParam<std::string> {
+ protected:
+  NeighbourTest()
+      : cluster_(1, {.max_connection_bytes = disk_size, .shared_buffer_bytes = 4 * disk_size}) {
+    cluster_.get_disk().owner = MemoryOwner{};
+    cluster_.start_gateway();
+  }
+
+  MemoryDisk& add_neighbour(const std::string& name) {
+    MemoryDisk& disk = cluster_.get_exports().add_disk(name, disk_size);
+    disk.owner = MemoryOwner{};
+    return disk;
+  }
+  void send_large_writes(const std::string& name) {
+    NbdClient& client = *neighbours_.emplace_back(cluster_.connect(GetParam(), name));
+    for (int count = 0; count < 4; ++count) {
+      client.submit({NbdCommand::write, 0, 0, disk_size, make_filled_buffer(disk_size, 1)},
+                    [](const Result<NbdReply>&) {});
+    }
+  }
+  void expect_disk_is_served() {
+    cluster_.run_for(1s);
+    const auto client = cluster_.connect(GetParam());
+    EXPECT_OK(cluster_.run(client->write(0, make_filled_buffer(disk_size, 1)), 100ms));
+    EXPECT_OK(cluster_.run(client->read(0, disk_size), 100ms));
+  }
+
+  NbdCluster cluster_;
+  std::vector<std::unique_ptr<NbdClient>> neighbours_;
+};
+
+INSTANTIATE_TEST_SUITE_P(DirectAndGateway, NeighbourTest,
+                         testing::Values(NbdCluster::get_address(0), NbdCluster::gateway_address));
+
+TEST_P(NeighbourTest, RateLimitedDisksStallNoOther) {
+  for (int index = 0; index < 8; ++index) {
+    const std::string name = fmt::format("limited-{}", index);
+    add_neighbour(name).rate_limit_delay = 32s;
+    send_large_writes(name);
+  }
+  expect_disk_is_served();
+}
+
+TEST_P(NeighbourTest, DiskWhoseWritesAwaitAdmissionStallsNoOther) {
+  add_neighbour("blocked").admits_writes = false;
+  for (int count = 0; count < 8; ++count) send_large_writes("blocked");
+  expect_disk_is_served();
+}
+
 TEST(NbdSessionFailureTest, ClosesWithoutReplyWhenOwnershipEnds) {
   NbdCluster cluster;
   cluster.get_exports().io_delay = 1s;

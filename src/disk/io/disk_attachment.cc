@@ -36,6 +36,7 @@ class DiskAttachment final : public ReadingAttachment {
     state_.is_resumable = request.is_resumable;
     state_.client_name = request.client_name;
     state_.client_address = request.client_address;
+    state_.gateway_id = request.gateway_id;
   }
 
   ~DiskAttachment() override {
@@ -46,10 +47,13 @@ class DiskAttachment final : public ReadingAttachment {
     disk_.last_use_time = stream_.context.runtime.get_monotonic_time();
   }
 
+  void set_client_probe(ClientProbe probe) override { probe_client_ = std::move(probe); }
+
   bool try_admit(bool is_write, uint64_t payload_size) override {
     disk_.unsampled_cost += (1 + payload_size / block_size) * (is_write ? write_cost_factor : 1);
     if (RateLimiter::has_limits(disk_.get_settings())) return false;
-    return !is_write || (disk_.accepts_writes() && stream_.admission.can_bypass());
+    return !is_write ||
+           (disk_.accepts_writes() && !may_be_replaced() && stream_.admission.can_bypass());
   }
 
   Task<Status> admit(bool is_write, uint64_t payload_size) override {
@@ -61,9 +65,7 @@ class DiskAttachment final : public ReadingAttachment {
       co_await stream_.admission.wait_for_dispatch(disk_.admission_finish_tag,
                                                    std::max(payload_size, block_size));
     }
-    while (is_write && !disk_.accepts_writes() && state_.close_reason.ok()) {
-      co_await disk_.changed.wait();
-    }
+    if (is_write) VARVE_CO_RETURN_IF_ERROR(co_await wait_until_writable());
     co_return state_.close_reason;
   }
 
@@ -100,6 +102,7 @@ class DiskAttachment final : public ReadingAttachment {
     }
     if (get_store().is_full()) return absl::ResourceExhaustedError("the cluster is full");
     state_.has_written = true;
+    disk_.newest_writer = std::max(disk_.newest_writer, id);
     // A cycle that began during the put has neither seen its blocks nor had this entry marked.
     const bool has_reference =
         !request.reference.empty() &&
@@ -141,6 +144,29 @@ class DiskAttachment final : public ReadingAttachment {
  private:
   const history::BlockMap& get_block_map() const override { return disk_.history->get_block_map(); }
   Status get_close_reason() const override { return state_.close_reason; }
+
+  // A newer writer of a shared disk fences nobody. But it may be this client, which has closed its
+  // connection and reconnected, and whose pending writes here would then replace newer data.
+  bool may_be_replaced() const {
+    return disk_.newest_writer > newest_concurrent_id_ && disk_.get_settings().is_shared() &&
+           probe_client_ && is_rule_enforced("disk.shared_write_needs_connected_client");
+  }
+
+  Task<Status> wait_until_writable() {
+    while (state_.close_reason.ok()) {
+      if (!disk_.accepts_writes()) {
+        co_await disk_.changed.wait();
+      } else if (may_be_replaced()) {
+        const AttachmentId newest_id =
+            make_attachment_id(disk_.get_epoch(), disk_.attachment_count);
+        VARVE_CO_RETURN_IF_ERROR(co_await probe_client_());
+        newest_concurrent_id_ = newest_id;
+      } else {
+        break;
+      }
+    }
+    co_return state_.close_reason;
+  }
 
   // A successor acknowledges nothing while the lease holds, so a version that was chosen before
   // this check is not stale.
@@ -185,6 +211,9 @@ class DiskAttachment final : public ReadingAttachment {
   OwnedDisk& disk_ = *local_.disk;
   OpenAttachment state_;
   uint64_t streamed_bytes_ = 0;
+  // The client was still connected after this attachment had opened.
+  AttachmentId newest_concurrent_id_ = get_info().attachment_id;
+  ClientProbe probe_client_;
 };
 
 }  // namespace

@@ -10,7 +10,8 @@ OwnedDisk::OwnedDisk(VersionedDisk initial_record,
       history(std::move(initial_history)),
       unfolded(history->get_head().last_sequence),
       attachment_state(history->get_head().attachments),
-      last_timestamp(history->get_head().last_timestamp) {}
+      last_timestamp(history->get_head().last_timestamp),
+      newest_writer(make_attachment_id(get_epoch(), 0)) {}
 
 bool OwnedDisk::is_movable() const {
   return std::ranges::all_of(open_attachments,

@@ -18,6 +18,7 @@ struct OpenAttachment {
   bool is_resumable = false;  // The client is a gateway.
   std::string client_name;
   std::string client_address;
+  uint64_t gateway_id = 0;
 };
 
 // A merge whose layers are stored, waiting for the fold that installs it.
@@ -79,6 +80,8 @@ class OwnedDisk {
 
   std::map<AttachmentId, OpenAttachment*> open_attachments;
   uint32_t attachment_count = 0;  // Under this epoch, closed ones included.
+  // No newer attachment has written. Those of earlier epochs are unknown, so all of them count.
+  AttachmentId newest_writer{};
   MonotonicTime last_use_time;
   RateLimiter rate_limiter;
   uint64_t admission_finish_tag = 0;

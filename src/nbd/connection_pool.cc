@@ -1,0 +1,81 @@
+#include "nbd/connection_pool.h"
+
+#include "runtime/combinators.h"
+
+namespace varve::nbd {
+namespace {
+
+constexpr Duration connect_timeout = 2500ms;
+constexpr Duration idle_timeout = 10s;
+constexpr int max_thread_redirect_count = 4;
+
+}  // namespace
+
+Task<Result<ClientHandshake>> ConnectionPool::start_handshake(uint32_t thread_index) {
+  if (context_.runtime.get_monotonic_time() < next_multiplex_time_) co_return co_await connect();
+  const auto is_open = [](const Entry& entry) {
+    return entry.connection && entry.connection->get_status().ok();
+  };
+  std::shared_ptr<Entry> entry = entries_[thread_index];
+  if (entry == nullptr ||
+      (entry->connect_status.is_ready() &&
+       (!is_open(*entry) || entry->connection->get_unresponsive_duration() > connect_timeout))) {
+    entry = entries_[thread_index] = std::make_shared<Entry>();
+    tasks_.spawn(run_connection(thread_index, entry));
+  }
+  const Status status = co_await entry->connect_status.wait_for_value();
+  if (absl::IsUnimplemented(status)) co_return co_await connect();
+  VARVE_CO_RETURN_IF_ERROR(status);
+  if (!is_open(*entry))
+    co_return make_error(StatusCode::kUnavailable, "address={} closed the connection", address_);
+  co_return ClientHandshake(entry->connection->open_channel());
+}
+
+Task<Result<OpenResult>> ConnectionPool::open_export(ExportChoice choice) {
+  uint32_t thread_index = last_thread_index_;
+  for (int redirect_count = 0; redirect_count <= max_thread_redirect_count; ++redirect_count) {
+    VARVE_CO_ASSIGN_OR_RETURN(ClientHandshake handshake, co_await start_handshake(thread_index));
+    VARVE_CO_ASSIGN_OR_RETURN(OpenResult result,
+                              co_await handshake.enter_transmission(choice, address_));
+    const auto* redirect = std::get_if<Redirect>(&result);
+    if (redirect == nullptr || !redirect->thread_index) co_return result;
+    last_thread_index_ = thread_index = *redirect->thread_index;
+  }
+  co_return make_error(StatusCode::kUnavailable, "address={} keeps moving the disk between threads",
+                       address_);
+}
+
+void ConnectionPool::retire_connections() {
+  std::erase_if(entries_,
+                [](const auto& entry) { return entry.second->connect_status.is_ready(); });
+}
+
+Task<Result<ClientHandshake>> ConnectionPool::connect() {
+  const Semaphore::Permit slot = co_await connect_slots_.acquire();
+  co_return co_await ClientHandshake::connect(context_.runtime, address_, context_.tls);
+}
+
+Task<Result<NbdConnection>> ConnectionPool::connect_multiplexed(uint32_t thread_index) {
+  VARVE_CO_ASSIGN_OR_RETURN(ClientHandshake handshake, co_await connect());
+  co_return co_await handshake.enter_multiplexing(
+      {.thread_index = thread_index, .gateway_id = context_.gateway_id});
+}
+
+Task<> ConnectionPool::run_connection(uint32_t thread_index, std::shared_ptr<Entry> entry) {
+  Result<NbdConnection> transport =
+      co_await run_with_timeout(connect_timeout, connect_multiplexed(thread_index));
+  entry->connect_status.set_value(transport.status());
+  if (absl::IsUnimplemented(transport.status())) {
+    next_multiplex_time_ = context_.runtime.get_monotonic_time() + connect_timeout;
+  }
+  if (!transport.ok()) co_return;
+  MultiplexedConnection& connection =
+      entry->connection.emplace(*std::move(transport), context_.window_budget);
+  while (connection.get_status().ok()) {
+    co_await connection.wait_for_close(context_.runtime.get_monotonic_time() + idle_timeout);
+    if (!connection.has_channels()) break;
+  }
+  entry->connection.reset();
+}
+
+}  // namespace varve::nbd

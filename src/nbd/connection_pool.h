@@ -1,0 +1,56 @@
+#pragma once
+
+#include <map>
+
+#include "nbd/client_handshake.h"
+#include "nbd/multiplexed_connection.h"
+
+namespace varve::nbd {
+
+// What the ConnectionPools of one event loop share.
+struct ConnectionContext {
+  Runtime& runtime;
+  const rpc::TlsContext* tls = nullptr;
+  uint64_t gateway_id = 0;
+  Semaphore window_budget{gibibyte};
+};
+
+// The multiplexed connections to one server, one per server thread in use. They open on demand, and
+// close when they have no channels. Thread: that of the context.
+class ConnectionPool {
+ public:
+  ConnectionPool(ConnectionContext& context, std::string address)
+      : context_(context), address_(std::move(address)) {}
+
+  const std::string& get_address() const { return address_; }
+  // Returns a channel, or a connection of its own if the server cannot multiplex.
+  Task<Result<ClientHandshake>> start_handshake() { return start_handshake(last_thread_index_); }
+  // Follows the disk to its thread, so a Redirect names another node.
+  Task<Result<OpenResult>> open_export(ExportChoice choice);
+  // Later channels get new connections. TCP may not retransmit on the present ones for as long as
+  // an outage has lasted.
+  void retire_connections();
+
+ private:
+  struct Entry {
+    std::optional<MultiplexedConnection> connection;
+    Future<Status> connect_status;
+  };
+
+  Task<Result<ClientHandshake>> start_handshake(uint32_t thread_index);
+  Task<Result<ClientHandshake>> connect();
+  Task<Result<NbdConnection>> connect_multiplexed(uint32_t thread_index);
+  Task<> run_connection(uint32_t thread_index, std::shared_ptr<Entry> entry);
+
+  ConnectionContext& context_;
+  const std::string address_;
+  std::map<uint32_t, std::shared_ptr<Entry>> entries_;  // By thread index.
+  uint32_t last_thread_index_ = 0;
+  // The server has refused to multiplex, and is not asked again before this time.
+  MonotonicTime next_multiplex_time_ = MonotonicTime::min();
+  // Hundreds of TLS handshakes at once would occupy the loop until every server seems unresponsive.
+  Semaphore connect_slots_{16};
+  TaskGroup tasks_;
+};
+
+}  // namespace varve::nbd

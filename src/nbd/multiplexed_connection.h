@@ -1,0 +1,66 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <functional>
+
+#include "nbd/channel.h"
+#include "nbd/nbd_connection.h"
+#include "runtime/socket_writer.h"
+
+namespace varve::nbd {
+
+// Carries any number of Channels over one connection (docs/formats/nbd-extension.md), so that the
+// requests of all disks in one loop iteration share a send, a TLS record and a wake-up. It always
+// reads its connection: a Channel whose reader stalls only runs out of credit.
+// Thread: one event loop. Its Channels may outlive it.
+class MultiplexedConnection {
+ public:
+  using ChannelHandler = std::function<void(std::unique_ptr<Channel>)>;
+
+  // The server's side has accept_channel, and only the other side opens channels. Receive windows
+  // grow with bytes of window_budget, which outlives the channels.
+  MultiplexedConnection(NbdConnection connection, Semaphore& window_budget,
+                        ChannelHandler accept_channel = {});
+  ~MultiplexedConnection();
+
+  // Precondition: get_status() is OK.
+  std::unique_ptr<Channel> open_channel();
+  bool has_channels() const { return !channels_.empty(); }
+  // For how long nothing has arrived, although a channel was opened.
+  Duration get_unresponsive_duration() const;
+
+  // The error that ended the connection, or OK.
+  const Status& get_status() const { return status_; }
+  Waiter wait_for_close(MonotonicTime deadline = MonotonicTime::max()) {
+    return is_closed_.wait_until(deadline);
+  }
+
+ private:
+  friend class Channel;
+
+  void write_frame(FrameType type, uint32_t channel_id, uint32_t value = 0);
+  bool can_write_data(size_t size) const;
+  Task<> schedule_blocked_senders();
+  Task<> run_connection();
+  Task<Status> receive_frames();
+  Status handle_control_frame(const FrameHeader& frame);
+  Channel* find_channel(uint32_t channel_id) const;
+  void close(Status reason);
+
+  NbdConnection connection_;
+  Semaphore& window_budget_;
+  ChannelHandler accept_channel_;
+  SocketWriter writer_;
+  absl::btree_map<uint32_t, Channel*> channels_;
+  uint32_t last_channel_id_ = 0;
+  std::optional<MonotonicTime> first_pending_open_time_;
+  // The channels that wait to send a frame, in round-robin order.
+  IntrusiveList<Channel> blocked_senders_;
+  Condition has_blocked_sender_;
+  Status status_;
+  Condition is_closed_;
+  TaskGroup tasks_;
+};
+
+}  // namespace varve::nbd

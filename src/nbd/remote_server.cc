@@ -1,0 +1,91 @@
+#include "nbd/remote_server.h"
+
+namespace varve::nbd {
+namespace {
+
+constexpr int busy_owner_timeout_factor = 4;
+
+}  // namespace
+
+bool RemoteServer::has_recent_ping() const {
+  return last_ping_time_ > runtime_.get_monotonic_time() - 2 * options_.ping_timeout;
+}
+
+void RemoteServer::request_ping() {
+  const MonotonicTime now = runtime_.get_monotonic_time();
+  if (!pending_ping_.empty() ||
+      std::max(last_ping_time_, last_reply_time_) > now - options_.ping_interval)
+    return;
+  if (!has_recent_ping()) first_ping_time_ = now;
+  last_ping_time_ = now;
+  pending_ping_.spawn(run_ping());
+}
+
+// A server that is no longer pinged may have recovered.
+Duration RemoteServer::get_unresponsive_duration() const {
+  if (!is_suspected_ || !has_recent_ping()) return {};
+  return std::min(health_.get_unresponsive_duration(health_id_, health::RequestKind::ping),
+                  runtime_.get_monotonic_time() - first_ping_time_);
+}
+
+void RemoteServer::record_response(MonotonicTime send_time) {
+  health_.record_response(health_id_, health::RequestKind::ping, send_time);
+  is_suspected_ = false;
+}
+
+void RemoteServer::record_failure() {
+  health_.record_failure(health_id_, health::RequestKind::ping,
+                         std::max(last_ping_time_, last_reply_time_));
+  is_suspected_ = true;
+}
+
+Task<> RemoteServer::run_ping() {
+  std::optional<Status> status;
+  Condition is_done;
+  TaskGroup group;
+  group.spawn(
+      store_result(run_with_timeout(options_.ping_timeout, exchange_ping()), status, is_done));
+  while (!status) {
+    if (!co_await is_done.wait_for(options_.ping_interval)) record_failure();
+  }
+  if (status->ok()) co_return record_response(last_ping_time_);
+  record_failure();
+  ping_handshake_.reset();
+  if (!has_recent_reply(options_.ping_timeout)) retire_connections();
+}
+
+Task<Status> RemoteServer::exchange_ping() {
+  // The server closes the handshake at its timeout, so one failure proves nothing.
+  if (ping_handshake_ && (co_await ping_handshake_->ping_server()).ok()) co_return Status();
+  ping_handshake_.reset();
+  VARVE_CO_ASSIGN_OR_RETURN(ClientHandshake handshake, co_await start_handshake());
+  co_return co_await ping_handshake_.emplace(std::move(handshake)).ping_server();
+}
+
+std::optional<Duration> OwnerCheckSchedule::poll_owner(RemoteServer& owner, Duration stall,
+                                                       bool is_reply_expected) {
+  const OwnerWatchOptions& options = owner.get_options();
+  if (stall >= options.ping_interval) owner.request_ping();
+  // The first ping left at least one interval after the last response.
+  const Duration unresponsive_duration = owner.get_unresponsive_duration() + options.ping_interval;
+  const bool is_unresponsive = unresponsive_duration >= options.response_timeout;
+  // An owner that answers other disks is probably overloaded, and a check would add to that.
+  const int timeout_factor =
+      owner.has_recent_reply(options.stall_timeout) ? busy_owner_timeout_factor : 1;
+  if (!is_unresponsive && (!is_reply_expected || stall < timeout_factor * options.stall_timeout)) {
+    return std::nullopt;
+  }
+  const MonotonicTime now = owner.get_runtime().get_monotonic_time();
+  const Duration elapsed_time = last_check_time_ ? now - *last_check_time_ : Duration::max();
+  if (elapsed_time < (is_unresponsive ? options.response_timeout : check_interval_))
+    return std::nullopt;
+
+  last_check_time_ = now;
+  const bool is_new_stall = elapsed_time > 2 * options.max_check_interval;
+  check_interval_ = is_new_stall || is_unresponsive
+                        ? options.stall_timeout
+                        : std::min(2 * check_interval_, options.max_check_interval);
+  return is_unresponsive ? unresponsive_duration : Duration::zero();
+}
+
+}  // namespace varve::nbd
