@@ -10,6 +10,7 @@ record their time; [docs](../README.md#documentation) describe the present.
 - [The etcd client](etcd-client.md)
 - [Cluster time and uptime](cluster-time.md)
 - [The replicated log](log.md)
+- [Keyed checksums](keyed-checksums.md)
 - [Packs, index and sweep of a store node](store-packs-and-index.md)
 - [The store's put path and background work](store-put-path.md)
 - [Store placement and repair](store-placement-and-repair.md)

@@ -28,6 +28,7 @@ build/sanitize/bin/varve_simulate 1 --count 20 --without-rule GUARD        # ran
 
 | rule | guard | test, by directory in `tests/` | entry |
 |---|---|---|---|
+| Stale guest data never passes for a payload of the log. | `log.keyed_checksums` | `log`: `RejectsTornFrameOverStalePayloadWithEqualCrc32c`, `FetchesNoStalePayloadWithEqualCrc32c` | [keyed-checksums](keyed-checksums.md) |
 | A write is acknowledged at three synced copies. | `log.three_copies` | `log`: `AcknowledgesOnlyAtThreeCopies` | [log](log.md) |
 | | `log.sync_before_acknowledging` | `log`: `SyncsBeforeAcknowledging` | [log](log.md) |
 | The three copies are in one segment. | `log.copies_in_one_segment` | `log`: `CountsCopiesInOneSegment` | [log](log.md) |

@@ -9,15 +9,15 @@ BatchBuilder::BatchBuilder(StreamId stream_id, const StreamOptions& options)
       max_batch_size_(std::min(options.max_batch_size, max_payload_size)),
       chunk_size_(options.arena_chunk_size) {}
 
-AppendedEntry BatchBuilder::append(const EntryHeader& header, ByteSpan payload) {
+AppendedEntry BatchBuilder::append(const EntryHeader& header, ByteSpan payload, ChecksumKey key) {
   const uint64_t entry_size = sizeof(EntryRecord) + payload.size();
   if (batches_.empty() || batches_.back().size + entry_size > max_batch_size_ ||
-      batches_.back().records.size() == max_batch_entry_count) {
+      batches_.back().records.size() == max_batch_entry_count || batches_.back().key != key) {
     attach_arena_bytes();
-    batches_.emplace_back();
+    batches_.push_back({.key = key});
   }
   Buffer copy = copy_payload(payload);
-  batches_.back().records.push_back(encode_entry(header, copy));
+  batches_.back().records.push_back(encode_entry(header, copy, key));
   batches_.back().size += entry_size;
   return {get_next(oldest_batch_number_, batches_.size() - 1), std::move(copy)};
 }
@@ -32,7 +32,7 @@ BufferChain BatchBuilder::take_batch(BatchNumber acknowledged_through) {
   bytes.insert(bytes.begin(), encode_batch_prefix({.stream_id = stream_id_,
                                                    .batch_number = oldest_batch_number_,
                                                    .acknowledged_through = acknowledged_through},
-                                                  batches_.front().records));
+                                                  batches_.front().records, batches_.front().key));
   batches_.pop_front();
   oldest_batch_number_ = get_next(oldest_batch_number_);
   return bytes;

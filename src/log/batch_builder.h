@@ -20,7 +20,8 @@ class BatchBuilder {
  public:
   BatchBuilder(StreamId stream_id, const StreamOptions& options);
 
-  AppendedEntry append(const EntryHeader& header, ByteSpan payload);
+  // key selects the version of the batch.
+  AppendedEntry append(const EntryHeader& header, ByteSpan payload, ChecksumKey key);
 
   bool is_empty() const { return batches_.empty(); }
   // True if the oldest batch can take no more entries.
@@ -32,6 +33,7 @@ class BatchBuilder {
 
  private:
   struct UnsentBatch {
+    ChecksumKey key{};
     std::vector<EntryRecord> records;
     BufferChain payloads;
     uint64_t size = sizeof(BatchHeader);

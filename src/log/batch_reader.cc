@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/checksum.h"
 #include "runtime/combinators.h"
 
 namespace varve::log {
@@ -117,13 +116,14 @@ Task<> BatchReader::read_nearby_payloads(std::shared_ptr<IndexedStream> stream,
     co_return;
   }
   const BatchLocation pin = found->second.location;
+  const ChecksumKey key = get_checksum_key(found->second.prefix);
   const uint64_t first_offset = locations.front().offset;
   const uint64_t size = get_end_offset(locations.back()) - first_offset;
   const Result<Buffer> bytes = co_await pin.file->file->read(pin.offset + first_offset, size);
   bool is_intact = bytes.ok() && bytes->size() == size;
   for (size_t index = 0; is_intact && index < locations.size(); ++index) {
     Buffer payload = bytes->slice(locations[index].offset - first_offset, locations[index].size);
-    is_intact = compute_crc32c(payload) == locations[index].checksum;
+    is_intact = compute_batch_checksum(key, payload) == locations[index].checksum;
     if (is_intact) payloads[index] = std::move(payload);
   }
   // The request may be at fault, so only the checksums of the batch itself prove damage.

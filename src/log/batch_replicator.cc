@@ -24,9 +24,11 @@ size_t BatchReplicator::InFlightBatch::count_durable_copies() const {
 }
 
 BatchReplicator::BatchReplicator(meta::NodeContext context, StreamId stream_id,
-                                 const SegmentRecord& segment, const StreamOptions& options)
+                                 ChecksumKey checksum_key, const SegmentRecord& segment,
+                                 const StreamOptions& options)
     : context_(context),
       stream_id_(stream_id),
+      checksum_key_(checksum_key),
       options_(options),
       builder_(stream_id, options),
       members_(segment, options),
@@ -42,7 +44,10 @@ AppendedEntry BatchReplicator::append(const EntryHeader& header, ByteSpan payloa
   context_.runtime.poll_until(serial_writer_.record_arrival(1, now));
   has_new_entries_ = true;
   has_work_.notify_all();
-  return builder_.append(header, payload);
+  // With CRC32C, the stale payload under a torn frame can pass for the new one.
+  const bool is_keyed = context_.membership.get_cluster_version() >= meta::ClusterVersion::v2 &&
+                        is_rule_enforced("log.keyed_checksums");
+  return builder_.append(header, payload, is_keyed ? checksum_key_ : no_checksum_key);
 }
 
 void BatchReplicator::switch_segment(const SegmentRecord& segment) {

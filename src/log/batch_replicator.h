@@ -19,8 +19,8 @@ namespace varve::log {
 // Thread: one event loop.
 class BatchReplicator {
  public:
-  BatchReplicator(meta::NodeContext context, StreamId stream_id, const SegmentRecord& segment,
-                  const StreamOptions& options);
+  BatchReplicator(meta::NodeContext context, StreamId stream_id, ChecksumKey checksum_key,
+                  const SegmentRecord& segment, const StreamOptions& options);
 
   AppendedEntry append(const EntryHeader& header, ByteSpan payload);
   // Discards the acknowledgements and the lease of the current segment, and resends the batches
@@ -92,6 +92,7 @@ class BatchReplicator {
 
   meta::NodeContext context_;
   const StreamId stream_id_;
+  const ChecksumKey checksum_key_;
   const StreamOptions options_;
   BatchBuilder builder_;
   BatchPacer pacer_{options_.max_batch_delay};

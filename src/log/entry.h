@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+
 #include "base/ids.h"
 #include "base/operation.h"
 #include "base/units.h"
@@ -30,7 +32,8 @@ struct PayloadLocation {
   uint32_t offset = 0;  // From the start of the batch.
   uint32_t size = 0;
   uint32_t checksum = 0;
-  uint32_t reserved = 0;
+  uint8_t entry_flags = 0;
+  std::array<uint8_t, 3> reserved{};
 };
 
 struct RecoveredEntry {

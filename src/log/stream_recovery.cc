@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "base/checksum.h"
 #include "log/log_node_client.h"
 #include "log/stream_sealer.h"
 #include "runtime/combinators.h"
@@ -68,7 +67,8 @@ RecoveredEntry decode_indexed_entry(const IndexedEntry& entry) {
           .payload_location = {.batch_number = entry.batch_number,
                                .offset = entry.payload_offset,
                                .size = entry.record.get_payload_size(),
-                               .checksum = entry.record.payload_checksum}};
+                               .checksum = entry.record.payload_checksum,
+                               .entry_flags = entry.record.flags}};
 }
 
 // The locations that one request reads.
@@ -117,6 +117,7 @@ RecoveredStream::RecoveredStream(meta::NodeContext context, StreamId id, StreamO
       id_(id),
       options_(options),
       root_(root),
+      checksum_key_{record.checksum_key()},
       folded_through_{record.folded_through()},
       last_batch_{record.last_batch()},
       accepted_loss_count_(record.accepted_loss_count()),
@@ -211,7 +212,9 @@ Task<Status> RecoveredStream::fetch_payloads(NodeId node_id, std::span<const siz
     if (presence[request_index] == std::byte{0}) continue;
     const PayloadLocation& location = locations[requested_indexes[request_index]];
     const ByteSpan payload = reader.read_bytes(location.size);
-    if (!reader.is_valid() || compute_crc32c(payload) != location.checksum) break;
+    const bool is_keyed = (location.entry_flags & EntryRecord::keyed_checksum_flag) != 0;
+    const ChecksumKey key = is_keyed ? checksum_key_ : no_checksum_key;
+    if (!reader.is_valid() || compute_batch_checksum(key, payload) != location.checksum) break;
     payloads[requested_indexes[request_index]] =
         response.slice(payload.data() - response.data(), payload.size());
   }

@@ -48,6 +48,7 @@ class RecoveredStream {
   const StreamId id_;
   const StreamOptions options_;
   const Hash root_;
+  const ChecksumKey checksum_key_;
   const BatchNumber folded_through_;
   const BatchNumber last_batch_;
   const uint32_t accepted_loss_count_;

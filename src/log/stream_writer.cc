@@ -47,6 +47,7 @@ StreamWriter::StreamWriter(meta::NodeContext context, uint32_t thread_index, Str
       thread_index_(thread_index),
       options_(options),
       id_{std::max<uint64_t>(context.runtime.get_random(), 1)},
+      checksum_key_{context.runtime.get_random()},
       record_writer_(context.meta, id_) {}
 
 Task<Status> StreamWriter::record_first_segment() {
@@ -56,6 +57,7 @@ Task<Status> StreamWriter::record_first_segment() {
   }
   const auto initialize_record = [&](StreamRecord& record) {
     record.set_node_id(get_value(context_.node_id));
+    record.set_checksum_key(get_value(checksum_key_));
     record.set_thread_index(thread_index_);
     record.set_lease_period_ns(options_.lease_period / 1ns);
     *record.add_segments() = create_segment(members, BatchNumber{});
@@ -72,7 +74,7 @@ Task<Status> StreamWriter::record_first_segment() {
   }
   VARVE_CO_RETURN_IF_ERROR(
       (co_await record_writer_.commit(std::move(transaction), initialize_record)).status());
-  replicator_.emplace(context_, id_, get_current_segment(), options_);
+  replicator_.emplace(context_, id_, checksum_key_, get_current_segment(), options_);
   tasks_.spawn(run_rolls());
   tasks_.spawn(watch_for_fence());
   co_return Status();

@@ -74,6 +74,7 @@ class StreamWriter {
   const uint32_t thread_index_;
   const StreamOptions options_;
   const StreamId id_;
+  const ChecksumKey checksum_key_;
   StreamRecordWriter record_writer_;
   std::optional<BatchReplicator> replicator_;
   TaskGroup tasks_;

@@ -57,6 +57,7 @@ void FileContents::sync(SyncPoint point) {
 }
 
 void FileContents::lose_unsynced_changes(Random& random) {
+  if (!unsynced_pages_.empty() && random.draw_bool(0.25)) keep_first_unsynced_sector();
   const double keep_probability = random.draw_one_of({0.0, 0.5, 0.9, 1.0});
   const double tear_probability = random.draw_one_of({0.0, 0.5});
   for (const auto& [offset, versions] : unsynced_pages_) {
@@ -109,9 +110,19 @@ void FileContents::replace_page(uint64_t offset, Buffer bytes) {
   set_page(offset, std::move(bytes));
 }
 
+void FileContents::keep_first_unsynced_sector() {
+  const uint64_t first_offset = unsynced_pages_.begin()->first;
+  const Buffer first_sector = copy_page(first_offset).slice(0, sector_size);
+  for (const auto& [offset, versions] : std::exchange(unsynced_pages_, {})) {
+    set_page(offset, versions.front().bytes);
+  }
+  const Buffer page = copy_page(first_offset);
+  copy_bytes(first_sector, page.data());
+  set_page(first_offset, page);
+}
+
 void FileContents::tear_page(uint64_t offset, const std::vector<ReplacedPage>& versions,
                              Random& random) {
-  constexpr size_t sector_size = 512;
   const Buffer page = copy_page(offset);
   for (size_t position = 0; position < page_size; position += sector_size) {
     if (random.draw_bool(0.5)) continue;

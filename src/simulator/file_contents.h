@@ -36,6 +36,8 @@ class FileContents {
   std::vector<uint64_t> list_page_offsets() const;
 
  private:
+  static constexpr size_t sector_size = 512;
+
   static constexpr size_t page_size = Buffer::direct_io_alignment;
 
   struct ReplacedPage {
@@ -48,6 +50,7 @@ class FileContents {
   Buffer copy_page(uint64_t offset) const;
   void set_page(uint64_t offset, Buffer bytes);
   void replace_page(uint64_t offset, Buffer bytes);
+  void keep_first_unsynced_sector();
   void tear_page(uint64_t offset, const std::vector<ReplacedPage>& versions, Random& random);
 
   uint64_t size_ = 0;

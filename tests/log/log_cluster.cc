@@ -11,8 +11,9 @@ namespace {
 
 Status check_entry(const RecoveredEntry& entry, ByteSpan payload, uint64_t expected_sequence) {
   const TestEntry expected = create_test_entry(expected_sequence, payload.size());
-  if (std::ranges::equal(get_object_bytes(encode_entry(entry.header, payload)),
-                         get_object_bytes(encode_entry(expected.header, expected.payload)))) {
+  if (std::ranges::equal(
+          get_object_bytes(encode_entry(entry.header, payload, test_checksum_key)),
+          get_object_bytes(encode_entry(expected.header, expected.payload, test_checksum_key)))) {
     return {};
   }
   return make_error(StatusCode::kInternal, "entry with sequence={} differs from entry {}",
@@ -108,16 +109,33 @@ void LogCluster::restart_log_nodes() {
   for (size_t index = 0; index < get_log_node_count(); ++index) restart_node(index);
 }
 
-void LogCluster::damage_entry(size_t node_index, uint64_t sequence) {
+std::pair<simulator::FileContents*, size_t> LogCluster::find_payload(size_t node_index,
+                                                                     uint64_t sequence) {
   const Buffer payload = create_test_entry(sequence, TestStream::default_payload_size).payload;
   simulator::SimulatedDisk& disk = get_host(node_index).get_disk();
   for (const std::string& path : disk.list_files()) {
     simulator::FileContents& contents = disk.get_contents(path);
     const Buffer bytes = contents.read(0, contents.get_size());
     const size_t offset = to_string_view(bytes).find(to_string_view(payload));
-    if (offset != std::string_view::npos) return contents.flip_bit(offset, 0);
+    if (offset != std::string_view::npos) return {&contents, offset};
   }
   VARVE_CHECK(false, "node_index={} does not hold sequence={}", node_index, sequence);
+  return {};
+}
+
+void LogCluster::damage_entry(size_t node_index, uint64_t sequence) {
+  const auto [contents, offset] = find_payload(node_index, sequence);
+  contents->flip_bit(offset, 0);
+}
+
+void LogCluster::tear_entry(size_t node_index, uint64_t sequence, uint64_t stale_sequence) {
+  constexpr size_t sector_size = 512;
+  const auto [contents, offset] = find_payload(node_index, sequence);
+  const Buffer stale = create_test_entry(stale_sequence, TestStream::default_payload_size).payload;
+  const Buffer frame = contents->read(align_down(offset, log_frame_alignment), log_frame_alignment);
+  copy_bytes(stale.slice(sector_size - offset % log_frame_alignment), frame.data() + sector_size);
+  contents->write(align_down(offset, log_frame_alignment), frame);
+  contents->sync(contents->get_sync_point());
 }
 
 TestStream::TestStream(size_t log_node_count, StreamOptions options, LogNodeOptions log_options)

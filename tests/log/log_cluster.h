@@ -43,9 +43,14 @@ class LogCluster : public SimulatedCluster {
   void restart_log_nodes();
   // Corrupts the payload of an entry in a node's files.
   void damage_entry(size_t node_index, uint64_t sequence);
+  // Leaves the first sector of the frame that holds only that entry, and after it the payload of
+  // stale_sequence, as if from an earlier use of the file.
+  void tear_entry(size_t node_index, uint64_t sequence, uint64_t stale_sequence);
 
  private:
   Task<Status> open_log_node(SimulatedNode& node);
+  // Returns a file and an offset.
+  std::pair<simulator::FileContents*, size_t> find_payload(size_t node_index, uint64_t sequence);
 
   LogNodeOptions options_;
   std::vector<LogNode*> log_nodes_;

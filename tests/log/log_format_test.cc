@@ -18,9 +18,10 @@ Buffer create_frame(LogFrameKind kind, uint64_t frame_number, const BufferChain&
   return frame;
 }
 
-Buffer create_batch_frame(uint64_t frame_number, uint32_t payload_size = 4) {
+Buffer create_batch_frame(uint64_t frame_number, uint32_t payload_size = 4,
+                          ChecksumKey key = test_checksum_key) {
   return create_frame(LogFrameKind::batches, frame_number,
-                      {create_test_batch(StreamId{5}, frame_number, payload_size)});
+                      {create_test_batch(StreamId{5}, frame_number, payload_size, key)});
 }
 
 Buffer create_manifest_frame() {
@@ -38,11 +39,17 @@ TEST(LogFormatTest, MatchesCommittedBytes) {
   EXPECT_EQ(format_frame(create_manifest_frame()),
             "564c4f47010001008877665544332211030000000000000001000000000000001800000000000000"
             "34ac29aedcfe9dea020000000900000001000000000000000400000000000000");
-  EXPECT_EQ(format_frame(create_batch_frame(2)),
+  EXPECT_EQ(format_frame(create_batch_frame(2, 4, no_checksum_key)),
             "564c4f47010002008877665544332211030000000000000002000000000000006c00000000000000"
             "f1a211edf0a423c4cd856e5b01000000050000000000000002000000000000000000000000000000"
             "010000000400000003000000000000000200000000000000ea030000000000000900000000000000"
             "040000000000000000200000000000000400000007000000466800f70100000002000000");
+  EXPECT_EQ(format_frame(create_batch_frame(2)),
+            "564c4f47010002008877665544332211030000000000000002000000000000007400000000000000"
+            "6fb22a2f1ff00461e8feb03002000000050000000000000002000000000000000000000000000000"
+            "010000000400000003000000000000000200000000000000ea030000000000000900000000000000"
+            "040000000000000000200000000000000400000007000000d7bc9fc00102000021436587a9cbed0f"
+            "02000000");
 }
 
 TEST(LogFormatTest, ParsesWhatItEncodes) {
@@ -57,7 +64,8 @@ TEST(LogFormatTest, ParsesWhatItEncodes) {
 }
 
 TEST(LogFormatTest, RejectsEveryBitFlip) {
-  for (const Buffer& frame : {create_manifest_frame(), create_batch_frame(2)}) {
+  for (const Buffer& frame : {create_manifest_frame(), create_batch_frame(2),
+                              create_batch_frame(2, 4, no_checksum_key)}) {
     for (size_t bit_index = 0; bit_index < format_frame(frame).size() * 4; ++bit_index) {
       const Buffer damaged = Buffer::copy_from(frame);
       damaged.data()[bit_index / 8] ^= std::byte(1 << bit_index % 8);
@@ -93,7 +101,8 @@ TEST(LogFormatTest, RejectsBatchWhoseEntriesDoNotMatchItsPayloads) {
   for (const uint32_t length : {3U, 5U, UINT32_MAX}) {
     const Buffer batch = create_test_batch(StreamId{5}, 1, 4);
     std::memcpy(batch.data() + sizeof(BatchHeader) + offsetof(EntryRecord, length), &length, 4);
-    const uint32_t checksum = compute_crc32c(batch.slice(4, batch.size() - 8));
+    const uint32_t checksum =
+        compute_batch_checksum(test_checksum_key, batch.slice(4, batch.size() - 8));
     std::memcpy(batch.data(), &checksum, 4);
     EXPECT_EQ(verify_batch(batch).status().code(), StatusCode::kDataLoss) << "length=" << length;
   }

@@ -237,7 +237,7 @@ TEST_F(LogNodeTest, DoesNotTakeWrongChecksumInRequestForDamage) {
   ReadPayloadsRequest request;
   request.mutable_target()->set_node_id(get_value(node_id_));
   request.mutable_target()->set_stream_id(5);
-  for (const uint32_t offset : {104U, UINT32_MAX}) {
+  for (const uint32_t offset : {112U, UINT32_MAX}) {
     const PayloadLocation location{.batch_number = BatchNumber{1}, .offset = offset, .size = 100};
     request.mutable_locations()->append(to_string_view(get_object_bytes(location)));
   }

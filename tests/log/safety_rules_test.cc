@@ -296,6 +296,53 @@ TEST(LogSafetyRuleTest, ConfirmsDeletionWithExactRead) {
   });
 }
 
+TEST(LogSafetyRuleTest, RejectsTornFrameOverStalePayloadWithEqualCrc32c) {
+  expect_rule_is_necessary("log.keyed_checksums", [] {
+    TestStream stream;
+    write_single_copy(stream);
+    stream.get_member_host(0).cut_power();
+    stream.get_cluster().tear_entry(stream.get_member(0), 1, 2);
+    stream.get_cluster().restart_node(stream.get_member(0));
+    VARVE_ASSIGN_OR_RETURN(const RecoveredRange range, stream.recover());
+    return require(range.entry_count == 0, "the torn entry was recovered");
+  });
+}
+
+TEST(LogSafetyRuleTest, FetchesNoStalePayloadWithEqualCrc32c) {
+  expect_rule_is_necessary("log.keyed_checksums", [] {
+    TestStream stream;
+    VARVE_RETURN_IF_ERROR(stream.write_entries(3));
+    stream.kill_writer();
+    // Whichever holder is asked first has one stale payload.
+    for (size_t index = 0; index < write_quorum; ++index) {
+      stream.get_cluster().tear_entry(stream.get_member(index), index + 1, 100);
+    }
+    return stream.recover_and_check();
+  });
+}
+
+TEST(LogSafetyRuleTest, SurvivesTwoRollbacksThatNoHighWaterMarkDetects) {
+  expect_rule_is_necessary("log.absence_needs_start_count", [] {
+    TestStream stream;
+    const std::array snapshots{stream.get_member_host(0).get_disk().take_snapshot(),
+                               stream.get_member_host(1).get_disk().take_snapshot()};
+    VARVE_RETURN_IF_ERROR(stream.write_entries(3));
+    stream.kill_writer();
+    for (size_t index = 0; index < snapshots.size(); ++index) {
+      stream.get_member_host(index).kill();
+      stream.get_member_host(index).get_disk().roll_back(snapshots[index]);
+    }
+    stream.get_cluster().restart_log_nodes();
+    const LogNodeStatus status = stream.get_cluster().get_log_status(stream.get_member(0));
+    VARVE_RETURN_IF_ERROR(require(status.lost_through_start_count == 0, "a loss was recorded"));
+    stream.get_member_host(2).pause();
+    VARVE_RETURN_IF_ERROR(require(!stream.recover().ok(), "recovery ended without the last copy"));
+    stream.get_member_host(2).resume();
+    stream.get_cluster().run_for(1s);
+    return stream.recover_and_check();
+  });
+}
+
 TEST(LogSafetyRuleTest, FencedWriterCommitsNothing) {
   expect_rule_is_necessary("log.commit_compares_revision", [] {
     TestStream stream;
