@@ -3,5 +3,5 @@ varve_add_layer(base absl::any_invocable absl::btree absl::cleanup absl::flat_ha
                 fmt::fmt spdlog::spdlog protobuf::libprotobuf OpenSSL::Crypto highwayhash isal
                 lz4 prometheus-cpp-core)
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
-  target_link_libraries(varve_base PRIVATE IPSec_MB)
+  target_link_libraries(varve_base PUBLIC IPSec_MB)
 endif()

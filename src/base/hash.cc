@@ -5,12 +5,8 @@
 #include <algorithm>
 #include <memory>
 
+#include "base/ipsec_library.h"
 #include "base/units.h"
-
-#ifdef __x86_64__
-#define NO_COMPAT_IMB_API_053  // Omits macros that collide with OpenSSL's names.
-#include <intel-ipsec-mb.h>
-#endif
 
 namespace varve {
 namespace {
@@ -22,18 +18,10 @@ constexpr size_t min_used_lane_count = 6;
 
 #ifdef __x86_64__
 
-IMB_MGR* create_job_manager() {
-  IMB_MGR* manager = alloc_mb_mgr(0);
-  VARVE_CHECK(manager != nullptr, "cannot allocate the libipsec-mb job manager");
-  init_mb_mgr_auto(manager, nullptr);  // Selects the instruction set of this processor.
-  VARVE_CHECK(manager->imb_errno == 0, "cannot initialize libipsec-mb: {}",
-              imb_get_strerror(manager->imb_errno));
-  return manager;
-}
+bool can_hash_in_parallel() { return has_processor_features(IMB_CPUFLAGS_SSE); }
 
 IMB_MGR* get_job_manager() {
-  thread_local const std::unique_ptr<IMB_MGR, decltype(&free_mb_mgr)> manager(create_job_manager(),
-                                                                              free_mb_mgr);
+  thread_local const IpsecManager manager = create_ipsec_manager();
   return manager.get();
 }
 
@@ -69,7 +57,8 @@ void complete_submitted_blocks() {
 
 #else
 
-void submit_block(ByteSpan block, Hash& hash) { hash = compute_hash(block); }
+bool can_hash_in_parallel() { return false; }
+void submit_block(ByteSpan /*block*/, Hash& /*hash*/) {}
 void complete_submitted_blocks() {}
 
 #endif
@@ -91,7 +80,8 @@ Hash compute_hash(ByteSpan bytes) {
 std::vector<Hash> compute_hashes(std::span<const ByteSpan> inputs) {
   std::vector<Hash> hashes(inputs.size());
   // Only whole blocks share lanes, because a pass lasts as long as its longest input.
-  size_t parallel_count = std::ranges::count(inputs, block_size, &ByteSpan::size);
+  size_t parallel_count =
+      can_hash_in_parallel() ? std::ranges::count(inputs, block_size, &ByteSpan::size) : 0;
   if (parallel_count % lane_count < min_used_lane_count)
     parallel_count -= parallel_count % lane_count;
   for (size_t index = 0; index < inputs.size(); ++index) {

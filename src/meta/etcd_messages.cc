@@ -60,9 +60,10 @@ std::vector<KeyValue> decode_range(const std::string& key_prefix, const Json& ra
 }
 
 Result<EtcdResponse> decode_document(const std::string& key_prefix, const Json& document) {
-  if (document.contains("error")) {
+  // Since etcd 3.5.16, an error has "message" but no "error".
+  if (document.contains("code") || document.contains("error")) {
     const auto code = static_cast<StatusCode>(document.value("code", 0));
-    const std::string message = document.value("error", "");
+    const std::string message = document.value("message", document.value("error", ""));
     // Every revision that is asked for has been committed, so only a stale member lacks it.
     const bool is_final =
         code == StatusCode::kInvalidArgument ||

@@ -5,9 +5,10 @@
 namespace varve {
 namespace {
 
-constexpr unsigned submission_queue_size = 1024;
+// Some kernels charge rings to RLIMIT_MEMLOCK. Its default of 8 MiB per user fits 150 of these.
+constexpr unsigned submission_queue_size = 256;
 // The kernel keeps further completions in an overflow list, so this is not a limit.
-constexpr unsigned completion_queue_size = 8192;
+constexpr unsigned completion_queue_size = 2048;
 
 void check_enter_result(int result) {
   const bool is_transient =
@@ -23,6 +24,12 @@ Status UringQueue::initialize() {
                      IORING_SETUP_SUBMIT_ALL | IORING_SETUP_CQSIZE;
   parameters.cq_entries = completion_queue_size;
   const int result = io_uring_queue_init_params(submission_queue_size, &ring_, &parameters);
+  if (result == -ENOMEM) {
+    return make_error(StatusCode::kResourceExhausted,
+                      "io_uring_setup failed: {}; each event loop needs 52 KiB of RLIMIT_MEMLOCK, "
+                      "so raise `ulimit -l` or use fewer threads",
+                      format_errno(-result));
+  }
   if (result < 0) {
     return make_error(StatusCode::kFailedPrecondition,
                       "io_uring_setup failed: {}; Varve needs Linux 6.1 or later with io_uring "
