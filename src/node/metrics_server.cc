@@ -33,6 +33,8 @@ std::unique_ptr<httplib::Server> create_server(const ClusterConfig& config,
     SSL_CTX_set_min_proto_version(server->ssl_context(), TLS1_2_VERSION);
     SSL_CTX_set_verify(server->ssl_context(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT,
                        nullptr);
+    // A resumed session would skip verify_peer, and so outlive its certificate.
+    rpc::disable_session_resumption(server->ssl_context());
     SSL_CTX_set_cert_verify_callback(server->ssl_context(), verify_peer, &revoked_names);
   }
   return server;

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "rpc/tls_socket.h"
+#include "rpc/vector_aes_provider.h"
 
 namespace varve::rpc {
 namespace {
@@ -59,24 +60,28 @@ Result<PeerIdentity> identify_peer(const X509* certificate,
                     role_name, name);
 }
 
+void disable_session_resumption(SSL_CTX* context) {
+  SSL_CTX_set_options(context, SSL_OP_NO_TICKET);
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_num_tickets(context, 0);
+}
+
 Result<std::unique_ptr<TlsContext>> TlsContext::load(const TlsFiles& files,
                                                      std::vector<std::string> revoked_names) {
   auto tls = std::make_unique<TlsContext>();
   tls->revoked_names_ = std::move(revoked_names);
-  SSL_CTX* context = SSL_CTX_new(TLS_method());
+  SSL_CTX* context = SSL_CTX_new_ex(get_vector_aes_library(), vector_aes_query, TLS_method());
   VARVE_CHECK(context != nullptr, "{}", take_openssl_error());
   tls->context_.reset(context, SSL_CTX_free);
   // NBD requires TLS 1.2 of every server. Two Varve processes agree on 1.3.
   SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
-  SSL_CTX_set_cipher_list(context, "ECDHE+AESGCM:ECDHE+CHACHA20");
+  SSL_CTX_set_cipher_list(context, "ECDHE+AESGCM+AES256:ECDHE+CHACHA20");
   SSL_CTX_set_ciphersuites(
       context, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
-  SSL_CTX_set_options(context,
-                      SSL_OP_CIPHER_SERVER_PREFERENCE | SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET);
+  SSL_CTX_set_options(context, SSL_OP_CIPHER_SERVER_PREFERENCE | SSL_OP_NO_RENEGOTIATION);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
-  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
-  SSL_CTX_set_num_tickets(context, 0);
+  disable_session_resumption(context);
   if (SSL_CTX_load_verify_file(context, files.ca_certificate_path.c_str()) != 1) {
     return make_load_error("CA certificate", files.ca_certificate_path);
   }

@@ -27,6 +27,8 @@ struct PeerIdentity {
 Result<PeerIdentity> identify_peer(const X509* certificate,
                                    std::span<const std::string> revoked_names);
 
+void disable_session_resumption(SSL_CTX* context);
+
 struct TlsFiles {
   std::string ca_certificate_path;
   std::string certificate_path;
