@@ -14,6 +14,7 @@ record their time; [docs](../README.md#documentation) describe the present.
 - [Packs, index and sweep of a store node](store-packs-and-index.md)
 - [The store's put path and background work](store-put-path.md)
 - [Store placement and repair](store-placement-and-repair.md)
+- [Every restart of a store node may be a rollback](store-rollback.md)
 - [The block map and history](map.md)
 - [The disk server](disk-server.md)
 - [Garbage collection](garbage-collection.md)

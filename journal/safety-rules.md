@@ -70,14 +70,16 @@ build/sanitize/bin/varve_simulate 1 --count 20 --without-rule GUARD        # ran
 | A misplaced copy is dropped only after three marking probes, under the same table and epoch. | `store.drop_follows_marking_probes` | `store_cluster`: `DropFollowsMarkingProbes` | [store-placement-and-repair](store-placement-and-repair.md) |
 | | `store.drop_checks_table_version` | `store_cluster`: `DropChecksTableVersion` | [store-placement-and-repair](store-placement-and-repair.md) |
 | | `store.drop_checks_epoch` | `store`: `DropsOnlyInTheExpectedEpoch` | [store-placement-and-repair](store-placement-and-repair.md) |
-| Every lost copy is repaired. | `store.holdings_precede_copies` | `store_cluster`: `HoldingsPrecedeCopies` | [store-placement-and-repair](store-placement-and-repair.md) |
+| Every lost copy is repaired. | `store.holdings_precede_copies` | `store_cluster`: `InventoryPrecedesCopies` | [store-placement-and-repair](store-placement-and-repair.md) |
 | | `store.stale_table_is_refused` | `store_cluster`: `StaleTableIsRefused` | [store-placement-and-repair](store-placement-and-repair.md) |
 | | `store.restart_detects_loss` | `store_cluster`: `RestartDetectsLoss` | [store-placement-and-repair](store-placement-and-repair.md) |
-| | `store.clients_reveal_rollback` | `store_cluster`: `ClientsRevealRollbackThatEtcdMisses` | [store-placement-and-repair](store-placement-and-repair.md) |
 | | `store.loss_outlives_process` | `store`: `ReportsALossAfterEachRestartUntilItIsConfirmed` | [simulator](simulator.md) |
 | | `store.release_follows_loss_report` | `store_cluster`: `StandInReportsDamageThatItsHandoffFinds` | [simulator](simulator.md) |
 | | `store.save_loss_before_publishing` | `store_cluster`: `RestartDoesNotReviveAPublishedLoss` | [simulator](simulator.md) |
-| | `store.publish_mark_after_idle_period` | `store_cluster`: `RollbackOfTheFirstPutAfterAnIdlePeriodIsDetected` | [store-placement-and-repair](store-placement-and-repair.md) |
+| A restart counts as a rollback until the peers have compared their recent puts. | `store.restart_is_compared` | `store_cluster`: `ShortRollbackOfTwoNodesIsRepaired` | [store-rollback](store-rollback.md) |
+| | `store.journal_duplicates` | `store_cluster`: `RollbackOfObjectsThatWereOldOnThePeersIsRepaired` | [store-rollback](store-rollback.md) |
+| | `store.old_put_awaits_published_mark` | `store_cluster`: `RollbackOfThePutsLastCopyIsRepairedHoweverLateItArrived` | [store-rollback](store-rollback.md) |
+| | `store.repair_awaits_published_mark` | `store_cluster`: `RollbackOfARepairIsRepaired` | [store-rollback](store-rollback.md) |
 | An object on lost nodes is not reported as missing. | `store.absence_needs_every_node` | `store_cluster`: `GetWaitsForThreeLostOwners` | |
 | An object that moves is not reported as missing. | `store.absence_needs_two_rounds` | `store_cluster`: `AbsenceNeedsTwoRounds` | [store-placement-and-repair](store-placement-and-repair.md) |
 

@@ -13,7 +13,7 @@ void parse_page(ByteSpan input) {
   const uint32_t checksum = compute_crc32c(page.slice(sizeof(checksum)));
   std::ranges::copy(get_object_bytes(checksum), page.begin());
   std::vector<store::IndexEntry> entries;
-  if (!store::decode_index_page(store::RunId{}, 0, page, entries).ok()) return;
+  if (!store::decode_index_page(store::RunId{}, {}, 0, page, entries).ok()) return;
   VARVE_CHECK(std::ranges::equal(std::as_bytes(std::span(entries)),
                                  body.subspan(4, entries.size() * sizeof(store::IndexEntry))),
               "entry_count={} entries differ from the page", entries.size());

@@ -9,15 +9,16 @@ namespace varve::store {
 namespace {
 
 struct PageHeader {
-  uint32_t checksum;  // CRC32C of the rest of the page.
+  uint32_t checksum;  // Of the rest of the page.
   RunId run_id;
   uint32_t page_index;
   uint32_t entry_count;
 };
 static_assert(sizeof(PageHeader) + entries_per_index_page * sizeof(IndexEntry) == index_page_size);
 
-uint32_t compute_page_checksum(ByteSpan page) {
-  return compute_crc32c(page.first(index_page_size).subspan(sizeof(PageHeader::checksum)));
+uint32_t compute_page_checksum(ChecksumKey key, ByteSpan page) {
+  return compute_run_checksum(key,
+                              page.first(index_page_size).subspan(sizeof(PageHeader::checksum)));
 }
 
 }  // namespace
@@ -31,20 +32,25 @@ void sort_entries(std::span<IndexEntry> entries) {
   });
 }
 
-void encode_index_page(RunId run_id, uint32_t page_index, std::span<const IndexEntry> entries,
-                       MutableByteSpan page) {
+uint32_t compute_run_checksum(ChecksumKey key, ByteSpan bytes, uint32_t preceding_checksum) {
+  if (key == ChecksumKey{}) return compute_crc32c(bytes, preceding_checksum);
+  return compute_keyed_checksum(key, bytes, preceding_checksum);
+}
+
+void encode_index_page(RunId run_id, ChecksumKey key, uint32_t page_index,
+                       std::span<const IndexEntry> entries, MutableByteSpan page) {
   const PageHeader header{0, run_id, page_index, static_cast<uint32_t>(entries.size())};
   std::byte* const body = copy_bytes(get_object_bytes(header), page.data());
   std::fill(copy_bytes(std::as_bytes(entries), body), page.data() + page.size(), std::byte{0});
-  const uint32_t checksum = compute_page_checksum(page);
+  const uint32_t checksum = compute_page_checksum(key, page);
   std::ranges::copy(get_object_bytes(checksum), page.begin());
 }
 
-Status decode_index_page(RunId run_id, uint32_t page_index, ByteSpan bytes,
+Status decode_index_page(RunId run_id, ChecksumKey key, uint32_t page_index, ByteSpan bytes,
                          std::vector<IndexEntry>& entries) {
   ByteReader reader(bytes);
   const auto header = reader.read<PageHeader>();
-  if (bytes.size() < index_page_size || header.checksum != compute_page_checksum(bytes) ||
+  if (bytes.size() < index_page_size || header.checksum != compute_page_checksum(key, bytes) ||
       header.run_id != run_id || header.page_index != page_index || header.entry_count == 0 ||
       header.entry_count > entries_per_index_page) {
     return make_error(StatusCode::kDataLoss, "page_index={} of run_id={} is damaged", page_index,

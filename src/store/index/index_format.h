@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/checksum.h"
 #include "base/ids.h"
 #include "store/pack/pack_format.h"
 #include "store/placement/partition.h"
@@ -51,18 +52,22 @@ enum class RunId : uint32_t {};
 inline constexpr size_t index_page_size = io_alignment;
 inline constexpr size_t entries_per_index_page = 85;
 
+// Returns the keyed checksum of a part of a run, or its CRC32C if key is zero. A lost write can
+// leave a guest's old block in a run, which must not pass for a page.
+uint32_t compute_run_checksum(ChecksumKey key, ByteSpan bytes, uint32_t preceding_checksum = 0);
 // page has index_page_size bytes.
-void encode_index_page(RunId run_id, uint32_t page_index, std::span<const IndexEntry> entries,
-                       MutableByteSpan page);
+void encode_index_page(RunId run_id, ChecksumKey key, uint32_t page_index,
+                       std::span<const IndexEntry> entries, MutableByteSpan page);
 // Appends the entries of the page that bytes starts with, or returns kDataLoss.
-Status decode_index_page(RunId run_id, uint32_t page_index, ByteSpan bytes,
+Status decode_index_page(RunId run_id, ChecksumKey key, uint32_t page_index, ByteSpan bytes,
                          std::vector<IndexEntry>& entries);
 
 struct RunInfo {
   RunId run_id{};
-  uint32_t shard_index = 0;
+  uint16_t shard_index = 0;
+  uint16_t has_keyed_checksums = 0;  // The key is the store id.
   uint32_t page_count = 0;
-  uint32_t summary_checksum = 0;  // CRC32C of the fence keys followed by the filter.
+  uint32_t summary_checksum = 0;  // Of the fence keys followed by the filter.
   uint64_t filter_key_count = 0;  // The number of keys for which the filter is sized.
 
   bool operator==(const RunInfo&) const = default;

@@ -44,7 +44,8 @@ Task<Result<std::shared_ptr<IndexRun>>> IndexRun::load(StoreFiles& files, IndexP
                          info.run_id, file_size);
   }
   BloomFilter filter = co_await allocate_filter(info);
-  auto run = std::make_shared<IndexRun>(cache, info, std::move(file), std::move(filter));
+  auto run = std::make_shared<IndexRun>(cache, info, files.get_store_id(), std::move(file),
+                                        std::move(filter));
   run->fence_keys_.resize(info.page_count);
   VARVE_CO_RETURN_IF_ERROR(
       co_await read_summary_part(*run->file_, run->get_fences_offset(), run->get_fence_bytes()));
@@ -60,10 +61,10 @@ Task<uint32_t> IndexRun::compute_summary_checksum() {
   uint32_t checksum = 0;
   for (ByteSpan bytes : {get_fence_bytes(), filter_.get_bytes()}) {
     for (; bytes.size() > summary_piece_size; bytes = bytes.subspan(summary_piece_size)) {
-      checksum = compute_crc32c(bytes.first(summary_piece_size), checksum);
+      checksum = compute_run_checksum(key_, bytes.first(summary_piece_size), checksum);
       co_await Scheduler::get_current().wait_for_next_iteration();
     }
-    checksum = compute_crc32c(bytes, checksum);
+    checksum = compute_run_checksum(key_, bytes, checksum);
   }
   co_return checksum;
 }
@@ -91,8 +92,8 @@ Task<Result<std::vector<IndexEntry>>> IndexRun::read_pages(PageRange pages) {
   entries.reserve(page_count * entries_per_index_page);
   ByteReader reader(*bytes);
   for (uint32_t page_index = pages.first; page_index < pages.end; ++page_index) {
-    VARVE_CO_RETURN_IF_ERROR(
-        decode_index_page(info_.run_id, page_index, reader.read_bytes(index_page_size), entries));
+    VARVE_CO_RETURN_IF_ERROR(decode_index_page(info_.run_id, key_, page_index,
+                                               reader.read_bytes(index_page_size), entries));
   }
   co_return entries;
 }
@@ -139,7 +140,8 @@ Task<> IndexRun::cache_page_group(uint32_t page_index) {
   for (uint32_t index = first; index < first + page_count; ++index) {
     std::vector<IndexEntry> entries;
     entries.reserve(entries_per_index_page);
-    if (!decode_index_page(info_.run_id, index, reader.read_bytes(index_page_size), entries).ok()) {
+    if (!decode_index_page(info_.run_id, key_, index, reader.read_bytes(index_page_size), entries)
+             .ok()) {
       break;
     }
     cache_page(index, std::move(entries));
@@ -150,7 +152,8 @@ Task<Status> IndexRunWriter::create(IndexPageCache& cache, RunInfo info) {
   VARVE_CO_ASSIGN_OR_RETURN(auto file,
                             co_await files_.create_file(FileKind::run, get_value(info.run_id)));
   BloomFilter filter = co_await allocate_filter(info);
-  run_ = std::make_shared<IndexRun>(cache, info, std::move(file), std::move(filter));
+  run_ = std::make_shared<IndexRun>(cache, info, files_.get_store_id(), std::move(file),
+                                    std::move(filter));
   run_->fence_keys_.reserve(divide_rounding_up(info.filter_key_count, entries_per_index_page));
   co_return Status();
 }
@@ -160,7 +163,7 @@ void IndexRunWriter::add_page(std::span<const IndexEntry> entries, MutableByteSp
   const uint64_t first_key = get_sort_key(entries.front().hash);
   run_->fence_keys_.push_back(first_key > last_key_ ? last_key_ + 1 : first_key);
   last_key_ = get_sort_key(entries.back().hash);
-  encode_index_page(run_->info_.run_id, run_->info_.page_count++, entries, page);
+  encode_index_page(run_->info_.run_id, run_->key_, run_->info_.page_count++, entries, page);
 }
 
 Task<Status> IndexRunWriter::write_pages(size_t page_count) {

@@ -40,8 +40,13 @@ class IndexRun {
   // Returns kDataLoss or kNotFound unless the file matches info.
   static Task<Result<std::shared_ptr<IndexRun>>> load(StoreFiles& files, IndexPageCache& cache,
                                                       RunInfo info);
-  IndexRun(IndexPageCache& cache, RunInfo info, std::unique_ptr<File> file, BloomFilter filter)
-      : cache_(cache), info_(info), file_(std::move(file)), filter_(std::move(filter)) {}
+  IndexRun(IndexPageCache& cache, RunInfo info, StoreId store_id, std::unique_ptr<File> file,
+           BloomFilter filter)
+      : cache_(cache),
+        info_(info),
+        key_{info.has_keyed_checksums != 0 ? get_value(store_id) : 0},
+        file_(std::move(file)),
+        filter_(std::move(filter)) {}
   IndexRun(const IndexRun&) = delete;
   ~IndexRun() { cache_.page_count -= cached_pages_.size(); }
 
@@ -75,6 +80,7 @@ class IndexRun {
 
   IndexPageCache& cache_;
   RunInfo info_;
+  ChecksumKey key_;
   std::unique_ptr<File> file_;
   BloomFilter filter_;
   std::vector<uint64_t> fence_keys_;

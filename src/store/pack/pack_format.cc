@@ -18,6 +18,11 @@ uint32_t compute_header_checksum(const ExtentHeader& header) {
   return compute_crc32c(get_object_bytes(header).first(offsetof(ExtentHeader, checksum)));
 }
 
+uint32_t compute_entries_checksum(const ExtentHeader& header, ByteSpan entries) {
+  if (header.version < keyed_extent_version) return compute_crc32c(entries);
+  return compute_keyed_checksum(ChecksumKey{get_value(header.salt)}, entries);
+}
+
 size_t get_entries_offset(const ExtentHeader& header) {
   return header.kind == ExtentKind::data ? sizeof(ExtentHeader) : 0;
 }
@@ -51,7 +56,7 @@ void encode_extent_directory(ExtentHeader header, std::span<const PackEntry> ent
                              MutableByteSpan extent) {
   const ByteSpan entry_bytes = std::as_bytes(entries);
   header.object_count = entries.size();
-  header.entries_checksum = compute_crc32c(entry_bytes);
+  header.entries_checksum = compute_entries_checksum(header, entry_bytes);
   header.checksum = compute_header_checksum(header);
   copy_bytes(entry_bytes, extent.subspan(get_entries_offset(header)).data());
   const size_t header_offset = header.kind == ExtentKind::data ? 0 : header.size - sizeof(header);
@@ -64,7 +69,8 @@ std::optional<ExtentHeader> decode_extent_header(ByteSpan bytes, PackId pack_id)
   const ExtentHeader expected;
   const bool is_valid =
       reader.is_valid() && header.checksum == compute_header_checksum(header) &&
-      header.magic == expected.magic && header.version == expected.version &&
+      header.magic == expected.magic &&
+      (header.version == expected.version || header.version == keyed_extent_version) &&
       header.layout == expected.layout && header.pack_id == pack_id &&
       (header.kind == ExtentKind::data || header.kind == ExtentKind::footer) &&
       header.size % io_alignment == 0 && header.size <= max_extent_size &&
@@ -79,7 +85,8 @@ std::optional<std::vector<PackEntry>> decode_extent_entries(const ExtentHeader& 
   ByteReader reader(extent);
   reader.read_bytes(get_entries_offset(header));
   const ByteSpan bytes = reader.read_bytes(header.object_count * sizeof(PackEntry));
-  if (!reader.is_valid() || compute_crc32c(bytes) != header.entries_checksum) return std::nullopt;
+  if (!reader.is_valid() || compute_entries_checksum(header, bytes) != header.entries_checksum)
+    return std::nullopt;
   std::vector<PackEntry> entries(header.object_count);
   copy_bytes(bytes, std::as_writable_bytes(std::span(entries)).data());
   for (const PackEntry& entry : entries) {

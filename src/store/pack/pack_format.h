@@ -57,6 +57,9 @@ inline constexpr uint64_t object_overhead = sizeof(RecordHeader) + 2 * sizeof(Pa
 
 enum class ExtentKind : uint16_t { data = 1, footer = 2 };
 
+// The entries of an extent of version 1 have a CRC32C, which a guest can forge.
+inline constexpr uint32_t keyed_extent_version = 2;
+
 struct ExtentHeader {
   uint32_t magic = 0x4b505256;  // "VRPK"
   uint32_t version = 1;

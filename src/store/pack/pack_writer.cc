@@ -181,7 +181,8 @@ Task<Status> PackWriter::execute_commit(Commit& commit, WritePacing pacing) {
 }
 
 ExtentHeader PackWriter::make_extent_header(ExtentKind kind) const {
-  return {.salt = files_.get_store_id(),
+  return {.version = options_.has_keyed_checksums() ? keyed_extent_version : 1,
+          .salt = files_.get_store_id(),
           .pack_id = pack_->pack_id,
           .kind = kind,
           .offset = static_cast<uint32_t>(pack_->size)};

@@ -46,8 +46,8 @@ TEST(MergePolicyTest, BoundsWriteAmplificationAndRunCount) {
   IndexRuns runs;
   uint64_t written_page_count = 0;
   const auto add_run = [&](uint32_t page_count) {
-    runs.push_back(std::make_shared<IndexRun>(cache, RunInfo{.page_count = page_count}, nullptr,
-                                              BloomFilter(1)));
+    runs.push_back(std::make_shared<IndexRun>(cache, RunInfo{.page_count = page_count}, StoreId{},
+                                              nullptr, BloomFilter(1)));
     written_page_count += page_count;
   };
   for (uint32_t flush_index = 0; flush_index < flush_count; ++flush_index) {

@@ -31,9 +31,10 @@ void expect_bit_flips_are_detected(MutableByteSpan bytes, Function is_accepted) 
 
 Hash make_test_hash() { return compute_hash(to_bytes("abc")); }
 
-Buffer make_extent(ExtentKind kind, const PackEntry& entry) {
+Buffer make_extent(ExtentKind kind, const PackEntry& entry, uint32_t version = 1) {
   Buffer extent = Buffer::allocate_zeroed(io_alignment);
-  const ExtentHeader header{.salt = StoreId{0x1122334455667788},
+  const ExtentHeader header{.version = version,
+                            .salt = StoreId{0x1122334455667788},
                             .pack_id = pack_id,
                             .kind = kind,
                             .offset = 8192,
@@ -45,6 +46,35 @@ Buffer make_extent(ExtentKind kind, const PackEntry& entry) {
 bool has_valid_directory(ByteSpan header_bytes, ByteSpan extent) {
   const auto header = decode_extent_header(header_bytes, pack_id);
   return header && decode_extent_entries(*header, extent);
+}
+
+// Changes bytes[0, 5) by a multiple of the CRC32C polynomial.
+void change_without_changing_crc(MutableByteSpan bytes) {
+  constexpr std::array<uint8_t, 5> polynomial{0xf1, 0x76, 0xec, 0x05, 0x01};
+  for (size_t index = 0; index < polynomial.size(); ++index) {
+    bytes[index] ^= std::byte{polynomial[index]};
+  }
+}
+
+TEST(PackFormatTest, OnlyAKeyedChecksumDetectsForgedEntries) {
+  for (const uint32_t version : {1U, keyed_extent_version}) {
+    const Buffer extent = make_extent(ExtentKind::data, {make_test_hash(), 8192 + 88, 3}, version);
+    ASSERT_TRUE(has_valid_directory(extent, extent));
+    change_without_changing_crc(extent.get_span().subspan(sizeof(ExtentHeader)));
+    EXPECT_EQ(has_valid_directory(extent, extent), version == 1);
+  }
+}
+
+TEST(IndexFormatTest, OnlyAKeyedChecksumDetectsAForgedPage) {
+  for (const ChecksumKey key : {ChecksumKey{}, ChecksumKey{9}}) {
+    std::vector<IndexEntry> entries{{make_test_hash(), {pack_id, 1, 88, 3}}};
+    const Buffer page = Buffer::allocate(index_page_size);
+    encode_index_page(RunId{5}, key, 2, entries, page.get_span());
+    ASSERT_OK(decode_index_page(RunId{5}, key, 2, page, entries));
+    EXPECT_FALSE(decode_index_page(RunId{5}, ChecksumKey{8}, 2, page, entries).ok());
+    change_without_changing_crc(page.get_span().subspan(16));
+    EXPECT_EQ(decode_index_page(RunId{5}, key, 2, page, entries).ok(), key == ChecksumKey{});
+  }
 }
 
 TEST(PackFormatTest, EncodesARecord) {
@@ -92,20 +122,20 @@ TEST(PackFormatTest, RejectsARecordOutsideItsExtent) {
 TEST(IndexFormatTest, EncodesAPage) {
   const std::vector<IndexEntry> entries{{make_test_hash(), {pack_id, 1, 88, 3}}};
   const Buffer page = Buffer::allocate(index_page_size);
-  encode_index_page(RunId{5}, 2, entries, page.get_span());
+  encode_index_page(RunId{5}, {}, 2, entries, page.get_span());
   EXPECT_EQ(format_hex(page.slice(0, 64)),
             "ebe18050050000000200000001000000ba7816bf8f01cfea414140de5dae2223b00361a396177a9c"
             "b410ff61f20015ad07000000010000005800000003000000");
   std::vector<IndexEntry> decoded;
-  EXPECT_FALSE(decode_index_page(RunId{6}, 2, page, decoded).ok());
-  EXPECT_FALSE(decode_index_page(RunId{5}, 3, page, decoded).ok());
-  expect_bit_flips_are_detected(page.get_span(),
-                                [&] { return decode_index_page(RunId{5}, 2, page, decoded).ok(); });
+  EXPECT_FALSE(decode_index_page(RunId{6}, {}, 2, page, decoded).ok());
+  EXPECT_FALSE(decode_index_page(RunId{5}, {}, 3, page, decoded).ok());
+  expect_bit_flips_are_detected(
+      page.get_span(), [&] { return decode_index_page(RunId{5}, {}, 2, page, decoded).ok(); });
   EXPECT_EQ(decoded, entries);
 }
 
 TEST(IndexFormatTest, EncodesAManifestInAnEnvelope) {
-  const Manifest manifest{16, pack_id, {{RunId{5}, 15, 2, 0xaabbccdd, 100}}};
+  const Manifest manifest{16, pack_id, {{RunId{5}, 15, 0, 2, 0xaabbccdd, 100}}};
   const Buffer envelope = encode_envelope(FileKind::manifest, encode_manifest(manifest));
   const MutableByteSpan used_bytes = envelope.get_span().first(52);
   EXPECT_EQ(format_hex(used_bytes),
