@@ -86,7 +86,7 @@ class JournalCluster : public SimulatedCluster {
 };
 
 TEST(ChangeJournalTest, DoesNotApplyARequestThatWaitedInAPausedNode) {
-  expect_rule_is_necessary("control.claim_change_once", [] {
+  expect_rule_is_necessary("control.claim_change_once", "apply_count=2", [] {
     JournalCluster cluster;
     simulator::Host* paused_host = nullptr;
     cluster.after_hello = [&](simulator::Host& host) { (paused_host = &host)->pause(); };

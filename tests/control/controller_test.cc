@@ -110,16 +110,17 @@ TEST(ControllerTest, ResignsWhenCutOffFromEtcd) {
 }
 
 TEST(ControllerTest, DeclaresNoNodeLostFromAMinority) {
-  expect_rule_is_necessary("control.count_silence_with_majority", [] {
-    ElectionCluster cluster;
-    const size_t index = cluster.get_controller_index();
-    for (const size_t distance : {1, 2, 3}) {
-      cluster.get_network().isolate(cluster.get_host((index + distance) % 5));
-    }
-    cluster.run_for(2 * lost_after);
-    if (cluster.get_state((index + 1) % 5) != meta::NODE_STATE_LOST) return Status();
-    return absl::InternalError("three nodes were declared lost");
-  });
+  expect_rule_is_necessary(
+      "control.count_silence_with_majority", "three nodes were declared lost", [] {
+        ElectionCluster cluster;
+        const size_t index = cluster.get_controller_index();
+        for (const size_t distance : {1, 2, 3}) {
+          cluster.get_network().isolate(cluster.get_host((index + distance) % 5));
+        }
+        cluster.run_for(2 * lost_after);
+        if (cluster.get_state((index + 1) % 5) != meta::NODE_STATE_LOST) return Status();
+        return absl::InternalError("three nodes were declared lost");
+      });
 }
 
 TEST(NodeLifecycleTest, KeepsThreeNodesAndNeverReadmitsARemovedOne) {

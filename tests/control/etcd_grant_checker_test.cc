@@ -28,19 +28,20 @@ struct GrantCluster : SimulatedCluster {
 };
 
 TEST(EtcdGrantCheckerTest, RevokedGrantIsRefusedDespiteStaleReads) {
-  expect_rule_is_necessary("control.grant_reads_are_current", []() -> Status {
-    GrantCluster cluster;
-    cluster.get_etcd().get_options().stale_read_probability = 1;
-    for (int round = 0; round < 20; ++round) {
-      cluster.grant_disk(DiskId{1});
-      VARVE_RETURN_IF_ERROR(
-          cluster.run(remove_grant(*cluster.meta, GrantCluster::make_grant(DiskId{1}))));
-      VARVE_ASSIGN_OR_RETURN(const bool is_granted,
-                             cluster.run(cluster.checker.is_granted("client", DiskId{1})));
-      if (is_granted) return absl::InternalError("a revoked grant was accepted");
-    }
-    return {};
-  });
+  expect_rule_is_necessary(
+      "control.grant_reads_are_current", "a revoked grant was accepted", []() -> Status {
+        GrantCluster cluster;
+        cluster.get_etcd().get_options().stale_read_probability = 1;
+        for (int round = 0; round < 20; ++round) {
+          cluster.grant_disk(DiskId{1});
+          VARVE_RETURN_IF_ERROR(
+              cluster.run(remove_grant(*cluster.meta, GrantCluster::make_grant(DiskId{1}))));
+          VARVE_ASSIGN_OR_RETURN(const bool is_granted,
+                                 cluster.run(cluster.checker.is_granted("client", DiskId{1})));
+          if (is_granted) return absl::InternalError("a revoked grant was accepted");
+        }
+        return {};
+      });
 }
 
 TEST(EtcdGrantCheckerTest, ReportsOnlyTheRevokedGrants) {

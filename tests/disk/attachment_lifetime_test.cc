@@ -50,26 +50,28 @@ Status create_shared_disk(DiskCluster& cluster) {
 }
 
 TEST(AttachmentLifetimeTest, PastStateIsResumedAfterItsPurgeAndTheFailureOfItsServer) {
-  expect_rule_is_necessary("disk.attachment_pin_outlasts_holder", []() -> Status {
-    DiskCluster cluster;
-    VARVE_ASSIGN_OR_RETURN(const TestClient snapshot, open_past_state(cluster));
-    const exports::AttachRequest resumption = make_resumption(snapshot);
-    VARVE_RETURN_IF_ERROR(cluster.run_admin(cluster.get_admin().delete_disk("a")));
-    VARVE_RETURN_IF_ERROR(cluster.run_admin(cluster.get_admin().purge_disk("a")));
-    VARVE_RETURN_IF_ERROR(cluster.create_disk("a"));
-    cluster.get_host(1).kill();
-    for (int pass = 0; pass < 20; ++pass) {
-      cluster.run_admin(cluster.get_admin().recover_orphans()).IgnoreError();
-      cluster.run_for(1s);
-    }
-    VARVE_RETURN_IF_ERROR(cluster.run(cluster.start_stopped_nodes()));
-    VARVE_RETURN_IF_ERROR(cluster.collect_garbage());
-    const Result<TestClient> resumed = cluster.attach(2, resumption);
-    if (!resumed.ok())
-      return make_error(StatusCode::kDataLoss, "the state is gone: {}", resumed.status());
-    VARVE_ASSIGN_OR_RETURN(const std::string read_text, cluster.read_text(*resumed, 0, block_size));
-    return read_text == text ? Status() : absl::DataLossError("the state has changed");
-  });
+  expect_rule_is_necessary(
+      "disk.attachment_pin_outlasts_holder", "the state is gone", []() -> Status {
+        DiskCluster cluster;
+        VARVE_ASSIGN_OR_RETURN(const TestClient snapshot, open_past_state(cluster));
+        const exports::AttachRequest resumption = make_resumption(snapshot);
+        VARVE_RETURN_IF_ERROR(cluster.run_admin(cluster.get_admin().delete_disk("a")));
+        VARVE_RETURN_IF_ERROR(cluster.run_admin(cluster.get_admin().purge_disk("a")));
+        VARVE_RETURN_IF_ERROR(cluster.create_disk("a"));
+        cluster.get_host(1).kill();
+        for (int pass = 0; pass < 20; ++pass) {
+          cluster.run_admin(cluster.get_admin().recover_orphans()).IgnoreError();
+          cluster.run_for(1s);
+        }
+        VARVE_RETURN_IF_ERROR(cluster.run(cluster.start_stopped_nodes()));
+        VARVE_RETURN_IF_ERROR(cluster.collect_garbage());
+        const Result<TestClient> resumed = cluster.attach(2, resumption);
+        if (!resumed.ok())
+          return make_error(StatusCode::kDataLoss, "the state is gone: {}", resumed.status());
+        VARVE_ASSIGN_OR_RETURN(const std::string read_text,
+                               cluster.read_text(*resumed, 0, block_size));
+        return read_text == text ? Status() : absl::DataLossError("the state has changed");
+      });
 }
 
 TEST(AttachmentLifetimeTest, DisconnectRemovesEveryPinOfTheAttachment) {

@@ -84,7 +84,7 @@ void write_single_copy(TestStream& stream) {
 }
 
 TEST(LogSafetyRuleTest, AcknowledgesOnlyAtThreeCopies) {
-  expect_rule_is_necessary("log.three_copies", [] {
+  expect_rule_is_necessary("log.three_copies", "is below acknowledged_count", [] {
     TestStream stream;
     stream.block_members(stream.get_writer_host(), {2, 3, 4});
     stream.append_entry();
@@ -97,7 +97,7 @@ TEST(LogSafetyRuleTest, AcknowledgesOnlyAtThreeCopies) {
 }
 
 TEST(LogSafetyRuleTest, SyncsBeforeAcknowledging) {
-  expect_rule_is_necessary("log.sync_before_acknowledging", [] {
+  expect_rule_is_necessary("log.sync_before_acknowledging", "have lost their data", [] {
     // A power loss can keep every unsynced write of a holder, so one attempt proves little.
     for (size_t entry_count = 30; entry_count < 46; ++entry_count) {
       TestStream stream;
@@ -112,7 +112,7 @@ TEST(LogSafetyRuleTest, SyncsBeforeAcknowledging) {
 }
 
 TEST(LogSafetyRuleTest, CountsCopiesInOneSegment) {
-  expect_rule_is_necessary("log.copies_in_one_segment", [] {
+  expect_rule_is_necessary("log.copies_in_one_segment", "is below acknowledged_count", [] {
     TestStream stream(10);
     LogCluster& cluster = stream.get_cluster();
     StreamRecord proposed_record;
@@ -144,15 +144,17 @@ TEST(LogSafetyRuleTest, CountsCopiesInOneSegment) {
 }
 
 TEST(LogSafetyRuleTest, LeavesSegmentBeforeClosingIt) {
-  expect_rule_is_necessary("log.leave_segment_before_closing", recover_during_roll);
+  expect_rule_is_necessary("log.leave_segment_before_closing", "is below acknowledged_count",
+                           recover_during_roll);
 }
 
 TEST(LogSafetyRuleTest, SealsEveryOpenSegment) {
-  expect_rule_is_necessary("log.seal_every_open_segment", recover_during_roll);
+  expect_rule_is_necessary("log.seal_every_open_segment", "is below acknowledged_count",
+                           recover_during_roll);
 }
 
 TEST(LogSafetyRuleTest, SealsAllButTwoMembers) {
-  expect_rule_is_necessary("log.seal_quorum", [] {
+  expect_rule_is_necessary("log.seal_quorum", "is below acknowledged_count", [] {
     TestStream stream;
     stream.block_members(stream.get_cluster().get_client(1).get_host(), {0, 1, 2});
     stream.block_members(stream.get_writer_host(), {3, 4});
@@ -161,7 +163,7 @@ TEST(LogSafetyRuleTest, SealsAllButTwoMembers) {
 }
 
 TEST(LogSafetyRuleTest, SyncsBeforeAnsweringSeal) {
-  expect_rule_is_necessary("log.sync_before_seal_reply", [] {
+  expect_rule_is_necessary("log.sync_before_seal_reply", "is below acknowledged_count", [] {
     TestStream stream;
     for (size_t index = 0; index < 3; ++index) {
       stream.get_member_host(index).get_disk().get_options().latency = {50ms, 50ms};
@@ -172,16 +174,18 @@ TEST(LogSafetyRuleTest, SyncsBeforeAnsweringSeal) {
 }
 
 TEST(LogSafetyRuleTest, WaitsForLease) {
-  expect_rule_is_necessary("log.wait_for_lease", [] { return check_lease_after_recovery(false); });
+  expect_rule_is_necessary("log.wait_for_lease",
+                           "the lease overlaps the successor|the lease overlaps a successor",
+                           [] { return check_lease_after_recovery(false); });
 }
 
 TEST(LogSafetyRuleTest, CountsRestartAsRenewal) {
-  expect_rule_is_necessary("log.restart_counts_as_renewal",
+  expect_rule_is_necessary("log.restart_counts_as_renewal", "the lease overlaps the successor",
                            [] { return check_lease_after_recovery(true); });
 }
 
 TEST(LogSafetyRuleTest, ReplicatesTailBeforeServing) {
-  expect_rule_is_necessary("log.replicate_tail", [] {
+  expect_rule_is_necessary("log.replicate_tail", "batches of stream_id=[0-9]+ are missing", [] {
     TestStream stream;
     write_single_copy(stream);
     VARVE_ASSIGN_OR_RETURN(const RecoveredRange served_range, stream.recover(1));
@@ -194,7 +198,7 @@ TEST(LogSafetyRuleTest, ReplicatesTailBeforeServing) {
 }
 
 TEST(LogSafetyRuleTest, KeepsFirstRecordedEnd) {
-  expect_rule_is_necessary("log.first_end_is_final", [] {
+  expect_rule_is_necessary("log.first_end_is_final", "the recoverers disagree", [] {
     TestStream stream;
     LogCluster& cluster = stream.get_cluster();
     write_single_copy(stream);
@@ -220,7 +224,7 @@ TEST(LogSafetyRuleTest, KeepsFirstRecordedEnd) {
 }
 
 TEST(LogSafetyRuleTest, RestartSealsSegments) {
-  expect_rule_is_necessary("log.restart_seals_segments", [] {
+  expect_rule_is_necessary("log.restart_seals_segments", "is below acknowledged_count", [] {
     return resume_writer_after_recovery([](TestStream& stream) {
       stream.get_cluster().restart_log_nodes();
       return Status();
@@ -229,7 +233,7 @@ TEST(LogSafetyRuleTest, RestartSealsSegments) {
 }
 
 TEST(LogSafetyRuleTest, SealsOutliveStreams) {
-  expect_rule_is_necessary("log.seals_outlive_streams", [] {
+  expect_rule_is_necessary("log.seals_outlive_streams", "is below acknowledged_count", [] {
     return resume_writer_after_recovery([](TestStream& stream) {
       SimulatedNode& node = stream.get_cluster().get_client(1);
       const Status status =
@@ -241,26 +245,29 @@ TEST(LogSafetyRuleTest, SealsOutliveStreams) {
 }
 
 TEST(LogSafetyRuleTest, TakesNoEvidenceFromRestartedNode) {
-  expect_rule_is_necessary("log.absence_needs_start_count", [] {
-    TestStream stream;
-    LogCluster& cluster = stream.get_cluster();
-    simulator::Host& host = stream.get_member_host(0);
-    const simulator::SimulatedDisk::Snapshot snapshot = host.get_disk().take_snapshot();
-    VARVE_RETURN_IF_ERROR(stream.write_entries(1));
-    stream.kill_writer();
-    // The high-water mark is not published yet, so the node cannot detect this rollback.
-    host.kill();
-    host.get_disk().roll_back(snapshot);
-    cluster.restart_node(stream.get_member(0));
-    stream.block_members(cluster.get_client(1).get_host(), {1, 2});
-    stream.recover(1).IgnoreError();
-    cluster.get_network().unblock_all();
-    return stream.recover_and_check();
-  });
+  expect_rule_is_necessary("log.absence_needs_start_count",
+                           "is below acknowledged_count|recovery ended without the last copy", [] {
+                             TestStream stream;
+                             LogCluster& cluster = stream.get_cluster();
+                             simulator::Host& host = stream.get_member_host(0);
+                             const simulator::SimulatedDisk::Snapshot snapshot =
+                                 host.get_disk().take_snapshot();
+                             VARVE_RETURN_IF_ERROR(stream.write_entries(1));
+                             stream.kill_writer();
+                             // The high-water mark is not published yet, so the node cannot detect
+                             // this rollback.
+                             host.kill();
+                             host.get_disk().roll_back(snapshot);
+                             cluster.restart_node(stream.get_member(0));
+                             stream.block_members(cluster.get_client(1).get_host(), {1, 2});
+                             stream.recover(1).IgnoreError();
+                             cluster.get_network().unblock_all();
+                             return stream.recover_and_check();
+                           });
 }
 
 TEST(LogSafetyRuleTest, RecordsLoss) {
-  expect_rule_is_necessary("log.record_loss", [] {
+  expect_rule_is_necessary("log.record_loss", "is below acknowledged_count", [] {
     TestStream stream;
     VARVE_RETURN_IF_ERROR(stream.write_entries(1));
     stream.kill_writer();
@@ -274,19 +281,21 @@ TEST(LogSafetyRuleTest, RecordsLoss) {
 }
 
 TEST(LogSafetyRuleTest, TreatsBadFrameBeforeValidOneAsDamage) {
-  expect_rule_is_necessary("log.later_frame_proves_damage", [] {
-    TestStream stream;
-    LogCluster& cluster = stream.get_cluster();
-    VARVE_RETURN_IF_ERROR(stream.write_entries(2));
-    cluster.damage_entry(stream.get_member(0), 1);
-    cluster.restart_node(stream.get_member(0));
-    return require(cluster.get_log_status(stream.get_member(0)).lost_through_start_count == 1,
-                   "the node lost an acknowledged batch without a loss mark");
-  });
+  expect_rule_is_necessary(
+      "log.later_frame_proves_damage", "the node lost an acknowledged batch without a loss mark",
+      [] {
+        TestStream stream;
+        LogCluster& cluster = stream.get_cluster();
+        VARVE_RETURN_IF_ERROR(stream.write_entries(2));
+        cluster.damage_entry(stream.get_member(0), 1);
+        cluster.restart_node(stream.get_member(0));
+        return require(cluster.get_log_status(stream.get_member(0)).lost_through_start_count == 1,
+                       "the node lost an acknowledged batch without a loss mark");
+      });
 }
 
 TEST(LogSafetyRuleTest, ConfirmsDeletionWithExactRead) {
-  expect_rule_is_necessary("log.confirm_deletion", [] {
+  expect_rule_is_necessary("log.confirm_deletion", "is below acknowledged_count", [] {
     TestStream stream;
     VARVE_RETURN_IF_ERROR(stream.write_entries(2));
     stream.kill_writer();
@@ -297,7 +306,7 @@ TEST(LogSafetyRuleTest, ConfirmsDeletionWithExactRead) {
 }
 
 TEST(LogSafetyRuleTest, RejectsTornFrameOverStalePayloadWithEqualCrc32c) {
-  expect_rule_is_necessary("log.keyed_checksums", [] {
+  expect_rule_is_necessary("log.keyed_checksums", "differs from entry", [] {
     TestStream stream;
     write_single_copy(stream);
     stream.get_member_host(0).cut_power();
@@ -309,7 +318,7 @@ TEST(LogSafetyRuleTest, RejectsTornFrameOverStalePayloadWithEqualCrc32c) {
 }
 
 TEST(LogSafetyRuleTest, FetchesNoStalePayloadWithEqualCrc32c) {
-  expect_rule_is_necessary("log.keyed_checksums", [] {
+  expect_rule_is_necessary("log.keyed_checksums", "differs from entry", [] {
     TestStream stream;
     VARVE_RETURN_IF_ERROR(stream.write_entries(3));
     stream.kill_writer();
@@ -322,29 +331,32 @@ TEST(LogSafetyRuleTest, FetchesNoStalePayloadWithEqualCrc32c) {
 }
 
 TEST(LogSafetyRuleTest, SurvivesTwoRollbacksThatNoHighWaterMarkDetects) {
-  expect_rule_is_necessary("log.absence_needs_start_count", [] {
-    TestStream stream;
-    const std::array snapshots{stream.get_member_host(0).get_disk().take_snapshot(),
-                               stream.get_member_host(1).get_disk().take_snapshot()};
-    VARVE_RETURN_IF_ERROR(stream.write_entries(3));
-    stream.kill_writer();
-    for (size_t index = 0; index < snapshots.size(); ++index) {
-      stream.get_member_host(index).kill();
-      stream.get_member_host(index).get_disk().roll_back(snapshots[index]);
-    }
-    stream.get_cluster().restart_log_nodes();
-    const LogNodeStatus status = stream.get_cluster().get_log_status(stream.get_member(0));
-    VARVE_RETURN_IF_ERROR(require(status.lost_through_start_count == 0, "a loss was recorded"));
-    stream.get_member_host(2).pause();
-    VARVE_RETURN_IF_ERROR(require(!stream.recover().ok(), "recovery ended without the last copy"));
-    stream.get_member_host(2).resume();
-    stream.get_cluster().run_for(1s);
-    return stream.recover_and_check();
-  });
+  expect_rule_is_necessary(
+      "log.absence_needs_start_count",
+      "is below acknowledged_count|recovery ended without the last copy", [] {
+        TestStream stream;
+        const std::array snapshots{stream.get_member_host(0).get_disk().take_snapshot(),
+                                   stream.get_member_host(1).get_disk().take_snapshot()};
+        VARVE_RETURN_IF_ERROR(stream.write_entries(3));
+        stream.kill_writer();
+        for (size_t index = 0; index < snapshots.size(); ++index) {
+          stream.get_member_host(index).kill();
+          stream.get_member_host(index).get_disk().roll_back(snapshots[index]);
+        }
+        stream.get_cluster().restart_log_nodes();
+        const LogNodeStatus status = stream.get_cluster().get_log_status(stream.get_member(0));
+        VARVE_RETURN_IF_ERROR(require(status.lost_through_start_count == 0, "a loss was recorded"));
+        stream.get_member_host(2).pause();
+        VARVE_RETURN_IF_ERROR(
+            require(!stream.recover().ok(), "recovery ended without the last copy"));
+        stream.get_member_host(2).resume();
+        stream.get_cluster().run_for(1s);
+        return stream.recover_and_check();
+      });
 }
 
 TEST(LogSafetyRuleTest, FencedWriterCommitsNothing) {
-  expect_rule_is_necessary("log.commit_compares_revision", [] {
+  expect_rule_is_necessary("log.commit_compares_revision", "a fenced writer committed", [] {
     TestStream stream;
     VARVE_RETURN_IF_ERROR(stream.write_entries(1));
     VARVE_RETURN_IF_ERROR(stream.recover_and_check());
@@ -354,27 +366,28 @@ TEST(LogSafetyRuleTest, FencedWriterCommitsNothing) {
 }
 
 TEST(LogSafetyRuleTest, SettlesAmbiguousCommit) {
-  expect_rule_is_necessary("log.settle_ambiguous_commit", [] {
-    TestStream stream;
-    simulator::SimulatedEtcd& etcd = stream.get_cluster().get_etcd();
-    VARVE_RETURN_IF_ERROR(stream.write_entries(1));
-    size_t attempt_count = 0;
-    etcd.set_commit_hook(
-        [&](const simulator::Host& /*client*/, const meta::Transaction& /*transaction*/) {
-          if (++attempt_count == 1) return simulator::CommitFault::lose_reply;
-          etcd.put("disks/1", "taken by another stream");
-          return simulator::CommitFault::none;
-        });
-    meta::Transaction transaction;
-    transaction.put("disks/1", meta::Revision{}, "released");
-    const bool is_reported = stream.commit_fold(std::move(transaction)).ok();
-    return require(is_reported && stream.get_record().folded_through() == 1,
-                   "an applied commit was reported as aborted");
-  });
+  expect_rule_is_necessary(
+      "log.settle_ambiguous_commit", "an applied commit was reported as aborted", [] {
+        TestStream stream;
+        simulator::SimulatedEtcd& etcd = stream.get_cluster().get_etcd();
+        VARVE_RETURN_IF_ERROR(stream.write_entries(1));
+        size_t attempt_count = 0;
+        etcd.set_commit_hook(
+            [&](const simulator::Host& /*client*/, const meta::Transaction& /*transaction*/) {
+              if (++attempt_count == 1) return simulator::CommitFault::lose_reply;
+              etcd.put("disks/1", "taken by another stream");
+              return simulator::CommitFault::none;
+            });
+        meta::Transaction transaction;
+        transaction.put("disks/1", meta::Revision{}, "released");
+        const bool is_reported = stream.commit_fold(std::move(transaction)).ok();
+        return require(is_reported && stream.get_record().folded_through() == 1,
+                       "an applied commit was reported as aborted");
+      });
 }
 
 TEST(LogSafetyRuleTest, CreatesStreamOnce) {
-  expect_rule_is_necessary("log.create_stream_once", [] {
+  expect_rule_is_necessary("log.create_stream_once", "the stream exists again", [] {
     LogCluster cluster;
     simulator::SimulatedEtcd& etcd = cluster.get_etcd();
     etcd.set_commit_hook(

@@ -72,7 +72,7 @@ TEST(SynchronizedClockTest, FirstNodeDoesNotImposeItsWrongClock) {
 
 TEST(SynchronizedClockTest, OnlySlewsAfterAllClocksJump) {
   for (const Duration distance : {Duration(100h), Duration(-100h)}) {
-    expect_rule_is_necessary("meta.clock_only_slews", [&] {
+    expect_rule_is_necessary("meta.clock_only_slews", "error_ms=[0-9]+", [&] {
       ClockCluster cluster;
       cluster.start_and_synchronize();
       cluster.step_all_clocks(distance);

@@ -97,19 +97,21 @@ TEST_P(ExportAccessTest, ResumesOnlyAGrantedDiskId) {
 
 // The name passes to a disk without a grant just before the owner resolves it.
 TEST_P(ExportAccessTest, AttachesOnlyTheDiskIdThatWasAuthorized) {
-  expect_rule_is_necessary("nbd.attach_authorized_disk_id", [this]() -> Status {
-    MemoryExports& exports = cluster_.get_exports();
-    MemoryDisk& disk = cluster_.get_disk();
-    disk.is_granted = true;
-    exports.before_attach = [&, owner_call_count = exports.attach_call_count + 1 + GetParam()] {
-      if (exports.attach_call_count != owner_call_count) return;
-      disk.info.disk_id = DiskId{get_value(disk.info.disk_id) + 100};
-      disk.is_granted = false;
-    };
-    const Status status = cluster_.try_connect(address_, "disk", client_.get()).status();
-    if (status.ok()) return absl::InternalError("the client attached a disk without a grant");
-    return absl::IsPermissionDenied(status) ? Status() : status;
-  });
+  expect_rule_is_necessary(
+      "nbd.attach_authorized_disk_id", "the client attached a disk without a grant",
+      [this]() -> Status {
+        MemoryExports& exports = cluster_.get_exports();
+        MemoryDisk& disk = cluster_.get_disk();
+        disk.is_granted = true;
+        exports.before_attach = [&, owner_call_count = exports.attach_call_count + 1 + GetParam()] {
+          if (exports.attach_call_count != owner_call_count) return;
+          disk.info.disk_id = DiskId{get_value(disk.info.disk_id) + 100};
+          disk.is_granted = false;
+        };
+        const Status status = cluster_.try_connect(address_, "disk", client_.get()).status();
+        if (status.ok()) return absl::InternalError("the client attached a disk without a grant");
+        return absl::IsPermissionDenied(status) ? Status() : status;
+      });
 }
 
 TEST_P(ExportAccessTest, RevocationClosesConnectionsAndFailsClientsOfTheGateway) {

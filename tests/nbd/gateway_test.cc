@@ -283,48 +283,55 @@ TEST(GatewayTest, FailsRequestsOnceDiskIsGone) {
 }
 
 TEST(GatewayRuleTest, ResumptionAppliesResentWritesOnce) {
-  expect_rule_is_necessary("nbd.resume_attachment",
-                           [] { return run_with_fault(1, kill_owner, 1s); });
+  expect_rule_is_necessary(
+      "nbd.resume_attachment",
+      "the fenced client's write was not refused|applied_count=[0-9]+ for sent_count",
+      [] { return run_with_fault(1, kill_owner, 1s); });
 }
 
 // A write waits in a paused owner while another client takes the disk and writes.
 TEST(GatewayRuleTest, ResumptionKeepsFencedClientFromOverwriting) {
-  expect_rule_is_necessary("nbd.resume_attachment", []() -> Status {
-    GatewayCluster cluster;
-    const auto old_client = cluster.connect(NbdCluster::gateway_address);
-    const size_t other_index = (cluster.get_owner_index() + 1) % NbdCluster::node_count;
-    cluster.get_owner_host().pause();
-    const auto new_client = cluster.connect(NbdCluster::get_address(other_index));
-    VARVE_RETURN_IF_ERROR(cluster.write_byte(*new_client, 7));
-    // The first write reached the paused owner, so the gateway cannot rule out that it was applied.
-    for (const StatusCode expected : {StatusCode::kDataLoss, StatusCode::kPermissionDenied}) {
-      if (cluster.write_byte(*old_client, 7).code() != expected) {
-        return absl::InternalError("the fenced client's write was not refused");
-      }
-    }
-    return cluster.write_byte(*new_client, 8);
-  });
+  expect_rule_is_necessary(
+      "nbd.resume_attachment",
+      "the fenced client's write was not refused|applied_count=[0-9]+ for sent_count",
+      []() -> Status {
+        GatewayCluster cluster;
+        const auto old_client = cluster.connect(NbdCluster::gateway_address);
+        const size_t other_index = (cluster.get_owner_index() + 1) % NbdCluster::node_count;
+        cluster.get_owner_host().pause();
+        const auto new_client = cluster.connect(NbdCluster::get_address(other_index));
+        VARVE_RETURN_IF_ERROR(cluster.write_byte(*new_client, 7));
+        // The first write reached the paused owner, so the gateway cannot rule out that it was
+        // applied.
+        for (const StatusCode expected : {StatusCode::kDataLoss, StatusCode::kPermissionDenied}) {
+          if (cluster.write_byte(*old_client, 7).code() != expected) {
+            return absl::InternalError("the fenced client's write was not refused");
+          }
+        }
+        return cluster.write_byte(*new_client, 8);
+      });
 }
 
 // The refusal of the first write is lost with the connection, and the second could be applied.
 TEST(GatewayRuleTest, RefusedWriteIsNeverAcknowledgedAfterResend) {
-  expect_rule_is_necessary("nbd.stop_after_refused_write", []() -> Status {
-    GatewayCluster cluster;
-    const auto client = cluster.connect(NbdCluster::gateway_address);
-    cluster.get_disk().refused_offsets = {1};
-    cluster.get_network().block_one_way(cluster.get_owner_host(), cluster.gateway_host);
-    std::vector<StatusCode> codes;
-    for (const uint64_t offset : {1, 2}) {
-      client->submit({NbdCommand::write, 0, offset, 1, make_filled_buffer(1, 1)},
-                     [&](Result<NbdReply> reply) { codes.push_back(reply.status().code()); });
-    }
-    cluster.run_for(20ms);
-    kill_owner(cluster);
-    cluster.run_for(5s);
-    return codes == std::vector{StatusCode::kResourceExhausted, StatusCode::kOk}
-               ? Status()
-               : absl::InternalError("the refused write was acknowledged");
-  });
+  expect_rule_is_necessary(
+      "nbd.stop_after_refused_write", "the refused write was acknowledged", []() -> Status {
+        GatewayCluster cluster;
+        const auto client = cluster.connect(NbdCluster::gateway_address);
+        cluster.get_disk().refused_offsets = {1};
+        cluster.get_network().block_one_way(cluster.get_owner_host(), cluster.gateway_host);
+        std::vector<StatusCode> codes;
+        for (const uint64_t offset : {1, 2}) {
+          client->submit({NbdCommand::write, 0, offset, 1, make_filled_buffer(1, 1)},
+                         [&](Result<NbdReply> reply) { codes.push_back(reply.status().code()); });
+        }
+        cluster.run_for(20ms);
+        kill_owner(cluster);
+        cluster.run_for(5s);
+        return codes == std::vector{StatusCode::kResourceExhausted, StatusCode::kOk}
+                   ? Status()
+                   : absl::InternalError("the refused write was acknowledged");
+      });
 }
 
 }  // namespace

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "base/result.h"
 #include "base/safety_rule.h"
@@ -15,6 +15,20 @@ void expect_rule_is_necessary([[maybe_unused]] std::string_view rule_name, Scena
 #ifdef VARVE_REMOVABLE_RULES
   const ScopedRuleRemoval removal(rule_name);
   EXPECT_NE(scenario(), Status()) << "the scenario passes without rule_name=" << rule_name;
+#endif
+}
+
+// Expects that scenario succeeds, and that without the rule its error message matches the regular
+// expression violation_pattern. Another failure, such as a timeout, proves nothing about the rule.
+template <typename Scenario>
+void expect_rule_is_necessary([[maybe_unused]] std::string_view rule_name,
+                              [[maybe_unused]] const std::string& violation_pattern,
+                              Scenario scenario) {
+  EXPECT_EQ(scenario(), Status());
+#ifdef VARVE_REMOVABLE_RULES
+  const ScopedRuleRemoval removal(rule_name);
+  EXPECT_THAT(std::string(scenario().message()), testing::ContainsRegex(violation_pattern))
+      << "without rule_name=" << rule_name;
 #endif
 }
 

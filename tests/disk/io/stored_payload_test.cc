@@ -48,38 +48,42 @@ TEST(StoredPayloadTest, RateLimitedDiskQueuesNoPayloads) {
 }
 
 TEST(StoredPayloadTest, CycleHasLiveStreamsMarkTheirReferences) {
-  expect_rule_is_necessary("disk.mark_references_of_live_streams", []() -> Status {
-    StoredPayloadScenario cluster;
-    VARVE_RETURN_IF_ERROR(cluster.write_stored_text());
-    return cluster.collect_and_check(0);
-  });
+  expect_rule_is_necessary("disk.mark_references_of_live_streams", "store node has hash",
+                           []() -> Status {
+                             StoredPayloadScenario cluster;
+                             VARVE_RETURN_IF_ERROR(cluster.write_stored_text());
+                             return cluster.collect_and_check(0);
+                           });
 }
 
 TEST(StoredPayloadTest, CycleMarksTheReferencesOfFencedStreams) {
-  expect_rule_is_necessary("disk.mark_references_of_fenced_streams", []() -> Status {
-    StoredPayloadScenario cluster;
-    VARVE_RETURN_IF_ERROR(cluster.write_stored_text());
-    // The takeover of another disk fences the stream, and leaves "a" in it.
-    VARVE_RETURN_IF_ERROR(cluster.create_disk("b"));
-    VARVE_RETURN_IF_ERROR(cluster.attach(0, "b").status());
-    VARVE_RETURN_IF_ERROR(cluster.run(cluster.start_node(0)));
-    VARVE_RETURN_IF_ERROR(cluster.attach(1, "b").status());
-    return cluster.collect_and_check(1);
-  });
+  expect_rule_is_necessary("disk.mark_references_of_fenced_streams", "store node has hash",
+                           []() -> Status {
+                             StoredPayloadScenario cluster;
+                             VARVE_RETURN_IF_ERROR(cluster.write_stored_text());
+                             // The takeover of another disk fences the stream, and leaves "a" in
+                             // it.
+                             VARVE_RETURN_IF_ERROR(cluster.create_disk("b"));
+                             VARVE_RETURN_IF_ERROR(cluster.attach(0, "b").status());
+                             VARVE_RETURN_IF_ERROR(cluster.run(cluster.start_node(0)));
+                             VARVE_RETURN_IF_ERROR(cluster.attach(1, "b").status());
+                             return cluster.collect_and_check(1);
+                           });
 }
 
 TEST(StoredPayloadTest, PutThatOverlapsTheStartOfACycleIsLoggedInFull) {
-  expect_rule_is_necessary("disk.reference_needs_current_epoch", []() -> Status {
-    StoredPayloadScenario cluster;
-    const Buffer reference = cluster.store_text(cluster.client, text);
-    VARVE_RETURN_IF_ERROR(cluster.collect_garbage());
-    VARVE_RETURN_IF_ERROR(cluster.write_reference(cluster.client, text, reference));
-    return cluster.check_contents(0, "a", text);
-  });
+  expect_rule_is_necessary(
+      "disk.reference_needs_current_epoch", "store node has hash", []() -> Status {
+        StoredPayloadScenario cluster;
+        const Buffer reference = cluster.store_text(cluster.client, text);
+        VARVE_RETURN_IF_ERROR(cluster.collect_garbage());
+        VARVE_RETURN_IF_ERROR(cluster.write_reference(cluster.client, text, reference));
+        return cluster.check_contents(0, "a", text);
+      });
 }
 
 TEST(StoredPayloadTest, FoldThatPrecedesTheMarkingMarksItsReferences) {
-  expect_rule_is_necessary("disk.fold_marks_references", []() -> Status {
+  expect_rule_is_necessary("disk.fold_marks_references", "store node has hash", []() -> Status {
     StoredPayloadScenario cluster;
     VARVE_RETURN_IF_ERROR(cluster.write_stored_text());
     cluster.set_before_marking(
