@@ -153,6 +153,11 @@ Result<uint64_t> parse_size(std::string_view text) {
 Result<Duration> parse_duration(std::string_view text) {
   const std::string normalized_text = normalize_text(text);
   if (normalized_text == "0") return Duration::zero();
+  for (size_t index = 1; index < text.size(); ++index) {
+    if (text[index] == 'M' && (index + 1 == text.size() || !absl::ascii_isalpha(text[index + 1])))
+      return make_syntax_error("duration", text,
+                               "'M' is ambiguous; write 1m for a minute, or 30d for a month");
+  }
   std::string_view remaining_text = normalized_text;
   long double nanoseconds = 0;
   do {
@@ -178,8 +183,8 @@ Result<WallTime> parse_time(std::string_view text, WallTime now) {
   if (!normalized_text.ends_with(relative_suffix)) {
     return parse_absolute_time(text, std::move(normalized_text));
   }
-  normalized_text.resize(normalized_text.size() - relative_suffix.size());
-  VARVE_ASSIGN_OR_RETURN(const Duration age, parse_duration(normalized_text));
+  VARVE_ASSIGN_OR_RETURN(const Duration age,
+                         parse_duration(text.substr(0, text.find_last_of("aA"))));
   return now - age;
 }
 

@@ -39,6 +39,7 @@ admin::NewDisk& add_new_disk(admin::Change& change, const std::string& name) {
 
 void add_deleted_disk(admin::Change& change, const DiskPlan& disk) {
   change.mutable_delete_disks()->add_names(disk.name);
+  change.mutable_delete_disks()->set_is_forced(true);
 }
 
 Task<Status> wait_for_images(BenchContext& context, const BenchOptions& options) {

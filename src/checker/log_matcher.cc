@@ -140,8 +140,9 @@ LogMatcher::Candidate LogMatcher::choose_candidate(size_t entry_index) {
 
 void LogMatcher::fence_older_attachments(Candidate chosen) {
   const ChangeSource& source = *chosen.cursor->source;
-  const bool is_restore = chosen.get_change().operation == Operation::restore;
-  if (!is_restore && (disk_.is_shared || !source.is_attachment)) return;
+  // Of the administrative changes, restores and replays fence.
+  const bool is_resize = chosen.get_change().operation == Operation::resize;
+  if (source.is_attachment ? disk_.is_shared : is_resize) return;
   fence_time_ = std::max(fence_time_, source.attach_invoke_time);
   if (last_writer_ != nullptr && last_writer_ != chosen.cursor) last_writer_->is_fenced = true;
   last_writer_ = chosen.cursor;

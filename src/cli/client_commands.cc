@@ -71,8 +71,7 @@ void add_client_commands(CommandLine& command_line) {
       group, {"issue", "Write a credential that opens only the disks granted to it", issue_example},
       run_issue);
   add_name_option(issue.app, "name", issue.arguments.name, "The client, at most 64 characters");
-  issue.app
-      .add_option("--output", issue.arguments.output_directory,
+  add_path_option(issue.app, "--output", issue.arguments.output_directory,
                   "A new directory (default: clients/NAME in the cluster's directory)")
       ->type_name("DIR");
   const auto add_role_flag = [&](rpc::PeerRole role, const std::string& description) {

@@ -20,7 +20,7 @@ struct DirectoryArguments {
     return directory.empty() ? options.get_cluster_path() : node::Path(directory);
   }
   void add_option(CLI::App& app) {
-    app.add_option("--dir", directory, "The cluster's directory (default: as for --cluster)")
+    add_path_option(app, "--dir", directory, "The cluster's directory (default: as for --cluster)")
         ->type_name("DIR");
   }
 };
@@ -136,8 +136,7 @@ Task<Status> run_gc(Session& session, const NoArguments& /*arguments*/) {
       session.is_json,
       {{"reclaimed_bytes", response.reclaimed_bytes()}, {"warnings", response.warnings()}},
       fmt::format("Reclaimed {} over all copies", format_size(response.reclaimed_bytes())));
-  for (const std::string& warning : response.warnings())
-    fmt::print(stderr, "varve: warning: {}\n", warning);
+  for (const std::string& warning : response.warnings()) print_warning(session.is_json, warning);
   co_return Status();
 }
 

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "cli/output.h"
+#include "disk/catalog/disk_point.h"
 
 namespace varve::cli {
 namespace {
@@ -18,7 +19,9 @@ Result<admin::Point> parse_sequence_point(std::string_view text) {
 }
 
 Result<admin::Point> parse_time_point(std::string_view text) {
-  VARVE_ASSIGN_OR_RETURN(const WallTime time, parse_time(text, std::chrono::system_clock::now()));
+  // Every "10m ago" of one command is the same instant.
+  static const WallTime start_time = std::chrono::system_clock::now();
+  VARVE_ASSIGN_OR_RETURN(const WallTime time, parse_time(text, start_time));
   admin::Point point;
   point.set_time_ns(time.time_since_epoch().count());
   return point;
@@ -26,6 +29,16 @@ Result<admin::Point> parse_time_point(std::string_view text) {
 
 Result<std::string> parse_name(std::string_view text) {
   VARVE_RETURN_IF_ERROR(validate_name(text));
+  return std::string(text);
+}
+
+Result<std::string> parse_existing_name(std::string_view text) {
+  VARVE_RETURN_IF_ERROR(disk::parse_disk_name(text));
+  return std::string(text);
+}
+
+Result<std::string> parse_path(std::string_view text) {
+  if (text.empty()) return absl::InvalidArgumentError("the path is empty");
   return std::string(text);
 }
 
@@ -44,9 +57,10 @@ std::string get_command_path(const CLI::App& app) {
   return get_command_path(*app.get_parent()) + " " + app.get_name();
 }
 
-int report_usage_error(const CLI::App& app, std::string_view message) {
-  fmt::print(stderr, "varve: {}\nRun `{} --help` for the usage and an example.\n", message,
-             get_command_path(app));
+int report_usage_error(const CLI::App& app, const std::string& message, bool is_json) {
+  print_error(is_json, absl::InvalidArgumentError(message));
+  if (!is_json)
+    fmt::print(stderr, "Run `{} --help` for the usage and an example.\n", get_command_path(app));
   return usage_exit_code;
 }
 
@@ -61,9 +75,8 @@ CommandLine::CommandLine()
 }
 
 void CommandLine::add_global_options(CLI::App& app) {
-  app.add_option("--cluster", options_.cluster_path,
-                 "cluster.toml or its directory (default: $VARVE_CLUSTER, else ./varve-cluster)")
-      ->type_name("PATH");
+  add_path_option(app, "--cluster", options_.cluster_path,
+                  "cluster.toml or its directory (default: $VARVE_CLUSTER, else ./varve-cluster)");
   app.add_flag("--json", options_.is_json, "Print the result as JSON");
 }
 
@@ -95,20 +108,23 @@ int CommandLine::run(int argument_count, const char* const* arguments) {
   } catch (const CLI::Success& request) {
     return root_.exit(request);
   } catch (const CLI::ParseError& error) {
-    return report_usage_error(get_selected_command(), error.what());
+    // The parser has not assigned the options yet.
+    const bool is_json =
+        std::count(arguments, arguments + argument_count, std::string_view("--json")) > 0;
+    return report_usage_error(get_selected_command(), error.what(), is_json);
   }
   CLI::App& command = get_selected_command();
   const auto action = actions_.find(&command);
   if (action == actions_.end()) {
     std::vector<std::string> names;
     for (const CLI::App* child : command.get_subcommands({})) names.push_back(child->get_name());
-    return report_usage_error(command,
-                              fmt::format("expected a command: {}", fmt::join(names, ", ")));
+    return report_usage_error(
+        command, fmt::format("expected a command: {}", fmt::join(names, ", ")), options_.is_json);
   }
   Status status = action->second();
   status.Update(flush_output());
   if (status.ok()) return 0;
-  fmt::print(stderr, "varve: {}\n", status);
+  print_error(options_.is_json, status);
   return failure_exit_code;
 }
 
@@ -125,6 +141,16 @@ CLI::Option* add_name_option(CLI::App& app, const std::string& name, std::string
       ->required(!name.starts_with('-'));
 }
 
+CLI::Option* add_disk_option(CLI::App& app, const std::string& name, std::string& target,
+                             const std::string& description) {
+  return add_parsed_option(app, name, "NAME", target, parse_existing_name, description)->required();
+}
+
+CLI::Option* add_path_option(CLI::App& app, const std::string& name, std::string& target,
+                             const std::string& description) {
+  return add_parsed_option(app, name, "PATH", target, parse_path, description);
+}
+
 CLI::Option* add_node_id_option(CLI::App& app, const std::string& name, NodeId& target) {
   return add_parsed_option(app, name, "ID", target, parse_node_id, "The id of the node");
 }
@@ -132,7 +158,8 @@ CLI::Option* add_node_id_option(CLI::App& app, const std::string& name, NodeId& 
 Result<admin::Version> parse_version(std::string_view text) {
   const size_t separator_index = text.find('@');
   admin::Version version;
-  VARVE_ASSIGN_OR_RETURN(*version.mutable_name(), parse_name(text.substr(0, separator_index)));
+  VARVE_ASSIGN_OR_RETURN(*version.mutable_name(),
+                         parse_existing_name(text.substr(0, separator_index)));
   if (separator_index == std::string_view::npos) return version;
   const std::string_view point = text.substr(separator_index + 1);
   const bool is_sequence = point.find_first_not_of("0123456789") == std::string_view::npos;

@@ -95,6 +95,12 @@ CLI::Option* add_bounded_option(CLI::App& app, const std::string& name, Target& 
 // Adds a name of a disk, image or client; it is required unless name starts with a dash.
 CLI::Option* add_name_option(CLI::App& app, const std::string& name, std::string& target,
                              const std::string& description);
+// Like add_name_option, for an existing disk or image: NAME or NAME:ID.
+CLI::Option* add_disk_option(CLI::App& app, const std::string& name, std::string& target,
+                             const std::string& description);
+// Refuses an empty path, which an unset shell variable yields, instead of using the default.
+CLI::Option* add_path_option(CLI::App& app, const std::string& name, std::string& target,
+                             const std::string& description);
 CLI::Option* add_node_id_option(CLI::App& app, const std::string& name, NodeId& target);
 Result<admin::Version> parse_version(std::string_view text);
 // Adds NAME or NAME@POINT.
@@ -111,6 +117,7 @@ void add_node_commands(CommandLine& command_line);
 void add_gateway_command(CommandLine& command_line);
 void add_image_commands(CommandLine& command_line);
 CLI::App& add_disk_commands(CommandLine& command_line);
+void add_deletion_commands(CommandLine& command_line, CLI::App& group, bool is_image);
 void add_history_commands(CommandLine& command_line, CLI::App& disk_group);
 void add_restore_many_command(CommandLine& command_line, CLI::App& disk_group);
 void add_client_commands(CommandLine& command_line);

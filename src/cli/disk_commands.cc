@@ -90,7 +90,7 @@ void add_query_commands(CommandLine& command_line, CLI::App& group) {
   auto info = command_line.add_command(
       group, {"info", "Show a disk's size, history window and address", "varve disk info web-1"},
       run_info);
-  add_name_option(info.app, "name", info.arguments.name, "The disk or image");
+  add_disk_option(info.app, "name", info.arguments.name, "The disk or image");
 
   auto [app, arguments] =
       command_line.add_command(group,
@@ -127,7 +127,7 @@ void add_set_command(CommandLine& command_line, CLI::App& group) {
                                {"set", "Change a disk's retention or rate limits",
                                 "varve disk set web-1 --retention 7d --max-iops 5000"},
                                run_set);
-  add_name_option(app, "name", arguments.name, "The disk");
+  add_disk_option(app, "name", arguments.name, "The disk");
   CLI::App& settings = *app.add_option_group("Settings")->require_option(1, 3);
   add_parsed_option(settings, "--retention", "DURATION", arguments.retention, parse_retention,
                     "A shorter retention applies only to later writes");
@@ -168,64 +168,13 @@ Task<Status> run_resize(Session& session, const ResizeArguments& arguments) {
 void add_move_and_resize_commands(CommandLine& command_line, CLI::App& group) {
   auto move = command_line.add_command(
       group, {"move", "Have another node serve a disk", "varve disk move web-1 --to 3"}, run_move);
-  add_name_option(move.app, "name", move.arguments.name, "The disk");
+  add_disk_option(move.app, "name", move.arguments.name, "The disk");
   add_node_id_option(move.app, "--to", move.arguments.node_id)->required();
 
   auto [app, arguments] = command_line.add_command(
       group, {"resize", "Grow a disk", "varve disk resize web-1 --size 20G"}, run_resize);
-  add_name_option(app, "name", arguments.name, "The disk");
+  add_disk_option(app, "name", arguments.name, "The disk");
   add_parsed_option(app, "--size", "SIZE", arguments.size_bytes, parse_size, "The new size")
-      ->required();
-}
-
-Task<Status> run_delete(Session& session, const NameArguments& arguments) {
-  VARVE_CO_RETURN_IF_ERROR(co_await delete_disk(session, arguments.name, /*is_image=*/false));
-  print_result(session.is_json, {{"name", arguments.name}},
-               fmt::format("Deleted {0}; `varve disk undelete {0}` reverts that until its "
-                           "retention ends",
-                           arguments.name));
-  co_return Status();
-}
-
-Task<Status> run_undelete(Session& session, const NameArguments& arguments) {
-  admin::Change change;
-  change.set_undelete_disk(arguments.name);
-  return apply_and_print(session, std::move(change), {{"name", arguments.name}},
-                         "Undeleted " + arguments.name);
-}
-
-struct PurgeArguments : NameArguments {
-  bool is_damaged = false;
-};
-
-Task<Status> run_purge(Session& session, const PurgeArguments& arguments) {
-  admin::Change change;
-  arguments.is_damaged ? change.set_discard_disk(arguments.name)
-                       : change.set_purge_disk(arguments.name);
-  return apply_and_print(session, std::move(change), {{"name", arguments.name}},
-                         "Purged " + arguments.name);
-}
-
-void add_deletion_commands(CommandLine& command_line, CLI::App& group) {
-  const auto add_command = [&](const CommandHelp& help, auto run) {
-    auto command = command_line.add_command(group, help, run);
-    add_name_option(command.app, "name", command.arguments.name, "The disk");
-    return command;
-  };
-  add_command({"delete", "Free a disk's name; its history stays until its retention ends",
-               "varve disk delete web-1"},
-              run_delete);
-  add_command({"undelete", "Revert the deletion of a disk", "varve disk undelete web-1"},
-              run_undelete);
-  auto [app, arguments] =
-      add_command({"purge", "Drop a deleted disk's history now, if the cluster sets allow_purge",
-                   "varve disk purge web-1 --yes"},
-                  run_purge);
-  app.add_flag("--damaged", arguments.is_damaged,
-               "Drop a live disk that cannot be deleted; its owner's other disks fail over");
-  app.add_flag("--yes")
-      ->description("Confirm that the data is lost permanently")
-      ->disable_flag_override()
       ->required();
 }
 
@@ -238,7 +187,7 @@ CLI::App& add_disk_commands(CommandLine& command_line) {
   add_query_commands(command_line, group);
   add_set_command(command_line, group);
   add_move_and_resize_commands(command_line, group);
-  add_deletion_commands(command_line, group);
+  add_deletion_commands(command_line, group, /*is_image=*/false);
   return group;
 }
 

@@ -50,12 +50,15 @@ Task<Status> print_disk_list(Session& session, admin::ListDisks filter) {
     print_json(values);
     co_return Status();
   }
-  std::vector<TableRow> rows{{"NAME", "SIZE", filter.are_deleted() ? "DELETED" : "CREATED"}};
+  std::vector<TableRow> rows{{filter.are_deleted() ? "NAME:ID" : "NAME", "SIZE",
+                              filter.are_deleted() ? "DELETED" : "CREATED"}};
   if (!filter.are_images()) rows.back().insert(rows.back().end(), {"RETENTION", "OWNER"});
   for (const admin::Disk& disk : disks) {
     const int64_t time_ns = filter.are_deleted() ? disk.deleted_at_ns() : disk.created_at_ns();
-    rows.push_back({disk.name(), format_size(disk.size_bytes()), format_time_ns(time_ns),
-                    format_duration(Duration(disk.retention_ns())), format_owner(disk)});
+    rows.push_back(
+        {filter.are_deleted() ? fmt::format("{}:{:016x}", disk.name(), disk.id()) : disk.name(),
+         format_size(disk.size_bytes()), format_time_ns(time_ns),
+         format_duration(Duration(disk.retention_ns())), format_owner(disk)});
     rows.back().resize(rows.front().size());
   }
   print_table(rows);
@@ -117,13 +120,6 @@ Task<Status> create_and_print_disk(Session& session, admin::NewDisk disk) {
                fmt::format("{} ({}) at {}", text, format_size(details->disk().size_bytes()),
                            format_nbd_uri(session, *details)));
   co_return Status();
-}
-
-Task<Status> delete_disk(Session& session, std::string name, bool is_image) {
-  admin::Change change;
-  change.mutable_delete_disks()->add_names(std::move(name));
-  change.mutable_delete_disks()->set_is_image(is_image);
-  co_return (co_await session.admin.apply_change(std::move(change))).status();
 }
 
 Task<Status> apply_and_print(Session& session, admin::Change change, Json value, std::string text) {

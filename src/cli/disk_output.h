@@ -12,7 +12,6 @@ Task<Status> print_disk_details(Session& session, std::string name);
 Task<Status> create_disk(Session& session, admin::NewDisk disk);
 // With --json prints the details of the new disk, and otherwise one line.
 Task<Status> create_and_print_disk(Session& session, admin::NewDisk disk);
-Task<Status> delete_disk(Session& session, std::string name, bool is_image);
 // Applies change, which has no result of its own, and then prints value or text.
 Task<Status> apply_and_print(Session& session, admin::Change change, Json value, std::string text);
 

@@ -14,7 +14,7 @@ struct RangeArguments {
 
 void add_range_options(CLI::App& app, admin::Range& range, const std::string& first_description,
                        const std::string& last_description, bool are_required) {
-  add_name_option(app, "name", *range.mutable_name(), "The disk");
+  add_disk_option(app, "name", *range.mutable_name(), "The disk");
   const auto select_group = [&](const std::string& title) -> CLI::App& {
     return are_required ? *app.add_option_group(title)->require_option(1) : app;
   };
@@ -203,7 +203,7 @@ void add_restore_command(CommandLine& command_line, CLI::App& group) {
       {"restore", "Return to a past state of a disk, in place or as a new disk",
        "varve disk restore web-1 --time '10m ago' --as web-1-restored"},
       run_restore);
-  add_name_option(app, "name", *arguments.version.mutable_name(), "The disk");
+  add_disk_option(app, "name", *arguments.version.mutable_name(), "The disk");
   add_point_options(*app.add_option_group("Point")->require_option(1), "",
                     *arguments.version.mutable_point(), "The state to restore");
   CLI::App& target = *app.add_option_group("Target")->require_option(1);
@@ -231,7 +231,10 @@ void add_replay_command(CommandLine& command_line, CLI::App& group) {
        "varve disk replay web-1 --onto web-2 --from-sequence 1001 --to-sequence 2000"},
       run_replay);
   add_range_options(app, *replay.mutable_source(), "The first entry", "The last entry", true);
-  add_name_option(app, "--onto", *replay.mutable_target_name(), "The target disk")->required();
+  add_disk_option(app, "--onto", *replay.mutable_target_name(), "The target disk");
+  app.add_flag_callback(
+      "--force", [&request = replay] { request.set_is_forced(true); },
+      "Fence an attached writer of the target instead of refusing");
 }
 
 }  // namespace

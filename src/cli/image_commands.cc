@@ -27,12 +27,7 @@ Task<Status> run_import(Session& session, const ImportArguments& arguments) {
   VARVE_CO_ASSIGN_OR_RETURN(
       const std::unique_ptr<ImageSource> source,
       co_await open_image_source(session.runtime, arguments.input_path, arguments.format));
-  const auto existing = co_await session.admin.describe_disk(arguments.name);
-  if (existing.ok() && !existing->disk().has_deleted_at_ns()) {
-    co_return make_error(StatusCode::kAlreadyExists, "a disk or image named '{}' already exists",
-                         arguments.name);
-  }
-  if (!absl::IsNotFound(existing.status())) VARVE_CO_RETURN_IF_ERROR(existing.status());
+  VARVE_CO_RETURN_IF_ERROR(co_await session.admin.check_name_is_free(arguments.name));
 
   admin::NewDisk staging_disk;
   staging_disk.set_name(fmt::format("import-{:016x}", session.runtime.get_random()));
@@ -41,7 +36,10 @@ Task<Status> run_import(Session& session, const ImportArguments& arguments) {
   VARVE_CO_RETURN_IF_ERROR(co_await create_disk(session, staging_disk));
   const Status status =
       co_await fill_and_publish_image(session, *source, staging_disk.name(), arguments.name);
-  (co_await delete_disk(session, staging_disk.name(), /*is_image=*/false)).IgnoreError();
+  admin::Change deletion;
+  deletion.mutable_delete_disks()->add_names(staging_disk.name());
+  deletion.mutable_delete_disks()->set_is_forced(true);
+  (co_await session.admin.apply_change(deletion)).IgnoreError();
   co_return status;
 }
 
@@ -49,16 +47,11 @@ Task<Status> run_create(Session& session, const admin::NewDisk& image) {
   return create_and_print_disk(session, image);
 }
 
-Task<Status> run_list(Session& session, const NoArguments& /*arguments*/) {
+Task<Status> run_list(Session& session, const bool& are_deleted) {
   admin::ListDisks filter;
   filter.set_are_images(true);
+  filter.set_are_deleted(are_deleted);
   return print_disk_list(session, std::move(filter));
-}
-
-Task<Status> run_delete(Session& session, const std::string& name) {
-  VARVE_CO_RETURN_IF_ERROR(co_await delete_disk(session, name, /*is_image=*/true));
-  print_result(session.is_json, {{"name", name}}, "Deleted image " + name);
-  co_return Status();
 }
 
 }  // namespace
@@ -88,13 +81,11 @@ void add_image_commands(CommandLine& command_line) {
   add_version_option(create.app, "--from", *create.arguments.mutable_version(), "The disk")
       ->required();
 
-  command_line.add_command(group, {"list", "List images", "varve image list"}, run_list);
-
-  auto deletion = command_line.add_command(
-      group,
-      {"delete", "Delete an image; its clones keep their data", "varve image delete debian-12"},
-      run_delete);
-  add_name_option(deletion.app, "name", deletion.arguments, "The image");
+  auto list =
+      command_line.add_command(group, {"list", "List images", "varve image list"}, run_list);
+  list.app.add_flag("--deleted", list.arguments,
+                    "List the deleted images that can still be undeleted");
+  add_deletion_commands(command_line, group, /*is_image=*/true);
 }
 
 }  // namespace varve::cli

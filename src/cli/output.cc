@@ -1,5 +1,6 @@
 #include "cli/output.h"
 
+#include <absl/strings/ascii.h>
 #include <unistd.h>
 
 #include <cstdio>
@@ -11,6 +12,10 @@ namespace {
 
 constexpr const char* erase_line = "\r\033[K";
 
+std::string format_json(const Json& value) {
+  return value.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
 }  // namespace
 
 void print_line(std::string_view text) {
@@ -18,12 +23,27 @@ void print_line(std::string_view text) {
   std::fputc('\n', stdout);
 }
 
-void print_json(const Json& value) {
-  print_line(value.dump(-1, ' ', false, Json::error_handler_t::replace));
-}
+void print_json(const Json& value) { print_line(format_json(value)); }
 
 void print_result(bool is_json, const Json& value, std::string_view text) {
   is_json ? print_json(value) : print_line(text);
+}
+
+Json convert_error_to_json(const Status& status) {
+  return {{"error", std::string(status.message())},
+          {"code", absl::AsciiStrToLower(absl::StatusCodeToString(status.code()))}};
+}
+
+void print_error(bool is_json, const Status& status) {
+  fmt::print(
+      stderr, "{}\n",
+      is_json ? format_json(convert_error_to_json(status)) : fmt::format("varve: {}", status));
+}
+
+void print_warning(bool is_json, std::string_view message) {
+  fmt::print(
+      stderr, "{}\n",
+      is_json ? format_json({{"warning", message}}) : fmt::format("varve: warning: {}", message));
 }
 
 void print_table(const std::vector<TableRow>& rows) {

@@ -18,6 +18,11 @@ void print_line(std::string_view text);
 // Prints value on one line.
 void print_json(const Json& value);
 void print_result(bool is_json, const Json& value, std::string_view text);
+// Returns {"error": MESSAGE, "code": CODE}, with a code such as "not_found".
+Json convert_error_to_json(const Status& status);
+// Both print to stderr.
+void print_error(bool is_json, const Status& status);
+void print_warning(bool is_json, std::string_view message);
 // Aligns the columns; a heading is just the first row.
 void print_table(const std::vector<TableRow>& rows);
 // Fails if any output could not be written.

@@ -151,6 +151,15 @@ Task<Result<admin::DiskDetails>> AdminClient::describe_disk(std::string name) {
   co_return std::move(*response.mutable_details());
 }
 
+Task<Status> AdminClient::check_name_is_free(std::string name) {
+  const Result<admin::DiskDetails> existing = co_await describe_disk(name);
+  if (existing.ok() && !existing->disk().has_deleted_at_ns()) {
+    co_return make_error(StatusCode::kAlreadyExists, "a disk or image named '{}' already exists",
+                         name);
+  }
+  co_return absl::IsNotFound(existing.status()) ? Status() : existing.status();
+}
+
 Task<Result<std::vector<admin::Disk>>> AdminClient::list_disks(admin::ListDisks filter) {
   std::vector<admin::Disk> disks;
   while (true) {

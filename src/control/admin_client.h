@@ -37,6 +37,8 @@ class AdminClient {
 
   Task<Result<admin::ClusterStatus>> get_status();
   Task<Result<admin::DiskDetails>> describe_disk(std::string name);
+  // Returns kAlreadyExists if a disk or image has name.
+  Task<Status> check_name_is_free(std::string name);
   // Reads all pages, sorted by name.
   Task<Result<std::vector<admin::Disk>>> list_disks(admin::ListDisks filter);
 

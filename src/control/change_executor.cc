@@ -29,6 +29,16 @@ Task<Status> apply_to_each_disk(int disk_count, std::function<Task<Status>(size_
   co_return co_await for_each_concurrently(disk_count, max_concurrent_disk_count, std::move(apply));
 }
 
+// Returns NAME:ID, which selects that record even if its name passes to another meanwhile.
+Result<std::string> check_kind(const Result<disk::VersionedDisk>& disk, bool is_image,
+                               std::string_view command) {
+  VARVE_RETURN_IF_ERROR(disk.status());
+  const disk::DiskRecord& record = disk->value;
+  if (record.is_image() == is_image) return fmt::format("{}:{:016x}", record.name(), record.id());
+  return make_error(StatusCode::kFailedPrecondition, "'{}' is {}; use `varve {} {}`", record.name(),
+                    is_image ? "a disk" : "an image", is_image ? "disk" : "image", command);
+}
+
 Result<admin::ChangeResponse> make_response(const Result<SequenceNumber>& last_sequence) {
   VARVE_RETURN_IF_ERROR(last_sequence.status());
   admin::ChangeResponse response;
@@ -45,9 +55,10 @@ Task<Result<admin::ChangeResponse>> ChangeExecutor::apply_change(admin::Change c
           &disk::DiskAdmin::restore_in_place, convert_version(change.restore_in_place().version()),
           change.restore_in_place().is_forced()));
     case admin::Change::kReplay:
-      co_return make_response(co_await disks_.call(
-          &disk::DiskAdmin::replay_entries, change.replay().source().name(),
-          convert_range(change.replay().source()), change.replay().target_name()));
+      co_return make_response(
+          co_await disks_.call(&disk::DiskAdmin::replay_entries, change.replay().source().name(),
+                               convert_range(change.replay().source()),
+                               change.replay().target_name(), change.replay().is_forced()));
     case admin::Change::kResize:
       co_return make_response(co_await disks_.call(
           &disk::DiskAdmin::resize_disk, change.resize().name(), change.resize().size_bytes()));
@@ -65,7 +76,7 @@ Task<Status> ChangeExecutor::apply_change_without_result(const admin::Change& ch
       });
     case admin::Change::kDeleteDisks:
       co_return co_await apply_to_each_disk(change.delete_disks().names_size(), [&](size_t index) {
-        return delete_disk(change.delete_disks().names(index), change.delete_disks().is_image());
+        return delete_disk(change.delete_disks().names(index), change.delete_disks());
       });
     case admin::Change::kChangeSettings:
       co_return co_await change_settings(change.change_settings());
@@ -73,11 +84,16 @@ Task<Status> ChangeExecutor::apply_change_without_result(const admin::Change& ch
       co_return co_await disks_.call(&disk::DiskAdmin::move_disk, change.move().name(),
                                      NodeId{change.move().node_id()});
     case admin::Change::kUndeleteDisk:
-      co_return co_await disks_.call(&disk::DiskAdmin::undelete_disk, change.undelete_disk());
+      co_return co_await undelete_disk(change.undelete_disk(), /*is_image=*/false);
+    case admin::Change::kUndeleteImage:
+      co_return co_await undelete_disk(change.undelete_image(), /*is_image=*/true);
     case admin::Change::kPurgeDisk:
-      co_return co_await purge_disk(&disk::DiskAdmin::purge_disk, change.purge_disk());
+      co_return co_await purge_disk(change.purge_disk(), /*is_image=*/false);
+    case admin::Change::kPurgeImage:
+      co_return co_await purge_disk(change.purge_image(), /*is_image=*/true);
     case admin::Change::kDiscardDisk:
-      co_return co_await purge_disk(&disk::DiskAdmin::discard_disk, change.discard_disk());
+      VARVE_CO_RETURN_IF_ERROR(check_purge_is_allowed(change.discard_disk()));
+      co_return co_await disks_.call(&disk::DiskAdmin::discard_disk, change.discard_disk());
     case admin::Change::kAcceptLoss:
       co_return co_await disks_.call(&disk::DiskAdmin::accept_loss, StreamId{change.accept_loss()});
     case admin::Change::kDrainNode:
@@ -111,14 +127,17 @@ Task<Status> ChangeExecutor::create_disk(admin::NewDisk request) {
   co_return (co_await disks_.call(&disk::DiskAdmin::create_disk, std::move(disk))).status();
 }
 
-Task<Status> ChangeExecutor::delete_disk(std::string name, bool is_image) {
-  VARVE_CO_ASSIGN_OR_RETURN(const disk::VersionedDisk disk,
-                            co_await disk::find_live_disk(context_.meta, name));
-  if (disk.value.is_image() != is_image) {
-    co_return make_error(StatusCode::kFailedPrecondition, "'{}' is {}; use `varve {} delete`", name,
-                         is_image ? "a disk" : "an image", is_image ? "disk" : "image");
-  }
-  co_return co_await disks_.call(&disk::DiskAdmin::delete_disk, std::move(name));
+Task<Status> ChangeExecutor::delete_disk(std::string name, const admin::Delete& request) {
+  VARVE_CO_ASSIGN_OR_RETURN(name, check_kind(co_await disk::find_live_disk(context_.meta, name),
+                                             request.is_image(), "delete"));
+  co_return co_await disks_.call(&disk::DiskAdmin::delete_disk, std::move(name),
+                                 request.is_forced());
+}
+
+Task<Status> ChangeExecutor::undelete_disk(std::string name, bool is_image) {
+  VARVE_CO_ASSIGN_OR_RETURN(name, check_kind(co_await disk::find_deleted_disk(context_.meta, name),
+                                             is_image, "undelete"));
+  co_return co_await disks_.call(&disk::DiskAdmin::undelete_disk, std::move(name));
 }
 
 Task<Status> ChangeExecutor::change_settings(admin::ChangeSettings request) {
@@ -133,13 +152,20 @@ Task<Status> ChangeExecutor::change_settings(admin::ChangeSettings request) {
   co_return co_await disks_.call(&disk::DiskAdmin::change_settings, request.name(), settings);
 }
 
-Task<Status> ChangeExecutor::purge_disk(Task<Status> (disk::DiskAdmin::*purge)(std::string),
-                                        std::string name) {
-  if (!policy_.allow_purge) {
-    co_return make_error(StatusCode::kPermissionDenied,
-                         "cannot purge '{}': the cluster does not set allow_purge", name);
+Status ChangeExecutor::check_purge_is_allowed(std::string_view name) const {
+  if (policy_.allow_purge) return {};
+  return make_error(StatusCode::kPermissionDenied,
+                    "cannot purge '{}': the cluster does not set allow_purge", name);
+}
+
+Task<Status> ChangeExecutor::purge_disk(std::string name, bool is_image) {
+  VARVE_CO_RETURN_IF_ERROR(check_purge_is_allowed(name));
+  const Result<disk::VersionedDisk> deleted = co_await disk::find_deleted_disk(context_.meta, name);
+  // DiskAdmin explains why nothing of that name is deleted.
+  if (!absl::IsNotFound(deleted.status())) {
+    VARVE_CO_ASSIGN_OR_RETURN(name, check_kind(deleted, is_image, "purge"));
   }
-  co_return co_await disks_.call(purge, std::move(name));
+  co_return co_await disks_.call(&disk::DiskAdmin::purge_disk, std::move(name));
 }
 
 // A running node may hold the last copy of data that two missing nodes held too.

@@ -23,9 +23,11 @@ class ChangeExecutor {
  private:
   Task<Status> apply_change_without_result(const admin::Change& change);
   Task<Status> create_disk(admin::NewDisk request);
-  Task<Status> delete_disk(std::string name, bool is_image);
+  Task<Status> delete_disk(std::string name, const admin::Delete& request);
+  Task<Status> undelete_disk(std::string name, bool is_image);
   Task<Status> change_settings(admin::ChangeSettings request);
-  Task<Status> purge_disk(Task<Status> (disk::DiskAdmin::*purge)(std::string), std::string name);
+  Task<Status> purge_disk(std::string name, bool is_image);
+  Status check_purge_is_allowed(std::string_view name) const;
   Task<Status> remove_node_safely(NodeId id);
 
   meta::NodeContext context_;

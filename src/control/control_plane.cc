@@ -127,6 +127,8 @@ Task<Status> ControlPlane::handle_unpaged_query(const admin::Query& query,
       response.set_sequence(sequence);
       co_return Status();
     }
+    case admin::Query::kCheckNoWriter:
+      co_return co_await inspector_.check_no_writer(query.check_no_writer());
     case admin::Query::kEstimateUsage: {
       VARVE_CO_ASSIGN_OR_RETURN(
           const uint64_t referenced_bytes,

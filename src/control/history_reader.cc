@@ -46,8 +46,7 @@ Task<Result<admin::HistoryCursor>> HistoryReader::open_cursor(std::string name,
 }
 
 Task<Result<uint64_t>> HistoryReader::resolve_point(std::string name, admin::Point point) {
-  if (point.has_sequence()) co_return point.sequence();
-  if (!point.has_time_ns()) {
+  if (point.point_case() == admin::Point::POINT_NOT_SET) {
     VARVE_CO_ASSIGN_OR_RETURN(const disk::DiskDescription disk,
                               co_await disks_.call(&disk::DiskAdmin::describe_disk, name));
     co_return get_value(disk.last_sequence);

@@ -132,7 +132,7 @@ Path find_config_file(const Path& path) {
 Result<ClusterConfig> load_cluster_config(const Path& path) {
   const Path file_path = find_config_file(path);
   if (!is_existing_path(file_path)) {
-    return make_error(StatusCode::kNotFound,
+    return make_error(StatusCode::kFailedPrecondition,
                       "there is no cluster configuration at '{}': pass --cluster PATH, set "
                       "VARVE_CLUSTER, or start a cluster with `varve cluster up`",
                       file_path.string());

@@ -4,6 +4,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <array>
+
 #include "base/buffer.h"
 #include "base/units.h"
 
@@ -65,14 +67,16 @@ Status HostFile::sync() const {
 }
 
 Result<std::string> read_text_file(const Path& path) {
-  std::error_code error;
-  const uint64_t size = std::filesystem::file_size(path, error);
-  if (error) return make_errno_error("read", path, error.value());
-  if (size > max_text_file_size) return make_errno_error("read", path, EFBIG);
   VARVE_ASSIGN_OR_RETURN(const HostFile file, HostFile::open(path, O_RDONLY));
-  std::string contents(size, '\0');
-  VARVE_RETURN_IF_ERROR(file.read_at(0, std::as_writable_bytes(std::span(contents))));
-  return contents;
+  std::string contents;
+  // A pipe has no size.
+  for (std::array<char, 4096> chunk; contents.size() <= max_text_file_size;) {
+    const ssize_t size = read(file.get_descriptor(), chunk.data(), chunk.size());
+    if (size < 0) return make_errno_error("read", path);
+    if (size == 0) return contents;
+    contents.append(chunk.data(), size);
+  }
+  return make_errno_error("read", path, EFBIG);
 }
 
 Status write_private_file(const Path& path, std::string_view contents) {

@@ -7,8 +7,8 @@ import signal
 
 import pytest
 
-from local_cluster import MEBIBYTE, TIMEOUT, LocalCluster, run_program, wait_until
-from nbd_client import TRIM, WRITE, NbdClient, read_export
+from local_cluster import BINARY, MEBIBYTE, TIMEOUT, LocalCluster, run_program, wait_until
+from nbd_client import TRIM, WRITE, NbdClient, NbdError, read_export
 
 BLOCK_SIZE = 4096
 
@@ -134,13 +134,85 @@ def test_restore_many_checks_its_list_first_and_reports_each_restore(cluster, tm
         assert "line 2 " in get_error(cluster, "disk", "restore-many", list_path)
     assert "many-1" not in list_names(cluster, "disk", "list")
 
-    list_path.write_text("many-1=many@1\n\nmany-99=many@99\nmany@2\nmany-4=many@4\n")
-    result = cluster.run("disk", "restore-many", list_path, "--in-place", "--json", check=False)
-    assert result.returncode == 1 and "1 of 4 restores failed" in result.stderr
+    list_path.write_text("\ufeff# points\r\nmany-1 = many@1\r\n\r\n many@2 \r\nmany-4=many@4 # x\r\n")
+    result = cluster.run("disk", "restore-many", list_path, "--in-place", "--json")
     outcomes = {line["name"]: line for line in map(json.loads, result.stdout.splitlines())}
-    assert "99" in outcomes["many-99"]["error"] and outcomes["many"]["last_sequence"] == 6
+    assert outcomes["many"] == {"name": "many", "last_sequence": 6, "undo": "many@5"}
     for name, sequence in [("many-1", 1), ("many", 2), ("many-4", 4)]:
         assert read_export(get_address(cluster), name) == states[sequence]
+
+
+def test_restore_many_restores_all_lines_or_none_and_prints_how_to_undo(cluster, tmp_path):
+    for name in ("vm-root", "vm-data", "vm-deleted", "vm-attached"):
+        states = create_written_disk(cluster, name)
+    cluster.run("disk", "delete", "vm-deleted")
+    cluster.run("image", "create", "vm-image", "--from", "vm-root")
+    list_path = tmp_path / "points.txt"
+    with NbdClient(get_address(cluster), "vm-attached") as writer:
+        writer.write(0, b"x")
+        for bad_line, expected_message in [
+                ("vm-dat@1", "vm-dat"), ("vm-data@6", "0 to 5"), ("vm-data@1h ago", "outside"),
+                ("vm-deleted@1", "is deleted"), ("vm-image@0", "is an image"),
+                ("vm-image=vm-data@1", "already exists"), ("vm-attached@1", "--force")]:
+            list_path.write_text(f"vm-root@1\n{bad_line}\n")
+            message = get_error(cluster, "disk", "restore-many", list_path, "--in-place")
+            assert expected_message in message.partition("line 2 ")[2]
+    assert cluster.get_disk_info("vm-root")["last_sequence"] == 5
+
+    list_path.write_text("vm-root@1\nvm-data@2\n")
+    output = cluster.run("disk", "restore-many", list_path, "--in-place").stdout
+    assert read_export(get_address(cluster), "vm-data") == states[2]
+    run_program("sh", "-c", f"{BINARY.parent}/" + output.partition("To undo:\n")[2],
+                env=cluster.environment)
+    for name in ("vm-root", "vm-data"):
+        assert read_export(get_address(cluster), name) == states[5]
+
+
+def test_delete_and_replay_need_force_under_a_writer(cluster):
+    create_written_disk(cluster, "in-use")
+    replay = ("replay", "in-use", "--onto", "in-use", "--from-sequence", 1, "--to-sequence", 2)
+    for command in (replay, ("delete", "in-use")):
+        with NbdClient(get_address(cluster), "in-use") as writer:
+            writer.write(0, b"x")
+            assert "--force" in get_error(cluster, "disk", *command)
+            writer.write(0, b"y")
+            cluster.run("disk", *command, "--force")
+            with pytest.raises((NbdError, ConnectionError)):
+                writer.write(0, b"z")
+
+
+def test_json_errors_have_a_code(cluster):
+    cluster.create_disk("taken", MEBIBYTE)
+    for arguments, expected_code in [(("info", "absent"), "not_found"),
+                                     (("create", "taken", "--size", "1M"), "already_exists"),
+                                     (("create", "a", "--size", "1Q"), "invalid_argument"),
+                                     (("create", "a", "--from", "taken@9"), "out_of_range"),
+                                     (("list", "--cluster", "absent"), "failed_precondition")]:
+        result = cluster.run("disk", *arguments, "--json", check=False)
+        error = json.loads(result.stderr)
+        assert result.returncode != 0 and not result.stdout
+        assert error["code"] == expected_code and error["error"]
+
+
+@pytest.mark.parametrize("kind", ["disk", "image"])
+def test_every_deleted_disk_or_image_of_one_name_can_be_recovered(cluster, tmp_path, kind):
+    name = f"reused-{kind}"
+    states = create_written_disk(cluster, f"{name}-source")
+    ids = []
+    for sequence in (1, 2, 3):
+        ids.append(cluster.run_json(kind, "create", name, "--from",
+                                    f"{name}-source@{sequence}")["id"])
+        cluster.run(kind, "delete", name)
+    assert f"{name}:{ids[0]}" in cluster.run(kind, "list", "--deleted").stdout.split()
+    cluster.run("disk", "export", f"{name}:{ids[1]}", tmp_path / "export")
+    assert (tmp_path / "export").read_bytes() == states[2]
+    other_kind = "image" if kind == "disk" else "disk"
+    assert f"{kind} purge" in get_error(cluster, other_kind, "purge", name, "--yes")
+    cluster.run(kind, "purge", f"{name}:{ids[1]}", "--yes")
+    cluster.run(kind, "undelete", f"{name}:{ids[0]}")
+    assert read_export(get_address(cluster), name) == states[1]
+    deleted = cluster.run_json(kind, "list", "--deleted")
+    assert [entry["id"] for entry in deleted if entry["name"] == name] == ids[2:]
 
 
 def test_export_finds_every_block_between_huge_holes(cluster, tmp_path):

@@ -124,7 +124,7 @@ TEST_P(DiskModelTest, ReplayChangesOnlyTheWrittenBytes) {
 
   const uint64_t first = 1 + random_() % (changes_.size() / 2);
   const EntryRange range{SequenceNumber{first}, SequenceNumber{changes_.size()}};
-  ASSERT_OK(cluster_.run_admin(cluster_.get_admin().replay_entries("a", range, "b")));
+  ASSERT_OK(cluster_.run_admin(cluster_.get_admin().replay_entries("a", range, "b", true)));
   for (uint64_t sequence = first; sequence <= changes_.size(); ++sequence) {
     const Change& change = changes_[sequence - 1];
     expected.replace(change.offset, change.bytes.size(), change.bytes);

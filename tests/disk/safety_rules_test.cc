@@ -194,7 +194,7 @@ TEST(DiskSafetyRulesTest, PinnedExportSurvivesThePurgeOfItsDisk) {
     DiskCluster cluster;
     VARVE_RETURN_IF_ERROR(create_written_disk(cluster).status());
     VARVE_ASSIGN_OR_RETURN(const TestClient snapshot, cluster.attach(1, "a@1"));
-    VARVE_RETURN_IF_ERROR(cluster.run_admin(cluster.get_admin().delete_disk("a")));
+    VARVE_RETURN_IF_ERROR(cluster.run_admin(cluster.get_admin().delete_disk("a", true)));
     VARVE_RETURN_IF_ERROR(cluster.run_admin(cluster.get_admin().purge_disk("a")));
     VARVE_RETURN_IF_ERROR(cluster.collect_garbage());
     VARVE_ASSIGN_OR_RETURN(const std::string text, cluster.read_text(snapshot, 0, block_size));
@@ -229,7 +229,7 @@ TEST(DiskSafetyRulesTest, DelayedCreationDoesNotRecreateAPurgedDisk) {
                      : simulator::CommitFault::none;
         });
     VARVE_RETURN_IF_ERROR(cluster.create_disk("a"));
-    VARVE_RETURN_IF_ERROR(cluster.run_admin(cluster.get_admin().delete_disk("a")));
+    VARVE_RETURN_IF_ERROR(cluster.run_admin(cluster.get_admin().delete_disk("a", true)));
     VARVE_RETURN_IF_ERROR(cluster.run_admin(cluster.get_admin().purge_disk("a")));
     release_commits(cluster);
     return cluster.create_disk("a");
@@ -293,7 +293,7 @@ TEST(DiskSafetyRulesTest, ReplayWhosePinIsDroppedRefersToNoCollectedBlock) {
     cluster.run_for(2s);
     tasks.cancel_all();
 
-    VARVE_RETURN_IF_ERROR(cluster.run_admin(cluster.get_admin().delete_disk("a")));
+    VARVE_RETURN_IF_ERROR(cluster.run_admin(cluster.get_admin().delete_disk("a", true)));
     VARVE_RETURN_IF_ERROR(cluster.run_admin(cluster.get_admin().purge_disk("a")));
     VARVE_RETURN_IF_ERROR(cluster.collect_garbage());
     release_commits(cluster);

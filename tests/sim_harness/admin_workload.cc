@@ -68,6 +68,14 @@ class AdminOperation {
     co_return status;
   }
 
+  Task<Status> apply_fencing_change(admin::Change change, checker::AdminChange record) {
+    ++disk_.fence_count;
+    const Status status = co_await apply_and_record(std::move(change), std::move(record));
+    ++disk_.fence_count;
+    disk_.may_have_pending_fence |= classify_outcome(status) == checker::Outcome::unknown;
+    co_return status;
+  }
+
   Task<Status> read_state() {
     const Duration delay = random_.draw_bool(0.2) ? random_.draw_duration({0s, 4s}) : 0s;
     return read_past_state(state_, disk_, {.sequence = SequenceNumber{draw_sequence()}}, delay);
@@ -96,9 +104,11 @@ class AdminOperation {
     admin::Change change;
     change.mutable_delete_disks()->add_names(disk_.get_name());
     change.mutable_delete_disks()->set_is_image(disk_.is_image);
+    change.mutable_delete_disks()->set_is_forced(true);
     VARVE_CO_RETURN_IF_ERROR(co_await cluster_.apply_change(change));
-    if (disk_.is_image || random_.draw_bool(0.7)) co_return Status();
-    change.set_purge_disk(disk_.get_name());
+    if (!disk_.is_image && random_.draw_bool(0.7)) co_return Status();
+    disk_.is_image ? change.set_purge_image(disk_.get_name())
+                   : change.set_purge_disk(disk_.get_name());
     co_return co_await cluster_.apply_change(change);
   }
 
@@ -107,13 +117,8 @@ class AdminOperation {
     admin::Change change;
     set_version(*change.mutable_restore_in_place()->mutable_version(), sequence);
     change.mutable_restore_in_place()->set_is_forced(random_.draw_bool(0.8));
-    ++disk_.fence_count;
-    const Status status =
-        co_await apply_and_record(change, {.kind = checker::AdminChange::Kind::restore,
-                                           .source = {disk_.get_name(), SequenceNumber{sequence}}});
-    ++disk_.fence_count;
-    disk_.may_have_pending_restore |= classify_outcome(status) == checker::Outcome::unknown;
-    co_return status;
+    return apply_fencing_change(change, {.kind = checker::AdminChange::Kind::restore,
+                                         .source = {disk_.get_name(), SequenceNumber{sequence}}});
   }
 
   // The checker resolves a replay from the source's log, so the source is an older disk.
@@ -135,10 +140,11 @@ class AdminOperation {
     range.mutable_first()->set_sequence(first);
     range.mutable_last()->set_sequence(last);
     change.mutable_replay()->set_target_name(disk_.get_name());
-    co_return co_await apply_and_record(change,
-                                        {.kind = checker::AdminChange::Kind::replay,
-                                         .source = {source.get_name(), SequenceNumber{first}},
-                                         .entry_count = last - first + 1});
+    change.mutable_replay()->set_is_forced(random_.draw_bool(0.9));
+    co_return co_await apply_fencing_change(change,
+                                            {.kind = checker::AdminChange::Kind::replay,
+                                             .source = {source.get_name(), SequenceNumber{first}},
+                                             .entry_count = last - first + 1});
   }
 
   Task<Status> resize() {

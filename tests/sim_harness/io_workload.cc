@@ -13,7 +13,7 @@ Task<> run_session(WorkloadState& state, TrackedDisk& disk, std::shared_ptr<Clie
   const Status status = co_await session->send_requests(profile, request_count);
   // The gateway hides every failure other than a fence and a full cluster.
   if (!status.ok() && !absl::IsResourceExhausted(status) && !disk.is_changing &&
-      !disk.may_have_pending_restore && gateway_fence_count == disk.fence_count) {
+      !disk.may_have_pending_fence && gateway_fence_count == disk.fence_count) {
     state.report_failure(status, "the gateway failed a client of disk=" + disk.get_name());
   }
   has_ended.set_value(true);

@@ -21,7 +21,7 @@ struct TrackedDisk {
   std::vector<int64_t> log_timestamps;  // Parallel to evidence.log.
   // Grows with every event that may legitimately end an open connection through the gateway.
   uint64_t fence_count = 0;
-  bool may_have_pending_restore = false;
+  bool may_have_pending_fence = false;
   TaskGroup clients;
 
   const std::string& get_name() const { return observations.name; }

@@ -1,6 +1,7 @@
 #include "disk/catalog/catalog.h"
 
 #include "base/parse.h"
+#include "disk/catalog/disk_point.h"
 #include "disk/catalog/stream_table.h"
 #include "disk/retry.h"
 #include "log/stream_recovery.h"
@@ -20,11 +21,12 @@ Result<std::vector<VersionedDisk>> parse_disk_records(const meta::ListResult& li
 
 Task<Result<VersionedDisk>> resolve_disk_name(meta::MetaStore& meta, std::string name,
                                               ReadMode name_mode) {
-  VARVE_CO_RETURN_IF_ERROR(validate_name(name));
-  VARVE_CO_ASSIGN_OR_RETURN(const auto name_record,
-                            co_await read_record<NameRecord>(meta, get_name_key(name), name_mode));
+  VARVE_CO_ASSIGN_OR_RETURN(const DiskName parsed, parse_disk_name(name));
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const auto name_record,
+      co_await read_record<NameRecord>(meta, get_name_key(parsed.name), name_mode));
   for (const ReadMode mode : {ReadMode::hint, ReadMode::current}) {
-    if (!name_record.exists()) break;
+    if (!name_record.exists() || !parsed.matches(name_record.value.disk_id())) break;
     const std::string key = get_disk_key(DiskId{name_record.value.disk_id()});
     VARVE_CO_ASSIGN_OR_RETURN(VersionedDisk disk,
                               co_await read_record<DiskRecord>(meta, key, mode));
@@ -72,14 +74,17 @@ Task<Result<VersionedDisk>> find_live_disk(meta::MetaStore& meta, std::string na
 
 Task<Result<VersionedDisk>> find_live_disk_hint(meta::MetaStore& meta, std::string name) {
   Result<VersionedDisk> disk = co_await resolve_disk_name(meta, name, ReadMode::hint);
-  co_return absl::IsNotFound(disk.status()) ? co_await find_live_disk(meta, name) : disk;
+  // Acquiring a deleted disk fails, but a deleted image can still be pinned.
+  const bool needs_current_read =
+      disk.ok() ? disk->value.is_image() : absl::IsNotFound(disk.status());
+  co_return needs_current_read ? co_await find_live_disk(meta, name) : disk;
 }
 
 Task<Result<VersionedDisk>> find_deleted_disk(meta::MetaStore& meta, std::string name) {
-  VARVE_CO_RETURN_IF_ERROR(validate_name(name));
+  VARVE_CO_ASSIGN_OR_RETURN(const DiskName parsed, parse_disk_name(name));
   VARVE_CO_ASSIGN_OR_RETURN(const meta::Revision revision, co_await read_current_revision(meta));
   VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult names,
-                            co_await meta.list(get_deleted_name_prefix(name), revision));
+                            co_await meta.list(get_deleted_name_prefix(parsed.name), revision));
   VersionedDisk newest;
   for (const meta::KeyValue& entry : names.entries) {
     // Only a listing can be read at a revision. The value is the disk's key.
@@ -87,12 +92,13 @@ Task<Result<VersionedDisk>> find_deleted_disk(meta::MetaStore& meta, std::string
                               co_await meta.list(entry.value, revision));
     VARVE_CO_ASSIGN_OR_RETURN(std::vector<VersionedDisk> disks, parse_disk_records(listing));
     for (VersionedDisk& disk : disks) {
+      if (!parsed.matches(disk.value.id())) continue;
       if (!newest.exists() || disk.value.deleted_at_ns() > newest.value.deleted_at_ns())
         newest = std::move(disk);
     }
   }
   if (newest.exists()) co_return newest;
-  co_return make_error(StatusCode::kNotFound, "no deleted disk is named '{}'", name);
+  co_return make_error(StatusCode::kNotFound, "no deleted disk or image is named '{}'", name);
 }
 
 Task<Result<VersionedDisk>> find_live_or_deleted_disk(meta::MetaStore& meta, std::string name) {

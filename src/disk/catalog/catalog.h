@@ -48,8 +48,8 @@ Task<Result<meta::Revision>> read_current_revision(meta::MetaStore& meta);
 
 // Returns the disk or image that has name at some moment during the call. Its record may be stale.
 Task<Result<VersionedDisk>> find_live_disk(meta::MetaStore& meta, std::string name);
-// Costs etcd no write if it succeeds, but may return a deleted disk that had name. kNotFound is
-// never stale.
+// Costs etcd no write if it finds a disk, but that may be a deleted one that had name. An image and
+// kNotFound are never stale.
 Task<Result<VersionedDisk>> find_live_disk_hint(meta::MetaStore& meta, std::string name);
 // Returns the most recently deleted disk that had name.
 Task<Result<VersionedDisk>> find_deleted_disk(meta::MetaStore& meta, std::string name);

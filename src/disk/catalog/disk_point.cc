@@ -1,13 +1,32 @@
 #include "disk/catalog/disk_point.h"
 
+#include <charconv>
+
 #include "base/parse.h"
 
 namespace varve::disk {
 
+Result<DiskName> parse_disk_name(std::string_view text) {
+  const size_t separator_index = text.find(':');
+  DiskName disk{.name = std::string(text.substr(0, separator_index))};
+  VARVE_RETURN_IF_ERROR(validate_name(disk.name));
+  if (separator_index == std::string_view::npos) return disk;
+
+  const std::string_view digits = text.substr(separator_index + 1);
+  uint64_t id = 0;
+  std::from_chars(digits.begin(), digits.end(), id, 16);
+  disk.id = DiskId{id};
+  if (digits == fmt::format("{:016x}", id)) return disk;
+  return make_error(StatusCode::kInvalidArgument,
+                    "invalid name '{}': expected NAME, or NAME:ID with the 16 hexadecimal digits "
+                    "that `varve disk list --deleted` shows",
+                    text.substr(0, 2 * max_name_length));
+}
+
 Result<DiskVersion> parse_disk_version(std::string_view text, WallTime now) {
   const size_t separator_index = text.find('@');
   DiskVersion version{.name = std::string(text.substr(0, separator_index))};
-  VARVE_RETURN_IF_ERROR(validate_name(version.name));
+  VARVE_RETURN_IF_ERROR(parse_disk_name(version.name));
   if (separator_index == std::string_view::npos) return version;
 
   const std::string_view point = text.substr(separator_index + 1);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <variant>
 
@@ -8,6 +9,17 @@
 #include "base/units.h"
 
 namespace varve::disk {
+
+// NAME, or NAME:ID for one of the disks that have or had that name. Every function that looks a
+// disk up by its name accepts both.
+struct DiskName {
+  bool matches(uint64_t disk_id) const { return !id || *id == DiskId{disk_id}; }
+
+  std::string name;
+  std::optional<DiskId> id;
+};
+
+Result<DiskName> parse_disk_name(std::string_view text);
 
 struct LatestPoint {};
 using DiskPoint = std::variant<LatestPoint, SequenceNumber, WallTime>;

@@ -98,7 +98,8 @@ Task<Result<history::Checkpoint>> DiskAdmin::write_initial_checkpoint(NewDisk& d
     VARVE_CO_RETURN_IF_ERROR(check_disk_size(std::get<uint64_t>(disk.source)));
     co_return history::Checkpoint{.size_bytes = std::get<uint64_t>(disk.source)};
   }
-  const auto find_disk = std::holds_alternative<LatestPoint>(source->point)
+  VARVE_CO_ASSIGN_OR_RETURN(const DiskName source_name, parse_disk_name(source->name));
+  const auto find_disk = std::holds_alternative<LatestPoint>(source->point) && !source_name.id
                              ? find_live_disk
                              : find_live_or_deleted_disk;
   VARVE_CO_ASSIGN_OR_RETURN(const VersionedDisk origin,
@@ -192,6 +193,13 @@ Task<Result<ResolvedRange>> DiskAdmin::resolve_range(std::string name, EntryRang
   co_return ResolvedRange{version.head_hash, first_sequence, version.sequence};
 }
 
+Task<Status> DiskAdmin::check_no_writer(std::string name) {
+  VARVE_CO_ASSIGN_OR_RETURN(const DiskRecord record, co_await find_writable_disk(name));
+  OwnerRequest request = make_owner_request(record);
+  request.mutable_check_no_writer();
+  co_return (co_await server_.call_owner(request)).status();
+}
+
 Task<Result<SequenceNumber>> DiskAdmin::restore_in_place(DiskVersion version, bool is_forced) {
   VARVE_CO_ASSIGN_OR_RETURN(const DiskRecord record, co_await find_writable_disk(version.name));
   VARVE_CO_ASSIGN_OR_RETURN(const ResolvedVersion resolved,
@@ -222,7 +230,7 @@ Task<Status> DiskAdmin::check_replay_range(const ResolvedVersion& source,
 }
 
 Task<Result<SequenceNumber>> DiskAdmin::replay_entries(std::string source_name, EntryRange range,
-                                                       std::string target_name) {
+                                                       std::string target_name, bool is_forced) {
   VARVE_CO_ASSIGN_OR_RETURN(const DiskRecord target, co_await find_writable_disk(target_name));
   VARVE_CO_ASSIGN_OR_RETURN(const VersionedDisk disk,
                             co_await find_live_or_deleted_disk(context_.meta, source_name));
@@ -242,13 +250,20 @@ Task<Result<SequenceNumber>> DiskAdmin::replay_entries(std::string source_name, 
   replay.set_source_head(serialize_hash(source.head_hash));
   replay.set_first_sequence(get_value(first_sequence));
   replay.set_last_sequence(get_value(source.sequence));
+  replay.set_is_forced(is_forced);
   while (true) {
     const Result<OwnerResponse> response = co_await server_.call_owner(request);
+    const uint64_t applied_count = replay.first_sequence() - get_value(first_sequence);
+    if (!response.ok() && applied_count == 0) co_return response.status();
     if (!response.ok()) {
       co_return make_error(response.status().code(),
-                           "the replay stopped at sequence {} of '{}': {}", replay.first_sequence(),
-                           source_name, response.status());
+                           "the replay stopped at sequence {} of '{}': {}; to undo it: varve disk "
+                           "restore {} --sequence {} --in-place",
+                           replay.first_sequence(), source_name, response.status(), target_name,
+                           replay.expected_target_sequence() - applied_count);
     }
+    if (response->replayed_entry_count() == 0) continue;
+    replay.set_expected_target_sequence(response->last_sequence());
     replay.set_first_sequence(replay.first_sequence() + response->replayed_entry_count());
     if (replay.first_sequence() > replay.last_sequence()) {
       co_return SequenceNumber{response->last_sequence()};
@@ -286,23 +301,23 @@ Task<Status> DiskAdmin::move_disk(std::string name, NodeId node_id) {
   co_return co_await move_disk_to_node(server_, DiskId{record.id()}, node_id);
 }
 
-Task<Status> DiskAdmin::delete_disk(std::string name) {
+Task<Status> DiskAdmin::delete_disk(std::string name, bool is_forced) {
   VARVE_CO_ASSIGN_OR_RETURN(const VersionedDisk disk, co_await find_live_disk(context_.meta, name));
   co_return co_await retry_with_backoff(context_.options.operation_timeout, [&](bool) {
-    return try_delete_disk(DiskId{disk.value.id()});
+    return try_delete_disk(DiskId{disk.value.id()}, is_forced);
   });
 }
 
-Task<Status> DiskAdmin::try_delete_disk(DiskId disk_id) {
+Task<Status> DiskAdmin::try_delete_disk(DiskId disk_id, bool is_forced) {
   const std::string key = get_disk_key(disk_id);
   VARVE_CO_ASSIGN_OR_RETURN(
       VersionedDisk disk, co_await read_record<DiskRecord>(context_.meta, key, ReadMode::current));
   DiskRecord& record = disk.value;
-  const bool keeps_history = !record.is_image() && !record.is_temporary();
+  const bool keeps_history = !record.is_temporary();
   if (!disk.exists() || (record.is_deleted() && keeps_history)) co_return Status();
   if (record.owner_stream_id() != 0) {
     OwnerRequest request = make_owner_request(record);
-    request.mutable_delete_disk();
+    request.mutable_delete_disk()->set_is_forced(is_forced);
     VARVE_CO_RETURN_IF_ERROR(
         convert_missing_to_conflict(co_await server_.call_owner(request)).status());
     co_return keeps_history ? Status() : absl::AbortedError("the record is still to be removed");
@@ -333,7 +348,8 @@ Task<Status> DiskAdmin::undelete_disk(std::string name) {
     meta::Transaction transaction;
     transaction.put(get_disk_key(DiskId{disk.value.id()}), disk.revision,
                     disk.value.SerializeAsString());
-    transaction.put(get_name_key(name), meta::Revision{}, name_record.SerializeAsString());
+    transaction.put(get_name_key(disk.value.name()), meta::Revision{},
+                    name_record.SerializeAsString());
     transaction.mutations.push_back({get_deleted_name_key(disk.value), std::nullopt});
     const meta::CommitResult result =
         co_await meta::commit_until_settled(context_.meta, std::move(transaction));
@@ -341,7 +357,7 @@ Task<Status> DiskAdmin::undelete_disk(std::string name) {
     VARVE_CO_ASSIGN_OR_RETURN(disk, meta::parse_versioned<DiskRecord>(result.current_values[0]));
     if (!disk.exists()) co_return make_error(StatusCode::kNotFound, "'{}' has been purged", name);
     if (disk.value.is_deleted() && result.current_values[1].exists())
-      co_return make_name_conflict(name);
+      co_return make_name_conflict(disk.value.name());
   }
   co_return Status();
 }

@@ -71,16 +71,18 @@ class DiskAdmin {
   // Has the owner fold, so that history/history_queries.h can answer for the whole range.
   Task<Result<ResolvedRange>> resolve_range(std::string name, EntryRange range);
 
+  // Fails as a restore in place, a replay or a deletion does without is_forced.
+  Task<Status> check_no_writer(std::string name);
   // Each returns the disk's last sequence afterwards.
   Task<Result<SequenceNumber>> restore_in_place(DiskVersion version, bool is_forced);
   Task<Result<SequenceNumber>> replay_entries(std::string source_name, EntryRange range,
-                                              std::string target_name);
+                                              std::string target_name, bool is_forced = false);
   Task<Result<SequenceNumber>> resize_disk(std::string name, uint64_t size_bytes);
 
   Task<Status> change_settings(std::string name, SettingsChange change);
   Task<Status> move_disk(std::string name, NodeId node_id);
-  // An image or a temporary disk is dropped at once; a disk stays restorable for its retention.
-  Task<Status> delete_disk(std::string name);
+  // A temporary disk is dropped at once; a disk or an image stays restorable for its retention.
+  Task<Status> delete_disk(std::string name, bool is_forced = false);
   Task<Status> undelete_disk(std::string name);
   Task<Status> purge_disk(std::string name);
 
@@ -109,7 +111,7 @@ class DiskAdmin {
   Task<Result<DiskDescription>> try_describe_disk(DiskRecord record);
   Task<Status> check_replay_range(const ResolvedVersion& source, SequenceNumber first_sequence,
                                   const DiskRecord& target);
-  Task<Status> try_delete_disk(DiskId disk_id);
+  Task<Status> try_delete_disk(DiskId disk_id, bool is_forced);
 
   DiskServer& server_;
   ServerContext& context_;

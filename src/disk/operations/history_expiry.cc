@@ -70,6 +70,7 @@ Task<Status> maintain_unowned_disk(ServerContext& context, VersionedDisk disk,
     if (has_deletion_expired(record, history->get_head(), context.get_cluster_time())) {
       co_return co_await drop_disk(context, std::move(disk));
     }
+    if (record.is_image()) break;  // A merge would copy the layers that its clones share.
     store::ObjectWriter writer(context.store, pass.gc_epoch);
     const Duration retention(record.settings().retention_ns());
     VARVE_CO_ASSIGN_OR_RETURN(
@@ -92,7 +93,8 @@ Task<Status> maintain_unowned_disk(ServerContext& context, VersionedDisk disk,
 Task<Status> expire_disk(ServerContext& context, const VersionedDisk& disk,
                          const ExpiryPass& pass) {
   const DiskRecord& record = disk.value;
-  if (record.owner_stream_id() != 0 || record.is_image()) co_return Status();
+  if (record.owner_stream_id() != 0 || (record.is_image() && !record.is_deleted()))
+    co_return Status();
   if (!record.is_temporary()) co_return co_await maintain_unowned_disk(context, disk, pass);
   const Duration age =
       context.get_cluster_time().wall_time - WallTime(Duration(record.created_at_ns()));

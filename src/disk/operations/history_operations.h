@@ -11,7 +11,7 @@ namespace varve::disk {
 
 Task<Status> restore_disk(OwnedStream& stream, OwnedDisk& disk, SequenceNumber sequence);
 Task<Status> resize_disk(OwnedStream& stream, OwnedDisk& disk, uint64_t size_bytes);
-// Returns how many entries of the range it applied.
+// Returns how many entries of the range it applied. Like a restore, it fences every attachment.
 Task<Result<uint64_t>> replay_entries(OwnedStream& stream, OwnedDisk& disk,
                                       OwnerRequest::Replay request);
 

@@ -1,11 +1,14 @@
 #include "disk/operations/owner_operations.h"
 
+#include "base/safety_rule.h"
 #include "disk/io/attachment_rules.h"
 #include "disk/operations/history_operations.h"
 
 namespace varve::disk {
 
 namespace {
+
+constexpr Duration disconnect_timeout = 250ms;
 
 Task<Status> fold_entries(OwnedStream& stream, const OwnedDisk& disk) {
   if (disk.unfolded.empty()) co_return Status();
@@ -35,7 +38,9 @@ class OwnerOperation {
       case OwnerRequest::kRelease:
         co_return co_await release(request.release());
       case OwnerRequest::kDeleteDisk:
-        co_return co_await delete_disk();
+        co_return co_await delete_disk(request.delete_disk());
+      case OwnerRequest::kCheckNoWriter:
+        co_return co_await check_no_writer();
       default:
         co_return absl::InvalidArgumentError("the owner request has no known operation");
     }
@@ -49,22 +54,34 @@ class OwnerOperation {
     co_return co_await fold_entries(stream_, disk_);
   }
 
-  Status check_no_writer() const {
-    for (const auto& [id, attachment] : disk_.open_attachments) {
-      if (attachment->has_written && !is_attachment_fenced(disk_.attachment_state, id)) {
-        return make_error(StatusCode::kFailedPrecondition,
-                          "'{}' is attached to a client that has written to it; stop that client, "
-                          "or use --force to fence it",
-                          disk_.record.value.name());
-      }
-    }
-    return {};
+  bool has_writer() const {
+    return std::ranges::any_of(disk_.open_attachments, [&](const auto& entry) {
+      return entry.second->has_written &&
+             !is_attachment_fenced(disk_.attachment_state, entry.first);
+    });
+  }
+
+  // A command can overtake the disconnect of a client that has just exited, so this waits a moment.
+  Task<Status> check_no_writer() {
+    const MonotonicTime deadline = context_.get_deadline(disconnect_timeout);
+    while (has_writer() && context_.runtime.get_monotonic_time() < deadline)
+      co_await sleep_for(disconnect_timeout / 25);
+    if (!has_writer()) co_return Status();
+    co_return make_error(StatusCode::kFailedPrecondition,
+                         "'{}' is attached to a client that has written to it; stop that client, "
+                         "or use --force to fence it",
+                         disk_.record.value.name());
+  }
+
+  // For an operation after which the attachments can no longer write.
+  Task<Status> exclude_writers(bool is_forced) {
+    if (!is_forced) VARVE_CO_RETURN_IF_ERROR(co_await check_no_writer());
+    VARVE_CO_RETURN_IF_ERROR(co_await quiesce_writes());
+    co_return is_forced ? Status() : co_await check_no_writer();
   }
 
   Task<Status> restore(const OwnerRequest::Restore& request) {
-    if (!request.is_forced()) VARVE_CO_RETURN_IF_ERROR(check_no_writer());
-    VARVE_CO_RETURN_IF_ERROR(co_await quiesce_writes());
-    if (!request.is_forced()) VARVE_CO_RETURN_IF_ERROR(check_no_writer());
+    VARVE_CO_RETURN_IF_ERROR(co_await exclude_writers(request.is_forced()));
     co_return co_await restore_disk(stream_, disk_, SequenceNumber{request.sequence()});
   }
 
@@ -116,7 +133,15 @@ class OwnerOperation {
       co_await sleep_for(20ms);
       co_return Status();
     }
-    VARVE_CO_RETURN_IF_ERROR(co_await quiesce_writes());
+    const SequenceNumber expected_sequence{request.expected_target_sequence()};
+    const bool is_continuation = expected_sequence != SequenceNumber{};
+    VARVE_CO_RETURN_IF_ERROR(co_await exclude_writers(request.is_forced() || is_continuation));
+    if (is_continuation && disk_.unfolded.get_last_sequence() != expected_sequence &&
+        is_rule_enforced("disk.replay_is_contiguous")) {
+      co_return make_error(StatusCode::kFailedPrecondition,
+                           "another client has changed '{}' after its sequence {}",
+                           disk_.record.value.name(), expected_sequence);
+    }
     VARVE_CO_ASSIGN_OR_RETURN(const uint64_t entry_count,
                               co_await replay_entries(stream_, disk_, request));
     response.set_replayed_entry_count(entry_count);
@@ -125,8 +150,8 @@ class OwnerOperation {
     co_return Status();
   }
 
-  Task<Status> delete_disk() {
-    VARVE_CO_RETURN_IF_ERROR(co_await quiesce_writes());
+  Task<Status> delete_disk(const OwnerRequest::Delete& request) {
+    VARVE_CO_RETURN_IF_ERROR(co_await exclude_writers(request.is_forced()));
     DiskRecord record = disk_.record.value;
     VARVE_CO_ASSIGN_OR_RETURN(
         meta::Transaction transaction,

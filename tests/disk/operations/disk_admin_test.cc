@@ -63,6 +63,7 @@ TEST_F(DiskAdminTest, ImageIndexGainsEarlierImagesAndReadsNoOtherRecord) {
   ASSERT_OK(create_image("later"));
   EXPECT_THAT(list_names(read_image_catalog(get_meta())), ElementsAre("earlier", "later"));
   ASSERT_OK(cluster_.run_admin(admin_.delete_disk("earlier")));
+  ASSERT_OK(cluster_.run_admin(admin_.purge_disk("earlier")));
   EXPECT_THAT(list_names(read_image_catalog(get_meta())), ElementsAre("later"));
   EXPECT_EQ(cluster_.run_admin(get_meta().list(image_key_prefix))->entries.size(), 1);
 }
@@ -125,7 +126,7 @@ TEST_F(DiskAdminTest, RestoreToATimeThatPassesDuringItsFoldHasEveryEarlierWrite)
 TEST_F(DiskAdminTest, StaleReadsNeverSelectAnEarlierDiskOfTheSameName) {
   cluster_.detach(client_);
   for (uint64_t size_bytes = 1; size_bytes <= 20; ++size_bytes) {
-    ASSERT_OK(cluster_.run_admin(admin_.delete_disk("a")));
+    ASSERT_OK(cluster_.run_admin(admin_.delete_disk("a", true)));
     ASSERT_OK(cluster_.create_disk("a", size_bytes));
     cluster_.get_etcd().get_options().stale_read_probability = 1;
     const Result<DiskDescription> description = cluster_.run_admin(admin_.describe_disk("a"));
@@ -189,7 +190,7 @@ TEST_F(DiskAdminTest, ResizeOnlyGrows) {
 }
 
 TEST_F(DiskAdminTest, DeletedDiskFreesItsNameAndStaysRestorable) {
-  ASSERT_OK(cluster_.run_admin(admin_.delete_disk("a")));
+  ASSERT_OK(cluster_.run_admin(admin_.delete_disk("a", true)));
   EXPECT_TRUE(absl::IsUnavailable(cluster_.write_text(client_, "later")));
   EXPECT_TRUE(absl::IsNotFound(cluster_.attach(0, "a").status()));
   EXPECT_OK(cluster_.check_contents(1, "a@1", "first"));
@@ -197,7 +198,7 @@ TEST_F(DiskAdminTest, DeletedDiskFreesItsNameAndStaysRestorable) {
   EXPECT_OK(cluster_.check_contents(1, "a", "first"));
 
   EXPECT_TRUE(absl::IsFailedPrecondition(cluster_.run_admin(admin_.purge_disk("a"))));
-  ASSERT_OK(cluster_.run_admin(admin_.delete_disk("a")));
+  ASSERT_OK(cluster_.run_admin(admin_.delete_disk("a", true)));
   ASSERT_OK(cluster_.create_disk("a"));
   EXPECT_TRUE(absl::IsAlreadyExists(cluster_.run_admin(admin_.undelete_disk("a"))));
   ASSERT_OK(cluster_.run_admin(admin_.purge_disk("a")));
@@ -206,7 +207,7 @@ TEST_F(DiskAdminTest, DeletedDiskFreesItsNameAndStaysRestorable) {
 
 TEST_F(DiskAdminTest, DeletedDiskIsDroppedOnlyAfterTheRetentionOfItsWrites) {
   ASSERT_OK(cluster_.run_admin(admin_.change_settings("a", {.retention = 1s})));
-  ASSERT_OK(cluster_.run_admin(admin_.delete_disk("a")));
+  ASSERT_OK(cluster_.run_admin(admin_.delete_disk("a", true)));
   NewDisk short_lived = DiskCluster::make_new_disk("b", test_disk_size);
   short_lived.settings.set_retention_ns(Duration(1s).count());
   ASSERT_OK(cluster_.run_admin(admin_.create_disk(short_lived)));
@@ -218,6 +219,67 @@ TEST_F(DiskAdminTest, DeletedDiskIsDroppedOnlyAfterTheRetentionOfItsWrites) {
   const CatalogSnapshot catalog = get_catalog();
   ASSERT_EQ(catalog.disks.size(), 1);
   EXPECT_EQ(catalog.disks[0].value.name(), "a");
+}
+
+TEST_F(DiskAdminTest, DeletionAndReplayNeedForceUnderAWriter) {
+  EXPECT_THAT(cluster_.run_admin(admin_.delete_disk("a")).ToString(), HasSubstr("--force"));
+  EXPECT_THAT(cluster_.run_admin(admin_.replay_entries("a", {}, "a")).status().ToString(),
+              HasSubstr("--force"));
+  ASSERT_OK(cluster_.write_text(client_, "later"));
+  EXPECT_EQ(cluster_.get_last_sequence("a").value(), SequenceNumber{2});
+  cluster_.detach(client_);
+  ASSERT_OK(cluster_.attach(0, "a"));
+  EXPECT_OK(cluster_.run_admin(admin_.replay_entries("a", {}, "a")));
+  EXPECT_OK(cluster_.run_admin(admin_.delete_disk("a")));
+}
+
+TEST_F(DiskAdminTest, EarlierDiskOfTheSameNameIsAddressedByItsId) {
+  const std::string name = fmt::format("a:{:016x}", client_.get_attachment().get_info().disk_id);
+  for (int count = 0; count < 2; ++count) {
+    ASSERT_OK(cluster_.run_admin(admin_.delete_disk("a", true)));
+    ASSERT_OK(cluster_.create_disk("a"));
+  }
+  EXPECT_OK(cluster_.check_contents(1, name + "@1", "first"));
+  ASSERT_OK(cluster_.create_disk("b", DiskVersion{name, {}}));
+  EXPECT_OK(cluster_.check_contents(1, "b", "first"));
+  EXPECT_TRUE(absl::IsNotFound(cluster_.attach(1, name).status()));
+  EXPECT_TRUE(absl::IsNotFound(cluster_.run_admin(admin_.delete_disk(name))));
+  EXPECT_TRUE(absl::IsAlreadyExists(cluster_.run_admin(admin_.undelete_disk(name))));
+  ASSERT_OK(cluster_.run_admin(admin_.delete_disk("a")));
+  ASSERT_OK(cluster_.run_admin(admin_.undelete_disk(name)));
+  EXPECT_OK(cluster_.check_contents(1, "a", "first"));
+}
+
+TEST_F(DiskAdminTest, DeletedImageStaysForItsRetention) {
+  NewDisk image = DiskCluster::make_new_disk("image", DiskVersion{"a", {}});
+  image.is_image = true;
+  image.settings.set_retention_ns(Duration(1min).count());
+  ASSERT_OK(cluster_.run_admin(admin_.create_disk(image)));
+  ASSERT_OK(cluster_.run_admin(admin_.delete_disk("a", true)));
+  ASSERT_OK(cluster_.run_admin(admin_.purge_disk("a")));
+  const auto undelete_after = [&](Duration delay) {
+    EXPECT_OK(cluster_.run_admin(admin_.delete_disk("image")));
+    EXPECT_TRUE(absl::IsNotFound(cluster_.attach(1, "image").status()));
+    cluster_.run_for(delay);
+    EXPECT_OK(cluster_.run_admin(admin_.expire_history()));
+    EXPECT_OK(cluster_.collect_garbage());
+    return cluster_.run_admin(admin_.undelete_disk("image"));
+  };
+  ASSERT_OK(undelete_after(40s));
+  ASSERT_OK(undelete_after(40s));
+  EXPECT_OK(cluster_.check_contents(2, "image", "first"));
+  EXPECT_TRUE(absl::IsNotFound(undelete_after(90s)));
+}
+
+TEST_F(DiskAdminTest, StaleReadsNeverOpenADeletedImage) {
+  for (int count = 0; count < 20; ++count) {
+    ASSERT_OK(create_image("image"));
+    cluster_.run_for(1s);
+    ASSERT_OK(cluster_.run_admin(admin_.delete_disk("image")));
+    cluster_.get_etcd().get_options().stale_read_probability = 0.8;
+    EXPECT_TRUE(absl::IsNotFound(cluster_.attach(1, "image").status()));
+    cluster_.get_etcd().get_options().stale_read_probability = 0;
+  }
 }
 
 TEST_F(DiskAdminTest, ConnectingTakesOnlyADiskWithoutClients) {
