@@ -68,9 +68,13 @@ struct ExportArguments {
 };
 
 Task<Status> run_export(Session& session, const ExportArguments& arguments) {
+  const bool uses_stdout = arguments.output_path == "-";
+  if (uses_stdout && session.is_json)
+    co_return absl::InvalidArgumentError("--json cannot share standard output with the export");
   VARVE_CO_ASSIGN_OR_RETURN(
       const ExportSummary summary,
       co_await export_disk(session, arguments.version, arguments.output_path));
+  if (uses_stdout) co_return Status();
   print_result(session.is_json,
                {{"name", arguments.version.name()},
                 {"sequence", summary.sequence},
@@ -98,7 +102,9 @@ void add_query_commands(CommandLine& command_line, CLI::App& group) {
                                 "varve disk export 'web-1@10m ago' web-1.raw"},
                                run_export);
   add_version_option(app, "name", arguments.version, "The disk or image")->required();
-  app.add_option("file", arguments.output_path, "The file to create or replace")->required();
+  add_path_option(app, "file", arguments.output_path,
+                  "The file to create or replace; - is standard output")
+      ->required();
 }
 
 struct SetArguments {

@@ -1,10 +1,7 @@
 #include "cli/disk_transfer.h"
 
-#include <fcntl.h>
-#include <unistd.h>
-
+#include "cli/export_output.h"
 #include "cli/output.h"
-#include "cli/temporary_path.h"
 #include "nbd/nbd_client.h"
 #include "runtime/combinators.h"
 
@@ -70,6 +67,8 @@ struct CopyEndpoints {
   std::function<Task<Result<ExtentList>>(nbd::NbdClient&, uint64_t offset)> get_allocation;
   std::function<Task<Result<Buffer>>(nbd::NbdClient&, uint64_t offset, uint32_t length)> read;
   std::function<Task<Status>(nbd::NbdClient&, uint64_t offset, Buffer data)> write;
+  // Is told that every write below end_offset is complete.
+  std::function<Status(uint64_t end_offset)> complete_prefix = [](uint64_t) { return Status(); };
   // Above one only for a read-only export, which any server can serve.
   size_t max_connection_count = 1;
 };
@@ -133,6 +132,7 @@ class DiskCopy {
             return copy_chunks(*clients[index], window.get_part(index, clients.size()),
                                window.get_concurrency());
           }));
+      VARVE_CO_RETURN_IF_ERROR(endpoints_.complete_prefix(window.end_offset));
       progress.add_completed_bytes(window.end_offset - copied_offset_);
       copied_offset_ = window.end_offset;
     }
@@ -205,18 +205,6 @@ std::vector<std::string> list_nbd_addresses(const Session& session,
   return {disk.nbd_addresses().begin(), disk.nbd_addresses().end()};
 }
 
-// Returns the path to replace, following symbolic links.
-Result<node::Path> resolve_output_path(const node::Path& path) {
-  std::error_code error;
-  node::Path resolved_path = std::filesystem::weakly_canonical(path, error);
-  if (error) return node::make_errno_error("open", path, error.value());
-  if (node::is_existing_path(resolved_path) && !std::filesystem::is_regular_file(resolved_path)) {
-    return make_error(StatusCode::kInvalidArgument, "'{}' exists and is not a regular file",
-                      path.string());
-  }
-  return resolved_path;
-}
-
 }  // namespace
 
 Task<Status> upload_image(Session& session, ImageSource& source, std::string disk_name) {
@@ -232,24 +220,21 @@ Task<Status> upload_image(Session& session, ImageSource& source, std::string dis
 
 Task<Result<ExportSummary>> export_disk(Session& session, admin::Version version,
                                         node::Path output_path) {
-  VARVE_CO_ASSIGN_OR_RETURN(const node::Path final_path, resolve_output_path(output_path));
+  VARVE_CO_ASSIGN_OR_RETURN(const auto output, open_export_output(output_path));
   VARVE_CO_ASSIGN_OR_RETURN(const auto disk, co_await session.admin.describe_disk(version.name()));
   admin::Query query;
   *query.mutable_resolve_version() = version;
   VARVE_CO_ASSIGN_OR_RETURN(const auto resolved, co_await session.admin.run_query(query));
 
-  const TemporaryPath partial_path(fmt::format("{}.partial-{}", final_path.string(), getpid()));
-  VARVE_CO_ASSIGN_OR_RETURN(
-      const node::HostFile file,
-      node::HostFile::open(partial_path.get_path(), O_WRONLY | O_CREAT | O_EXCL));
   const auto write_file = [&](nbd::NbdClient&, uint64_t offset, Buffer data) -> Task<Status> {
-    co_return file.write_at(offset, data);
+    co_return output->write_at(offset, std::move(data));
   };
   DiskCopy copy(session, list_nbd_addresses(session, disk),
                 fmt::format("{}@{}", version.name(), resolved.sequence()),
                 {.get_allocation = read_nbd_allocation,
                  .read = &nbd::NbdClient::read,
                  .write = write_file,
+                 .complete_prefix = std::bind_front(&ExportOutput::complete_prefix, output.get()),
                  .max_connection_count = max_export_connection_count});
   VARVE_CO_ASSIGN_OR_RETURN(const uint64_t size, co_await copy.copy_all("Exporting"));
   // Each connection finds the disk by its name.
@@ -259,10 +244,7 @@ Task<Result<ExportSummary>> export_disk(Session& session, admin::Version version
     co_return make_error(StatusCode::kAborted,
                          "'{}' was replaced by another disk during the export", version.name());
   }
-  if (ftruncate(file.get_descriptor(), size) != 0)
-    co_return node::make_errno_error("extend", final_path);
-  VARVE_CO_RETURN_IF_ERROR(file.sync());
-  VARVE_CO_RETURN_IF_ERROR(node::rename_durably(partial_path.get_path(), final_path));
+  VARVE_CO_RETURN_IF_ERROR(output->commit(size));
   co_return ExportSummary{.sequence = resolved.sequence(), .size_bytes = size};
 }
 

@@ -16,7 +16,7 @@ struct ExportSummary {
 };
 
 // Resolves version to a sequence number and copies that state. output_path is replaced only when
-// the copy is complete and durable.
+// the copy is complete and durable; "-" is standard output.
 Task<Result<ExportSummary>> export_disk(Session& session, admin::Version version,
                                         node::Path output_path);
 

@@ -8,7 +8,7 @@ namespace {
 struct ImportArguments {
   std::string input_path;
   std::string name;
-  std::string format;
+  ImportOptions options;
 };
 
 Task<Status> fill_and_publish_image(Session& session, ImageSource& source, std::string staging_name,
@@ -24,10 +24,12 @@ Task<Status> fill_and_publish_image(Session& session, ImageSource& source, std::
 // The image appears atomically, as a snapshot of a hidden staging disk. If this process dies, the
 // cluster purges the abandoned staging disk.
 Task<Status> run_import(Session& session, const ImportArguments& arguments) {
+  VARVE_CO_RETURN_IF_ERROR(co_await session.admin.check_name_is_free(arguments.name));
   VARVE_CO_ASSIGN_OR_RETURN(
       const std::unique_ptr<ImageSource> source,
-      co_await open_image_source(session.runtime, arguments.input_path, arguments.format));
-  VARVE_CO_RETURN_IF_ERROR(co_await session.admin.check_name_is_free(arguments.name));
+      co_await run_with_progress(
+          "Reading " + arguments.input_path,
+          open_image_source(session.runtime, arguments.input_path, arguments.options)));
 
   admin::NewDisk staging_disk;
   staging_disk.set_name(fmt::format("import-{:016x}", session.runtime.get_random()));
@@ -62,14 +64,16 @@ void add_image_commands(CommandLine& command_line) {
       {"image", "Manage read-only golden images and named snapshots", import_example});
 
   auto [app, arguments] = command_line.add_command(
-      group, {"import", "Store a raw file, or any format that qemu-img reads", import_example},
+      group,
+      {"import", "Store a disk image, which may be compressed or the only one in an archive",
+       import_example},
       run_import);
   app.add_option("file", arguments.input_path, "The file or block device")->required();
   add_name_option(app, "name", arguments.name, "The new image");
-  app.add_option("--format", arguments.format,
-                 "raw, qcow2, vmdk, ... (default: detected). Detection trusts the file's "
-                 "contents, so give the format of a file that a guest has written")
-      ->type_name("FORMAT");
+  add_parsed_option(app, "--format", "FORMAT", arguments.options.format, parse_disk_format,
+                    "raw, qcow2, vmdk, ... (default: that on which name and contents agree)");
+  app.add_flag("--follow-references", arguments.options.follows_references,
+               "Also read the files and URLs that the image names; only for a trusted image");
 
   auto create = command_line.add_command(
       group,

@@ -1,14 +1,13 @@
 #include "cli/image_source.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <fcntl.h>
 #include <unistd.h>
 
-#include <nlohmann/json.hpp>
-
-#include "cli/process.h"
+#include "cli/image_unpacking.h"
+#include "cli/image_validation.h"
 #include "nbd/nbd_client.h"
 #include "runtime/combinators.h"
+#include "runtime/cross_thread.h"
 
 namespace varve::cli {
 namespace {
@@ -45,8 +44,11 @@ class RawImageSource final : public ImageSource {
 
 class QemuImageSource final : public ImageSource {
  public:
-  QemuImageSource(ChildProcess server, std::unique_ptr<nbd::NbdClient> client, node::Path path)
-      : server_(std::move(server)), client_(std::move(client)), path_(std::move(path)) {}
+  QemuImageSource(ChildProcess server, std::unique_ptr<nbd::NbdClient> client,
+                  std::string description)
+      : server_(std::move(server)),
+        client_(std::move(client)),
+        description_(std::move(description)) {}
 
   uint64_t get_size() const override { return client_->get_info().size_bytes; }
   Task<Result<std::vector<exports::AllocationExtent>>> get_allocation(uint64_t offset) override {
@@ -60,40 +62,35 @@ class QemuImageSource final : public ImageSource {
   template <typename T>
   Result<T> attribute_error(Result<T> result) const {
     if (result.ok()) return result;
-    return make_error(StatusCode::kDataLoss, "qemu-nbd cannot read '{}': {}", path_.string(),
+    return make_error(StatusCode::kDataLoss,
+                      "{} is truncated or damaged: qemu-nbd cannot read it: {}", description_,
                       result.status());
   }
 
   ChildProcess server_;
   std::unique_ptr<nbd::NbdClient> client_;
-  node::Path path_;
+  std::string description_;
 };
 
-Result<std::string> detect_format(const node::Path& path) {
-  VARVE_ASSIGN_OR_RETURN(const std::string output,
-                         run_program({"qemu-img", "info", "--output=json", path}));
-  const auto info = nlohmann::json::parse(output, nullptr, /*allow_exceptions=*/false);
-  if (!info.is_object() || !info.contains("format")) {
-    return make_error(StatusCode::kInternal, "qemu-img reports no format for '{}'", path.string());
+struct ValidatedImage {
+  ImageFile image;
+  const FileFormat* format;
+};
+
+Result<ValidatedImage> unpack_and_validate(ImageFile image, const ImportOptions& options) {
+  if (image.size_bytes == 0)
+    return make_error(StatusCode::kInvalidArgument, "{} is empty", image.description);
+  VARVE_ASSIGN_OR_RETURN(const FormatChoice choice, choose_format(image, options.format));
+  if (choice.format.is_container()) {
+    VARVE_ASSIGN_OR_RETURN(ImageFile contents, unpack_image(image, choice.format));
+    return unpack_and_validate(std::move(contents), options);
   }
-  return info["format"].get<std::string>();
+  VARVE_RETURN_IF_ERROR(validate_image(image, choice, options.follows_references));
+  return ValidatedImage{std::move(image), &choice.format};
 }
 
-// QEMU reads the missing clusters of a truncated image as zeros.
-Status check_image(const node::Path& path, const std::string& format) {
-  constexpr int has_only_leaks = 3, format_has_no_check = 63;
-  const Status status = run_program({"qemu-img", "check", "-f", format, path},
-                                    {0, has_only_leaks, format_has_no_check})
-                            .status();
-  if (status.ok()) return {};
-  const std::string error(status.message());
-  return make_error(StatusCode::kInvalidArgument,
-                    "'{}' is truncated, damaged or not of format={}: {}", path.string(), format,
-                    error.substr(0, error.find('\n')));
-}
-
-Task<Result<std::unique_ptr<ImageSource>>> open_with_qemu(Runtime& runtime, node::Path path,
-                                                          std::string format) {
+Task<Result<std::unique_ptr<ImageSource>>> open_with_qemu(Runtime& runtime, std::string file_name,
+                                                          std::string description) {
   // Not under TMPDIR, because the path of a Unix socket is limited to 107 bytes.
   std::string socket_directory = "/tmp/varve-import-XXXXXX";
   if (mkdtemp(socket_directory.data()) == nullptr) {
@@ -101,19 +98,19 @@ Task<Result<std::unique_ptr<ImageSource>>> open_with_qemu(Runtime& runtime, node
   }
   const absl::Cleanup remove_socket = [&] { std::filesystem::remove_all(socket_directory); };
   const std::string socket_path = socket_directory + "/nbd.sock";
-  VARVE_CO_ASSIGN_OR_RETURN(ChildProcess server,
-                            ChildProcess::start({"qemu-nbd", "--read-only", "--format", format,
-                                                 "--socket", socket_path, path}));
+  VARVE_CO_ASSIGN_OR_RETURN(
+      ChildProcess server,
+      ChildProcess::start({"qemu-nbd", "--read-only", "--socket", socket_path, file_name}));
   while (!server.has_exited()) {
     auto client = co_await nbd::NbdClient::connect(runtime, socket_path, "");
     if (client.ok()) {
-      co_return std::make_unique<QemuImageSource>(std::move(server), *std::move(client), path);
+      co_return std::make_unique<QemuImageSource>(std::move(server), *std::move(client),
+                                                  description);
     }
     if (!absl::IsUnavailable(client.status())) co_return client.status();
     co_await sleep_for(5ms);
   }
-  co_return make_error(StatusCode::kInvalidArgument, "qemu-nbd cannot open '{}' as format={}",
-                       path.string(), format);
+  co_return make_error(StatusCode::kInvalidArgument, "qemu-nbd cannot open {}", description);
 }
 
 }  // namespace
@@ -145,24 +142,17 @@ Task<Result<std::vector<exports::AllocationExtent>>> read_nbd_allocation(nbd::Nb
 }
 
 Task<Result<std::unique_ptr<ImageSource>>> open_image_source(Runtime& runtime, node::Path path,
-                                                             std::string format) {
-  // O_NONBLOCK keeps a FIFO from blocking the open.
-  VARVE_CO_ASSIGN_OR_RETURN(node::HostFile file, node::HostFile::open(path, O_RDONLY | O_NONBLOCK));
-  if (!std::filesystem::is_regular_file(path) && !std::filesystem::is_block_file(path)) {
-    co_return make_error(StatusCode::kInvalidArgument, "'{}' is not a file or a block device",
-                         path.string());
-  }
-  const off_t size = lseek(file.get_descriptor(), 0, SEEK_END);
-  if (size < 0) co_return node::make_errno_error("read", path);
-  if (size == 0) co_return make_error(StatusCode::kInvalidArgument, "'{}' is empty", path.string());
-  // QEMU never reads an absolute path as an option or as a protocol such as "nbd:" or "json:".
-  path = std::filesystem::absolute(path);
-  if (format.empty()) {
-    VARVE_CO_ASSIGN_OR_RETURN(format, detect_format(path));
-  }
-  if (format == "raw") co_return std::make_unique<RawImageSource>(std::move(file), size);
-  VARVE_CO_RETURN_IF_ERROR(check_image(path, format));
-  co_return co_await open_with_qemu(runtime, std::move(path), std::move(format));
+                                                             ImportOptions options) {
+  const auto open_image = [path, options]() -> Result<ValidatedImage> {
+    VARVE_ASSIGN_OR_RETURN(ImageFile image, ImageFile::open(path));
+    return unpack_and_validate(std::move(image), options);
+  };
+  VARVE_CO_ASSIGN_OR_RETURN(ValidatedImage validated, co_await run_in_worker(open_image));
+  auto& [image, format] = validated;
+  if (format->kind == FileFormat::Kind::raw)
+    co_return std::make_unique<RawImageSource>(std::move(image.file), image.size_bytes);
+  co_return co_await open_with_qemu(
+      runtime, get_qemu_file_name(image, *format, options.follows_references), image.description);
 }
 
 }  // namespace varve::cli

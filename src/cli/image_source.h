@@ -2,8 +2,8 @@
 
 #include <memory>
 
+#include "cli/image_format.h"
 #include "exports/attachment.h"
-#include "node/host_files.h"
 #include "runtime/runtime.h"
 
 namespace varve::nbd {
@@ -23,9 +23,14 @@ class ImageSource {
   virtual Task<Result<Buffer>> read(uint64_t offset, uint32_t length) = 0;
 };
 
-// Reads a raw file directly, and any other format through qemu-nbd. An empty format is detected.
+struct ImportOptions {
+  const FileFormat* format = nullptr;  // Null selects it by the file's name and contents.
+  bool follows_references = false;
+};
+
+// Unpacks and validates the image. Reads a raw one directly, and any other through qemu-nbd.
 Task<Result<std::unique_ptr<ImageSource>>> open_image_source(Runtime& runtime, node::Path path,
-                                                             std::string format);
+                                                             ImportOptions options);
 
 // Asks an NBD server for the allocation of a non-empty range that starts at offset.
 Task<Result<std::vector<exports::AllocationExtent>>> read_nbd_allocation(nbd::NbdClient& client,

@@ -10,7 +10,8 @@
 
 #include <array>
 #include <csignal>
-#include <functional>
+
+#include "runtime/file_descriptor.h"
 
 namespace varve::cli {
 namespace {
@@ -49,30 +50,51 @@ bool redirect_output(int output_descriptor, int error_descriptor) {
   return dup2(output_descriptor, STDOUT_FILENO) >= 0 && dup2(error_descriptor, STDERR_FILENO) >= 0;
 }
 
-// Returns the contents of a memfd and closes it.
-Result<std::string> consume_memory_file(int descriptor) {
-  Result<std::string> contents = node::read_text_file(fmt::format("/proc/self/fd/{}", descriptor));
-  close(descriptor);
-  return contents;
+Status consume_pipe(const FileDescriptor& pipe, const std::function<Status(ByteSpan)>& consume) {
+  for (std::vector<std::byte> bytes(64 * kibibyte);;) {
+    const ssize_t size = read(pipe.get_number(), bytes.data(), bytes.size());
+    if (size <= 0) return size == 0 ? Status() : node::make_errno_error("read", "a pipe");
+    VARVE_RETURN_IF_ERROR(consume(std::span(bytes).first(size)));
+  }
 }
 
 }  // namespace
 
-Result<std::string> run_program(const ProgramArguments& arguments,
-                                const std::set<int>& success_exit_codes) {
-  const int output_descriptor = memfd_create("stdout", MFD_CLOEXEC);
-  const int error_descriptor = memfd_create("stderr", MFD_CLOEXEC);
-  const Result<int> pid = start_process(
-      arguments, [&] { return redirect_output(output_descriptor, error_descriptor); });
-  int wait_status = -1;
-  if (pid.ok()) waitpid(*pid, &wait_status, 0);
-  Result<std::string> output = consume_memory_file(output_descriptor);
-  std::string error_text = consume_memory_file(error_descriptor).value_or("");
+Status stream_program_output(const ProgramArguments& arguments, const node::Path& input_path,
+                             const std::function<Status(ByteSpan)>& consume,
+                             const std::set<int>& success_exit_codes) {
+  std::array<int, 2> output_pipe{};
+  if (pipe2(output_pipe.data(), O_CLOEXEC) != 0)
+    return node::make_errno_error("run", arguments.front());
+  const FileDescriptor error_file(memfd_create("stderr", MFD_CLOEXEC));
+  const Result<int> pid = start_process(arguments, [&] {
+    return dup2(open(input_path.c_str(), O_RDONLY | O_CLOEXEC), STDIN_FILENO) >= 0 &&
+           redirect_output(output_pipe[1], error_file.get_number());
+  });
+  close(output_pipe[1]);
+  // Closing the pipe ends a program whose output is no longer consumed.
+  const Status consumption = consume_pipe(FileDescriptor(output_pipe[0]), consume);
   VARVE_RETURN_IF_ERROR(pid.status());
-  if (WIFEXITED(wait_status) && success_exit_codes.contains(WEXITSTATUS(wait_status)))
-    return output;
+  int wait_status = -1;
+  waitpid(*pid, &wait_status, 0);
+  VARVE_RETURN_IF_ERROR(consumption);
+  if (WIFEXITED(wait_status) && success_exit_codes.contains(WEXITSTATUS(wait_status))) return {};
+  std::string error_text =
+      node::read_text_file(fmt::format("/proc/self/fd/{}", error_file.get_number())).value_or("");
   absl::StripAsciiWhitespace(&error_text);
   return make_error(StatusCode::kUnknown, "{} failed: {}", arguments.front(), error_text);
+}
+
+Result<std::string> run_program(const ProgramArguments& arguments,
+                                const std::set<int>& success_exit_codes) {
+  std::string output;
+  const auto append_bytes = [&](ByteSpan bytes) {
+    output += to_string_view(bytes);
+    return Status();
+  };
+  VARVE_RETURN_IF_ERROR(
+      stream_program_output(arguments, "/dev/null", append_bytes, success_exit_codes));
+  return output;
 }
 
 Result<ChildProcess> ChildProcess::start(const ProgramArguments& arguments) {

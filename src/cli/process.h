@@ -1,10 +1,12 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <set>
 #include <string>
 #include <vector>
 
+#include "base/buffer.h"
 #include "base/units.h"
 #include "node/host_files.h"
 
@@ -13,9 +15,15 @@ namespace varve::cli {
 
 using ProgramArguments = std::vector<std::string>;
 
-// Returns the program's standard output, or an error with its standard error.
+// Returns the program's standard output, or kUnknown with its standard error if it fails.
 Result<std::string> run_program(const ProgramArguments& arguments,
                                 const std::set<int>& success_exit_codes = {0});
+
+// Passes the program's standard output to consume, piece by piece. Its standard input is
+// input_path.
+Status stream_program_output(const ProgramArguments& arguments, const node::Path& input_path,
+                             const std::function<Status(ByteSpan)>& consume,
+                             const std::set<int>& success_exit_codes = {0});
 
 // A child process that is killed when this object is destroyed or this process dies.
 class ChildProcess {

@@ -64,6 +64,9 @@ def test_raw_file_of_any_size_and_name_survives_import_and_export(cluster, tmp_p
     cluster.run("disk", "export", "odd", output)
     run_program("cmp", source, output)
     assert output.stat().st_blocks * 512 < MEBIBYTE
+    run_program("bash", "-o", "pipefail", "-c", '"$0" disk export odd - | cmp - "$1"', BINARY,
+                source, env=cluster.environment, cwd=tmp_path)
+    assert not (tmp_path / "-").exists()
 
 
 @pytest.mark.parametrize("image_format", ["qcow2", "vmdk"])
@@ -87,6 +90,8 @@ def test_import_and_export_name_what_is_wrong_with_a_file(cluster, tmp_path):
         assert expected_message in get_error(cluster, "image", "import", *arguments, "invalid")
     create_written_disk(cluster, "exported")
     assert "not a regular file" in get_error(cluster, "disk", "export", "exported", tmp_path)
+    assert "is raw" in get_error(cluster, "disk", "export", "exported", tmp_path / "a.qcow2")
+    assert "standard output" in get_error(cluster, "disk", "export", "exported", "-", "--json")
     assert "5" in get_error(cluster, "disk", "export", "exported@6", tmp_path / "raw")
     assert (tmp_path / "raw").read_bytes() == b"x" * BLOCK_SIZE
     assert len(list(tmp_path.iterdir())) == 2

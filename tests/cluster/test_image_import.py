@@ -1,0 +1,284 @@
+"""Images as people download them import exactly, or get a message that names the cause."""
+
+import contextlib
+import os
+import random
+import select
+import socket
+import struct
+import subprocess
+import tarfile
+import zipfile
+
+import pytest
+
+from local_cluster import MEBIBYTE, LocalCluster, is_listening, run_program, wait_until
+from nbd_client import NbdClient, read_export
+
+pytestmark = pytest.mark.xdist_group("image_import")
+
+
+def generate_text(seed):
+    return bytes(random.Random(seed).choices(b"abcdefgh \n", k=MEBIBYTE))
+
+
+CONTENTS = generate_text(1) + bytes(6 * MEBIBYTE) + generate_text(2)
+SECRET = b"secret! " * (len(CONTENTS) // 8)
+# The options of `qemu-img convert`, by file name.
+CONVERSIONS = {
+    "plain.qcow2": "-O qcow2",
+    "version-2.qcow2": "-O qcow2 -o compat=0.10,cluster_size=4096",
+    "compressed.qcow2": "-O qcow2 -c",
+    "subclusters.qcow2": "-O qcow2 -c -o extended_l2=on,compression_type=zstd",
+    "cloud.img": "-O qcow2 -c",
+    "plain.qcow": "-O qcow",
+    "plain.qed": "-O qed",
+    "dynamic.vdi": "-O vdi",
+    "STATIC.VDI": "-O vdi -o static=on",
+    "dynamic.vhd": "-O vpc -o force_size=on",
+    "fixed.vhd": "-O vpc -o force_size=on,subformat=fixed",
+    "plain.vhdx": "-O vhdx -o block_size=1M",
+    "large-blocks.vhdx": "-O vhdx -o block_size=8M",
+    "sparse.vmdk": "-O vmdk",
+    "stream.vmdk": "-O vmdk -o subformat=streamOptimized",
+    "plain.hds": "-O parallels",
+}
+
+
+class ImportCluster(LocalCluster):
+    def import_contents(self, path, *options):
+        self.run("image", "import", path, "imported", *options)
+        contents = read_export(self.nodes[1].address, "imported")
+        self.run("image", "delete", "imported")
+        return contents
+
+    def check_import(self, path, *options, expected=CONTENTS):
+        is_equal = self.import_contents(path, *options) == expected
+        assert is_equal, path  # A failed comparison of the bytes would print mebibytes.
+
+    def get_refusal(self, path, *options):
+        result = self.run("image", "import", path, "refused", *options, check=False)
+        is_created = self.run("image", "delete", "refused", check=False).returncode == 0
+        assert result.returncode == 1 and not is_created, (path, os.path.getsize(path))
+        return result.stderr.replace(str(path.parent), "")
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with ImportCluster("--threads", 1) as shared_cluster:
+        shared_cluster.start()
+        yield shared_cluster
+
+
+def convert_image(directory, name, options=None):
+    (directory / "disk.raw").write_bytes(CONTENTS)
+    run_program("qemu-img", "convert", "-f", "raw", *(options or CONVERSIONS[name]).split(),
+                directory / "disk.raw", directory / name)
+    return directory / name
+
+
+def rewrite_vhd_footers(path, offset, value):
+    image = bytearray(path.read_bytes())
+    footer = image[-512:]
+    footer[offset:offset + len(value)] = value
+    footer[64:68] = struct.pack(">I", ~sum(footer[:64] + footer[68:]) & 0xffffffff)
+    image[:512] = image[-512:] = footer
+    path.write_bytes(image)
+
+
+@pytest.mark.parametrize("name", CONVERSIONS)
+def test_complete_image_is_exact_and_truncated_one_is_refused(cluster, tmp_path, name):
+    path = convert_image(tmp_path, name)
+    cluster.check_import(path)
+    # A stream-optimized VMDK ends with padding.
+    size_bytes = len(path.read_bytes().rstrip(b"\0"))
+    for remaining_bytes in (size_bytes - 1, size_bytes - 4096, size_bytes - MEBIBYTE, 4096, 100):
+        os.truncate(path, remaining_bytes)
+        assert "is truncated" in cluster.get_refusal(path)
+
+
+def test_vhd_keeps_the_sectors_beyond_its_last_cylinder(cluster, tmp_path):
+    path = convert_image(tmp_path, "dynamic.vhd")
+    rewrite_vhd_footers(path, 28, b"vbox")
+    rewrite_vhd_footers(path, 56, struct.pack(">HBB", 240, 4, 17))
+    cluster.check_import(path)
+
+
+def test_differencing_vhd_is_refused(cluster, tmp_path):
+    path = convert_image(tmp_path, "dynamic.vhd")
+    rewrite_vhd_footers(path, 60, struct.pack(">I", 4))
+    assert "differencing" in cluster.get_refusal(path)
+
+
+@pytest.mark.parametrize("layout", ["mbr", "gpt", "ext4"])
+def test_raw_disk_must_be_as_long_as_its_metadata_says(cluster, tmp_path, layout):
+    sector_count = len(CONTENTS) // 512
+    partition = struct.pack("<B3xB3xII", 0x80, 0x83 if layout == "mbr" else 0xee, 1,
+                            sector_count - 1)
+    header = bytes(446) + partition + bytes(48) + b"\x55\xaa"
+    if layout == "gpt":
+        header += b"EFI PART" + struct.pack("<16xQQ", 1, sector_count - 1)
+    path = tmp_path / "disk.img"
+    path.write_bytes(header + CONTENTS[len(header):])
+    if layout == "ext4":
+        run_program("/sbin/mke2fs", "-qF", "-t", "ext4", path)
+    cluster.check_import(path, expected=path.read_bytes())
+    os.truncate(path, len(CONTENTS) - 512)
+    assert "is truncated" in cluster.get_refusal(path)
+    cluster.check_import(path, "--format", "raw", expected=path.read_bytes())
+
+
+@pytest.mark.parametrize("name, command", [
+    ("disk.raw.gz", "gzip -1 disk.raw"),
+    ("disk.raw.xz", "xz -0 disk.raw"),
+    ("disk.raw.zst", "zstd -q disk.raw"),
+    ("cloud.img.bz2", "bzip2 cloud.img"),
+    ("debian.tar.xz", "fallocate -d disk.raw && tar -I 'xz -0' -Scf debian.tar.xz disk.raw"),
+    ("cloud.tgz", "tar -czf cloud.tgz vm.ovf ./cloud.img"),
+    ("vm.ova", "tar --format=ustar -cf vm.ova vm.ovf stream.vmdk"),
+    ("cloud.zip", "python3 -m zipfile -c cloud.zip vm.ovf cloud.img"),
+])
+def test_container_is_unpacked_unless_it_is_truncated(cluster, tmp_path, name, command):
+    convert_image(tmp_path, "cloud.img")
+    convert_image(tmp_path, "stream.vmdk")
+    (tmp_path / "vm.ovf").write_text('<?xml version="1.0"?>')
+    run_program("sh", "-c", command, cwd=tmp_path)
+    path = tmp_path / name
+    cluster.check_import(path)
+    os.truncate(path, path.stat().st_size // 2)
+    assert "is truncated" in cluster.get_refusal(path)
+
+
+def test_compressed_file_with_a_wrong_checksum_is_refused(cluster, tmp_path):
+    (tmp_path / "disk.raw").write_bytes(random.randbytes(MEBIBYTE))
+    run_program("gzip", tmp_path / "disk.raw")
+    with open(tmp_path / "disk.raw.gz", "r+b") as file:
+        os.pwrite(file.fileno(), b"damage", 1000)
+    assert "crc error" in cluster.get_refusal(tmp_path / "disk.raw.gz", "--format", "raw")
+
+
+@pytest.mark.parametrize("member", ["../--odd [1]*\\n é.raw", "-x.img"])
+def test_name_of_an_archive_member_is_only_text(cluster, tmp_path, member):
+    (tmp_path / "disk.raw").write_bytes(CONTENTS)
+    with tarfile.open(tmp_path / "a.tar", "w") as tar, zipfile.ZipFile(tmp_path / "[a].zip",
+                                                                       "w") as zip_file:
+        tar.add(tmp_path / "disk.raw", member)
+        zip_file.writestr(member, CONTENTS)
+        zip_file.writestr("__MACOSX/._disk.raw", "attributes")
+    cluster.check_import(tmp_path / "a.tar")
+    cluster.check_import(tmp_path / "[a].zip")
+
+
+def test_archive_of_several_disks_names_them(cluster, tmp_path):
+    names = ["stream.vmdk", "sparse.vmdk"]
+    for name in names:
+        convert_image(tmp_path, name)
+    run_program("tar", "-cf", "vm.ova", *names, cwd=tmp_path)
+    assert ", ".join(names) in cluster.get_refusal(tmp_path / "vm.ova")
+
+
+@pytest.mark.parametrize("name, start, expected_message", [
+    ("debian.qcow2", b"<!DOCTYPE html><title>404", "named as qcow2, but its contents are HTML"),
+    ("debian.img", b"<html><title>404", "are HTML"),
+    ("debian.vdi", b"", "named as vdi, but its contents are raw"),
+    ("debian.raw.gz", b"", "named as gzip, but its contents are raw"),
+    ("download", b"\x1f\x8b\x08", "name it *.gz"),
+    ("kali.7z", b"7z\xbc\xaf\x27\x1c", "no disk image from 7z"),
+])
+def test_file_that_is_not_what_its_name_says_is_refused(cluster, tmp_path, name, start,
+                                                        expected_message):
+    (tmp_path / name).write_bytes(start + CONTENTS[:MEBIBYTE])
+    assert expected_message in cluster.get_refusal(tmp_path / name)
+
+
+def test_luks_disk_is_raw_and_encrypted_qcow2_is_refused(cluster, tmp_path):
+    contents = b"LUKS\xba\xbe\x00\x01" + CONTENTS
+    (tmp_path / "luks.img").write_bytes(contents)
+    cluster.check_import(tmp_path / "luks.img", expected=contents)
+    run_program("qemu-img", "create", "-f", "qcow2", "--object", "secret,id=key,data=password",
+                "-o", "encrypt.format=aes,encrypt.key-secret=key", tmp_path / "a.qcow2", "1M")
+    assert "is encrypted" in cluster.get_refusal(tmp_path / "a.qcow2")
+
+
+def create_referring_image(directory, kind, target):
+    """Returns the path and the format of an image whose data is that of target."""
+    image_format = "qcow2" if kind in ("backing file", "data file") else "vmdk"
+    path = directory / f"referring.{image_format}"
+    descriptor = ('# Disk DescriptorFile\nversion=1\nCID=1\nparentCID=ffffffff\n'
+                  f'createType="monolithicFlat"\nRW {len(SECRET) // 512} FLAT "{target}" 0\n')
+    if kind == "backing file":
+        run_program("qemu-img", "create", "-f", "qcow2", "-u", "-F", "raw", "-b", target, path,
+                    len(SECRET))
+    elif kind == "data file":
+        placeholder = "x" * len(str(target))
+        run_program("qemu-img", "create", "-f", "qcow2", "-o",
+                    f"data_file={placeholder},data_file_raw=on", path, len(SECRET), cwd=directory)
+        path.write_bytes(path.read_bytes().replace(placeholder.encode(), os.fsencode(target)))
+    elif kind == "extents":
+        path.write_text(descriptor)
+    else:
+        header = struct.pack("<4sIIQQQQ", b"KDMV", 1, 3, 0, 128, 1, 20)
+        path.write_bytes(header.ljust(512, b"\0") + descriptor.encode().ljust(20 * 512, b"\0"))
+    return path, image_format
+
+
+REFERENCE_KINDS = ["backing file", "data file", "extents", "extents in other files"]
+
+
+@pytest.mark.parametrize("kind", REFERENCE_KINDS)
+def test_reference_to_a_file_is_followed_only_on_request(cluster, tmp_path, kind):
+    (tmp_path / "secret").write_bytes(SECRET)
+    path, image_format = create_referring_image(tmp_path, kind, tmp_path / "secret")
+    for options in ((), ("--format", image_format)):
+        assert kind in cluster.get_refusal(path, *options)
+    cluster.check_import(path, "--follow-references", expected=SECRET)
+    if kind != "backing file":  # A backing file may be shorter than its overlay.
+        os.truncate(tmp_path / "secret", MEBIBYTE)
+        assert "is truncated" in cluster.get_refusal(path, "--follow-references")
+
+
+@pytest.mark.parametrize("kind", REFERENCE_KINDS)
+def test_server_that_an_image_names_gets_no_connection(cluster, tmp_path, kind):
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        url = f"nbd://127.0.0.1:{server.getsockname()[1]}/other"
+        path, image_format = create_referring_image(tmp_path, kind, url)
+        assert kind in cluster.get_refusal(path, "--format", image_format)
+        assert select.select([server], [], [], 0)[0] == []
+
+
+def test_requested_references_may_be_relative_split_or_remote(cluster, tmp_path):
+    for subformat in ("monolithicFlat", "twoGbMaxExtentSparse"):
+        path = convert_image(tmp_path, f"{subformat}.vmdk", f"-O vmdk -o subformat={subformat}")
+        cluster.check_import(path, "--follow-references")
+
+    base = convert_image(tmp_path, "dynamic.vdi")
+    overlay = tmp_path / "overlay.qcow2"
+    run_program("qemu-img", "create", "-f", "qcow2", "-F", "vdi", "-b", base.name, overlay)
+    cluster.check_import(overlay, "--follow-references")
+    os.truncate(base, MEBIBYTE)
+    assert "dynamic.vdi' is truncated" in cluster.get_refusal(overlay, "--follow-references")
+
+    address = f"{cluster.scratch_directory}/base.sock"
+    with subprocess.Popen(["qemu-nbd", "-rt", "-f", "raw", "-k", address, tmp_path / "disk.raw"],
+                          stderr=subprocess.DEVNULL) as server, contextlib.ExitStack() as stack:
+        stack.callback(server.kill)
+        wait_until(lambda: is_listening(address), "qemu-nbd listened")
+        path, _ = create_referring_image(tmp_path, "backing file", f"nbd+unix://?socket={address}")
+        cluster.check_import(path, "--follow-references")
+
+
+@pytest.mark.parametrize("has_backing_file", [False, True])
+def test_export_with_a_header_that_the_guest_wrote_is_never_converted(cluster, tmp_path,
+                                                                      has_backing_file):
+    (tmp_path / "secret").write_bytes(SECRET)
+    options = ("-F", "raw", "-b", tmp_path / "secret") if has_backing_file else ()
+    run_program("qemu-img", "create", "-f", "qcow2", *options, tmp_path / "header", len(SECRET))
+    name = f"guest-{has_backing_file}"
+    cluster.create_disk(name, MEBIBYTE)
+    with NbdClient(cluster.nodes[1].address, name) as client:
+        client.write(0, (tmp_path / "header").read_bytes())
+        expected = client.read_all()
+    for path in (tmp_path / "export.raw", tmp_path / "export.img", tmp_path / "export"):
+        cluster.run("disk", "export", name, path)
+        assert "--format raw" in cluster.get_refusal(path)
+        cluster.check_import(path, "--format", "raw", expected=expected)
