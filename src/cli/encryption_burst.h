@@ -4,23 +4,34 @@
 #include <vector>
 
 #include "base/result.h"
+#include "base/units.h"
 #include "control/admin.pb.h"
 #include "runtime/task.h"
 
 // Finds bursts of incompressible writes, which is what encryption looks like in a timeline.
 namespace varve::cli {
 
+// Linux writes a page back once it has been dirty for 30 s, and checks every 5 s. The journal can
+// commit the deletion of a file that long before the data of its encrypted copy is written.
+inline constexpr Duration guest_write_back_delay = 35s;
+
 using Timeline = std::vector<admin::TimelineBucket>;
-using TimelineReader =
-    std::function<Task<Result<Timeline>>(int64_t from_time_ns, int64_t to_time_ns)>;
+using TimelineReader = std::function<Task<Result<Timeline>>(
+    int64_t from_time_ns, int64_t to_time_ns, uint32_t bucket_count)>;
+
+struct Burst {
+  int64_t start_time_ns = 0;
+  int64_t end_time_ns = 0;
+  uint64_t first_sequence = 0;
+  uint64_t incompressible_bytes = 0;
+  // For the caller to set: the state at guest_write_back_delay before start_time_ns.
+  uint64_t restore_sequence = 0;
+};
 
 // The share of the written bytes that compression saves.
 double compute_compressibility(const admin::TimelineBucket& bucket);
-// Returns, for each bucket, whether it is part of a burst.
-std::vector<bool> find_bursts(const Timeline& timeline);
-// Returns the sequence at which the burst in timeline[bucket_index] starts, to the resolution of
-// one millisecond, by reading ever shorter timelines around its start.
-Task<Result<uint64_t>> find_burst_start(Timeline timeline, size_t bucket_index,
-                                        TimelineReader read_timeline);
+// Returns the bursts within the time that overview spans, in order. The largest ones start at their
+// first write, to one millisecond; the others up to two 2,048ths of that time earlier.
+Task<Result<std::vector<Burst>>> find_bursts(Timeline overview, TimelineReader read_timeline);
 
 }  // namespace varve::cli

@@ -38,11 +38,11 @@ class StandardOutput final : public ExportOutput {
   }
 
   Status complete_prefix(uint64_t end_offset) override {
-    // A repeated window can be shorter than its first attempt, whose later writes are repeated too.
+    // The writes of a failed attempt can overlap those of the retry, or lie beyond them.
     for (const auto& [offset, data] : std::exchange(pending_writes_, {})) {
       if (offset >= end_offset) break;
       append_zeros(offset);
-      append_bytes(data);
+      append_bytes(data.get_span().subspan(std::min(written_bytes_ - offset, data.size())));
     }
     append_zeros(end_offset);
     return flush_output();

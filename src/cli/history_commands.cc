@@ -4,6 +4,7 @@
 #include "cli/command.h"
 #include "cli/disk_output.h"
 #include "cli/timeline_chart.h"
+#include "runtime/combinators.h"
 
 namespace varve::cli {
 namespace {
@@ -116,25 +117,38 @@ Task<Result<Timeline>> read_timeline(Session& session, admin::Range range, uint3
   co_return Timeline(response.buckets().begin(), response.buckets().end());
 }
 
+// Selects the oldest state for a burst that starts too soon after it.
+Task<Status> set_restore_sequence(Session& session, std::string name, Burst& burst) {
+  admin::Query query;
+  query.mutable_resolve_version()->set_name(name);
+  query.mutable_resolve_version()->mutable_point()->set_time_ns(burst.start_time_ns -
+                                                                guest_write_back_delay.count());
+  const Result<admin::QueryResponse> response = co_await session.admin.run_query(query);
+  if (response.ok()) burst.restore_sequence = response->sequence();
+  if (!absl::IsOutOfRange(response.status())) co_return response.status();
+  VARVE_CO_ASSIGN_OR_RETURN(const auto details, co_await session.admin.describe_disk(name));
+  burst.restore_sequence = details.oldest_sequence();
+  co_return Status();
+}
+
 Task<Status> run_timeline(Session& session, const TimelineArguments& arguments) {
-  constexpr uint32_t zoom_bucket_count = 64;
+  constexpr size_t max_concurrent_query_count = 16;
+  const std::string& name = arguments.range.name();
   VARVE_CO_ASSIGN_OR_RETURN(
       const Timeline timeline,
       co_await read_timeline(session, arguments.range, arguments.bucket_count));
-  const std::vector<bool> is_burst = find_bursts(timeline);
-  const size_t burst_index = std::ranges::find(is_burst, true) - is_burst.begin();
-  const auto read_interval = [&](int64_t from_time_ns, int64_t to_time_ns) {
+  const auto read_interval = [&](int64_t from_time_ns, int64_t to_time_ns, uint32_t bucket_count) {
     admin::Range range = arguments.range;
     range.mutable_first()->set_time_ns(from_time_ns);
     range.mutable_last()->set_time_ns(to_time_ns);
-    return read_timeline(session, std::move(range), zoom_bucket_count);
+    return read_timeline(session, std::move(range), bucket_count);
   };
-  std::optional<uint64_t> burst_sequence;
-  if (burst_index < timeline.size()) {
-    VARVE_CO_ASSIGN_OR_RETURN(burst_sequence,
-                              co_await find_burst_start(timeline, burst_index, read_interval));
-  }
-  print_timeline(arguments.range.name(), timeline, burst_sequence, session.is_json);
+  VARVE_CO_ASSIGN_OR_RETURN(std::vector<Burst> bursts,
+                            co_await find_bursts(timeline, read_interval));
+  VARVE_CO_RETURN_IF_ERROR(co_await for_each_concurrently(
+      bursts.size(), max_concurrent_query_count,
+      [&](size_t index) { return set_restore_sequence(session, name, bursts[index]); }));
+  print_timeline(name, timeline, bursts, session.is_json);
   co_return Status();
 }
 

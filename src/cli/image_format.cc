@@ -78,7 +78,7 @@ Result<const FileFormat*> detect_format(const ImageFile& image, const FileFormat
 
 std::string suggest_remedy(const FileFormat& detected) {
   const std::string raw_remedy = "pass --format raw if its bytes are those of a disk";
-  if (detected.kind == Kind::raw) return "it may be damaged; " + raw_remedy;
+  if (detected.kind == Kind::raw) return "it is truncated or misnamed; " + raw_remedy;
   if (detected.kind == Kind::unsupported)
     return fmt::format("varve reads no disk image from {}; {}", detected.name, raw_remedy);
   if (detected.is_container())

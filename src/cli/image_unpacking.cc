@@ -75,7 +75,7 @@ Result<ImageFile> extract_disk_member(const ImageFile& archive, bool is_zip) {
       find_disk_member(archive,
                        is_zip ? ProgramArguments{"unzip", "-Z1", path}
                               : ProgramArguments{"tar", "--quoting-style=literal", "-tf", path}));
-  ProgramArguments extractor{"tar", "--no-wildcards", "--no-unquote", "-xOf", path, "--", name};
+  ProgramArguments extractor{"tar", "--no-wildcards", "--no-unquote", "-xOPf", path, "--", name};
   if (is_zip) {
     // unzip takes a pattern, and has no end of its options.
     extractor = {"unzip", "-P", "", "-p", path, name};

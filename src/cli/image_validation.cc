@@ -50,6 +50,19 @@ Status check_vhd_footer(const ImageFile& image) {
                     "{} is a differencing VHD; merge it into its parent first", image.description);
 }
 
+// Returns where the uncompressed data of a range of the disk ends in its file. map is the output of
+// `qemu-img map`.
+uint64_t find_mapped_end(const Json& map, uint64_t range_start, uint64_t range_end) {
+  uint64_t end = 0;
+  for (const Json& extent : map) {
+    const uint64_t start = extent["start"];
+    if (start < range_start || start >= range_end) continue;
+    if (extent["depth"] != 0 || extent["data"] != true || !extent.contains("offset")) continue;
+    end = std::max(end, extent["offset"].get<uint64_t>() + extent["length"].get<uint64_t>());
+  }
+  return end;
+}
+
 // Runs qemu-img on one image, and judges its reports.
 class QemuImageValidator {
  public:
@@ -102,29 +115,22 @@ class QemuImageValidator {
                       image_.description);
   }
 
-  // The end of the uncompressed data, without that of backing files.
-  Result<uint64_t> find_mapped_end() const {
-    VARVE_ASSIGN_OR_RETURN(const Json extents, run_qemu_img("map"));
-    uint64_t end = 0;
+  static Status check_vmdk_extents(const Json& extents, const Json& map) {
+    uint64_t start = 0;
     for (const Json& extent : extents) {
-      if (extent["depth"] != 0 || extent["data"] != true || !extent.contains("offset")) continue;
-      end = std::max(end, extent["offset"].get<uint64_t>() + extent["length"].get<uint64_t>());
+      const uint64_t end = start + extent["virtual-size"].get<uint64_t>();
+      VARVE_RETURN_IF_ERROR(
+          validate_referenced_file(extent["filename"], "raw", find_mapped_end(map, start, end)));
+      start = end;
     }
-    return end;
+    return {};
   }
 
   Status check_data_files(const Json& details, uint64_t allocated_end) const {
-    const Json extents = details.value("extents", Json::array());
-    if (choice_.format.name == "vmdk" && !check_vmdk_has_no_extents(image_).ok()) {
-      for (const Json& extent : extents) {
-        const bool is_flat = extent["format"] == "FLAT" || extent["format"] == "VMFS";
-        VARVE_RETURN_IF_ERROR(
-            is_flat ? validate_referenced_file(extent["filename"], "raw", extent["virtual-size"])
-                    : validate_referenced_file(extent["filename"], "vmdk"));
-      }
-      return {};
-    }
-    VARVE_ASSIGN_OR_RETURN(const uint64_t mapped_end, find_mapped_end());
+    VARVE_ASSIGN_OR_RETURN(const Json map, run_qemu_img("map"));
+    if (choice_.format.name == "vmdk" && !check_vmdk_has_no_extents(image_).ok())
+      return check_vmdk_extents(details.value("extents", Json::array()), map);
+    const uint64_t mapped_end = find_mapped_end(map, 0, UINT64_MAX);
     VARVE_ASSIGN_OR_RETURN(const uint64_t table_end, read_required_size(image_, choice_.format));
     VARVE_RETURN_IF_ERROR(check_size(image_, table_end));
     if (details.contains("data-file"))

@@ -20,29 +20,39 @@ double compute_write_rate(const Bucket& bucket) {
   return 1e9 * bucket.written_bytes() / duration_ns;
 }
 
-void print_json_timeline(const std::vector<Bucket>& buckets, const std::vector<bool>& is_burst,
-                         std::optional<uint64_t> burst_sequence) {
-  Json values = Json::array();
-  for (size_t index = 0; index < buckets.size(); ++index) {
-    const Bucket& bucket = buckets[index];
-    values.push_back(
-        {{"start_time", format_time_ns(bucket.start_time_ns())},
-         {"end_time", format_time_ns(bucket.end_time_ns())},
-         {"first_sequence", bucket.entry_count() == 0 ? Json() : Json(bucket.first_sequence())},
-         {"entry_count", bucket.entry_count()},
-         {"written_bytes", bucket.written_bytes()},
-         {"compressed_bytes", bucket.compressed_bytes()},
-         {"incompressible_burst", static_cast<bool>(is_burst[index])}});
-    if (is_burst[index] && burst_sequence) {
-      values.back()["burst_start_sequence"] = *std::exchange(burst_sequence, std::nullopt);
-    }
+bool overlaps_burst(const Bucket& bucket, const std::vector<Burst>& bursts) {
+  return std::ranges::any_of(bursts, [&](const Burst& burst) {
+    return burst.start_time_ns < bucket.end_time_ns() && bucket.start_time_ns() < burst.end_time_ns;
+  });
+}
+
+Json convert_to_json(const Bucket& bucket, const std::vector<Burst>& bursts) {
+  Json value{{"start_time", format_time_ns(bucket.start_time_ns())},
+             {"end_time", format_time_ns(bucket.end_time_ns())},
+             {"first_sequence", bucket.entry_count() == 0 ? Json() : Json(bucket.first_sequence())},
+             {"entry_count", bucket.entry_count()},
+             {"written_bytes", bucket.written_bytes()},
+             {"compressed_bytes", bucket.compressed_bytes()},
+             {"incompressible_burst", overlaps_burst(bucket, bursts)}};
+  for (const Burst& burst : bursts) {
+    if (burst.start_time_ns < bucket.start_time_ns() || burst.start_time_ns >= bucket.end_time_ns())
+      continue;
+    value.emplace("burst_start_sequence", burst.first_sequence);
+    value["bursts"].push_back({{"start_time", format_time_ns(burst.start_time_ns)},
+                               {"first_sequence", burst.first_sequence},
+                               {"incompressible_bytes", burst.incompressible_bytes},
+                               {"restore_sequence", burst.restore_sequence}});
   }
-  print_json(values);
+  return value;
+}
+
+// Millisecond precision, in a form that --time accepts.
+std::string format_short_time(int64_t time_ns) {
+  return format_time_ns(time_ns).substr(0, 23) + "Z";
 }
 
 std::string format_row(const Bucket& bucket, double peak_rate, bool is_burst) {
-  // Millisecond precision, in a form that --time accepts.
-  std::string time = format_time_ns(bucket.start_time_ns()).substr(0, 23) + "Z";
+  std::string time = format_short_time(bucket.start_time_ns());
   if (bucket.entry_count() == 0) return time;
   const double rate = compute_write_rate(bucket);
   std::string bar;
@@ -55,12 +65,32 @@ std::string format_row(const Bucket& bucket, double peak_rate, bool is_burst) {
                      format_size(rate) + "/s", compressibility, bar, is_burst ? " !" : "");
 }
 
+void print_bursts(const std::string& disk_name, const std::vector<Burst>& bursts) {
+  const std::string delay = format_duration(guest_write_back_delay);
+  print_line(fmt::format(
+      "\n! marks bursts of incompressible writes, such as encrypted files, archives and video.\n"
+      "A guest can delete a file up to {} before it writes the encrypted copy.\n",
+      delay));
+  std::vector<TableRow> rows{
+      {"BURST", "SEQUENCE", "SIZE", fmt::format("TO INSPECT THE STATE {} EARLIER", delay)}};
+  for (const Burst& burst : bursts) {
+    rows.push_back({format_short_time(burst.start_time_ns), fmt::to_string(burst.first_sequence),
+                    format_size(burst.incompressible_bytes),
+                    fmt::format("varve disk restore {0} --sequence {1} --as {2}-{1}", disk_name,
+                                burst.restore_sequence, disk_name.substr(0, disk_name.find(':')))});
+  }
+  print_table(rows);
+}
+
 }  // namespace
 
-void print_timeline(const std::string& disk_name, const std::vector<Bucket>& buckets,
-                    std::optional<uint64_t> burst_sequence, bool is_json) {
-  const std::vector<bool> is_burst = find_bursts(buckets);
-  if (is_json) return print_json_timeline(buckets, is_burst, burst_sequence);
+void print_timeline(const std::string& disk_name, const Timeline& buckets,
+                    const std::vector<Burst>& bursts, bool is_json) {
+  if (is_json) {
+    Json values = Json::array();
+    for (const Bucket& bucket : buckets) values.push_back(convert_to_json(bucket, bursts));
+    return print_json(values);
+  }
   if (buckets.empty()) return print_line(disk_name + " has no writes in this range");
 
   double peak_rate = 1;
@@ -68,17 +98,12 @@ void print_timeline(const std::string& disk_name, const std::vector<Bucket>& buc
   const bool has_color = isatty(STDOUT_FILENO) != 0 && std::getenv("NO_COLOR") == nullptr;
   print_line(fmt::format("{:<24}  {:>10}  {:>12}  {:>12}", "TIME", "SEQUENCE", "WRITE RATE",
                          "COMPRESSIBLE"));
-  for (size_t index = 0; index < buckets.size(); ++index) {
-    const std::string row = format_row(buckets[index], peak_rate, is_burst[index]);
-    print_line(has_color && is_burst[index] ? "\033[1;31m" + row + "\033[0m" : row);
+  for (const Bucket& bucket : buckets) {
+    const bool is_burst = overlaps_burst(bucket, bursts);
+    const std::string row = format_row(bucket, peak_rate, is_burst);
+    print_line(has_color && is_burst ? "\033[1;31m" + row + "\033[0m" : row);
   }
-
-  if (!burst_sequence) return;
-  print_line(fmt::format(
-      "\n! marks incompressible writes, as encryption produces. They start at sequence {2}.\n"
-      "To inspect the state before them:\n"
-      "  varve disk restore {0} --sequence {1} --as {0}-restored",
-      disk_name, *burst_sequence - 1, *burst_sequence));
+  if (!bursts.empty()) print_bursts(disk_name, bursts);
 }
 
 }  // namespace varve::cli

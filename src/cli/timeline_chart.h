@@ -1,15 +1,13 @@
 #pragma once
 
-#include <optional>
 #include <string>
 
 #include "cli/encryption_burst.h"
 
 namespace varve::cli {
 
-// Prints one row per bucket, and marks bursts of incompressible writes. burst_sequence is the first
-// entry of the first burst, if there is one.
+// Prints one row per bucket, and then each burst with its restore point.
 void print_timeline(const std::string& disk_name, const Timeline& buckets,
-                    std::optional<uint64_t> burst_sequence, bool is_json);
+                    const std::vector<Burst>& bursts, bool is_json);
 
 }  // namespace varve::cli

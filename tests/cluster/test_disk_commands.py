@@ -314,7 +314,9 @@ def test_timeline_finds_the_start_of_an_encryption_burst(cluster):
             client.write(index * 16 * BLOCK_SIZE, random.randbytes(16 * BLOCK_SIZE))
     buckets = cluster.run_json("disk", "timeline", "attacked")
     assert sum(bucket["entry_count"] for bucket in buckets) == 150
-    assert "--sequence 50 " in cluster.run("disk", "timeline", "attacked").stdout
+    burst = next(bucket for bucket in buckets if bucket["incompressible_burst"])["bursts"][0]
+    assert (burst["first_sequence"], burst["restore_sequence"]) == (51, 0)
+    assert "--sequence 0 " in cluster.run("disk", "timeline", "attacked").stdout
 
 
 def test_settings_size_and_owner_can_change(cluster):
