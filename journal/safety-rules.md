@@ -102,6 +102,8 @@ build/sanitize/bin/varve_simulate 1 --count 20 --without-rule GUARD        # ran
 | | `disk.create_requires_gc_epoch` | `disk`: `CloneThatLosesTheRaceWithCollectionStartsOver` | [disk-server](disk-server.md) |
 | Long work pins its source, or marks what it refers to. | `disk.pins_are_roots` | `disk`: `PinnedExportSurvivesThePurgeOfItsDisk` | [independent-check](independent-check.md) |
 | | `disk.replay_marks_blocks` | `disk`: `ReplayWhosePinIsDroppedRefersToNoCollectedBlock` | [disk-server](disk-server.md) |
+| | `disk.replay_fences_attachments` | `disk`: `FencesTheWritersOfItsTarget` | [destructive-commands](destructive-commands.md) |
+| | `disk.replay_is_contiguous` | `disk`: `StopsIfAClientWritesBetweenItsSteps` | [destructive-commands](destructive-commands.md) |
 | Blocks that only the log refers to are marked. | `disk.mark_references_of_live_streams` | `disk`: `CycleHasLiveStreamsMarkTheirReferences` | [large-writes](large-writes.md) |
 | | `disk.mark_references_of_fenced_streams` | `disk`: `CycleMarksTheReferencesOfFencedStreams` | [large-writes](large-writes.md) |
 | | `disk.reference_needs_current_epoch` | `disk`: `PutThatOverlapsTheStartOfACycleIsLoggedInFull` | [large-writes](large-writes.md) |
