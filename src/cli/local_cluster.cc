@@ -150,11 +150,13 @@ class ClusterStarter {
     co_return Status();
   }
 
-  // Returns whether every node that this command started is ready, or has been removed.
+  // Returns whether every node that this command started is ready, or is removed and has exited.
   Result<bool> check_nodes(const admin::ClusterStatus& status) {
     bool are_ready = true;
     for (size_t index = 0; index < nodes_.size(); ++index) {
       const admin::NodeStatus& node = find_node_status(status, config_.nodes[index].id);
+      if (node.is_removed() && nodes_[index].was_started() && nodes_[index].find_pid())
+        return false;
       if (node.is_removed() || node.report().is_ready()) continue;
       if (Status exit_status = nodes_[index].check_running(); !exit_status.ok()) {
         // A removed node exits too, which only a cluster that answers can tell apart.

@@ -34,6 +34,7 @@ Task<Status> add_grant(meta::MetaStore& meta, admin::Grant grant) {
   VARVE_CO_ASSIGN_OR_RETURN(const disk::VersionedDisk disk,
                             co_await disk::find_live_disk(meta, grant.disk_name()));
   grant.set_disk_id(disk.value.id());
+  grant.set_disk_name(disk.value.name());
   const auto replace_value = [&](meta::Versioned<admin::Grant>& record) {
     record.value = grant;
     return Status();

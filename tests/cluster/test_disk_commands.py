@@ -139,7 +139,7 @@ def test_restore_many_checks_its_list_first_and_reports_each_restore(cluster, tm
         assert "line 2 " in get_error(cluster, "disk", "restore-many", list_path)
     assert "many-1" not in list_names(cluster, "disk", "list")
 
-    list_path.write_text("\ufeff# points\r\nmany-1 = many@1\r\n\r\n many@2 \r\nmany-4=many@4 # x\r\n")
+    list_path.write_text("\ufeff# VM\r\nmany-1 = many@1\r\n\r\n many@2 \r\nmany-4=many@4 # x\r\n")
     result = cluster.run("disk", "restore-many", list_path, "--in-place", "--json")
     outcomes = {line["name"]: line for line in map(json.loads, result.stdout.splitlines())}
     assert outcomes["many"] == {"name": "many", "last_sequence": 6, "undo": "many@5"}

@@ -73,6 +73,8 @@ class SecuredCluster(LocalCluster):
         handle.set_export_name(export_name or "")
         handle.connect_tcp(*self.get_node_address(node_id).split(":"))
         yield handle
+        with contextlib.suppress(nbd.Error):
+            handle.shutdown()
 
 
 @pytest.fixture(scope="module")
