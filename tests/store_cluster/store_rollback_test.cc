@@ -190,10 +190,14 @@ TEST(StoreRollbackTest, RollbackOfARepairIsRepaired) {
     for (const NodeId id : owners) cluster.get_store_host(id).pause();
     cluster.set_owners(objects[0], {new_owner, owners[1], owners[2]});
     cluster.run_for(1s);
-    scenario.take_snapshot(new_owner);
+    simulator::Host& host = cluster.get_store_host(new_owner);
+    const simulator::SimulatedDisk::Snapshot snapshot = host.get_disk().take_snapshot();
     for (const NodeId id : owners) cluster.get_store_host(id).resume();
     VARVE_RETURN_IF_ERROR(cluster.check_repair(objects));
-    VARVE_RETURN_IF_ERROR(scenario.roll_back());
+    cluster.run_for(2s);  // The senders publish that they are done.
+    host.kill();
+    host.get_disk().roll_back(snapshot);
+    VARVE_RETURN_IF_ERROR(cluster.restart_node(new_owner));
     return cluster.check_repair(objects);
   });
 }

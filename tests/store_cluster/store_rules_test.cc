@@ -65,6 +65,13 @@ TEST(StoreRulesTest, DropFollowsMarkingProbes) {
   });
 }
 
+// Unlike a restart, it causes no comparison. The requests that were sent meanwhile are dropped.
+void end_isolation(StoreCluster& cluster, NodeId id) {
+  cluster.get_network().reset_connections({.source = &cluster.get_store_host(id)});
+  cluster.run_for(10s);
+  cluster.get_network().unblock_all();
+}
+
 // The node notices only when it reads the damaged copies.
 void damage_packs(StoreCluster& cluster, NodeId id, int bit_count) {
   simulator::SimulatedDisk& disk = cluster.get_store_host(id).get_disk();
@@ -76,13 +83,13 @@ TEST(StoreRulesTest, StandInReportsDamageThatItsHandoffFinds) {
     StoreCluster cluster;
     const auto objects = cluster.create_objects(1);
     const NodeId owner = cluster.get_owners(objects[0])[0];
-    cluster.get_store_host(owner).kill();
+    cluster.get_network().isolate(cluster.get_store_host(owner));
     VARVE_RETURN_IF_ERROR(cluster.put(objects));
     cluster.run_for(5s);
     for (const NodeId id : cluster.get_non_owners(objects[0])) {
       if (cluster.find_store(id)->get_usage().object_count > 0) damage_packs(cluster, id, 40);
     }
-    VARVE_RETURN_IF_ERROR(cluster.restart_node(owner));
+    end_isolation(cluster, owner);
     return cluster.check_repair(objects);
   });
 }
@@ -124,8 +131,6 @@ TEST(StoreRulesTest, DropChecksTableVersion) {
     cluster.run_for(1s);
     VARVE_RETURN_IF_ERROR(cluster.check_copy_counts(handoff.objects, 3, 3));
     cluster.get_network().unblock_all();
-    // This keeps the third owner from restoring the copy before the test sees that it is missing.
-    cluster.get_store_host(handoff.owners[2]).pause();
     if (!cluster.run_until([&] { return cluster.count_all_copies() < 3; }, 2s)) return {};
     return make_error(StatusCode::kDataLoss, "both nodes have dropped their copy");
   });
@@ -165,11 +170,11 @@ TEST(StoreRulesTest, InventoryPrecedesCopies) {
     const auto objects = cluster.create_objects(1);
     const NodeId owner = cluster.get_owners(objects[0])[0];
     const NodeId stand_in = cluster.get_non_owners(objects[0])[0];
-    cluster.get_store_host(owner).kill();
+    cluster.get_network().isolate(cluster.get_store_host(owner));
     VARVE_RETURN_IF_ERROR(cluster.put(objects));
     cluster.get_store_host(stand_in).kill();
     cluster.set_node_state(stand_in, meta::NODE_STATE_LOST);
-    VARVE_RETURN_IF_ERROR(cluster.restart_node(owner));
+    end_isolation(cluster, owner);
     return cluster.check_repair(objects);
   });
 }
@@ -204,8 +209,10 @@ TEST(StoreRulesTest, AbsenceNeedsTwoRounds) {
     std::vector<simulator::LinkFilter> handoff_links;
     for (const NodeId old_owner : cluster.get_owners(objects[0])) {
       network.block_one_way(cluster.get_client_host(), cluster.get_store_host(old_owner));
-      handoff_links.push_back(
-          {&cluster.get_store_host(old_owner), &cluster.get_store_host(new_owners[0])});
+      for (const NodeId new_owner : new_owners) {
+        handoff_links.push_back(
+            {&cluster.get_store_host(old_owner), &cluster.get_store_host(new_owner)});
+      }
     }
     const simulator::SimulatedNetwork::BlockId handoff_block = network.block(handoff_links);
     cluster.set_owners(objects[0], {new_owners[0], new_owners[1], new_owners[2]});
