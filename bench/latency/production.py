@@ -2,21 +2,26 @@
 settings, ten gateways, and many skewed disks. Each run has a new cluster."""
 
 import argparse
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from itertools import product
 from pathlib import Path
 
 from comparison.report import Metrics, Results
+from latency.aged import compute_disk_size, measure_aging, measure_repair
 from latency.bench_metrics import summarize_report
 from latency.cpu_sampler import CpuSampler
 from resilience.cluster import Cluster, run_gateway
 from resilience.cluster_setup import add_comparison_arguments, create_cluster, get_binaries
 
 GATEWAY_COUNT = 10
-FLEET = "--workload fleet --disks 1000 --queue-depth 128"
+DISK_COUNT = 1000
+FLEET = f"--workload fleet --disks {DISK_COUNT} --queue-depth 128"
 # Reads go to distinct blocks, of six times the size of five caches of READ_CACHE_SIZE.
 PREFILLED = "--images 0 --prefill"
 READ_CACHE_SIZE = "128MiB"
+AGED = (f"{FLEET} --disk-size {{disk_size}} {PREFILLED} --request-size 4K --read-percent 0 "
+        "--rate {rate}")
 # Each scenario's options of `varve bench`. One with {rate} runs at each of --rates.
 SCENARIOS = {
     "writes": f"{FLEET} --disk-size 100G --images 3 --fill-size 16M --request-size 4K "
@@ -28,10 +33,13 @@ SCENARIOS = {
     "upgrade": "--workload upgrade --disks 64 --disk-size 10G --fill-size 64M --rate 1000",
     "unaligned": f"--workload unaligned {PREFILLED} --rate 10000",
     "cold-reads": f"{PREFILLED} --data compressible --read-percent 100 --queue-depth 1",
+    "aged": AGED,
+    "repair": f"{AGED} --drain-timeout 0s",
 }
 
 
-def measure_scenario(cluster: Cluster, arguments: argparse.Namespace, options: str) -> Metrics:
+def measure_scenario(cluster: Cluster, arguments: argparse.Namespace, scenario: str,
+                     options: str) -> Metrics:
     socket_paths = [cluster.directory / f"{index}.sock" for index in range(GATEWAY_COUNT)]
     # Both systems get the same load generator. It needs a node's credentials for etcd's metrics.
     client = Cluster(arguments.binary, cluster.directory / ("nodes/1" if arguments.tls else ""), [])
@@ -42,9 +50,18 @@ def measure_scenario(cluster: Cluster, arguments: argparse.Namespace, options: s
         if arguments.pid_file:
             write_pid_file(arguments.pid_file, cluster, gateway_pids)
         sampler = stack.enter_context(CpuSampler({"gateway": gateway_pids}))
-        report = client.run_varve(
-            "bench", *options.split(), "--connect", ",".join(map(str, socket_paths)), "--keep",
-            "--warmup", f"{arguments.warmup_seconds}s", "--duration", f"{arguments.seconds}s")
+        seconds = {"aged": arguments.retention_count * arguments.retention_seconds,
+                   "repair": 3 * arguments.seconds}.get(scenario, arguments.seconds)
+        load = stack.enter_context(ThreadPoolExecutor()).submit(
+            client.run_varve, "bench", *options.split(), "--keep",
+            "--connect", ",".join(map(str, socket_paths)),
+            "--warmup", f"{arguments.warmup_seconds}s", "--duration", f"{seconds}s")
+        if scenario == "aged":
+            return measure_aging(cluster, load, arguments.warmup_seconds,
+                                 arguments.retention_seconds)
+        if scenario == "repair":
+            return measure_repair(cluster, load, arguments.warmup_seconds, min(arguments.rates))
+        report = load.result()
     cost = report["cost"]
     cpu_seconds = {"server": cost["node_cpu_seconds"] + cost["etcd_cpu_seconds"],
                    "etcd": cost["etcd_cpu_seconds"]}
@@ -71,9 +88,14 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--scenarios", nargs="+", choices=list(SCENARIOS),
                         default=["writes", "reads", "mixed", "database"])
     parser.add_argument("--rates", type=int, nargs="+", default=[10000, 20000, 30000, 37500],
-                        help="of `writes`, per second")
+                        help="of `writes`, `aged` and `repair`, per second")
     parser.add_argument("--seconds", type=int, default=20, help="of each run")
     parser.add_argument("--warmup-seconds", type=int, default=12)
+    parser.add_argument("--retention-seconds", type=int, default=30,
+                        help="of `aged`; its disks, and those of `repair`, hold 2.5 times as much "
+                             "as is written in that time")
+    parser.add_argument("--retention-count", type=int, default=8,
+                        help="`aged` lasts for this many retentions")
     parser.add_argument("--pid-file", type=Path,
                         help="receives a line of node pids and one of gateway pids, for `perf -p`")
     return parser.parse_args()
@@ -82,14 +104,17 @@ def parse_arguments() -> argparse.Namespace:
 def main() -> None:
     arguments = parse_arguments()
     jobs = {f"{name} {rate}/s" if "{rate}" in SCENARIOS[name] else name:
-            SCENARIOS[name].format(rate=rate)
+            (name, SCENARIOS[name].format(rate=rate, disk_size=compute_disk_size(
+                rate, arguments.retention_seconds, DISK_COUNT)))
             for name, rate in product(arguments.scenarios, arguments.rates)}
     with Results(arguments.output) as results:
-        for _, (job_name, options), (system_name, binary) in product(
+        for _, (job_name, (scenario, options)), (system_name, binary) in product(
                 range(arguments.rounds), jobs.items(), get_binaries(arguments).items()):
             has_small_caches = arguments.tls and PREFILLED in options
             up_arguments = ["--cache-size", READ_CACHE_SIZE] if has_small_caches else []
+            if scenario == "aged":
+                up_arguments += ["--retention", f"{arguments.retention_seconds}s"]
             with (results.tolerate_failure(job_name, system_name),
                   create_cluster(arguments, *up_arguments, binary=binary) as cluster):
                 results.add_run(job_name, system_name,
-                                measure_scenario(cluster, arguments, options))
+                                measure_scenario(cluster, arguments, scenario, options))

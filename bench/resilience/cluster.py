@@ -53,16 +53,18 @@ class Cluster:
     def list_nbd_addresses(self) -> list[str]:
         return [node["nbd_address"] for node in self.get_status()["nodes"]]
 
-    def read_counter(self, series: str) -> list[float]:
-        """Returns the value of one Prometheus series on each node."""
+    def read_counter(self, series: str, status: Any = None) -> list[float]:
+        """Returns the value of one Prometheus series on each node that is up."""
         values = []
         context = None
         if directory := self.credentials_directory:
             context = ssl.create_default_context(cafile=directory / "ca-cert.pem")
             context.load_cert_chain(directory / "client-cert.pem", directory / "client-key.pem")
         scheme = "https" if context else "http"
-        for address in self.list_nbd_addresses():
-            host, _, port = address.rpartition(":")
+        for node in (status or self.get_status())["nodes"]:
+            if node["state"] in ("down", "lost"):
+                continue
+            host, _, port = node["nbd_address"].rpartition(":")
             url = f"{scheme}://{host}:{int(port) + METRICS_PORT_OFFSET}/metrics"
             with urllib.request.urlopen(url, timeout=10, context=context) as response:
                 samples = [line.rpartition(" ") for line in response.read().decode().splitlines()]
