@@ -51,7 +51,7 @@ class RollbackScenario {
 };
 
 TEST(StoreRollbackTest, ShortRollbackOfTwoNodesIsRepaired) {
-  expect_rule_is_necessary("store.restart_is_compared", []() -> Status {
+  expect_rule_is_necessary("store.restart_is_compared", "copy_count=[0-2]", []() -> Status {
     RollbackScenario scenario;
     VARVE_RETURN_IF_ERROR(scenario.age_earlier_puts());
     for (const NodeId id : {NodeId{2}, NodeId{3}}) scenario.take_snapshot(id);
@@ -146,7 +146,7 @@ Status roll_back_put_of_duplicates(bool are_peers_full) {
 }
 
 TEST(StoreRollbackTest, RollbackOfObjectsThatWereOldOnThePeersIsRepaired) {
-  expect_rule_is_necessary("store.journal_duplicates",
+  expect_rule_is_necessary("store.journal_duplicates", "copy_count=[0-2]",
                            [] { return roll_back_put_of_duplicates(false); });
 }
 
@@ -155,51 +155,54 @@ TEST(StoreRollbackTest, PeersWithoutSpaceForTheirJournalCompareEverything) {
 }
 
 TEST(StoreRollbackTest, RollbackOfThePutsLastCopyIsRepairedHoweverLateItArrived) {
-  expect_rule_is_necessary("store.old_put_awaits_published_mark", []() -> Status {
-    RollbackScenario scenario({.store_node_count = 3});
-    StoreCluster& cluster = scenario.cluster;
-    SimulatedNode& client_node = cluster.get_client_node();
-    auto& placement = client_node.create_object<PlacementView>(client_node.get_context().meta);
-    auto& peers = client_node.create_object<StorePeers>(client_node.get_context(), placement,
-                                                        StoreClientOptions());
-    const auto objects = cluster.create_objects(5);
-    StorePeers::Request request{.table_version = cluster.read_table().version,
-                                .timestamp = cluster.find_store(NodeId{2})->get_newest_timestamp()};
-    for (const NodeId id : {NodeId{4}, NodeId{3}, NodeId{2}}) {
-      if (id == NodeId{2}) {
-        VARVE_RETURN_IF_ERROR(scenario.age_earlier_puts());
-        scenario.take_snapshot(id);
-      }
-      request.node_id = id;
-      VARVE_RETURN_IF_ERROR(cluster.call(peers.put(request, objects)));
-    }
-    VARVE_RETURN_IF_ERROR(scenario.roll_back());
-    return cluster.check_repair(objects);
-  });
+  expect_rule_is_necessary(
+      "store.old_put_awaits_published_mark", "copy_count=[0-2]", []() -> Status {
+        RollbackScenario scenario({.store_node_count = 3});
+        StoreCluster& cluster = scenario.cluster;
+        SimulatedNode& client_node = cluster.get_client_node();
+        auto& placement = client_node.create_object<PlacementView>(client_node.get_context().meta);
+        auto& peers = client_node.create_object<StorePeers>(client_node.get_context(), placement,
+                                                            StoreClientOptions());
+        const auto objects = cluster.create_objects(5);
+        StorePeers::Request request{
+            .table_version = cluster.read_table().version,
+            .timestamp = cluster.find_store(NodeId{2})->get_newest_timestamp()};
+        for (const NodeId id : {NodeId{4}, NodeId{3}, NodeId{2}}) {
+          if (id == NodeId{2}) {
+            VARVE_RETURN_IF_ERROR(scenario.age_earlier_puts());
+            scenario.take_snapshot(id);
+          }
+          request.node_id = id;
+          VARVE_RETURN_IF_ERROR(cluster.call(peers.put(request, objects)));
+        }
+        VARVE_RETURN_IF_ERROR(scenario.roll_back());
+        return cluster.check_repair(objects);
+      });
 }
 
 TEST(StoreRollbackTest, RollbackOfARepairIsRepaired) {
-  expect_rule_is_necessary("store.repair_awaits_published_mark", []() -> Status {
-    RollbackScenario scenario({.store_node_count = 4});
-    StoreCluster& cluster = scenario.cluster;
-    const auto objects = cluster.create_objects(1);
-    VARVE_RETURN_IF_ERROR(cluster.put(objects));
-    VARVE_RETURN_IF_ERROR(scenario.age_earlier_puts());
-    const StoreCluster::Owners owners = cluster.get_owners(objects[0]);
-    const NodeId new_owner = cluster.get_non_owners(objects[0])[0];
-    for (const NodeId id : owners) cluster.get_store_host(id).pause();
-    cluster.set_owners(objects[0], {new_owner, owners[1], owners[2]});
-    cluster.run_for(1s);
-    simulator::Host& host = cluster.get_store_host(new_owner);
-    const simulator::SimulatedDisk::Snapshot snapshot = host.get_disk().take_snapshot();
-    for (const NodeId id : owners) cluster.get_store_host(id).resume();
-    VARVE_RETURN_IF_ERROR(cluster.check_repair(objects));
-    cluster.run_for(2s);  // The senders publish that they are done.
-    host.kill();
-    host.get_disk().roll_back(snapshot);
-    VARVE_RETURN_IF_ERROR(cluster.restart_node(new_owner));
-    return cluster.check_repair(objects);
-  });
+  expect_rule_is_necessary(
+      "store.repair_awaits_published_mark", "copy_count=[0-2]", []() -> Status {
+        RollbackScenario scenario({.store_node_count = 4});
+        StoreCluster& cluster = scenario.cluster;
+        const auto objects = cluster.create_objects(1);
+        VARVE_RETURN_IF_ERROR(cluster.put(objects));
+        VARVE_RETURN_IF_ERROR(scenario.age_earlier_puts());
+        const StoreCluster::Owners owners = cluster.get_owners(objects[0]);
+        const NodeId new_owner = cluster.get_non_owners(objects[0])[0];
+        for (const NodeId id : owners) cluster.get_store_host(id).pause();
+        cluster.set_owners(objects[0], {new_owner, owners[1], owners[2]});
+        cluster.run_for(1s);
+        simulator::Host& host = cluster.get_store_host(new_owner);
+        const simulator::SimulatedDisk::Snapshot snapshot = host.get_disk().take_snapshot();
+        for (const NodeId id : owners) cluster.get_store_host(id).resume();
+        VARVE_RETURN_IF_ERROR(cluster.check_repair(objects));
+        cluster.run_for(2s);  // The senders publish that they are done.
+        host.kill();
+        host.get_disk().roll_back(snapshot);
+        VARVE_RETURN_IF_ERROR(cluster.restart_node(new_owner));
+        return cluster.check_repair(objects);
+      });
 }
 
 }  // namespace

@@ -41,7 +41,7 @@ struct SuspendedHandoff {
 };
 
 TEST(StoreRulesTest, RequestsCarryEpoch) {
-  expect_rule_is_necessary("store.requests_carry_epoch", []() -> Status {
+  expect_rule_is_necessary("store.requests_carry_epoch", "copy_count=[0-2]", []() -> Status {
     StoreCluster cluster;
     const auto objects = cluster.create_objects(10);
     const GcEpoch epoch = cluster.increment_gc_epoch();
@@ -52,7 +52,7 @@ TEST(StoreRulesTest, RequestsCarryEpoch) {
 }
 
 TEST(StoreRulesTest, DropFollowsMarkingProbes) {
-  expect_rule_is_necessary("store.drop_follows_marking_probes", []() -> Status {
+  expect_rule_is_necessary("store.drop_follows_marking_probes", "copy_count=[0-2]", []() -> Status {
     StoreCluster cluster;
     const auto objects = cluster.create_objects(20);
     cluster.get_store_host(NodeId{2}).kill();
@@ -79,7 +79,7 @@ void damage_packs(StoreCluster& cluster, NodeId id, int bit_count) {
 }
 
 TEST(StoreRulesTest, StandInReportsDamageThatItsHandoffFinds) {
-  expect_rule_is_necessary("store.release_follows_loss_report", []() -> Status {
+  expect_rule_is_necessary("store.release_follows_loss_report", "copy_count=[0-2]", []() -> Status {
     StoreCluster cluster;
     const auto objects = cluster.create_objects(1);
     const NodeId owner = cluster.get_owners(objects[0])[0];
@@ -95,49 +95,52 @@ TEST(StoreRulesTest, StandInReportsDamageThatItsHandoffFinds) {
 }
 
 TEST(StoreRulesTest, RestartDoesNotReviveAPublishedLoss) {
-  expect_rule_is_necessary("store.save_loss_before_publishing", []() -> Status {
-    StoreCluster cluster;
-    const auto objects = cluster.create_objects(200);
-    VARVE_RETURN_IF_ERROR(cluster.put(objects));
-    // A restart closes the pack, after which no recovery reads its objects again.
-    VARVE_RETURN_IF_ERROR(cluster.restart_node(NodeId{2}));
-    cluster.run_for(2s);
-    damage_packs(cluster, NodeId{2}, 4);
-    std::vector<Hash> hashes;
-    for (const EncodedObject& object : objects) hashes.push_back(object.hash);
-    const auto count_present = [&]() -> Result<size_t> {
-      VARVE_ASSIGN_OR_RETURN(const auto copies, cluster.run(cluster.get_store_node(NodeId{2}).call(
-                                                    cluster.find_store(NodeId{2})->get(hashes))));
-      return std::ranges::count_if(copies, [](const auto& copy) { return copy.has_value(); });
-    };
-    for (const uint32_t id : {3, 4, 5, 6}) cluster.get_store_host(NodeId{id}).pause();
-    const auto get_revision = [&] {
-      return cluster.get_etcd().get_store().get(get_inventory_key(NodeId{2})).revision;
-    };
-    const meta::Revision initial_revision = get_revision();
-    VARVE_ASSIGN_OR_RETURN(const size_t intact_count, count_present());
-    EXPECT_TRUE(cluster.run_until([&] { return get_revision() != initial_revision; }));
-    VARVE_RETURN_IF_ERROR(cluster.restart_node(NodeId{2}));
-    if (cluster.find_store(NodeId{2})->get_usage().object_count <= intact_count) return {};
-    return absl::DataLossError("damaged copies count as present again");
-  });
+  expect_rule_is_necessary(
+      "store.save_loss_before_publishing", "count as present again", []() -> Status {
+        StoreCluster cluster;
+        const auto objects = cluster.create_objects(200);
+        VARVE_RETURN_IF_ERROR(cluster.put(objects));
+        // A restart closes the pack, after which no recovery reads its objects again.
+        VARVE_RETURN_IF_ERROR(cluster.restart_node(NodeId{2}));
+        cluster.run_for(2s);
+        damage_packs(cluster, NodeId{2}, 4);
+        std::vector<Hash> hashes;
+        for (const EncodedObject& object : objects) hashes.push_back(object.hash);
+        const auto count_present = [&]() -> Result<size_t> {
+          VARVE_ASSIGN_OR_RETURN(const auto copies,
+                                 cluster.run(cluster.get_store_node(NodeId{2}).call(
+                                     cluster.find_store(NodeId{2})->get(hashes))));
+          return std::ranges::count_if(copies, [](const auto& copy) { return copy.has_value(); });
+        };
+        for (const uint32_t id : {3, 4, 5, 6}) cluster.get_store_host(NodeId{id}).pause();
+        const auto get_revision = [&] {
+          return cluster.get_etcd().get_store().get(get_inventory_key(NodeId{2})).revision;
+        };
+        const meta::Revision initial_revision = get_revision();
+        VARVE_ASSIGN_OR_RETURN(const size_t intact_count, count_present());
+        EXPECT_TRUE(cluster.run_until([&] { return get_revision() != initial_revision; }));
+        VARVE_RETURN_IF_ERROR(cluster.restart_node(NodeId{2}));
+        if (cluster.find_store(NodeId{2})->get_usage().object_count <= intact_count) return {};
+        return absl::DataLossError("damaged copies count as present again");
+      });
 }
 
 TEST(StoreRulesTest, DropChecksTableVersion) {
-  expect_rule_is_necessary("store.drop_checks_table_version", []() -> Status {
-    SuspendedHandoff handoff;
-    StoreCluster& cluster = handoff.cluster;
-    cluster.set_owners(handoff.objects[0], handoff.owners);
-    cluster.run_for(1s);
-    VARVE_RETURN_IF_ERROR(cluster.check_copy_counts(handoff.objects, 3, 3));
-    cluster.get_network().unblock_all();
-    if (!cluster.run_until([&] { return cluster.count_all_copies() < 3; }, 2s)) return {};
-    return make_error(StatusCode::kDataLoss, "both nodes have dropped their copy");
-  });
+  expect_rule_is_necessary(
+      "store.drop_checks_table_version", "both nodes have dropped", []() -> Status {
+        SuspendedHandoff handoff;
+        StoreCluster& cluster = handoff.cluster;
+        cluster.set_owners(handoff.objects[0], handoff.owners);
+        cluster.run_for(1s);
+        VARVE_RETURN_IF_ERROR(cluster.check_copy_counts(handoff.objects, 3, 3));
+        cluster.get_network().unblock_all();
+        if (!cluster.run_until([&] { return cluster.count_all_copies() < 3; }, 2s)) return {};
+        return make_error(StatusCode::kDataLoss, "both nodes have dropped their copy");
+      });
 }
 
 TEST(StoreRulesTest, DropChecksEpoch) {
-  expect_rule_is_necessary("store.drop_checks_epoch", []() -> Status {
+  expect_rule_is_necessary("store.drop_checks_epoch", "copy_count=[0-2]", []() -> Status {
     SuspendedHandoff handoff;
     StoreCluster& cluster = handoff.cluster;
     // The old owner stands in for the new one, whose copy therefore stays unmarked.
@@ -155,7 +158,7 @@ TEST(StoreRulesTest, DropChecksEpoch) {
 }
 
 TEST(StoreRulesTest, RestartDetectsLoss) {
-  expect_rule_is_necessary("store.restart_detects_loss", []() -> Status {
+  expect_rule_is_necessary("store.restart_detects_loss", "copy_count=[0-2]", []() -> Status {
     StoreCluster cluster;
     const auto objects = cluster.create_objects(50);
     VARVE_RETURN_IF_ERROR(cluster.put(objects));
@@ -165,7 +168,7 @@ TEST(StoreRulesTest, RestartDetectsLoss) {
 }
 
 TEST(StoreRulesTest, InventoryPrecedesCopies) {
-  expect_rule_is_necessary("store.holdings_precede_copies", []() -> Status {
+  expect_rule_is_necessary("store.holdings_precede_copies", "copy_count=[0-2]", []() -> Status {
     StoreCluster cluster({.store_node_count = 4});
     const auto objects = cluster.create_objects(1);
     const NodeId owner = cluster.get_owners(objects[0])[0];
@@ -180,7 +183,7 @@ TEST(StoreRulesTest, InventoryPrecedesCopies) {
 }
 
 TEST(StoreRulesTest, StaleTableIsRefused) {
-  expect_rule_is_necessary("store.stale_table_is_refused", []() -> Status {
+  expect_rule_is_necessary("store.stale_table_is_refused", "copy_count=[0-2]", []() -> Status {
     StoreCluster cluster({.client = {.min_put_hedge_delay = 1min, .request_timeout = 1min}});
     const auto objects = cluster.create_objects(1);
     const auto [first, second, third] = cluster.get_owners(objects[0]);
@@ -200,7 +203,7 @@ TEST(StoreRulesTest, StaleTableIsRefused) {
 }
 
 TEST(StoreRulesTest, AbsenceNeedsTwoRounds) {
-  expect_rule_is_necessary("store.absence_needs_two_rounds", []() -> Status {
+  expect_rule_is_necessary("store.absence_needs_two_rounds", "no store node has", []() -> Status {
     StoreCluster cluster({.store_node_count = 6});
     simulator::SimulatedNetwork& network = cluster.get_network();
     const auto objects = cluster.create_objects(1);
