@@ -33,10 +33,10 @@ double to_microseconds(Duration duration, uint64_t count = 1) {
 
 struct TimedStore : MemoryObjectStore {
   Task<Status> put(std::vector<store::EncodedObject> encoded_objects,
-                   store::ObjectClass object_class, GcEpoch gc_epoch) override {
+                   store::ObjectClass object_class, GcEpoch gc_epoch, Priority priority) override {
     const Duration start_time = read_cpu_time();
-    Status status =
-        co_await MemoryObjectStore::put(std::move(encoded_objects), object_class, gc_epoch);
+    Status status = co_await MemoryObjectStore::put(std::move(encoded_objects), object_class,
+                                                    gc_epoch, priority);
     put_time += read_cpu_time() - start_time;
     co_return status;
   }

@@ -122,7 +122,7 @@ Task<Status> run_client(meta::EtcdClient& etcd) {
   VARVE_CO_RETURN_IF_ERROR(
       co_await measure_task("encode", run_batches(blocks, 256, 1, encode_batch)));
   const auto put_batch = [&](std::vector<EncodedObject> batch) {
-    return client.put(std::move(batch), ObjectClass::block, GcEpoch{});
+    return client.put(std::move(batch), ObjectClass::block, GcEpoch{}, Priority::fold);
   };
   for (const char* name : {"put, three new copies", "put, duplicates"}) {
     VARVE_CO_RETURN_IF_ERROR(co_await measure_task(name, run_batches(objects, 1024, 4, put_batch)));

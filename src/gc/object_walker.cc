@@ -4,6 +4,7 @@
 #include "history/disk_head.h"
 #include "history/layer_page.h"
 #include "runtime/combinators.h"
+#include "runtime/runtime.h"
 
 namespace varve::gc {
 
@@ -62,7 +63,7 @@ Task<Status> ObjectWalker::visit_objects(std::vector<Hash> hashes, Visitor visit
       continue;
     }
     const auto visit_object = [&](size_t position) -> Task<Status> {
-      co_await slicer_.yield_if_due();
+      co_await yield_if_due(Priority::marking);
       VARVE_CO_ASSIGN_OR_RETURN(const T decoded, T::decode((*objects)[position]));
       VARVE_CO_RETURN_IF_ERROR(co_await visit(decoded));
       co_return co_await sink_.flush_if_full();

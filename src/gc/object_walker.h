@@ -4,7 +4,6 @@
 
 #include "history/chunk.h"
 #include "history/interval.h"
-#include "history/time_slicer.h"
 #include "runtime/semaphore.h"
 #include "store/object_store.h"
 
@@ -60,7 +59,6 @@ class ObjectWalker {
 
   store::ObjectStore& store_;
   MarkSink& sink_;
-  history::TimeSlicer slicer_;
   Semaphore interval_slots_{max_concurrent_interval_count};
   // The visited set, in two generations, so that it keeps the layers that are still being met.
   absl::flat_hash_set<VisitKey> recent_visits_;

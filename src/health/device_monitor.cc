@@ -58,7 +58,7 @@ Task<Status> DeviceMonitor::write_probe(const std::string& directory, std::uniqu
   const Buffer block = Buffer::allocate_aligned(probe_size);
   std::ranges::fill(block, std::byte{0});
   // Unlike write, this runs on a thread of the blocking pool, which a frozen file system may stop.
-  co_return co_await file->write_and_sync(0, block, {.piece_size = probe_size});
+  co_return co_await file->write_and_sync(0, block);
 }
 
 }  // namespace varve::health

@@ -72,7 +72,7 @@ class UpdateBuilder {
         update_(std::move(previous)) {}
 
   Task<Result<HistoryUpdate>> build() {
-    co_await context_.yield_if_due();
+    co_await yield_if_due(Priority::fold);
     if (change_.merge) {
       install_merge(*change_.merge, update_.stack.layers);
       head_.open_interval.checkpoint.layers = update_.stack.layers;
@@ -119,7 +119,7 @@ class UpdateBuilder {
   Task<Result<size_t>> append_chunk(std::span<const HistoryEntry> entries) {
     ChunkEncoder encoder(head_.get_last_position());
     VARVE_CO_ASSIGN_OR_RETURN(const size_t count, encode_entries(entries, encoder));
-    co_await context_.yield_if_due();
+    co_await yield_if_due(Priority::fold);
     head_.set_last_position(encoder.get_position());
     Interval& interval = head_.open_interval;
     interval.last_uptime = std::max(interval.last_uptime, change_.now.uptime);

@@ -2,11 +2,6 @@
 
 namespace varve::history {
 
-namespace {
-// Look-ups do not queue behind background work in the TimeSlicer, so they slice by this count.
-constexpr size_t max_parsed_pages_per_iteration = 32;
-}  // namespace
-
 Result<std::shared_ptr<const Page>> HistoryContext::parse_and_cache(const PageRequest& request,
                                                                     ByteSpan bytes) {
   if (const auto* page = cache_.find(request.key)) return *page;  // A concurrent load parsed it.
@@ -29,14 +24,13 @@ Task<Result<PageList>> HistoryContext::load_pages(std::vector<PageRequest> reque
   VARVE_CO_ASSIGN_OR_RETURN(
       const std::vector<Buffer> objects,
       co_await store_.get_many(std::move(missing_hashes), store::CachePolicy::retain));
+  constexpr size_t pages_per_step = 32;
   size_t parsed_count = 0;
   for (size_t index = 0; index < requests.size(); ++index) {
     if (pages[index] != nullptr) continue;
     VARVE_CO_ASSIGN_OR_RETURN(pages[index],
                               parse_and_cache(requests[index], objects[parsed_count]));
-    if (++parsed_count % max_parsed_pages_per_iteration == 0) {
-      co_await Scheduler::get_current().wait_for_next_iteration();
-    }
+    if (++parsed_count % pages_per_step == 0) co_await yield_if_due(Priority::client);
   }
   co_return pages;
 }

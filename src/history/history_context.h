@@ -1,7 +1,7 @@
 #pragma once
 
 #include "history/page_cache.h"
-#include "history/time_slicer.h"
+#include "runtime/runtime.h"
 #include "runtime/task_group.h"
 #include "store/object_store.h"
 
@@ -31,7 +31,7 @@ struct PageRequest {
 
 using PageList = std::vector<std::shared_ptr<const Page>>;
 
-// What the history code of one event loop shares: the store, a TimeSlicer, and a cache of parsed
+// What the history code of one event loop shares: the store, and a cache of parsed
 // pages, through which the clones of one image load its map once. Only readers consult the cache:
 // writers put every object that they produce, and garbage collection reads from the store.
 class HistoryContext {
@@ -41,7 +41,6 @@ class HistoryContext {
 
   store::ObjectStore& get_store() const { return store_; }
   const PageGeometry& get_geometry() const { return geometry_; }
-  Task<> yield_if_due() { return slicer_.yield_if_due(); }
   uint64_t get_cached_bytes() const { return cache_.get_used_bytes(); }
   uint64_t get_cache_capacity() const { return cache_.get_capacity_bytes(); }
   // The tasks that fill the cache in the background.
@@ -74,7 +73,6 @@ class HistoryContext {
   store::ObjectStore& store_;
   PageGeometry geometry_;
   PageCache cache_;
-  TimeSlicer slicer_;
   TaskGroup preloads_;
 };
 

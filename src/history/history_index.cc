@@ -15,8 +15,8 @@ Task<Result<std::shared_ptr<const Interval>>> load_interval(HistoryContext& cont
   co_return co_await context.load_page<Interval>(leaves.front().hash);
 }
 
-Task<Result<Chunk>> decode_chunk(HistoryContext& context, Buffer object) {
-  co_await context.yield_if_due();
+Task<Result<Chunk>> decode_chunk(Buffer object) {
+  co_await yield_if_due(Priority::fold);
   co_return Chunk::decode(object);
 }
 
@@ -51,7 +51,7 @@ Task<Result<HistoryPosition>> find_position_at_time(HistoryContext& context, con
     co_return make_format_error(Interval::kind, "it ends before its reference");
   }
   VARVE_CO_ASSIGN_OR_RETURN(Buffer object, co_await context.get_store().get(reference->hash));
-  VARVE_CO_ASSIGN_OR_RETURN(const Chunk chunk, co_await decode_chunk(context, std::move(object)));
+  VARVE_CO_ASSIGN_OR_RETURN(const Chunk chunk, co_await decode_chunk(std::move(object)));
   HistoryPosition position = chunk.start;
   for (const HistoryEntry& entry : chunk.entries) {
     if (entry.timestamp > time) break;
@@ -74,10 +74,9 @@ Task<Result<std::vector<Buffer>>> read_chunks(HistoryContext& context, const Int
   co_return co_await context.get_store().get_many(std::move(hashes), store::CachePolicy::retain);
 }
 
-Task<Result<std::vector<HistoryEntry>>> decode_entries(HistoryContext& context, Buffer object,
-                                                       SequenceNumber after_sequence,
+Task<Result<std::vector<HistoryEntry>>> decode_entries(Buffer object, SequenceNumber after_sequence,
                                                        SequenceNumber last_sequence) {
-  VARVE_CO_ASSIGN_OR_RETURN(Chunk chunk, co_await decode_chunk(context, std::move(object)));
+  VARVE_CO_ASSIGN_OR_RETURN(Chunk chunk, co_await decode_chunk(std::move(object)));
   std::erase_if(chunk.entries, [&](const HistoryEntry& entry) {
     return entry.sequence <= after_sequence || entry.sequence > last_sequence;
   });
@@ -92,9 +91,8 @@ Task<Result<MapStack>> load_stack_at(HistoryContext& context, const DiskHead& he
                             co_await read_chunks(context, *interval, start_sequence, sequence));
   MapStack stack = MapStack::from_checkpoint(interval->checkpoint);
   for (Buffer& object : objects) {
-    VARVE_CO_ASSIGN_OR_RETURN(
-        const std::vector<HistoryEntry> entries,
-        co_await decode_entries(context, std::move(object), start_sequence, sequence));
+    VARVE_CO_ASSIGN_OR_RETURN(const std::vector<HistoryEntry> entries,
+                              co_await decode_entries(std::move(object), start_sequence, sequence));
     VARVE_CO_RETURN_IF_ERROR(co_await apply_entries(context, entries, stack));
   }
   co_return stack;

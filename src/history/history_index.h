@@ -26,8 +26,7 @@ Task<Result<std::vector<Buffer>>> read_chunks(HistoryContext& context, const Int
                                               SequenceNumber after_sequence,
                                               SequenceNumber last_sequence);
 // Returns the entries of a stored chunk in (after_sequence, last_sequence].
-Task<Result<std::vector<HistoryEntry>>> decode_entries(HistoryContext& context, Buffer object,
-                                                       SequenceNumber after_sequence,
+Task<Result<std::vector<HistoryEntry>>> decode_entries(Buffer object, SequenceNumber after_sequence,
                                                        SequenceNumber last_sequence);
 
 // Returns the block map at sequence: one checkpoint, and an overlay from at most one interval.

@@ -54,7 +54,7 @@ Task<Result<std::vector<HistoryEntry>>> read_history_entries(HistoryContext& con
   for (Buffer& object : objects) {
     VARVE_CO_ASSIGN_OR_RETURN(
         std::vector<HistoryEntry> chunk_entries,
-        co_await decode_entries(context, std::move(object), after_sequence, last_sequence));
+        co_await decode_entries(std::move(object), after_sequence, last_sequence));
     std::ranges::move(chunk_entries, std::back_inserter(entries));
   }
   co_return entries;

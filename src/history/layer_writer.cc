@@ -25,7 +25,7 @@ class LayerBuilder {
         extent = extent.clip(part.end_block, extent.end_block);
         add_part(part);
         if (page_hashes_.size() == geometry_.hashes_per_page) {
-          co_await context_.yield_if_due();
+          co_await yield_if_due(Priority::fold);
           write_hash_page();
         }
         if (is_leaf_complete(part.end_block)) {

@@ -17,7 +17,7 @@ Task<Status> load_leaves(HistoryContext& context, const std::vector<LayerReferen
   for (const LayerReference& layer : layers) {
     for (uint64_t address = 0; address < layer.tree.root.end_key;) {
       if (loaded_bytes >= context.get_cache_capacity() / cache_share_divisor) co_return Status();
-      co_await context.yield_if_due();
+      co_await yield_if_due(Priority::fold);
       VARVE_CO_ASSIGN_OR_RETURN(
           const PageReferences leaves,
           co_await find_leaves(context, layer.tree, address, max_batch_leaf_count));

@@ -69,7 +69,7 @@ Task<Status> MapScanner::load_next_leaf(Source& source) {
   const LoadedLeaf leaf = std::move(source.next_leaves.back());
   source.next_leaves.pop_back();
   if (mode_ == ScanMode::with_hashes) {
-    co_await context_.yield_if_due();
+    co_await yield_if_due(Priority::fold);
     VARVE_CO_RETURN_IF_ERROR(decode_hashes(leaf, source));
   }
   source.owner = leaf.page;
@@ -132,7 +132,7 @@ Task<Result<std::vector<Extent>>> MapScanner::read_batch() {
     extents.swap(merged);
   }
   position_ = batch_end;
-  co_await context_.yield_if_due();
+  co_await yield_if_due(Priority::fold);
   co_return resolve_overlaps(extents);
 }
 

@@ -49,7 +49,7 @@ Task<Result<std::shared_ptr<const OverlayRun>>> merge_runs(HistoryContext& conte
         builder.add_extent(part);
         if (builder.get_hash_count() - yielded_hash_count < max_copied_hashes_per_slice) continue;
         yielded_hash_count = builder.get_hash_count();
-        co_await context.yield_if_due();
+        co_await yield_if_due(Priority::fold);
       }
     }
   }
@@ -88,7 +88,7 @@ Task<Status> apply_entries(HistoryContext& context, std::span<const HistoryEntry
     max_hash_count += entry.block_hashes.size();
   }
   if (extents.empty()) co_return Status();
-  co_await context.yield_if_due();
+  co_await yield_if_due(Priority::fold);
   std::ranges::sort(extents, {}, &Extent::first_block);
   RunBuilder builder(max_hash_count);
   for (const Extent& extent : resolve_overlaps(extents)) builder.add_extent(extent);

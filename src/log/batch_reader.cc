@@ -58,7 +58,6 @@ Task<ReadEntriesResponse> BatchReader::read_entries(std::shared_ptr<IndexedStrea
                                                request.disk_ids().end());
   ReadEntriesResponse response;
   std::string& entries = *response.mutable_entries();
-  Runtime& runtime = Runtime::get_current();
   auto batch = stream->batches.lower_bound(BatchNumber{request.first_batch()});
   while (batch != stream->batches.end() && get_value(batch->first) <= request.last_batch()) {
     const BatchNumber batch_number = batch->first;
@@ -74,12 +73,8 @@ Task<ReadEntriesResponse> BatchReader::read_entries(std::shared_ptr<IndexedStrea
       if (!disk_ids.contains(get_value(record.disk_id))) return;
       entries.append(to_string_view(get_object_bytes(entry)));
     });
-    if (runtime.should_yield()) {
-      co_await runtime.wait_for_next_iteration();
-      batch = stream->batches.upper_bound(batch_number);
-    } else {
-      ++batch;
-    }
+    co_await yield_if_due(Priority::client);
+    batch = stream->batches.upper_bound(batch_number);
   }
   co_return response;
 }

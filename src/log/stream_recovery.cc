@@ -141,9 +141,7 @@ Task<> RecoveredStream::serve_entry_requests() {
     const Result<std::vector<IndexedEntry>> entries = co_await collect_entries(std::move(request));
     absl::flat_hash_map<DiskId, std::vector<RecoveredEntry>> disk_entries;
     for (size_t index = 0; entries.ok() && index < entries->size(); ++index) {
-      if (index % entries_per_slice == 0 && context_.runtime.should_yield()) {
-        co_await context_.runtime.wait_for_next_iteration();
-      }
+      if (index % entries_per_slice == 0) co_await yield_if_due(Priority::client);
       const IndexedEntry& entry = (*entries)[index];
       disk_entries[entry.record.disk_id].push_back(decode_indexed_entry(entry));
     }

@@ -137,7 +137,7 @@ Task<Status> Node::start_store_role() {
   const meta::NodeContext context = co_await open_loop(*store_loop_);
   rpc::RpcServer& server = store_loop_->get_rpc_server();
   store::StoreNodeOptions options = options_.store;
-  options.local_store.get_last_append_time = [this] { return last_append_time_.load(); };
+  options.local_store.scheduler.get_last_append_time = [this] { return last_append_time_.load(); };
   VARVE_CO_ASSIGN_OR_RETURN(store_node_,
                             co_await store::StoreNode::open(context, server, std::move(options)));
   store::StoreClient& store =

@@ -11,7 +11,6 @@ constexpr size_t max_record_size = SSL3_RT_MAX_PLAIN_LENGTH;
 // Bounds the time for which one send occupies the event loop.
 constexpr size_t max_records_per_send = 32;
 // Bounds the time for which a handshake yields to other work, before each of its steps.
-constexpr Duration max_handshake_step_delay = 500ms;
 
 long control_bio(BIO* /*bio*/, int command, long /*number*/, void* /*pointer*/) {
   return command == BIO_CTRL_FLUSH ? 1 : 0;
@@ -55,12 +54,9 @@ int TlsSocket::write_ciphertext(BIO* bio, const char* data, int size) {
 }
 
 Task<Status> TlsSocket::perform_handshake() {
-  Runtime& runtime = Runtime::get_current();
   while (true) {
     // A step takes about a millisecond, and hundreds of connections can open in one loop iteration.
-    const MonotonicTime deadline = runtime.get_monotonic_time() + max_handshake_step_delay;
-    while (runtime.should_yield() && runtime.get_monotonic_time() < deadline)
-      co_await runtime.wait_for_next_iteration();
+    co_await yield_if_due(Priority::client);
     ERR_clear_error();
     const int error = SSL_get_error(session_.get(), SSL_do_handshake(session_.get()));
     if (error != SSL_ERROR_NONE && error != SSL_ERROR_WANT_READ) break;

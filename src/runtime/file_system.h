@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <memory>
 #include <string>
 #include <vector>
@@ -13,18 +12,6 @@
 namespace varve {
 
 enum class Durability { unsynced, synced };
-
-// How a long write leaves room for other I/O on its device, which then waits behind one piece only.
-struct WritePacing {
-  size_t piece_size = 0;  // A positive multiple of Buffer::direct_io_alignment.
-  // The pause between two pieces is this many times as long as the first of them took.
-  uint32_t pause_factor = 0;
-
-  // The bound keeps a stall of the device or of the process from being multiplied.
-  Duration get_pause(Duration piece_duration) const {
-    return std::min<Duration>(piece_duration * pause_factor, 20ms);
-  }
-};
 
 // A file that is accessed with direct I/O. Any number of operations may be pending. A power loss
 // keeps, drops or tears each unsynced write at sector (512-byte) granularity. A full device is
@@ -40,8 +27,8 @@ class File {
   virtual Task<Status> write(uint64_t offset, Buffer data, Durability durability) = 0;
   // Makes all completed writes and the size durable.
   virtual Task<Status> sync() = 0;
-  // Like unsynced writes of the pieces of data, each after the previous one, and then sync.
-  virtual Task<Status> write_and_sync(uint64_t offset, Buffer data, WritePacing pacing) = 0;
+  // Like an unsynced write and then sync.
+  virtual Task<Status> write_and_sync(uint64_t offset, Buffer data) = 0;
   // Reserves space and extends the file with zeros to at least size.
   virtual Task<Status> allocate(uint64_t size) = 0;
   virtual Task<Status> truncate(uint64_t size) = 0;

@@ -6,6 +6,7 @@
 
 #include "runtime/deferred_input.h"
 #include "runtime/file_system.h"
+#include "runtime/loop_scheduler.h"
 #include "runtime/scheduler.h"
 #include "runtime/socket.h"
 
@@ -29,8 +30,7 @@ class Runtime : public Scheduler {
   // seed, which then sometimes return true, to force a legal but rare path.
   virtual bool should_inject_fault(std::string_view /*point_name*/) { return false; }
 
-  // A long computation checks this between steps, and then awaits wait_for_next_iteration.
-  bool should_yield() { return is_iteration_overdue() || should_inject_fault("runtime.yield"); }
+  LoopScheduler& get_loop_scheduler() { return loop_scheduler_; }
 
   // Until deadline the loop polls instead of sleeping, which trades CPU time for latency.
   virtual void poll_until(MonotonicTime /*deadline*/) {}
@@ -50,6 +50,14 @@ class Runtime : public Scheduler {
   virtual Task<Result<std::unique_ptr<Socket>>> connect(std::string address) = 0;
   virtual Result<std::unique_ptr<Listener>> listen(std::string address) = 0;
   virtual FileSystem& get_file_system() = 0;
+
+ private:
+  LoopScheduler loop_scheduler_;
 };
+
+// A long computation awaits this between steps of at most about LoopScheduler::slice_duration.
+inline Task<> yield_if_due(Priority priority) {
+  return Runtime::get_current().get_loop_scheduler().yield_if_due(priority);
+}
 
 }  // namespace varve

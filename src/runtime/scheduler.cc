@@ -19,6 +19,7 @@ void Waiter::wake() {
 void Scheduler::run_iteration() {
   const Scope scope(*this);
   is_in_iteration_ = true;
+  ++iteration_number_;
   iteration_start_time_ = get_monotonic_time();
   while (!timers_.empty() && timers_.begin()->deadline_ <= iteration_start_time_) {
     Waiter& waiter = *timers_.begin();

@@ -73,11 +73,12 @@ class Scheduler {
   // Resumes after the tasks that are ready now, and those that they wake, have run, and before the
   // loop next submits I/O. A sender awaits this to put their messages into one batch.
   Waiter wait_for_end_of_iteration() { return Waiter(&end_of_iteration_waiters_); }
-  // Resumes after the loop has polled for I/O. A long computation awaits this between slices.
+  // Resumes after the loop has polled for I/O. A long computation uses yield_if_due instead.
   Waiter wait_for_next_iteration() { return Waiter(&next_iteration_waiters_); }
   // True once this loop iteration has delayed I/O long enough that a computation should wait for
   // the next.
   bool is_iteration_overdue() { return get_monotonic_time() - iteration_start_time_ > 200us; }
+  uint64_t get_iteration_number() const { return iteration_number_; }
 
  protected:
   // Runs expired timers and ready tasks until none is ready.
@@ -105,6 +106,7 @@ class Scheduler {
   IntrusiveList<Waiter> next_iteration_waiters_;
   TimerSet timers_;
   MonotonicTime iteration_start_time_;
+  uint64_t iteration_number_ = 0;
   bool is_in_iteration_ = false;
 };
 

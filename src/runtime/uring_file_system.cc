@@ -9,7 +9,6 @@
 
 #include <algorithm>
 #include <filesystem>
-#include <thread>
 
 #include "runtime/uring_runtime.h"
 
@@ -67,17 +66,13 @@ Status sync_directory_now(const std::string& path) {
 }
 
 Status write_and_sync_now(const FileDescriptor& descriptor, std::string_view path, uint64_t offset,
-                          ByteSpan bytes, WritePacing pacing) {
+                          ByteSpan bytes) {
   for (size_t position = 0; position < bytes.size();) {
-    const auto start_time = std::chrono::steady_clock::now();
     const ssize_t result = ::pwrite(descriptor.get_number(), bytes.data() + position,
-                                    std::min(pacing.piece_size, bytes.size() - position),
-                                    static_cast<off_t>(offset + position));
+                                    bytes.size() - position, static_cast<off_t>(offset + position));
     if (result < 0 && errno == EINTR) continue;
     if (result <= 0) return make_file_error("write", path, result == 0 ? EIO : errno);
     position += result;
-    if (position == bytes.size()) break;
-    std::this_thread::sleep_for(pacing.get_pause(std::chrono::steady_clock::now() - start_time));
   }
   return check_system_call(::fdatasync(descriptor.get_number()), "fdatasync", path);
 }
@@ -173,11 +168,11 @@ class UringFile final : public File {
 
   // A write that extends a file and a sync each block a thread anyway. Leaving the whole sequence
   // to one thread takes one wake-up per step, where io_uring takes three.
-  Task<Status> write_and_sync(uint64_t offset, Buffer data, WritePacing pacing) override {
+  Task<Status> write_and_sync(uint64_t offset, Buffer data) override {
     check_write_alignment(offset, data);
     return runtime_.run_blocking(
-        [descriptor = descriptor_, path = path_, offset, data = std::move(data), pacing] {
-          return write_and_sync_now(*descriptor, path, offset, data, pacing);
+        [descriptor = descriptor_, path = path_, offset, data = std::move(data)] {
+          return write_and_sync_now(*descriptor, path, offset, data);
         });
   }
 

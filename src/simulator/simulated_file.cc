@@ -58,15 +58,8 @@ Task<Status> SimulatedFile::sync() {
       });
 }
 
-Task<Status> SimulatedFile::write_and_sync(uint64_t offset, Buffer data, WritePacing pacing) {
-  Scheduler& scheduler = Scheduler::get_current();
-  for (size_t position = 0; position < data.size(); position += pacing.piece_size) {
-    const Buffer piece = data.slice(position, std::min(pacing.piece_size, data.size() - position));
-    const MonotonicTime start_time = scheduler.get_monotonic_time();
-    VARVE_CO_RETURN_IF_ERROR(co_await write(offset + position, piece, Durability::unsynced));
-    if (position + piece.size() == data.size()) break;
-    co_await sleep_for(pacing.get_pause(scheduler.get_monotonic_time() - start_time));
-  }
+Task<Status> SimulatedFile::write_and_sync(uint64_t offset, Buffer data) {
+  VARVE_CO_RETURN_IF_ERROR(co_await write(offset, std::move(data), Durability::unsynced));
   co_return co_await sync();
 }
 

@@ -13,7 +13,7 @@ class SimulatedFile final : public File {
   Task<Result<Buffer>> read(uint64_t offset, size_t size) override;
   Task<Status> write(uint64_t offset, Buffer data, Durability durability) override;
   Task<Status> sync() override;
-  Task<Status> write_and_sync(uint64_t offset, Buffer data, WritePacing pacing) override;
+  Task<Status> write_and_sync(uint64_t offset, Buffer data) override;
   Task<Status> allocate(uint64_t size) override { return resize(size, false); }
   Task<Status> truncate(uint64_t size) override { return resize(size, true); }
   Task<Result<uint64_t>> get_size() override { co_return contents_->get_size(); }

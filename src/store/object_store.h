@@ -5,6 +5,7 @@
 
 #include "base/hash.h"
 #include "base/ids.h"
+#include "base/priority.h"
 #include "base/units.h"
 #include "runtime/task.h"
 
@@ -12,10 +13,8 @@ namespace varve::store {
 
 inline constexpr size_t max_object_size = mebibyte;
 
-// Metadata (map pages, history chunks, heads) may use the reserve of a full cluster. A node delays
-// a block for some milliseconds to save syncs, but not an urgent_block, which a client's write
-// awaits.
-enum class ObjectClass { block, high_priority_block, metadata };
+// Metadata (map pages, history chunks, heads) may use the reserve of a full cluster.
+enum class ObjectClass { block, metadata };
 
 // An object in the form in which it is sent and stored.
 struct EncodedObject {
@@ -41,7 +40,7 @@ class ObjectStore {
   // kResourceExhausted if the cluster is full, or kUnavailable after some seconds without three
   // nodes. objects may contain duplicates.
   virtual Task<Status> put(std::vector<EncodedObject> objects, ObjectClass object_class,
-                           GcEpoch gc_epoch) = 0;
+                           GcEpoch gc_epoch, Priority priority) = 0;
   // Like put, without the contents: returns kNotFound unless three nodes hold each object.
   virtual Task<Status> retain(std::vector<Hash> hashes, GcEpoch gc_epoch) = 0;
   // Returns the verified contents, in order; the zero Hash yields the all-zero block. Returns

@@ -22,20 +22,36 @@ inline constexpr size_t max_list_length = 4096;
 // Keeps the response to a get of the largest objects below max_rpc_body_size.
 inline constexpr size_t max_get_count = 32;
 
-// On whose behalf a request is made. Repair is paced, and never uses a node's space reserves.
-enum class TrafficClass : uint8_t { block = 0, metadata = 1, repair = 2 };
-
 struct StoreRequestHeader {
+  static constexpr uint8_t metadata_kind = 1, repair_kind = 2;
+
+  void set_classes(ObjectClass object_class, Priority new_priority) {
+    const bool is_block = object_class == ObjectClass::block;
+    kind = is_block ? 0 : metadata_kind;
+    if (new_priority == Priority::repair) kind = repair_kind;
+    is_awaited_block = is_block && new_priority == Priority::client ? 1 : 0;
+    priority = new_priority;
+  }
+  bool has_valid_classes() const {
+    return kind <= repair_kind && get_value(priority) < priority_count;
+  }
+  ObjectClass get_object_class() const {
+    return kind == metadata_kind ? ObjectClass::metadata : ObjectClass::block;
+  }
+  Priority get_priority() const { return kind == repair_kind ? Priority::repair : priority; }
+
   uint8_t version = store_protocol_version;
-  TrafficClass traffic_class = TrafficClass::block;
-  uint8_t is_high_priority = 0;       // A client's write awaits this put of blocks.
+  // Nodes of cluster version 1 know only these two of the classes' fields.
+  uint8_t kind = 0;
+  uint8_t is_awaited_block = 0;
   uint8_t awaits_published_mark = 0;  // The node replies once etcd has its write mark.
   TableVersion table_version{};       // By which the request was routed.
   GcEpoch gc_epoch{};
   uint64_t reserved = 0;  // Clients of cluster version 1 set it, and their timestamp is invalid.
   PutTimestamp timestamp{};
   NodeId node_id{};  // The receiver.
-  uint32_t padding = 0;
+  Priority priority = Priority::client;
+  std::array<uint8_t, 3> padding{};
 };
 static_assert(sizeof(StoreRequestHeader) == 40);
 

@@ -22,25 +22,5 @@ TEST(HistoryContextTest, StaysWithinItsCapacityAndKeepsHeldAndHotPages) {
   EXPECT_EQ(context.find_page<LayerLeaf>(held_hash), nullptr);
 }
 
-TEST(TimeSlicerTest, LetsOtherTasksRunOnceTheSliceHasPassed) {
-  simulator::Simulator simulator;
-  TimeSlicer slicer;
-  int finished_count = 0;
-  const auto run_step = [&]() -> Task<> {
-    co_await slicer.yield_if_due();
-    ++finished_count;
-  };
-  TaskGroup group;
-  simulator.run(run_step());
-  group.spawn(run_step());
-  EXPECT_EQ(finished_count, 2);
-  simulator.run_for(2 * TimeSlicer::slice_duration);
-  group.spawn(run_step());
-  group.spawn(run_step());
-  EXPECT_EQ(finished_count, 2);
-  simulator.run(group.wait_until_empty());
-  EXPECT_EQ(finished_count, 4);
-}
-
 }  // namespace
 }  // namespace varve::history

@@ -47,8 +47,7 @@ TEST_P(UringFileSystemTest, ReadsAnyRangeAndStopsAtTheEndOfTheFile) {
 TEST_P(UringFileSystemTest, WritesInPiecesAtTheGivenOffset) {
   const auto file = create_file("data");
   const Buffer data = create_random_buffer(7 * block_size);
-  ASSERT_OK(run(
-      file->write_and_sync(block_size, data, {.piece_size = 2 * block_size, .pause_factor = 1})));
+  ASSERT_OK(run(file->write_and_sync(block_size, data)));
   EXPECT_TRUE(to_string_view(run(file->read(block_size, mebibyte)).value()) ==
               to_string_view(data));
 }

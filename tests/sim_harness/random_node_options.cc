@@ -22,7 +22,7 @@ void draw_store_options(simulator::Random& random, store::StoreNodeOptions& stor
   local.directories = {"/data/store"};
   local.capacity_limit_bytes = gibibyte;
   local.min_pack_size = local.max_pack_size = draw_kibibytes(random, {64, 256, 2048});
-  local.max_commit_size = local.max_io_size = local.max_deferred_write_size =
+  local.max_commit_size = local.max_io_size = local.scheduler.step_size =
       draw_kibibytes(random, {16, 64});
   local.memtable_entry_count = random.draw_one_of({32, 256, 65536});
   local.index_shard_count = random.draw_one_of({1, 2});

@@ -48,15 +48,15 @@ LocalStoreOptions make_small_store_options() {
           .max_pack_size = 256 * kibibyte,
           .max_commit_size = 48 * kibibyte,
           .max_io_size = 16 * kibibyte,
-          .max_high_priority_write_size = 32 * kibibyte,
-          .max_deferred_write_size = 16 * kibibyte,
+          .max_write_size = 32 * kibibyte,
           .max_queued_bytes = 256 * kibibyte,
           .max_open_pack_count = 4,
           .memtable_entry_count = 64,
           .index_shard_count = 2,
           .index_cache_bytes = 16 * kibibyte,
           .index_scan_page_count = 1,
-          .cleanup_delay = 1h};
+          .cleanup_delay = 1h,
+          .scheduler = {.step_size = 16 * kibibyte}};
 }
 
 Status mark_roots(LocalStore& store, GcEpoch epoch, const ObjectNumbers& roots) {

@@ -22,7 +22,7 @@ Buffer create_block(size_t random_size, uint64_t seed) {
 
 Buffer encode_example_put() {
   const std::vector<Buffer> contents{Buffer::copy_from(to_bytes("abc"))};
-  const StoreRequestHeader header{.traffic_class = TrafficClass::metadata,
+  const StoreRequestHeader header{.kind = StoreRequestHeader::metadata_kind,
                                   .table_version = TableVersion{2},
                                   .gc_epoch = GcEpoch{3},
                                   .reserved = 4,

@@ -279,7 +279,9 @@ TEST(StoreClientTest, ToleratesCancellationAtAnyPoint) {
   for (Duration timeout = 1us; timeout < 10ms; timeout = timeout * 3 / 2) {
     const auto objects = cluster.create_objects(40);
     const auto hashes = collect_hashes(objects);
-    cluster.call(run_with_timeout(timeout, client.put(objects, ObjectClass::block, {})))
+    cluster
+        .call(
+            run_with_timeout(timeout, client.put(objects, ObjectClass::block, {}, Priority::fold)))
         .IgnoreError();
     ASSERT_OK(cluster.put(objects));
     cluster.call(run_with_timeout(timeout, client.retain(hashes, {}))).IgnoreError();

@@ -90,7 +90,7 @@ StoreCluster::Objects StoreCluster::create_objects(size_t count) {
 }
 
 Status StoreCluster::put(const Objects& objects, GcEpoch epoch) {
-  return call(client_->put(objects, ObjectClass::block, epoch));
+  return call(client_->put(objects, ObjectClass::block, epoch, Priority::fold));
 }
 
 Status StoreCluster::read_and_compare(const Objects& objects) {

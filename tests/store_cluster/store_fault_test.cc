@@ -50,7 +50,8 @@ class FaultScenario {
       // Contents that are written again just as they are collected.
       if (!dead_objects_.empty()) objects.push_back(random_.draw_element(dead_objects_));
       GcEpoch epoch = epoch_;
-      Status status = co_await cluster_.get_client().put(objects, ObjectClass::block, epoch);
+      Status status =
+          co_await cluster_.get_client().put(objects, ObjectClass::block, epoch, Priority::fold);
       while (status.ok() && epoch != epoch_) {
         epoch = epoch_;
         status = co_await cluster_.get_client().retain(collect_hashes(objects), epoch);

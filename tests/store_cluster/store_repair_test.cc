@@ -157,8 +157,8 @@ TEST(FullStoreTest, RefusesBlocksButServesReadsAndRecoversAfterCollection) {
   for (int count = 0; count < 100 && status.ok(); ++count)
     status = cluster.put(cluster.create_objects(50));
   EXPECT_EQ(status.code(), StatusCode::kResourceExhausted);
-  EXPECT_OK(
-      cluster.call(cluster.get_client().put(cluster.create_objects(1), ObjectClass::metadata, {})));
+  EXPECT_OK(cluster.call(cluster.get_client().put(cluster.create_objects(1), ObjectClass::metadata,
+                                                  {}, Priority::client)));
   EXPECT_OK(cluster.read_and_compare(live_objects));
 
   cluster.run_for(10s);

@@ -191,8 +191,8 @@ TEST(StoreRulesTest, StaleTableIsRefused) {
       cluster.get_network().block_one_way(cluster.get_client_host(), cluster.get_store_host(id));
     }
     // The first owner acknowledges and is wiped; its repair ends before the others get the object.
-    const auto result =
-        start_call(cluster, cluster.get_client().put(objects, ObjectClass::block, {}));
+    const auto result = start_call(
+        cluster, cluster.get_client().put(objects, ObjectClass::block, {}, Priority::fold));
     cluster.run_for(100ms);
     VARVE_RETURN_IF_ERROR(cluster.wipe_and_restart_node(first));
     cluster.run_for(3s);

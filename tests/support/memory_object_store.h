@@ -26,7 +26,8 @@ class MemoryObjectStore : public store::ObjectStore {
   enum class CallKind { put, retain, get };
 
   Task<Status> put(std::vector<store::EncodedObject> encoded_objects,
-                   store::ObjectClass object_class, GcEpoch gc_epoch) override {
+                   store::ObjectClass object_class, GcEpoch gc_epoch,
+                   Priority /*priority*/) override {
     VARVE_CO_RETURN_IF_ERROR(co_await begin_call(CallKind::put));
     if (rejects_blocks && object_class != store::ObjectClass::metadata) {
       co_return make_error(StatusCode::kResourceExhausted, "the store is full");

@@ -72,8 +72,8 @@ Task<> BlockUploader::upload_slice(Slice slice) {
   if (!encoded.objects.empty()) {
     Runtime& runtime = Runtime::get_current();
     const MonotonicTime start_time = runtime.get_monotonic_time();
-    status_.Update(co_await store_.put(std::move(encoded.objects), options_.object_class,
-                                       writer_.get_gc_epoch()));
+    status_.Update(co_await store_.put(std::move(encoded.objects), store::ObjectClass::block,
+                                       writer_.get_gc_epoch(), options_.get_priority()));
     const bool is_fast = runtime.get_monotonic_time() - start_time <= max_fast_put_duration;
     extra_concurrency_ = is_fast ? std::min(extra_concurrency_ + 1, max_extra_concurrency) : 0;
   }

@@ -12,7 +12,8 @@ namespace varve::disk {
 class BlockUploader {
  public:
   struct Options {
-    store::ObjectClass object_class = store::ObjectClass::block;
+    // Asked before each put.
+    std::function<Priority()> get_priority = [] { return Priority::client; };
     size_t slice_block_count = 256;
     // Asked before each slice starts. While puts are fast, a few more slices are in flight.
     std::function<size_t()> get_max_concurrency = [] { return 1; };

@@ -207,6 +207,10 @@ BlockUploader::Options FoldPipeline::get_uploader_options() {
   const size_t blocks_per_period =
       backlog.get_total_bytes() / block_size / std::max<int64_t>(age / slice_period, 1);
   return {
+      .get_priority =
+          [this] {
+            return get_slice_interval(block_size) == Duration{} ? Priority::client : Priority::fold;
+          },
       .slice_block_count = std::clamp<size_t>(
           node_count * 32, std::clamp<size_t>(blocks_per_period, 256, 1024), 4096),
       .get_max_concurrency = std::bind_front(&FoldPipeline::get_max_slice_concurrency, this),
@@ -228,10 +232,8 @@ Task<Status> FoldPipeline::publish_disks(std::vector<DiskFold>& folds, HeadPubli
       }));
   VARVE_CO_RETURN_IF_ERROR(co_await uploader.finish());
 
-  Runtime& runtime = stream_.context.runtime;
   VARVE_CO_RETURN_IF_ERROR(co_await for_each_concurrently(
       folds.size(), max_concurrent_disk_count, [&](size_t index) -> Task<Status> {
-        if (runtime.should_yield()) co_await runtime.wait_for_next_iteration();
         DiskFold& fold = folds[index];
         co_return co_await publication.prepare_head(*fold.disk, fold.converter.take_entries(),
                                                     std::move(fold.attachments));
@@ -241,7 +243,6 @@ Task<Status> FoldPipeline::publish_disks(std::vector<DiskFold>& folds, HeadPubli
 
 Task<Status> FoldPipeline::convert_entries(DiskFold& fold, store::ObjectWriter& writer,
                                            BlockUploader& uploader) {
-  Runtime& runtime = stream_.context.runtime;
   OwnedDisk& disk = *fold.disk;
   VARVE_CO_RETURN_IF_ERROR(
       co_await disk.recovered.load_payloads_through(disk.unfolded, fold.last_sequence));
@@ -269,8 +270,7 @@ Task<Status> FoldPipeline::convert_entries(DiskFold& fold, store::ObjectWriter& 
       append_unmarked_hashes(payload, writer.get_gc_epoch(), unmarked_hashes);
     }
     fold.converter.add_change(std::move(entry), header.has_reference ? nullptr : &payload);
-    if (get_value(sequence) % 64 == 0 && runtime.should_yield())
-      co_await runtime.wait_for_next_iteration();
+    if (get_value(sequence) % 64 == 0) co_await yield_if_due(Priority::fold);
   }
   // The cycle may ask the stream to mark only after this fold has dropped the entries.
   if (!unmarked_hashes.empty() && is_rule_enforced("disk.fold_marks_references")) {

@@ -75,14 +75,13 @@ Task<Result<meta::Revision>> HeadPublication::commit(BatchNumber folded_through,
 }
 
 Task<> HeadPublication::install_heads() {
-  Runtime& runtime = stream_.context.runtime;
   for (auto& [disk_id, head] : heads_) {
     head.disk->apply_update(std::move(*head.update));
     if (head.installs_merge) {
       head.disk->finished_merge.reset();
       head.disk->is_merge_started = false;
     }
-    if (runtime.should_yield()) co_await runtime.wait_for_next_iteration();
+    co_await yield_if_due(Priority::fold);
   }
 }
 

@@ -101,7 +101,7 @@ Task<Result<bool>> DiskAcquirer::adopt_recovered_entries(OwnedDisk& disk,
     disk.recovered.add_entry(owner->log, entry);
     disk.append_entry({.header = entry.header});
     disk.unfolded.make_visible(entry.header.sequence);
-    if (context_.runtime.should_yield()) co_await context_.runtime.wait_for_next_iteration();
+    co_await yield_if_due(Priority::client);
   }
   co_return disk.unfolded.get_last_sequence() > initial_sequence;
 }

@@ -305,8 +305,7 @@ Task<> ObjectFetcher::send_read_repair(NodeId id, EncodedObject object) {
   const PartitionTable& table = *placement_.get_table();
   if (!table.get_entry(object.hash).has_owner(id)) co_return;
   std::vector<EncodedObject> objects{std::move(object)};
-  (co_await peers_.put({id, TrafficClass::repair, table.version}, std::move(objects)))
-      .IgnoreError();
+  (co_await peers_.put({id, Priority::repair, table.version}, std::move(objects))).IgnoreError();
 }
 
 }  // namespace varve::store

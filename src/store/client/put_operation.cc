@@ -31,12 +31,13 @@ void ProbePolicy::record_probe(const std::vector<bool>& is_present) {
 }
 
 PutOperation::PutOperation(Services services, std::span<const EncodedObject> objects,
-                           ObjectClass object_class, GcEpoch gc_epoch)
+                           ObjectClass object_class, GcEpoch gc_epoch, Priority priority)
     : services_(services),
       table_(services.placement.get_table()),
       objects_(objects),
       object_class_(object_class),
       gc_epoch_(gc_epoch),
+      priority_(priority),
       states_(objects.size()),
       unstored_count_(objects.size()),
       dispatch_queue_(objects.size()) {
@@ -151,19 +152,17 @@ Task<> PutOperation::deliver_batch(NodeId id, std::vector<uint32_t> object_index
 Task<Status> PutOperation::transfer_objects(NodeId id, const std::vector<uint32_t>& object_indexes,
                                             uint64_t size) {
   Semaphore::Permit permit = co_await send_window_.acquire(std::min(size, max_window_charge));
-  const StorePeers::Request request{
-      .node_id = id,
-      .traffic_class =
-          object_class_ == ObjectClass::metadata ? TrafficClass::metadata : TrafficClass::block,
-      .table_version = table_->version,
-      .gc_epoch = gc_epoch_,
-      .handle_hedge_timeout =
-          [&] {
-            permit = {};
-            set_target_states(id, object_indexes, TargetState::late);
-          },
-      .is_high_priority = object_class_ == ObjectClass::high_priority_block,
-      .timestamp = timestamp_};
+  const StorePeers::Request request{.node_id = id,
+                                    .priority = priority_,
+                                    .table_version = table_->version,
+                                    .gc_epoch = gc_epoch_,
+                                    .handle_hedge_timeout =
+                                        [&] {
+                                          permit = {};
+                                          set_target_states(id, object_indexes, TargetState::late);
+                                        },
+                                    .object_class = object_class_,
+                                    .timestamp = timestamp_};
   std::vector<bool> is_present(object_indexes.size());
   if (services_.probe_policy.should_probe(size) ||
       services_.runtime.should_inject_fault("store.probe_first")) {

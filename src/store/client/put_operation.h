@@ -37,7 +37,7 @@ class PutOperation {
 
   // objects outlives this operation.
   PutOperation(Services services, std::span<const EncodedObject> objects, ObjectClass object_class,
-               GcEpoch gc_epoch);
+               GcEpoch gc_epoch, Priority priority);
 
   // Returns kFailedPrecondition if the table is stale, and kResourceExhausted or kUnavailable if an
   // object has run out of nodes. Call it once.
@@ -84,6 +84,7 @@ class PutOperation {
   std::span<const EncodedObject> objects_;
   ObjectClass object_class_;
   GcEpoch gc_epoch_;
+  Priority priority_;
   PutTimestamp timestamp_ = services_.placement.get_newest_timestamp();
   std::vector<ObjectState> states_;
   size_t unstored_count_;

@@ -44,13 +44,15 @@ StoreClient::StoreClient(meta::NodeContext context, ObjectCache& cache, StoreCli
 }
 
 Task<Status> StoreClient::put(std::vector<EncodedObject> objects, ObjectClass object_class,
-                              GcEpoch gc_epoch) {
-  if (delegate_ == nullptr) co_return co_await run_put(std::move(objects), object_class, gc_epoch);
+                              GcEpoch gc_epoch, Priority priority) {
+  if (delegate_ == nullptr)
+    co_return co_await run_put(std::move(objects), object_class, gc_epoch, priority);
   const auto [status, headroom_bytes] = co_await run_on(
       delegate_->context_.runtime, *delegate_tasks_,
-      [delegate = delegate_, objects = std::move(objects), object_class,
-       gc_epoch]() mutable -> Task<std::pair<Status, std::optional<uint64_t>>> {
-        Status status = co_await delegate->run_put(std::move(objects), object_class, gc_epoch);
+      [delegate = delegate_, objects = std::move(objects), object_class, gc_epoch,
+       priority]() mutable -> Task<std::pair<Status, std::optional<uint64_t>>> {
+        Status status =
+            co_await delegate->run_put(std::move(objects), object_class, gc_epoch, priority);
         co_return std::pair(std::move(status), delegate->peers_.get_headroom_bytes());
       });
   // Polling alone would notice too late that a fast writer fills the store.
@@ -59,13 +61,13 @@ Task<Status> StoreClient::put(std::vector<EncodedObject> objects, ObjectClass ob
 }
 
 Task<Status> StoreClient::run_put(std::vector<EncodedObject> objects, ObjectClass object_class,
-                                  GcEpoch gc_epoch) {
+                                  GcEpoch gc_epoch, Priority priority) {
   co_await remove_duplicates(context_.runtime, objects);
   std::optional<MonotonicTime> deadline;
   while (true) {
     const TableVersion version = placement_.get_table()->version;
     PutOperation operation({context_.runtime, placement_, peers_, probe_policy_, options_}, objects,
-                           object_class, gc_epoch);
+                           object_class, gc_epoch, priority);
     const Status status = co_await operation.run();
     if (status.ok() || absl::IsResourceExhausted(status)) co_return status;
     const MonotonicTime now = context_.runtime.get_monotonic_time();
@@ -120,8 +122,7 @@ Task<std::vector<Hash>> StoreClient::find_unconfirmed_hashes(std::span<const Has
     ++awaited_count;
     std::vector<Hash> owned_hashes(indexes.size());
     std::ranges::transform(indexes, owned_hashes.begin(), [&](size_t i) { return hashes[i]; });
-    StorePeers::Request request{id, TrafficClass::metadata, table->version, gc_epoch,
-                                stop_awaiting};
+    StorePeers::Request request{id, Priority::fold, table->version, gc_epoch, stop_awaiting};
     request.timestamp = timestamp;
     const auto is_present = co_await peers_.probe(request, std::move(owned_hashes));
     for (size_t position = 0; is_present.ok() && position < indexes.size(); ++position) {
@@ -148,7 +149,7 @@ Task<Status> StoreClient::rewrite_objects(std::span<const Hash> hashes, GcEpoch 
   if (!contents.ok()) co_return Status(StatusCode::kNotFound, contents.status().message());
   std::vector<EncodedObject> objects = co_await run_in_worker(
       [contents = *std::move(contents)] { return encode_objects(contents); });
-  co_return co_await put(std::move(objects), ObjectClass::metadata, gc_epoch);
+  co_return co_await put(std::move(objects), ObjectClass::metadata, gc_epoch, Priority::client);
 }
 
 Task<Result<std::vector<Buffer>>> StoreClient::get_many(std::vector<Hash> hashes,

@@ -12,8 +12,8 @@ class StoreClient : public ObjectStore {
   // The clients of one node share cache, which outlives them.
   StoreClient(meta::NodeContext context, ObjectCache& cache, StoreClientOptions options = {});
 
-  Task<Status> put(std::vector<EncodedObject> objects, ObjectClass object_class,
-                   GcEpoch gc_epoch) override;
+  Task<Status> put(std::vector<EncodedObject> objects, ObjectClass object_class, GcEpoch gc_epoch,
+                   Priority priority) override;
   // An object that is not on all its owners is read and put again.
   Task<Status> retain(std::vector<Hash> hashes, GcEpoch gc_epoch) override;
   Task<Result<std::vector<Buffer>>> get_many(std::vector<Hash> hashes,
@@ -38,7 +38,7 @@ class StoreClient : public ObjectStore {
 
  private:
   Task<Status> run_put(std::vector<EncodedObject> objects, ObjectClass object_class,
-                       GcEpoch gc_epoch);
+                       GcEpoch gc_epoch, Priority priority);
   Task<Status> retain_slice(std::span<const Hash> hashes, GcEpoch gc_epoch);
   Task<std::vector<Hash>> find_unconfirmed_hashes(std::span<const Hash> hashes, GcEpoch gc_epoch);
   Task<Status> rewrite_objects(std::span<const Hash> hashes, GcEpoch gc_epoch);

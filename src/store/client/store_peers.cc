@@ -112,14 +112,13 @@ Task<Result<Buffer>> StorePeers::exchange_messages(const Request& request, rpc::
   }
   Peer& peer = get_peer(request.node_id);
   // Without the epoch, a node that has not heard of a cycle yet would sweep the request's objects.
-  const StoreRequestHeader header{
-      .traffic_class = request.traffic_class,
-      .is_high_priority = request.is_high_priority,
+  StoreRequestHeader header{
       .awaits_published_mark = request.awaits_published_mark,
       .table_version = request.table_version,
       .gc_epoch = is_rule_enforced("store.requests_carry_epoch") ? request.gc_epoch : GcEpoch{},
       .timestamp = request.timestamp,
       .node_id = request.node_id};
+  header.set_classes(request.object_class, request.priority);
   VARVE_CO_ASSIGN_OR_RETURN(const Buffer body, co_await context_.rpc.call(
                                                    record->store_address(), method,
                                                    encode_store_message(header, std::move(payload)),
@@ -158,7 +157,7 @@ Task<> StorePeers::poll_headroom() {
     }
     const PartitionIndex partition = context_.runtime.get_random() % partition_count;
     const Request request{.node_id = placement_.get_table()->entries[partition].owners.front(),
-                          .traffic_class = TrafficClass::repair};
+                          .priority = Priority::repair};
     if (!is_writable(request.node_id) ||
         !(co_await exchange_messages(request, probe_objects_method, {})).ok()) {
       co_await sleep_for(options_.retry_delay);
@@ -173,7 +172,7 @@ void StorePeers::suspect_node(NodeId id, health::RequestKind kind, MonotonicTime
 }
 
 Task<bool> StorePeers::ping_node(NodeId id) {
-  const Request request{.node_id = id, .traffic_class = TrafficClass::repair};
+  const Request request{.node_id = id, .priority = Priority::repair};
   if ((co_await exchange_messages(request, probe_objects_method, {})).ok()) co_return true;
   const meta::NodeRecord* const record = context_.membership.find_node(id);
   co_return record != nullptr && record->state() == meta::NODE_STATE_LOST;

@@ -14,12 +14,12 @@ class StorePeers {
  public:
   struct Request {
     NodeId node_id{};
-    TrafficClass traffic_class = TrafficClass::block;
+    Priority priority = Priority::client;
     TableVersion table_version{};
     GcEpoch gc_epoch{};
     // Called once if the response is late; the request continues.
     std::function<void()> handle_hedge_timeout{};
-    bool is_high_priority = false;
+    ObjectClass object_class = ObjectClass::block;
     bool awaits_published_mark = false;
     PutTimestamp timestamp{};  // An old one makes a client's put or probe wait for etcd.
   };

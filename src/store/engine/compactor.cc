@@ -9,10 +9,10 @@ namespace varve::store {
 
 namespace {
 
-// Beyond their allowance, puts may add the first fraction to the store before a compaction stops
-// pausing, and the second before it stops sparing clients at all.
-constexpr uint64_t yielding_growth_divisor = 32;
-constexpr uint64_t continuous_growth_divisor = 16;
+// The boost of a compaction grows by one whenever puts, beyond their allowance, add this fraction
+// to the store. Above max_boost it stops yielding.
+constexpr uint64_t growth_divisor_per_boost = 256;
+constexpr uint64_t max_boost = 16;
 // The allowance is this fraction of the garbage that the compaction has freed.
 constexpr uint64_t allowance_divisor = 2;
 
@@ -115,52 +115,44 @@ Task<Status> Compactor::copy_live_objects(PackId pack_id, CompactionResult& resu
   VARVE_CO_ASSIGN_OR_RETURN(const auto entries, co_await reader_.read_live_entries(pack_id));
   for (std::span<const IndexEntry> rest = entries; !rest.empty();) {
     VARVE_CO_RETURN_IF_ERROR(ignore_full_device(co_await index_.wait_for_capacity()));
-    const MonotonicTime start_time = Scheduler::get_current().get_monotonic_time();
     const std::span<const IndexEntry> batch = take_entry_batch(rest, options_.max_commit_size);
     CommitSet commits;
-    const Pace pace = select_pace(result);
-    Status status = co_await relocate_objects(batch, pace, commits);
+    Status status = co_await relocate_objects(batch, adjust_share(result), commits);
     // Until the copies are durable, the victim holds the only ones.
     if (!is_rule_enforced("store.delete_pack_after_copies_are_durable")) continue;
     // Also after a failed read, since no object may move once step_mutex_ is released.
     status.Update(co_await commits.wait_until_durable());
     VARVE_CO_RETURN_IF_ERROR(status);
     result.copied_bytes += sum_record_sizes(batch);
-    if (pace == Pace::continuous || pace == Pace::unlimited) continue;
-    co_await limit_rate(start_time, sum_record_sizes(batch), options_.compaction_bytes_per_second);
   }
   co_return Status();
 }
 
 // The next cycle waits for this compaction, and the garbage grows with the puts meanwhile. It stays
 // bounded if each compaction frees more than is put while it runs.
-Compactor::Pace Compactor::select_pace(const CompactionResult& result) const {
+Priority Compactor::adjust_share(const CompactionResult& result) {
   const StoreUsage usage = space_.get_usage();
   const uint64_t freed_bytes = subtract_saturating(result.deleted_bytes, result.copied_bytes);
   const uint64_t growth_bytes =
       subtract_saturating(usage.live_bytes, initial_live_bytes_ + freed_bytes / allowance_divisor);
-  if (growth_bytes > initial_live_bytes_ / continuous_growth_divisor) return Pace::unlimited;
+  const uint64_t boost = 1 + growth_bytes / (initial_live_bytes_ / growth_divisor_per_boost + 1);
   // A full store refuses writes, so its clients gain most from a fast compaction.
-  if (!pacer_.is_busy() || usage.is_full) return Pace::rate_limited;
-  return growth_bytes > initial_live_bytes_ / yielding_growth_divisor ? Pace::continuous
-                                                                      : Pace::yielding;
+  if (boost > max_boost || usage.is_full) return Priority::client;
+  device_.set_boost(Priority::compaction, boost);
+  return Priority::compaction;
 }
 
-Task<Status> Compactor::relocate_objects(std::span<const IndexEntry> entries, Pace pace,
+Task<Status> Compactor::relocate_objects(std::span<const IndexEntry> entries, Priority priority,
                                          CommitSet& commits) {
-  const bool spares_clients = pace == Pace::yielding || pace == Pace::continuous;
   while (!entries.empty()) {
-    const MonotonicTime start_time = Scheduler::get_current().get_monotonic_time();
     const std::span<const IndexEntry> step =
-        take_entry_batch(entries, spares_clients ? options_.busy_step_size : UINT64_MAX);
-    VARVE_CO_ASSIGN_OR_RETURN(const auto objects, co_await reader_.read_objects(step));
+        take_entry_batch(entries, device_.get_step_size(priority, UINT64_MAX) / 2);
+    VARVE_CO_ASSIGN_OR_RETURN(
+        const auto objects, co_await reader_.read_objects(step, Verification::checksum, priority));
     for (size_t index = 0; index < step.size(); ++index) {
       const Location& source = step[index].location;
-      if (!table_.is_live(source)) continue;
-      writer_.relocate(*objects[index], source,
-                       spares_clients ? Urgency::deferrable : Urgency::high_priority, commits);
+      if (table_.is_live(source)) writer_.relocate(*objects[index], source, priority, commits);
     }
-    if (pace == Pace::yielding) co_await pacer_.yield_after_step(start_time);
   }
   co_return Status();
 }

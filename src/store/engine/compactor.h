@@ -1,6 +1,5 @@
 #pragma once
 
-#include "store/engine/background_pacer.h"
 #include "store/engine/local_store_space.h"
 #include "store/pack/pack_reader.h"
 
@@ -23,7 +22,7 @@ class Compactor {
  public:
   Compactor(const LocalStoreOptions& options, StoreFiles& files, PackTable& table,
             IndexWriter& index, PackReader& reader, PackWriter& writer, SpaceManager& space,
-            const BackgroundPacer& pacer)
+            DeviceScheduler& device)
       : options_(options),
         files_(files),
         table_(table),
@@ -31,7 +30,7 @@ class Compactor {
         reader_(reader),
         writer_(writer),
         space_(space),
-        pacer_(pacer) {}
+        device_(device) {}
 
   Task<Result<CompactionResult>> compact();
   // Closes the open pack if it has a deleted object.
@@ -40,18 +39,12 @@ class Compactor {
   Task<Semaphore::Permit> pause() { return step_mutex_.acquire(); }
 
  private:
-  enum class Pace : uint8_t {
-    yielding,      // Short steps and deferred writes, with pauses.
-    continuous,    // The same without pauses.
-    rate_limited,  // Whole commits, at compaction_bytes_per_second.
-    unlimited,
-  };
-
   Task<Status> compact_packs(CompactionResult& result);
   Task<Status> compact_pack(PackId pack_id, CompactionResult& result);
   Task<Status> copy_live_objects(PackId pack_id, CompactionResult& result);
-  Pace select_pace(const CompactionResult& result) const;
-  Task<Status> relocate_objects(std::span<const IndexEntry> entries, Pace pace, CommitSet& commits);
+  Priority adjust_share(const CompactionResult& result);
+  Task<Status> relocate_objects(std::span<const IndexEntry> entries, Priority priority,
+                                CommitSet& commits);
   Task<Status> delete_packs(std::vector<PackId> pack_ids, CompactionResult& result);
 
   const LocalStoreOptions& options_;
@@ -61,7 +54,7 @@ class Compactor {
   PackReader& reader_;
   PackWriter& writer_;
   SpaceManager& space_;
-  const BackgroundPacer& pacer_;
+  DeviceScheduler& device_;
   uint64_t initial_live_bytes_ = 0;  // Of the running compaction.
   Semaphore run_mutex_{1};
   Semaphore step_mutex_{1};

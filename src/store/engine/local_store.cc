@@ -28,18 +28,16 @@ Status validate_options(const LocalStoreOptions& options) {
        "0 < min_pack_size <= max_pack_size <= 1 GiB"},
       {options.max_commit_size > 0 && options.max_commit_size <= max_extent_size / 2,
        "0 < max_commit_size <= 32 MiB"},
-      {is_io_size(options.max_io_size) && is_io_size(options.max_high_priority_write_size) &&
-           is_io_size(options.max_deferred_write_size),
-       "max_io_size, max_urgent_write_size and max_deferred_write_size are positive multiples of "
-       "4096"},
+      {is_io_size(options.max_io_size) && is_io_size(options.max_write_size) &&
+           is_io_size(options.scheduler.step_size),
+       "max_io_size, max_write_size and step_size are positive multiples of 4096"},
       {std::has_single_bit(options.index_shard_count) &&
            options.index_shard_count <= partition_count,
        "index_shard_count is a power of two up to 4096"},
       {options.max_queued_bytes > 0 && options.max_open_pack_count > 0 &&
-           options.memtable_entry_count > 0 && options.index_scan_page_count > 0 &&
-           options.compaction_bytes_per_second > 0 && options.busy_step_size > 0,
-       "max_queued_bytes, max_open_pack_count, memtable_entry_count, index_scan_page_count, "
-       "compaction_bytes_per_second and busy_step_size are positive"}};
+           options.memtable_entry_count > 0 && options.index_scan_page_count > 0,
+       "max_queued_bytes, max_open_pack_count, memtable_entry_count and index_scan_page_count are "
+       "positive"}};
   for (const auto& [is_met, condition] : conditions) {
     if (!is_met)
       return make_error(StatusCode::kInvalidArgument, "the store requires: {}", condition);
@@ -80,8 +78,10 @@ Task<> set_future(Task<T> task, Future<T> future) {
 
 // The parts of the store, each of which uses only earlier ones, and the operations that span them.
 struct LocalStore::Components {
-  explicit Components(LocalStoreOptions store_options, FileSystem& file_system)
-      : options(std::move(store_options)), files(file_system, options) {}
+  explicit Components(LocalStoreOptions store_options, Runtime& runtime)
+      : options(std::move(store_options)),
+        files(runtime.get_file_system(), options),
+        device(runtime, options.scheduler) {}
 
   // Runs task to its end even if the caller is cancelled.
   template <typename T>
@@ -92,11 +92,11 @@ struct LocalStore::Components {
   }
 
   Task<Status> put_slice(std::span<EncodedObject> objects, ObjectClass object_class,
-                         Urgency urgency, CommitSet& commits, std::vector<Hash>& duplicates);
+                         Priority priority, CommitSet& commits, std::vector<Hash>& duplicates);
   void acknowledge_duplicate(const IndexEntry& entry, std::vector<Hash>& duplicates);
   Task<Status> get_slice(std::span<const Hash> hashes,
-                         std::span<std::optional<EncodedObject>> objects,
-                         Verification verification);
+                         std::span<std::optional<EncodedObject>> objects, Verification verification,
+                         Priority priority);
   Task<Status> drop_slice(std::span<const Hash> hashes, GcEpoch epoch,
                           const std::function<bool()>& is_allowed);
   Task<Status> scrub_pack(PackId pack_id, uint64_t bytes_per_second);
@@ -106,24 +106,24 @@ struct LocalStore::Components {
 
   const LocalStoreOptions options;
   StoreFiles files;
-  BackgroundPacer pacer{options};
+  DeviceScheduler device;
   PackTable table{files};
   IndexState index_state{options};
   IndexWriter index_writer{options, files, table, index_state};
   IndexReader index_reader{options, files, table, index_state};
-  PackReader reader{options, files, table};
-  PackWriter writer{options, files, table, index_writer, pacer};
+  PackReader reader{options, files, table, device};
+  PackWriter writer{options, files, table, index_writer, device};
   PutJournal journal{options, files, writer};
   SpaceManager space{options, files, table, index_writer, writer};
   StoreRecovery recovery{files, table, index_writer, reader};
   Sweeper sweeper{table, index_reader};
-  Compactor compactor{options, files, table, index_writer, reader, writer, space, pacer};
+  Compactor compactor{options, files, table, index_writer, reader, writer, space, device};
   bool is_cleanup_due = false;
   TaskGroup tasks;
 };
 
 Task<Status> LocalStore::Components::put_slice(std::span<EncodedObject> objects,
-                                               ObjectClass object_class, Urgency urgency,
+                                               ObjectClass object_class, Priority priority,
                                                CommitSet& commits, std::vector<Hash>& duplicates) {
   co_await writer.wait_for_capacity();
   const Status index_status = co_await index_writer.wait_for_capacity();
@@ -145,7 +145,7 @@ Task<Status> LocalStore::Components::put_slice(std::span<EncodedObject> objects,
     if (locations[index]) {
       acknowledge_duplicate({hashes[index], *locations[index]}, duplicates);
     } else {
-      writer.append(objects[index], urgency, commits);
+      writer.append(objects[index], priority, commits);
     }
   }
   co_return Status();
@@ -162,7 +162,7 @@ void LocalStore::Components::acknowledge_duplicate(const IndexEntry& entry,
 
 Task<Status> LocalStore::Components::get_slice(std::span<const Hash> hashes,
                                                std::span<std::optional<EncodedObject>> objects,
-                                               Verification verification) {
+                                               Verification verification, Priority priority) {
   VARVE_CO_ASSIGN_OR_RETURN(const auto locations, co_await index_reader.find(hashes));
   std::vector<IndexEntry> entries;
   entries.reserve(hashes.size());
@@ -170,15 +170,15 @@ Task<Status> LocalStore::Components::get_slice(std::span<const Hash> hashes,
     if (locations[index]) entries.push_back({hashes[index], *locations[index]});
   }
   VARVE_CO_ASSIGN_OR_RETURN(auto found_objects,
-                            co_await reader.read_objects(entries, verification));
+                            co_await reader.read_objects(entries, verification, priority));
   auto next_object = found_objects.begin();
   for (size_t index = 0; index < hashes.size(); ++index) {
     if (!locations[index]) continue;
     objects[index] = std::move(*next_object++);
     if (objects[index]) continue;
     // The copy was damaged, or compaction has moved it. Another one may exist.
-    VARVE_CO_RETURN_IF_ERROR(
-        co_await get_slice(hashes.subspan(index, 1), objects.subspan(index, 1), verification));
+    VARVE_CO_RETURN_IF_ERROR(co_await get_slice(hashes.subspan(index, 1), objects.subspan(index, 1),
+                                                verification, priority));
   }
   co_return Status();
 }
@@ -209,10 +209,9 @@ Task<Status> LocalStore::Components::scrub_pack(PackId pack_id, uint64_t bytes_p
   VARVE_CO_ASSIGN_OR_RETURN(const auto entries, co_await reader.read_live_entries(pack_id));
   for (std::span<const IndexEntry> rest = entries; !rest.empty();) {
     const MonotonicTime start_time = Scheduler::get_current().get_monotonic_time();
-    const std::span<const IndexEntry> batch =
-        take_entry_batch(rest, pacer.get_step_size(options.max_io_size));
-    VARVE_CO_RETURN_IF_ERROR((co_await reader.read_objects(batch, Verification::hash)).status());
-    co_await pacer.yield_after_step(start_time);
+    const std::span<const IndexEntry> batch = take_entry_batch(rest, options.max_io_size);
+    VARVE_CO_RETURN_IF_ERROR(
+        (co_await reader.read_objects(batch, Verification::hash, Priority::scrub)).status());
     co_await limit_rate(start_time, sum_record_sizes(batch), bytes_per_second);
   }
   co_return Status();
@@ -253,7 +252,7 @@ Task<> LocalStore::Components::run_index_rebuilds() {
 Task<Result<std::unique_ptr<LocalStore>>> LocalStore::open(Runtime& runtime,
                                                            LocalStoreOptions options) {
   VARVE_CO_RETURN_IF_ERROR(validate_options(options));
-  auto components = std::make_unique<Components>(std::move(options), runtime.get_file_system());
+  auto components = std::make_unique<Components>(std::move(options), runtime);
   VARVE_CO_ASSIGN_OR_RETURN(const PackId next_pack_id, co_await components->recovery.recover());
   components->writer.start(next_pack_id);
   VARVE_CO_RETURN_IF_ERROR(co_await components->journal.open());
@@ -270,13 +269,13 @@ LocalStore::LocalStore(std::unique_ptr<Components> components)
 LocalStore::~LocalStore() = default;
 
 Task<Status> LocalStore::put(std::vector<EncodedObject> objects, ObjectClass object_class,
-                             GcEpoch epoch, Urgency urgency, PutTimestamp timestamp) {
+                             GcEpoch epoch, Priority priority, PutTimestamp timestamp) {
   observe_epoch(epoch);
   observe_timestamp(timestamp);
   CommitSet commits;
   std::vector<Hash> duplicates;
   VARVE_CO_RETURN_IF_ERROR(co_await for_each_slice(objects, [&](auto slice, size_t /*first*/) {
-    return components_->put_slice(slice, object_class, urgency, commits, duplicates);
+    return components_->put_slice(slice, object_class, priority, commits, duplicates);
   }));
   // The connection can now receive into the same buffer again, which is still in the cache.
   objects.clear();
@@ -311,11 +310,12 @@ Task<Result<std::vector<bool>>> LocalStore::probe(std::vector<Hash> hashes, GcEp
 }
 
 Task<Result<std::vector<std::optional<EncodedObject>>>> LocalStore::get(std::vector<Hash> hashes,
-                                                                        Verification verification) {
+                                                                        Verification verification,
+                                                                        Priority priority) {
   std::vector<std::optional<EncodedObject>> objects(hashes.size());
   VARVE_CO_RETURN_IF_ERROR(co_await for_each_slice(hashes, [&](auto slice, size_t first) {
     return components_->get_slice(slice, std::span(objects).subspan(first, slice.size()),
-                                  verification);
+                                  verification, priority);
   }));
   co_return objects;
 }
@@ -367,9 +367,9 @@ Task<Status> LocalStore::drop(std::vector<Hash> hashes, GcEpoch epoch,
   });
 }
 
-void LocalStore::record_client_request() { components_->pacer.record_client_request(); }
+DeviceScheduler& LocalStore::get_device_scheduler() { return components_->device; }
 
-bool LocalStore::is_busy() const { return components_->pacer.is_busy(); }
+bool LocalStore::is_busy() const { return components_->device.is_contended(Priority::repair); }
 
 Task<Result<LossReport>> LocalStore::scrub(uint64_t bytes_per_second) {
   if (bytes_per_second == 0) co_return absl::InvalidArgumentError("bytes_per_second is zero");

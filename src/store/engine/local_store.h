@@ -28,14 +28,15 @@ class LocalStore {
   // Succeeds when every object is durable and marked. Returns kInvalidArgument for a wrong size or
   // checksum, and kResourceExhausted if an absent object does not fit the space for object_class.
   Task<Status> put(std::vector<EncodedObject> objects, ObjectClass object_class, GcEpoch epoch,
-                   Urgency urgency = Urgency::high_priority, PutTimestamp timestamp = {});
+                   Priority priority = Priority::client, PutTimestamp timestamp = {});
   // Returns which objects are present, and marks those.
   Task<Result<std::vector<bool>>> probe(std::vector<Hash> hashes, GcEpoch epoch,
                                         PutTimestamp timestamp = {});
   // Returns the verified stored forms, in order, and nullopt for each absent object. A
   // damaged copy becomes absent and enters the loss report. Objects may share an allocation.
   Task<Result<std::vector<std::optional<EncodedObject>>>> get(
-      std::vector<Hash> hashes, Verification verification = Verification::checksum);
+      std::vector<Hash> hashes, Verification verification = Verification::checksum,
+      Priority priority = Priority::client);
   // Returns the next few thousand hashes at most. cursor is zero or a next_cursor.
   Task<Result<HashPage>> list_partition(PartitionIndex partition, uint64_t cursor = 0);
   // Returns, in ascending order, a superset of the hashes in partitions that are present and were
@@ -51,8 +52,9 @@ class LocalStore {
   // background.
   Task<Status> drop(std::vector<Hash> hashes, GcEpoch epoch, std::function<bool()> is_allowed = {});
 
-  // While the store is busy with clients, scrubs and compaction slow down.
-  void record_client_request();
+  // Puts, gets, scrubs and compaction acquire the device themselves.
+  DeviceScheduler& get_device_scheduler();
+  // True if a client or a fold has used the device recently.
   bool is_busy() const;
 
   // Verifies every object, reading at most bytes_per_second, and returns take_loss_report().

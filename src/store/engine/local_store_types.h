@@ -7,6 +7,7 @@
 
 #include "base/hash.h"
 #include "base/units.h"
+#include "runtime/device_scheduler.h"
 
 namespace varve::store {
 
@@ -33,19 +34,14 @@ struct LocalStoreOptions {
   uint64_t max_pack_size = 256 * mebibyte;
   // The bytes that share one sync.
   uint64_t max_commit_size = 8 * mebibyte;
-  // A commit of deferrable objects starts about this long after the previous one, or when it is
+  // A commit that no client awaits starts about this long after the previous one, or when it is
   // half full. A sync costs as much processor time as hundreds of objects, and delays the log's
   // syncs.
   Duration deferred_commit_interval = 20ms;
   // Bounds one write or coalesced read, and so the delay that it causes to the log's syncs.
   uint64_t max_io_size = mebibyte;
-  // Bounds one write of a commit that is mostly high-priority or late. Devices take larger writes
-  // faster.
-  uint64_t max_high_priority_write_size = 4 * mebibyte;
-  // While the log is busy and the store keeps up, any other commit is written in pieces of this
-  // size, each followed by a pause of deferred_write_pause_factor times its duration.
-  uint64_t max_deferred_write_size = 512 * kibibyte;
-  uint32_t deferred_write_pause_factor = 2;
+  // Bounds one write of a commit that does not yield. Devices take larger writes faster.
+  uint64_t max_write_size = 4 * mebibyte;
   // A put waits while this many bytes are queued for writing.
   uint64_t max_queued_bytes = 32 * mebibyte;
   // Must be well below the limit on open files. Reopening a pack costs several times a read.
@@ -67,21 +63,11 @@ struct LocalStoreOptions {
 
   // Compaction ends when at most this share of the pack bytes is garbage.
   double max_garbage_ratio = 0.05;
-  uint64_t compaction_bytes_per_second = 256 * mebibyte;
   // How long after a drop its effect is saved and its space reclaimed.
   Duration cleanup_delay = 10s;
 
-  // A node is busy for this long after a client's request to its store or an append to its log.
-  Duration busy_period = 2s;
-  std::function<MonotonicTime()> get_last_append_time = [] { return MonotonicTime::min(); };
-  // While it is busy, a scrub or compaction reads this much at a time, and then pauses for
-  // busy_pause_factor times as long as the read took.
-  uint64_t busy_step_size = 256 * kibibyte;
-  uint32_t busy_pause_factor = 7;
+  DeviceSchedulerOptions scheduler;
 };
-
-// Whether a put may wait to share its sync with later ones.
-enum class Urgency : uint8_t { deferrable, high_priority };
 
 // What a read checks. A guest can choose data whose CRC32C survives a torn or misplaced write, so
 // only a caller that verifies the hash itself may rely on the checksum.

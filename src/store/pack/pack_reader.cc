@@ -11,6 +11,8 @@ namespace varve::store {
 namespace {
 
 constexpr size_t max_concurrent_read_count = 64;
+// One read occupies a device for about as long as the transfer of this many bytes.
+constexpr uint64_t min_read_cost_bytes = 8 * kibibyte;
 // Reading a gap of this size costs less than another request.
 constexpr uint64_t max_read_gap = 32 * kibibyte;
 // Once the block layer's queue is full, a submission blocks the event loop in the kernel.
@@ -21,10 +23,12 @@ constexpr size_t hash_batch_object_count = 32;
 
 }  // namespace
 
-PackReader::PackReader(const LocalStoreOptions& options, StoreFiles& files, PackTable& table)
+PackReader::PackReader(const LocalStoreOptions& options, StoreFiles& files, PackTable& table,
+                       DeviceScheduler& device)
     : options_(options),
       files_(files),
       table_(table),
+      device_(device),
       device_slots_(max_reads_per_device * options.directories.size()) {}
 
 Task<Result<std::shared_ptr<File>>> PackReader::open_pack(PackId pack_id) {
@@ -50,15 +54,16 @@ Task<Result<std::shared_ptr<File>>> PackReader::open_pack(PackId pack_id) {
   co_return iterator->second.file;
 }
 
-std::vector<PackReader::RangeRead> PackReader::plan_reads(
-    std::span<const IndexEntry> entries, std::span<const size_t> sorted_indexes) const {
+std::vector<PackReader::RangeRead> PackReader::plan_reads(std::span<const IndexEntry> entries,
+                                                          std::span<const size_t> sorted_indexes,
+                                                          uint64_t max_size) const {
   std::vector<RangeRead> ranges;
   for (size_t position = 0; position < sorted_indexes.size(); ++position) {
     const Location& location = entries[sorted_indexes[position]].location;
     const uint64_t end = location.offset + get_record_size(location.stored_size);
     RangeRead* last = ranges.empty() ? nullptr : &ranges.back();
     if (last != nullptr && last->pack_id == location.pack_id && location.offset >= last->offset &&
-        location.offset <= last->end + max_read_gap && end <= last->offset + options_.max_io_size) {
+        location.offset <= last->end + max_read_gap && end <= last->offset + max_size) {
       last->end = std::max(last->end, end);
       last->entry_indexes = {last->entry_indexes.data(), last->entry_indexes.size() + 1};
     } else {
@@ -106,15 +111,26 @@ Task<Status> PackReader::read_range(RangeRead range, std::span<const IndexEntry>
 }
 
 Task<Result<PackReader::Objects>> PackReader::read_objects(std::span<const IndexEntry> entries,
-                                                           Verification verification) {
+                                                           Verification verification,
+                                                           Priority priority) {
   std::vector<size_t> indexes(entries.size());
   std::iota(indexes.begin(), indexes.end(), 0);
   std::ranges::sort(indexes, {}, [&](size_t index) { return entries[index].location; });
-  const std::vector<RangeRead> ranges = plan_reads(entries, indexes);
+  const uint64_t step_size = device_.get_step_size(priority, UINT64_MAX);
+  const std::vector<RangeRead> ranges =
+      plan_reads(entries, indexes, std::min(options_.max_io_size, step_size));
   Objects objects(entries.size());
-  VARVE_CO_RETURN_IF_ERROR(co_await for_each_concurrently(
-      ranges.size(), max_concurrent_read_count,
-      [&](size_t index) { return read_range(ranges[index], entries, objects); }));
+  for (std::span<const RangeRead> rest = ranges; !rest.empty();) {
+    size_t count = 0;
+    for (uint64_t cost_bytes = 0; count < rest.size() && cost_bytes <= step_size / 2; ++count) {
+      cost_bytes += std::max(rest[count].end - rest[count].offset, min_read_cost_bytes);
+    }
+    const DeviceScheduler::Permit permit = co_await device_.acquire(priority);
+    VARVE_CO_RETURN_IF_ERROR(co_await for_each_concurrently(
+        count, max_concurrent_read_count,
+        [&](size_t index) { return read_range(rest[index], entries, objects); }));
+    rest = rest.subspan(count);
+  }
   if (verification == Verification::hash) co_await remove_wrong_contents(entries, objects);
   co_return objects;
 }

@@ -15,12 +15,13 @@ class PackReader {
  public:
   using Objects = std::vector<std::optional<EncodedObject>>;
 
-  PackReader(const LocalStoreOptions& options, StoreFiles& files, PackTable& table);
+  PackReader(const LocalStoreOptions& options, StoreFiles& files, PackTable& table,
+             DeviceScheduler& device);
 
   // Returns the objects of entries, in order. An element is nullopt only if its location is no
   // longer live. Records that are close together are read together.
-  Task<Result<Objects>> read_objects(std::span<const IndexEntry> entries,
-                                     Verification verification = Verification::checksum);
+  Task<Result<Objects>> read_objects(std::span<const IndexEntry> entries, Verification verification,
+                                     Priority priority);
   // Returns the entries of pack_id that are live, in file order.
   Task<Result<std::vector<IndexEntry>>> read_live_entries(PackId pack_id);
   // Returns the elements of listing that are live. Marks as deleted the live ordinals below
@@ -45,7 +46,8 @@ class PackReader {
   // Returns null if the pack no longer exists.
   Task<Result<std::shared_ptr<File>>> open_pack(PackId pack_id);
   std::vector<RangeRead> plan_reads(std::span<const IndexEntry> entries,
-                                    std::span<const size_t> sorted_indexes) const;
+                                    std::span<const size_t> sorted_indexes,
+                                    uint64_t max_size) const;
   // Returns an empty Buffer if the record is lost, and an error if its whole device is unreadable.
   Task<Result<Buffer>> reread_record(File& file, Location location);
   Task<Status> read_range(RangeRead range, std::span<const IndexEntry> entries, Objects& objects);
@@ -54,6 +56,7 @@ class PackReader {
   const LocalStoreOptions& options_;
   StoreFiles& files_;
   PackTable& table_;
+  DeviceScheduler& device_;
   Semaphore device_slots_;
   IntrusiveList<OpenFile> use_order_;
   absl::node_hash_map<PackId, OpenFile> open_files_;

@@ -32,27 +32,25 @@ void PackWriter::start(PackId next_pack_id) {
   tasks_.spawn(run_commits());
 }
 
-void PackWriter::append(const EncodedObject& object, Urgency urgency, CommitSet& commits) {
+void PackWriter::append(const EncodedObject& object, Priority priority, CommitSet& commits) {
   Commit* commit = find_queued_put(object.hash);
   if (commit == nullptr) {
     commit = &enqueue(object);
     commit->put_hashes.insert({&commit->extent->get_entries().back().hash});
   }
-  join_commit(*commit, object, urgency, commits);
+  join_commit(*commit, priority, commits);
 }
 
-void PackWriter::relocate(const EncodedObject& object, const Location& source, Urgency urgency,
+void PackWriter::relocate(const EncodedObject& object, const Location& source, Priority priority,
                           CommitSet& commits) {
   Commit& commit = enqueue(object);
   commit.sources.resize(commit.extent->get_entries().size());
   commit.sources.back() = source;
-  join_commit(commit, object, urgency, commits);
+  join_commit(commit, priority, commits);
 }
 
-void PackWriter::join_commit(Commit& commit, const EncodedObject& object, Urgency urgency,
-                             CommitSet& commits) {
-  if (urgency == Urgency::high_priority)
-    commit.high_priority_byte_count += object.bytes.size() + object_overhead;
+void PackWriter::join_commit(Commit& commit, Priority priority, CommitSet& commits) {
+  commit.priority = std::min(commit.priority, priority);
   commits.add(commit.number, commit.outcome);
   if (is_commit_due()) has_due_commit_.notify_all();
 }
@@ -60,6 +58,7 @@ void PackWriter::join_commit(Commit& commit, const EncodedObject& object, Urgenc
 Task<Status> PackWriter::rotate_pack() {
   Commit& commit = add_commit();
   commit.accepts_objects = false;
+  commit.priority = Priority::client;
   has_due_commit_.notify_all();
   return commit.outcome.wait_for_value();
 }
@@ -109,17 +108,37 @@ PackWriter::Commit& PackWriter::enqueue(const EncodedObject& object) {
 
 bool PackWriter::is_commit_due() const {
   const Commit& commit = commits_.front();
-  return commits_.size() > 1 || !commit.extent || commit.high_priority_byte_count > 0 ||
-         commit.byte_count >= options_.max_commit_size / 2;
+  // Repair and compaction wait for each commit, so they are deferred only to spare other work.
+  const bool is_deferrable =
+      commit.priority == Priority::fold || device_.is_contended(commit.priority);
+  return commits_.size() > 1 || !is_deferrable || commit.byte_count >= options_.max_commit_size / 2;
 }
 
-WritePacing PackWriter::select_pacing(const Commit& commit, bool is_behind) const {
-  if (is_behind || commit.high_priority_byte_count > commit.byte_count / 2) {
-    return {options_.max_high_priority_write_size};
+// Commits are written in order, so the first inherits the priority of those behind it.
+Priority PackWriter::get_write_priority() const {
+  const Priority priority = std::ranges::min_element(commits_, {}, &Commit::priority)->priority;
+  // A longer queue would make the senders hedge, which adds to the load.
+  const bool is_behind = queued_bytes_ >= options_.max_queued_bytes / 2;
+  return priority == Priority::fold && is_behind ? Priority::client : priority;
+}
+
+Task<Status> PackWriter::write_extent(uint64_t offset, Buffer extent) {
+  for (uint64_t position = 0; position < extent.size();) {
+    const Priority priority = get_write_priority();
+    const DeviceScheduler::Permit permit = co_await device_.acquire(priority);
+    const Buffer piece =
+        extent.slice(position, std::min(device_.get_step_size(priority, options_.max_write_size),
+                                        extent.size() - position));
+    // The sender deletes its log once the put is acknowledged.
+    const bool is_synced = position + piece.size() == extent.size() &&
+                           is_rule_enforced("store.sync_before_acknowledging");
+    Task<Status> write = is_synced
+                             ? pack_->file->write_and_sync(offset + position, piece)
+                             : pack_->file->write(offset + position, piece, Durability::unsynced);
+    VARVE_CO_RETURN_IF_ERROR(co_await write);
+    position += piece.size();
   }
-  if (!pacer_.is_log_busy()) return {options_.max_io_size};
-  return {options_.max_deferred_write_size,
-          commit.high_priority_byte_count == 0 ? options_.deferred_write_pause_factor : 0};
+  co_return Status();
 }
 
 Task<> PackWriter::run_commits() {
@@ -128,7 +147,6 @@ Task<> PackWriter::run_commits() {
   Scheduler& scheduler = Scheduler::get_current();
   MonotonicTime deferral_deadline;
   while (true) {
-    const bool is_behind = commits_.size() > 1 || queued_bytes_ >= options_.max_commit_size / 2;
     while (commits_.empty()) co_await has_commits_.wait();
     co_await scheduler.wait_for_end_of_iteration();
     if (!is_commit_due() && scheduler.get_monotonic_time() < deferral_deadline) {
@@ -142,7 +160,7 @@ Task<> PackWriter::run_commits() {
         scheduler.get_monotonic_time() + options_.deferred_commit_interval * percent / 100;
     Commit& commit = commits_.front();
     commit.accepts_objects = false;
-    const Status status = co_await execute_commit(commit, select_pacing(commit, is_behind));
+    const Status status = co_await execute_commit(commit);
     if (status.ok()) written_bytes.Increment(commit.byte_count);
     if (commit.extent && spare_buffers_.size() < max_spare_buffer_count) {
       spare_buffers_.push_back(commit.extent->take_buffer());
@@ -160,7 +178,7 @@ Task<> PackWriter::run_commits() {
   }
 }
 
-Task<Status> PackWriter::execute_commit(Commit& commit, WritePacing pacing) {
+Task<Status> PackWriter::execute_commit(Commit& commit) {
   VARVE_CO_RETURN_IF_ERROR(files_.get_device_status());
   if (!commit.extent) {
     if (pack_) VARVE_CO_RETURN_IF_ERROR(ignore_full_device(co_await seal_pack()));
@@ -170,11 +188,7 @@ Task<Status> PackWriter::execute_commit(Commit& commit, WritePacing pacing) {
   ExtentHeader header = make_extent_header(ExtentKind::data);
   header.first_ordinal = pack_->entries.size();
   const Buffer extent = commit.extent->finish(header);
-  // The sender deletes its log once the put is acknowledged.
-  Task<Status> write = is_rule_enforced("store.sync_before_acknowledging")
-                           ? pack_->file->write_and_sync(header.offset, extent, pacing)
-                           : pack_->file->write(header.offset, extent, Durability::unsynced);
-  const Status status = files_.check_write(co_await write);
+  const Status status = files_.check_write(co_await write_extent(header.offset, extent));
   if (!status.ok()) co_return co_await abandon_pack(status);
   publish_objects(header, commit);
   co_return Status();
@@ -236,8 +250,8 @@ Task<Status> PackWriter::seal_pack() {
     const Buffer footer = Buffer::allocate_aligned(header.size);
     std::ranges::fill(footer, std::byte{0});
     encode_extent_directory(header, pack_->entries, footer.get_span());
-    const Status status = files_.check_write(
-        co_await pack_->file->write_and_sync(header.offset, footer, {options_.max_io_size}));
+    const Status status =
+        files_.check_write(co_await pack_->file->write_and_sync(header.offset, footer));
     if (!status.ok()) co_return co_await abandon_pack(status);
     files_.consume_space(pack_->directory_index, header.size);
     table_.extend_pack(pack_->pack_id, {}, pack_->size + header.size);

@@ -4,7 +4,6 @@
 
 #include <deque>
 
-#include "store/engine/background_pacer.h"
 #include "store/index/index_writer.h"
 #include "store/pack/extent_builder.h"
 
@@ -29,16 +28,16 @@ class CommitSet {
 class PackWriter {
  public:
   PackWriter(const LocalStoreOptions& options, StoreFiles& files, PackTable& table,
-             IndexWriter& index, const BackgroundPacer& pacer)
-      : options_(options), files_(files), table_(table), index_(index), pacer_(pacer) {}
+             IndexWriter& index, DeviceScheduler& device)
+      : options_(options), files_(files), table_(table), index_(index), device_(device) {}
 
   // Call it once, after recovery.
   void start(PackId next_pack_id);
 
   // Queues object, unless a put of its hash is queued already. It is marked when it is durable.
-  void append(const EncodedObject& object, Urgency urgency, CommitSet& commits);
+  void append(const EncodedObject& object, Priority priority, CommitSet& commits);
   // Queues a copy of the object at source, which replaces source if that is still live then.
-  void relocate(const EncodedObject& object, const Location& source, Urgency urgency,
+  void relocate(const EncodedObject& object, const Location& source, Priority priority,
                 CommitSet& commits);
   // After the queued commits, closes the open pack and durably creates the next one.
   Task<Status> rotate_pack();
@@ -68,7 +67,7 @@ class PackWriter {
     absl::flat_hash_set<HashReference> put_hashes;
     std::vector<std::optional<Location>> sources;  // By entry, up to the last relocated one.
     uint64_t byte_count = 0;
-    uint64_t high_priority_byte_count = 0;
+    Priority priority = Priority::scrub;  // The highest of its objects.
     bool accepts_objects = true;
     Future<Status> outcome;
   };
@@ -84,15 +83,15 @@ class PackWriter {
   Commit& add_commit();
   // Adds object to the last commit, or to a new one, and returns that.
   Commit& enqueue(const EncodedObject& object);
-  // Makes commits depend on commit, which has object.
-  void join_commit(Commit& commit, const EncodedObject& object, Urgency urgency,
-                   CommitSet& commits);
+  // Makes commits depend on commit, and raises its priority.
+  void join_commit(Commit& commit, Priority priority, CommitSet& commits);
   // True if the first commit gains nothing from waiting for more objects, or may not wait.
   bool is_commit_due() const;
   Task<> run_commits();
-  // is_behind says that half a commit was queued when the previous one ended.
-  WritePacing select_pacing(const Commit& commit, bool is_behind) const;
-  Task<Status> execute_commit(Commit& commit, WritePacing pacing);
+  // Returns the priority at which the first commit is written.
+  Priority get_write_priority() const;
+  Task<Status> write_extent(uint64_t offset, Buffer extent);
+  Task<Status> execute_commit(Commit& commit);
   ExtentHeader make_extent_header(ExtentKind kind) const;
   void publish_objects(const ExtentHeader& header, const Commit& commit);
   Task<Status> create_pack();
@@ -105,7 +104,7 @@ class PackWriter {
   StoreFiles& files_;
   PackTable& table_;
   IndexWriter& index_;
-  const BackgroundPacer& pacer_;
+  DeviceScheduler& device_;
   PackId next_pack_id_{};
   PackId newest_pack_{};
   uint32_t newest_object_count_ = 0;

@@ -17,7 +17,7 @@ ObjectCopier::ObjectCopier(meta::NodeContext context, LocalStore& store, Placeme
       batch_slots_(options.repair_concurrency) {}
 
 StorePeers::Request ObjectCopier::create_request(NodeId id, TableVersion table_version) const {
-  return {id, TrafficClass::repair, table_version, store_.get_epoch()};
+  return {id, Priority::repair, table_version, store_.get_epoch()};
 }
 
 Task<CopyOutcomes> ObjectCopier::copy_objects(TableVersion table_version, HashesByNode hashes) {
@@ -74,9 +74,9 @@ Task<Status> ObjectCopier::copy_batch(NodeId id, TableVersion table_version,
   for (std::span<const Hash> rest = missing_hashes; !rest.empty();) {
     const std::span<const Hash> slice = rest.first(std::min(rest.size(), max_get_count));
     rest = rest.subspan(slice.size());
-    VARVE_CO_ASSIGN_OR_RETURN(
-        auto found_objects,
-        co_await store_.get(std::vector(slice.begin(), slice.end()), Verification::hash));
+    VARVE_CO_ASSIGN_OR_RETURN(auto found_objects,
+                              co_await store_.get(std::vector(slice.begin(), slice.end()),
+                                                  Verification::hash, Priority::repair));
     for (size_t index = 0; index < slice.size(); ++index) {
       if (!found_objects[index]) {
         outcome.skipped_hashes.insert(slice[index]);

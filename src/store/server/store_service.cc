@@ -47,11 +47,11 @@ Task<Result<BufferChain>> StoreService::handle_request(PayloadHandler handler,
     co_return make_error(StatusCode::kUnavailable, "a request for node_id={} reached node_id={}",
                          request.header.node_id, context_.node_id);
   }
-  if (request.header.traffic_class > TrafficClass::repair) {
-    co_return make_error(StatusCode::kInvalidArgument, "traffic_class={} is unknown",
-                         get_value(request.header.traffic_class));
+  if (!request.header.has_valid_classes()) {
+    co_return absl::InvalidArgumentError(
+        "the object class or the priority of the request is unknown");
   }
-  if (request.header.traffic_class != TrafficClass::repair) store_.record_client_request();
+  store_.get_device_scheduler().record_request(request.header.get_priority());
   placement_.observe_version(request.header.table_version);
   Result<BufferChain> payload = co_await (this->*handler)(request);
   publisher_.observe_store();
@@ -70,30 +70,19 @@ Task<Result<BufferChain>> StoreService::handle_request(PayloadHandler handler,
 Task<Result<BufferChain>> StoreService::put_objects(Request& request) {
   VARVE_CO_ASSIGN_OR_RETURN(std::vector<EncodedObject> objects, parse_object_list(request.payload));
   request.payload = {};  // LocalStore::put releases the last references before it waits.
-  const TrafficClass traffic_class = request.header.traffic_class;
   // The reserves are for folding acknowledged writes; what repair moves is already stored.
-  if (traffic_class == TrafficClass::repair && store_.get_usage().is_full) {
+  if (request.header.get_priority() == Priority::repair && store_.get_usage().is_full) {
     co_return make_error(StatusCode::kResourceExhausted, "store node_id={} is too full for repair",
                          context_.node_id);
   }
   const std::vector<Hash> hashes = collect_hashes(objects);
   VARVE_CO_ASSIGN_OR_RETURN(const WriteNumber number, co_await begin_write(request, hashes));
   const absl::Cleanup write_guard = [&] { end_write(number); };
-  const ObjectClass object_class =
-      traffic_class == TrafficClass::metadata ? ObjectClass::metadata : ObjectClass::block;
-  VARVE_CO_RETURN_IF_ERROR(co_await store_.put(std::move(objects), object_class,
-                                               request.header.gc_epoch, get_urgency(request.header),
-                                               request.header.timestamp));
+  VARVE_CO_RETURN_IF_ERROR(co_await store_.put(
+      std::move(objects), request.header.get_object_class(), request.header.gc_epoch,
+      request.header.get_priority(), request.header.timestamp));
   VARVE_CO_RETURN_IF_ERROR(co_await make_rollback_detectable(request.header));
   co_return BufferChain();
-}
-
-Urgency StoreService::get_urgency(const StoreRequestHeader& header) const {
-  // Metadata is put in short dependent steps, and repair defers only to other traffic.
-  const bool is_high_priority = header.is_high_priority != 0 ||
-                                header.traffic_class == TrafficClass::metadata ||
-                                (header.traffic_class == TrafficClass::repair && !store_.is_busy());
-  return is_high_priority ? Urgency::high_priority : Urgency::deferrable;
 }
 
 Task<Result<BufferChain>> StoreService::probe_objects(Request& request) {
@@ -114,7 +103,7 @@ Task<Status> StoreService::make_rollback_detectable(const StoreRequestHeader& he
   if (header.awaits_published_mark != 0) {
     co_return co_await publisher_.publish_write_mark(requested_publication_timeout);
   }
-  if (header.traffic_class == TrafficClass::repair ||
+  if (header.get_priority() == Priority::repair ||
       header.timestamp >= publisher_.get_comparison_start() ||
       !is_rule_enforced("store.old_put_awaits_published_mark")) {
     co_return Status();
@@ -130,7 +119,9 @@ Task<Result<BufferChain>> StoreService::get_objects(Request& request) {
       "varve_store_requested_objects_total", "Objects that gets requested from this store node.");
   requested_objects.Increment(static_cast<double>(hashes.size()));
   requested_object_count_ += hashes.size();
-  VARVE_CO_ASSIGN_OR_RETURN(auto objects, co_await store_.get(std::move(hashes)));
+  VARVE_CO_ASSIGN_OR_RETURN(auto objects,
+                            co_await store_.get(std::move(hashes), Verification::checksum,
+                                                request.header.get_priority()));
   co_return encode_object_list(collect_present_objects(std::move(objects)));
 }
 

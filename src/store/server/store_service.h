@@ -44,7 +44,6 @@ class StoreService {
 
   Task<Result<BufferChain>> handle_request(PayloadHandler handler, rpc::RpcRequest rpc_request);
   Task<Result<BufferChain>> put_objects(Request& request);
-  Urgency get_urgency(const StoreRequestHeader& header) const;
   Task<Result<BufferChain>> probe_objects(Request& request);
   Task<Status> make_rollback_detectable(const StoreRequestHeader& header);
   Task<Result<BufferChain>> get_objects(Request& request);

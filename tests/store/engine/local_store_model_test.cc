@@ -124,7 +124,7 @@ class StoreModel : public LocalStoreHarness {
       if (!is_present[index]) objects.push_back(get_numbered_object(numbers[index]));
     }
     Task<Status> put_task =
-        store->put(std::move(objects), ObjectClass::block, start_epoch, Urgency::deferrable);
+        store->put(std::move(objects), ObjectClass::block, start_epoch, Priority::fold);
     if (random_.draw_bool(0.05)) {
       std::ignore =
           co_await run_with_timeout(random_.draw_duration({0ms, 1ms}), std::move(put_task));

@@ -18,8 +18,7 @@ class PackWriterTest : public testing::Test, public LocalStoreHarness {
   }
 
   void spawn_deferrable_put(const ObjectNumbers& numbers) {
-    spawn(
-        store->put(get_numbered_objects(numbers), ObjectClass::block, epoch, Urgency::deferrable));
+    spawn(store->put(get_numbered_objects(numbers), ObjectClass::block, epoch, Priority::fold));
     simulator.run_for(interval / 10);
   }
 
@@ -47,7 +46,7 @@ TEST_F(PackWriterTest, DefersACommitUntilAnIntervalAfterThePreviousOne) {
 TEST_F(PackWriterTest, UrgentPutOfAQueuedObjectEndsTheDeferral) {
   spawn_deferrable_put({1});
   spawn_deferrable_put({2, 3});
-  spawn(store->put({get_numbered_object(3)}, ObjectClass::block, epoch, Urgency::high_priority));
+  spawn(store->put({get_numbered_object(3)}, ObjectClass::block, epoch, Priority::client));
   simulator.run_for(interval / 10);
   EXPECT_OK(verify_present({2, 3}));
   EXPECT_EQ(store->get_usage().object_count, 3);

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "runtime/share_queue.h"
+
+namespace varve {
+
+struct DeviceSchedulerOptions {
+  // Lower classes yield for this long after a request of a client or of a fold.
+  Duration contention_period = 2s;
+  // Bounds one step of a class that yields. A positive multiple of 4096.
+  uint64_t step_size = 512 * kibibyte;
+  // The time of the last client I/O that another event loop, that of the log, sent to the device.
+  std::function<MonotonicTime()> get_last_append_time = [] { return MonotonicTime::min(); };
+};
+
+// Divides the time of a device among the priority classes. Client I/O never waits here. While it
+// contends, the other classes take one short step at a time, are charged its measured duration, and
+// leave the client's share idle. So a client request queues behind one step at most, and each class
+// gets at least its weight's part of the sum of all weights. Thread: one event loop.
+class DeviceScheduler {
+  struct StepFinisher {
+    void operator()(DeviceScheduler* scheduler) const { scheduler->finish_step(*this); }
+
+    Priority priority;
+    MonotonicTime start_time;
+  };
+
+ public:
+  // Ends the step when it is destroyed, which must precede the destruction of the scheduler.
+  using Permit = std::unique_ptr<DeviceScheduler, StepFinisher>;
+
+  // A longer step stops excluding others, and is charged only this much. So a stall of the device
+  // or of the process is not multiplied.
+  static constexpr Duration max_step_duration = 25ms;
+
+  DeviceScheduler(Scheduler& loop, DeviceSchedulerOptions options)
+      : loop_(loop), options_(std::move(options)) {}
+
+  // Hold the result during local I/O of at most get_step_size bytes.
+  Task<Permit> acquire(Priority priority);
+  uint64_t get_step_size(Priority priority, uint64_t uncontended_size) const {
+    return is_contended(priority) ? std::min(uncontended_size, options_.step_size)
+                                  : uncontended_size;
+  }
+  // Multiplies the weight of a class that falls behind by boost, which is positive.
+  void set_boost(Priority priority, uint32_t boost) { queue_.set_boost(priority, boost); }
+
+  void record_request(Priority priority);
+  // True if work of priority has to yield now.
+  bool is_contended(Priority priority) const;
+
+ private:
+  Duration get_client_virtual_time() const;
+  void finish_step(const StepFinisher& step);
+
+  Scheduler& loop_;
+  DeviceSchedulerOptions options_;
+  MonotonicTime last_client_time_ = MonotonicTime::min();
+  MonotonicTime last_fold_time_ = MonotonicTime::min();
+  ShareQueue queue_;
+  // The client's virtual time advances from pause_start_time_, which is in the future during a
+  // step.
+  MonotonicTime pause_start_time_;
+  Duration pause_virtual_time_{};
+  Condition has_changed_;
+};
+
+}  // namespace varve

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "runtime/share_queue.h"
+
+namespace varve {
+
+// Gives all long computations of an event loop one slice of each iteration, even if other work has
+// made that overdue, and divides the slices among their classes. Thread: that event loop.
+class LoopScheduler {
+ public:
+  static constexpr Duration slice_duration = 150us;
+
+  Task<> yield_if_due(Priority priority);
+
+ private:
+  ShareQueue queue_;
+  Priority slice_priority_ = Priority::client;
+  Duration slice_virtual_time_{};
+  MonotonicTime slice_end_;
+  uint64_t slice_iteration_number_ = 0;
+};
+
+}  // namespace varve

@@ -1,0 +1,77 @@
+#include "runtime/device_scheduler.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <numeric>
+
+#include "simulator/simulator.h"
+
+namespace varve {
+namespace {
+
+class DeviceSchedulerTest : public testing::Test {
+ protected:
+  Task<> run_steps(Priority priority, Duration step_duration) {
+    while (true) {
+      const DeviceScheduler::Permit permit = co_await device_.acquire(priority);
+      const MonotonicTime start_time = loop_.get_monotonic_time();
+      co_await sleep_for(step_duration);
+      used_durations_[priority] += loop_.get_monotonic_time() - start_time;
+    }
+  }
+  void measure_shares() {
+    used_durations_.clear();
+    simulator_.run_for(10s);
+  }
+  double get_share(Priority priority) { return used_durations_[priority] / 10.0s; }
+
+  simulator::Simulator simulator_;
+  Scheduler& loop_ = Scheduler::get_current();
+  bool is_log_active_ = true;
+  DeviceScheduler device_{loop_, {.get_last_append_time = [this] {
+                            return is_log_active_ ? loop_.get_monotonic_time()
+                                                  : MonotonicTime::min();
+                          }}};
+  std::map<Priority, Duration> used_durations_;
+  TaskGroup tasks_;
+};
+
+TEST_F(DeviceSchedulerTest, GuaranteesEachClassItsShareWhateverItsStepsAndTasks) {
+  for (size_t index = 1; index < priority_count; ++index) {
+    for (size_t count = 0; count < index; ++count) {
+      tasks_.spawn(run_steps(static_cast<Priority>(index), index * 1ms));
+    }
+  }
+  measure_shares();
+  const double total_weight = std::accumulate(priority_weights.begin(), priority_weights.end(), 0);
+  for (size_t index = 1; index < priority_count; ++index) {
+    EXPECT_NEAR(get_share(static_cast<Priority>(index)), priority_weights[index] / total_weight,
+                0.005);
+  }
+}
+
+TEST_F(DeviceSchedulerTest, YieldsOnlyToClientsAndLessWithABoost) {
+  tasks_.spawn(run_steps(Priority::client, 1ms));
+  tasks_.spawn(run_steps(Priority::compaction, 1ms));
+  measure_shares();
+  EXPECT_NEAR(get_share(Priority::client), 1, 0.01);
+  EXPECT_NEAR(get_share(Priority::compaction), 1.0 / 6, 0.01);
+  device_.set_boost(Priority::compaction, 5);
+  measure_shares();
+  EXPECT_NEAR(get_share(Priority::compaction), 0.5, 0.01);
+  is_log_active_ = false;
+  measure_shares();
+  EXPECT_NEAR(get_share(Priority::compaction), 1, 0.01);
+}
+
+TEST_F(DeviceSchedulerTest, AStallBlocksNoOtherClassAndCausesNoLongerPause) {
+  tasks_.spawn(run_steps(Priority::scrub, 4500ms));
+  tasks_.spawn(run_steps(Priority::fold, 1ms));
+  measure_shares();
+  EXPECT_GE(used_durations_[Priority::scrub], 9s);
+  EXPECT_NEAR(get_share(Priority::fold), 1.0 / 3, 0.02);
+}
+
+}  // namespace
+}  // namespace varve
