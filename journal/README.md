@@ -9,6 +9,7 @@ record their time; [docs](../README.md#documentation) describe the present.
 - [The io_uring event loop and RPC](event-loop-and-rpc.md)
 - [The etcd client](etcd-client.md)
 - [Cluster time and uptime](cluster-time.md)
+- [Retention is a promise about time](retention.md)
 - [The replicated log](log.md)
 - [Keyed checksums](keyed-checksums.md)
 - [Packs, index and sweep of a store node](store-packs-and-index.md)

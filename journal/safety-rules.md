@@ -91,6 +91,7 @@ build/sanitize/bin/varve_simulate 1 --count 20 --without-rule GUARD        # ran
 | A merge is installed only if its inputs are still in the stack. | `history.merge_inputs_in_stack` | `history`: `AMergeThatARestoreOvertakesIsNotInstalled` | [map](map.md) |
 | A clone or a restore first has the owner fold. | `disk.restore_folds_first` | `disk`: `CloneHasTheWritesThatAreOnlyInTheLog` | [independent-check](independent-check.md) |
 | Cluster time only slews. | `meta.clock_only_slews` | `meta`: `OnlySlewsAfterAllClocksJump` | [cluster-time](cluster-time.md) |
+| Shortening a retention holds the current state, and the disk, for the former retention. | `disk.shortening_holds_state` | `disk`: `RetentionHoldsTest` | [retention](retention.md) |
 | Expiry needs both cluster time and uptime. | `history.expiry_requires_uptime` | `history`: `AWallClockJumpExpiresNothing` | [map](map.md) |
 
 ## Garbage collection

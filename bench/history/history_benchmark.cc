@@ -129,7 +129,7 @@ class HistoryBenchmark {
 
   Task<> fold_and_merge() {
     change_.now = now_;
-    change_.retention = 1000h;
+    change_.retention.duration = 1000h;
     const Duration start_time = iteration_start_time_ =
         read_clock();  // Excludes making the entries.
     history_->apply_update(

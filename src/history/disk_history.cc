@@ -78,7 +78,7 @@ class UpdateBuilder {
       head_.open_interval.checkpoint.layers = update_.stack.layers;
     }
     for (std::span<const HistoryEntry> remaining = change_.entries;;) {
-      if (is_flush_due(head_, options_, change_.now, change_.retention)) {
+      if (is_flush_due(head_, options_, change_.now, change_.retention.duration)) {
         VARVE_CO_RETURN_IF_ERROR(co_await close_interval());
       }
       if (remaining.empty()) break;
@@ -86,10 +86,11 @@ class UpdateBuilder {
       remaining = remaining.subspan(entry_count);
     }
     head_.attachments = std::move(change_.attachments);
-    head_.retention_schedule.raise_retention(head_.last_sequence, change_.retention);
-    if (!closed_intervals_.empty() || is_expiry_due(head_, change_.now, {})) {
-      VARVE_CO_RETURN_IF_ERROR(co_await update_history_index(
-          context_, head_, std::move(closed_intervals_), change_.now, writer_));
+    head_.retention_schedule.raise_retention(head_.last_sequence, change_.retention.duration);
+    if (!closed_intervals_.empty() || is_expiry_due(head_, change_.now, change_.retention)) {
+      VARVE_CO_RETURN_IF_ERROR(
+          co_await update_history_index(context_, head_, std::move(closed_intervals_), change_.now,
+                                        change_.retention.hold_timestamp, writer_));
     }
     update_.head_hash = writer_.add_object(head_.encode());
     co_return std::move(update_);
@@ -201,10 +202,11 @@ void DiskHistory::apply_update(HistoryUpdate update) {
   block_map_.set_stack(std::move(update.stack));
 }
 
-bool DiskHistory::is_maintenance_due(meta::ClusterTime now, Duration retention) const {
+bool DiskHistory::is_maintenance_due(meta::ClusterTime now, RetentionPolicy retention) const {
   if (head_.oldest_sequence == head_.last_sequence) return false;
-  return is_flush_due(head_, options_, now, retention) || is_expiry_due(head_, now, retention) ||
-         retention > head_.retention_schedule.get_retention(head_.last_sequence);
+  return is_flush_due(head_, options_, now, retention.duration) ||
+         is_expiry_due(head_, now, retention) ||
+         retention.duration > head_.retention_schedule.get_retention(head_.last_sequence);
 }
 
 std::optional<MergePlan> DiskHistory::plan_merge(const ImagePredicate& is_image_live) const {

@@ -22,8 +22,7 @@ struct HistoryChange {
   // Installed only if its inputs are still in the stack.
   std::optional<MergeResult> merge;
   meta::ClusterTime now;
-  // Applies to these entries; earlier ones keep the longest retention that they ever had.
-  Duration retention{};
+  RetentionPolicy retention;
 };
 
 // A prepared change. It takes effect when head_hash has been published as a root.
@@ -55,7 +54,7 @@ class DiskHistory {
 
   // True if an update without entries would flush the overlay, expire history, or record that
   // retention is longer than before.
-  bool is_maintenance_due(meta::ClusterTime now, Duration retention) const;
+  bool is_maintenance_due(meta::ClusterTime now, RetentionPolicy retention) const;
   // The layers of an image for which is_image_live holds are left alone.
   std::optional<MergePlan> plan_merge(const ImagePredicate& is_image_live =
                                           [](DiskId /*image_id*/) { return true; }) const;

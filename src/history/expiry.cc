@@ -19,16 +19,18 @@ void set_oldest_interval(DiskHead& head, const Interval& interval) {
 }
 
 bool has_oldest_interval_expired(const DiskHead& head, meta::ClusterTime now,
-                                 Duration min_retention) {
+                                 RetentionPolicy policy) {
+  if (head.oldest_interval_end.wall_time >= policy.hold_timestamp) return false;
   const Duration retention = head.retention_schedule.get_retention(get_next(head.oldest_sequence));
-  return has_expired(head.oldest_interval_end, now, std::max(retention, min_retention));
+  return has_expired(head.oldest_interval_end, now, std::max(retention, policy.duration));
 }
 
 // Advances the oldest position of head to the first interval of its index that has not expired,
 // and returns false if there is none.
 Task<Result<bool>> skip_expired_intervals(HistoryContext& context, DiskHead& head,
-                                          meta::ClusterTime now) {
-  if (!head.index.empty() && !is_expiry_due(head, now, {})) co_return true;
+                                          meta::ClusterTime now, WallTime hold_timestamp) {
+  if (!head.index.empty() && !is_expiry_due(head, now, {.hold_timestamp = hold_timestamp}))
+    co_return true;
   uint64_t key = get_value(head.oldest_sequence);
   for (size_t batch_size = 2;; batch_size = std::min(2 * batch_size, max_interval_batch_size)) {
     VARVE_CO_ASSIGN_OR_RETURN(const PageReferences leaves,
@@ -41,7 +43,8 @@ Task<Result<bool>> skip_expired_intervals(HistoryContext& context, DiskHead& hea
     VARVE_CO_ASSIGN_OR_RETURN(const PageList pages, co_await context.load_pages(requests));
     for (const auto& page : pages) {
       set_oldest_interval(head, static_cast<const Interval&>(*page));
-      if (!has_oldest_interval_expired(head, now, {})) co_return true;
+      if (!has_oldest_interval_expired(head, now, {.hold_timestamp = hold_timestamp}))
+        co_return true;
     }
     key = leaves.back().end_key;
   }
@@ -49,20 +52,20 @@ Task<Result<bool>> skip_expired_intervals(HistoryContext& context, DiskHead& hea
 
 }  // namespace
 
-bool is_expiry_due(const DiskHead& head, meta::ClusterTime now, Duration min_retention) {
-  return !head.index.empty() && has_oldest_interval_expired(head, now, min_retention);
+bool is_expiry_due(const DiskHead& head, meta::ClusterTime now, RetentionPolicy policy) {
+  return !head.index.empty() && has_oldest_interval_expired(head, now, policy);
 }
 
 Task<Status> update_history_index(HistoryContext& context, DiskHead& head,
                                   std::vector<Interval> closed_intervals, meta::ClusterTime now,
-                                  store::ObjectWriter& writer) {
+                                  WallTime hold_timestamp, store::ObjectWriter& writer) {
   VARVE_CO_ASSIGN_OR_RETURN(bool has_retained_interval,
-                            co_await skip_expired_intervals(context, head, now));
+                            co_await skip_expired_intervals(context, head, now, hold_timestamp));
   PageReferences appended_leaves;
   for (const Interval& interval : closed_intervals) {
     if (!has_retained_interval) {
       set_oldest_interval(head, interval);
-      if (has_oldest_interval_expired(head, now, {})) continue;
+      if (has_oldest_interval_expired(head, now, {.hold_timestamp = hold_timestamp})) continue;
       has_retained_interval = true;
     }
     appended_leaves.push_back(

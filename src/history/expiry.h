@@ -9,12 +9,12 @@
 // then the state at the start of the window, so that state is always kept.
 namespace varve::history {
 
-// True if the oldest closed interval has expired, given a retention of at least min_retention.
-bool is_expiry_due(const DiskHead& head, meta::ClusterTime now, Duration min_retention);
+// True if the oldest closed interval has expired, by its own retention and by policy.
+bool is_expiry_due(const DiskHead& head, meta::ClusterTime now, RetentionPolicy policy);
 
 // Appends closed_intervals to the index of head, and drops the expired intervals from both.
 Task<Status> update_history_index(HistoryContext& context, DiskHead& head,
                                   std::vector<Interval> closed_intervals, meta::ClusterTime now,
-                                  store::ObjectWriter& writer);
+                                  WallTime hold_timestamp, store::ObjectWriter& writer);
 
 }  // namespace varve::history

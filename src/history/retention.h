@@ -8,6 +8,14 @@
 
 namespace varve::history {
 
+// What may expire of a disk's history at one time.
+struct RetentionPolicy {
+  // Applies to new entries; earlier ones keep the longest retention that they ever had.
+  Duration duration{};
+  // No entry with this or a later timestamp expires, so every state since then is kept.
+  WallTime hold_timestamp = WallTime::max();
+};
+
 // The longest retention that each retained entry of a disk has had since it was written.
 // Invariant: in steps_, last_sequence ascends and retention descends.
 class RetentionSchedule {

@@ -151,7 +151,7 @@ TEST(ObjectWalkerTest, WalksAPageThatAnotherDiskHasWrittenAsABlock) {
       .length = block_size,
       .block_hashes = {history::get_layers(victim).front().tree.root.hash}};
   const auto update = harness.run(tenant.get_history().prepare_update(
-      {.entries = {entry}, .now = harness.now, .retention = 1h}, harness.writer));
+      {.entries = {entry}, .now = harness.now, .retention = {1h}}, harness.writer));
   ASSERT_OK(harness.run(harness.writer.flush()));
 
   RecordingSink sink;

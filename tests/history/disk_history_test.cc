@@ -38,7 +38,7 @@ class DiskHistoryTest : public testing::Test, public HistoryHarness {
   }
   Status fold_change() {
     change.now = now;
-    change.retention = retention;
+    change.retention.duration = retention;
     VARVE_ASSIGN_OR_RETURN(HistoryUpdate update,
                            run(history->prepare_update(std::exchange(change, {}), writer)));
     history->apply_update(std::move(update));

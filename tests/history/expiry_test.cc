@@ -31,9 +31,9 @@ TEST_F(ExpiryTest, KeepsTheStateAtTheStartOfTheWindow) {
   advance_time(5h);
   write_interval();
   EXPECT_EQ(expire_after(5h), 0);
-  EXPECT_FALSE(disk.get_history().is_maintenance_due(now, retention));
+  EXPECT_FALSE(disk.get_history().is_maintenance_due(now, {retention}));
   advance_time(1ns);
-  EXPECT_TRUE(disk.get_history().is_maintenance_due(now, retention));
+  EXPECT_TRUE(disk.get_history().is_maintenance_due(now, {retention}));
   EXPECT_EQ(expire_after(0s), 1);
   EXPECT_EQ(run(find_sequence_at_time(context, disk.get_head(), first_write_time)).value(),
             SequenceNumber{1});
@@ -90,7 +90,7 @@ TEST_F(ExpiryTest, AShorterRetentionAppliesOnlyToLaterWrites) {
 TEST_F(ExpiryTest, ALongerRetentionAppliesToAllRetainedWritesEvenAfterItIsShortenedAgain) {
   write_interval();
   retention = 100h;
-  EXPECT_TRUE(disk.get_history().is_maintenance_due(now, retention));
+  EXPECT_TRUE(disk.get_history().is_maintenance_due(now, {retention}));
   EXPECT_EQ(expire_after(50h), 0);
   retention = 1h;
   ASSERT_OK(run(disk.reopen_history()));

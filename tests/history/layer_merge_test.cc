@@ -22,7 +22,7 @@ TEST(LayerMergeRuleTest, AMergeThatARestoreOvertakesIsNotInstalled) {
     disk.add_restore(harness.now.wall_time, SequenceNumber{1});
     VARVE_RETURN_IF_ERROR(harness.fold_entries(disk));
 
-    HistoryChange change{.now = harness.now, .retention = harness.retention};
+    HistoryChange change{.now = harness.now, .retention = {harness.retention}};
     VARVE_ASSIGN_OR_RETURN(change.merge,
                            harness.run(merge_layers(harness.context, plan, harness.writer)));
     VARVE_ASSIGN_OR_RETURN(const HistoryUpdate update,

@@ -173,7 +173,7 @@ Task<Result<bool>> ModelDisk::run_merge(store::ObjectWriter& writer) {
 
 Task<Result<Hash>> ModelDisk::prepare_fold(meta::ClusterTime now, Duration retention,
                                            store::ObjectWriter& writer) {
-  HistoryChange change{.merge = merge_, .now = now, .retention = retention};
+  HistoryChange change{.merge = merge_, .now = now, .retention = {retention}};
   change.entries.assign(entries_.begin() + get_value(get_head().last_sequence), entries_.end());
   for (HistoryEntry& entry : change.entries) {
     if (entry.operation != Operation::restore) continue;
@@ -207,7 +207,7 @@ Task<Status> ModelDisk::run_maintenance(meta::ClusterTime now, Duration retentio
     VARVE_CO_RETURN_IF_ERROR(co_await fold_entries(now, retention));
     store::ObjectWriter writer(context_.get_store(), GcEpoch{});
     VARVE_CO_ASSIGN_OR_RETURN(const bool has_merged, co_await run_merge(writer));
-    if (!has_merged && !history_->is_maintenance_due(now, retention)) co_return Status();
+    if (!has_merged && !history_->is_maintenance_due(now, {retention})) co_return Status();
   }
   co_return absl::InternalError("maintenance is still due after 20 rounds");
 }

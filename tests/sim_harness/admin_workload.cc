@@ -36,7 +36,8 @@ class AdminOperation {
     if (!disk_.is_retired && !disk_.is_image) {
       steps.insert(steps.end(),
                    {&AdminOperation::restore, &AdminOperation::replay, &AdminOperation::resize,
-                    &AdminOperation::move, &AdminOperation::resolve_time});
+                    &AdminOperation::move, &AdminOperation::resolve_time,
+                    &AdminOperation::shorten_retention});
     }
     co_return co_await (this->*random_.draw_element(steps))();
   }
@@ -101,15 +102,51 @@ class AdminOperation {
       co_return status;
     }
     disk_.is_retired = true;
+    if (!disk_.is_image) expect_retention(UINT64_MAX, disk_.retention);
     admin::Change change;
     change.mutable_delete_disks()->add_names(disk_.get_name());
     change.mutable_delete_disks()->set_is_image(disk_.is_image);
     change.mutable_delete_disks()->set_is_forced(true);
     VARVE_CO_RETURN_IF_ERROR(co_await cluster_.apply_change(change));
     if (!disk_.is_image && random_.draw_bool(0.7)) co_return Status();
+    disk_.retained_states.clear();
     disk_.is_image ? change.set_purge_image(disk_.get_name())
                    : change.set_purge_disk(disk_.get_name());
     co_return co_await cluster_.apply_change(change);
+  }
+
+  // The slack covers the drift of the clocks.
+  void expect_retention(uint64_t sequence, Duration retention) {
+    disk_.retained_states.push_back({sequence, state_.get_time() + retention * 99 / 100});
+  }
+
+  Task<Status> set_retention(Duration retention) {
+    admin::Change change;
+    change.mutable_change_settings()->set_name(disk_.get_name());
+    change.mutable_change_settings()->set_retention_ns(retention.count());
+    const Status status = co_await cluster_.apply_change(change);
+    disk_.may_have_pending_retention |= classify_outcome(status) == checker::Outcome::unknown;
+    co_return status;
+  }
+
+  // The disk is idle under a longer retention, and is then overwritten or deleted under its own.
+  Task<Status> shorten_retention() {
+    if (disk_.may_have_pending_retention) co_return Status();
+    disk_.clients.cancel_all();
+    const Status status = co_await extend_retention_briefly();
+    start_disk_clients(state_, disk_);
+    if (!status.ok() || random_.draw_bool(0.7)) co_return status;
+    co_return co_await remove();
+  }
+
+  Task<Status> extend_retention_briefly() {
+    const Duration retention = disk_.retention + random_.draw_duration({2s, 8s});
+    VARVE_CO_RETURN_IF_ERROR(co_await set_retention(retention));
+    co_await sleep_for(random_.draw_duration({0s, 2s}));
+    const Duration start_time = state_.get_time();
+    VARVE_CO_ASSIGN_OR_RETURN(details_, co_await describe_disk(state_, disk_));
+    expect_retention(details_.last_sequence(), retention - (state_.get_time() - start_time));
+    co_return co_await set_retention(disk_.retention);
   }
 
   Task<Status> restore() {

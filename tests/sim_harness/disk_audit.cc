@@ -51,11 +51,25 @@ Task<Status> record_export(WorkloadState& state, TrackedDisk& disk, std::string 
   co_return Status();
 }
 
+void check_retained_states(WorkloadState& state, const TrackedDisk& disk,
+                           const Result<admin::DiskDetails>& details) {
+  for (const auto& [sequence, end_time] : disk.retained_states) {
+    const bool is_gone =
+        details.ok() ? details->oldest_sequence() > sequence : absl::IsNotFound(details.status());
+    if (!is_gone || state.get_time() >= end_time) continue;
+    state.report_failure(make_error(StatusCode::kDataLoss, "sequence={} is retained until {} ms",
+                                    sequence, end_time / 1ms),
+                         "a state expired early on disk=" + disk.get_name());
+  }
+}
+
 }  // namespace
 
 Task<Result<admin::DiskDetails>> describe_disk(WorkloadState& state, TrackedDisk& disk) {
-  VARVE_CO_ASSIGN_OR_RETURN(admin::DiskDetails details,
-                            co_await state.cluster.get_admin().describe_disk(disk.get_name()));
+  const Result<admin::DiskDetails> result =
+      co_await state.cluster.get_admin().describe_disk(disk.get_name());
+  check_retained_states(state, disk, result);
+  VARVE_CO_ASSIGN_OR_RETURN(admin::DiskDetails details, result);
   // The slack covers the drift of the clocks.
   const Duration window_start = state.get_time() - disk.retention * 99 / 100;
   const auto old_request_count = static_cast<uint64_t>(

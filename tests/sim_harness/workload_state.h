@@ -7,11 +7,18 @@
 
 namespace varve {
 
+// The disk had this or an earlier sequence at some time, whose retention lasts until end_time.
+struct RetainedState {
+  uint64_t sequence = 0;
+  Duration end_time{};
+};
+
 // A disk of the simulated cluster, with everything that the workloads have learned about it.
 struct TrackedDisk {
   checker::DiskObservations observations;
 
-  Duration retention{};
+  Duration retention{};  // The shortest that it ever has.
+  std::vector<RetainedState> retained_states;
   bool is_image = false;
   // Its clients have stopped and its log is final, so that it may be deleted.
   bool is_retired = false;
@@ -22,6 +29,7 @@ struct TrackedDisk {
   // Grows with every event that may legitimately end an open connection through the gateway.
   uint64_t fence_count = 0;
   bool may_have_pending_fence = false;
+  bool may_have_pending_retention = false;
   TaskGroup clients;
 
   const std::string& get_name() const { return observations.name; }

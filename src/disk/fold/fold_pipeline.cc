@@ -4,6 +4,7 @@
 
 #include "base/metrics.h"
 #include "base/safety_rule.h"
+#include "disk/catalog/retention_holds.h"
 #include "disk/io/attachment_rules.h"
 #include "disk/io/stored_payload.h"
 #include "meta/gc_epoch.h"
@@ -132,7 +133,7 @@ std::vector<FoldPipeline::DiskFold> FoldPipeline::select_disks(const FoldCut& cu
     const SequenceNumber last_sequence =
         disk_cut != cut.disks.end() ? disk_cut->second.last_sequence : folded_sequence;
     if (last_sequence > folded_sequence || disk->finished_merge ||
-        disk->history->is_maintenance_due(now, disk->get_retention())) {
+        disk->history->is_maintenance_due(now, get_retention_policy(disk->record.value, now))) {
       folds.push_back({disk.get(), last_sequence, disk->history->get_head().attachments, {}});
     }
   }

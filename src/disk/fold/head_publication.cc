@@ -1,6 +1,7 @@
 #include "disk/fold/head_publication.h"
 
 #include "base/safety_rule.h"
+#include "disk/catalog/retention_holds.h"
 #include "disk/catalog/stream_table.h"
 #include "meta/gc_epoch.h"
 
@@ -35,7 +36,7 @@ Task<Status> HeadPublication::prepare_head(OwnedDisk& disk,
                                 .attachments = std::move(attachments)};
   change.merge = co_await take_finished_merge(disk);
   change.now = stream_.context.get_cluster_time();
-  change.retention = disk.get_retention();
+  change.retention = get_retention_policy(disk.record.value, change.now);
   VARVE_CO_ASSIGN_OR_RETURN(heads_.at(disk.get_id()).update,
                             co_await disk.history->prepare_update(std::move(change), writer_));
   co_return co_await writer_.flush_if_full();

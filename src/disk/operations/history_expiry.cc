@@ -5,6 +5,7 @@
 #include <set>
 
 #include "disk/catalog/catalog.h"
+#include "disk/catalog/retention_holds.h"
 #include "disk/ownership/owner_protocol.h"
 #include "meta/gc_epoch.h"
 #include "runtime/combinators.h"
@@ -28,6 +29,7 @@ bool has_deletion_expired(const DiskRecord& record, const history::DiskHead& hea
   const Duration retention(record.settings().retention_ns());
   // Entries from before a shortening of the retention keep their own.
   return record.is_deleted() && head.oldest_sequence == head.last_sequence &&
+         !has_active_hold(record, now) &&
          now.wall_time - WallTime(Duration(record.deleted_at_ns())) > retention &&
          now.uptime - Duration(record.deleted_at_uptime_ns()) > retention;
 }
@@ -39,7 +41,8 @@ Task<Status> drop_disk(ServerContext& context, VersionedDisk disk) {
 
 // Returns the hash of the head after one flush, merge and expiry; zero if none is due.
 Task<Result<Hash>> write_maintained_head(ServerContext& context, const ExpiryPass& pass,
-                                         const history::DiskHistory& history, Duration retention,
+                                         const history::DiskHistory& history,
+                                         history::RetentionPolicy retention,
                                          store::ObjectWriter& writer) {
   history::HistoryChange change{.attachments = history.get_head().attachments,
                                 .now = context.get_cluster_time(),
@@ -72,7 +75,7 @@ Task<Status> maintain_unowned_disk(ServerContext& context, VersionedDisk disk,
     }
     if (record.is_image()) break;  // A merge would copy the layers that its clones share.
     store::ObjectWriter writer(context.store, pass.gc_epoch);
-    const Duration retention(record.settings().retention_ns());
+    const auto retention = get_retention_policy(record, context.get_cluster_time());
     VARVE_CO_ASSIGN_OR_RETURN(
         const Hash new_head_hash,
         co_await write_maintained_head(context, pass, *history, retention, writer));

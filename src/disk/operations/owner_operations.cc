@@ -1,6 +1,7 @@
 #include "disk/operations/owner_operations.h"
 
 #include "base/safety_rule.h"
+#include "disk/catalog/retention_holds.h"
 #include "disk/io/attachment_rules.h"
 #include "disk/operations/history_operations.h"
 
@@ -90,7 +91,10 @@ class OwnerOperation {
     if (request.has_retention_ns()) VARVE_CO_RETURN_IF_ERROR(co_await quiesce_writes());
     DiskRecord record = disk_.record.value;
     DiskSettings& settings = *record.mutable_settings();
-    if (request.has_retention_ns()) settings.set_retention_ns(request.retention_ns());
+    if (request.has_retention_ns()) {
+      change_retention(record, Duration(request.retention_ns()), disk_.last_timestamp,
+                       context_.get_cluster_time());
+    }
     if (request.has_max_iops()) settings.set_max_iops(request.max_iops());
     if (request.has_max_bytes_per_second()) {
       settings.set_max_bytes_per_second(request.max_bytes_per_second());
