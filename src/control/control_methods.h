@@ -12,4 +12,8 @@ inline constexpr rpc::Method change_progress_method{0x0604};      // ChangeId, A
 inline constexpr rpc::Method node_report_method{0x0605};          // Empty, NodeReport
 inline constexpr rpc::Method controller_activity_method{0x0606};  // Empty, Activity
 
+// These have the messages of health/health.proto.
+inline constexpr rpc::Method exchange_health_method{0x0610};  // ExchangeRequest, ExchangeResponse
+inline constexpr rpc::Method compare_latency_method{0x0611};  // CompareRequest, CompareResponse
+
 }  // namespace varve::control

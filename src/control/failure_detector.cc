@@ -8,13 +8,14 @@
 
 namespace varve::control {
 
-Task<FailureDetector::Responses> FailureDetector::ping_all_nodes() {
+Task<FailureDetector::Responses> FailureDetector::poll_all_nodes(
+    std::function<Task<bool>(NodeId)> poll_node) {
   Responses responses;
   std::vector<Task<bool>> pings;
   for (const auto& [id, node] : context_.membership.get_nodes()) {
     if (node.is_removed()) continue;
     responses[id] = false;
-    pings.push_back(ping_node(context_, id, options_.ping_timeout));
+    pings.push_back(poll_node(id));
   }
   const std::vector<bool> results = co_await wait_for_all(std::move(pings));
   auto result = results.begin();
@@ -36,7 +37,8 @@ bool FailureDetector::is_majority(const Responses& responses) const {
 }
 
 Task<bool> FailureDetector::can_reach_majority() {
-  co_return is_majority(co_await ping_all_nodes());
+  co_return is_majority(co_await poll_all_nodes(
+      [this](NodeId id) { return ping_node(context_, id, options_.ping_timeout); }));
 }
 
 meta::NodeState FailureDetector::decide_state(meta::NodeState recorded_state,
@@ -50,10 +52,22 @@ meta::NodeState FailureDetector::decide_state(meta::NodeState recorded_state,
 
 Task<> FailureDetector::detect_failures() {
   std::map<NodeId, Duration> unresponsive_durations;
+  SlowNodeDetector slow_nodes(context_);
+  const auto exchange_health = [&](NodeId id) -> Task<bool> {
+    const auto report = co_await slow_nodes.exchange_with_node(id, options_.ping_timeout);
+    if (!report.ok()) co_return false;
+    for (const health::DeviceReport& device : report->devices()) {
+      if (Duration(device.pending_ns()) < options_.lost_after) continue;
+      unresponsive_durations[id] = options_.lost_after;
+      co_return false;
+    }
+    co_return true;
+  };
   while (true) {
     const MonotonicTime start_time = context_.runtime.get_monotonic_time();
     co_await sleep_for(options_.ping_interval);
-    const Responses responses = co_await ping_all_nodes();
+    const Responses responses = co_await poll_all_nodes(std::ref(exchange_health));
+    slow_nodes.update_verdict();
     // A longer round means that this process was paused.
     const Duration round_duration = std::min(context_.runtime.get_monotonic_time() - start_time,
                                              options_.ping_interval + options_.ping_timeout);

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "control/slow_node_detector.h"
 #include "meta/node_context.h"
 
 namespace varve::control {
@@ -13,10 +14,10 @@ struct FailureDetectorOptions {
   Duration lost_after = 5min;
 };
 
-// Pings all nodes and records them as up, down or lost.
-// Invariants: silence counts only while this node runs and hears a majority of the nodes that are
-// not lost, so neither its own pause nor its own isolation makes another node lost.
-// Thread: the control loop.
+// Exchanges health reports with all nodes, and records them as up, down or lost. A node is also
+// lost once one of its devices has been stalled for lost_after. Invariants: silence counts only
+// while this node runs and hears a majority of the nodes that are not lost, so neither its own
+// pause nor its own isolation makes another node lost. Thread: the control loop.
 class FailureDetector {
  public:
   FailureDetector(meta::NodeContext context, FailureDetectorOptions options)
@@ -30,7 +31,7 @@ class FailureDetector {
  private:
   using Responses = std::map<NodeId, bool>;
 
-  Task<Responses> ping_all_nodes();
+  Task<Responses> poll_all_nodes(std::function<Task<bool>(NodeId)> poll_node);
   bool is_majority(const Responses& responses) const;
   meta::NodeState decide_state(meta::NodeState recorded_state,
                                Duration unresponsive_duration) const;

@@ -20,4 +20,13 @@ Status make_removed_node_error(NodeId id);
 // False if the node's control loop does not answer within timeout.
 Task<bool> ping_node(meta::NodeContext context, NodeId id, Duration timeout);
 
+template <typename Response, typename Request>
+Task<Result<Response>> call_control_node(meta::NodeContext context, NodeId id, rpc::Method method,
+                                         Request request, Duration timeout) {
+  const meta::NodeRecord* node = context.membership.find_node(id);
+  if (node == nullptr) co_return make_error(StatusCode::kUnavailable, "node_id={} is unknown", id);
+  co_return co_await context.rpc.call_with_message<Response>(node->control_address(), method,
+                                                             std::move(request), timeout);
+}
+
 }  // namespace varve::control

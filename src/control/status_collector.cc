@@ -2,6 +2,7 @@
 
 #include "control/admin.pb.h"
 #include "control/control_methods.h"
+#include "control/mount_record.h"
 #include "disk/catalog/catalog.h"
 #include "log/stream_redundancy.h"
 #include "runtime/combinators.h"
@@ -42,6 +43,7 @@ Task<admin::ClusterStatus> StatusCollector::collect_status() {
   for (const auto& [endpoint, member] : options_.etcd_members) {
     probes.spawn(probe_etcd_member(endpoint, observation));
   }
+  probes.spawn(probe_mounts(observation));
   probes.spawn(probe_store(observation));
   probes.spawn(probe_streams(observation));
   probes.spawn(probe_catalog(observation));
@@ -72,6 +74,17 @@ Task<> StatusCollector::probe_etcd_member(std::string endpoint, ClusterObservati
       get_probe_timeout(),
       options_.etcd_members.at(endpoint)->get(meta::get_node_key(context_.node_id)));
   observation.is_etcd_member_up[endpoint] = entry.ok();
+}
+
+Task<> StatusCollector::probe_mounts(ClusterObservation& observation) {
+  const auto records = co_await run_with_timeout(
+      get_probe_timeout(),
+      meta::list_messages<admin::MountRecord>(context_.meta, mount_key_prefix));
+  if (!records.ok()) co_return;
+  for (const admin::MountRecord& record : *records) {
+    if (record.start_error().empty()) continue;
+    observation.start_errors[NodeId{record.node_id()}] = record.start_error();
+  }
 }
 
 Task<> StatusCollector::probe_store(ClusterObservation& observation) {

@@ -28,6 +28,7 @@ struct ClusterObservation {
   std::map<NodeId, meta::NodeRecord> nodes;
   std::map<NodeId, admin::NodeReport> reports;  // Of the nodes that answered.
   std::map<std::string, bool> is_etcd_member_up;
+  std::map<NodeId, std::string> start_errors;
   Result<store::StoreStatus> store;
   Result<CatalogTotals> catalog;
   // The nodes that may hold unfolded entries, and are not up or have lost them.
@@ -35,7 +36,7 @@ struct ClusterObservation {
 };
 
 // Decides the health, and explains it. It is "ok" only if every node is up and any two could be
-// lost now; "unavailable" if new writes cannot be acknowledged or folded.
+// lost now; "unavailable" if some disk cannot be read, written or folded.
 admin::ClusterStatus summarize_cluster(const ClusterObservation& observation);
 
 // Probes every node and etcd member at the time of the call. Thread: the control loop.
@@ -50,6 +51,7 @@ class StatusCollector {
   Duration get_probe_timeout() const;
   Task<> probe_node(meta::NodeRecord node, ClusterObservation& observation);
   Task<> probe_etcd_member(std::string endpoint, ClusterObservation& observation);
+  Task<> probe_mounts(ClusterObservation& observation);
   Task<> probe_store(ClusterObservation& observation);
   Task<> probe_streams(ClusterObservation& observation);
   Task<> probe_catalog(ClusterObservation& observation);

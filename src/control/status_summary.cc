@@ -55,10 +55,14 @@ class StatusBuilder {
       if (!record.is_removed()) {
         add_reason(Health::degraded, "node {} is {}", id,
                    node.has_report() ? "starting" : node.state());
+        if (observation_.start_errors.contains(id)) {
+          add_reason(Health::degraded, "node {}: {}", id, observation_.start_errors.at(id));
+        }
       }
     }
     for (const std::string& reason : node.report().wait_reasons()) {
-      add_reason(Health::degraded, "node {}: {}", id, reason);
+      add_reason(node.report().has_unavailable_disks() ? Health::unavailable : Health::degraded,
+                 "node {}: {}", id, reason);
     }
   }
 
@@ -72,7 +76,8 @@ class StatusBuilder {
                  record.id());
     }
     if (record.state() != meta::NODE_STATE_UP) {
-      add_reason(Health::degraded, "node {} is rejoining", record.id());
+      add_reason(Health::degraded, "node {} responds, but still counts as {}", record.id(),
+                 record.state() == meta::NODE_STATE_LOST ? "lost" : "down");
     }
     bool holds_objects = !observation_.store.ok();
     if (observation_.store.ok()) {
@@ -144,6 +149,11 @@ class StatusBuilder {
     }
     if (!store.is_writable)
       add_reason(Health::unavailable, "fewer than three store nodes accept data");
+    if (store.unreadable_partition_count > 0) {
+      add_reason(Health::unavailable,
+                 "{} partitions have no usable owner, so reads of their blocks wait",
+                 store.unreadable_partition_count);
+    }
     if (store.under_replicated_partition_count > 0) {
       add_reason(Health::degraded, "{} partitions have fewer than three live copies",
                  store.under_replicated_partition_count);

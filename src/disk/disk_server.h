@@ -29,6 +29,7 @@ class DiskServer final : public exports::ExportProvider {
 
   ServerContext& get_context() { return context_; }
   StreamSupervisor& get_streams() { return streams_; }
+  DiskAcquirer& get_acquirer() { return acquirer_; }
   // The tasks that other threads start on this one.
   TaskGroup& get_remote_tasks() { return remote_tasks_; }
 

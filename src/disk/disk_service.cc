@@ -51,6 +51,7 @@ Task<DiskServerStatus> DiskService::get_status() {
     total.owned_disk_count += status.owned_disk_count;
     total.attachment_count += status.attachment_count;
     total.has_degraded_entries |= status.has_degraded_entries;
+    total.has_unavailable_disks |= status.has_unavailable_disks;
     std::ranges::copy(status.wait_reasons, std::back_inserter(total.wait_reasons));
   }
   co_return total;

@@ -12,6 +12,8 @@ struct DiskServerStatus {
   uint64_t attachment_count = 0;
   // True if unfolded entries have fewer than three live copies.
   bool has_degraded_entries = false;
+  // True if writes wait for a quorum, or disks for the recovery of a stream.
+  bool has_unavailable_disks = false;
   // What takeovers and folds are waiting for, as text.
   std::vector<std::string> wait_reasons;
 };

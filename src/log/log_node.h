@@ -31,6 +31,7 @@ class LogNode {
                                                      LogNodeOptions options);
 
   LogNodeStatus get_status() const;
+  Status get_device_status() const { return frames_->get_device_status(); }
 
  private:
   LogNode(meta::NodeContext context, LogNodeOptions options);

@@ -1,10 +1,14 @@
 #include "node/data_directory.h"
 
 #include <absl/strings/ascii.h>
+#include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
+#include <unistd.h>
 
 #include <map>
+
+#include "runtime/file_descriptor.h"
 
 namespace varve::node {
 
@@ -27,6 +31,18 @@ Result<HostFile> claim_data_directory(const Path& directory, std::string_view cl
                       identity_path.string(), identity, expected_identity);
   }
   return lock;
+}
+
+bool is_data_directory_claimed(const Path& directory) {
+  return is_existing_path(directory / "identity");
+}
+
+Status probe_data_directory(const Path& directory) {
+  const Path path = directory / "probe";
+  const FileDescriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_SYNC | O_CLOEXEC, 0600));
+  if (file.is_valid() && ::write(file.get_number(), "", 1) == 1) return {};
+  const bool is_device_error = errno == EIO || errno == EROFS || errno == EUCLEAN || errno == ENXIO;
+  return is_device_error ? make_errno_error("write", path) : Status();
 }
 
 Result<uint64_t> measure_capacity(const NodeConfig& node) {

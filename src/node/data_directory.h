@@ -9,6 +9,12 @@ namespace varve::node {
 Result<HostFile> claim_data_directory(const Path& directory, std::string_view cluster_id,
                                       NodeId id);
 
+// False for a directory that is missing or new.
+bool is_data_directory_claimed(const Path& directory);
+
+// Writes and syncs a file. A full device or a wrong permission is not a failure of the device.
+Status probe_data_directory(const Path& directory);
+
 // The configured capacity, or else the total size of the node's distinct file systems.
 Result<uint64_t> measure_capacity(const NodeConfig& node);
 

@@ -12,6 +12,8 @@ namespace varve::node {
 namespace {
 
 constexpr Duration membership_retry_delay = 100ms;
+// A device has recovered once it has passed its probes for this long.
+constexpr Duration device_recovery_period = 5s;
 
 nbd::NbdThread make_nbd_thread(meta::NodeContext context, exports::ExportProvider& provider) {
   return {.runtime = context.runtime,
@@ -64,6 +66,7 @@ Node::~Node() {
     log_loop_->cancel_tasks();
     log_loop_->destroy_object(log_node_);
   }
+  control_loop_.destroy_object(health_agent_);
   control_loop_.destroy_object(clock_);
 }
 
@@ -101,6 +104,8 @@ Task<Status> Node::start_control_loop() {
   clock_.emplace(get_id(), control_loop_.get_runtime(), control_loop_.get_meta(),
                  control_loop_.get_rpc_client(), control_loop_.get_membership(), server,
                  options_.clock);
+  health_agent_.emplace(control_loop_.create_context(get_id(), *clock_, health_), server,
+                        options_.devices);
   server.register_message_handler<admin::HelloRequest>(
       control::hello_method,
       [this](const admin::HelloRequest& /*request*/) { return handle_hello(); },
@@ -211,12 +216,34 @@ void Node::start_control_plane() {
 Task<Status> Node::wait_for_failure() {
   VARVE_CO_RETURN_IF_ERROR(co_await wait_until_ready());
   meta::Membership& membership = control_loop_.get_membership();
+  Runtime& runtime = control_loop_.get_runtime();
+  MonotonicTime restart_time = runtime.get_monotonic_time() + options_.min_restart_uptime;
   while (true) {
     const meta::NodeRecord* record = membership.find_node(get_id());
     if (record != nullptr && record->is_removed())
       co_return control::make_removed_node_error(get_id());
-    co_await membership.wait_for_change();
+    co_await membership.wait_for_change(1s);
+    const Status error = co_await run_with_timeout(1s, find_recoverable_error());
+    if (!absl::IsAborted(error)) {
+      restart_time = std::max(restart_time, runtime.get_monotonic_time() + device_recovery_period);
+    } else if (runtime.get_monotonic_time() >= restart_time) {
+      co_return error;
+    }
   }
+}
+
+Task<Status> Node::find_recoverable_error() {
+  Status error = health_agent_->get_probe_error();
+  if (error.ok() && log_loop_) {
+    error = co_await log_loop_->call(
+        [this]() -> Task<Status> { co_return log_node_->get_device_status(); });
+  }
+  if (error.ok() && store_loop_) {
+    error = co_await store_loop_->call(
+        [this]() -> Task<Status> { co_return store_node_->get_local_store().get_device_status(); });
+  }
+  co_return error.ok() || !health_agent_->can_restart_node() ? Status()
+                                                             : absl::AbortedError(error.message());
 }
 
 Task<Result<admin::HelloResponse>> Node::handle_hello() {
@@ -236,25 +263,31 @@ Task<Result<admin::NodeReport>> Node::collect_report() {
   admin::NodeReport report;
   report.set_node_id(get_value(get_id()));
   if (environment_.describe_process) environment_.describe_process(report);
+  for (const std::string& fault : options_.excluded_device_faults) report.add_wait_reasons(fault);
+  for (const std::string& fault : health_agent_->list_faults()) report.add_wait_reasons(fault);
   if (!is_ready_) {
     report.add_wait_reasons(std::string(start_phase_));
     co_return report;
   }
   report.set_is_ready(true);
   report.set_is_controller(control_plane_ && control_plane_->is_controller());
-  const Duration timeout = options_.control.probe_timeout;
-  if (log_loop_)
-    VARVE_CO_RETURN_IF_ERROR(co_await run_with_timeout(timeout, add_log_report(report)));
-  if (disk_service_) {
-    VARVE_CO_RETURN_IF_ERROR(co_await run_with_timeout(timeout, add_server_report(report)));
+  // A stalled device can block a loop, and the report must still name that device.
+  const bool has_device_fault = !health_agent_->are_devices_working();
+  const Duration timeout = options_.control.probe_timeout / (has_device_fault ? 4 : 1);
+  Status status;
+  if (log_loop_) status = co_await run_with_timeout(timeout, add_log_report(report));
+  if (status.ok() && disk_service_) {
+    status = co_await run_with_timeout(timeout, add_server_report(report));
   }
+  if (!status.ok() && !has_device_fault) co_return status;
   co_return report;
 }
 
 Task<Status> Node::add_log_report(admin::NodeReport& report) {
   const log::LogNodeStatus log = co_await log_loop_->call(
       [this]() -> Task<log::LogNodeStatus> { co_return log_node_->get_status(); });
-  report.set_accepts_appends(log.device_status.ok() && !log.is_full);
+  report.set_accepts_appends(log.device_status.ok() && !log.is_full &&
+                             health_agent_->is_log_device_working());
   if (log.is_full) report.add_wait_reasons("its log is full");
   if (!log.device_status.ok()) {
     report.add_wait_reasons(fmt::format("its log device failed: {}", log.device_status));
@@ -269,6 +302,7 @@ Task<Status> Node::add_server_report(admin::NodeReport& report) {
   report.set_owned_disk_count(server.owned_disk_count);
   report.set_attachment_count(server.attachment_count);
   report.set_has_degraded_entries(server.has_degraded_entries);
+  report.set_has_unavailable_disks(server.has_unavailable_disks);
   report.mutable_wait_reasons()->Add(server.wait_reasons.begin(), server.wait_reasons.end());
   co_return Status();
 }

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "control/health_agent.h"
 #include "gc/gc_service.h"
 #include "log/log_node.h"
 #include "nbd/nbd_server.h"
@@ -22,7 +23,8 @@ class Node {
 
   // Returns when every role serves, or with the reason why the node cannot start.
   Task<Status> wait_until_ready() const { return start_status_.wait_for_value(); }
-  // Returns when the process should exit: the node failed to start, or was removed.
+  // Returns when the process should exit: the node failed to start, or was removed. kAborted
+  // asks for a restart, after an I/O error.
   Task<Status> wait_for_failure();
   bool is_ready() const { return is_ready_; }
   // Fails if the loop of a role does not answer.
@@ -39,6 +41,8 @@ class Node {
   Task<meta::NodeContext> open_loop(NodeLoop& loop);
   Task<disk::DiskService::Thread> open_store_client(NodeLoop& loop, NodeLoop* upload_loop);
   Task<Result<admin::HelloResponse>> handle_hello();
+  // Returns kAborted if a restart would bring back a stopped role, or exclude a failed device.
+  Task<Status> find_recoverable_error();
   Task<Status> add_log_report(admin::NodeReport& report);
   Task<Status> add_server_report(admin::NodeReport& report);
   NodeId get_id() const { return NodeId{options_.record.id()}; }
@@ -53,6 +57,7 @@ class Node {
       MonotonicTime::min();  // From the log to the store.
 
   std::optional<meta::SynchronizedClock> clock_;
+  std::optional<control::HealthAgent> health_agent_;
   health::PeerHealth health_{environment_.control_runtime};
   NodeLoop control_loop_;
   std::optional<NodeLoop> log_loop_;

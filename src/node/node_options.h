@@ -4,6 +4,7 @@
 
 #include "control/control_plane.h"
 #include "disk/disk_service.h"
+#include "health/device_monitor.h"
 #include "log/log_node_options.h"
 #include "meta/synchronized_clock.h"
 #include "nbd/nbd_options.h"
@@ -17,6 +18,13 @@ struct NodeOptions {
   // role needs server_address and nbd_address.
   meta::NodeRecord record;
   uint64_t object_cache_bytes = gibibyte;
+  // The first has the store's index.
+  std::vector<health::Device> devices;
+  // Describes each configured device that had failed at the start, and is not used.
+  std::vector<std::string> excluded_device_faults;
+  // A role that an I/O error has stopped restarts the node, but no sooner than this after its
+  // start.
+  Duration min_restart_uptime{};
   meta::ClockOptions clock;
   log::LogNodeOptions log;
   store::StoreNodeOptions store;

@@ -12,7 +12,9 @@
 #include "meta/etcd_store.h"
 #include "node/data_directory.h"
 #include "node/metrics_server.h"
+#include "node/mount_check.h"
 #include "node/node.h"
+#include "node/process_restart.h"
 #include "runtime/loop_thread.h"
 
 namespace varve::node {
@@ -74,6 +76,12 @@ Result<NodeOptions> make_node_options(const ClusterConfig& config, const NodeCon
       std::clamp(capacity_bytes / 2, min_log_capacity_bytes, options.log.capacity_bytes);
   options.store.local_store.directories = node.get_store_directories();
   options.store.local_store.capacity_limit_bytes = node.capacity_bytes;
+  for (const Path& directory : node.data_directories) {
+    options.devices.push_back({.directory = directory,
+                               .has_log = node.has_role("log") && options.devices.empty(),
+                               .has_store = node.has_role("store")});
+  }
+  options.min_restart_uptime = get_min_restart_uptime();
   options.disk.max_fold_delay = config.max_fold_delay;
   options.nbd.max_connections = config.max_nbd_connection_count;
   options.control.policy = {.default_retention = config.retention,
@@ -115,13 +123,19 @@ Task<> report_health(Node& node, std::promise<Status> health) {
 // Owns what the Node takes from the operating system.
 class NodeProcess {
  public:
-  NodeProcess(const ClusterConfig& config, const NodeConfig& node) : config_(config), node_(node) {}
+  NodeProcess(const ClusterConfig& config, NodeConfig node)
+      : config_(config), node_(std::move(node)) {}
 
   Status run_process() {
+    VARVE_RETURN_IF_ERROR(acquire_process_lock());
+    VARVE_ASSIGN_OR_RETURN(runtime_, UringRuntime::create());
+    VARVE_ASSIGN_OR_RETURN(create_meta_store_, connect_to_etcd(config_.etcd_endpoints));
+    VARVE_RETURN_IF_ERROR(runtime_->run(check_mounts()));
+    std::vector<std::string> device_faults = exclude_failed_devices();
     VARVE_RETURN_IF_ERROR(acquire_locks());
     VARVE_ASSIGN_OR_RETURN(NodeOptions options, make_node_options(config_, node_));
+    options.excluded_device_faults = std::move(device_faults);
     VARVE_ASSIGN_OR_RETURN(tls_, load_tls_context(config_));
-    VARVE_ASSIGN_OR_RETURN(runtime_, UringRuntime::create());
     VARVE_ASSIGN_OR_RETURN(NodeEnvironment environment, create_environment());
     spdlog::info("event=node_starting node_id={} pid={} roles={} server_threads={}", node_.id,
                  getpid(), fmt::join(node_.roles, ","), environment.server_runtimes.size());
@@ -130,18 +144,53 @@ class NodeProcess {
         MetricsServer::start(config_, node_.host, node_.port + get_value(Service::metrics),
                              [&] { return check_health(node); });
     const Status status =
-        metrics_server.ok() ? runtime_->run(node.wait_for_failure()) : metrics_server.status();
+        metrics_server.ok() ? runtime_->run(run_node(node)) : metrics_server.status();
     spdlog::error("event=node_stopped node_id={} error=\"{}\"", node_.id, status);
+    if (absl::IsAborted(status) && node.is_ready()) restart_process();
     std::_Exit(EXIT_FAILURE);
   }
 
  private:
-  Status acquire_locks() {
+  Task<Status> check_mounts() {
+    const std::unique_ptr<meta::MetaStore> meta = create_meta_store_();
+    co_return co_await check_mount_points(*meta, node_.id, node_.data_directories);
+  }
+
+  Task<Status> run_node(Node& node) {
+    const std::unique_ptr<meta::MetaStore> meta = create_meta_store_();
+    TaskGroup tasks;
+    tasks.spawn(
+        record_mount_points(*meta, node_.id, config_.find_node(node_.id)->data_directories));
+    co_return co_await node.wait_for_failure();
+  }
+
+  // The store keeps the packs of the other devices. The first has its index, so it is required.
+  std::vector<std::string> exclude_failed_devices() {
+    std::vector<std::string> faults;
+    const Path first_directory = node_.data_directories.front();
+    std::erase_if(node_.data_directories, [&](const Path& directory) {
+      const Status status =
+          directory == first_directory ? Status() : probe_data_directory(directory);
+      if (status.ok()) return false;
+      faults.push_back(fmt::format(
+          "the device of '{}' has failed and is not used: {}; replace it and restart the node",
+          directory.string(), status));
+      spdlog::error("event=device_excluded error=\"{}\"", status);
+      return true;
+    });
+    return faults;
+  }
+
+  Status acquire_process_lock() {
     if (config_.is_local()) {
       VARVE_ASSIGN_OR_RETURN(HostFile lock, acquire_file_lock(get_process_lock_path(
                                                 config_, get_node_name(node_.id))));
       locks_.push_back(std::move(lock));
     }
+    return {};
+  }
+
+  Status acquire_locks() {
     for (const Path& directory : node_.data_directories) {
       VARVE_ASSIGN_OR_RETURN(HostFile lock,
                              claim_data_directory(directory, config_.cluster_id, node_.id));
@@ -174,7 +223,7 @@ class NodeProcess {
         .control_runtime = *runtime_,
         .tls = tls_.get(),
         .describe_process = [this](admin::NodeReport& report) { describe_process(node_, report); }};
-    VARVE_ASSIGN_OR_RETURN(environment.create_meta_store, connect_to_etcd(config_.etcd_endpoints));
+    environment.create_meta_store = create_meta_store_;
     for (const std::string& endpoint : config_.etcd_endpoints) {
       VARVE_ASSIGN_OR_RETURN(environment.etcd_member_factories[endpoint],
                              connect_to_etcd({endpoint}));
@@ -209,10 +258,11 @@ class NodeProcess {
   }
 
   const ClusterConfig& config_;
-  const NodeConfig& node_;
+  NodeConfig node_;  // Without the data directories that have failed.
   std::vector<HostFile> locks_;
   std::unique_ptr<rpc::TlsContext> tls_;
   std::unique_ptr<UringRuntime> runtime_;
+  MetaStoreFactory create_meta_store_;
   std::vector<std::unique_ptr<LoopThread>> threads_;
   TaskGroup tasks_;
 };

@@ -31,14 +31,27 @@ Status check_system_call(int result, std::string_view operation, std::string_vie
   return result < 0 ? make_file_error(operation, path, errno) : Status();
 }
 
+// Waits while the process or the system is out of descriptors. An error would look to the caller
+// like that of a failed device.
+int open_descriptor(const std::string& path, int flags) {
+  for (uint64_t attempt_count = 1;; ++attempt_count) {
+    const int number = ::open(path.c_str(), flags | O_CLOEXEC, 0600);
+    if (number >= 0 || (errno != EMFILE && errno != ENFILE && errno != ENOMEM)) return number;
+    if (attempt_count == 1) {
+      spdlog::warn("waiting to open path={} error=\"{}\"", path, format_errno(errno));
+    }
+    std::this_thread::sleep_for(20ms);
+  }
+}
+
 struct OpenedFile {
   SharedDescriptor descriptor;
   size_t read_alignment = 1;
 };
 
 Result<OpenedFile> open_for_direct_io(const std::string& path, OpenMode mode) {
-  const int flags = O_RDWR | O_CLOEXEC | (mode == OpenMode::create ? O_CREAT : 0);
-  const int number = ::open(path.c_str(), flags, 0600);
+  const int flags = O_RDWR | (mode == OpenMode::create ? O_CREAT : 0);
+  const int number = open_descriptor(path, flags);
   VARVE_RETURN_IF_ERROR(check_system_call(number, "open", path));
   OpenedFile file{adopt_descriptor(number)};
   // For wait_for_earlier_file_operations.
@@ -60,7 +73,7 @@ Result<OpenedFile> open_for_direct_io(const std::string& path, OpenMode mode) {
 }
 
 Status sync_directory_now(const std::string& path) {
-  const FileDescriptor directory(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  const FileDescriptor directory(open_descriptor(path, O_RDONLY | O_DIRECTORY));
   VARVE_RETURN_IF_ERROR(check_system_call(directory.get_number(), "open", path));
   return check_system_call(::fsync(directory.get_number()), "fsync", path);
 }

@@ -65,6 +65,8 @@ class SimulatedNetwork {
   bool is_blocked(const Host& source, const Host& destination, int port = 0) const;
   // Resets each connection that has a matching direction, at both ends.
   void reset_connections(LinkFilter filter);
+  // Delays each packet that host sends to another by a further duration from this range.
+  void set_send_delay(const Host& host, DurationRange delay) { send_delays_[&host] = delay; }
 
   Task<Result<std::unique_ptr<Socket>>> connect(Host& source, std::string address);
   Result<std::unique_ptr<Listener>> listen(Host& host, const std::string& address);
@@ -81,6 +83,7 @@ class SimulatedNetwork {
   Simulator& simulator_;
   SimulatedNetworkOptions options_;
   BlockId next_block_id_ = 1;
+  std::map<const Host*, DurationRange> send_delays_;
   int next_ephemeral_port_ = 32768;
   std::map<BlockId, std::vector<LinkFilter>> blocks_;
   std::map<ListenerKey, SimulatedListener*> listeners_;

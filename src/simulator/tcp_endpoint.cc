@@ -159,6 +159,10 @@ void TcpEndpoint::transmit(PacketKind kind, Buffer bytes) {
   if (peer == nullptr) return;
   const Duration now = network_.simulator_.get_time();
   Duration arrival_time = now + network_.draw_latency();
+  if (&peer->host_ != &host_ && network_.send_delays_.contains(&host_)) {
+    arrival_time +=
+        network_.simulator_.get_random().draw_duration(network_.send_delays_.at(&host_));
+  }
   if (!peer->incoming_packets_.empty()) {
     arrival_time = std::max(arrival_time, peer->incoming_packets_.back().arrival_time);
   }

@@ -45,6 +45,12 @@ TEST(StatusSummaryTest, ExplainsEveryDepartureFromOk) {
       {[](auto& seen) { seen.is_etcd_member_up.erase("etcd-1"); }, "degraded", "4 members"},
       {[](auto& seen) { seen.store->under_replicated_partition_count = 7; }, "degraded", "7 part"},
       {[](auto& seen) { seen.store->is_writable = false; }, "unavailable", "three store nodes"},
+      {[](auto& seen) { seen.store->unreadable_partition_count = 3; }, "unavailable", "3 part"},
+      {[&](auto& seen) {
+         seen.reports[id].set_has_unavailable_disks(true);
+         seen.reports[id].add_wait_reasons("cannot take over");
+       },
+       "unavailable", "node 2: cannot take over"},
       {[](auto& seen) { seen.store = absl::UnavailableError(""); }, "unavailable", "etcd"},
       {[](auto& seen) { seen.reports.erase(seen.reports.find(NodeId{3}), seen.reports.end()); },
        "unavailable", "2 are usable"},

@@ -33,9 +33,25 @@ Task<> restart_after_failure(NodeCluster& cluster, simulator::Host& host, node::
 
 NodeCluster::NodeCluster(uint64_t seed)
     : simulator::Simulator(seed), options_(draw_node_options(get_random())) {
+  const size_t node_count = get_random().draw_one_of({5, 5, 6, 7});
+  start_cluster(node_count, get_random().draw_bool(0.2));
+}
+
+NodeCluster::NodeCluster(uint64_t seed, size_t node_count)
+    : simulator::Simulator(seed), options_{.cluster_id = "simulation"} {
+  options_.object_cache_bytes = mebibyte;
+  options_.devices = {{.directory = "/data", .has_log = true, .has_store = true}};
+  options_.log.directory = "/data/log";
+  options_.log.min_file_size = options_.log.max_file_size = mebibyte;
+  options_.store.local_store.directories = {"/data/store"};
+  options_.store.local_store.index_shard_count = 2;
+  start_cluster(node_count, false);
+}
+
+void NodeCluster::start_cluster(size_t node_count, bool starts_at_version_1) {
   control::AdminClientOptions admin_options{.cluster_id = options_.cluster_id};
   gateway::GatewayOptions gateway_options;
-  for (size_t count = get_random().draw_one_of({5, 5, 6, 7}); count > 0; --count) {
+  for (size_t count = node_count; count > 0; --count) {
     simulator::Host& host = add_host(fmt::format("node{}", node_hosts_.size() + 1));
     assign_new_node_id(host);
     const meta::NodeRecord record = make_node_record(get_node_id(host), host);
@@ -44,7 +60,7 @@ NodeCluster::NodeCluster(uint64_t seed)
     node_hosts_.push_back(&host);
   }
   // The record of an older binary makes the cluster start at version 1, and upgrade under load.
-  if (get_random().draw_bool(0.2)) {
+  if (starts_at_version_1) {
     const meta::NodeRecord record = make_node_record(get_node_id(*node_hosts_[0]), *node_hosts_[0]);
     get_etcd().put(meta::get_node_key(NodeId{record.id()}), record.SerializeAsString());
   }

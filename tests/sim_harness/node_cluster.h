@@ -12,6 +12,8 @@ namespace varve {
 class NodeCluster : public simulator::Simulator {
  public:
   explicit NodeCluster(uint64_t seed);
+  // node_count nodes with the default timeouts, at the current cluster version.
+  NodeCluster(uint64_t seed, size_t node_count);
   ~NodeCluster();
 
   size_t get_node_count() const { return node_hosts_.size(); }
@@ -34,6 +36,8 @@ class NodeCluster : public simulator::Simulator {
   Task<Status> apply_change(admin::Change change);
 
  private:
+  void start_cluster(size_t node_count, bool starts_at_version_1);
+
   node::NodeOptions options_;
   std::vector<simulator::Host*> node_hosts_;
   std::map<const simulator::Host*, uint32_t> node_ids_;

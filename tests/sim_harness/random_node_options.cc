@@ -71,6 +71,7 @@ node::NodeOptions draw_node_options(simulator::Random& random) {
   // A small cache does not hide a block that the store has lost.
   options.object_cache_bytes = draw_kibibytes(random, {64, 64, 4096});
   options.clock.sample_interval = 2s;
+  options.devices = {{.directory = "/data", .has_log = true, .has_store = true}};
   options.clock.uptime_persist_interval = 200ms;
   options.clock.max_unpersisted_uptime = 400ms;
   draw_log_options(random, options.log);

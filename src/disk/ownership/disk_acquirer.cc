@@ -16,9 +16,16 @@ Task<Status> DiskAcquirer::acquire_disk(std::shared_ptr<OwnedStream> stream, Ver
 }
 
 void DiskAcquirer::add_to_status(DiskServerStatus& status) const {
-  if (context_.runtime.get_monotonic_time() < wait_reason_expiry_) {
-    status.wait_reasons.push_back(wait_reason_);
+  for (const auto& [stream_id, failure] : failures_) {
+    if (context_.runtime.get_monotonic_time() >= failure.expiry_time) continue;
+    status.wait_reasons.push_back(
+        fmt::format("cannot take over from a failed server: {}", failure.status));
+    status.has_unavailable_disks = true;
   }
+}
+
+Task<Status> DiskAcquirer::recover_stream(StreamId stream_id) {
+  co_return (co_await recover_owner(stream_id)).status();
 }
 
 Task<> DiskAcquirer::run_acquisition(std::shared_ptr<OwnedStream> stream, VersionedDisk record,
@@ -120,13 +127,16 @@ Task<> DiskAcquirer::run_recovery(StreamId stream_id, Recovery recovery) {
   constexpr Duration reuse_period = 10s;
   const auto owner = co_await load_owner(stream_id);
   recovery.set_value(owner);
+  std::erase_if(failures_, [&](const auto& entry) {
+    return entry.first == stream_id ||
+           entry.second.expiry_time <= context_.runtime.get_monotonic_time();
+  });
   if (owner.ok()) {
     spdlog::info("recovered a fenced stream stream_id={}", stream_id);
     takeover_count.Increment();
     co_await sleep_for(reuse_period);
   } else if (!absl::IsNotFound(owner.status())) {
-    wait_reason_ = fmt::format("cannot take over from a failed server: {}", owner.status());
-    wait_reason_expiry_ = context_.get_deadline(3s);
+    failures_[stream_id] = {owner.status(), context_.get_deadline(4s)};
   }
   recoveries_.erase(stream_id);
 }

@@ -13,12 +13,18 @@ class DiskAcquirer {
 
   // Joins the acquisition of the same disk if one is running. kAborted means that record is stale.
   Task<Status> acquire_disk(std::shared_ptr<OwnedStream> stream, VersionedDisk record);
+  // Recovers a stream that owns disks. After a failure the status reports them as unavailable.
+  Task<Status> recover_stream(StreamId stream_id);
   void add_to_status(DiskServerStatus& status) const;
 
  private:
   struct FencedOwner {
     std::shared_ptr<log::RecoveredStream> log;
     StreamTable table;
+  };
+  struct FailedRecovery {
+    Status status;
+    MonotonicTime expiry_time;
   };
   using Recovery = Future<Result<std::shared_ptr<const FencedOwner>>>;
 
@@ -37,9 +43,7 @@ class DiskAcquirer {
   ServerContext& context_;
   std::map<DiskId, Future<Status>> acquisitions_;
   std::map<StreamId, Recovery> recoveries_;
-  // The latest failed recovery, until a few seconds after it.
-  std::string wait_reason_;
-  MonotonicTime wait_reason_expiry_;
+  std::map<StreamId, FailedRecovery> failures_;
   TaskGroup tasks_;
 };
 

@@ -72,16 +72,18 @@ Task<Status> OrphanRecovery::recover_stream(StreamId stream_id, const CatalogSna
   ServerContext& context = server_.get_context();
   const auto stream = catalog.streams.find(stream_id);
   if (stream == catalog.streams.end()) co_return Status();
-  VARVE_CO_RETURN_IF_ERROR(
-      (co_await log::RecoveredStream::recover(context, stream_id, context.options.stream))
-          .status());
-
   bool is_named = false;
   std::vector<DiskId> owned_disk_ids;
   for (const auto& [record, revision] : catalog.disks) {
     is_named |= references_stream(record, stream_id);
     if (StreamId{record.owner_stream_id()} == stream_id)
       owned_disk_ids.push_back(DiskId{record.id()});
+  }
+  if (owned_disk_ids.empty()) {
+    VARVE_CO_RETURN_IF_ERROR(
+        co_await log::RecoveredStream::recover(context, stream_id, context.options.stream));
+  } else {
+    VARVE_CO_RETURN_IF_ERROR(co_await server_.get_acquirer().recover_stream(stream_id));
   }
   // Until it is fenced, a stream can acquire disks that the catalog does not show.
   if (!is_named && stream->second.value.is_fenced()) {

@@ -39,6 +39,7 @@ void OwnedStream::add_to_status(DiskServerStatus& status) const {
   }
   if (state_.writer->get_stall_duration() > 1s) {
     status.wait_reasons.emplace_back("writes wait for three log nodes");
+    status.has_unavailable_disks |= !state_.disks.empty();
   }
 }
 

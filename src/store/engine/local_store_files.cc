@@ -12,6 +12,8 @@ namespace varve::store {
 namespace {
 
 constexpr int max_read_attempt_count = 3;
+// More packs than one device holds.
+constexpr uint64_t pack_number_gap = 1 << 20;
 constexpr uint64_t max_envelope_size = 64 * mebibyte;
 
 struct EnvelopeHeader {
@@ -24,6 +26,7 @@ struct EnvelopeHeader {
 struct Identity {
   StoreId store_id;
   uint64_t directory_count;
+  uint64_t first_pack_number;  // Absent in older files.
 };
 
 std::string format_file_name(FileKind kind, uint64_t number) {
@@ -85,7 +88,13 @@ Task<Status> StoreFiles::open() {
   VARVE_CO_ASSIGN_OR_RETURN(store_id_, co_await load_identity());
   const bool is_new = store_id_ == StoreId{};
   if (is_new) store_id_ = StoreId{Runtime::get_current().get_random() | 1};
-  const Identity identity{.store_id = store_id_, .directory_count = space_.size()};
+  if (is_new) {
+    // A directory that has left the set may return, and its packs may have been the newest.
+    VARVE_CO_ASSIGN_OR_RETURN(const auto packs, co_await list_files(FileKind::pack));
+    if (!packs.empty()) first_pack_number_ = std::max(first_pack_number_, packs.rbegin()->first);
+    if (first_pack_number_ > 0) first_pack_number_ += pack_number_gap;
+  }
+  const Identity identity{store_id_, space_.size(), first_pack_number_};
   for (size_t index = 0; index < space_.size(); ++index) {
     VARVE_CO_RETURN_IF_ERROR(co_await remove_files(FileKind::temporary, index));
     if (index == 0 && !is_new) continue;
@@ -107,7 +116,9 @@ Task<Result<StoreId>> StoreFiles::load_identity() {
     const Result<Buffer> payload = co_await load_envelope(FileKind::identity, 0, index);
     if (absl::IsNotFound(payload.status()) || absl::IsDataLoss(payload.status())) continue;
     VARVE_CO_RETURN_IF_ERROR(payload.status());
-    const auto identity = ByteReader(*payload).read<Identity>();
+    Identity identity{};
+    std::memcpy(&identity, payload->data(), std::min(payload->size(), sizeof(identity)));
+    first_pack_number_ = std::max({first_pack_number_, identity.first_pack_number, uint64_t{1}});
     if (identity.directory_count == space_.size()) store_ids.push_back(identity.store_id);
   }
   const bool is_shared =

@@ -47,6 +47,8 @@ class StoreFiles {
   // Creates the directories, makes their entries durable and establishes the identity.
   Task<Status> open();
   StoreId get_store_id() const { return store_id_; }
+  // No new pack has a lower id.
+  PackId get_first_pack_id() const { return static_cast<PackId>(first_pack_number_); }
   // Maps the number of each file of kind to the index of its directory.
   Task<Result<std::map<uint64_t, size_t>>> list_files(FileKind kind);
 
@@ -88,6 +90,7 @@ class StoreFiles {
   FileSystem& file_system_;
   const LocalStoreOptions& options_;
   StoreId store_id_{};
+  uint64_t first_pack_number_ = 0;
   Status device_status_;
   std::vector<SpaceUsage> space_;
   uint64_t next_temporary_number_ = 0;

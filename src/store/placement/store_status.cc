@@ -19,6 +19,7 @@ class StatusBuilder {
     for (PartitionIndex partition = 0; partition < partition_count; ++partition) {
       if (!table_.entries[partition].has_owner(id)) continue;
       ++node.owned_partition_count;
+      if (is_usable) has_usable_owner_.set(partition);
       if (!is_usable) is_under_replicated_.set(partition);
     }
     for (const auto& [partition, inventory_entry] : inventory) {
@@ -58,6 +59,7 @@ class StatusBuilder {
     status_.under_replicated_partition_count = is_under_replicated_.count();
     status_.under_replicated_partitions = is_under_replicated_;
     status_.pending_partition_count = is_pending_.count();
+    status_.unreadable_partition_count = partition_count - has_usable_owner_.count();
     status_.is_writable = usable_node_count_ >= copy_count;
     return std::move(status_);
   }
@@ -107,6 +109,7 @@ class StatusBuilder {
   const PartitionTable& table_;
   StoreStatus status_;
   std::bitset<partition_count> is_under_replicated_, is_pending_, may_lack_objects_;
+  std::bitset<partition_count> has_usable_owner_;
   std::vector<size_t> lost_holder_counts_ = std::vector<size_t>(partition_count);
   size_t usable_node_count_ = 0;
 };

@@ -31,6 +31,7 @@ struct StoreStatus {
   std::optional<uint64_t> remaining_repair_seconds;
   // At least three nodes accept puts.
   bool is_writable = false;
+  size_t unreadable_partition_count = 0;  // None of their owners is usable.
   // One line for each condition that repair is waiting for.
   std::vector<std::string> blocking_conditions;
   std::map<NodeId, StoreNodeStatus> nodes;  // The table's members.

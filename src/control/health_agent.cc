@@ -1,0 +1,121 @@
+#include "control/health_agent.h"
+
+#include "control/control_methods.h"
+#include "control/node_lifecycle.h"
+#include "health/verdict.h"
+#include "runtime/combinators.h"
+
+namespace varve::control {
+namespace {
+
+constexpr Duration ping_interval = 25ms;
+constexpr Duration ping_timeout = 1s;
+// Most suspicions are wrong, and cost only the first of these.
+constexpr Duration screening_period = 100ms;
+constexpr Duration comparison_period = 300ms;
+
+}  // namespace
+
+HealthAgent::HealthAgent(meta::NodeContext context, rpc::RpcServer& server,
+                         const std::vector<health::Device>& devices)
+    : context_(context), devices_(context.runtime, devices) {
+  server.register_message_handler<health::ExchangeRequest>(
+      exchange_health_method, std::bind_front(&HealthAgent::handle_exchange, this));
+  server.register_message_handler<health::CompareRequest>(
+      compare_latency_method, std::bind_front(&HealthAgent::handle_comparison, this));
+}
+
+std::vector<std::string> HealthAgent::list_faults() const {
+  std::vector<std::string> faults;
+  if (context_.health.is_slow(context_.node_id)) {
+    faults.emplace_back("its process or network is slow, as measured by other nodes");
+  }
+  for (const health::DeviceReport& device : devices_.get_reports()) {
+    const std::string subject = fmt::format("the device of '{}'", device.directory());
+    if (health::is_device_stalled(device)) {
+      faults.push_back(fmt::format("{} is stalled: a write has been pending for {} s", subject,
+                                   Duration(device.pending_ns()) / 1s));
+    } else if (!device.error().empty()) {
+      faults.push_back(fmt::format("{} has failed: {}", subject, device.error()));
+    } else if (slow_directories_.contains(device.directory())) {
+      faults.push_back(fmt::format("{} is slow: a write takes {} ms, and {} ms on other devices",
+                                   subject, Duration(device.latency_ns()) / 1ms,
+                                   slow_directories_.at(device.directory()) / 1ms));
+    }
+  }
+  return faults;
+}
+
+bool HealthAgent::are_devices_working() const {
+  return std::ranges::all_of(devices_.get_reports(), health::is_device_working);
+}
+
+bool HealthAgent::is_log_device_working() const {
+  return std::ranges::all_of(devices_.get_reports(), [](const health::DeviceReport& device) {
+    return !device.has_log() || health::is_device_working(device);
+  });
+}
+
+Status HealthAgent::get_probe_error() const {
+  for (const health::DeviceReport& device : devices_.get_reports()) {
+    if (!device.error().empty()) return absl::InternalError(device.error());
+  }
+  return {};
+}
+
+bool HealthAgent::can_restart_node() const {
+  const auto& reports = devices_.get_reports();
+  return !reports.empty() && health::is_device_working(reports.front()) && is_log_device_working();
+}
+
+Task<Result<health::ExchangeResponse>> HealthAgent::handle_exchange(
+    health::ExchangeRequest request) {
+  context_.health.set_verdict(health::parse_verdict(request));
+  slow_directories_.clear();
+  for (const health::SlowDevice& device : request.slow_devices()) {
+    if (NodeId{device.node_id()} != context_.node_id) continue;
+    slow_directories_[device.directory()] = Duration(device.peer_latency_ns());
+  }
+  auto response = health::encode_observations(context_.health.take_observations());
+  response.mutable_devices()->Add(devices_.get_reports().begin(), devices_.get_reports().end());
+  co_return response;
+}
+
+Task<Result<health::CompareResponse>> HealthAgent::handle_comparison(
+    health::CompareRequest request) {
+  const NodeId suspect_id{request.suspected_node_id()};
+  health::CompareResponse response;
+  VARVE_CO_ASSIGN_OR_RETURN(const Duration first_round_trip,
+                            co_await measure_round_trip(suspect_id, screening_period));
+  if (!health::is_latency_outlier(first_round_trip, {})) co_return response;
+
+  std::vector<Task<Result<Duration>>> measurements;
+  measurements.push_back(measure_round_trip(suspect_id, comparison_period));
+  for (const uint32_t node_id : request.reference_node_ids()) {
+    measurements.push_back(measure_round_trip(NodeId{node_id}, comparison_period));
+  }
+  const auto round_trips = co_await wait_for_all(std::move(measurements));
+  VARVE_CO_RETURN_IF_ERROR(round_trips.front());
+  response.set_is_slow(std::ranges::any_of(round_trips, [&](const Result<Duration>& reference) {
+    return reference.ok() && health::is_latency_outlier(*round_trips.front(), *reference);
+  }));
+  co_return response;
+}
+
+Task<Result<Duration>> HealthAgent::measure_round_trip(NodeId node_id, Duration period) {
+  const MonotonicTime end_time = context_.runtime.get_monotonic_time() + period;
+  Duration total_latency{};
+  int ping_count = 0;
+  do {
+    const MonotonicTime send_time = context_.runtime.get_monotonic_time();
+    if (!co_await ping_node(context_, node_id, ping_timeout)) {
+      co_return make_error(StatusCode::kUnavailable, "node_id={} does not respond", node_id);
+    }
+    total_latency += context_.runtime.get_monotonic_time() - send_time;
+    ++ping_count;
+    co_await sleep_until(std::min(send_time + ping_interval, end_time));
+  } while (context_.runtime.get_monotonic_time() < end_time);
+  co_return total_latency / ping_count;
+}
+
+}  // namespace varve::control

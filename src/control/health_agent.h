@@ -1,0 +1,37 @@
+#pragma once
+
+#include "health/device_monitor.h"
+#include "meta/node_context.h"
+#include "rpc/rpc_server.h"
+
+namespace varve::control {
+
+// Connects a node's PeerHealth and devices to the controller: it reports their observations,
+// installs the verdict, and measures suspected nodes on request.
+// Thread: the control loop. Destroy the RpcServer first.
+class HealthAgent {
+ public:
+  HealthAgent(meta::NodeContext context, rpc::RpcServer& server,
+              const std::vector<health::Device>& devices);
+
+  // Describes what is slow, stalled or failed on this node.
+  std::vector<std::string> list_faults() const;
+  bool are_devices_working() const;
+  bool is_log_device_working() const;
+  Status get_probe_error() const;
+  // A node starts without any device but those of its log and its store's index.
+  bool can_restart_node() const;
+
+ private:
+  Task<Result<health::ExchangeResponse>> handle_exchange(health::ExchangeRequest request);
+  Task<Result<health::CompareResponse>> handle_comparison(health::CompareRequest request);
+  // Returns the mean round trip of the pings that start within period.
+  Task<Result<Duration>> measure_round_trip(NodeId node_id, Duration period);
+
+  meta::NodeContext context_;
+  health::DeviceMonitor devices_;
+  // The median latency of the cluster's devices, by each directory of this node that is slow.
+  std::map<std::string, Duration> slow_directories_;
+};
+
+}  // namespace varve::control

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <set>
+
+#include "health/verdict.h"
+#include "meta/node_context.h"
+#include "runtime/task_group.h"
+
+namespace varve::control {
+
+// The controller's part of peer health. It collects the nodes' reports, has three observers measure
+// each node that is suspected, and sends every change of the slow nodes to all nodes at once.
+// It writes nothing to etcd. Thread: the control loop.
+class SlowNodeDetector {
+ public:
+  explicit SlowNodeDetector(meta::NodeContext context);
+
+  // Sends the verdict to a node and records its report, which is empty for an older release.
+  Task<Result<health::ExchangeResponse>> exchange_with_node(NodeId node_id, Duration timeout);
+  // Derives the verdict from the latest reports.
+  void update_verdict() { verdict_ = health::compute_verdict(reports_, slow_nodes_); }
+
+ private:
+  Task<> dispatch_suspicions();
+  // Returns once the node is neither suspected nor slow.
+  Task<> monitor_node(NodeId node_id);
+  // Returns whether two observers find the node slow now.
+  Task<bool> measure_node(NodeId node_id);
+  std::vector<NodeId> select_observers(NodeId node_id) const;
+  Task<> send_verdict(NodeId node_id);
+  void publish_verdict();
+
+  meta::NodeContext context_;
+  health::NodeReports reports_;
+  std::set<NodeId> slow_nodes_;
+  health::ExchangeRequest verdict_;
+  std::map<NodeId, size_t> suspicion_counts_;  // Since the last dispatch.
+  std::set<NodeId> monitored_nodes_;
+  Condition has_suspicion_;
+  TaskGroup tasks_;
+};
+
+}  // namespace varve::control

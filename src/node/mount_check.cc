@@ -1,0 +1,90 @@
+#include "node/mount_check.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+
+#include "control/mount_record.h"
+#include "node/data_directory.h"
+#include "runtime/scheduler.h"
+
+namespace varve::node {
+namespace {
+
+using MountRecord = meta::Versioned<admin::MountRecord>;
+
+constexpr Duration etcd_retry_delay = 100ms;
+
+bool is_mount_point(const Path& path) {
+  struct statx attributes{};
+  return statx(AT_FDCWD, path.c_str(), 0, 0, &attributes) == 0 &&
+         (attributes.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
+}
+
+Path find_mount_point(const Path& directory) {
+  std::error_code error;
+  Path path = std::filesystem::weakly_canonical(directory, error);
+  while (path.has_relative_path() && !is_mount_point(path)) path = path.parent_path();
+  return path;
+}
+
+// Returns an empty string if no device is missing.
+std::string describe_missing_mount(const admin::MountRecord& record,
+                                   const std::vector<Path>& directories) {
+  for (const admin::MountRecord::Directory& directory : record.directories()) {
+    // A replacement may also be mounted below the recorded mount point.
+    if (std::ranges::count(directories, Path(directory.path())) > 0 &&
+        !is_mount_point(directory.mount_point()) &&
+        !find_mount_point(directory.path()).native().starts_with(directory.mount_point() + "/")) {
+      return fmt::format(
+          "the device of '{}' is not mounted at '{}'; mount it or an empty replacement there, or "
+          "configure another directory",
+          directory.path(), directory.mount_point());
+    }
+  }
+  return {};
+}
+
+Task<admin::MountRecord> update_record(meta::MetaStore& meta, NodeId id,
+                                       std::function<void(admin::MountRecord&)> mutate) {
+  const auto mutate_record = [&](MountRecord& record) {
+    record.value.set_node_id(get_value(id));
+    mutate(record.value);
+    return Status();
+  };
+  for (uint64_t attempt_count = 1;; ++attempt_count) {
+    const Result<MountRecord> record = co_await meta::update_versioned<admin::MountRecord>(
+        meta, control::get_mount_key(id), mutate_record);
+    if (record.ok()) co_return record->value;
+    if (std::has_single_bit(attempt_count)) {
+      spdlog::warn("event=waiting_for_etcd error=\"{}\"", record.status());
+    }
+    co_await sleep_for(etcd_retry_delay);
+  }
+}
+
+}  // namespace
+
+Task<Status> check_mount_points(meta::MetaStore& meta, NodeId id, std::vector<Path> directories) {
+  std::erase_if(directories, is_data_directory_claimed);
+  if (directories.empty()) co_return Status();
+  const admin::MountRecord record = co_await update_record(meta, id, [&](auto& value) {
+    value.set_start_error(describe_missing_mount(value, directories));
+  });
+  co_return record.start_error().empty() ? Status()
+                                         : absl::FailedPreconditionError(record.start_error());
+}
+
+Task<> record_mount_points(meta::MetaStore& meta, NodeId id, std::vector<Path> directories) {
+  co_await update_record(meta, id, [&](admin::MountRecord& record) {
+    record.clear_start_error();
+    record.clear_directories();
+    for (const Path& path : directories) {
+      admin::MountRecord::Directory& directory = *record.add_directories();
+      directory.set_path(path);
+      directory.set_mount_point(find_mount_point(path));
+    }
+  });
+}
+
+}  // namespace varve::node

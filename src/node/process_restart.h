@@ -1,0 +1,13 @@
+#pragma once
+
+#include "base/units.h"
+
+namespace varve::node {
+
+// Replaces this process with a new run of its command line, as after a crash. Returns on failure.
+void restart_process();
+
+// Zero at first. It grows with each restart, so that a device that keeps failing causes few.
+Duration get_min_restart_uptime();
+
+}  // namespace varve::node

@@ -1,0 +1,147 @@
+"""Devices that hang, fail or are not mounted, and a shortage of file descriptors."""
+
+import contextlib
+import fcntl
+import os
+import resource
+import shutil
+import struct
+
+import pytest
+from local_cluster import MEBIBYTE, run_program, wait_until
+from nbd_client import NbdClient, read_export
+from test_monitoring import fetch
+
+# From linux/ext4.h. Afterwards every operation on the file system fails with EIO.
+EXT4_IOC_SHUTDOWN = 0x8004587D
+
+needs_mounts = pytest.mark.skipif(not os.access("/dev/loop-control", os.W_OK),
+                                  reason="mounting a loop device needs root")
+
+
+class LoopDevice:
+    def __init__(self, image_path, mount_point):
+        self.image_path = image_path
+        self.mount_point = mount_point
+        run_program("mkfs.ext4", "-q", image_path, "1G")
+
+    def mount(self):
+        self.mount_point.mkdir(exist_ok=True)
+        run_program("mount", "-o", "loop", self.image_path, self.mount_point)
+
+    def unmount(self):
+        run_program("fsfreeze", "--unfreeze", self.mount_point, check=False)
+        run_program("umount", "--lazy", self.mount_point, check=False)
+
+    def fail(self):
+        descriptor = os.open(self.mount_point, os.O_RDONLY)
+        fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, struct.pack("I", 1))
+        os.close(descriptor)
+
+
+@contextlib.contextmanager
+def add_device(cluster, is_first):
+    """Gives node 1 a second data directory on a file system of its own."""
+    device = LoopDevice(cluster.scratch_directory / "image", cluster.scratch_directory / "device")
+    device.mount()
+    try:
+        assert device.mount_point.is_mount()
+        cluster.nodes[1].destroy()
+        config_path = cluster.directory / "cluster.toml"
+        old_entry = f'"{cluster.nodes[1].directory.relative_to(cluster.directory)}"'
+        entries = [f'"{device.mount_point}/varve"', old_entry][::1 if is_first else -1]
+        config_path.write_text(
+            config_path.read_text().replace(f"[{old_entry}]", f"[{', '.join(entries)}]"))
+        cluster.start()
+        cluster.wait_until_healthy()
+        yield device
+    finally:
+        device.unmount()
+
+
+def write_new_disk(cluster, name):
+    contents = os.urandom(24 * MEBIBYTE)
+    cluster.create_disk(name, len(contents))
+    with NbdClient(cluster.nodes[2].address, name) as client:
+        for offset in range(0, len(contents), 65536):
+            client.write(offset, contents[offset:offset + 65536])
+    return contents
+
+
+def wait_for_reason(cluster, text):
+    def has_reason():
+        status = cluster.get_status()
+        return status["health"] == "degraded" and any(
+            text in reason for reason in status["wait_reasons"])
+    wait_until(has_reason, f"the status said: {text}")
+
+
+@needs_mounts
+def test_frozen_device_is_named_and_avoided(cluster):
+    with add_device(cluster, is_first=True) as device:
+        run_program("fsfreeze", "--freeze", device.mount_point)
+        reason = f"the device of '{device.mount_point}/varve' is stalled"
+        wait_for_reason(cluster, f"node 1: {reason}")
+        code, body = fetch(cluster.nodes[1], "/health")
+        assert code == 503 and reason in body
+        contents = write_new_disk(cluster, "a")
+        run_program("fsfreeze", "--unfreeze", device.mount_point)
+        cluster.wait_until_healthy()
+        assert read_export(cluster.nodes[1].address, "a") == contents
+
+
+@needs_mounts
+def test_unmounted_device_is_reported_and_only_a_replacement_is_refilled(cluster):
+    with add_device(cluster, is_first=False) as device:
+        cluster.nodes[1].kill()
+        shutil.rmtree(device.mount_point / "varve")
+        device.unmount()
+        process = cluster.spawn("unmounted", "node", "run", "--id", 1)
+        wait_until(lambda: process.poll() or any(device.mount_point.iterdir()), "the node exited")
+        assert not any(device.mount_point.iterdir())
+        wait_for_reason(cluster, f"node 1: the device of '{device.mount_point}/varve' is not mount")
+        device.mount()
+        cluster.start()
+        cluster.wait_until_healthy()
+
+
+@needs_mounts
+def test_failed_device_takes_only_its_own_data_out_of_service(cluster):
+    with add_device(cluster, is_first=False) as device:
+        contents = write_new_disk(cluster, "a")
+        cluster.run("cluster", "gc")
+        packs = {path: path.stat().st_ino for path in cluster.nodes[1].directory.glob("*/pack-*")}
+        assert packs
+        device.fail()
+        wait_for_reason(cluster, f"node 1: the device of '{device.mount_point}/varve' has failed")
+        wait_for_reason(cluster, "is not used")
+        wait_until(lambda: len(cluster.get_status()["wait_reasons"]) == 1, "the repair ended")
+        assert all(path.stat().st_ino == inode for path, inode in packs.items())
+
+        cluster.nodes[1].kill()
+        device.unmount()
+        device.mount()
+        cluster.start()
+        cluster.wait_until_healthy()
+        assert read_export(cluster.nodes[1].address, "a") == contents
+
+
+def test_roles_work_again_after_descriptors_have_run_out(cluster):
+    contents = os.urandom(24 * MEBIBYTE)
+    cluster.create_disk("a", len(contents))
+    node = cluster.nodes[1]
+    log_path = cluster.directory / "logs/node-1.log"
+    with NbdClient(node.address, "a") as client:
+        client.write(0, contents[:4096])
+        limits = resource.prlimit(node.pid, resource.RLIMIT_NOFILE)
+        resource.prlimit(node.pid, resource.RLIMIT_NOFILE, (3, limits[1]))
+        # The node's log needs new files for these writes.
+        for offset in range(0, len(contents), 65536):
+            client.write(offset, contents[offset:offset + 65536])
+        wait_until(lambda: any("path=" in line and "Too many open files" in line
+                               for line in log_path.read_text().splitlines()), "an open failed")
+        resource.prlimit(node.pid, resource.RLIMIT_NOFILE, limits)
+    cluster.wait_until_healthy()
+    assert fetch(node, "/health")[0] == 200
+    assert log_path.read_text().count("event=node_starting") == 1
+    assert read_export(node.address, "a") == contents

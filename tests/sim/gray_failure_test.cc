@@ -1,0 +1,125 @@
+#include <gmock/gmock.h>
+
+#include "base/metrics.h"
+#include "nbd/nbd_client.h"
+#include "sim_harness/node_cluster.h"
+#include "support/status_matchers.h"
+
+// Nodes that are slow or half broken, with the default timeouts, in virtual time.
+
+namespace varve {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+
+// One disk behind the gateway, whose client writes every 20 ms.
+class GrayFailureTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    cluster_.run_for(5s);
+    admin::Change change;
+    admin::NewDisk& disk = *change.mutable_create_disks()->add_disks();
+    disk.set_name("a");
+    disk.set_size_bytes(mebibyte);
+    ASSERT_OK(cluster_.run(cluster_.apply_change(change)));
+    cluster_.get_driver().spawn(write_periodically());
+    cluster_.run_for(3s);
+    ASSERT_OK(cluster_.run(cluster_.check_health()));
+    owner_id_ = find_owner_id();
+    ASSERT_NE(owner_id_, 0);
+  }
+
+  Task<> write_periodically() {
+    const auto client = co_await nbd::NbdClient::connect(cluster_.get_driver(),
+                                                         cluster_.draw_nbd_address(true), "a");
+    VARVE_CHECK(client.ok(), "{}", client.status());
+    while (true) {
+      write_start_time_ = cluster_.get_time();
+      if (is_writing_) EXPECT_OK(co_await (*client)->write(0, Buffer::copy_from(to_bytes("data"))));
+      max_latency_ = std::max(max_latency_, cluster_.get_time() - write_start_time_);
+      co_await sleep_for(20ms);
+    }
+  }
+
+  // Includes a write that is still pending.
+  Duration measure_max_latency(Duration period) {
+    max_latency_ = {};
+    cluster_.run_for(period);
+    return std::max(max_latency_, cluster_.get_time() - write_start_time_ - 20ms);
+  }
+
+  admin::ClusterStatus get_status() {
+    return cluster_.run(cluster_.get_admin().get_status()).value();
+  }
+
+  uint32_t find_owner_id() {
+    const admin::ClusterStatus status = get_status();
+    for (const admin::NodeStatus& node : status.nodes()) {
+      if (node.report().attachment_count() > 0) return node.id();
+    }
+    return 0;
+  }
+
+  simulator::Host& get_owner() { return cluster_.get_host(owner_id_ - 1); }
+
+  void expect_owner_is_reported(const std::string& text) {
+    const admin::ClusterStatus status = get_status();
+    EXPECT_EQ(status.health(), "degraded");
+    EXPECT_THAT(status.wait_reasons(),
+                Contains(HasSubstr(fmt::format("node {}{}", owner_id_, text))));
+  }
+
+  void cut_power_and_restart_all_but_owner() {
+    for (size_t index = 0; index < 5; ++index) cluster_.get_host(index).cut_power();
+    cluster_.run_for(1s);
+    for (size_t index = 0; index < 5; ++index) {
+      if (index != owner_id_ - 1) cluster_.start_node_if_stopped(cluster_.get_host(index));
+    }
+  }
+
+  bool is_writing_ = true;
+  Duration write_start_time_{};
+  Duration max_latency_{};
+  uint32_t owner_id_ = 0;
+  NodeCluster cluster_{/*seed=*/1, /*node_count=*/5};
+};
+
+TEST_F(GrayFailureTest, StalledDeviceIsNamedAndItsNodeIsLostLater) {
+  get_owner().get_disk().get_options().latency = {1h, 1h};
+  EXPECT_LT(measure_max_latency(6s), 30ms);
+  expect_owner_is_reported(": the device of '/data' is stalled");
+  is_writing_ = false;
+  cluster_.run_for(5min);
+  expect_owner_is_reported(" responds, but still counts as lost");
+}
+
+TEST_F(GrayFailureTest, SlowDeviceIsNamedUntilItRecovers) {
+  get_owner().get_disk().get_options().latency = {200ms, 300ms};
+  EXPECT_LT(measure_max_latency(8s), 30ms);
+  expect_owner_is_reported(": the device of '/data' is slow");
+  get_owner().get_disk().get_options() = {};
+  cluster_.run_for(15s);
+  EXPECT_OK(cluster_.run(cluster_.check_health()));
+}
+
+TEST_F(GrayFailureTest, RolesReturnAfterATransientWriteError) {
+  get_owner().get_disk().get_options().write_error_probability = 1;
+  cluster_.run_for(3s);
+  expect_owner_is_reported(": the device of '/data' has failed");
+  get_owner().get_disk().get_options() = {};
+  cluster_.run_for(30s);
+  EXPECT_OK(cluster_.run(cluster_.check_health()));
+}
+
+TEST_F(GrayFailureTest, HealthIsUnavailableWhileADiskWaitsForALogNode) {
+  cut_power_and_restart_all_but_owner();
+  EXPECT_GT(measure_max_latency(8s), 8s);
+  const admin::ClusterStatus status = get_status();
+  EXPECT_EQ(status.health(), "unavailable");
+  EXPECT_THAT(status.wait_reasons(),
+              Contains(HasSubstr(fmt::format("waits for log nodes [{}]", owner_id_))));
+}
+
+}  // namespace
+}  // namespace varve
