@@ -21,17 +21,17 @@ METRICS_PORT_OFFSET = 5
 
 class Cluster:
     def __init__(self, binary: Path, directory: Path, up_arguments: list[object]) -> None:
-        self._command = [str(binary), "--cluster", str(directory), "--json"]
+        self.binary = binary
         self._up_arguments = up_arguments
         self.directory = directory
         self.gateway_path = directory / "gateway.sock"
         self.credentials_directory: Path | None = None
 
     def get_command(self, *arguments: object) -> list[str]:
-        return [*self._command, *map(str, arguments)]
+        return [str(self.binary), "--cluster", str(self.directory), "--json", *map(str, arguments)]
 
     def run_varve(self, *arguments: object) -> Any:
-        return json.loads(run_command(*self._command, *arguments))
+        return json.loads(run_command(*self.get_command(*arguments)))
 
     def try_varve(self, *arguments: object) -> "subprocess.CompletedProcess[str]":
         return subprocess.run(self.get_command(*arguments), capture_output=True, text=True)

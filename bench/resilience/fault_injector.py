@@ -7,6 +7,7 @@ import shutil
 import signal
 import time
 from collections import Counter
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -54,7 +55,9 @@ class FaultInjector:
         """Runs one fault and its repair. Every kind runs once before any is repeated."""
         if not self._remaining_faults:
             self._remaining_faults = self._random.sample(self._faults, len(self._faults))
-        inject_fault = self._remaining_faults.pop()
+        self.inject_fault(self._remaining_faults.pop())
+
+    def inject_fault(self, inject_fault: Callable[[list[Any]], None]) -> None:
         self._nodes = self.wait_until_healthy()["nodes"]
         self._killed_ids.clear()
         nodes = self._random.sample(self._nodes, 2)

@@ -13,10 +13,12 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 
-from resilience.cluster import Cluster
+from resilience.cluster import Cluster, run_gateway
 from resilience.cluster_setup import add_cluster_arguments, create_cluster
 from resilience.fault_injector import FaultInjector
 from resilience.planted_violations import VIOLATIONS, keep_records, rewrite_history
+from resilience.rolling_upgrade import upgrade_nodes
+from resilience.secured_cluster import SecuredCluster
 
 NODE_COUNT = 6
 SKEWED_DISK_COUNT = 100
@@ -37,7 +39,11 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--rate", type=int, default=3000,
                         help="requests per second of the skewed load, with a mean of 31 KiB")
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 32))
-    return parser.parse_args()
+    parser.add_argument("--upgrade-from", type=Path, metavar="BINARY",
+                        help="start with this release and upgrade under load; implies --tls")
+    arguments = parser.parse_args()
+    arguments.tls |= bool(arguments.upgrade_from)
+    return arguments
 
 
 def list_workloads(rate: int) -> dict[str, list[object]]:
@@ -80,11 +86,19 @@ def run_load(cluster: Cluster, arguments: argparse.Namespace) -> dict[str, objec
     """Writes a history for each workload into the cluster's directory, and returns the reports."""
     with ExitStack() as stack:
         processes: dict[str, subprocess.Popen[bytes]] = {}
+        gateway_paths = [cluster.gateway_path]
+        if arguments.upgrade_from:  # Gateways of both releases meet nodes of both.
+            gateway_paths.append(cluster.directory / "new.sock")
+            stack.enter_context(run_gateway(
+                Cluster(arguments.binary, cluster.directory, []),
+                stack.enter_context((cluster.directory / "logs/new-gateway.log").open("wb")),
+                gateway_paths[-1]))
         for index, (name, options) in enumerate(list_workloads(arguments.rate).items()):
             processes[name] = stack.enter_context(cluster.spawn_varve(
                 "bench", *options, "--seed", arguments.seed + index, "--threads", 2, "--duration",
-                f"{arguments.seconds}s", "--connect", cluster.gateway_path, "--request-timeout",
-                "2m", "--failure-timeout", "2m", "--drain-timeout", "0s", "--interval", "1m",
+                f"{arguments.seconds}s", "--connect", gateway_paths[index % len(gateway_paths)],
+                "--request-timeout", "2m",
+                "--failure-timeout", "2m", "--drain-timeout", "0s", "--interval", "1m",
                 "--history", cluster.directory / f"{name}.history"))
             stack.callback(processes[name].kill)
         while sum(node["attachments"] for node in cluster.get_status()["nodes"]) < DISK_COUNT:
@@ -98,6 +112,9 @@ def run_load(cluster: Cluster, arguments: argparse.Namespace) -> dict[str, objec
             run_maintenance, cluster, stop_event)
         stack.callback(stop_event.set)
         injector = FaultInjector(cluster, arguments.seed)
+        if arguments.upgrade_from:
+            assert isinstance(cluster, SecuredCluster)
+            upgrade_nodes(cluster, injector, arguments.binary)
         # The last writes must still be within the retention when expiry stops.
         while time.monotonic() < end_time - arguments.retention_seconds:
             injector.inject_next_fault()
@@ -153,7 +170,8 @@ def main() -> None:
     arguments = parse_arguments()
     print(f"seed={arguments.seed}", flush=True)
     with create_cluster(arguments, "--nodes", NODE_COUNT, "--threads", 2, "--retention",
-                        f"{arguments.retention_seconds}s") as cluster:
+                        f"{arguments.retention_seconds}s",
+                        binary=arguments.upgrade_from) as cluster:
         try:
             reports = run_load(cluster, arguments)
             has_passed = all([check_copy_counts(cluster), check_histories(cluster, list(reports))])

@@ -81,6 +81,10 @@ class SecuredCluster(Cluster):
         return status["health"] != "unavailable" and all(
             node["state"] in ("up", "draining") or node["removed"] for node in status["nodes"])
 
+    def stop_node(self, node_id: int) -> None:
+        self._processes[f"node-{node_id}"].kill()
+        self._processes[f"node-{node_id}"].wait()
+
     def stop_members(self) -> None:
         for process in self._processes.values():
             process.kill()

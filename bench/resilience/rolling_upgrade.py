@@ -1,0 +1,39 @@
+"""Upgrades a running cluster one node at a time, with faults between the steps."""
+
+import subprocess
+import time
+from contextlib import suppress
+from pathlib import Path
+
+from resilience.fault_injector import HEALTH_TIMEOUT_SECONDS, FaultInjector
+from resilience.secured_cluster import SecuredCluster
+
+JOIN_ATTEMPT_SECONDS = 3
+
+
+def upgrade_nodes(cluster: SecuredCluster, injector: FaultInjector, binary: Path) -> None:
+    old_binary = cluster.binary
+    for node_id in cluster.node_binaries:
+        if cluster.get_status().get("cluster_version", 0) > 1:
+            raise RuntimeError(f"the version was raised before node_id={node_id} supported it")
+        cluster.stop_node(node_id)
+        cluster.binary = cluster.node_binaries[node_id] = binary
+        cluster.start_members()
+        print(f"upgraded node_id={node_id}", flush=True)
+        injector.inject_fault(injector.kill_nodes if node_id % 2 else injector.pause_nodes)
+    deadline = time.monotonic() + HEALTH_TIMEOUT_SECONDS
+    while cluster.get_status()["cluster_version"] == 1:
+        if time.monotonic() > deadline:
+            raise RuntimeError("cluster_version is still 1")
+        time.sleep(0.2)
+    check_binary_is_refused(cluster, old_binary)
+
+
+def check_binary_is_refused(cluster: SecuredCluster, binary: Path) -> None:
+    cluster.stop_node(1)
+    with suppress(subprocess.TimeoutExpired):
+        subprocess.run([binary, "node", "run", "--cluster", cluster.directory / "nodes/1"],
+                       capture_output=True, timeout=JOIN_ATTEMPT_SECONDS)
+    if any(node["supported_version"] == 1 for node in cluster.get_status()["nodes"]):
+        raise RuntimeError(f"binary={binary} has joined the upgraded cluster")
+    cluster.start_members()
