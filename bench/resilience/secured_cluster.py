@@ -1,7 +1,6 @@
 """A `varve cluster init` cluster with TLS, whose members all run on loopback."""
 
 import json
-import os
 import subprocess
 import time
 from pathlib import Path
@@ -13,11 +12,6 @@ ETCD_MEMBER_COUNT = 5
 ETCD_PORT_OFFSET = 800
 PORTS_PER_MEMBER = 10
 START_TIMEOUT_SECONDS = 240
-
-
-def read_environment_file(path: Path) -> dict[str, str]:
-    lines = path.read_text().splitlines() if path.exists() else []
-    return dict(line.split("=", 1) for line in lines if "=" in line and not line.startswith("#"))
 
 
 class SecuredCluster(Cluster):
@@ -56,8 +50,7 @@ class SecuredCluster(Cluster):
             return
         with (self.directory / f"logs/{name}.log").open("ab") as log_file:
             self._processes[name] = subprocess.Popen(
-                command, cwd=bundle, stdout=log_file, stderr=log_file,
-                env=os.environ | read_environment_file(bundle / "etcd.env"))
+                command, cwd=bundle, stdout=log_file, stderr=log_file)
 
     def start_members(self) -> None:
         for number in range(1, ETCD_MEMBER_COUNT + 1):

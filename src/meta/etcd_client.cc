@@ -118,6 +118,7 @@ Task<Result<EtcdResponse>> EtcdClient::decode_http_response(size_t member_index,
                          result.status());
   }
   raft_term_ = result->raft_term;
+  member_healths_[member_index].last_probe_time = get_current_time();
   co_return result;
 }
 

@@ -16,7 +16,7 @@ struct EtcdOptions {
   // A read that is unanswered for this long is also sent to the next member. The delay grows with
   // etcd's latency, so that hedges do not add to an overload.
   Duration hedge_delay = 150ms;
-  // While any watch is open, the process checks its member this often.
+  // While any watch is open, the process probes its member after this long without a response.
   Duration watch_probe_interval = 2s;
   size_t list_page_size = 1000;
 };

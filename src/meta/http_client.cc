@@ -11,7 +11,8 @@ namespace varve::meta {
 namespace {
 
 constexpr size_t max_response_size = 512 * mebibyte;
-constexpr long max_idle_connection_count = 64;
+// Watches count too. Above this limit, libcurl closes each connection as soon as it is idle.
+constexpr long max_cached_connection_count = 1024;
 constexpr int max_poll_milliseconds = 60'000;
 
 }  // namespace
@@ -58,7 +59,7 @@ HttpClient::HttpClient(std::optional<rpc::TlsFiles> tls) : tls_(std::move(tls)) 
   multi_handle_ = curl_multi_init();
   VARVE_CHECK(init_result == CURLE_OK && multi_handle_ != nullptr, "cannot initialize libcurl: {}",
               curl_easy_strerror(init_result));
-  curl_multi_setopt(multi_handle_, CURLMOPT_MAXCONNECTS, max_idle_connection_count);
+  curl_multi_setopt(multi_handle_, CURLMOPT_MAXCONNECTS, max_cached_connection_count);
   thread_ = std::jthread([this](const std::stop_token& stop_token) { run_transfers(stop_token); });
 }
 

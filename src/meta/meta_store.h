@@ -75,6 +75,8 @@ struct ChangeList {
   size_t key_count = 0;  // Includes the unmodified keys, so it reveals deletions.
 };
 
+class WatchHub;
+
 // The cluster's etcd. Every call ends within a few seconds, with kUnavailable if no member
 // answered. Reads and watches are hints: they may be stale. Thread: owned by one event loop.
 class MetaStore {
@@ -100,6 +102,13 @@ class MetaStore {
     VARVE_CO_ASSIGN_OR_RETURN(std::vector<KeyValue> values, co_await get_many(std::move(keys)));
     co_return std::move(values.front());
   }
+
+  // The PrefixWatchers of this store follow hub, if it is not null, instead of watching etcd.
+  void set_watch_hub(WatchHub* hub) { watch_hub_ = hub; }
+  WatchHub* get_watch_hub() const { return watch_hub_; }
+
+ private:
+  WatchHub* watch_hub_ = nullptr;
 };
 
 }  // namespace varve::meta

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/ids.h"
+#include "meta/watch_hub.h"
 #include "runtime/runtime.h"
 
 namespace varve::meta {
@@ -26,6 +28,10 @@ Duration draw_delay(Duration limit) {
 
 PrefixWatcher::PrefixWatcher(MetaStore& meta, std::string prefix, Callback handle_snapshot)
     : meta_(meta), prefix_(std::move(prefix)), handle_snapshot_(std::move(handle_snapshot)) {
+  if (WatchHub* const hub = meta.get_watch_hub()) {
+    tasks_.spawn(follow_hub(*hub));
+    return;
+  }
   tasks_.spawn(follow_changes());
   tasks_.spawn(refresh_periodically());
 }
@@ -42,6 +48,7 @@ Task<Status> PrefixWatcher::refresh() {
 
 bool PrefixWatcher::apply_changes(const ChangeList& list) {
   if (list.changes.revision < snapshot_revision_) return true;
+  has_refreshed_.notify_all();
   const std::vector<KeyValue>& changes = list.changes.entries;
   const auto is_new = [&](const KeyValue& entry) { return entry.revision > snapshot_revision_; };
   if (has_snapshot_ && list.key_count == entries_.size() && std::ranges::none_of(changes, is_new)) {
@@ -63,6 +70,21 @@ bool PrefixWatcher::apply_changes(const ChangeList& list) {
   handle_snapshot_(entries_);
   has_changed_.notify_all();
   return true;
+}
+
+Task<ListResult> PrefixWatcher::wait_for_snapshot(Revision min_revision) {
+  while (!has_snapshot_ || snapshot_revision_ < min_revision) co_await has_refreshed_.wait();
+  co_return ListResult{entries_, snapshot_revision_};
+}
+
+// Unchanged snapshots count too: a refresh may have seen a key that the hub has never seen.
+Task<> PrefixWatcher::follow_hub(WatchHub& hub) {
+  for (Revision min_revision{};;) {
+    ChangeList list{co_await hub.wait_for_snapshot(prefix_, min_revision)};
+    list.key_count = list.changes.entries.size();
+    min_revision = get_next(list.changes.revision);
+    apply_changes(list);
+  }
 }
 
 Task<> PrefixWatcher::follow_changes() {

@@ -43,7 +43,8 @@ Node::Node(NodeOptions options, NodeEnvironment environment)
     for (Runtime* runtime : environment_.server_runtimes) server_loops_.emplace_back(*runtime);
     for (Runtime* runtime : environment_.upload_runtimes) upload_loops_.emplace_back(*runtime);
   }
-  control_loop_.open_clients(environment_);
+  control_loop_.open_clients(environment_, nullptr);
+  watch_hub_.emplace(control_loop_.get_runtime(), control_loop_.get_meta());
   control_loop_.get_tasks().spawn(start_node());
 }
 
@@ -68,6 +69,7 @@ Node::~Node() {
   }
   control_loop_.destroy_object(health_agent_);
   control_loop_.destroy_object(clock_);
+  control_loop_.destroy_object(watch_hub_);
 }
 
 Task<> Node::start_node() {
@@ -119,7 +121,7 @@ Task<Status> Node::start_control_loop() {
 
 // Returns once the loop's view of the membership includes this node.
 Task<meta::NodeContext> Node::open_loop(NodeLoop& loop) {
-  loop.open_clients(environment_);
+  loop.open_clients(environment_, &*watch_hub_);
   while (loop.get_membership().find_node(get_id()) == nullptr) {
     co_await loop.get_membership().wait_for_change(membership_retry_delay);
   }

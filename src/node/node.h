@@ -60,6 +60,7 @@ class Node {
   std::optional<control::HealthAgent> health_agent_;
   health::PeerHealth health_{environment_.control_runtime};
   NodeLoop control_loop_;
+  std::optional<meta::WatchHub> watch_hub_;
   std::optional<NodeLoop> log_loop_;
   std::optional<NodeLoop> store_loop_;
   std::deque<NodeLoop> upload_loops_;

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "meta/node_context.h"
+#include "meta/watch_hub.h"
 #include "node/node_options.h"
 #include "rpc/rpc_server.h"
 #include "runtime/cross_thread.h"
@@ -24,8 +25,9 @@ class NodeLoop {
     meta_.reset();
   }
 
-  void open_clients(const NodeEnvironment& environment) {
+  void open_clients(const NodeEnvironment& environment, meta::WatchHub* watch_hub) {
     meta_ = environment.create_meta_store();
+    meta_->set_watch_hub(watch_hub);
     rpc_client_.emplace(runtime_, environment.tls);
     rpc_server_.emplace(runtime_, environment.tls);
     membership_.emplace(*meta_);

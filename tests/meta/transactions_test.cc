@@ -2,6 +2,7 @@
 
 #include "meta/commit_batcher.h"
 #include "meta/membership.h"
+#include "meta/watch_hub.h"
 #include "runtime/combinators.h"
 #include "support/simulated_cluster.h"
 #include "support/status_matchers.h"
@@ -132,6 +133,32 @@ TEST_F(TransactionsTest, WatcherAppliesModificationsAndDeletions) {
   EXPECT_EQ(apply_changes("a", ""), "bCd");
   EXPECT_EQ(apply_changes("d", "e"), "bCe");
   EXPECT_EQ(apply_changes("bce", ""), "");
+}
+
+TEST_F(TransactionsTest, WatcherFollowsAHubEvenAfterAChangeThatOnlyItsOwnRefreshSaw) {
+  WatchHub hub(simulator_.get_driver(), *meta_);
+  const auto follower_meta = etcd_.create_client(simulator_.get_driver().get_host());
+  follower_meta->set_watch_hub(&hub);
+  size_t key_count = 0;
+  PrefixWatcher watcher(*follower_meta, "p/",
+                        [&](const auto& entries) { key_count = entries.size(); });
+  // The hub delays its refreshes of so large a prefix.
+  Transaction transaction;
+  for (int index = 0; index < 100; ++index) transaction.put(fmt::format("p/{}", index), {}, "");
+  simulator_.run(commit_until_settled(*meta_, transaction));
+  simulator_.run_for(5s);
+  EXPECT_EQ(key_count, 100);
+
+  transaction = {};
+  transaction.put("p/transient", {}, "");
+  const Revision revision = simulator_.run(commit_until_settled(*meta_, transaction)).revision;
+  ASSERT_OK(simulator_.run(watcher.refresh()));
+  EXPECT_EQ(key_count, 101);
+  transaction = {};
+  transaction.remove("p/transient", revision);
+  simulator_.run(commit_until_settled(*meta_, transaction));
+  simulator_.run_for(5s);
+  EXPECT_EQ(key_count, 100);
 }
 
 }  // namespace
