@@ -50,12 +50,14 @@ void add_create_command(CommandLine& command_line, CLI::App& group) {
 
 struct ListArguments {
   bool are_deleted = false;
+  DiskSortKey sort_key = nullptr;
 };
 
 Task<Status> run_list(Session& session, const ListArguments& arguments) {
   admin::ListDisks filter;
   filter.set_are_deleted(arguments.are_deleted);
-  return print_disk_list(session, std::move(filter));
+  filter.set_includes_activity(true);
+  return print_disk_list(session, std::move(filter), arguments.sort_key);
 }
 
 Task<Status> run_info(Session& session, const NameArguments& arguments) {
@@ -86,10 +88,15 @@ Task<Status> run_export(Session& session, const ExportArguments& arguments) {
 }
 
 void add_query_commands(CommandLine& command_line, CLI::App& group) {
-  auto list = command_line.add_command(group, {"list", "List disks", "varve disk list --deleted"},
-                                       run_list);
+  auto list = command_line.add_command(
+      group,
+      {"list", "List disks with their space, load and clients", "varve disk list --sort iops"},
+      run_list);
   list.app.add_flag("--deleted", list.arguments.are_deleted,
                     "List the deleted disks that can still be undeleted");
+  add_parsed_option(
+      list.app, "--sort", "COLUMN", list.arguments.sort_key, parse_disk_sort_key,
+      "name (default), or largest first: size, private, history, iops, bandwidth, attached");
 
   auto info = command_line.add_command(
       group, {"info", "Show a disk's size, history window and address", "varve disk info web-1"},

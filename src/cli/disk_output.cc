@@ -42,23 +42,34 @@ Json convert_to_json(const Session& session, const admin::DiskDetails& details) 
 
 }  // namespace
 
-Task<Status> print_disk_list(Session& session, admin::ListDisks filter) {
-  VARVE_CO_ASSIGN_OR_RETURN(const auto disks, co_await session.admin.list_disks(filter));
+Task<Status> print_disk_list(Session& session, admin::ListDisks filter, DiskSortKey sort_key) {
+  VARVE_CO_ASSIGN_OR_RETURN(auto disks, co_await session.admin.list_disks(filter));
+  if (sort_key != nullptr) {
+    std::ranges::sort(disks, {}, [&](const admin::Disk& disk) {
+      return std::pair<double, std::string_view>(-sort_key(disk), disk.name());
+    });
+  }
   if (session.is_json) {
     Json values = Json::array();
-    for (const admin::Disk& disk : disks) values.push_back(convert_to_json(disk));
+    for (const admin::Disk& disk : disks) {
+      Json& value = values.emplace_back(convert_to_json(disk));
+      if (filter.includes_activity()) value.update(convert_activity_to_json(disk));
+    }
     print_json(values);
     co_return Status();
   }
   std::vector<TableRow> rows{{filter.are_deleted() ? "NAME:ID" : "NAME", "SIZE",
                               filter.are_deleted() ? "DELETED" : "CREATED"}};
   if (!filter.are_images()) rows.back().insert(rows.back().end(), {"RETENTION", "OWNER"});
+  if (filter.includes_activity())
+    std::ranges::copy(activity_headings, std::back_inserter(rows.back()));
   for (const admin::Disk& disk : disks) {
     const int64_t time_ns = filter.are_deleted() ? disk.deleted_at_ns() : disk.created_at_ns();
     rows.push_back(
         {filter.are_deleted() ? fmt::format("{}:{:016x}", disk.name(), disk.id()) : disk.name(),
          format_size(disk.size_bytes()), format_time_ns(time_ns),
          format_duration(Duration(disk.retention_ns())), format_owner(disk)});
+    std::ranges::move(format_activity_cells(disk), std::back_inserter(rows.back()));
     rows.back().resize(rows.front().size());
   }
   print_table(rows);
@@ -72,6 +83,7 @@ Task<Status> print_disk_details(Session& session, std::string name) {
   const admin::DiskDetails& details = response.details();
   if (session.is_json) {
     Json value = convert_to_json(session, details);
+    value.update(convert_activity_to_json(details.disk()));
     value.update(
         {{"live_bytes", details.live_bytes()}, {"history_bytes", details.history_bytes()}});
     print_json(value);
@@ -82,7 +94,7 @@ Task<Status> print_disk_details(Session& session, std::string name) {
     return fmt::format("sequence {} at {}", sequence, format_time_ns(time_ns));
   };
   const uint64_t bandwidth = disk.max_bytes_per_second();
-  print_table({
+  std::vector<TableRow> rows{
       {disk.is_image() ? "image" : "disk", name + (disk.has_deleted_at_ns() ? " (deleted)" : "")},
       {"size", fmt::format("{} ({} bytes)", format_size(disk.size_bytes()), disk.size_bytes())},
       {"live data", format_size(details.live_bytes())},
@@ -95,7 +107,9 @@ Task<Status> print_disk_details(Session& session, std::string name) {
       {"shared", disk.is_shared() ? "yes" : "no"},
       {"owner", format_owner(disk)},
       {"NBD URI", format_nbd_uri(session, details)},
-  });
+  };
+  if (!disk.is_image()) std::ranges::move(format_activity_rows(disk), std::back_inserter(rows));
+  print_table(rows);
   co_return Status();
 }
 

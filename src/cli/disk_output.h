@@ -1,13 +1,15 @@
 #pragma once
 
+#include "cli/disk_activity.h"
 #include "cli/output.h"
 #include "cli/session.h"
 
 // Operations and output that the disk, image and history commands share.
 namespace varve::cli {
 
-// Prints the disks or images that filter selects.
-Task<Status> print_disk_list(Session& session, admin::ListDisks filter);
+// Prints the disks or images that filter selects, by descending sort_key and then by name.
+Task<Status> print_disk_list(Session& session, admin::ListDisks filter,
+                             DiskSortKey sort_key = nullptr);
 Task<Status> print_disk_details(Session& session, std::string name);
 Task<Status> create_disk(Session& session, admin::NewDisk disk);
 // With --json prints the details of the new disk, and otherwise one line.

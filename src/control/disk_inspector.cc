@@ -1,5 +1,6 @@
 #include "control/disk_inspector.h"
 
+#include "control/activity_collector.h"
 #include "control/admin_conversions.h"
 #include "control/node_lifecycle.h"
 #include "disk/catalog/catalog_index.h"
@@ -54,6 +55,13 @@ Task<Result<admin::QueryResponse>> DiskInspector::list_disk_page(admin::ListDisk
   admin::QueryResponse response;
   response.set_has_more_disks(disks.size() > page_disk_count_);
   disks.resize(std::min(disks.size(), page_disk_count_));
+  if (filter.includes_activity()) {
+    absl::flat_hash_map<uint64_t, const disk::DiskRecord*> records;
+    for (const disk::VersionedDisk& disk : catalog.disks) records[disk.value.id()] = &disk.value;
+    ActivityCollector collector(context_, history_);
+    for (admin::Disk& disk : disks) collector.add_disk(disk, *records[disk.id()]);
+    co_await collector.collect_activities();
+  }
   for (admin::Disk& disk : disks) *response.add_disks() = std::move(disk);
   co_return response;
 }
@@ -97,6 +105,9 @@ Task<Result<admin::DiskDetails>> DiskInspector::describe_disk(std::string name,
                               co_await history::measure_disk_usage(history_, head));
     details.set_live_bytes(usage.live_bytes);
     details.set_history_bytes(usage.history_bytes);
+    ActivityCollector collector(context_, history_);
+    collector.add_disk(*details.mutable_disk(), disk.listing.record);
+    co_await collector.collect_activities();
   }
   for (std::string& address : co_await rank_nbd_addresses(disk.listing.record.id(), owner_id)) {
     details.add_nbd_addresses(std::move(address));

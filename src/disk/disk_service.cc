@@ -1,6 +1,7 @@
 #include "disk/disk_service.h"
 
 #include "disk/disk_server.h"
+#include "disk/operations/disk_activity.h"
 #include "runtime/cross_thread.h"
 
 namespace varve::disk {
@@ -27,6 +28,8 @@ DiskService::DiskService(std::vector<Thread> threads, rpc::RpcServer& rpc_server
       owner_request_method, std::bind_front(&DiskService::handle_owner_request, this));
   rpc_server.register_message_handler<LoadRequest>(
       load_method, std::bind_front(&DiskService::handle_load_request, this));
+  rpc_server.register_message_handler<ActivityRequest>(
+      activity_method, std::bind_front(&DiskService::handle_activity_request, this));
   rpc_server.register_message_handler<MarkRequest>(
       mark_method, std::bind_front(&DiskService::handle_mark_request, this));
   rpc_server.register_message_handler<MaintenanceRequest>(
@@ -82,6 +85,16 @@ Task<Result<LoadResponse>> DiskService::handle_load_request(LoadRequest /*reques
   for (uint32_t thread_index = 0; thread_index < servers_.size(); ++thread_index) {
     *response.add_threads() = co_await run_on_server(
         thread_index, [](DiskServer& server) -> Task<ThreadLoad> { co_return server.get_load(); });
+  }
+  co_return response;
+}
+
+Task<Result<ActivityResponse>> DiskService::handle_activity_request(ActivityRequest request) {
+  ActivityResponse response;
+  for (uint32_t thread_index = 0; thread_index < servers_.size(); ++thread_index) {
+    response.MergeFrom(co_await run_on_server(thread_index, [request](DiskServer& server) {
+      return list_disk_activities(server, request);
+    }));
   }
   co_return response;
 }

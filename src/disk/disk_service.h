@@ -1,5 +1,6 @@
 #pragma once
 
+#include "disk/disk_activity.pb.h"
 #include "disk/operations/disk_admin.h"
 #include "disk/ownership/owner_protocol.h"
 #include "disk/server_context.h"
@@ -37,6 +38,7 @@ class DiskService {
   Task<Result<ProbeResponse>> handle_probe(ProbeRequest request);
   Task<Result<OwnerResponse>> handle_owner_request(OwnerRequest request);
   Task<Result<LoadResponse>> handle_load_request(LoadRequest request);
+  Task<Result<ActivityResponse>> handle_activity_request(ActivityRequest request);
   Task<Result<MarkResponse>> handle_mark_request(MarkRequest request);
   Task<Result<MaintenanceResponse>> handle_maintenance(MaintenanceRequest request);
 

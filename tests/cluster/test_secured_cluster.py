@@ -224,6 +224,45 @@ def test_import_gateway_and_export_work_over_tls(cluster, tmp_path):
     assert "operator" in [record["peer"] for record in cluster.run_json("cluster", "audit")]
 
 
+def test_disk_list_and_info_show_load_space_and_clients(cluster):
+    for name in ("load-idle", "load-large", "load-small"):
+        cluster.create_disk(name, 16 * MEBIBYTE)
+        cluster.run("client", "grant", "vm-host", name)
+    bundle = cluster.issue_client("vm-host")
+
+    def list_disks(column):
+        disks = cluster.run_json("disk", "list", "--sort", column)
+        return {disk["name"][5:]: disk for disk in disks if disk["name"].startswith("load-")}
+
+    with (cluster.open_nbd(bundle, "load-large") as large,
+          cluster.open_nbd(bundle, "load-small", node_id=2) as small):
+        large.pwrite(os.urandom(4 * MEBIBYTE), 0)
+        cluster.run("image", "create", "load-image", "--from", "load-large")
+        cluster.run("disk", "create", "load-of-image", "--from", "load-image")
+        cluster.run("disk", "create", "load-copy", "--from", "load-large")
+        disks = list_disks("private")
+        assert [(name, disk["private_bytes"] // MEBIBYTE, disk["history_bytes"] // MEBIBYTE)
+                for name, disk in disks.items()] == [
+            ("copy", 4, 0), ("large", 4, 4), ("idle", 0, 0), ("of-image", 0, 0), ("small", 0, 0)]
+        assert disks["idle"]["attachments"] == []
+        for name, state in [("large", "writer"), ("small", "reader")]:
+            [attachment] = disks[name]["attachments"]
+            assert (attachment["client"], attachment["state"]) == ("vm-host", state)
+            assert cluster.get_disk_info(f"load-{name}")["attachments"] == [attachment]
+        assert "vm-host at 127.0.0.1:" in cluster.run("disk", "info", "load-large").stdout
+        assert "vm-host" in cluster.run("disk", "list").stdout
+
+        def has_expected_order():
+            """The rates are averages of some seconds, which can pass on a slow machine."""
+            large.pread(MEBIBYTE, 0)
+            for _ in range(20):
+                small.pwrite(b"x" * 512, 0)
+            return [*list_disks("iops")][:2] + [*list_disks("bandwidth")][:2] == [
+                "small", "large", "large", "small"]
+
+        wait_until(has_expected_order, "the disks were sorted by their load")
+
+
 def test_bench_uses_tls_for_nodes_but_not_for_a_gateway(cluster):
     for address in (cluster.start_gateway(), cluster.get_node_address(1)):
         report = cluster.run_json("bench", "--connect", address, "--disks", 1, "--rate", 100,

@@ -50,6 +50,8 @@ class DiskAttachment final : public ReadingAttachment {
   void set_client_probe(ClientProbe probe) override { probe_client_ = std::move(probe); }
 
   bool try_admit(bool is_write, uint64_t payload_size) override {
+    (is_write ? disk_.write_meter : disk_.read_meter)
+        .record_request(stream_.context.runtime.get_monotonic_time(), payload_size);
     disk_.unsampled_cost += (1 + payload_size / block_size) * (is_write ? write_cost_factor : 1);
     if (RateLimiter::has_limits(disk_.get_settings())) return false;
     return !is_write ||

@@ -5,6 +5,7 @@
 #include "disk/catalog/catalog.h"
 #include "disk/io/rate_limiter.h"
 #include "disk/io/recovered_payloads.h"
+#include "disk/io/request_meter.h"
 #include "history/disk_history.h"
 #include "runtime/semaphore.h"
 
@@ -88,6 +89,8 @@ class OwnedDisk {
   // In the units of DiskLoad: since the last sample, and averaged per second.
   uint64_t unsampled_cost = 0;
   double cost_per_second = 0;
+  RequestMeter read_meter;
+  RequestMeter write_meter;
 
   // Held by the operation that changes the record or writes to the history past the log.
   Semaphore operation_mutex{1};

@@ -1,0 +1,58 @@
+#include "control/activity_collector.h"
+
+#include "disk/operations/disk_activity.h"
+#include "disk/ownership/owner_protocol.h"
+#include "history/history_queries.h"
+#include "runtime/combinators.h"
+
+namespace varve::control {
+namespace {
+
+constexpr Duration request_timeout = 3s;
+constexpr size_t max_concurrent_read_count = 256;
+
+}  // namespace
+
+void ActivityCollector::add_disk(admin::Disk& disk, const disk::DiskRecord& record) {
+  if (disk.owner_node_id() != 0) {
+    owner_ids_.insert(NodeId{disk.owner_node_id()});
+    owned_disks_[disk.id()] = &disk;
+  } else if (const Result<Hash> head_hash = parse_hash(record.head());
+             head_hash.ok() && record.owner_stream_id() == 0) {
+    unread_heads_.emplace_back(&disk, *head_hash);
+  }
+}
+
+Task<> ActivityCollector::collect_activities() {
+  TaskGroup tasks;
+  for (const NodeId node_id : owner_ids_) tasks.spawn(query_owner(node_id));
+  for (size_t count = 0; count < max_concurrent_read_count && !unread_heads_.empty(); ++count)
+    tasks.spawn(read_heads());
+  co_await tasks.wait_until_empty();
+}
+
+Task<> ActivityCollector::query_owner(NodeId node_id) {
+  disk::ActivityRequest request;
+  if (owned_disks_.size() == 1) request.set_disk_id(owned_disks_.begin()->first);
+  auto response = co_await disk::call_server_node<disk::ActivityResponse>(
+      context_, node_id, disk::activity_method, request, request_timeout);
+  if (!response.ok()) co_return;
+  for (disk::DiskActivity& activity : *response->mutable_disks()) {
+    const auto disk = owned_disks_.find(activity.disk_id());
+    if (disk != owned_disks_.end()) *disk->second->mutable_activity() = std::move(activity);
+  }
+}
+
+Task<> ActivityCollector::read_heads() {
+  while (!unread_heads_.empty()) {
+    const auto [disk, head_hash] = unread_heads_.back();
+    unread_heads_.pop_back();
+    const Result<history::DiskHead> head =
+        co_await run_with_timeout(request_timeout, history::load_disk_head(history_, head_hash));
+    if (head.ok()) *disk->mutable_activity() = disk::summarize_head(*head);
+    // Each reader waits out at most one timeout, so an unavailable store delays a list only once.
+    if (is_transient_error(head.status())) co_return;
+  }
+}
+
+}  // namespace varve::control

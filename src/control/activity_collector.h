@@ -1,0 +1,37 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <set>
+
+#include "control/admin.pb.h"
+#include "disk/disk_record.pb.h"
+#include "history/history_context.h"
+#include "meta/node_context.h"
+
+namespace varve::control {
+
+// Sets the activity of disks, with one request per owning node and one object read per unowned
+// disk. It takes no disk over, and leaves out what it cannot learn in time. Thread: the control
+// loop.
+class ActivityCollector {
+ public:
+  ActivityCollector(meta::NodeContext context, history::HistoryContext& history)
+      : context_(context), history_(history) {}
+
+  // disk must stay valid until collect_activities returns.
+  void add_disk(admin::Disk& disk, const disk::DiskRecord& record);
+  Task<> collect_activities();
+
+ private:
+  Task<> query_owner(NodeId node_id);
+  Task<> read_heads();
+
+  meta::NodeContext context_;
+  history::HistoryContext& history_;
+  std::set<NodeId> owner_ids_;
+  absl::flat_hash_map<uint64_t, admin::Disk*> owned_disks_;  // By id.
+  std::vector<std::pair<admin::Disk*, Hash>> unread_heads_;
+};
+
+}  // namespace varve::control
