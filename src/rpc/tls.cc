@@ -20,8 +20,9 @@ std::string get_subject_attribute(const X509_NAME* subject, int nid) {
 
 Task<Result<SecuredSocket>> secure_socket(SSL_CTX* context, TlsSocket::Side side,
                                           std::unique_ptr<Socket> transport,
-                                          std::span<const std::string> revoked_names) {
-  auto socket = std::make_unique<TlsSocket>(context, side, std::move(transport));
+                                          std::span<const std::string> revoked_names,
+                                          uint64_t records_per_key) {
+  auto socket = std::make_unique<TlsSocket>(context, side, std::move(transport), records_per_key);
   VARVE_CO_RETURN_IF_ERROR(co_await socket->perform_handshake());
   VARVE_CO_ASSIGN_OR_RETURN(PeerIdentity peer,
                             identify_peer(socket->get_peer_certificate(), revoked_names));
@@ -95,9 +96,10 @@ Result<std::unique_ptr<TlsContext>> TlsContext::load(const TlsFiles& files,
 }
 
 Task<Result<SecuredSocket>> TlsContext::connect(std::unique_ptr<Socket> socket) const {
-  VARVE_CO_ASSIGN_OR_RETURN(SecuredSocket secured,
-                            co_await secure_socket(context_.get(), TlsSocket::Side::client,
-                                                   std::move(socket), revoked_names_));
+  VARVE_CO_ASSIGN_OR_RETURN(
+      SecuredSocket secured,
+      co_await secure_socket(context_.get(), TlsSocket::Side::client, std::move(socket),
+                             revoked_names_, records_per_key_));
   if (secured.peer.role != PeerRole::node) {
     co_return make_error(StatusCode::kUnauthenticated, "server name={} has role={}, expected node",
                          secured.peer.name, get_role_name(secured.peer.role));
@@ -106,7 +108,8 @@ Task<Result<SecuredSocket>> TlsContext::connect(std::unique_ptr<Socket> socket) 
 }
 
 Task<Result<SecuredSocket>> TlsContext::accept(std::unique_ptr<Socket> socket) const {
-  return secure_socket(context_.get(), TlsSocket::Side::server, std::move(socket), revoked_names_);
+  return secure_socket(context_.get(), TlsSocket::Side::server, std::move(socket), revoked_names_,
+                       records_per_key_);
 }
 
 }  // namespace varve::rpc

@@ -18,8 +18,12 @@ long control_bio(BIO* /*bio*/, int command, long /*number*/, void* /*pointer*/) 
 
 }  // namespace
 
-TlsSocket::TlsSocket(SSL_CTX* context, Side side, std::unique_ptr<Socket> transport)
-    : transport_(std::move(transport)), reader_(*transport_), session_(SSL_new(context)) {
+TlsSocket::TlsSocket(SSL_CTX* context, Side side, std::unique_ptr<Socket> transport,
+                     uint64_t records_per_key)
+    : records_per_key_(records_per_key),
+      transport_(std::move(transport)),
+      reader_(*transport_),
+      session_(SSL_new(context)) {
   static const BIO_METHOD* const bio_method = create_bio_method();
   BIO* bio = BIO_new(bio_method);
   VARVE_CHECK(session_ != nullptr && bio != nullptr, "{}", take_openssl_error());
@@ -75,6 +79,12 @@ Task<Status> TlsSocket::perform_handshake() {
 Task<Result<size_t>> TlsSocket::receive(Buffer destination) {
   size_t total_size = 0;
   while (total_size < destination.size()) {
+    // Without input, SSL_read_ex would only allocate and free its record buffer.
+    if (!has_input_ended_ && reader_.get_buffered_bytes().empty() &&
+        SSL_pending(session_.get()) == 0) {
+      if (total_size > 0) break;
+      VARVE_CO_RETURN_IF_ERROR(co_await reader_.fill(1));
+    }
     size_t size = 0;
     ERR_clear_error();
     const int result = SSL_read_ex(session_.get(), destination.data() + total_size,
@@ -82,19 +92,20 @@ Task<Result<size_t>> TlsSocket::receive(Buffer destination) {
     total_size += size;
     if (result == 1) continue;
     const int error = SSL_get_error(session_.get(), result);
+    if (error == SSL_ERROR_WANT_READ) continue;
+    has_input_ended_ = true;
     if (total_size > 0 || error == SSL_ERROR_ZERO_RETURN) break;
-    if (error != SSL_ERROR_WANT_READ) {
-      co_return make_error(StatusCode::kUnavailable, "TLS receive failed: {}",
-                           take_openssl_error());
-    }
-    VARVE_CO_RETURN_IF_ERROR(co_await reader_.fill(1));
+    co_return make_error(StatusCode::kUnavailable, "TLS receive failed: {}", take_openssl_error());
   }
   co_return total_size;
 }
 
 Task<Status> TlsSocket::send(BufferChain chain) {
-  // Gathers short pieces, so that every record but the last is full.
-  const Buffer record = Buffer::allocate(std::min(get_total_size(chain), max_record_size));
+  // Gathers short pieces, so that every record but the last is full. It is empty at each
+  // suspension.
+  thread_local std::array<std::byte, max_record_size> record_storage;
+  const MutableByteSpan record =
+      std::span(record_storage).first(std::min(get_total_size(chain), max_record_size));
   size_t record_size = 0;
   for (ByteSpan piece : chain) {
     while (!piece.empty()) {
@@ -110,7 +121,7 @@ Task<Status> TlsSocket::send(BufferChain chain) {
       }
     }
   }
-  if (record_size > 0) VARVE_CO_RETURN_IF_ERROR(encrypt_record(record.slice(0, record_size)));
+  if (record_size > 0) VARVE_CO_RETURN_IF_ERROR(encrypt_record(record.first(record_size)));
   co_return co_await send_ciphertext();
 }
 
@@ -121,6 +132,10 @@ Task<> TlsSocket::shutdown_output() {
 }
 
 Status TlsSocket::encrypt_record(ByteSpan plaintext) {
+  if (++sent_record_count_ % records_per_key_ == 0 &&
+      SSL_version(session_.get()) == TLS1_3_VERSION) {
+    SSL_key_update(session_.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
+  }
   size_t size = 0;
   if (SSL_write_ex(session_.get(), plaintext.data(), plaintext.size(), &size) == 1) return {};
   return make_error(StatusCode::kUnavailable, "TLS send failed: {}", take_openssl_error());

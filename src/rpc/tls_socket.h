@@ -13,7 +13,8 @@ class TlsSocket final : public Socket {
  public:
   enum class Side { client, server };
 
-  TlsSocket(SSL_CTX* context, Side side, std::unique_ptr<Socket> transport);
+  TlsSocket(SSL_CTX* context, Side side, std::unique_ptr<Socket> transport,
+            uint64_t records_per_key);
 
   // A failed negotiation or verification is kUnauthenticated.
   Task<Status> perform_handshake();
@@ -37,6 +38,9 @@ class TlsSocket final : public Socket {
   Status encrypt_record(ByteSpan plaintext);
   Task<Status> send_ciphertext();
 
+  uint64_t records_per_key_;
+  uint64_t sent_record_count_ = 0;
+  bool has_input_ended_ = false;  // By close_notify or an error.
   std::unique_ptr<Socket> transport_;
   SocketReader reader_;
   BufferChain ciphertext_;

@@ -84,6 +84,43 @@ TEST_F(TlsTest, ClientCredentialCannotActAsAServer) {
               HasSubstr("purpose"));
 }
 
+// Counts the bytes that it forwards from source to destination.
+Task<Status> forward_bytes(Socket& source, Socket& destination, size_t& forwarded_size) {
+  for (SocketReader reader(source);;) {
+    VARVE_CO_RETURN_IF_ERROR(co_await reader.fill(1));
+    const Buffer bytes = reader.take(reader.get_buffered_bytes().size());
+    forwarded_size += bytes.size();
+    VARVE_CO_RETURN_IF_ERROR(co_await destination.send(BufferChain(1, bytes)));
+  }
+}
+
+Task<> ignore_status(Task<Status> task) { (co_await std::move(task)).IgnoreError(); }
+
+TEST_F(TlsTest, UpdatesItsKeyPeriodically) {
+  constexpr size_t data_record_size = 23;
+  constexpr size_t key_update_record_size = 27;
+  node_tls_->set_records_per_key(10);
+  SocketPair client_pair = create_socket_pair();
+  SocketPair server_pair = create_socket_pair();
+  size_t sent_size = 0;
+  size_t received_size = 0;
+  TaskGroup relays;
+  relays.spawn(ignore_status(forward_bytes(*client_pair.server, *server_pair.client, sent_size)));
+  relays.spawn(
+      ignore_status(forward_bytes(*server_pair.client, *client_pair.server, received_size)));
+  std::vector<Task<Result<SecuredSocket>>> handshakes;
+  handshakes.push_back(node_tls_->connect(std::move(client_pair.client)));
+  handshakes.push_back(node_tls_->accept(std::move(server_pair.server)));
+  const auto sessions = run(wait_for_all(std::move(handshakes)));
+  sent_size = 0;
+  SocketReader reader(*sessions[1].value().socket);
+  for (int index = 0; index < 100; ++index) {
+    ASSERT_OK(run(sessions[0].value().socket->send({Buffer::copy_from(to_bytes("x"))})));
+    ASSERT_EQ(to_string_view(run(reader.read(1)).value()), "x");
+  }
+  EXPECT_EQ(sent_size, 100 * data_record_size + 10 * key_update_record_size);
+}
+
 TEST_F(TlsTest, SessionMovesToAnotherLoop) {
   SocketPair pair = create_socket_pair();
   std::vector<Task<Result<SecuredSocket>>> handshakes;
