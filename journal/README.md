@@ -8,6 +8,7 @@ record their time; [docs](../README.md#documentation) describe the present.
 - [Threads, cancellation and the compiler](threads-and-cancellation.md)
 - [The io_uring event loop and RPC](event-loop-and-rpc.md)
 - [The etcd client](etcd-client.md)
+- [The cluster version](cluster-version.md)
 - [Cluster time and uptime](cluster-time.md)
 - [Retention is a promise about time](retention.md)
 - [The replicated log](log.md)
@@ -34,6 +35,7 @@ record their time; [docs](../README.md#documentation) describe the present.
 - [The read path](read-path.md)
 - [Partial writes](partial-writes.md)
 - [Commands that grew faster than their work](command-timing.md)
+- [The cost of TLS](tls-cost.md)
 - [Multi-buffer SHA-256](multi-buffer-hashing.md)
 - [From 10 to 249 machines](fleet.md)
 - [Rewinding at scale, command timing, and the deployment page](rewind-and-deployment.md)
