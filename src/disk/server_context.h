@@ -19,12 +19,9 @@ struct DiskServerOptions {
   // min_streamed_bytes of them and little else (journal/large-writes.md).
   uint64_t min_stored_write_size = 256 * kibibyte;
   uint64_t min_streamed_bytes = 16 * mebibyte;
-  // A client's disk is taken over from an owner that has been silent or stalled for this long,
-  // or for 100 times the latency of the log, up to four times as long.
+  // A gateway's disk is taken over from an owner that has been unresponsive for its lease period.
+  // Any other request waits at least this long, since a takeover disconnects the owner's clients.
   Duration owner_timeout = 400ms;
-  // That holds for two nodes of the cluster per period. Any further one gets 8 times as long,
-  // unless it refuses connections.
-  Duration takeover_quota_period = 10s;
   // The controller takes over the disks of an owner that has been silent for this long.
   Duration orphan_timeout = 5s;
   // A disk without attachments is released after this long.

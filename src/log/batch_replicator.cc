@@ -53,6 +53,7 @@ AppendedEntry BatchReplicator::append(const EntryHeader& header, ByteSpan payloa
 void BatchReplicator::switch_segment(const SegmentRecord& segment) {
   requests_.cancel_all();
   members_ = SegmentMembers(segment, options_);
+  update_demotions();
   lease_expiry_time_ = MonotonicTime::min();
   for (InFlightBatch& batch : window_) {
     for (Copy& copy : batch.copies) {
@@ -76,14 +77,36 @@ void BatchReplicator::mark_fenced() {
   has_progress_.notify_all();
 }
 
+void BatchReplicator::set_lease_period(Duration period) {
+  lease_period_ = period;
+  lease_expiry_time_ = std::min(lease_expiry_time_, renewal_time_ + period);
+}
+
+void BatchReplicator::end_idle_mark() {
+  batch_after_idle_mark_ = {};
+  if (!is_fenced_) advance_durable_batch(context_.runtime.get_monotonic_time());
+  has_work_.notify_all();
+}
+
+Duration BatchReplicator::get_quorum_latency() const {
+  std::vector<Duration> latencies(members_.size());
+  for (size_t member_index = 0; member_index < members_.size(); ++member_index) {
+    const NodeId node_id = members_.get_node_id(member_index);
+    latencies[member_index] =
+        std::max(context_.health.get_smoothed_latency(node_id, health::RequestKind::append),
+                 context_.health.get_smoothed_latency(node_id, health::RequestKind::ping));
+  }
+  std::ranges::sort(latencies);
+  return latencies[write_quorum - 1];
+}
+
 bool BatchReplicator::has_lease() const {
   return !is_fenced_ && context_.runtime.get_monotonic_time() < lease_expiry_time_;
 }
 
 Duration BatchReplicator::get_stall_duration() const {
-  const bool is_idle = window_.empty() && builder_.is_empty();
   return context_.runtime.get_monotonic_time() -
-         (is_idle ? renewal_time_ : std::min(renewal_time_, progress_time_));
+         (is_idle() ? renewal_time_ : std::min(renewal_time_, progress_time_));
 }
 
 Task<> BatchReplicator::run_sender() {
@@ -126,7 +149,7 @@ void BatchReplicator::mark_timed_out_members(MonotonicTime now) {
       const MonotonicTime hedge_time = get_hedge_time(batch, member_index);
       if (hedge_time <= now || (hedge_time != MonotonicTime::max() &&
                                 context_.runtime.should_inject_fault("log.hedge_early"))) {
-        mark_suspect(member_index, now);
+        record_failure(member_index, batch.copies[member_index].send_time);
         hedge_metric_.Increment();
       }
     }
@@ -136,13 +159,15 @@ void BatchReplicator::mark_timed_out_members(MonotonicTime now) {
 void BatchReplicator::send_missing_copies(MonotonicTime now) {
   for (size_t batch_index = 0; batch_index < window_.size(); ++batch_index) {
     const InFlightBatch& batch = window_[batch_index];
-    const SegmentMembers::Indexes usable_members = members_.list_usable_members(now);
+    const SegmentMembers::Indexes usable_members = members_.list_usable_members();
     size_t expected_count = batch.count_durable_copies();
+    const size_t required_count = get_required_copy_count(batch_index);
+    has_batch_after_idle_mark_.notify_all();
     for (const size_t member_index : usable_members) {
       if (batch.copies[member_index].state == CopyState::pending) ++expected_count;
     }
     for (const size_t member_index : usable_members) {
-      if (expected_count >= write_quorum) break;
+      if (expected_count >= std::max(required_count, write_quorum)) break;
       if (batch.copies[member_index].state != CopyState::absent) continue;
       requests_.spawn(send_copy(member_index, get_next(durable_through_, batch_index + 1), now));
       ++expected_count;
@@ -185,7 +210,11 @@ Task<> BatchReplicator::send_copy(size_t member_index, BatchNumber batch_number,
   if (!response.ok()) co_await context_.runtime.wait_for_next_iteration();
   --members_[member_index].pending_append_count;
   const bool is_accepted = handle_response(member_index, response, now);
-  if (is_accepted) members_[member_index].suspect_since.reset();
+  if (is_accepted) {
+    members_[member_index].suspect_since.reset();
+    context_.health.record_response(members_.get_node_id(member_index), health::RequestKind::append,
+                                    now);
+  }
   has_work_.notify_all();
   if (is_fenced_ || batch_number <= durable_through_) co_return;
   get_batch().copies[member_index].state = is_accepted ? CopyState::durable : CopyState::absent;
@@ -204,8 +233,20 @@ void BatchReplicator::record_durable_copy(InFlightBatch& batch, size_t member_in
     usual_latency_ += (sample - usual_latency_) / latency_smoothing_divisor;
     compressor_.record_network_delay(latency - batch.first_latency);
   }
-  const size_t required_count = is_rule_enforced("log.three_copies") ? write_quorum : 2;
-  while (!window_.empty() && window_.front().count_durable_copies() >= required_count) {
+  advance_durable_batch(now);
+}
+
+size_t BatchReplicator::get_required_copy_count(size_t batch_index) const {
+  // Recovery concludes from any three members that an idle stream has no further batch.
+  if (get_next(durable_through_, batch_index + 1) == batch_after_idle_mark_ &&
+      is_rule_enforced("log.batch_after_idle_mark_needs_all_members")) {
+    return members_.size();
+  }
+  return is_rule_enforced("log.three_copies") ? write_quorum : 2;
+}
+
+void BatchReplicator::advance_durable_batch(MonotonicTime now) {
+  while (!window_.empty() && window_.front().count_durable_copies() >= get_required_copy_count(0)) {
     in_flight_bytes_ -= get_total_size(window_.front().bytes);
     pacer_.record_acknowledgement(window_.front().entry_count);
     serial_writer_.record_completion(window_.front().entry_count);
@@ -216,15 +257,24 @@ void BatchReplicator::record_durable_copy(InFlightBatch& batch, size_t member_in
   }
 }
 
+void BatchReplicator::update_demotions() {
+  for (size_t member_index = 0; member_index < members_.size(); ++member_index) {
+    members_[member_index].is_demoted = !context_.health.is_healthy(
+        members_.get_node_id(member_index), health::RequestKind::append);
+  }
+}
+
 Task<> BatchReplicator::run_heartbeats() {
-  const Duration interval = options_.lease_period * 3 / 10;
-  const Duration retry_delay = std::min(2 * options_.min_hedge_delay, interval / 2);
   while (!is_fenced_) {
+    const Duration interval = lease_period_ * 3 / 10;
+    const Duration retry_delay = std::min(2 * options_.min_hedge_delay, interval / 2);
     const MonotonicTime now = context_.runtime.get_monotonic_time();
-    const Duration hedge_timeout = std::max(interval, hedge_latency_multiple * usual_latency_);
+    const Duration hedge_timeout =
+        std::max(lease_period_ * 3 / 4, hedge_latency_multiple * usual_latency_);
+    update_demotions();
     for (size_t member_index = 0; member_index < members_.size(); ++member_index) {
       if (now - members_[member_index].heartbeat_send_time.value_or(now) >= hedge_timeout) {
-        mark_suspect(member_index, now);
+        record_failure(member_index, now - hedge_timeout);
       }
     }
     const MonotonicTime threshold = now - interval / 3;
@@ -237,7 +287,7 @@ Task<> BatchReplicator::run_heartbeats() {
 
 void BatchReplicator::send_heartbeats(MonotonicTime threshold, bool include_spares) {
   const MonotonicTime now = context_.runtime.get_monotonic_time();
-  const SegmentMembers::Indexes usable_members = members_.list_usable_members(now);
+  const SegmentMembers::Indexes usable_members = members_.list_usable_members();
   for (size_t member_index = 0; member_index < members_.size(); ++member_index) {
     const MemberState& member = members_[member_index];
     const size_t rank = std::ranges::find(usable_members, member_index) - usable_members.begin();
@@ -258,6 +308,10 @@ Task<> BatchReplicator::send_heartbeat(size_t member_index, MonotonicTime now) {
       co_await send_request(member_index, append_method, {}, options_.short_request_timeout);
   MemberState& member = members_[member_index];
   member.heartbeat_send_time.reset();
+  if (response.ok()) {
+    context_.health.record_response(members_.get_node_id(member_index), health::RequestKind::ping,
+                                    now);
+  }
   // A heartbeat touches no disk, so it does not clear a member whose append is late.
   if (handle_response(member_index, response, now) && member.suspect_since &&
       member.pending_append_count == 0) {
@@ -295,8 +349,8 @@ bool BatchReplicator::handle_response(size_t member_index, const Result<Buffer>&
   if (outcome == AppendOutcome::accepted || (outcome == AppendOutcome::full && response.ok())) {
     member.renewal_time = std::max(member.renewal_time, send_time);
     const MonotonicTime renewal_time = members_.get_renewal_time();
-    if (renewal_time + options_.lease_period > lease_expiry_time_) {
-      lease_expiry_time_ = renewal_time + options_.lease_period;
+    if (renewal_time + lease_period_ > lease_expiry_time_) {
+      lease_expiry_time_ = renewal_time + lease_period_;
       renewal_time_ = std::max(renewal_time_, renewal_time);
       has_progress_.notify_all();
     }
@@ -308,8 +362,18 @@ bool BatchReplicator::handle_response(size_t member_index, const Result<Buffer>&
     member.has_restarted = true;
     has_failure_.notify_all();
   }
-  mark_suspect(member_index, context_.runtime.get_monotonic_time());
+  if (outcome == AppendOutcome::failed) {
+    record_failure(member_index, send_time);
+  } else {
+    mark_suspect(member_index, context_.runtime.get_monotonic_time());
+  }
   return false;
+}
+
+void BatchReplicator::record_failure(size_t member_index, MonotonicTime send_time) {
+  context_.health.record_failure(members_.get_node_id(member_index), health::RequestKind::append,
+                                 send_time);
+  mark_suspect(member_index, context_.runtime.get_monotonic_time());
 }
 
 void BatchReplicator::mark_suspect(size_t member_index, MonotonicTime now) {

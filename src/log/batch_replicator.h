@@ -31,12 +31,21 @@ class BatchReplicator {
   // Makes a fold high-priority until it covers the batches that are durable now.
   void request_high_priority_fold();
   void mark_fenced();
+  // A longer period must be in etcd before this call, and a shorter one only after it.
+  void set_lease_period(Duration period);
+  // The next batch becomes durable only on all members, unless end_idle_mark is called first.
+  void begin_idle_mark() { batch_after_idle_mark_ = get_next(durable_through_); }
+  void end_idle_mark();
+  // Resumes when that batch is first sent.
+  Waiter wait_for_batch_after_idle_mark() { return has_batch_after_idle_mark_.wait(); }
 
   BatchNumber get_durable_batch_number() const { return durable_through_; }
   void suspend_input_delay() { pacer_.record_read(context_.runtime.get_monotonic_time()); }
   bool has_lease() const;
   bool is_fenced() const { return is_fenced_; }
-  Duration get_usual_latency() const { return usual_latency_; }
+  bool is_idle() const { return window_.empty() && builder_.is_empty(); }
+  // The smoothed time in which three members respond.
+  Duration get_quorum_latency() const;
   Duration get_stall_duration() const;
   bool is_fold_high_priority() const { return folded_through_ < high_priority_through_; }
   const SegmentMembers& get_members() const { return members_; }
@@ -74,6 +83,10 @@ class BatchReplicator {
   Task<> send_copy(size_t member_index, BatchNumber batch_number, MonotonicTime now);
   void record_durable_copy(InFlightBatch& batch, size_t member_index);
 
+  size_t get_required_copy_count(size_t batch_index) const;
+  void advance_durable_batch(MonotonicTime now);
+
+  void update_demotions();
   Task<> run_heartbeats();
   // Sends to the members that have not renewed the lease since threshold.
   void send_heartbeats(MonotonicTime threshold, bool include_spares);
@@ -89,6 +102,7 @@ class BatchReplicator {
   bool handle_response(size_t member_index, const Result<Buffer>& response,
                        MonotonicTime send_time);
   void mark_suspect(size_t member_index, MonotonicTime now);
+  void record_failure(size_t member_index, MonotonicTime send_time);
 
   meta::NodeContext context_;
   const StreamId stream_id_;
@@ -107,6 +121,9 @@ class BatchReplicator {
   BatchNumber folded_through_{};
   BatchNumber high_priority_through_{};
   bool is_fenced_ = false;
+  BatchNumber batch_after_idle_mark_{};
+  Condition has_batch_after_idle_mark_;
+  Duration lease_period_ = options_.lease_period;
   MonotonicTime lease_expiry_time_ = MonotonicTime::min();
   MonotonicTime renewal_time_;   // In any segment.
   MonotonicTime progress_time_;  // Of the last advance, or of the first append since.

@@ -32,6 +32,10 @@ class LogIndex {
 
   // Creates the state if there is none. The table keeps it while the caller does.
   std::shared_ptr<IndexedStream> get_stream(StreamId id);
+  const IndexedStream* find_stream(StreamId id) const {
+    const auto stream = streams_.find(id);
+    return stream == streams_.end() ? nullptr : stream->second.get();
+  }
   void insert_batch(IndexedStream& stream, StoredBatch batch);
   void erase_batch(IndexedStream& stream, BatchNumber batch_number);
   // folded_through is committed in etcd.

@@ -207,6 +207,10 @@ Task<Result<LogProbeResponse>> LogNode::handle_probe(LogProbeRequest request) {
   }
   LogProbeResponse response;
   response.set_is_full(is_full());
+  if (const IndexedStream* stream = streams_.find_stream(StreamId{request.stream_id()})) {
+    response.set_renewal_age_ns((context_.runtime.get_monotonic_time() - stream->renewal_time) /
+                                1ns);
+  }
   response.set_start_count(registration_.get_record().start_count());
   co_return response;
 }

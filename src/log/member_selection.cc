@@ -83,7 +83,11 @@ std::vector<NodeId> rank_log_nodes(const std::map<NodeId, meta::NodeRecord>& nod
 Task<std::vector<SegmentMember>> select_members(meta::NodeContext context, uint32_t thread_index,
                                                 std::vector<SegmentMember> healthy_members,
                                                 StreamOptions options) {
-  const std::map<NodeId, meta::NodeRecord> nodes = context.membership.get_nodes();
+  std::map<NodeId, meta::NodeRecord> nodes = context.membership.get_nodes();
+  const health::ClusterVerdict verdict = context.health.get_verdict();
+  for (auto& [node_id, node] : nodes) {
+    if (verdict.impaired_log_nodes.contains(node_id)) node.set_state(meta::NODE_STATE_DOWN);
+  }
   const std::vector<NodeId> candidates = rank_log_nodes(nodes, context.node_id, thread_index);
   ProbeResults results;
   StartCounts& live_nodes = results.live_nodes;

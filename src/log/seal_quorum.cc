@@ -22,6 +22,18 @@ bool intersects_write_quorums(size_t member_count, const SegmentRecord& segment)
   return member_count + omitted_count >= size_t(segment.members_size());
 }
 
+bool has_reply_of_intact_member(const SegmentRecord& segment, const SealReplies& replies) {
+  size_t reply_count = 0;
+  size_t lost_count = 0;
+  for (const SegmentMember& member : segment.members()) {
+    const SealResponse* response = find_response(member, replies);
+    if (response == nullptr) continue;
+    ++reply_count;
+    if (response->lost_through_start_count() >= member.start_count()) ++lost_count;
+  }
+  return reply_count > tolerated_loss_count && lost_count <= tolerated_loss_count;
+}
+
 }  // namespace
 
 bool is_segment_sealed(const SegmentRecord& segment, const SealReplies& replies) {
@@ -53,6 +65,17 @@ bool can_prove_absence(const SegmentRecord& segment, const SealReplies& replies,
   }
   return intersects_write_quorums(unrestarted_count, segment) ||
          (unknown_count == 0 && lost_count <= tolerated_loss_count);
+}
+
+bool can_prove_end(const StreamRecord& record, std::span<const SegmentRecord> open_segments,
+                   const SealReplies& replies, const LossMarks& loss_marks) {
+  const bool is_idle =
+      record.has_idle_after_batch() &&
+      find_stream_tail(record, replies).get_last_batch() == BatchNumber{record.idle_after_batch()};
+  return std::ranges::all_of(open_segments, [&](const SegmentRecord& segment) {
+    return can_prove_absence(segment, replies, loss_marks) ||
+           (is_idle && has_reply_of_intact_member(segment, replies));
+  });
 }
 
 MonotonicTime get_lease_expiry_time(const StreamRecord& record, const SealReplies& replies) {

@@ -28,6 +28,12 @@ bool is_segment_sealed(const SegmentRecord& segment, const SealReplies& replies)
 bool can_prove_absence(const SegmentRecord& segment, const SealReplies& replies,
                        const LossMarks& loss_marks);
 
+// True if can_prove_absence holds for every open segment, or else the stream is marked idle and
+// three members of each have no later batch. Had one been acknowledged, all members would have
+// stored it, and at most two can have forgotten it.
+bool can_prove_end(const StreamRecord& record, std::span<const SegmentRecord> open_segments,
+                   const SealReplies& replies, const LossMarks& loss_marks);
+
 // The time by which the writer's lease has expired, if replies seal every open segment.
 MonotonicTime get_lease_expiry_time(const StreamRecord& record, const SealReplies& replies);
 

@@ -5,24 +5,23 @@
 namespace varve::log {
 
 SegmentMembers::SegmentMembers(const SegmentRecord& segment, const StreamOptions& options)
-    : demotion_period_(options.demotion_period), failure_timeout_(options.member_failure_timeout) {
+    : failure_timeout_(options.member_failure_timeout) {
   for (const SegmentMember& member : segment.members()) members_.push_back({.identity = member});
 }
 
 void SegmentMembers::mark_suspect(size_t member_index, MonotonicTime now) {
   MemberState& member = members_[member_index];
   if (!member.suspect_since) member.suspect_since = now;
-  member.demoted_until = now + demotion_period_;
+  member.is_demoted = true;
 }
 
-SegmentMembers::Indexes SegmentMembers::list_usable_members(MonotonicTime now) const {
+SegmentMembers::Indexes SegmentMembers::list_usable_members() const {
   Indexes indexes;
   for (size_t index = 0; index < members_.size(); ++index) {
     if (!members_[index].suspect_since) indexes.push_back(index);
   }
-  std::ranges::sort(indexes, {}, [&](size_t index) {
-    return std::pair(std::max(members_[index].demoted_until, now), index);
-  });
+  std::ranges::sort(indexes, {},
+                    [&](size_t index) { return std::pair(members_[index].is_demoted, index); });
   return indexes;
 }
 

@@ -13,7 +13,7 @@ struct MemberState {
   // Set while the member is late or failing. It then gets heartbeats, but no batches.
   std::optional<MonotonicTime> suspect_since;
   bool has_restarted = false;
-  MonotonicTime demoted_until = MonotonicTime::min();
+  bool is_demoted = false;  // PeerHealth advises against it, so it is a last resort.
   // The send time of the newest request by which the member renewed the lease.
   MonotonicTime renewal_time = MonotonicTime::min();
   std::optional<MonotonicTime> heartbeat_send_time;  // Of the pending heartbeat.
@@ -29,10 +29,13 @@ class SegmentMembers {
 
   size_t size() const { return members_.size(); }
   MemberState& operator[](size_t member_index) { return members_[member_index]; }
+  NodeId get_node_id(size_t member_index) const {
+    return NodeId{members_[member_index].identity.node_id()};
+  }
 
   void mark_suspect(size_t member_index, MonotonicTime now);
   // Returns the members that are not suspect, best first. The order is stable while they are fast.
-  Indexes list_usable_members(MonotonicTime now) const;
+  Indexes list_usable_members() const;
   bool has_write_quorum() const;
   // Returns the members that the next segment can include without a probe.
   std::vector<SegmentMember> list_healthy_members(MonotonicTime now) const;
@@ -41,7 +44,6 @@ class SegmentMembers {
   MonotonicTime get_renewal_time() const;
 
  private:
-  Duration demotion_period_;
   Duration failure_timeout_;
   std::vector<MemberState> members_;
 };

@@ -5,7 +5,11 @@
 namespace varve::log {
 
 struct StreamOptions {
-  Duration lease_period = 500ms;
+  // A writer lengthens its lease, up to eight times, to ten times the latency of its log. A shorter
+  // one needs more heartbeats, and fences a writer after a shorter pause (journal/takeover.md).
+  Duration lease_period = 200ms;
+  // A folded stream is recorded as idle after this long without an entry.
+  Duration idle_mark_delay = 1s;
 
   // Bounds a batch, unless it has a single entry.
   uint64_t max_batch_size = 1 * mebibyte;
@@ -24,8 +28,6 @@ struct StreamOptions {
 
   // A member is late no sooner than this after another member has stored the same batch.
   Duration min_hedge_delay = 10ms;
-  // A member that was late or failed is used only as a last resort for this long.
-  Duration demotion_period = 10s;
   // A member that has been late or failing for this long is left out of the next segment.
   Duration member_failure_timeout = 1s;
   Duration roll_check_interval = 500ms;

@@ -113,9 +113,7 @@ class StreamSealer {
   }
 
   bool has_enough_observations() const {
-    return std::ranges::all_of(open_segments_, [&](const SegmentRecord& segment) {
-      return can_prove_absence(segment, replies_, loss_marks_);
-    });
+    return can_prove_end(record_.value, open_segments_, replies_, loss_marks_);
   }
 
   Status describe_missing_nodes(std::span<const SegmentMember> members) const {

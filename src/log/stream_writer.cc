@@ -13,6 +13,8 @@ namespace {
 
 constexpr Duration creation_retry_interval = 50ms;
 constexpr Duration max_watch_pause = 10s;
+constexpr int lease_latency_multiple = 10;
+constexpr int max_lease_factor = 8;
 
 SegmentRecord create_segment(std::span<const SegmentMember> members, BatchNumber durable_through) {
   SegmentRecord segment;
@@ -76,6 +78,7 @@ Task<Status> StreamWriter::record_first_segment() {
       (co_await record_writer_.commit(std::move(transaction), initialize_record)).status());
   replicator_.emplace(context_, id_, checksum_key_, get_current_segment(), options_);
   tasks_.spawn(run_rolls());
+  tasks_.spawn(maintain_idle_mark());
   tasks_.spawn(watch_for_fence());
   co_return Status();
 }
@@ -120,6 +123,46 @@ Task<> StreamWriter::watch_for_fence() {
   replicator_->mark_fenced();
 }
 
+// After all members have restarted, recovery needs each of them unless the stream is marked idle.
+// The mark waits for a fold, so it costs at most two commits per fold.
+Task<> StreamWriter::maintain_idle_mark() {
+  while (!is_fenced()) {
+    const BatchNumber last_batch = get_durable_batch_number();
+    co_await sleep_for(options_.idle_mark_delay);
+    if (!replicator_->is_idle() || last_batch != get_durable_batch_number() ||
+        get_value(last_batch) != record_writer_.get_record().folded_through() ||
+        context_.membership.get_cluster_version() < meta::ClusterVersion::v2) {
+      continue;
+    }
+    replicator_->begin_idle_mark();
+    const auto set_mark = [&](StreamRecord& record) {
+      record.set_idle_after_batch(get_value(last_batch));
+    };
+    if (!(co_await update_record({}, set_mark)).ok()) co_return;
+    if (replicator_->is_idle() && last_batch == get_durable_batch_number()) {
+      co_await replicator_->wait_for_batch_after_idle_mark();
+    }
+    if (!(co_await update_record({}, &StreamRecord::clear_idle_after_batch)).ok()) co_return;
+    replicator_->end_idle_mark();
+  }
+}
+
+// Recovery waits for the period in the record, so the writer never uses a longer one.
+Task<Status> StreamWriter::adapt_lease_period() {
+  const Duration recorded_period(record_writer_.get_record().lease_period_ns());
+  const Duration required_period = lease_latency_multiple * replicator_->get_quorum_latency();
+  Duration period = recorded_period;
+  while (period < std::min(required_period, max_lease_factor * options_.lease_period)) period *= 2;
+  while (period > std::max(4 * required_period, options_.lease_period)) period /= 2;
+  if (period == recorded_period) co_return Status();
+  if (period < recorded_period || !is_rule_enforced("log.record_lease_before_use"))
+    replicator_->set_lease_period(period);
+  VARVE_CO_RETURN_IF_ERROR(co_await update_record(
+      {}, [period](StreamRecord& record) { record.set_lease_period_ns(period / 1ns); }));
+  replicator_->set_lease_period(period);
+  co_return Status();
+}
+
 Task<> StreamWriter::run_rolls() {
   while (!is_fenced()) {
     if (replicator_->get_members().has_write_quorum()) {
@@ -127,6 +170,7 @@ Task<> StreamWriter::run_rolls() {
     } else {
       co_await sleep_for(options_.member_failure_timeout / 20);
     }
+    if (!(co_await adapt_lease_period()).ok()) co_return;
     std::vector<SegmentMember> members =
         replicator_->get_members().list_healthy_members(context_.runtime.get_monotonic_time());
     const bool has_failed_member = members.size() < replicator_->get_members().size();
@@ -155,7 +199,11 @@ bool StreamWriter::can_improve_segment() const {
       return true;
     }
   }
-  return size_t(members.size()) < std::min(candidate_count, max_member_count);
+  const std::set<NodeId> impaired_nodes = context_.health.get_verdict().impaired_log_nodes;
+  const size_t usable_count = std::ranges::count_if(members, [&](const SegmentMember& member) {
+    return !impaired_nodes.contains(NodeId{member.node_id()});
+  });
+  return usable_count < max_member_count && size_t(members.size()) < candidate_count;
 }
 
 // Appends continue in the old segment until the new one is recorded, so a roll never waits for etcd

@@ -37,7 +37,6 @@ class StreamWriter {
   bool is_fenced() const { return replicator_->is_fenced(); }
   // How long the writer has been without a renewal of its lease or, with batches outstanding,
   // without an advance of the durable batch number.
-  Duration get_usual_latency() const { return replicator_->get_usual_latency(); }
   Duration get_stall_duration() const { return replicator_->get_stall_duration(); }
   // True if unfolded entries are in a segment that has lost a member; a fold restores redundancy.
   bool is_fold_high_priority() const { return replicator_->is_fold_high_priority(); }
@@ -64,9 +63,13 @@ class StreamWriter {
                     Future<Result<meta::Revision>> result);
   Task<> watch_for_fence();
 
+  Task<> maintain_idle_mark();
+  Task<Status> adapt_lease_period();
+
   Task<> run_rolls();
   const SegmentRecord& get_current_segment() const;
-  // True if a member is leaving, or the segment is short of members that the cluster has.
+  // True if a member is leaving or has an impaired device, or the segment is short of members that
+  // the cluster has.
   bool can_improve_segment() const;
   Task<Status> roll_segment(std::vector<SegmentMember> members);
 

@@ -121,5 +121,33 @@ TEST_F(GrayFailureTest, HealthIsUnavailableWhileADiskWaitsForALogNode) {
               Contains(HasSubstr(fmt::format("waits for log nodes [{}]", owner_id_))));
 }
 
+TEST_F(GrayFailureTest, IdleDiskDoesNotWaitForALogNodeAfterACrashOfAllNodes) {
+  is_writing_ = false;
+  cluster_.run_for(14s);
+  cut_power_and_restart_all_but_owner();
+  is_writing_ = true;
+  EXPECT_LT(measure_max_latency(10s), 3s);
+}
+
+TEST_F(GrayFailureTest, OwnerThatLosesPowerStallsItsDiskForLittleMoreThanItsLease) {
+  get_owner().cut_power();
+  EXPECT_LT(measure_max_latency(5s), 300ms);
+}
+
+TEST_F(GrayFailureTest, WritesResumeSoonAfterAPowerLossOfAllNodes) {
+  for (size_t index = 0; index < 5; ++index) cluster_.get_host(index).cut_power();
+  cluster_.schedule_after(4s, [&] { cluster_.restart_all_nodes(); });
+  EXPECT_LT(measure_max_latency(10s), 6s);
+}
+
+TEST_F(GrayFailureTest, NoNodeIsBlamedIfAllAreSlow) {
+  for (size_t index = 0; index < 5; ++index) {
+    cluster_.get_network().set_send_delay(cluster_.get_host(index), {20ms, 60ms});
+  }
+  cluster_.run_for(10s);
+  EXPECT_OK(cluster_.run(cluster_.check_health()));
+  EXPECT_EQ(find_owner_id(), owner_id_);
+}
+
 }  // namespace
 }  // namespace varve

@@ -48,7 +48,7 @@ void draw_disk_options(simulator::Random& random, disk::DiskServerOptions& disk)
   disk.stream.pipeline_depth = random.draw_one_of({1, 2, 8});
   disk.stream.arena_chunk_size = 64 * kibibyte;
   disk.stream.min_hedge_delay = random.draw_one_of<Duration>({1ms, 10ms});
-  disk.stream.demotion_period = random.draw_one_of<Duration>({1s, 10s});
+  disk.stream.idle_mark_delay = random.draw_one_of<Duration>({50ms, 1s});
   disk.stream.max_read_size = draw_kibibytes(random, {8, 1024});
 }
 

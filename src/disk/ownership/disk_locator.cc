@@ -1,18 +1,8 @@
 #include "disk/ownership/disk_locator.h"
 
-#include <spdlog/spdlog.h>
-
-#include "disk/ownership/takeover_quota.h"
 #include "disk/retry.h"
 
 namespace varve::disk {
-namespace {
-
-constexpr int over_quota_timeout_factor = 8;
-constexpr int log_latency_multiple = 100;
-constexpr int max_timeout_factor = 4;
-
-}  // namespace
 
 Task<Result<DiskLocation>> DiskLocator::locate_disk(LocateRequest request) {
   co_return co_await retry_with_backoff(context_.options.operation_timeout, [&](bool is_retry) {
@@ -35,11 +25,6 @@ Task<Result<DiskLocation>> DiskLocator::try_locate_disk(LocateRequest& request,
   }
 
   if (const StreamId owner_id{record.value.owner_stream_id()}; owner_id != StreamId{}) {
-    // After a recent takeover, or long enough for one, the silence may be a previous owner's.
-    if (!record.value.fenced_streams().empty() ||
-        request.owner_unresponsive_duration > 3 * context_.options.owner_timeout) {
-      request.owner_unresponsive_duration = {};
-    }
     VARVE_CO_ASSIGN_OR_RETURN(auto location, co_await check_owner(request, owner_id, read_mode));
     if (location) co_return std::move(*location);
   } else if (const NodeId next_node_id{record.value.next_node_id()};
@@ -59,7 +44,7 @@ Task<Result<std::optional<DiskLocation>>> DiskLocator::check_owner(LocateRequest
   if (!stream.exists()) co_return absl::AbortedError("the owner has changed");
   if (stream.value.is_fenced()) co_return std::nullopt;
 
-  const Duration owner_timeout = get_owner_timeout();
+  const Duration owner_timeout = context_.options.owner_timeout;
   const NodeId node_id{stream.value.node_id()};
   // Any other thread would need a stream of its own and a second probe to judge the owner, and the
   // acquiring thread a third, which would double the stall of a failover.
@@ -68,22 +53,18 @@ Task<Result<std::optional<DiskLocation>>> DiskLocator::check_owner(LocateRequest
       thread_index != context_.thread_index) {
     co_return exports::LocalOwner{thread_index};
   }
-  const Result<ProbeResponse> probe = co_await probe_stream(
-      context_, stream_id, stream.value, request.disk_id,
-      std::max(owner_timeout - request.owner_unresponsive_duration, owner_timeout / 4));
-  if (probe.ok() && !probe->is_stream_alive()) co_return std::nullopt;
-  if (!probe.ok() || Duration(probe->stall_ns()) >= owner_timeout) {
-    // An overloaded owner answers late. Connections that keep failing need no second probe.
-    const bool is_unreachable = absl::IsUnavailable(probe.status());
+  if (request.is_resumption && node_id != context_.node_id) streams_.start();
+  Task<OwnerState> check = request.is_resumption
+                               ? checker_.check_suspected_owner(stream_id, stream.value,
+                                                                request.owner_unresponsive_duration)
+                               : checker_.check_owner(stream_id, stream.value, request.disk_id);
+  const OwnerState state = co_await check;
+  if (state == OwnerState::stream_ended) co_return std::nullopt;
+  if (state == OwnerState::unreachable || state == OwnerState::unresponsive) {
     // A node that cannot reach the log itself would fence the owner in vain.
     const std::shared_ptr<OwnedStream> own_stream = streams_.find_stream();
-    if (own_stream && own_stream->has_lease() && own_stream->get_id() != stream_id &&
-        (is_unreachable || co_await confirm_failure(stream_id, stream.value))) {
-      spdlog::info(
-          "taking over disk_id={} node_id={} stream_id={} owner_silence_ms={} stall_ms={} "
-          "probe=\"{}\"",
-          request.disk_id, node_id, stream_id, request.owner_unresponsive_duration / 1ms,
-          probe.ok() ? probe->stall_ns() / 1'000'000 : 0, probe.status());
+    if (own_stream && own_stream->has_lease() && own_stream->get_id() != stream_id) {
+      if (state == OwnerState::unresponsive) context_.health.record_takeover(node_id);
       co_return std::nullopt;
     }
     VARVE_CO_RETURN_IF_ERROR((co_await streams_.wait_for_stream(owner_timeout)).status());
@@ -97,7 +78,7 @@ Task<Result<std::optional<DiskLocation>>> DiskLocator::check_owner(LocateRequest
     }
     co_return exports::LocalOwner{stream.value.thread_index()};
   }
-  if (probe->is_disk_idle() && std::exchange(request.takes_idle_disk, false)) {
+  if (state == OwnerState::alive_with_idle_disk && std::exchange(request.takes_idle_disk, false)) {
     OwnerRequest release;
     release.set_disk_id(get_value(request.disk_id));
     release.mutable_release()->set_condition(OwnerRequest::Release::NOTHING_ATTACHED);
@@ -107,26 +88,6 @@ Task<Result<std::optional<DiskLocation>>> DiskLocator::check_owner(LocateRequest
   }
   VARVE_CO_ASSIGN_OR_RETURN(DiskLocation location, co_await describe_remote_owner(node_id));
   co_return location;
-}
-
-// Where the log is slow, so are healthy owners at times, and a false takeover stalls more writes
-// than a late one.
-Duration DiskLocator::get_owner_timeout() const {
-  const Duration min_timeout = context_.options.owner_timeout;
-  const std::shared_ptr<OwnedStream> stream = streams_.find_stream();
-  if (stream == nullptr) return min_timeout;
-  return std::clamp(log_latency_multiple * stream->get_state().writer->get_usual_latency(),
-                    min_timeout, max_timeout_factor * min_timeout);
-}
-
-Task<bool> DiskLocator::confirm_failure(StreamId stream_id, log::StreamRecord stream) {
-  if (co_await claim_takeover_quota(context_, context_.options.takeover_quota_period,
-                                    NodeId{stream.node_id()}))
-    co_return true;
-  const Duration timeout = over_quota_timeout_factor * context_.options.owner_timeout;
-  const Result<ProbeResponse> probe =
-      co_await probe_stream(context_, stream_id, stream, DiskId{}, timeout);
-  co_return !probe.ok() || Duration(probe->stall_ns()) >= timeout;
 }
 
 Task<Result<DiskLocation>> DiskLocator::acquire_disk(VersionedDisk record) {

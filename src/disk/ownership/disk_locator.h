@@ -1,6 +1,7 @@
 #pragma once
 
 #include "disk/ownership/disk_acquirer.h"
+#include "disk/ownership/owner_checker.h"
 #include "disk/ownership/owner_protocol.h"
 #include "disk/ownership/stream_supervisor.h"
 #include "exports/export_provider.h"
@@ -34,9 +35,6 @@ class DiskLocator {
   // Returns nothing if the owner has failed.
   Task<Result<std::optional<DiskLocation>>> check_owner(LocateRequest& request, StreamId stream_id,
                                                         ReadMode read_mode);
-  // Returns whether to take over from an owner that has exceeded owner_timeout.
-  Task<bool> confirm_failure(StreamId stream_id, log::StreamRecord stream);
-  Duration get_owner_timeout() const;
   Task<Result<DiskLocation>> acquire_disk(VersionedDisk record);
   Task<Result<DiskLocation>> describe_remote_owner(NodeId node_id);
   // Returns whether the node that a disk is being moved to answers.
@@ -45,6 +43,7 @@ class DiskLocator {
   ServerContext& context_;
   StreamSupervisor& streams_;
   DiskAcquirer& acquirer_;
+  OwnerChecker checker_{context_};
 };
 
 }  // namespace varve::disk

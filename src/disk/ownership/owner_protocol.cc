@@ -15,21 +15,14 @@ Task<Result<meta::NodeRecord>> find_server_node(meta::NodeContext context, NodeI
 }
 
 Task<Result<ProbeResponse>> probe_stream(meta::NodeContext context, StreamId stream_id,
-                                         log::StreamRecord stream, DiskId disk_id,
+                                         const log::StreamRecord& stream, DiskId disk_id,
                                          Duration timeout) {
   ProbeRequest request;
   request.set_stream_id(get_value(stream_id));
   request.set_thread_index(stream.thread_index());
   request.set_disk_id(get_value(disk_id));
-  const MonotonicTime deadline = context.runtime.get_monotonic_time() + timeout;
-  const Duration retry_delay = timeout / 8;
-  while (true) {
-    Result<ProbeResponse> response = co_await call_server_node<ProbeResponse>(
-        context, NodeId{stream.node_id()}, probe_method, request, timeout);
-    timeout = deadline - context.runtime.get_monotonic_time() - retry_delay;
-    if (response.ok() || timeout < retry_delay) co_return response;
-    co_await sleep_for(retry_delay);
-  }
+  return call_server_node<ProbeResponse>(context, NodeId{stream.node_id()}, probe_method,
+                                         std::move(request), timeout);
 }
 
 }  // namespace varve::disk

@@ -24,9 +24,9 @@ Task<Result<Response>> call_server_node(meta::NodeContext context, NodeId node_i
                                                              std::move(request), timeout);
 }
 
-// Asks the writer of a stream about it, repeating after failed connections until timeout.
+// Asks the writer of a stream about it.
 Task<Result<ProbeResponse>> probe_stream(meta::NodeContext context, StreamId stream_id,
-                                         log::StreamRecord stream, DiskId disk_id,
+                                         const log::StreamRecord& stream, DiskId disk_id,
                                          Duration timeout);
 
 }  // namespace varve::disk

@@ -50,6 +50,7 @@ Task<> StreamSupervisor::sample_load() {
     size_t disk_count = 0;
     const bool is_congested = stream_ != nullptr && stream_->get_state().is_congested();
     congested_share_ = std::lerp(congested_share_, is_congested ? 1.0 : 0.0, 0.2);
+    if (is_congested) context_.health.record_congestion();
     if (stream_ != nullptr) {
       for (const auto& [disk_id, disk] : stream_->get_state().disks) {
         const auto cost = static_cast<double>(std::exchange(disk->unsampled_cost, 0));

@@ -1,0 +1,76 @@
+#include "disk/ownership/owner_checker.h"
+
+#include <spdlog/spdlog.h>
+
+#include "health/peer_health.h"
+#include "log/writer_activity.h"
+#include "runtime/combinators.h"
+
+namespace varve::disk {
+
+Task<OwnerState> OwnerChecker::check_suspected_owner(StreamId stream_id, log::StreamRecord stream,
+                                                     Duration unresponsive_duration) {
+  const auto [entry, is_new] = shared_checks_.try_emplace(stream_id);
+  const Future<OwnerState> result = entry->second;
+  if (is_new) {
+    tasks_.spawn(run_shared_check(
+        stream_id, run_check(stream_id, std::move(stream), {}, {}, unresponsive_duration), result));
+  }
+  return result.wait_for_value();
+}
+
+Task<> OwnerChecker::run_shared_check(StreamId stream_id, Task<OwnerState> check,
+                                      Future<OwnerState> result) {
+  result.set_value(co_await check);
+  shared_checks_.erase(stream_id);
+}
+
+Task<OwnerState> OwnerChecker::run_check(StreamId stream_id, log::StreamRecord stream,
+                                         DiskId disk_id, Duration min_timeout,
+                                         Duration unresponsive_duration) {
+  const NodeId node_id{stream.node_id()};
+  // A writer lengthens its lease where the log is slow. Until it expires, no successor can serve.
+  min_timeout = std::max(min_timeout, Duration(stream.lease_period_ns()));
+  const Duration max_timeout = health::PeerHealth::max_timeout_factor * min_timeout;
+  const Duration step = min_timeout / 4;
+  // The probe gets at least one step, however long the caller has waited.
+  const MonotonicTime start_time =
+      context_.get_deadline(-std::min(unresponsive_duration, min_timeout - step));
+
+  std::optional<Result<ProbeResponse>> probe;
+  Condition is_probe_finished;
+  TaskGroup probes;
+  bool is_refusing = false;
+  for (MonotonicTime check_time = context_.get_deadline(step);;) {
+    if (probes.empty()) {
+      probes.spawn(store_result(probe_stream(context_, stream_id, stream, disk_id, max_timeout),
+                                probe, is_probe_finished));
+    }
+    while (!(probe && probe->ok()) && co_await is_probe_finished.wait_until(check_time)) {
+    }
+    const Duration timeout = context_.health.get_takeover_timeout(node_id, min_timeout);
+    // The early queries open the connections that a recovery needs.
+    const bool is_active = (probe && probe->ok()) ||
+                           co_await log::is_writer_active(context_, stream_id, stream, 2 * step);
+    if (probe && probe->ok()) {
+      const ProbeResponse& response = **probe;
+      if (!response.is_stream_alive()) co_return OwnerState::stream_ended;
+      // A writer that lacks a quorum first tries to roll to other members.
+      if (Duration(response.stall_ns()) >= 2 * timeout) break;
+      co_return response.is_disk_idle() ? OwnerState::alive_with_idle_disk : OwnerState::alive;
+    }
+    // An overloaded owner responds late, but does not refuse connections.
+    is_refusing = probe && absl::IsUnavailable(probe->status());
+    probe.reset();
+    const MonotonicTime now = context_.runtime.get_monotonic_time();
+    const MonotonicTime deadline = start_time + (is_refusing ? 2 * step : timeout);
+    if (now >= (is_active ? start_time + max_timeout : deadline)) break;
+    check_time = now < deadline ? std::min(now + step, deadline) : now + step;
+  }
+  spdlog::info("event=owner_failed node_id={} stream_id={} waited_ms={} is_refusing={} stall_ms={}",
+               node_id, stream_id, (context_.runtime.get_monotonic_time() - start_time) / 1ms,
+               is_refusing, probe ? Duration((*probe)->stall_ns()) / 1ms : 0);
+  co_return is_refusing ? OwnerState::unreachable : OwnerState::unresponsive;
+}
+
+}  // namespace varve::disk

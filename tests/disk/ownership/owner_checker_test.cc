@@ -1,0 +1,60 @@
+#include "disk/disk_cluster.h"
+
+namespace varve::disk {
+namespace {
+
+// Node 0 owns a disk, whose gateway resumes at node 1.
+class OwnerCheckerTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_OK(cluster_.create_disk("a"));
+    const Result<TestClient> client = cluster_.attach(0, "a");
+    ASSERT_OK(client.status());
+    ASSERT_OK(cluster_.write_text(*client, "text"));
+    const exports::ExportInfo& info = client->get_attachment().get_info();
+    resumption_.resumed_disk_id = info.disk_id;
+    resumption_.resumed_attachment_id = info.attachment_id;
+  }
+
+  Duration measure_takeover() {
+    const Duration start_time = cluster_.get_time();
+    EXPECT_OK(cluster_.attach(1, resumption_).status());
+    return cluster_.get_time() - start_time;
+  }
+
+  void record_two_takeovers() {
+    for (const uint32_t id : {11, 12}) {
+      cluster_.get_node(1).get_context().health.record_takeover(NodeId{id});
+    }
+  }
+
+  DiskCluster cluster_;
+  exports::AttachRequest resumption_{.is_resumable = true};
+};
+
+TEST_F(OwnerCheckerTest, TakesOverFromAPausedOwnerSoonAfterItsLease) {
+  cluster_.get_host(0).pause();
+  EXPECT_LT(measure_takeover(), 250ms);
+}
+
+TEST_F(OwnerCheckerTest, DelaysTheTakeoverOfAThirdPausedOwner) {
+  record_two_takeovers();
+  cluster_.get_host(0).pause();
+  EXPECT_GT(measure_takeover(), 3s);
+}
+
+TEST_F(OwnerCheckerTest, NeverDelaysTheTakeoverOfAKilledOwner) {
+  record_two_takeovers();
+  cluster_.get_host(0).kill();
+  EXPECT_LT(measure_takeover(), 250ms);
+}
+
+TEST_F(OwnerCheckerTest, WaitsForAnOwnerThatItsLogNodesStillHear) {
+  const auto block = cluster_.get_network().partition(cluster_.get_host(0), cluster_.get_host(1));
+  cluster_.schedule_after(2s, [&] { cluster_.get_network().unblock(block); });
+  resumption_.owner_unresponsive_duration = 1s;
+  EXPECT_EQ(cluster_.attach(1, resumption_).status().code(), StatusCode::kAlreadyExists);
+}
+
+}  // namespace
+}  // namespace varve::disk

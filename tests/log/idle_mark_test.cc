@@ -1,0 +1,60 @@
+#include "log/log_cluster.h"
+#include "support/status_matchers.h"
+
+namespace varve::log {
+namespace {
+
+Status wait_for_idle_mark(TestStream& stream) {
+  VARVE_RETURN_IF_ERROR(stream.write_entries(2));
+  VARVE_RETURN_IF_ERROR(stream.commit_fold());
+  stream.get_cluster().run_for(5s);
+  return stream.get_record().has_idle_after_batch() ? Status() : absl::InternalError("no mark");
+}
+
+TEST(IdleMarkTest, RecoveryOfAnIdleStreamNeedsOnlyThreeRestartedMembers) {
+  TestStream stream;
+  ASSERT_OK(wait_for_idle_mark(stream));
+  stream.kill_writer();
+  stream.get_cluster().restart_log_nodes();
+  stream.get_member_host(0).kill();
+  stream.get_member_host(1).kill();
+  EXPECT_OK(stream.recover_and_check());
+}
+
+TEST(IdleMarkTest, NextWriteNeedsEitherEtcdOrAllMembers) {
+  for (const bool lacks_etcd : {false, true}) {
+    TestStream stream;
+    ASSERT_OK(wait_for_idle_mark(stream));
+    lacks_etcd ? stream.block_writer_from_etcd() : stream.get_member_host(4).pause();
+    stream.append_entry();
+    EXPECT_TRUE(stream.wait_until_acknowledged(50ms));
+    stream.get_member_host(0).kill();
+    EXPECT_OK(stream.write_entries(2));
+  }
+}
+
+TEST(IdleMarkTest, WriteAfterTheMarkSurvivesTwoUndetectedRollbacks) {
+  expect_rule_is_necessary(
+      "log.batch_after_idle_mark_needs_all_members", "is below acknowledged_count", [] {
+        TestStream stream;
+        VARVE_RETURN_IF_ERROR(wait_for_idle_mark(stream));
+        const std::array snapshots{stream.get_member_host(0).get_disk().take_snapshot(),
+                                   stream.get_member_host(1).get_disk().take_snapshot()};
+        stream.block_writer_from_etcd();
+        VARVE_RETURN_IF_ERROR(stream.write_entries(3));
+        stream.kill_writer();
+        for (size_t index = 0; index < snapshots.size(); ++index) {
+          stream.get_member_host(index).kill();
+          stream.get_member_host(index).get_disk().roll_back(snapshots[index]);
+        }
+        stream.get_cluster().restart_log_nodes();
+        stream.get_member_host(2).pause();
+        stream.recover().IgnoreError();
+        stream.get_member_host(2).resume();
+        stream.get_cluster().run_for(1s);
+        return stream.recover_and_check();
+      });
+}
+
+}  // namespace
+}  // namespace varve::log
