@@ -50,7 +50,7 @@ struct SizeSink : gc::MarkSink {
     ++mark_count;
     if (const auto size = sizes.extract(hash)) marked_bytes += size.mapped();
   }
-  Task<Status> flush_if_full() override { co_return Status(); }
+  Task<> flush_if_full() override { co_return; }
 
   absl::flat_hash_map<Hash, size_t> sizes;
   uint64_t mark_count = 0;
@@ -146,9 +146,13 @@ class HistoryBenchmark {
   Task<SizeSink> walk_objects() {
     SizeSink sink;
     for (const auto& [hash, object] : store_.objects) sink.sizes[hash] = object.encoded_size;
-    gc::ObjectWalker walker(store_, sink);
-    const Status status = co_await walker.walk_head(history_->get_head_hash());
-    VARVE_CHECK(status.ok() && walker.get_base_layers().empty(), "the walk failed: {}", status);
+    gc::GcWalk walk;
+    walk.set_kind(gc::GcWalk::HISTORY);
+    walk.set_source(serialize_hash(history_->get_head_hash()));
+    walk.set_last_key(UINT64_MAX);
+    gc::ObjectWalker walker(store_, sink, walk);
+    const Status status = co_await walker.mark_objects();
+    VARVE_CHECK(status.ok(), "the walk failed: {}", status);
     co_return sink;
   }
 

@@ -146,15 +146,26 @@ Task<Status> run_scrub(Session& session, const NoArguments& /*arguments*/) {
   VARVE_CO_ASSIGN_OR_RETURN(
       const auto response, co_await run_with_progress("Scrubbing", session.admin.run_query(query)));
   const admin::ScrubSummary& scrub = response.scrub();
+  std::map<std::string, uint64_t> missing_counts;
+  std::vector<std::string> descriptions;
+  for (const admin::DamagedDisk& disk : scrub.damaged_disks()) {
+    missing_counts[disk.name()] = disk.missing_object_count();
+    descriptions.push_back(fmt::format("{} of '{}'", disk.missing_object_count(), disk.name()));
+  }
   print_result(session.is_json,
                {{"checked_copies", scrub.checked_object_count()},
                 {"checked_bytes", scrub.checked_bytes()},
                 {"corrupt_copies", scrub.corrupt_object_count()},
                 {"restored_copies", scrub.repaired_object_count()},
+                {"missing_objects", missing_counts},
                 {"node_errors", scrub.node_errors()}},
                fmt::format("Checked {} copies ({}): {} corrupt, {} restored",
                            scrub.checked_object_count(), format_size(scrub.checked_bytes()),
                            scrub.corrupt_object_count(), scrub.repaired_object_count()));
+  if (!descriptions.empty()) {
+    co_return make_error(StatusCode::kDataLoss, "no node has these referenced objects: {}",
+                         fmt::join(descriptions, ", "));
+  }
   if (scrub.node_errors().empty()) co_return Status();
   co_return make_error(StatusCode::kUnavailable, "the scrub is incomplete: {}",
                        fmt::join(scrub.node_errors(), "; "));

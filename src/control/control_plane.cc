@@ -1,5 +1,6 @@
 #include "control/control_plane.h"
 
+#include "control/collection_queries.h"
 #include "control/control_methods.h"
 #include "control/grants.h"
 #include "control/usage_estimate.h"
@@ -24,13 +25,16 @@ Task<Result<admin::Activity>> report_activity(bool is_running) {
   co_return activity;
 }
 
-gc::GcDiskCallbacks make_gc_callbacks(const ControlPlane::Services& services) {
+gc::GcDiskCallbacks make_gc_callbacks(meta::MetaStore& meta,
+                                      const ControlPlane::Services& services) {
   return {.expire_history =
               [disks = services.disks] { return disks.call(&disk::DiskAdmin::expire_history); },
+          .mark_unfolded_blocks =
+              [disks = services.disks](GcEpoch epoch) {
+                return disks.call(&disk::DiskAdmin::mark_log, epoch);
+              },
           .list_roots =
-              [disks = services.disks](meta::Revision revision) {
-                return disks.call(&disk::DiskAdmin::mark_log_and_list_roots, revision);
-              }};
+              std::bind_front(disk::list_disk_roots, std::ref(meta), std::ref(services.store))};
 }
 
 }  // namespace
@@ -44,7 +48,8 @@ ControlPlane::ControlPlane(meta::NodeContext context, rpc::RpcServer& server, Se
       executor_(context, services.disks, status_collector_, options.policy),
       inspector_(context, services.disks, history_, options.list_page_disk_count),
       history_reader_(services.disks, history_, options.log_page_entry_count),
-      gc_coordinator_(context, make_gc_callbacks(services), options.gc),
+      gc_coordinator_(context, services.store, make_gc_callbacks(context.meta, services),
+                      options.gc),
       controller_(
           context,
           {services.disks, services.clock, status_collector_, journal_, gc_coordinator_, history_},
@@ -137,7 +142,8 @@ Task<Status> ControlPlane::handle_unpaged_query(const admin::Query& query,
       co_return Status();
     }
     case admin::Query::kCollectGarbage:
-      co_return co_await collect_garbage(response);
+      co_return co_await collect_garbage(
+          context_, [this] { return find_controller_address(); }, response);
     case admin::Query::kScrub:
       co_return co_await scrub_cluster(*response.mutable_scrub());
     case admin::Query::kListGrants: {
@@ -156,13 +162,6 @@ Task<Status> ControlPlane::handle_unpaged_query(const admin::Query& query,
   }
 }
 
-Task<Status> ControlPlane::collect_garbage(admin::QueryResponse& response) {
-  VARVE_CO_ASSIGN_OR_RETURN(const gc::GcSummary summary, co_await gc_coordinator_.run_cycle());
-  response.set_reclaimed_bytes(summary.reclaimed_bytes);
-  response.mutable_warnings()->Add(summary.warnings.begin(), summary.warnings.end());
-  co_return Status();
-}
-
 Task<Status> ControlPlane::scrub_cluster(admin::ScrubSummary& summary) {
   VARVE_CO_ASSIGN_OR_RETURN(const store::ScrubSummary result,
                             co_await store::scrub_store(context_));
@@ -171,7 +170,8 @@ Task<Status> ControlPlane::scrub_cluster(admin::ScrubSummary& summary) {
   summary.set_corrupt_object_count(result.damaged_copy_count);
   summary.set_repaired_object_count(result.restored_copy_count);
   summary.mutable_node_errors()->Add(result.node_errors.begin(), result.node_errors.end());
-  co_return Status();
+  co_return co_await check_references(
+      context_, [this] { return find_controller_address(); }, summary);
 }
 
 }  // namespace varve::control

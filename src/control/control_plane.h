@@ -43,7 +43,6 @@ class ControlPlane {
   Task<Result<BufferChain>> handle_change(rpc::RpcRequest request);
   Task<Result<admin::QueryResponse>> handle_query(admin::Query query);
   Task<Status> handle_unpaged_query(const admin::Query& query, admin::QueryResponse& response);
-  Task<Status> collect_garbage(admin::QueryResponse& response);
   Task<Status> scrub_cluster(admin::ScrubSummary& summary);
 
   meta::NodeContext context_;

@@ -10,6 +10,7 @@
 #include "control/version_upgrade.h"
 #include "disk/catalog/catalog_index.h"
 #include "disk/catalog/head_pins.h"
+#include "gc/gc_scheduler.h"
 #include "runtime/combinators.h"
 #include "store/placement/store_controller.h"
 
@@ -53,7 +54,7 @@ Task<> Controller::run_leader_tasks() {
   tasks.spawn(failure_detector_.detect_failures());
   tasks.spawn(store::maintain_partition_table(context_));
   tasks.spawn(services_.clock.persist_uptime_periodically());
-  if (options_.is_gc_automatic) tasks.spawn(services_.gc_coordinator.run_schedule());
+  gc::GcScheduler gc_scheduler(context_, services_.gc_coordinator);
   tasks.spawn(run_periodic_task("recover_orphans", options_.orphan_recovery_interval, [this] {
     return services_.disks.call(&disk::DiskAdmin::recover_orphans);
   }));

@@ -20,7 +20,6 @@ struct ControllerOptions {
   Duration usage_estimate_interval = 5min;
   Duration record_cleanup_interval = 10min;
   Duration version_check_interval = 1s;
-  bool is_gc_automatic = true;
 };
 
 // Competes for the controller role, and while it has the role, performs the cluster's background

@@ -4,6 +4,7 @@
 #include "control/control_methods.h"
 #include "control/mount_record.h"
 #include "disk/catalog/catalog.h"
+#include "gc/cycle_record.h"
 #include "log/stream_redundancy.h"
 #include "runtime/combinators.h"
 #include "store/placement/store_controller.h"
@@ -47,6 +48,7 @@ Task<admin::ClusterStatus> StatusCollector::collect_status() {
   probes.spawn(probe_store(observation));
   probes.spawn(probe_streams(observation));
   probes.spawn(probe_catalog(observation));
+  probes.spawn(probe_collection(observation));
   co_await probes.wait_until_empty();
   admin::ClusterStatus status = summarize_cluster(observation);
   status.set_cluster_version(get_value(context_.membership.get_cluster_version()));
@@ -97,6 +99,11 @@ Task<> StatusCollector::probe_streams(ClusterObservation& observation) {
   observation.impaired_log_holders =
       co_await run_with_timeout(get_probe_timeout() * etcd_timeout_factor,
                                 list_impaired_holders(context_.meta, observation.nodes));
+}
+
+Task<> StatusCollector::probe_collection(ClusterObservation& observation) {
+  observation.collection = co_await run_with_timeout(get_probe_timeout() * etcd_timeout_factor,
+                                                     gc::read_cycle_record(context_.meta));
 }
 
 Task<> StatusCollector::probe_catalog(ClusterObservation& observation) {

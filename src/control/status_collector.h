@@ -4,6 +4,7 @@
 #include <set>
 
 #include "control/status.pb.h"
+#include "gc/gc_records.pb.h"
 #include "meta/node_context.h"
 #include "runtime/task_group.h"
 #include "store/placement/store_status.h"
@@ -33,6 +34,7 @@ struct ClusterObservation {
   Result<CatalogTotals> catalog;
   // The nodes that may hold unfolded entries, and are not up or have lost them.
   Result<std::set<NodeId>> impaired_log_holders;
+  Result<gc::GcCycleRecord> collection = gc::GcCycleRecord();
 };
 
 // Decides the health, and explains it. It is "ok" only if every node is up and any two could be
@@ -54,6 +56,7 @@ class StatusCollector {
   Task<> probe_mounts(ClusterObservation& observation);
   Task<> probe_store(ClusterObservation& observation);
   Task<> probe_streams(ClusterObservation& observation);
+  Task<> probe_collection(ClusterObservation& observation);
   Task<> probe_catalog(ClusterObservation& observation);
   Task<> refresh_catalog_totals();
   Task<Result<CatalogTotals>> read_catalog_totals();

@@ -2,6 +2,9 @@
 
 #include "base/parse.h"
 #include "control/status_collector.h"
+#include "gc/damage_report.h"
+#include "gc/gc_protocol.h"
+#include "gc/gc_requests.h"
 
 namespace varve::control {
 namespace {
@@ -24,6 +27,7 @@ class StatusBuilder {
     add_store();
     check_streams();
     add_catalog();
+    check_collection();
     constexpr const char* health_names[] = {"ok", "degraded", "unavailable"};
     status_.set_health(health_names[get_value(health_)]);
     return std::move(status_);
@@ -170,6 +174,21 @@ class StatusBuilder {
     } else if (!holders->empty()) {
       add_reason(Health::degraded, "log segments on nodes {} have yet to be folded",
                  fmt::join(*holders, ", "));
+    }
+  }
+
+  void check_collection() {
+    const Result<gc::GcCycleRecord>& record = observation_.collection;
+    if (!record.ok()) {
+      return add_reason(Health::degraded, "cannot read the last reference check from etcd: {}",
+                        record.status());
+    }
+    if (!record->damage().disks().empty()) {
+      add_reason(Health::degraded, "{}", gc::describe_damage(record->damage()));
+    }
+    if (const Status failure = gc::get_failure(*record); !failure.ok()) {
+      add_reason(gc::is_damage(failure) ? Health::degraded : Health::ok,
+                 "garbage collection is suspended: {}", failure);
     }
   }
 

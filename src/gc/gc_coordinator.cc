@@ -3,159 +3,181 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
-#include "base/metrics.h"
 #include "gc/gc_cycle.h"
-#include "meta/gc_epoch.h"
-#include "meta/transactions.h"
+#include "gc/gc_protocol.h"
+#include "gc/gc_requests.h"
+#include "gc/owner_lookup.h"
+#include "gc/work_records.h"
 #include "runtime/combinators.h"
 
 namespace varve::gc {
 
 namespace {
 
-// Returns how long ago the epoch of record began, between zero and max_age.
-Duration get_epoch_age(const meta::NodeContext& context, const GcEpochRecord& record,
-                       Duration max_age) {
-  const WallTime start_time{Duration(record.start_time_ns())};
-  return std::clamp(context.get_cluster_time().wall_time - start_time, Duration(), max_age);
-}
-
 prometheus::Counter& get_cycle_counter(bool is_successful) {
   return get_counter("varve_gc_cycles_total", "Collection cycles that this node coordinated",
                      {{"result", is_successful ? "ok" : "error"}});
 }
 
+void report_summary(const GcSummary& summary) {
+  const Duration end_time(summary.end_time_ns());
+  const Duration duration = end_time - Duration(summary.start_time_ns());
+  get_cycle_counter(true).Increment();
+  get_counter("varve_gc_condemned_bytes_total", "Bytes of the copies that sweeps found unreachable")
+      .Increment(static_cast<double>(summary.deleted_bytes()));
+  get_gauge("varve_gc_last_duration_seconds", "Duration of the last successful cycle")
+      .Set(duration / 1.0s);
+  get_gauge("varve_gc_last_success_timestamp_seconds", "End of the last successful cycle")
+      .Set(end_time / 1.0s);
+  spdlog::info(
+      "gc cycle ended gc_epoch={} references={} deleted_bytes={} duration_ms={} warnings={}",
+      summary.epoch(), summary.reference_count(), summary.deleted_bytes(), duration / 1ms,
+      fmt::join(summary.warnings(), "; "));
+}
+
 }  // namespace
 
-GcCoordinator::GcCoordinator(meta::NodeContext context, GcDiskCallbacks callbacks,
-                             GcOptions options)
-    : context_(context), callbacks_(std::move(callbacks)), options_(options) {
+GcCoordinator::GcCoordinator(meta::NodeContext context, store::ObjectStore& store,
+                             GcDiskCallbacks callbacks, GcOptions options)
+    : context_(context), store_(store), callbacks_(std::move(callbacks)), options_(options) {
   // An alert on the increase of a counter misses the event that creates it.
   for (const bool is_successful : {false, true}) get_cycle_counter(is_successful);
 }
 
-void GcCoordinator::set_phase(GcPhase phase) {
-  status_.phase = phase;
-  get_gauge("varve_gc_phase", "0 idle, 1 waiting, 2 expiring, 3 marking, 4 sweeping")
-      .Set(static_cast<double>(phase));
+int64_t GcCoordinator::get_time_ns() const {
+  return context_.get_cluster_time().wall_time.time_since_epoch().count();
 }
 
-Task<Result<GcEpoch>> GcCoordinator::begin_epoch() {
-  VARVE_CO_ASSIGN_OR_RETURN(const auto previous, co_await meta::get_versioned<GcEpochRecord>(
-                                                     context_.meta, meta::gc_epoch_key));
-  const Duration interval = options_.min_epoch_interval;
-  co_await sleep_for(interval - get_epoch_age(context_, previous.value, interval));
-  GcEpochRecord record;
-  record.set_cycle_id(context_.runtime.get_random());
-  record.set_start_time_ns(context_.get_cluster_time().wall_time.time_since_epoch().count());
-  meta::Transaction transaction;
-  transaction.put(meta::gc_epoch_key, previous.revision, record.SerializeAsString());
-  // An ambiguous commit that lands later only begins an epoch in which nothing is swept.
-  VARVE_CO_ASSIGN_OR_RETURN(const meta::CommitResult result,
-                            co_await context_.meta.commit(std::move(transaction)));
-  if (result.is_applied) co_return static_cast<GcEpoch>(result.revision);
-  co_return make_error(StatusCode::kAborted, "another cycle began after revision={}",
-                       previous.revision);
+Task<Result<GcCycleRecord>> GcCoordinator::run_cycles(GcRequests requests, bool is_cycle_due) {
+  const absl::Cleanup reset_phase = [this] { status_.set_phase(GcPhase::idle); };
+  CycleRecordWriter writer(context_.meta);
+  VARVE_CO_RETURN_IF_ERROR(co_await writer.take_over());
+  GcCycleRecord& record = writer.get_record();
+  is_cycle_due |= has_new_request(requests, record);
+  Status status;
+  if (record.has_open_cycle()) status = co_await finish_cycle(writer);
+  // The roots of a new cycle may no longer include the damaged ones.
+  if (is_cycle_due && (status.ok() || is_damage(status))) {
+    status = co_await begin_cycle(writer, requests);
+    if (status.ok()) status = co_await finish_cycle(writer);
+  }
+  if (status.ok()) co_return record;
+  get_cycle_counter(false).Increment();
+  spdlog::warn("gc cycle is suspended error={}", status);
+  if (absl::IsAborted(status)) co_return status;
+  GcFailure& failure = *record.mutable_failure();
+  failure.set_code(status.raw_code());
+  failure.set_message(std::string(status.message()));
+  failure.set_time_ns(get_time_ns());
+  *failure.mutable_requests() = requests;
+  VARVE_CO_RETURN_IF_ERROR(co_await writer.save());
+  co_return status;
 }
 
-Task<Status> GcCoordinator::run_phases() {
-  GcSummary& summary = status_.progress;
-  set_phase(GcPhase::expiring);
+Task<Status> GcCoordinator::begin_cycle(CycleRecordWriter& writer, const GcRequests& requests) {
+  const GcCycleRecord& record = writer.get_record();
+  const GcRequests& served_requests = record.last_summary().requests();
+  GcOpenCycle cycle;
+  cycle.set_is_thorough(requests.collection_revision() > served_requests.collection_revision());
+  cycle.set_is_sweeping(cycle.is_thorough() || options_.schedule.is_automatic);
+  *cycle.mutable_checked_partitions() = requests.check_revision() > served_requests.check_revision()
+                                            ? to_partition_list(~store::PartitionSet())
+                                            : record.damage().suspect_partitions();
+  GcSummary& summary = *cycle.mutable_summary();
+  *summary.mutable_requests() = requests;
+
+  status_.set_phase(GcPhase::waiting);
+  const Duration epoch_age = get_age(context_, writer.get_epoch_start_time_ns());
+  co_await sleep_for(std::max(options_.min_epoch_interval - epoch_age, Duration()));
+  summary.set_start_time_ns(get_time_ns());
+  status_.set_phase(GcPhase::expiring);
   // One unreachable owner must not stop the collection of everything else.
   if (const Status status = co_await callbacks_.expire_history(); !status.ok()) {
-    summary.warnings.push_back(fmt::format("some history was not expired: {}", status));
+    summary.add_warnings(fmt::format("some history was not expired: {}", status));
   }
-  set_phase(GcPhase::waiting);
-  VARVE_CO_ASSIGN_OR_RETURN(summary.epoch, co_await begin_epoch());
-  set_phase(GcPhase::marking);
-  VARVE_CO_ASSIGN_OR_RETURN(disk::DiskRoots roots, co_await callbacks_.list_roots(
-                                                       static_cast<meta::Revision>(summary.epoch)));
-  GcCycle cycle(context_, options_, summary);
-  VARVE_CO_RETURN_IF_ERROR(co_await cycle.mark_objects(std::move(roots)));
-  set_phase(GcPhase::sweeping);
-  co_return co_await cycle.sweep_nodes();
+  VARVE_CO_ASSIGN_OR_RETURN(const auto table, co_await read_partition_table(context_.meta));
+  summary.set_table_version(get_value(table.version));
+  cycle.set_worker_count(table.members.size());
+
+  VARVE_CO_ASSIGN_OR_RETURN(const GcEpoch epoch, co_await writer.begin_epoch(get_time_ns()));
+  summary.set_epoch(get_value(epoch));
+  // From now on the nodes mark what running folds and merges put. The streams mark the rest.
+  summary.set_initial_object_count(count_objects(co_await read_usage(epoch, GcEpoch{})));
+  VARVE_CO_RETURN_IF_ERROR(co_await callbacks_.mark_unfolded_blocks(epoch));
+  VARVE_CO_ASSIGN_OR_RETURN(GcWorkRecord roots,
+                            co_await list_roots(static_cast<meta::Revision>(epoch)));
+  VARVE_CO_RETURN_IF_ERROR(co_await save_work(context_.meta, epoch, std::move(roots)));
+  *writer.get_record().mutable_open_cycle() = std::move(cycle);
+  co_return Status();
 }
 
-void GcCoordinator::record_result(const Status& result, Duration duration) {
-  status_.last_error = result;
-  last_end_time_ = context_.runtime.get_monotonic_time();
-  baseline_ = {.duration = duration, .has_failed = !result.ok()};
-  get_cycle_counter(result.ok()).Increment();
-  if (!result.ok()) {
-    spdlog::warn("gc cycle failed gc_epoch={} error={}", status_.progress.epoch, result);
-    return;
-  }
-  GcSummary& summary = status_.last_summary.emplace(status_.progress);
-  summary.duration = duration;
-  last_successful_cycle_number_ = started_cycle_count_;
-  get_counter("varve_gc_condemned_bytes_total", "Bytes of the copies that sweeps found unreachable")
-      .Increment(static_cast<double>(summary.deleted_bytes));
-  get_gauge("varve_gc_last_duration_seconds", "Duration of the last successful cycle")
-      .Set(std::chrono::duration<double>(duration).count());
-  get_gauge("varve_gc_last_success_timestamp_seconds", "End of the last successful cycle")
-      .Set(std::chrono::duration<double>(context_.get_cluster_time().wall_time.time_since_epoch())
-               .count());
-  spdlog::info(
-      "gc cycle ended gc_epoch={} roots={} marks={} condemned_bytes={} duration_ms={} warnings={}",
-      summary.epoch, summary.root_count, summary.mark_count, summary.deleted_bytes, duration / 1ms,
-      fmt::join(summary.warnings, "; "));
+Task<Status> GcCoordinator::finish_cycle(CycleRecordWriter& writer) {
+  GcCycleRecord& record = writer.get_record();
+  status_ = {};
+  GcCycle cycle(context_, store_, options_, writer, status_);
+  VARVE_CO_RETURN_IF_ERROR(co_await cycle.mark_objects());
+  if (record.open_cycle().is_sweeping()) VARVE_CO_RETURN_IF_ERROR(co_await cycle.sweep_nodes());
+  if (record.open_cycle().is_thorough()) VARVE_CO_RETURN_IF_ERROR(co_await cycle.compact_nodes());
+
+  GcSummary summary = cycle.get_summary();
+  const GcEpoch epoch{summary.epoch()};
+  *summary.mutable_final_usage() = co_await read_usage(epoch, GcEpoch{});
+  summary.set_end_time_ns(get_time_ns());
+  *record.mutable_last_summary() = summary;
+  record.clear_open_cycle();
+  record.clear_failure();
+  VARVE_CO_RETURN_IF_ERROR(co_await writer.save());
+  report_summary(summary);
+  // The schedule repeats the first of these, and the next cycle the second.
+  co_await read_usage(epoch, epoch);
+  (co_await remove_work(context_.meta, epoch)).IgnoreError();
+  co_return Status();
 }
 
-Task<Result<GcSummary>> GcCoordinator::run_cycle() {
-  const uint64_t earlier_cycle_count = started_cycle_count_;
-  const Semaphore::Permit permit = co_await cycle_mutex_.acquire();
-  if (last_successful_cycle_number_ > earlier_cycle_count) co_return *status_.last_summary;
-  const absl::Cleanup reset_phase = [this] { set_phase(GcPhase::idle); };
-  ++started_cycle_count_;
-  const MonotonicTime start_time = context_.runtime.get_monotonic_time();
-  Status result;
-  for (size_t attempt_count = 0; attempt_count < options_.max_attempt_count; ++attempt_count) {
-    status_.progress = {};
-    result = co_await run_phases();
-    if (!absl::IsAborted(result)) break;
+Task<Result<GcWorkRecord>> GcCoordinator::list_roots(meta::Revision revision) {
+  VARVE_CO_ASSIGN_OR_RETURN(const disk::DiskRoots roots, co_await callbacks_.list_roots(revision));
+  GcWorkRecord work;
+  for (const Hash& hash : roots.table_hashes) work.add_roots()->set_hash(serialize_hash(hash));
+  for (const auto& [hash, disk_name] : roots.heads) {
+    GcRoot& root = *work.add_roots();
+    root.set_hash(serialize_hash(hash));
+    root.set_is_head(true);
+    root.set_disk_name(disk_name);
   }
-  record_result(result, context_.runtime.get_monotonic_time() - start_time);
-  VARVE_CO_RETURN_IF_ERROR(result);
-  co_return *status_.last_summary;
+  co_return work;
 }
 
-Task<UsageByNode> GcCoordinator::read_usage() {
-  const std::map<NodeId, std::string> addresses = list_store_addresses(context_.membership);
+Task<Result<GcEstimate>> GcCoordinator::estimate_cycle() {
+  (co_await callbacks_.expire_history()).IgnoreError();  // A cycle would report it.
+  VARVE_CO_ASSIGN_OR_RETURN(const GcWorkRecord work, co_await list_roots(meta::Revision{}));
+  const uint64_t object_count = count_objects(co_await read_usage(GcEpoch{}, GcEpoch{}));
+  MarkPlanner planner(store_, options_, /*worker_count=*/1);
+  const WalkErrors errors = co_await planner.read_roots(work.roots());
+  if (!errors.empty()) co_return errors.begin()->second;
+  co_return GcEstimate{planner.get_reference_count(), object_count};
+}
+
+Task<UsageList> GcCoordinator::read_usage(GcEpoch epoch, GcEpoch ended_epoch) {
+  GcUsageRequest request;
+  request.set_epoch(get_value(epoch));
+  request.set_ended_epoch(get_value(ended_epoch));
   std::vector<Task<Result<GcUsage>>> calls;
-  calls.reserve(addresses.size());
-  for (const auto& [id, address] : addresses) {
-    calls.push_back(context_.rpc.call_with_message<GcUsage>(address, gc_get_usage_method, GcEmpty(),
+  for (const auto& [id, address] : list_store_addresses(context_.membership)) {
+    calls.push_back(context_.rpc.call_with_message<GcUsage>(address, get_usage_method, request,
                                                             options_.poll_duration));
   }
-  const std::vector<Result<GcUsage>> responses = co_await wait_for_all(std::move(calls));
-  UsageByNode usage;
-  auto response = responses.begin();
-  for (const auto& [id, address] : addresses) {
-    if (response->ok()) usage[id] = **response;
-    ++response;
+  UsageList usage;
+  for (Result<GcUsage>& response : co_await wait_for_all(std::move(calls))) {
+    if (response.ok()) usage.Add(*std::move(response));
   }
   co_return usage;
 }
 
-Task<> GcCoordinator::run_schedule() {
-  // The interval continues from the last epoch, whichever node began it.
-  const auto epoch = co_await meta::get_versioned<GcEpochRecord>(context_.meta, meta::gc_epoch_key);
-  last_end_time_ = context_.runtime.get_monotonic_time();
-  if (epoch.ok() && epoch->exists()) {
-    last_end_time_ -= get_epoch_age(context_, epoch->value, options_.schedule.max_interval);
-  }
-  while (true) {
-    const UsageByNode usage = co_await read_usage();
-    baseline_.usage.insert(usage.begin(), usage.end());  // Keeps the first reading of each node.
-    baseline_.age = context_.runtime.get_monotonic_time() - last_end_time_;
-    const std::string_view reason = find_cycle_reason(options_.schedule, baseline_, usage);
-    if (reason.empty() || status_.phase != GcPhase::idle) {
-      co_await sleep_for(options_.schedule.usage_poll_interval);
-      continue;
-    }
-    spdlog::info("gc cycle is due reason={}", reason);
-    (co_await run_cycle()).IgnoreError();  // record_result has logged it, and schedules a retry.
-  }
+uint64_t GcCoordinator::count_objects(const UsageList& usage) const {
+  uint64_t object_count = 0;
+  for (const GcUsage& node : usage) object_count += node.object_count();
+  return object_count * list_store_addresses(context_.membership).size() /
+         std::max(usage.size(), 1);
 }
 
 }  // namespace varve::gc

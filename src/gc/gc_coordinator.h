@@ -3,51 +3,53 @@
 #include <functional>
 
 #include "disk/catalog/disk_roots.h"
+#include "gc/cycle_record.h"
 #include "gc/gc_schedule.h"
 #include "gc/gc_status.h"
 #include "meta/node_context.h"
-#include "runtime/semaphore.h"
 
 namespace varve::gc {
 
-// What a cycle needs from the disk layer. Both are called on the coordinator's event loop.
+// What a cycle needs from the disk layer. All are called on the coordinator's event loop.
 struct GcDiskCallbacks {
-  std::function<Task<Status>()> expire_history;  // DiskAdmin::expire_history.
-  std::function<Task<Result<disk::DiskRoots>>(meta::Revision)>
-      list_roots;  // DiskAdmin::mark_log_and_list_roots.
+  std::function<Task<Status>()> expire_history;
+  std::function<Task<Status>(GcEpoch)> mark_unfolded_blocks;
+  // At a revision, or the latest if that is zero.
+  std::function<Task<Result<disk::DiskRoots>>(meta::Revision)> list_roots;
 };
 
-// Drives garbage collection through the GcService of every store node. Several coordinators may run
-// at once: each cycle has its own epoch, and a newer epoch ends an older cycle. Cancelling a call
-// at any point is safe. Thread: one event loop.
+// Begins cycles, and drives them through the GcService of every store node. Several coordinators
+// may run at once: the one that started last continues the cycle, and the others get kAborted.
+// Cancelling a call at any point is safe. Thread: one event loop; one call at a time.
 class GcCoordinator {
  public:
-  GcCoordinator(meta::NodeContext context, GcDiskCallbacks callbacks, GcOptions options = {});
+  GcCoordinator(meta::NodeContext context, store::ObjectStore& store, GcDiskCallbacks callbacks,
+                GcOptions options = {});
 
-  // Waits for a whole cycle that starts after this call: expiry, marking, sweeping and compaction.
-  // A node that is down keeps its garbage, which is a warning and not an error.
-  Task<Result<GcSummary>> run_cycle();
-  // Runs cycles as options.schedule says, and never returns. The controller runs it while it holds
-  // that role.
-  Task<> run_schedule();
+  // Finishes the open cycle, if there is one. Then runs a whole new one if is_cycle_due, or if
+  // requests has one that is new. The outcome goes into the GcCycleRecord, which is returned. A
+  // node that is down keeps its garbage, which is a warning and not an error.
+  Task<Result<GcCycleRecord>> run_cycles(GcRequests requests, bool is_cycle_due);
+  // Expires history, and reads the heads.
+  Task<Result<GcEstimate>> estimate_cycle();
+  // Returns the usage of the nodes that answer.
+  Task<UsageList> read_usage(GcEpoch epoch, GcEpoch ended_epoch);
+  const GcOptions& get_options() const { return options_; }
   const GcStatus& get_status() const { return status_; }
 
  private:
-  Task<Status> run_phases();
-  Task<Result<GcEpoch>> begin_epoch();
-  Task<UsageByNode> read_usage();
-  void set_phase(GcPhase phase);
-  void record_result(const Status& result, Duration duration);
+  Task<Status> begin_cycle(CycleRecordWriter& writer, const GcRequests& requests);
+  Task<Status> finish_cycle(CycleRecordWriter& writer);
+  Task<Result<GcWorkRecord>> list_roots(meta::Revision revision);
+  // Counts a node that is absent from usage as an average one.
+  uint64_t count_objects(const UsageList& usage) const;
+  int64_t get_time_ns() const;
 
   meta::NodeContext context_;
+  store::ObjectStore& store_;
   GcDiskCallbacks callbacks_;
   GcOptions options_;
   GcStatus status_;
-  Semaphore cycle_mutex_{1};
-  uint64_t started_cycle_count_ = 0;
-  uint64_t last_successful_cycle_number_ = 0;
-  MonotonicTime last_end_time_;
-  GcBaseline baseline_;
 };
 
 }  // namespace varve::gc

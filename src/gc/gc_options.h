@@ -6,11 +6,18 @@ namespace varve::gc {
 
 // When cycles start by themselves.
 struct GcScheduleOptions {
-  // Cycles run 16 to 32 times per retention, the cluster's default, within the next two bounds.
+  bool is_automatic = true;  // Otherwise only requests start them.
+  // History is expired and the garbage estimated 16 times per retention, the cluster's default,
+  // within the next two bounds.
   Duration retention = 72h;
   Duration min_interval = 5s;
   Duration max_interval = 6h;
-  // It also runs when the stored bytes have grown by both of these since the last one, when a
+  // A cycle starts once it would take at most this many marks per object that it is expected to
+  // free, which in a steady state is per write. journal/collection-schedule.md has the trade-off.
+  uint64_t max_marks_per_garbage_object = 10;
+  // A cycle of fewer marks costs little more than the estimate, and runs in its place.
+  uint64_t negligible_mark_count = 100'000;
+  // A cycle also starts when the live bytes have grown by both of these since the last one, when a
   // node's free space has halved, and when a node is full.
   double growth_ratio = 0.5;
   uint64_t min_growth_bytes = 4 * gibibyte;
@@ -22,19 +29,24 @@ struct GcOptions {
   // probe its objects and commit before the next.
   Duration min_epoch_interval = 3s;
   Duration request_timeout = 5s;
-  // Of a request to a node, a mark task, and a cycle that a newer epoch has ended.
+  // Of a task whose walk fails, before the cycle is suspended.
   size_t max_attempt_count = 3;
   Duration retry_delay = 200ms;
   // A node answers a request for a long job after this long; it is below request_timeout.
   Duration poll_duration = 1s;
-  // A node stops a walk for which no coordinator has asked in this long.
+  // A node stops a task for which no coordinator has asked in this long.
   Duration abandon_timeout = 30s;
+  // A cycle waits for a failed node for half of its own age, within these bounds.
+  Duration min_node_timeout = 2s;
+  Duration max_node_timeout = 30min;
 
-  size_t mark_tasks_per_worker = 4;
+  // A fault costs the running tasks, so each is a small part of a worker's marks.
+  uint64_t tasks_per_worker = 32;
+  uint64_t min_marks_per_task = 16 * 1024;
+  uint64_t max_marks_per_task = 64 * 1024 * 1024;
   size_t marks_per_batch = 4096;
-  // Of one worker: the first while its event loop is otherwise idle, the second while it is busy.
-  uint64_t idle_marks_per_second = 4'000'000;
-  uint64_t busy_marks_per_second = 500'000;
+  // Of one worker. It bounds the work that subscribers receive.
+  uint64_t max_marks_per_second = 4'000'000;
 
   GcScheduleOptions schedule;
 };

@@ -2,47 +2,82 @@
 
 #include <algorithm>
 
+#include "store/placement/partition_table.h"
+
 namespace varve::gc {
 
 namespace {
 
-// Garbage waits for at most a sixteenth of the retention, as it does for a checkpoint. Short cycles
-// run twice as often, so that a node which misses one still stays within that bound.
-constexpr int min_cycles_per_retention = 16;
-constexpr int max_cycles_per_retention = 32;
-constexpr int pause_per_cycle_duration = 4;
-constexpr Duration failure_retry_delay = 1min;
+// History outlives its retention by at most a sixteenth.
+constexpr int estimates_per_retention = 16;
+// A cycle that is not expected to free much waits this many times as long as the last one took.
+constexpr int pause_per_cycle_duration = 10;
+constexpr Duration min_repeat_interval = 1min;
+
+std::string_view find_space_reason(const GcScheduleOptions& options, const GcBaseline& baseline,
+                                   const UsageList& usage) {
+  const UsageList& previous_usage = baseline.summary.final_usage();
+  uint64_t previous_bytes = 0;
+  uint64_t live_bytes = 0;
+  bool has_free_space_halved = false;
+  for (const GcUsage& current : usage) {
+    const auto previous = std::ranges::find(previous_usage, current.node_id(), &GcUsage::node_id);
+    const bool was_full = previous != previous_usage.end() && previous->is_full();
+    // If the last cycle did not help, collection takes at most half of the time.
+    if (current.is_full() && (!was_full || baseline.age >= baseline.get_duration())) return "full";
+    if (previous == previous_usage.end()) continue;
+    previous_bytes += previous->live_bytes();
+    live_bytes += current.live_bytes();
+    has_free_space_halved |= current.free_bytes() < previous->free_bytes() / 2;
+  }
+  if (has_free_space_halved) return "free_space";
+  // References to shared blocks can hide garbage from the estimate.
+  const auto min_growth_bytes =
+      std::max(options.min_growth_bytes,
+               static_cast<uint64_t>(static_cast<double>(previous_bytes) * options.growth_ratio));
+  return live_bytes >= previous_bytes + min_growth_bytes ? "growth" : "";
+}
 
 }  // namespace
 
-std::string_view find_cycle_reason(const GcScheduleOptions& options, const GcBaseline& baseline,
-                                   const UsageByNode& usage) {
+std::string_view find_immediate_reason(const GcScheduleOptions& options, const GcBaseline& baseline,
+                                       const UsageList& usage, bool has_lost_copies) {
   if (baseline.age < options.min_interval) return {};
-  uint64_t baseline_bytes = 0;
-  uint64_t stored_bytes = 0;
-  bool has_free_space_halved = false;
-  for (const auto& [id, current] : usage) {
-    const auto previous = baseline.usage.find(id);
-    const bool was_full = previous != baseline.usage.end() && previous->second.is_full();
-    // If the last cycle did not help, collection takes at most half of the time.
-    if (current.is_full() && (!was_full || baseline.age >= baseline.duration)) return "full";
-    if (previous == baseline.usage.end()) continue;
-    baseline_bytes += previous->second.stored_bytes();
-    stored_bytes += current.stored_bytes();
-    has_free_space_halved |= current.available_bytes() < previous->second.available_bytes() / 2;
+  if (const auto reason = find_space_reason(options, baseline, usage); !reason.empty())
+    return reason;
+  const Duration pause = pause_per_cycle_duration * baseline.get_duration();
+  if (has_lost_copies && baseline.age >= pause) return "loss";
+  const bool is_repeat_due = baseline.age >= std::max(pause, min_repeat_interval);
+  const GcDamageReport& damage = baseline.damage;
+  const bool is_suspicion_new = damage.disks().empty() && damage.check_error().empty();
+  if (!damage.suspect_partitions().empty() && (is_suspicion_new || is_repeat_due)) return "check";
+  return !baseline.summary.warnings().empty() && is_repeat_due ? "retry" : "";
+}
+
+Duration get_estimate_interval(const GcScheduleOptions& options) {
+  return std::clamp(options.retention / estimates_per_retention, options.min_interval,
+                    options.max_interval);
+}
+
+// Each new object was referenced once, so those that added no reference have replaced others.
+uint64_t estimate_garbage_count(const GcSummary& last_cycle, const GcEstimate& estimate) {
+  const uint64_t surviving_count =
+      subtract_saturating(last_cycle.initial_object_count(), last_cycle.deleted_object_count());
+  const uint64_t new_count =
+      subtract_saturating(estimate.object_count, surviving_count) / store::copy_count;
+  return subtract_saturating(new_count + last_cycle.reference_count(), estimate.reference_count);
+}
+
+std::string_view find_estimated_reason(const GcScheduleOptions& options, const GcBaseline& baseline,
+                                       const GcEstimate& estimate) {
+  if (estimate.reference_count < options.negligible_mark_count) return "interval";
+  const uint64_t garbage_count = estimate_garbage_count(baseline.summary, estimate);
+  if (garbage_count * options.max_marks_per_garbage_object >= estimate.reference_count) {
+    return "garbage";
   }
-  if (has_free_space_halved) return "free_space";
-  const auto min_growth_bytes =
-      std::max(options.min_growth_bytes,
-               static_cast<uint64_t>(static_cast<double>(baseline_bytes) * options.growth_ratio));
-  if (stored_bytes >= baseline_bytes + min_growth_bytes) return "growth";
-  if (baseline.has_failed && baseline.age >= std::max(failure_retry_delay, baseline.duration)) {
-    return "retry";
-  }
-  const Duration interval = std::clamp(pause_per_cycle_duration * baseline.duration,
-                                       options.retention / max_cycles_per_retention,
-                                       options.retention / min_cycles_per_retention);
-  return baseline.age >= std::min(interval, options.max_interval) ? "interval" : "";
+  // However little it is, expired data does not stay for ever.
+  const Duration pause = pause_per_cycle_duration * baseline.get_duration();
+  return baseline.age >= std::max(options.retention, pause) ? "age" : "";
 }
 
 }  // namespace varve::gc

@@ -1,25 +1,40 @@
 #pragma once
 
-#include <map>
-
-#include "base/ids.h"
-#include "gc/gc_messages.pb.h"
 #include "gc/gc_options.h"
+#include "gc/gc_records.pb.h"
 
+// Decides when a cycle is worth its marks. It performs no I/O. A reason is empty if no cycle is
+// due.
 namespace varve::gc {
 
-using UsageByNode = std::map<NodeId, GcUsage>;
+using UsageList = google::protobuf::RepeatedPtrField<GcUsage>;
 
 // What is known of the last cycle.
 struct GcBaseline {
-  Duration age{};       // Since it ended.
-  Duration duration{};  // Zero if unknown.
-  bool has_failed = false;
-  UsageByNode usage;  // After it.
+  Duration get_duration() const {
+    return Duration(summary.end_time_ns() - summary.start_time_ns());
+  }
+
+  Duration age{};  // Since it ended.
+  GcSummary summary;
+  GcDamageReport damage;
 };
 
-// Returns why a cycle should start now, or an empty string. It performs no I/O.
-std::string_view find_cycle_reason(const GcScheduleOptions& options, const GcBaseline& baseline,
-                                   const UsageByNode& usage);
+// What the heads and the store nodes say now.
+struct GcEstimate {
+  uint64_t reference_count = 0;
+  uint64_t object_count = 0;  // Over all copies.
+};
+
+// The reasons that need no estimate. has_lost_copies says that a partition has lost a copy since
+// the last cycle began.
+std::string_view find_immediate_reason(const GcScheduleOptions& options, const GcBaseline& baseline,
+                                       const UsageList& usage, bool has_lost_copies);
+
+Duration get_estimate_interval(const GcScheduleOptions& options);
+// Returns the objects that a cycle is expected to free, counting each once.
+uint64_t estimate_garbage_count(const GcSummary& last_cycle, const GcEstimate& estimate);
+std::string_view find_estimated_reason(const GcScheduleOptions& options, const GcBaseline& baseline,
+                                       const GcEstimate& estimate);
 
 }  // namespace varve::gc

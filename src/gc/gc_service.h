@@ -3,43 +3,44 @@
 #include "gc/gc_options.h"
 #include "gc/gc_protocol.h"
 #include "gc/polled_job.h"
-#include "rpc/rpc_client.h"
 #include "rpc/rpc_server.h"
 #include "store/server/store_node.h"
 
 namespace varve::gc {
 
-// A store node's part in garbage collection: it walks the mark tasks that a coordinator
-// assigns, passes marks to its LocalStore, and sweeps and compacts that. It keeps nothing durable.
+// A store node's part in garbage collection: it runs the mark tasks that a coordinator assigns,
+// passes marks to its LocalStore, and sweeps and compacts that.
 // Thread: the event loop of store_node, to which all arguments belong. Destroy server first.
 class GcService {
  public:
   // server listens on NodeRecord::store_address. cluster_store reads from all nodes.
-  GcService(rpc::RpcClient& rpc, rpc::RpcServer& server, store::ObjectStore& cluster_store,
+  GcService(meta::NodeContext context, rpc::RpcServer& server, store::ObjectStore& cluster_store,
             store::StoreNode& store_node, GcOptions options = {});
 
  private:
-  Task<Result<GcUsage>> get_usage(GcEmpty request);
+  Task<Result<GcUsage>> get_usage(GcUsageRequest request);
   Task<Result<GcSubscription>> subscribe_to_marks(GcSubscribeRequest request);
+  Task<Result<GcTaskResponse>> poll_task(GcTaskRequest request);
   Task<Result<GcEmpty>> add_marks(GcMarkBatch batch);
-  Task<Result<GcEmpty>> finish_mark_task(GcEndMarker marker);
-  Task<Result<GcMarkTaskResponse>> poll_mark_task(GcMarkTaskRequest request);
-  Task<Result<GcSweepResponse>> poll_sweep(GcSweepRequest request);
+  Task<Result<GcEmpty>> finish_task(GcEndMarker marker);
+  Task<Result<GcEmpty>> complete_marks(GcCompletion completion);
+  Task<Result<GcSweepResponse>> poll_sweep(GcJobRequest request);
+  Task<Result<GcCompactResponse>> poll_compaction(GcJobRequest request);
+  Task<Result<GcLookupResponse>> find_stored(GcLookup lookup);
+  Task<Result<GcLookupResponse>> find_unmarked(GcLookup lookup);
 
-  Task<Result<GcMarkTaskResponse>> walk_mark_task(GcMarkTaskRequest request);
-  Task<Result<GcSweepResponse>> sweep_and_compact(GcEpoch epoch);
-  Status validate_epoch(GcEpoch epoch);
+  Task<Result<GcSweepResponse>> sweep_store(GcJobRequest request);
+  Task<Result<GcCompactResponse>> compact_store();
 
-  rpc::RpcClient& rpc_;
+  meta::NodeContext context_;
   store::ObjectStore& cluster_store_;
   store::StoreNode& store_node_;
   store::LocalStore& local_store_;
   GcOptions options_;
-  // A repeated request gets the partitions that the LocalStore subscribed to, not the current ones.
-  std::optional<GcEpoch> subscribed_epoch_;
-  GcSubscription subscription_;
-  PolledJob<GcMarkTaskResponse> mark_task_job_;
+  int64_t takeover_revision_ = 0;  // Of the newest coordinator that has assigned a task.
+  PolledJob<GcTaskResponse> task_job_;
   PolledJob<GcSweepResponse> sweep_job_;
+  PolledJob<GcCompactResponse> compaction_job_;
 };
 
 }  // namespace varve::gc

@@ -1,39 +1,24 @@
 #pragma once
 
-#include <optional>
-#include <string>
-#include <vector>
+#include <cstdint>
 
-#include "base/ids.h"
-#include "base/result.h"
-#include "base/units.h"
+#include "base/metrics.h"
 
 namespace varve::gc {
 
 enum class GcPhase { idle, waiting, expiring, marking, sweeping };
 
-// The figures of one cycle. Objects and bytes are counted over all copies.
-struct GcSummary {
-  GcEpoch epoch{};
-  Duration duration{};
-  uint64_t root_count = 0;
-  uint64_t mark_count = 0;
-  uint32_t mark_task_count = 0;
-  uint32_t finished_mark_task_count = 0;
-  uint32_t swept_node_count = 0;
-  uint64_t retained_object_count = 0;
-  uint64_t deleted_object_count = 0;
-  uint64_t deleted_bytes = 0;
-  uint64_t reclaimed_bytes = 0;  // By compaction.
-  // One line for each node that kept its garbage, and for a failed expiry.
-  std::vector<std::string> warnings;
-};
-
+// What one coordinator has done of the running cycle, or else of the last one.
 struct GcStatus {
+  void set_phase(GcPhase new_phase) {
+    phase = new_phase;
+    get_gauge("varve_gc_phase", "0 idle, 1 waiting, 2 expiring, 3 marking, 4 sweeping")
+        .Set(static_cast<double>(phase));
+  }
+
   GcPhase phase = GcPhase::idle;
-  GcSummary progress;  // Of the running cycle.
-  std::optional<GcSummary> last_summary;
-  Status last_error;  // Ok if the last cycle succeeded.
+  uint64_t task_count = 0;
+  uint64_t finished_task_count = 0;  // Includes those that earlier coordinators ran.
 };
 
 }  // namespace varve::gc

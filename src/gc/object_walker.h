@@ -2,8 +2,11 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <map>
+
+#include "gc/gc_messages.pb.h"
 #include "history/chunk.h"
-#include "history/interval.h"
+#include "history/disk_head.h"
 #include "runtime/semaphore.h"
 #include "store/object_store.h"
 
@@ -15,55 +18,68 @@ class MarkSink {
 
   // hash is not zero. It may have been added before.
   virtual void add_mark(const Hash& hash) = 0;
-  // Bounds the buffered marks and their rate. An error ends the walk.
-  virtual Task<Status> flush_if_full() = 0;
+  // Bounds the buffered marks and their rate.
+  virtual Task<> flush_if_full() = 0;
 };
 
-// Marks the objects that heads and layers refer to, reading past every cache.
+// The stored block count of each layer, by GcWalk::source.
+using LayerSizes = std::map<std::string, uint64_t>;
+
+// Adds the layers whose blocks checkpoint needs.
+void add_layers(const history::Checkpoint& checkpoint, LayerSizes& layers);
+
+// Performs one GcWalk, reading past every cache.
 //
 // A head needs the blocks of its oldest checkpoint, its chunks and its restore entries; its later
-// checkpoints add only pages. walk_head marks all of that except the layers whose blocks are
-// needed. It collects those as base layers, so that one which many disks share is walked once.
-// Invariant: a head is marked when walk_head, and walk_layer for every base layer, have succeeded.
-// Thread: one event loop; calls may overlap. After any error the walker must be discarded.
+// checkpoints add only pages. The walk of a history marks all of that except the layers whose
+// blocks are needed. Those have walks of their own, so that one which many disks share is walked
+// once. Thread: one event loop.
 class ObjectWalker {
  public:
-  ObjectWalker(store::ObjectStore& store, MarkSink& sink) : store_(store), sink_(sink) {}
+  ObjectWalker(store::ObjectStore& store, MarkSink& sink, const GcWalk& walk)
+      : store_(store), sink_(sink), walk_(walk) {}
 
-  Task<Status> walk_head(Hash head_hash);
-  const std::vector<history::PageTree>& get_base_layers() const { return base_layers_; }
-  // Marks the pages and all blocks of layer.
-  Task<Status> walk_layer(history::PageTree layer);
+  // Call it once.
+  Task<Status> mark_objects();
+  // The layers of the restore entries that the walk has read.
+  const LayerSizes& get_restored_layers() const { return restored_layers_; }
 
  private:
-  // Of all heads together, which bounds the reads in flight.
-  static constexpr size_t max_concurrent_interval_count = 8;
+  // Bounds the intervals or layer leaves whose objects are being read.
+  static constexpr size_t max_concurrent_leaf_count = 8;
 
-  enum class WalkMode : uint8_t { pages_only, full };
-  using VisitKey = std::tuple<history::ObjectKind, Hash, WalkMode>;
+  using VisitKey = std::pair<history::ObjectKind, Hash>;
 
-  // Returns false if the object has been visited in at least that mode.
-  bool begin_visit(history::ObjectKind kind, const Hash& hash, WalkMode mode);
-  void add_base_layers(const history::Checkpoint& checkpoint);
-  void mark_blocks(std::span<const Hash> hashes);
+  // Returns false if the object has been visited.
+  bool begin_visit(history::ObjectKind kind, const Hash& hash);
+  bool is_in_range(const history::PageReference& reference, uint8_t height) const;
+  void mark_hashes(std::span<const Hash> hashes);
 
   // Marks, reads and decodes objects of type T, and awaits visit(const T&) for each.
   template <typename T, typename Visitor>
   Task<Status> visit_objects(std::vector<Hash> hashes, Visitor visit);
-  // Calls visit_objects on the leaves below references, which have that height.
-  template <typename Leaf, typename Visitor>
+  // Calls visit_objects on the leaves below references, which have that height, following only the
+  // references for which is_selected(reference, height) holds.
+  template <typename Leaf, typename Predicate, typename Visitor>
   Task<Status> visit_leaves(std::span<const history::PageReference> references, uint8_t height,
-                            WalkMode mode, Visitor& visit);
-  Task<Status> walk_interval(const history::Interval& interval, SequenceNumber oldest_sequence);
-  Task<Status> walk_layer_in_mode(history::PageTree layer, WalkMode mode);
+                            const Predicate& is_selected, const Visitor& visit);
+  Task<Status> walk_head(const history::DiskHead& head);
+  Task<Status> walk_interval(const history::Interval& interval);
+  Task<Status> mark_layer_pages(history::PageTree layer);
+  Task<Status> mark_layer_blocks(history::PageTree layer);
 
   store::ObjectStore& store_;
   MarkSink& sink_;
-  Semaphore interval_slots_{max_concurrent_interval_count};
-  // The visited set, in two generations, so that it keeps the layers that are still being met.
+  const GcWalk& walk_;
+  Semaphore leaf_slots_{max_concurrent_leaf_count};
+  // The layers and interior pages whose pages are marked, in two generations, so that the set keeps
+  // those that are still being met.
   absl::flat_hash_set<VisitKey> recent_visits_;
   absl::flat_hash_set<VisitKey> older_visits_;
-  std::vector<history::PageTree> base_layers_;
+  LayerSizes restored_layers_;
 };
+
+// Decodes the source of a GcWalk of kind LAYER.
+Result<history::PageTree> parse_layer(const std::string& source);
 
 }  // namespace varve::gc

@@ -11,7 +11,7 @@ namespace varve::gc {
 template <typename Response>
 class PolledJob {
  public:
-  using JobId = std::pair<uint64_t, uint64_t>;
+  using JobId = uint64_t;
 
   // The task is cancelled when nobody has polled for abandon_timeout.
   PolledJob(Duration poll_duration, Duration abandon_timeout)
@@ -32,6 +32,9 @@ class PolledJob {
     if (!result_->ok()) id_.reset();
     co_return *result_;
   }
+
+  // The next poll starts the finished job again.
+  void forget_result() { id_.reset(); }
 
  private:
   Task<> run_task(Task<Result<Response>> task) {

@@ -149,7 +149,7 @@ Task<Status> Node::start_store_role() {
                             co_await store::StoreNode::open(context, server, std::move(options)));
   store::StoreClient& store =
       store_loop_->create_store_client(context, object_cache_, options_.store_client);
-  gc_service_.emplace(context.rpc, server, store, *store_node_, options_.control.gc);
+  gc_service_.emplace(context, server, store, *store_node_, options_.control.gc);
   co_return server.listen(options_.record.store_address());
 }
 

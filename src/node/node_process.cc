@@ -87,7 +87,7 @@ Result<NodeOptions> make_node_options(const ClusterConfig& config, const NodeCon
   options.control.policy = {.default_retention = config.retention,
                             .allow_purge = config.allow_purge};
   options.control.controller.failure_detector.lost_after = config.lost_after;
-  options.control.controller.is_gc_automatic = config.gc_interval != 0s;
+  options.control.gc.schedule.is_automatic = config.gc_interval != 0s;
   gc::GcScheduleOptions& schedule = options.control.gc.schedule;
   schedule.retention = config.retention;
   schedule.max_interval = std::max(config.gc_interval, schedule.min_interval);

@@ -16,9 +16,10 @@ constexpr uint64_t mix_bits(uint64_t value) {
   return value ^ (value >> 31);
 }
 
+// It depends only on the first 16 bytes of hash.
 inline Mark compute_mark(const Hash& hash, GcEpoch epoch) {
   const uint64_t salt = mix_bits(get_value(epoch));
-  const uint64_t fingerprint = mix_bits(mix_bits(hash.get_word(2) ^ salt) + hash.get_word(3));
+  const uint64_t fingerprint = mix_bits(mix_bits(hash.get_word(0) ^ salt) + hash.get_word(1));
   return Mark{uint64_t{get_partition(hash)} << (64 - partition_bit_count) |
               fingerprint >> partition_bit_count};
 }

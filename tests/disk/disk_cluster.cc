@@ -41,7 +41,7 @@ Task<Status> DiskCluster::start_roles(SimulatedNode& node) {
   store::StoreNode& store_node = node.adopt_object(std::move(opened));
   auto& store = node.create_object<store::StoreClient>(
       context, node.create_object<store::ObjectCache>(mebibyte));
-  node.create_object<gc::GcService>(context.rpc, server, store, store_node);
+  node.create_object<gc::GcService>(context, server, store, store_node);
 
   const size_t node_index = get_value(node.get_id()) - 1;
   stores_[node_index] = &store;
@@ -49,11 +49,12 @@ Task<Status> DiskCluster::start_roles(SimulatedNode& node) {
   services_[node_index] = &node.create_object<DiskService>(threads, server, options_);
   const gc::GcDiskCallbacks callbacks{
       .expire_history = []() -> Task<Status> { co_return Status(); },
-      .list_roots = [this, node_index](meta::Revision revision) -> Task<Result<DiskRoots>> {
+      .mark_unfolded_blocks = [this, node_index](GcEpoch epoch) -> Task<Status> {
         if (before_marking_) co_await before_marking_();
-        co_return co_await get_admin(node_index).mark_log_and_list_roots(revision);
-      }};
-  coordinators_[node_index] = &node.create_object<gc::GcCoordinator>(context, callbacks);
+        co_return co_await get_admin(node_index).mark_log(epoch);
+      },
+      .list_roots = std::bind_front(list_disk_roots, std::ref(context.meta), std::ref(store))};
+  coordinators_[node_index] = &node.create_object<gc::GcCoordinator>(context, store, callbacks);
   co_return Status();
 }
 
@@ -79,7 +80,7 @@ Status DiskCluster::fold_disk(std::string name) {
 }
 
 Status DiskCluster::collect_garbage() {
-  return run_admin(coordinators_.back()->run_cycle()).status();
+  return run_admin(coordinators_.back()->run_cycles({}, /*is_cycle_due=*/true)).status();
 }
 
 Result<TestClient> DiskCluster::attach(size_t node_index, exports::AttachRequest request) {

@@ -1,6 +1,7 @@
 #include "gc/gc_cluster.h"
 
 #include "gc/gc_service.h"
+#include "history/history_index.h"
 #include "meta/gc_epoch.h"
 #include "meta/transactions.h"
 #include "support/status_matchers.h"
@@ -18,7 +19,7 @@ store::StoreClusterOptions get_store_options(uint64_t seed, const GcOptions& gc_
           .add_services = [gc_options](SimulatedNode& node, store::StoreNode& store_node) {
             auto& cache = node.create_object<store::ObjectCache>(mebibyte);
             auto& client = node.create_object<store::StoreClient>(node.get_context(), cache);
-            node.create_object<GcService>(node.get_context().rpc, node.get_rpc_server(), client,
+            node.create_object<GcService>(node.get_context(), node.get_rpc_server(), client,
                                           store_node, gc_options);
           }};
 }
@@ -28,9 +29,9 @@ store::StoreClusterOptions get_store_options(uint64_t seed, const GcOptions& gc_
 GcOptions GcCluster::get_test_options() {
   return {.min_epoch_interval = 1s,
           .request_timeout = 2s,
-          .mark_tasks_per_worker = 1,
+          .min_marks_per_task = 64,
           .marks_per_batch = 64,
-          .idle_marks_per_second = 1000,
+          .max_marks_per_second = 1000,
           .schedule = {.retention = 16min}};
 }
 
@@ -39,8 +40,43 @@ GcCluster::GcCluster(uint64_t seed, GcOptions options)
 
 GcCoordinator& GcCluster::create_coordinator() {
   const GcDiskCallbacks callbacks{[]() -> Task<Status> { co_return Status(); },
+                                  [](GcEpoch /*epoch*/) -> Task<Status> { co_return Status(); },
                                   std::bind_front(&GcCluster::list_roots, this)};
-  return get_client_node().create_object<GcCoordinator>(context_, callbacks, gc_options_);
+  return get_client_node().create_object<GcCoordinator>(context_, create_client(), callbacks,
+                                                        gc_options_);
+}
+
+GcCycleRecord GcCluster::read_record() {
+  return meta::parse_versioned<GcCycleRecord>(get_etcd().get_store().get(cycle_key)).value().value;
+}
+
+bool GcCluster::wait_for_cycle_after(uint64_t epoch) {
+  const Duration deadline = get_time() + 10min;
+  while (read_record().last_summary().epoch() <= epoch && get_time() < deadline) run_for(100ms);
+  return get_time() < deadline;
+}
+
+GcCoordinator& GcCluster::start_controller() {
+  GcCoordinator& coordinator = create_coordinator();
+  scheduler_ = &get_client_node().create_object<std::optional<GcScheduler>>(std::in_place, context_,
+                                                                            coordinator);
+  return coordinator;
+}
+
+void GcCluster::stop_controller() {
+  get_client_node().get_runtime().run_in_scope([this] { scheduler_->reset(); });
+}
+
+Hash GcCluster::find_first_chunk(size_t disk_id) {
+  const history::DiskHead& head = disks.at(disk_id)->get_head();
+  return call(find_interval(history_, head, head.oldest_sequence)).value()->chunks.front().hash;
+}
+
+void GcCluster::drop_all_copies(const Hash& hash) {
+  for (const NodeId id : get_store_ids()) {
+    store::LocalStore& local_store = *find_store(id);
+    EXPECT_OK(run(get_store_node(id).call(local_store.drop({hash}, local_store.get_epoch()))));
+  }
 }
 
 Task<Result<disk::DiskRoots>> GcCluster::list_roots(meta::Revision revision) {
@@ -48,7 +84,7 @@ Task<Result<disk::DiskRoots>> GcCluster::list_roots(meta::Revision revision) {
                             co_await context_.meta.list(head_key_prefix, revision));
   disk::DiskRoots roots;
   for (const meta::KeyValue& head : heads.entries) {
-    roots.head_hashes.push_back(parse_hash(head.value).value());
+    roots.heads.emplace_back(parse_hash(head.value).value(), head.key);
   }
   co_return roots;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
-#include "gc/gc_coordinator.h"
+#include "gc/gc_requests.h"
+#include "gc/gc_scheduler.h"
 #include "history_model/model_disk.h"
 #include "store_cluster/store_cluster.h"
 
@@ -16,7 +17,19 @@ class GcCluster : public store::StoreCluster {
 
   GcCoordinator& create_coordinator();
   GcCoordinator& get_coordinator() { return coordinator_; }
-  Result<GcSummary> run_cycle() { return call(coordinator_.run_cycle()); }
+  // Finishes the open cycle, and runs one more.
+  Result<GcSummary> run_cycle() {
+    VARVE_ASSIGN_OR_RETURN(const GcCycleRecord record, call(coordinator_.run_cycles({}, true)));
+    return record.last_summary();
+  }
+  GcCycleRecord read_record();
+  bool wait_for_cycle_after(uint64_t epoch);
+  // Runs a GcScheduler with a new coordinator, which it returns.
+  GcCoordinator& start_controller();
+  void stop_controller();
+  Task<Result<GcCycleRecord>> request(RequestKind kind) {
+    return request_cycle(context_.meta, kind, []() -> Task<bool> { co_return true; });
+  }
 
   // The tasks run on the client node.
   Task<Status> add_empty_disk(uint64_t block_count);
@@ -28,6 +41,9 @@ class GcCluster : public store::StoreCluster {
   // Creates a disk with block_count new blocks, and returns its id.
   size_t add_full_disk(uint64_t block_count);
   Status verify_all_disks();
+  Hash find_first_chunk(size_t disk_id);
+  // Loses an object without any node noticing.
+  void drop_all_copies(const Hash& hash);
 
   Duration retention = 72h;
   std::map<size_t, std::unique_ptr<history::ModelDisk>> disks;
@@ -46,6 +62,7 @@ class GcCluster : public store::StoreCluster {
       get_client(), 0, history::tiny_page_geometry);
   size_t next_disk_id_ = 0;
   GcCoordinator& coordinator_ = create_coordinator();
+  std::optional<GcScheduler>* scheduler_ = nullptr;
 };
 
 }  // namespace varve::gc

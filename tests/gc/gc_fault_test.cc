@@ -36,8 +36,9 @@ class GcFaultTest : public testing::TestWithParam<uint64_t>, public GcCluster {
   Task<> collect_continuously(GcCoordinator& coordinator, Duration max_pause) {
     while (!is_stopping) {
       co_await sleep_for(random.draw_duration({0s, max_pause}));
-      const Result<GcSummary> summary = co_await coordinator.run_cycle();
-      if (summary.ok()) deleted_count += summary->deleted_object_count;
+      const Result<GcCycleRecord> record = co_await coordinator.run_cycles({}, true);
+      if (record.ok()) deleted_count += record->last_summary().deleted_object_count();
+      if (record.ok()) EXPECT_EQ(record->damage().disks_size(), 0);
     }
     --running_task_count;
   }

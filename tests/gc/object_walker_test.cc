@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "gc/mark_planner.h"
 #include "history_model/random_history.h"
 
 namespace varve::gc {
@@ -10,24 +11,59 @@ namespace {
 struct RecordingSink : MarkSink {
   void add_mark(const Hash& hash) override {
     hashes.insert(hash);
+    ++counts[hash];
     ++mark_count;
   }
-  Task<Status> flush_if_full() override { co_return Status(); }
+  Task<> flush_if_full() override { co_return; }
 
   std::set<Hash> hashes;
+  std::map<Hash, int> counts;
   uint64_t mark_count = 0;
 };
 
-// Marks from the disks of harness, in order, and erases all other objects. Returns the mark count.
-Result<uint64_t> collect_garbage(history::HistoryHarness& harness) {
+// Performs the walks of a cycle whose tasks have about marks_per_task marks. Returns their number.
+Result<size_t> mark_heads(history::HistoryHarness& harness, const std::vector<Hash>& head_hashes,
+                          MarkSink& sink, uint64_t marks_per_task = UINT32_MAX) {
+  GcWorkRecord work;
+  for (const Hash& hash : head_hashes) {
+    GcRoot& root = *work.add_roots();
+    root.set_hash(serialize_hash(hash));
+    root.set_is_head(true);
+  }
+  const GcOptions options{.min_marks_per_task = marks_per_task,
+                          .max_marks_per_task = marks_per_task};
+  MarkPlanner planner(harness.store, options, 1);
+  const WalkErrors errors = harness.run(planner.read_roots(work.roots()));
+  if (!errors.empty()) return errors.begin()->second;
+  size_t task_count = 0;
+  const auto run_tasks = [&](const std::vector<MarkTask>& tasks) -> Status {
+    task_count += tasks.size();
+    for (const MarkTask& task : tasks) {
+      for (const GcWalk& walk : task.walks) {
+        ObjectWalker walker(harness.store, sink, walk);
+        VARVE_RETURN_IF_ERROR(harness.run(walker.mark_objects()));
+        for (const auto& [layer, block_count] : walker.get_restored_layers()) {
+          GcFinding& finding = *work.add_findings();
+          finding.set_restored_layer(layer);
+          finding.set_restored_block_count(block_count);
+        }
+      }
+    }
+    return {};
+  };
+  VARVE_RETURN_IF_ERROR(run_tasks(planner.plan_roots()));
+  VARVE_RETURN_IF_ERROR(run_tasks(planner.plan_restored_layers(work.findings())));
+  return task_count;
+}
+
+// Marks from the disks of harness, and erases all other objects. Returns the mark count.
+Result<uint64_t> collect_garbage(history::HistoryHarness& harness,
+                                 uint64_t marks_per_task = UINT32_MAX) {
+  std::vector<Hash> head_hashes;
+  head_hashes.reserve(harness.disks.size());
+  for (const auto& disk : harness.disks) head_hashes.push_back(disk->get_history().get_head_hash());
   RecordingSink sink;
-  ObjectWalker walker(harness.store, sink);
-  for (const auto& disk : harness.disks) {
-    VARVE_RETURN_IF_ERROR(harness.run(walker.walk_head(disk->get_history().get_head_hash())));
-  }
-  for (const history::PageTree& layer : walker.get_base_layers()) {
-    VARVE_RETURN_IF_ERROR(harness.run(walker.walk_layer(layer)));
-  }
+  VARVE_RETURN_IF_ERROR(mark_heads(harness, head_hashes, sink, marks_per_task));
   std::erase_if(harness.store.objects,
                 [&](const auto& object) { return !sink.hashes.contains(object.first); });
   return sink.mark_count;
@@ -44,7 +80,8 @@ TEST_P(CollectionModelTest, KeepsEveryRetainedStateAndInTheEndNoOtherBlock) {
   history::RandomHistory history(GetParam());
   for (int step_index = 1; step_index <= 100; ++step_index) {
     ASSERT_OK(history.run_step()) << "step_index=" << step_index;
-    ASSERT_OK(collect_garbage(history)) << "step_index=" << step_index;
+    ASSERT_OK(collect_garbage(history, /*marks_per_task=*/4 * step_index))
+        << "step_index=" << step_index;
     if (step_index % 25 == 0) ASSERT_OK(history.verify_all_disks()) << "step_index=" << step_index;
   }
 
@@ -89,7 +126,7 @@ TEST(ObjectWalkerTest, OverlapsTheReadsOfALongHistory) {
 }
 
 TEST(ObjectWalkerTest, MarksTheBlocksOfARestoreWhoseSourceHasExpired) {
-  expect_rule_is_necessary("gc.mark_restore_entries", [] {
+  expect_rule_is_necessary("gc.mark_restore_entries", "no object has", [] {
     history::HistoryHarness harness;
     history::ModelDisk& disk = harness.create_disk(64);
     harness.write_blocks(disk, 0, 50);
@@ -109,7 +146,7 @@ TEST(ObjectWalkerTest, MarksTheBlocksOfARestoreWhoseSourceHasExpired) {
 }
 
 TEST(ObjectWalkerTest, MarksTheBlocksOfALayerThatOneCloneShadowsAndAnotherReads) {
-  expect_rule_is_necessary("gc.mark_shadowed_entries", [] {
+  expect_rule_is_necessary("gc.mark_shadowed_entries", "no object has", [] {
     history::HistoryHarness harness;
     history::ModelDisk& source = harness.create_disk(1000);
     harness.write_blocks(source, 0, 40);
@@ -122,20 +159,35 @@ TEST(ObjectWalkerTest, MarksTheBlocksOfALayerThatOneCloneShadowsAndAnotherReads)
   });
 }
 
-TEST(ObjectWalkerTest, MarksTheBlocksOfALayerThatWasFirstVisitedForItsPages) {
-  expect_rule_is_necessary("gc.visited_key_has_kind_and_mode", []() -> Status {
-    history::HistoryHarness harness;
-    history::ModelDisk& disk = harness.create_disk(64);
-    harness.write_blocks(disk, 0, 50);
-    VARVE_RETURN_IF_ERROR(harness.fold_entries(disk));
-    const history::ModelDisk& clone = harness.create_clone(disk, SequenceNumber{1});
-    RecordingSink sink;
-    ObjectWalker walker(harness.store, sink);
-    VARVE_RETURN_IF_ERROR(harness.run(walker.walk_head(disk.get_history().get_head_hash())));
-    VARVE_RETURN_IF_ERROR(harness.run(walker.walk_head(clone.get_history().get_head_hash())));
-    if (walker.get_base_layers() == std::vector{history::get_layers(clone).front().tree}) return {};
-    return absl::InternalError("the blocks of the clone's layer are not walked");
-  });
+TEST(ObjectWalkerTest, MarksTheBlocksOfALayerOfWhichAnotherDiskNeedsOnlyThePages) {
+  history::HistoryHarness harness;
+  history::ModelDisk& disk = harness.create_disk(64);
+  harness.write_blocks(disk, 0, 50);
+  ASSERT_OK(harness.fold_entries(disk));
+  const uint64_t history_mark_count = collect_garbage(harness).value();
+  harness.create_clone(disk, SequenceNumber{1});
+  EXPECT_GE(collect_garbage(harness).value(), history_mark_count + 50);
+}
+
+TEST(ObjectWalkerTest, SplitsOneHistoryAndOneLayerAmongTasks) {
+  history::HistoryHarness harness;
+  history::ModelDisk& source = harness.create_disk(1000);
+  for (uint64_t block = 0; block < 1000; block += 20) {
+    harness.write_blocks(source, block, 20);
+    ASSERT_OK(harness.run_maintenance(source));
+  }
+  for (const history::ModelDisk* disk :
+       {&source, &harness.create_clone(source, SequenceNumber{50})}) {
+    RecordingSink whole;
+    RecordingSink parts;
+    const std::vector head_hashes{disk->get_history().get_head_hash()};
+    EXPECT_EQ(mark_heads(harness, head_hashes, whole).value(), 1);
+    EXPECT_GE(mark_heads(harness, head_hashes, parts, 50).value(), 20);
+    EXPECT_EQ(parts.hashes, whole.hashes);
+    for (const auto& [block, hash] : source.get_state(SequenceNumber{50}).blocks) {
+      ASSERT_EQ(parts.counts[hash], whole.counts[hash]) << "block=" << block;
+    }
+  }
 }
 
 TEST(ObjectWalkerTest, WalksAPageThatAnotherDiskHasWrittenAsABlock) {
@@ -155,18 +207,15 @@ TEST(ObjectWalkerTest, WalksAPageThatAnotherDiskHasWrittenAsABlock) {
   ASSERT_OK(harness.run(harness.writer.flush()));
 
   RecordingSink sink;
-  ObjectWalker walker(harness.store, sink);
-  ASSERT_OK(harness.run(walker.walk_head(update.value().head_hash)));
-  ASSERT_OK(harness.run(walker.walk_head(victim.get_history().get_head_hash())));
-  ASSERT_EQ(walker.get_base_layers().size(), 1);
-  ASSERT_OK(harness.run(walker.walk_layer(walker.get_base_layers().front())));
+  ASSERT_OK(
+      mark_heads(harness, {update.value().head_hash, victim.get_history().get_head_hash()}, sink));
   for (const auto& [block, hash] : victim.get_state(SequenceNumber{0}).blocks) {
     EXPECT_TRUE(sink.hashes.contains(hash)) << "block=" << block;
   }
 }
 
 TEST(ObjectWalkerTest, AnyUnreadableObjectAbortsTheWalk) {
-  expect_rule_is_necessary("gc.abort_on_unreadable_object", []() -> Status {
+  expect_rule_is_necessary("gc.abort_on_unreadable_object", "no object has", []() -> Status {
     history::HistoryHarness harness;
     history::ModelDisk& source = harness.create_disk(64);
     harness.write_blocks(source, 0, 50);

@@ -16,7 +16,7 @@ class PolledJobTest : public testing::Test {
     co_return GcSweepResponse();
   }
   bool poll_job(uint64_t id, Duration duration) {
-    return simulator.run(job.poll({id, 0}, run_job(duration))).value().is_finished();
+    return simulator.run(job.poll(id, run_job(duration))).value().is_finished();
   }
 
   simulator::Simulator simulator;

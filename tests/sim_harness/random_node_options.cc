@@ -57,7 +57,7 @@ void draw_control_options(simulator::Random& random, control::ControlPlaneOption
   control.log_page_entry_count = random.draw_one_of({50, 32768});
   control.controller.orphan_recovery_interval = random.draw_one_of<Duration>({500ms, 2s});
   control.controller.version_check_interval = random.draw_one_of<Duration>({1s, 4s, 8s});
-  control.controller.is_gc_automatic = random.draw_bool(0.5);
+  control.gc.schedule.is_automatic = random.draw_bool(0.5);
   control.gc.min_epoch_interval = random.draw_one_of<Duration>({500ms, 3s});
   control.gc.marks_per_batch = random.draw_one_of({16, 4096});
   control.gc.schedule.max_interval = control.gc.schedule.min_interval;

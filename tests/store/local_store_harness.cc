@@ -1,7 +1,5 @@
 #include "store/local_store_harness.h"
 
-#include <numeric>
-
 namespace varve::store {
 
 ObjectNumbers make_number_range(uint64_t first, uint64_t end, uint64_t step) {
@@ -59,20 +57,14 @@ LocalStoreOptions make_small_store_options() {
           .scheduler = {.step_size = 16 * kibibyte}};
 }
 
-Status mark_roots(LocalStore& store, GcEpoch epoch, const ObjectNumbers& roots) {
-  std::vector<PartitionIndex> partitions(partition_count);
-  std::iota(partitions.begin(), partitions.end(), 0);
-  VARVE_RETURN_IF_ERROR(store.begin_cycle(epoch, partitions, 1));
-  std::vector<Mark> marks;
-  for (const Hash& hash : get_numbered_hashes(roots)) marks.push_back(compute_mark(hash, epoch));
-  VARVE_RETURN_IF_ERROR(store.add_marks(epoch, marks));
-  return store.finish_mark_task(epoch, 0);
+Status LocalStoreHarness::mark_roots(const ObjectNumbers& roots) {
+  return run(complete_walk(*store, epoch, get_numbered_hashes(roots)));
 }
 
 Status LocalStoreHarness::start() {
   VARVE_ASSIGN_OR_RETURN(auto opened, run(LocalStore::open(host.get_runtime(), options)));
   store = opened.get();
-  store->enable_collection(epoch);
+  host.get_runtime().run_in_scope([this] { store->enable_collection(epoch); });
   host.adopt_object(host.get_runtime(), std::move(opened));
   return {};
 }
@@ -124,7 +116,7 @@ Result<std::vector<Hash>> LocalStoreHarness::list_hashes() {
 
 Result<SweepResult> LocalStoreHarness::sweep(const ObjectNumbers& roots) {
   epoch = get_next(epoch);
-  VARVE_RETURN_IF_ERROR(mark_roots(*store, epoch, roots));
+  VARVE_RETURN_IF_ERROR(mark_roots(roots));
   return run(store->sweep(epoch));
 }
 

@@ -2,6 +2,7 @@
 
 #include "simulator/simulator.h"
 #include "store/engine/local_store.h"
+#include "support/walk_marks.h"
 
 namespace varve::store {
 
@@ -15,9 +16,6 @@ std::vector<Hash> get_numbered_hashes(const ObjectNumbers& numbers);
 bool is_numbered_object(const EncodedObject& object, uint64_t number);
 // Makes packs, memtables and caches so small that a few hundred objects exercise them.
 LocalStoreOptions make_small_store_options();
-
-// Subscribes to all partitions with one share, marks roots and finishes the share.
-Status mark_roots(LocalStore& store, GcEpoch epoch, const ObjectNumbers& roots);
 
 // One LocalStore on a simulated host, with blocking calls.
 class LocalStoreHarness {
@@ -43,6 +41,8 @@ class LocalStoreHarness {
   Status verify_present(const ObjectNumbers& numbers);
   Status verify_absent(const ObjectNumbers& numbers);
   Result<std::vector<Hash>> list_hashes();
+  // Completes the walk of the current epoch.
+  Status mark_roots(const ObjectNumbers& roots);
   // Begins a new epoch, and sweeps with roots marked.
   Result<SweepResult> sweep(const ObjectNumbers& roots);
   Status compact() { return run(store->compact()).status(); }

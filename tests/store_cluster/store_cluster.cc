@@ -2,22 +2,17 @@
 
 #include <spdlog/spdlog.h>
 
-#include <numeric>
-
 #include "meta/gc_epoch.h"
 #include "store/object_encoding.h"
 #include "support/status_matchers.h"
+#include "support/walk_marks.h"
 
 namespace varve::store {
 
 namespace {
 
-Task<Status> run_cycle(LocalStore& store, GcEpoch epoch, std::vector<Mark> marks) {
-  std::vector<PartitionIndex> partitions(partition_count);
-  std::iota(partitions.begin(), partitions.end(), 0);
-  VARVE_CO_RETURN_IF_ERROR(store.begin_cycle(epoch, partitions, 1));
-  VARVE_CO_RETURN_IF_ERROR(store.add_marks(epoch, marks));
-  VARVE_CO_RETURN_IF_ERROR(store.finish_mark_task(epoch, 0));
+Task<Status> run_cycle(LocalStore& store, GcEpoch epoch, std::vector<Hash> hashes) {
+  VARVE_CO_RETURN_IF_ERROR(co_await complete_walk(store, epoch, std::move(hashes)));
   VARVE_CO_RETURN_IF_ERROR((co_await store.sweep(epoch)).status());
   co_return (co_await store.compact()).status();
 }
@@ -194,11 +189,9 @@ GcEpoch StoreCluster::increment_gc_epoch() {
 }
 
 void StoreCluster::collect_garbage(GcEpoch epoch, const Objects& live_objects) {
-  std::vector<Mark> marks;
-  for (const EncodedObject& object : live_objects)
-    marks.push_back(compute_mark(object.hash, epoch));
+  const std::vector<Hash> hashes = collect_hashes(live_objects);
   for (const NodeId id : get_running_store_ids()) {
-    const Status status = run(get_store_node(id).call(run_cycle(*find_store(id), epoch, marks)));
+    const Status status = run(get_store_node(id).call(run_cycle(*find_store(id), epoch, hashes)));
     EXPECT_TRUE(status.ok() || absl::IsFailedPrecondition(status)) << status;
   }
 }

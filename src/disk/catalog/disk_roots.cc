@@ -1,6 +1,6 @@
 #include "disk/catalog/disk_roots.h"
 
-#include <set>
+#include <fmt/ranges.h>
 
 #include "base/safety_rule.h"
 #include "disk/catalog/catalog.h"
@@ -8,6 +8,23 @@
 #include "runtime/combinators.h"
 
 namespace varve::disk {
+
+namespace {
+
+Status describe_table_error(const CatalogSnapshot& catalog, StreamId stream_id,
+                            const Status& error) {
+  constexpr size_t max_name_count = 256;
+  std::vector<std::string_view> names;
+  for (const auto& [record, revision] : catalog.disks) {
+    if (StreamId{record.owner_stream_id()} == stream_id && names.size() < max_name_count) {
+      names.push_back(record.name());
+    }
+  }
+  return make_error(error.code(), "cannot read the heads of '{}' in the table of stream_id={}: {}",
+                    fmt::join(names, "', '"), stream_id, error);
+}
+
+}  // namespace
 
 Task<Result<DiskRoots>> list_disk_roots(meta::MetaStore& meta, store::ObjectStore& store,
                                         meta::Revision revision) {
@@ -19,22 +36,23 @@ Task<Result<DiskRoots>> list_disk_roots(meta::MetaStore& meta, store::ObjectStor
   DiskRoots roots;
   // An unowned disk resolves through the empty table of stream 0.
   std::map<StreamId, StreamTable> tables{{StreamId{}, StreamTable()}};
-  std::vector<StreamTable*> unloaded_tables;
+  std::vector<StreamId> unloaded_stream_ids;
   for (const auto& [stream_id, stream] : catalog.streams) {
     VARVE_CO_ASSIGN_OR_RETURN(const Hash root, parse_hash(stream.value.root()));
-    StreamTable& table = tables[stream_id];
+    tables.try_emplace(stream_id);
     if (root.is_zero()) continue;
     roots.table_hashes.push_back(root);
-    unloaded_tables.push_back(&table);
+    unloaded_stream_ids.push_back(stream_id);
   }
   VARVE_CO_RETURN_IF_ERROR(co_await for_each_concurrently(
-      unloaded_tables.size(), max_concurrent_table_loads, [&](size_t index) -> Task<Status> {
-        VARVE_CO_ASSIGN_OR_RETURN(*unloaded_tables[index],
-                                  co_await StreamTable::load(store, roots.table_hashes[index]));
+      unloaded_stream_ids.size(), max_concurrent_table_loads, [&](size_t index) -> Task<Status> {
+        const StreamId stream_id = unloaded_stream_ids[index];
+        Result<StreamTable> table = co_await StreamTable::load(store, roots.table_hashes[index]);
+        if (!table.ok()) co_return describe_table_error(catalog, stream_id, table.status());
+        tables[stream_id] = *std::move(table);
         co_return Status();
       }));
 
-  std::set<Hash> head_hashes;
   for (const VersionedDisk& disk : catalog.disks) {
     const auto table = tables.find(StreamId{disk.value.owner_stream_id()});
     if (table == tables.end()) {
@@ -42,16 +60,15 @@ Task<Result<DiskRoots>> list_disk_roots(meta::MetaStore& meta, store::ObjectStor
                            disk.value.name(), disk.value.owner_stream_id());
     }
     VARVE_CO_ASSIGN_OR_RETURN(const Hash head_hash, table->second.resolve_head(disk.value));
-    head_hashes.insert(head_hash);
+    roots.heads.emplace_back(head_hash, disk.value.name());
   }
   for (const meta::KeyValue& entry : pins.entries) {
     // Otherwise a past state is swept under its reader once it expires or its disk is purged.
     if (!is_rule_enforced("disk.pins_are_roots")) break;
     VARVE_CO_ASSIGN_OR_RETURN(const auto pin, meta::parse_versioned<PinRecord>(entry));
     VARVE_CO_ASSIGN_OR_RETURN(const Hash head_hash, parse_hash(pin.value.head()));
-    head_hashes.insert(head_hash);
+    roots.heads.emplace_back(head_hash, "(an open export)");
   }
-  roots.head_hashes.assign(head_hashes.begin(), head_hashes.end());
   co_return roots;
 }
 

@@ -6,9 +6,9 @@
 namespace varve::disk {
 
 struct DiskRoots {
-  std::vector<Hash>
-      table_hashes;               // Objects to keep; the heads in them that count are listed below.
-  std::vector<Hash> head_hashes;  // Of disks, deleted disks, images and pins; without duplicates.
+  std::vector<Hash> table_hashes;  // Objects to keep; the heads in them that count are in heads.
+  // The heads of disks, deleted disks, images and pins, each with the name to report it by.
+  std::vector<std::pair<Hash, std::string>> heads;
 };
 
 // Returns the roots of garbage collection at revision, or an error if any is unreadable.

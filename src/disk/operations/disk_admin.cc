@@ -391,9 +391,8 @@ Task<Status> DiskAdmin::recover_orphans() { return orphan_recovery_.run_pass(); 
 
 Task<Status> DiskAdmin::balance_load() { return balance_disk_load(server_); }
 
-Task<Result<DiskRoots>> DiskAdmin::mark_log_and_list_roots(meta::Revision revision) {
-  VARVE_CO_RETURN_IF_ERROR(co_await mark_unfolded_blocks(context_, static_cast<GcEpoch>(revision)));
-  co_return co_await list_disk_roots(context_.meta, context_.store, revision);
+Task<Status> DiskAdmin::mark_log(GcEpoch gc_epoch) {
+  return mark_unfolded_blocks(context_, gc_epoch);
 }
 
 Task<Status> DiskAdmin::expire_history() { return expire_all_history(context_); }

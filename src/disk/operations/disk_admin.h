@@ -99,9 +99,8 @@ class DiskAdmin {
   // For the controller, before a collection cycle. Flushes and expires every disk for which that is
   // due, and drops deleted disks whose retention has ended.
   Task<Status> expire_history();
-  // For the controller, once a cycle has begun: marks the blocks that only the log refers to, and
-  // returns the roots of everything else.
-  Task<Result<DiskRoots>> mark_log_and_list_roots(meta::Revision revision);
+  // Marks, for the cycle of gc_epoch, the blocks that only the log refers to.
+  Task<Status> mark_log(GcEpoch gc_epoch);
 
  private:
   Task<Result<DiskRecord>> find_writable_disk(std::string name);

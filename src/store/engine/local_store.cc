@@ -97,6 +97,9 @@ struct LocalStore::Components {
   Task<Status> get_slice(std::span<const Hash> hashes,
                          std::span<std::optional<EncodedObject>> objects, Verification verification,
                          Priority priority);
+  // Returns which objects are present at a location that satisfies predicate.
+  Task<Result<std::vector<bool>>> test_locations(std::vector<Hash> hashes,
+                                                 std::function<bool(const Location&)> predicate);
   Task<Status> drop_slice(std::span<const Hash> hashes, GcEpoch epoch,
                           const std::function<bool()>& is_allowed);
   Task<Status> scrub_pack(PackId pack_id, uint64_t bytes_per_second);
@@ -116,9 +119,13 @@ struct LocalStore::Components {
   PutJournal journal{options, files, writer};
   SpaceManager space{options, files, table, index_writer, writer};
   StoreRecovery recovery{files, table, index_writer, reader};
-  Sweeper sweeper{table, index_reader};
+  PutMarks put_marks{files, table, space};
+  SavedMarks saved_marks{files, index_reader, space};
+  Sweeper sweeper{table, index_reader, put_marks, saved_marks};
   Compactor compactor{options, files, table, index_writer, reader, writer, space, device};
   bool is_cleanup_due = false;
+  bool is_cleanup_requested = false;
+  Condition has_cleanup_request;
   TaskGroup tasks;
 };
 
@@ -153,7 +160,7 @@ Task<Status> LocalStore::Components::put_slice(std::span<EncodedObject> objects,
 
 void LocalStore::Components::acknowledge_duplicate(const IndexEntry& entry,
                                                    std::vector<Hash>& duplicates) {
-  table.mark(entry.location);
+  put_marks.mark(entry.location);
   // The object may be new to another node of the same put, which then loses it in a rollback.
   if (journal.needs_record(entry.location) && is_rule_enforced("store.journal_duplicates")) {
     duplicates.push_back(entry.hash);
@@ -181,6 +188,18 @@ Task<Status> LocalStore::Components::get_slice(std::span<const Hash> hashes,
                                                 verification, priority));
   }
   co_return Status();
+}
+
+Task<Result<std::vector<bool>>> LocalStore::Components::test_locations(
+    std::vector<Hash> hashes, std::function<bool(const Location&)> predicate) {
+  std::vector<bool> results;
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await for_each_slice(hashes, [&](auto slice, size_t /*first*/) -> Task<Status> {
+        VARVE_CO_ASSIGN_OR_RETURN(const auto locations, co_await index_reader.find(slice));
+        for (const auto& location : locations) results.push_back(location && predicate(*location));
+        co_return Status();
+      }));
+  co_return results;
 }
 
 Task<Status> LocalStore::Components::drop_slice(std::span<const Hash> hashes, GcEpoch epoch,
@@ -227,7 +246,8 @@ Task<> LocalStore::Components::run_space_polls() {
 
 Task<> LocalStore::Components::run_cleanups() {
   while (files.get_device_status().ok()) {
-    co_await sleep_for(options.cleanup_delay);
+    if (!is_cleanup_requested) co_await has_cleanup_request.wait_for(options.cleanup_delay);
+    is_cleanup_requested = false;
     if (!std::exchange(is_cleanup_due, false)) continue;
     const Status status = (co_await compactor.compact()).status();
     if (status.ok()) continue;
@@ -257,6 +277,7 @@ Task<Result<std::unique_ptr<LocalStore>>> LocalStore::open(Runtime& runtime,
   components->writer.start(next_pack_id);
   VARVE_CO_RETURN_IF_ERROR(co_await components->journal.open());
   VARVE_CO_RETURN_IF_ERROR(co_await components->space.refresh());
+  co_await components->put_marks.load();
   components->tasks.spawn(components->run_space_polls());
   components->tasks.spawn(components->run_cleanups());
   components->tasks.spawn(components->run_index_rebuilds());
@@ -281,6 +302,7 @@ Task<Status> LocalStore::put(std::vector<EncodedObject> objects, ObjectClass obj
   objects.clear();
   VARVE_CO_RETURN_IF_ERROR(
       co_await components_->journal.record_duplicates(timestamp, std::move(duplicates)));
+  VARVE_CO_RETURN_IF_ERROR(co_await components_->put_marks.wait_until_durable());
   co_return co_await commits.wait_until_durable();
 }
 
@@ -306,7 +328,20 @@ Task<Result<std::vector<bool>>> LocalStore::probe(std::vector<Hash> hashes, GcEp
       }));
   VARVE_CO_RETURN_IF_ERROR(
       co_await components_->journal.record_duplicates(timestamp, std::move(duplicates)));
+  VARVE_CO_RETURN_IF_ERROR(co_await components_->put_marks.wait_until_durable());
   co_return is_present;
+}
+
+Task<Result<std::vector<bool>>> LocalStore::contains(std::vector<Hash> hashes) {
+  return components_->test_locations(std::move(hashes), [](const Location&) { return true; });
+}
+
+Task<Result<std::vector<bool>>> LocalStore::find_used(std::vector<Hash> hashes, GcEpoch epoch) {
+  observe_epoch(epoch);
+  auto is_used = co_await components_->test_locations(
+      std::move(hashes), std::bind_front(&PutMarks::is_marked, &components_->put_marks));
+  if (get_epoch() == epoch) co_return is_used;
+  co_return make_error(StatusCode::kAborted, "epoch={} was ended by epoch={}", epoch, get_epoch());
 }
 
 Task<Result<std::vector<std::optional<EncodedObject>>>> LocalStore::get(std::vector<Hash> hashes,
@@ -407,35 +442,55 @@ Status LocalStore::get_device_status() const { return components_->files.get_dev
 
 StoreUsage LocalStore::get_usage() const {
   StoreUsage usage = components_->space.get_usage();
-  usage.index_memory_bytes += components_->sweeper.get_memory_bytes();
+  usage.index_memory_bytes += components_->saved_marks.get_memory_bytes();
   return usage;
 }
 
 void LocalStore::enable_collection(GcEpoch start_revision) {
-  components_->sweeper.enable_collection(start_revision);
+  components_->put_marks.set_start_revision(start_revision);
+  observe_epoch(get_epoch());
+  components_->saved_marks.start_loading();
 }
 
-void LocalStore::observe_epoch(GcEpoch epoch) { components_->sweeper.observe_epoch(epoch); }
+void LocalStore::observe_epoch(GcEpoch epoch) {
+  components_->put_marks.observe_epoch(epoch);
+  // A newer epoch clears the marks of puts and probes, so the older cycle would delete the objects
+  // of roots that were published during it.
+  if (epoch != GcEpoch{} && is_rule_enforced("store.newer_epoch_ends_cycle")) {
+    components_->saved_marks.end_cycle(GcEpoch{get_value(epoch) - 1});
+  }
+}
 
 GcEpoch LocalStore::get_epoch() const { return components_->table.get_epoch(); }
 
-Status LocalStore::begin_cycle(GcEpoch epoch, std::span<const PartitionIndex> partitions,
-                               uint32_t mark_task_count) {
-  return components_->sweeper.begin_cycle(epoch, partitions, mark_task_count);
+void LocalStore::end_cycle(GcEpoch epoch) {
+  components_->saved_marks.end_cycle(epoch);
+  components_->put_marks.mark_all(epoch);
 }
 
-Status LocalStore::add_marks(GcEpoch epoch, std::span<const Mark> marks) {
-  return components_->sweeper.add_marks(epoch, marks);
+PutMarkPosition LocalStore::get_put_mark_position() const {
+  return components_->put_marks.get_position();
 }
 
-Status LocalStore::finish_mark_task(GcEpoch epoch, uint32_t mark_task_index) {
-  return components_->sweeper.finish_mark_task(epoch, mark_task_index);
+void LocalStore::check_put_marks(PutMarkPosition published_position) {
+  // After a restart, the peers repeat only the puts and probes that followed that position.
+  if (get_put_mark_position() < published_position &&
+      is_rule_enforced("store.restart_detects_lost_marks")) {
+    components_->put_marks.mark_all(published_position.epoch);
+  }
 }
 
-Task<Result<SweepResult>> LocalStore::sweep(GcEpoch epoch) {
-  Result<SweepResult> result = co_await components_->sweeper.sweep(epoch);
+SavedMarks& LocalStore::get_saved_marks() { return components_->saved_marks; }
+
+Task<Result<SweepResult>> LocalStore::sweep(GcEpoch epoch, PartitionSet deferred_partitions) {
+  Result<SweepResult> result = co_await components_->sweeper.sweep(epoch, deferred_partitions);
   components_->is_cleanup_due |= result.ok() && result->deleted_count > 0;
   co_return result;
+}
+
+void LocalStore::request_cleanup() {
+  components_->is_cleanup_due = components_->is_cleanup_requested = true;
+  components_->has_cleanup_request.notify_all();
 }
 
 Task<Result<CompactionResult>> LocalStore::compact() {

@@ -11,6 +11,8 @@
 
 namespace varve::store {
 
+class SavedMarks;
+
 // The objects of one store node: append-only packs, and an index that is derived from them.
 //
 // Invariants: an object is present only if its whole hash matches a record inside the synced
@@ -32,6 +34,11 @@ class LocalStore {
   // Returns which objects are present, and marks those.
   Task<Result<std::vector<bool>>> probe(std::vector<Hash> hashes, GcEpoch epoch,
                                         PutTimestamp timestamp = {});
+  // Returns which objects are present, without marking them.
+  Task<Result<std::vector<bool>>> contains(std::vector<Hash> hashes);
+  // Returns which objects are present and may have been put or probed since epoch was observed, in
+  // any process. Returns kAborted after a newer epoch.
+  Task<Result<std::vector<bool>>> find_used(std::vector<Hash> hashes, GcEpoch epoch);
   // Returns the verified stored forms, in order, and nullopt for each absent object. A
   // damaged copy becomes absent and enters the loss report. Objects may share an allocation.
   Task<Result<std::vector<std::optional<EncodedObject>>>> get(
@@ -71,28 +78,30 @@ class LocalStore {
   // Compare before the first put.
   StoreId get_store_id() const;
   WriteMark get_write_mark() const;
+  PutMarkPosition get_put_mark_position() const;
   // Not ok, permanently, after a failed write or sync.
   Status get_device_status() const;
   StoreUsage get_usage() const;
 
-  // start_revision is that of an etcd write, not a read, made after this process started. Cycles
-  // with an epoch up to it are skipped, as are all cycles before this call.
+  // start_revision is that of an etcd write, not a read, made after this process started. Call it
+  // once, before the first cycle.
   void enable_collection(GcEpoch start_revision);
-  // A newer epoch ends the current cycle. put, probe, drop and begin_cycle observe theirs too.
+  // A newer epoch ends the current cycle. put, probe and drop observe theirs too.
   void observe_epoch(GcEpoch epoch);
   GcEpoch get_epoch() const;
-  // Subscribes to the marks of partitions, which come from mark_task_count shares of the roots.
-  // Call it before marking begins; a repeated call has no effect. This and the next three methods
-  // return kFailedPrecondition if this node skips the cycle, and kAborted if a newer one has begun.
-  Status begin_cycle(GcEpoch epoch, std::span<const PartitionIndex> partitions,
-                     uint32_t mark_task_count);
-  // Ignores the marks of other partitions. Takes about 30 ns per mark.
-  Status add_marks(GcEpoch epoch, std::span<const Mark> marks);
-  // The end marker: every mark of the mark task has been added.
-  Status finish_mark_task(GcEpoch epoch, uint32_t mark_task_index);
-  // Marks as deleted the objects of the subscribed partitions that are unmarked, and were neither
-  // put nor probed since epoch was observed. Requires every end marker. Success ends the cycle.
-  Task<Result<SweepResult>> sweep(GcEpoch epoch);
+  // Says that the cycle of epoch sweeps no more, so that its marks need not be kept.
+  void end_cycle(GcEpoch epoch);
+  // If the store is behind a position that it has published, every object counts as marked in that
+  // epoch. Call it before observe_epoch.
+  void check_put_marks(PutMarkPosition published_position);
+  SavedMarks& get_saved_marks();
+  // Deletes the objects of the subscribed partitions that the walk has not marked, and that were
+  // neither put nor probed since epoch was observed. Requires SavedMarks::complete_marks. It skips
+  // deferred_partitions and those that earlier calls have swept, and returns the sum of all calls.
+  // One call at a time.
+  Task<Result<SweepResult>> sweep(GcEpoch epoch, PartitionSet deferred_partitions = {});
+  // Starts a compaction in the background, without waiting for cleanup_delay.
+  void request_cleanup();
   // Reclaims the space of deleted objects, also on a device that has no free space.
   Task<Result<CompactionResult>> compact();
 

@@ -30,8 +30,8 @@ struct Identity {
 };
 
 std::string format_file_name(FileKind kind, uint64_t number) {
-  constexpr std::array prefixes{"identity", "ballast", "temporary", "manifest",
-                                "table",    "run",     "pack",      "journal"};
+  constexpr std::array prefixes{"identity", "ballast", "temporary", "manifest", "table",
+                                "run",      "pack",    "journal",   "marks"};
   return fmt::format("{}-{:010}", prefixes.at(get_value(kind)), number);
 }
 
@@ -100,7 +100,7 @@ Task<Status> StoreFiles::open() {
     if (index == 0 && !is_new) continue;
     // Derived files are valid only in the first directory of an unchanged set.
     for (const FileKind kind : {FileKind::manifest, FileKind::table, FileKind::run,
-                                FileKind::reserve_file, FileKind::journal}) {
+                                FileKind::reserve_file, FileKind::journal, FileKind::marks}) {
       VARVE_CO_RETURN_IF_ERROR(co_await remove_files(kind, index));
     }
     if (!is_new) continue;

@@ -19,7 +19,8 @@ enum class FileKind : uint32_t {
   table,
   run,
   pack,
-  journal
+  journal,
+  marks
 };
 
 // Wraps the contents of an identity, manifest or table file in a versioned, checksummed envelope,

@@ -8,6 +8,7 @@
 #include "base/hash.h"
 #include "base/units.h"
 #include "runtime/device_scheduler.h"
+#include "store/placement/partition.h"
 
 namespace varve::store {
 
@@ -78,6 +79,14 @@ enum class StoreId : uint64_t {};
 // Grows with every durable write and never decreases, unless data is lost.
 enum class WriteMark : uint64_t {};
 
+// Grows with every mark that a restart must keep, and never decreases unless such marks are lost.
+struct PutMarkPosition {
+  GcEpoch epoch{};
+  uint64_t mark_count = 0;
+
+  auto operator<=>(const PutMarkPosition&) const = default;
+};
+
 struct StoreUsage {
   uint64_t object_count = 0;
   uint64_t live_bytes = 0;    // The objects that are present, with their record overhead.
@@ -114,6 +123,9 @@ struct SweepResult {
   uint64_t retained_count = 0;
   uint64_t deleted_count = 0;
   uint64_t deleted_bytes = 0;
+  PartitionSet swept_partitions;
+  // Those of swept_partitions in which every mark seems to have its object.
+  PartitionSet intact_partitions;
 };
 
 struct CompactionResult {

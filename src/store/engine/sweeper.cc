@@ -8,163 +8,115 @@ namespace varve::store {
 
 namespace {
 
-constexpr uint64_t filter_bits_per_mark = 10;
-constexpr uint32_t max_mark_task_count = 1U << 20;
-
-// A newer epoch clears the marks of puts and probes, so the older cycle would mark as deleted the
-// objects of roots that were published during it.
-bool is_superseded(GcEpoch epoch, GcEpoch current_epoch) {
-  return epoch < current_epoch && is_rule_enforced("store.newer_epoch_ends_cycle");
-}
+constexpr PartitionIndex max_range_partition_count = 64;
+// A checkpoint rewrites the pack table. It bounds what a restart repeats.
+constexpr uint64_t checkpoints_per_sweep = 16;
+constexpr uint64_t min_objects_per_checkpoint = 1'000'000;
 
 }  // namespace
 
-void Sweeper::observe_epoch(GcEpoch epoch) {
-  table_.observe_epoch(epoch);
-  if (cycle_ && is_superseded(cycle_->epoch, epoch)) cycle_.reset();
-}
-
-Status Sweeper::check_epoch(GcEpoch epoch) const {
-  if (!is_superseded(epoch, table_.get_epoch())) return {};
-  return make_error(StatusCode::kAborted, "the cycle of epoch={} was ended by epoch={}", epoch,
-                    table_.get_epoch());
-}
-
-Status Sweeper::begin_cycle(GcEpoch epoch, std::span<const PartitionIndex> partitions,
-                            uint32_t mark_task_count) {
-  if (mark_task_count == 0 || mark_task_count > max_mark_task_count) {
-    return make_error(StatusCode::kInvalidArgument, "share_count={} is outside [1, {}]",
-                      mark_task_count, max_mark_task_count);
-  }
-  observe_epoch(epoch);
-  VARVE_RETURN_IF_ERROR(check_epoch(epoch));
-  if (cycle_ && cycle_->epoch == epoch) return {};
-  // The previous process may have acknowledged puts and probes of this epoch; its marks are lost.
-  if ((!start_revision_ || epoch <= *start_revision_) &&
-      is_rule_enforced("store.skip_cycle_older_than_process")) {
-    return make_error(StatusCode::kFailedPrecondition, "the store started after epoch={} began",
-                      epoch);
-  }
-  // A subscription that begins after marking did has missed marks.
-  if (epoch <= last_closed_epoch_ && is_rule_enforced("store.subscribe_before_marking")) {
-    return make_error(StatusCode::kFailedPrecondition, "marking for epoch={} has begun", epoch);
-  }
-  auto cycle = std::make_shared<Cycle>();
-  cycle->epoch = epoch;
-  cycle->is_mark_task_finished.resize(mark_task_count);
-  for (const PartitionIndex partition : partitions) {
-    if (partition >= partition_count) {
-      return make_error(StatusCode::kInvalidArgument, "partition={} is not below {}", partition,
-                        partition_count);
-    }
-    cycle->is_subscribed.set(partition);
-  }
-  cycle_ = std::move(cycle);
-  last_closed_epoch_ = epoch;
-  return {};
-}
-
-Result<std::shared_ptr<Sweeper::Cycle>> Sweeper::get_cycle(GcEpoch epoch) {
-  observe_epoch(epoch);
-  VARVE_RETURN_IF_ERROR(check_epoch(epoch));
-  if (cycle_ && cycle_->epoch == epoch) return cycle_;
-  last_closed_epoch_ = std::max(last_closed_epoch_, epoch);
-  return make_error(StatusCode::kFailedPrecondition, "the store has no subscription for epoch={}",
-                    epoch);
-}
-
-Status Sweeper::add_marks(GcEpoch epoch, std::span<const Mark> marks) {
-  VARVE_ASSIGN_OR_RETURN(const auto cycle, get_cycle(epoch));
-  for (size_t index = 0; index < marks.size(); ++index) {
-    const Mark later_mark = marks[std::min(index + prefetch_distance, marks.size() - 1)];
-    if (const auto& later_filter = cycle->filters[get_partition(later_mark)]) {
-      later_filter->prefetch(get_value(later_mark));
-    }
-    const Mark mark = marks[index];
-    const PartitionIndex partition = get_partition(mark);
-    if (!cycle->is_subscribed[partition]) continue;
-    std::optional<BloomFilter>& filter = cycle->filters[partition];
-    if (!filter) {
-      filter.emplace(BloomFilter::compute_block_count(index_.estimate_entry_count(partition),
-                                                      filter_bits_per_mark));
-      cycle->filter_bytes += filter->get_size();
-    }
-    filter->insert(get_value(mark));
-  }
-  return {};
-}
-
-Status Sweeper::finish_mark_task(GcEpoch epoch, uint32_t mark_task_index) {
-  VARVE_ASSIGN_OR_RETURN(const auto cycle, get_cycle(epoch));
-  if (mark_task_index >= cycle->is_mark_task_finished.size()) {
-    return make_error(StatusCode::kInvalidArgument, "share_index={} is not below share_count={}",
-                      mark_task_index, cycle->is_mark_task_finished.size());
-  }
-  cycle->is_mark_task_finished[mark_task_index] = true;
-  return {};
-}
-
-Task<Result<SweepResult>> Sweeper::sweep(GcEpoch epoch) {
-  VARVE_CO_ASSIGN_OR_RETURN(const auto cycle, get_cycle(epoch));
-  const auto missing_count = std::ranges::count(cycle->is_mark_task_finished, false);
-  // The marks of an unfinished mark task may be the only ones of a reachable object.
-  if (missing_count > 0 && is_rule_enforced("store.sweep_requires_end_markers")) {
+Task<Result<SweepResult>> Sweeper::sweep(GcEpoch epoch, PartitionSet deferred_partitions) {
+  co_await saved_marks_.wait_until_loaded();
+  VARVE_CO_ASSIGN_OR_RETURN(const auto subscription, saved_marks_.get_complete_subscription(epoch));
+  if (put_marks_.are_all_marked()) {
     co_return make_error(StatusCode::kFailedPrecondition,
-                         "epoch={} lacks the end markers of share_count={}", epoch, missing_count);
+                         "the store has lost the marks of its puts in epoch={}", epoch);
   }
-  SweepResult result;
+  SweepResult result = subscription->sweep_progress;
+  const auto save_progress = [&]() -> Task<Status> {
+    VARVE_CO_RETURN_IF_ERROR(ignore_full_device(co_await table_.save()));
+    co_return co_await saved_marks_.save_sweep_progress(epoch, result);
+  };
+  const PartitionSet partitions =
+      subscription->partitions & ~result.swept_partitions & ~deferred_partitions;
+  if (partitions.none()) co_return result;
+  const uint64_t objects_per_checkpoint =
+      std::max(table_.get_live_count() / checkpoints_per_sweep, min_objects_per_checkpoint);
+  uint64_t saved_object_count = result.retained_count + result.deleted_count;
   for (PartitionIndex first = 0; first < partition_count; ++first) {
-    if (!cycle->is_subscribed[first]) continue;
+    if (!partitions[first]) continue;
     PartitionIndex last = first;
-    while (last + 1 < partition_count && cycle->is_subscribed[last + 1]) ++last;
+    while ((last + 1) % max_range_partition_count != 0 && partitions[last + 1]) ++last;
     VARVE_CO_RETURN_IF_ERROR(
-        co_await sweep_range(*cycle, KeyRange::from_partitions(first, last), result));
+        co_await sweep_range(*subscription, KeyRange::from_partitions(first, last), result));
     first = last;
+    const uint64_t object_count = result.retained_count + result.deleted_count;
+    if (object_count < saved_object_count + objects_per_checkpoint) continue;
+    saved_object_count = object_count;
+    VARVE_CO_RETURN_IF_ERROR(co_await save_progress());
   }
-  if (cycle_ == cycle) cycle_.reset();
+  VARVE_CO_RETURN_IF_ERROR(co_await save_progress());
   co_return result;
 }
 
-Task<Status> Sweeper::sweep_range(const Cycle& cycle, KeyRange range, SweepResult& result) {
-  while (true) {
-    co_await Scheduler::get_current().wait_for_next_iteration();
-    VARVE_CO_ASSIGN_OR_RETURN(const IndexScan scan, co_await index_.scan(range));
-    VARVE_CO_RETURN_IF_ERROR(check_epoch(cycle.epoch));
-    std::vector<Location> garbage;
-    for (std::span<const IndexEntry> rest = scan.entries; !rest.empty();) {
-      const IndexEntry& newest = take_newest_copy(rest);
-      if (is_reachable(cycle, newest)) {
-        ++result.retained_count;
-      } else {
-        garbage.push_back(newest.location);
-      }
-    }
+Task<Status> Sweeper::sweep_range(const Subscription& subscription, KeyRange range,
+                                  SweepResult& result) {
+  FoundMarks found_marks;
+  for (std::optional<uint64_t> key = range.first_key; key;) {
+    co_await yield_if_due(Priority::marking);
+    VARVE_CO_ASSIGN_OR_RETURN(IndexScan scan, co_await index_.scan({*key, range.last_key}));
+    VARVE_CO_RETURN_IF_ERROR(saved_marks_.get_complete_subscription(subscription.epoch));
+    supersede_older_copies(scan.entries);
+    const std::vector<Location> garbage = select_garbage(subscription, scan.entries, found_marks);
     // After a suspension here, a probe could have found an object present whose mark was checked.
     if (!is_rule_enforced("store.condemn_atomically")) co_await sleep_for(1ms);
     for (const Location& location : garbage) {
       table_.mark_deleted(location);
-      ++result.deleted_count;
       result.deleted_bytes += location.stored_size;
     }
-    if (!scan.next_key) co_return Status();
-    range.first_key = *scan.next_key;
+    result.deleted_count += garbage.size();
+    result.retained_count += scan.entries.size() - garbage.size();
+    key = scan.next_key;
   }
+  for (auto index = range.get_first_partition(); index <= range.get_last_partition(); ++index) {
+    // A mark without an object leaves, in 99 of 100 cases, a bit that no found object sets.
+    const auto found = found_marks.find(index);
+    result.intact_partitions[index] = found == found_marks.end()
+                                          ? !subscription.filters[index]
+                                          : found->second == subscription.filters[index];
+    result.swept_partitions.set(index);
+  }
+  co_return Status();
 }
 
-const IndexEntry& Sweeper::take_newest_copy(std::span<const IndexEntry>& entries) {
-  const IndexEntry& newest = entries.front();
-  // A crash during compaction leaves two copies.
-  for (entries = entries.subspan(1); !entries.empty() && entries.front().hash == newest.hash;
-       entries = entries.subspan(1)) {
-    table_.supersede(entries.front().location, newest.location);
+std::vector<Location> Sweeper::select_garbage(const Subscription& subscription,
+                                              std::span<const IndexEntry> entries,
+                                              FoundMarks& found_marks) const {
+  std::vector<Location> garbage;
+  const auto get_mark = [&](size_t index) {
+    return get_value(compute_mark(entries[index].hash, subscription.epoch));
+  };
+  for (size_t index = 0; index < entries.size();) {
+    const PartitionIndex partition = get_partition(entries[index].hash);
+    const std::optional<BloomFilter>& filter = subscription.filters[partition];
+    BloomFilter* const found =
+        filter ? &found_marks.try_emplace(partition, filter->get_block_count()).first->second
+               : nullptr;
+    for (; index < entries.size() && get_partition(entries[index].hash) == partition; ++index) {
+      if (filter && index + prefetch_distance < entries.size()) {
+        const uint64_t later_mark = get_mark(index + prefetch_distance);
+        filter->prefetch(later_mark);
+        found->prefetch(later_mark);
+      }
+      if (const uint64_t mark = get_mark(index); filter && filter->may_contain(mark)) {
+        found->insert(mark);
+      } else if (!put_marks_.is_marked(entries[index].location)) {
+        garbage.push_back(entries[index].location);
+      }
+    }
   }
-  return newest;
+  return garbage;
 }
 
-bool Sweeper::is_reachable(const Cycle& cycle, const IndexEntry& entry) const {
-  const std::optional<BloomFilter>& filter = cycle.filters[get_partition(entry.hash)];
-  return (filter && filter->may_contain(get_value(compute_mark(entry.hash, cycle.epoch)))) ||
-         table_.is_marked(entry.location);
+// A crash during compaction leaves two copies.
+void Sweeper::supersede_older_copies(std::vector<IndexEntry>& entries) {
+  const auto older_copies =
+      std::ranges::unique(entries, [this](const IndexEntry& newest, const IndexEntry& entry) {
+        if (entry.hash != newest.hash) return false;
+        table_.supersede(entry.location, newest.location);
+        return true;
+      });
+  entries.erase(older_copies.begin(), older_copies.end());
 }
 
 }  // namespace varve::store

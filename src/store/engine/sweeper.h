@@ -1,50 +1,34 @@
 #pragma once
 
-#include <bitset>
-
-#include "store/index/index_reader.h"
+#include "store/engine/put_marks.h"
+#include "store/engine/saved_marks.h"
 
 namespace varve::store {
 
-// The node's side of one collection cycle at a time; LocalStore documents the methods.
-// Invariant: an epoch has at most one subscription, so a late duplicate of a request cannot start a
-// cycle that lacks marks.
+// Deletes the objects that have no mark of either kind; LocalStore::sweep documents it.
 class Sweeper {
  public:
-  Sweeper(PackTable& table, IndexReader& index) : table_(table), index_(index) {}
+  Sweeper(PackTable& table, IndexReader& index, const PutMarks& put_marks, SavedMarks& saved_marks)
+      : table_(table), index_(index), put_marks_(put_marks), saved_marks_(saved_marks) {}
 
-  void enable_collection(GcEpoch start_revision) { start_revision_ = start_revision; }
-  void observe_epoch(GcEpoch epoch);
-  Status begin_cycle(GcEpoch epoch, std::span<const PartitionIndex> partitions,
-                     uint32_t mark_task_count);
-  Status add_marks(GcEpoch epoch, std::span<const Mark> marks);
-  Status finish_mark_task(GcEpoch epoch, uint32_t mark_task_index);
-  Task<Result<SweepResult>> sweep(GcEpoch epoch);
-  uint64_t get_memory_bytes() const { return cycle_ ? cycle_->filter_bytes : 0; }
+  Task<Result<SweepResult>> sweep(GcEpoch epoch, PartitionSet deferred_partitions);
 
  private:
-  struct Cycle {
-    GcEpoch epoch{};
-    std::bitset<partition_count> is_subscribed;
-    std::array<std::optional<BloomFilter>, partition_count> filters;
-    uint64_t filter_bytes = 0;
-    std::vector<bool> is_mark_task_finished;
-  };
+  // The marks of the objects that a sweep has found, in filters like those of the Subscription.
+  using FoundMarks = std::map<PartitionIndex, BloomFilter>;
 
-  Status check_epoch(GcEpoch epoch) const;
-  // Returns the cycle of epoch. Without one, no later begin_cycle for epoch succeeds.
-  Result<std::shared_ptr<Cycle>> get_cycle(GcEpoch epoch);
-  Task<Status> sweep_range(const Cycle& cycle, KeyRange range, SweepResult& result);
-  // Removes the copies of the first object from entries, and marks as deleted all but the one
-  // returned.
-  const IndexEntry& take_newest_copy(std::span<const IndexEntry>& entries);
-  bool is_reachable(const Cycle& cycle, const IndexEntry& entry) const;
+  Task<Status> sweep_range(const Subscription& subscription, KeyRange range, SweepResult& result);
+  // Returns the locations of entries that are garbage.
+  std::vector<Location> select_garbage(const Subscription& subscription,
+                                       std::span<const IndexEntry> entries,
+                                       FoundMarks& found_marks) const;
+  // Deletes all but the newest copy of each object.
+  void supersede_older_copies(std::vector<IndexEntry>& entries);
 
   PackTable& table_;
   IndexReader& index_;
-  std::optional<GcEpoch> start_revision_;
-  GcEpoch last_closed_epoch_{};  // It and earlier epochs accept no new subscription.
-  std::shared_ptr<Cycle> cycle_;
+  const PutMarks& put_marks_;
+  SavedMarks& saved_marks_;
 };
 
 }  // namespace varve::store

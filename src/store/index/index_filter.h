@@ -14,6 +14,8 @@ namespace varve::store {
 class BloomFilter {
  public:
   struct alignas(64) Block {
+    bool operator==(const Block&) const = default;
+
     std::array<uint64_t, 8> words{};
   };
 
@@ -41,6 +43,8 @@ class BloomFilter {
   }
   void prefetch(uint64_t key) const { __builtin_prefetch(&blocks_[get_block_index(key)]); }
 
+  bool operator==(const BloomFilter&) const = default;
+  size_t get_block_count() const { return blocks_.size(); }
   size_t get_size() const { return blocks_.size() * sizeof(Block); }
   MutableByteSpan get_bytes() { return std::as_writable_bytes(std::span(blocks_)); }
 

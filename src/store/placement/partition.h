@@ -9,6 +9,7 @@ namespace varve::store {
 
 inline constexpr uint32_t partition_bit_count = 12;
 inline constexpr uint32_t partition_count = 1U << partition_bit_count;
+using PartitionSet = std::bitset<partition_count>;
 
 // The unit of placement and of sweeping; below partition_count.
 using PartitionIndex = uint32_t;

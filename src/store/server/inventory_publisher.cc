@@ -57,6 +57,7 @@ Task<Status> InventoryPublisher::load_records() {
   VARVE_CO_ASSIGN_OR_RETURN(const auto mark, meta::parse_versioned<WriteMarkRecord>(entries[1]));
   VARVE_CO_ASSIGN_OR_RETURN(inventory_, parse_inventory(record.value));
   for (size_t index = 0; index < 3; ++index) revisions_[keys[index]] = entries[index].revision;
+  store_.check_put_marks({GcEpoch{mark.value.put_mark_epoch()}, mark.value.put_mark_count()});
   // Repair requests must carry an epoch at least as new as any that this node has marked for.
   store_.observe_epoch(static_cast<GcEpoch>(entries[3].revision));
 
@@ -209,12 +210,12 @@ Duration InventoryPublisher::get_publish_interval() const {
 
 Task<Status> InventoryPublisher::publish_write_mark(Duration timeout) {
   const MonotonicTime deadline = context_.runtime.get_monotonic_time() + timeout;
-  const WriteMark write_mark = store_.get_write_mark();
+  const DurableMark write_mark = get_durable_mark();
   while (published_mark_ < write_mark) {
     if (publishing_mark_ < write_mark) request_publication();
     if (co_await was_published_.wait_until(deadline)) continue;
     co_return make_error(StatusCode::kFailedPrecondition, "etcd lacks write_mark={} of node_id={}",
-                         write_mark, context_.node_id);
+                         write_mark.first, context_.node_id);
   }
   co_return Status();
 }
@@ -224,7 +225,7 @@ Task<> InventoryPublisher::publish_periodically() {
     if (!is_publication_requested_) co_await has_request_.wait_for(get_publish_interval());
     observe_store();
     const bool is_mark_due =
-        store_.get_write_mark() != published_mark_ &&
+        get_durable_mark() != published_mark_ &&
         context_.runtime.get_monotonic_time() >= publication_time_ + options_.write_mark_interval;
     if (is_publication_requested_ || has_inventory_changed_ || is_mark_due) {
       while (!co_await publish_records()) co_await sleep_for(conflict_retry_delay);
@@ -296,6 +297,8 @@ meta::Transaction InventoryPublisher::create_transaction(const PartitionTable& t
   WriteMarkRecord mark;
   mark.set_store_id(get_value(store_.get_store_id()));
   mark.set_write_mark(get_value(store_.get_write_mark()));
+  mark.set_put_mark_epoch(get_value(store_.get_put_mark_position().epoch));
+  mark.set_put_mark_count(store_.get_put_mark_position().mark_count);
   mark.set_comparison_start(get_value(comparison_start_));
   transaction.put(mark_key_, revisions_[mark_key_], mark.SerializeAsString());
   const meta::Revision full_revision = revisions_[full_key_];
@@ -320,7 +323,7 @@ Task<std::optional<meta::Revision>> InventoryPublisher::publish_records() {
   unconfirmed_damage_ = std::exchange(damaged_partitions_, {});
   const bool includes_inventory = std::exchange(has_inventory_changed_, false);
   const PartitionSet published_partitions = get_held_partition_set();
-  publishing_mark_ = store_.get_write_mark();
+  publishing_mark_ = get_durable_mark();
   const uint64_t loss_count = reported_loss_count_;
   const meta::Transaction transaction = create_transaction(table, includes_inventory);
   const meta::CommitResult result = co_await meta::commit_until_settled(context_.meta, transaction);

@@ -61,6 +61,12 @@ class InventoryPublisher {
   std::vector<Hash> get_damaged_hashes(size_t count) const;
 
  private:
+  // Neither element decreases.
+  using DurableMark = std::pair<WriteMark, PutMarkPosition>;
+
+  DurableMark get_durable_mark() const {
+    return {store_.get_write_mark(), store_.get_put_mark_position()};
+  }
   Task<Status> load_records();
   bool has_unpublished_loss(PartitionIndex partition) const {
     return damaged_partitions_[partition] || unconfirmed_damage_[partition];
@@ -98,8 +104,8 @@ class InventoryPublisher {
   bool is_full_ = false;
   bool has_failed_device_ = false;
   bool is_publication_requested_ = false;
-  WriteMark publishing_mark_{};  // Of the last attempt, which is repeated until it succeeds.
-  WriteMark published_mark_{};
+  DurableMark publishing_mark_{};  // Of the last attempt, which is repeated until it succeeds.
+  DurableMark published_mark_{};
   MonotonicTime publication_time_;
   PutTimestamp comparison_start_{1};  // Of the last attempt.
   PutTimestamp published_comparison_start_{};

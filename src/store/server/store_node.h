@@ -21,6 +21,9 @@ class StoreNode {
   LocalStore& get_local_store();
   // The partitions of which this node may hold objects, as an owner or otherwise; ascending.
   std::vector<PartitionIndex> get_held_partitions() const;
+  // Returns the partitions in which a rollback could have erased marks of epoch, and whose other
+  // holders have yet to repeat their recent puts and probes.
+  Task<Result<PartitionSet>> list_unmerged_partitions(GcEpoch epoch);
 
  private:
   struct Components;

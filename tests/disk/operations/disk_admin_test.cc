@@ -308,7 +308,8 @@ TEST_F(DiskAdminTest, ControllerFoldsOrphanedDisksAndDeletesTheirStreamAndPins) 
 
 TEST_F(DiskAdminTest, BalancingMovesOnlyDisksThatGatewaysUse) {
   const std::array<const char*, 4> names{"b", "c", "d", "e"};
-  std::vector<TestClient> clients{client_};
+  // With equal loads, moving the last disk would be a tie.
+  std::vector<TestClient> clients{client_, client_};
   for (const char* name : names) {
     ASSERT_OK(cluster_.create_disk(name));
     clients.push_back(cluster_.attach(0, {.export_name = name, .is_resumable = true}).value());

@@ -39,11 +39,12 @@ class StoreModel : public LocalStoreHarness {
     }
     store->confirm_losses(store->take_loss_report().loss_count);  // Releases the loss marker.
     ASSERT_OK(sweep({}));
+    host.get_runtime().run_in_scope([this] { store->end_cycle(epoch); });
     ASSERT_OK(compact());
     simulator.run_for(1s);
     ASSERT_OK(compact());
     EXPECT_EQ(store->get_usage().object_count, 0);
-    EXPECT_LE(disk.get_used_bytes(), 12 * kibibyte)
+    EXPECT_LE(disk.get_used_bytes(), 16 * kibibyte)
         << fmt::format("{}", fmt::join(disk.list_files(), " "));
   }
 
@@ -213,7 +214,7 @@ class StoreModel : public LocalStoreHarness {
     ObjectNumbers roots = make_number_range(shared_object_count, object_count);
     for (const auto& [number, version] : roots_) roots.push_back(number);
     co_await sleep_for(random_.draw_duration({0ms, 50ms}));
-    VARVE_CO_RETURN_IF_ERROR(mark_roots(*store, epoch, roots));
+    VARVE_CO_RETURN_IF_ERROR(co_await complete_walk(*store, epoch, get_numbered_hashes(roots)));
     VARVE_CO_RETURN_IF_ERROR((co_await store->sweep(epoch)).status());
     if (random_.draw_bool(0.3)) co_return Status();
     const Duration timeout = random_.draw_one_of<Duration>({5ms, 1h});

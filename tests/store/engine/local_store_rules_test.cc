@@ -86,7 +86,7 @@ TEST(LocalStoreRulesTest, MarksEveryPutAndProbeAfterLearningOfTheEpoch) {
     expect_store_rule("store.mark_on_put_and_probe", [&](LocalStoreHarness& harness) {
       harness.epoch = GcEpoch{2};
       VARVE_RETURN_IF_ERROR(add_references(harness));
-      VARVE_RETURN_IF_ERROR(mark_roots(*harness.store, harness.epoch, {}));
+      VARVE_RETURN_IF_ERROR(harness.mark_roots({}));
       VARVE_RETURN_IF_ERROR(sweep_and_verify(harness, harness.epoch));
       VARVE_RETURN_IF_ERROR(harness.verify_absent({2}));
       return harness.verify_present({200});
@@ -100,17 +100,7 @@ TEST(LocalStoreRulesTest, KeepsMarksThroughCompaction) {
     harness.epoch = get_next(harness.epoch);
     VARVE_RETURN_IF_ERROR(harness.count_present({1}).status());
     VARVE_RETURN_IF_ERROR(harness.compact());
-    VARVE_RETURN_IF_ERROR(mark_roots(*harness.store, harness.epoch, {}));
-    return sweep_and_verify(harness, harness.epoch);
-  });
-}
-
-TEST(LocalStoreRulesTest, SkipsACycleThatBeganBeforeTheProcess) {
-  expect_store_rule("store.skip_cycle_older_than_process", [](LocalStoreHarness& harness) {
-    harness.epoch = GcEpoch{2};
-    VARVE_RETURN_IF_ERROR(harness.put({1}));
-    VARVE_RETURN_IF_ERROR(harness.restart_after_power_loss());
-    mark_roots(*harness.store, harness.epoch, {}).IgnoreError();
+    VARVE_RETURN_IF_ERROR(harness.mark_roots({}));
     return sweep_and_verify(harness, harness.epoch);
   });
 }
@@ -118,41 +108,12 @@ TEST(LocalStoreRulesTest, SkipsACycleThatBeganBeforeTheProcess) {
 TEST(LocalStoreRulesTest, EndsACycleAtANewerEpoch) {
   expect_store_rule("store.newer_epoch_ends_cycle", [](LocalStoreHarness& harness) {
     harness.epoch = GcEpoch{2};
-    VARVE_RETURN_IF_ERROR(mark_roots(*harness.store, harness.epoch, {}));
+    VARVE_RETURN_IF_ERROR(harness.mark_roots({}));
     VARVE_RETURN_IF_ERROR(harness.put({1}));
     harness.spawn(harness.store->sweep(harness.epoch));
-    harness.store->observe_epoch(GcEpoch{3});
+    harness.spawn(harness.store->probe({}, GcEpoch{3}));
     harness.simulator.run_for(1s);
     return harness.verify_present({1});
-  });
-}
-
-TEST(LocalStoreRulesTest, SweepsOnlyIfSubscribedBeforeMarking) {
-  expect_store_rule("store.subscribe_before_marking", [](LocalStoreHarness& harness) {
-    const GcEpoch epoch{2};
-    const Mark mark = compute_mark(get_numbered_object(1).hash, epoch);
-    harness.store->add_marks(epoch, std::span(&mark, 1)).IgnoreError();
-    mark_roots(*harness.store, epoch, {}).IgnoreError();
-    return sweep_and_verify(harness, epoch);
-  });
-}
-
-TEST(LocalStoreRulesTest, IgnoresLateDuplicatesOfAFinishedCycle) {
-  expect_store_rule("store.subscribe_before_marking", [](LocalStoreHarness& harness) {
-    VARVE_RETURN_IF_ERROR(harness.sweep({1}).status());
-    mark_roots(*harness.store, harness.epoch, {}).IgnoreError();
-    return sweep_and_verify(harness, harness.epoch);
-  });
-}
-
-TEST(LocalStoreRulesTest, SweepsOnlyWithEveryEndMarker) {
-  expect_store_rule("store.sweep_requires_end_markers", [](LocalStoreHarness& harness) {
-    const GcEpoch epoch{2};
-    const PartitionIndex partition = get_partition(get_numbered_object(1).hash);
-    VARVE_RETURN_IF_ERROR(harness.store->begin_cycle(epoch, std::span(&partition, 1), 2));
-    VARVE_RETURN_IF_ERROR(harness.store->finish_mark_task(epoch, 0));
-    VARVE_RETURN_IF_ERROR(harness.store->finish_mark_task(epoch, 0));
-    return sweep_and_verify(harness, epoch);
   });
 }
 
@@ -170,7 +131,7 @@ TEST(LocalStoreRulesTest, TreatsCondemnedObjectsAsAbsent) {
 TEST(LocalStoreRulesTest, ChecksMarksAtomicallyWithCondemning) {
   const auto scenario = [](LocalStoreHarness& harness) {
     harness.epoch = GcEpoch{2};
-    VARVE_RETURN_IF_ERROR(mark_roots(*harness.store, harness.epoch, {}));
+    VARVE_RETURN_IF_ERROR(harness.mark_roots({}));
     harness.spawn(harness.store->sweep(harness.epoch));
     ObjectNumbers present_numbers;
     for (uint64_t number = 0; number < 200; ++number) {

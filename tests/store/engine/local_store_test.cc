@@ -90,8 +90,6 @@ TEST_F(LocalStoreTest, RejectsInvalidRequestsAndOptions) {
             StatusCode::kInvalidArgument);
   EXPECT_EQ(run(store->list_partition(0, UINT64_MAX)).status().code(),
             StatusCode::kInvalidArgument);
-  EXPECT_EQ(store->begin_cycle(GcEpoch{2}, std::array{partition_count}, 1).code(),
-            StatusCode::kInvalidArgument);
   host.kill();
   options.index_shard_count = 3;
   EXPECT_THAT(std::string(start().message()), testing::HasSubstr("index_shard_count"));
@@ -349,7 +347,7 @@ TEST_F(LocalStoreTest, ReclaimsDroppedObjectsInTheBackground) {
   EXPECT_OK(verify_absent(numbers));
   const WriteMark write_mark = store->get_write_mark();
   simulator.run_for(3s);
-  EXPECT_LE(disk.get_used_bytes(), 8 * kibibyte);
+  EXPECT_LE(disk.get_used_bytes(), 12 * kibibyte);
   ASSERT_OK(restart_after_power_loss());
   EXPECT_GE(store->get_write_mark(), write_mark);
 }
@@ -357,13 +355,12 @@ TEST_F(LocalStoreTest, ReclaimsDroppedObjectsInTheBackground) {
 TEST_F(LocalStoreTest, SweepsOnlySubscribedPartitions) {
   ASSERT_OK(start());
   ASSERT_OK(put(numbers));
-  std::vector<PartitionIndex> partitions;
+  PartitionSet partitions;
   for (PartitionIndex partition = 0; partition < partition_count; ++partition) {
-    if (partition % 512 < 100) partitions.push_back(partition);
+    partitions[partition] = partition % 512 < 100;
   }
   epoch = get_next(epoch);
-  ASSERT_OK(store->begin_cycle(epoch, partitions, 1));
-  ASSERT_OK(store->finish_mark_task(epoch, 0));
+  ASSERT_OK(run(complete_walk(*store, epoch, {}, partitions)));
   ASSERT_OK(run(store->sweep(epoch)));
   for (const uint64_t number : numbers) {
     const bool is_swept = get_partition(get_numbered_object(number).hash) % 512 < 100;

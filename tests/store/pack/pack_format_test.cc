@@ -160,7 +160,7 @@ TEST(IndexFormatTest, EncodesPackStates) {
 
 TEST(MarkTest, KeepsThePartitionAndDependsOnTheEpoch) {
   const Mark mark = compute_mark(make_test_hash(), GcEpoch{1});
-  EXPECT_EQ(format_hex(get_object_bytes(mark)), "d52b6d72f71d7dba");
+  EXPECT_EQ(format_hex(get_object_bytes(mark)), "2de13a88b43a7fba");
   EXPECT_EQ(get_partition(mark), 0xba7);
   EXPECT_NE(mark, compute_mark(make_test_hash(), GcEpoch{2}));
 }

@@ -1,0 +1,68 @@
+#include "control/collection_queries.h"
+
+#include "control/control_methods.h"
+#include "gc/gc_requests.h"
+
+namespace varve::control {
+namespace {
+
+constexpr const char* upgrade_message =
+    "no collection cycle runs until every node is upgraded or removed";
+
+Task<bool> supports_cycles(meta::Membership& membership) {
+  (co_await membership.refresh()).IgnoreError();
+  co_return membership.get_cluster_version() >= meta::ClusterVersion::v2;
+}
+
+Task<Result<gc::GcCycleRecord>> wait_for_cycle(meta::NodeContext context, gc::RequestKind kind,
+                                               ControllerLocator find_controller) {
+  const auto is_controller_active = [&]() -> Task<bool> {
+    const auto activity = co_await context.rpc.call_with_message<admin::Activity>(
+        find_controller(), controller_activity_method, admin::Empty(), 1s);
+    co_return activity.ok() && activity->is_running();
+  };
+  co_return co_await gc::request_cycle(context.meta, kind, is_controller_active);
+}
+
+}  // namespace
+
+Task<Status> collect_garbage(meta::NodeContext context, ControllerLocator find_controller,
+                             admin::QueryResponse& response) {
+  if (!co_await supports_cycles(context.membership)) {
+    response.add_warnings(upgrade_message);
+    co_return Status();
+  }
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const gc::GcCycleRecord record,
+      co_await wait_for_cycle(context, gc::RequestKind::collection, std::move(find_controller)));
+  response.set_reclaimed_bytes(record.last_summary().reclaimed_bytes());
+  *response.mutable_warnings() = record.last_summary().warnings();
+  co_return gc::get_failure(record);
+}
+
+Task<Status> check_references(meta::NodeContext context, ControllerLocator find_controller,
+                              admin::ScrubSummary& summary) {
+  const auto report_error = [&](const auto& cause) {
+    summary.add_node_errors(fmt::format("some references were not checked: {}", cause));
+  };
+  if (!co_await supports_cycles(context.membership)) {
+    report_error(upgrade_message);
+    co_return Status();
+  }
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const gc::GcCycleRecord record,
+      co_await wait_for_cycle(context, gc::RequestKind::check, std::move(find_controller)));
+  if (record.has_failure()) report_error(gc::get_failure(record));
+  if (!record.damage().check_error().empty()) report_error(record.damage().check_error());
+  for (const gc::GcDamageReport::Disk& disk : record.damage().disks()) {
+    admin::DamagedDisk& damaged_disk = *summary.add_damaged_disks();
+    damaged_disk.set_name(disk.name());
+    damaged_disk.set_missing_object_count(disk.missing_object_count());
+  }
+  if (const uint32_t count = record.damage().omitted_disk_count(); count > 0) {
+    summary.add_node_errors(fmt::format("{} more disks have lost data", count));
+  }
+  co_return Status();
+}
+
+}  // namespace varve::control

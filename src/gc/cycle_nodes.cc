@@ -1,0 +1,67 @@
+#include "gc/cycle_nodes.h"
+
+#include "runtime/combinators.h"
+
+namespace varve::gc {
+
+StoreAddresses list_store_addresses(const meta::Membership& membership) {
+  StoreAddresses addresses;
+  for (const auto& [id, record] : membership.get_nodes()) {
+    if (record.state() == meta::NODE_STATE_LOST || record.store_address().empty()) continue;
+    addresses[id] = record.store_address();
+  }
+  return addresses;
+}
+
+Duration get_age(const meta::NodeContext& context, int64_t time_ns) {
+  return std::max(context.get_cluster_time().wall_time - WallTime(Duration(time_ns)), Duration());
+}
+
+CycleNodes::CycleNodes(meta::NodeContext context, const GcOptions& options, GcSummary& summary)
+    : context_(context),
+      options_(options),
+      summary_(summary),
+      addresses_(list_store_addresses(context.membership)),
+      start_time_(context.runtime.get_monotonic_time() -
+                  get_age(context, summary.start_time_ns())) {}
+
+bool CycleNodes::has_timed_out(NodeId id, MonotonicTime failure_time) const {
+  const meta::NodeRecord* node = context_.membership.find_node(id);
+  const Duration timeout = std::clamp((failure_time - start_time_) / 2, options_.min_node_timeout,
+                                      options_.max_node_timeout);
+  return node == nullptr || node->state() == meta::NODE_STATE_LOST ||
+         context_.runtime.get_monotonic_time() >= failure_time + timeout;
+}
+
+void CycleNodes::exclude_node(NodeId id, const Status& cause) {
+  summary_.add_warnings(fmt::format("node {} kept its garbage: {}", id, cause));
+  addresses_.erase(id);
+}
+
+Task<Status> CycleNodes::run_on_node(const Step& step, NodeId id) {
+  const std::string address = addresses_.at(id);
+  MonotonicTime progress_time = context_.runtime.get_monotonic_time();
+  while (true) {
+    const Result<bool> is_done = co_await step(id, address);
+    if (is_done.value_or(false) || absl::IsAborted(is_done.status())) co_return is_done.status();
+    if (is_done.ok()) {
+      progress_time = context_.runtime.get_monotonic_time();
+    } else if (is_transient_error(is_done.status()) && !has_timed_out(id, progress_time)) {
+      co_await sleep_for(options_.retry_delay);
+    } else {
+      exclude_node(id, is_done.status());
+      co_return Status();
+    }
+  }
+}
+
+Task<Status> CycleNodes::run_on_nodes(Step step) {
+  std::vector<Task<Status>> tasks;
+  tasks.reserve(addresses_.size());
+  for (const auto& [id, address] : addresses_) tasks.push_back(run_on_node(step, id));
+  Status first_error;
+  for (const Status& status : co_await wait_for_all(std::move(tasks))) first_error.Update(status);
+  co_return first_error;
+}
+
+}  // namespace varve::gc

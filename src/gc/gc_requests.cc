@@ -1,0 +1,73 @@
+#include "gc/gc_requests.h"
+
+#include "gc/cycle_record.h"
+#include "meta/prefix_watcher.h"
+#include "runtime/combinators.h"
+#include "runtime/runtime.h"
+
+namespace varve::gc {
+
+namespace {
+
+constexpr Duration request_timeout = 10s;
+constexpr Duration controller_poll_interval = 2s;
+constexpr int max_failed_poll_count = 10;
+
+std::string get_request_key(RequestKind kind) {
+  return std::string(request_key_prefix) + (kind == RequestKind::check ? "check" : "collection");
+}
+
+int64_t get_revision(const GcRequests& requests, RequestKind kind) {
+  return kind == RequestKind::check ? requests.check_revision() : requests.collection_revision();
+}
+
+}  // namespace
+
+GcRequests parse_requests(const std::vector<meta::KeyValue>& entries) {
+  const auto find_revision = [&](RequestKind kind) {
+    const auto entry = std::ranges::find(entries, get_request_key(kind), &meta::KeyValue::key);
+    return entry == entries.end() ? 0 : get_value(entry->revision);
+  };
+  GcRequests requests;
+  requests.set_collection_revision(find_revision(RequestKind::collection));
+  requests.set_check_revision(find_revision(RequestKind::check));
+  return requests;
+}
+
+bool has_new_request(const GcRequests& requests, const GcCycleRecord& record) {
+  const auto is_new = [&](RequestKind kind) {
+    return get_revision(requests, kind) >
+           std::max({get_revision(record.open_cycle().summary().requests(), kind),
+                     get_revision(record.last_summary().requests(), kind),
+                     get_revision(record.failure().requests(), kind)});
+  };
+  return is_new(RequestKind::collection) || is_new(RequestKind::check);
+}
+
+Task<Result<GcCycleRecord>> request_cycle(meta::MetaStore& meta, RequestKind kind,
+                                          std::function<Task<bool>()> is_controller_active) {
+  // An ambiguous commit may be taken for that of a concurrent request, which serves as well.
+  auto write_request = meta::update_versioned<GcEmpty>(
+      meta, get_request_key(kind), [](meta::Versioned<GcEmpty>& /*record*/) { return Status(); });
+  VARVE_CO_ASSIGN_OR_RETURN(const auto request,
+                            co_await run_with_timeout(request_timeout, std::move(write_request)));
+  const auto covers_request = [&](const GcRequests& requests) {
+    return get_revision(requests, kind) >= get_value(request.revision);
+  };
+  Result<GcCycleRecord> record = GcCycleRecord();
+  meta::PrefixWatcher watcher(meta, cycle_key, [&](const std::vector<meta::KeyValue>& entries) {
+    if (!entries.empty()) record = parse_message<GcCycleRecord>(to_bytes(entries.front().value));
+  });
+  for (int failed_poll_count = 0; failed_poll_count < max_failed_poll_count;) {
+    VARVE_CO_RETURN_IF_ERROR(record);
+    const bool has_ended = covers_request(record->last_summary().requests());
+    if (has_ended) record->clear_failure();
+    if (has_ended || covers_request(record->failure().requests())) co_return record;
+    if (co_await watcher.wait_for_change(controller_poll_interval)) continue;
+    const bool is_active = co_await is_controller_active();
+    failed_poll_count = is_active ? 0 : failed_poll_count + 1;
+  }
+  co_return absl::UnavailableError("no controller is active; the cycle continues when one is");
+}
+
+}  // namespace varve::gc

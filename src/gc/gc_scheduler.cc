@@ -1,0 +1,91 @@
+#include "gc/gc_scheduler.h"
+
+#include <spdlog/spdlog.h>
+
+#include "gc/cycle_nodes.h"
+#include "gc/gc_protocol.h"
+#include "gc/gc_requests.h"
+
+namespace varve::gc {
+
+namespace {
+constexpr Duration damage_retry_delay = 1min;
+// Estimates take at most a fifth of the time.
+constexpr int pause_per_estimate_duration = 4;
+}  // namespace
+
+GcScheduler::GcScheduler(meta::NodeContext context, GcCoordinator& coordinator)
+    : context_(context),
+      coordinator_(coordinator),
+      options_(coordinator.get_options().schedule),
+      request_watcher_(context.meta, request_key_prefix,
+                       [this](const auto& entries) { requests_ = parse_requests(entries); }) {
+  const int64_t time_ns = context.get_cluster_time().wall_time.time_since_epoch().count();
+  initial_summary_.set_start_time_ns(time_ns);
+  initial_summary_.set_end_time_ns(time_ns);
+  tasks_.spawn(run_schedule());
+}
+
+Task<> GcScheduler::run_schedule() {
+  while (true) {
+    const std::string known_requests = requests_.SerializeAsString();
+    // The coordinator logs and records its errors, and the next iteration tries again.
+    if (context_.membership.get_cluster_version() >= meta::ClusterVersion::v2) {
+      (co_await run_due_cycles()).IgnoreError();
+    }
+    if (requests_.SerializeAsString() == known_requests) {
+      co_await request_watcher_.wait_for_change(options_.usage_poll_interval);
+    }
+  }
+}
+
+Task<Status> GcScheduler::run_due_cycles() {
+  VARVE_CO_ASSIGN_OR_RETURN(const GcCycleRecord record, co_await read_cycle_record(context_.meta));
+  std::string_view reason;
+  if (!has_new_request(requests_, record)) {
+    const bool is_damaged = is_damage(get_failure(record));
+    const Duration retry_delay = is_damaged ? damage_retry_delay : Duration();
+    if (get_age(context_, record.failure().time_ns()) < retry_delay) co_return Status();
+    if (!record.has_open_cycle()) {
+      VARVE_CO_ASSIGN_OR_RETURN(reason, co_await find_reason(record));
+      if (reason.empty()) co_return Status();
+    } else if (is_damaged && options_.is_automatic &&
+               get_age(context_, record.open_cycle().summary().start_time_ns()) >
+                   options_.retention / 2) {
+      reason = "damage";  // The damaged history may have expired.
+    }
+  }
+  if (!reason.empty()) spdlog::info("gc cycle is due reason={}", reason);
+  co_return (co_await coordinator_.run_cycles(requests_, !reason.empty())).status();
+}
+
+Task<Result<std::string_view>> GcScheduler::find_reason(const GcCycleRecord& record) {
+  const GcEpoch ended_epoch{record.last_summary().epoch()};
+  const UsageList usage = co_await coordinator_.read_usage(ended_epoch, ended_epoch);
+  if (!options_.is_automatic) co_return "";
+  if (record.has_failure()) co_return "retry";
+  if (initial_summary_.final_usage_size() < usage.size()) {
+    *initial_summary_.mutable_final_usage() = usage;
+  }
+  const GcSummary& summary = record.has_last_summary() ? record.last_summary() : initial_summary_;
+  const GcBaseline baseline{get_age(context_, summary.end_time_ns()), summary, record.damage()};
+  const bool has_lost_copies =
+      std::ranges::any_of(placement_.get_table()->entries, [&](const store::PartitionEntry& entry) {
+        return get_value(entry.loss_version) > summary.table_version();
+      });
+  const std::string_view reason = find_immediate_reason(options_, baseline, usage, has_lost_copies);
+  const MonotonicTime start_time = context_.runtime.get_monotonic_time();
+  const Duration interval = get_estimate_interval(options_);
+  if (!reason.empty() || baseline.age < interval || start_time < next_estimate_time_)
+    co_return reason;
+
+  const Result<GcEstimate> estimate = co_await coordinator_.estimate_cycle();
+  const MonotonicTime end_time = context_.runtime.get_monotonic_time();
+  next_estimate_time_ = std::max(start_time + interval,
+                                 end_time + pause_per_estimate_duration * (end_time - start_time));
+  if (is_damage(estimate.status())) co_return "damage";
+  VARVE_CO_RETURN_IF_ERROR(estimate);
+  co_return find_estimated_reason(options_, baseline, *estimate);
+}
+
+}  // namespace varve::gc

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "gc/gc_coordinator.h"
+#include "meta/prefix_watcher.h"
+#include "store/placement/placement_view.h"
+
+namespace varve::gc {
+
+// Has a coordinator continue the open cycle, serve requests, and start the cycles that
+// gc_schedule.h calls for. The controller has one while it holds that role. Thread: one event loop.
+class GcScheduler {
+ public:
+  GcScheduler(meta::NodeContext context, GcCoordinator& coordinator);
+
+ private:
+  Task<> run_schedule();
+  Task<Status> run_due_cycles();
+  // Returns why a new cycle is due, or an empty string.
+  Task<Result<std::string_view>> find_reason(const GcCycleRecord& record);
+
+  meta::NodeContext context_;
+  GcCoordinator& coordinator_;
+  GcScheduleOptions options_;
+  GcRequests requests_;
+  // Stands for the last cycle if there has been none.
+  GcSummary initial_summary_;
+  MonotonicTime next_estimate_time_ = MonotonicTime::min();
+  store::PlacementView placement_{context_.meta};
+  meta::PrefixWatcher request_watcher_;
+  TaskGroup tasks_;
+};
+
+}  // namespace varve::gc

@@ -1,0 +1,73 @@
+#include "gc/owner_lookup.h"
+
+#include "base/encoding.h"
+#include "base/slices.h"
+#include "gc/gc_protocol.h"
+
+namespace varve::gc {
+
+namespace {
+
+constexpr size_t max_lookup_hash_count = 4096;
+constexpr Duration lookup_timeout = 5s;
+
+// Asks the owners of each hash in turn, until one reports a match.
+Task<std::vector<bool>> find_matches(meta::NodeContext context, const store::PartitionTable& table,
+                                     rpc::Method method, GcEpoch epoch, std::vector<Hash> hashes) {
+  std::vector<bool> is_match(hashes.size());
+  const auto ask_owner = [&](std::string address, std::vector<size_t> indexes) -> Task<> {
+    for (const auto slice : split_into_slices(std::span(indexes), max_lookup_hash_count)) {
+      GcLookup lookup;
+      lookup.set_epoch(get_value(epoch));
+      for (const size_t index : slice) {
+        lookup.mutable_hashes()->append(to_string_view(get_object_bytes(hashes[index])));
+      }
+      const auto response = co_await context.rpc.call_with_message<GcLookupResponse>(
+          address, method, std::move(lookup), lookup_timeout);
+      if (!response.ok() || response->is_match_size() != std::ssize(slice)) co_return;
+      for (int position = 0; position < response->is_match_size(); ++position) {
+        is_match[slice[position]] = response->is_match(position);
+      }
+    }
+  };
+  for (size_t slot_index = 0; slot_index < store::copy_count; ++slot_index) {
+    std::map<NodeId, std::vector<size_t>> indexes_by_owner;
+    for (size_t index = 0; index < hashes.size(); ++index) {
+      if (is_match[index]) continue;
+      indexes_by_owner[table.get_entry(hashes[index]).owners[slot_index]].push_back(index);
+    }
+    TaskGroup requests;
+    for (auto& [id, indexes] : indexes_by_owner) {
+      const meta::NodeRecord* node = context.membership.find_node(id);
+      if (node == nullptr || context.rpc.is_unresponsive(node->store_address())) continue;
+      requests.spawn(ask_owner(node->store_address(), std::move(indexes)));
+    }
+    co_await requests.wait_until_empty();
+  }
+  co_return is_match;
+}
+
+}  // namespace
+
+Task<std::vector<bool>> find_live_objects(meta::NodeContext context,
+                                          const store::PartitionTable& table, GcEpoch epoch,
+                                          std::vector<Hash> hashes) {
+  std::vector<bool> is_live =
+      co_await find_matches(context, table, find_unmarked_method, epoch, std::move(hashes));
+  is_live.flip();
+  co_return is_live;
+}
+
+Task<std::vector<bool>> find_stored_objects(meta::NodeContext context,
+                                            const store::PartitionTable& table,
+                                            std::vector<Hash> hashes) {
+  return find_matches(context, table, find_stored_method, GcEpoch{}, std::move(hashes));
+}
+
+Task<Result<store::PartitionTable>> read_partition_table(meta::MetaStore& meta) {
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::KeyValue entry,
+                            co_await meta.get(store::partition_table_key));
+  co_return store::PartitionTable::parse(entry);
+}
+
+}  // namespace varve::gc

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "meta/node_context.h"
+#include "store/placement/partition_table.h"
+
+// Questions about objects that the owners of their partitions answer. Neither marks an object.
+namespace varve::gc {
+
+// An element of the result is false only if a node that has every mark of the cycle of epoch lacks
+// that of the hash. The marks of puts and probes do not count. Nodes keep the marks from the end of
+// the walk until the end of the cycle.
+Task<std::vector<bool>> find_live_objects(meta::NodeContext context,
+                                          const store::PartitionTable& table, GcEpoch epoch,
+                                          std::vector<Hash> hashes);
+
+// An element of the result is true if an owner has answered that it has the object.
+Task<std::vector<bool>> find_stored_objects(meta::NodeContext context,
+                                            const store::PartitionTable& table,
+                                            std::vector<Hash> hashes);
+
+// A plain read, so the result is a hint.
+Task<Result<store::PartitionTable>> read_partition_table(meta::MetaStore& meta);
+
+}  // namespace varve::gc

@@ -1,0 +1,117 @@
+#include "store/engine/put_marks.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/safety_rule.h"
+
+namespace varve::store {
+
+namespace {
+
+uint64_t encode_position(PackId pack_id, uint32_t ordinal) {
+  return uint64_t{get_value(pack_id)} << 32 | ordinal;
+}
+
+Location decode_position(uint64_t word) {
+  return {.pack_id = static_cast<PackId>(word >> 32), .ordinal = static_cast<uint32_t>(word)};
+}
+
+}  // namespace
+
+Task<> PutMarks::load() {
+  const auto visit_record = std::bind_front(&PutMarks::load_record, this);
+  const Status status = co_await file_.load(visit_record);
+  is_loaded_ = is_rule_enforced("store.restart_marks_new_locations");
+  if (!status.ok()) {
+    if (!absl::IsNotFound(status)) spdlog::warn("the marks of puts are lost: error={}", status);
+    all_marked_epoch_ = every_epoch;
+    file_.discard();
+  }
+  file_.start_writing();
+}
+
+bool PutMarks::load_record(MarkRecordKind kind, MarkFile::Words words) {
+  if (kind == MarkRecordKind::epoch) {
+    table_.observe_epoch(GcEpoch{words.front()});
+    all_marked_epoch_ = GcEpoch{words.back()};
+    return true;
+  }
+  for (const uint64_t word : words) {
+    const Location location = decode_position(word);
+    if (kind == MarkRecordKind::old_packs) {
+      old_object_counts_[location.pack_id] = location.ordinal;
+    } else {
+      table_.mark(location);
+      confirmed_count_ = ++marked_count_;
+    }
+  }
+  return kind == MarkRecordKind::old_packs || kind == MarkRecordKind::locations;
+}
+
+void PutMarks::set_start_revision(GcEpoch start_revision) {
+  if (all_marked_epoch_ != every_epoch) return;
+  // The previous process may have confirmed puts and probes whose marks are lost.
+  all_marked_epoch_ = is_rule_enforced("store.lost_marks_mark_all") ? start_revision : GcEpoch{};
+  restart_file();
+}
+
+void PutMarks::observe_epoch(GcEpoch epoch) {
+  if (epoch <= table_.get_epoch()) return;
+  table_.observe_epoch(epoch);
+  restart_file();
+}
+
+void PutMarks::mark_all(GcEpoch epoch) {
+  if (epoch <= all_marked_epoch_) return;
+  all_marked_epoch_ = epoch;
+  if (are_all_marked()) file_.restart();
+  append_epoch_record();
+}
+
+void PutMarks::restart_file() {
+  is_loaded_ = false;
+  marked_count_ = confirmed_count_ = 0;
+  unsaved_locations_.clear();
+  old_object_counts_.clear();
+  std::vector<uint64_t> words;
+  for (const PackId pack_id : table_.list_packs()) {
+    const uint32_t object_count = table_.find_pack(pack_id)->object_count;
+    old_object_counts_[pack_id] = object_count;
+    words.push_back(encode_position(pack_id, object_count));
+  }
+  file_.restart();
+  append_epoch_record();
+  file_.append(MarkRecordKind::old_packs, words);
+}
+
+void PutMarks::append_epoch_record() {
+  const std::array words{get_value(table_.get_epoch()), get_value(all_marked_epoch_)};
+  file_.append(MarkRecordKind::epoch, words);
+}
+
+bool PutMarks::is_old(const Location& location) const {
+  const auto pack = old_object_counts_.find(location.pack_id);
+  return pack != old_object_counts_.end() && location.ordinal < pack->second;
+}
+
+void PutMarks::mark(const Location& location) {
+  if (!is_marked(location) && is_old(location)) {
+    unsaved_locations_.push_back(encode_position(location.pack_id, location.ordinal));
+    ++marked_count_;
+  }
+  table_.mark(location);
+}
+
+Task<Status> PutMarks::wait_until_durable() {
+  file_.append(MarkRecordKind::locations, unsaved_locations_);
+  unsaved_locations_.clear();
+  // The sender publishes a root that the cycle's walk does not see, so only this mark protects the
+  // object from the sweep of a later process.
+  if (!is_rule_enforced("store.save_marks_before_replying")) co_return Status();
+  const PutMarkPosition position{table_.get_epoch(), marked_count_};
+  VARVE_CO_RETURN_IF_ERROR(co_await file_.wait_until_durable());
+  if (get_position() < position) confirmed_count_ = position.mark_count;
+  co_return Status();
+}
+
+}  // namespace varve::store

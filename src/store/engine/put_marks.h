@@ -1,0 +1,57 @@
+#pragma once
+
+#include "store/engine/mark_file.h"
+
+namespace varve::store {
+
+// Carries the marks of puts and probes, which the PackTable holds, through restarts. Only a mark on
+// an old location, one that existed when the node learned of the epoch, costs a record: a later
+// process counts all others as marked.
+// Invariant: unless the directory is rolled back, is_marked holds for every object that a put or
+// probe has confirmed since the epoch was observed, in any process.
+class PutMarks {
+ public:
+  PutMarks(StoreFiles& files, PackTable& table, const SpaceManager& space)
+      : table_(table), file_(files, space, 0) {}
+
+  // Call it once, when the table is recovered.
+  Task<> load();
+  // No earlier process knew of an epoch after start_revision.
+  void set_start_revision(GcEpoch start_revision);
+  // A newer epoch clears all marks.
+  void observe_epoch(GcEpoch epoch);
+  // Counts every object as marked until an epoch after this one, which saves the records.
+  void mark_all(GcEpoch epoch);
+
+  void mark(const Location& location);
+  // A put or probe awaits this before it is confirmed.
+  Task<Status> wait_until_durable();
+  bool is_marked(const Location& location) const {
+    return are_all_marked() || table_.is_marked(location) || (is_loaded_ && !is_old(location));
+  }
+  bool are_all_marked() const { return table_.get_epoch() <= all_marked_epoch_; }
+  PutMarkPosition get_position() const {
+    return {table_.get_epoch(), are_all_marked() ? UINT64_MAX : confirmed_count_};
+  }
+
+ private:
+  static constexpr GcEpoch every_epoch{INT64_MAX};
+
+  bool load_record(MarkRecordKind kind, MarkFile::Words words);
+  bool is_old(const Location& location) const;
+  void restart_file();
+  void append_epoch_record();
+
+  PackTable& table_;
+  // In this and earlier epochs, every object counts as marked.
+  GcEpoch all_marked_epoch_ = every_epoch;
+  absl::flat_hash_map<PackId, uint32_t> old_object_counts_;
+  bool is_loaded_ = false;  // An earlier process observed the current epoch.
+  std::vector<uint64_t> unsaved_locations_;
+  // The old locations that were marked in this epoch, and those whose requests may have returned.
+  uint64_t marked_count_ = 0;
+  uint64_t confirmed_count_ = 0;
+  MarkFile file_;
+};
+
+}  // namespace varve::store

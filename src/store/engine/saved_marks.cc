@@ -1,0 +1,184 @@
+#include "store/engine/saved_marks.h"
+
+#include "base/safety_rule.h"
+
+namespace varve::store {
+
+namespace {
+
+constexpr size_t words_per_partition_set = partition_count / 64;
+constexpr size_t sweep_counter_count = 3;
+
+void append_partitions(const PartitionSet& partitions, std::vector<uint64_t>& words) {
+  for (PartitionIndex partition = 0; partition < partition_count; ++partition) {
+    if (partition % 64 == 0) words.push_back(0);
+    words.back() |= uint64_t{partitions[partition]} << (partition % 64);
+  }
+}
+
+PartitionSet decode_partitions(MarkFile::Words words) {
+  PartitionSet partitions;
+  for (PartitionIndex partition = 0; partition < partition_count; ++partition) {
+    partitions[partition] = (words[partition / 64] >> (partition % 64) & 1) != 0;
+  }
+  return partitions;
+}
+
+}  // namespace
+
+Task<> SavedMarks::load() {
+  const auto visit_record = std::bind_front(&SavedMarks::apply_record, this);
+  const Status status = co_await file_.load(visit_record);
+  if (!subscription_ || !(status.ok() || absl::IsDataLoss(status))) {
+    subscription_.reset();
+    if (!absl::IsNotFound(status)) file_.discard();
+  }
+  file_.start_writing();
+}
+
+bool SavedMarks::apply_record(MarkRecordKind kind, MarkFile::Words words) {
+  if (kind == MarkRecordKind::subscription) {
+    const GcEpoch epoch{words.front()};
+    if (words.size() != 1 + words_per_partition_set || epoch <= ended_epoch_) return false;
+    subscription_ = std::make_shared<Subscription>();
+    subscription_->epoch = epoch;
+    subscription_->id = SubscriptionId{Runtime::get_current().get_random()};
+    subscription_->partitions = decode_partitions(words.subspan(1));
+    return true;
+  }
+  if (!subscription_) return false;
+  switch (kind) {
+    case MarkRecordKind::marks:
+      insert_marks(words);
+      return true;
+    case MarkRecordKind::end_marker:
+      subscription_->finished_task_ids.insert(MarkTaskId{words.front()});
+      return true;
+    case MarkRecordKind::completion:
+      subscription_->is_complete = true;
+      return true;
+    case MarkRecordKind::sweep_progress:
+      if (words.size() != sweep_counter_count + 2 * words_per_partition_set) return false;
+      subscription_->sweep_progress = {words[0], words[1], words[2],
+                                       decode_partitions(words.subspan(sweep_counter_count)),
+                                       decode_partitions(words.last(words_per_partition_set))};
+      return true;
+    default:
+      return false;
+  }
+}
+
+void SavedMarks::apply_and_append(MarkRecordKind kind, MarkFile::Words words) {
+  VARVE_CHECK(apply_record(kind, words), "a new mark record of kind={} is invalid", kind);
+  file_.append(kind, words);
+}
+
+void SavedMarks::insert_marks(MarkFile::Words marks) {
+  Subscription& subscription = *subscription_;
+  for (size_t index = 0; index < marks.size(); ++index) {
+    const uint64_t later_mark = marks[std::min(index + 2 * prefetch_distance, marks.size() - 1)];
+    if (const auto& later_filter = subscription.filters[get_partition(Mark{later_mark})]) {
+      later_filter->prefetch(later_mark);
+    }
+    const PartitionIndex partition = get_partition(Mark{marks[index]});
+    if (!subscription.partitions[partition]) continue;
+    std::optional<BloomFilter>& filter = subscription.filters[partition];
+    if (!filter) {
+      constexpr uint64_t filter_bits_per_object = 10;
+      filter.emplace(BloomFilter::compute_block_count(index_.estimate_entry_count(partition),
+                                                      filter_bits_per_object));
+      subscription.filter_bytes += filter->get_size();
+    }
+    filter->insert(marks[index]);
+  }
+}
+
+void SavedMarks::end_cycle(GcEpoch epoch) {
+  ended_epoch_ = std::max(ended_epoch_, epoch);
+  if (!subscription_ || subscription_->epoch > epoch) return;
+  subscription_.reset();
+  file_.discard();
+}
+
+Status SavedMarks::check_epoch(GcEpoch epoch) const {
+  if (subscription_ && subscription_->epoch == epoch) return {};
+  if (epoch <= ended_epoch_) {
+    return make_error(StatusCode::kAborted, "the cycle of epoch={} has ended", epoch);
+  }
+  return make_error(StatusCode::kFailedPrecondition, "the store has no subscription for epoch={}",
+                    epoch);
+}
+
+Status SavedMarks::check_id(SubscriptionId id) const {
+  // The end marker of a task that began before a restart would vouch for marks that are lost.
+  if (subscription_ && loader_.empty() &&
+      (subscription_->id == id || !is_rule_enforced("store.restart_ends_running_tasks"))) {
+    return {};
+  }
+  return make_error(StatusCode::kFailedPrecondition, "subscription_id={} has ended", id);
+}
+
+Task<Result<std::shared_ptr<const Subscription>>> SavedMarks::subscribe(GcEpoch epoch,
+                                                                        PartitionSet partitions) {
+  co_await wait_until_loaded();
+  if (epoch > ended_epoch_ && (!subscription_ || subscription_->epoch < epoch)) {
+    std::vector words{get_value(epoch)};
+    append_partitions(partitions, words);
+    file_.restart();
+    apply_and_append(MarkRecordKind::subscription, words);
+  }
+  VARVE_CO_RETURN_IF_ERROR(check_epoch(epoch));
+  co_return subscription_;
+}
+
+Task<Status> SavedMarks::add_marks(SubscriptionId id, MarkFile::Words marks) {
+  VARVE_CO_RETURN_IF_ERROR(check_id(id));
+  apply_and_append(MarkRecordKind::marks, marks);
+  co_return co_await file_.wait_for_capacity();
+}
+
+Task<Status> SavedMarks::finish_task(SubscriptionId id, MarkTaskId task_id) {
+  VARVE_CO_RETURN_IF_ERROR(check_id(id));
+  apply_and_append(MarkRecordKind::end_marker, std::array{get_value(task_id)});
+  co_return co_await file_.wait_until_durable();
+}
+
+Task<Status> SavedMarks::complete_marks(GcEpoch epoch, std::vector<MarkTaskId> task_ids) {
+  co_await wait_until_loaded();
+  VARVE_CO_RETURN_IF_ERROR(check_epoch(epoch));
+  std::erase_if(task_ids,
+                [&](MarkTaskId id) { return subscription_->finished_task_ids.contains(id); });
+  // The marks of an unfinished task may be the only ones of a reachable object.
+  if (!task_ids.empty() && is_rule_enforced("store.sweep_requires_end_markers")) {
+    co_return make_error(StatusCode::kFailedPrecondition,
+                         "epoch={} lacks the end markers of task_count={}", epoch, task_ids.size());
+  }
+  apply_and_append(MarkRecordKind::completion, std::array{get_value(epoch)});
+  co_return co_await file_.wait_until_durable();
+}
+
+std::optional<bool> SavedMarks::find_mark(GcEpoch epoch, Mark mark) const {
+  if (!subscription_ || subscription_->epoch != epoch || !subscription_->is_complete ||
+      !subscription_->partitions[get_partition(mark)]) {
+    return std::nullopt;
+  }
+  return subscription_->has_mark(mark);
+}
+
+Result<std::shared_ptr<const Subscription>> SavedMarks::get_complete_subscription(
+    GcEpoch epoch) const {
+  VARVE_RETURN_IF_ERROR(check_epoch(epoch));
+  if (subscription_->is_complete) return subscription_;
+  return make_error(StatusCode::kFailedPrecondition, "the marks of epoch={} are incomplete", epoch);
+}
+
+Task<Status> SavedMarks::save_sweep_progress(GcEpoch epoch, SweepResult progress) {
+  VARVE_CO_RETURN_IF_ERROR(check_epoch(epoch));
+  std::vector words{progress.retained_count, progress.deleted_count, progress.deleted_bytes};
+  append_partitions(progress.swept_partitions, words);
+  append_partitions(progress.intact_partitions, words);
+  apply_and_append(MarkRecordKind::sweep_progress, words);
+  co_return co_await file_.wait_until_durable();
+}
+
+}  // namespace varve::store

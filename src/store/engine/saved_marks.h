@@ -1,0 +1,80 @@
+#pragma once
+
+#include <set>
+
+#include "store/engine/mark_file.h"
+#include "store/index/index_reader.h"
+
+namespace varve::store {
+
+// A digest of what a mark task walks, so equal ids in one epoch stand for equal marks.
+enum class MarkTaskId : uint64_t {};
+// Random, and replaced by each restart, which loses the marks that no end marker follows.
+enum class SubscriptionId : uint64_t {};
+
+// What a node has of the walk of one cycle.
+struct Subscription {
+  bool has_mark(Mark mark) const {
+    const std::optional<BloomFilter>& filter = filters[get_partition(mark)];
+    return filter && filter->may_contain(get_value(mark));
+  }
+
+  GcEpoch epoch{};
+  SubscriptionId id{};
+  PartitionSet partitions;
+  std::set<MarkTaskId> finished_task_ids;
+  bool is_complete = false;  // It has the marks of every task of the cycle.
+  std::array<std::optional<BloomFilter>, partition_count> filters;
+  uint64_t filter_bytes = 0;
+  SweepResult sweep_progress;
+};
+
+// Receives the marks of one cycle's walk, and carries them through restarts. They are facts about
+// fixed roots, so any prefix of the file is valid, also after a rollback.
+// Invariant: a task is in finished_task_ids only if the filters have all its marks.
+// The methods return kAborted once a newer epoch has begun or the cycle has ended, and
+// kFailedPrecondition without a subscription. Thread: owned by one event loop.
+class SavedMarks {
+ public:
+  SavedMarks(StoreFiles& files, const IndexReader& index, const SpaceManager& space)
+      : index_(index), file_(files, space, 1) {}
+
+  // Loads the file in the background. Call it once.
+  void start_loading() { loader_.spawn(load()); }
+  Task<> wait_until_loaded() { return loader_.wait_until_empty(); }
+  // Ends the cycles of epoch and all earlier ones.
+  void end_cycle(GcEpoch epoch);
+
+  // Returns the subscription of epoch, which is to partitions unless it exists already.
+  Task<Result<std::shared_ptr<const Subscription>>> subscribe(GcEpoch epoch,
+                                                              PartitionSet partitions);
+  // Ignores the marks of other partitions.
+  Task<Status> add_marks(SubscriptionId id, MarkFile::Words marks);
+  // The end marker: every mark of the task has been added under id. Returns when they are saved.
+  Task<Status> finish_task(SubscriptionId id, MarkTaskId task_id);
+  // Says that task_ids are all tasks of the cycle. Fails unless each has its end marker.
+  Task<Status> complete_marks(GcEpoch epoch, std::vector<MarkTaskId> task_ids);
+
+  // Returns whether the walk of epoch has reached mark, or nullopt if this node does not know.
+  std::optional<bool> find_mark(GcEpoch epoch, Mark mark) const;
+  Result<std::shared_ptr<const Subscription>> get_complete_subscription(GcEpoch epoch) const;
+  Task<Status> save_sweep_progress(GcEpoch epoch, SweepResult progress);
+  uint64_t get_memory_bytes() const { return subscription_ ? subscription_->filter_bytes : 0; }
+
+ private:
+  Task<> load();
+  // Applies a record to subscription_. Returns false if it is malformed or its cycle has ended.
+  bool apply_record(MarkRecordKind kind, MarkFile::Words words);
+  void apply_and_append(MarkRecordKind kind, MarkFile::Words words);
+  void insert_marks(MarkFile::Words marks);
+  Status check_epoch(GcEpoch epoch) const;
+  Status check_id(SubscriptionId id) const;
+
+  const IndexReader& index_;
+  GcEpoch ended_epoch_{};
+  std::shared_ptr<Subscription> subscription_;
+  MarkFile file_;
+  TaskGroup loader_;
+};
+
+}  // namespace varve::store

@@ -1,0 +1,68 @@
+"""More than two copies are lost, which the scrub and the health must report with the disks."""
+
+import json
+import mmap
+import random
+from pathlib import Path
+
+from local_cluster import MEBIBYTE, wait_until
+from nbd_client import NbdClient
+
+
+def write_disk(cluster, address, name):
+    data = random.randbytes(MEBIBYTE)
+    cluster.create_disk(name, MEBIBYTE)
+    with NbdClient(address, name) as client:
+        client.write(0, data[:MEBIBYTE // 2])
+        cluster.read_log(name)  # Forces a fold.
+    return data
+
+
+def damage_every_copy(cluster, block):
+    copy_count = 0
+    for node in cluster.get_status()["nodes"]:
+        for path in Path(node["data_directory"]).rglob("pack-*"):
+            if path.stat().st_size == 0:
+                continue
+            with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as contents:
+                if (offset := contents.find(block)) >= 0:
+                    contents[offset] ^= 1
+                    contents.flush()
+                    copy_count += 1
+    assert copy_count >= 3
+
+
+def test_scrub_and_health_name_the_disks_of_a_lost_block(start_cluster):
+    cluster = start_cluster()
+    address = cluster.start_gateway()
+    write_disk(cluster, address, "intact")
+    data = write_disk(cluster, address, "damaged")
+    cluster.run("disk", "restore", "damaged", "--sequence", 1, "--as", "clone")
+    assert cluster.run_json("cluster", "scrub")["missing_objects"] == {}
+
+    damage_every_copy(cluster, data[4096:8192])
+    scrub = cluster.run("--json", "cluster", "scrub", check=False)
+    assert scrub.returncode != 0 and "1 of 'damaged'" in scrub.stderr
+    assert json.loads(scrub.stdout)["missing_objects"] == {"clone": 1, "damaged": 1}
+    status = cluster.get_status()
+    assert status["health"] == "degraded"
+    assert "no node has some objects of 'clone', 'damaged'" in " ".join(status["wait_reasons"])
+
+    for name in ("clone", "damaged"):
+        cluster.run("disk", "delete", name)
+        cluster.run("disk", "purge", name, "--yes")
+    cluster.run("cluster", "gc")
+    cluster.wait_until_healthy()
+
+
+def test_health_reports_a_loss_without_a_scrub(start_cluster):
+    cluster = start_cluster()
+    write_disk(cluster, cluster.start_gateway(), "damaged")
+    for node in cluster.list_other_nodes()[:3]:
+        node.kill()
+        for path in node.directory.rglob("pack-*"):
+            path.unlink()
+    cluster.start()
+    wait_until(lambda: "'damaged'" in " ".join(cluster.get_status()["wait_reasons"]),
+               "the status named the disk")
+    assert cluster.get_status()["health"] != "ok"
