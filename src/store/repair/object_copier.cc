@@ -52,6 +52,33 @@ Task<Result<CopyOutcome>> ObjectCopier::copy_to_node(NodeId id, TableVersion tab
   }
 }
 
+// A probe keeps its object through the current cycle, so only the marks that this node has are
+// passed on. Otherwise frequent repairs would keep all garbage. A handoff marks every object, since
+// a client may mark it here before the drop.
+Task<Result<std::vector<Hash>>> ObjectCopier::find_missing_hashes(StorePeers::Request request,
+                                                                  std::span<const Hash> hashes) {
+  const std::vector<bool> is_marked =
+      (co_await store_.find_used({hashes.begin(), hashes.end()}, request.gc_epoch))
+          .value_or(std::vector(hashes.size(), true));
+  std::map<GcEpoch, std::vector<Hash>> hashes_by_epoch;
+  for (size_t index = 0; index < hashes.size(); ++index) {
+    const bool is_owner =
+        placement_.get_table()->get_entry(hashes[index]).has_owner(context_.node_id);
+    hashes_by_epoch[is_marked[index] || !is_owner ? request.gc_epoch : GcEpoch{}].push_back(
+        hashes[index]);
+  }
+  std::vector<Hash> missing_hashes;
+  for (const auto& [epoch, probed_hashes] : hashes_by_epoch) {
+    request.gc_epoch = epoch;
+    VARVE_CO_ASSIGN_OR_RETURN(const std::vector<bool> is_present,
+                              co_await peers_.probe(request, probed_hashes));
+    for (size_t index = 0; index < probed_hashes.size(); ++index) {
+      if (!is_present[index]) missing_hashes.push_back(probed_hashes[index]);
+    }
+  }
+  co_return missing_hashes;
+}
+
 Task<Status> ObjectCopier::copy_batch(NodeId id, TableVersion table_version,
                                       std::span<const Hash> hashes, CopyOutcome& outcome) {
   const Semaphore::Permit permit = co_await batch_slots_.acquire();
@@ -60,13 +87,8 @@ Task<Status> ObjectCopier::copy_batch(NodeId id, TableVersion table_version,
   }
   const StorePeers::Request request = create_request(id, table_version);
   probed_object_count_ += hashes.size();
-  VARVE_CO_ASSIGN_OR_RETURN(
-      const std::vector<bool> is_present,
-      co_await peers_.probe(request, std::vector(hashes.begin(), hashes.end())));
-  std::vector<Hash> missing_hashes;
-  for (size_t index = 0; index < hashes.size(); ++index) {
-    if (!is_present[index]) missing_hashes.push_back(hashes[index]);
-  }
+  VARVE_CO_ASSIGN_OR_RETURN(const std::vector<Hash> missing_hashes,
+                            co_await find_missing_hashes(request, hashes));
 
   // Each put costs the receiver a sync, so it combines the objects of several reads.
   std::vector<EncodedObject> objects;

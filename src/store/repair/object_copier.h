@@ -35,6 +35,8 @@ class ObjectCopier {
   StorePeers::Request create_request(NodeId id, TableVersion table_version) const;
   Task<Result<CopyOutcome>> copy_to_node(NodeId id, TableVersion table_version,
                                          std::span<const Hash> hashes);
+  Task<Result<std::vector<Hash>>> find_missing_hashes(StorePeers::Request request,
+                                                      std::span<const Hash> hashes);
   Task<Status> copy_batch(NodeId id, TableVersion table_version, std::span<const Hash> hashes,
                           CopyOutcome& outcome);
 

@@ -90,9 +90,11 @@ Task<Result<BufferChain>> StoreService::probe_objects(Request& request) {
                             parse_hash_list(request.payload, max_list_length));
   VARVE_CO_ASSIGN_OR_RETURN(const WriteNumber number, co_await begin_write(request, hashes));
   const absl::Cleanup write_guard = [&] { end_write(number); };
-  VARVE_CO_ASSIGN_OR_RETURN(
-      const std::vector<bool> is_present,
-      co_await store_.probe(std::move(hashes), request.header.gc_epoch, request.header.timestamp));
+  const StoreRequestHeader& header = request.header;
+  auto lookup = header.get_priority() == Priority::repair && header.gc_epoch == GcEpoch{}
+                    ? store_.contains(std::move(hashes))
+                    : store_.probe(std::move(hashes), header.gc_epoch, header.timestamp);
+  VARVE_CO_ASSIGN_OR_RETURN(const std::vector<bool> is_present, co_await lookup);
   VARVE_CO_RETURN_IF_ERROR(co_await make_rollback_detectable(request.header));
   co_return BufferChain{encode_presence_list(is_present)};
 }
