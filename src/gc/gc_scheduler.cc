@@ -71,7 +71,8 @@ Task<Result<std::string_view>> GcScheduler::find_reason(const GcCycleRecord& rec
   const GcBaseline baseline{get_age(context_, summary.end_time_ns()), summary, record.damage()};
   const bool has_lost_copies =
       std::ranges::any_of(placement_.get_table()->entries, [&](const store::PartitionEntry& entry) {
-        return get_value(entry.loss_version) > summary.table_version();
+        return get_value(std::max(entry.loss_version, entry.restart_version)) >
+               summary.table_version();
       });
   const std::string_view reason = find_immediate_reason(options_, baseline, usage, has_lost_copies);
   const MonotonicTime start_time = context_.runtime.get_monotonic_time();
