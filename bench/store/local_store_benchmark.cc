@@ -10,6 +10,7 @@
 
 #include "runtime/uring_runtime.h"
 #include "store/engine/local_store.h"
+#include "store/engine/saved_marks.h"
 #include "store/object_encoding.h"
 #include "support/temporary_directory.h"
 
@@ -72,6 +73,9 @@ class Benchmark {
     }
     VARVE_CO_RETURN_IF_ERROR(co_await measure("mark half", object_count / 2, mark_even_objects()));
     print_usage();
+    store_.reset();
+    VARVE_CO_RETURN_IF_ERROR(co_await open_store());
+    VARVE_CO_RETURN_IF_ERROR(co_await measure("load marks", object_count / 2, load_marks()));
     VARVE_CO_RETURN_IF_ERROR(co_await measure("sweep", object_count, store_->sweep(epoch)));
     VARVE_CO_RETURN_IF_ERROR(co_await measure("compact", object_count, store_->compact()));
     print_usage();
@@ -152,18 +156,24 @@ class Benchmark {
   }
 
   Task<Status> mark_even_objects() {
-    std::vector<PartitionIndex> partitions(partition_count);
-    std::iota(partitions.begin(), partitions.end(), 0);
-    VARVE_CO_RETURN_IF_ERROR(store_->begin_cycle(epoch, partitions, 1));
+    store_->observe_epoch(epoch);
+    SavedMarks& saved_marks = store_->get_saved_marks();
+    VARVE_CO_ASSIGN_OR_RETURN(const auto subscription,
+                              co_await saved_marks.subscribe(epoch, ~PartitionSet()));
     const uint64_t mark_count = divide_rounding_up(options_.object_count, 2);
     for (uint64_t index = 0; index * batch_size < mark_count; ++index) {
       const auto marks = generate_batch(index, mark_count, [this](uint64_t number) {
-        return compute_mark(make_hash(2 * number), epoch);
+        return get_value(compute_mark(make_hash(2 * number), epoch));
       });
-      VARVE_CO_RETURN_IF_ERROR(store_->add_marks(epoch, marks));
+      VARVE_CO_RETURN_IF_ERROR(co_await saved_marks.add_marks(subscription->id, marks));
       co_await runtime_.wait_for_next_iteration();
     }
-    co_return store_->finish_mark_task(epoch, 0);
+    co_return co_await saved_marks.complete_marks(epoch, {});
+  }
+
+  Task<Status> load_marks() {
+    co_await store_->get_saved_marks().wait_until_loaded();
+    co_return Status();
   }
 
   // Records how late a timer fires, which is how long the store occupies the event loop.
