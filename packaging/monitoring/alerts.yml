@@ -77,3 +77,8 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: The clock of {{ $labels.instance }} is more than 1 s from cluster time.
+      - alert: VarveCredentialExpiring
+        expr: varve_credential_expiry_timestamp_seconds - time() < 90 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: A certificate of {{ $labels.instance }} expires within 90 days.

@@ -35,3 +35,16 @@ tests:
           - exp_labels: {severity: page}
             exp_annotations:
               summary: At the last hour's rate of growth, writes fail with ENOSPC within a day.
+
+  - name: one certificate expires in 89 days and another in 91
+    interval: 1m
+    input_series:
+      - {series: 'varve_credential_expiry_timestamp_seconds{instance="a"}', values: "7689600x5"}
+      - {series: 'varve_credential_expiry_timestamp_seconds{instance="b"}', values: "7862400x5"}
+    alert_rule_test:
+      - alertname: VarveCredentialExpiring
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a}
+            exp_annotations:
+              summary: A certificate of a expires within 90 days.

@@ -18,7 +18,8 @@ Status run_issue(const GlobalOptions& options, const IssueArguments& arguments) 
                                    ? config.directory / "clients" / arguments.name
                                    : node::Path(arguments.output_directory);
   const rpc::PeerRole role = arguments.role;
-  VARVE_RETURN_IF_ERROR(write_client_bundle(config, {role, arguments.name}, directory));
+  VARVE_RETURN_IF_ERROR(
+      write_client_bundle(config, {role, arguments.name}, directory, options.is_json));
   print_result(
       options.is_json,
       {{"name", arguments.name}, {"role", rpc::get_role_name(role)}, {"directory", directory}},

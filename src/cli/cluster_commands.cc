@@ -231,6 +231,7 @@ void add_cluster_commands(CommandLine& command_line) {
       group, {"down", "Stop a loopback cluster and keep its data", "varve cluster down"}, run_down);
   down.arguments.add_option(down.app);
   add_init_command(command_line, group);
+  add_renew_command(command_line, group);
   command_line.add_command(
       group, {"status", "Probe every node and report the health", "varve cluster status --json"},
       run_status);

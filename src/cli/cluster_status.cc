@@ -1,6 +1,7 @@
 #include "cli/cluster_status.h"
 
 #include "base/parse.h"
+#include "cli/credentials.h"
 #include "cli/local_etcd.h"
 #include "cli/output.h"
 #include "runtime/combinators.h"
@@ -24,6 +25,20 @@ void add_unregistered_nodes(const node::ClusterConfig& config, admin::ClusterSta
     status.set_health("degraded");
     status.add_wait_reasons(fmt::format("node {} has not joined yet", id));
   }
+}
+
+void add_expiry_warnings(admin::ClusterStatus& status) {
+  for (const admin::NodeStatus& node : status.nodes()) {
+    if (!node.report().has_credential_expiry_ns()) continue;
+    const WallTime expiry_time(Duration(node.report().credential_expiry_ns()));
+    if (const auto warning = format_expiry_warning(fmt::format("node {}", node.id()), expiry_time))
+      status.add_warnings(*warning);
+  }
+}
+
+// Only a node that has started probes etcd, since only nodes have its credentials.
+bool has_probed_etcd(const admin::ClusterStatus& status) {
+  return std::ranges::any_of(status.nodes(), &admin::NodeStatus::has_report);
 }
 
 // The lock of a local member also names a process that is paused.
@@ -66,8 +81,10 @@ Json convert_to_json(const node::ClusterConfig& config, const admin::NodeStatus&
       {"resident_bytes", report.resident_bytes()}};
 }
 
-Json convert_to_json(const node::ClusterConfig& config, const admin::EtcdMemberStatus& member) {
+Json convert_to_json(const node::ClusterConfig& config, const admin::EtcdMemberStatus& member,
+                     bool is_probed) {
   Json value{{"endpoint", member.endpoint()}, {"state", member.is_up() ? "up" : "down"}};
+  if (!is_probed) value["state"] = "unknown";
   if (!config.is_local()) return value;
   for (const EtcdMember& local_member : list_local_etcd_members(config.local_base_port)) {
     if (local_member.get_client_url() != member.endpoint()) continue;
@@ -84,9 +101,10 @@ Json compute_dedup_ratio(const admin::ClusterStatus& status) {
 }
 
 Json convert_to_json(const node::ClusterConfig& config, const admin::ClusterStatus& status) {
-  const auto convert_all = [&](const auto& messages) {
+  const auto convert_all = [&](const auto& messages, auto... arguments) {
     Json values = Json::array();
-    for (const auto& message : messages) values.push_back(convert_to_json(config, message));
+    for (const auto& message : messages)
+      values.push_back(convert_to_json(config, message, arguments...));
     return values;
   };
   const Json repair_seconds =
@@ -111,7 +129,7 @@ Json convert_to_json(const node::ClusterConfig& config, const admin::ClusterStat
           {"wait_reasons", status.wait_reasons()},
           {"warnings", status.warnings()},
           {"nodes", convert_all(status.nodes())},
-          {"etcd_members", convert_all(status.etcd_members())}};
+          {"etcd_members", convert_all(status.etcd_members(), has_probed_etcd(status))}};
 }
 
 std::string describe_repair(const admin::ClusterStatus& status) {
@@ -136,10 +154,12 @@ void print_summary(const admin::ClusterStatus& status) {
                                         ratio.get<double>(), format_size(status.referenced_bytes()),
                                         format_size(status.unique_bytes()))},
       {"unfolded", format_size(status.unfolded_bytes())},
-      {"etcd",
-       fmt::format("{} of {} members up",
-                   std::ranges::count_if(status.etcd_members(), &admin::EtcdMemberStatus::is_up),
-                   status.etcd_members_size())}};
+      {"etcd", !has_probed_etcd(status)
+                   ? "unknown until a node has started"
+                   : fmt::format("{} of {} members up",
+                                 std::ranges::count_if(status.etcd_members(),
+                                                       &admin::EtcdMemberStatus::is_up),
+                                 status.etcd_members_size())}};
   if (status.cluster_version() > 0)
     rows.push_back({"version", fmt::to_string(status.cluster_version())});
   if (status.pending_partitions() > 0) rows.push_back({"repair", describe_repair(status)});
@@ -178,7 +198,9 @@ Task<Result<admin::ClusterStatus>> read_cluster_status(Session& session) {
     }
     status = std::move(unresponsive_status);
   }
-  if (status.ok()) add_unregistered_nodes(session.config, *status);
+  VARVE_CO_RETURN_IF_ERROR(status.status());
+  add_unregistered_nodes(session.config, *status);
+  add_expiry_warnings(*status);
   co_return status;
 }
 

@@ -3,8 +3,10 @@
 #include <absl/strings/str_split.h>
 
 #include "base/parse.h"
+#include "cli/credentials.h"
 #include "cli/etcd_config.h"
-#include "rpc/certificate_authority.h"
+#include "cli/output.h"
+#include "cli/session.h"
 
 namespace varve::cli {
 namespace {
@@ -13,8 +15,6 @@ constexpr uint32_t default_etcd_port = 2379;
 // Separates the default ports of members that share a host.
 constexpr uint32_t port_stride = 10;
 constexpr size_t default_etcd_member_count = 5;
-constexpr const char* varve_authority_name = "varve";
-constexpr const char* etcd_authority_name = "etcd";
 constexpr const char* credentials_directory_name = "credentials";
 
 struct HostAndPort {
@@ -64,14 +64,15 @@ Status apply_node_attribute(const std::string& attribute, node::NodeConfig& node
   return {};
 }
 
-Status append_node(const std::string& specification, node::ClusterConfig& config) {
+Status append_node(const std::string& specification, NodeId id, node::ClusterConfig& config) {
   const std::vector<std::string> parts = absl::StrSplit(specification, ',');
   VARVE_ASSIGN_OR_RETURN(const HostAndPort address, parse_host_and_port(parts.front()));
-  node::NodeConfig node{.id = NodeId{1}, .host = address.host, .failure_domain = address.host};
-  for (const node::NodeConfig& other : config.nodes)
-    node.id = std::max(node.id, get_next(other.id));
-  const auto colocated_count = std::ranges::count(config.nodes, node.host, &node::NodeConfig::host);
-  node.port = address.port.value_or(node::default_node_port + port_stride * colocated_count);
+  node::NodeConfig node{.id = id, .host = address.host, .failure_domain = address.host};
+  const auto has_same_address = [&](const node::NodeConfig& other) {
+    return other.host == node.host && other.port == node.port;
+  };
+  while (std::ranges::any_of(config.nodes, has_same_address)) node.port += port_stride;
+  node.port = address.port.value_or(node.port);
   for (const std::string& attribute : std::span(parts).subspan(1)) {
     VARVE_RETURN_IF_ERROR(apply_node_attribute(attribute, node));
   }
@@ -102,38 +103,6 @@ Result<std::vector<EtcdMember>> list_etcd_members(const DeploymentSettings& sett
          .is_plaintext = settings.is_plaintext});
   }
   return members;
-}
-
-std::pair<node::Path, node::Path> get_authority_paths(const node::ClusterConfig& config,
-                                                      std::string_view name) {
-  const node::Path directory = config.directory / "authority";
-  return {directory / fmt::format("{}-cert.pem", name),
-          directory / fmt::format("{}-key.pem", name)};
-}
-
-Status create_authority(const node::ClusterConfig& config, std::string_view name) {
-  const auto [certificate_path, key_path] = get_authority_paths(config, name);
-  VARVE_RETURN_IF_ERROR(node::create_private_directory(key_path.parent_path()));
-  VARVE_ASSIGN_OR_RETURN(
-      const rpc::CertificateAuthority authority,
-      rpc::CertificateAuthority::create(fmt::format("{} {}", name, config.cluster_id)));
-  return authority.save(certificate_path, key_path);
-}
-
-Status issue_credential(const node::ClusterConfig& config, std::string_view authority_name,
-                        const rpc::PeerIdentity& identity, const std::vector<std::string>& hosts,
-                        const node::Path& credentials_directory) {
-  if (config.is_plaintext) return {};
-  const auto [certificate_path, key_path] = get_authority_paths(config, authority_name);
-  if (!node::is_existing_path(key_path)) {
-    return make_error(StatusCode::kFailedPrecondition,
-                      "'{}' is missing: use the directory that `varve cluster init` wrote",
-                      key_path.string());
-  }
-  VARVE_ASSIGN_OR_RETURN(const rpc::CertificateAuthority authority,
-                         rpc::CertificateAuthority::load(certificate_path, key_path));
-  VARVE_RETURN_IF_ERROR(node::create_private_directory(credentials_directory));
-  return authority.issue_credential(identity, hosts, node::get_tls_files(credentials_directory));
 }
 
 node::ClusterConfig relocate_config(node::ClusterConfig config, const node::Path& directory) {
@@ -171,6 +140,25 @@ Status write_etcd_bundles(const node::ClusterConfig& config,
   return {};
 }
 
+// Only the cluster knows which nodes are removed. Returns an id that no node has had.
+NodeId erase_removed_nodes(node::ClusterConfig& config, bool is_json) {
+  admin::ClusterStatus cluster;
+  const Status status = run_session(config, is_json, [&](Session& session) -> Task<Status> {
+    VARVE_CO_ASSIGN_OR_RETURN(cluster, co_await session.admin.get_status());
+    co_return Status();
+  });
+  if (!status.ok())
+    print_warning(is_json, fmt::format("assuming that no node was removed, because {}", status));
+  NodeId last_id = std::ranges::max(config.nodes, {}, &node::NodeConfig::id).id;
+  for (const admin::NodeStatus& node : cluster.nodes()) {
+    const NodeId id{node.id()};
+    last_id = std::max(last_id, id);
+    if (node.is_removed())
+      std::erase_if(config.nodes, [&](const node::NodeConfig& other) { return other.id == id; });
+  }
+  return get_next(last_id);
+}
+
 Status require_empty_directory(const node::Path& directory) {
   if (!node::has_directory_entries(directory)) return {};
   return make_error(StatusCode::kAlreadyExists, "'{}' is not empty; choose a new directory",
@@ -191,7 +179,8 @@ Result<node::ClusterConfig> create_deployment(const node::Path& directory,
                                                 .allow_purge = settings.allow_purge},
                                                directory);
   for (const std::string& specification : settings.node_specifications) {
-    VARVE_RETURN_IF_ERROR(append_node(specification, config));
+    VARVE_RETURN_IF_ERROR(
+        append_node(specification, static_cast<NodeId>(config.nodes.size() + 1), config));
   }
   VARVE_ASSIGN_OR_RETURN(const auto members, list_etcd_members(settings, config));
   for (const EtcdMember& member : members) config.etcd_endpoints.push_back(member.get_client_url());
@@ -221,15 +210,16 @@ Result<node::ClusterConfig> create_deployment(const node::Path& directory,
   return config;
 }
 
-Result<NodeId> add_deployment_node(const node::Path& config_path,
-                                   const std::string& specification) {
+Result<NodeId> add_deployment_node(const node::Path& config_path, const std::string& specification,
+                                   bool is_json) {
   VARVE_ASSIGN_OR_RETURN(node::ClusterConfig config, node::load_cluster_config(config_path));
   if (config.is_local()) {
     return make_error(StatusCode::kFailedPrecondition,
                       "add a node to a local cluster with `varve cluster up --nodes {}`",
                       config.nodes.size() + 1);
   }
-  VARVE_RETURN_IF_ERROR(append_node(specification, config));
+  const NodeId id = erase_removed_nodes(config, is_json);
+  VARVE_RETURN_IF_ERROR(append_node(specification, id, config));
   VARVE_RETURN_IF_ERROR(node::validate_cluster_config(config));
   VARVE_RETURN_IF_ERROR(write_node_bundle(config, config.nodes.back()));
   VARVE_RETURN_IF_ERROR(node::write_private_file(node::find_config_file(config_path),
@@ -238,12 +228,14 @@ Result<NodeId> add_deployment_node(const node::Path& config_path,
 }
 
 Status write_client_bundle(const node::ClusterConfig& config, const rpc::PeerIdentity& identity,
-                           const node::Path& output_directory) {
+                           const node::Path& output_directory, bool is_json) {
   if (config.is_plaintext) {
     return absl::FailedPreconditionError("the cluster sets 'plaintext', so it has no credentials");
   }
   VARVE_RETURN_IF_ERROR(require_empty_directory(output_directory));
-  node::ClusterConfig bundle = relocate_config(config, output_directory);
+  node::ClusterConfig bundle = config;
+  erase_removed_nodes(bundle, is_json);
+  bundle = relocate_config(std::move(bundle), output_directory);
   bundle.etcd_endpoints.clear();
   VARVE_RETURN_IF_ERROR(
       issue_credential(config, varve_authority_name, identity, {}, bundle.credentials_directory));

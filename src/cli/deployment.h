@@ -20,11 +20,13 @@ inline constexpr const char* node_specification_syntax =
 
 Result<node::ClusterConfig> create_deployment(const node::Path& directory,
                                               const DeploymentSettings& settings);
-// Adds the node to the configuration at config_path, and writes its directory.
-Result<NodeId> add_deployment_node(const node::Path& config_path, const std::string& specification);
+// Adds the node to the configuration at config_path, and writes its directory. Both leave out
+// removed nodes, as does a client's bundle. is_json is for warnings.
+Result<NodeId> add_deployment_node(const node::Path& config_path, const std::string& specification,
+                                   bool is_json);
 node::Path get_node_bundle_directory(const node::ClusterConfig& config, NodeId id);
 // Writes a configuration and a new credential for identity into output_directory.
 Status write_client_bundle(const node::ClusterConfig& config, const rpc::PeerIdentity& identity,
-                           const node::Path& output_directory);
+                           const node::Path& output_directory, bool is_json);
 
 }  // namespace varve::cli

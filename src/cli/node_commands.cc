@@ -18,7 +18,8 @@ Status run_node(const GlobalOptions& options, const NodeId& requested_id) {
 
 Status run_add(const GlobalOptions& options, const std::string& specification) {
   const node::Path config_path = node::find_config_file(options.get_cluster_path());
-  VARVE_ASSIGN_OR_RETURN(const NodeId id, add_deployment_node(config_path, specification));
+  VARVE_ASSIGN_OR_RETURN(const NodeId id,
+                         add_deployment_node(config_path, specification, options.is_json));
   const node::Path directory =
       get_node_bundle_directory({.directory = config_path.parent_path()}, id);
   print_result(options.is_json, {{"id", id}, {"directory", directory}},

@@ -1,5 +1,8 @@
 #include "cli/session.h"
 
+#include "cli/credentials.h"
+#include "cli/output.h"
+#include "node/credential_expiry.h"
 #include "runtime/uring_runtime.h"
 
 namespace varve::cli {
@@ -15,6 +18,13 @@ Status run_session(const node::ClusterConfig& config, bool is_json,
                    const SessionFunction& function) {
   VARVE_ASSIGN_OR_RETURN(const std::unique_ptr<rpc::TlsContext> tls,
                          node::load_tls_context(config));
+  VARVE_ASSIGN_OR_RETURN(const WallTime expiry_time, node::export_credential_expiry(config));
+  const std::string holder = fmt::format("'{}'", config.directory.string());
+  if (const auto warning = format_expiry_warning(holder, expiry_time)) {
+    if (expiry_time <= std::chrono::system_clock::now())
+      return absl::UnauthenticatedError(*warning);
+    print_warning(is_json, *warning);
+  }
   VARVE_ASSIGN_OR_RETURN(const std::unique_ptr<UringRuntime> runtime, UringRuntime::create());
   control::AdminClient admin(
       *runtime, tls.get(),

@@ -1,5 +1,7 @@
 #include "control/admin_client.h"
 
+#include <absl/strings/match.h>
+
 #include "control/control_methods.h"
 #include "runtime/combinators.h"
 
@@ -41,8 +43,11 @@ Task<Result<AdminClient::Peer>> AdminClient::select_peer() {
     const std::string& address = options_.control_addresses[address_index];
     Result<Peer> peer = co_await send_hello(address, options_.connect_timeout);
     if (!peer.ok()) {
-      // A refusal says more than another node's silence.
-      if (error.ok() || !is_transient_error(peer.status())) error = peer.status();
+      // A refusal, or the phase of a node that is starting, says more than a failed connection.
+      const bool is_starting = absl::StartsWith(peer.status().message(), "node ");
+      if (error.ok() || !is_transient_error(peer.status()) ||
+          (is_starting && is_transient_error(error)))
+        error = peer.status();
     } else if (!selected_peer) {
       selected_peer = *std::move(peer);
       first_address_index_ = address_index;

@@ -10,6 +10,7 @@
 #include <fstream>
 
 #include "meta/etcd_store.h"
+#include "node/credential_expiry.h"
 #include "node/data_directory.h"
 #include "node/metrics_server.h"
 #include "node/mount_check.h"
@@ -96,10 +97,12 @@ Result<NodeOptions> make_node_options(const ClusterConfig& config, const NodeCon
   return options;
 }
 
-void describe_process(const NodeConfig& node, admin::NodeReport& report) {
+void describe_process(const NodeConfig& node, WallTime credential_expiry,
+                      admin::NodeReport& report) {
   rusage usage{};
   getrusage(RUSAGE_SELF, &usage);
   report.set_pid(getpid());
+  report.set_credential_expiry_ns(credential_expiry.time_since_epoch().count());
   report.set_cpu_seconds(absl::ToDoubleSeconds(absl::DurationFromTimeval(usage.ru_utime) +
                                                absl::DurationFromTimeval(usage.ru_stime)));
   report.set_device_bytes_written(usage.ru_oublock * rusage_block_size);
@@ -219,10 +222,11 @@ class NodeProcess {
   }
 
   Result<NodeEnvironment> create_environment() {
+    VARVE_ASSIGN_OR_RETURN(const WallTime credential_expiry, export_credential_expiry(config_));
     NodeEnvironment environment{
         .control_runtime = *runtime_,
         .tls = tls_.get(),
-        .describe_process = [this](admin::NodeReport& report) { describe_process(node_, report); }};
+        .describe_process = std::bind_front(describe_process, node_, credential_expiry)};
     environment.create_meta_store = create_meta_store_;
     for (const std::string& endpoint : config_.etcd_endpoints) {
       VARVE_ASSIGN_OR_RETURN(environment.etcd_member_factories[endpoint],

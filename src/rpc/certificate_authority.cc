@@ -35,21 +35,31 @@ Status add_subject_attribute(X509* certificate, const char* field, const std::st
       fmt::format("use {}='{}' in a certificate", field, value));
 }
 
-Result<std::shared_ptr<X509>> create_certificate(const std::string& unit, const std::string& name,
-                                                 EVP_PKEY* key) {
-  std::shared_ptr<X509> certificate(X509_new(), X509_free);
-  X509* const fields = certificate.get();
+// Sets a new serial number, and a period that ends with that of authority, unless that is null.
+Status set_validity(X509* certificate, const X509* authority) {
+  if (authority != nullptr && X509_cmp_current_time(X509_get0_notAfter(authority)) <= 0)
+    return absl::FailedPreconditionError(
+        "the certificate authority has expired; run `varve cluster renew`");
   const OpenSslPointer<BIGNUM, BN_free> serial_number(BN_new());
   // The certificate is valid from yesterday, for hosts whose clocks are behind.
+  return check_openssl_call(
+      BN_rand(serial_number.get(), serial_number_bits, BN_RAND_TOP_ONE, BN_RAND_BOTTOM_ANY) == 1 &&
+          BN_to_ASN1_INTEGER(serial_number.get(), X509_get_serialNumber(certificate)) != nullptr &&
+          X509_time_adj_ex(X509_getm_notBefore(certificate), -1, 0, nullptr) != nullptr &&
+          X509_time_adj_ex(X509_getm_notAfter(certificate), validity_days, 0, nullptr) != nullptr &&
+          (authority == nullptr ||
+           X509_set1_notAfter(certificate, X509_get0_notAfter(authority)) == 1),
+      "set the validity of a certificate");
+}
+
+Result<std::shared_ptr<X509>> create_certificate(const std::string& unit, const std::string& name,
+                                                 EVP_PKEY* key, const X509* authority) {
+  std::shared_ptr<X509> certificate(X509_new(), X509_free);
+  X509* const fields = certificate.get();
   VARVE_RETURN_IF_ERROR(check_openssl_call(
-      X509_set_version(fields, X509_VERSION_3) == 1 &&
-          BN_rand(serial_number.get(), serial_number_bits, BN_RAND_TOP_ONE, BN_RAND_BOTTOM_ANY) ==
-              1 &&
-          BN_to_ASN1_INTEGER(serial_number.get(), X509_get_serialNumber(fields)) != nullptr &&
-          X509_time_adj_ex(X509_getm_notBefore(fields), -1, 0, nullptr) != nullptr &&
-          X509_time_adj_ex(X509_getm_notAfter(fields), validity_days, 0, nullptr) != nullptr &&
-          X509_set_pubkey(fields, key) == 1,
+      X509_set_version(fields, X509_VERSION_3) == 1 && X509_set_pubkey(fields, key) == 1,
       "create a certificate"));
+  VARVE_RETURN_IF_ERROR(set_validity(fields, authority));
   VARVE_RETURN_IF_ERROR(add_subject_attribute(fields, "OU", unit));
   VARVE_RETURN_IF_ERROR(add_subject_attribute(fields, "CN", name));
   return certificate;
@@ -87,10 +97,14 @@ Result<std::string> format_alternative_names(const std::vector<std::string>& hos
 
 template <typename Encoder>
 Status write_pem_file(const std::string& path, Encoder encode) {
-  const FileDescriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
+  const std::string temporary_path = path + ".new";
+  const FileDescriptor file(
+      ::open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
   if (file.is_valid()) {
     const Bio bio(BIO_new_fd(file.get_number(), BIO_NOCLOSE));
-    if (encode(bio.get()) == 1 && ::fsync(file.get_number()) == 0) return {};
+    if (encode(bio.get()) == 1 && ::fsync(file.get_number()) == 0 &&
+        std::rename(temporary_path.c_str(), path.c_str()) == 0)
+      return {};
   }
   return make_error(StatusCode::kInternal, "cannot write path={}: {}", path,
                     std::generic_category().message(errno));
@@ -122,8 +136,9 @@ Result<std::shared_ptr<T>> read_pem_file(const std::string& path,
 Result<CertificateAuthority> CertificateAuthority::create(const std::string& name) {
   CertificateAuthority authority;
   authority.private_key_ = generate_key();
-  VARVE_ASSIGN_OR_RETURN(authority.certificate_,
-                         create_certificate("authority", name, authority.private_key_.get()));
+  VARVE_ASSIGN_OR_RETURN(
+      authority.certificate_,
+      create_certificate("authority", name, authority.private_key_.get(), nullptr));
   const Extensions extensions{{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
                               {NID_key_usage, "critical,keyCertSign,cRLSign"},
                               {NID_subject_key_identifier, "hash"}};
@@ -156,8 +171,9 @@ Status CertificateAuthority::issue_credential(const PeerIdentity& identity,
                                               const std::vector<std::string>& hosts,
                                               const TlsFiles& files) const {
   const std::shared_ptr<EVP_PKEY> key = generate_key();
-  VARVE_ASSIGN_OR_RETURN(const auto certificate, create_certificate(get_role_name(identity.role),
-                                                                    identity.name, key.get()));
+  VARVE_ASSIGN_OR_RETURN(const auto certificate,
+                         create_certificate(get_role_name(identity.role), identity.name, key.get(),
+                                            certificate_.get()));
   // The key usage is not critical, because QEMU would then also require keyEncipherment.
   Extensions extensions{
       {NID_basic_constraints, "critical,CA:FALSE"},
@@ -171,6 +187,41 @@ Status CertificateAuthority::issue_credential(const PeerIdentity& identity,
   VARVE_RETURN_IF_ERROR(write_private_key(files.private_key_path, key.get()));
   VARVE_RETURN_IF_ERROR(write_certificate(files.certificate_path, certificate.get()));
   return write_certificate(files.ca_certificate_path, certificate_.get());
+}
+
+Status CertificateAuthority::extend_validity() {
+  VARVE_RETURN_IF_ERROR(set_validity(certificate_.get(), nullptr));
+  return sign_certificate(certificate_.get(), {}, certificate_.get(), private_key_.get());
+}
+
+Status CertificateAuthority::renew_credential(const TlsFiles& files,
+                                              std::span<const std::string> revoked_names) const {
+  VARVE_ASSIGN_OR_RETURN(const auto certificate,
+                         read_pem_file(files.certificate_path, PEM_read_bio_X509, X509_free));
+  if (X509_verify(certificate.get(), private_key_.get()) != 1) {
+    return make_error(StatusCode::kNotFound, "another authority issued path={}: {}",
+                      files.certificate_path, take_openssl_error());
+  }
+  VARVE_RETURN_IF_ERROR(identify_peer(certificate.get(), revoked_names));
+  VARVE_RETURN_IF_ERROR(set_validity(certificate.get(), certificate_.get()));
+  VARVE_RETURN_IF_ERROR(
+      sign_certificate(certificate.get(), {}, certificate_.get(), private_key_.get()));
+  VARVE_RETURN_IF_ERROR(write_certificate(files.certificate_path, certificate.get()));
+  return write_certificate(files.ca_certificate_path, certificate_.get());
+}
+
+Result<WallTime> read_expiry_time(const TlsFiles& files) {
+  time_t expiry_seconds = WallTime::max().time_since_epoch() / 1s;
+  for (const std::string& path : {files.certificate_path, files.ca_certificate_path}) {
+    VARVE_ASSIGN_OR_RETURN(const auto certificate,
+                           read_pem_file(path, PEM_read_bio_X509, X509_free));
+    std::tm fields{};
+    VARVE_RETURN_IF_ERROR(
+        check_openssl_call(ASN1_TIME_to_tm(X509_get0_notAfter(certificate.get()), &fields) == 1,
+                           "read the expiry of path=" + path));
+    expiry_seconds = std::min(expiry_seconds, timegm(&fields));
+  }
+  return WallTime(expiry_seconds * 1s);
 }
 
 }  // namespace varve::rpc

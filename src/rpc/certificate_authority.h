@@ -4,12 +4,13 @@
 #include <string>
 #include <vector>
 
+#include "base/units.h"
 #include "rpc/tls.h"
 
 namespace varve::rpc {
 
-// Issues ECDSA P-256 credentials that are valid for ten years. Only PeerRole::node is also valid
-// as a TLS server, so etcd members and gateways have that role.
+// Issues ECDSA P-256 credentials that expire with the authority, after ten years. Only
+// PeerRole::node is also valid as a TLS server, so etcd members and gateways have that role.
 //
 // etcd accepts every certificate of the authority that it trusts, whatever its role. A cluster
 // therefore has two authorities: one for Varve's own ports, and one for etcd, which issues only to
@@ -26,9 +27,19 @@ class CertificateAuthority {
   Status issue_credential(const PeerIdentity& identity, const std::vector<std::string>& hosts,
                           const TlsFiles& files) const;
 
+  // Makes the authority valid for ten years from now. Its key and name stay, so that each of its
+  // certificates verifies under both the former certificate of the authority and the new one.
+  Status extend_validity();
+  // Signs the certificate in files again, to expire with the authority, and writes it and the
+  // authority's. Returns kNotFound if another authority issued it, and kUnauthenticated if revoked.
+  Status renew_credential(const TlsFiles& files, std::span<const std::string> revoked_names) const;
+
  private:
   std::shared_ptr<X509> certificate_;
   std::shared_ptr<EVP_PKEY> private_key_;
 };
+
+// Returns when the certificate in files expires, or that of its authority if that is earlier.
+Result<WallTime> read_expiry_time(const TlsFiles& files);
 
 }  // namespace varve::rpc

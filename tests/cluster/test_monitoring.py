@@ -69,7 +69,7 @@ def test_dashboard_queries_parse(tmp_path):
 
 
 def test_rules_and_dashboard_name_only_metrics_of_the_source():
-    source = "".join(path.read_text() for path in (REPOSITORY / "src").glob("*/*.[ch]*"))
+    source = "".join(path.read_text() for path in (REPOSITORY / "src").glob("**/*.[ch]*"))
     for file_name in ("alerts.yml", "dashboard.json"):
         names = re.findall(r"varve_\w*[a-z]\b", (MONITORING_DIRECTORY / file_name).read_text())
         assert names

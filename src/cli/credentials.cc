@@ -1,0 +1,105 @@
+#include "cli/credentials.h"
+
+#include <unistd.h>
+
+#include <set>
+
+#include "base/parse.h"
+#include "rpc/certificate_authority.h"
+
+namespace varve::cli {
+namespace {
+
+constexpr Duration expiry_warning_period = std::chrono::days(90);
+
+std::pair<node::Path, node::Path> get_authority_paths(const node::ClusterConfig& config,
+                                                      std::string_view name) {
+  const node::Path directory = config.directory / "authority";
+  return {directory / fmt::format("{}-cert.pem", name),
+          directory / fmt::format("{}-key.pem", name)};
+}
+
+Result<rpc::CertificateAuthority> load_authority(const node::ClusterConfig& config,
+                                                 std::string_view name) {
+  const auto [certificate_path, key_path] = get_authority_paths(config, name);
+  if (node::is_existing_path(key_path))
+    return rpc::CertificateAuthority::load(certificate_path, key_path);
+  return make_error(StatusCode::kFailedPrecondition,
+                    "'{}' is missing: use the directory that `varve cluster init` wrote",
+                    key_path.string());
+}
+
+Result<rpc::CertificateAuthority> extend_authority(const node::ClusterConfig& config,
+                                                   std::string_view name) {
+  const auto [certificate_path, key_path] = get_authority_paths(config, name);
+  VARVE_ASSIGN_OR_RETURN(rpc::CertificateAuthority authority, load_authority(config, name));
+  VARVE_RETURN_IF_ERROR(authority.extend_validity());
+  VARVE_RETURN_IF_ERROR(authority.save(certificate_path, key_path));
+  return authority;
+}
+
+Status find_credential_directories(const node::Path& root, std::set<node::Path>& directories) {
+  std::error_code error;
+  for (std::filesystem::recursive_directory_iterator entry(root, error), end; entry != end;
+       entry.increment(error)) {
+    const node::Path directory = entry->path().parent_path();
+    if (entry->path() == node::get_tls_files(directory).certificate_path)
+      directories.insert(directory);
+  }
+  return error ? node::make_errno_error("search", root, error.value()) : Status();
+}
+
+}  // namespace
+
+Status create_authority(const node::ClusterConfig& config, std::string_view name) {
+  const auto [certificate_path, key_path] = get_authority_paths(config, name);
+  VARVE_RETURN_IF_ERROR(node::create_private_directory(key_path.parent_path()));
+  VARVE_ASSIGN_OR_RETURN(
+      const rpc::CertificateAuthority authority,
+      rpc::CertificateAuthority::create(fmt::format("{} {}", name, config.cluster_id)));
+  return authority.save(certificate_path, key_path);
+}
+
+Status issue_credential(const node::ClusterConfig& config, std::string_view authority_name,
+                        const rpc::PeerIdentity& identity, const std::vector<std::string>& hosts,
+                        const node::Path& credentials_directory) {
+  if (config.is_plaintext) return {};
+  VARVE_ASSIGN_OR_RETURN(const auto authority, load_authority(config, authority_name));
+  VARVE_RETURN_IF_ERROR(node::create_private_directory(credentials_directory));
+  Status status =
+      authority.issue_credential(identity, hosts, node::get_tls_files(credentials_directory));
+  // An empty directory would make the next attempt refuse its parent.
+  if (!status.ok()) rmdir(credentials_directory.c_str());
+  return status;
+}
+
+Result<std::vector<node::Path>> renew_credentials(const node::ClusterConfig& config,
+                                                  std::vector<std::string> other_directories) {
+  std::set<node::Path> directories;
+  other_directories.push_back(config.directory);
+  for (const std::string& root : other_directories)
+    VARVE_RETURN_IF_ERROR(find_credential_directories(root, directories));
+  VARVE_ASSIGN_OR_RETURN(const auto varve_authority,
+                         extend_authority(config, varve_authority_name));
+  VARVE_ASSIGN_OR_RETURN(const auto etcd_authority, extend_authority(config, etcd_authority_name));
+  std::vector<node::Path> renewed_directories;
+  for (const node::Path& directory : directories) {
+    const rpc::TlsFiles files = node::get_tls_files(directory);
+    Status status = varve_authority.renew_credential(files, config.revoked_credentials);
+    if (absl::IsNotFound(status))
+      status = etcd_authority.renew_credential(files, config.revoked_credentials);
+    if (absl::IsUnauthenticated(status)) continue;
+    VARVE_RETURN_IF_ERROR(status);
+    renewed_directories.push_back(directory);
+  }
+  return renewed_directories;
+}
+
+std::optional<std::string> format_expiry_warning(std::string_view holder, WallTime expiry_time) {
+  const WallTime now = std::chrono::system_clock::now();
+  if (expiry_time > now + expiry_warning_period) return std::nullopt;
+  return fmt::format("the credential of {} {} at {}; see `varve cluster renew`", holder,
+                     expiry_time > now ? "expires" : "expired", format_time(expiry_time));
+}
+
+}  // namespace varve::cli

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "node/cluster_config.h"
+
+// The two certificate authorities in an administrator's directory, and what they issue.
+namespace varve::cli {
+
+inline constexpr const char* varve_authority_name = "varve";
+inline constexpr const char* etcd_authority_name = "etcd";
+
+Status create_authority(const node::ClusterConfig& config, std::string_view name);
+// Does nothing for a plaintext cluster.
+Status issue_credential(const node::ClusterConfig& config, std::string_view authority_name,
+                        const rpc::PeerIdentity& identity, const std::vector<std::string>& hosts,
+                        const node::Path& credentials_directory);
+
+// Extends both authorities, and renews their credentials that are in config.directory or in
+// other_directories and are not revoked. Returns the directories of those credentials.
+Result<std::vector<node::Path>> renew_credentials(const node::ClusterConfig& config,
+                                                  std::vector<std::string> other_directories);
+
+// Returns nothing while expiry_time is more than 90 days away.
+std::optional<std::string> format_expiry_warning(std::string_view holder, WallTime expiry_time);
+
+}  // namespace varve::cli
