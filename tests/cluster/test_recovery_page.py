@@ -1,0 +1,67 @@
+"""Runs the commands of docs/recovery.md, as the page has them, against a secured cluster."""
+
+import os
+import re
+import struct
+import time
+
+from local_cluster import BINARY, MEBIBYTE, REPOSITORY, TIMEOUT, run_program
+from secured_cluster import SecuredCluster
+
+DISK_SIZE = 17 * MEBIBYTE
+WRITE_BACK_SECONDS = 35
+BOOT_MESSAGE = "the boot sector is intact"
+LEDGER = "".join(f"invoice {number}: paid in full\n" for number in range(5000))
+
+
+def create_boot_sector():
+    """Prints BOOT_MESSAGE and powers off. Partition 1 starts at 1 MiB."""
+    code = bytes.fromhex(
+        "31c0 8ed8 fc"  # xor ax, ax; mov ds, ax; cld
+        f"be407c baf803 b9{len(BOOT_MESSAGE):02x}00 f36e"  # rep outsb from 0x7c40 to the UART
+        "ba0406 b80020 ef ebfe")  # Requests the ACPI sleep state that QEMU exits on; jmp $
+    partition = struct.pack("<B3xB3xII", 0x80, 0x83, 2048, DISK_SIZE // 512 - 2048)
+    return struct.pack("64s382s64sH", code, BOOT_MESSAGE.encode(), partition, 0xaa55)
+
+
+def create_disk_contents(directory):
+    (directory / "root/srv").mkdir(parents=True)
+    (directory / "root/srv/ledger.txt").write_text(LEDGER)
+    run_program("/sbin/mke2fs", "-q", "-t", "ext4", "-d", directory / "root",
+                directory / "partition", "16M")
+    return create_boot_sector().ljust(MEBIBYTE, b"\0") + (directory / "partition").read_bytes()
+
+
+def test_commands_of_the_recovery_page_recover_an_encrypted_disk(tmp_path):
+    contents = create_disk_contents(tmp_path)
+    page = (REPOSITORY / "docs/recovery.md").read_text()
+    script = "".join(re.findall(r"^```sh\n(.*?)^```", page, re.MULTILINE | re.DOTALL))
+    with SecuredCluster() as cluster:
+        def write_disk(name, data):
+            with cluster.open_nbd(cluster.directory, name) as disk:
+                for offset in range(0, DISK_SIZE, MEBIBYTE):
+                    disk.pwrite(data[offset:offset + MEBIBYTE], offset)
+
+        cluster.start()
+        for name in ("web-1-data", "web-1"):
+            cluster.create_disk(name, DISK_SIZE)
+            write_disk(name, contents)
+        time.sleep(WRITE_BACK_SECONDS + 1)
+        encrypted = os.urandom(DISK_SIZE)
+        for name in ("web-1", "web-1-data"):
+            write_disk(name, encrypted)
+
+        # Neither a failure nor a timeout leaves the gateway or QEMU running.
+        output = run_program(
+            "timeout", TIMEOUT - 10, "bash", "-eux", "-o", "pipefail", "-c",
+            "trap 'kill $(jobs -p) || true' EXIT\n" + script, cwd=tmp_path, input="",
+            env={**cluster.environment, "PATH": f"{BINARY.parent}:{os.environ['PATH']}"}).stdout
+
+        assert BOOT_MESSAGE in output
+        assert (tmp_path / "ledger.txt").read_text() == LEDGER
+        expected_states = dict.fromkeys(["web-1", "web-1-good", "web-1-old-data"], contents)
+        expected_states["web-1-step"] = encrypted[:3 * MEBIBYTE] + contents[3 * MEBIBYTE:]
+        for name, expected in expected_states.items():
+            cluster.run("disk", "export", name, tmp_path / "state.raw")
+            is_equal = (tmp_path / "state.raw").read_bytes() == expected
+            assert is_equal, name  # A failed comparison of the bytes would print mebibytes.
