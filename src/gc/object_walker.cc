@@ -30,11 +30,6 @@ constexpr ObjectKind whole_layer_kind{0};
 
 void add_layers(const history::Checkpoint& checkpoint, LayerSizes& layers) {
   for (const history::LayerReference& layer : checkpoint.layers) {
-    // A layer is walked once for all stacks, and what this one shadows another may read.
-    if (!is_rule_enforced("gc.mark_shadowed_entries") &&
-        layer.shadowed_block_count >= layer.stored_block_count) {
-      continue;
-    }
     ByteWriter writer;
     write_page_tree(writer, layer.tree);
     layers.emplace(to_string_view(writer.get_bytes()), layer.stored_block_count);

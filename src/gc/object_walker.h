@@ -25,7 +25,7 @@ class MarkSink {
 // The stored block count of each layer, by GcWalk::source.
 using LayerSizes = std::map<std::string, uint64_t>;
 
-// Adds the layers whose blocks checkpoint needs.
+// Adds every layer of checkpoint, however shadowed, since a layer is walked once for all stacks.
 void add_layers(const history::Checkpoint& checkpoint, LayerSizes& layers);
 
 // Performs one GcWalk, reading past every cache.

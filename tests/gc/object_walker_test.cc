@@ -146,17 +146,15 @@ TEST(ObjectWalkerTest, MarksTheBlocksOfARestoreWhoseSourceHasExpired) {
 }
 
 TEST(ObjectWalkerTest, MarksTheBlocksOfALayerThatOneCloneShadowsAndAnotherReads) {
-  expect_rule_is_necessary("gc.mark_shadowed_entries", "no object has", [] {
-    history::HistoryHarness harness;
-    history::ModelDisk& source = harness.create_disk(1000);
-    harness.write_blocks(source, 0, 40);
-    harness.write_blocks(source, 0, 1000);
-    VARVE_RETURN_IF_ERROR(harness.run_maintenance(source));
-    EXPECT_EQ(history::get_layers(harness.create_clone(source, SequenceNumber{2})).size(), 2);
-    harness.create_clone(source, SequenceNumber{1});
-    harness.delete_disk(source);
-    return collect_and_verify(harness);
-  });
+  history::HistoryHarness harness;
+  history::ModelDisk& source = harness.create_disk(1000);
+  harness.write_blocks(source, 0, 40);
+  harness.write_blocks(source, 0, 1000);
+  ASSERT_OK(harness.run_maintenance(source));
+  EXPECT_EQ(history::get_layers(harness.create_clone(source, SequenceNumber{2})).size(), 2);
+  harness.create_clone(source, SequenceNumber{1});
+  harness.delete_disk(source);
+  EXPECT_OK(collect_and_verify(harness));
 }
 
 TEST(ObjectWalkerTest, MarksTheBlocksOfALayerOfWhichAnotherDiskNeedsOnlyThePages) {

@@ -17,6 +17,7 @@ struct MarkScenario : LocalStoreHarness {
     EXPECT_OK(put(make_number_range(0, 200)));
     epoch = get_next(epoch);
     EXPECT_OK(count_present({}));
+    simulator.run_for(1s);
   }
 
   std::shared_ptr<const Subscription> subscribe() {
