@@ -83,10 +83,11 @@ def sleep_until(unix_time: float) -> None:
 
 @contextmanager
 def run_gateway(cluster: Cluster, log_file: IO[bytes] | None = None,
-                socket_path: Path | None = None) -> Iterator[int]:
+                socket_path: Path | None = None, *options: object) -> Iterator[int]:
     """Yields the pid. socket_path defaults to cluster.gateway_path, and must not exist yet."""
     socket_path = socket_path or cluster.gateway_path
-    with cluster.spawn_varve("gateway", "--listen", socket_path, stderr=log_file) as gateway:
+    with cluster.spawn_varve("gateway", "--listen", socket_path, *options,
+                             stderr=log_file) as gateway:
         try:
             while not socket_path.exists():
                 if gateway.poll() is not None:

@@ -13,8 +13,9 @@ struct DiskServerOptions {
   uint64_t fold_threshold_bytes = 64 * mebibyte;
   uint64_t max_unfolded_bytes = 512 * mebibyte;
   Duration max_fold_delay = 10s;
-  // Writes beyond this many bytes that are not yet durable wait in the fair queue.
-  uint64_t max_in_flight_bytes = 16 * mebibyte;
+  // Writes wait while this many bytes of their stream, or of their disk, are not yet durable.
+  uint64_t max_in_flight_bytes = 4 * mebibyte;
+  uint64_t max_disk_in_flight_bytes = mebibyte;
   // Aligned writes of at least min_stored_write_size bypass the log once an attachment has sent
   // min_streamed_bytes of them and little else (journal/large-writes.md).
   uint64_t min_stored_write_size = 256 * kibibyte;

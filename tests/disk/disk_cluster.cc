@@ -102,6 +102,9 @@ void DiskCluster::detach(TestClient client) {
 Task<Status> DiskCluster::submit_and_wait(TestClient client, exports::WriteRequest request) {
   const auto submit = [&]() -> Task<Status> {
     exports::Attachment& attachment = client.get_attachment();
+    if (attachment.has_rate_limit()) {
+      VARVE_CO_RETURN_IF_ERROR(co_await attachment.wait_for_rate_limit(request.payload.size()));
+    }
     if (!attachment.try_admit(true, request.payload.size())) {
       VARVE_CO_RETURN_IF_ERROR(co_await attachment.admit(true, request.payload.size()));
     }

@@ -5,14 +5,13 @@
 namespace varve::disk {
 
 uint64_t Backlog::compute_entry_bytes(const log::EntryHeader& entry) {
-  constexpr uint64_t bookkeeping_bytes = 256;
   const auto range = ByteRange::from_length(entry.offset, entry.length);
   // A reference needs memory only for its hashes, in the log entry and in the history.
-  if (entry.has_reference) return bookkeeping_bytes * (1 + range.get_block_count());
+  if (entry.has_reference) return entry_overhead_bytes * (1 + range.get_block_count());
   const uint64_t block_count = entry.operation == Operation::write
                                    ? range.get_block_count()
                                    : range.get_partial_blocks().size();
-  return bookkeeping_bytes + block_count * block_size;
+  return entry_overhead_bytes + block_count * block_size;
 }
 
 void Backlog::add_entry(OwnedDisk& disk, const log::EntryHeader& entry, BatchNumber batch,
@@ -24,6 +23,7 @@ void Backlog::add_entry(OwnedDisk& disk, const log::EntryHeader& entry, BatchNum
   runs_.back().last_sequence = entry.sequence;
   runs_.back().bytes += bytes;
   total_bytes_ += bytes;
+  disk.admission.in_flight_bytes += bytes;
   last_batch_ = batch;
 }
 
@@ -40,6 +40,7 @@ void Backlog::mark_durable(BatchNumber batch, MonotonicTime now) {
     entries.make_visible(run.last_sequence);
     run.disk->changed.notify_all();
     durable_bytes_ += run.bytes;
+    run.disk->admission.in_flight_bytes -= run.bytes;
   }
   write_count.Increment(static_cast<double>(entry_count));
 }

@@ -28,6 +28,8 @@ struct FoldCut {
 // is released only when they are folded.
 class Backlog {
  public:
+  static constexpr uint64_t entry_overhead_bytes = 256;
+
   static uint64_t compute_entry_bytes(const log::EntryHeader& entry);
 
   void add_entry(OwnedDisk& disk, const log::EntryHeader& entry, BatchNumber batch,

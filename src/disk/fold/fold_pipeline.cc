@@ -65,7 +65,7 @@ MonotonicTime FoldPipeline::get_next_fold_time() const {
   const DiskServerOptions& options = stream_.context.options;
   const uint64_t durable_bytes = stream_.backlog.get_durable_bytes();
   if (has_unserved_request() || !last_error_.ok() || stream_.writer->is_fenced() ||
-      durable_bytes >= std::min(threshold_bytes_, stream_.get_max_fold_bytes()) ||
+      durable_bytes >= std::min(threshold_bytes_, stream_.admission.get_max_fold_bytes()) ||
       (durable_bytes > 0 && stream_.writer->is_fold_high_priority())) {
     return MonotonicTime::min();
   }
@@ -90,8 +90,7 @@ Task<> FoldPipeline::run_folds() {
     last_error_ = status;
     last_fold_time_ = runtime.get_monotonic_time();
     has_immediate_request_ &= has_unserved_request();
-    stream_.fold_progress_bytes = 0;
-    stream_.admission.notify_capacity();
+    stream_.admission.reset_fold_progress();
     fold_finished_.notify_all();
     if (!status.ok()) co_await sleep_for(retry_delay);
   }
@@ -100,7 +99,7 @@ Task<> FoldPipeline::run_folds() {
 
 // A disk's recovered entries precede its own, so the backlog waits until all of them fit.
 FoldCut FoldPipeline::select_cut() const {
-  const uint64_t max_bytes = stream_.get_max_fold_bytes();
+  const uint64_t max_bytes = stream_.admission.get_max_fold_bytes();
   FoldCut recovered_cut{.last_batch = stream_.backlog.get_folded_batch()};
   for (const auto& [disk_id, disk] : stream_.disks) {
     if (disk->is_closed()) continue;
@@ -179,7 +178,8 @@ void FoldPipeline::select_threshold(uint64_t folded_bytes) {
 size_t FoldPipeline::get_max_slice_concurrency() const {
   const uint64_t max_bytes = stream_.context.options.max_unfolded_bytes;
   const uint64_t total_bytes = stream_.backlog.get_total_bytes();
-  const uint64_t waiting_bytes = total_bytes - std::min(total_bytes, stream_.get_max_fold_bytes());
+  const uint64_t waiting_bytes =
+      total_bytes - std::min(total_bytes, stream_.admission.get_max_fold_bytes());
   return min_slice_concurrency + std::min(waiting_bytes, max_bytes) * 16 / max_bytes;
 }
 
@@ -216,11 +216,7 @@ BlockUploader::Options FoldPipeline::get_uploader_options() {
           node_count * 32, std::clamp<size_t>(blocks_per_period, 256, 1024), 4096),
       .get_max_concurrency = std::bind_front(&FoldPipeline::get_max_slice_concurrency, this),
       .get_slice_interval = std::bind_front(&FoldPipeline::get_slice_interval, this),
-      .report_progress =
-          [this](uint64_t bytes) {
-            stream_.fold_progress_bytes += bytes;
-            stream_.admission.notify_capacity();
-          },
+      .report_progress = [this](uint64_t bytes) { stream_.admission.add_fold_progress(bytes); },
   };
 }
 

@@ -49,24 +49,33 @@ class DiskAttachment final : public ReadingAttachment {
 
   void set_client_probe(ClientProbe probe) override { probe_client_ = std::move(probe); }
 
+  bool has_rate_limit() const override { return RateLimiter::has_limits(disk_.get_settings()); }
+
+  Task<Status> wait_for_rate_limit(uint64_t payload_size) override {
+    Runtime& runtime = stream_.context.runtime;
+    RateLimiter& limiter = disk_.admission.rate_limiter;
+    std::optional<uint64_t> reset_count;
+    for (MonotonicTime start_time; state_.close_reason.ok();) {
+      const MonotonicTime now = runtime.get_monotonic_time();
+      if (std::exchange(reset_count, limiter.get_reset_count()) != limiter.get_reset_count()) {
+        start_time = limiter.schedule_request(disk_.get_settings(), payload_size, now);
+      }
+      if (start_time <= now) break;
+      co_await disk_.changed.wait_until(start_time);
+    }
+    co_return state_.close_reason;
+  }
+
   bool try_admit(bool is_write, uint64_t payload_size) override {
     (is_write ? disk_.write_meter : disk_.read_meter)
         .record_request(stream_.context.runtime.get_monotonic_time(), payload_size);
     disk_.unsampled_cost += (1 + payload_size / block_size) * (is_write ? write_cost_factor : 1);
-    if (RateLimiter::has_limits(disk_.get_settings())) return false;
-    return !is_write ||
-           (disk_.accepts_writes() && !may_be_replaced() && stream_.admission.can_bypass());
+    return !is_write || (disk_.accepts_writes() && !may_be_replaced() &&
+                         stream_.admission.try_admit_write(disk_.admission, payload_size));
   }
 
   Task<Status> admit(bool is_write, uint64_t payload_size) override {
-    const MonotonicTime now = stream_.context.runtime.get_monotonic_time();
-    const MonotonicTime start_time =
-        disk_.rate_limiter.schedule_request(disk_.get_settings(), payload_size, now);
-    if (start_time > now) co_await state_.is_closed.wait_until(start_time);
-    if (is_write && !stream_.admission.can_bypass()) {
-      co_await stream_.admission.wait_for_dispatch(disk_.admission_finish_tag,
-                                                   std::max(payload_size, block_size));
-    }
+    if (is_write) co_await stream_.admission.admit_write(disk_, payload_size);
     if (is_write) VARVE_CO_RETURN_IF_ERROR(co_await wait_until_writable());
     co_return state_.close_reason;
   }
@@ -80,9 +89,9 @@ class DiskAttachment final : public ReadingAttachment {
       return false;
     }
     streamed_bytes_ = std::min(streamed_bytes_ + length, 4 * options.min_streamed_bytes);
-    // Payloads that queue for a rate limit would take the buffer space that all disks share.
-    if (RateLimiter::has_limits(disk_.get_settings())) return false;
-    return streamed_bytes_ >= options.min_streamed_bytes && stream_.gc_epoch &&
+    // In the log, so large a write would delay every other disk of the stream.
+    const bool is_oversized = length >= options.max_disk_in_flight_bytes;
+    return (is_oversized || streamed_bytes_ >= options.min_streamed_bytes) && stream_.gc_epoch &&
            !get_store().is_full() &&
            !is_attachment_fenced(disk_.attachment_state, get_info().attachment_id);
   }
@@ -104,6 +113,8 @@ class DiskAttachment final : public ReadingAttachment {
     }
     if (get_store().is_full()) return absl::ResourceExhaustedError("the cluster is full");
     state_.has_written = true;
+    stream_.admission.charge_partial_blocks(disk_.admission,
+                                            ByteRange::from_length(request.offset, request.length));
     disk_.newest_writer = std::max(disk_.newest_writer, id);
     // A cycle that began during the put has neither seen its blocks nor had this entry marked.
     const bool has_reference =

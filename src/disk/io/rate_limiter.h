@@ -22,6 +22,13 @@ class RateLimiter {
                     consume(bytes_used_until_, payload_size, settings.max_bytes_per_second(), now));
   }
 
+  // Forgets all requests after a change of the limits. Those that wait must be scheduled again.
+  void reset_allowance() {
+    requests_used_until_ = bytes_used_until_ = {};
+    ++reset_count_;
+  }
+  uint64_t get_reset_count() const { return reset_count_; }
+
  private:
   static MonotonicTime consume(MonotonicTime& used_until, uint64_t amount, uint64_t rate,
                                MonotonicTime now) {
@@ -33,6 +40,7 @@ class RateLimiter {
 
   MonotonicTime requests_used_until_;
   MonotonicTime bytes_used_until_;
+  uint64_t reset_count_ = 0;
 };
 
 }  // namespace varve::disk

@@ -99,8 +99,10 @@ class OwnerOperation {
     if (request.has_max_bytes_per_second()) {
       settings.set_max_bytes_per_second(request.max_bytes_per_second());
     }
-    disk_.rate_limiter = {};
-    co_return co_await stream_.update_record(disk_, std::move(record));
+    VARVE_CO_RETURN_IF_ERROR(co_await stream_.update_record(disk_, std::move(record)));
+    disk_.admission.rate_limiter.reset_allowance();
+    disk_.changed.notify_all();
+    co_return Status();
   }
 
   // Each fold takes what was written during the previous one, so under load they become shorter.

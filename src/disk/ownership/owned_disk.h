@@ -3,7 +3,7 @@
 #include <set>
 
 #include "disk/catalog/catalog.h"
-#include "disk/io/rate_limiter.h"
+#include "disk/io/disk_admission.h"
 #include "disk/io/recovered_payloads.h"
 #include "disk/io/request_meter.h"
 #include "history/disk_history.h"
@@ -84,8 +84,7 @@ class OwnedDisk {
   // No newer attachment has written. Those of earlier epochs are unknown, so all of them count.
   AttachmentId newest_writer{};
   MonotonicTime last_use_time;
-  RateLimiter rate_limiter;
-  uint64_t admission_finish_tag = 0;
+  DiskAdmission admission;
   // In the units of DiskLoad: since the last sample, and averaged per second.
   uint64_t unsampled_cost = 0;
   double cost_per_second = 0;

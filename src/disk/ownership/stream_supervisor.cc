@@ -48,7 +48,7 @@ Task<> StreamSupervisor::sample_load() {
         (context_.runtime.get_busy_time() - initial_busy_time) / 1.0s;
     utilization_ = std::midpoint(utilization_, std::min(interval_utilization, 1.0));
     size_t disk_count = 0;
-    const bool is_congested = stream_ != nullptr && stream_->get_state().is_congested();
+    const bool is_congested = stream_ != nullptr && stream_->get_state().admission.is_congested();
     congested_share_ = std::lerp(congested_share_, is_congested ? 1.0 : 0.0, 0.2);
     if (is_congested) context_.health.record_congestion();
     if (stream_ != nullptr) {

@@ -40,7 +40,13 @@ StoreClient::StoreClient(meta::NodeContext context, ObjectCache& cache, StoreCli
       placement_(context.meta),
       peers_(context, placement_, options_),
       fetcher_(context, placement_, peers_, cache, options_) {
-  tasks_.spawn(peers_.poll_headroom());
+  tasks_.spawn(poll_headroom_once_needed());
+}
+
+// The polls of an idle loop would open a connection to every store node.
+Task<> StoreClient::poll_headroom_once_needed() {
+  co_await is_headroom_needed_.wait_for_value();
+  co_await peers_.poll_headroom();
 }
 
 Task<Status> StoreClient::put(std::vector<EncodedObject> objects, ObjectClass object_class,
@@ -201,6 +207,7 @@ bool StoreClient::is_full() const {
 }
 
 uint64_t StoreClient::estimate_headroom_per_node() const {
+  is_headroom_needed_.set_value(true);
   return peers_.get_headroom_bytes().value_or(UINT64_MAX) / copy_count;
 }
 

@@ -39,6 +39,7 @@ class StoreClient : public ObjectStore {
  private:
   Task<Status> run_put(std::vector<EncodedObject> objects, ObjectClass object_class,
                        GcEpoch gc_epoch, Priority priority);
+  Task<> poll_headroom_once_needed();
   Task<Status> retain_slice(std::span<const Hash> hashes, GcEpoch gc_epoch);
   Task<std::vector<Hash>> find_unconfirmed_hashes(std::span<const Hash> hashes, GcEpoch gc_epoch);
   Task<Status> rewrite_objects(std::span<const Hash> hashes, GcEpoch gc_epoch);
@@ -55,6 +56,7 @@ class StoreClient : public ObjectStore {
   TaskGroup* delegate_tasks_ = nullptr;
   std::vector<StoreClient*> siblings_;
   size_t delegated_prefetch_count_ = 0;
+  Future<bool> is_headroom_needed_;
   TaskGroup tasks_;
 };
 

@@ -6,8 +6,9 @@ namespace varve::disk {
 namespace {
 
 Task<> write_repeatedly(DiskCluster& cluster, TestClient client, std::string payload,
-                        uint64_t& written_bytes) {
-  const exports::WriteRequest request{.length = static_cast<uint32_t>(payload.size()),
+                        uint64_t& written_bytes, uint64_t offset = 0) {
+  const exports::WriteRequest request{.offset = offset,
+                                      .length = static_cast<uint32_t>(payload.size()),
                                       .payload = to_bytes(payload)};
   while ((co_await cluster.submit_and_wait(client, request)).ok()) written_bytes += payload.size();
 }
@@ -96,6 +97,58 @@ TEST(AdmissionTest, SharesBytesEquallyAmongOverloadingDisks) {
   written_bytes = {};
   ASSERT_TRUE(cluster.run_until([&] { return written_bytes[1] > 8 * mebibyte; }));
   EXPECT_NEAR(static_cast<double>(written_bytes[0]) / written_bytes[1], 1, 0.15);
+}
+
+TEST(AdmissionTest, ChargesPartialBlocksTheirRealCost) {
+  DiskCluster cluster(1, DiskCluster::get_small_options());
+  std::array<uint64_t, 2> written_bytes{};
+  TaskGroup writers;
+  for (size_t disk_index = 0; disk_index < 2; ++disk_index) {
+    const std::string name = fmt::format("disk{}", disk_index);
+    ASSERT_OK(cluster.create_disk(name));
+    const TestClient client = cluster.attach(0, name).value();
+    for (int request_index = 0; request_index < 32; ++request_index) {
+      writers.spawn(write_repeatedly(cluster, client, std::string(block_size, 'a'),
+                                     written_bytes[disk_index], 512 * disk_index));
+    }
+  }
+  written_bytes = {};
+  ASSERT_TRUE(cluster.run_until([&] { return written_bytes[0] > 16 * mebibyte; }));
+  EXPECT_NEAR(static_cast<double>(written_bytes[0]) / written_bytes[1], 4.8, 0.5);
+}
+
+TEST(AdmissionTest, QuietDiskPassesAFullBacklogWithinTheReserve) {
+  const DiskServerOptions options{.fold_threshold_bytes = mebibyte,
+                                  .max_unfolded_bytes = 4 * mebibyte};
+  DiskCluster cluster(1, options);
+  ASSERT_OK(cluster.create_disk("loaded"));
+  ASSERT_OK(cluster.create_disk("quiet"));
+  const TestClient loaded = cluster.attach(0, "loaded").value();
+  const TestClient quiet = cluster.attach(0, "quiet").value();
+  cluster.get_etcd().get_options().is_available = false;
+  uint64_t loaded_bytes = 0, quiet_bytes = 0;
+  TaskGroup writers;
+  writers.spawn(write_repeatedly(cluster, loaded, std::string(8 * block_size, 'a'), loaded_bytes));
+  cluster.run_for(2s);
+  writers.spawn(write_repeatedly(cluster, quiet, std::string(block_size, 'b'), quiet_bytes));
+  cluster.run_for(2s);
+  EXPECT_GT(quiet_bytes, options.max_unfolded_bytes / 20);
+  EXPECT_LE(get_unfolded_bytes(cluster), options.max_unfolded_bytes);
+}
+
+TEST(AdmissionTest, RequestStopsWaitingWhenItsLimitIsLifted) {
+  DiskCluster cluster;
+  ASSERT_OK(cluster.create_disk("a"));
+  const TestClient client = cluster.attach(0, "a").value();
+  DiskAdmin& admin = cluster.get_admin();
+  ASSERT_OK(cluster.run_admin(admin.change_settings("a", {.max_bytes_per_second = 1})));
+  uint64_t written_bytes = 0;
+  TaskGroup writers;
+  writers.spawn(write_repeatedly(cluster, client, std::string(block_size, 'a'), written_bytes));
+  cluster.run_for(5s);
+  EXPECT_EQ(written_bytes, block_size);
+  ASSERT_OK(cluster.run_admin(admin.change_settings("a", {.max_bytes_per_second = 0})));
+  EXPECT_TRUE(cluster.run_until([&] { return written_bytes > block_size; }, 1s));
 }
 
 TEST(AdmissionTest, ConcurrentAttachesStayWithinTheDiskLimitOfAStream) {

@@ -39,12 +39,13 @@ TEST(StoredPayloadTest, LogsOnlyHashesAndMergesWithLaterPartialWrites) {
   EXPECT_OK(cluster.check_contents(2, "a@2", expected));
 }
 
-TEST(StoredPayloadTest, RateLimitedDiskQueuesNoPayloads) {
+// The rate limit precedes the buffering of a payload, so it need not force one into the log.
+TEST(StoredPayloadTest, OversizedWriteBypassesTheLogEvenOnARateLimitedDisk) {
   StoredPayloadScenario cluster;
   exports::Attachment& attachment = cluster.client.get_attachment();
-  EXPECT_TRUE(attachment.should_store_payload(0, max_payload_size));
   ASSERT_OK(cluster.run_admin(cluster.get_admin().change_settings("a", {.max_iops = 1})));
-  EXPECT_FALSE(attachment.should_store_payload(0, max_payload_size));
+  EXPECT_FALSE(attachment.should_store_payload(0, mebibyte / 2));
+  EXPECT_TRUE(attachment.should_store_payload(0, mebibyte));
 }
 
 TEST(StoredPayloadTest, CycleHasLiveStreamsMarkTheirReferences) {

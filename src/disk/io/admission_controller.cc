@@ -1,0 +1,108 @@
+#include "disk/io/admission_controller.h"
+
+#include <absl/cleanup/cleanup.h>
+
+namespace varve::disk {
+
+namespace {
+
+// Costs are in bytes of aligned writes. A partial block is read, verified and stored whole.
+constexpr uint64_t partial_block_cost = 2 * block_size;
+constexpr uint64_t guaranteed_cost_per_second = 8 * mebibyte;
+constexpr Duration guaranteed_burst = 50ms;
+// This fraction of the bound on unfolded bytes is reserved for disks within their guarantee.
+constexpr uint64_t reserve_divisor = 16;
+
+uint64_t compute_write_cost(uint64_t payload_size) {
+  return Backlog::entry_overhead_bytes + std::max(payload_size, block_size);
+}
+
+}  // namespace
+
+bool AdmissionController::try_admit_write(DiskAdmission& disk, uint64_t payload_size) {
+  const uint64_t cost = compute_write_cost(payload_size);
+  const bool is_guaranteed = charge_guarantee(disk, cost);
+  if (!has_disk_capacity(disk)) return false;
+  if (waiters_.empty() && has_capacity()) {
+    used_reserve_bytes_ = 0;
+    return true;
+  }
+  if (!is_guaranteed || used_reserve_bytes_ + cost > get_max_unfolded_bytes() / reserve_divisor) {
+    return false;
+  }
+  used_reserve_bytes_ += cost;
+  return true;
+}
+
+Task<> AdmissionController::admit_write(OwnedDisk& disk, uint64_t payload_size) {
+  while (!has_disk_capacity(disk.admission) && !disk.is_closed()) co_await disk.changed.wait();
+  const uint64_t cost = compute_write_cost(payload_size);
+  const uint64_t start_tag = std::max(disk.admission.finish_tag, virtual_time_);
+  disk.admission.finish_tag = start_tag + cost;
+  Condition may_proceed;
+  const auto position = waiters_.emplace(start_tag, &may_proceed);
+  const absl::Cleanup leave_queue = [&] {
+    waiters_.erase(position);
+    notify_capacity();
+  };
+  while (position != waiters_.begin() || !has_capacity()) co_await may_proceed.wait();
+  virtual_time_ = start_tag;
+  used_reserve_bytes_ = subtract_saturating(used_reserve_bytes_, cost);
+}
+
+void AdmissionController::charge_partial_blocks(DiskAdmission& disk, ByteRange range) {
+  const uint64_t cost = range.get_partial_blocks().size() * partial_block_cost;
+  if (cost == 0) return;
+  const bool is_guaranteed = charge_guarantee(disk, cost);
+  if (waiters_.empty() && has_capacity()) return;
+  (is_guaranteed ? used_reserve_bytes_ : disk.finish_tag) += cost;
+}
+
+bool AdmissionController::charge_guarantee(DiskAdmission& disk, uint64_t cost) const {
+  const MonotonicTime now = context_.runtime.get_monotonic_time();
+  const MonotonicTime used_until = std::max(disk.guarantee_used_until, now) +
+                                   Duration(cost * std::nano::den / guaranteed_cost_per_second);
+  // The bound on its debt returns the guarantee to a disk soon after its load has ended.
+  disk.guarantee_used_until = std::min(used_until, now + 10 * guaranteed_burst);
+  return used_until <= now + guaranteed_burst;
+}
+
+void AdmissionController::notify_capacity() {
+  if (!waiters_.empty()) waiters_.begin()->second->notify_all();
+}
+
+void AdmissionController::add_fold_progress(uint64_t bytes) {
+  fold_progress_bytes_ += bytes;
+  notify_capacity();
+}
+
+void AdmissionController::reset_fold_progress() {
+  fold_progress_bytes_ = 0;
+  notify_capacity();
+}
+
+// As the store fills, the backlogs of a node's threads shrink to half of its headroom in total, so
+// that every acknowledged write can still be folded once the cluster is full.
+uint64_t AdmissionController::get_max_unfolded_bytes() const {
+  constexpr uint64_t min_bytes = 64 * kibibyte;
+  const uint64_t thread_headroom_bytes = context_.store.estimate_headroom_per_node() / 2 /
+                                         context_.thread_assignment.get_thread_count();
+  return std::min(context_.options.max_unfolded_bytes, std::max(thread_headroom_bytes, min_bytes));
+}
+
+// A write that will be refused needs no room.
+bool AdmissionController::has_capacity() const {
+  const uint64_t max_bytes = get_max_unfolded_bytes();
+  const uint64_t unavailable_bytes =
+      max_bytes / reserve_divisor + subtract_saturating(get_max_fold_bytes(), fold_progress_bytes_);
+  return (backlog_.get_total_bytes() < max_bytes - unavailable_bytes &&
+          backlog_.get_in_flight_bytes() < context_.options.max_in_flight_bytes) ||
+         writer_.is_fenced() || context_.store.is_full();
+}
+
+bool AdmissionController::is_congested() const {
+  return backlog_.get_in_flight_bytes() > context_.options.max_in_flight_bytes / 2 ||
+         backlog_.get_total_bytes() > get_max_unfolded_bytes() * 5 / 8;
+}
+
+}  // namespace varve::disk

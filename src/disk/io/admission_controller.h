@@ -1,0 +1,56 @@
+#pragma once
+
+#include <map>
+
+#include "disk/fold/backlog.h"
+#include "disk/server_context.h"
+
+namespace varve::disk {
+
+// Decides when a write may enter the log of one stream. While the unfolded or the unacknowledged
+// bytes are at their bound, writes wait in start-time fair queueing, which gives every disk the
+// same cost per second. A disk that stays within a guaranteed rate passes that queue. Invariant:
+// while writes wait, those that pass them get at most the reserve, and beyond it as much as the
+// queue does. Thread: the stream's event loop.
+class AdmissionController {
+ public:
+  AdmissionController(ServerContext& context, const log::StreamWriter& writer,
+                      const Backlog& backlog)
+      : context_(context), writer_(writer), backlog_(backlog) {}
+
+  // Call admit_write only after try_admit_write has returned false.
+  bool try_admit_write(DiskAdmission& disk, uint64_t payload_size);
+  Task<> admit_write(OwnedDisk& disk, uint64_t payload_size);
+  // Adds the cost of the blocks that range covers in part, which the fold must read.
+  void charge_partial_blocks(DiskAdmission& disk, ByteRange range);
+
+  // Call it when bytes have become durable, or the stream has been fenced.
+  void notify_capacity();
+  // The running fold's progress makes room at once, so admission follows its pace smoothly and does
+  // not stop and start with each commit.
+  void add_fold_progress(uint64_t bytes);
+  void reset_fold_progress();
+
+  // One fold takes at most about this much, so that memory is freed at short intervals.
+  uint64_t get_max_fold_bytes() const { return get_max_unfolded_bytes() / 4; }
+  bool is_congested() const;
+
+ private:
+  uint64_t get_max_unfolded_bytes() const;
+  bool has_capacity() const;
+  bool has_disk_capacity(const DiskAdmission& disk) const {
+    return disk.in_flight_bytes < context_.options.max_disk_in_flight_bytes;
+  }
+  // Returns true if disk is still within its guaranteed rate.
+  bool charge_guarantee(DiskAdmission& disk, uint64_t cost) const;
+
+  ServerContext& context_;
+  const log::StreamWriter& writer_;
+  const Backlog& backlog_;
+  std::multimap<uint64_t, Condition*> waiters_;  // By start tag.
+  uint64_t virtual_time_ = 0;
+  uint64_t used_reserve_bytes_ = 0;
+  uint64_t fold_progress_bytes_ = 0;
+};
+
+}  // namespace varve::disk
