@@ -298,22 +298,18 @@ Task<Status> DiskServer::fold_and_maintain(MaintenanceRequest request) {
   if (stream == nullptr) co_return Status();
   const auto live_image_ids = std::make_shared<std::set<uint64_t>>(request.live_image_ids().begin(),
                                                                    request.live_image_ids().end());
-  // A gradual fold adds seconds to the cycle, which matters for the garbage of a short retention.
-  constexpr Duration min_gradual_retention = 15min;
-  auto pace = FoldPipeline::Pace::gradual;
   for (const auto& [disk_id, disk] : stream->get_state().disks) {
     disk->live_image_ids = live_image_ids;
-    if (disk->get_retention() < min_gradual_retention) pace = FoldPipeline::Pace::immediate;
   }
   FoldPipeline& pipeline = stream->get_fold_pipeline();
   const MonotonicTime deadline = context_.get_deadline(context_.options.operation_timeout);
-  VARVE_CO_RETURN_IF_ERROR(co_await pipeline.wait_for_fold(deadline, pace));
+  VARVE_CO_RETURN_IF_ERROR(co_await pipeline.wait_for_fold(deadline, Priority::fold));
   // Only a merge drops what an idle disk has trimmed. A longer one is left to the next cycle.
   constexpr Duration merge_timeout = 1s;
   if (!co_await pipeline.get_merger().wait_for_idle_disks(context_.get_deadline(merge_timeout))) {
     co_return Status();
   }
-  co_return co_await pipeline.wait_for_fold(deadline, pace);
+  co_return co_await pipeline.wait_for_fold(deadline, Priority::fold);
 }
 
 DiskServerStatus DiskServer::get_status() const {

@@ -6,11 +6,6 @@ namespace varve::disk {
 
 namespace {
 
-// Store nodes defer commits, which only a deeper pipeline hides. On a slow network that depth would
-// make requests time out, so each fast put adds one slice to it and a slow one removes them all.
-constexpr size_t max_extra_concurrency = 6;
-constexpr Duration max_fast_put_duration = 200ms;
-
 struct EncodedSlice {
   std::vector<store::EncodedObject> objects;
   std::vector<size_t> block_indexes;  // Of each object; all-zero blocks have no object.
@@ -36,15 +31,15 @@ void BlockUploader::add_block(Buffer block, Hash& hash, uint32_t& stored_bytes) 
 }
 
 Task<Status> BlockUploader::start_slice() {
-  Runtime& runtime = Runtime::get_current();
-  while (status_.ok() && !slice_.blocks.empty()) {
-    const MonotonicTime now = runtime.get_monotonic_time();
-    if (now < next_slice_time_) {
-      co_await sleep_until(next_slice_time_);
-    } else if (uploads_.size() >= options_.get_max_concurrency() + extra_concurrency_) {
+  return start_slice_if([this] { return has_full_slice(); });
+}
+
+// Several disks may wait here for one slice, and only the first must start it.
+Task<Status> BlockUploader::start_slice_if(std::function<bool()> is_due) {
+  while (status_.ok() && is_due()) {
+    if (uploads_.size() >= (options_.is_pipelined() ? window_.get_slice_count() : 1)) {
       co_await slice_finished_.wait();
     } else {
-      next_slice_time_ = now + options_.get_slice_interval(slice_.blocks.size() * block_size);
       uploads_.spawn(upload_slice(std::exchange(slice_, {})));
     }
   }
@@ -52,7 +47,7 @@ Task<Status> BlockUploader::start_slice() {
 }
 
 Task<Status> BlockUploader::finish() {
-  VARVE_CO_RETURN_IF_ERROR(co_await start_slice());
+  VARVE_CO_RETURN_IF_ERROR(co_await start_slice_if([this] { return !slice_.blocks.empty(); }));
   co_await uploads_.wait_until_empty();
   co_return status_;
 }
@@ -74,8 +69,7 @@ Task<> BlockUploader::upload_slice(Slice slice) {
     const MonotonicTime start_time = runtime.get_monotonic_time();
     status_.Update(co_await store_.put(std::move(encoded.objects), store::ObjectClass::block,
                                        writer_.get_gc_epoch(), options_.get_priority()));
-    const bool is_fast = runtime.get_monotonic_time() - start_time <= max_fast_put_duration;
-    extra_concurrency_ = is_fast ? std::min(extra_concurrency_ + 1, max_extra_concurrency) : 0;
+    window_.record_put(hashes.size(), runtime.get_monotonic_time() - start_time);
   }
   if (status_.ok()) writer_.add_stored_objects(hashes);
   if (status_.ok()) options_.report_progress(slice.destinations.size() * block_size);

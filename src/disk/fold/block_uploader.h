@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "disk/fold/upload_window.h"
 #include "runtime/task_group.h"
 #include "store/client/object_writer.h"
 
@@ -14,23 +15,21 @@ class BlockUploader {
   struct Options {
     // Asked before each put.
     std::function<Priority()> get_priority = [] { return Priority::client; };
-    size_t slice_block_count = 256;
-    // Asked before each slice starts. While puts are fast, a few more slices are in flight.
-    std::function<size_t()> get_max_concurrency = [] { return 1; };
-    // The least time between the starts of a slice of this many bytes and of the next one.
-    std::function<Duration(uint64_t)> get_slice_interval = [](uint64_t) { return Duration{}; };
+    // Asked before each slice starts. If it is false, the slice waits for the previous one.
+    std::function<bool()> is_pipelined = [] { return true; };
     // Called with the uncompressed bytes of each finished slice.
     std::function<void(uint64_t)> report_progress = [](uint64_t /*bytes*/) {};
   };
 
   // The blocks are put under the epoch of writer, and take part in its renewals.
-  BlockUploader(store::ObjectStore& store, store::ObjectWriter& writer, Options options)
-      : store_(store), writer_(writer), options_(std::move(options)) {}
+  BlockUploader(store::ObjectStore& store, store::ObjectWriter& writer, UploadWindow& window,
+                Options options)
+      : store_(store), writer_(writer), window_(window), options_(std::move(options)) {}
 
   // By the end of finish, hash is set and the stored size is added to stored_bytes. Both must
   // outlive the BlockUploader.
   void add_block(Buffer block, Hash& hash, uint32_t& stored_bytes);
-  bool has_full_slice() const { return slice_.blocks.size() >= options_.slice_block_count; }
+  bool has_full_slice() const { return slice_.blocks.size() >= window_.get_slice_block_count(); }
   // Waits until the slice may start, and starts it. Returns the error of any earlier slice.
   Task<Status> start_slice();
   Task<Status> finish();
@@ -45,14 +44,14 @@ class BlockUploader {
     std::vector<Destination> destinations;
   };
 
+  Task<Status> start_slice_if(std::function<bool()> is_due);
   Task<> upload_slice(Slice slice);
 
   store::ObjectStore& store_;
   store::ObjectWriter& writer_;
+  UploadWindow& window_;
   Options options_;
   Slice slice_;
-  MonotonicTime next_slice_time_;
-  size_t extra_concurrency_ = 0;
   Status status_;
   Condition slice_finished_;
   TaskGroup uploads_;

@@ -16,10 +16,6 @@ namespace {
 // Disks whose store reads overlap within one fold.
 constexpr size_t max_concurrent_disk_count = 32;
 constexpr Duration retry_delay = 200ms;
-constexpr size_t min_slice_concurrency = 2;
-constexpr Duration slice_period = 50ms;
-// Bounds the time over which a fold is spread.
-constexpr Duration max_paced_duration = 2s;
 }  // namespace
 
 FoldPipeline::FoldPipeline(StreamState& stream)
@@ -34,15 +30,15 @@ void FoldPipeline::check_backlog() {
   if (get_next_fold_time() < wake_time_) fold_may_be_due_.notify_all();
 }
 
-void FoldPipeline::request_fold(Pace pace) {
-  has_immediate_request_ |= pace == Pace::immediate;
+void FoldPipeline::request_fold(Priority priority) {
+  has_client_request_ |= priority == Priority::client;
   requested_batch_ = stream_.backlog.get_last_batch();
   ++request_count_;
   check_backlog();
 }
 
-Task<Status> FoldPipeline::wait_for_fold(MonotonicTime deadline, Pace pace) {
-  request_fold(pace);
+Task<Status> FoldPipeline::wait_for_fold(MonotonicTime deadline, Priority priority) {
+  request_fold(priority);
   const uint64_t request_number = request_count_;
   const BatchNumber batch = requested_batch_;
   while (served_request_count_ < request_number || stream_.backlog.get_folded_batch() < batch) {
@@ -89,7 +85,7 @@ Task<> FoldPipeline::run_folds() {
     }
     last_error_ = status;
     last_fold_time_ = runtime.get_monotonic_time();
-    has_immediate_request_ &= has_unserved_request();
+    has_client_request_ &= has_unserved_request();
     stream_.admission.reset_fold_progress();
     fold_finished_.notify_all();
     if (!status.ok()) co_await sleep_for(retry_delay);
@@ -175,54 +171,32 @@ void FoldPipeline::select_threshold(uint64_t folded_bytes) {
                                                                  (max_bytes - min_bytes + 1);
 }
 
-size_t FoldPipeline::get_max_slice_concurrency() const {
-  const uint64_t max_bytes = stream_.context.options.max_unfolded_bytes;
-  const uint64_t total_bytes = stream_.backlog.get_total_bytes();
-  const uint64_t waiting_bytes =
-      total_bytes - std::min(total_bytes, stream_.admission.get_max_fold_bytes());
-  return min_slice_concurrency + std::min(waiting_bytes, max_bytes) * 16 / max_bytes;
+bool FoldPipeline::is_lagging() const {
+  return stream_.backlog.get_total_bytes() > stream_.admission.get_max_fold_bytes();
 }
 
-// Log syncs queue behind the fold's writes on a shared device, and acknowledgements behind its
-// sends. So a fold that keeps up, and that nobody awaits, runs little faster than writes arrive.
-Duration FoldPipeline::get_slice_interval(uint64_t slice_bytes) const {
-  const Backlog& backlog = stream_.backlog;
-  if (backlog.get_total_bytes() == 0 || get_max_slice_concurrency() > min_slice_concurrency ||
-      has_immediate_request_ || stream_.writer->is_fold_high_priority()) {
-    return {};
-  }
-  const Duration age = stream_.context.runtime.get_monotonic_time() - backlog.get_oldest_time();
-  const Duration backlog_duration = std::min<Duration>(age * 3 / 4, max_paced_duration);
-  return backlog_duration * slice_bytes / std::max(slice_bytes, backlog.get_total_bytes());
+// Beside quiet disks, a fold that lags keeps to its share of the devices, and admission slows the
+// disks that cause the lag.
+Priority FoldPipeline::get_priority() const {
+  const bool is_awaited = has_client_request_ || stream_.writer->is_fold_high_priority() ||
+                          (is_lagging() && !stream_.admission.has_guaranteed_traffic());
+  return is_awaited ? Priority::client : Priority::fold;
 }
 
 BlockUploader::Options FoldPipeline::get_uploader_options() {
-  // A slice is spread over all store nodes, so it grows with the cluster to keep messages large.
-  const size_t node_count = stream_.context.membership.get_nodes().size();
-  // It also grows with the write rate, since each slice costs several wake-ups.
-  const Backlog& backlog = stream_.backlog;
-  const Duration age =
-      backlog.get_total_bytes() == 0
-          ? Duration{}
-          : stream_.context.runtime.get_monotonic_time() - backlog.get_oldest_time();
-  const size_t blocks_per_period =
-      backlog.get_total_bytes() / block_size / std::max<int64_t>(age / slice_period, 1);
   return {
-      .get_priority =
+      .get_priority = [this] { return get_priority(); },
+      .is_pipelined =
           [this] {
-            return get_slice_interval(block_size) == Duration{} ? Priority::client : Priority::fold;
+            return is_lagging() || has_unserved_request() || get_priority() == Priority::client;
           },
-      .slice_block_count = std::clamp<size_t>(
-          node_count * 32, std::clamp<size_t>(blocks_per_period, 256, 1024), 4096),
-      .get_max_concurrency = std::bind_front(&FoldPipeline::get_max_slice_concurrency, this),
-      .get_slice_interval = std::bind_front(&FoldPipeline::get_slice_interval, this),
-      .report_progress = [this](uint64_t bytes) { stream_.admission.add_fold_progress(bytes); },
-  };
+      .report_progress = [this](uint64_t bytes) { stream_.admission.add_fold_progress(bytes); }};
 }
 
 Task<Status> FoldPipeline::publish_disks(std::vector<DiskFold>& folds, HeadPublication& publication,
                                          BatchNumber last_batch) {
-  BlockUploader uploader(stream_.context.store, publication.get_writer(), get_uploader_options());
+  BlockUploader uploader(stream_.context.store, publication.get_writer(), upload_window_,
+                         get_uploader_options());
   VARVE_CO_RETURN_IF_ERROR(
       co_await for_each_concurrently(folds.size(), max_concurrent_disk_count, [&](size_t index) {
         return convert_entries(folds[index], publication.get_writer(), uploader);

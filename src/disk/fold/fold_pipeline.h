@@ -10,17 +10,14 @@ namespace varve::disk {
 // after every failure. A fold also installs finished merges, and flushes and expires history.
 class FoldPipeline {
  public:
-  // Whether a requested fold runs at full speed, or little faster than its writes arrived.
-  enum class Pace : uint8_t { immediate, gradual };
-
   explicit FoldPipeline(StreamState& stream);
 
   // Starts a fold if one has become due.
   void check_backlog();
-  // Folds, without delay, every entry that the stream has now, inherited ones included.
-  void request_fold(Pace pace = Pace::immediate);
+  // Folds, without delay, every entry that the stream has now, recovered ones included.
+  void request_fold(Priority priority = Priority::client);
   // Does the same, and returns when a fold has covered it.
-  Task<Status> wait_for_fold(MonotonicTime deadline, Pace pace = Pace::immediate);
+  Task<Status> wait_for_fold(MonotonicTime deadline, Priority priority = Priority::client);
   // Not ok while folds fail.
   const Status& get_last_error() const { return last_error_; }
   LayerMerger& get_merger() { return merger_; }
@@ -45,18 +42,19 @@ class FoldPipeline {
   Task<Status> publish_disks(std::vector<DiskFold>& folds, HeadPublication& publication,
                              BatchNumber last_batch);
   void select_threshold(uint64_t folded_bytes);
-  size_t get_max_slice_concurrency() const;
-  Duration get_slice_interval(uint64_t slice_bytes) const;
+  bool is_lagging() const;
+  Priority get_priority() const;
   BlockUploader::Options get_uploader_options();
 
   StreamState& stream_;
   LayerMerger merger_;
+  UploadWindow upload_window_;
   uint64_t threshold_bytes_ = 0;
   MonotonicTime last_fold_time_;
   BatchNumber requested_batch_{};
   uint64_t request_count_ = 0;
   uint64_t served_request_count_ = 0;
-  bool has_immediate_request_ = false;
+  bool has_client_request_ = false;
   Status last_error_;
   Condition fold_may_be_due_;
   MonotonicTime wake_time_;

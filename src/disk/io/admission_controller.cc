@@ -58,13 +58,15 @@ void AdmissionController::charge_partial_blocks(DiskAdmission& disk, ByteRange r
   (is_guaranteed ? used_reserve_bytes_ : disk.finish_tag) += cost;
 }
 
-bool AdmissionController::charge_guarantee(DiskAdmission& disk, uint64_t cost) const {
+bool AdmissionController::charge_guarantee(DiskAdmission& disk, uint64_t cost) {
   const MonotonicTime now = context_.runtime.get_monotonic_time();
   const MonotonicTime used_until = std::max(disk.guarantee_used_until, now) +
                                    Duration(cost * std::nano::den / guaranteed_cost_per_second);
   // The bound on its debt returns the guarantee to a disk soon after its load has ended.
   disk.guarantee_used_until = std::min(used_until, now + 10 * guaranteed_burst);
-  return used_until <= now + guaranteed_burst;
+  if (used_until > now + guaranteed_burst) return false;
+  last_guaranteed_time_ = now;
+  return true;
 }
 
 void AdmissionController::notify_capacity() {

@@ -34,6 +34,10 @@ class AdmissionController {
   // One fold takes at most about this much, so that memory is freed at short intervals.
   uint64_t get_max_fold_bytes() const { return get_max_unfolded_bytes() / 4; }
   bool is_congested() const;
+  // True if a disk within its guaranteed rate has written in the past second.
+  bool has_guaranteed_traffic() const {
+    return last_guaranteed_time_ + 1s > context_.runtime.get_monotonic_time();
+  }
 
  private:
   uint64_t get_max_unfolded_bytes() const;
@@ -42,7 +46,7 @@ class AdmissionController {
     return disk.in_flight_bytes < context_.options.max_disk_in_flight_bytes;
   }
   // Returns true if disk is still within its guaranteed rate.
-  bool charge_guarantee(DiskAdmission& disk, uint64_t cost) const;
+  bool charge_guarantee(DiskAdmission& disk, uint64_t cost);
 
   ServerContext& context_;
   const log::StreamWriter& writer_;
@@ -51,6 +55,7 @@ class AdmissionController {
   uint64_t virtual_time_ = 0;
   uint64_t used_reserve_bytes_ = 0;
   uint64_t fold_progress_bytes_ = 0;
+  MonotonicTime last_guaranteed_time_ = MonotonicTime::min();
 };
 
 }  // namespace varve::disk

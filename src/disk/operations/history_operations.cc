@@ -150,7 +150,8 @@ Task<Result<uint64_t>> replay_entries(OwnedStream& stream, OwnedDisk& disk,
           writer.add_stored_objects(hashes);
           VARVE_CO_RETURN_IF_ERROR(co_await context.store.retain(hashes, writer.get_gc_epoch()));
         }
-        BlockUploader uploader(context.store, writer, {});
+        UploadWindow window;
+        BlockUploader uploader(context.store, writer, window, {});
         VARVE_CO_RETURN_IF_ERROR(
             co_await converter.load_partial_blocks(context.store, disk.history->get_block_map()));
         VARVE_CO_RETURN_IF_ERROR(co_await converter.convert_changes(uploader));

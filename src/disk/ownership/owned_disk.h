@@ -44,7 +44,6 @@ class OwnedDisk {
   DiskId get_id() const { return DiskId{record.value.id()}; }
   DiskEpoch get_epoch() const { return DiskEpoch{record.value.epoch()}; }
   const DiskSettings& get_settings() const { return record.value.settings(); }
-  Duration get_retention() const { return Duration(get_settings().retention_ns()); }
   bool is_closed() const { return state_ == DiskState::closed; }
   bool accepts_writes() const { return state_ == DiskState::serving; }
 

@@ -57,30 +57,6 @@ TEST(AdmissionTest, DrainsABacklogThatTakesLongerToFoldThanACollectionCycle) {
   EXPECT_EQ(get_unfolded_bytes(cluster), 0);
 }
 
-TEST(AdmissionTest, SpreadsTheFoldOfACollectionCycleButNotThatOfAnOperator) {
-  constexpr uint64_t disk_size = 6 * mebibyte;
-  DiskCluster cluster;
-  ASSERT_OK(cluster.create_disk("a", disk_size));
-  const TestClient client = cluster.attach(0, "a").value();
-  const std::string payload(128 * kibibyte, 'a');
-  const auto measure_fold = [&](const std::function<Status()>& fold) {
-    for (uint64_t offset = 0; offset < disk_size; offset += payload.size()) {
-      const exports::WriteRequest request{.offset = offset,
-                                          .length = static_cast<uint32_t>(payload.size()),
-                                          .payload = to_bytes(payload)};
-      EXPECT_OK(cluster.run(cluster.submit_and_wait(client, request)));
-      cluster.run_for(50ms);
-    }
-    const Duration start_time = cluster.get_time();
-    EXPECT_OK(fold());
-    EXPECT_EQ(get_unfolded_bytes(cluster), 0);
-    return cluster.get_time() - start_time;
-  };
-  EXPECT_GT(measure_fold([&] { return cluster.run_admin(cluster.get_admin().expire_history()); }),
-            1s);
-  EXPECT_LT(measure_fold([&] { return cluster.fold_disk("a"); }), 500ms);
-}
-
 TEST(AdmissionTest, SharesBytesEquallyAmongOverloadingDisks) {
   DiskCluster cluster(1, DiskCluster::get_small_options());
   std::array<uint64_t, 2> written_bytes{};
