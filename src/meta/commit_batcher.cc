@@ -13,6 +13,8 @@ bool mutates_key(const Transaction& transaction, const std::string& key) {
 
 // Returns false, and leaves merged unchanged, if addition conflicts with it or does not fit.
 bool try_merge(Transaction& merged, const Transaction& addition) {
+  const auto is_mutated = [&](const auto& mutation) { return mutates_key(merged, mutation.key); };
+  if (std::ranges::any_of(addition.mutations, is_mutated)) return false;
   std::vector<Transaction::Comparison> new_comparisons;
   for (const Transaction::Comparison& comparison : addition.comparisons) {
     const auto existing =
@@ -26,7 +28,7 @@ bool try_merge(Transaction& merged, const Transaction& addition) {
   }
   const size_t operation_count = std::max(merged.comparisons.size() + new_comparisons.size(),
                                           merged.mutations.size() + addition.mutations.size());
-  if (!merged.comparisons.empty() && operation_count > max_transaction_operation_count)
+  if (!merged.comparisons.empty() && operation_count >= max_transaction_operation_count)
     return false;
   std::ranges::move(new_comparisons, std::back_inserter(merged.comparisons));
   std::ranges::copy(addition.mutations, std::back_inserter(merged.mutations));
@@ -46,9 +48,16 @@ std::optional<CommitResult> find_conflict(const Transaction& transaction,
   return result;
 }
 
+Task<Result<CommitResult>> commit_to_store(MetaStore& meta, Transaction transaction) {
+  co_return co_await commit_until_settled(meta, std::move(transaction));
+}
+
 }  // namespace
 
-Task<CommitResult> CommitBatcher::commit(Transaction transaction) {
+CommitBatcher::CommitBatcher(MetaStore& meta)
+    : CommitBatcher(std::bind_front(commit_to_store, std::ref(meta))) {}
+
+Task<Result<CommitResult>> CommitBatcher::commit(Transaction transaction) {
   const auto request = std::make_shared<Request>();
   request->transaction = std::move(transaction);
   std::erase_if(queue_, [](const auto& queued) { return queued.expired(); });
@@ -63,8 +72,7 @@ Task<> CommitBatcher::commit_queued_requests() {
     co_await Scheduler::get_current().wait_for_end_of_iteration();
     Transaction merged;
     const Requests batch = take_batch(merged);
-    if (!batch.empty())
-      finish_batch(batch, co_await commit_until_settled(meta_, std::move(merged)));
+    if (!batch.empty()) finish_batch(batch, co_await commit_merged_(std::move(merged)));
   }
 }
 
@@ -79,10 +87,13 @@ CommitBatcher::Requests CommitBatcher::take_batch(Transaction& merged) {
   return batch;
 }
 
-void CommitBatcher::finish_batch(const Requests& batch, const CommitResult& result) {
+void CommitBatcher::finish_batch(const Requests& batch, const Result<CommitResult>& result) {
   for (const std::shared_ptr<Request>& request : batch) {
-    request->result =
-        result.is_applied ? result : find_conflict(request->transaction, result.current_values);
+    if (!result.ok() || result->is_applied) {
+      request->result = result;
+    } else if (auto conflict = find_conflict(request->transaction, result->current_values)) {
+      request->result = *std::move(conflict);
+    }
     if (request->result) {
       request->has_result.notify_all();
     } else {

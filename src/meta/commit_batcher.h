@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <memory>
 
 #include "meta/meta_store.h"
@@ -9,20 +10,24 @@
 namespace varve::meta {
 
 // Merges concurrent transactions into few, since etcd's cost is mostly per request.
-// Invariant: two transactions are merged only if neither mutates a key that the other compares.
+// Invariant: two transactions are merged only if neither mutates a key that the other uses.
 // Thread: owned by one event loop.
 class CommitBatcher {
  public:
-  explicit CommitBatcher(MetaStore& meta) : meta_(meta) {}
+  // Settles a transaction like commit_until_settled, and may add one comparison and mutation to it.
+  using CommitFunction = std::function<Task<Result<CommitResult>>(Transaction)>;
+
+  explicit CommitBatcher(CommitFunction commit_merged) : commit_merged_(std::move(commit_merged)) {}
+  explicit CommitBatcher(MetaStore& meta);
 
   // Like commit_until_settled, for a transaction with small values. After an ambiguous reply,
   // is_applied can also be false because a key of another merged transaction has changed since.
-  Task<CommitResult> commit(Transaction transaction);
+  Task<Result<CommitResult>> commit(Transaction transaction);
 
  private:
   struct Request {
     Transaction transaction;
-    std::optional<CommitResult> result;
+    std::optional<Result<CommitResult>> result;
     Condition has_result;
   };
   using Requests = std::vector<std::shared_ptr<Request>>;
@@ -30,9 +35,9 @@ class CommitBatcher {
   Task<> commit_queued_requests();
   // Removes the requests that it adds to merged from the queue.
   Requests take_batch(Transaction& merged);
-  void finish_batch(const Requests& batch, const CommitResult& result);
+  void finish_batch(const Requests& batch, const Result<CommitResult>& result);
 
-  MetaStore& meta_;
+  CommitFunction commit_merged_;
   std::deque<std::weak_ptr<Request>> queue_;  // A cancelled request has expired.
   TaskGroup tasks_;
 };

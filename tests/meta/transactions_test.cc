@@ -91,21 +91,35 @@ TEST_F(TransactionsTest, BatcherMergesIndependentTransactionsAndFailsOnlyConflic
     return simulator::CommitFault::none;
   });
   CommitBatcher batcher(*meta_);
-  std::vector<Task<CommitResult>> commits;
+  std::vector<Task<Result<CommitResult>>> commits;
   for (int index = 0; index <= 200; ++index) {
     Transaction transaction;
     transaction.put(fmt::format("key-{}", std::min(index, 199)), Revision{}, std::to_string(index));
     transaction.require_revision("epoch", index == 150 ? Revision{} : get_entry("epoch").revision);
     commits.push_back(batcher.commit(std::move(transaction)));
   }
-  const std::vector<CommitResult> results = simulator_.run(wait_for_all(std::move(commits)));
+  const auto results = simulator_.run(wait_for_all(std::move(commits)));
   for (int index = 0; index <= 200; ++index)
-    EXPECT_EQ(results[index].is_applied, index != 5 && index != 150 && index != 200) << index;
-  ASSERT_EQ(results[5].current_values.size(), 2);
-  EXPECT_EQ(results[5].current_values[0].value, "existing");
+    EXPECT_EQ(results[index]->is_applied, index != 5 && index != 150 && index != 200) << index;
+  ASSERT_EQ(results[5]->current_values.size(), 2);
+  EXPECT_EQ(results[5]->current_values[0].value, "existing");
   EXPECT_EQ(get_entry("key-199").value, "199");
   EXPECT_FALSE(get_entry("key-150").exists());
   EXPECT_LE(commit_count, 10);
+}
+
+TEST_F(TransactionsTest, BatcherKeepsUncomparedMutationsWithinTheLimitsOfEtcd) {
+  CommitBatcher batcher(*meta_);
+  std::vector<Task<Result<CommitResult>>> commits;
+  for (int index = 0; index < 128; ++index) {
+    Transaction transaction;
+    transaction.put(fmt::format("key-{}", index), Revision{}, "value");
+    transaction.mutations.push_back({fmt::format("uncompared-{}", std::min(index, 120)), "value"});
+    commits.push_back(batcher.commit(std::move(transaction)));
+  }
+  for (const auto& result : simulator_.run(wait_for_all(std::move(commits)))) {
+    EXPECT_TRUE(result.value().is_applied);
+  }
 }
 
 TEST_F(TransactionsTest, WatcherAppliesModificationsAndDeletions) {

@@ -140,7 +140,8 @@ Task<Status> DiskAdmin::try_create_disk(NewDisk& disk, DiskRecord& record) {
   // The source may have stopped being a root, and a later cycle has not seen the new head.
   if (is_rule_enforced("disk.create_requires_gc_epoch"))
     meta::require_gc_epoch(transaction, gc_epoch);
-  const meta::CommitResult result = co_await creations_.commit(std::move(transaction));
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::CommitResult result,
+                            co_await creations_.commit(std::move(transaction)));
   // The record exists if an earlier copy of the transaction was applied.
   if (result.is_applied || result.current_values[1].exists()) co_return Status();
   if (result.current_values[0].exists()) co_return make_name_conflict(record.name());

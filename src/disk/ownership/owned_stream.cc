@@ -16,10 +16,27 @@ Status convert_fence_to_conflict(const Status& status) {
                                             : status;
 }
 
+Task<Result<meta::CommitResult>> commit_unless_fenced(StreamState& stream,
+                                                      meta::Transaction transaction) {
+  std::vector<std::string> keys(transaction.comparisons.size());
+  std::ranges::transform(transaction.comparisons, keys.begin(),
+                         &meta::Transaction::Comparison::key);
+  const Result<meta::Revision> revision =
+      co_await stream.writer->commit(std::move(transaction), std::nullopt);
+  if (revision.ok()) co_return meta::CommitResult{.is_applied = true, .revision = *revision};
+  if (!absl::IsAborted(revision.status())) co_return convert_fence_to_conflict(revision.status());
+  while (true) {
+    auto values = co_await meta::read_current_values(stream.context.meta, keys);
+    if (values.ok()) co_return meta::CommitResult{.current_values = *std::move(values)};
+    co_await sleep_for(100ms);
+  }
+}
+
 }  // namespace
 
 OwnedStream::OwnedStream(ServerContext& context, std::unique_ptr<log::StreamWriter> writer)
-    : state_(context, std::move(writer)) {
+    : state_(context, std::move(writer)),
+      committer_(std::bind_front(commit_unless_fenced, std::ref(state_))) {
   tasks_.spawn(learn_gc_epoch());
   tasks_.spawn(follow_log_progress());
   tasks_.spawn(maintain_records());
@@ -51,9 +68,13 @@ std::shared_ptr<OwnedDisk> OwnedStream::find_disk(DiskId disk_id) const {
 Task<Status> OwnedStream::update_record(OwnedDisk& disk, DiskRecord record,
                                         meta::Transaction transaction) {
   transaction.put(get_disk_key(disk.get_id()), disk.record.revision, record.SerializeAsString());
-  const Result<meta::Revision> revision = co_await committer_.commit(std::move(transaction));
-  if (revision.ok()) disk.record = {std::move(record), *revision};
-  co_return convert_fence_to_conflict(revision.status());
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::CommitResult result,
+                            co_await committer_.commit(std::move(transaction)));
+  if (!result.is_applied) {
+    co_return make_error(StatusCode::kAborted, "a record of disk_id={} has changed", disk.get_id());
+  }
+  disk.record = {std::move(record), result.revision};
+  co_return Status();
 }
 
 Task<Status> OwnedStream::acquire_disk(std::shared_ptr<OwnedDisk> disk) {

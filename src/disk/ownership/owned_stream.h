@@ -1,8 +1,8 @@
 #pragma once
 
-#include "disk/catalog/record_committer.h"
 #include "disk/fold/fold_pipeline.h"
 #include "disk/server_status.h"
+#include "meta/commit_batcher.h"
 
 namespace varve::disk {
 
@@ -47,7 +47,7 @@ class OwnedStream {
 
   StreamState state_;
   FoldPipeline fold_pipeline_{state_};
-  RecordCommitter committer_{*state_.writer};
+  meta::CommitBatcher committer_;
   size_t acquiring_disk_count_ = 0;
   Condition log_progressed_;
   Condition became_fenced_;
