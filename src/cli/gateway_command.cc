@@ -1,18 +1,75 @@
+#include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
 #include "cli/command.h"
 #include "cli/output.h"
 #include "gateway/gateway.h"
+#include "gateway/keeper.h"
+#include "node/metrics_server.h"
 
 namespace varve::cli {
 namespace {
 
+// The kernel closes the listener of a killed gateway only after the process has ended.
+constexpr Duration listen_timeout = 1s;
+constexpr Duration reconnect_timeout = 90s;
+
 struct GatewayArguments {
   std::string address;
+  std::string metrics_address;
+  std::string state_directory;
   std::optional<uint32_t> preferred_node_id;
   bool allows_remote_clients = false;
 };
+
+struct ReconnectArguments {
+  std::string disk_name;
+  std::string gateway_address = "/run/varve/nbd.sock";
+};
+
+// A bare name is a Unix socket in the current directory.
+Result<std::string> parse_gateway_address(std::string_view option_name, const std::string& text) {
+  if (text.find_first_of(":/") != std::string::npos) return text;
+  if (!parse_unsigned(text).ok()) return "./" + text;
+  return make_error(StatusCode::kInvalidArgument,
+                    "{0} {1} is ambiguous: write 127.0.0.1:{1} or ./{1}", option_name, text);
+}
+
+// The configuration may name only nodes that have been replaced since it was written.
+void use_server_list_file(const node::Path& path, Runtime& runtime,
+                          gateway::GatewayOptions& options) {
+  const std::vector<std::string> configured_addresses = options.seed_addresses;
+  const std::string text = node::read_text_file(path).value_or("");
+  for (const absl::string_view address : absl::StrSplit(text, '\n', absl::SkipEmpty())) {
+    if (std::ranges::count(options.seed_addresses, std::string(address)) == 0)
+      options.seed_addresses.emplace_back(address);
+  }
+  options.save_server_list = [=, &runtime](const std::vector<std::string>& addresses) {
+    if (addresses == configured_addresses && !node::is_existing_path(path)) return;
+    runtime.post_to_worker([path, contents = fmt::format("{}\n", fmt::join(addresses, "\n"))] {
+      const Status status = node::write_private_file(path, contents);
+      if (!status.ok())
+        spdlog::warn("cannot save the list of servers; use --state-dir: {}", status);
+    });
+  };
+}
+
+Result<std::unique_ptr<node::MetricsServer>> start_metrics_server(const std::string& address) {
+  if (address.empty()) return nullptr;
+  const size_t colon_index = address.rfind(':');
+  const Result<uint64_t> port =
+      parse_bounded_integer(address.substr(colon_index + 1), 1, UINT16_MAX);
+  if (colon_index == std::string::npos || colon_index == 0 || !port.ok()) {
+    return make_error(StatusCode::kInvalidArgument, "--metrics '{}' is not HOST:PORT", address);
+  }
+  std::string host = address.substr(0, colon_index);
+  std::erase_if(host, [](char character) { return character == '[' || character == ']'; });
+  // A client's certificate is not valid for a server, and the metrics name no disk.
+  node::ClusterConfig config;
+  config.is_plaintext = true;
+  return node::MetricsServer::start(config, host, *port, [] { return Status(); });
+}
 
 bool is_local_address(std::string_view address) {
   const std::string_view host = address.substr(0, address.rfind(':'));
@@ -27,6 +84,10 @@ Result<gateway::GatewayOptions> make_gateway_options(const Session& session,
   gateway::GatewayOptions options{
       .seed_addresses = session.config.list_server_addresses(node::Service::nbd),
       .tls = session.tls};
+  const node::Path state_directory = arguments.state_directory.empty()
+                                         ? session.config.directory
+                                         : node::Path(arguments.state_directory);
+  use_server_list_file(state_directory / "known-servers", session.runtime, options);
   if (!arguments.preferred_node_id) return options;
   const node::NodeConfig* node = session.config.find_node(NodeId{*arguments.preferred_node_id});
   if (node == nullptr || !node->has_role("server")) {
@@ -39,14 +100,8 @@ Result<gateway::GatewayOptions> make_gateway_options(const Session& session,
 }
 
 Task<Status> run_gateway(Session& session, const GatewayArguments& arguments) {
-  std::string address = arguments.address;
-  if (address.find_first_of(":/") == std::string::npos) {
-    if (parse_unsigned(address).ok()) {
-      co_return make_error(StatusCode::kInvalidArgument,
-                           "--listen {0} is ambiguous: write 127.0.0.1:{0} or ./{0}", address);
-    }
-    address = "./" + address;
-  }
+  VARVE_CO_ASSIGN_OR_RETURN(const std::string address,
+                            parse_gateway_address("--listen", arguments.address));
   if (!is_local_address(address) && !arguments.allows_remote_clients) {
     co_return make_error(StatusCode::kPermissionDenied,
                          "a gateway serves its disks without authentication, so listening on '{}', "
@@ -58,16 +113,75 @@ Task<Status> run_gateway(Session& session, const GatewayArguments& arguments) {
   VARVE_CO_ASSIGN_OR_RETURN(gateway::GatewayOptions options,
                             make_gateway_options(session, arguments));
   gateway::Gateway gateway(session.runtime, std::move(options));
-  VARVE_CO_ASSIGN_OR_RETURN(const std::string bound_address, gateway.listen(address));
+  Result<std::string> listen_result = gateway.listen(address);
+  for (Duration delay = 1ms; absl::IsUnavailable(listen_result.status()) && delay < listen_timeout;
+       delay *= 2) {
+    co_await sleep_for(delay);
+    listen_result = gateway.listen(address);
+  }
+  VARVE_CO_ASSIGN_OR_RETURN(const std::string bound_address, listen_result);
+  VARVE_CO_ASSIGN_OR_RETURN(const auto metrics_server,
+                            start_metrics_server(arguments.metrics_address));
   print_result(session.is_json, {{"address", bound_address}}, "Listening on " + bound_address);
   VARVE_CO_RETURN_IF_ERROR(flush_output());
-  Condition never_notified;
-  while (true) co_await never_notified.wait();
+  // Nothing may fail from here on, since destroying the gateway would close the resumed
+  // connections.
+  std::error_code error;
+  const bool is_path = bound_address.find('/') != std::string::npos;
+  const node::Path identity =
+      is_path ? std::filesystem::canonical(bound_address, error) : node::Path(bound_address);
+  gateway.keep_connections(static_cast<UringRuntime&>(session.runtime),
+                           fmt::format("{} {}", session.config.cluster_id, identity.string()));
+  while (true) co_await sleep_until(MonotonicTime::max());
+}
+
+Status run_keeper(const GlobalOptions& /*options*/, const NoArguments& /*arguments*/) {
+  set_thread_name("varve-keeper");
+  return gateway::run_keeper(STDIN_FILENO);
+}
+
+Task<Status> close_connections(Runtime& runtime, std::string address, std::string disk_name) {
+  VARVE_CO_ASSIGN_OR_RETURN(
+      nbd::ClientHandshake handshake,
+      co_await nbd::ClientHandshake::connect(runtime, std::move(address), nullptr));
+  co_return (co_await handshake.exchange_option(nbd::NbdOption::varve_close_connections,
+                                                Buffer::copy_from(to_bytes(disk_name))))
+      .status();
+}
+
+Status reconnect_disk(const GlobalOptions& options, const ReconnectArguments& arguments) {
+  VARVE_ASSIGN_OR_RETURN(const std::string address,
+                         parse_gateway_address("--gateway", arguments.gateway_address));
+  VARVE_ASSIGN_OR_RETURN(const std::unique_ptr<UringRuntime> runtime, UringRuntime::create());
+  VARVE_RETURN_IF_ERROR(runtime->run(run_with_timeout(
+      reconnect_timeout, close_connections(*runtime, address, arguments.disk_name))));
+  print_result(options.is_json, {{"name", arguments.disk_name}},
+               fmt::format("Closed the connections to '{}'; QEMU reconnects at its next request",
+                           arguments.disk_name));
+  return {};
 }
 
 }  // namespace
 
+void add_reconnect_command(CommandLine& command_line, CLI::App& disk_group) {
+  auto [app, arguments] = command_line.add_command(
+      disk_group,
+      {"reconnect", "Make this hypervisor's clients of a disk reconnect, to see its new size",
+       "varve disk reconnect web-1"},
+      reconnect_disk);
+  add_name_option(app, "NAME", arguments.disk_name, "The disk");
+  app.add_option("--gateway", arguments.gateway_address, "Where the gateway listens")
+      ->type_name("HOST:PORT|SOCKET_PATH")
+      ->capture_default_str();
+}
+
 void add_gateway_command(CommandLine& command_line) {
+  command_line
+      .add_command(command_line.get_root(),
+                   {gateway::keeper_command, "Hold a gateway's connections while it restarts",
+                    "varve gateway --listen /run/varve/nbd.sock"},
+                   run_keeper)
+      .app.group("");
   auto [app, arguments] = command_line.add_command(
       command_line.get_root(),
       {"gateway", "Serve NBD on a hypervisor, hiding node failures from its VMs",
@@ -79,6 +193,11 @@ void add_gateway_command(CommandLine& command_line) {
   app.add_option("--prefer-node", arguments.preferred_node_id,
                  "The node that gets unowned disks, such as the one on this host (default: random)")
       ->type_name("ID");
+  app.add_option("--metrics", arguments.metrics_address, "Serve /metrics there, over HTTP")
+      ->type_name("HOST:PORT");
+  app.add_option("--state-dir", arguments.state_directory,
+                 "Where to remember the cluster's nodes (default: beside the configuration)")
+      ->type_name("DIR");
   app.add_flag("--plaintext", arguments.allows_remote_clients,
                "Allow an address beyond loopback, on a trusted network");
 }

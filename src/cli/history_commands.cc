@@ -257,6 +257,7 @@ void add_history_commands(CommandLine& command_line, CLI::App& disk_group) {
   add_query_commands(command_line, disk_group);
   add_restore_command(command_line, disk_group);
   add_restore_many_command(command_line, disk_group);
+  add_reconnect_command(command_line, disk_group);
   add_replay_command(command_line, disk_group);
 }
 

@@ -31,6 +31,7 @@ struct WriteRequest {
   uint64_t request_number = 0;
   // What store_payload returned for payload, if it was called.
   ByteSpan reference = {};
+  uint64_t cookie = 0;  // Of the NBD request.
 };
 
 struct AllocationExtent {

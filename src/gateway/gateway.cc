@@ -1,12 +1,69 @@
 #include "gateway/gateway.h"
 
+#include <spdlog/spdlog.h>
+
 #include "gateway/gateway_attachment.h"
 
 namespace varve::gateway {
 
 Gateway::Gateway(Runtime& runtime, GatewayOptions options)
     : router_(runtime, std::move(options)),
-      server_({{.runtime = runtime, .provider = *this}}, nullptr, router_.get_options().front_end) {
+      buffer_pool_(router_.get_options().front_end),
+      server_({{.runtime = runtime,
+                .provider = *this,
+                .run_session = std::bind_front(&Gateway::start_session, this),
+                .close_connections = std::bind_front(&Gateway::close_connections, this)}},
+              nullptr, router_.get_options().front_end) {}
+
+void Gateway::keep_connections(UringRuntime& runtime, std::string_view identity) {
+  keeper_.emplace(runtime, identity, [this](std::unique_ptr<ReplayingSocket> socket) {
+    resumed_sessions_.spawn(resume_session(std::move(socket)));
+  });
+}
+
+Task<Status> Gateway::start_session(nbd::NbdConnection& connection, nbd::ExportChoice choice,
+                                    exports::Attachment& attachment) {
+  if (keeper_) {
+    VARVE_CO_ASSIGN_OR_RETURN(ReplayBuffer* const buffer,
+                              keeper_->keep_connection(connection, attachment.get_info(), choice));
+    static_cast<GatewayAttachment&>(attachment).set_replay_buffer(*buffer);
+  }
+  co_return co_await run_session(connection, std::move(choice), attachment);
+}
+
+Task<> Gateway::resume_session(std::unique_ptr<ReplayingSocket> socket) {
+  ReplayBuffer& buffer = socket->get_buffer();
+  nbd::NbdConnection connection(std::move(socket));
+  GatewayAttachment attachment(router_, buffer.get_info());
+  attachment.set_replay_buffer(buffer);
+  (co_await run_session(connection, buffer.get_choice(), attachment)).IgnoreError();
+}
+
+Task<Status> Gateway::run_session(nbd::NbdConnection& connection, nbd::ExportChoice choice,
+                                  exports::Attachment& attachment) {
+  choice.extension.reset();
+  nbd::NbdSession session(connection, std::move(choice), attachment, buffer_pool_,
+                          router_.get_options().front_end);
+  OpenSession entry;
+  entry.session = &session;
+  entry.export_name = attachment.get_info().canonical_name;
+  sessions_.push_back(entry);
+  co_return co_await session.run();
+}
+
+Task<Status> Gateway::close_connections(std::string export_name) {
+  IntrusiveList<OpenSession> closing_sessions;
+  sessions_.remove_and_dispose_if(
+      [&](const OpenSession& entry) { return entry.export_name == export_name; },
+      [&](OpenSession* entry) { closing_sessions.push_back(*entry); });
+  if (closing_sessions.empty()) {
+    co_return make_error(StatusCode::kNotFound, "no client of this gateway has '{}' open",
+                         export_name);
+  }
+  spdlog::info("closing the connections of export={} on request", export_name);
+  for (const OpenSession& entry : closing_sessions) entry.session->close_when_idle();
+  while (!closing_sessions.empty()) co_await sleep_for(10ms);
+  co_return Status();
 }
 
 Task<Result<exports::AttachResult>> Gateway::attach(exports::AttachRequest request) {
@@ -15,14 +72,15 @@ Task<Result<exports::AttachResult>> Gateway::attach(exports::AttachRequest reque
         "a gateway cannot resume an attachment; connect to a node");
   }
 
-  Result<nbd::OpenedExport> opened =
-      co_await router_.open_export(GatewayAttachment::make_choice(std::move(request.export_name)));
+  Result<nbd::OpenedExport> opened = co_await router_.open_export(
+      GatewayAttachment::make_choice(std::move(request.export_name)), false);
   if (absl::IsUnauthenticated(opened.status())) {  // It is not the client that lacks TLS.
     co_return make_error(StatusCode::kPermissionDenied, "the cluster refused the gateway: {}",
                          opened.status());
   }
   VARVE_CO_RETURN_IF_ERROR(opened.status());
-  co_return std::make_unique<GatewayAttachment>(router_, *std::move(opened));
+  exports::ExportInfo info = opened->info;
+  co_return std::make_unique<GatewayAttachment>(router_, std::move(info), *std::move(opened));
 }
 
 Task<Result<exports::ExportInfo>> Gateway::describe_export(std::string export_name) {

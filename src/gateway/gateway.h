@@ -1,7 +1,9 @@
 #pragma once
 
 #include "gateway/gateway_router.h"
+#include "gateway/keeper_client.h"
 #include "nbd/nbd_server.h"
+#include "nbd/nbd_session.h"
 
 namespace varve::gateway {
 
@@ -14,14 +16,34 @@ class Gateway : private exports::ExportProvider {
   // address is HOST:PORT or the path of a Unix socket. Returns the bound address.
   Result<std::string> listen(const std::string& address) { return server_.listen(address); }
 
+  // Makes client connections outlast this process, and resumes those of the previous gateway that
+  // had the same identity. Call it before the event loop next runs.
+  void keep_connections(UringRuntime& runtime, std::string_view identity);
+
  private:
+  struct OpenSession : ListHook {
+    nbd::NbdSession* session = nullptr;
+    std::string_view export_name;
+  };
+
+  Task<Status> start_session(nbd::NbdConnection& connection, nbd::ExportChoice choice,
+                             exports::Attachment& attachment);
+  Task<> resume_session(std::unique_ptr<ReplayingSocket> socket);
+  Task<Status> run_session(nbd::NbdConnection& connection, nbd::ExportChoice choice,
+                           exports::Attachment& attachment);
+  Task<Status> close_connections(std::string export_name);
+
   Task<Result<exports::AttachResult>> attach(exports::AttachRequest request) override;
   Task<Result<exports::ExportInfo>> describe_export(std::string export_name) override;
   Task<Result<std::vector<std::string>>> list_exports() override;
 
   GatewayRouter router_;
 
+  nbd::SharedBufferPool buffer_pool_;
+  IntrusiveList<OpenSession> sessions_;
   nbd::NbdServer server_;
+  TaskGroup resumed_sessions_;
+  std::optional<KeeperClient> keeper_;
 };
 
 }  // namespace varve::gateway

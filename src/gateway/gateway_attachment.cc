@@ -13,6 +13,12 @@ nbd::NbdCommand get_command(Operation operation) {
   return operation == Operation::trim ? nbd::NbdCommand::trim : nbd::NbdCommand::write_zeroes;
 }
 
+// EPERM means "not applied", but a fence erases the record of what preceded it.
+Status get_write_outcome(Status status, bool was_sent_before) {
+  if (!absl::IsPermissionDenied(status) || !was_sent_before) return status;
+  return make_error(StatusCode::kUnknown, "the write may have been applied before: {}", status);
+}
+
 }  // namespace
 
 nbd::ExportChoice GatewayAttachment::make_choice(std::string export_name) {
@@ -20,9 +26,10 @@ nbd::ExportChoice GatewayAttachment::make_choice(std::string export_name) {
           .extension = nbd::NbdAttachOption{.flags = nbd::nbd_attach_flag_numbered}};
 }
 
-GatewayAttachment::GatewayAttachment(GatewayRouter& router, nbd::OpenedExport opened)
-    : router_(router), runtime_(router.get_runtime()), info_(opened.info) {
-  adopt_connection(std::move(opened));
+GatewayAttachment::GatewayAttachment(GatewayRouter& router, exports::ExportInfo info,
+                                     std::optional<nbd::OpenedExport> opened)
+    : router_(router), runtime_(router.get_runtime()), info_(std::move(info)) {
+  if (opened) adopt_connection(*std::move(opened));
   router.add_route(route_);
   tasks_.spawn(maintain_connection());
 }
@@ -31,6 +38,7 @@ GatewayAttachment::GatewayAttachment(GatewayRouter& router, nbd::OpenedExport op
 GatewayAttachment::~GatewayAttachment() {
   tasks_.cancel_all();
   connection_tasks_.cancel_all();
+  if (!final_error_.ok()) router_.get_metrics().failed_attachment_count.Decrement();
   if (client_ != nullptr && writes_.empty()) router_.detach(std::move(client_));
 }
 
@@ -46,11 +54,15 @@ Task<Status> GatewayAttachment::admit(bool is_write, uint64_t payload_size) {
 }
 
 Result<SequenceNumber> GatewayAttachment::submit_write(const exports::WriteRequest& request) {
-  VARVE_RETURN_IF_ERROR(final_error_);
+  const bool is_replayed = replay_buffer_ != nullptr && replay_buffer_->is_replayed(request.cookie);
+  if (is_replayed) VARVE_RETURN_IF_ERROR(replay_buffer_->get_refusal(request.cookie));
+  VARVE_RETURN_IF_ERROR(get_write_outcome(final_error_, is_replayed));
+  last_write_number_ = replay_buffer_ != nullptr ? request.cookie : last_write_number_ + 1;
   pending_payload_size_ += request.payload.size();
-  add_pending_request();
   writes_.push_back({.request = {get_command(request.operation), 0, request.offset, request.length,
-                                 Buffer::copy_from(request.payload), ++last_write_number_}});
+                                 Buffer::copy_from(request.payload), last_write_number_},
+                     .start_time = add_pending_request(),
+                     .send_count = is_replayed ? 1U : 0U});
   if (is_connection_usable_) send_write(writes_.back());
   return SequenceNumber{last_write_number_};
 }
@@ -77,9 +89,9 @@ Task<Result<nbd::NbdReply>> GatewayAttachment::run_query(nbd::NbdCommand command
   const PendingQuery query{.request = {.command = command,
                                        .offset = offset,
                                        .length = static_cast<uint32_t>(length),
-                                       .cookie = ++last_query_cookie_}};
+                                       .cookie = ++last_query_cookie_},
+                           .start_time = add_pending_request()};
   queries_.emplace_hint(queries_.end(), last_query_cookie_, query);
-  add_pending_request();
   if (is_connection_usable_) send_query(query.request);
   co_return co_await query.reply.wait_for_value();
 }
@@ -103,16 +115,18 @@ Task<Status> GatewayAttachment::prefetch(uint64_t offset, uint64_t length) {
 
 Task<Status> GatewayAttachment::wait_until_closed() { return close_reason_.wait_for_value(); }
 
-void GatewayAttachment::add_pending_request() {
-  if (pending_request_count_++ > 0) return;
+MonotonicTime GatewayAttachment::add_pending_request() {
+  const MonotonicTime now = runtime_.get_monotonic_time();
+  if (pending_request_count_++ == 0) route_.last_progress_time = now;
   route_.has_pending_requests = true;
-  route_.last_progress_time = runtime_.get_monotonic_time();
+  return now;
 }
 
-void GatewayAttachment::record_reply() {
+MonotonicTime GatewayAttachment::record_reply() {
   route_.has_pending_requests = --pending_request_count_ > 0;
   route_.last_progress_time = runtime_.get_monotonic_time();
   route_.server->record_reply(route_.last_progress_time);
+  return route_.last_progress_time;
 }
 
 void GatewayAttachment::send_write(PendingWrite& write) {
@@ -126,18 +140,18 @@ void GatewayAttachment::handle_write_reply(PendingWrite& write, const Status& st
   // The owner ignores everything that follows a refused write on its connection.
   if (!status.ok()) abandon_connection();
   if (absl::IsUnavailable(status)) return;
-  record_reply();
+  router_.get_metrics().writes.record_reply(record_reply() - write.start_time,
+                                            write.request.payload.size(), status);
   --write.send_count;
   complete_write(write, status);
   drop_durable_writes();
 }
 
 void GatewayAttachment::complete_write(PendingWrite& write, Status status) {
-  if (absl::IsPermissionDenied(status) && write.send_count > 0) {
-    // EPERM means "not applied", but a fence erases the record of what preceded it.
-    status = make_error(StatusCode::kUnknown, "the write may have been applied before: {}", status);
-  }
-  write.outcome = std::move(status);
+  const Status& outcome =
+      write.outcome.emplace(get_write_outcome(std::move(status), write.send_count > 0));
+  if (!outcome.ok() && replay_buffer_ != nullptr)
+    replay_buffer_->record_refusal(write.request.cookie, outcome);
   pending_payload_size_ -= std::exchange(write.request.payload, {}).size();
   has_completed_write_.notify_all();
 }
@@ -149,8 +163,10 @@ void GatewayAttachment::drop_durable_writes() {
 void GatewayAttachment::send_query(const nbd::NbdRequest& request) {
   client_->submit(request, [this, cookie = request.cookie](Result<nbd::NbdReply> reply) {
     if (absl::IsUnavailable(reply.status())) return abandon_connection();
-    record_reply();
-    queries_.extract(cookie).mapped().reply.set_value(std::move(reply));
+    const PendingQuery query = std::move(queries_.extract(cookie).mapped());
+    router_.get_metrics().reads.record_reply(record_reply() - query.start_time,
+                                             reply.ok() ? reply->data.size() : 0, reply.status());
+    query.reply.set_value(std::move(reply));
   });
 }
 
@@ -229,6 +245,8 @@ Task<Result<nbd::OpenedExport>> GatewayAttachment::find_next_connection() {
     VARVE_CO_RETURN_IF_ERROR(result.status());
     if (*result) co_return std::move(**result);
   }
+  if (route_.server == nullptr)
+    co_return co_await router_.open_export(make_resumption_choice({}), true);
   co_return co_await router_.resume_export(make_resumption_choice({}),
                                            route_.server->get_address());
 }
@@ -241,11 +259,9 @@ Task<> GatewayAttachment::maintain_connection() {
     } else if (opened->info.disk_id != info_.disk_id) {
       final_error_ = absl::NotFoundError("the name now belongs to another disk");
     } else {
-      spdlog::info("resumed export={} old_address={} new_address={} resent_count={}",
-                   info_.canonical_name, route_.server->get_address(), opened->address,
-                   pending_request_count_);
-      get_counter("varve_gateway_resumptions_total", "Attachments resumed on a new connection.")
-          .Increment();
+      spdlog::info("resumed export={} address={} resent_count={}", info_.canonical_name,
+                   opened->address, pending_request_count_);
+      router_.get_metrics().resumption_count.Increment();
       adopt_connection(*std::move(opened));
     }
   }
@@ -254,6 +270,7 @@ Task<> GatewayAttachment::maintain_connection() {
   connection_tasks_.cancel_all();
   client_.reset();
   route_.unlink();
+  router_.get_metrics().failed_attachment_count.Increment();
   for (PendingWrite& write : writes_) {
     if (!write.outcome) complete_write(write, final_error_);
   }

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "gateway/gateway_router.h"
+#include "gateway/replay_buffer.h"
 #include "nbd/nbd_client.h"
 
 namespace varve::gateway {
@@ -19,8 +20,13 @@ class GatewayAttachment : public exports::Attachment {
  public:
   static nbd::ExportChoice make_choice(std::string export_name);
 
-  GatewayAttachment(GatewayRouter& router, nbd::OpenedExport opened);
+  // Without opened, it resumes the attachment that info describes.
+  GatewayAttachment(GatewayRouter& router, exports::ExportInfo info,
+                    std::optional<nbd::OpenedExport> opened = {});
   ~GatewayAttachment() override;
+
+  // The numbers of the writes are then their cookies. buffer outlives the attachment.
+  void set_replay_buffer(ReplayBuffer& buffer) { replay_buffer_ = &buffer; }
 
   const exports::ExportInfo& get_info() const override { return info_; }
   void set_client_probe(ClientProbe probe) override { probe_client_ = std::move(probe); }
@@ -39,16 +45,19 @@ class GatewayAttachment : public exports::Attachment {
  private:
   struct PendingWrite {
     nbd::NbdRequest request;  // The cookie is the number.
+    MonotonicTime start_time;
     size_t send_count = 0;
     std::optional<Status> outcome;
   };
   struct PendingQuery {
     nbd::NbdRequest request;
+    MonotonicTime start_time;
     Future<Result<nbd::NbdReply>> reply;
   };
 
-  void add_pending_request();
-  void record_reply();
+  // These return the current time.
+  MonotonicTime add_pending_request();
+  MonotonicTime record_reply();
   void send_write(PendingWrite& write);
   void handle_write_reply(PendingWrite& write, const Status& status);
   void complete_write(PendingWrite& write, Status status);
@@ -69,6 +78,7 @@ class GatewayAttachment : public exports::Attachment {
   Runtime& runtime_;
   const exports::ExportInfo info_;
   ClientProbe probe_client_;
+  ReplayBuffer* replay_buffer_ = nullptr;
   Status final_error_;
   Future<Status> close_reason_;
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -11,6 +12,9 @@ namespace varve::gateway {
 struct GatewayOptions {
   // NBD addresses of some nodes. The gateway learns the others from them.
   std::vector<std::string> seed_addresses;
+  // Gets each new list of the cluster's servers, which are seeds for the next start. It may be
+  // empty.
+  std::function<void(const std::vector<std::string>&)> save_server_list;
   // The node that is asked first for a new attachment, and so gets the disk if it has no owner.
   std::string preferred_address;
   // Otherwise that is one node until it has this many of the gateway's disks, and then another.

@@ -93,7 +93,9 @@ std::vector<std::string> GatewayRouter::list_successors(const std::string& faile
 Task<std::string> GatewayRouter::choose_home() {
   if (!options_.preferred_address.empty()) co_return options_.preferred_address;
   std::map<std::string_view, size_t> disk_counts;
-  for (const AttachmentRoute& route : routes_) ++disk_counts[route.server->get_address()];
+  for (const AttachmentRoute& route : routes_) {
+    if (route.server != nullptr) ++disk_counts[route.server->get_address()];
+  }
   const auto get_disk_count = [&](const std::string& address) {
     const auto count = disk_counts.find(address);
     return count == disk_counts.end() ? 0 : count->second;
@@ -156,25 +158,31 @@ Task<Result<std::optional<nbd::OpenedExport>>> GatewayRouter::follow_redirects(
                        max_redirect_count);
 }
 
-Task<Result<nbd::OpenedExport>> GatewayRouter::open_export(nbd::ExportChoice choice) {
+Task<Result<nbd::OpenedExport>> GatewayRouter::open_export(nbd::ExportChoice choice,
+                                                           bool has_running_client) {
   AttachmentRoute route;  // Counts the disk while others choose their home.
   {
     const Semaphore::Permit lock = co_await home_mutex_.acquire();
     route.server = &get_server(co_await choose_home());
     add_route(route);
   }
-  co_return co_await open_on_any_server(std::move(choice), route.server->get_address(), false);
+  co_return co_await open_on_any_server(
+      std::move(choice), route.server->get_address(),
+      has_running_client ? OpenReason::gateway_restart : OpenReason::new_client);
 }
 
 Task<Result<nbd::OpenedExport>> GatewayRouter::resume_export(nbd::ExportChoice choice,
                                                              std::string failed_address) {
-  return open_on_any_server(std::move(choice), std::move(failed_address), true);
+  return open_on_any_server(std::move(choice), std::move(failed_address),
+                            OpenReason::lost_connection);
 }
 
-// Tries address first, or last if it has_failed.
+// Tries address first, or last if its connection was lost.
 Task<Result<nbd::OpenedExport>> GatewayRouter::open_on_any_server(nbd::ExportChoice choice,
                                                                   std::string address,
-                                                                  bool has_failed) {
+                                                                  OpenReason reason) {
+  const bool has_failed = reason == OpenReason::lost_connection;
+  is_server_list_suspect_ |= has_failed;
   const MonotonicTime start_time = runtime_.get_monotonic_time();
   for (size_t attempt_count = 0;;) {
     std::vector<std::string> candidates = list_successors(address);
@@ -193,8 +201,8 @@ Task<Result<nbd::OpenedExport>> GatewayRouter::open_on_any_server(nbd::ExportCho
       auto result = co_await follow_redirects(candidate, choice, response_timeout, {});
       if (result.ok()) co_return std::move(**result);
       last_error = result.status();
-      // A wrong credential fails a new client at once; a running one waits for its repair.
-      if (is_refusal(last_error) || (!has_failed && absl::IsUnauthenticated(last_error))) {
+      if (is_refusal(last_error) ||
+          (reason == OpenReason::new_client && absl::IsUnauthenticated(last_error))) {
         co_return last_error;
       }
       if (++attempt_count <= undelayed_attempt_count) continue;
@@ -229,12 +237,14 @@ Task<Result<T>> GatewayRouter::query_server(std::string address, Query query) {
 
 template <typename T, typename Query>
 Task<Result<T>> GatewayRouter::query_any_server(Query query) {
-  Result<T> result;
+  Status error;
   for (const std::string& address : list_random_candidates()) {
-    result = co_await query_server<T>(address, query);
+    Result<T> result = co_await query_server<T>(address, query);
     if (result.ok() || is_refusal(result.status())) co_return result;
+    if (!absl::IsUnauthenticated(error)) error = result.status();
   }
-  co_return make_error(StatusCode::kUnavailable, "no node responds: {}", result.status());
+  if (absl::IsUnauthenticated(error)) co_return error;
+  co_return make_error(StatusCode::kUnavailable, "no node responds: {}", error);
 }
 
 Task<Result<exports::ExportInfo>> GatewayRouter::describe_export(std::string export_name) {
@@ -249,11 +259,6 @@ Task<Result<std::vector<std::string>>> GatewayRouter::list_exports() {
       [](nbd::ClientHandshake& handshake) { return handshake.list_exports(); });
 }
 
-void GatewayRouter::add_route(AttachmentRoute& route) {
-  routes_.push_back(route);
-  has_routes_.notify_all();
-}
-
 void GatewayRouter::detach(std::unique_ptr<nbd::NbdClient> client) {
   client->discard_handlers();
   tasks_.spawn(disconnect(std::move(client), options_.attempt_timeout));
@@ -261,14 +266,17 @@ void GatewayRouter::detach(std::unique_ptr<nbd::NbdClient> client) {
 
 Task<> GatewayRouter::watch_routes() {
   const Duration interval = options_.owner_watch.ping_interval;
-  for (int64_t check_count = 0;; ++check_count) {
-    while (routes_.empty()) co_await has_routes_.wait();
+  for (MonotonicTime ping_time = MonotonicTime::min();;) {
     co_await sleep_for(interval);
-    if (check_count % (idle_ping_interval / interval) == 0) ping_servers_in_use();
     const MonotonicTime now = runtime_.get_monotonic_time();
+    if (now >= ping_time) {
+      ping_time = now + idle_ping_interval;
+      ping_servers_and_update_metrics();
+    }
     for (AttachmentRoute& route : routes_) {
       if ((route.has_pending_requests && now - route.last_progress_time >= interval) ||
-          route.server->get_unresponsive_duration() >= options_.relay_delay) {
+          (route.server != nullptr &&
+           route.server->get_unresponsive_duration() >= options_.relay_delay)) {
         route.needs_check.notify_all();
       }
     }
@@ -277,9 +285,18 @@ Task<> GatewayRouter::watch_routes() {
 
 // An idle attachment must follow a takeover too, or the new owner would not know of its client. The
 // ping of the successor keeps that connection open.
-void GatewayRouter::ping_servers_in_use() {
+void GatewayRouter::ping_servers_and_update_metrics() {
   std::set<std::string> addresses;
-  for (const AttachmentRoute& route : routes_) addresses.insert(route.server->get_address());
+  const MonotonicTime now = runtime_.get_monotonic_time();
+  Duration longest_stall{};
+  for (const AttachmentRoute& route : routes_) {
+    if (route.server != nullptr) addresses.insert(route.server->get_address());
+    if (route.has_pending_requests)
+      longest_stall = std::max(longest_stall, now - route.last_progress_time);
+  }
+  metrics_.attachment_count.Set(static_cast<double>(routes_.size()));
+  metrics_.server_count.Set(static_cast<double>(addresses.size()));
+  metrics_.longest_stall.Set(std::chrono::duration<double>(longest_stall).count());
   for (const std::string& address : addresses) {
     get_server(address).request_ping();
     get_server(list_successors(address).front()).request_ping();
@@ -290,10 +307,21 @@ Task<> GatewayRouter::refresh_server_list() {
   while (true) {
     auto addresses = co_await query_any_server<std::vector<std::string>>(
         [](nbd::ClientHandshake& handshake) { return handshake.list_servers(); });
+    const bool is_refused = absl::IsUnauthenticated(addresses.status());
+    if (is_refused)
+      spdlog::error("the cluster refuses this gateway's credential: {}", addresses.status());
+    metrics_.is_credential_refused.Set(is_refused ? 1 : 0);
     const bool has_addresses = addresses.ok() && !addresses->empty();
-    if (has_addresses) learned_addresses_ = *std::move(addresses);
-    co_await sleep_for(has_addresses ? options_.server_list_refresh_interval
-                                     : server_list_retry_delay);
+    if (has_addresses && *addresses != learned_addresses_) {
+      learned_addresses_ = *std::move(addresses);
+      if (options_.save_server_list) options_.save_server_list(learned_addresses_);
+    }
+    is_server_list_suspect_ = !has_addresses && !is_refused;
+    const MonotonicTime refresh_time =
+        runtime_.get_monotonic_time() + options_.server_list_refresh_interval;
+    do {
+      co_await sleep_for(server_list_retry_delay);
+    } while (!is_server_list_suspect_ && runtime_.get_monotonic_time() < refresh_time);
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "gateway/gateway_metrics.h"
 #include "gateway/gateway_options.h"
 #include "nbd/nbd_client.h"
 #include "nbd/remote_server.h"
@@ -8,7 +9,7 @@ namespace varve::gateway {
 
 // What the router knows of one attachment. One timer watches all of them.
 struct AttachmentRoute : ListHook {
-  nbd::RemoteServer* server = nullptr;
+  nbd::RemoteServer* server = nullptr;  // Null until the first connection after a restart.
   bool has_pending_requests = false;
   MonotonicTime last_progress_time;
   // Notified every ping_interval while a reply is late, or the server has long been unresponsive.
@@ -22,8 +23,9 @@ class GatewayRouter {
  public:
   GatewayRouter(Runtime& runtime, GatewayOptions options);
 
-  // These try one node after another until one accepts or refuses; they never give up.
-  Task<Result<nbd::OpenedExport>> open_export(nbd::ExportChoice choice);
+  // These try one node after another until one accepts or refuses; they never give up. A refused
+  // credential fails a new client at once, while a running one waits for its renewal.
+  Task<Result<nbd::OpenedExport>> open_export(nbd::ExportChoice choice, bool has_running_client);
   Task<Result<nbd::OpenedExport>> resume_export(nbd::ExportChoice choice,
                                                 std::string failed_address);
   // Asks another node than owner_address to open the export. Returns nothing if that node names
@@ -34,7 +36,7 @@ class GatewayRouter {
   Task<Result<std::vector<std::string>>> list_exports();
 
   // The route is watched until it is destroyed.
-  void add_route(AttachmentRoute& route);
+  void add_route(AttachmentRoute& route) { routes_.push_back(route); }
   // Tells the server of client that its attachment will not be resumed.
   void detach(std::unique_ptr<nbd::NbdClient> client);
   // Bounds the checks of owners that answer pings. Those of all disks at once would prolong the
@@ -43,9 +45,12 @@ class GatewayRouter {
 
   Runtime& get_runtime() const { return runtime_; }
   nbd::RemoteServer& get_server(const std::string& address) { return servers_.get_server(address); }
+  GatewayMetrics& get_metrics() { return metrics_; }
   const GatewayOptions& get_options() const { return options_; }
 
  private:
+  enum class OpenReason { new_client, gateway_restart, lost_connection };
+
   bool is_responsive(const std::string& address);
   bool can_take_disks(const std::string& address);
   std::vector<std::string> order_candidates(std::vector<std::string> listed_addresses);
@@ -61,13 +66,13 @@ class GatewayRouter {
   template <typename T, typename Query>
   Task<Result<T>> query_any_server(Query query);
   Task<Result<nbd::OpenedExport>> open_on_any_server(nbd::ExportChoice choice, std::string address,
-                                                     bool has_failed);
+                                                     OpenReason reason);
   Task<Result<std::optional<nbd::OpenedExport>>> follow_redirects(std::string address,
                                                                   nbd::ExportChoice choice,
                                                                   Duration response_timeout,
                                                                   std::string known_owner_address);
   Task<> watch_routes();
-  void ping_servers_in_use();
+  void ping_servers_and_update_metrics();
   Task<> refresh_server_list();
 
   Runtime& runtime_;
@@ -76,7 +81,8 @@ class GatewayRouter {
   nbd::RemoteServers servers_;
   std::vector<std::string> learned_addresses_;
   IntrusiveList<AttachmentRoute> routes_;
-  Condition has_routes_;
+  bool is_server_list_suspect_ = false;
+  GatewayMetrics metrics_;
   Semaphore home_mutex_{1};
   Semaphore check_slots_{4};
   TaskGroup tasks_;

@@ -17,6 +17,9 @@ class NbdConnection {
   Socket& get_socket() const { return *socket_; }
   SocketReader& get_reader() const { return *reader_; }
 
+  // Afterwards the connection may only be assigned to or destroyed.
+  std::unique_ptr<Socket> take_socket() { return std::move(socket_); }
+
   template <PlainData T>
   Task<Result<T>> receive_value() {
     VARVE_CO_RETURN_IF_ERROR(co_await reader_->fill(sizeof(T)));

@@ -134,6 +134,9 @@ class NbdServer::Worker {
     }
     exports::Attachment& attachment = *std::get<std::unique_ptr<exports::Attachment>>(route);
     VARVE_CO_RETURN_IF_ERROR(co_await handshake.accept_choice(attachment.get_info()));
+    if (thread_.run_session)
+      co_return co_await thread_.run_session(handshake.get_connection(), handshake.get_choice(),
+                                             attachment);
     handshake.get_connection().get_socket().allow_deferred_input();
     NbdSession session(handshake.get_connection(), handshake.get_choice(), attachment, buffer_pool_,
                        options_);

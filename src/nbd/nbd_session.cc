@@ -62,6 +62,11 @@ Task<Status> NbdSession::run() {
   co_return co_await close_reason_.wait_for_status();
 }
 
+void NbdSession::close_when_idle() {
+  ignores_requests_ = true;
+  close_reason_.spawn(finish_outstanding_requests());
+}
+
 // Each co_await below is behind a test, so that a buffered write runs without a coroutine call.
 Task<Status> NbdSession::receive_requests() {
   SocketReader& reader = connection_.get_reader();
@@ -79,7 +84,7 @@ Task<Status> NbdSession::receive_requests() {
                            request.magic.value(), nbd_request_magic);
     }
     const NbdCommand command = get_command(request);
-    if (command == NbdCommand::disconnect) co_return co_await finish_outstanding_requests();
+    if (command == NbdCommand::disconnect) co_return co_await disconnect();
     const uint32_t payload_size = command == NbdCommand::write ? request.length.value() : 0;
 
     const Status status = validate_request(request, attachment_.get_info(), choice_);
@@ -140,8 +145,12 @@ bool NbdSession::has_too_much_output() const {
 Task<Status> NbdSession::finish_outstanding_requests() {
   while (!queued_writes_.empty() || !pending_writes_.empty() || !queries_.empty())
     co_await has_finished_request_.wait();
+  co_return co_await output_.flush();
+}
+
+Task<Status> NbdSession::disconnect() {
+  VARVE_CO_RETURN_IF_ERROR(co_await finish_outstanding_requests());
   if (!ignores_requests_) attachment_.detach();
-  VARVE_CO_RETURN_IF_ERROR(co_await output_.flush());
   co_await connection_.get_socket().shutdown_output();
   co_return Status();
 }
@@ -249,7 +258,8 @@ Status NbdSession::submit_write(const NbdRequestHeader& request, ByteSpan payloa
       .length = request.length,
       .payload = payload,
       .request_number = has_numbered_writes_ ? request.cookie.value() : 0,
-      .reference = reference};
+      .reference = reference,
+      .cookie = request.cookie};
   VARVE_ASSIGN_OR_RETURN(const SequenceNumber sequence, attachment_.submit_write(write));
   pending_writes_.push_back({request.cookie, sequence});
   has_pending_write_.notify_all();

@@ -24,6 +24,8 @@ class NbdSession {
 
   // Returns why the connection must close: OK after NBD_CMD_DISC.
   Task<Status> run();
+  // Ends the session once the requests that it has started are answered. It starts no further one.
+  void close_when_idle();
 
  private:
   struct PendingWrite {
@@ -49,6 +51,7 @@ class NbdSession {
   bool has_too_many_requests() const;
   bool has_too_much_output() const;
   Task<Status> finish_outstanding_requests();
+  Task<Status> disconnect();
   Task<Status> probe_client();
   void refuse_request(const NbdRequestHeader& request, const Status& status);
 

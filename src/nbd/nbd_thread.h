@@ -6,7 +6,7 @@
 
 #include "exports/export_provider.h"
 #include "exports/grant_checker.h"
-#include "rpc/tls.h"
+#include "nbd/client_handshake.h"
 #include "runtime/runtime.h"
 
 namespace varve::nbd {
@@ -20,6 +20,11 @@ struct NbdThread {
   std::shared_ptr<exports::GrantChecker> grants;
   // Returns the NBD addresses of the cluster's servers, for gateways. It may be empty.
   std::function<std::vector<std::string>()> list_server_addresses;
+
+  // The hooks of a gateway. The first replaces the server's own NbdSession. The second closes the
+  // connections to an export once they are idle, and fails if it has none.
+  std::function<Task<Status>(NbdConnection&, ExportChoice, exports::Attachment&)> run_session;
+  std::function<Task<Status>(std::string export_name)> close_connections;
 };
 
 }  // namespace varve::nbd

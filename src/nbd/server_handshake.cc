@@ -163,6 +163,10 @@ Task<Status> ServerHandshake::handle_option(const NbdThread& thread, Buffer data
       co_return handle_multiplex_option(data);
     case NbdOption::varve_claim_home:
       co_return handle_claim_home(data);
+    case NbdOption::varve_close_connections:
+      if (!thread.close_connections)
+        co_return absl::UnimplementedError("this server is no gateway");
+      co_return co_await thread.close_connections(std::string(to_string_view(data)));
     case NbdOption::varve_ping:
       co_return is_empty;
     case NbdOption::varve_list_servers:

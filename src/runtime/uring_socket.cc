@@ -186,6 +186,7 @@ class UringSocket final : public Socket {
     is_registered_ = false;
   }
   std::string get_peer_address() const override { return peer_address_; }
+  const SharedDescriptor& get_descriptor() const { return descriptor_; }
 
  private:
   bool should_defer_receive() {
@@ -271,6 +272,24 @@ Task<Result<std::unique_ptr<Socket>>> connect_socket(UringRuntime& runtime, Sock
   if (operation->result < 0)
     co_return make_socket_error("connect to", peer_address, -operation->result);
   co_return std::make_unique<UringSocket>(runtime, operation->descriptor, std::move(peer_address));
+}
+
+std::unique_ptr<Socket> adopt_socket(UringRuntime& runtime, SharedDescriptor descriptor) {
+  SocketAddress peer;
+  ::getpeername(descriptor->get_number(), peer.get_pointer(), &peer.size);
+  return std::make_unique<UringSocket>(runtime, std::move(descriptor), format_address(peer));
+}
+
+SharedDescriptor get_socket_descriptor(const Socket& socket) {
+  return dynamic_cast<const UringSocket&>(socket).get_descriptor();
+}
+
+Task<> poll_descriptor(UringRuntime& runtime, SharedDescriptor descriptor, uint32_t events) {
+  UringOperation<BufferRequest> operation(runtime.get_queue());
+  operation->descriptor = std::move(descriptor);
+  io_uring_sqe entry{};
+  io_uring_prep_poll_add(&entry, operation->descriptor->get_number(), events);
+  co_await operation.execute(entry);
 }
 
 Result<std::unique_ptr<Listener>> create_listener(UringRuntime& runtime,

@@ -85,8 +85,10 @@ void NbdCluster::start_node(size_t node_index) {
     simulator::SimulatedRuntime& runtime = host.add_runtime();
     auto& provider = host.create_object<MemoryExportProvider>(
         runtime, exports_, MemoryOwner{node_index, thread_index});
-    threads.push_back(
-        {runtime, provider, std::make_shared<MemoryGrantChecker>(exports_), list_addresses});
+    threads.push_back({.runtime = runtime,
+                       .provider = provider,
+                       .grants = std::make_shared<MemoryGrantChecker>(exports_),
+                       .list_server_addresses = list_addresses});
   }
   auto& server = host.create_object<NbdServer>(host.get_runtime(), threads, tls_, options_);
   host.get_runtime().run_in_scope([&] { EXPECT_OK(server.listen(get_address(node_index))); });

@@ -1,0 +1,68 @@
+#include "gateway/keeper.h"
+
+#include <poll.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <vector>
+
+#include "gateway/keeper_protocol.h"
+#include "runtime/uring_queue.h"
+
+namespace varve::gateway {
+namespace {
+
+// Returns null unless the gateway has been given every connection.
+SharedDescriptor accept_gateway(int listener, const std::vector<KeptConnection>& connections) {
+  SharedDescriptor gateway = adopt_descriptor(::accept4(listener, nullptr, nullptr, SOCK_CLOEXEC));
+  const auto send_connection = [&](const KeptConnection& connection) {
+    return send_kept_connection(*gateway, connection);
+  };
+  const bool is_accepted = has_same_user(*gateway) &&
+                           std::ranges::all_of(connections, send_connection) && send_connection({});
+  return is_accepted ? std::move(gateway) : nullptr;
+}
+
+// Waits for an event, and drops the connections that have ended. Returns whether socket is
+// readable.
+bool wait_for_input(int socket, std::vector<KeptConnection>& connections) {
+  std::vector<pollfd> entries;
+  entries.reserve(connections.size() + 1);
+  for (const KeptConnection& connection : connections)
+    entries.push_back({.fd = connection.socket->get_number(), .events = POLLRDHUP});
+  entries.push_back({.fd = socket, .events = POLLIN});
+  ::poll(entries.data(), entries.size(), -1);
+  for (size_t index = 0; index < connections.size(); ++index) {
+    if (entries[index].revents != 0) connections[index] = {};
+  }
+  std::erase_if(connections,
+                [](const KeptConnection& connection) { return connection.socket == nullptr; });
+  return entries.back().revents != 0;
+}
+
+}  // namespace
+
+// The next gateway is accepted only after the previous one has ended, so that no two processes use
+// a connection at once.
+Status run_keeper(int listener) {
+  if (::listen(listener, SOMAXCONN) != 0) {
+    return make_error(StatusCode::kInvalidArgument, "only a gateway starts this command: {}",
+                      format_errno(errno));
+  }
+  std::vector<KeptConnection> connections;
+  SharedDescriptor gateway;
+  do {
+    if (!wait_for_input(gateway != nullptr ? gateway->get_number() : listener, connections))
+      continue;
+    if (gateway == nullptr) {
+      gateway = accept_gateway(listener, connections);
+    } else if (KeptConnection connection; receive_kept_connection(*gateway, connection)) {
+      if (connection.socket != nullptr) connections.push_back(std::move(connection));
+    } else if (errno != EMFILE) {
+      gateway = nullptr;
+    }
+  } while (gateway != nullptr || !connections.empty());
+  return {};
+}
+
+}  // namespace varve::gateway

@@ -1,0 +1,173 @@
+#include "gateway/keeper_client.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <spawn.h>
+#include <spdlog/spdlog.h>
+#include <sys/un.h>
+#include <sys/wait.h>
+
+#include "base/hash.h"
+#include "gateway/keeper.h"
+#include "runtime/uring_socket.h"
+
+namespace varve::gateway {
+namespace {
+
+constexpr Duration retry_delay = 1s;
+constexpr Duration memory_release_interval = 10s;
+
+Status make_keeper_error(std::string_view action, int error_number = errno) {
+  return make_error(StatusCode::kUnavailable, "cannot {} the keeper: {}", action,
+                    format_errno(error_number));
+}
+
+}  // namespace
+
+KeeperClient::KeeperClient(UringRuntime& runtime, std::string_view identity,
+                           ConnectionHandler resume_connection)
+    : runtime_(runtime),
+      socket_name_(fmt::format("varve-keeper-{}-{}", ::geteuid(),
+                               format_hash(compute_hash(to_bytes(identity))))),
+      resume_connection_(std::move(resume_connection)) {
+  tasks_.spawn(maintain_keeper());
+  tasks_.spawn(release_unused_memory());
+}
+
+Result<ReplayBuffer*> KeeperClient::keep_connection(nbd::NbdConnection& connection,
+                                                    const exports::ExportInfo& info,
+                                                    const nbd::ExportChoice& choice) {
+  VARVE_ASSIGN_OR_RETURN(
+      auto buffer,
+      ReplayBuffer::create(info, choice, connection.get_reader().get_buffered_bytes()));
+  auto socket =
+      std::make_unique<ReplayingSocket>(runtime_, connection.take_socket(), std::move(buffer));
+  unsent_sockets_.push_back(*socket);
+  has_unsent_socket_.notify_all();
+  connection = nbd::NbdConnection(std::move(socket));
+  return &unsent_sockets_.back().get_buffer();
+}
+
+Result<SharedDescriptor> KeeperClient::connect_to_keeper() {
+  sockaddr_un name{.sun_family = AF_UNIX};  // The leading zero byte makes it abstract.
+  const auto name_size =
+      static_cast<socklen_t>(offsetof(sockaddr_un, sun_path) + 1 +
+                             socket_name_.copy(name.sun_path + 1, sizeof(name.sun_path) - 1));
+  const auto* address = reinterpret_cast<const sockaddr*>(&name);
+  const FileDescriptor listener(::socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0));
+  const bool needs_start = ::bind(listener.get_number(), address, name_size) == 0 &&
+                           ::listen(listener.get_number(), SOMAXCONN) == 0;
+  SharedDescriptor keeper =
+      adopt_descriptor(::socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
+  if (::connect(keeper->get_number(), address, name_size) != 0)
+    return make_keeper_error("connect to");
+  if (!has_same_user(*keeper)) {
+    return make_error(StatusCode::kPermissionDenied, "another user has bound the socket @{}",
+                      socket_name_);
+  }
+  if (needs_start) VARVE_RETURN_IF_ERROR(start_keeper(listener));
+  return keeper;
+}
+
+// The keeper gets a session of its own, and none of the files on whose end somebody may wait.
+Status KeeperClient::start_keeper(const FileDescriptor& listener) {
+  std::erase_if(started_pids_, [](pid_t pid) { return ::waitpid(pid, nullptr, WNOHANG) != 0; });
+  posix_spawn_file_actions_t actions;
+  ::posix_spawn_file_actions_init(&actions);
+  ::posix_spawn_file_actions_adddup2(&actions, listener.get_number(), STDIN_FILENO);
+  ::posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, "/dev/null", O_WRONLY, 0);
+  ::posix_spawn_file_actions_adddup2(&actions, STDOUT_FILENO, STDERR_FILENO);
+  ::posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
+  posix_spawnattr_t attributes;
+  ::posix_spawnattr_init(&attributes);
+  ::posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID);
+  std::string program_name = "varve";
+  std::string command = keeper_command;
+  const std::array<char*, 3> arguments{program_name.data(), command.data(), nullptr};
+  pid_t pid = 0;
+  const int error_number =
+      ::posix_spawn(&pid, "/proc/self/exe", &actions, &attributes, arguments.data(), environ);
+  ::posix_spawnattr_destroy(&attributes);
+  ::posix_spawn_file_actions_destroy(&actions);
+  if (error_number != 0) return make_keeper_error("start", error_number);
+  started_pids_.push_back(pid);
+  spdlog::info("started a keeper pid={}", pid);
+  return {};
+}
+
+// No connection is used before the list is complete, so an attempt that fails can be repeated.
+Task<Status> KeeperClient::resume_kept_connections(SharedDescriptor keeper) {
+  std::vector<KeptConnection> connections;
+  while (true) {
+    if (KeptConnection connection; receive_kept_connection(*keeper, connection)) {
+      if (connection.socket == nullptr) break;
+      connections.push_back(std::move(connection));
+    } else if (errno == EAGAIN) {
+      co_await poll_descriptor(runtime_, keeper, POLLIN);
+    } else {
+      co_return make_keeper_error("receive from");
+    }
+  }
+  for (KeptConnection& connection : connections) {
+    std::unique_ptr<Socket> transport = adopt_socket(runtime_, std::move(connection.socket));
+    auto buffer = ReplayBuffer::reopen(std::move(connection.memory_file));
+    if (!buffer.ok()) {
+      spdlog::error("closing a connection of the previous gateway reason=\"{}\"", buffer.status());
+      continue;
+    }
+    auto socket =
+        std::make_unique<ReplayingSocket>(runtime_, std::move(transport), *std::move(buffer));
+    kept_sockets_.push_back(*socket);
+    resume_connection_(std::move(socket));
+  }
+  co_return Status();
+}
+
+// Never gives up on a running keeper, which would offer this gateway's connections to it again.
+Task<> KeeperClient::send_connections(SharedDescriptor keeper) {
+  while (true) {
+    while (unsent_sockets_.empty()) co_await has_unsent_socket_.wait();
+    const ReplayingSocket& socket = unsent_sockets_.front();
+    if (send_kept_connection(*keeper,
+                             {socket.get_descriptor(), socket.get_buffer().get_memory_file()})) {
+      kept_sockets_.splice(kept_sockets_.end(), unsent_sockets_, unsent_sockets_.begin());
+    } else {
+      co_await sleep_for(10ms);
+    }
+  }
+}
+
+Task<Status> KeeperClient::wait_until_ended(SharedDescriptor keeper) {
+  for (KeptConnection unused; receive_kept_connection(*keeper, unused) || errno == EAGAIN;) {
+    co_await poll_descriptor(runtime_, keeper, POLLIN);
+  }
+  co_return absl::UnavailableError("the keeper has ended");
+}
+
+Task<Status> KeeperClient::use_keeper() {
+  unsent_sockets_.splice(unsent_sockets_.end(), kept_sockets_);
+  VARVE_CO_ASSIGN_OR_RETURN(const SharedDescriptor keeper, connect_to_keeper());
+  TaskGroup sender;
+  sender.spawn(send_connections(keeper));
+  VARVE_CO_RETURN_IF_ERROR(co_await resume_kept_connections(keeper));
+  co_return co_await wait_until_ended(keeper);
+}
+
+Task<> KeeperClient::maintain_keeper() {
+  while (true) {
+    const Status status = co_await use_keeper();
+    spdlog::error("a restart would close the connections now reason=\"{}\"", status);
+    co_await sleep_for(retry_delay);
+  }
+}
+
+Task<> KeeperClient::release_unused_memory() {
+  while (true) {
+    co_await sleep_for(memory_release_interval);
+    for (const auto* sockets : {&kept_sockets_, &unsent_sockets_}) {
+      for (const ReplayingSocket& socket : *sockets) socket.get_buffer().release_unused_memory();
+    }
+  }
+}
+
+}  // namespace varve::gateway

@@ -1,0 +1,380 @@
+#include "gateway/replay_buffer.h"
+
+#include <sys/mman.h>
+#include <sys/socket.h>
+
+#include "runtime/uring_queue.h"
+
+namespace varve::gateway {
+namespace {
+
+constexpr uint32_t format_version = 1;
+constexpr size_t request_header_size = sizeof(nbd::NbdRequestHeader);
+// A session stops reading before this, unless its client stops reading the replies.
+constexpr uint64_t max_pending_size = 192 * mebibyte;
+constexpr uint64_t max_receive_size = 256 * kibibyte;
+// The input is compacted when it extends this many times as far as its pending bytes need.
+constexpr uint64_t compaction_ratio = 4;
+// Only the pages in use take memory.
+constexpr uint64_t header_capacity = 64 * kibibyte;
+constexpr uint64_t input_capacity = (compaction_ratio + 2) * max_pending_size;
+constexpr uint64_t output_capacity = 4 * uint64_t{max_payload_size};
+constexpr uint64_t memory_size = header_capacity + input_capacity + output_capacity;
+
+// The first byte of a stored request is that of its magic number while it is pending, one of these,
+// or the NBD error with which it was refused.
+constexpr std::byte pending_mark{nbd::nbd_request_magic >> 24};
+constexpr std::byte completed_mark{0xfe};
+constexpr std::byte gap_mark{0xff};  // No request; the cookie is the number of the next one.
+
+uint32_t get_payload_size(const nbd::NbdRequestHeader& header) {
+  return header.command == get_value(nbd::NbdCommand::write) ? header.length.value() : 0;
+}
+
+Status make_memory_error() {
+  return make_error(StatusCode::kUnavailable, "cannot create shared memory for a connection: {}",
+                    format_errno(errno));
+}
+
+}  // namespace
+
+struct ReplayBuffer::State {
+  uint64_t first_number = 1;  // Of the request at input_begin.
+  uint64_t input_begin = 0;
+  uint64_t input_end = 0;     // Without receive.msg_len.
+  uint64_t output_begin = 0;  // Without send.msg_len.
+  uint64_t output_end = 0;
+  // The offsets of this many requests follow the output. They are complete, but may be unmarked.
+  uint32_t completed_count = 0;
+  uint16_t sent_ahead_size = 0;  // Of the reply that follows the output.
+  uint16_t is_discarding = 0;
+  mmsghdr receive{};
+  mmsghdr send{};
+};
+
+struct ReplayBuffer::Header {
+  uint32_t version = format_version;
+  uint32_t state_index = 0;
+  std::array<State, 2> states;
+  DiskId disk_id{};
+  AttachmentId attachment_id{};
+  uint64_t size_bytes = 0;
+  bool is_read_only = false;
+  bool allows_multiple_connections = false;
+  bool has_structured_replies = false;
+  bool has_allocation_context = false;
+  std::array<char, nbd::nbd_max_string_size + 1> canonical_name{};
+};
+
+Result<std::unique_ptr<ReplayBuffer>> ReplayBuffer::create(const exports::ExportInfo& info,
+                                                           const nbd::ExportChoice& choice,
+                                                           ByteSpan early_input) {
+  SharedDescriptor file = adopt_descriptor(::memfd_create("varve-replay-buffer", MFD_CLOEXEC));
+  if (!file->is_valid() || ::ftruncate(file->get_number(), memory_size) != 0)
+    return make_memory_error();
+  VARVE_ASSIGN_OR_RETURN(std::unique_ptr<ReplayBuffer> buffer, map_memory(std::move(file)));
+  Header& header =
+      *buffer->header_ = {.disk_id = info.disk_id,
+                          .attachment_id = info.attachment_id,
+                          .size_bytes = info.size_bytes,
+                          .is_read_only = info.is_read_only,
+                          .allows_multiple_connections = info.allows_multiple_connections,
+                          .has_structured_replies = choice.has_structured_replies,
+                          .has_allocation_context = choice.has_allocation_context};
+  info.canonical_name.copy(header.canonical_name.data(), nbd::nbd_max_string_size);
+  copy_bytes(early_input, buffer->input_);
+  buffer->get_state().input_end = early_input.size();
+  buffer->next_number_ = buffer->get_state().first_number;
+  return buffer;
+}
+
+Result<std::unique_ptr<ReplayBuffer>> ReplayBuffer::reopen(SharedDescriptor memory_file) {
+  VARVE_ASSIGN_OR_RETURN(std::unique_ptr<ReplayBuffer> buffer, map_memory(std::move(memory_file)));
+  if (const uint32_t version = buffer->header_->version; version != format_version) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "its state has version={}, expected_version={}", version, format_version);
+  }
+  const State& state = buffer->get_state();
+  if (state.is_discarding != 0)
+    return absl::FailedPreconditionError("it was sending an oversized payload");
+  buffer->mark_completed_requests();
+  buffer->next_number_ = state.first_number;
+  buffer->taken_offset_ = buffer->next_request_offset_ = state.input_begin;
+  buffer->replayed_end_ = buffer->get_input_end();
+  buffer->allocated_sizes_ = {input_capacity, output_capacity};
+  return buffer;
+}
+
+Result<std::unique_ptr<ReplayBuffer>> ReplayBuffer::map_memory(SharedDescriptor memory_file) {
+  void* memory = ::mmap(nullptr, memory_size, PROT_READ | PROT_WRITE, MAP_SHARED,
+                        memory_file->get_number(), 0);
+  if (memory == MAP_FAILED) return make_memory_error();
+  ::madvise(memory, memory_size, MADV_DONTDUMP);  // A core dump would allocate every page.
+  return std::unique_ptr<ReplayBuffer>(
+      new ReplayBuffer(std::move(memory_file), static_cast<std::byte*>(memory)));
+}
+
+ReplayBuffer::ReplayBuffer(SharedDescriptor memory_file, std::byte* memory)
+    : memory_file_(std::move(memory_file)),
+      header_(reinterpret_cast<Header*>(memory)),
+      input_(memory + header_capacity),
+      output_(input_ + input_capacity) {}
+
+ReplayBuffer::~ReplayBuffer() { ::munmap(header_, memory_size); }
+
+exports::ExportInfo ReplayBuffer::get_info() const {
+  return {.disk_id = header_->disk_id,
+          .attachment_id = header_->attachment_id,
+          .size_bytes = header_->size_bytes,
+          .is_read_only = header_->is_read_only,
+          .allows_multiple_connections = header_->allows_multiple_connections,
+          .canonical_name = header_->canonical_name.data()};
+}
+
+nbd::ExportChoice ReplayBuffer::get_choice() const {
+  return {.export_name = header_->canonical_name.data(),
+          .has_structured_replies = header_->has_structured_replies,
+          .has_allocation_context = header_->has_allocation_context};
+}
+
+ReplayBuffer::State& ReplayBuffer::get_state() const {
+  return header_->states[header_->state_index];
+}
+
+ReplayBuffer::State& ReplayBuffer::prepare_state() {
+  State& state = header_->states[header_->state_index ^ 1] = get_state();
+  state.input_end += std::exchange(state.receive.msg_len, 0);
+  state.output_begin += std::exchange(state.send.msg_len, 0);
+  state.completed_count = 0;
+  return state;
+}
+
+// Another process reads the memory only after this one has ended, so only the compiler could
+// reorder.
+void ReplayBuffer::commit_state() {
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  header_->state_index ^= 1;
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+}
+
+uint64_t ReplayBuffer::get_input_end() const {
+  return get_state().input_end + get_state().receive.msg_len;
+}
+
+nbd::NbdRequestHeader& ReplayBuffer::get_request_header(uint64_t offset) const {
+  return *reinterpret_cast<nbd::NbdRequestHeader*>(input_ + offset);
+}
+
+ReplayBuffer::Request& ReplayBuffer::get_request(uint64_t number) {
+  const auto request = std::ranges::lower_bound(requests_, number, {}, &Request::number);
+  VARVE_CHECK(request != requests_.end() && request->number == number && request->is_pending,
+              "request number={} is not pending", number);
+  return *request;
+}
+
+bool ReplayBuffer::has_input_space() const { return pending_size_ < max_pending_size; }
+
+bool ReplayBuffer::receive_input(int socket) {
+  replayed_end_ = 0;
+  if (get_input_end() > compaction_ratio * (pending_size_ + request_header_size)) compact_input();
+  State& state = prepare_state();
+  commit_state();
+  iovec vector{input_ + state.input_end, max_receive_size};
+  VARVE_CHECK(state.input_end + max_receive_size <= input_capacity, "input_end={}",
+              state.input_end);
+  state.receive.msg_hdr = {.msg_iov = &vector, .msg_iovlen = 1};
+  if (::recvmmsg(socket, &state.receive, 1, MSG_DONTWAIT, nullptr) < 0) return false;
+  used_sizes_[0] = std::max(used_sizes_[0], get_input_end());
+  errno = 0;
+  return state.receive.msg_len > 0;
+}
+
+// The copy overlaps nothing that the committed state refers to. If that rules out the start of the
+// area, it goes to the end, and the next call moves it to the start.
+void ReplayBuffer::compact_input() {
+  replayed_end_ = 0;
+  std::erase_if(requests_, [](const Request& request) { return !request.is_pending; });
+  State& state = prepare_state();
+  const uint64_t max_size = pending_size_ + (requests_.size() + 1) * request_header_size;
+  const uint64_t old_end = state.input_end;
+  uint64_t end = state.input_begin = max_size <= state.input_begin ? 0 : old_end;
+  uint64_t number = state.first_number =
+      requests_.empty() ? next_number_ : requests_.front().number;
+  const auto append_request = [&](uint64_t request_number, uint64_t offset, uint64_t size) {
+    if (request_number != number) {
+      get_request_header(end) = {.cookie = request_number};
+      input_[end] = gap_mark;
+      end += request_header_size;
+    }
+    number = request_number + 1;
+    const ByteSpan bytes(input_ + offset, std::min(size, old_end - offset));
+    copy_bytes(bytes, input_ + end);
+    return std::exchange(end, end + bytes.size());
+  };
+  for (Request& request : requests_)
+    request.offset = append_request(request.number, request.offset, request.size);
+  if (next_request_offset_ > old_end) {
+    taken_offset_ = end;
+    next_request_offset_ += end - old_end;
+  } else {
+    taken_offset_ = next_request_offset_ =
+        append_request(next_number_, next_request_offset_, request_header_size);
+  }
+  state.input_end = end;
+  commit_state();
+}
+
+size_t ReplayBuffer::take_input(MutableByteSpan destination) {
+  size_t size = 0;
+  while (size < destination.size() && taken_offset_ < get_input_end()) {
+    if (taken_offset_ == next_request_offset_) {
+      if (!try_parse_request()) break;
+      continue;
+    }
+    const Request& request = requests_.back();
+    nbd::NbdRequestHeader header = get_request_header(request.offset);
+    ByteSpan bytes(input_ + taken_offset_,
+                   std::min(next_request_offset_, get_input_end()) - taken_offset_);
+    if (const uint64_t taken_size = taken_offset_ - request.offset; taken_size < sizeof(header)) {
+      header.cookie = request.number;
+      if (request.is_refused) header.magic = nbd::nbd_request_magic;
+      bytes = get_object_bytes(header).subspan(taken_size);
+    }
+    bytes = bytes.first(std::min(bytes.size(), destination.size() - size));
+    copy_bytes(bytes, destination.data() + size);
+    size += bytes.size();
+    taken_offset_ += bytes.size();
+  }
+  return size;
+}
+
+bool ReplayBuffer::try_parse_request() {
+  const uint64_t offset = next_request_offset_;
+  if (get_input_end() - offset < request_header_size) return false;
+  const nbd::NbdRequestHeader& header = get_request_header(offset);
+  const bool is_replayed = offset + request_header_size <= replayed_end_;
+  const bool is_marked = is_replayed && input_[offset] != pending_mark &&
+                         (header.magic ^ nbd::nbd_request_magic) << 8 == 0;
+  // The session closes the connection at a wrong magic number.
+  const bool is_valid = is_marked || header.magic == nbd::nbd_request_magic;
+  if (is_valid && get_payload_size(header) > max_payload_size && !discard_oversized_payload())
+    return false;
+  const uint32_t size = request_header_size + (is_valid ? get_payload_size(header) : 0);
+  next_request_offset_ += size;
+  if (is_marked && input_[offset] >= completed_mark && next_request_offset_ <= replayed_end_) {
+    next_number_ = input_[offset] == gap_mark ? std::max<uint64_t>(header.cookie, next_number_)
+                                              : next_number_ + 1;
+    taken_offset_ = next_request_offset_;
+    return true;
+  }
+  if (is_replayed) last_replayed_number_ = next_number_;
+  requests_.push_back(
+      {.number = next_number_++, .offset = offset, .size = size, .is_refused = is_marked});
+  pending_size_ += size;
+  return true;
+}
+
+// Once the payload is gone, the write becomes a read of its length, which gets the same error.
+bool ReplayBuffer::discard_oversized_payload() {
+  prepare_state().is_discarding = 1;
+  commit_state();
+  nbd::NbdRequestHeader& header = get_request_header(next_request_offset_);
+  const uint64_t payload_offset = next_request_offset_ + request_header_size;
+  State& state = prepare_state();
+  const uint64_t size = std::min(state.input_end - payload_offset, header.length - discarded_size_);
+  state.input_end -= size;
+  std::memmove(input_ + payload_offset, input_ + payload_offset + size,
+               state.input_end - payload_offset);
+  discarded_size_ += size;
+  if (discarded_size_ == header.length) {
+    header.command = get_value(nbd::NbdCommand::read);
+    discarded_size_ = state.is_discarding = 0;
+  }
+  commit_state();
+  return state.is_discarding == 0;
+}
+
+bool ReplayBuffer::has_output() const {
+  const State& state = get_state();
+  return state.output_begin + state.send.msg_len < state.output_end;
+}
+
+void ReplayBuffer::add_output(const BufferChain& chain) {
+  const uint64_t size = reply_prefix_.size() + get_total_size(chain);
+  VARVE_CHECK(2 * size <= output_capacity, "the replies have size={}", size);
+  std::byte* end = copy_bytes(to_bytes(reply_prefix_), output_);
+  for (const Buffer& piece : chain) end = copy_bytes(piece, end);
+
+  State& state = prepare_state();
+  uint64_t offset = 0;
+  while (size - offset > sizeof(nbd::Big32)) {
+    // A chunk has its cookie at the same offset.
+    auto& reply = *reinterpret_cast<nbd::NbdSimpleReply*>(output_ + offset);
+    Request& request = get_request(reply.cookie);
+    const nbd::NbdRequestHeader& header = get_request_header(request.offset);
+    reply.cookie = header.cookie;
+    if (reply.magic == nbd::nbd_chunk_magic) {
+      offset += sizeof(nbd::NbdChunkHeader) +
+                ByteReader({output_ + offset, size - offset}).read<nbd::NbdChunkHeader>().length;
+    } else {
+      const bool has_data = header.command == get_value(nbd::NbdCommand::read) && reply.error == 0;
+      offset += sizeof(reply) + (has_data ? header.length.value() : 0);
+    }
+    request.is_pending = false;
+    pending_size_ -= request.size;
+    end = copy_bytes(get_object_bytes(request.offset), end);
+    ++state.completed_count;
+  }
+  reply_prefix_ = to_string_view({output_ + offset, size - offset});
+  state.output_begin = std::min<uint64_t>(state.sent_ahead_size, size);
+  state.output_end = size;
+  state.sent_ahead_size =
+      std::max<size_t>(offset == 0 ? state.sent_ahead_size : 0, reply_prefix_.size());
+  commit_state();
+  mark_completed_requests();
+  used_sizes_[1] = std::max<uint64_t>(used_sizes_[1], end - output_);
+}
+
+void ReplayBuffer::mark_completed_requests() {
+  const State& state = get_state();
+  ByteReader offsets({output_ + state.output_end, state.completed_count * sizeof(uint64_t)});
+  while (offsets.get_remaining_size() > 0) input_[offsets.read<uint64_t>()] = completed_mark;
+}
+
+bool ReplayBuffer::send_output(int socket) {
+  State& state = prepare_state();
+  for (; !requests_.empty() && !requests_.front().is_pending; requests_.pop_front()) {
+    state.first_number = requests_.front().number + 1;
+    state.input_begin = requests_.front().offset + requests_.front().size;
+  }
+  commit_state();
+  iovec vector{output_ + state.output_begin, state.output_end - state.output_begin};
+  state.send.msg_hdr = {.msg_iov = &vector, .msg_iovlen = 1};
+  return ::sendmmsg(socket, &state.send, 1, MSG_DONTWAIT | MSG_NOSIGNAL) > 0;
+}
+
+void ReplayBuffer::record_refusal(uint64_t number, const Status& status) {
+  input_[get_request(number).offset] = static_cast<std::byte>(nbd::encode_nbd_error(status));
+}
+
+Status ReplayBuffer::get_refusal(uint64_t number) {
+  const Request& request = get_request(number);
+  if (!request.is_refused) return {};
+  return nbd::decode_nbd_error(static_cast<uint32_t>(input_[request.offset]),
+                               "the write was refused before the gateway restarted");
+}
+
+void ReplayBuffer::release_unused_memory() {
+  if (pending_size_ == 0 && taken_offset_ == get_input_end()) compact_input();
+  const std::array areas{input_, output_};
+  const std::array current_sizes{get_input_end(), has_output() ? 2 * get_state().output_end : 0};
+  for (size_t index = 0; index < areas.size(); ++index) {
+    const uint64_t size = align_up(
+        std::max(std::exchange(used_sizes_[index], 0), current_sizes[index]), header_capacity);
+    if (size < allocated_sizes_[index])
+      ::madvise(areas[index] + size, allocated_sizes_[index] - size, MADV_REMOVE);
+    allocated_sizes_[index] = size;
+  }
+}
+
+}  // namespace varve::gateway

@@ -1,0 +1,103 @@
+#pragma once
+
+#include <deque>
+
+#include "nbd/client_handshake.h"
+#include "runtime/file_descriptor.h"
+
+namespace varve::gateway {
+
+// Lies between a client's socket and its NbdSession, and keeps the pending requests and the unsent
+// replies in shared memory (docs/formats/gateway.md). The process may be killed at any instruction:
+// a ReplayBuffer that reopens the memory finishes the replies, and gives a new session the pending
+// requests again. Each request has its number in place of its cookie, the same in every process.
+//
+// No byte is lost or repeated, because recvmmsg and sendmmsg store their counts in that memory, and
+// every other change takes effect by one store. Thread: one event loop.
+class ReplayBuffer {
+ public:
+  // early_input has already been received from the socket.
+  static Result<std::unique_ptr<ReplayBuffer>> create(const exports::ExportInfo& info,
+                                                      const nbd::ExportChoice& choice,
+                                                      ByteSpan early_input);
+  static Result<std::unique_ptr<ReplayBuffer>> reopen(SharedDescriptor memory_file);
+  ReplayBuffer(const ReplayBuffer&) = delete;
+  ~ReplayBuffer();
+
+  const SharedDescriptor& get_memory_file() const { return memory_file_; }
+  exports::ExportInfo get_info() const;
+  nbd::ExportChoice get_choice() const;
+
+  // False while a client that does not read its replies has too many bytes of requests pending.
+  bool has_input_space() const;
+  // These do not block, and return false with errno, which is zero at the end of the stream.
+  // Precondition of receive_input: has_input_space(), and take_input has returned zero.
+  bool receive_input(int socket);
+  bool send_output(int socket);
+
+  // Copies the next bytes for the session, and returns their number.
+  size_t take_input(MutableByteSpan destination);
+  bool has_output() const;
+  // chain has whole replies, apart from bytes that are sent ahead. Precondition: !has_output().
+  void add_output(const BufferChain& chain);
+
+  // True if an earlier process may have forwarded the request.
+  bool is_replayed(uint64_t number) const { return number <= last_replayed_number_; }
+  // A write that the owner has refused must not be forwarded again, since it would count as applied
+  // once a later one has been.
+  void record_refusal(uint64_t number, const Status& status);
+  Status get_refusal(uint64_t number);
+
+  // Frees the memory that has not been used since the previous call.
+  void release_unused_memory();
+
+ private:
+  struct State;
+  struct Header;
+  // A request that take_input has begun to copy.
+  struct Request {
+    uint64_t number = 0;
+    uint64_t offset = 0;  // In the input area.
+    uint32_t size = 0;    // With its header.
+    bool is_pending = true;
+    bool is_refused = false;  // In an earlier process.
+  };
+
+  static Result<std::unique_ptr<ReplayBuffer>> map_memory(SharedDescriptor memory_file);
+  ReplayBuffer(SharedDescriptor memory_file, std::byte* memory);
+
+  State& get_state() const;
+  // Returns a copy of the state, with the counts of the system calls added, for commit_state.
+  State& prepare_state();
+  void commit_state();
+  uint64_t get_input_end() const;
+  nbd::NbdRequestHeader& get_request_header(uint64_t offset) const;
+  Request& get_request(uint64_t number);
+
+  // These return false if they need more input.
+  bool try_parse_request();
+  bool discard_oversized_payload();
+  void compact_input();
+  void mark_completed_requests();
+
+  const SharedDescriptor memory_file_;
+  Header* const header_;
+  std::byte* const input_;
+  std::byte* const output_;
+
+  std::deque<Request> requests_;  // From the oldest that is pending.
+  uint64_t next_number_ = 0;
+  uint64_t pending_size_ = 0;
+  uint64_t taken_offset_ = 0;
+  uint64_t next_request_offset_ = 0;
+  uint64_t replayed_end_ = 0;  // Of the input that an earlier process has received.
+  uint64_t last_replayed_number_ = 0;
+  uint64_t discarded_size_ = 0;
+  // The start of the next reply, as far as this process's session has sent it ahead.
+  std::string reply_prefix_;
+  // How far each area has been used since release_unused_memory, and before.
+  std::array<uint64_t, 2> used_sizes_{};
+  std::array<uint64_t, 2> allocated_sizes_{};
+};
+
+}  // namespace varve::gateway

@@ -1,0 +1,74 @@
+#include "gateway/replaying_socket.h"
+
+#include <poll.h>
+
+#include "runtime/uring_socket.h"
+
+namespace varve::gateway {
+namespace {
+
+Status make_transfer_error(int error_number) {
+  return make_error(StatusCode::kUnavailable, "the client's socket failed: {}",
+                    format_errno(error_number));
+}
+
+}  // namespace
+
+ReplayingSocket::ReplayingSocket(UringRuntime& runtime, std::unique_ptr<Socket> transport,
+                                 std::unique_ptr<ReplayBuffer> buffer)
+    : runtime_(runtime),
+      transport_(std::move(transport)),
+      descriptor_(get_socket_descriptor(*transport_)),
+      buffer_(std::move(buffer)) {
+  earlier_output_.spawn(finish_earlier_output());
+}
+
+Task<Result<size_t>> ReplayingSocket::receive(Buffer destination) {
+  while (true) {
+    if (const size_t size = buffer_->take_input(destination.get_span()); size > 0) co_return size;
+    while (!buffer_->has_input_space() && !is_shut_down_) co_await has_input_space_.wait();
+    if (is_shut_down_) co_return 0;
+    co_await poll_descriptor(runtime_, descriptor_, POLLIN);
+    if (buffer_->receive_input(descriptor_->get_number())) continue;
+    if (errno == 0) co_return 0;
+    if (errno != EAGAIN) co_return make_transfer_error(errno);
+  }
+}
+
+Task<Status> ReplayingSocket::send(BufferChain chain) {
+  if (!earlier_output_.empty()) co_await earlier_output_.wait_until_empty();
+  if (is_shut_down_) co_return make_transfer_error(EPIPE);
+  buffer_->add_output(chain);
+  has_input_space_.notify_all();
+  co_return co_await flush_output();
+}
+
+Task<Status> ReplayingSocket::flush_output() {
+  while (buffer_->has_output()) {
+    if (!buffer_->send_output(descriptor_->get_number()) && errno != EAGAIN)
+      co_return make_transfer_error(errno);
+    if (buffer_->has_output()) co_await poll_descriptor(runtime_, descriptor_, POLLOUT);
+  }
+  co_return Status();
+}
+
+Task<> ReplayingSocket::finish_earlier_output() {
+  if (!(co_await flush_output()).ok()) shutdown();
+}
+
+void ReplayingSocket::shutdown() {
+  transport_->shutdown();
+  is_shut_down_ = true;
+  has_input_space_.notify_all();
+}
+
+Task<> ReplayingSocket::shutdown_output() {
+  co_await earlier_output_.wait_until_empty();
+  co_await transport_->shutdown_output();
+}
+
+void ReplayingSocket::move_to(Runtime& runtime) {
+  VARVE_CHECK(&runtime == &runtime_, "a gateway has only one event loop");
+}
+
+}  // namespace varve::gateway

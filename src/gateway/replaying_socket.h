@@ -1,0 +1,40 @@
+#pragma once
+
+#include "gateway/replay_buffer.h"
+#include "runtime/uring_runtime.h"
+
+namespace varve::gateway {
+
+// A client's socket in the transmission phase, all of whose bytes pass through a ReplayBuffer.
+// Thread: the event loop of runtime.
+class ReplayingSocket final : public Socket, public ListHook {
+ public:
+  // transport belongs to runtime.
+  ReplayingSocket(UringRuntime& runtime, std::unique_ptr<Socket> transport,
+                  std::unique_ptr<ReplayBuffer> buffer);
+
+  Task<Result<size_t>> receive(Buffer destination) override;
+  Task<Status> send(BufferChain chain) override;
+  Task<Status> confirm_peer() override { return transport_->confirm_peer(); }
+  void shutdown() override;
+  Task<> shutdown_output() override;
+  void move_to(Runtime& runtime) override;
+  std::string get_peer_address() const override { return transport_->get_peer_address(); }
+
+  ReplayBuffer& get_buffer() const { return *buffer_; }
+  const SharedDescriptor& get_descriptor() const { return descriptor_; }
+
+ private:
+  Task<Status> flush_output();
+  Task<> finish_earlier_output();
+
+  UringRuntime& runtime_;
+  const std::unique_ptr<Socket> transport_;
+  const SharedDescriptor descriptor_;
+  const std::unique_ptr<ReplayBuffer> buffer_;
+  bool is_shut_down_ = false;
+  Condition has_input_space_;
+  TaskGroup earlier_output_;
+};
+
+}  // namespace varve::gateway

@@ -1,0 +1,127 @@
+"""A gateway's clients keep their connections through its restart, whatever ends the process."""
+
+import os
+import random
+import re
+import signal
+import threading
+import time
+import urllib.request
+from pathlib import Path
+
+import pytest
+
+from local_cluster import MEBIBYTE, wait_until
+from nbd_client import WRITE, NbdClient
+from workload import Workload, stop_and_verify
+
+
+def restart_gateway(cluster, address, *arguments, signal_number=signal.SIGKILL):
+    cluster.gateways[address].send_signal(signal_number)
+    cluster.gateways[address].wait()
+    cluster.start_gateway(*arguments, address=address)
+
+
+def list_keeper_pids(cluster):
+    logs = "".join(path.read_text() for path in cluster.scratch_directory.glob("gateway-*.log"))
+    return [int(pid) for pid in re.findall(r"started a keeper pid=(\d+)", logs)]
+
+
+def count_descriptors(pid):
+    try:
+        return len(os.listdir(f"/proc/{pid}/fd"))
+    except OSError:
+        return 0
+
+
+@pytest.mark.parametrize("uses_tcp", [False, True])
+def test_restarts_under_load_are_hidden(cluster, uses_tcp):
+    address = cluster.start_gateway(uses_tcp=uses_tcp)
+    workloads = [Workload(cluster, f"disk-{index}", address) for index in range(2)]
+    cluster.create_disk("large", 8 * MEBIBYTE)
+    contents = os.urandom(8 * MEBIBYTE)
+
+    def restart_repeatedly():
+        for signal_number in [signal.SIGKILL, signal.SIGTERM] * 10:
+            time.sleep(random.uniform(0, 0.1))
+            restart_gateway(cluster, address, signal_number=signal_number)
+
+    # Large requests and replies are usually cut in the middle.
+    with NbdClient(address, "large") as client:
+        client.write(0, contents)
+        write_count = 1
+        restarter = threading.Thread(target=restart_repeatedly)
+        restarter.start()
+        while restarter.is_alive():
+            contents = contents[4096:] + contents[:4096]
+            client.write(0, contents)
+            write_count += 1
+            assert client.read_all() == contents
+    assert cluster.get_disk_info("large")["last_sequence"] == write_count
+    stop_and_verify(workloads)
+
+
+def test_pending_write_outlasts_restarts_while_all_nodes_are_paused(cluster):
+    cluster.create_disk("disk", MEBIBYTE)
+    address = cluster.start_gateway()
+    with NbdClient(address, "disk") as client:
+        for node in cluster.nodes.values():
+            node.pause()
+        client.send_request(WRITE, 0, 4, b"data")
+        for _ in range(2):
+            time.sleep(0.2)
+            restart_gateway(cluster, address)
+        for node in cluster.nodes.values():
+            node.resume()
+        client.receive_reply()
+        assert client.read(0, 4) == b"data"
+    assert cluster.get_disk_info("disk")["last_sequence"] == 1
+
+
+def test_keeper_is_replaced_when_killed_and_ends_with_the_last_connection(cluster):
+    cluster.create_disk("disk", MEBIBYTE)
+    address = cluster.start_gateway()
+    with NbdClient(address, "disk") as client:
+        client.write(0, b"data")
+        descriptor_count = 6  # Three standard ones, the gateway, the client and its memory.
+        os.kill(list_keeper_pids(cluster)[0], signal.SIGKILL)
+        keeper_pid = wait_until(lambda: list_keeper_pids(cluster)[1:], "a keeper started")[0]
+        wait_until(lambda: count_descriptors(keeper_pid) >= descriptor_count, "it held the client")
+        restart_gateway(cluster, address)
+        assert client.read(0, 4) == b"data"
+        cluster.gateways[address].kill()
+    wait_until(lambda: count_descriptors(keeper_pid) == 0, "the keeper ended")
+
+
+def test_restarted_gateway_remembers_nodes_that_its_file_lacks(cluster, tmp_path):
+    cluster.create_disk("disk", MEBIBYTE)
+    port = cluster.nodes[1].address.split(":")[1]
+    Path(tmp_path, "cluster.toml").write_text(
+        'cluster_id = "test"\nplaintext = true\n'
+        f'[[node]]\nid = 1\nhost = "127.0.0.1"\nport = {port}\ndata_directories = ["d"]\n')
+    address = cluster.start_gateway("--cluster", tmp_path)
+    with NbdClient(address, "disk") as client:
+        wait_until((tmp_path / "known-servers").exists, "the gateway saved the list")
+        cluster.nodes[1].kill()
+        restart_gateway(cluster, address, "--cluster", tmp_path)
+        client.write(0, b"data")
+
+
+def test_reconnect_closes_only_the_resized_disk_and_metrics_count_requests(cluster):
+    metrics_address = f"127.0.0.1:{cluster.base_port + 700}"
+    address = cluster.start_gateway("--metrics", metrics_address)
+    for name in ("resized", "other"):
+        cluster.create_disk(name, MEBIBYTE)
+    with NbdClient(address, "resized") as client, NbdClient(address, "other") as other_client:
+        cluster.run("disk", "resize", "resized", "--size", "2M")
+        cluster.run("disk", "reconnect", "resized", "--gateway", address)
+        with pytest.raises(ConnectionError):
+            client.read(0, 1)
+        other_client.write(0, b"data")
+    result = cluster.run("disk", "reconnect", "resized", "--gateway", address, check=False)
+    assert "no client of this gateway has 'resized' open" in result.stderr
+    with NbdClient(address, "resized") as client:
+        client.write(MEBIBYTE, b"data")
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    metrics = opener.open(f"http://{metrics_address}/metrics").read().decode()
+    assert 'varve_gateway_bytes_total{operation="write"} 8\n' in metrics

@@ -1,0 +1,137 @@
+#include "gateway/replay_buffer.h"
+
+#include <sys/socket.h>
+
+#include <random>
+
+#include "nbd/nbd_cluster.h"
+
+namespace varve::gateway {
+namespace {
+
+// The test is the client at one end of a socket pair, and the session at the other.
+class ReplayBufferTest : public testing::Test {
+ protected:
+  ReplayBufferTest() {
+    std::array<int, 2> numbers{};
+    EXPECT_EQ(::socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, numbers.data()), 0);
+    client_ = adopt_descriptor(numbers[0]);
+    server_ = adopt_descriptor(numbers[1]);
+  }
+
+  static std::string encode_write(uint64_t cookie, uint32_t length, char value) {
+    const nbd::NbdRequestHeader header{
+        .command = get_value(nbd::NbdCommand::write), .cookie = cookie, .length = length};
+    return std::string(to_string_view(get_object_bytes(header))) + std::string(length, value);
+  }
+  static std::string encode_reply(uint64_t cookie) {
+    return std::string(to_string_view(get_object_bytes(nbd::NbdSimpleReply{.cookie = cookie})));
+  }
+  void restart() { buffer_ = ReplayBuffer::reopen(buffer_->get_memory_file()).value(); }
+  // Returns what the session receives after the client has sent bytes.
+  std::string transfer_input(std::string_view bytes) {
+    std::string input;
+    std::array<std::byte, 1001> piece{};
+    do {
+      bytes.remove_prefix(
+          std::max<ssize_t>(0, ::write(client_->get_number(), bytes.data(), bytes.size())));
+      while (const size_t size = buffer_->take_input(piece))
+        input += to_string_view(std::span(piece).first(size));
+    } while (buffer_->receive_input(server_->get_number()));
+    return input;
+  }
+  void add_output(std::string_view bytes) {
+    buffer_->add_output({Buffer::copy_from(to_bytes(bytes))});
+  }
+  std::string transfer_output() {
+    if (buffer_->has_output()) {
+      EXPECT_TRUE(buffer_->send_output(server_->get_number()));
+    }
+    std::string output(1000, 0);
+    output.resize(
+        std::max<ssize_t>(0, ::read(client_->get_number(), output.data(), output.size())));
+    return output;
+  }
+
+  SharedDescriptor client_;
+  SharedDescriptor server_;
+  std::unique_ptr<ReplayBuffer> buffer_ = ReplayBuffer::create({}, {}, {}).value();
+};
+
+TEST_F(ReplayBufferTest, ReplaysExactlyThePendingRequestsAfterEveryRestart) {
+  std::mt19937 random(1);
+  std::map<uint64_t, std::string> pending_requests;  // As the session must see them, by number.
+  std::string unsent_bytes;
+  for (uint64_t step = 0, last_number = 0; step < 5000; ++step) {
+    if (unsent_bytes.empty()) {
+      const uint32_t length = random() % 2 * (random() % 3000);
+      const char value = static_cast<char>(++last_number);
+      unsent_bytes = encode_write(last_number % 3, length, value);
+      pending_requests[last_number] = encode_write(last_number, length, value);
+    }
+    const size_t size = random() % 2 == 0 ? unsent_bytes.size() : random() % unsent_bytes.size();
+    transfer_input(unsent_bytes.substr(0, size));
+    unsent_bytes.erase(0, size);
+
+    // The oldest request stays pending for long, as a slow read does.
+    std::string replies;
+    std::string expected_output;
+    std::erase_if(pending_requests, [&, is_oldest = true](const auto& entry) mutable {
+      if (random() % (std::exchange(is_oldest, false) ? 100 : 3) != 0 ||
+          (entry.first == last_number && !unsent_bytes.empty()))
+        return false;
+      replies += encode_reply(entry.first);
+      expected_output += encode_reply(entry.first % 3);
+      return true;
+    });
+    add_output(replies);
+    if (random() % 50 == 0) buffer_->release_unused_memory();
+    if (random() % 5 == 0) {
+      restart();
+      std::string expected_input;
+      for (const auto& [number, bytes] : pending_requests) {
+        const size_t sent_size = bytes.size() - (number == last_number ? unsent_bytes.size() : 0);
+        if (sent_size >= sizeof(nbd::NbdRequestHeader))
+          expected_input += bytes.substr(0, sent_size);
+      }
+      ASSERT_TRUE(transfer_input("") == expected_input) << "step=" << step;
+    }
+    ASSERT_EQ(transfer_output(), expected_output) << "step=" << step;
+  }
+}
+
+TEST_F(ReplayBufferTest, RemembersARefusalAndWhichRequestsAreReplayed) {
+  transfer_input(encode_write(7, 1, 'a') + encode_write(8, 1, 'b'));
+  buffer_->record_refusal(1, absl::ResourceExhaustedError("the cluster is full"));
+  restart();
+  EXPECT_EQ(transfer_input(encode_write(9, 1, 'c')),
+            encode_write(1, 1, 'a') + encode_write(2, 1, 'b') + encode_write(3, 1, 'c'));
+  EXPECT_EQ(buffer_->get_refusal(1).code(), StatusCode::kResourceExhausted);
+  EXPECT_OK(buffer_->get_refusal(2));
+  EXPECT_TRUE(buffer_->is_replayed(2));
+  EXPECT_FALSE(buffer_->is_replayed(3));
+}
+
+TEST_F(ReplayBufferTest, DoesNotRepeatBytesThatWereSentAhead) {
+  const std::string reply = encode_reply(1);
+  transfer_input(encode_write(7, 1, 'a'));
+  add_output(reply.substr(0, 2));
+  std::string output = transfer_output();
+  restart();
+  transfer_input("");
+  for (const std::string& piece : {reply.substr(0, 1), reply.substr(1)}) {
+    add_output(piece);
+    output += transfer_output();
+  }
+  EXPECT_EQ(output, encode_reply(7));
+}
+
+TEST_F(ReplayBufferTest, StoresNoOversizedPayload) {
+  const std::string input =
+      transfer_input(encode_write(7, max_payload_size + 1, 'a') + encode_write(8, 1, 'b'));
+  EXPECT_EQ(ByteReader(to_bytes(input)).read<nbd::NbdRequestHeader>().length, max_payload_size + 1);
+  EXPECT_EQ(input.substr(sizeof(nbd::NbdRequestHeader)), encode_write(2, 1, 'b'));
+}
+
+}  // namespace
+}  // namespace varve::gateway
