@@ -1,5 +1,7 @@
 #include "log/batch_replicator.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "base/safety_rule.h"
@@ -37,16 +39,24 @@ BatchReplicator::BatchReplicator(meta::NodeContext context, StreamId stream_id,
   tasks_.spawn(run_heartbeats());
 }
 
-AppendedEntry BatchReplicator::append(const EntryHeader& header, ByteSpan payload) {
+AppendedEntry BatchReplicator::append(const EntryHeader& header, ByteSpan payload,
+                                      WriteClass write_class) {
   const MonotonicTime now = context_.runtime.get_monotonic_time();
   if (builder_.is_empty() && window_.empty()) progress_time_ = now;
-  pacer_.record_append(now);
-  context_.runtime.poll_until(serial_writer_.record_arrival(1, now));
-  has_new_entries_ = true;
+  if (write_class == WriteClass::synchronous) {
+    context_.runtime.get_deferred_input().suspend();
+  } else {
+    ticks_.record_entry(payload.size());
+  }
+  if (!ticks_.is_periodic()) ticks_.update_period(now);  // Otherwise run_ticks does.
+  if (write_class == WriteClass::synchronous || !ticks_.is_periodic()) {
+    pacer_.record_append(now);
+    const MonotonicTime poll_deadline = serial_writer_.record_arrival(1, now);
+    if (!ticks_.is_periodic()) context_.runtime.poll_until(poll_deadline);
+  }
   has_work_.notify_all();
   // With CRC32C, the stale payload under a torn frame can pass for the new one.
-  const bool is_keyed = context_.membership.get_cluster_version() >= meta::ClusterVersion::v2 &&
-                        is_rule_enforced("log.keyed_checksums");
+  const bool is_keyed = is_cluster_upgraded() && is_rule_enforced("log.keyed_checksums");
   return builder_.append(header, payload, is_keyed ? checksum_key_ : no_checksum_key);
 }
 
@@ -109,17 +119,34 @@ Duration BatchReplicator::get_stall_duration() const {
          (is_idle() ? renewal_time_ : std::min(renewal_time_, progress_time_));
 }
 
+Task<> BatchReplicator::run_ticks() {
+  Runtime& runtime = context_.runtime;
+  const absl::Cleanup stop_deferral = [&] { runtime.get_deferred_input().stop(); };
+  while (ticks_.is_periodic() && !is_fenced_) {
+    const MonotonicTime now = runtime.get_monotonic_time();
+    const MonotonicTime next_tick_time =
+        now + ticks_.get_delay_to_next_tick(context_.clock.get_time(now).wall_time);
+    runtime.get_deferred_input().reap(now, next_tick_time);
+    co_await runtime.get_deferred_input().wait_until_drained();
+    is_tick_due_ = true;
+    has_work_.notify_all();
+    co_await sleep_until(next_tick_time);
+    ticks_.update_period(next_tick_time);
+  }
+  is_tick_due_ = true;
+  has_work_.notify_all();
+}
+
 Task<> BatchReplicator::run_sender() {
   while (true) {
     co_await has_work_.wait_until(std::min(get_admission_time(), get_next_hedge_time()));
     co_await context_.runtime.wait_for_end_of_iteration();
     if (is_fenced_) co_return;
     const MonotonicTime now = context_.runtime.get_monotonic_time();
+    if (ticks_.is_periodic() && tick_task_.empty()) tick_task_.spawn(run_ticks());
     admit_batches(now);
     mark_timed_out_members(now);
     send_missing_copies(now);
-    if (std::exchange(has_new_entries_, false))
-      context_.runtime.defer_events_until(now + pacer_.get_input_delay(usual_latency_, now));
   }
 }
 
@@ -129,18 +156,21 @@ MonotonicTime BatchReplicator::get_admission_time() const {
   }
   if (builder_.has_full_batch()) return MonotonicTime::min();
   if (window_.size() >= options_.pipeline_depth) return MonotonicTime::max();
-  return pacer_.get_send_time(usual_latency_);
+  return is_tick_due_ ? MonotonicTime::min() : pacer_.get_send_time(usual_latency_);
 }
 
 void BatchReplicator::admit_batches(MonotonicTime now) {
   while (get_admission_time() <= now) {
-    const size_t entry_count = builder_.get_entry_count();
-    pacer_.record_send(entry_count, now);
-    window_.push_back({.entry_count = entry_count, .bytes = builder_.take_batch(durable_through_)});
+    const size_t paced_entry_count = pacer_.record_send(builder_.get_entry_count());
+    window_.push_back(
+        {.paced_entry_count = paced_entry_count,
+         .is_periodic = is_tick_due_ && paced_entry_count == 0 && is_cluster_upgraded(),
+         .bytes = builder_.take_batch(durable_through_)});
     window_.back().compressed_bytes = compressor_.try_compress(window_.back().bytes);
     in_flight_bytes_ += get_total_size(window_.back().bytes);
     batch_metric_.Increment();
   }
+  if (builder_.is_empty()) is_tick_due_ = false;
 }
 
 void BatchReplicator::mark_timed_out_members(MonotonicTime now) {
@@ -248,8 +278,8 @@ size_t BatchReplicator::get_required_copy_count(size_t batch_index) const {
 void BatchReplicator::advance_durable_batch(MonotonicTime now) {
   while (!window_.empty() && window_.front().count_durable_copies() >= get_required_copy_count(0)) {
     in_flight_bytes_ -= get_total_size(window_.front().bytes);
-    pacer_.record_acknowledgement(window_.front().entry_count);
-    serial_writer_.record_completion(window_.front().entry_count);
+    pacer_.record_acknowledgement(window_.front().paced_entry_count);
+    serial_writer_.record_completion(window_.front().paced_entry_count);
     window_.pop_front();
     durable_through_ = get_next(durable_through_);
     progress_time_ = now;
@@ -324,7 +354,8 @@ Task<Result<Buffer>> BatchReplicator::send_batch(size_t member_index, const InFl
   const Duration timeout = options_.long_request_timeout;
   if (batch.compressed_bytes && !has_member_without_compression_ && !is_local_member(member_index))
     return send_request(member_index, append_compressed_method, {*batch.compressed_bytes}, timeout);
-  return send_request(member_index, append_method, batch.bytes, timeout);
+  return send_request(member_index, batch.is_periodic ? periodic_append_method : append_method,
+                      batch.bytes, timeout);
 }
 
 Task<Result<Buffer>> BatchReplicator::send_request(size_t member_index, rpc::Method method,

@@ -7,6 +7,7 @@
 #include "log/log_protocol.h"
 #include "log/segment_members.h"
 #include "log/serial_writer_detector.h"
+#include "log/tick_schedule.h"
 #include "meta/node_context.h"
 #include "runtime/task_group.h"
 
@@ -22,7 +23,7 @@ class BatchReplicator {
   BatchReplicator(meta::NodeContext context, StreamId stream_id, ChecksumKey checksum_key,
                   const SegmentRecord& segment, const StreamOptions& options);
 
-  AppendedEntry append(const EntryHeader& header, ByteSpan payload);
+  AppendedEntry append(const EntryHeader& header, ByteSpan payload, WriteClass write_class);
   // Discards the acknowledgements and the lease of the current segment, and resends the batches
   // that are not durable.
   void switch_segment(const SegmentRecord& segment);
@@ -40,7 +41,6 @@ class BatchReplicator {
   Waiter wait_for_batch_after_idle_mark() { return has_batch_after_idle_mark_.wait(); }
 
   BatchNumber get_durable_batch_number() const { return durable_through_; }
-  void suspend_input_delay() { pacer_.record_read(context_.runtime.get_monotonic_time()); }
   bool has_lease() const;
   bool is_fenced() const { return is_fenced_; }
   bool is_idle() const { return window_.empty() && builder_.is_empty(); }
@@ -60,7 +60,8 @@ class BatchReplicator {
     MonotonicTime send_time;
   };
   struct InFlightBatch {
-    size_t entry_count = 0;
+    size_t paced_entry_count = 0;
+    bool is_periodic = false;
     BufferChain bytes;
     std::optional<Buffer> compressed_bytes;  // For remote members.
     std::array<Copy, max_member_count> copies;
@@ -71,6 +72,7 @@ class BatchReplicator {
     size_t count_durable_copies() const;
   };
 
+  Task<> run_ticks();
   Task<> run_sender();
   // Returns when the oldest unsent batch leaves, or MonotonicTime::max() if it cannot leave yet.
   MonotonicTime get_admission_time() const;
@@ -95,6 +97,9 @@ class BatchReplicator {
   Task<Result<Buffer>> send_request(size_t member_index, rpc::Method method,
                                     const BufferChain& batch, Duration timeout);
   Task<Result<Buffer>> send_batch(size_t member_index, const InFlightBatch& batch);
+  bool is_cluster_upgraded() const {
+    return context_.membership.get_cluster_version() >= meta::ClusterVersion::v2;
+  }
   bool is_local_member(size_t member_index) {
     return NodeId{members_[member_index].identity.node_id()} == context_.node_id;
   }
@@ -111,7 +116,8 @@ class BatchReplicator {
   BatchBuilder builder_;
   BatchPacer pacer_{options_.max_batch_delay};
   SerialWriterDetector serial_writer_;
-  bool has_new_entries_ = false;  // Since the sender last ran.
+  TickSchedule ticks_{options_.max_batch_delay};
+  bool is_tick_due_ = false;  // A tick has passed, and its entries have not left.
   BatchCompressor compressor_{options_};
   bool has_member_without_compression_ = false;  // One that runs release 0.1.0.
   SegmentMembers members_;
@@ -136,6 +142,7 @@ class BatchReplicator {
   prometheus::Counter& hedge_metric_ =
       get_counter("varve_log_hedges_total", "Times that a log node was late with a batch.");
   TaskGroup requests_;  // To the current segment.
+  TaskGroup tick_task_;
   TaskGroup tasks_;
 };
 

@@ -26,6 +26,10 @@ struct EntryHeader {
   bool has_reference = false;
 };
 
+// A synchronous entry's client waits for it before it proceeds. An asynchronous entry may wait for
+// the next periodic batch.
+enum class WriteClass { synchronous, asynchronous };
+
 // Locates the payload of a recovered entry. Only the log layer interprets it.
 struct PayloadLocation {
   BatchNumber batch_number{};

@@ -31,7 +31,7 @@ Task<Status> FrameWriter::start() {
   co_return Status();
 }
 
-Future<Result<BatchLocation>> FrameWriter::append_batch(ByteSpan batch) {
+Future<Result<BatchLocation>> FrameWriter::append_batch(ByteSpan batch, MonotonicTime commit_time) {
   if (queue_.empty() || !queue_.back().accepts_batches ||
       queue_.back().body_size + batch.size() > options_.max_frame_size) {
     queue_.push_back({.buffer = take_frame_buffer(batch.size())});
@@ -40,6 +40,7 @@ Future<Result<BatchLocation>> FrameWriter::append_batch(ByteSpan batch) {
   std::byte* const position = frame.buffer.data() + sizeof(LogFrameHeader) + frame.body_size;
   frame.parts.emplace_back(position, copy_bytes_for_device(batch, position));
   frame.body_size += batch.size();
+  frame.commit_time = std::min(frame.commit_time, commit_time);
   queued_bytes_ += batch.size();
   is_batch_queued_.notify_all();
   return frame.locations.emplace_back();
@@ -77,6 +78,9 @@ Task<> FrameWriter::run_commit_loop() {
     if (queue_.empty() && !co_await is_batch_queued_.wait_for(options_.idle_timeout)) {
       co_await release_idle_files();
       continue;
+    }
+    while (runtime_.get_monotonic_time() < queue_.front().commit_time && queue_.size() == 1) {
+      co_await is_batch_queued_.wait_until(queue_.front().commit_time);
     }
     co_await runtime_.wait_for_end_of_iteration();
     commit_start_time_ = runtime_.get_monotonic_time();

@@ -20,8 +20,8 @@ class FrameWriter {
   // Writes the first manifest, in another file than the previous process used last.
   Task<Status> start();
   // Copies batch, which is verified, and resolves when it is durable. A full device is
-  // kResourceExhausted.
-  Future<Result<BatchLocation>> append_batch(ByteSpan batch);
+  // kResourceExhausted. A frame waits for the earliest commit_time of its batches.
+  Future<Result<BatchLocation>> append_batch(ByteSpan batch, MonotonicTime commit_time);
 
   // True if a writer's batch must be refused. The remaining space is for recoverers' copies.
   bool is_full() const;
@@ -39,6 +39,7 @@ class FrameWriter {
     std::vector<ByteSpan> parts;  // Within buffer.
     std::vector<Future<Result<BatchLocation>>> locations;
     uint64_t body_size = 0;
+    MonotonicTime commit_time = MonotonicTime::max();
     bool accepts_batches = true;
   };
 

@@ -5,6 +5,7 @@
 
 #include <map>
 
+#include "log/commit_barrier.h"
 #include "log/log_file.h"
 #include "meta/node_context.h"
 #include "runtime/task_group.h"
@@ -20,6 +21,7 @@ struct IndexedStream {
   MonotonicTime renewal_time;
   bool is_sealed = false;
   bool is_deleted = false;
+  std::shared_ptr<CommitBarrier::Group> commit_group;
   size_t pending_write_count = 0;
   Condition is_write_finished;
 };

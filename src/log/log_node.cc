@@ -64,12 +64,13 @@ Task<Status> LogNode::start() {
 }
 
 void LogNode::register_handlers(rpc::RpcServer& server) {
-  const auto register_raw = [&](rpc::Method method, auto handler) {
-    server.register_handler(method, [this, handler](rpc::RpcRequest request) {
-      return (this->*handler)(std::move(request.body));
+  const auto register_raw = [&](rpc::Method method, auto handler, auto... arguments) {
+    server.register_handler(method, [this, handler, arguments...](rpc::RpcRequest request) {
+      return (this->*handler)(std::move(request.body), arguments...);
     });
   };
-  register_raw(append_method, &LogNode::handle_append);
+  register_raw(append_method, &LogNode::handle_append, false);
+  register_raw(periodic_append_method, &LogNode::handle_append, true);
   register_raw(append_compressed_method, &LogNode::handle_compressed_append);
   register_raw(read_payloads_method, &LogNode::handle_read_payloads);
   register_raw(read_batch_method, &LogNode::handle_read_batch);
@@ -138,7 +139,8 @@ AppendOutcome LogNode::admit_append(const AppendHeader& header, IndexedStream& s
   return is_full() ? AppendOutcome::full : AppendOutcome::accepted;
 }
 
-Task<Status> LogNode::store_batch(IndexedStream& stream, StreamId stream_id, Buffer batch) {
+Task<Status> LogNode::store_batch(IndexedStream& stream, StreamId stream_id, Buffer batch,
+                                  bool is_periodic) {
   VARVE_CO_ASSIGN_OR_RETURN(const BatchHeader header, verify_batch(batch));
   if (header.stream_id != stream_id || header.get_batch_size() != batch.size()) {
     co_return make_error(StatusCode::kInvalidArgument,
@@ -155,7 +157,9 @@ Task<Status> LogNode::store_batch(IndexedStream& stream, StreamId stream_id, Buf
     stream.is_write_finished.notify_all();
   };
   StoredBatch stored = StoredBatch::create(header, batch, {});
-  const Future<Result<BatchLocation>> location = frames_->append_batch(batch);
+  const MonotonicTime commit_time =
+      is_periodic ? commit_barrier_.record_arrival(stream.commit_group, now) : now;
+  const Future<Result<BatchLocation>> location = frames_->append_batch(batch, commit_time);
   batch = {};  // The connection can receive the next batch into the same memory.
   VARVE_CO_ASSIGN_OR_RETURN(stored.location, co_await location.wait_for_value());
   streams_.insert_batch(stream, std::move(stored));
@@ -174,7 +178,7 @@ Task<Result<std::shared_ptr<IndexedStream>>> LogNode::seal_stream(RecoveryTarget
   co_return stream;
 }
 
-Task<Result<BufferChain>> LogNode::handle_append(Buffer body) {
+Task<Result<BufferChain>> LogNode::handle_append(Buffer body, bool is_periodic) {
   ByteReader reader(body);
   const auto header = reader.read<AppendHeader>();
   if (!reader.is_valid() || header.version != append_protocol_version) {
@@ -187,7 +191,8 @@ Task<Result<BufferChain>> LogNode::handle_append(Buffer body) {
   const AppendOutcome outcome = admit_append(header, *stream);
   if (outcome == AppendOutcome::accepted && reader.get_remaining_size() > 0) {
     Buffer batch = std::exchange(body, {}).slice(sizeof(AppendHeader));
-    VARVE_CO_RETURN_IF_ERROR(co_await store_batch(*stream, header.stream_id, std::move(batch)));
+    VARVE_CO_RETURN_IF_ERROR(
+        co_await store_batch(*stream, header.stream_id, std::move(batch), is_periodic));
   }
   co_return encode_outcome(outcome);
 }
@@ -196,7 +201,7 @@ Task<Result<BufferChain>> LogNode::handle_compressed_append(Buffer body) {
   const size_t header_size = std::min(body.size(), sizeof(AppendHeader));
   VARVE_CO_ASSIGN_OR_RETURN(Buffer batch, decompress_batch(body.slice(header_size)));
   body = concatenate_buffers({body.slice(0, header_size), std::move(batch)});
-  co_return co_await handle_append(std::move(body));
+  co_return co_await handle_append(std::move(body), false);
 }
 
 Task<Result<LogProbeResponse>> LogNode::handle_probe(LogProbeRequest request) {
@@ -261,7 +266,8 @@ Task<Result<CopyBatchResponse>> LogNode::handle_copy_batch(CopyBatchRequest requ
                          context_.node_id);
   }
   VARVE_CO_RETURN_IF_ERROR(co_await store_batch(*stream, StreamId{request.target().stream_id()},
-                                                Buffer::copy_from(to_bytes(request.batch()))));
+                                                Buffer::copy_from(to_bytes(request.batch())),
+                                                false));
   co_return response;
 }
 

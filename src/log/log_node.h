@@ -45,10 +45,11 @@ class LogNode {
   Status check_request(NodeId node_id) const;
   bool is_full() const;
   AppendOutcome admit_append(const AppendHeader& header, IndexedStream& stream);
-  Task<Status> store_batch(IndexedStream& stream, StreamId stream_id, Buffer batch);
+  Task<Status> store_batch(IndexedStream& stream, StreamId stream_id, Buffer batch,
+                           bool is_periodic);
   Task<Result<std::shared_ptr<IndexedStream>>> seal_stream(RecoveryTarget target);
 
-  Task<Result<BufferChain>> handle_append(Buffer body);
+  Task<Result<BufferChain>> handle_append(Buffer body, bool is_periodic);
   Task<Result<BufferChain>> handle_compressed_append(Buffer body);
   Task<Result<LogProbeResponse>> handle_probe(LogProbeRequest request);
   Task<Result<SealResponse>> handle_seal(SealRequest request);
@@ -61,6 +62,7 @@ class LogNode {
   const LogNodeOptions options_;
   LogNodeRegistration registration_;
   SerialWriterDetector serial_writer_;
+  CommitBarrier commit_barrier_;
   std::optional<FrameWriter> frames_;
   LogIndex streams_;
   BatchReader reader_;

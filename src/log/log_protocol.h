@@ -18,6 +18,8 @@ inline constexpr rpc::Method read_batch_method{0x0206};
 inline constexpr rpc::Method copy_batch_method{0x0207};
 // Like append_method, with a batch from BatchCompressor.
 inline constexpr rpc::Method append_compressed_method{0x0208};
+// Like append_method, for a batch that leaves at a tick. From cluster version 2 on.
+inline constexpr rpc::Method periodic_append_method{0x0209};
 
 inline constexpr uint32_t append_protocol_version = 1;
 

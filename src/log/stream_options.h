@@ -13,8 +13,9 @@ struct StreamOptions {
 
   // Bounds a batch, unless it has a single entry.
   uint64_t max_batch_size = 1 * mebibyte;
-  // A batch that is not full waits at most this long for more entries; see BatchPacer.
-  Duration max_batch_delay = 5ms;
+  // A batch that is not full waits at most this long for more entries. It is also the longest
+  // period of TickSchedule, and so must be equal on all nodes.
+  Duration max_batch_delay = 2800us;
   // A batch that is not full leaves only while fewer batches than this are in flight.
   size_t pipeline_depth = 8;
   // A full batch leaves while fewer bytes than this are in flight.

@@ -22,15 +22,12 @@ class StreamWriter {
 
   StreamId get_id() const { return id_; }
 
-  // Copies the entry into the open batch, which leaves at the end of the loop iteration if the
-  // pipeline has room. It never refuses: the caller bounds the unfolded bytes.
-  AppendedEntry append(const EntryHeader& header, ByteSpan payload) {
-    return replicator_->append(header, payload);
+  // Copies the entry into the open batch. It never refuses: the caller bounds the unfolded bytes.
+  AppendedEntry append(const EntryHeader& header, ByteSpan payload, WriteClass write_class) {
+    return replicator_->append(header, payload, write_class);
   }
   // This batch and all earlier ones are durable on three nodes.
   BatchNumber get_durable_batch_number() const { return replicator_->get_durable_batch_number(); }
-  // Call it when a read starts to wait for I/O, which the batching of writes must not delay.
-  void suspend_input_delay() { replicator_->suspend_input_delay(); }
   // Reads the clock. True if no successor can have acknowledged a write yet. False once fenced.
   bool has_lease() const { return replicator_->has_lease(); }
   // True once the writer knows that the stream is fenced. It finds out within about a lease period.

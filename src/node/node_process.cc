@@ -232,9 +232,6 @@ class NodeProcess {
       VARVE_ASSIGN_OR_RETURN(environment.etcd_member_factories[endpoint],
                              connect_to_etcd({endpoint}));
     }
-    if (node_.has_role("log")) {
-      VARVE_ASSIGN_OR_RETURN(environment.log_runtime, start_loop("varve-log"));
-    }
     if (node_.has_role("store")) {
       VARVE_ASSIGN_OR_RETURN(environment.store_runtime, start_loop("varve-store"));
     }
@@ -243,6 +240,12 @@ class NodeProcess {
     for (uint32_t index = 0; index < count; ++index) {
       VARVE_ASSIGN_OR_RETURN(environment.server_runtimes.emplace_back(),
                              start_loop(fmt::format("varve-server-{}", index)));
+    }
+    // On a lightly loaded node, a write then involves no other thread.
+    if (count > 0) {
+      environment.log_runtime = environment.server_runtimes.front();
+    } else if (node_.has_role("log")) {
+      VARVE_ASSIGN_OR_RETURN(environment.log_runtime, start_loop("varve-log"));
     }
     for (uint32_t index = 0; index * server_threads_per_upload_thread < count; ++index) {
       VARVE_ASSIGN_OR_RETURN(environment.upload_runtimes.emplace_back(),

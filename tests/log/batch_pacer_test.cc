@@ -15,7 +15,7 @@ void append_entries(BatchPacer& pacer, size_t entry_count, MonotonicTime now = s
 void run_closed_loop(BatchPacer& pacer, size_t queue_depth) {
   for (int batch_index = 0; batch_index < 50; ++batch_index) {
     append_entries(pacer, queue_depth);
-    pacer.record_send(queue_depth, start_time + 400us);
+    pacer.record_send(queue_depth);
     pacer.record_acknowledgement(queue_depth);
   }
 }
@@ -59,24 +59,20 @@ TEST(BatchPacerTest, OnlyTheFirstWriteAfterABurstWaits) {
   BatchPacer pacer(4ms);
   run_closed_loop(pacer, 100);
   append_entries(pacer, 1);
-  pacer.record_send(1, pacer.get_send_time(log_latency));
+  pacer.record_send(1);
   pacer.record_acknowledgement(1);
   append_entries(pacer, 1);
   EXPECT_EQ(pacer.get_send_time(log_latency), MonotonicTime::min());
 }
 
-TEST(BatchPacerTest, DelaysInputOnlyWhileSeveralEntriesAreExpected) {
+TEST(BatchPacerTest, IgnoresEntriesThatWaitForATick) {
   BatchPacer pacer(4ms);
-  run_closed_loop(pacer, 42);
-  EXPECT_EQ(pacer.get_input_delay(1s, start_time), 0us);
-  append_entries(pacer, 10);
-  EXPECT_NEAR(pacer.get_input_delay(1s, start_time) / 1us, 200, 1);
-  EXPECT_EQ(pacer.get_input_delay(300us, start_time), 100us);
-  pacer.record_read(start_time - 500us);
-  EXPECT_EQ(pacer.get_input_delay(1s, start_time), 0us);
-  pacer.record_read(start_time - 2ms);
-  append_entries(pacer, 25);
-  EXPECT_EQ(pacer.get_input_delay(1s, start_time), 0us);
+  for (int batch_index = 0; batch_index < 50; ++batch_index) {
+    EXPECT_EQ(pacer.get_send_time(log_latency), MonotonicTime::max());
+    append_entries(pacer, 1);
+    EXPECT_EQ(pacer.get_send_time(log_latency), MonotonicTime::min());
+    pacer.record_acknowledgement(pacer.record_send(30));
+  }
 }
 
 }  // namespace

@@ -151,9 +151,9 @@ TestStream::TestStream(size_t log_node_count, StreamOptions options, LogNodeOpti
   cluster_.run_for(5ms);
 }
 
-AppendedEntry TestStream::append_entry(uint32_t payload_size) {
+AppendedEntry TestStream::append_entry(uint32_t payload_size, WriteClass write_class) {
   const TestEntry entry = create_test_entry(batch_numbers_.size() + 1, payload_size);
-  AppendedEntry appended = writer_->append(entry.header, entry.payload);
+  AppendedEntry appended = writer_->append(entry.header, entry.payload, write_class);
   batch_numbers_.push_back(appended.batch_number);
   return appended;
 }

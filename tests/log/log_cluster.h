@@ -76,7 +76,8 @@ class TestStream {
   }
 
   // Appends the next entry without advancing the simulation.
-  AppendedEntry append_entry(uint32_t payload_size = default_payload_size);
+  AppendedEntry append_entry(uint32_t payload_size = default_payload_size,
+                             WriteClass write_class = WriteClass::synchronous);
   uint64_t get_acknowledged_count();
   // Returns whether every appended entry was acknowledged within time_limit.
   bool wait_until_acknowledged(Duration time_limit = 10s);

@@ -114,8 +114,11 @@ class RandomFaultRun {
            count > 0 && model.batch_numbers.size() < model.acknowledged_count + 50; --count) {
         const TestEntry entry = create_test_entry(
             model.batch_numbers.size() + 1, random_.draw_one_of({0, 1, 512, 4096, 4096, 20000}));
+        const WriteClass write_class = model.batch_numbers.size() % 16 == 0
+                                           ? WriteClass::synchronous
+                                           : WriteClass::asynchronous;
         model.batch_numbers.push_back(
-            model.writer->append(entry.header, entry.payload).batch_number);
+            model.writer->append(entry.header, entry.payload, write_class).batch_number);
       }
       co_await sleep_for(random_.draw_duration({0s, random_.draw_bool(0.7) ? 500us : 100ms}));
     }

@@ -96,13 +96,13 @@ void NodeCluster::start_node_if_stopped(simulator::Host& host) {
   simulator::SimulatedRuntime& control_runtime = host.add_runtime();
   node::NodeEnvironment environment{
       .control_runtime = control_runtime,
-      .log_runtime = &host.add_runtime(),
       .store_runtime = &host.add_runtime(),
       .upload_runtimes = {&host.add_runtime()},
       .create_meta_store = [this, &host] { return get_etcd().create_client(host); }};
   for (size_t count = get_random().draw_one_of({1, 1, 2}); count > 0; --count) {
     environment.server_runtimes.push_back(&host.add_runtime());
   }
+  environment.log_runtime = environment.server_runtimes.front();
   auto& node =
       host.create_object<node::Node>(control_runtime, std::move(options), std::move(environment));
   control_runtime.spawn(restart_after_failure(*this, host, node));

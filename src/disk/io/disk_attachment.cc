@@ -4,6 +4,7 @@
 #include "disk/io/attachment_rules.h"
 #include "disk/io/reading_attachment.h"
 #include "disk/io/stored_payload.h"
+#include "disk/io/write_classifier.h"
 
 namespace varve::disk {
 
@@ -128,7 +129,8 @@ class DiskAttachment final : public ReadingAttachment {
                                   .length = request.length,
                                   .has_reference = has_reference};
     return local_.stream->append_entry(disk_, header,
-                                       has_reference ? request.reference : request.payload);
+                                       has_reference ? request.reference : request.payload,
+                                       classify_write(request));
   }
 
   SequenceNumber get_durable_sequence() const override {
@@ -181,6 +183,16 @@ class DiskAttachment final : public ReadingAttachment {
     co_return state_.close_reason;
   }
 
+  log::WriteClass classify_write(const exports::WriteRequest& request) {
+    const Duration max_batch_delay = stream_.context.options.stream.max_batch_delay;
+    return classifier_.classify_write(
+        {.range = ByteRange::from_length(request.offset, request.length),
+         .queue_depth =
+             get_value(disk_.unfolded.get_last_sequence()) + 1 - get_value(get_durable_sequence()),
+         .time = stream_.context.runtime.get_monotonic_time(),
+         .max_round_trip_time = max_batch_delay + 2 * stream_.writer->get_usual_latency()});
+  }
+
   // A successor acknowledges nothing while the lease holds, so a version that was chosen before
   // this check is not stale.
   bool can_serve_read() const {
@@ -192,7 +204,6 @@ class DiskAttachment final : public ReadingAttachment {
   }
 
   Task<Result<BufferChain>> try_read(ByteRange range) override {
-    stream_.writer->suspend_input_delay();
     std::vector<Patch> patches;
     while (true) {
       patches = disk_.unfolded.get_patches(range);
@@ -223,6 +234,7 @@ class DiskAttachment final : public ReadingAttachment {
   StreamState& stream_ = local_.stream->get_state();
   OwnedDisk& disk_ = *local_.disk;
   OpenAttachment state_;
+  WriteClassifier classifier_;
   uint64_t streamed_bytes_ = 0;
   // The client was still connected after this attachment had opened.
   AttachmentId newest_concurrent_id_ = get_info().attachment_id;

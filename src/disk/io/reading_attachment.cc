@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/metrics.h"
+#include "runtime/runtime.h"
 
 namespace varve::disk {
 
@@ -15,7 +16,8 @@ constexpr Duration read_ahead_timeout = 50ms;
 constexpr Duration retry_delay = 100ms;
 constexpr int max_missing_object_count = 10;
 
-void count_read() {
+void record_read() {
+  Runtime::get_current().get_deferred_input().suspend();
   static auto& read_count = get_counter("varve_reads_total", "Read requests.");
   read_count.Increment();
 }
@@ -52,7 +54,7 @@ Task<Result<T>> ReadingAttachment::retry_request(
 }
 
 Task<Result<BufferChain>> ReadingAttachment::read(uint64_t offset, uint32_t length) {
-  count_read();
+  record_read();
   if (check_range(offset, length).ok()) start_read_ahead(ByteRange::from_length(offset, length));
   if (!read_ahead_ranges_.empty()) return read_after_read_ahead(offset, length);
   return retry_request(&ReadingAttachment::try_read, offset, length);
@@ -82,7 +84,7 @@ std::optional<Buffer> ReadingAttachment::try_read_cached(uint64_t offset, uint32
   if (!hash) return std::nullopt;
   std::optional<Buffer> block = store_.find_cached(*hash);
   if (!block || !is_block_map_current(range)) return std::nullopt;
-  count_read();
+  record_read();
   start_read_ahead(range);
   if (length == block->size()) return block;
   return block->slice(offset % block_size, length);

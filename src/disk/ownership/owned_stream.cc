@@ -116,14 +116,14 @@ Task<Status> OwnedStream::release_disk(OwnedDisk& disk, DiskRecord record,
   co_return status;
 }
 
-SequenceNumber OwnedStream::append_entry(OwnedDisk& disk, log::EntryHeader header,
-                                         ByteSpan payload) {
+SequenceNumber OwnedStream::append_entry(OwnedDisk& disk, log::EntryHeader header, ByteSpan payload,
+                                         log::WriteClass write_class) {
   const MonotonicTime now = state_.context.runtime.get_monotonic_time();
   header.disk_id = disk.get_id();
   header.disk_epoch = disk.get_epoch();
   header.sequence = get_next(disk.unfolded.get_last_sequence());
   header.timestamp = disk.get_next_timestamp(state_.context.clock.get_time(now).wall_time);
-  log::AppendedEntry appended = state_.writer->append(header, payload);
+  log::AppendedEntry appended = state_.writer->append(header, payload, write_class);
   state_.backlog.add_entry(disk, header, appended.batch_number, now);
   disk.append_entry({header, std::move(appended.payload)});
   return header.sequence;

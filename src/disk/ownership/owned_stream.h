@@ -31,7 +31,8 @@ class OwnedStream {
   Task<Status> release_disk(OwnedDisk& disk, DiskRecord record, meta::Transaction transaction = {});
 
   // Sequences an entry of disk and appends it to the log.
-  SequenceNumber append_entry(OwnedDisk& disk, log::EntryHeader header, ByteSpan payload);
+  SequenceNumber append_entry(OwnedDisk& disk, log::EntryHeader header, ByteSpan payload,
+                              log::WriteClass write_class);
 
   bool has_lease() const { return state_.writer->has_lease(); }
   // kUnavailable after the deadline or once the stream is fenced.

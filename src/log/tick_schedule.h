@@ -1,0 +1,37 @@
+#pragma once
+
+#include "base/units.h"
+
+namespace varve::log {
+
+// Chooses the period of a stream's batches from its load. Ticks are the multiples of the period in
+// cluster time, and each period divides the next longer one, so the batches of all streams reach a
+// log node together and share a sync. Only cost depends on the phase. See
+// journal/acknowledgement-path.md. Performs no I/O and reads no clock. Thread: one event loop.
+class TickSchedule {
+ public:
+  explicit TickSchedule(Duration max_period) : max_period_(max_period) {}
+
+  // For each entry that may wait for a tick.
+  void record_entry(uint64_t payload_size) {
+    ++entry_count_;
+    payload_bytes_ += payload_size;
+  }
+  void update_period(MonotonicTime now);
+
+  // False while entries are too rare for waiting to merge them.
+  bool is_periodic() const { return period_ > Duration::zero(); }
+  // The result is positive. Precondition: is_periodic().
+  Duration get_delay_to_next_tick(WallTime cluster_time) const {
+    return period_ - cluster_time.time_since_epoch() % period_;
+  }
+
+ private:
+  Duration max_period_;
+  Duration period_{};
+  MonotonicTime sample_start_time_;
+  uint64_t entry_count_ = 0;
+  uint64_t payload_bytes_ = 0;
+};
+
+}  // namespace varve::log
