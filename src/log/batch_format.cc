@@ -39,6 +39,8 @@ ChecksumKey get_checksum_key(ByteSpan bytes) {
 EntryRecord encode_entry(const EntryHeader& header, ByteSpan payload, ChecksumKey key) {
   const uint8_t flags = (header.has_reference ? EntryRecord::reference_flag : 0) |
                         (key != no_checksum_key ? EntryRecord::keyed_checksum_flag : 0);
+  const bool is_compressed = !header.has_reference && payload.size() < header.length;
+  const uint16_t unit_count = is_compressed ? payload.size() / compressed_size_unit : 0;
   const EntryRecord record{.disk_id = header.disk_id,
                            .sequence = header.sequence,
                            .timestamp_ns = header.timestamp.time_since_epoch().count(),
@@ -49,7 +51,8 @@ EntryRecord encode_entry(const EntryHeader& header, ByteSpan payload, ChecksumKe
                            .disk_epoch = header.disk_epoch,
                            .payload_checksum = compute_batch_checksum(key, payload),
                            .operation = header.operation,
-                           .flags = flags};
+                           .flags = flags,
+                           .compressed_unit_count = unit_count};
   VARVE_CHECK(payload.size() == record.get_payload_size() && payload.size() <= max_payload_size &&
                   header.operation <= Operation::write_zeroes,
               "payload size={} is invalid for operation={} length={}", payload.size(),

@@ -4,6 +4,7 @@
 #include "base/encoding.h"
 #include "base/result.h"
 #include "log/entry.h"
+#include "log/payload_compression.h"
 
 // A batch is a BatchHeader, entry_count EntryRecords, from version 2 on a ChecksumKey, and the
 // payloads. It has the same bytes on the wire and on disk, and in every segment. See
@@ -46,10 +47,12 @@ struct EntryRecord {
   uint32_t payload_checksum = 0;
   Operation operation = Operation::write;
   uint8_t flags = 0;
-  std::array<uint8_t, 2> reserved{};
+  uint16_t compressed_unit_count = 0;  // Zero unless the payload is compressed.
 
+  // The size within the batch.
   uint32_t get_payload_size() const {
     if (operation != Operation::write) return 0;
+    if (compressed_unit_count != 0) return compressed_unit_count * compressed_size_unit;
     return (flags & reference_flag) != 0 ? get_reference_size(length) : length;
   }
 };
@@ -64,6 +67,7 @@ uint32_t compute_batch_checksum(ChecksumKey key, ByteSpan bytes);
 // bytes start with the whole prefix of a batch.
 ChecksumKey get_checksum_key(ByteSpan bytes);
 
+// The payload of a write without a reference is compressed if it is shorter than header.length.
 EntryRecord encode_entry(const EntryHeader& header, ByteSpan payload, ChecksumKey key);
 EntryHeader decode_entry(const EntryRecord& record);
 

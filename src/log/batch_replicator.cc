@@ -55,9 +55,15 @@ AppendedEntry BatchReplicator::append(const EntryHeader& header, ByteSpan payloa
     if (!ticks_.is_periodic()) context_.runtime.poll_until(poll_deadline);
   }
   has_work_.notify_all();
+  ByteSpan compressed_payload;
+  if (is_cluster_upgraded()) {
+    compressed_payload = compressor_.try_compress(header, payload, now);
+    compressor_.record_duration(now, context_.runtime.get_monotonic_time());
+  }
   // With CRC32C, the stale payload under a torn frame can pass for the new one.
   const bool is_keyed = is_cluster_upgraded() && is_rule_enforced("log.keyed_checksums");
-  return builder_.append(header, payload, is_keyed ? checksum_key_ : no_checksum_key);
+  return builder_.append(header, payload, compressed_payload,
+                         is_keyed ? checksum_key_ : no_checksum_key);
 }
 
 void BatchReplicator::switch_segment(const SegmentRecord& segment) {
@@ -166,7 +172,6 @@ void BatchReplicator::admit_batches(MonotonicTime now) {
         {.paced_entry_count = paced_entry_count,
          .is_periodic = is_tick_due_ && paced_entry_count == 0 && is_cluster_upgraded(),
          .bytes = builder_.take_batch(durable_through_)});
-    window_.back().compressed_bytes = compressor_.try_compress(window_.back().bytes);
     in_flight_bytes_ += get_total_size(window_.back().bytes);
     batch_metric_.Increment();
   }
@@ -235,7 +240,6 @@ Task<> BatchReplicator::send_copy(size_t member_index, BatchNumber batch_number,
   get_batch().copies[member_index] = {CopyState::pending, now};
   ++members_[member_index].pending_append_count;
   const Result<Buffer> response = co_await send_batch(member_index, get_batch());
-  has_member_without_compression_ |= absl::IsUnimplemented(response.status());
   // The sender must be waiting again in order to see a failure that was immediate.
   if (!response.ok()) co_await context_.runtime.wait_for_next_iteration();
   --members_[member_index].pending_append_count;
@@ -261,7 +265,6 @@ void BatchReplicator::record_durable_copy(InFlightBatch& batch, size_t member_in
     // A pause of this process or of the network is not the members' usual latency.
     const Duration sample = std::min(latency, options_.min_hedge_delay + 2 * usual_latency_);
     usual_latency_ += (sample - usual_latency_) / latency_smoothing_divisor;
-    compressor_.record_network_delay(latency - batch.first_latency);
   }
   advance_durable_batch(now);
 }
@@ -352,8 +355,6 @@ Task<> BatchReplicator::send_heartbeat(size_t member_index, MonotonicTime now) {
 
 Task<Result<Buffer>> BatchReplicator::send_batch(size_t member_index, const InFlightBatch& batch) {
   const Duration timeout = options_.long_request_timeout;
-  if (batch.compressed_bytes && !has_member_without_compression_ && !is_local_member(member_index))
-    return send_request(member_index, append_compressed_method, {*batch.compressed_bytes}, timeout);
   return send_request(member_index, batch.is_periodic ? periodic_append_method : append_method,
                       batch.bytes, timeout);
 }

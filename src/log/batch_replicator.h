@@ -2,7 +2,6 @@
 
 #include "base/metrics.h"
 #include "log/batch_builder.h"
-#include "log/batch_compression.h"
 #include "log/batch_pacer.h"
 #include "log/log_protocol.h"
 #include "log/segment_members.h"
@@ -63,7 +62,6 @@ class BatchReplicator {
     size_t paced_entry_count = 0;
     bool is_periodic = false;
     BufferChain bytes;
-    std::optional<Buffer> compressed_bytes;  // For remote members.
     std::array<Copy, max_member_count> copies;
     // Of the first copy that became durable.
     MonotonicTime first_reply_time;
@@ -100,9 +98,6 @@ class BatchReplicator {
   bool is_cluster_upgraded() const {
     return context_.membership.get_cluster_version() >= meta::ClusterVersion::v2;
   }
-  bool is_local_member(size_t member_index) {
-    return NodeId{members_[member_index].identity.node_id()} == context_.node_id;
-  }
   // Updates the lease and the member's health. Returns whether the request was accepted.
   bool handle_response(size_t member_index, const Result<Buffer>& response,
                        MonotonicTime send_time);
@@ -118,8 +113,7 @@ class BatchReplicator {
   SerialWriterDetector serial_writer_;
   TickSchedule ticks_{options_.max_batch_delay};
   bool is_tick_due_ = false;  // A tick has passed, and its entries have not left.
-  BatchCompressor compressor_{options_};
-  bool has_member_without_compression_ = false;  // One that runs release 0.1.0.
+  PayloadCompressor compressor_;
   SegmentMembers members_;
   std::deque<InFlightBatch> window_;  // The batches after durable_through_.
   uint64_t in_flight_bytes_ = 0;

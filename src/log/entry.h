@@ -1,7 +1,5 @@
 #pragma once
 
-#include <array>
-
 #include "base/ids.h"
 #include "base/operation.h"
 #include "base/units.h"
@@ -36,8 +34,8 @@ struct PayloadLocation {
   uint32_t offset = 0;  // From the start of the batch.
   uint32_t size = 0;
   uint32_t checksum = 0;
-  uint8_t entry_flags = 0;
-  std::array<uint8_t, 3> reserved{};
+  uint16_t entry_flags = 0;
+  uint16_t compressed_block_count = 0;  // Zero unless the payload is compressed.
 };
 
 struct RecoveredEntry {

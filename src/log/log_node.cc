@@ -3,7 +3,6 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/safety_rule.h"
-#include "log/batch_compression.h"
 #include "log/log_scan.h"
 
 namespace varve::log {
@@ -71,7 +70,6 @@ void LogNode::register_handlers(rpc::RpcServer& server) {
   };
   register_raw(append_method, &LogNode::handle_append, false);
   register_raw(periodic_append_method, &LogNode::handle_append, true);
-  register_raw(append_compressed_method, &LogNode::handle_compressed_append);
   register_raw(read_payloads_method, &LogNode::handle_read_payloads);
   register_raw(read_batch_method, &LogNode::handle_read_batch);
   server.register_message_handler<LogProbeRequest>(probe_log_node_method,
@@ -195,13 +193,6 @@ Task<Result<BufferChain>> LogNode::handle_append(Buffer body, bool is_periodic) 
         co_await store_batch(*stream, header.stream_id, std::move(batch), is_periodic));
   }
   co_return encode_outcome(outcome);
-}
-
-Task<Result<BufferChain>> LogNode::handle_compressed_append(Buffer body) {
-  const size_t header_size = std::min(body.size(), sizeof(AppendHeader));
-  VARVE_CO_ASSIGN_OR_RETURN(Buffer batch, decompress_batch(body.slice(header_size)));
-  body = concatenate_buffers({body.slice(0, header_size), std::move(batch)});
-  co_return co_await handle_append(std::move(body), false);
 }
 
 Task<Result<LogProbeResponse>> LogNode::handle_probe(LogProbeRequest request) {

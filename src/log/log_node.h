@@ -50,7 +50,6 @@ class LogNode {
   Task<Result<std::shared_ptr<IndexedStream>>> seal_stream(RecoveryTarget target);
 
   Task<Result<BufferChain>> handle_append(Buffer body, bool is_periodic);
-  Task<Result<BufferChain>> handle_compressed_append(Buffer body);
   Task<Result<LogProbeResponse>> handle_probe(LogProbeRequest request);
   Task<Result<SealResponse>> handle_seal(SealRequest request);
   Task<Result<ReadEntriesResponse>> handle_read_entries(ReadEntriesRequest request);

@@ -16,8 +16,7 @@ inline constexpr rpc::Method read_entries_method{0x0204};
 inline constexpr rpc::Method read_payloads_method{0x0205};
 inline constexpr rpc::Method read_batch_method{0x0206};
 inline constexpr rpc::Method copy_batch_method{0x0207};
-// Like append_method, with a batch from BatchCompressor.
-inline constexpr rpc::Method append_compressed_method{0x0208};
+// 0x0208 is reserved. A writer of release 0.1.0 tries it, and falls back to append_method.
 // Like append_method, for a batch that leaves at a tick. From cluster version 2 on.
 inline constexpr rpc::Method periodic_append_method{0x0209};
 

@@ -23,10 +23,6 @@ struct StreamOptions {
   // The unit in which memory for payloads is allocated.
   uint64_t arena_chunk_size = 1 * mebibyte;
 
-  // Batches travel compressed while a remote copy usually takes this much longer than the local
-  // one.
-  Duration min_compressed_network_delay = 1500us;
-
   // A member is late no sooner than this after another member has stored the same batch.
   Duration min_hedge_delay = 10ms;
   // A member that has been late or failing for this long is left out of the next segment.

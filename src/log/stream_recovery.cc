@@ -63,12 +63,15 @@ class EntryCollector {
 };
 
 RecoveredEntry decode_indexed_entry(const IndexedEntry& entry) {
+  const uint16_t compressed_block_count =
+      entry.record.compressed_unit_count == 0 ? 0 : entry.record.length / block_size;
   return {.header = decode_entry(entry.record),
           .payload_location = {.batch_number = entry.batch_number,
                                .offset = entry.payload_offset,
                                .size = entry.record.get_payload_size(),
                                .checksum = entry.record.payload_checksum,
-                               .entry_flags = entry.record.flags}};
+                               .entry_flags = entry.record.flags,
+                               .compressed_block_count = compressed_block_count}};
 }
 
 // The locations that one request reads.
@@ -213,8 +216,13 @@ Task<Status> RecoveredStream::fetch_payloads(NodeId node_id, std::span<const siz
     const bool is_keyed = (location.entry_flags & EntryRecord::keyed_checksum_flag) != 0;
     const ChecksumKey key = is_keyed ? checksum_key_ : no_checksum_key;
     if (!reader.is_valid() || compute_batch_checksum(key, payload) != location.checksum) break;
-    payloads[requested_indexes[request_index]] =
-        response.slice(payload.data() - response.data(), payload.size());
+    Buffer& result = payloads[requested_indexes[request_index]];
+    if (location.compressed_block_count == 0) {
+      result = response.slice(payload.data() - response.data(), payload.size());
+    } else {
+      VARVE_CO_ASSIGN_OR_RETURN(result,
+                                decompress_payload(payload, location.compressed_block_count));
+    }
   }
   if (std::ranges::any_of(indexes, is_missing)) {
     co_return make_error(StatusCode::kNotFound, "payloads of stream_id={} are missing", id_);

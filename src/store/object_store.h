@@ -25,7 +25,9 @@ struct EncodedObject {
 };
 
 // Hashes objects and compresses those for which it pays. Thread: any; it is pure computation.
-std::vector<EncodedObject> encode_objects(std::span<const Buffer> objects);
+// encodings is empty, or has for each object its EncodedObject::bytes if they are already known.
+std::vector<EncodedObject> encode_objects(std::span<const Buffer> objects,
+                                          std::span<const Buffer> encodings = {});
 
 // prefetch caches like retain, but does not count as a use of the object.
 enum class CachePolicy { retain, prefetch, bypass };

@@ -11,22 +11,25 @@ struct EncodedSlice {
   std::vector<size_t> block_indexes;  // Of each object; all-zero blocks have no object.
 };
 
-EncodedSlice encode_slice(std::vector<Buffer> blocks) {
+EncodedSlice encode_slice(std::vector<Buffer> blocks, std::vector<Buffer> encodings) {
   EncodedSlice encoded;
   for (size_t index = 0; index < blocks.size(); ++index) {
     if (is_all_zero(blocks[index])) continue;
     std::swap(blocks[encoded.block_indexes.size()], blocks[index]);
+    std::swap(encodings[encoded.block_indexes.size()], encodings[index]);
     encoded.block_indexes.push_back(index);
   }
-  encoded.objects = store::encode_objects(std::span(blocks).first(encoded.block_indexes.size()));
+  encoded.objects =
+      store::encode_objects(std::span(blocks).first(encoded.block_indexes.size()), encodings);
   return encoded;
 }
 
 }  // namespace
 
-void BlockUploader::add_block(Buffer block, Hash& hash, uint32_t& stored_bytes) {
+void BlockUploader::add_block(Buffer block, Hash& hash, uint32_t& stored_bytes, Buffer encoding) {
   hash = Hash{};
   slice_.blocks.push_back(std::move(block));
+  slice_.encodings.push_back(std::move(encoding));
   slice_.destinations.push_back({&hash, &stored_bytes});
 }
 
@@ -54,7 +57,9 @@ Task<Status> BlockUploader::finish() {
 
 Task<> BlockUploader::upload_slice(Slice slice) {
   EncodedSlice encoded = co_await run_in_worker(
-      [blocks = std::move(slice.blocks)]() mutable { return encode_slice(std::move(blocks)); });
+      [blocks = std::move(slice.blocks), encodings = std::move(slice.encodings)]() mutable {
+        return encode_slice(std::move(blocks), std::move(encodings));
+      });
   std::vector<Hash> hashes;
   hashes.reserve(encoded.objects.size());
   for (size_t index = 0; index < encoded.objects.size(); ++index) {

@@ -1,5 +1,7 @@
 #include "disk/fold/entry_converter.h"
 
+#include "log/payload_compression.h"
+
 namespace varve::disk {
 
 namespace {
@@ -13,8 +15,10 @@ bool is_zeroing(Operation operation) {
 
 }  // namespace
 
-void EntryConverter::add_change(history::HistoryEntry entry, const Buffer* payload) {
-  const Change& change = changes_.emplace_back(Change{std::move(entry), payload});
+void EntryConverter::add_change(history::HistoryEntry entry, const Buffer* payload,
+                                const Buffer* compressed_payload) {
+  const Change& change =
+      changes_.emplace_back(Change{std::move(entry), payload, compressed_payload});
   if (change.entry.operation != Operation::write && !is_zeroing(change.entry.operation)) return;
   for (const uint64_t block : change.get_range().get_partial_blocks()) partial_blocks_[block];
 }
@@ -107,9 +111,14 @@ void EntryConverter::convert_written_block(Change& change, uint64_t block,
   if (const auto partial = partial_blocks_.find(block); partial != partial_blocks_.end()) {
     partial->second = get_written_bytes(change, block);
   }
-  if (change.payload != nullptr) {
-    uploader.add_block(get_written_bytes(change, block), hash, change.stored_bytes);
+  if (change.payload == nullptr) return;
+  Buffer encoding;
+  if (change.compressed_payload != nullptr && !change.compressed_payload->empty()) {
+    encoding = log::get_encoded_block(*change.compressed_payload, range.get_block_count(),
+                                      block - range.get_first_block());
   }
+  uploader.add_block(get_written_bytes(change, block), hash, change.stored_bytes,
+                     std::move(encoding));
 }
 
 void EntryConverter::convert_zeroing(Change& change, BlockUploader& uploader) {

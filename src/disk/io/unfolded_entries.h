@@ -14,6 +14,7 @@ struct UnfoldedEntry {
   log::EntryHeader header;
   // Of a write. It is empty while the payload of a recovered entry has not been fetched.
   Buffer payload;
+  Buffer compressed_payload;  // See log::AppendedEntry.
 
   ByteRange get_range() const { return ByteRange::from_length(header.offset, header.length); }
   bool lacks_payload() const { return header.operation == Operation::write && payload.empty(); }

@@ -1,0 +1,52 @@
+#include "base/compression.h"
+
+#include <lz4.h>
+
+#include <algorithm>
+#include <array>
+#include <numeric>
+
+namespace varve {
+namespace {
+
+// Compression pays if it saves at least this fraction of the input.
+constexpr size_t min_saving_divisor = 8;
+
+// Counts the distinct values among 256 sampled bytes. Random data has 162, with a standard
+// deviation of 5; data of which a fifth is constant has about 140.
+bool is_probably_incompressible(ByteSpan bytes) {
+  constexpr size_t sample_count = 32, sample_size = 8, min_distinct_count = 146;
+  const size_t stride = bytes.size() / sample_count;
+  if (stride < 4 * sample_size) return false;
+  std::array<uint8_t, 256> is_seen{};
+  for (size_t index = 0; index < sample_count; ++index) {
+    // The varying phase avoids sampling a single column of fixed-size records.
+    const size_t offset = index * stride + (index % 4) * (stride / 4);
+    for (const std::byte value : bytes.subspan(offset, sample_size)) {
+      is_seen[std::to_integer<uint8_t>(value)] = 1;
+    }
+  }
+  return std::accumulate(is_seen.begin(), is_seen.end(), size_t{0}) >= min_distinct_count;
+}
+
+}  // namespace
+
+ByteSpan try_compress_bytes(ByteSpan contents, std::string& scratch) {
+  if (contents.size() < min_saving_divisor || is_probably_incompressible(contents)) return {};
+  const size_t max_size = contents.size() - contents.size() / min_saving_divisor;
+  // With room for the worst case, LZ4 omits its output bound checks.
+  scratch.resize(std::max<size_t>(scratch.size(), LZ4_COMPRESSBOUND(contents.size())));
+  const size_t size =
+      LZ4_compress_default(reinterpret_cast<const char*>(contents.data()), scratch.data(),
+                           static_cast<int>(contents.size()), static_cast<int>(scratch.size()));
+  return to_bytes(scratch).first(size > max_size ? 0 : size);
+}
+
+bool decompress_bytes(ByteSpan encoding, MutableByteSpan destination) {
+  const int size = LZ4_decompress_safe(
+      reinterpret_cast<const char*>(encoding.data()), reinterpret_cast<char*>(destination.data()),
+      static_cast<int>(encoding.size()), static_cast<int>(destination.size()));
+  return std::cmp_equal(size, destination.size());
+}
+
+}  // namespace varve

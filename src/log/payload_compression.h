@@ -1,0 +1,38 @@
+#pragma once
+
+#include <string>
+
+#include "base/buffer.h"
+#include "base/result.h"
+#include "log/entry.h"
+
+// A compressed payload has the encoded size of each block, as a uint16_t, then the encoded blocks,
+// then zeros up to a multiple of compressed_size_unit. A block is encoded as in the block store, so
+// the fold need not compress it again. See docs/formats/log.md.
+namespace varve::log {
+
+inline constexpr uint32_t compressed_size_unit = 16;
+
+// Thread: one event loop.
+class PayloadCompressor {
+ public:
+  // Returns the compressed payload, valid until the next call. It is empty unless the entry writes
+  // whole blocks that compress. It is also empty while compression has used up its share of this
+  // thread's time, which leaves the work to the fold's worker threads.
+  ByteSpan try_compress(const EntryHeader& header, ByteSpan payload, MonotonicTime now);
+  // Reports the duration of a call of try_compress.
+  void record_duration(MonotonicTime start_time, MonotonicTime end_time);
+
+ private:
+  MonotonicTime next_compression_time_ = MonotonicTime::min();
+  std::string output_;
+  std::string scratch_;
+};
+
+// Returns the encoding of one block, which is its contents if it has block_size bytes.
+// compressed_payload is a result of try_compress.
+Buffer get_encoded_block(const Buffer& compressed_payload, size_t block_count, size_t block_index);
+// Malformed input is kDataLoss.
+Result<Buffer> decompress_payload(ByteSpan compressed_payload, size_t block_count);
+
+}  // namespace varve::log
