@@ -10,6 +10,10 @@
 namespace varve::log {
 namespace {
 
+// Entries that wait for no tick are held while this many batches of their kind are in flight,
+// unless there are enough of them to repay the fixed cost of a batch.
+constexpr int group_commit_depth = 2;
+constexpr size_t efficient_entry_count = 64;
 constexpr int hedge_latency_multiple = 3;
 constexpr int latency_smoothing_divisor = 8;
 
@@ -50,7 +54,7 @@ AppendedEntry BatchReplicator::append(const EntryHeader& header, ByteSpan payloa
   }
   if (!ticks_.is_periodic()) ticks_.update_period(now);  // Otherwise run_ticks does.
   if (write_class == WriteClass::synchronous || !ticks_.is_periodic()) {
-    pacer_.record_append(now);
+    ++immediate_entry_count_;
     const MonotonicTime poll_deadline = serial_writer_.record_arrival(1, now);
     if (!ticks_.is_periodic()) context_.runtime.poll_until(poll_deadline);
   }
@@ -145,33 +149,37 @@ Task<> BatchReplicator::run_ticks() {
 
 Task<> BatchReplicator::run_sender() {
   while (true) {
-    co_await has_work_.wait_until(std::min(get_admission_time(), get_next_hedge_time()));
+    if (!can_admit_batch()) co_await has_work_.wait_until(get_next_hedge_time());
     co_await context_.runtime.wait_for_end_of_iteration();
     if (is_fenced_) co_return;
     const MonotonicTime now = context_.runtime.get_monotonic_time();
     if (ticks_.is_periodic() && tick_task_.empty()) tick_task_.spawn(run_ticks());
-    admit_batches(now);
+    admit_batches();
     mark_timed_out_members(now);
     send_missing_copies(now);
   }
 }
 
-MonotonicTime BatchReplicator::get_admission_time() const {
-  if (builder_.is_empty() || in_flight_bytes_ >= options_.max_in_flight_bytes) {
-    return MonotonicTime::max();
-  }
-  if (builder_.has_full_batch()) return MonotonicTime::min();
-  if (window_.size() >= options_.pipeline_depth) return MonotonicTime::max();
-  return is_tick_due_ ? MonotonicTime::min() : pacer_.get_send_time(usual_latency_);
+bool BatchReplicator::can_admit_batch() const {
+  if (builder_.is_empty() || in_flight_bytes_ >= options_.max_in_flight_bytes) return false;
+  if (builder_.has_full_batch()) return true;
+  if (window_.size() >= options_.pipeline_depth) return false;
+  if (is_tick_due_) return true;
+  if (immediate_entry_count_ == 0) return false;
+  const auto has_immediate_entries = [](const InFlightBatch& batch) {
+    return batch.immediate_entry_count > 0;
+  };
+  return immediate_entry_count_ >= efficient_entry_count ||
+         std::ranges::count_if(window_, has_immediate_entries) < group_commit_depth;
 }
 
-void BatchReplicator::admit_batches(MonotonicTime now) {
-  while (get_admission_time() <= now) {
-    const size_t paced_entry_count = pacer_.record_send(builder_.get_entry_count());
-    window_.push_back(
-        {.paced_entry_count = paced_entry_count,
-         .is_periodic = is_tick_due_ && paced_entry_count == 0 && is_cluster_upgraded(),
-         .bytes = builder_.take_batch(durable_through_)});
+void BatchReplicator::admit_batches() {
+  while (can_admit_batch()) {
+    const size_t immediate_count = std::min(immediate_entry_count_, builder_.get_entry_count());
+    immediate_entry_count_ -= immediate_count;
+    window_.push_back({.immediate_entry_count = immediate_count,
+                       .is_periodic = is_tick_due_ && immediate_count == 0 && is_cluster_upgraded(),
+                       .bytes = builder_.take_batch(durable_through_)});
     in_flight_bytes_ += get_total_size(window_.back().bytes);
     batch_metric_.Increment();
   }
@@ -218,7 +226,7 @@ MonotonicTime BatchReplicator::get_hedge_time(const InFlightBatch& batch, size_t
   const size_t durable_count = batch.count_durable_copies();
   if (durable_count == 0 || durable_count >= write_quorum) return MonotonicTime::max();
   return std::max(copy.send_time, batch.first_reply_time) +
-         std::max({options_.min_hedge_delay, hedge_latency_multiple * usual_latency_,
+         std::max({options_.min_hedge_delay, hedge_latency_multiple * smoothed_latency_,
                    batch.first_latency});
 }
 
@@ -263,8 +271,8 @@ void BatchReplicator::record_durable_copy(InFlightBatch& batch, size_t member_in
     batch.first_latency = latency;
   } else if (batch.count_durable_copies() == 2) {
     // A pause of this process or of the network is not the members' usual latency.
-    const Duration sample = std::min(latency, options_.min_hedge_delay + 2 * usual_latency_);
-    usual_latency_ += (sample - usual_latency_) / latency_smoothing_divisor;
+    const Duration sample = std::min(latency, options_.min_hedge_delay + 2 * smoothed_latency_);
+    smoothed_latency_ += (sample - smoothed_latency_) / latency_smoothing_divisor;
   }
   advance_durable_batch(now);
 }
@@ -281,8 +289,7 @@ size_t BatchReplicator::get_required_copy_count(size_t batch_index) const {
 void BatchReplicator::advance_durable_batch(MonotonicTime now) {
   while (!window_.empty() && window_.front().count_durable_copies() >= get_required_copy_count(0)) {
     in_flight_bytes_ -= get_total_size(window_.front().bytes);
-    pacer_.record_acknowledgement(window_.front().paced_entry_count);
-    serial_writer_.record_completion(window_.front().paced_entry_count);
+    serial_writer_.record_completion(window_.front().immediate_entry_count);
     window_.pop_front();
     durable_through_ = get_next(durable_through_);
     progress_time_ = now;
@@ -303,7 +310,7 @@ Task<> BatchReplicator::run_heartbeats() {
     const Duration retry_delay = std::min(2 * options_.min_hedge_delay, interval / 2);
     const MonotonicTime now = context_.runtime.get_monotonic_time();
     const Duration hedge_timeout =
-        std::max(lease_period_ * 3 / 4, hedge_latency_multiple * usual_latency_);
+        std::max(lease_period_ * 3 / 4, hedge_latency_multiple * smoothed_latency_);
     update_demotions();
     for (size_t member_index = 0; member_index < members_.size(); ++member_index) {
       if (now - members_[member_index].heartbeat_send_time.value_or(now) >= hedge_timeout) {

@@ -2,7 +2,6 @@
 
 #include "base/metrics.h"
 #include "log/batch_builder.h"
-#include "log/batch_pacer.h"
 #include "log/log_protocol.h"
 #include "log/segment_members.h"
 #include "log/serial_writer_detector.h"
@@ -45,6 +44,7 @@ class BatchReplicator {
   bool is_idle() const { return window_.empty() && builder_.is_empty(); }
   // The smoothed time in which three members respond.
   Duration get_quorum_latency() const;
+  Duration get_smoothed_latency() const { return smoothed_latency_; }
   Duration get_stall_duration() const;
   bool is_fold_high_priority() const { return folded_through_ < high_priority_through_; }
   const SegmentMembers& get_members() const { return members_; }
@@ -59,7 +59,7 @@ class BatchReplicator {
     MonotonicTime send_time;
   };
   struct InFlightBatch {
-    size_t paced_entry_count = 0;
+    size_t immediate_entry_count = 0;
     bool is_periodic = false;
     BufferChain bytes;
     std::array<Copy, max_member_count> copies;
@@ -72,9 +72,9 @@ class BatchReplicator {
 
   Task<> run_ticks();
   Task<> run_sender();
-  // Returns when the oldest unsent batch leaves, or MonotonicTime::max() if it cannot leave yet.
-  MonotonicTime get_admission_time() const;
-  void admit_batches(MonotonicTime now);
+  // True if the oldest unsent batch leaves now.
+  bool can_admit_batch() const;
+  void admit_batches();
   void mark_timed_out_members(MonotonicTime now);
   void send_missing_copies(MonotonicTime now);
   // Returns when the copy is late, or MonotonicTime::max() if it cannot become late yet.
@@ -109,7 +109,7 @@ class BatchReplicator {
   const ChecksumKey checksum_key_;
   const StreamOptions options_;
   BatchBuilder builder_;
-  BatchPacer pacer_{options_.max_batch_delay};
+  size_t immediate_entry_count_ = 0;  // The entries in builder_ that wait for no tick.
   SerialWriterDetector serial_writer_;
   TickSchedule ticks_{options_.max_batch_delay};
   bool is_tick_due_ = false;  // A tick has passed, and its entries have not left.
@@ -127,7 +127,7 @@ class BatchReplicator {
   MonotonicTime lease_expiry_time_ = MonotonicTime::min();
   MonotonicTime renewal_time_;   // In any segment.
   MonotonicTime progress_time_;  // Of the last advance, or of the first append since.
-  Duration usual_latency_{};     // A moving average of each batch's second-fastest copy.
+  Duration smoothed_latency_{};  // A moving average of each batch's second-fastest copy.
   Condition has_work_;
   Condition has_progress_;
   Condition has_failure_;

@@ -13,8 +13,7 @@ struct StreamOptions {
 
   // Bounds a batch, unless it has a single entry.
   uint64_t max_batch_size = 1 * mebibyte;
-  // A batch that is not full waits at most this long for more entries. It is also the longest
-  // period of TickSchedule, and so must be equal on all nodes.
+  // The longest period of TickSchedule. Nodes are in phase only if it is equal on all of them.
   Duration max_batch_delay = 2800us;
   // A batch that is not full leaves only while fewer batches than this are in flight.
   size_t pipeline_depth = 8;

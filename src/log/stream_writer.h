@@ -28,6 +28,7 @@ class StreamWriter {
   }
   // This batch and all earlier ones are durable on three nodes.
   BatchNumber get_durable_batch_number() const { return replicator_->get_durable_batch_number(); }
+  Duration get_smoothed_latency() const { return replicator_->get_smoothed_latency(); }
   // Reads the clock. True if no successor can have acknowledged a write yet. False once fenced.
   bool has_lease() const { return replicator_->has_lease(); }
   // True once the writer knows that the stream is fenced. It finds out within about a lease period.

@@ -112,8 +112,9 @@ class RandomFaultRun {
     while (!model.writer->is_fenced()) {
       for (size_t count = random_.draw_between(1, 4);
            count > 0 && model.batch_numbers.size() < model.acknowledged_count + 50; --count) {
-        const TestEntry entry = create_test_entry(
-            model.batch_numbers.size() + 1, random_.draw_one_of({0, 1, 512, 4096, 4096, 20000}));
+        const TestEntry entry =
+            create_test_entry(model.batch_numbers.size() + 1,
+                              random_.draw_one_of({0, 1, 512, 4096, 4096, 12288, 20000}));
         const WriteClass write_class = model.batch_numbers.size() % 16 == 0
                                            ? WriteClass::synchronous
                                            : WriteClass::asynchronous;

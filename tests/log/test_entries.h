@@ -14,7 +14,8 @@ struct TestEntry {
 };
 
 // Like block 0 of ext4 file systems, all payloads of one size above a sector start with the same
-// bytes and have the same CRC32C. They do not compress.
+// bytes and have the same CRC32C. They do not compress, apart from their second block, if
+// they are whole blocks.
 inline void fill_test_payload(uint64_t sequence, const Buffer& payload) {
   constexpr size_t common_prefix_size = 512;
   if (payload.size() < common_prefix_size + 2 * sizeof(sequence)) {
@@ -27,6 +28,9 @@ inline void fill_test_payload(uint64_t sequence, const Buffer& payload) {
     if (offset == common_prefix_size) state += sequence;
     state = (state ^ (state >> 29)) * 0xbf58476d1ce4e5b9 + 1;
     std::memcpy(payload.data() + offset, &state, std::min(sizeof(state), payload.size() - offset));
+  }
+  if (payload.size() > block_size && payload.size() % block_size == 0) {
+    std::memset(payload.data() + block_size, 0, block_size / 2);
   }
   const Buffer body = payload.slice(0, payload.size() - sizeof(uint32_t));
   copy_bytes(get_object_bytes(compute_crc32c(body)), body.end());

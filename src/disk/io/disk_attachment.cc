@@ -190,7 +190,7 @@ class DiskAttachment final : public ReadingAttachment {
          .queue_depth =
              get_value(disk_.unfolded.get_last_sequence()) + 1 - get_value(get_durable_sequence()),
          .time = stream_.context.runtime.get_monotonic_time(),
-         .max_round_trip_time = max_batch_delay + 2 * stream_.writer->get_usual_latency()});
+         .max_round_trip_time = max_batch_delay + 2 * stream_.writer->get_smoothed_latency()});
   }
 
   // A successor acknowledges nothing while the lease holds, so a version that was chosen before

@@ -1,0 +1,74 @@
+#include "log/payload_compression.h"
+
+#include "base/compression.h"
+#include "log/test_entries.h"
+#include "support/status_matchers.h"
+
+namespace varve::log {
+namespace {
+
+constexpr MonotonicTime start_time{1s};
+constexpr size_t block_count = 3;
+
+class PayloadCompressionTest : public testing::Test {
+ protected:
+  Buffer compress_entry(MonotonicTime now = start_time) {
+    return Buffer::copy_from(compressor_.try_compress(entry_.header, entry_.payload, now));
+  }
+
+  PayloadCompressor compressor_;
+  TestEntry entry_ = create_test_entry(1, block_count* block_size);
+};
+
+TEST_F(PayloadCompressionTest, EncodesEachBlockAsTheStoreDoes) {
+  const Buffer compressed = compress_entry();
+  EXPECT_EQ(compressed.size() % compressed_size_unit, 0);
+  std::string scratch;
+  for (size_t index = 0; index < block_count; ++index) {
+    const Buffer block = entry_.payload.slice(index * block_size, block_size);
+    const ByteSpan expected = index == 1 ? try_compress_bytes(block, scratch) : ByteSpan(block);
+    EXPECT_EQ(to_string_view(get_encoded_block(compressed, block_count, index)),
+              to_string_view(expected));
+  }
+  EXPECT_EQ(to_string_view(decompress_payload(compressed, block_count).value()),
+            to_string_view(entry_.payload));
+}
+
+TEST_F(PayloadCompressionTest, ReadsCommittedBytes) {
+  using namespace std::string_literals;
+  const std::string bytes =
+      "\x1a\0\x1fx\x01\0"s + std::string(15, '\xff') + "\xf6\x50xxxxx\0\0\0\0"s;
+  EXPECT_EQ(to_string_view(decompress_payload(to_bytes(bytes), 1).value()),
+            std::string(block_size, 'x'));
+}
+
+TEST_F(PayloadCompressionTest, RejectsEveryTruncation) {
+  const Buffer compressed = compress_entry();
+  for (size_t size = 0; size + compressed_size_unit <= compressed.size(); ++size) {
+    ASSERT_EQ(decompress_payload(compressed.slice(0, size), block_count).status().code(),
+              StatusCode::kDataLoss)
+        << "size=" << size;
+  }
+}
+
+TEST_F(PayloadCompressionTest, SkipsUnalignedIncompressibleAndOversizedPayloads) {
+  entry_.header.offset += 512;
+  EXPECT_TRUE(compress_entry().empty());
+  for (const uint64_t size : {uint64_t{0}, uint64_t{100}, block_size, mebibyte}) {
+    entry_ = create_test_entry(1, size);
+    EXPECT_TRUE(compress_entry().empty()) << "size=" << size;
+  }
+}
+
+TEST_F(PayloadCompressionTest, TakesAFifthOfASaturatedThread) {
+  Duration compression_time{};
+  for (MonotonicTime now = start_time; now < start_time + 1s; now += 100us) {
+    if (compress_entry(now).empty()) continue;
+    compressor_.record_duration(now, now + 100us);
+    compression_time += 100us;
+  }
+  EXPECT_NEAR(compression_time / 1ms, 200, 2);
+}
+
+}  // namespace
+}  // namespace varve::log
