@@ -13,6 +13,7 @@ from comparison.report import Metrics
 from resilience.cluster import MEBIBYTE, Cluster
 
 BLOCK_SIZE = 4096
+DISK_SIZE = 16 * MEBIBYTE
 LIVE_PER_HISTORY = 2.5
 SAMPLE_INTERVAL_SECONDS = 3
 POLL_SECONDS = 1
@@ -31,8 +32,8 @@ class Sample:
     mark_count: float
 
 
-def compute_disk_size(rate: int, retention_seconds: int, disk_count: int) -> int:
-    return round(LIVE_PER_HISTORY * rate * retention_seconds / disk_count) * BLOCK_SIZE
+def compute_disk_count(rate: int, retention_seconds: int) -> int:
+    return round(LIVE_PER_HISTORY * rate * retention_seconds * BLOCK_SIZE / DISK_SIZE)
 
 
 def take_sample(cluster: Cluster) -> Sample:

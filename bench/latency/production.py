@@ -8,20 +8,19 @@ from itertools import product
 from pathlib import Path
 
 from comparison.report import Metrics, Results
-from latency.aged import compute_disk_size, measure_aging, measure_repair
+from latency.aged import DISK_SIZE, compute_disk_count, measure_aging, measure_repair
 from latency.bench_metrics import summarize_report
 from latency.cpu_sampler import CpuSampler
 from resilience.cluster import Cluster, run_gateway
 from resilience.cluster_setup import add_comparison_arguments, create_cluster, get_binaries
 
 GATEWAY_COUNT = 10
-DISK_COUNT = 1000
-FLEET = f"--workload fleet --disks {DISK_COUNT} --queue-depth 128"
+FLEET = "--workload fleet --disks 1000 --queue-depth 128"
 # Reads go to distinct blocks, of six times the size of five caches of READ_CACHE_SIZE.
 PREFILLED = "--images 0 --prefill"
 READ_CACHE_SIZE = "128MiB"
-AGED = (f"{FLEET} --disk-size {{disk_size}} {PREFILLED} --request-size 4K --read-percent 0 "
-        "--rate {rate}")
+AGED = (f"--workload fleet --disks {{disk_count}} --queue-depth 128 --disk-size {DISK_SIZE} "
+        f"{PREFILLED} --request-size 4K --read-percent 0 --rate {{rate}}")
 # Each scenario's options of `varve bench`. One with {rate} runs at each of --rates.
 SCENARIOS = {
     "writes": f"{FLEET} --disk-size 100G --images 3 --fill-size 16M --request-size 4K "
@@ -104,8 +103,8 @@ def parse_arguments() -> argparse.Namespace:
 def main() -> None:
     arguments = parse_arguments()
     jobs = {f"{name} {rate}/s" if "{rate}" in SCENARIOS[name] else name:
-            (name, SCENARIOS[name].format(rate=rate, disk_size=compute_disk_size(
-                rate, arguments.retention_seconds, DISK_COUNT)))
+            (name, SCENARIOS[name].format(
+                rate=rate, disk_count=compute_disk_count(rate, arguments.retention_seconds)))
             for name, rate in product(arguments.scenarios, arguments.rates)}
     with Results(arguments.output) as results:
         for _, (job_name, (scenario, options)), (system_name, binary) in product(
