@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "store/placement/partition_inventory.h"
 #include "store_cluster/store_cluster.h"
 #include "support/status_matchers.h"
 
@@ -133,6 +134,46 @@ TEST(StoreStatusTest, PartitionOfThreeLostNodesStaysUnderReplicatedUntilOneRetur
   ASSERT_OK(cluster.restart_node(owners[0]));
   cluster.set_node_state(owners[0], meta::NODE_STATE_UP);
   EXPECT_OK(cluster.check_repair(objects));
+}
+
+TEST(StoreRepairOrderTest, RestoresLastCopiesFirstAndEstimatesTheRest) {
+  StoreCluster cluster({.store_node_count = 7, .node = {.repair_step_hash_count = 16}});
+  const auto objects = cluster.create_objects(1500);
+  ASSERT_OK(cluster.put(objects));
+  const PartitionTable initial_table = cluster.read_table();
+  const std::array lost_ids{NodeId{2}, NodeId{3}};
+  uint64_t lost_bytes = 0;
+  for (const NodeId id : lost_ids) {
+    lost_bytes += cluster.find_store(id)->get_usage().live_bytes;
+    cluster.get_store_host(id).kill();
+    cluster.set_node_state(id, meta::NODE_STATE_LOST);
+  }
+  uint64_t max_remaining_bytes = 0;
+  bool has_estimated_time = false;
+  for (StoreStatus status = cluster.read_status(); status.under_replicated_partition_count > 0;
+       status = cluster.read_status()) {
+    ASSERT_LT(cluster.get_time(), 2min);
+    max_remaining_bytes = std::max(max_remaining_bytes, status.remaining_repair_bytes);
+    has_estimated_time |= status.remaining_repair_seconds.has_value();
+    const PartitionTable table = cluster.read_table();
+    for (const auto& [id, node] : status.nodes) {
+      std::set<std::pair<uint32_t, bool>> states;  // Lost copies, and whether the node is done.
+      const PartitionInventory inventory = parse_inventory(node.report.inventory()).value();
+      for (const auto& [partition, inventory_entry] : inventory) {
+        const PartitionEntry& entry = table.entries[partition];
+        if (initial_table.entries[partition].has_owner(id) && entry.has_owner(id)) {
+          states.emplace(entry.lost_copy_count, !inventory_entry.needs_repair(entry));
+        }
+      }
+      EXPECT_FALSE(states.contains({1, true}) && states.contains({2, false}));
+    }
+    cluster.run_for(10ms);
+  }
+  EXPECT_GT(max_remaining_bytes, lost_bytes / 2);
+  EXPECT_LT(max_remaining_bytes, lost_bytes * 3 / 2);
+  EXPECT_TRUE(has_estimated_time);
+  ASSERT_OK(cluster.check_repair(objects));
+  EXPECT_EQ(cluster.read_status().remaining_repair_bytes, 0);
 }
 
 TEST(StoreScrubTest, PeriodicScrubRestoresCopiesThatNobodyReportedMissing) {

@@ -13,6 +13,10 @@ namespace {
 // to the store. Above max_boost it stops yielding.
 constexpr uint64_t growth_divisor_per_boost = 256;
 constexpr uint64_t max_boost = 16;
+// Waiting could save little of the cost of such a pack.
+constexpr uint64_t cheap_freed_bytes_per_copied_byte = 4;
+// Bounds the commit that a put can find ahead of it.
+constexpr uint64_t max_relocation_size = 2 * mebibyte;
 // The allowance is this fraction of the garbage that the compaction has freed.
 constexpr uint64_t allowance_divisor = 2;
 
@@ -43,7 +47,7 @@ std::vector<PackId> select_victims(std::vector<CompactionCandidate> packs,
     const uint64_t freed_bytes = get_garbage_bytes(pack);
     const bool is_needed = garbage_bytes > max_garbage_ratio * total_bytes &&
                            freed_bytes > max_garbage_ratio * pack.file_size;
-    if (!is_needed && freed_bytes < pack.live_bytes) continue;
+    if (!is_needed && freed_bytes < cheap_freed_bytes_per_copied_byte * pack.live_bytes) continue;
     victims.push_back(pack.pack_id);
     garbage_bytes -= freed_bytes;
     total_bytes -= freed_bytes;
@@ -51,12 +55,24 @@ std::vector<PackId> select_victims(std::vector<CompactionCandidate> packs,
   return victims;
 }
 
-Task<Result<CompactionResult>> Compactor::compact() {
+double select_garbage_ratio(const LocalStoreOptions& options, const StoreUsage& usage,
+                            CompactionGoal goal) {
+  if (goal == CompactionGoal::thorough || usage.is_full) return options.thorough_garbage_ratio;
+  // Garbage may take half of the space that live objects leave. The rest takes the puts until the
+  // next cycle, and the repair of other nodes.
+  const uint64_t spare_bytes =
+      subtract_saturating(usage.stored_bytes + usage.headroom_bytes, usage.live_bytes);
+  const double garbage_bytes = spare_bytes / 2.0;
+  return std::clamp(garbage_bytes / (garbage_bytes + usage.live_bytes + 1),
+                    options.thorough_garbage_ratio, options.max_garbage_ratio);
+}
+
+Task<Result<CompactionResult>> Compactor::compact(CompactionGoal goal) {
   const Semaphore::Permit lock = co_await run_mutex_.acquire();
   VARVE_CO_RETURN_IF_ERROR(files_.get_device_status());
   initial_live_bytes_ = space_.get_usage().live_bytes;
   CompactionResult result;
-  Status status = co_await compact_packs(result);
+  Status status = co_await compact_packs(goal, result);
   status.Update(ignore_full_device(co_await index_.purge_dead_entries()));
   status.Update(ignore_full_device(co_await table_.save()));
   index_.resume_after_freeing_space();
@@ -66,56 +82,83 @@ Task<Result<CompactionResult>> Compactor::compact() {
   co_return result;
 }
 
-Task<Status> Compactor::compact_packs(CompactionResult& result) {
-  Semaphore::Permit step = co_await step_mutex_.acquire();
-  VARVE_CO_RETURN_IF_ERROR(ignore_full_device(co_await close_pack_with_garbage()));
-  std::vector<PackId> dead_packs;
+Task<Status> Compactor::compact_packs(CompactionGoal goal, CompactionResult& result) {
+  // Deleting these needs no space, and may free what the copies need.
+  VARVE_CO_RETURN_IF_ERROR(co_await delete_dead_packs(result));
   std::vector<CompactionCandidate> candidates;
   for (const PackId pack_id : table_.list_packs()) {
     const PackState& pack = *table_.find_pack(pack_id);
-    if (pack.is_open) continue;
-    if (pack.live_count == 0) {
-      dead_packs.push_back(pack_id);
-    } else {
-      candidates.push_back({pack_id, pack.file_size, pack.live_bytes});
-    }
+    if (pack.is_open || pack.live_count == 0) continue;
+    candidates.push_back({pack_id, pack.file_size, pack.live_bytes});
   }
-  // Deleting these needs no space, and may free what the copies need.
-  VARVE_CO_RETURN_IF_ERROR(co_await delete_packs(std::move(dead_packs), result));
-  step = {};
+  const std::vector<PackId> victims = select_victims(
+      std::move(candidates), select_garbage_ratio(options_, space_.get_usage(), goal));
   Status status;
-  for (const PackId pack_id : select_victims(std::move(candidates), options_.max_garbage_ratio)) {
-    // An unreadable pack does not keep the others from being compacted.
-    status.Update(co_await compact_pack(pack_id, result));
+  for (std::span<const PackId> rest = victims; !rest.empty();) {
+    // The survivors of a group fill about one pack. A full store frees each victim at once.
+    const uint64_t max_bytes = space_.get_usage().is_full ? 0 : writer_.get_target_pack_size();
+    uint64_t live_bytes = table_.find_pack(rest.front())->live_bytes;
+    size_t count = 1;
+    for (; count < rest.size(); ++count) {
+      live_bytes += table_.find_pack(rest[count])->live_bytes;
+      if (live_bytes > max_bytes) break;
+    }
+    status.Update(co_await compact_group(rest.first(count), result));
     VARVE_CO_RETURN_IF_ERROR(files_.get_device_status());
+    rest = rest.subspan(count);
   }
+  // Packs for puts that were closed while they were empty.
+  if (!victims.empty()) status.Update(co_await delete_dead_packs(result));
   co_return status;
 }
 
+Task<Status> Compactor::delete_dead_packs(CompactionResult& result) {
+  const Semaphore::Permit step = co_await step_mutex_.acquire();
+  VARVE_CO_RETURN_IF_ERROR(ignore_full_device(co_await close_pack_with_garbage()));
+  std::vector<PackId> pack_ids = table_.list_packs();
+  std::erase_if(pack_ids, [&](PackId pack_id) {
+    const PackState& pack = *table_.find_pack(pack_id);
+    return pack.is_open || pack.live_count > 0;
+  });
+  co_return co_await delete_packs(std::move(pack_ids), result);
+}
+
 Task<Status> Compactor::close_pack_with_garbage() {
-  const PackState* pack = table_.find_pack(writer_.get_newest_pack());
-  if (pack == nullptr || !pack->is_open || pack->live_count == pack->object_count) {
-    co_return Status();
-  }
+  if (!writer_.has_open_garbage()) co_return Status();
   co_return co_await writer_.rotate_pack();
 }
 
-Task<Status> Compactor::compact_pack(PackId pack_id, CompactionResult& result) {
-  const Semaphore::Permit step = co_await step_mutex_.acquire();
-  Status status = co_await copy_live_objects(pack_id, result);
-  if (absl::IsResourceExhausted(status)) {
-    VARVE_CO_RETURN_IF_ERROR(co_await space_.release_reserve_file());
-    status = co_await copy_live_objects(pack_id, result);
+Task<Status> Compactor::compact_group(std::span<const PackId> pack_ids, CompactionResult& result) {
+  Status first_error;
+  std::vector<PackId> emptied_packs;
+  for (const PackId pack_id : pack_ids) {
+    const Semaphore::Permit step = co_await step_mutex_.acquire();
+    Status status = co_await copy_live_objects(pack_id, result);
+    if (absl::IsResourceExhausted(status)) {
+      VARVE_CO_RETURN_IF_ERROR(co_await space_.release_reserve_file());
+      status = co_await copy_live_objects(pack_id, result);
+    }
+    // An unreadable pack does not keep the others from being compacted.
+    if (status.ok()) emptied_packs.push_back(pack_id);
+    first_error.Update(status);
   }
-  VARVE_CO_RETURN_IF_ERROR(status);
-  co_return co_await delete_packs({pack_id}, result);
+  const Semaphore::Permit step = co_await step_mutex_.acquire();
+  // No write mark covers the survivors' pack, so until it is closed and saved, damage to its last
+  // extent would pass for a torn write and go unreported.
+  if (writer_.has_survivor_pack() &&
+      is_rule_enforced("store.delete_pack_after_copies_are_durable")) {
+    VARVE_CO_RETURN_IF_ERROR(ignore_full_device(co_await writer_.rotate_pack()));
+  }
+  first_error.Update(co_await delete_packs(std::move(emptied_packs), result));
+  co_return first_error;
 }
 
 Task<Status> Compactor::copy_live_objects(PackId pack_id, CompactionResult& result) {
   VARVE_CO_ASSIGN_OR_RETURN(const auto entries, co_await reader_.read_live_entries(pack_id));
   for (std::span<const IndexEntry> rest = entries; !rest.empty();) {
     VARVE_CO_RETURN_IF_ERROR(ignore_full_device(co_await index_.wait_for_capacity()));
-    const std::span<const IndexEntry> batch = take_entry_batch(rest, options_.max_commit_size);
+    const std::span<const IndexEntry> batch =
+        take_entry_batch(rest, std::min(options_.max_commit_size, max_relocation_size));
     CommitSet commits;
     Status status = co_await relocate_objects(batch, adjust_share(result), commits);
     // Until the copies are durable, the victim holds the only ones.
@@ -124,12 +167,12 @@ Task<Status> Compactor::copy_live_objects(PackId pack_id, CompactionResult& resu
     status.Update(co_await commits.wait_until_durable());
     VARVE_CO_RETURN_IF_ERROR(status);
     result.copied_bytes += sum_record_sizes(batch);
+    copied_bytes_.Increment(static_cast<double>(sum_record_sizes(batch)));
   }
   co_return Status();
 }
 
-// The next cycle waits for this compaction, and the garbage grows with the puts meanwhile. It stays
-// bounded if each compaction frees more than is put while it runs.
+// The garbage stays bounded if each compaction frees more than is put while it runs.
 Priority Compactor::adjust_share(const CompactionResult& result) {
   const StoreUsage usage = space_.get_usage();
   const uint64_t freed_bytes = subtract_saturating(result.deleted_bytes, result.copied_bytes);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/metrics.h"
 #include "store/engine/local_store_space.h"
 #include "store/pack/pack_reader.h"
 
@@ -11,12 +12,16 @@ struct CompactionCandidate {
   uint64_t live_bytes = 0;
 };
 
-// Returns the packs to compact, best first: all that are mostly garbage, and others until at most
+// Returns the packs to compact, best first: all that are nearly empty, and others until at most
 // max_garbage_ratio of the remaining bytes is garbage. packs is sorted by pack_id.
 std::vector<PackId> select_victims(std::vector<CompactionCandidate> packs,
                                    double max_garbage_ratio);
 
-// Copies the live objects of packs that hold garbage to the open pack, and deletes those packs.
+// Returns the garbage ratio at which a compaction ends.
+double select_garbage_ratio(const LocalStoreOptions& options, const StoreUsage& usage,
+                            CompactionGoal goal);
+
+// Copies the live objects of packs that hold garbage to new packs, and deletes those packs.
 // Its Tasks must not be cancelled, except together with the whole store.
 class Compactor {
  public:
@@ -32,15 +37,16 @@ class Compactor {
         space_(space),
         device_(device) {}
 
-  Task<Result<CompactionResult>> compact();
-  // Closes the open pack if it has a deleted object.
+  Task<Result<CompactionResult>> compact(CompactionGoal goal);
+  // Closes the open packs if one has a deleted object.
   Task<Status> close_pack_with_garbage();
   // No object moves and no pack is deleted while the result is held.
   Task<Semaphore::Permit> pause() { return step_mutex_.acquire(); }
 
  private:
-  Task<Status> compact_packs(CompactionResult& result);
-  Task<Status> compact_pack(PackId pack_id, CompactionResult& result);
+  Task<Status> compact_packs(CompactionGoal goal, CompactionResult& result);
+  Task<Status> compact_group(std::span<const PackId> pack_ids, CompactionResult& result);
+  Task<Status> delete_dead_packs(CompactionResult& result);
   Task<Status> copy_live_objects(PackId pack_id, CompactionResult& result);
   Priority adjust_share(const CompactionResult& result);
   Task<Status> relocate_objects(std::span<const IndexEntry> entries, Priority priority,
@@ -56,6 +62,8 @@ class Compactor {
   SpaceManager& space_;
   DeviceScheduler& device_;
   uint64_t initial_live_bytes_ = 0;  // Of the running compaction.
+  prometheus::Counter& copied_bytes_ = get_counter("varve_store_compaction_copied_bytes_total",
+                                                   "Bytes that compaction has written again.");
   Semaphore run_mutex_{1};
   Semaphore step_mutex_{1};
 };

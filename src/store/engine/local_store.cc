@@ -249,7 +249,7 @@ Task<> LocalStore::Components::run_cleanups() {
     if (!is_cleanup_requested) co_await has_cleanup_request.wait_for(options.cleanup_delay);
     is_cleanup_requested = false;
     if (!std::exchange(is_cleanup_due, false)) continue;
-    const Status status = (co_await compactor.compact()).status();
+    const Status status = (co_await compactor.compact(CompactionGoal::economical)).status();
     if (status.ok()) continue;
     spdlog::warn("store compaction failed: error={}", status);
     is_cleanup_due = true;
@@ -493,9 +493,9 @@ void LocalStore::request_cleanup() {
   components_->has_cleanup_request.notify_all();
 }
 
-Task<Result<CompactionResult>> LocalStore::compact() {
+Task<Result<CompactionResult>> LocalStore::compact(CompactionGoal goal) {
   components_->is_cleanup_due = false;
-  co_return co_await components_->run_to_completion(components_->compactor.compact());
+  co_return co_await components_->run_to_completion(components_->compactor.compact(goal));
 }
 
 }  // namespace varve::store

@@ -103,7 +103,7 @@ class LocalStore {
   // Starts a compaction in the background, without waiting for cleanup_delay.
   void request_cleanup();
   // Reclaims the space of deleted objects, also on a device that has no free space.
-  Task<Result<CompactionResult>> compact();
+  Task<Result<CompactionResult>> compact(CompactionGoal goal = CompactionGoal::thorough);
 
  private:
   struct Components;

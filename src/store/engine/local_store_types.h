@@ -62,8 +62,10 @@ struct LocalStoreOptions {
   // The put journal starts a file at this interval, and keeps 64 of them.
   Duration journal_rotation_interval = 10s;
 
-  // Compaction ends when at most this share of the pack bytes is garbage.
-  double max_garbage_ratio = 0.05;
+  // The share of the pack bytes that a compaction leaves as garbage. At 30% it copies a written
+  // block about 0.6 times, and at 5% three to five times; see journal/compaction.md.
+  double max_garbage_ratio = 0.30;
+  double thorough_garbage_ratio = 0.05;
   // How long after a drop its effect is saved and its space reclaimed.
   Duration cleanup_delay = 10s;
 
@@ -127,6 +129,9 @@ struct SweepResult {
   // Those of swept_partitions in which every mark seems to have its object.
   PartitionSet intact_partitions;
 };
+
+// economical tolerates max_garbage_ratio while the free space allows it.
+enum class CompactionGoal : uint8_t { economical, thorough };
 
 struct CompactionResult {
   uint64_t deleted_pack_count = 0;

@@ -1,5 +1,7 @@
 #include "store/engine/put_journal.h"
 
+#include "runtime/runtime.h"
+
 namespace varve::store {
 
 namespace {
@@ -74,7 +76,7 @@ Task<Result<HashesByPartition>> list_hashes(const RecentPuts& puts, const Partit
     if (partition_hashes.size() < 2) continue;
     std::ranges::sort(partition_hashes);
     partition_hashes.erase(std::ranges::unique(partition_hashes).begin(), partition_hashes.end());
-    co_await Scheduler::get_current().wait_for_next_iteration();
+    co_await yield_if_due(Priority::repair);
   }
   co_return hashes;
 }

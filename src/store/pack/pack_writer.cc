@@ -35,7 +35,7 @@ void PackWriter::start(PackId next_pack_id) {
 void PackWriter::append(const EncodedObject& object, Priority priority, CommitSet& commits) {
   Commit* commit = find_queued_put(object.hash);
   if (commit == nullptr) {
-    commit = &enqueue(object);
+    commit = &enqueue(object, /*is_relocation=*/false);
     commit->put_hashes.insert({&commit->extent->get_entries().back().hash});
   }
   join_commit(*commit, priority, commits);
@@ -43,9 +43,8 @@ void PackWriter::append(const EncodedObject& object, Priority priority, CommitSe
 
 void PackWriter::relocate(const EncodedObject& object, const Location& source, Priority priority,
                           CommitSet& commits) {
-  Commit& commit = enqueue(object);
-  commit.sources.resize(commit.extent->get_entries().size());
-  commit.sources.back() = source;
+  Commit& commit = enqueue(object, /*is_relocation=*/true);
+  commit.sources.push_back(source);
   join_commit(commit, priority, commits);
 }
 
@@ -69,6 +68,13 @@ Task<> PackWriter::wait_for_capacity() {
   }
 }
 
+bool PackWriter::has_open_garbage() const {
+  const auto has_garbage = [&](const std::optional<OpenPack>& pack) {
+    return pack && table_.find_pack(pack->pack_id)->live_count < pack->entries.size();
+  };
+  return has_garbage(pack_) || has_garbage(survivor_pack_);
+}
+
 uint64_t PackWriter::get_target_pack_size() const {
   return std::clamp(table_.get_file_bytes() / min_pack_count, options_.min_pack_size,
                     options_.max_pack_size);
@@ -86,9 +92,11 @@ PackWriter::Commit& PackWriter::add_commit() {
   return commits_.emplace_back(Commit{.number = next_commit_number_++});
 }
 
-PackWriter::Commit& PackWriter::enqueue(const EncodedObject& object) {
-  if (commits_.empty() || !commits_.back().accepts_objects ||
-      !commits_.back().extent->has_room(object)) {
+PackWriter::Commit& PackWriter::enqueue(const EncodedObject& object, bool is_relocation) {
+  auto last = std::find_if(commits_.rbegin(), commits_.rend(), [&](const Commit& commit) {
+    return !commit.accepts_objects || commit.is_relocation == is_relocation;
+  });
+  if (last == commits_.rend() || !last->accepts_objects || !last->extent->has_room(object)) {
     Buffer buffer;
     if (!spare_buffers_.empty()) {
       buffer = std::move(spare_buffers_.back());
@@ -97,9 +105,11 @@ PackWriter::Commit& PackWriter::enqueue(const EncodedObject& object) {
     Commit& commit = add_commit();
     commit.extent.emplace(std::max(options_.max_commit_size, get_record_size(object.bytes.size())),
                           std::move(buffer));
-    commit.put_hashes.reserve(ExtentBuilder::max_object_count);
+    commit.is_relocation = is_relocation;
+    if (!is_relocation) commit.put_hashes.reserve(ExtentBuilder::max_object_count);
+    last = commits_.rbegin();
   }
-  Commit& commit = commits_.back();
+  Commit& commit = *last;
   commit.extent->add_object(object);
   commit.byte_count += object.bytes.size() + object_overhead;
   queued_bytes_ += object.bytes.size() + object_overhead;
@@ -122,7 +132,7 @@ Priority PackWriter::get_write_priority() const {
   return priority == Priority::fold && is_behind ? Priority::client : priority;
 }
 
-Task<Status> PackWriter::write_extent(uint64_t offset, Buffer extent) {
+Task<Status> PackWriter::write_extent(File& file, uint64_t offset, Buffer extent) {
   for (uint64_t position = 0; position < extent.size();) {
     const Priority priority = get_write_priority();
     const DeviceScheduler::Permit permit = co_await device_.acquire(priority);
@@ -132,9 +142,8 @@ Task<Status> PackWriter::write_extent(uint64_t offset, Buffer extent) {
     // The sender deletes its log once the put is acknowledged.
     const bool is_synced = position + piece.size() == extent.size() &&
                            is_rule_enforced("store.sync_before_acknowledging");
-    Task<Status> write = is_synced
-                             ? pack_->file->write_and_sync(offset + position, piece)
-                             : pack_->file->write(offset + position, piece, Durability::unsynced);
+    Task<Status> write = is_synced ? file.write_and_sync(offset + position, piece)
+                                   : file.write(offset + position, piece, Durability::unsynced);
     VARVE_CO_RETURN_IF_ERROR(co_await write);
     position += piece.size();
   }
@@ -169,11 +178,10 @@ Task<> PackWriter::run_commits() {
     commit.outcome.set_value(status);
     commits_.pop_front();
     has_capacity_.notify_all();
-    if (pack_ && (pack_->size >= get_target_pack_size() ||
-                  pack_->entries.size() + ExtentBuilder::max_object_count > max_pack_object_count ||
+    if (pack_ && (is_full(pack_) || is_full(survivor_pack_) ||
                   Runtime::get_current().should_inject_fault("store.seal_pack_early"))) {
       // The objects are durable without a footer, and the next commit reports a failed device.
-      (co_await seal_pack()).IgnoreError();
+      (co_await seal_packs()).IgnoreError();
     }
   }
 }
@@ -181,46 +189,50 @@ Task<> PackWriter::run_commits() {
 Task<Status> PackWriter::execute_commit(Commit& commit) {
   VARVE_CO_RETURN_IF_ERROR(files_.get_device_status());
   if (!commit.extent) {
-    if (pack_) VARVE_CO_RETURN_IF_ERROR(ignore_full_device(co_await seal_pack()));
-    co_return co_await create_pack();
+    if (pack_) VARVE_CO_RETURN_IF_ERROR(ignore_full_device(co_await seal_packs()));
+    co_return co_await create_put_pack();
   }
-  if (!pack_) VARVE_CO_RETURN_IF_ERROR(co_await create_pack());
-  ExtentHeader header = make_extent_header(ExtentKind::data);
-  header.first_ordinal = pack_->entries.size();
+  if (!pack_) VARVE_CO_RETURN_IF_ERROR(co_await create_put_pack());
+  if (commit.is_relocation && !survivor_pack_) {
+    const PackId pack_id{get_value(pack_->pack_id) - 1};
+    VARVE_CO_RETURN_IF_ERROR(co_await create_pack(pack_id, survivor_pack_));
+  }
+  OpenPack& pack = commit.is_relocation ? *survivor_pack_ : *pack_;
+  ExtentHeader header = make_extent_header(pack, ExtentKind::data);
+  header.first_ordinal = pack.entries.size();
   const Buffer extent = commit.extent->finish(header);
-  const Status status = files_.check_write(co_await write_extent(header.offset, extent));
-  if (!status.ok()) co_return co_await abandon_pack(status);
-  publish_objects(header, commit);
+  const Status status =
+      files_.check_write(co_await write_extent(*pack.file, header.offset, extent));
+  if (!status.ok()) co_return co_await abandon_packs(pack, status);
+  publish_objects(pack, header, commit);
   co_return Status();
 }
 
-ExtentHeader PackWriter::make_extent_header(ExtentKind kind) const {
+ExtentHeader PackWriter::make_extent_header(const OpenPack& pack, ExtentKind kind) const {
   return {.version = options_.has_keyed_checksums() ? keyed_extent_version : 1,
           .salt = files_.get_store_id(),
-          .pack_id = pack_->pack_id,
+          .pack_id = pack.pack_id,
           .kind = kind,
-          .offset = static_cast<uint32_t>(pack_->size)};
+          .offset = static_cast<uint32_t>(pack.size)};
 }
 
-void PackWriter::publish_objects(const ExtentHeader& header, const Commit& commit) {
+void PackWriter::publish_objects(OpenPack& pack, const ExtentHeader& header, const Commit& commit) {
   const std::span<const PackEntry> entries = commit.extent->get_entries();
-  pack_->size += header.size;
-  pack_->entries.insert(pack_->entries.end(), entries.begin(), entries.end());
+  pack.size += header.size;
+  pack.entries.insert(pack.entries.end(), entries.begin(), entries.end());
   newest_object_count_ = pack_->entries.size();
-  files_.consume_space(pack_->directory_index, header.size);
-  table_.extend_pack(pack_->pack_id, entries, pack_->size);
+  files_.consume_space(pack.directory_index, header.size);
+  table_.extend_pack(pack.pack_id, entries, pack.size);
   // The payloads have displaced the index from the cache. A loop of its own overlaps the misses.
   for (const PackEntry& entry : entries) index_.prefetch(entry.hash);
   for (uint32_t index = 0; index < entries.size(); ++index) {
     const PackEntry& entry = entries[index];
-    const Location location{pack_->pack_id, header.first_ordinal + index, entry.offset,
+    const Location location{pack.pack_id, header.first_ordinal + index, entry.offset,
                             entry.stored_size};
-    const std::optional<Location> source =
-        index < commit.sources.size() ? commit.sources[index] : std::nullopt;
-    if (!source) {
+    if (!commit.is_relocation) {
       table_.mark(location);
-    } else if (table_.is_live(*source)) {
-      table_.supersede(*source, location);
+    } else if (table_.is_live(commit.sources[index])) {
+      table_.supersede(commit.sources[index], location);
     } else {
       table_.mark_deleted(location);
       continue;
@@ -229,50 +241,68 @@ void PackWriter::publish_objects(const ExtentHeader& header, const Commit& commi
   }
 }
 
-Task<Status> PackWriter::create_pack() {
-  const PackId pack_id = std::exchange(next_pack_id_, get_next(next_pack_id_));
-  const size_t directory_index = files_.get_emptiest_directory();
-  VARVE_CO_ASSIGN_OR_RETURN(
-      auto file, co_await files_.create_file(FileKind::pack, get_value(pack_id), directory_index));
-  pack_ = OpenPack{.pack_id = pack_id, .directory_index = directory_index, .file = std::move(file)};
-  table_.open_pack(pack_id, directory_index);
-  const Status status = co_await files_.sync_directory(directory_index);
-  if (!status.ok()) co_return co_await abandon_pack(status);
+Task<Status> PackWriter::create_put_pack() {
+  const PackId pack_id = get_next(next_pack_id_);
+  next_pack_id_ = get_next(pack_id);
+  VARVE_CO_RETURN_IF_ERROR(co_await create_pack(pack_id, pack_));
   newest_pack_ = pack_id;
   newest_object_count_ = 0;
   co_return Status();
 }
 
-Task<Status> PackWriter::seal_pack() {
-  if (!pack_->entries.empty()) {
-    ExtentHeader header = make_extent_header(ExtentKind::footer);
-    header.size = align_up(get_records_offset(pack_->entries.size()), io_alignment);
-    const Buffer footer = Buffer::allocate_aligned(header.size);
-    std::ranges::fill(footer, std::byte{0});
-    encode_extent_directory(header, pack_->entries, footer.get_span());
-    const Status status =
-        files_.check_write(co_await pack_->file->write_and_sync(header.offset, footer));
-    if (!status.ok()) co_return co_await abandon_pack(status);
-    files_.consume_space(pack_->directory_index, header.size);
-    table_.extend_pack(pack_->pack_id, {}, pack_->size + header.size);
-  }
-  close_pack();
+Task<Status> PackWriter::create_pack(PackId pack_id, std::optional<OpenPack>& pack) {
+  const size_t directory_index = files_.get_emptiest_directory();
+  VARVE_CO_ASSIGN_OR_RETURN(
+      auto file, co_await files_.create_file(FileKind::pack, get_value(pack_id), directory_index));
+  pack = OpenPack{.pack_id = pack_id, .directory_index = directory_index, .file = std::move(file)};
+  table_.open_pack(pack_id, directory_index);
+  const Status status = co_await files_.sync_directory(directory_index);
+  if (!status.ok()) co_return co_await abandon_packs(*pack, status);
   co_return Status();
 }
 
-Task<Status> PackWriter::abandon_pack(Status write_status) {
+bool PackWriter::is_full(const std::optional<OpenPack>& pack) const {
+  return pack && (pack->size >= get_target_pack_size() ||
+                  pack->entries.size() + ExtentBuilder::max_object_count > max_pack_object_count);
+}
+
+Task<Status> PackWriter::write_footer(OpenPack& pack) {
+  if (pack.entries.empty()) co_return Status();
+  ExtentHeader header = make_extent_header(pack, ExtentKind::footer);
+  header.size = align_up(get_records_offset(pack.entries.size()), io_alignment);
+  const Buffer footer = Buffer::allocate_aligned(header.size);
+  std::ranges::fill(footer, std::byte{0});
+  encode_extent_directory(header, pack.entries, footer.get_span());
+  const Status status =
+      files_.check_write(co_await pack.file->write_and_sync(header.offset, footer));
+  if (!status.ok()) co_return co_await abandon_packs(pack, status);
+  files_.consume_space(pack.directory_index, header.size);
+  table_.extend_pack(pack.pack_id, {}, pack.size + header.size);
+  co_return Status();
+}
+
+Task<Status> PackWriter::seal_packs() {
+  if (survivor_pack_) VARVE_CO_RETURN_IF_ERROR(co_await write_footer(*survivor_pack_));
+  VARVE_CO_RETURN_IF_ERROR(co_await write_footer(*pack_));
+  close_packs();
+  co_return Status();
+}
+
+Task<Status> PackWriter::abandon_packs(OpenPack& pack, Status write_status) {
   if (absl::IsResourceExhausted(write_status)) {
-    files_.consume_space(pack_->directory_index, UINT64_MAX);
-    const Status status = files_.check_write(co_await pack_->file->truncate(pack_->size));
+    files_.consume_space(pack.directory_index, UINT64_MAX);
+    const Status status = files_.check_write(co_await pack.file->truncate(pack.size));
     if (!status.ok()) write_status = status;
   }
-  close_pack();
+  close_packs();
   co_return write_status;
 }
 
-void PackWriter::close_pack() {
+void PackWriter::close_packs() {
+  if (survivor_pack_) table_.close_pack(survivor_pack_->pack_id);
   table_.close_pack(pack_->pack_id);
   index_.finish_pack(pack_->pack_id);
+  survivor_pack_.reset();
   pack_.reset();
 }
 

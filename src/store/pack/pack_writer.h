@@ -25,6 +25,9 @@ class CommitSet {
 // only after its sync. One commit is in flight at a time, so only a pack's last extent can be torn.
 // A pack is never appended to after a restart or a failed write. The next commits are assembled in
 // memory meanwhile.
+// The survivors of compaction outlive new objects, so they go to a second open pack. Its id
+// precedes that of the pack for puts, which therefore determines the write mark, and both close
+// together, since the index is saved only up to a pack boundary.
 class PackWriter {
  public:
   PackWriter(const LocalStoreOptions& options, StoreFiles& files, PackTable& table,
@@ -39,11 +42,14 @@ class PackWriter {
   // Queues a copy of the object at source, which replaces source if that is still live then.
   void relocate(const EncodedObject& object, const Location& source, Priority priority,
                 CommitSet& commits);
-  // After the queued commits, closes the open pack and durably creates the next one.
+  // After the queued commits, closes the open packs and durably creates the next one.
   Task<Status> rotate_pack();
   Task<> wait_for_capacity();
 
   bool is_queued(const Hash& hash) { return find_queued_put(hash) != nullptr; }
+  bool has_survivor_pack() const { return survivor_pack_.has_value(); }
+  // True if an open pack has a deleted object.
+  bool has_open_garbage() const;
   uint64_t get_queued_bytes() const { return queued_bytes_; }
   uint64_t get_target_pack_size() const;
   // The newest pack file and its object count, so that file is deleted only after rotate_pack.
@@ -65,9 +71,10 @@ class PackWriter {
     uint64_t number = 0;
     std::optional<ExtentBuilder> extent;  // Empty for rotate_pack.
     absl::flat_hash_set<HashReference> put_hashes;
-    std::vector<std::optional<Location>> sources;  // By entry, up to the last relocated one.
+    std::vector<Location> sources;  // By entry, if is_relocation.
     uint64_t byte_count = 0;
     Priority priority = Priority::scrub;  // The highest of its objects.
+    bool is_relocation = false;
     bool accepts_objects = true;
     Future<Status> outcome;
   };
@@ -81,8 +88,8 @@ class PackWriter {
 
   Commit* find_queued_put(const Hash& hash);
   Commit& add_commit();
-  // Adds object to the last commit, or to a new one, and returns that.
-  Commit& enqueue(const EncodedObject& object);
+  // Adds object to the last commit of its kind, or to a new one, and returns that.
+  Commit& enqueue(const EncodedObject& object, bool is_relocation);
   // Makes commits depend on commit, and raises its priority.
   void join_commit(Commit& commit, Priority priority, CommitSet& commits);
   // True if the first commit gains nothing from waiting for more objects, or may not wait.
@@ -90,15 +97,18 @@ class PackWriter {
   Task<> run_commits();
   // Returns the priority at which the first commit is written.
   Priority get_write_priority() const;
-  Task<Status> write_extent(uint64_t offset, Buffer extent);
+  Task<Status> write_extent(File& file, uint64_t offset, Buffer extent);
   Task<Status> execute_commit(Commit& commit);
-  ExtentHeader make_extent_header(ExtentKind kind) const;
-  void publish_objects(const ExtentHeader& header, const Commit& commit);
-  Task<Status> create_pack();
-  Task<Status> seal_pack();
-  // Closes the open pack without a footer after write_status, an error, and returns an error.
-  Task<Status> abandon_pack(Status write_status);
-  void close_pack();
+  ExtentHeader make_extent_header(const OpenPack& pack, ExtentKind kind) const;
+  void publish_objects(OpenPack& pack, const ExtentHeader& header, const Commit& commit);
+  Task<Status> create_put_pack();
+  Task<Status> create_pack(PackId pack_id, std::optional<OpenPack>& pack);
+  bool is_full(const std::optional<OpenPack>& pack) const;
+  Task<Status> write_footer(OpenPack& pack);
+  Task<Status> seal_packs();
+  // Closes the open packs without footers after write_status, an error of pack. Returns an error.
+  Task<Status> abandon_packs(OpenPack& pack, Status write_status);
+  void close_packs();
 
   const LocalStoreOptions& options_;
   StoreFiles& files_;
@@ -109,6 +119,7 @@ class PackWriter {
   PackId newest_pack_{};
   uint32_t newest_object_count_ = 0;
   std::optional<OpenPack> pack_;
+  std::optional<OpenPack> survivor_pack_;  // Set only while pack_ is.
   std::vector<Buffer> spare_buffers_;
   uint64_t next_commit_number_ = 0;
   std::deque<Commit> commits_;

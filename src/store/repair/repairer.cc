@@ -78,7 +78,7 @@ Task<> Repairer::adopt_unlisted_partitions() {
     if ((co_await has_objects(store_, partition)).value_or(false)) {
       publisher_.adopt_partition(partition);
     }
-    co_await context_.runtime.wait_for_next_iteration();
+    co_await yield_if_due(Priority::repair);
   }
 }
 
@@ -168,7 +168,7 @@ Task<> Repairer::repair_ranges(const PartitionTable& table, std::vector<RangeRef
     const uint64_t initial_bytes = estimate_remaining_bytes();
     std::vector<Transfer> transfers;
     for (size_t hash_count = 0; hash_count < options_.repair_step_hash_count && !queue.empty();) {
-      co_await context_.runtime.wait_for_next_iteration();
+      co_await yield_if_due(Priority::repair);
       const RangeReference range = queue.front();
       queue.pop_front();
       finish_partition_if_done(range.partition);
@@ -273,7 +273,7 @@ Task<std::vector<Repairer::Transfer>> Repairer::run_transfers(const PartitionTab
       }
       if (status.ok() && target == handoff_target) {
         status = co_await drop_copies(table, epoch, std::move(transfer.hashes));
-        co_await context_.runtime.wait_for_next_iteration();
+        co_await yield_if_due(Priority::repair);
       }
       repair.lacks_space[target] = absl::IsResourceExhausted(status);
       transfer.targets[target] = status.ok();
