@@ -1,4 +1,4 @@
-// Measures one LocalStore on the real runtime: put, restart, get, sweep and compaction.
+// Measures one LocalStore on the real runtime: put, restart, get, repair, sweep and compaction.
 // Every answer is checked. CPU time is that of all threads, less the generation of the objects.
 
 #include <sys/resource.h>
@@ -8,6 +8,8 @@
 #include <fstream>
 #include <numeric>
 
+#include "base/encoding.h"
+#include "base/slices.h"
 #include "runtime/uring_runtime.h"
 #include "store/engine/local_store.h"
 #include "store/engine/saved_marks.h"
@@ -19,6 +21,7 @@ namespace {
 
 constexpr uint64_t batch_size = 256;
 constexpr size_t concurrent_batch_count = 16;
+constexpr PartitionIndex repaired_partition_count = 64;
 
 struct BenchmarkOptions {
   std::string directory = "/dev/shm";
@@ -71,6 +74,11 @@ class Benchmark {
     for (const char* name : {"get", "get again"}) {
       VARVE_CO_RETURN_IF_ERROR(co_await measure(name, options_.read_count, get_objects()));
     }
+    const uint64_t repaired_count = object_count * repaired_partition_count / partition_count;
+    VARVE_CO_RETURN_IF_ERROR(
+        co_await measure("repair: send", repaired_count, scan_partitions(0, true)));
+    VARVE_CO_RETURN_IF_ERROR(co_await measure("repair: probe", repaired_count,
+                                              scan_partitions(repaired_partition_count, false)));
     VARVE_CO_RETURN_IF_ERROR(co_await measure("mark half", object_count / 2, mark_even_objects()));
     print_usage();
     store_.reset();
@@ -92,18 +100,13 @@ class Benchmark {
     co_return Status();
   }
 
-  // The store does not recompute hashes, so uniform bits serve.
-  Hash make_hash(uint64_t number) const {
-    std::array<uint64_t, 4> words{};
-    for (size_t index = 0; index < words.size(); ++index) {
-      words[index] = mix_bits(seed_ + number * words.size() + index);
-    }
-    return std::bit_cast<Hash>(words);
-  }
+  Hash make_hash(uint64_t number) const { return compute_hash(get_payload(number)); }
 
   Buffer get_payload(uint64_t number) const {
     const uint64_t offset = mix_bits(number) % (payloads_.size() - options_.object_size);
-    return payloads_.slice(offset, options_.object_size);
+    Buffer payload = Buffer::copy_from(payloads_.get_span().subspan(offset, options_.object_size));
+    copy_bytes(get_object_bytes(number), payload.data());
+    return payload;
   }
 
   // Returns generate(number) for the numbers of one batch below end.
@@ -153,6 +156,38 @@ class Benchmark {
     };
     co_return co_await for_each_concurrently(divide_rounding_up(options_.read_count, batch_size),
                                              concurrent_batch_count, get_batch);
+  }
+
+  // Lists partitions as repair does, and reads and verifies their objects, or else probes them.
+  Task<Status> scan_partitions(PartitionIndex first, bool should_read) {
+    for (PartitionIndex partition = first; partition < first + repaired_partition_count;
+         ++partition) {
+      for (std::optional<uint64_t> cursor = 0; cursor;) {
+        VARVE_CO_ASSIGN_OR_RETURN(const HashPage page,
+                                  co_await store_->list_partition(partition, *cursor));
+        const auto batches = split_into_slices(std::span(page.hashes), batch_size);
+        VARVE_CO_RETURN_IF_ERROR(co_await for_each_concurrently(
+            batches.size(), concurrent_batch_count, [&](size_t index) {
+              return check_presence({batches[index].begin(), batches[index].end()}, should_read);
+            }));
+        cursor = page.next_cursor;
+      }
+    }
+    co_return Status();
+  }
+
+  Task<Status> check_presence(std::vector<Hash> hashes, bool should_read) {
+    if (should_read) {
+      VARVE_CO_ASSIGN_OR_RETURN(const auto objects,
+                                co_await store_->get(hashes, Verification::hash, Priority::repair));
+      if (std::ranges::all_of(objects, &std::optional<EncodedObject>::has_value))
+        co_return Status();
+    } else {
+      VARVE_CO_ASSIGN_OR_RETURN(const auto is_present, co_await store_->probe(hashes, GcEpoch{0}));
+      if (std::ranges::count(is_present, false) == 0) co_return Status();
+    }
+    co_return make_error(StatusCode::kDataLoss, "a listed object of partition={} is absent",
+                         get_partition(hashes.front()));
   }
 
   Task<Status> mark_even_objects() {
@@ -222,7 +257,6 @@ class Benchmark {
   Runtime& runtime_;
   const BenchmarkOptions options_;
   const TemporaryDirectory directory_{options_.directory};
-  const uint64_t seed_ = runtime_.get_random();
   const Buffer payloads_ = Buffer::allocate(4 * mebibyte);
   Duration generation_time_{};
   std::unique_ptr<LocalStore> store_;
@@ -244,7 +278,7 @@ int main(int argument_count, char** arguments) {
   app.add_option("--directory", options.directory)->check(CLI::ExistingDirectory);
   app.add_option("--object-count", options.object_count)->check(CLI::PositiveNumber);
   app.add_option("--object-size", options.object_size)
-      ->check(CLI::Range(varve::store::max_object_size));
+      ->check(CLI::Range(sizeof(uint64_t), varve::store::max_object_size));
   app.add_option("--read-count", options.read_count)->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argument_count, arguments);
   const varve::Status status = varve::store::run_benchmark(options);
