@@ -4,7 +4,7 @@
 
 namespace varve {
 
-Task<DeviceScheduler::Permit> DeviceScheduler::acquire(Priority priority) {
+Task<DeviceScheduler::Permit> DeviceScheduler::acquire(Priority priority, uint64_t byte_count) {
   if (!is_contended(priority)) co_return Permit();
   const absl::Cleanup wake_other_classes = [this] { has_changed_.notify_all(); };
   const Semaphore::Permit position = co_await queue_.enter_queue(priority);
@@ -20,13 +20,23 @@ Task<DeviceScheduler::Permit> DeviceScheduler::acquire(Priority priority) {
   pause_virtual_time_ = get_client_virtual_time();
   const MonotonicTime now = loop_.get_monotonic_time();
   pause_start_time_ = now + max_step_duration;
-  co_return Permit(this, {priority, now});
+  co_return Permit(this, {priority, now, byte_count});
+}
+
+Duration DeviceScheduler::compute_charge(const StepFinisher& step, Duration duration) const {
+  if (step.priority != Priority::repair || step.byte_count == 0) return duration;
+  const Duration max_pause =
+      Duration(Duration(1s).count() * step.byte_count / options_.min_repair_bytes_per_second) -
+      duration;
+  const Duration max_charge = max_pause * priority_weights[static_cast<size_t>(Priority::repair)] /
+                              priority_weights[static_cast<size_t>(Priority::client)];
+  return std::clamp(max_charge, duration / max_repair_boost, duration);
 }
 
 void DeviceScheduler::finish_step(const StepFinisher& step) {
   const Duration duration =
       std::min(loop_.get_monotonic_time() - step.start_time, max_step_duration);
-  queue_.charge_duration(step.priority, duration);
+  queue_.charge_duration(step.priority, compute_charge(step, duration));
   // After max_step_duration, another step may have begun.
   if (duration < max_step_duration) pause_start_time_ = step.start_time + duration;
   has_changed_.notify_all();

@@ -12,6 +12,10 @@ struct DeviceSchedulerOptions {
   Duration contention_period = 2s;
   // Bounds one step of a class that yields. A positive multiple of 4096.
   uint64_t step_size = 512 * kibibyte;
+  // Repair gets more than its share, up to max_repair_boost times, while its reads and writes
+  // together are slower than this. A share of time alone would let a slow device prolong the risk
+  // of a loss.
+  uint64_t min_repair_bytes_per_second = 200'000'000;
   // The time of the last client I/O that another event loop, that of the log, sent to the device.
   std::function<MonotonicTime()> get_last_append_time = [] { return MonotonicTime::min(); };
 };
@@ -26,6 +30,7 @@ class DeviceScheduler {
 
     Priority priority;
     MonotonicTime start_time;
+    uint64_t byte_count;
   };
 
  public:
@@ -35,12 +40,13 @@ class DeviceScheduler {
   // A longer step stops excluding others, and is charged only this much. So a stall of the device
   // or of the process is not multiplied.
   static constexpr Duration max_step_duration = 25ms;
+  static constexpr int max_repair_boost = 8;
 
   DeviceScheduler(Scheduler& loop, DeviceSchedulerOptions options)
       : loop_(loop), options_(std::move(options)) {}
 
-  // Hold the result during local I/O of at most get_step_size bytes.
-  Task<Permit> acquire(Priority priority);
+  // Hold the result during local I/O of at most get_step_size bytes. Only repair needs byte_count.
+  Task<Permit> acquire(Priority priority, uint64_t byte_count = 0);
   uint64_t get_step_size(Priority priority, uint64_t uncontended_size) const {
     return is_contended(priority) ? std::min(uncontended_size, options_.step_size)
                                   : uncontended_size;
@@ -54,6 +60,7 @@ class DeviceScheduler {
 
  private:
   Duration get_client_virtual_time() const;
+  Duration compute_charge(const StepFinisher& step, Duration duration) const;
   void finish_step(const StepFinisher& step);
 
   Scheduler& loop_;

@@ -12,9 +12,9 @@ namespace {
 
 class DeviceSchedulerTest : public testing::Test {
  protected:
-  Task<> run_steps(Priority priority, Duration step_duration) {
+  Task<> run_steps(Priority priority, Duration step_duration, uint64_t byte_count = 0) {
     while (true) {
-      const DeviceScheduler::Permit permit = co_await device_.acquire(priority);
+      const DeviceScheduler::Permit permit = co_await device_.acquire(priority, byte_count);
       const MonotonicTime start_time = loop_.get_monotonic_time();
       co_await sleep_for(step_duration);
       used_durations_[priority] += loop_.get_monotonic_time() - start_time;
@@ -63,6 +63,17 @@ TEST_F(DeviceSchedulerTest, YieldsOnlyToClientsAndLessWithABoost) {
   is_log_active_ = false;
   measure_shares();
   EXPECT_NEAR(get_share(Priority::compaction), 1, 0.01);
+}
+
+TEST_F(DeviceSchedulerTest, RaisesTheShareOfRepairToItsMinimumRateWithinABound) {
+  const std::pair<uint64_t, double> cases[] = {
+      {4'000'000, 30.0 / 130}, {400'000, 0.5}, {4000, 240.0 / 340}};
+  for (const auto& [byte_count, expected_share] : cases) {
+    tasks_.spawn(run_steps(Priority::repair, 1ms, byte_count));
+    measure_shares();
+    EXPECT_NEAR(get_share(Priority::repair), expected_share, 0.01) << "byte_count=" << byte_count;
+    tasks_.cancel_all();
+  }
 }
 
 TEST_F(DeviceSchedulerTest, AStallBlocksNoOtherClassAndCausesNoLongerPause) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/safety_rule.h"
+#include "base/slices.h"
 #include "store/engine/compactor.h"
 #include "store/engine/local_store_recovery.h"
 #include "store/engine/put_journal.h"
@@ -353,6 +354,33 @@ Task<Result<std::vector<std::optional<EncodedObject>>>> LocalStore::get(std::vec
                                   verification, priority);
   }));
   co_return objects;
+}
+
+Task<Result<std::vector<std::vector<Hash>>>> LocalStore::group_by_location(std::vector<Hash> hashes,
+                                                                           uint64_t max_bytes) {
+  // A list per pack keeps each sort short.
+  std::map<PackId, std::vector<IndexEntry>> entries_by_pack;
+  for (const auto slice : split_into_slices(std::span(hashes), slice_object_count)) {
+    co_await yield_if_due(Priority::repair);
+    VARVE_CO_ASSIGN_OR_RETURN(const auto locations, co_await components_->index_reader.find(slice));
+    for (size_t index = 0; index < slice.size(); ++index) {
+      const Location location = locations[index].value_or(Location());
+      entries_by_pack[location.pack_id].push_back({slice[index], location});
+    }
+  }
+  std::vector<IndexEntry> entries;
+  entries.reserve(hashes.size());
+  for (auto& [pack_id, pack_entries] : entries_by_pack) {
+    co_await yield_if_due(Priority::repair);
+    std::ranges::sort(pack_entries, {}, [](const auto& entry) { return entry.location.ordinal; });
+    entries.insert(entries.end(), pack_entries.begin(), pack_entries.end());
+  }
+  std::vector<std::vector<Hash>> batches;
+  for (std::span<const IndexEntry> rest = entries; !rest.empty();) {
+    std::ranges::transform(take_entry_batch(rest, max_bytes),
+                           std::back_inserter(batches.emplace_back()), &IndexEntry::hash);
+  }
+  co_return batches;
 }
 
 Task<Result<HashPage>> LocalStore::list_partition(PartitionIndex partition, uint64_t cursor) {

@@ -44,6 +44,9 @@ class LocalStore {
   Task<Result<std::vector<std::optional<EncodedObject>>>> get(
       std::vector<Hash> hashes, Verification verification = Verification::checksum,
       Priority priority = Priority::client);
+  // Divides hashes into batches of about max_bytes whose objects are close together in the packs.
+  Task<Result<std::vector<std::vector<Hash>>>> group_by_location(std::vector<Hash> hashes,
+                                                                 uint64_t max_bytes);
   // Returns the next few thousand hashes at most. cursor is zero or a next_cursor.
   Task<Result<HashPage>> list_partition(PartitionIndex partition, uint64_t cursor = 0);
   // Returns, in ascending order, a superset of the hashes in partitions that are present and were

@@ -11,10 +11,14 @@ namespace varve::store {
 namespace {
 
 constexpr size_t max_concurrent_read_count = 64;
-// One read occupies a device for about as long as the transfer of this many bytes.
-constexpr uint64_t min_read_cost_bytes = 8 * kibibyte;
+// A step that yields leaves some of max_reads_per_device to clients.
+constexpr size_t max_yielding_read_count = 24;
+// Bounds the number of small reads in one step.
+constexpr uint64_t min_read_cost_bytes = 2 * kibibyte;
 // Reading a gap of this size costs less than another request.
 constexpr uint64_t max_read_gap = 32 * kibibyte;
+// Repair needs every sixth record or fewer, and must not read all those between.
+constexpr uint64_t max_repair_read_gap = 4 * kibibyte;
 // Once the block layer's queue is full, a submission blocks the event loop in the kernel.
 constexpr size_t max_reads_per_device = 32;
 constexpr size_t max_batch_entry_count = 1024;
@@ -56,14 +60,15 @@ Task<Result<std::shared_ptr<File>>> PackReader::open_pack(PackId pack_id) {
 
 std::vector<PackReader::RangeRead> PackReader::plan_reads(std::span<const IndexEntry> entries,
                                                           std::span<const size_t> sorted_indexes,
-                                                          uint64_t max_size) const {
+                                                          uint64_t max_size,
+                                                          uint64_t max_gap) const {
   std::vector<RangeRead> ranges;
   for (size_t position = 0; position < sorted_indexes.size(); ++position) {
     const Location& location = entries[sorted_indexes[position]].location;
     const uint64_t end = location.offset + get_record_size(location.stored_size);
     RangeRead* last = ranges.empty() ? nullptr : &ranges.back();
     if (last != nullptr && last->pack_id == location.pack_id && location.offset >= last->offset &&
-        location.offset <= last->end + max_read_gap && end <= last->offset + max_size) {
+        location.offset <= last->end + max_gap && end <= last->offset + max_size) {
       last->end = std::max(last->end, end);
       last->entry_indexes = {last->entry_indexes.data(), last->entry_indexes.size() + 1};
     } else {
@@ -118,16 +123,18 @@ Task<Result<PackReader::Objects>> PackReader::read_objects(std::span<const Index
   std::ranges::sort(indexes, {}, [&](size_t index) { return entries[index].location; });
   const uint64_t step_size = device_.get_step_size(priority, UINT64_MAX);
   const std::vector<RangeRead> ranges =
-      plan_reads(entries, indexes, std::min(options_.max_io_size, step_size));
+      plan_reads(entries, indexes, std::min(options_.max_io_size, step_size),
+                 priority == Priority::repair ? max_repair_read_gap : max_read_gap);
   Objects objects(entries.size());
   for (std::span<const RangeRead> rest = ranges; !rest.empty();) {
     size_t count = 0;
-    for (uint64_t cost_bytes = 0; count < rest.size() && cost_bytes <= step_size / 2; ++count) {
+    uint64_t cost_bytes = 0;
+    for (; count < rest.size() && cost_bytes <= step_size / 2; ++count) {
       cost_bytes += std::max(rest[count].end - rest[count].offset, min_read_cost_bytes);
     }
-    const DeviceScheduler::Permit permit = co_await device_.acquire(priority);
+    const DeviceScheduler::Permit permit = co_await device_.acquire(priority, cost_bytes);
     VARVE_CO_RETURN_IF_ERROR(co_await for_each_concurrently(
-        count, max_concurrent_read_count,
+        count, permit ? max_yielding_read_count : max_concurrent_read_count,
         [&](size_t index) { return read_range(rest[index], entries, objects); }));
     rest = rest.subspan(count);
   }

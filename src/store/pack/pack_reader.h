@@ -46,8 +46,8 @@ class PackReader {
   // Returns null if the pack no longer exists.
   Task<Result<std::shared_ptr<File>>> open_pack(PackId pack_id);
   std::vector<RangeRead> plan_reads(std::span<const IndexEntry> entries,
-                                    std::span<const size_t> sorted_indexes,
-                                    uint64_t max_size) const;
+                                    std::span<const size_t> sorted_indexes, uint64_t max_size,
+                                    uint64_t max_gap) const;
   // Returns an empty Buffer if the record is lost, and an error if its whole device is unreadable.
   Task<Result<Buffer>> reread_record(File& file, Location location);
   Task<Status> read_range(RangeRead range, std::span<const IndexEntry> entries, Objects& objects);

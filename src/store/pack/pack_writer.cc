@@ -135,10 +135,10 @@ Priority PackWriter::get_write_priority() const {
 Task<Status> PackWriter::write_extent(File& file, uint64_t offset, Buffer extent) {
   for (uint64_t position = 0; position < extent.size();) {
     const Priority priority = get_write_priority();
-    const DeviceScheduler::Permit permit = co_await device_.acquire(priority);
     const Buffer piece =
         extent.slice(position, std::min(device_.get_step_size(priority, options_.max_write_size),
                                         extent.size() - position));
+    const DeviceScheduler::Permit permit = co_await device_.acquire(priority, piece.size());
     // The sender deletes its log once the put is acknowledged.
     const bool is_synced = position + piece.size() == extent.size() &&
                            is_rule_enforced("store.sync_before_acknowledging");

@@ -41,9 +41,18 @@ Task<Result<CopyOutcome>> ObjectCopier::copy_to_node(NodeId id, TableVersion tab
   const auto batches = split_into_slices(hashes, options_.repair_batch_hash_count);
   while (true) {
     const uint64_t restart_count = peers_.get_restart_count(id);
+    // The receiver's index is read in hash order, and this node's packs in file order.
+    std::vector<Hash> missing_hashes;
     VARVE_CO_RETURN_IF_ERROR(co_await for_each_concurrently(
-        batches.size(), options_.repair_concurrency,
-        [&](size_t index) { return copy_batch(id, table_version, batches[index], outcome); }));
+        batches.size(), options_.repair_concurrency, [&](size_t index) {
+          return probe_batch(id, table_version, batches[index], missing_hashes);
+        }));
+    VARVE_CO_ASSIGN_OR_RETURN(
+        const auto groups, co_await store_.group_by_location(std::move(missing_hashes),
+                                                             options_.peers.max_put_message_size));
+    VARVE_CO_RETURN_IF_ERROR(co_await for_each_concurrently(
+        groups.size(), options_.repair_concurrency,
+        [&](size_t index) { return send_batch(id, table_version, groups[index], outcome); }));
     // These objects are recent on no other node, so the comparison that follows a restart of the
     // receiver would not cover them.
     if (!is_rule_enforced("store.repair_awaits_published_mark")) co_return outcome;
@@ -79,41 +88,40 @@ Task<Result<std::vector<Hash>>> ObjectCopier::find_missing_hashes(StorePeers::Re
   co_return missing_hashes;
 }
 
-Task<Status> ObjectCopier::copy_batch(NodeId id, TableVersion table_version,
-                                      std::span<const Hash> hashes, CopyOutcome& outcome) {
-  const Semaphore::Permit permit = co_await batch_slots_.acquire();
+Task<Status> ObjectCopier::probe_batch(NodeId id, TableVersion table_version,
+                                       std::span<const Hash> hashes,
+                                       std::vector<Hash>& missing_hashes) {
   if (!peers_.is_writable(id)) {
     co_return make_error(StatusCode::kUnavailable, "store node_id={} is unresponsive", id);
   }
-  const StorePeers::Request request = create_request(id, table_version);
   probed_object_count_ += hashes.size();
-  VARVE_CO_ASSIGN_OR_RETURN(const std::vector<Hash> missing_hashes,
-                            co_await find_missing_hashes(request, hashes));
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const std::vector<Hash> found_hashes,
+      co_await find_missing_hashes(create_request(id, table_version), hashes));
+  missing_hashes.insert(missing_hashes.end(), found_hashes.begin(), found_hashes.end());
+  co_return Status();
+}
 
-  // Each put costs the receiver a sync, so it combines the objects of several reads.
-  std::vector<EncodedObject> objects;
+Task<Status> ObjectCopier::send_batch(NodeId id, TableVersion table_version,
+                                      const std::vector<Hash>& hashes, CopyOutcome& outcome) {
+  const Semaphore::Permit permit = co_await batch_slots_.acquire();
+  VARVE_CO_ASSIGN_OR_RETURN(auto found_objects,
+                            co_await store_.get(hashes, Verification::hash, Priority::repair));
   uint64_t size = 0;
-  for (std::span<const Hash> rest = missing_hashes; !rest.empty();) {
-    const std::span<const Hash> slice = rest.first(std::min(rest.size(), max_get_count));
-    rest = rest.subspan(slice.size());
-    VARVE_CO_ASSIGN_OR_RETURN(auto found_objects,
-                              co_await store_.get(std::vector(slice.begin(), slice.end()),
-                                                  Verification::hash, Priority::repair));
-    for (size_t index = 0; index < slice.size(); ++index) {
-      if (!found_objects[index]) {
-        outcome.skipped_hashes.insert(slice[index]);
-        continue;
-      }
+  for (size_t index = 0; index < hashes.size(); ++index) {
+    if (found_objects[index]) {
       size += found_objects[index]->bytes.size();
-      objects.push_back(*std::move(found_objects[index]));
+    } else {
+      outcome.skipped_hashes.insert(hashes[index]);
     }
-    if (size < options_.peers.max_put_message_size && !rest.empty()) continue;
-    const size_t object_count = objects.size();
-    VARVE_CO_RETURN_IF_ERROR(co_await peers_.put(request, std::exchange(objects, {})));
-    outcome.sent_object_count += object_count;
-    sent_bytes_ += size;
-    repaired_bytes_.Increment(static_cast<double>(std::exchange(size, 0)));
   }
+  std::vector<EncodedObject> objects = collect_present_objects(std::move(found_objects));
+  const size_t object_count = objects.size();
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await peers_.put(create_request(id, table_version), std::move(objects)));
+  outcome.sent_object_count += object_count;
+  sent_bytes_ += size;
+  repaired_bytes_.Increment(static_cast<double>(size));
   co_return Status();
 }
 

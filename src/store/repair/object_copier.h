@@ -37,7 +37,9 @@ class ObjectCopier {
                                          std::span<const Hash> hashes);
   Task<Result<std::vector<Hash>>> find_missing_hashes(StorePeers::Request request,
                                                       std::span<const Hash> hashes);
-  Task<Status> copy_batch(NodeId id, TableVersion table_version, std::span<const Hash> hashes,
+  Task<Status> probe_batch(NodeId id, TableVersion table_version, std::span<const Hash> hashes,
+                           std::vector<Hash>& missing_hashes);
+  Task<Status> send_batch(NodeId id, TableVersion table_version, const std::vector<Hash>& hashes,
                           CopyOutcome& outcome);
 
   meta::NodeContext context_;

@@ -2,9 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include <deque>
-
 #include "base/safety_rule.h"
+#include "runtime/combinators.h"
 
 namespace varve::store {
 
@@ -166,21 +165,7 @@ Task<> Repairer::repair_ranges(const PartitionTable& table, std::vector<RangeRef
   while (!queue.empty() && placement_.get_newest_version() == table.version) {
     const MonotonicTime start_time = context_.runtime.get_monotonic_time();
     const uint64_t initial_bytes = estimate_remaining_bytes();
-    std::vector<Transfer> transfers;
-    for (size_t hash_count = 0; hash_count < options_.repair_step_hash_count && !queue.empty();) {
-      co_await yield_if_due(Priority::repair);
-      const RangeReference range = queue.front();
-      queue.pop_front();
-      finish_partition_if_done(range.partition);
-      if (!repairs_.contains(range.partition)) continue;
-      const Targets targets = select_targets(table.entries[range.partition], range);
-      if (targets.none()) continue;
-      Result<Transfer> transfer =
-          co_await list_transfer(range, targets, options_.repair_step_hash_count - hash_count);
-      if (!transfer.ok()) continue;
-      hash_count += transfer->hashes.size();
-      transfers.push_back(*std::move(transfer));
-    }
+    std::vector<Transfer> transfers = co_await list_step(table, queue);
     transfers = co_await run_transfers(table, std::move(transfers));
     for (const Transfer& transfer : transfers) {
       finish_partition_if_done(transfer.range.partition);
@@ -192,6 +177,36 @@ Task<> Repairer::repair_ranges(const PartitionTable& table, std::vector<RangeRef
     working_time_ =
         working_time_ * rate_decay + (context_.runtime.get_monotonic_time() - start_time);
   }
+}
+
+Task<std::vector<Repairer::Transfer>> Repairer::list_step(const PartitionTable& table,
+                                                          std::deque<RangeReference>& queue) {
+  std::vector<Transfer> transfers;
+  for (size_t hash_count = 0; hash_count < options_.repair_step_hash_count && !queue.empty();) {
+    std::vector<std::pair<RangeReference, Targets>> ranges;
+    while (ranges.size() < options_.repair_concurrency && !queue.empty()) {
+      co_await yield_if_due(Priority::repair);
+      const RangeReference range = queue.front();
+      queue.pop_front();
+      finish_partition_if_done(range.partition);
+      if (!repairs_.contains(range.partition)) continue;
+      const Targets targets = select_targets(table.entries[range.partition], range);
+      if (targets.any()) ranges.emplace_back(range, targets);
+    }
+    std::vector<Task<Result<Transfer>>> listings;
+    listings.reserve(ranges.size());
+    for (const auto& [range, targets] : ranges) {
+      const size_t max_count =
+          divide_rounding_up(options_.repair_step_hash_count - hash_count, ranges.size());
+      listings.push_back(list_transfer(range, targets, max_count));
+    }
+    for (Result<Transfer>& transfer : co_await wait_for_all(std::move(listings))) {
+      if (!transfer.ok()) continue;
+      hash_count += transfer->hashes.size();
+      transfers.push_back(*std::move(transfer));
+    }
+  }
+  co_return transfers;
 }
 
 Repairer::Targets Repairer::select_targets(const PartitionEntry& entry,

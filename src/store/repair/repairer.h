@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "store/repair/object_copier.h"
 #include "store/repair/repair_plan.h"
 #include "store/server/store_service.h"
@@ -41,6 +43,9 @@ class Repairer {
   Task<> read_recent_hashes();
   // Returns when each range is done or has failed, or the table has changed.
   Task<> repair_ranges(const PartitionTable& table, std::vector<RangeReference> ranges);
+  // Removes ranges from queue until their transfers have the hashes of one step.
+  Task<std::vector<Transfer>> list_step(const PartitionTable& table,
+                                        std::deque<RangeReference>& queue);
   // Returns the targets that can accept the range now, and resume at the same key.
   Targets select_targets(const PartitionEntry& entry, RangeReference range) const;
   Task<Result<Transfer>> list_transfer(RangeReference range, Targets targets, size_t max_count);
