@@ -1,5 +1,6 @@
 #include "control/status_collector.h"
 
+#include "base/message.h"
 #include "control/admin.pb.h"
 #include "control/control_methods.h"
 #include "control/mount_record.h"
@@ -122,15 +123,26 @@ Task<> StatusCollector::probe_catalog(ClusterObservation& observation) {
 Task<> StatusCollector::refresh_catalog_totals() { (co_await read_catalog_totals()).IgnoreError(); }
 
 Task<Result<CatalogTotals>> StatusCollector::read_catalog_totals() {
-  VARVE_CO_ASSIGN_OR_RETURN(const auto records, co_await meta::list_messages<disk::DiskRecord>(
-                                                    context_.meta, disk::disk_key_prefix));
-  CatalogTotals totals{.record_count = records.size()};
-  for (const disk::DiskRecord& record : records) {
+  VARVE_CO_ASSIGN_OR_RETURN(meta::ChangeList list, co_await context_.meta.list_changes(
+                                                       disk::disk_key_prefix, cached_revision_));
+  meta::ListResult& listing = list.changes;
+  if (listing.entries.empty() && list.key_count == cached_totals_.record_count) {
+    cache_expiry_time_ = context_.runtime.get_monotonic_time() + catalog_cache_lifetime;
+    co_return cached_totals_;
+  }
+  if (listing.entries.size() != list.key_count) {
+    VARVE_CO_ASSIGN_OR_RETURN(listing, co_await context_.meta.list(disk::disk_key_prefix));
+  }
+  CatalogTotals totals{.record_count = listing.entries.size()};
+  for (const meta::KeyValue& entry : listing.entries) {
+    VARVE_CO_ASSIGN_OR_RETURN(const auto record,
+                              parse_message<disk::DiskRecord>(to_bytes(entry.value)));
     if (record.is_deleted() || record.is_temporary()) continue;
     totals.logical_bytes += record.size_bytes();
     ++(record.is_image() ? totals.image_count : totals.disk_count);
   }
   cached_totals_ = totals;
+  cached_revision_ = listing.revision;
   cache_expiry_time_ = context_.runtime.get_monotonic_time() + catalog_cache_lifetime;
   co_return totals;
 }

@@ -65,6 +65,7 @@ class StatusCollector {
   StatusOptions options_;
   // The totals of a large catalog are reused, and refreshed in the background.
   CatalogTotals cached_totals_;
+  meta::Revision cached_revision_{};
   MonotonicTime cache_expiry_time_ = MonotonicTime::min();
   TaskGroup refresh_task_;
 };
