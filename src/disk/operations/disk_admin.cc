@@ -316,6 +316,7 @@ Task<Status> DiskAdmin::try_delete_disk(DiskId disk_id, bool is_forced) {
   DiskRecord& record = disk.value;
   const bool keeps_history = !record.is_temporary();
   if (!disk.exists() || (record.is_deleted() && keeps_history)) co_return Status();
+  if (record.is_deleted()) co_return co_await discard_disk_record(context_, disk_id);
   if (record.owner_stream_id() != 0) {
     OwnerRequest request = make_owner_request(record);
     request.mutable_delete_disk()->set_is_forced(is_forced);
@@ -323,11 +324,9 @@ Task<Status> DiskAdmin::try_delete_disk(DiskId disk_id, bool is_forced) {
         convert_missing_to_conflict(co_await server_.call_owner(request)).status());
     co_return keeps_history ? Status() : absl::AbortedError("the record is still to be removed");
   }
-  meta::Transaction transaction;
-  if (!record.is_deleted()) {
-    VARVE_CO_ASSIGN_OR_RETURN(
-        transaction, co_await prepare_deletion(context_.meta, record, context_.get_cluster_time()));
-  }
+  VARVE_CO_ASSIGN_OR_RETURN(
+      meta::Transaction transaction,
+      co_await prepare_deletion(context_.meta, record, context_.get_cluster_time()));
   if (keeps_history) {
     transaction.put(key, disk.revision, record.SerializeAsString());
   } else {
@@ -343,6 +342,7 @@ Task<Status> DiskAdmin::undelete_disk(std::string name) {
   NameRecord name_record;
   name_record.set_disk_id(disk.value.id());
   while (disk.value.is_deleted()) {
+    VARVE_CO_RETURN_IF_ERROR(co_await fence_owner(context_, disk.value));
     disk.value.clear_is_deleted();
     disk.value.clear_deleted_at_ns();
     disk.value.clear_deleted_at_uptime_ns();
@@ -373,6 +373,7 @@ Task<Status> DiskAdmin::purge_disk(std::string name) {
     if (!disk->value.is_deleted()) {
       co_return make_error(StatusCode::kFailedPrecondition, "'{}' has been undeleted", name);
     }
+    VARVE_CO_RETURN_IF_ERROR(co_await fence_owner(context_, disk->value));
     meta::Transaction transaction;
     remove_disk_record(transaction, *disk);
     const Result<meta::CommitResult> result = co_await context_.meta.commit(std::move(transaction));

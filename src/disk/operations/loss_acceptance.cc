@@ -49,9 +49,7 @@ Task<Status> try_discard_disk_record(ServerContext& context, DiskId id) {
       VersionedDisk disk,
       co_await read_record<DiskRecord>(context.meta, get_disk_key(id), ReadMode::current));
   if (!disk.exists()) co_return Status();
-  if (const StreamId owner_id{disk.value.owner_stream_id()}; owner_id != StreamId{}) {
-    VARVE_CO_RETURN_IF_ERROR(co_await fence_stream(context, owner_id));
-  }
+  VARVE_CO_RETURN_IF_ERROR(co_await fence_owner(context, disk.value));
   VARVE_CO_ASSIGN_OR_RETURN(
       const bool is_dropped,
       co_await try_drop_disk(context.meta, std::move(disk), context.get_cluster_time()));
@@ -86,6 +84,11 @@ Task<Result<std::vector<LostStream>>> find_lost_streams(ServerContext& context) 
 Task<Status> end_lost_stream(ServerContext& context, StreamId id) {
   return retry_with_backoff(context.options.operation_timeout,
                             [&context, id](bool) { return try_end_lost_stream(context, id); });
+}
+
+Task<Status> fence_owner(ServerContext& context, const DiskRecord& record) {
+  if (record.owner_stream_id() == 0) co_return Status();
+  co_return co_await fence_stream(context, StreamId{record.owner_stream_id()});
 }
 
 Task<Status> discard_disk_record(ServerContext& context, DiskId id) {

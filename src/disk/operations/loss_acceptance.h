@@ -1,5 +1,6 @@
 #pragma once
 
+#include "disk/disk_record.pb.h"
 #include "disk/server_context.h"
 
 // What an administrator can give up after the cluster has lost more than two nodes.
@@ -21,5 +22,8 @@ Task<Status> end_lost_stream(ServerContext& context, StreamId id);
 // Removes the record of a live disk without reading its history, which may be damaged. Its owner is
 // fenced, so that owner's other disks fail over.
 Task<Status> discard_disk_record(ServerContext& context, DiskId id);
+
+// Fences the stream that owns the disk, if one does, so that the caller may write the record.
+Task<Status> fence_owner(ServerContext& context, const DiskRecord& record);
 
 }  // namespace varve::disk

@@ -157,12 +157,37 @@ class OwnerOperation {
   }
 
   Task<Status> delete_disk(const OwnerRequest::Delete& request) {
-    VARVE_CO_RETURN_IF_ERROR(co_await exclude_writers(request.is_forced()));
+    const bool is_release_deferred = co_await lacks_space_to_fold();
+    if (!is_release_deferred) {
+      VARVE_CO_RETURN_IF_ERROR(co_await exclude_writers(request.is_forced()));
+    } else if (!request.is_forced()) {
+      VARVE_CO_RETURN_IF_ERROR(co_await check_no_writer());
+    }
+    disk_.block_writes();
     DiskRecord record = disk_.record.value;
     VARVE_CO_ASSIGN_OR_RETURN(
         meta::Transaction transaction,
         co_await prepare_deletion(context_.meta, record, context_.get_cluster_time()));
-    co_return co_await stream_.release_disk(disk_, std::move(record), std::move(transaction));
+    if (!is_release_deferred) {
+      co_return co_await stream_.release_disk(disk_, std::move(record), std::move(transaction));
+    }
+    // The disk stays owned until its entries are folded, or until a purge frees the space.
+    VARVE_CO_RETURN_IF_ERROR(
+        co_await stream_.update_record(disk_, std::move(record), std::move(transaction)));
+    for (const auto& [id, attachment] : disk_.open_attachments) {
+      disk_.close_attachment(*attachment, absl::UnavailableError("the disk has been deleted"));
+    }
+    co_return Status();
+  }
+
+  Task<bool> lacks_space_to_fold() {
+    if (disk_.unfolded.empty() || !context_.store.is_full() ||
+        context_.membership.get_cluster_version() < meta::ClusterVersion::v2) {
+      co_return false;
+    }
+    FoldPipeline& pipeline = stream_.get_fold_pipeline();
+    (co_await pipeline.wait_for_fold(context_.get_deadline(1s))).IgnoreError();
+    co_return absl::IsResourceExhausted(pipeline.get_last_error());
   }
 
   OwnedStream& stream_;
@@ -181,6 +206,7 @@ Task<Result<OwnerResponse>> perform_owner_request(LocalDisk local, OwnerRequest 
   } else if (!request.has_describe()) {
     const Semaphore::Permit lock = co_await disk.operation_mutex.acquire();
     if (disk.is_closed()) co_return absl::AbortedError("the disk has left this server");
+    if (disk.record.value.is_deleted()) co_return absl::NotFoundError("the disk has been deleted");
     OwnerOperation operation(local);
     VARVE_CO_RETURN_IF_ERROR(co_await operation.perform(request, response));
   }

@@ -19,7 +19,9 @@ Task<Result<DiskLocation>> DiskLocator::try_locate_disk(LocateRequest& request,
   VARVE_CO_ASSIGN_OR_RETURN(
       VersionedDisk record,
       co_await read_record<DiskRecord>(context_.meta, get_disk_key(request.disk_id), read_mode));
-  if (!record.exists() || record.value.is_deleted() || record.value.is_image()) {
+  // A deleted disk has an owner while the store lacks the space to fold its entries.
+  if (!record.exists() || (record.value.is_deleted() && record.value.owner_stream_id() == 0) ||
+      record.value.is_image()) {
     co_return make_error(read_mode == ReadMode::hint ? StatusCode::kAborted : StatusCode::kNotFound,
                          "the disk has been deleted");
   }

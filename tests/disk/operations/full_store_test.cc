@@ -1,0 +1,91 @@
+// The ways out of a full store.
+
+#include <random>
+
+#include "disk/disk_cluster.h"
+
+namespace varve::disk {
+namespace {
+
+// Node 0 owns "large", which holds nearly all data, and "kept".
+class FullStoreTest : public testing::Test, public DiskCluster {
+ protected:
+  static constexpr uint32_t large_size = 8 * mebibyte;
+  static constexpr Duration retention = 1h;
+
+  FullStoreTest() : DiskCluster(1, {.max_fold_delay = 1h}) {}
+
+  void create_disks(Duration large_retention = retention) {
+    NewDisk disk = make_new_disk("large", large_size);
+    disk.settings.set_retention_ns(large_retention.count());
+    ASSERT_OK(run_admin(get_admin().create_disk(disk)));
+    ASSERT_OK(create_disk("kept"));
+    large = attach(0, "large").value();
+    kept = attach(0, "kept").value();
+    std::string text(large_size, 0);
+    std::ranges::generate(text, std::mt19937(get_node(0).get_context().runtime.get_random()));
+    ASSERT_OK(write_text(large, text));
+    ASSERT_OK(fold_disk("large"));
+  }
+
+  // Other files take all but free_bytes of each device.
+  void fill_devices(uint64_t free_bytes) {
+    run_for(5s);
+    for (size_t index = 0; index < node_count; ++index) {
+      simulator::SimulatedDisk& device = get_host(index).get_disk();
+      device.get_options().capacity_bytes = device.get_used_bytes() + free_bytes;
+    }
+    run_for(3s);
+    ASSERT_TRUE(get_store(0).is_full());
+  }
+
+  void delete_with_unfolded_writes() {
+    create_disks();
+    ASSERT_OK(write_text(large, "unfolded"));
+    ASSERT_OK(write_text(kept, "kept"));
+    fill_devices(0);
+    ASSERT_FALSE(fold_disk("large").ok());
+    EXPECT_EQ(run_admin(get_admin().delete_disk("large")).code(), StatusCode::kFailedPrecondition);
+    ASSERT_OK(run_admin(get_admin().delete_disk("large", /*is_forced=*/true)));
+    EXPECT_FALSE(read_text(large, 0, 1).ok());
+  }
+
+  Status trim_range(uint64_t offset, uint32_t length) {
+    return run(
+        submit_and_wait(large, {.operation = Operation::trim, .offset = offset, .length = length}));
+  }
+
+  TestClient large;
+  TestClient kept;
+};
+
+TEST_F(FullStoreTest, DeletingAndPurgingADiskThatCannotBeFoldedFreesItsSpace) {
+  delete_with_unfolded_writes();
+  ASSERT_OK(run_admin(get_admin().purge_disk("large")));
+  ASSERT_OK(collect_garbage());
+  ASSERT_TRUE(run_until([&] { return !get_store(1).is_full(); }));
+  EXPECT_OK(check_contents(1, "kept", "kept"));
+  EXPECT_OK(write_text(attach(1, "kept").value(), "new"));
+  EXPECT_OK(fold_disk("kept"));
+}
+
+TEST_F(FullStoreTest, ADiskThatIsDeletedBeforeItsFoldKeepsEveryWrite) {
+  delete_with_unfolded_writes();
+  ASSERT_OK(run_admin(get_admin().undelete_disk("large")));
+  EXPECT_OK(check_contents(1, "large", "unfolded"));
+  ASSERT_OK(run_admin(get_admin().delete_disk("large")));
+
+  get_host(1).kill();
+  for (size_t index = 0; index < node_count; ++index) get_host(index).get_disk().get_options() = {};
+  for (int pass = 0; pass < 30; ++pass) {
+    run_admin(get_admin().recover_orphans()).IgnoreError();
+    run_for(1s);
+  }
+  meta::MetaStore& meta = get_node(node_count - 1).get_context().meta;
+  EXPECT_EQ(run_admin(find_deleted_disk(meta, "large")).value().value.owner_stream_id(), 0);
+  ASSERT_OK(run_admin(get_admin().undelete_disk("large")));
+  EXPECT_OK(check_contents(2, "large", "unfolded"));
+}
+
+}  // namespace
+}  // namespace varve::disk
