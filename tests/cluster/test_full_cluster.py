@@ -8,7 +8,7 @@ import random
 import pytest
 
 from local_cluster import MEBIBYTE, wait_until
-from nbd_client import NbdClient, NbdError, read_export
+from nbd_client import TRIM, NbdClient, NbdError, read_export
 
 NODE_CAPACITY = 256 * MEBIBYTE
 UNIQUE_CAPACITY = 5 * NODE_CAPACITY // 3
@@ -97,3 +97,24 @@ def test_full_cluster_refuses_writes_and_keeps_history(start_cluster, is_paced):
     assert_history_is_complete(cluster, address, "kept", kept)
     wait_until(lambda: not cluster.get_status()["warnings"], "the warnings ended")
     cluster.wait_until_healthy()
+
+
+def test_guest_frees_a_full_cluster_by_trimming(start_cluster):
+    cluster = start_cluster("--node-capacity", NODE_CAPACITY, "--retention", "2s")
+    cluster.create_disk("filler", 2 * UNIQUE_CAPACITY // MEBIBYTE * MEBIBYTE)
+    client = NbdClient(cluster.start_gateway(), "filler")
+
+    def try_write(offset):
+        try:
+            client.write(offset, random.randbytes(MEBIBYTE))
+        except NbdError as error:
+            assert error.code == errno.ENOSPC
+            return False
+        return True
+
+    end_offset = next(offset for offset in itertools.count(0, MEBIBYTE) if not try_write(offset))
+    client.call(TRIM, 0, end_offset)
+    wait_until(lambda: cluster.get_status()["stored_bytes"] < UNIQUE_CAPACITY,
+               "the trimmed blocks were reclaimed")
+    wait_until(lambda: try_write(0), "a write was accepted")
+    assert client.read(MEBIBYTE, MEBIBYTE) == bytes(MEBIBYTE)

@@ -22,7 +22,7 @@ uint64_t compute_write_cost(uint64_t payload_size) {
 bool AdmissionController::try_admit_write(DiskAdmission& disk, uint64_t payload_size) {
   const uint64_t cost = compute_write_cost(payload_size);
   const bool is_guaranteed = charge_guarantee(disk, cost);
-  if (!has_disk_capacity(disk)) return false;
+  if (!has_disk_capacity(disk) || (payload_size == 0 && must_trims_wait())) return false;
   if (waiters_.empty() && has_capacity()) {
     used_reserve_bytes_ = 0;
     return true;
@@ -36,6 +36,7 @@ bool AdmissionController::try_admit_write(DiskAdmission& disk, uint64_t payload_
 
 Task<> AdmissionController::admit_write(OwnedDisk& disk, uint64_t payload_size) {
   while (!has_disk_capacity(disk.admission) && !disk.is_closed()) co_await disk.changed.wait();
+  while (payload_size == 0 && must_trims_wait()) co_await may_trims_proceed_.wait();
   const uint64_t cost = compute_write_cost(payload_size);
   const uint64_t start_tag = std::max(disk.admission.finish_tag, virtual_time_);
   disk.admission.finish_tag = start_tag + cost;
@@ -70,6 +71,7 @@ bool AdmissionController::charge_guarantee(DiskAdmission& disk, uint64_t cost) {
 }
 
 void AdmissionController::notify_capacity() {
+  may_trims_proceed_.notify_all();
   if (!waiters_.empty()) waiters_.begin()->second->notify_all();
 }
 
@@ -92,14 +94,28 @@ uint64_t AdmissionController::get_max_unfolded_bytes() const {
   return std::min(context_.options.max_unfolded_bytes, std::max(thread_headroom_bytes, min_bytes));
 }
 
+// A trim lets a guest free space, so it may use the reserve of folds, but not that of expiry.
+bool AdmissionController::has_space_for(Operation operation) const {
+  return !context_.store.is_full() ||
+         (operation != Operation::write && context_.store.estimate_headroom_per_node() > 0);
+}
+
+bool AdmissionController::must_trims_wait() const {
+  return context_.store.is_full() && has_space_for(Operation::trim) && !has_backlog_capacity();
+}
+
 // A write that will be refused needs no room.
 bool AdmissionController::has_capacity() const {
+  return has_backlog_capacity() || context_.store.is_full();
+}
+
+bool AdmissionController::has_backlog_capacity() const {
   const uint64_t max_bytes = get_max_unfolded_bytes();
   const uint64_t unavailable_bytes =
       max_bytes / reserve_divisor + subtract_saturating(get_max_fold_bytes(), fold_progress_bytes_);
   return (backlog_.get_total_bytes() < max_bytes - unavailable_bytes &&
           backlog_.get_in_flight_bytes() < context_.options.max_in_flight_bytes) ||
-         writer_.is_fenced() || context_.store.is_full();
+         writer_.is_fenced();
 }
 
 bool AdmissionController::is_congested() const {

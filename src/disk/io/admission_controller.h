@@ -21,6 +21,8 @@ class AdmissionController {
   // Call admit_write only after try_admit_write has returned false.
   bool try_admit_write(DiskAdmission& disk, uint64_t payload_size);
   Task<> admit_write(OwnedDisk& disk, uint64_t payload_size);
+  // False if the store is too full for a request that has been admitted.
+  bool has_space_for(Operation operation) const;
   // Adds the cost of the blocks that range covers in part, which the fold must read.
   void charge_partial_blocks(DiskAdmission& disk, ByteRange range);
 
@@ -42,6 +44,8 @@ class AdmissionController {
  private:
   uint64_t get_max_unfolded_bytes() const;
   bool has_capacity() const;
+  bool has_backlog_capacity() const;
+  bool must_trims_wait() const;
   bool has_disk_capacity(const DiskAdmission& disk) const {
     return disk.in_flight_bytes < context_.options.max_disk_in_flight_bytes;
   }
@@ -52,6 +56,7 @@ class AdmissionController {
   const log::StreamWriter& writer_;
   const Backlog& backlog_;
   std::multimap<uint64_t, Condition*> waiters_;  // By start tag.
+  Condition may_trims_proceed_;
   uint64_t virtual_time_ = 0;
   uint64_t used_reserve_bytes_ = 0;
   uint64_t fold_progress_bytes_ = 0;

@@ -112,7 +112,9 @@ class DiskAttachment final : public ReadingAttachment {
     if (is_request_applied(disk_.attachment_state, id, request.request_number)) {
       return disk_.unfolded.get_last_sequence();
     }
-    if (get_store().is_full()) return absl::ResourceExhaustedError("the cluster is full");
+    if (!stream_.admission.has_space_for(request.operation)) {
+      return absl::ResourceExhaustedError("the cluster is full");
+    }
     state_.has_written = true;
     stream_.admission.charge_partial_blocks(disk_.admission,
                                             ByteRange::from_length(request.offset, request.length));

@@ -87,5 +87,22 @@ TEST_F(FullStoreTest, ADiskThatIsDeletedBeforeItsFoldKeepsEveryWrite) {
   EXPECT_OK(check_contents(2, "large", "unfolded"));
 }
 
+TEST_F(FullStoreTest, AcceptsTrimsWithABoundedBacklogAndReclaimsTheirBlocks) {
+  create_disks(10s);
+  fill_devices(2 * mebibyte);
+  EXPECT_EQ(write_text(kept, "refused").code(), StatusCode::kResourceExhausted);
+  ASSERT_OK(trim_range(0, 512));
+  for (uint64_t offset = block_size; offset < large_size; offset += block_size) {
+    ASSERT_OK(trim_range(offset, block_size)) << "offset=" << offset;
+    ASSERT_LT(run(get_node(0).call(get_service(0).get_status())).unfolded_bytes, 256 * kibibyte);
+  }
+  ASSERT_OK(fold_disk("large"));
+  run_for(20s);
+  ASSERT_OK(run_admin(get_admin().expire_history()));
+  ASSERT_OK(collect_garbage());
+  ASSERT_TRUE(run_until([&] { return !get_store(0).is_full(); }));
+  EXPECT_OK(write_text(kept, "accepted"));
+}
+
 }  // namespace
 }  // namespace varve::disk
