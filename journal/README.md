@@ -22,6 +22,8 @@ record their time; [docs](../README.md#documentation) describe the present.
 - [Garbage collection](garbage-collection.md)
 - [The NBD server and the gateway](nbd-and-gateway.md)
 - [The control plane and the command line](control-plane.md)
+- [Commands that destroy or misread](destructive-commands.md)
+- [Importing images as people download them](image-import.md)
 
 ## Speed
 
