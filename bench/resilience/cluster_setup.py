@@ -16,6 +16,8 @@ def add_cluster_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--base-port", type=int, default=30000)
     parser.add_argument("--tls", action=argparse.BooleanOptionalAction, default=False,
                         help="use a `cluster init` cluster instead of `cluster up`")
+    parser.add_argument("--erasure-coding", action=argparse.BooleanOptionalAction,
+                        help="override that setting of --binary's clusters")
     parser.add_argument("--output", type=Path, help="receives the measurements as JSON")
 
 
@@ -36,6 +38,8 @@ def create_cluster(arguments: argparse.Namespace, *up_arguments: object,
                    binary: Path | None = None) -> Iterator[Cluster]:
     """Leaving the context ends the processes and deletes the data."""
     arguments.directory.mkdir(parents=True, exist_ok=True)
+    if arguments.erasure_coding is not None and binary in (None, arguments.binary):
+        up_arguments += ("--erasure-coding" if arguments.erasure_coding else "--no-erasure-coding",)
     with ExitStack() as stack:
         directory = stack.enter_context(
             tempfile.TemporaryDirectory(dir=arguments.directory.resolve()))

@@ -34,6 +34,7 @@ class SecuredCluster(Cluster):
         threads = f",threads={options['--threads']}" if "--threads" in options else ""
         self.run_varve(
             "cluster", "init", "--retention", options.get("--retention", "72h"), "--allow-purge",
+            *(flag for flag in up_arguments if str(flag).endswith("-erasure-coding")),
             "--node", *(f"{format_address(node_id)},data={directory}/data-{node_id},"
                         f"domain=host-{node_id}{threads}" for node_id in node_ids),
             "--etcd", *(format_address(index + 1, ETCD_PORT_OFFSET)

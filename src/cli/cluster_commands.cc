@@ -11,6 +11,14 @@
 namespace varve::cli {
 namespace {
 
+// CLI11 would reset a variable that is bound to an absent flag.
+void add_erasure_coding_flag(CLI::App& app, auto& has_erasure_coding) {
+  app.add_flag_function(
+      "--erasure-coding,!--no-erasure-coding",
+      [&](int64_t count) { has_erasure_coding = count > 0; },
+      "Store new blocks in erasure-coded stripes instead of three copies");
+}
+
 constexpr uint64_t min_node_capacity_bytes = 16 * mebibyte;
 
 struct DirectoryArguments {
@@ -58,6 +66,7 @@ void add_up_command(CommandLine& command_line, CLI::App& group) {
                      "The first of the 1,000 ports that the cluster may use (default: 10809)");
   add_parsed_option(app, "--retention", "DURATION", settings.retention, parse_retention,
                     "The default retention of new disks (default: 72h)");
+  add_erasure_coding_flag(app, settings.has_erasure_coding);
   add_parsed_option(app, "--node-capacity", "SIZE", settings.node_capacity_bytes, parse_capacity,
                     "The limit on each node's block store (default: its file system)");
 }
@@ -114,6 +123,7 @@ void add_init_command(CommandLine& command_line, CLI::App& group) {
       ->type_name("HOST[:PORT]");
   add_parsed_option(app, "--retention", "DURATION", settings.retention, parse_retention,
                     "The default retention of new disks (default: 72h)");
+  add_erasure_coding_flag(app, settings.has_erasure_coding);
   app.add_flag("--allow-purge", settings.allow_purge, "Let administrators drop history early");
   app.add_flag("--plaintext", settings.is_plaintext,
                "Use no TLS and no credentials: whoever reaches a port controls the cluster");

@@ -176,7 +176,8 @@ Result<node::ClusterConfig> create_deployment(const node::Path& directory,
   node::ClusterConfig config = relocate_config({.cluster_id = node::generate_cluster_id(),
                                                 .is_plaintext = settings.is_plaintext,
                                                 .retention = settings.retention,
-                                                .allow_purge = settings.allow_purge},
+                                                .allow_purge = settings.allow_purge,
+                                                .has_erasure_coding = settings.has_erasure_coding},
                                                directory);
   for (const std::string& specification : settings.node_specifications) {
     VARVE_RETURN_IF_ERROR(

@@ -11,6 +11,7 @@ struct DeploymentSettings {
   std::vector<std::string> etcd_specifications;  // Empty selects the hosts of the first five nodes.
   Duration retention = 72h;
   bool allow_purge = false;
+  bool has_erasure_coding = node::ClusterConfig().has_erasure_coding;
   bool is_plaintext = false;
 };
 

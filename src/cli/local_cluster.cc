@@ -66,6 +66,7 @@ Status apply_settings(const LocalClusterSettings& settings, node::ClusterConfig&
     node.data_directories = {config.directory / node::get_node_name(node.id)};
     config.nodes.push_back(std::move(node));
   }
+  config.has_erasure_coding = settings.has_erasure_coding.value_or(config.has_erasure_coding);
   config.retention = settings.retention.value_or(config.retention);
   for (node::NodeConfig& node : config.nodes) {
     node.server_thread_count = settings.server_thread_count.value_or(node.server_thread_count);
@@ -217,6 +218,7 @@ Result<node::ClusterConfig> update_config(const node::Path& config_path,
   if (config == previous_config) return config;
   VARVE_RETURN_IF_ERROR(node::validate_cluster_config(config));
   if (config.retention != previous_config.retention ||
+      config.has_erasure_coding != previous_config.has_erasure_coding ||
       !std::equal(previous_config.nodes.begin(), previous_config.nodes.end(),
                   config.nodes.begin())) {
     VARVE_RETURN_IF_ERROR(stop_processes(list_node_processes(previous_config)));

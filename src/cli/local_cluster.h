@@ -15,6 +15,7 @@ struct LocalClusterSettings {
   std::optional<uint32_t> server_thread_count;
   std::optional<uint16_t> base_port;
   std::optional<Duration> retention;
+  std::optional<bool> has_erasure_coding;
   std::optional<uint64_t> node_capacity_bytes;
 };
 

@@ -52,7 +52,7 @@ Task<> Controller::run_leader_tasks() {
   uint64_t disk_count = 0;
   TaskGroup tasks;
   tasks.spawn(failure_detector_.detect_failures());
-  tasks.spawn(store::maintain_partition_table(context_));
+  tasks.spawn(store::maintain_partition_table(context_, options_.block_layout));
   tasks.spawn(services_.clock.persist_uptime_periodically());
   gc::GcScheduler gc_scheduler(context_, services_.gc_coordinator);
   tasks.spawn(run_periodic_task("recover_orphans", options_.orphan_recovery_interval, [this] {

@@ -7,6 +7,7 @@
 #include "control/status_collector.h"
 #include "gc/gc_coordinator.h"
 #include "meta/synchronized_clock.h"
+#include "store/placement/partition_table.h"
 
 namespace varve::control {
 
@@ -20,6 +21,7 @@ struct ControllerOptions {
   Duration usage_estimate_interval = 5min;
   Duration record_cleanup_interval = 10min;
   Duration version_check_interval = 1s;
+  store::BlockLayout block_layout = store::BlockLayout::replicas;
 };
 
 // Competes for the controller role, and while it has the role, performs the cluster's background

@@ -116,7 +116,11 @@ Task<Status> GcCoordinator::finish_cycle(CycleRecordWriter& writer) {
   status_ = {};
   GcCycle cycle(context_, store_, options_, writer, status_);
   VARVE_CO_RETURN_IF_ERROR(co_await cycle.mark_objects());
-  if (record.open_cycle().is_sweeping()) VARVE_CO_RETURN_IF_ERROR(co_await cycle.sweep_nodes());
+  if (record.open_cycle().is_sweeping()) {
+    VARVE_CO_RETURN_IF_ERROR(co_await cycle.sweep_nodes());
+    VARVE_CO_ASSIGN_OR_RETURN(const auto table, co_await read_partition_table(context_.meta));
+    if (!table.groups.empty()) VARVE_CO_RETURN_IF_ERROR(co_await cycle.collect_stripes());
+  }
   if (record.open_cycle().is_thorough()) VARVE_CO_RETURN_IF_ERROR(co_await cycle.compact_nodes());
 
   GcSummary summary = cycle.get_summary();

@@ -102,6 +102,24 @@ Task<Status> GcCycle::sweep_nodes() {
   co_return Status();
 }
 
+Task<Status> GcCycle::collect_stripes() {
+  GcJobRequest request;
+  request.set_epoch(summary_.epoch());
+  request.set_is_thorough(cycle_.is_thorough());
+  const auto collect_on_node = [&](NodeId id, std::string address) -> Task<Result<bool>> {
+    VARVE_CO_ASSIGN_OR_RETURN(
+        const auto response,
+        co_await context_.rpc.call_with_message<GcStripeResponse>(
+            std::move(address), collect_stripes_method, request, options_.request_timeout));
+    summary_.set_deleted_bytes(summary_.deleted_bytes() + response.deleted_bytes());
+    if (!response.error().empty())
+      summary_.add_warnings(
+          fmt::format("node {} kept stripes with garbage: {}", id, response.error()));
+    co_return response.is_finished();
+  };
+  co_return co_await nodes_.run_on_nodes(collect_on_node);
+}
+
 Task<Status> GcCycle::compact_nodes() {
   GcJobRequest request;
   request.set_epoch(summary_.epoch());

@@ -18,6 +18,8 @@ class GcCycle {
 
   Task<Status> mark_objects();
   Task<Status> sweep_nodes();
+  // Follows the sweep.
+  Task<Status> collect_stripes();
   // Waits until the nodes have reclaimed nearly all of the garbage.
   Task<Status> compact_nodes();
   const GcSummary& get_summary() const { return summary_; }

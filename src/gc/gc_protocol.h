@@ -18,6 +18,8 @@ inline constexpr rpc::Method sweep_method{0x0516};           // GcJobRequest -> 
 inline constexpr rpc::Method compact_method{0x0519};         // GcJobRequest -> GcCompactResponse
 inline constexpr rpc::Method find_stored_method{0x0517};     // GcLookup -> GcLookupResponse
 inline constexpr rpc::Method find_unmarked_method{0x0518};   // GcLookup -> GcLookupResponse
+// GcJobRequest -> GcStripeResponse
+inline constexpr rpc::Method collect_stripes_method{0x0530};
 
 using PartitionList = google::protobuf::RepeatedField<uint32_t>;
 

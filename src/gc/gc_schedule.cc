@@ -45,6 +45,7 @@ std::string_view find_immediate_reason(const GcScheduleOptions& options, const G
   if (baseline.age < options.min_interval) return {};
   if (const auto reason = find_space_reason(options, baseline, usage); !reason.empty())
     return reason;
+  if (std::ranges::any_of(usage, &GcUsage::needs_narrowing)) return "narrowing";
   const Duration pause = pause_per_cycle_duration * baseline.get_duration();
   if (has_lost_copies && baseline.age >= pause) return "loss";
   const bool is_repeat_due = baseline.age >= std::max(pause, min_repeat_interval);

@@ -1,7 +1,10 @@
 #include "gc/gc_service.h"
 
 #include "gc/mark_task.h"
+#include "gc/owner_lookup.h"
 #include "store/engine/saved_marks.h"
+#include "store/stripe/stripe_collector.h"
+#include "store/stripe/stripe_node.h"
 
 namespace varve::gc {
 
@@ -35,6 +38,7 @@ GcService::GcService(meta::NodeContext context, rpc::RpcServer& server,
       options_(options),
       task_job_(options.poll_duration, options.abandon_timeout),
       sweep_job_(options.poll_duration, reclaim_abandon_timeout),
+      stripe_job_(options.poll_duration, reclaim_abandon_timeout),
       compaction_job_(options.poll_duration, reclaim_abandon_timeout) {
   register_method(server, get_usage_method, *this, &GcService::get_usage);
   register_method(server, subscribe_method, *this, &GcService::subscribe_to_marks);
@@ -43,6 +47,7 @@ GcService::GcService(meta::NodeContext context, rpc::RpcServer& server,
   register_method(server, finish_task_method, *this, &GcService::finish_task);
   register_method(server, complete_marks_method, *this, &GcService::complete_marks);
   register_method(server, sweep_method, *this, &GcService::poll_sweep);
+  register_method(server, collect_stripes_method, *this, &GcService::poll_stripe_collection);
   register_method(server, compact_method, *this, &GcService::poll_compaction);
   register_method(server, find_stored_method, *this, &GcService::find_stored);
   register_method(server, find_unmarked_method, *this, &GcService::find_unmarked);
@@ -59,6 +64,8 @@ Task<Result<GcUsage>> GcService::get_usage(GcUsageRequest request) {
   response.set_free_bytes(
       subtract_saturating(usage.headroom_bytes + usage.stored_bytes, usage.live_bytes));
   response.set_is_full(usage.is_full);
+  response.set_needs_narrowing(
+      store_node_.get_stripe_node().repairer.create_report().narrowing_groups_size() > 0);
   co_return response;
 }
 
@@ -122,15 +129,21 @@ Task<Result<GcSweepResponse>> GcService::poll_sweep(GcJobRequest request) {
   co_return response;
 }
 
+Task<Result<GcStripeResponse>> GcService::poll_stripe_collection(GcJobRequest request) {
+  return stripe_job_.poll(request.epoch(), collect_stripes(request));
+}
+
 Task<Result<GcCompactResponse>> GcService::poll_compaction(GcJobRequest request) {
   return compaction_job_.poll(request.epoch(), compact_store());
 }
 
 Task<Result<GcLookupResponse>> GcService::find_stored(GcLookup lookup) {
-  VARVE_CO_ASSIGN_OR_RETURN(const auto is_stored,
-                            co_await local_store_.contains(parse_hashes(lookup)));
+  std::vector<Hash> hashes = parse_hashes(lookup);
   GcLookupResponse response;
-  for (const bool is_match : is_stored) response.add_is_match(is_match);
+  response.mutable_is_match()->Resize(static_cast<int>(hashes.size()), false);
+  VARVE_CO_ASSIGN_OR_RETURN(const auto matches,
+                            co_await local_store_.find_by_prefix(std::move(hashes)));
+  for (const auto& match : matches) response.set_is_match(static_cast<int>(match.hash_index), true);
   co_return response;
 }
 
@@ -158,6 +171,24 @@ Task<Result<GcSweepResponse>> GcService::sweep_store(GcJobRequest request) {
   *response.mutable_swept_partitions() = to_partition_list(result.swept_partitions);
   *response.mutable_intact_partitions() = to_partition_list(result.intact_partitions);
   response.set_deferred_partition_count((deferred_partitions & ~result.swept_partitions).count());
+  co_return response;
+}
+
+Task<Result<GcStripeResponse>> GcService::collect_stripes(GcJobRequest request) {
+  store::StripeNode& node = store_node_.get_stripe_node();
+  const GcEpoch epoch{request.epoch()};
+  const auto find_live_blocks = [&](std::vector<Hash> hashes) -> Task<std::vector<bool>> {
+    const auto table = node.placement.get_table();
+    co_return co_await find_live_objects(context_, *table, epoch, std::move(hashes));
+  };
+  const double max_garbage_ratio =
+      store::select_max_garbage_ratio(local_store_.get_usage(), request.is_thorough());
+  store::StripeCollector collector(context_, node.placement, node.peers, cluster_store_,
+                                   {epoch, find_live_blocks, max_garbage_ratio});
+  const Status status = co_await collector.collect_stripes();
+  GcStripeResponse response;
+  response.set_deleted_bytes(collector.get_result().garbage_bytes);
+  response.set_error(std::string(status.message()));
   co_return response;
 }
 

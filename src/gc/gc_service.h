@@ -25,11 +25,13 @@ class GcService {
   Task<Result<GcEmpty>> finish_task(GcEndMarker marker);
   Task<Result<GcEmpty>> complete_marks(GcCompletion completion);
   Task<Result<GcSweepResponse>> poll_sweep(GcJobRequest request);
+  Task<Result<GcStripeResponse>> poll_stripe_collection(GcJobRequest request);
   Task<Result<GcCompactResponse>> poll_compaction(GcJobRequest request);
   Task<Result<GcLookupResponse>> find_stored(GcLookup lookup);
   Task<Result<GcLookupResponse>> find_unmarked(GcLookup lookup);
 
   Task<Result<GcSweepResponse>> sweep_store(GcJobRequest request);
+  Task<Result<GcStripeResponse>> collect_stripes(GcJobRequest request);
   Task<Result<GcCompactResponse>> compact_store();
 
   meta::NodeContext context_;
@@ -40,6 +42,7 @@ class GcService {
   int64_t takeover_revision_ = 0;  // Of the newest coordinator that has assigned a task.
   PolledJob<GcTaskResponse> task_job_;
   PolledJob<GcSweepResponse> sweep_job_;
+  PolledJob<GcStripeResponse> stripe_job_;
   PolledJob<GcCompactResponse> compaction_job_;
 };
 

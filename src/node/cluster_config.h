@@ -54,6 +54,9 @@ struct ClusterConfig {
 
   Duration retention = 72h;
   bool allow_purge = false;
+  // Stores new blocks in stripes, which take about half the space of three copies. It is off until
+  // stripes have passed the fault runs; see journal/stripes.md.
+  bool has_erasure_coding = false;
   Duration lost_after = 5min;
   Duration gc_interval = 6h;  // An upper bound. Zero turns automatic collection off.
   Duration max_fold_delay = 10s;

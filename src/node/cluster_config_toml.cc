@@ -30,6 +30,7 @@ void visit_cluster_keys(ClusterConfig& config, auto& visitor) {
   visitor.visit_key("revoked_credentials", config.revoked_credentials);
   visitor.visit_key("retention", config.retention);
   visitor.visit_key("allow_purge", config.allow_purge);
+  visitor.visit_key("erasure_coding", config.has_erasure_coding);
   visitor.visit_key("lost_after", config.lost_after);
   visitor.visit_key("gc_interval", config.gc_interval);
   visitor.visit_key("max_fold_delay", config.max_fold_delay);

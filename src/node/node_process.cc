@@ -89,6 +89,8 @@ Result<NodeOptions> make_node_options(const ClusterConfig& config, const NodeCon
                             .allow_purge = config.allow_purge};
   options.control.controller.failure_detector.lost_after = config.lost_after;
   options.control.gc.schedule.is_automatic = config.gc_interval != 0s;
+  options.control.controller.block_layout =
+      config.has_erasure_coding ? store::BlockLayout::stripes : store::BlockLayout::replicas;
   gc::GcScheduleOptions& schedule = options.control.gc.schedule;
   schedule.retention = config.retention;
   schedule.max_interval = std::max(config.gc_interval, schedule.min_interval);

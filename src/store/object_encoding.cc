@@ -3,6 +3,7 @@
 #include "base/checksum.h"
 #include "base/compression.h"
 #include "base/encoding.h"
+#include "store/placement/record_key.h"
 
 namespace varve::store {
 
@@ -69,9 +70,20 @@ std::vector<Result<Buffer>> decode_objects(std::span<const EncodedObject> object
 }
 
 std::vector<bool> verify_hashes(std::span<const EncodedObject> objects) {
+  const auto is_object = [](const EncodedObject& record) {
+    return !is_fragment_key(record.hash) && record.size != locator_record_size;
+  };
+  std::vector<EncodedObject> hashed_objects;
+  std::ranges::copy_if(objects, std::back_inserter(hashed_objects), is_object);
+  const std::vector<Result<Buffer>> contents = decode_objects(hashed_objects);
+  auto next_contents = contents.begin();
   std::vector<bool> is_intact;
   is_intact.reserve(objects.size());
-  for (const Result<Buffer>& contents : decode_objects(objects)) is_intact.push_back(contents.ok());
+  for (const EncodedObject& record : objects) {
+    is_intact.push_back(is_object(record) ? (next_contents++)->ok()
+                                          : !is_fragment_key(record.hash) ||
+                                                is_fragment_intact(record.hash, record.bytes));
+  }
   return is_intact;
 }
 

@@ -10,7 +10,8 @@ uint32_t compute_object_checksum(const EncodedObject& object);
 // Returns the contents of each object, or kDataLoss for one that does not decompress or whose
 // contents do not have its hash. Uncompressed contents share object.bytes. Thread: any.
 std::vector<Result<Buffer>> decode_objects(std::span<const EncodedObject> objects);
-// Returns whether the contents of each object have its hash. Thread: any.
+// Returns whether the contents of each object have its hash, and each fragment its trailer. A
+// locator has neither, and no data of a guest. Thread: any.
 std::vector<bool> verify_hashes(std::span<const EncodedObject> objects);
 
 }  // namespace varve::store

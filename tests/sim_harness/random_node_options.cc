@@ -81,6 +81,8 @@ node::NodeOptions draw_node_options(simulator::Random& random) {
   draw_store_options(random, options.store);
   draw_disk_options(random, options.disk);
   draw_control_options(random, options.control);
+  if (random.draw_bool(0.6)) options.control.controller.block_layout = store::BlockLayout::stripes;
+  options.store_client.min_stripe_block_count = random.draw_one_of({1, 1, 8});
   return options;
 }
 

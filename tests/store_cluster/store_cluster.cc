@@ -30,7 +30,8 @@ StoreCluster::StoreCluster(StoreClusterOptions options)
   get_client_node().update_record([](meta::NodeRecord& record) { record.clear_store_address(); });
   EXPECT_OK(run(start_stopped_nodes()));
   client_ = &create_client();
-  get_client_node().get_runtime().spawn(maintain_partition_table(get_client_node().get_context()));
+  get_client_node().get_runtime().spawn(
+      maintain_partition_table(get_client_node().get_context(), options_.layout));
   call(client_->wait_for_table());
   run_for(200ms);
   EXPECT_OK(wait_until_repaired());

@@ -10,6 +10,7 @@ namespace varve::store {
 struct StoreClusterOptions {
   uint64_t seed = 1;
   size_t store_node_count = 5;
+  BlockLayout layout = BlockLayout::replicas;
   StoreNodeOptions node;
   StoreClientOptions client;
   // Adds the objects of a higher layer to each process of a store node.
@@ -35,12 +36,23 @@ class StoreCluster : public SimulatedCluster {
   // Null unless the node's process has finished starting.
   LocalStore* find_store(NodeId id);
   std::vector<NodeId> get_store_ids();
+  std::vector<NodeId> get_running_store_ids();
   // Runs task on the client node.
   template <typename T>
   T call(Task<T> task) {
     return run(get_client_node().call(std::move(task)));
   }
 
+  // Starts task on the client node, and returns its eventual result.
+  template <typename T>
+  Future<T> start_call(Task<T> task) {
+    Future<T> result;
+    const auto run_task = [](Task<T> inner_task, Future<T> future) -> Task<> {
+      future.set_value(co_await inner_task);
+    };
+    get_client_node().get_runtime().spawn(run_task(std::move(task), result));
+    return result;
+  }
   // Returns new blocks, about half of them compressible.
   Objects create_objects(size_t count);
   Status put(const Objects& objects, GcEpoch epoch = {});
@@ -75,7 +87,6 @@ class StoreCluster : public SimulatedCluster {
 
  private:
   Task<Status> open_store_node(SimulatedNode& node);
-  std::vector<NodeId> get_running_store_ids();
 
   StoreClusterOptions options_;
   StoreClient* client_ = nullptr;

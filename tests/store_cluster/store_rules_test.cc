@@ -8,17 +8,6 @@
 namespace varve::store {
 namespace {
 
-// Starts task on the client node, and returns its eventual result.
-template <typename T>
-Future<T> start_call(StoreCluster& cluster, Task<T> task) {
-  Future<T> result;
-  const auto run_task = [](Task<T> inner_task, Future<T> future) -> Task<> {
-    future.set_value(co_await inner_task);
-  };
-  cluster.get_client_node().get_runtime().spawn(run_task(std::move(task), result));
-  return result;
-}
-
 // Moves one object from old_owner to new_owner, and holds back the last answer that old_owner needs
 // before it can drop its copy.
 struct SuspendedHandoff {
@@ -191,8 +180,8 @@ TEST(StoreRulesTest, StaleTableIsRefused) {
       cluster.get_network().block_one_way(cluster.get_client_host(), cluster.get_store_host(id));
     }
     // The first owner acknowledges and is wiped; its repair ends before the others get the object.
-    const auto result = start_call(
-        cluster, cluster.get_client().put(objects, ObjectClass::block, {}, Priority::fold));
+    const auto result = cluster.start_call(
+        cluster.get_client().put(objects, ObjectClass::block, {}, Priority::fold));
     cluster.run_for(100ms);
     VARVE_RETURN_IF_ERROR(cluster.wipe_and_restart_node(first));
     cluster.run_for(3s);
@@ -221,7 +210,7 @@ TEST(StoreRulesTest, AbsenceNeedsTwoRounds) {
     cluster.set_owners(objects[0], {new_owners[0], new_owners[1], new_owners[2]});
     cluster.run_for(200ms);
     // The new owners answer before the handoff, and the old ones after it.
-    const auto result = start_call(cluster, cluster.get_client().get(objects[0].hash));
+    const auto result = cluster.start_call(cluster.get_client().get(objects[0].hash));
     cluster.run_for(200ms);
     network.unblock(handoff_block);
     cluster.run_for(2s);

@@ -98,8 +98,10 @@ void ObjectFetcher::dispatch_slice() {
   ++slice_number_;
   const size_t queued_count = dispatch_queue_.size();
   for (size_t count = 0; count < max_slice_fetch_count && !dispatch_queue_.empty(); ++count) {
+    if (try_start_run()) continue;
     std::shared_ptr<Fetch> fetch = std::move(dispatch_queue_.front());
     dispatch_queue_.pop_front();
+    fetch->may_join_run = false;
     if (fetch->is_finished || fetch->is_searching) continue;
     const NodeId id = select_owner(*fetch);
     if (id == NodeId{}) {
@@ -233,26 +235,54 @@ Task<Status> ObjectFetcher::request_objects(StorePeers::Request request, const F
   const NodeId id = request.node_id;
   std::vector<Hash> hashes(fetches.size());
   std::ranges::transform(fetches, hashes.begin(), &Fetch::hash);
-  VARVE_CO_ASSIGN_OR_RETURN(const std::vector<EncodedObject> objects,
+  VARVE_CO_ASSIGN_OR_RETURN(auto records,
                             co_await peers_.get(std::move(request), std::move(hashes)));
+  co_return co_await accept_records(id, fetches, std::move(records));
+}
+
+Task<Status> ObjectFetcher::accept_records(NodeId id, const FetchList& fetches,
+                                           std::vector<EncodedObject> records) {
   static prometheus::Counter& fetched_objects =
       get_counter("varve_store_fetched_objects_total", "Objects received from store nodes.");
-  fetched_objects.Increment(static_cast<double>(objects.size()));
-  const std::vector<Result<Buffer>> contents = co_await verifier_.verify_objects(objects);
-  size_t index = 0;
+  fetched_objects.Increment(static_cast<double>(records.size()));
+  const auto record_absence = [id](Fetch& fetch) {
+    if (id != NodeId{} && !fetch.is_finished && !fetch.is_searching)
+      fetch.lacking_nodes.push_back(id);
+  };
+  std::vector<Fetch*> object_fetches;  // One for each object that is moved to the front of records.
+  std::vector<LocatedFetch> located_fetches;
+  auto record = records.begin();
   for (const std::shared_ptr<Fetch>& fetch : fetches) {
-    const bool is_present = index < objects.size() && objects[index].hash == fetch->hash;
-    if (is_present && !contents[index].ok()) {
-      spdlog::error("store node_id={} returned a bad copy: {}", id, contents[index].status());
-    } else if (is_present && !fetch->is_finished) {
-      finish_fetch(*fetch, *contents[index]);
-      repair_lacking_owners(*fetch, objects[index]);
+    LocatedFetch located{.fetch = fetch.get()};
+    const auto first_record = record;
+    for (; record != records.end() && have_same_prefix(record->hash, fetch->hash); ++record) {
+      if (record->hash == fetch->hash) {
+        std::swap(records[object_fetches.size()], *record);
+        object_fetches.push_back(fetch.get());
+      } else if (std::ranges::count(fetch->dead_locators, decode_locator_key(record->hash)) == 0) {
+        located.locators.push_back(decode_locator_key(record->hash));
+      }
     }
-    if (!fetch->is_finished && !fetch->is_searching) fetch->lacking_nodes.push_back(id);
-    if (is_present) ++index;
+    if (record == first_record) record_absence(*fetch);
+    std::ranges::sort(located.locators, std::greater());
+    if (!located.locators.empty()) located_fetches.push_back(std::move(located));
+  }
+  records.resize(object_fetches.size());
+  ObjectVerifier::Contents contents;
+  if (!records.empty()) contents = co_await verifier_.verify_objects(records);
+  for (size_t index = 0; index < contents.size(); ++index) {
+    Fetch& fetch = *object_fetches[index];
+    if (!contents[index].ok()) {
+      spdlog::error("store node_id={} returned a bad copy: {}", id, contents[index].status());
+      record_absence(fetch);
+    } else if (!fetch.is_finished) {
+      finish_fetch(fetch, *contents[index]);
+      if (id != NodeId{}) repair_lacking_owners(fetch, records[index]);
+    }
   }
   release_ended_claims();
-  co_return Status();
+  if (located_fetches.empty()) co_return Status();
+  co_return co_await read_located_blocks(std::move(located_fetches));
 }
 
 void ObjectFetcher::remove_fetch(Fetch& fetch) {

@@ -8,14 +8,15 @@
 #include "store/client/object_cache.h"
 #include "store/client/object_verifier.h"
 #include "store/client/store_peers.h"
+#include "store/stripe/stripe_reader.h"
 
 namespace varve::store {
 
 // Fetches and verifies objects. An object is requested from one owner, then from the next whenever
-// one is late or lacks it, and finally from every node. The requests of one loop iteration are
-// batched. Invariant: at most one fetch per hash is in flight; it continues if its callers are
-// cancelled. A fetch that will be cached waits for another event loop that has claimed the same
-// hash. Thread: owned by one event loop.
+// one is late or lacks it, and finally from every node. A node may answer with locators instead.
+// The requests of one loop iteration are batched. Invariant: at most one fetch per hash is in
+// flight; it continues if its callers are cancelled. A fetch that will be cached waits for another
+// event loop that has claimed the same hash. Thread: owned by one event loop.
 class ObjectFetcher {
  public:
   // The objects that one caller waits for.
@@ -43,11 +44,17 @@ class ObjectFetcher {
     bool has_claim = false;
     bool is_finished = false;
     bool is_searching = false;
+    bool may_join_run = true;
     size_t early_receiver_count = 0;  // Those that joined before the search began.
     absl::InlinedVector<NodeId, copy_count> asked_owners;
     absl::InlinedVector<NodeId, copy_count> lacking_nodes;  // They answered without a valid copy.
+    std::vector<FragmentRange> dead_locators;               // Their stripes are deleted or lost.
   };
   using FetchList = std::vector<std::shared_ptr<Fetch>>;
+  struct LocatedFetch {
+    Fetch* fetch;
+    absl::InlinedVector<FragmentRange, 1> locators;  // Newest first.
+  };
   // The owner with the lowest rank is asked first.
   struct NodeRank {
     bool is_unreadable = false;
@@ -82,6 +89,13 @@ class ObjectFetcher {
   Task<Status> run_search_round(const FetchList& fetches);
   Task<> ask_during_search(NodeId id, const FetchList& fetches, SearchRound& round);
   Task<Status> request_objects(StorePeers::Request request, const FetchList& fetches);
+  // records are objects and locators, in the order of fetches. id is the node that should have all.
+  Task<Status> accept_records(NodeId id, const FetchList& fetches,
+                              std::vector<EncodedObject> records);
+  // A run is many fetches of one caller, whose blocks are likely to be adjacent in a stripe.
+  bool try_start_run();
+  Task<> fetch_run(FetchList fetches);
+  Task<Status> read_located_blocks(std::vector<LocatedFetch> located_fetches);
   void remove_fetch(Fetch& fetch);
   void release_ended_claims();
   void finish_fetch(Fetch& fetch, const Buffer& contents);
@@ -104,6 +118,7 @@ class ObjectFetcher {
   uint64_t slice_number_ = 0;
   Condition has_queued_fetches_;
   ObjectVerifier verifier_;
+  StripeReader stripes_{context_, placement_, peers_, verifier_};
   TaskGroup read_repairs_;
   TaskGroup tasks_;
 };

@@ -69,11 +69,22 @@ Task<Status> StoreClient::put(std::vector<EncodedObject> objects, ObjectClass ob
 Task<Status> StoreClient::run_put(std::vector<EncodedObject> objects, ObjectClass object_class,
                                   GcEpoch gc_epoch, Priority priority) {
   co_await remove_duplicates(context_.runtime, objects);
+  StorePeers::Request request{.priority = priority, .gc_epoch = gc_epoch};
+  // Compaction may use the reserve too, since it frees more than it takes.
+  request.object_class = priority == Priority::compaction ? ObjectClass::metadata : object_class;
+  if (object_class == ObjectClass::metadata || placement_.get_table()->groups.empty()) {
+    co_return co_await replicate_records(request, std::move(objects));
+  }
+  co_return co_await block_putter_.put_blocks(request, std::move(objects));
+}
+
+Task<Status> StoreClient::replicate_records(StorePeers::Request request,
+                                            std::vector<EncodedObject> objects) {
   std::optional<MonotonicTime> deadline;
   while (true) {
     const TableVersion version = placement_.get_table()->version;
     PutOperation operation({context_.runtime, placement_, peers_, probe_policy_, options_}, objects,
-                           object_class, gc_epoch, priority);
+                           request.object_class, request.gc_epoch, request.priority);
     const Status status = co_await operation.run();
     if (status.ok() || absl::IsResourceExhausted(status)) co_return status;
     const MonotonicTime now = context_.runtime.get_monotonic_time();
@@ -99,7 +110,13 @@ Task<Status> StoreClient::retain(std::vector<Hash> hashes, GcEpoch gc_epoch) {
 }
 
 Task<Status> StoreClient::retain_slice(std::span<const Hash> hashes, GcEpoch gc_epoch) {
-  const std::vector<Hash> unconfirmed_hashes = co_await find_unconfirmed_hashes(hashes, gc_epoch);
+  std::vector<Hash> unconfirmed_hashes = co_await find_unconfirmed_hashes(hashes, gc_epoch);
+  if (!unconfirmed_hashes.empty() && !placement_.get_table()->groups.empty()) {
+    StorePeers::Request request{.priority = Priority::fold, .gc_epoch = gc_epoch};
+    request.object_class = ObjectClass::metadata;
+    VARVE_CO_ASSIGN_OR_RETURN(unconfirmed_hashes,
+                              co_await block_putter_.retain_blocks(request, unconfirmed_hashes));
+  }
   for (const auto slice : split_into_slices(std::span(unconfirmed_hashes), max_rewrite_count)) {
     VARVE_CO_RETURN_IF_ERROR(co_await rewrite_objects(slice, gc_epoch));
   }

@@ -2,6 +2,7 @@
 
 #include "store/client/object_fetcher.h"
 #include "store/client/put_operation.h"
+#include "store/stripe/block_putter.h"
 
 namespace varve::store {
 
@@ -40,6 +41,8 @@ class StoreClient : public ObjectStore {
   Task<Status> run_put(std::vector<EncodedObject> objects, ObjectClass object_class,
                        GcEpoch gc_epoch, Priority priority);
   Task<> poll_headroom_once_needed();
+  // Uses the object class, the epoch and the priority of request.
+  Task<Status> replicate_records(StorePeers::Request request, std::vector<EncodedObject> objects);
   Task<Status> retain_slice(std::span<const Hash> hashes, GcEpoch gc_epoch);
   Task<std::vector<Hash>> find_unconfirmed_hashes(std::span<const Hash> hashes, GcEpoch gc_epoch);
   Task<Status> rewrite_objects(std::span<const Hash> hashes, GcEpoch gc_epoch);
@@ -52,6 +55,8 @@ class StoreClient : public ObjectStore {
   PlacementView placement_;
   StorePeers peers_;
   ObjectFetcher fetcher_;
+  BlockPutter block_putter_{context_, placement_, peers_, options_,
+                            std::bind_front(&StoreClient::replicate_records, this)};
   StoreClient* delegate_ = nullptr;
   TaskGroup* delegate_tasks_ = nullptr;
   std::vector<StoreClient*> siblings_;

@@ -31,15 +31,35 @@ Task<Result<std::vector<bool>>> StorePeers::probe(Request request, std::vector<H
 Task<Result<std::vector<EncodedObject>>> StorePeers::get(Request request,
                                                          std::vector<Hash> hashes) {
   BufferChain payload{encode_hash_list(hashes)};
+  return read(std::move(request), get_objects_method, std::move(payload), hashes.size());
+}
+
+Task<Result<std::vector<EncodedObject>>> StorePeers::read(Request request, rpc::Method method,
+                                                          BufferChain payload,
+                                                          uint64_t object_count) {
   VARVE_CO_ASSIGN_OR_RETURN(const Buffer response,
-                            co_await call(request, get_peer(request.node_id).reads, hashes.size(),
-                                          get_objects_method, std::move(payload)));
+                            co_await call(request, get_peer(request.node_id).reads, object_count,
+                                          method, std::move(payload)));
   co_return parse_object_list(response);
 }
 
 Task<Status> StorePeers::publish_write_mark(Request request) {
   request.awaits_published_mark = true;
   co_return (co_await exchange_messages(request, probe_objects_method, {})).status();
+}
+
+Task<Result<Buffer>> StorePeers::write(Request request, rpc::Method method, BufferChain payload,
+                                       uint64_t byte_count) {
+  co_return co_await call(request, get_peer(request.node_id).writes, byte_count, method,
+                          std::move(payload));
+}
+
+absl::flat_hash_set<NodeId> StorePeers::list_writable_nodes() const {
+  absl::flat_hash_set<NodeId> ids;
+  for (const auto& [id, member] : placement_.get_table()->members) {
+    if (is_writable(id)) ids.insert(id);
+  }
+  return ids;
 }
 
 bool StorePeers::is_writable(NodeId id) const {

@@ -32,6 +32,11 @@ class StorePeers {
   Task<Result<std::vector<bool>>> probe(Request request, std::vector<Hash> hashes);
   // Returns the objects that the node has, in order and unverified.
   Task<Result<std::vector<EncodedObject>>> get(Request request, std::vector<Hash> hashes);
+  // Like get and put, for any method. The request counts as this many objects or bytes in flight.
+  Task<Result<std::vector<EncodedObject>>> read(Request request, rpc::Method method,
+                                                BufferChain payload, uint64_t object_count);
+  Task<Result<Buffer>> write(Request request, rpc::Method method, BufferChain payload,
+                             uint64_t byte_count);
 
   // Succeeds once etcd has a write mark of the node that covers all its earlier responses.
   Task<Status> publish_write_mark(Request request);
@@ -40,6 +45,7 @@ class StorePeers {
 
   // Hints. Slow gets do not divert puts, because a stand-in costs far more than another replica.
   bool is_writable(NodeId id) const;
+  absl::flat_hash_set<NodeId> list_writable_nodes() const;  // Among the members of the table.
   bool is_readable(NodeId id) const {
     return is_writable(id) && context_.health.is_healthy(id, health::RequestKind::get);
   }

@@ -9,6 +9,7 @@
 #include "store/engine/compactor.h"
 #include "store/engine/local_store_recovery.h"
 #include "store/engine/put_journal.h"
+#include "store/engine/record_finder.h"
 #include "store/engine/sweeper.h"
 #include "store/object_encoding.h"
 
@@ -102,7 +103,7 @@ struct LocalStore::Components {
   Task<Result<std::vector<bool>>> test_locations(std::vector<Hash> hashes,
                                                  std::function<bool(const Location&)> predicate);
   Task<Status> drop_slice(std::span<const Hash> hashes, GcEpoch epoch,
-                          const std::function<bool()>& is_allowed);
+                          const std::function<bool()>& is_allowed, bool keeps_used);
   Task<Status> scrub_pack(PackId pack_id, uint64_t bytes_per_second);
   Task<> run_space_polls();
   Task<> run_cleanups();
@@ -116,6 +117,7 @@ struct LocalStore::Components {
   IndexWriter index_writer{options, files, table, index_state};
   IndexReader index_reader{options, files, table, index_state};
   PackReader reader{options, files, table, device};
+  RecordFinder finder{index_reader, reader};
   PackWriter writer{options, files, table, index_writer, device};
   PutJournal journal{options, files, writer};
   SpaceManager space{options, files, table, index_writer, writer};
@@ -204,7 +206,8 @@ Task<Result<std::vector<bool>>> LocalStore::Components::test_locations(
 }
 
 Task<Status> LocalStore::Components::drop_slice(std::span<const Hash> hashes, GcEpoch epoch,
-                                                const std::function<bool()>& is_allowed) {
+                                                const std::function<bool()>& is_allowed,
+                                                bool keeps_used) {
   // Each round marks as deleted the newest copy of each object.
   for (bool has_copies = true; has_copies;) {
     VARVE_CO_ASSIGN_OR_RETURN(const auto locations, co_await index_reader.find(hashes));
@@ -217,7 +220,7 @@ Task<Status> LocalStore::Components::drop_slice(std::span<const Hash> hashes, Gc
     if (is_allowed && !is_allowed()) co_return absl::AbortedError("is_allowed returned false");
     has_copies = false;
     for (const std::optional<Location>& location : locations) {
-      if (!location) continue;
+      if (!location || (keeps_used && put_marks.is_marked(*location))) continue;
       table.mark_deleted(*location);
       has_copies = is_cleanup_due = true;
     }
@@ -390,12 +393,25 @@ Task<Result<HashPage>> LocalStore::list_partition(PartitionIndex partition, uint
                          "partition={} with cursor={} is out of range", partition, cursor);
   }
   range.first_key = std::max(range.first_key, cursor);
-  VARVE_CO_ASSIGN_OR_RETURN(const IndexScan scan, co_await components_->index_reader.scan(range));
-  HashPage page{.next_cursor = scan.next_key};
-  for (const IndexEntry& entry : scan.entries) {
-    if (page.hashes.empty() || page.hashes.back() != entry.hash) page.hashes.push_back(entry.hash);
-  }
-  co_return page;
+  co_return co_await components_->finder.list_keys(range, false);
+}
+
+Task<Result<HashPage>> LocalStore::list_fragments(uint64_t first_key, uint64_t last_key) {
+  return components_->finder.list_keys({first_key, last_key}, true);
+}
+
+Task<Result<std::vector<PrefixMatch>>> LocalStore::find_by_prefix(std::vector<Hash> hashes) {
+  return components_->finder.find_by_prefix(std::move(hashes));
+}
+
+Task<Result<std::vector<EncodedObject>>> LocalStore::get_or_locate(std::vector<Hash> hashes,
+                                                                   Priority priority) {
+  return components_->finder.get_or_locate(std::move(hashes), priority);
+}
+
+Task<Result<std::vector<Buffer>>> LocalStore::read_ranges(std::vector<RecordRange> ranges,
+                                                          Priority priority) {
+  return components_->finder.read_ranges(std::move(ranges), priority);
 }
 
 Task<Result<HashesByPartition>> LocalStore::list_recent_hashes(PutTimestamp timestamp,
@@ -426,7 +442,16 @@ Task<Status> LocalStore::drop(std::vector<Hash> hashes, GcEpoch epoch,
                               std::function<bool()> is_allowed) {
   observe_epoch(epoch);
   co_return co_await for_each_slice(hashes, [&](auto slice, size_t /*first*/) {
-    return components_->drop_slice(slice, epoch, is_allowed);
+    return components_->drop_slice(slice, epoch, is_allowed, false);
+  });
+}
+
+Task<Status> LocalStore::drop_unused(std::vector<Hash> hashes, GcEpoch epoch) {
+  observe_epoch(epoch);
+  const std::function<bool()> no_condition;
+  co_return co_await for_each_slice(hashes, [&](auto slice, size_t /*first*/) {
+    return components_->drop_slice(slice, epoch, no_condition,
+                                   is_rule_enforced("stripe.used_locator_is_kept"));
   });
 }
 
@@ -450,6 +475,8 @@ LossReport LocalStore::take_loss_report() {
   components_->is_cleanup_due |= components_->table.has_losses();
   return components_->table.take_loss_report();
 }
+
+uint64_t LocalStore::get_loss_count() const { return components_->table.get_loss_count(); }
 
 void LocalStore::confirm_losses(uint64_t loss_count) {
   components_->is_cleanup_due |= components_->table.confirm_losses(loss_count);

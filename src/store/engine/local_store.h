@@ -7,6 +7,7 @@
 #include "store/engine/local_store_types.h"
 #include "store/mark.h"
 #include "store/object_store.h"
+#include "store/placement/record_key.h"
 #include "store/put_timestamp.h"
 
 namespace varve::store {
@@ -47,6 +48,17 @@ class LocalStore {
   // Divides hashes into batches of about max_bytes whose objects are close together in the packs.
   Task<Result<std::vector<std::vector<Hash>>>> group_by_location(std::vector<Hash> hashes,
                                                                  uint64_t max_bytes);
+  // Returns, for each hash in order, its own key if that is present, and else those of its
+  // locators.
+  Task<Result<std::vector<PrefixMatch>>> find_by_prefix(std::vector<Hash> hashes);
+  // Returns the records of those keys, with the stored form of each that is not a locator.
+  Task<Result<std::vector<EncodedObject>>> get_or_locate(std::vector<Hash> hashes,
+                                                         Priority priority);
+  // Returns unverified bytes, up to the end of each record; none if it is absent or unreadable.
+  Task<Result<std::vector<Buffer>>> read_ranges(std::vector<RecordRange> ranges, Priority priority);
+  // Lists a prefix of an inclusive range of sort keys. No other listing, and no sweep, sees
+  // fragments.
+  Task<Result<HashPage>> list_fragments(uint64_t first_key, uint64_t last_key);
   // Returns the next few thousand hashes at most. cursor is zero or a next_cursor.
   Task<Result<HashPage>> list_partition(PartitionIndex partition, uint64_t cursor = 0);
   // Returns, in ascending order, a superset of the hashes in partitions that are present and were
@@ -61,6 +73,8 @@ class LocalStore {
   // is_allowed, if set, returns true; otherwise returns kAborted. Their space is reclaimed in the
   // background.
   Task<Status> drop(std::vector<Hash> hashes, GcEpoch epoch, std::function<bool()> is_allowed = {});
+  // Like drop, but keeps the objects that find_used would return.
+  Task<Status> drop_unused(std::vector<Hash> hashes, GcEpoch epoch);
 
   // Puts, gets, scrubs and compaction acquire the device themselves.
   DeviceScheduler& get_device_scheduler();
@@ -71,6 +85,7 @@ class LocalStore {
   Task<Result<LossReport>> scrub(uint64_t bytes_per_second);
   // Returns the losses that recovery, gets, compaction and scrubs have found since the last call.
   LossReport take_loss_report();
+  uint64_t get_loss_count() const;  // As in LossReport.
   // Says that the reports through loss_count are recorded elsewhere. Until then a restart reports
   // an unknown loss, or else finds the damaged copies still in place.
   void confirm_losses(uint64_t loss_count);

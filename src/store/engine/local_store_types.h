@@ -73,8 +73,9 @@ struct LocalStoreOptions {
 };
 
 // What a read checks. A guest can choose data whose CRC32C survives a torn or misplaced write, so
-// only a caller that verifies the hash itself may rely on the checksum.
-enum class Verification : uint8_t { checksum, hash };
+// only a caller that verifies the hash itself may rely on the checksum. Without verification, a
+// location may be any part of a record.
+enum class Verification : uint8_t { none, checksum, hash };
 
 // Random; replaced whenever the store opens with a directory that is empty or not its own.
 enum class StoreId : uint64_t {};

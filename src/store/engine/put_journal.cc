@@ -1,6 +1,7 @@
 #include "store/engine/put_journal.h"
 
 #include "runtime/runtime.h"
+#include "store/placement/record_key.h"
 
 namespace varve::store {
 
@@ -57,7 +58,7 @@ Task<Result<HashesByPartition>> list_hashes(const RecentPuts& puts, const Partit
   HashesByPartition hashes(partition_count);
   size_t hash_count = 0;
   const auto add_hash = [&](const Hash& hash) {
-    if (!partitions[get_partition(hash)]) return;
+    if (!partitions[get_partition(hash)] || is_fragment_key(hash)) return;
     hashes[get_partition(hash)].push_back(hash);
     ++hash_count;
   };

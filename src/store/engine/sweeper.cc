@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/safety_rule.h"
+#include "store/placement/record_key.h"
 
 namespace varve::store {
 
@@ -57,6 +58,7 @@ Task<Status> Sweeper::sweep_range(const Subscription& subscription, KeyRange ran
     VARVE_CO_ASSIGN_OR_RETURN(IndexScan scan, co_await index_.scan({*key, range.last_key}));
     VARVE_CO_RETURN_IF_ERROR(saved_marks_.get_complete_subscription(subscription.epoch));
     supersede_older_copies(scan.entries);
+    std::erase_if(scan.entries, [](const auto& entry) { return is_fragment_key(entry.hash); });
     const std::vector<Location> garbage = select_garbage(subscription, scan.entries, found_marks);
     // After a suspension here, a probe could have found an object present whose mark was checked.
     if (!is_rule_enforced("store.condemn_atomically")) co_await sleep_for(1ms);

@@ -2,6 +2,7 @@
 
 #include "store/index/index_format.h"
 #include "store/mark.h"
+#include "store/placement/record_key.h"
 
 namespace varve::store {
 
@@ -15,9 +16,18 @@ class Memtable {
 
   // Returns the location that entry replaces.
   std::optional<Location> insert(const IndexEntry& entry);
-  const Location* find(const Hash& hash) const {
-    const Slot slot = slots_[find_slot(hash)];
-    return slot.tag == 0 ? nullptr : &partitions_[get_partition(hash)][slot.entry_index].location;
+  // Calls visit with each entry whose key has the prefix of hash, possibly more than once.
+  template <typename Visitor>
+  void visit_prefix(const Hash& hash, Visitor visit) const {
+    const std::vector<IndexEntry>& entries = partitions_[get_partition(hash)];
+    for (size_t index = get_home_index(hash); slots_[index].tag != 0;
+         index = (index + 1) & (slots_.size() - 1)) {
+      const Slot slot = slots_[index];
+      if (slot.tag == get_tag(hash) && slot.entry_index < entries.size() &&
+          have_same_prefix(entries[slot.entry_index].hash, hash)) {
+        visit(entries[slot.entry_index]);
+      }
+    }
   }
   void prefetch(const Hash& hash) const { __builtin_prefetch(&slots_[get_home_index(hash)]); }
   void prefetch_for_insert(const Hash& hash) const {
@@ -40,10 +50,10 @@ class Memtable {
     uint32_t entry_index : 24 = 0;  // Within the partition.
   };
 
-  static uint8_t get_tag(const Hash& hash) { return hash.bytes[23] | 1; }
+  static uint8_t get_tag(const Hash& hash) { return hash.bytes[9] | 1; }
   // The salt keeps a tenant from searching for contents that share a probe sequence.
   size_t get_home_index(const Hash& hash) const {
-    return mix_bits(hash.get_word(3) ^ salt_) & (slots_.size() - 1);
+    return mix_bits(mix_bits(hash.get_word(0) ^ salt_) + hash.get_word(1)) & (slots_.size() - 1);
   }
   // Returns the index of the slot of hash, or else of the empty slot that it would take.
   size_t find_slot(const Hash& hash) const;

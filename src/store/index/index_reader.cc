@@ -27,10 +27,41 @@ size_t find_lower_bound(std::span<const IndexEntry> page, uint64_t key) {
 }  // namespace
 
 Task<Result<IndexReader::Locations>> IndexReader::find(std::span<const Hash> hashes) {
+  VARVE_CO_ASSIGN_OR_RETURN(const Search search, co_await run_search(hashes, false));
+  co_return select_locations(search);
+}
+
+Task<Result<std::vector<IndexReader::Match>>> IndexReader::find_by_prefix(
+    std::span<const Hash> hashes) {
+  VARVE_CO_ASSIGN_OR_RETURN(Search search, co_await run_search(hashes, true));
+  const auto is_exact = [&](const Match& match) {
+    return match.entry.hash == hashes[match.hash_index];
+  };
+  std::vector<Match>& matches = search.matches;
+  std::erase_if(matches, [&](const Match& match) { return !table_.is_live(match.entry.location); });
+  std::ranges::sort(matches, [&](const Match& left, const Match& right) {
+    if (left.hash_index != right.hash_index) return left.hash_index < right.hash_index;
+    return std::tuple(is_exact(right), left.entry.hash, right.entry.location) <
+           std::tuple(is_exact(left), right.entry.hash, left.entry.location);
+  });
+  size_t kept_count = 0;
+  for (const Match& match : matches) {
+    const Match* const last = kept_count == 0 ? nullptr : &matches[kept_count - 1];
+    if (last == nullptr || last->hash_index != match.hash_index ||
+        (!is_exact(*last) && last->entry.hash != match.entry.hash)) {
+      matches[kept_count++] = match;
+    }
+  }
+  matches.resize(kept_count);
+  co_return std::move(matches);
+}
+
+Task<Result<IndexReader::Search>> IndexReader::run_search(std::span<const Hash> hashes,
+                                                          bool matches_prefix) {
   while (true) {
     VARVE_CO_RETURN_IF_ERROR(co_await wait_until_intact());
     const uint64_t generation = state_.generation;
-    Search search{.hashes = hashes};
+    Search search{.hashes = hashes, .matches_prefix = matches_prefix};
     search.matches.reserve(hashes.size());
     for (const Hash& hash : hashes.first(std::min(prefetch_distance, hashes.size())))
       prefetch(hash);
@@ -38,7 +69,7 @@ Task<Result<IndexReader::Locations>> IndexReader::find(std::span<const Hash> has
       if (index + prefetch_distance < hashes.size()) prefetch(hashes[index + prefetch_distance]);
       if (!search_memtables(index, search)) search_runs(index, search);
     }
-    if (search.page_reads.empty()) co_return select_locations(search);
+    if (search.page_reads.empty()) co_return search;
 
     auto next_read = search.page_reads.begin();
     const Status status = co_await for_each_concurrently(
@@ -47,7 +78,7 @@ Task<Result<IndexReader::Locations>> IndexReader::find(std::span<const Hash> has
     if (!accept_reads(generation, status)) continue;
     // An object may have been put, or moved by compaction, during the reads.
     for (size_t index = 0; index < hashes.size(); ++index) search_memtables(index, search);
-    co_return select_locations(search);
+    co_return search;
   }
 }
 
@@ -71,14 +102,16 @@ void IndexReader::prefetch(const Hash& hash) const {
 }
 
 bool IndexReader::search_memtables(size_t hash_index, Search& search) const {
+  const Hash& hash = search.hashes[hash_index];
+  bool is_found = false;
   for (const Memtable* memtable : {state_.active_memtable.get(), state_.frozen_memtable.get()}) {
-    const Location* location =
-        memtable == nullptr ? nullptr : memtable->find(search.hashes[hash_index]);
-    if (location == nullptr) continue;
-    search.matches.push_back({hash_index, *location});
-    if (table_.is_live(*location)) return true;
+    if (memtable == nullptr || is_found) continue;
+    memtable->visit_prefix(hash, [&](const IndexEntry& entry) {
+      search.add_if_matching(hash_index, entry);
+      is_found |= entry.hash == hash && table_.is_live(entry.location);
+    });
   }
-  return false;
+  return is_found;
 }
 
 void IndexReader::search_runs(size_t hash_index, Search& search) const {
@@ -103,7 +136,7 @@ bool IndexReader::search_page(std::span<const IndexEntry> page, size_t hash_inde
   const size_t earlier_match_count = search.matches.size();
   for (const IndexEntry& entry : page.subspan(find_lower_bound(page, get_sort_key(hash)))) {
     if (get_sort_key(entry.hash) != get_sort_key(hash)) break;
-    if (entry.hash == hash) search.matches.push_back({hash_index, entry.location});
+    search.add_if_matching(hash_index, entry);
   }
   return search.matches.size() > earlier_match_count;
 }
@@ -124,7 +157,8 @@ Task<Status> IndexReader::read_and_search_page(const PageRead& page_read, Search
 
 IndexReader::Locations IndexReader::select_locations(const Search& search) const {
   Locations locations(search.hashes.size());
-  for (const auto& [hash_index, location] : search.matches) {
+  for (const auto& [hash_index, entry] : search.matches) {
+    const Location& location = entry.location;
     // A sender that finds a deleted object present omits its bytes, which compaction then drops.
     if (!table_.is_live(location) && is_rule_enforced("store.condemned_is_absent")) continue;
     locations[hash_index] = std::max(locations[hash_index], std::optional(location));

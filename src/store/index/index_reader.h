@@ -15,6 +15,10 @@ struct IndexScan {
 class IndexReader {
  public:
   using Locations = std::vector<std::optional<Location>>;
+  struct Match {
+    size_t hash_index;
+    IndexEntry entry;
+  };
 
   IndexReader(const LocalStoreOptions& options, const StoreFiles& files, const PackTable& table,
               IndexState& state)
@@ -22,6 +26,9 @@ class IndexReader {
 
   // Returns the newest live location of each hash. A few hundred hashes take 100 microseconds.
   Task<Result<Locations>> find(std::span<const Hash> hashes);
+  // Returns, for each hash in order, its newest live entry, or else that of each key with its
+  // prefix.
+  Task<Result<std::vector<Match>>> find_by_prefix(std::span<const Hash> hashes);
   // Returns the entries of a prefix of range, which are a few thousand at most.
   Task<Result<IndexScan>> scan(KeyRange range);
   // Returns an upper bound.
@@ -30,17 +37,20 @@ class IndexReader {
   std::vector<PartitionSize> estimate_partition_sizes() const;
 
  private:
-  struct Match {
-    size_t hash_index;
-    Location location;
-  };
   struct PageRead {
     std::shared_ptr<IndexRun> run;
     uint32_t page_index;
     std::vector<size_t> hash_indexes;
   };
   struct Search {
+    void add_if_matching(size_t hash_index, const IndexEntry& entry) {
+      const Hash& hash = hashes[hash_index];
+      if (matches_prefix ? have_same_prefix(entry.hash, hash) : entry.hash == hash)
+        matches.push_back({hash_index, entry});
+    }
+
     std::span<const Hash> hashes;
+    bool matches_prefix = false;
     std::vector<Match> matches;
     std::map<std::pair<RunId, uint32_t>, PageRead> page_reads;
   };
@@ -48,11 +58,13 @@ class IndexReader {
   static bool search_page(std::span<const IndexEntry> page, size_t hash_index, Search& search);
   static Task<Status> read_and_search_page(const PageRead& page_read, Search& search);
 
+  // Includes the entries that are not live.
+  Task<Result<Search>> run_search(std::span<const Hash> hashes, bool matches_prefix);
   Task<Status> wait_until_intact();
   // Returns false if the search that began at generation must be repeated.
   bool accept_reads(uint64_t generation, const Status& read_status);
   void prefetch(const Hash& hash) const;
-  // Returns true if a match is live.
+  // Returns true if the hash itself has a live entry.
   bool search_memtables(size_t hash_index, Search& search) const;
   void search_runs(size_t hash_index, Search& search) const;
   Locations select_locations(const Search& search) const;

@@ -94,7 +94,7 @@ Task<Result<Buffer>> PackReader::reread_record(File& file, Location location) {
 }
 
 Task<Status> PackReader::read_range(RangeRead range, std::span<const IndexEntry> entries,
-                                    Objects& objects) {
+                                    Verification verification, Objects& objects) {
   std::optional<Semaphore::Permit> slot = device_slots_.try_acquire(1);
   if (!slot) slot = co_await device_slots_.acquire(1);
   VARVE_CO_ASSIGN_OR_RETURN(const auto file, co_await open_pack(range.pack_id));
@@ -103,6 +103,12 @@ Task<Status> PackReader::read_range(RangeRead range, std::span<const IndexEntry>
   for (const size_t index : range.entry_indexes) {
     const auto& [hash, location] = entries[index];
     const uint64_t size = get_record_size(location.stored_size);
+    if (verification == Verification::none) {
+      const uint64_t end = location.offset + size - range.offset;
+      if (!bytes.ok() || end > bytes->size()) continue;
+      objects[index] = {hash, bytes->slice(end - location.stored_size, location.stored_size)};
+      continue;
+    }
     if (!bytes.ok()) {
       // An unreadable sector loses only the records that overlap it.
       VARVE_CO_ASSIGN_OR_RETURN(const Buffer record, co_await reread_record(*file, location));
@@ -135,7 +141,7 @@ Task<Result<PackReader::Objects>> PackReader::read_objects(std::span<const Index
     const DeviceScheduler::Permit permit = co_await device_.acquire(priority, cost_bytes);
     VARVE_CO_RETURN_IF_ERROR(co_await for_each_concurrently(
         count, permit ? max_yielding_read_count : max_concurrent_read_count,
-        [&](size_t index) { return read_range(rest[index], entries, objects); }));
+        [&](size_t index) { return read_range(rest[index], entries, verification, objects); }));
     rest = rest.subspan(count);
   }
   if (verification == Verification::hash) co_await remove_wrong_contents(entries, objects);

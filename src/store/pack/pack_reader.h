@@ -19,7 +19,7 @@ class PackReader {
              DeviceScheduler& device);
 
   // Returns the objects of entries, in order. An element is nullopt only if its location is no
-  // longer live. Records that are close together are read together.
+  // longer live, or if an unverified read fails. Records that are close together are read together.
   Task<Result<Objects>> read_objects(std::span<const IndexEntry> entries, Verification verification,
                                      Priority priority);
   // Returns the entries of pack_id that are live, in file order.
@@ -50,7 +50,8 @@ class PackReader {
                                     uint64_t max_gap) const;
   // Returns an empty Buffer if the record is lost, and an error if its whole device is unreadable.
   Task<Result<Buffer>> reread_record(File& file, Location location);
-  Task<Status> read_range(RangeRead range, std::span<const IndexEntry> entries, Objects& objects);
+  Task<Status> read_range(RangeRead range, std::span<const IndexEntry> entries,
+                          Verification verification, Objects& objects);
   Task<> remove_wrong_contents(std::span<const IndexEntry> entries, Objects& objects);
 
   const LocalStoreOptions& options_;

@@ -90,6 +90,7 @@ class PackTable {
     ++losses_.loss_count;
     damaged_objects_.Increment();
   }
+  uint64_t get_loss_count() const { return losses_.loss_count; }
   bool has_losses() const { return losses_.has_unknown_losses || !losses_.hashes.empty(); }
   LossReport take_loss_report() {
     return std::exchange(losses_, {.loss_count = losses_.loss_count});

@@ -70,6 +70,18 @@ Result<PartitionTable> PartitionTable::parse(const meta::KeyValue& entry) {
       partition_entry.comparison_start = PutTimestamp{state.comparison_start()};
     }
   }
+  if (record.writes_stripes()) table.layout = BlockLayout::stripes;
+  for (const PartitionTableRecord::Group& group_record : record.groups()) {
+    StripeGroup& group = table.groups.emplace_back();
+    for (const uint32_t id : group_record.member_ids()) group.members.push_back(NodeId{id});
+    const uint32_t data_count = group_record.data_count(), width = group.members.size();
+    if (data_count == 0 || data_count >= width || width > max_stripe_width) {
+      return make_error(StatusCode::kDataLoss, "a stripe group has data_count={} and width={}",
+                        data_count, width);
+    }
+    group.code = {data_count, width - data_count};
+    group.change_version = TableVersion{group_record.change_version()};
+  }
   return table;
 }
 
@@ -89,7 +101,28 @@ std::string PartitionTable::serialize() const {
     record.add_loss_versions(get_value(entry.loss_version));
   }
   add_repair_states(entries, record);
+  record.set_writes_stripes(layout == BlockLayout::stripes);
+  for (const StripeGroup& group : groups) {
+    PartitionTableRecord::Group& group_record = *record.add_groups();
+    for (const NodeId id : group.members) group_record.add_member_ids(get_value(id));
+    group_record.set_data_count(group.code.data_count);
+    group_record.set_change_version(get_value(group.change_version));
+  }
   return record.SerializeAsString();
+}
+
+Result<const StripeGroup*> PartitionTable::find_group(const FragmentId& id) const {
+  const GroupIndex index = id.stripe_id.group_index;
+  if (index < groups.size() && id.index < groups[index].members.size()) return &groups[index];
+  return make_error(StatusCode::kUnavailable,
+                    "table_version={} lacks fragment_index={} of group_index={}", version, id.index,
+                    index);
+}
+
+bool PartitionTable::needs_narrowing(const StripeGroup& group) const {
+  return std::ranges::any_of(group.members, [&](NodeId id) {
+    return !members.contains(id) || members.at(id).is_draining;
+  });
 }
 
 uint64_t compute_rendezvous_score(PartitionIndex partition, NodeId id) {

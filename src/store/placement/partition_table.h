@@ -1,11 +1,14 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <map>
 
 #include "base/ids.h"
 #include "meta/meta_store.h"
 #include "store/placement/partition.h"
+#include "store/placement/record_key.h"
 #include "store/put_timestamp.h"
 
 namespace varve::store {
@@ -50,6 +53,36 @@ struct PartitionEntry {
   PutTimestamp comparison_start{};
 };
 
+// How new blocks are stored.
+enum class BlockLayout : uint8_t { replicas, stripes };
+
+inline constexpr size_t max_stripe_width = 16;
+
+struct StripeCode {
+  uint32_t get_width() const { return data_count + parity_count; }
+
+  friend bool operator==(const StripeCode&, const StripeCode&) = default;
+
+  uint32_t data_count = 0;
+  uint32_t parity_count = 0;
+};
+
+// The nodes that hold the fragments of many stripes.
+struct StripeGroup {
+  bool has_member(NodeId id) const { return std::ranges::find(members, id) != members.end(); }
+  bool is_within(const absl::flat_hash_set<NodeId>& ids) const {
+    return std::ranges::all_of(members, [&](NodeId id) { return ids.contains(id); });
+  }
+
+  friend bool operator==(const StripeGroup&, const StripeGroup&) = default;
+
+  StripeCode code;
+  // Distinct nodes, by FragmentIndex. One that has left the table stays until it can be replaced.
+  std::vector<NodeId> members;
+  // Nodes refuse writes that were routed by an older table, and members compare their inventories.
+  TableVersion change_version{};
+};
+
 // Where objects belong. A published table is immutable, so any thread may read it.
 struct PartitionTable {
   // An absent entry yields the table of version zero.
@@ -58,10 +91,17 @@ struct PartitionTable {
 
   const PartitionEntry& get_entry(const Hash& hash) const { return entries[get_partition(hash)]; }
 
+  // Returns kUnavailable if this table has no such group or index.
+  Result<const StripeGroup*> find_group(const FragmentId& id) const;
+  // True if a member has left or is draining, so that the stripes must be copied to other groups.
+  bool needs_narrowing(const StripeGroup& group) const;
+
   TableVersion version{};
   meta::Revision revision{};  // Of partition_table_key.
   std::map<NodeId, TableMember> members;
   std::vector<PartitionEntry> entries = std::vector<PartitionEntry>(partition_count);
+  BlockLayout layout = BlockLayout::replicas;
+  std::vector<StripeGroup> groups;
 };
 
 // A pseudo-random rank that every node computes alike. It orders the stand-ins of a partition.

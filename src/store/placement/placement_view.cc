@@ -31,6 +31,10 @@ void PlacementView::observe_version(TableVersion version) {
   if (fetch_task_.empty()) fetch_task_.spawn(fetch_newest_table());
 }
 
+Task<> PlacementView::wait_for_newest_table() {
+  if (table_->version < newest_version_) co_await wait_for_change(fetch_retry_delay);
+}
+
 void PlacementView::replace_table(const std::vector<meta::KeyValue>& entries) {
   if (entries.empty()) return;
   Result<PartitionTable> table = PartitionTable::parse(entries.front());

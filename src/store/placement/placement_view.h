@@ -28,6 +28,8 @@ class PlacementView {
 
   // Notes that a peer knows version, and fetches the table if that is newer.
   void observe_version(TableVersion version);
+  // Returns once get_table() has get_newest_version(), or after a short timeout.
+  Task<> wait_for_newest_table();
   // The newest version that this loop has read or observed.
   TableVersion get_newest_version() const { return newest_version_; }
 

@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "base/checksum.h"
 #include "base/encoding.h"
 #include "base/hash.h"
 
@@ -92,6 +93,20 @@ inline FragmentId decode_fragment_key(const Hash& key) {
   return {{static_cast<uint32_t>(sort_key), key.get_word(1) & StripeId::nonce_mask,
            static_cast<GroupIndex>(sort_key >> 52)},
           static_cast<FragmentIndex>(key.get_word(1) >> 48)};
+}
+
+// A fragment ends with this checksum of its other bytes, which a guest cannot predict.
+inline constexpr size_t fragment_trailer_size = sizeof(uint64_t);
+
+inline uint64_t compute_fragment_trailer(const Hash& key, ByteSpan fragment) {
+  return compute_keyed_checksum(ChecksumKey{key.get_word(1)},
+                                fragment.first(fragment.size() - fragment_trailer_size));
+}
+
+inline bool is_fragment_intact(const Hash& key, ByteSpan fragment) {
+  return fragment.size() >= fragment_trailer_size &&
+         ByteReader(fragment.last(fragment_trailer_size)).read<uint64_t>() ==
+             compute_fragment_trailer(key, fragment);
 }
 
 // locator.offset is below 2^20, and locator.size is from 1 to 4096.

@@ -89,7 +89,7 @@ Task<Result<StoreScrubResponse>> run_scrub_phase(meta::NodeContext context, std:
 
 }  // namespace
 
-Task<Status> update_partition_table(meta::NodeContext context) {
+Task<Status> update_partition_table(meta::NodeContext context, BlockLayout layout) {
   VARVE_CO_ASSIGN_OR_RETURN(const meta::KeyValue entry,
                             co_await context.meta.get(partition_table_key));
   VARVE_CO_ASSIGN_OR_RETURN(PartitionTable table, PartitionTable::parse(entry));
@@ -112,9 +112,12 @@ Task<Status> update_partition_table(meta::NodeContext context) {
   for (const auto& [id, record] : records) {
     VARVE_CO_ASSIGN_OR_RETURN(inventory[id], parse_inventory(record.value));
   }
-  const std::optional<PartitionTable> next = co_await run_in_worker(
-      [table = std::move(table), members = std::move(members), inventory = std::move(inventory)] {
-        return compute_next_table(table, members, inventory);
+  // A stale version must not turn stripes off again.
+  if (context.membership.get_cluster_version() < meta::ClusterVersion::v2) layout = table.layout;
+  const std::optional<PartitionTable> next =
+      co_await run_in_worker([layout, table = std::move(table), members = std::move(members),
+                              inventory = std::move(inventory)] {
+        return compute_next_table(table, members, inventory, layout);
       });
   if (!next) co_return Status();
   transaction.put(partition_table_key, entry.revision, next->serialize());
@@ -129,7 +132,7 @@ Task<Status> update_partition_table(meta::NodeContext context) {
   co_return Status();
 }
 
-Task<> maintain_partition_table(meta::NodeContext context) {
+Task<> maintain_partition_table(meta::NodeContext context, BlockLayout layout) {
   bool needs_update = true;
   Condition has_input_changed;
   const auto request_update = [&](const std::vector<meta::KeyValue>& /*entries*/) {
@@ -144,7 +147,7 @@ Task<> maintain_partition_table(meta::NodeContext context) {
     // The timeout recovers from an update that was based on a stale read.
     if (!needs_update) co_await has_input_changed.wait_for(max_update_interval);
     needs_update = false;
-    const Status status = co_await update_partition_table(context);
+    const Status status = co_await update_partition_table(context, layout);
     needs_update |= !status.ok();
     co_await sleep_for(status.ok() ? min_update_interval : update_retry_delay);
   }

@@ -16,11 +16,13 @@ struct ScrubSummary {
 // The cluster-wide operations on the store. Any node may run them, also several nodes at once.
 
 // Brings the partition table up to date with context.membership and with the losses that nodes
-// have reported. Creates the table once there are three store nodes.
-Task<Status> update_partition_table(meta::NodeContext context);
+// have reported. Creates the table once there are three store nodes. Stripes begin at cluster
+// version 2.
+Task<Status> update_partition_table(meta::NodeContext context,
+                                    BlockLayout layout = BlockLayout::replicas);
 // Calls update_partition_table whenever its inputs change, and never returns. The controller runs
 // it while it holds that role.
-Task<> maintain_partition_table(meta::NodeContext context);
+Task<> maintain_partition_table(meta::NodeContext context, BlockLayout layout);
 
 // Asks every store node, waiting at most timeout for each.
 Task<Result<StoreStatus>> get_store_status(meta::NodeContext context, Duration timeout = 1s);

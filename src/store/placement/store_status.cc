@@ -3,6 +3,7 @@
 #include <bitset>
 
 #include "store/placement/partition_inventory.h"
+#include "store/placement/stripe_status.h"
 
 namespace varve::store {
 
@@ -60,6 +61,7 @@ class StatusBuilder {
     status_.under_replicated_partitions = is_under_replicated_;
     status_.pending_partition_count = is_pending_.count();
     status_.unreadable_partition_count = partition_count - has_usable_owner_.count();
+    add_stripe_status(table_, status_);
     status_.is_writable = usable_node_count_ >= copy_count;
     return std::move(status_);
   }

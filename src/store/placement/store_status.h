@@ -29,6 +29,9 @@ struct StoreStatus {
   // Estimates of that work. The time is that of the slowest node, and unknown until it has a rate.
   uint64_t remaining_repair_bytes = 0;
   std::optional<uint64_t> remaining_repair_seconds;
+  // Stripe groups that may lack fragments, and those with any outstanding work. The counts of
+  // partitions include them.
+  uint32_t degraded_group_count = 0, pending_group_count = 0;
   // At least three nodes accept puts.
   bool is_writable = false;
   size_t unreadable_partition_count = 0;  // None of their owners is usable.

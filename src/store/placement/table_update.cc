@@ -1,5 +1,6 @@
 #include "store/placement/table_update.h"
 
+#include "store/placement/group_assignment.h"
 #include "store/placement/partition_assignment.h"
 
 namespace varve::store {
@@ -51,13 +52,15 @@ void record_restart(const HolderSummary& holders, TableVersion version, Partitio
 
 std::optional<PartitionTable> compute_next_table(
     const PartitionTable& table, std::map<NodeId, TableMember> members,
-    const std::map<NodeId, PartitionInventory>& inventory) {
+    const std::map<NodeId, PartitionInventory>& inventory, BlockLayout layout) {
   const bool is_first_table = table.version == TableVersion{};
   if (is_first_table && members.size() < copy_count) return std::nullopt;
   PartitionTable next = table;
   next.version = get_next(table.version);
   next.members = std::move(members);
   if (next.members != table.members) assign_partitions(next);
+  next.layout = layout;
+  assign_stripe_groups(table, next);
 
   const std::vector<HolderSummary> summaries = summarize_holders(table, next.members, inventory);
   for (PartitionIndex partition = 0; partition < partition_count; ++partition) {
@@ -75,7 +78,8 @@ std::optional<PartitionTable> compute_next_table(
     if (entry != previous_entry) entry.change_version = next.version;
     if (holders.comparison_start) record_restart(holders, next.version, entry);
   }
-  if (next.members == table.members && next.entries == table.entries) return std::nullopt;
+  if (next.members == table.members && next.entries == table.entries && layout == table.layout)
+    return std::nullopt;
   return next;
 }
 

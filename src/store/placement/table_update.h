@@ -8,6 +8,7 @@ namespace varve::store {
 // for each node that has published its inventory. Thread: any; it is pure computation.
 std::optional<PartitionTable> compute_next_table(
     const PartitionTable& table, std::map<NodeId, TableMember> members,
-    const std::map<NodeId, PartitionInventory>& inventory);
+    const std::map<NodeId, PartitionInventory>& inventory,
+    BlockLayout layout = BlockLayout::replicas);
 
 }  // namespace varve::store

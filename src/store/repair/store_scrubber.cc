@@ -18,12 +18,13 @@ constexpr size_t max_running_scrub_count = 4;
 
 StoreScrubber::StoreScrubber(meta::NodeContext context, LocalStore& store, PlacementView& placement,
                              InventoryPublisher& publisher, ObjectCopier& copier,
-                             const StoreNodeOptions& options)
+                             StripeScrubber& stripes, const StoreNodeOptions& options)
     : context_(context),
       store_(store),
       placement_(placement),
       publisher_(publisher),
       copier_(copier),
+      stripes_(stripes),
       options_(options) {}
 
 void StoreScrubber::start(rpc::RpcServer& server) {
@@ -112,7 +113,7 @@ Task<> StoreScrubber::restore_damaged_copies(StoreScrubResponse& response) {
 Task<Result<StoreScrubResponse>> StoreScrubber::check_copies() {
   StoreScrubResponse response;
   response.set_is_finished(true);
-  Status first_error;
+  Status first_error = co_await stripes_.scrub_fragments(response);
   std::vector<Hash> hashes;
   for (const PartitionIndex partition : publisher_.get_held_partitions()) {
     for (std::optional<uint64_t> cursor = 0; cursor;) {

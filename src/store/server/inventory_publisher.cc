@@ -180,6 +180,7 @@ void InventoryPublisher::report_losses(const LossReport& report) {
                report.hashes.size());
   damaged_copy_count_ += report.hashes.size();
   for (const Hash& hash : report.hashes) {
+    if (is_fragment_key(hash)) continue;
     damaged_partitions_.set(get_partition(hash));
     damaged_hashes_.push_back(hash);
     if (damaged_hashes_.size() > max_damaged_hash_count) damaged_hashes_.pop_front();

@@ -4,6 +4,7 @@
 #include "meta/transactions.h"
 #include "store/repair/repairer.h"
 #include "store/repair/store_scrubber.h"
+#include "store/stripe/stripe_node.h"
 
 namespace varve::store {
 
@@ -18,13 +19,15 @@ struct StoreNode::Components {
         service(context, *store, placement, publisher),
         copier(context, *store, placement, options),
         repairer(context, *store, placement, publisher, service, copier, options),
-        scrubber(context, *store, placement, publisher, copier, options) {}
+        stripes(context, *store, placement, options),
+        scrubber(context, *store, placement, publisher, copier, stripes.scrubber, options) {}
 
   Task<Result<StoreReport>> create_report(StoreReportRequest /*request*/) {
     publisher.observe_store();
     const StoreUsage usage = store->get_usage();
     StoreReport report;
     *report.mutable_inventory() = publisher.get_current_record();
+    *report.mutable_stripes() = stripes.repairer.create_report();
     report.set_object_count(usage.object_count);
     report.set_live_bytes(usage.live_bytes);
     report.set_stored_bytes(usage.stored_bytes);
@@ -52,6 +55,7 @@ struct StoreNode::Components {
   StoreService service;
   ObjectCopier copier;
   Repairer repairer;
+  StripeNode stripes;
   StoreScrubber scrubber;
 };
 
@@ -73,6 +77,8 @@ Task<Result<std::unique_ptr<StoreNode>>> StoreNode::open(meta::NodeContext conte
       get_store_report_method, std::bind_front(&Components::create_report, components.get()));
   components->scrubber.start(server);
   components->repairer.start();
+  components->stripes.service.register_handlers(components->service, server);
+  components->stripes.repairer.start();
   co_return std::unique_ptr<StoreNode>(new StoreNode(std::move(components)));
 }
 
@@ -81,6 +87,8 @@ StoreNode::StoreNode(std::unique_ptr<Components> components) : components_(std::
 StoreNode::~StoreNode() = default;
 
 LocalStore& StoreNode::get_local_store() { return *components_->store; }
+
+StripeNode& StoreNode::get_stripe_node() { return components_->stripes; }
 
 std::vector<PartitionIndex> StoreNode::get_held_partitions() const {
   return components_->publisher.get_held_partitions();

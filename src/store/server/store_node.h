@@ -7,6 +7,8 @@
 
 namespace varve::store {
 
+struct StripeNode;
+
 // The store role: serves a LocalStore to the cluster, and repairs, hands off and scrubs its
 // objects. Thread: owned by one event loop. Destroy the RpcServer first.
 class StoreNode {
@@ -19,6 +21,7 @@ class StoreNode {
   ~StoreNode();
 
   LocalStore& get_local_store();
+  StripeNode& get_stripe_node();
   // The partitions of which this node may hold objects, as an owner or otherwise; ascending.
   std::vector<PartitionIndex> get_held_partitions() const;
   // Returns the partitions in which a rollback could have erased marks of epoch, and whose other

@@ -14,18 +14,26 @@ constexpr Duration old_put_timeout = 200ms;
 
 }  // namespace
 
+Status check_space_for_repair(const LocalStore& store, Priority priority) {
+  if (priority != Priority::repair || !store.get_usage().is_full) return {};
+  return absl::ResourceExhaustedError("a store node is too full for repair");
+}
+
 StoreService::StoreService(meta::NodeContext context, LocalStore& store, PlacementView& placement,
                            InventoryPublisher& publisher)
     : context_(context), store_(store), placement_(placement), publisher_(publisher) {}
 
 void StoreService::register_handlers(rpc::RpcServer& server) {
-  const std::pair<rpc::Method, PayloadHandler> handlers[] = {
-      {put_objects_method, &StoreService::put_objects},
-      {probe_objects_method, &StoreService::probe_objects},
-      {get_objects_method, &StoreService::get_objects}};
-  for (const auto& [method, handler] : handlers) {
-    server.register_handler(method, std::bind_front(&StoreService::handle_request, this, handler));
-  }
+  register_handler(server, put_objects_method, std::bind_front(&StoreService::put_objects, this));
+  register_handler(server, probe_objects_method,
+                   std::bind_front(&StoreService::probe_objects, this));
+  register_handler(server, get_objects_method, std::bind_front(&StoreService::get_objects, this));
+}
+
+void StoreService::register_handler(rpc::RpcServer& server, rpc::Method method,
+                                    PayloadHandler handler) {
+  server.register_handler(method,
+                          std::bind_front(&StoreService::handle_request, this, std::move(handler)));
 }
 
 Task<StoreService::WriteNumber> StoreService::wait_for_earlier_writes() {
@@ -36,7 +44,7 @@ Task<StoreService::WriteNumber> StoreService::wait_for_earlier_writes() {
   co_return number;
 }
 
-Task<Result<BufferChain>> StoreService::handle_request(PayloadHandler handler,
+Task<Result<BufferChain>> StoreService::handle_request(const PayloadHandler& handler,
                                                        rpc::RpcRequest rpc_request) {
   VARVE_CO_ASSIGN_OR_RETURN(Request request,
                             parse_store_message<StoreRequestHeader>(rpc_request.body));
@@ -53,7 +61,7 @@ Task<Result<BufferChain>> StoreService::handle_request(PayloadHandler handler,
   }
   store_.get_device_scheduler().record_request(request.header.get_priority());
   placement_.observe_version(request.header.table_version);
-  Result<BufferChain> payload = co_await (this->*handler)(request);
+  Result<BufferChain> payload = co_await handler(request);
   publisher_.observe_store();
   const bool is_table_stale = absl::IsFailedPrecondition(payload.status());
   if (!payload.ok() && !is_table_stale) co_return payload.status();
@@ -70,11 +78,7 @@ Task<Result<BufferChain>> StoreService::handle_request(PayloadHandler handler,
 Task<Result<BufferChain>> StoreService::put_objects(Request& request) {
   VARVE_CO_ASSIGN_OR_RETURN(std::vector<EncodedObject> objects, parse_object_list(request.payload));
   request.payload = {};  // LocalStore::put releases the last references before it waits.
-  // The reserves are for folding acknowledged writes; what repair moves is already stored.
-  if (request.header.get_priority() == Priority::repair && store_.get_usage().is_full) {
-    co_return make_error(StatusCode::kResourceExhausted, "store node_id={} is too full for repair",
-                         context_.node_id);
-  }
+  VARVE_CO_RETURN_IF_ERROR(check_space_for_repair(store_, request.header.get_priority()));
   const std::vector<Hash> hashes = collect_hashes(objects);
   VARVE_CO_ASSIGN_OR_RETURN(const WriteNumber number, co_await begin_write(request, hashes));
   const absl::Cleanup write_guard = [&] { end_write(number); };
@@ -121,10 +125,9 @@ Task<Result<BufferChain>> StoreService::get_objects(Request& request) {
       "varve_store_requested_objects_total", "Objects that gets requested from this store node.");
   requested_objects.Increment(static_cast<double>(hashes.size()));
   requested_object_count_ += hashes.size();
-  VARVE_CO_ASSIGN_OR_RETURN(auto objects,
-                            co_await store_.get(std::move(hashes), Verification::checksum,
-                                                request.header.get_priority()));
-  co_return encode_object_list(collect_present_objects(std::move(objects)));
+  VARVE_CO_ASSIGN_OR_RETURN(auto objects, co_await store_.get_or_locate(
+                                              std::move(hashes), request.header.get_priority()));
+  co_return encode_object_list(std::move(objects));
 }
 
 Task<Result<StoreService::WriteNumber>> StoreService::begin_write(const Request& request,

@@ -7,6 +7,9 @@
 
 namespace varve::store {
 
+// Refuses repair on a full node: the reserves are for folding acknowledged writes.
+Status check_space_for_repair(const LocalStore& store, Priority priority);
+
 // Serves puts, probes and gets from a LocalStore. Puts and probes are both writes here, because
 // either acknowledges a copy.
 // Invariant: a write that was routed by a table older than its partition's required version is
@@ -17,11 +20,15 @@ class StoreService {
  public:
   // Numbers the accepted writes, from one.
   using WriteNumber = uint64_t;
+  using Request = StoreMessage<StoreRequestHeader>;
+  // Returns kFailedPrecondition if the table that routed the request is stale.
+  using PayloadHandler = std::function<Task<Result<BufferChain>>(Request&)>;
 
   StoreService(meta::NodeContext context, LocalStore& store, PlacementView& placement,
                InventoryPublisher& publisher);
 
   void register_handlers(rpc::RpcServer& server);
+  void register_handler(rpc::RpcServer& server, rpc::Method method, PayloadHandler handler);
 
   // Returns the number of the last write that was accepted before the call, once all through it
   // have ended.
@@ -39,10 +46,9 @@ class StoreService {
     WriteNumber number = 0;
     MonotonicTime time = MonotonicTime::min();
   };
-  using Request = StoreMessage<StoreRequestHeader>;
-  using PayloadHandler = Task<Result<BufferChain>> (StoreService::*)(Request&);
 
-  Task<Result<BufferChain>> handle_request(PayloadHandler handler, rpc::RpcRequest rpc_request);
+  Task<Result<BufferChain>> handle_request(const PayloadHandler& handler,
+                                           rpc::RpcRequest rpc_request);
   Task<Result<BufferChain>> put_objects(Request& request);
   Task<Result<BufferChain>> probe_objects(Request& request);
   Task<Status> make_rollback_detectable(const StoreRequestHeader& header);

@@ -7,6 +7,14 @@
 namespace varve::store {
 namespace {
 
+std::optional<Location> find_location(const Memtable& memtable, const Hash& hash) {
+  std::optional<Location> location;
+  memtable.visit_prefix(hash, [&](const IndexEntry& entry) {
+    if (entry.hash == hash) location = entry.location;
+  });
+  return location;
+}
+
 TEST(BloomFilterTest, HasNoFalseNegativesAndFewFalsePositives) {
   constexpr uint64_t key_count = 100'000;
   BloomFilter filter(BloomFilter::compute_block_count(key_count, IndexRun::filter_bits_per_key));
@@ -27,7 +35,7 @@ TEST(MemtableTest, AgreesWithAnOrderedMapWhileItGrows) {
     const Hash hash = compute_hash(get_object_bytes(random.draw_below(15'000)));
     const Location location{.ordinal = ordinal};
     const auto [iterator, is_new] = expected.try_emplace(hash);
-    ASSERT_EQ(memtable.find(hash) == nullptr, is_new);
+    ASSERT_EQ(!find_location(memtable, hash), is_new);
     ASSERT_EQ(memtable.insert({hash, location}).value_or(Location()), iterator->second);
     iterator->second = location;
   }
@@ -36,7 +44,7 @@ TEST(MemtableTest, AgreesWithAnOrderedMapWhileItGrows) {
   ASSERT_EQ(entries.size(), expected.size());
   for (const auto& [hash, location] : entries) {
     ASSERT_EQ(location, expected.at(hash));
-    ASSERT_EQ(*memtable.find(hash), location);
+    ASSERT_EQ(find_location(memtable, hash), location);
   }
 }
 

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "store/index/index_reader.h"
+#include "store/pack/pack_reader.h"
+#include "store/placement/record_key.h"
+
+namespace varve::store {
+
+// The reads that tell objects, locators and fragments apart. LocalStore documents the methods.
+class RecordFinder {
+ public:
+  RecordFinder(IndexReader& index, PackReader& reader) : index_(index), reader_(reader) {}
+
+  Task<Result<std::vector<PrefixMatch>>> find_by_prefix(std::vector<Hash> hashes);
+  Task<Result<std::vector<EncodedObject>>> get_or_locate(std::vector<Hash> hashes,
+                                                         Priority priority);
+  Task<Result<std::vector<Buffer>>> read_ranges(std::vector<RecordRange> ranges, Priority priority);
+  // Lists either the fragments or the other records in a prefix of range.
+  Task<Result<HashPage>> list_keys(KeyRange range, bool lists_fragments);
+
+ private:
+  IndexReader& index_;
+  PackReader& reader_;
+};
+
+}  // namespace varve::store

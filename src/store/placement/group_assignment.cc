@@ -1,0 +1,150 @@
+#include "store/placement/group_assignment.h"
+
+#include <algorithm>
+#include <optional>
+
+namespace varve::store {
+
+namespace {
+
+constexpr size_t groups_per_node = 5;
+constexpr size_t max_group_count_per_code = 1024;
+
+struct CodeChoice {
+  StripeCode code;
+  size_t min_node_count;
+};
+
+// In order of preference. Codes wider than five leave two nodes spare.
+constexpr CodeChoice code_choices[] = {{{8, 3}, 13}, {{6, 3}, 13}, {{6, 2}, 10}, {{5, 2}, 9},
+                                       {{4, 2}, 8},  {{3, 2}, 5},  {{2, 2}, 4}};
+// For writers that find an unresponsive node in every wider group.
+constexpr StripeCode fallback_code{2, 2};
+
+class GroupAssigner {
+ public:
+  explicit GroupAssigner(PartitionTable& table) : groups_(table.groups) {
+    std::map<std::string, size_t> domain_indexes;
+    for (const auto& [id, member] : table.members) {
+      if (member.is_draining) continue;
+      const size_t domain_index =
+          domain_indexes.try_emplace(member.failure_domain, domain_indexes.size()).first->second;
+      domain_sizes_.resize(domain_indexes.size());
+      ++domain_sizes_[domain_index];
+      candidates_[id] = {domain_index, std::max(static_cast<double>(member.capacity_bytes), 1.0)};
+    }
+    are_domains_limited_ = fits_domains(fallback_code);
+  }
+
+  void add_missing_groups() {
+    for (const auto& [code, min_node_count] : code_choices) {
+      if (candidates_.size() < min_node_count) continue;
+      if (are_domains_limited_ && !fits_domains(code)) continue;
+      add_groups(code, candidates_.size() * groups_per_node);
+      add_groups(fallback_code, candidates_.size());
+      return;
+    }
+  }
+
+  // Writers use one code at a time, so each code is balanced by itself.
+  void assign_members(StripeCode code) {
+    for (auto& [id, candidate] : candidates_) candidate.group_count = 0;
+    std::vector<GroupIndex> group_indexes;
+    for (GroupIndex group_index = 0; group_index < groups_.size(); ++group_index) {
+      if (groups_[group_index].code != code) continue;
+      group_indexes.push_back(group_index);
+      for (const NodeId id : groups_[group_index].members) {
+        if (candidates_.contains(id)) ++candidates_[id].group_count;
+      }
+    }
+    for (const GroupIndex group_index : group_indexes) {
+      for (NodeId& member : groups_[group_index].members) {
+        if (!candidates_.contains(member)) try_replace_member(group_index, member);
+      }
+    }
+    // One move per group leaves its stripes decodable from the members while fragments move.
+    for (const GroupIndex group_index : group_indexes) {
+      auto& members = groups_[group_index].members;
+      for (size_t step = 0; step < members.size(); ++step) {
+        if (try_replace_member(group_index, members[(group_index + step) % members.size()])) break;
+      }
+    }
+  }
+
+ private:
+  struct Candidate {
+    size_t domain_index = 0;
+    double weight = 0;
+    size_t group_count = 0;
+  };
+
+  // True if no failure domain needs to hold more fragments than the code can lose.
+  bool fits_domains(StripeCode code) const {
+    size_t fragment_count = 0;
+    for (const size_t size : domain_sizes_)
+      fragment_count += std::min<size_t>(size, code.parity_count);
+    return fragment_count >= code.get_width();
+  }
+
+  void add_groups(StripeCode code, size_t target_count) {
+    for (size_t count = std::ranges::count(groups_, code, &StripeGroup::code);
+         count < std::min(target_count, max_group_count_per_code) &&
+         groups_.size() < max_stripe_group_count;
+         ++count) {
+      groups_.push_back({.code = code, .members = std::vector<NodeId>(code.get_width())});
+    }
+  }
+
+  // Gives member to the candidate with the fewest others of its domain in the group, and among
+  // those with the lowest load. Returns whether that is another node.
+  bool try_replace_member(GroupIndex group_index, NodeId& member) {
+    const StripeGroup& group = groups_[group_index];
+    std::vector<size_t> domain_counts(domain_sizes_.size());
+    for (const NodeId id : group.members) {
+      if (id != member && candidates_.contains(id)) ++domain_counts[candidates_[id].domain_index];
+    }
+    std::optional<std::tuple<size_t, double, bool, uint64_t, NodeId>> best_key;
+    for (const auto& [id, candidate] : candidates_) {
+      const bool is_new = id != member;
+      const size_t domain_count = domain_counts[candidate.domain_index];
+      if (is_new && std::ranges::count(group.members, id) > 0) continue;
+      if (is_new && are_domains_limited_ && domain_count >= group.code.parity_count) continue;
+      const std::tuple key(domain_count,
+                           static_cast<double>(candidate.group_count + is_new) / candidate.weight,
+                           is_new, compute_rendezvous_score(group_index, id), id);
+      if (!best_key || key < *best_key) best_key = key;
+    }
+    if (!best_key || std::get<NodeId>(*best_key) == member) return false;
+    if (candidates_.contains(member)) --candidates_[member].group_count;
+    member = std::get<NodeId>(*best_key);
+    ++candidates_[member].group_count;
+    return true;
+  }
+
+  std::vector<StripeGroup>& groups_;
+  std::map<NodeId, Candidate> candidates_;
+  std::vector<size_t> domain_sizes_;
+  // False if there are so few failure domains that no code survives the loss of each.
+  bool are_domains_limited_ = false;
+};
+
+}  // namespace
+
+void assign_stripe_groups(const PartitionTable& previous, PartitionTable& table) {
+  if (table.members == previous.members && table.layout == previous.layout) return;
+  GroupAssigner assigner(table);
+  if (table.layout == BlockLayout::stripes) assigner.add_missing_groups();
+  for (const CodeChoice& choice : code_choices) assigner.assign_members(choice.code);
+  // A node that returns can make stripes decodable that the other members had given up.
+  const bool has_new_member = std::ranges::any_of(
+      table.members, [&](const auto& member) { return !previous.members.contains(member.first); });
+  for (GroupIndex index = 0; index < table.groups.size(); ++index) {
+    StripeGroup& group = table.groups[index];
+    if (has_new_member || index >= previous.groups.size() || group != previous.groups[index] ||
+        table.needs_narrowing(group) || previous.needs_narrowing(group)) {
+      group.change_version = table.version;
+    }
+  }
+}
+
+}  // namespace varve::store

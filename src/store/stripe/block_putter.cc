@@ -1,0 +1,154 @@
+#include "store/stripe/block_putter.h"
+
+#include "base/safety_rule.h"
+#include "runtime/combinators.h"
+
+namespace varve::store {
+
+namespace {
+
+constexpr size_t max_unconfirmed_attempt_count = 2;
+constexpr size_t max_probed_locator_count = 3;
+constexpr Duration min_claim_poll_interval = 2ms;
+
+}  // namespace
+
+BlockPutter::BlockPutter(meta::NodeContext context, PlacementView& placement, StorePeers& peers,
+                         const StoreClientOptions& options, Replicator replicate)
+    : runtime_(context.runtime),
+      placement_(placement),
+      options_(options),
+      replicate_(std::move(replicate)),
+      fragments_(context, placement, peers),
+      writer_(context, placement, peers) {}
+
+Task<Status> BlockPutter::put_blocks(Request request, std::vector<EncodedObject> blocks) {
+  const MonotonicTime start_time = runtime_.get_monotonic_time();
+  for (size_t unconfirmed_count = 0; unconfirmed_count < max_unconfirmed_attempt_count;) {
+    const Duration elapsed = runtime_.get_monotonic_time() - start_time;
+    VARVE_CO_ASSIGN_OR_RETURN(
+        const bool is_unconfirmed,
+        co_await try_put_blocks(request, blocks, elapsed < options_.max_claim_wait));
+    if (blocks.empty()) co_return Status();
+    unconfirmed_count += is_unconfirmed ? 1 : 0;
+    co_await sleep_for(min_claim_poll_interval + std::min(elapsed, options_.max_claim_wait) / 4);
+    co_await placement_.wait_for_newest_table();
+  }
+  co_return co_await replicate_(request, std::move(blocks));
+}
+
+Task<Result<bool>> BlockPutter::try_put_blocks(const Request& request,
+                                               std::vector<EncodedObject>& blocks,
+                                               bool respects_claims) {
+  const std::vector<Hash> hashes = collect_hashes(blocks);
+  const auto copies = co_await fragments_.find_copies(
+      request, respects_claims ? find_or_claim_copies_method : find_copies_method, hashes);
+  Locators locators = co_await select_locators(request, copies);
+
+  std::vector<size_t> new_indexes;
+  std::vector<EncodedObject> new_blocks;
+  for (size_t index = 0; index < blocks.size(); ++index) {
+    if (locators[index] || copies[index].has_object || copies[index].is_claimed) continue;
+    if (blocks[index].size != block_size) continue;
+    new_indexes.push_back(index);
+    new_blocks.push_back(blocks[index]);
+  }
+  if (new_blocks.size() >= options_.min_stripe_block_count &&
+      placement_.get_table()->layout == BlockLayout::stripes) {
+    const Locators new_locators = co_await writer_.write_blocks(request, new_blocks);
+    for (size_t position = 0; position < new_indexes.size(); ++position) {
+      locators[new_indexes[position]] = new_locators[position];
+    }
+  }
+
+  std::vector<EncodedObject> objects;
+  std::vector<bool> is_replicated(blocks.size());
+  for (size_t index = 0; index < blocks.size(); ++index) {
+    is_replicated[index] = !locators[index] && !copies[index].is_claimed;
+    if (is_replicated[index]) objects.push_back(std::move(blocks[index]));
+  }
+  VARVE_CO_RETURN_IF_ERROR(co_await commit_locators(request, hashes, locators, std::move(objects)));
+
+  std::vector<EncodedObject> remaining_blocks;
+  bool is_unconfirmed = false;
+  for (size_t index = 0; index < blocks.size(); ++index) {
+    if (is_replicated[index] || locators[index]) continue;
+    is_unconfirmed |= !copies[index].is_claimed;
+    remaining_blocks.push_back(std::move(blocks[index]));
+  }
+  blocks = std::move(remaining_blocks);
+  co_return is_unconfirmed;
+}
+
+Task<Result<std::vector<Hash>>> BlockPutter::retain_blocks(Request request,
+                                                           std::vector<Hash> hashes) {
+  const auto copies = co_await fragments_.find_copies(request, find_copies_method, hashes);
+  Locators locators = co_await select_locators(request, copies);
+  VARVE_CO_RETURN_IF_ERROR(co_await commit_locators(request, hashes, locators, {}));
+  std::vector<Hash> unconfirmed_hashes;
+  for (size_t index = 0; index < hashes.size(); ++index) {
+    if (!locators[index]) unconfirmed_hashes.push_back(hashes[index]);
+  }
+  co_return unconfirmed_hashes;
+}
+
+// A probe keeps its stripe for the rest of the cycle, so a block's locators are tried one by one.
+Task<BlockPutter::Locators> BlockPutter::select_locators(const Request& request,
+                                                         std::span<const KnownCopies> copies) {
+  Locators locators(copies.size());
+  for (size_t rank = 0; rank < max_probed_locator_count; ++rank) {
+    std::vector<size_t> indexes;
+    std::set<StripeId> ids;
+    for (size_t index = 0; index < copies.size(); ++index) {
+      const KnownCopies& known = copies[index];
+      if (locators[index] || known.has_object || rank >= known.locators.size()) continue;
+      indexes.push_back(index);
+      ids.insert(known.locators[rank].fragment_id.stripe_id);
+    }
+    if (ids.empty()) break;
+    if (is_rule_enforced("stripe.put_probes_every_fragment")) {
+      ids = co_await fragments_.probe_stripes(request, ids);
+    }
+    for (const size_t index : indexes) {
+      const FragmentRange& locator = copies[index].locators[rank];
+      if (ids.contains(locator.fragment_id.stripe_id)) locators[index] = locator;
+    }
+  }
+  co_return locators;
+}
+
+// For a new stripe, the probe reveals a member that has lost its fragment since acknowledging it,
+// and whose repair found too few of the others. For an old one it is the second, and reveals a
+// retirement that has overtaken the first.
+Task<Status> BlockPutter::commit_locators(const Request& request, std::span<const Hash> hashes,
+                                          Locators& locators, std::vector<EncodedObject> objects) {
+  const Buffer contents = Buffer::allocate(hashes.size() * locator_record_size);
+  std::set<StripeId> ids;
+  objects.reserve(hashes.size());
+  for (size_t index = 0; index < hashes.size(); ++index) {
+    const std::optional<FragmentRange>& locator = locators[index];
+    if (!locator) continue;
+    ids.insert(locator->fragment_id.stripe_id);
+    Buffer record = contents.slice(index * locator_record_size, locator_record_size);
+    copy_bytes(get_locator_contents(hashes[index]), record.data());
+    objects.push_back(
+        create_record(encode_locator_key(hashes[index], *locator), std::move(record)));
+  }
+  std::optional<std::set<StripeId>> confirmed_ids;
+  Condition is_probed;
+  TaskGroup probe;
+  if (ids.empty() || !is_rule_enforced("stripe.put_probes_every_fragment") ||
+      !is_rule_enforced("stripe.probe_follows_all_acknowledgements")) {
+    confirmed_ids = ids;
+  } else {
+    probe.spawn(store_result(fragments_.probe_stripes(request, ids), confirmed_ids, is_probed));
+  }
+  VARVE_CO_RETURN_IF_ERROR(co_await replicate_(request, std::move(objects)));
+  while (!confirmed_ids) co_await is_probed.wait();
+  for (std::optional<FragmentRange>& locator : locators) {
+    if (locator && !confirmed_ids->contains(locator->fragment_id.stripe_id)) locator.reset();
+  }
+  co_return Status();
+}
+
+}  // namespace varve::store

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "store/stripe/fragment_client.h"
+#include "store/stripe/stripe_writer.h"
+
+namespace varve::store {
+
+// Puts and retains blocks in a cluster that has stripe groups. A block is stored when three nodes
+// hold its locator, and all members of its stripe have answered a marking probe that was sent after
+// every fragment was durable. That holds for new stripes and for duplicates alike, so a locator is
+// only a hint, and may outlive its stripe. Thread: owned by one event loop.
+class BlockPutter {
+ public:
+  using Request = StorePeers::Request;
+  // Brings records to three nodes each.
+  using Replicator = std::function<Task<Status>(Request, std::vector<EncodedObject>)>;
+
+  BlockPutter(meta::NodeContext context, PlacementView& placement, StorePeers& peers,
+              const StoreClientOptions& options, Replicator replicate);
+
+  // Writes the new blocks into stripes, in order. Replicates them if they are few, or if no group
+  // responds. blocks has no duplicates.
+  Task<Status> put_blocks(Request request, std::vector<EncodedObject> blocks);
+  // Returns the hashes that it could not confirm in a stripe.
+  Task<Result<std::vector<Hash>>> retain_blocks(Request request, std::vector<Hash> hashes);
+
+ private:
+  using Locators = StripeWriter::Locators;
+  using KnownCopies = FragmentClient::KnownCopies;
+
+  // Leaves in blocks those that need another attempt. Returns whether a stripe was unconfirmed.
+  Task<Result<bool>> try_put_blocks(const Request& request, std::vector<EncodedObject>& blocks,
+                                    bool respects_claims);
+  Task<Locators> select_locators(const Request& request, std::span<const KnownCopies> copies);
+  // Replicates objects and the locators, and clears those whose stripe is not confirmed.
+  Task<Status> commit_locators(const Request& request, std::span<const Hash> hashes,
+                               Locators& locators, std::vector<EncodedObject> objects);
+
+  Runtime& runtime_;
+  PlacementView& placement_;
+  const StoreClientOptions& options_;
+  Replicator replicate_;
+  FragmentClient fragments_;
+  StripeWriter writer_;
+};
+
+}  // namespace varve::store

@@ -1,0 +1,232 @@
+#include "store/stripe/fragment_client.h"
+
+#include "base/safety_rule.h"
+#include "base/slices.h"
+#include "runtime/combinators.h"
+#include "runtime/cross_thread.h"
+#include "store/stripe/erasure_code.h"
+
+namespace varve::store {
+
+namespace {
+
+// A look-up can cost the node a page read, so each key is charged far more than its size.
+constexpr uint64_t window_bytes_per_key = 512;
+
+}  // namespace
+
+size_t StripeInventory::count_fragments() const {
+  uint64_t index_bits = 0;
+  for (const FragmentCopy& copy : copies) index_bits |= uint64_t{1} << copy.index;
+  return std::popcount(index_bits);
+}
+
+Task<FragmentClient::ResponsesByNode> FragmentClient::send_keys(Request request, rpc::Method method,
+                                                                const KeysByNode& keys_by_node,
+                                                                HedgeTimeout hedge_timeout) {
+  ResponsesByNode responses;
+  Condition has_response;
+  const auto add_response = [&](NodeId id, Result<Buffer> response) {
+    responses.insert_or_assign(id, std::move(response));
+    has_response.notify_all();
+  };
+  const auto send_to_node = [&](Request node_request, const std::vector<Hash>& keys) -> Task<> {
+    BufferChain payload{encode_array(keys)};
+    add_response(node_request.node_id,
+                 co_await peers_.write(node_request, method, std::move(payload),
+                                       keys.size() * window_bytes_per_key));
+  };
+  TaskGroup calls;
+  for (const auto& [id, keys] : keys_by_node) {
+    request.node_id = id;
+    if (hedge_timeout == HedgeTimeout::fails) {
+      request.handle_hedge_timeout =
+          std::bind_front(add_response, id, absl::DeadlineExceededError("hedge timeout"));
+    }
+    calls.spawn(send_to_node(request, keys));
+  }
+  while (responses.size() < keys_by_node.size()) co_await has_response.wait();
+  calls.cancel_all();
+  co_return responses;
+}
+
+Task<std::vector<FragmentClient::KnownCopies>> FragmentClient::find_copies(
+    Request request, rpc::Method method, std::span<const Hash> hashes) {
+  std::vector<KnownCopies> copies(hashes.size());
+  for (const std::span<const Hash> slice : split_into_slices(hashes, max_list_length)) {
+    const PartitionTable& table = *placement_.get_table();
+    request.table_version = table.version;
+    const absl::flat_hash_set<NodeId> writable_ids = peers_.list_writable_nodes();
+    KeysByNode hashes_by_node;
+    std::map<NodeId, std::vector<KnownCopies*>> results_by_node;
+    for (const Hash& hash : slice) {
+      // All writers ask the same owner, so that they see each other's claims.
+      const auto& owners = table.get_entry(hash).owners;
+      const auto* owner =
+          std::ranges::find_if(owners, [&](NodeId id) { return writable_ids.contains(id); });
+      if (owner == owners.end()) continue;
+      hashes_by_node[*owner].push_back(hash);
+      results_by_node[*owner].push_back(&copies[&hash - hashes.data()]);
+    }
+    const auto responses = co_await send_keys(request, method, hashes_by_node, HedgeTimeout::fails);
+    for (const auto& [id, response] : responses) {
+      const auto found_copies = parse_array<FoundCopy>(response.value_or(Buffer()));
+      const std::vector<Hash>& node_hashes = hashes_by_node[id];
+      for (const auto& [index, key] : found_copies.value_or(std::vector<FoundCopy>())) {
+        if (index >= node_hashes.size()) continue;
+        KnownCopies& result = *results_by_node[id][index];
+        if (key.is_zero()) {
+          result.is_claimed = true;
+        } else if (key == node_hashes[index]) {
+          result.has_object = true;
+        } else {
+          result.locators.push_back(decode_locator_key(key));
+          std::ranges::sort(result.locators, std::greater());
+        }
+      }
+    }
+  }
+  co_return copies;
+}
+
+Task<std::set<StripeId>> FragmentClient::probe_stripes(Request request,
+                                                       const std::set<StripeId>& ids) {
+  const PartitionTable& table = *placement_.get_table();
+  request.table_version = table.version;
+  const absl::flat_hash_set<NodeId> writable_ids = peers_.list_writable_nodes();
+  std::set<StripeId> confirmed_ids;
+  KeysByNode keys_by_node;
+  for (const StripeId& id : ids) {
+    if (id.group_index >= table.groups.size() || confirmed_ids.size() == max_list_length) continue;
+    const StripeGroup& group = table.groups[id.group_index];
+    if (table.needs_narrowing(group) || !group.is_within(writable_ids)) continue;
+    confirmed_ids.insert(id);
+    for (FragmentIndex index = 0; index < group.members.size(); ++index) {
+      keys_by_node[group.members[index]].push_back(encode_fragment_key({id, index}));
+    }
+  }
+  const auto responses =
+      co_await send_keys(request, probe_fragments_method, keys_by_node, HedgeTimeout::fails);
+  for (const auto& [node_id, keys] : keys_by_node) {
+    const auto is_present =
+        parse_presence_list(responses.at(node_id).value_or(Buffer()), keys.size());
+    for (size_t index = 0; index < keys.size(); ++index) {
+      if (is_present.ok() && (*is_present)[index]) continue;
+      confirmed_ids.erase(decode_fragment_key(keys[index]).stripe_id);
+    }
+  }
+  co_return confirmed_ids;
+}
+
+Task<InventoryPage> FragmentClient::list_stripes(Request request, const PartitionTable& table,
+                                                 InventoryRange range) {
+  request.table_version = table.version;
+  InventoryPage page;
+  InventoryRange listed_range = range;
+  std::set<NodeId> failed_ids;
+  std::vector<NodeId> ids;
+  const auto ask_node = [&](size_t index) -> Task<Status> {
+    if (failed_ids.contains(ids[index]) || !table.members.contains(ids[index])) co_return Status();
+    request.node_id = ids[index];
+    Status status = co_await add_inventory(request, listed_range, page);
+    if (!status.ok()) failed_ids.insert(ids[index]);
+    co_return status;
+  };
+  for (const auto& [id, member] : table.members) ids.push_back(id);
+  page.status = co_await attempt_each_concurrently(ids.size(), ids.size(), ask_node);
+  // One round can miss a fragment that moves: the member answers before it has the fragment, and
+  // the former holder after dropping it. The member then keeps it until the table changes.
+  if (is_rule_enforced("stripe.inventory_needs_two_rounds")) {
+    ids = table.groups[range.first_key / get_fragment_sort_key(1, 0)].members;
+    page.status.Update(co_await attempt_each_concurrently(ids.size(), ids.size(), ask_node));
+  }
+  if (table.version < placement_.get_newest_version()) {
+    page.status.Update(
+        make_error(StatusCode::kUnavailable, "table_version={} is stale", table.version));
+  }
+  page.proves_absence =
+      page.status.ok() &&
+      (list_possible_holders(table, context_.membership).size() == table.members.size() ||
+       !is_rule_enforced("stripe.absence_needs_every_node"));
+  if (listed_range.last_key < range.last_key) {
+    page.remaining_range = {listed_range.last_key + 1, range.last_key};
+    std::erase_if(page.stripes, [&](const auto& stripe) {
+      const StripeId& id = stripe.first;
+      return get_fragment_sort_key(id.group_index, id.unix_time) > listed_range.last_key;
+    });
+  }
+  co_return page;
+}
+
+// Shortens range to what the node has listed.
+Task<Status> FragmentClient::add_inventory(Request request, InventoryRange& range,
+                                           InventoryPage& page) {
+  const meta::NodeRecord* const record = context_.membership.find_node(request.node_id);
+  if (record == nullptr || record->state() != meta::NODE_STATE_UP) {
+    co_return make_error(StatusCode::kUnavailable, "store node_id={} is down", request.node_id);
+  }
+  BufferChain payload{Buffer::copy_from(get_object_bytes(range))};
+  VARVE_CO_ASSIGN_OR_RETURN(const Buffer response,
+                            co_await peers_.write(request, list_fragments_method,
+                                                  std::move(payload), window_bytes_per_key));
+  ByteReader reader(response);
+  const auto header = reader.read<InventoryHeader>();
+  if (!reader.is_valid() || header.last_key < range.first_key) {
+    co_return make_error(StatusCode::kInvalidArgument, "inventory of size={} has an invalid header",
+                         response.size());
+  }
+  VARVE_CO_ASSIGN_OR_RETURN(const auto entries,
+                            parse_array<ListedFragment>(response.slice(sizeof(header))));
+  range.last_key = std::min(range.last_key, header.last_key);
+  if (header.gc_epoch > page.gc_epoch) {
+    page.gc_epoch = header.gc_epoch;
+    for (auto& [id, stripe] : page.stripes) stripe.is_used = false;
+  }
+  for (const ListedFragment& entry : entries) {
+    const FragmentId id = decode_fragment_key(entry.fragment_key);
+    StripeInventory& stripe = page.stripes[id.stripe_id];
+    stripe.copies.insert({id.index, request.node_id});
+    stripe.is_used |= entry.is_used != 0 && header.gc_epoch == page.gc_epoch;
+  }
+  co_return Status();
+}
+
+Task<Result<Buffer>> FragmentClient::get_fragment(Request request, FragmentId id,
+                                                  const StripeInventory& inventory) {
+  const std::vector<Hash> keys{encode_fragment_key(id)};
+  for (const FragmentCopy& copy : inventory.copies) {
+    if (copy.index != id.index) continue;
+    request.node_id = copy.node_id;
+    const auto records = co_await peers_.get(request, keys);
+    if (!records.ok() || records->empty()) continue;
+    if (is_fragment_intact(keys.front(), records->front().bytes)) co_return records->front().bytes;
+  }
+  co_return make_error(StatusCode::kUnavailable, "no responsive store node has fragment_key={}",
+                       format_hash(keys.front()));
+}
+
+Task<Result<Buffer>> FragmentClient::load_fragment(Request request, FragmentId id, StripeCode code,
+                                                   const StripeInventory& inventory) {
+  Result<Buffer> fragment = co_await get_fragment(request, id, inventory);
+  if (fragment.ok()) co_return fragment;
+  FragmentMap sources;
+  FragmentIndex next_index = 0;
+  const auto add_source = [&](size_t /*source_index*/) -> Task<Status> {
+    while (next_index < code.get_width()) {
+      const FragmentId source_id{id.stripe_id, next_index++};
+      if (source_id == id) continue;
+      Result<Buffer> source = co_await get_fragment(request, source_id, inventory);
+      if (!source.ok()) continue;
+      sources[source_id.index] = *std::move(source);
+      co_return Status();
+    }
+    co_return fragment.status();
+  };
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await for_each_concurrently(code.data_count, code.data_count, add_source));
+  co_return co_await run_in_worker([code, id, sources = std::move(sources)] {
+    return compute_fragment(code, sources, id.index);
+  });
+}
+
+}  // namespace varve::store

@@ -1,0 +1,86 @@
+#pragma once
+
+#include "store/client/store_peers.h"
+#include "store/stripe/stripe_protocol.h"
+
+namespace varve::store {
+
+struct FragmentCopy {
+  FragmentIndex index = 0;
+  NodeId node_id{};
+
+  auto operator<=>(const FragmentCopy&) const = default;
+};
+
+// Where the fragments of one stripe are.
+struct StripeInventory {
+  bool has_fragment(FragmentIndex index) const {
+    return std::ranges::count(copies, index, &FragmentCopy::index) > 0;
+  }
+  size_t count_fragments() const;
+
+  std::set<FragmentCopy> copies;
+  bool is_used = false;  // A fragment was put or probed during InventoryPage::gc_epoch.
+};
+
+struct InventoryPage {
+  std::map<StripeId, StripeInventory> stripes;
+  std::optional<InventoryRange> remaining_range;
+  GcEpoch gc_epoch{};  // The newest that any node has observed.
+  // Ok if the page has every fragment that the table's members had throughout the listing.
+  Status status;
+  // Moreover, every other store node is removed, so that no fragment can return.
+  bool proves_absence = false;
+};
+
+inline InventoryRange get_group_range(GroupIndex group_index) {
+  return {get_fragment_sort_key(group_index, 0), get_fragment_sort_key(group_index, UINT32_MAX)};
+}
+
+// The requests about stripes that go to several nodes. Each is sent as a copy of request, with the
+// node and the table version filled in. Thread: owned by one event loop.
+class FragmentClient {
+ public:
+  using Request = StorePeers::Request;
+
+  // What one owner of a hash's partition knows of it. It is a hint.
+  struct KnownCopies {
+    absl::InlinedVector<FragmentRange, 1> locators;  // Newest first.
+    bool has_object = false;
+    bool is_claimed = false;
+  };
+
+  FragmentClient(meta::NodeContext context, PlacementView& placement, StorePeers& peers)
+      : context_(context), placement_(placement), peers_(peers) {}
+
+  // method is find_copies_method or find_or_claim_copies_method. A late owner yields no copies.
+  Task<std::vector<KnownCopies>> find_copies(Request request, rpc::Method method,
+                                             std::span<const Hash> hashes);
+  // Returns the stripes of which each member has its fragment, unretired, and has marked it.
+  Task<std::set<StripeId>> probe_stripes(Request request, const std::set<StripeId>& ids);
+
+  // Lists a prefix of range on all members of table, since former holders keep fragments too.
+  Task<InventoryPage> list_stripes(Request request, const PartitionTable& table,
+                                   InventoryRange range);
+  // Returns a whole fragment, from a holder or decoded. Each holder checks the record's checksum.
+  Task<Result<Buffer>> load_fragment(Request request, FragmentId id, StripeCode code,
+                                     const StripeInventory& inventory);
+
+  // The keys for each node, or its response. The latter is an error if the node was late.
+  using KeysByNode = std::map<NodeId, std::vector<Hash>>;
+  using ResponsesByNode = std::map<NodeId, Result<Buffer>>;
+  enum class HedgeTimeout { is_ignored, fails };
+  Task<ResponsesByNode> send_keys(Request request, rpc::Method method,
+                                  const KeysByNode& keys_by_node, HedgeTimeout hedge_timeout);
+
+ private:
+  Task<Status> add_inventory(Request request, InventoryRange& range, InventoryPage& page);
+  Task<Result<Buffer>> get_fragment(Request request, FragmentId id,
+                                    const StripeInventory& inventory);
+
+  meta::NodeContext context_;
+  PlacementView& placement_;
+  StorePeers& peers_;
+};
+
+}  // namespace varve::store

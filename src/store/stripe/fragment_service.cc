@@ -1,0 +1,270 @@
+#include "store/stripe/fragment_service.h"
+
+#include "base/safety_rule.h"
+#include "store/stripe/stripe_format.h"
+
+namespace varve::store {
+
+namespace {
+
+// A claim lasts between one and two of these.
+constexpr Duration claim_rotation_interval = 500ms;
+
+Result<std::vector<Hash>> parse_fragment_keys(ByteSpan payload) {
+  VARVE_ASSIGN_OR_RETURN(std::vector<Hash> keys, parse_array<Hash>(payload, max_list_length));
+  if (std::ranges::all_of(keys, is_fragment_key)) return keys;
+  return absl::InvalidArgumentError("a key of the request is not a fragment key");
+}
+
+}  // namespace
+
+FragmentService::FragmentService(Runtime& runtime, LocalStore& store, PlacementView& placement,
+                                 std::function<void(GroupIndex)> handle_misplaced_fragment)
+    : runtime_(runtime),
+      store_(store),
+      placement_(placement),
+      handle_misplaced_fragment_(std::move(handle_misplaced_fragment)) {}
+
+void FragmentService::register_handlers(StoreService& service, rpc::RpcServer& server) {
+  const auto add_handler = [&](rpc::Method method, auto handler, auto... arguments) {
+    service.register_handler(server, method, std::bind_front(handler, this, arguments...));
+  };
+  add_handler(find_copies_method, &FragmentService::find_copies, false);
+  add_handler(find_or_claim_copies_method, &FragmentService::find_copies, true);
+  add_handler(put_fragment_method, &FragmentService::put_fragment);
+  add_handler(probe_fragments_method, &FragmentService::probe_fragments);
+  add_handler(read_ranges_method, &FragmentService::read_ranges);
+  add_handler(get_neighbors_method, &FragmentService::get_neighbors);
+  add_handler(list_fragments_method, &FragmentService::list_fragments);
+  add_handler(retire_fragments_method, &FragmentService::retire_fragments);
+  add_handler(drop_records_method, &FragmentService::drop_records);
+}
+
+FragmentService::Response FragmentService::find_copies(bool should_claim, Request& request) {
+  VARVE_CO_ASSIGN_OR_RETURN(const auto hashes, parse_array<Hash>(request.payload, max_list_length));
+  VARVE_CO_ASSIGN_OR_RETURN(const auto matches, co_await store_.find_by_prefix(hashes));
+  std::vector<Hash> locator_keys;
+  for (const auto& [hash_index, key] : matches) {
+    if (key != hashes[hash_index]) locator_keys.push_back(key);
+  }
+  VARVE_CO_ASSIGN_OR_RETURN(const auto records,
+                            co_await store_.get(std::move(locator_keys), Verification::hash,
+                                                request.header.get_priority()));
+  std::vector<FoundCopy> copies;
+  std::vector<bool> has_copy(hashes.size());
+  auto next_record = records.begin();
+  for (const auto& [hash_index, key] : matches) {
+    const Hash& hash = hashes[hash_index];
+    if (key != hash) {
+      // Two blocks with the same prefix can be constructed, at a cost of about 2^64 hashes.
+      const std::optional<EncodedObject>& record = *next_record++;
+      if (!record || (!std::ranges::equal(record->bytes, get_locator_contents(hash)) &&
+                      is_rule_enforced("stripe.duplicate_matches_whole_hash"))) {
+        continue;
+      }
+    }
+    copies.push_back({hash_index, key});
+    has_copy[hash_index] = true;
+  }
+  const Duration age = runtime_.get_monotonic_time() - claim_rotation_time_;
+  if (age >= claim_rotation_interval) {
+    older_claims_ = std::exchange(recent_claims_, {});
+    if (age >= 2 * claim_rotation_interval) older_claims_ = {};
+    recent_claims_.reserve(older_claims_.size());
+    claim_rotation_time_ += age;
+  }
+  for (uint32_t index = 0; should_claim && index < hashes.size(); ++index) {
+    if (!has_copy[index] && !try_claim(hashes[index])) copies.push_back({index, Hash{}});
+  }
+  co_return BufferChain{encode_array(copies)};
+}
+
+bool FragmentService::try_claim(const Hash& hash) {
+  return !older_claims_.contains(hash.get_word(1)) &&
+         recent_claims_.insert(hash.get_word(1)).second;
+}
+
+Status FragmentService::check_routing(const Request& request, std::span<const Hash> keys) const {
+  // Otherwise a stripe can be completed on the former members after a new one has listed the group.
+  if (!is_rule_enforced("stripe.stale_table_is_refused")) return {};
+  const std::vector<StripeGroup>& groups = placement_.get_table()->groups;
+  const TableVersion version = request.header.table_version;
+  for (const Hash& key : keys) {
+    const GroupIndex index = decode_fragment_key(key).stripe_id.group_index;
+    if (index >= groups.size() || groups[index].change_version <= version) continue;
+    return make_error(StatusCode::kFailedPrecondition, "table_version={} is stale", version);
+  }
+  return {};
+}
+
+FragmentService::Response FragmentService::put_fragment(Request& request) {
+  VARVE_CO_ASSIGN_OR_RETURN(auto records, parse_object_list(std::exchange(request.payload, {})));
+  const std::vector<Hash> keys = collect_hashes(records);
+  if (keys.size() != 1 || !is_fragment_key(keys.front()) ||
+      records.front().bytes.size() <= fragment_trailer_size) {
+    co_return absl::InvalidArgumentError("the request does not have exactly one fragment");
+  }
+  VARVE_CO_RETURN_IF_ERROR(check_routing(request, keys));
+  const StoreRequestHeader& header = request.header;
+  VARVE_CO_RETURN_IF_ERROR(check_space_for_repair(store_, header.get_priority()));
+  VARVE_CO_RETURN_IF_ERROR(co_await store_.put(std::move(records), header.get_object_class(),
+                                               header.gc_epoch, header.get_priority()));
+  if (!check_routing(request, keys).ok()) {
+    handle_misplaced_fragment_(decode_fragment_key(keys.front()).stripe_id.group_index);
+  }
+  co_return BufferChain();
+}
+
+FragmentService::Response FragmentService::probe_fragments(Request& request) {
+  VARVE_CO_ASSIGN_OR_RETURN(const auto keys, parse_fragment_keys(request.payload));
+  // A mark on a retired fragment would keep the next cycle from dropping it too.
+  std::vector<Hash> unretired_keys = keys;
+  for (Hash& key : unretired_keys) key = retirements_.contains(key) ? Hash{} : key;
+  VARVE_CO_ASSIGN_OR_RETURN(
+      std::vector<bool> is_present,
+      co_await store_.probe(std::move(unretired_keys), request.header.gc_epoch));
+  // Both checks follow the marking, so a later listing or retirement sees the marks.
+  VARVE_CO_RETURN_IF_ERROR(check_routing(request, keys));
+  for (size_t index = 0; index < keys.size(); ++index) {
+    if (retirements_.contains(keys[index])) is_present[index] = false;
+  }
+  co_return BufferChain{encode_presence_list(is_present)};
+}
+
+Task<Result<std::vector<Buffer>>> FragmentService::read_local_ranges(
+    std::span<const FragmentRange> ranges, Priority priority) {
+  std::vector<RecordRange> record_ranges;
+  record_ranges.reserve(ranges.size());
+  for (const auto& [id, offset, size] : ranges) {
+    record_ranges.push_back({encode_fragment_key(id), offset, size});
+  }
+  return store_.read_ranges(std::move(record_ranges), priority);
+}
+
+FragmentService::Response FragmentService::read_ranges(Request& request) {
+  VARVE_CO_ASSIGN_OR_RETURN(auto ranges, parse_array<RecordRange>(request.payload, max_get_count));
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const std::vector<Buffer> buffers,
+      co_await store_.read_ranges(std::move(ranges), request.header.get_priority()));
+  std::vector<EncodedObject> records;
+  records.reserve(buffers.size());
+  for (const Buffer& bytes : buffers) {
+    records.push_back({.bytes = bytes, .size = static_cast<uint32_t>(bytes.size())});
+  }
+  co_return encode_object_list(std::move(records));
+}
+
+FragmentService::Response FragmentService::get_neighbors(Request& request) {
+  VARVE_CO_ASSIGN_OR_RETURN(auto hashes,
+                            parse_array<Hash>(request.payload, max_neighbor_count + 1));
+  if (hashes.empty() || !is_fragment_key(hashes.back())) {
+    co_return absl::InvalidArgumentError("the request does not end with a fragment key");
+  }
+  const Priority priority = request.header.get_priority();
+  const auto read_range = [&](FragmentRange range) -> Task<Result<Buffer>> {
+    VARVE_CO_ASSIGN_OR_RETURN(auto buffers,
+                              co_await read_local_ranges(std::span(&range, 1), priority));
+    co_return std::move(buffers.front());
+  };
+  const auto manifest = co_await read_manifest(decode_fragment_key(hashes.back()), read_range);
+  // The sender then reads the blocks by their locators, which deals with absence and damage.
+  if (!manifest.ok()) co_return encode_object_list({});
+  hashes.pop_back();
+
+  absl::flat_hash_map<Hash, size_t> hash_indexes(hashes.size());
+  for (size_t index = 0; index < hashes.size(); ++index) hash_indexes[hashes[index]] = index;
+  std::vector<const ManifestEntry*> entries;
+  std::vector<FragmentRange> ranges;
+  for (const ManifestEntry& entry : *manifest) {
+    if (!hash_indexes.contains(entry.hash)) continue;
+    entries.push_back(&entry);
+    ranges.push_back(entry.locator);
+  }
+  VARVE_CO_ASSIGN_OR_RETURN(auto buffers, co_await read_local_ranges(ranges, priority));
+  std::vector<std::optional<EncodedObject>> blocks(hashes.size());
+  for (size_t index = 0; index < entries.size(); ++index) {
+    const Hash& hash = entries[index]->hash;
+    if (buffers[index].empty()) continue;
+    blocks[hash_indexes[hash]] = EncodedObject{hash, std::move(buffers[index]), block_size};
+  }
+  co_return encode_object_list(collect_present_objects(std::move(blocks)));
+}
+
+FragmentService::Response FragmentService::list_fragments(Request& request) {
+  ByteReader reader(request.payload);
+  const auto range = reader.read<InventoryRange>();
+  if (!reader.is_valid() || range.first_key > range.last_key) {
+    co_return absl::InvalidArgumentError("the request does not have a range of keys");
+  }
+  co_await placement_.wait_for_newest_table();
+  if (placement_.get_table()->version < request.header.table_version) {
+    co_return make_error(StatusCode::kUnavailable, "store node_id={} lacks table_version={}",
+                         request.header.node_id, request.header.table_version);
+  }
+  store_.observe_epoch(request.header.gc_epoch);
+  InventoryHeader header{.gc_epoch = store_.get_epoch()};
+  VARVE_CO_ASSIGN_OR_RETURN(const HashPage page,
+                            co_await store_.list_fragments(range.first_key, range.last_key));
+  header.last_key = page.next_cursor ? *page.next_cursor - 1 : range.last_key;
+  VARVE_CO_ASSIGN_OR_RETURN(const auto is_used,
+                            co_await store_.find_used(page.hashes, header.gc_epoch));
+  ByteWriter writer;
+  writer.write(header);
+  for (size_t index = 0; index < page.hashes.size(); ++index) {
+    writer.write(ListedFragment{page.hashes[index], is_used[index]});
+  }
+  co_return BufferChain{writer.to_buffer()};
+}
+
+// The marks of an older cycle lack the blocks that puts have come to rely on since.
+GcEpoch FragmentService::get_collection_epoch(const Request& request) const {
+  return is_rule_enforced("stripe.marks_are_of_current_epoch") ? request.header.gc_epoch
+                                                               : store_.get_epoch();
+}
+
+FragmentService::Response FragmentService::retire_fragments(Request& request) {
+  VARVE_CO_ASSIGN_OR_RETURN(const auto keys, parse_fragment_keys(request.payload));
+  const GcEpoch epoch = get_collection_epoch(request);
+  store_.observe_epoch(epoch);
+  std::vector<bool> is_unused(keys.size());
+  if (epoch < store_.get_epoch()) co_return BufferChain{encode_presence_list(is_unused)};
+  if (const GcEpoch previous = std::exchange(last_retirement_epoch_, epoch); previous != epoch) {
+    absl::erase_if(retirements_, [&](const auto& entry) { return entry.second.epoch < previous; });
+  }
+  for (const Hash& key : keys) retirements_[key] = {.epoch = epoch};
+  const Result<std::vector<bool>> is_used = co_await store_.find_used(keys, epoch);
+  // Under a newer table, a fragment may have taken its mark to a node that the sender omits.
+  VARVE_CO_RETURN_IF_ERROR(check_routing(request, keys));
+  for (size_t index = 0; is_used.ok() && index < keys.size(); ++index) {
+    is_unused[index] = !(*is_used)[index] || !is_rule_enforced("stripe.used_stripe_is_kept");
+    retirements_[keys[index]] = {epoch, is_unused[index]};
+  }
+  co_return BufferChain{encode_presence_list(is_unused)};
+}
+
+FragmentService::Response FragmentService::drop_records(Request& request) {
+  VARVE_CO_ASSIGN_OR_RETURN(auto keys, parse_array<Hash>(request.payload));
+  const GcEpoch epoch = get_collection_epoch(request);
+  std::vector<Hash> fragment_keys, locator_keys;
+  for (const Hash& key : keys) {
+    const auto retirement = retirements_.find(key);
+    if (!is_fragment_key(key)) {
+      locator_keys.push_back(key);
+    } else if ((retirement != retirements_.end() && retirement->second.epoch == epoch &&
+                retirement->second.is_unused) ||
+               !is_rule_enforced("stripe.drop_requires_retirement")) {
+      fragment_keys.push_back(key);
+    }
+  }
+  Status status = co_await store_.drop(fragment_keys, epoch);
+  if (status.ok()) {
+    for (const Hash& key : fragment_keys) retirements_.erase(key);
+    status = co_await store_.drop_unused(std::move(locator_keys), epoch);
+  }
+  if (store_.get_usage().is_full) store_.request_cleanup();
+  // An error would make the sender avoid this node.
+  if (!absl::IsAborted(status)) VARVE_CO_RETURN_IF_ERROR(status);
+  co_return BufferChain();
+}
+
+}  // namespace varve::store

@@ -1,0 +1,62 @@
+#pragma once
+
+#include "store/server/store_service.h"
+#include "store/stripe/stripe_protocol.h"
+
+namespace varve::store {
+
+// Serves the methods of stripe_protocol.h from a LocalStore.
+// Invariant: a fragment is dropped only while it is retired, and a probe of a retired fragment
+// fails. A retirement is volatile, so a restart can end it, but then also prevents the drop.
+// Thread: owned by one event loop.
+class FragmentService {
+ public:
+  // handle_misplaced_fragment is called when a put has stored a fragment under a stale table.
+  FragmentService(Runtime& runtime, LocalStore& store, PlacementView& placement,
+                  std::function<void(GroupIndex)> handle_misplaced_fragment);
+
+  void register_handlers(StoreService& service, rpc::RpcServer& server);
+
+ private:
+  using Request = StoreService::Request;
+  using Response = Task<Result<BufferChain>>;
+
+  struct Retirement {
+    GcEpoch epoch{};
+    bool is_unused = false;  // The fragment was neither put nor probed during epoch.
+  };
+
+  // Returns the object or the locators of each hash. With should_claim, it reports a hash that has
+  // neither but was recently asked for, since that writer is about to store it.
+  Response find_copies(bool should_claim, Request& request);
+  Response put_fragment(Request& request);
+  // Marks the fragments, and returns which are present and not retired.
+  Response probe_fragments(Request& request);
+  // Returns unverified bytes, or none for an absent fragment.
+  Response read_ranges(Request& request);
+  // Returns the unverified blocks of a data fragment that have any of the hashes.
+  Response get_neighbors(Request& request);
+  // Waits for the sender's table, so that no probe under an older one succeeds afterwards.
+  Response list_fragments(Request& request);
+  // Retires the fragments, present or not, through the next cycle. Returns which are unused.
+  Response retire_fragments(Request& request);
+  // Drops retired fragments and locators, unless they were put or probed during the epoch.
+  Response drop_records(Request& request);
+
+  GcEpoch get_collection_epoch(const Request& request) const;
+  bool try_claim(const Hash& hash);
+  Status check_routing(const Request& request, std::span<const Hash> keys) const;
+  Task<Result<std::vector<Buffer>>> read_local_ranges(std::span<const FragmentRange> ranges,
+                                                      Priority priority);
+
+  Runtime& runtime_;
+  LocalStore& store_;
+  PlacementView& placement_;
+  std::function<void(GroupIndex)> handle_misplaced_fragment_;
+  absl::flat_hash_map<Hash, Retirement> retirements_;
+  GcEpoch last_retirement_epoch_{};
+  absl::flat_hash_set<uint64_t> recent_claims_, older_claims_;
+  MonotonicTime claim_rotation_time_;
+};
+
+}  // namespace varve::store

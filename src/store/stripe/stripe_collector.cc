@@ -1,0 +1,274 @@
+#include "store/stripe/stripe_collector.h"
+
+#include "base/metrics.h"
+#include "base/safety_rule.h"
+#include "runtime/combinators.h"
+#include "runtime/cross_thread.h"
+
+namespace varve::store {
+
+namespace {
+
+constexpr size_t max_concurrent_stripe_count = 4;
+constexpr size_t sample_block_count = 128;
+constexpr size_t batch_survivor_count = 4096;
+constexpr size_t max_batch_block_count = 32 * 1024;
+// Enough for a node to restart.
+constexpr size_t max_listing_attempt_count = 10;
+constexpr Duration listing_retry_delay = 500ms;
+// A younger stripe may still be waiting for its locators, which makes it look like garbage.
+constexpr Duration min_age_of_used_stripe = 1min;
+
+NodeId select_leader(const PartitionTable& table, GroupIndex group_index) {
+  const std::vector<NodeId>& members = table.groups[group_index].members;
+  for (size_t step = 0; step < members.size(); ++step) {
+    const NodeId id = members[(group_index + step) % members.size()];
+    if (table.members.contains(id)) return id;
+  }
+  return {};
+}
+
+std::vector<Hash> collect_entry_hashes(std::span<const ManifestEntry> entries) {
+  std::vector<Hash> hashes(entries.size());
+  std::ranges::transform(entries, hashes.begin(), &ManifestEntry::hash);
+  return hashes;
+}
+
+void add_fragment_keys(StripeId id, const StripeInventory& inventory,
+                       FragmentClient::KeysByNode& keys_by_node) {
+  for (const auto& [index, node_id] : inventory.copies) {
+    keys_by_node[node_id].push_back(encode_fragment_key({id, index}));
+  }
+}
+
+}  // namespace
+
+// Stripes are compacted at half garbage, so that they average about 30%, and a block is copied
+// about once in its life.
+double select_max_garbage_ratio(const StoreUsage& usage, bool is_thorough) {
+  constexpr double min_ratio = 0.1, max_ratio = 0.5;
+  if (is_thorough || usage.is_full) return min_ratio;
+  const double free_ratio =
+      static_cast<double>(usage.headroom_bytes) / static_cast<double>(usage.stored_bytes + 1);
+  return std::clamp(2 * free_ratio, min_ratio, max_ratio);
+}
+
+StripeCollector::StripeCollector(meta::NodeContext context, PlacementView& placement,
+                                 StorePeers& peers, ObjectStore& store, StripeCollection collection)
+    : context_(context),
+      placement_(placement),
+      store_(store),
+      collection_(std::move(collection)),
+      request_{.priority = Priority::compaction, .gc_epoch = collection_.epoch},
+      fragments_(context, placement, peers),
+      ranges_(context.runtime, placement, peers, Priority::compaction) {}
+
+Task<Status> StripeCollector::collect_stripes() {
+  Status status;
+  for (GroupIndex index = 0; index < placement_.get_table()->groups.size(); ++index) {
+    if (select_leader(*placement_.get_table(), index) != context_.node_id) continue;
+    status.Update(co_await collect_group(index));
+  }
+  status.Update(co_await finish_batch(std::move(dead_batch_)));
+  status.Update(co_await finish_batch(std::move(copy_batch_)));
+  co_return status;
+}
+
+Task<Status> StripeCollector::collect_group(GroupIndex group_index) {
+  Status status;
+  for (std::optional<InventoryRange> range = get_group_range(group_index); range;) {
+    co_await placement_.wait_for_newest_table();
+    const std::shared_ptr<const PartitionTable> table = placement_.get_table();
+    const InventoryPage page = co_await fragments_.list_stripes(request_, *table, *range);
+    if (!page.status.ok() && ++failed_listing_count_ < max_listing_attempt_count) {
+      co_await sleep_for(listing_retry_delay);
+      continue;
+    }
+    // The nodes that have not answered may be the only ones that know of a stripe's use.
+    VARVE_CO_RETURN_IF_ERROR(page.status);
+    failed_listing_count_ = 0;
+    if (page.gc_epoch != collection_.epoch &&
+        is_rule_enforced("stripe.marks_are_of_current_epoch")) {
+      co_return make_error(StatusCode::kAborted, "gc_epoch={} has been followed by gc_epoch={}",
+                           collection_.epoch, page.gc_epoch);
+    }
+    auto next_stripe = page.stripes.begin();
+    status.Update(co_await attempt_each_concurrently(
+        page.stripes.size(), max_concurrent_stripe_count,
+        [&](size_t /*index*/) { return collect_stripe(*table, page, (next_stripe++)->first); }));
+    range = page.remaining_range;
+  }
+  co_return status;
+}
+
+Task<Status> StripeCollector::collect_stripe(const PartitionTable& table, const InventoryPage& page,
+                                             StripeId id) {
+  const StripeGroup& group = table.groups[id.group_index];
+  const StripeInventory& inventory = page.stripes.at(id);
+  const Duration age = context_.runtime.get_wall_time().time_since_epoch() - id.unix_time * 1s;
+  if (inventory.is_used && age < min_age_of_used_stripe) co_return Status();
+  const bool is_decodable = inventory.count_fragments() >= group.code.data_count;
+  // The fragments that are left may be needed when a lost node returns.
+  if (!is_decodable && !page.proves_absence) co_return Status();
+  VARVE_CO_ASSIGN_OR_RETURN(const Manifest manifest,
+                            co_await read_manifests(id, group.code, inventory));
+  if (is_decodable) {
+    const double garbage_ratio = co_await estimate_garbage_ratio(manifest, inventory.is_used);
+    if (garbage_ratio <= collection_.max_garbage_ratio && !table.needs_narrowing(group)) {
+      co_return Status();
+    }
+    if (garbage_ratio < 1) VARVE_CO_RETURN_IF_ERROR(copy_status_);
+  }
+  VARVE_CO_ASSIGN_OR_RETURN(const bool is_unused, co_await retire_stripe(table, id, inventory));
+  if (!is_unused) co_return Status();
+  VARVE_CO_ASSIGN_OR_RETURN(auto survivors,
+                            co_await load_survivors(manifest, group.code, inventory));
+
+  Batch& batch = survivors.empty() ? dead_batch_ : copy_batch_;
+  add_fragment_keys(id, inventory, batch.dropped_keys);
+  uint64_t garbage_bytes = 0;
+  for (const auto& [hash, locator] : manifest) garbage_bytes += locator.size;
+  // The sweep has removed the locators of the other blocks.
+  auto entry = manifest.begin();
+  for (EncodedObject& block : survivors) {
+    entry = std::ranges::find(entry, manifest.end(), block.hash, &ManifestEntry::hash);
+    for (const NodeId owner : table.get_entry(block.hash).owners) {
+      if (owner != NodeId{})
+        batch.dropped_keys[owner].push_back(encode_locator_key(block.hash, entry->locator));
+    }
+    garbage_bytes -= block.bytes.size();
+    batch.result.copied_bytes += block.bytes.size();
+    batch.survivors.push_back(std::move(block));
+  }
+  batch.result.garbage_bytes += garbage_bytes * group.code.get_width() / group.code.data_count;
+  batch.block_count += manifest.size();
+  // A full cluster has little space for copies, so it frees each stripe before copying the next.
+  if (batch.survivors.size() < batch_survivor_count && batch.block_count < max_batch_block_count &&
+      !placement_.has_full_nodes()) {
+    co_return Status();
+  }
+  co_return co_await finish_batch(std::exchange(batch, {}));
+}
+
+// Of a stripe that cannot be decoded, the blocks of the missing data fragments are lost for good.
+Task<Result<StripeCollector::Manifest>> StripeCollector::read_manifests(
+    StripeId id, StripeCode code, const StripeInventory& inventory) {
+  std::vector<Manifest> parts(code.data_count);
+  const auto read_part = [&](size_t index) -> Task<Status> {
+    const FragmentId fragment_id{id, static_cast<FragmentIndex>(index)};
+    if (!inventory.has_fragment(index) && inventory.count_fragments() < code.data_count) {
+      co_return Status();
+    }
+    auto part =
+        co_await read_manifest(fragment_id, std::bind_front(&RangeReader::read_range, &ranges_));
+    if (!part.ok()) {
+      VARVE_CO_ASSIGN_OR_RETURN(const Buffer fragment, co_await fragments_.load_fragment(
+                                                           request_, fragment_id, code, inventory));
+      part = parse_manifest(fragment_id, fragment);
+    }
+    VARVE_CO_ASSIGN_OR_RETURN(parts[index], std::move(part));
+    co_return Status();
+  };
+  VARVE_CO_RETURN_IF_ERROR(co_await for_each_concurrently(parts.size(), parts.size(), read_part));
+  Manifest manifest;
+  for (const Manifest& part : parts) manifest.insert(manifest.end(), part.begin(), part.end());
+  co_return manifest;
+}
+
+// Garbage is a block that is unmarked, or of which puts prefer another copy.
+Task<double> StripeCollector::estimate_garbage_ratio(const Manifest& manifest, bool is_used) {
+  Manifest sample;
+  const size_t stride = std::max<size_t>(manifest.size() / sample_block_count, 1);
+  for (size_t index = 0; index + stride <= manifest.size(); index += stride) {
+    sample.push_back(manifest[index + context_.runtime.get_random() % stride]);
+  }
+  const std::vector<Hash> hashes = collect_entry_hashes(sample);
+  const std::vector<bool> is_live = co_await collection_.find_live_blocks(hashes);
+  const auto copies = co_await fragments_.find_copies(request_, find_copies_method, hashes);
+  double total_bytes = 0, garbage_bytes = 0;
+  for (size_t index = 0; index < sample.size(); ++index) {
+    const FragmentRange& locator = sample[index].locator;
+    const auto& locators = copies[index].locators;
+    const bool is_duplicate =
+        copies[index].has_object || (!locators.empty() && locators.front() != locator);
+    // A block that was put during this epoch is unmarked, but the sweep has kept its locator.
+    const bool is_dead = !is_live[index] && (!is_used || locators.empty());
+    total_bytes += locator.size;
+    if (is_duplicate || is_dead) garbage_bytes += locator.size;
+  }
+  co_return sample.empty() ? 1 : garbage_bytes / total_bytes;
+}
+
+// A member that lacked its fragment may receive it from a writer or a former holder at any time.
+Task<Result<bool>> StripeCollector::retire_stripe(const PartitionTable& table, StripeId id,
+                                                  StripeInventory inventory) {
+  const std::vector<NodeId>& members = table.groups[id.group_index].members;
+  for (FragmentIndex index = 0; index < members.size(); ++index) {
+    if (table.members.contains(members[index])) inventory.copies.insert({index, members[index]});
+  }
+  FragmentClient::KeysByNode keys_by_node;
+  add_fragment_keys(id, inventory, keys_by_node);
+  FragmentClient::Request request = request_;
+  request.table_version = table.version;
+  // One round misses a put that follows the restart of an early node and precedes the rollback of a
+  // late one. It can also miss a mark that moves in a handoff.
+  for (int round = 0; round < 2; ++round) {
+    const auto responses = co_await fragments_.send_keys(
+        request, retire_fragments_method, keys_by_node, FragmentClient::HedgeTimeout::is_ignored);
+    for (const auto& [node_id, keys] : keys_by_node) {
+      VARVE_CO_ASSIGN_OR_RETURN(const Buffer response, responses.at(node_id));
+      VARVE_CO_ASSIGN_OR_RETURN(const auto is_unused, parse_presence_list(response, keys.size()));
+      if (std::ranges::count(is_unused, false) > 0) co_return false;
+    }
+  }
+  co_return true;
+}
+
+// Returns the marked blocks, in the order of manifest. The locators could not tell which blocks are
+// live, since an owner may lack some.
+Task<Result<std::vector<EncodedObject>>> StripeCollector::load_survivors(
+    Manifest manifest, StripeCode code, const StripeInventory& inventory) {
+  const auto is_live = co_await collection_.find_live_blocks(collect_entry_hashes(manifest));
+  std::map<FragmentId, Manifest> live_entries;
+  for (size_t index = 0; index < manifest.size(); ++index) {
+    if (is_live[index])
+      live_entries[manifest[index].locator.fragment_id].push_back(manifest[index]);
+  }
+  std::vector<EncodedObject> survivors;
+  for (auto& [id, entries] : live_entries) {
+    VARVE_CO_ASSIGN_OR_RETURN(Buffer fragment,
+                              co_await fragments_.load_fragment(request_, id, code, inventory));
+    auto extract = [fragment = std::move(fragment), entries = std::move(entries)] {
+      return extract_blocks(fragment, entries);
+    };
+    VARVE_CO_ASSIGN_OR_RETURN(auto blocks, co_await run_in_worker(std::move(extract)));
+    std::ranges::move(blocks, std::back_inserter(survivors));
+  }
+  co_return survivors;
+}
+
+Task<Status> StripeCollector::finish_batch(Batch batch) {
+  static prometheus::Counter& copied_bytes = get_counter(
+      "varve_store_stripe_copied_bytes_total", "Bytes that compaction copied out of stripes.");
+  if (!batch.survivors.empty()) {
+    // Compaction may use the reserves of a full node. Narrowing takes space, so it may not.
+    const bool frees_space = batch.result.garbage_bytes > batch.result.copied_bytes / 16;
+    Status status = absl::ResourceExhaustedError("a store node is too full for narrowing");
+    if (frees_space || !placement_.has_full_nodes()) {
+      status =
+          co_await store_.put(std::move(batch.survivors), ObjectClass::block, collection_.epoch,
+                              frees_space ? Priority::compaction : Priority::fold);
+    }
+    if (absl::IsResourceExhausted(status)) copy_status_ = status;
+    if (is_rule_enforced("stripe.drop_follows_copies")) VARVE_CO_RETURN_IF_ERROR(status);
+  }
+  const auto responses = co_await fragments_.send_keys(
+      request_, drop_records_method, batch.dropped_keys, FragmentClient::HedgeTimeout::is_ignored);
+  for (const auto& [node_id, response] : responses) VARVE_CO_RETURN_IF_ERROR(response);
+  result_.garbage_bytes += batch.result.garbage_bytes;
+  result_.copied_bytes += batch.result.copied_bytes;
+  copied_bytes.Increment(static_cast<double>(batch.result.copied_bytes));
+  co_return Status();
+}
+
+}  // namespace varve::store

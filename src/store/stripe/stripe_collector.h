@@ -1,0 +1,76 @@
+#pragma once
+
+#include "store/engine/local_store_types.h"
+#include "store/stripe/fragment_client.h"
+#include "store/stripe/range_reader.h"
+#include "store/stripe/stripe_format.h"
+
+namespace varve::store {
+
+struct StripeCollection {
+  // A cycle whose marking is complete.
+  GcEpoch epoch{};
+  // Returns false only for the hashes that this cycle has certainly not marked.
+  std::function<Task<std::vector<bool>>(std::vector<Hash>)> find_live_blocks;
+  // A stripe is compacted if more than this share of its bytes is garbage.
+  double max_garbage_ratio = 0;
+};
+
+// Returns the max_garbage_ratio for nodes with this usage, which falls with their free space.
+double select_max_garbage_ratio(const StoreUsage& usage, bool is_thorough);
+
+struct StripeCollectionResult {
+  uint64_t garbage_bytes = 0;  // With their share of the parity.
+  uint64_t copied_bytes = 0;
+};
+
+// One node's part of one cycle: in the groups that the node leads, it compacts the stripes with
+// much garbage, and all that must be narrowed. Each is retired at its holders, its marked blocks
+// are put again, and its fragments are dropped. Safety needs neither a single leader nor an end.
+// Thread: owned by one event loop.
+class StripeCollector {
+ public:
+  StripeCollector(meta::NodeContext context, PlacementView& placement, StorePeers& peers,
+                  ObjectStore& store, StripeCollection collection);
+
+  // Continues after an error, and returns the first. Call it once.
+  Task<Status> collect_stripes();
+  const StripeCollectionResult& get_result() const { return result_; }
+
+ private:
+  using Manifest = std::vector<ManifestEntry>;
+  // Retired stripes.
+  struct Batch {
+    std::vector<EncodedObject> survivors;
+    FragmentClient::KeysByNode dropped_keys;
+    size_t block_count = 0;
+    StripeCollectionResult result;
+  };
+
+  Task<Status> collect_group(GroupIndex group_index);
+  Task<Status> collect_stripe(const PartitionTable& table, const InventoryPage& page, StripeId id);
+  Task<Result<Manifest>> read_manifests(StripeId id, StripeCode code,
+                                        const StripeInventory& inventory);
+  Task<double> estimate_garbage_ratio(const Manifest& manifest, bool is_used);
+  // Returns whether no holder has used the stripe in this epoch.
+  Task<Result<bool>> retire_stripe(const PartitionTable& table, StripeId id,
+                                   StripeInventory inventory);
+  Task<Result<std::vector<EncodedObject>>> load_survivors(Manifest manifest, StripeCode code,
+                                                          const StripeInventory& inventory);
+  Task<Status> finish_batch(Batch batch);
+
+  meta::NodeContext context_;
+  PlacementView& placement_;
+  ObjectStore& store_;
+  const StripeCollection collection_;
+  const FragmentClient::Request request_;
+  FragmentClient fragments_;
+  RangeReader ranges_;
+  // Stripes without survivors are deleted apart from the others, since that takes no space.
+  Batch dead_batch_, copy_batch_;
+  Status copy_status_;
+  size_t failed_listing_count_ = 0;  // Since the last that succeeded.
+  StripeCollectionResult result_;
+};
+
+}  // namespace varve::store

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "store/stripe/fragment_service.h"
+#include "store/stripe/stripe_scrubber.h"
+
+namespace varve::store {
+
+// The parts of a store node that serve, repair and scrub fragments.
+struct StripeNode {
+  StripeNode(meta::NodeContext context, LocalStore& store, PlacementView& view,
+             const StoreNodeOptions& options)
+      : placement(view),
+        peers(context, placement, options.peers),
+        repairer(context, store, placement, peers, options),
+        service(context.runtime, store, placement,
+                std::bind_front(&StripeRepairer::invalidate_group, &repairer)),
+        scrubber(context, store, placement, peers, repairer) {}
+
+  PlacementView& placement;
+  StorePeers peers;
+  StripeRepairer repairer;
+  FragmentService service;
+  StripeScrubber scrubber;
+};
+
+}  // namespace varve::store

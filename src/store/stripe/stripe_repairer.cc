@@ -1,0 +1,253 @@
+#include "store/stripe/stripe_repairer.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/metrics.h"
+#include "base/safety_rule.h"
+#include "runtime/combinators.h"
+#include "runtime/cross_thread.h"
+#include "store/server/store_service.h"
+#include "store/stripe/stripe_format.h"
+
+namespace varve::store {
+
+namespace {
+
+constexpr size_t max_concurrent_group_count = 8;
+constexpr size_t max_concurrent_fragment_count = 8;
+
+}  // namespace
+
+StripeRepairer::StripeRepairer(meta::NodeContext context, LocalStore& store,
+                               PlacementView& placement, StorePeers& peers,
+                               const StoreNodeOptions& options)
+    : context_(context),
+      store_(store),
+      placement_(placement),
+      peers_(peers),
+      options_(options),
+      fragments_(context, placement, peers) {}
+
+void StripeRepairer::invalidate_group(GroupIndex group_index) {
+  GroupState& state = states_[group_index];
+  state = {.invalidation_count = state.invalidation_count + 1};
+}
+
+void StripeRepairer::observe_losses() {
+  if (std::exchange(observed_loss_count_, store_.get_loss_count()) == store_.get_loss_count())
+    return;
+  for (const auto& [group_index, state] : states_) invalidate_group(group_index);
+}
+
+StripeRepairer::Redundancy StripeRepairer::get_redundancy(const PartitionTable& table,
+                                                          GroupIndex group_index) {
+  const StripeGroup& group = table.groups[group_index];
+  if (!group.has_member(context_.node_id)) return Redundancy::complete;
+  const GroupState& state = states_[group_index];
+  // The loss of a former holder changes the table, but not the group.
+  const TableVersion required_version =
+      state.redundancy == Redundancy::complete ? group.change_version : table.version;
+  return state.compared_version < required_version ? Redundancy::incomplete : state.redundancy;
+}
+
+bool StripeRepairer::needs_handoff(const PartitionTable& table, GroupIndex group_index) {
+  return states_[group_index].handed_off_version < table.groups[group_index].change_version;
+}
+
+StripeReport StripeRepairer::create_report() {
+  observe_losses();
+  const PartitionTable& table = *placement_.get_table();
+  StripeReport report;
+  report.set_table_version(get_value(table.version));
+  for (GroupIndex index = 0; index < table.groups.size(); ++index) {
+    const Redundancy redundancy = get_redundancy(table, index);
+    if (redundancy == Redundancy::incomplete) report.add_incomplete_groups(index);
+    if (redundancy == Redundancy::needs_narrowing) report.add_narrowing_groups(index);
+    if (redundancy == Redundancy::awaits_handoff || needs_handoff(table, index)) {
+      report.add_moving_groups(index);
+    }
+  }
+  return report;
+}
+
+Task<Status> StripeRepairer::check_group(GroupIndex group_index) {
+  const std::shared_ptr<const PartitionTable> table = placement_.get_table();
+  if (!table->groups[group_index].has_member(context_.node_id)) co_return Status();
+  co_return (co_await synchronize_group(*table, group_index, Scope::all_stripes)).status();
+}
+
+Task<> StripeRepairer::repair_continuously() {
+  while (true) {
+    observe_losses();
+    const std::shared_ptr<const PartitionTable> table = placement_.get_table();
+    for (const Scope scope : {Scope::endangered_stripes, Scope::all_stripes}) {
+      const Status status = co_await attempt_each_concurrently(
+          table->groups.size(), max_concurrent_group_count,
+          [&](size_t index) { return repair_group(*table, index, scope); });
+      if (!status.ok()) spdlog::debug("stripe repair is unfinished: error={}", status);
+    }
+    if (placement_.get_table() != table) continue;
+    co_await placement_.wait_for_change(options_.repair_retry_interval);
+  }
+}
+
+Task<Status> StripeRepairer::repair_group(const PartitionTable& table, GroupIndex group_index,
+                                          Scope scope) {
+  if (placement_.get_newest_version() != table.version) co_return Status();
+  GroupState& state = states_[group_index];
+  const uint64_t invalidation_count = state.invalidation_count;
+  Status status;
+  if (get_redundancy(table, group_index) != Redundancy::complete) {
+    const Result<Redundancy> redundancy = co_await synchronize_group(table, group_index, scope);
+    if (state.invalidation_count != invalidation_count) co_return Status();
+    state.compared_version = table.version;
+    state.redundancy = redundancy.value_or(Redundancy::incomplete);
+    status = redundancy.status();
+  }
+  if (scope == Scope::all_stripes && needs_handoff(table, group_index)) {
+    co_await context_.runtime.wait_for_next_iteration();
+    VARVE_CO_RETURN_IF_ERROR(co_await hand_off_group(table, group_index));
+    if (state.invalidation_count == invalidation_count) state.handed_off_version = table.version;
+  }
+  co_return status;
+}
+
+Task<Result<StripeRepairer::Redundancy>> StripeRepairer::synchronize_group(
+    const PartitionTable& table, GroupIndex group_index, Scope scope) {
+  Redundancy redundancy = Redundancy::complete;
+  if (!is_rule_enforced("stripe.members_compare_inventories")) co_return redundancy;
+  Status listing_status;
+  for (std::optional<InventoryRange> range = get_group_range(group_index); range;) {
+    const FragmentClient::Request request{.priority = Priority::repair};
+    const InventoryPage page = co_await fragments_.list_stripes(request, table, *range);
+    // While another node is down, what can be restored is needed all the more.
+    listing_status.Update(page.status);
+    VARVE_CO_ASSIGN_OR_RETURN(
+        const Redundancy page_redundancy,
+        co_await synchronize_page(table, table.groups[group_index], page, scope));
+    redundancy = std::max(redundancy, page_redundancy);
+    range = page.remaining_range;
+  }
+  VARVE_CO_RETURN_IF_ERROR(listing_status);
+  co_return redundancy;
+}
+
+Task<Result<StripeRepairer::Redundancy>> StripeRepairer::synchronize_page(
+    const PartitionTable& table, const StripeGroup& group, const InventoryPage& page, Scope scope) {
+  const FragmentIndex own_index =
+      std::ranges::find(group.members, context_.node_id) - group.members.begin();
+  store_.observe_epoch(page.gc_epoch);
+  Redundancy redundancy = Redundancy::complete;
+  std::vector<Hash> used_keys;
+  std::vector<std::pair<size_t, StripeId>> incomplete_stripes;  // With their fragment counts.
+  for (const auto& [id, inventory] : page.stripes) {
+    // Such a stripe is unfinished, partly deleted or lost. No put relies on it without a probe.
+    if (inventory.count_fragments() < group.code.data_count) continue;
+    if (table.needs_narrowing(group))
+      redundancy = std::max(redundancy, Redundancy::needs_narrowing);
+    const std::set<FragmentCopy>& copies = inventory.copies;
+    const auto stands_in = [&](const FragmentCopy& copy) {
+      return copy.index == own_index &&
+             std::ranges::count(copies, copy.node_id, &FragmentCopy::node_id) == 1;
+    };
+    if (copies.contains({own_index, context_.node_id})) {
+      if (inventory.is_used) used_keys.push_back(encode_fragment_key({id, own_index}));
+    } else if (std::ranges::any_of(copies, stands_in)) {
+      redundancy = std::max(redundancy, Redundancy::awaits_handoff);
+    } else if (scope == Scope::endangered_stripes &&
+               inventory.count_fragments() + 1 >= group.code.get_width()) {
+      redundancy = Redundancy::incomplete;
+    } else {
+      incomplete_stripes.emplace_back(inventory.count_fragments(), id);
+    }
+  }
+  // A rollback loses marks too. Rollbacks of one member after another would leave none.
+  if (!used_keys.empty() && is_rule_enforced("stripe.members_merge_marks")) {
+    VARVE_CO_RETURN_IF_ERROR(co_await store_.probe(std::move(used_keys), page.gc_epoch));
+  }
+  std::ranges::sort(incomplete_stripes);
+  VARVE_CO_RETURN_IF_ERROR(co_await attempt_each_concurrently(
+      incomplete_stripes.size(), max_concurrent_fragment_count, [&](size_t index) {
+        const StripeId& id = incomplete_stripes[index].second;
+        return restore_fragment(table, {id, own_index}, page.stripes.at(id));
+      }));
+  co_return redundancy;
+}
+
+Task<Status> StripeRepairer::restore_fragment(const PartitionTable& table, FragmentId id,
+                                              const StripeInventory& inventory) {
+  static prometheus::Counter& restored_bytes = get_counter(
+      "varve_store_restored_fragment_bytes_total", "Bytes of the fragments that repair decoded.");
+  const Semaphore::Permit slot = co_await transfer_slots_.acquire();
+  // After another loss, other stripes may come first.
+  if (placement_.get_table()->members.size() < table.members.size()) {
+    co_return make_error(StatusCode::kAborted, "table_version={} is stale", table.version);
+  }
+  VARVE_CO_RETURN_IF_ERROR(check_space_for_repair(store_, Priority::repair));
+  const StripeCode code = table.groups[id.stripe_id.group_index].code;
+  const FragmentClient::Request request{.priority = Priority::repair};
+  VARVE_CO_ASSIGN_OR_RETURN(const Buffer fragment,
+                            co_await fragments_.load_fragment(request, id, code, inventory));
+  if (id.index < code.data_count) {
+    auto verify = [id, fragment] { return verify_data_fragment(id, fragment); };
+    VARVE_CO_RETURN_IF_ERROR(co_await run_in_worker(std::move(verify)));
+  }
+  std::vector<EncodedObject> records{create_fragment_record(id, fragment)};
+  VARVE_CO_RETURN_IF_ERROR(co_await store_.put(std::move(records), ObjectClass::block,
+                                               store_.get_epoch(), Priority::repair));
+  const GroupIndex group_index = id.stripe_id.group_index;
+  if (placement_.get_table()->groups[group_index].members[id.index] != context_.node_id) {
+    invalidate_group(group_index);
+  }
+  ++restored_fragment_count_;
+  restored_bytes.Increment(static_cast<double>(fragment.size()));
+  co_return Status();
+}
+
+Task<Status> StripeRepairer::hand_off_group(const PartitionTable& table, GroupIndex group_index) {
+  const StripeGroup& group = table.groups[group_index];
+  const InventoryRange range = get_group_range(group_index);
+  for (std::optional<uint64_t> cursor = range.first_key; cursor;) {
+    VARVE_CO_ASSIGN_OR_RETURN(const HashPage page,
+                              co_await store_.list_fragments(*cursor, range.last_key));
+    VARVE_CO_RETURN_IF_ERROR(co_await attempt_each_concurrently(
+        page.hashes.size(), max_concurrent_fragment_count, [&](size_t index) {
+          const Hash& key = page.hashes[index];
+          return hand_off_fragment(table, key, group.members.at(decode_fragment_key(key).index));
+        }));
+    cursor = page.next_cursor;
+  }
+  co_return Status();
+}
+
+Task<Status> StripeRepairer::hand_off_fragment(const PartitionTable& table, Hash key,
+                                               NodeId member_id) {
+  if (member_id == context_.node_id) co_return Status();
+  const Semaphore::Permit slot = co_await transfer_slots_.acquire();
+  // Without this check at the drop, two nodes with different tables each drop their copy because
+  // the other has acknowledged it.
+  const auto is_table_current = [&] {
+    return placement_.get_newest_version() == table.version ||
+           !is_rule_enforced("store.drop_checks_table_version");
+  };
+  if (!is_table_current() || !peers_.is_writable(member_id) || placement_.is_node_full(member_id)) {
+    co_return make_error(StatusCode::kUnavailable, "store node_id={} accepts no fragment now",
+                         member_id);
+  }
+  const std::vector<Hash> keys{key};
+  const StorePeers::Request request{.node_id = member_id,
+                                    .priority = Priority::repair,
+                                    .table_version = table.version,
+                                    .gc_epoch = store_.get_epoch()};
+  VARVE_CO_ASSIGN_OR_RETURN(const auto records,
+                            co_await store_.get(keys, Verification::hash, Priority::repair));
+  const std::optional<EncodedObject>& record = records.front();
+  if (!record) co_return Status();
+  BufferChain payload = encode_object_list({*record});
+  const Result<Buffer> response =
+      co_await peers_.write(request, put_fragment_method, std::move(payload), record->size);
+  if (is_rule_enforced("stripe.drop_follows_handoff")) VARVE_CO_RETURN_IF_ERROR(response);
+  co_return co_await store_.drop(keys, request.gc_epoch, is_table_current);
+}
+
+}  // namespace varve::store

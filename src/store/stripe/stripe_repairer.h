@@ -1,0 +1,73 @@
+#pragma once
+
+#include "store/engine/local_store.h"
+#include "store/server/store_node_options.h"
+#include "store/store_records.pb.h"
+#include "store/stripe/fragment_client.h"
+
+namespace varve::store {
+
+// Keeps on a store node exactly the fragments that the table assigns to it: it decodes those that
+// the node lacks, and hands off the others. A group is compared with the inventories of all nodes
+// after every start, local loss and change of its members, so nothing about it is kept in etcd, and
+// a rollback needs no detection. Thread: owned by one event loop.
+class StripeRepairer {
+ public:
+  StripeRepairer(meta::NodeContext context, LocalStore& store, PlacementView& placement,
+                 StorePeers& peers, const StoreNodeOptions& options);
+
+  void start() { tasks_.spawn(repair_continuously()); }
+  // Makes the group count as unrepaired until it has been compared again.
+  void invalidate_group(GroupIndex group_index);
+  StripeReport create_report();
+  // Compares a group that counts as complete, in case a loss has gone unnoticed.
+  Task<Status> check_group(GroupIndex group_index);
+  uint64_t get_restored_fragment_count() const { return restored_fragment_count_; }
+
+ private:
+  // In order of severity.
+  enum class Redundancy : uint8_t {
+    complete,
+    awaits_handoff,   // A former holder has fragments of this node.
+    needs_narrowing,  // The group has stripes, and a member for which there is no replacement.
+    incomplete,
+  };
+  // An endangered stripe lacks several fragments.
+  enum class Scope : uint8_t { endangered_stripes, all_stripes };
+  struct GroupState {
+    uint64_t invalidation_count = 0;
+    TableVersion compared_version{};
+    Redundancy redundancy = Redundancy::incomplete;
+    TableVersion handed_off_version{};
+  };
+
+  void observe_losses();
+  Redundancy get_redundancy(const PartitionTable& table, GroupIndex group_index);
+  bool needs_handoff(const PartitionTable& table, GroupIndex group_index);
+  Task<> repair_continuously();
+  Task<Status> repair_group(const PartitionTable& table, GroupIndex group_index, Scope scope);
+  // Compares the group, of which this node is a member, and decodes the missing fragments.
+  Task<Result<Redundancy>> synchronize_group(const PartitionTable& table, GroupIndex group_index,
+                                             Scope scope);
+  Task<Result<Redundancy>> synchronize_page(const PartitionTable& table, const StripeGroup& group,
+                                            const InventoryPage& page, Scope scope);
+  Task<Status> restore_fragment(const PartitionTable& table, FragmentId id,
+                                const StripeInventory& inventory);
+  Task<Status> hand_off_group(const PartitionTable& table, GroupIndex group_index);
+  Task<Status> hand_off_fragment(const PartitionTable& table, Hash key, NodeId member_id);
+
+  meta::NodeContext context_;
+  LocalStore& store_;
+  PlacementView& placement_;
+  StorePeers& peers_;
+  const StoreNodeOptions& options_;
+  FragmentClient fragments_;
+  std::map<GroupIndex, GroupState> states_;
+  uint64_t observed_loss_count_ = 0;
+  uint64_t restored_fragment_count_ = 0;
+  // Each transfer holds up to one stripe in memory.
+  Semaphore transfer_slots_{8};
+  TaskGroup tasks_;
+};
+
+}  // namespace varve::store

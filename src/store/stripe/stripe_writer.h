@@ -1,0 +1,40 @@
+#pragma once
+
+#include "store/client/store_peers.h"
+#include "store/stripe/stripe_format.h"
+
+namespace varve::store {
+
+// Codes blocks into stripes and puts their fragments. A fragment has no stand-in: if a member is
+// late or fails, the blocks go into another group under a new id, and collection removes the rest.
+// Thread: owned by one event loop.
+class StripeWriter {
+ public:
+  using Locators = std::vector<std::optional<FragmentRange>>;
+
+  StripeWriter(meta::NodeContext context, PlacementView& placement, StorePeers& peers)
+      : context_(context), placement_(placement), peers_(peers) {}
+
+  // Returns a locator for each block all of whose stripe's fragments were acknowledged. Fragments
+  // are put with copies of request.
+  Task<Locators> write_blocks(StorePeers::Request request, std::span<const EncodedObject> blocks);
+
+ private:
+  struct Write {
+    StorePeers::Request request;
+    std::span<const EncodedObject> blocks;
+    Locators locators;
+    std::set<NodeId> failed_ids;
+  };
+
+  Task<> write_part(Write& write, std::span<const EncodedObject> blocks, size_t attempt_count);
+  std::optional<GroupIndex> select_group(const PartitionTable& table, const Write& write);
+  Task<Status> put_fragments(Write& write, TableVersion version, const StripeGroup& group,
+                             std::span<const EncodedObject> fragments);
+
+  meta::NodeContext context_;
+  PlacementView& placement_;
+  StorePeers& peers_;
+};
+
+}  // namespace varve::store

@@ -1,0 +1,85 @@
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "store/placement/table_update.h"
+
+namespace varve::store {
+namespace {
+
+using Members = std::map<NodeId, TableMember>;
+
+Members create_group_members(uint32_t node_count, uint32_t domain_count) {
+  Members members;
+  for (uint32_t id = 1; id <= node_count; ++id) {
+    members[NodeId{id}] = {std::to_string(id % domain_count), gibibyte};
+  }
+  return members;
+}
+
+PartitionTable update_table(const PartitionTable& table, const Members& members) {
+  const PartitionTable next = compute_next_table(table, members, {}, BlockLayout::stripes).value();
+  return PartitionTable::parse({"", next.serialize(), meta::Revision{1}}).value();
+}
+
+size_t count_groups(const PartitionTable& table, NodeId id) {
+  return std::ranges::count_if(table.groups, [&](const StripeGroup& group) {
+    return group.code == table.groups.front().code && group.has_member(id);
+  });
+}
+
+TEST(GroupAssignmentTest, CodeFollowsNodesAndFailureDomains) {
+  const std::tuple<uint32_t, uint32_t, StripeCode> cases[] = {
+      {4, 4, {2, 2}},   {5, 5, {3, 2}},   {7, 7, {3, 2}},    {8, 8, {4, 2}},
+      {12, 12, {6, 2}}, {13, 13, {8, 3}}, {200, 20, {8, 3}}, {15, 3, {6, 3}},
+      {9, 3, {4, 2}},   {8, 2, {2, 2}},   {5, 1, {3, 2}}};
+  for (const auto& [node_count, domain_count, expected_code] : cases) {
+    SCOPED_TRACE(testing::Message() << node_count << " nodes in " << domain_count << " domains");
+    const PartitionTable table = update_table({}, create_group_members(node_count, domain_count));
+    EXPECT_EQ(table.groups.front().code, expected_code);
+    for (const StripeGroup& group : table.groups) {
+      ASSERT_EQ(std::set(group.members.begin(), group.members.end()).size(),
+                group.code.get_width());
+      std::map<std::string, size_t> domain_counts;
+      for (const NodeId id : group.members) {
+        ASSERT_LE(++domain_counts[table.members.at(id).failure_domain],
+                  divide_rounding_up(group.code.get_width(), domain_count));
+      }
+    }
+    for (const auto& [id, member] : table.members) {
+      EXPECT_NEAR(count_groups(table, id), 5 * expected_code.get_width(), 1);
+    }
+  }
+  EXPECT_TRUE(update_table({}, create_group_members(3, 3)).groups.empty());
+}
+
+TEST(GroupAssignmentTest, JoinMovesOneFragmentPerGroupInProportionToCapacity) {
+  const PartitionTable table = update_table({}, create_group_members(30, 99));
+  Members members = create_group_members(31, 99);
+  members[NodeId{31}].capacity_bytes *= 2;
+  const PartitionTable next = update_table(table, members);
+  EXPECT_NEAR(count_groups(next, NodeId{31}), 2 * count_groups(next, NodeId{1}), 4);
+  for (size_t index = 0; index < table.groups.size(); ++index) {
+    const StripeGroup& group = table.groups[index];
+    ASSERT_EQ(next.groups[index].code, group.code);
+    size_t move_count = 0;
+    for (size_t member_index = 0; member_index < group.members.size(); ++member_index) {
+      move_count += next.groups[index].members[member_index] != group.members[member_index];
+    }
+    EXPECT_LE(move_count, 1);
+  }
+}
+
+TEST(GroupAssignmentTest, MemberWithoutReplacementKeepsItsIndexUntilItReturns) {
+  const PartitionTable table = update_table({}, create_group_members(5, 5));
+  const PartitionTable shrunk = update_table(table, create_group_members(4, 5));
+  for (const StripeGroup& group : shrunk.groups) {
+    EXPECT_EQ(shrunk.needs_narrowing(group), group.code.get_width() == 5);
+  }
+  const PartitionTable regrown = update_table(shrunk, table.members);
+  EXPECT_EQ(regrown.groups.front().members, table.groups.front().members);
+  EXPECT_EQ(regrown.groups.front().change_version, regrown.version);
+}
+
+}  // namespace
+}  // namespace varve::store

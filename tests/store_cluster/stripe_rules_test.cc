@@ -1,0 +1,276 @@
+// One scenario for each safety rule of stripes. Each fails without its rule.
+
+#include "store_cluster/stripe_cluster.h"
+#include "support/status_matchers.h"
+
+namespace varve::store {
+namespace {
+
+using Breakpoint = StripeCluster::Breakpoint;
+
+// Suspends the collection of a nearly dead stripe, and lets revive_blocks put its blocks again.
+Status collect_during_revival(Breakpoint::Position position, const auto& revive_blocks) {
+  StripeCluster cluster;
+  const auto blocks = cluster.create_objects(6);
+  VARVE_RETURN_IF_ERROR(cluster.put(blocks));
+  const GcEpoch epoch = cluster.begin_epoch();
+  const Breakpoint breakpoint{position};
+  const Future<Status> collection = cluster.start_collection(epoch, {blocks[0]}, breakpoint);
+  VARVE_RETURN_IF_ERROR(revive_blocks(cluster, blocks, epoch));
+  breakpoint.may_continue.set_value(true);
+  cluster.run(collection.wait_for_value()).IgnoreError();
+  return cluster.wait_and_check_redundancy(blocks);
+}
+
+NodeId find_spare_node(StripeCluster& cluster, const std::vector<NodeId>& members) {
+  std::vector<NodeId> ids = cluster.get_store_ids();
+  for (const NodeId id : members) std::erase(ids, id);
+  return ids.front();
+}
+
+TEST(StripeRulesTest, StripesOfOneSecondHaveDistinctIds) {
+  expect_rule_is_necessary("stripe.id_is_unique", "is corrupt", [] {
+    StripeCluster cluster;
+    const auto blocks = cluster.create_objects(60);
+    for (const EncodedObject& block : blocks) VARVE_RETURN_IF_ERROR(cluster.put({block}));
+    return cluster.read_and_compare(blocks);
+  });
+}
+
+TEST(StripeRulesTest, BlockWithTheSamePrefixIsNoDuplicate) {
+  expect_rule_is_necessary("stripe.duplicate_matches_whole_hash", "one block is stored", [] {
+    StripeCluster cluster;
+    auto blocks = cluster.create_objects(2);
+    std::memcpy(&blocks[1].hash.bytes, &blocks[0].hash, key_prefix_size);
+    for (const EncodedObject& block : blocks) VARVE_RETURN_IF_ERROR(cluster.put({block}));
+    VARVE_RETURN_IF_ERROR(cluster.read_and_compare({blocks[0]}));
+    return cluster.find_records(blocks[0].hash).size() == 2
+               ? Status()
+               : absl::DataLossError("one block is stored");
+  });
+}
+
+TEST(StripeRulesTest, DuplicateKeepsItsStripeThroughTheCycle) {
+  for (const char* rule : {"stripe.put_probes_every_fragment", "stripe.used_stripe_is_kept"}) {
+    expect_rule_is_necessary(rule, "lacks redundancy", [] {
+      return collect_during_revival(Breakpoint::Position::before_retirement,
+                                    std::mem_fn(&StripeCluster::put));
+    });
+  }
+}
+
+TEST(StripeRulesTest, MarksOfAnEarlierCycleDropNothing) {
+  expect_rule_is_necessary("stripe.marks_are_of_current_epoch", "lacks redundancy", [] {
+    return collect_during_revival(Breakpoint::Position::before_retirement,
+                                  [](StripeCluster& cluster, const auto& blocks, GcEpoch epoch) {
+                                    VARVE_RETURN_IF_ERROR(cluster.put(blocks, epoch));
+                                    cluster.begin_epoch();
+                                    return Status();
+                                  });
+  });
+}
+
+TEST(StripeRulesTest, RestartEndsRetirementAndPreventsTheDrop) {
+  for (const char* rule : {"stripe.drop_requires_retirement", "stripe.used_locator_is_kept"}) {
+    expect_rule_is_necessary(rule, "lacks redundancy", [] {
+      return collect_during_revival(Breakpoint::Position::after_retirement,
+                                    [](StripeCluster& cluster, const auto& blocks, GcEpoch epoch) {
+                                      for (const NodeId id : cluster.get_store_ids())
+                                        VARVE_RETURN_IF_ERROR(cluster.restart_node(id));
+                                      cluster.run_for(10s);
+                                      return cluster.put(blocks, epoch);
+                                    });
+    });
+  }
+}
+
+TEST(StripeRulesTest, UseSurvivesRollbacksOfOneMemberAfterAnother) {
+  expect_rule_is_necessary("stripe.members_merge_marks", "lacks redundancy", [] {
+    return collect_during_revival(
+        Breakpoint::Position::before_retirement,
+        [](StripeCluster& cluster, const auto& blocks, GcEpoch epoch) {
+          // Every node saves the epoch, or else its rollback would mark everything.
+          VARVE_RETURN_IF_ERROR(cluster.put(cluster.create_objects(1), epoch));
+          std::map<NodeId, simulator::SimulatedDisk::Snapshot> snapshots;
+          for (const NodeId id : cluster.get_store_ids())
+            snapshots[id] = cluster.get_store_host(id).get_disk().take_snapshot();
+          VARVE_RETURN_IF_ERROR(cluster.put(blocks, epoch));
+          for (const auto& [id, snapshot] : snapshots) {
+            cluster.get_store_host(id).kill();
+            cluster.get_store_host(id).get_disk().roll_back(snapshot);
+            VARVE_RETURN_IF_ERROR(cluster.restart_node(id));
+            VARVE_RETURN_IF_ERROR(cluster.wait_until_repaired());
+          }
+          return Status();
+        });
+  });
+}
+
+TEST(StripeRulesTest, StripeIsKeptIfItsSurvivorsCannotBePut) {
+  struct FullStore : StoreClient {
+    using StoreClient::StoreClient;
+    Task<Status> put(std::vector<EncodedObject> /*objects*/, ObjectClass /*object_class*/,
+                     GcEpoch /*gc_epoch*/, Priority /*priority*/) override {
+      co_return absl::ResourceExhaustedError("the store is full");
+    }
+  };
+  expect_rule_is_necessary("stripe.drop_follows_copies", "lacks redundancy", [] {
+    StripeCluster cluster;
+    const auto blocks = cluster.create_objects(9);
+    VARVE_RETURN_IF_ERROR(cluster.put(blocks));
+    SimulatedNode& node = cluster.get_client_node();
+    auto& store = node.create_object<FullStore>(node.get_context(),
+                                                node.create_object<ObjectCache>(mebibyte));
+    const auto collection =
+        cluster.start_collection(cluster.begin_epoch(), {blocks[0]}, {}, &store);
+    cluster.run(collection.wait_for_value()).IgnoreError();
+    return cluster.check_redundancy({blocks[0]});
+  });
+}
+
+TEST(StripeRulesTest, FragmentsAreKeptAndReadsWaitForThreeLostMembers) {
+  expect_rule_is_necessary("stripe.absence_needs_every_node", "lacks redundancy", [] {
+    StripeCluster cluster({.store_node_count = 7});
+    const auto blocks = cluster.create_objects(1);
+    VARVE_RETURN_IF_ERROR(cluster.put(blocks));
+    const std::vector<NodeId> members = cluster.get_members(blocks[0]);
+    for (const NodeId id : std::span(members).first(3)) {
+      cluster.get_store_host(id).kill();
+      cluster.set_node_state(id, meta::NODE_STATE_LOST);
+    }
+    cluster.run_for(5s);
+    VARVE_RETURN_IF_ERROR(cluster.run_cycle(blocks));
+    const Status read_status = cluster.read_and_compare(blocks);
+    cluster.set_node_state(members[2], meta::NODE_STATE_UP);
+    VARVE_RETURN_IF_ERROR(cluster.restart_node(members[2]));
+    cluster.run_for(10s);
+    VARVE_RETURN_IF_ERROR(cluster.check_redundancy(blocks));
+    EXPECT_EQ(read_status.code(), StatusCode::kUnavailable);
+    return cluster.read_and_compare(blocks);
+  });
+}
+
+TEST(StripeRulesTest, RolledBackMemberDecodesItsFragments) {
+  expect_rule_is_necessary("stripe.members_compare_inventories", "lacks redundancy", [] {
+    StripeCluster cluster;
+    simulator::Host& host = cluster.get_store_host(NodeId{2});
+    const auto snapshot = host.get_disk().take_snapshot();
+    const auto blocks = cluster.create_objects(6);
+    VARVE_RETURN_IF_ERROR(cluster.put(blocks));
+    host.kill();
+    host.get_disk().roll_back(snapshot);
+    VARVE_RETURN_IF_ERROR(cluster.restart_node(NodeId{2}));
+    return cluster.wait_and_check_redundancy(blocks);
+  });
+}
+
+TEST(StripeRulesTest, PutNoticesMemberThatIsWipedBeforeTheOthersHaveFragments) {
+  expect_rule_is_necessary("stripe.probe_follows_all_acknowledgements", "lacks redundancy", [] {
+    StripeCluster cluster({.client = {.min_put_hedge_delay = 5s}});
+    const auto blocks = cluster.create_objects(1);
+    const NodeId wiped_id = cluster.get_owners(blocks[0])[0];
+    for (const NodeId id : cluster.get_store_ids()) {
+      if (id == wiped_id) continue;
+      cluster.get_network().block_one_way(cluster.get_client_host(), cluster.get_store_host(id));
+    }
+    const auto put = cluster.start_call(
+        cluster.get_client().put(blocks, ObjectClass::block, {}, Priority::fold));
+    cluster.run_for(200ms);
+    VARVE_RETURN_IF_ERROR(cluster.wipe_and_restart_node(wiped_id));
+    cluster.run_for(1s);
+    cluster.get_network().unblock_all();
+    VARVE_RETURN_IF_ERROR(cluster.run(put.wait_for_value()));
+    return cluster.wait_and_check_redundancy(blocks);
+  });
+}
+
+TEST(StripeRulesTest, FormerMembersRefuseAStaleWriter) {
+  expect_rule_is_necessary("stripe.stale_table_is_refused", "lacks redundancy", [] {
+    StripeCluster cluster({.client = {.min_put_hedge_delay = 5s}});
+    const auto blocks = cluster.create_objects(1);
+    const NodeId owner_id = cluster.get_owners(blocks[0])[0];
+    for (const NodeId id : cluster.get_store_ids()) {
+      if (id == owner_id) continue;
+      cluster.get_network().block_one_way(cluster.get_client_host(), cluster.get_store_host(id));
+    }
+    const auto put = cluster.start_call(
+        cluster.get_client().put(blocks, ObjectClass::block, {}, Priority::fold));
+    cluster.run_for(200ms);
+    cluster.get_network().isolate(cluster.get_client_host());
+    const NodeId lost_id = cluster.get_non_owners(blocks[0])[0];
+    cluster.set_node_state(lost_id, meta::NODE_STATE_LOST);
+    SimulatedNode& owner = cluster.get_store_node(owner_id);
+    VARVE_RETURN_IF_ERROR(
+        cluster.run(owner.call(update_partition_table(owner.get_context(), BlockLayout::stripes))));
+    cluster.run_for(1s);
+    cluster.get_network().unblock_all();
+    cluster.get_network().partition(cluster.get_client_host(), cluster.get_etcd().get_host());
+    cluster.run_for(500ms);
+    cluster.get_store_host(lost_id).kill();
+    cluster.get_network().unblock_all();
+    VARVE_RETURN_IF_ERROR(cluster.run(put.wait_for_value()));
+    return cluster.wait_and_check_redundancy(blocks);
+  });
+}
+
+// A member is draining, and its successor is cut off from the other store nodes.
+struct BlockedHandoff {
+  BlockedHandoff() {
+    EXPECT_OK(cluster.put(blocks));
+    members = cluster.get_members(blocks[0]);
+    const simulator::Host& successor = cluster.get_store_host(find_spare_node(cluster, members));
+    std::vector<simulator::LinkFilter> links;
+    links.reserve(members.size());
+    for (const NodeId id : members) links.push_back({&cluster.get_store_host(id), &successor});
+    block_id = cluster.get_network().block(links);
+    cluster.get_store_node(members[0]).update_record([](meta::NodeRecord& record) {
+      record.set_is_draining(true);
+    });
+    cluster.run_for(300ms);
+  }
+
+  StripeCluster cluster{{.store_node_count = 6}};
+  StoreCluster::Objects blocks = cluster.create_objects(1);
+  std::vector<NodeId> members;
+  simulator::SimulatedNetwork::BlockId block_id = 0;
+};
+
+TEST(StripeRulesTest, FormerHolderKeepsFragmentThatItsSuccessorRefuses) {
+  expect_rule_is_necessary("stripe.drop_follows_handoff", "lacks redundancy", [] {
+    StripeCluster cluster({.store_node_count = 6});
+    const auto blocks = cluster.create_objects(1);
+    VARVE_RETURN_IF_ERROR(cluster.put(blocks));
+    const std::vector<NodeId> members = cluster.get_members(blocks[0]);
+    cluster.get_network().block(
+        {{nullptr, &cluster.get_store_host(find_spare_node(cluster, members))}});
+    cluster.get_store_node(members[0]).update_record([](meta::NodeRecord& record) {
+      record.set_is_draining(true);
+    });
+    cluster.run_for(20s);
+    return cluster.check_redundancy(blocks);
+  });
+}
+
+TEST(StripeRulesTest, InventoryHasFragmentThatMovesDuringTheListing) {
+  expect_rule_is_necessary("stripe.inventory_needs_two_rounds", "is not listed", [] {
+    auto [cluster, blocks, members, block_id] = BlockedHandoff();
+    const StripeId id = cluster.get_locator(blocks[0]).fragment_id.stripe_id;
+    const PartitionTable table = cluster.read_table();
+    FragmentClient client(cluster.get_client_node().get_context(), cluster.get_placement(),
+                          cluster.get_peers());
+    cluster.get_network().block_one_way(cluster.get_client_host(),
+                                        cluster.get_store_host(members[0]));
+    const auto listing =
+        cluster.start_call(client.list_stripes({}, table, get_group_range(id.group_index)));
+    cluster.run_for(200ms);
+    cluster.get_network().unblock(block_id);
+    cluster.run_for(2s);
+    cluster.get_network().unblock_all();
+    InventoryPage page = cluster.run(listing.wait_for_value());
+    return page.stripes[id].has_fragment(0) ? page.status
+                                            : absl::DataLossError("fragment 0 is not listed");
+  });
+}
+
+}  // namespace
+}  // namespace varve::store

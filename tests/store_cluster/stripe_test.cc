@@ -1,0 +1,276 @@
+#include "store_cluster/stripe_cluster.h"
+#include "support/status_matchers.h"
+
+namespace varve::store {
+namespace {
+
+double sum_stored_sizes(const StoreCluster::Objects& blocks) {
+  double size = 0;
+  for (const EncodedObject& block : blocks) size += static_cast<double>(block.bytes.size());
+  return size;
+}
+
+double measure_expansion(StripeCluster& cluster, const StoreCluster::Objects& blocks) {
+  return static_cast<double>(cluster.read_status().live_bytes) / sum_stored_sizes(blocks);
+}
+
+StoreCluster::Objects put_stripes(StripeCluster& cluster, size_t stripe_count, size_t block_count) {
+  StoreCluster::Objects all_blocks;
+  while (stripe_count-- > 0) {
+    const auto blocks = cluster.create_objects(block_count);
+    EXPECT_OK(cluster.put(blocks));
+    all_blocks.insert(all_blocks.end(), blocks.begin(), blocks.end());
+  }
+  return all_blocks;
+}
+
+void start_draining(StripeCluster& cluster, NodeId id) {
+  cluster.get_store_node(id).update_record(
+      [](meta::NodeRecord& record) { record.set_is_draining(true); });
+  cluster.run_for(1s);
+}
+
+TEST(StripeTest, AnyTwoOfFiveNodesCanBeDestroyedInTurn) {
+  StripeCluster cluster;
+  const auto blocks = put_stripes(cluster, 8, 10);
+  for (uint32_t first = 2; first <= 6; ++first) {
+    for (uint32_t second = first + 1; second <= 6; ++second) {
+      for (const uint32_t id : {first, second}) cluster.get_store_host(NodeId{id}).kill();
+      ASSERT_OK(cluster.read_and_compare(blocks));
+      for (const uint32_t id : {first, second})
+        ASSERT_OK(cluster.wipe_and_restart_node(NodeId{id}));
+      ASSERT_OK(cluster.wait_and_check_redundancy(blocks));
+    }
+  }
+}
+
+TEST(StripeTest, SixteenNodesDecodeAndRepairAfterLosingThreeMembers) {
+  StripeCluster cluster({.store_node_count = 16});
+  auto blocks = put_stripes(cluster, 2, 400);
+  EXPECT_LT(measure_expansion(cluster, blocks), 1.6);
+  const std::vector<NodeId> members = cluster.get_members(blocks[0]);
+  ASSERT_EQ(members.size(), 11);
+  cluster.remove_node(members[0]);
+  cluster.remove_node(members[1]);
+  ASSERT_OK(cluster.wait_and_check_redundancy(blocks));
+  for (const NodeId id : std::span(members).subspan(2, 3)) cluster.remove_node(id);
+  // Locators have three copies, like the maps that refer to the blocks.
+  std::erase_if(
+      blocks, [&](const EncodedObject& block) { return cluster.find_records(block.hash).empty(); });
+  EXPECT_GT(blocks.size(), 780);
+  EXPECT_OK(cluster.read_and_compare(blocks));
+  EXPECT_OK(cluster.wait_and_check_redundancy(blocks));
+}
+
+TEST(StripeTest, LargePutIsSplitAndReadWithFewLookups) {
+  StripeCluster cluster;
+  const auto blocks = put_stripes(cluster, 1, 1500);
+  EXPECT_NE(cluster.get_locator(blocks.front()).fragment_id.stripe_id,
+            cluster.get_locator(blocks.back()).fragment_id.stripe_id);
+  EXPECT_LT(measure_expansion(cluster, blocks), 1.85);
+  ASSERT_OK(cluster.read_and_compare(blocks));
+  uint64_t lookup_count = 0;
+  for (const auto& [id, node] : cluster.read_status().nodes)
+    lookup_count += node.report.requested_object_count();
+  EXPECT_LT(lookup_count, 50);
+}
+
+TEST(StripeTest, PausedHoldersCostOneHedgeDelayEach) {
+  StripeCluster cluster;
+  const auto blocks = put_stripes(cluster, 10, 20);
+  cluster.get_store_host(NodeId{2}).pause();
+  cluster.get_store_host(NodeId{3}).pause();
+  const Duration start_time = cluster.get_time();
+  EXPECT_OK(cluster.read_and_compare(blocks));
+  EXPECT_LT(cluster.get_time() - start_time, 3 * StoreClientOptions().min_get_hedge_delay);
+}
+
+TEST(StripeTest, PutsNarrowAndThenReplicateWhileNodesAreDown) {
+  StripeCluster cluster;
+  cluster.get_store_host(NodeId{2}).kill();
+  const auto narrow_blocks = put_stripes(cluster, 1, 10);
+  EXPECT_EQ(cluster.get_members(narrow_blocks[0]).size(), 4);
+  EXPECT_OK(cluster.check_redundancy(narrow_blocks));
+  cluster.get_store_host(NodeId{3}).pause();
+  EXPECT_OK(cluster.check_copy_counts(put_stripes(cluster, 1, 10), 3, 3));
+}
+
+TEST(StripeTest, DeduplicatesAgainstReplicasStripesAndConcurrentPuts) {
+  StripeCluster cluster;
+  const auto blocks = cluster.create_objects(300);
+  const StoreCluster::Objects replicated(blocks.begin(), blocks.begin() + 10);
+  ASSERT_OK(cluster.call(
+      cluster.get_client().put(replicated, ObjectClass::metadata, {}, Priority::fold)));
+  std::array<Future<Status>, 6> puts;
+  for (Future<Status>& put : puts) {
+    put = cluster.start_call(
+        cluster.get_client().put(blocks, ObjectClass::block, {}, Priority::fold));
+  }
+  for (const Future<Status>& put : puts) ASSERT_OK(cluster.run(put.wait_for_value()));
+  const uint64_t record_count = cluster.count_all_copies();
+  const GcEpoch epoch = cluster.begin_epoch();
+  ASSERT_OK(cluster.call(cluster.get_client().retain(collect_hashes(blocks), epoch)));
+  cluster.collect_garbage(epoch, {});
+  ASSERT_OK(cluster.run(cluster.start_collection(epoch, {}).wait_for_value()));
+  EXPECT_EQ(cluster.count_all_copies(), record_count);
+  for (const EncodedObject& block : blocks) ASSERT_EQ(cluster.find_records(block.hash).size(), 1);
+}
+
+TEST(StripeTest, CollectionCopiesSurvivorsAndLeavesNothingElse) {
+  StripeCluster cluster;
+  auto blocks = put_stripes(cluster, 6, 200);
+  std::erase_if(blocks, [](const EncodedObject& block) { return block.hash.bytes[9] >= 128; });
+  ASSERT_OK(cluster.run_cycle(blocks));
+  ASSERT_OK(cluster.wait_and_check_redundancy(blocks));
+  EXPECT_LT(measure_expansion(cluster, blocks), 1.9);
+  for (const EncodedObject& block : blocks) ASSERT_EQ(cluster.find_records(block.hash).size(), 1);
+  ASSERT_OK(cluster.run_cycle({}));
+  EXPECT_EQ(cluster.count_all_copies(), 0);
+  EXPECT_EQ(cluster.read_and_compare({blocks[0]}).code(), StatusCode::kNotFound);
+}
+
+TEST(StripeTest, CollectionCopiesSurvivorsWhoseOwnersLackTheirLocators) {
+  StripeCluster cluster;
+  const auto blocks = put_stripes(cluster, 1, 10);
+  const GcEpoch epoch = cluster.begin_epoch();
+  cluster.collect_garbage(epoch, {});
+  ASSERT_OK(cluster.run(cluster.start_collection(epoch, {blocks[0]}).wait_for_value()));
+  EXPECT_OK(cluster.wait_and_check_redundancy({blocks[0]}));
+}
+
+TEST(StripeTest, CollectionRemovesDuplicatesAndAbandonedStripes) {
+  StripeCluster cluster;
+  const auto blocks = put_stripes(cluster, 1, 200);
+  cluster.run_for(2s);
+  cluster.get_store_host(NodeId{2}).kill();
+  ASSERT_OK(cluster.put(blocks));
+  ASSERT_OK(cluster.restart_node(NodeId{2}));
+  const auto abandoned = encode_stripe({1, 1, 0}, {3, 2}, blocks).fragments;
+  for (const size_t index : {1, 4}) {
+    const NodeId id = cluster.read_table().groups[0].members[index];
+    ASSERT_OK(cluster.run(cluster.get_store_node(id).call(
+        cluster.find_store(id)->put({abandoned[index]}, ObjectClass::block, {}))));
+  }
+  ASSERT_OK(cluster.wait_until_repaired());
+  // Handoff must not take the older locator of a block for the newer one.
+  for (const EncodedObject& block : blocks) {
+    ASSERT_THAT(cluster.find_records(block.hash),
+                testing::AllOf(testing::SizeIs(2), testing::Each(testing::Pair(
+                                                       testing::_, testing::SizeIs(copy_count)))));
+  }
+  EXPECT_GT(measure_expansion(cluster, blocks), 4);
+  ASSERT_OK(cluster.run_cycle(blocks));
+  ASSERT_OK(cluster.wait_and_check_redundancy(blocks));
+  EXPECT_LT(measure_expansion(cluster, blocks), 2.2);
+}
+
+TEST(StripeTest, StripeThatIsUsedInEveryCycleIsCompactedInTheSecond) {
+  StripeCluster cluster;
+  const StoreCluster::Objects popular{put_stripes(cluster, 1, 100).front()};
+  const FragmentRange first_locator = cluster.get_locator(popular[0]);
+  cluster.run_for(2min);
+  for (int cycle = 0; cycle < 2; ++cycle) {
+    const GcEpoch epoch = cluster.begin_epoch();
+    ASSERT_OK(cluster.put(popular, epoch));
+    cluster.collect_garbage(epoch, popular);
+    ASSERT_OK(cluster.run(cluster.start_collection(epoch, popular).wait_for_value()));
+  }
+  EXPECT_TRUE(cluster.find_records(encode_fragment_key(first_locator.fragment_id)).empty());
+  EXPECT_OK(cluster.wait_and_check_redundancy(popular));
+}
+
+TEST(StripeTest, FiveNodesShrinkToThreeByNarrowing) {
+  StripeCluster cluster;
+  const auto blocks = put_stripes(cluster, 5, 20);
+  cluster.remove_node(NodeId{2});
+  cluster.run_for(10s);
+  EXPECT_GT(cluster.read_status().under_replicated_partition_count, 0);
+  EXPECT_THAT(cluster.read_status().blocking_conditions,
+              testing::Contains(testing::HasSubstr("that fits")));
+  ASSERT_OK(cluster.run_cycle(blocks));
+  ASSERT_OK(cluster.wait_and_check_redundancy(blocks));
+  start_draining(cluster, NodeId{3});
+  cluster.run_for(10s);
+  EXPECT_FALSE(cluster.read_status().nodes[NodeId{3}].is_drained);
+  EXPECT_EQ(cluster.read_status().under_replicated_partition_count, 0);
+  ASSERT_OK(cluster.run_cycle(blocks));
+  ASSERT_OK(cluster.check_repair(blocks));
+  EXPECT_TRUE(cluster.read_status().nodes[NodeId{3}].is_drained);
+}
+
+TEST(StripeTest, AllMembersCanBeReplacedAtOnce) {
+  StripeCluster cluster;
+  const auto blocks = put_stripes(cluster, 10, 10);
+  const uint64_t record_count = cluster.count_all_copies();
+  const std::vector<NodeId> old_ids = cluster.get_store_ids();
+  for (const NodeId id : old_ids) {
+    cluster.add_node();
+    cluster.get_store_node(id).update_record(
+        [](meta::NodeRecord& record) { record.set_is_draining(true); });
+  }
+  cluster.run_for(1s);
+  EXPECT_OK(cluster.read_and_compare(blocks));
+  ASSERT_OK(cluster.run(cluster.start_stopped_nodes()));
+  ASSERT_OK(cluster.wait_and_check_redundancy(blocks));
+  for (const NodeId id : old_ids) EXPECT_EQ(cluster.find_store(id)->get_usage().object_count, 0);
+  EXPECT_EQ(cluster.count_all_copies(), record_count);
+}
+
+TEST(StripeTest, LossOfThreeMembersLosesOnlyTheirOwnBlocks) {
+  StripeCluster cluster({.store_node_count = 7});
+  const auto blocks = put_stripes(cluster, 1, 9);
+  const std::vector<NodeId> members = cluster.get_members(blocks[0]);
+  const StripeId stripe_id = cluster.get_locator(blocks[0]).fragment_id.stripe_id;
+  for (const FragmentIndex index : {1, 2, 3}) {
+    const NodeId id = members[index];
+    ASSERT_OK(cluster.run(cluster.get_store_node(id).call(
+        cluster.find_store(id)->drop({encode_fragment_key({stripe_id, index})}, {}))));
+  }
+  EXPECT_EQ(cluster.read_and_compare({blocks.back()}).code(), StatusCode::kNotFound);
+  ASSERT_OK(cluster.run_cycle(blocks));
+  EXPECT_OK(cluster.wait_and_check_redundancy({blocks.front()}));
+  ASSERT_OK(cluster.put(blocks));
+  EXPECT_OK(cluster.wait_and_check_redundancy(blocks));
+}
+
+TEST(StripeTest, ReadsSurviveAndRepairBitRot) {
+  StripeCluster cluster;
+  const auto blocks = put_stripes(cluster, 10, 30);
+  for (const uint32_t id : {2, 3}) {
+    for (int count = 0; count < 30; ++count)
+      ASSERT_TRUE(cluster.get_store_host(NodeId{id}).get_disk().flip_random_bit("pack"));
+  }
+  EXPECT_OK(cluster.read_and_compare(blocks));
+  const auto scrub = [&] {
+    return cluster.call(scrub_store(cluster.get_client_node().get_context())).value();
+  };
+  EXPECT_GT(scrub().damaged_copy_count, 0);
+  EXPECT_OK(cluster.wait_and_check_redundancy(blocks));
+  EXPECT_EQ(scrub().damaged_copy_count, 0);
+}
+
+TEST(StripeTest, ScrubReplacesWrongFragmentsWithValidChecksums) {
+  for (const FragmentIndex index : {0, 4}) {
+    StripeCluster cluster;
+    const auto blocks = put_stripes(cluster, 1, 30);
+    const FragmentId id{cluster.get_locator(blocks[0]).fragment_id.stripe_id, index};
+    SimulatedNode& node = cluster.get_store_node(cluster.get_members(blocks[0])[index]);
+    LocalStore& store = *cluster.find_store(node.get_id());
+    const std::vector<Hash> keys{encode_fragment_key(id)};
+    const auto read_fragment = [&] {
+      return cluster.run(node.call(store.get(keys)))->front().value_or(EncodedObject()).bytes;
+    };
+    const Buffer original = read_fragment();
+    ASSERT_OK(cluster.run(node.call(store.drop(keys, {}))));
+    const EncodedObject wrong =
+        create_fragment_record(id, Buffer::allocate_zeroed(original.size()));
+    ASSERT_OK(cluster.run(node.call(store.put({wrong}, ObjectClass::block, {}))));
+    EXPECT_OK(cluster.read_and_compare(blocks));
+    EXPECT_EQ(
+        cluster.call(scrub_store(cluster.get_client_node().get_context()))->damaged_copy_count, 1);
+    EXPECT_TRUE(to_string_view(read_fragment()) == to_string_view(original));
+  }
+}
+
+}  // namespace
+}  // namespace varve::store
