@@ -16,7 +16,7 @@ struct ControllerOptions {
   FailureDetectorOptions failure_detector;
   Duration orphan_recovery_interval = 1s;
   Duration drain_interval = 1s;
-  Duration balance_interval = 10s;
+  Duration balance_interval = 4s;
   Duration metrics_interval = 15s;
   Duration usage_estimate_interval = 5min;
   Duration record_cleanup_interval = 10min;

@@ -91,6 +91,7 @@ Task<Result<exports::AttachResult>> DiskServer::attach(exports::AttachRequest re
   }
   LocateRequest locate_request{request.resumed_disk_id, request.owner_unresponsive_duration};
   locate_request.is_resumption = request.resumed_attachment_id != AttachmentId{};
+  locate_request.is_resumable = request.is_resumable;
   if (!locate_request.is_resumption) {
     VARVE_CO_ASSIGN_OR_RETURN(NamedVersion version, co_await find_export(request.export_name));
     VARVE_CO_RETURN_IF_ERROR(

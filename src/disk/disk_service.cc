@@ -2,6 +2,7 @@
 
 #include "disk/disk_server.h"
 #include "disk/operations/disk_activity.h"
+#include "disk/ownership/disk_mover.h"
 #include "runtime/cross_thread.h"
 
 namespace varve::disk {
@@ -19,6 +20,10 @@ DiskService::DiskService(std::vector<Thread> threads, rpc::RpcServer& rpc_server
   for (const Thread& thread : threads) {
     servers_.push_back(std::make_unique<DiskServer>(thread.context, servers_.size(), thread.store,
                                                     thread_assignment_, options));
+  }
+  for (const std::unique_ptr<DiskServer>& server : servers_) {
+    server->get_context().runtime.post(
+        [&server = *server] { server.get_remote_tasks().spawn(evacuate_while_slow(server)); });
   }
   servers_.front()->get_streams().start();
   admin_ = std::make_unique<DiskAdmin>(*servers_.front());

@@ -167,6 +167,7 @@ Task<Status> LogNode::store_batch(IndexedStream& stream, StreamId stream_id, Buf
 Task<Result<std::shared_ptr<IndexedStream>>> LogNode::seal_stream(RecoveryTarget target) {
   VARVE_CO_RETURN_IF_ERROR(check_request(NodeId{target.node_id()}));
   const std::shared_ptr<IndexedStream> stream = streams_.get_stream(StreamId{target.stream_id()});
+  if (target.is_handover()) co_return stream;
   stream->is_sealed = true;
   // A batch that was accepted before the seal is still acknowledged, so the reply must include it.
   while (stream->pending_write_count > 0 && is_rule_enforced("log.sync_before_seal_reply")) {

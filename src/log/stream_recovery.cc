@@ -114,6 +114,22 @@ Task<Result<std::shared_ptr<RecoveredStream>>> RecoveredStream::recover(meta::No
       new RecoveredStream(context, id, options, record, root));
 }
 
+Task<Result<std::shared_ptr<RecoveredStream>>> RecoveredStream::open_held_batches(
+    meta::NodeContext context, StreamId id, BatchNumber first_batch, BatchNumber last_batch,
+    StreamOptions options) {
+  VARVE_CO_ASSIGN_OR_RETURN(const auto entries,
+                            co_await meta::read_current_values(context.meta, {get_stream_key(id)}));
+  if (!entries.front().exists())
+    co_return make_error(StatusCode::kNotFound, "stream_id={} does not exist", id);
+  VARVE_CO_ASSIGN_OR_RETURN(StreamRecord record,
+                            parse_message<StreamRecord>(to_bytes(entries.front().value)));
+  record.set_folded_through(get_value(first_batch) - 1);
+  // Only an accepted loss ends a stream before an acknowledged batch.
+  record.set_last_batch(
+      std::min(get_value(last_batch), record.is_recovered() ? record.last_batch() : UINT64_MAX));
+  co_return std::shared_ptr<RecoveredStream>(new RecoveredStream(context, id, options, record, {}));
+}
+
 RecoveredStream::RecoveredStream(meta::NodeContext context, StreamId id, StreamOptions options,
                                  const StreamRecord& record, Hash root)
     : context_(context),
@@ -124,6 +140,7 @@ RecoveredStream::RecoveredStream(meta::NodeContext context, StreamId id, StreamO
       folded_through_{record.folded_through()},
       last_batch_{record.last_batch()},
       accepted_loss_count_(record.accepted_loss_count()),
+      is_handover_(!record.is_recovered()),
       holders_(list_distinct_nodes(list_batch_holders(record))) {}
 
 Task<Result<std::vector<RecoveredEntry>>> RecoveredStream::read_entries(DiskId disk_id) {
@@ -140,6 +157,7 @@ Task<> RecoveredStream::serve_entry_requests() {
     ReadEntriesRequest request;
     request.set_first_batch(get_value(folded_through_) + 1);
     request.set_last_batch(get_value(last_batch_));
+    request.mutable_target()->set_is_handover(is_handover_);
     for (const auto& [disk_id, result] : requests) request.add_disk_ids(get_value(disk_id));
     const Result<std::vector<IndexedEntry>> entries = co_await collect_entries(std::move(request));
     absl::flat_hash_map<DiskId, std::vector<RecoveredEntry>> disk_entries;
@@ -201,6 +219,7 @@ Task<Status> RecoveredStream::fetch_payloads(NodeId node_id, std::span<const siz
   std::vector<size_t> requested_indexes;
   std::ranges::copy_if(indexes, std::back_inserter(requested_indexes), is_missing);
   ReadPayloadsRequest request;
+  request.mutable_target()->set_is_handover(is_handover_);
   for (const size_t index : requested_indexes) {
     request.mutable_locations()->append(to_string_view(get_object_bytes(locations[index])));
   }

@@ -19,6 +19,13 @@ class RecoveredStream {
   static Task<Result<std::shared_ptr<RecoveredStream>>> recover(meta::NodeContext context,
                                                                 StreamId id, StreamOptions options);
 
+  // Opens acknowledged batches that the writer holds for a handover. It fences nothing.
+  static Task<Result<std::shared_ptr<RecoveredStream>>> open_held_batches(meta::NodeContext context,
+                                                                          StreamId id,
+                                                                          BatchNumber first_batch,
+                                                                          BatchNumber last_batch,
+                                                                          StreamOptions options);
+
   // The final root of the stream; zero if it never folded.
   Hash get_root() const { return root_; }
   uint32_t get_accepted_loss_count() const { return accepted_loss_count_; }
@@ -52,6 +59,7 @@ class RecoveredStream {
   const BatchNumber folded_through_;
   const BatchNumber last_batch_;
   const uint32_t accepted_loss_count_;
+  const bool is_handover_;
   std::vector<NodeId> holders_;  // The one that answered most recently is first.
   std::map<DiskId, Future<EntryList>> entry_requests_;
   TaskGroup tasks_;

@@ -92,15 +92,21 @@ Task<Result<meta::Revision>> StreamWriter::commit(meta::Transaction transaction,
 
 Task<> StreamWriter::run_commit(meta::Transaction transaction, std::optional<FoldPoint> fold_point,
                                 Future<Result<meta::Revision>> result) {
-  result.set_value(co_await update_record(std::move(transaction), [&](StreamRecord& record) {
+  const auto revision = co_await update_record(std::move(transaction), [&](StreamRecord& record) {
+    BatchNumber dropped_through = fold_point ? fold_point->folded_through : folded_through_;
+    if (!holds_.empty() && is_rule_enforced("log.hold_handed_over_batches")) {
+      dropped_through = std::min(dropped_through, *holds_.begin());
+    }
+    record.set_folded_through(std::max(record.folded_through(), get_value(dropped_through)));
     if (!fold_point) return;
     VARVE_CHECK(get_value(fold_point->folded_through) >= record.folded_through() &&
                     fold_point->folded_through <= get_durable_batch_number(),
                 "folded_through={} is outside [{}, {}]", fold_point->folded_through,
                 record.folded_through(), get_durable_batch_number());
-    record.set_folded_through(get_value(fold_point->folded_through));
     record.set_root(serialize_hash(fold_point->root));
-  }));
+  });
+  if (revision.ok() && fold_point) folded_through_ = fold_point->folded_through;
+  result.set_value(revision);
 }
 
 Task<Result<meta::Revision>> StreamWriter::update_record(

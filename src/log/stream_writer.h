@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "base/hash.h"
 #include "log/batch_replicator.h"
 #include "log/stream_record_writer.h"
@@ -51,6 +53,14 @@ class StreamWriter {
   Task<Result<meta::Revision>> commit(meta::Transaction transaction,
                                       std::optional<FoldPoint> fold_point);
 
+  // Keeps the batches that are unfolded now on the log nodes, whatever is folded later, until the
+  // first commit after release_batches is called with the result.
+  BatchNumber hold_unfolded_batches() { return *holds_.insert(folded_through_); }
+  void release_batches(BatchNumber held_after) { holds_.erase(holds_.find(held_after)); }
+  BatchNumber get_recorded_fold_point() const {
+    return BatchNumber{record_writer_.get_record().folded_through()};
+  }
+
  private:
   StreamWriter(meta::NodeContext context, uint32_t thread_index, StreamOptions options);
 
@@ -77,6 +87,8 @@ class StreamWriter {
   const StreamId id_;
   const ChecksumKey checksum_key_;
   StreamRecordWriter record_writer_;
+  BatchNumber folded_through_{};  // Of the last fold, even if a hold keeps the record behind it.
+  std::multiset<BatchNumber> holds_;
   std::optional<BatchReplicator> replicator_;
   TaskGroup tasks_;
 };

@@ -140,6 +140,31 @@ TEST_F(GrayFailureTest, WritesResumeSoonAfterAPowerLossOfAllNodes) {
   EXPECT_LT(measure_max_latency(10s), 6s);
 }
 
+TEST_F(GrayFailureTest, DiskLeavesAnOwnerWithASlowNetwork) {
+  cluster_.get_network().set_send_delay(get_owner(), {20ms, 60ms});
+  EXPECT_LT(measure_max_latency(3s), 400ms);
+  EXPECT_LT(measure_max_latency(5s), 10ms);
+  expect_owner_is_reported(": its process or network is slow");
+  cluster_.get_network().set_send_delay(get_owner(), {1us, 1us});
+  EXPECT_LT(measure_max_latency(15s), 10ms);
+  EXPECT_OK(cluster_.run(cluster_.check_health()));
+}
+
+class PausedOwnerTest : public GrayFailureTest, public testing::WithParamInterface<int> {};
+
+TEST_P(PausedOwnerTest, DiskLeavesAnOwnerThatRunsATenthOfTheTime) {
+  const Duration period = GetParam() * 1ms;
+  for (Duration time{}; time < 20s; time += period) {
+    cluster_.schedule_after(time, [&] { get_owner().pause(); });
+    cluster_.schedule_after(time + period * 9 / 10, [&] { get_owner().resume(); });
+  }
+  cluster_.run_for(4s);
+  EXPECT_LT(measure_max_latency(5s), 10ms);
+  expect_owner_is_reported(": its process or network is slow");
+}
+
+INSTANTIATE_TEST_SUITE_P(PeriodsInMilliseconds, PausedOwnerTest, testing::Values(100, 200, 400));
+
 TEST_F(GrayFailureTest, NoNodeIsBlamedIfAllAreSlow) {
   for (size_t index = 0; index < 5; ++index) {
     cluster_.get_network().set_send_delay(cluster_.get_host(index), {20ms, 60ms});

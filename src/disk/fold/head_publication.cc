@@ -64,8 +64,10 @@ Task<Result<meta::Revision>> HeadPublication::commit(BatchNumber folded_through,
     if (is_rule_enforced("disk.fold_requires_gc_epoch")) {
       meta::require_gc_epoch(attempt, writer_.get_gc_epoch());
     }
+    std::optional lock(co_await stream_.head_commit_mutex.acquire());
     const Result<meta::Revision> revision = co_await stream_.writer->commit(attempt, fold_point);
     if (revision.ok()) co_await install_heads();
+    lock.reset();
     if (!absl::IsAborted(revision.status()) || attempt_count == max_attempt_count) {
       co_return revision;
     }

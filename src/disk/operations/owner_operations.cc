@@ -105,27 +105,19 @@ class OwnerOperation {
     co_return Status();
   }
 
-  // Each fold takes what was written during the previous one, so under load they become shorter.
-  Task<Status> shorten_backlog() {
-    constexpr int max_fold_count = 4;
-    for (int fold_count = 0; fold_count < max_fold_count; ++fold_count) {
-      const MonotonicTime deadline = context_.get_deadline(context_.options.owner_timeout);
-      VARVE_CO_RETURN_IF_ERROR(co_await fold_entries(stream_, disk_));
-      if (context_.runtime.get_monotonic_time() < deadline) break;
-    }
-    co_return Status();
-  }
-
   Task<Status> release(const OwnerRequest::Release& request) {
-    if (request.condition() == OwnerRequest::Release::ONLY_GATEWAYS_ATTACHED)
-      VARVE_CO_RETURN_IF_ERROR(co_await shorten_backlog());
-    VARVE_CO_RETURN_IF_ERROR(co_await quiesce_writes());
+    const bool is_handover = stream_.get_handover().can_hand_over(disk_);
+    if (!is_handover) VARVE_CO_RETURN_IF_ERROR(co_await quiesce_writes());
     if ((request.condition() == OwnerRequest::Release::NOTHING_ATTACHED &&
          !disk_.open_attachments.empty()) ||
         (request.condition() == OwnerRequest::Release::ONLY_GATEWAYS_ATTACHED &&
          !disk_.is_movable())) {
       co_return absl::FailedPreconditionError(
           "the disk has clients that would lose their connection");
+    }
+    if (is_handover) {
+      co_return co_await stream_.get_handover().hand_over_disk(disk_,
+                                                               NodeId{request.next_node_id()});
     }
     DiskRecord record = disk_.record.value;
     record.set_next_node_id(request.next_node_id());

@@ -1,6 +1,7 @@
 #include "disk/ownership/balance_plan.h"
 
 #include <algorithm>
+#include <set>
 
 #include "disk/ownership/thread_assignment.h"
 
@@ -8,7 +9,7 @@ namespace varve::disk {
 
 namespace {
 
-// A move pauses its disk for two short folds, so it must be worth that.
+// A move pauses its disk for two etcd commits, so it must be worth that.
 constexpr double min_moved_utilization = 0.005;
 constexpr double min_utilization_gap = 0.1;
 
@@ -17,7 +18,7 @@ constexpr double max_uncongested_node_cost = 1.4;
 constexpr double max_congested_node_cost = 0.3;
 constexpr double max_destination_cost = 1.3;
 constexpr double target_node_cost = 1.1;
-constexpr double min_moved_cost = 0.05;
+constexpr double min_moved_cost = 0.005;
 constexpr double congestion_cost_factor = 1.5;
 // A congested node sheds at least this share of its own cost.
 constexpr double min_shed_share = 0.25;
@@ -43,7 +44,8 @@ struct NodeLoad {
   double cost = 0;
   double utilization = 0;
   bool is_congested = false;
-  std::multimap<double, DiskId, std::greater<>> movable_disks;
+  std::multimap<double, DiskLoad, std::greater<>> movable_disks;
+  std::set<uint64_t> gateway_ids;
 };
 
 // Returns the nodes in descending order of their weighted cost.
@@ -56,7 +58,8 @@ std::vector<NodeLoad> sum_node_loads(const std::map<NodeId, LoadResponse>& loads
       node.utilization += thread.utilization();
       node.is_congested |= thread.is_congested();
       for (const DiskLoad& disk : thread.movable_disks())
-        node.movable_disks.emplace(disk.cost(), DiskId{disk.disk_id()});
+        node.movable_disks.emplace(disk.cost(), disk);
+      node.gateway_ids.insert(thread.gateway_ids().begin(), thread.gateway_ids().end());
     }
   }
   std::ranges::sort(nodes, {}, [](const NodeLoad& node) {
@@ -147,19 +150,25 @@ std::vector<DiskMove> plan_node_moves(const std::map<NodeId, LoadResponse>& load
   for (NodeLoad& source : nodes) {
     if (!source.is_overloaded(mean_cost)) continue;
     const double target_cost = source.get_target_cost(mean_cost);
-    for (const auto& [cost, disk_id] : source.movable_disks) {
+    for (const auto& [cost, disk] : source.movable_disks) {
       if (source.cost <= target_cost || cost < min_moved_cost * mean_cost ||
           moves.size() == max_move_count) {
         break;
       }
-      NodeLoad& destination = *std::ranges::min_element(nodes, {}, rank_destination);
+      // The requests of one gateway share messages only if they go to the same node.
+      NodeLoad& destination = *std::ranges::min_element(nodes, {}, [&](const NodeLoad& node) {
+        const bool is_preferred = !node.is_congested && node.cost + cost <= mean_cost &&
+                                  node.gateway_ids.contains(disk.gateway_id());
+        return std::pair(!is_preferred, rank_destination(node));
+      });
       if (destination.is_congested || &destination == &source ||
           destination.cost + cost >
               std::max(source.get_weighted_cost(cost),
                        source.is_congested ? max_destination_cost * mean_cost : 0)) {
         continue;
       }
-      moves.push_back({disk_id, destination.node_id});
+      moves.push_back({DiskId{disk.disk_id()}, destination.node_id});
+      if (disk.gateway_id() != 0) destination.gateway_ids.insert(disk.gateway_id());
       destination.cost += cost;
       source.cost -= cost;
     }

@@ -25,7 +25,7 @@ void DiskAcquirer::add_to_status(DiskServerStatus& status) const {
 }
 
 Task<Status> DiskAcquirer::recover_stream(StreamId stream_id) {
-  co_return (co_await recover_owner(stream_id)).status();
+  co_return (co_await recover_owner({stream_id})).status();
 }
 
 Task<> DiskAcquirer::run_acquisition(std::shared_ptr<OwnedStream> stream, VersionedDisk record,
@@ -48,8 +48,9 @@ Task<> DiskAcquirer::run_acquisition(std::shared_ptr<OwnedStream> stream, Versio
 Task<Result<std::shared_ptr<OwnedDisk>>> DiskAcquirer::load_disk(VersionedDisk record) {
   VARVE_CO_ASSIGN_OR_RETURN(Hash head_hash, parse_hash(record.value.head()));
   auto fenced_streams = record.value.fenced_streams();
-  if (const StreamId owner_id{record.value.owner_stream_id()}; owner_id != StreamId{}) {
-    VARVE_CO_ASSIGN_OR_RETURN(const auto owner, co_await recover_owner(owner_id));
+  if (const StreamId owner_id{record.value.owner_stream_id()};
+      owner_id != StreamId{} && !record.value.is_handed_over()) {
+    VARVE_CO_ASSIGN_OR_RETURN(const auto owner, co_await recover_owner({owner_id}));
     VARVE_CO_ASSIGN_OR_RETURN(head_hash, owner->table.resolve_head(record.value));
     FencedStream& fenced_stream = *fenced_streams.Add();
     fenced_stream.set_stream_id(get_value(owner_id));
@@ -58,6 +59,7 @@ Task<Result<std::shared_ptr<OwnedDisk>>> DiskAcquirer::load_disk(VersionedDisk r
   record.value.set_head(serialize_hash(head_hash));
   record.value.set_epoch(record.value.epoch() + 1);
   record.value.clear_fenced_streams();
+  record.value.clear_is_handed_over();
 
   VARVE_CO_ASSIGN_OR_RETURN(
       auto history,
@@ -73,6 +75,13 @@ Task<Result<std::shared_ptr<OwnedDisk>>> DiskAcquirer::load_disk(VersionedDisk r
     }
     VARVE_CO_ASSIGN_OR_RETURN(const bool has_entries,
                               co_await adopt_recovered_entries(*disk, fenced_stream));
+    const DiskRecord& next_record = disk->record.value;
+    if (disk->unfolded.get_last_sequence() < last_sequence &&
+        next_record.loss_epoch() != next_record.epoch()) {
+      co_return make_error(StatusCode::kUnavailable,
+                           "the log of '{}' ends at sequence={} before sequence={}",
+                           next_record.name(), disk->unfolded.get_last_sequence(), last_sequence);
+    }
     fenced_stream.set_last_sequence(get_value(disk->unfolded.get_last_sequence()));
     if (has_entries) *disk->record.value.add_fenced_streams() = fenced_stream;
   }
@@ -84,8 +93,10 @@ Task<Result<std::shared_ptr<OwnedDisk>>> DiskAcquirer::load_disk(VersionedDisk r
 
 Task<Result<bool>> DiskAcquirer::adopt_recovered_entries(OwnedDisk& disk,
                                                          FencedStream& fenced_stream) {
-  VARVE_CO_ASSIGN_OR_RETURN(const auto owner,
-                            co_await recover_owner(StreamId{fenced_stream.stream_id()}));
+  const EntrySource source{StreamId{fenced_stream.stream_id()},
+                           BatchNumber{fenced_stream.first_batch()},
+                           BatchNumber{fenced_stream.last_batch()}};
+  VARVE_CO_ASSIGN_OR_RETURN(const auto owner, co_await recover_owner(source));
   VARVE_CO_ASSIGN_OR_RETURN(const std::vector<log::RecoveredEntry> entries,
                             co_await owner->log->read_entries(disk.get_id()));
   DiskRecord& record = disk.record.value;
@@ -114,38 +125,47 @@ Task<Result<bool>> DiskAcquirer::adopt_recovered_entries(OwnedDisk& disk,
 }
 
 Task<Result<std::shared_ptr<const DiskAcquirer::FencedOwner>>> DiskAcquirer::recover_owner(
-    StreamId stream_id) {
-  const auto [entry, is_new] = recoveries_.try_emplace(stream_id);
+    EntrySource source) {
+  const auto [entry, is_new] = recoveries_.try_emplace(source);
   const Recovery recovery = entry->second;
-  if (is_new) tasks_.spawn(run_recovery(stream_id, recovery));
+  if (is_new) tasks_.spawn(run_recovery(source, recovery));
   return recovery.wait_for_value();
 }
 
-Task<> DiskAcquirer::run_recovery(StreamId stream_id, Recovery recovery) {
+Task<> DiskAcquirer::run_recovery(EntrySource source, Recovery recovery) {
   static auto& takeover_count =
       get_counter("varve_takeovers_total", "Streams of failed owners that this node recovered.");
   constexpr Duration reuse_period = 10s;
-  const auto owner = co_await load_owner(stream_id);
+  const StreamId stream_id = source.stream_id;
+  const auto owner = co_await load_owner(source);
   recovery.set_value(owner);
   std::erase_if(failures_, [&](const auto& entry) {
     return entry.first == stream_id ||
            entry.second.expiry_time <= context_.runtime.get_monotonic_time();
   });
   if (owner.ok()) {
-    spdlog::info("recovered a fenced stream stream_id={}", stream_id);
-    takeover_count.Increment();
+    if (source.first_batch == BatchNumber{}) {
+      spdlog::info("recovered a fenced stream stream_id={}", stream_id);
+      takeover_count.Increment();
+    }
     co_await sleep_for(reuse_period);
   } else if (!absl::IsNotFound(owner.status())) {
     failures_[stream_id] = {owner.status(), context_.get_deadline(4s)};
   }
-  recoveries_.erase(stream_id);
+  recoveries_.erase(source);
 }
 
 Task<Result<std::shared_ptr<const DiskAcquirer::FencedOwner>>> DiskAcquirer::load_owner(
-    StreamId stream_id) {
+    EntrySource source) {
   auto owner = std::make_shared<FencedOwner>();
+  if (source.first_batch != BatchNumber{}) {
+    VARVE_CO_ASSIGN_OR_RETURN(owner->log, co_await log::RecoveredStream::open_held_batches(
+                                              context_, source.stream_id, source.first_batch,
+                                              source.last_batch, context_.options.stream));
+    co_return owner;
+  }
   VARVE_CO_ASSIGN_OR_RETURN(owner->log, co_await log::RecoveredStream::recover(
-                                            context_, stream_id, context_.options.stream));
+                                            context_, source.stream_id, context_.options.stream));
   VARVE_CO_ASSIGN_OR_RETURN(owner->table,
                             co_await StreamTable::load(context_.store, owner->log->get_root()));
   co_return owner;

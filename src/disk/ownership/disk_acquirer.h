@@ -22,6 +22,14 @@ class DiskAcquirer {
     std::shared_ptr<log::RecoveredStream> log;
     StreamTable table;
   };
+  // A stream to fence, or the batches that a stream has handed over if first_batch is not zero.
+  struct EntrySource {
+    StreamId stream_id{};
+    BatchNumber first_batch{};
+    BatchNumber last_batch{};
+
+    auto operator<=>(const EntrySource&) const = default;
+  };
   struct FailedRecovery {
     Status status;
     MonotonicTime expiry_time;
@@ -36,13 +44,13 @@ class DiskAcquirer {
   Task<Result<bool>> adopt_recovered_entries(OwnedDisk& disk, FencedStream& fenced_stream);
 
   // The disks of one stream share its recovery.
-  Task<Result<std::shared_ptr<const FencedOwner>>> recover_owner(StreamId stream_id);
-  Task<> run_recovery(StreamId stream_id, Recovery recovery);
-  Task<Result<std::shared_ptr<const FencedOwner>>> load_owner(StreamId stream_id);
+  Task<Result<std::shared_ptr<const FencedOwner>>> recover_owner(EntrySource source);
+  Task<> run_recovery(EntrySource source, Recovery recovery);
+  Task<Result<std::shared_ptr<const FencedOwner>>> load_owner(EntrySource source);
 
   ServerContext& context_;
   std::map<DiskId, Future<Status>> acquisitions_;
-  std::map<StreamId, Recovery> recoveries_;
+  std::map<EntrySource, Recovery> recoveries_;
   std::map<StreamId, FailedRecovery> failures_;
   TaskGroup tasks_;
 };

@@ -26,7 +26,8 @@ Task<Result<DiskLocation>> DiskLocator::try_locate_disk(LocateRequest& request,
                          "the disk has been deleted");
   }
 
-  if (const StreamId owner_id{record.value.owner_stream_id()}; owner_id != StreamId{}) {
+  if (const StreamId owner_id{record.value.owner_stream_id()};
+      owner_id != StreamId{} && !record.value.is_handed_over()) {
     VARVE_CO_ASSIGN_OR_RETURN(auto location, co_await check_owner(request, owner_id, read_mode));
     if (location) co_return std::move(*location);
   } else if (const NodeId next_node_id{record.value.next_node_id()};
@@ -34,7 +35,7 @@ Task<Result<DiskLocation>> DiskLocator::try_locate_disk(LocateRequest& request,
              co_await is_node_reachable(next_node_id)) {
     co_return co_await describe_remote_owner(next_node_id);
   }
-  co_return co_await acquire_disk(std::move(record));
+  co_return co_await acquire_disk(std::move(record), request.is_resumable);
 }
 
 Task<Result<std::optional<DiskLocation>>> DiskLocator::check_owner(LocateRequest& request,
@@ -92,14 +93,21 @@ Task<Result<std::optional<DiskLocation>>> DiskLocator::check_owner(LocateRequest
   co_return location;
 }
 
-Task<Result<DiskLocation>> DiskLocator::acquire_disk(VersionedDisk record) {
+Task<Result<DiskLocation>> DiskLocator::acquire_disk(VersionedDisk record, bool is_resumable) {
   const DiskId disk_id{record.value.id()};
+  if (is_resumable && context_.health.is_slow(context_.node_id) &&
+      NodeId{record.value.next_node_id()} != context_.node_id) {
+    for (const NodeId node_id : list_successors(context_, context_.node_id)) {
+      if (co_await is_node_reachable(node_id)) co_return co_await describe_remote_owner(node_id);
+    }
+  }
   const uint32_t thread_index = context_.thread_assignment.choose_thread(disk_id);
   if (thread_index != context_.thread_index) co_return exports::LocalOwner{thread_index};
 
   VARVE_CO_ASSIGN_OR_RETURN(const std::shared_ptr<OwnedStream> stream,
                             co_await streams_.wait_for_stream(context_.options.owner_timeout));
-  if (stream->get_id() == StreamId{record.value.owner_stream_id()}) {
+  if (stream->get_id() == StreamId{record.value.owner_stream_id()} &&
+      !record.value.is_handed_over()) {
     co_return absl::AbortedError("the disk is being acquired or released");
   }
   VARVE_CO_RETURN_IF_ERROR(co_await acquirer_.acquire_disk(stream, std::move(record)));

@@ -16,6 +16,8 @@ struct LocateRequest {
   bool takes_idle_disk = false;
   // A gateway is resuming an attachment, so the owner has probably failed.
   bool is_resumption = false;
+  // The client follows redirects, so a slow node need not become the owner.
+  bool is_resumable = false;
 };
 
 using DiskLocation = std::variant<LocalDisk, exports::RemoteOwner, exports::LocalOwner>;
@@ -35,7 +37,7 @@ class DiskLocator {
   // Returns nothing if the owner has failed.
   Task<Result<std::optional<DiskLocation>>> check_owner(LocateRequest& request, StreamId stream_id,
                                                         ReadMode read_mode);
-  Task<Result<DiskLocation>> acquire_disk(VersionedDisk record);
+  Task<Result<DiskLocation>> acquire_disk(VersionedDisk record, bool is_resumable);
   Task<Result<DiskLocation>> describe_remote_owner(NodeId node_id);
   // Returns whether the node that a disk is being moved to answers.
   Task<bool> is_node_reachable(NodeId node_id);

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "disk/operations/owner_operations.h"
 #include "disk/ownership/balance_plan.h"
 #include "disk/retry.h"
 #include "runtime/combinators.h"
@@ -16,14 +17,6 @@ constexpr Duration max_move_wait = 3s;
 // The overloaded nodes, which matter most, are the last to answer.
 constexpr Duration load_timeout = 2s;
 
-Task<Status> acquire_on_node(ServerContext& context, DiskId disk_id, NodeId node_id) {
-  OwnerRequest request;
-  request.set_disk_id(get_value(disk_id));
-  request.mutable_describe();
-  co_return get_status(co_await call_server_node<OwnerResponse>(
-      context, node_id, owner_request_method, request, context.options.operation_timeout));
-}
-
 OwnerRequest make_release_request(DiskMove move, OwnerRequest::Release::Condition condition) {
   OwnerRequest request;
   request.set_disk_id(get_value(move.disk_id));
@@ -37,6 +30,12 @@ Task<Status> request_move(ServerContext& context, NodeId owner_id, DiskMove move
   co_return get_status(co_await call_server_node<OwnerResponse>(
       context, owner_id, owner_request_method,
       make_release_request(move, OwnerRequest::Release::ONLY_GATEWAYS_ATTACHED), max_move_wait));
+}
+
+Task<> release_local_disk(LocalDisk local, NodeId destination) {
+  const OwnerRequest request = make_release_request({local.disk->get_id(), destination},
+                                                    OwnerRequest::Release::ONLY_GATEWAYS_ATTACHED);
+  (co_await perform_owner_request(std::move(local), request)).IgnoreError();
 }
 
 std::map<DiskId, NodeId> map_disks_to_owners(const std::map<NodeId, LoadResponse>& loads) {
@@ -56,7 +55,8 @@ Task<Status> move_disk_to_node(DiskServer& server, DiskId disk_id, NodeId destin
   ServerContext& context = server.get_context();
   co_return co_await retry_with_backoff(
       context.options.operation_timeout, [&](bool) -> Task<Status> {
-        const Status status = co_await acquire_on_node(context, disk_id, destination);
+        const Status status = co_await acquire_disk_on_node(context, disk_id, destination,
+                                                            context.options.operation_timeout);
         if (absl::IsAborted(status)) {
           VARVE_CO_RETURN_IF_ERROR(get_status(co_await server.call_owner(
               make_release_request({disk_id, destination}, OwnerRequest::Release::ALWAYS))));
@@ -65,11 +65,32 @@ Task<Status> move_disk_to_node(DiskServer& server, DiskId disk_id, NodeId destin
       });
 }
 
+Task<> evacuate_while_slow(DiskServer& server) {
+  ServerContext& context = server.get_context();
+  TaskGroup moves;
+  while (true) {
+    co_await sleep_for(server.get_streams().find_stream() == nullptr ? 1s : 100ms);
+    const std::shared_ptr<OwnedStream> stream = server.get_streams().find_stream();
+    if (stream == nullptr || !context.health.is_slow(context.node_id)) continue;
+    const std::vector<NodeId> successors = list_successors(context, context.node_id);
+    if (successors.empty()) continue;
+    for (const auto& [disk_id, disk] : std::map(stream->get_state().disks)) {
+      if (disk->is_closed() || disk->open_attachments.empty() || !disk->is_movable() ||
+          disk->operation_mutex.get_used_count() > 0) {
+        continue;
+      }
+      moves.spawn(release_local_disk({stream, disk},
+                                     successors[disk->get_gateway_id() % successors.size()]));
+    }
+  }
+}
+
 Task<Status> balance_disk_load(DiskServer& server) {
   ServerContext& context = server.get_context();
   std::vector<NodeId> node_ids;
   for (const auto& [node_id, node] : context.membership.get_nodes()) {
-    if (meta::is_available_server(node)) node_ids.push_back(node_id);
+    if (meta::is_available_server(node) && !context.health.is_slow(node_id))
+      node_ids.push_back(node_id);
   }
   std::map<NodeId, LoadResponse> loads;
   Status status = co_await attempt_each_concurrently(

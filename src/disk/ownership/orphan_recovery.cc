@@ -64,8 +64,10 @@ Task<bool> OrphanRecovery::is_stream_orphaned(StreamId stream_id, log::StreamRec
   const MonotonicTime now = context.runtime.get_monotonic_time();
   const Duration unresponsive_duration =
       now - unresponsive_start_times_.try_emplace(stream_id, now).first->second;
-  co_return unresponsive_duration >=
-      (probe.ok() ? context.options.owner_timeout : context.options.orphan_timeout);
+  if (probe.ok()) co_return unresponsive_duration >= context.options.owner_timeout;
+  if (unresponsive_duration < context.options.orphan_timeout) co_return false;
+  OwnerChecker checker(context);
+  co_return co_await checker.check_owner(stream_id, stream, DiskId{}) != OwnerState::alive;
 }
 
 Task<Status> OrphanRecovery::recover_stream(StreamId stream_id, const CatalogSnapshot& catalog) {
@@ -91,29 +93,21 @@ Task<Status> OrphanRecovery::recover_stream(StreamId stream_id, const CatalogSna
         co_await remove_abandoned_pins(context.meta, context.get_cluster_time()));
     co_return co_await log::delete_stream(context, stream_id);
   }
-  const NodeId failed_node_id{stream->second.value.node_id()};
+  std::vector<NodeId> successors = list_successors(context, NodeId{stream->second.value.node_id()});
+  if (successors.empty()) successors.push_back(context.node_id);
   co_return co_await attempt_each_concurrently(
-      owned_disk_ids.size(), max_concurrent_request_count,
-      [&](size_t index) { return assign_disk(owned_disk_ids[index], failed_node_id); });
+      owned_disk_ids.size(), max_concurrent_request_count, [&](size_t index) {
+        return assign_disk(owned_disk_ids[index],
+                           successors[next_node_index_++ % successors.size()]);
+      });
 }
 
-Task<Status> OrphanRecovery::assign_disk(DiskId disk_id, NodeId failed_node_id) {
+Task<Status> OrphanRecovery::assign_disk(DiskId disk_id, NodeId node_id) {
   ServerContext& context = server_.get_context();
-  std::vector<NodeId> candidates{context.node_id};
-  for (const auto& [node_id, node] : context.membership.get_nodes()) {
-    if (node_id != failed_node_id && node_id != context.node_id &&
-        meta::is_available_server(node)) {
-      candidates.push_back(node_id);
-    }
-  }
-  OwnerRequest request;
-  request.set_disk_id(get_value(disk_id));
-  request.mutable_describe();
-  const Result<OwnerResponse> response = co_await call_server_node<OwnerResponse>(
-      context, candidates[next_node_index_++ % candidates.size()], owner_request_method, request,
-      context.options.orphan_timeout);
+  const Status status =
+      co_await acquire_disk_on_node(context, disk_id, node_id, context.options.orphan_timeout);
   // kAborted: a client has had another node take the disk over.
-  co_return absl::IsAborted(response.status()) ? Status() : response.status();
+  co_return absl::IsAborted(status) ? Status() : status;
 }
 
 }  // namespace varve::disk

@@ -21,7 +21,7 @@ class OrphanRecovery {
   Task<std::set<StreamId>> find_orphaned_streams(const StreamRecords& streams);
   Task<bool> is_stream_orphaned(StreamId stream_id, log::StreamRecord stream);
   Task<Status> recover_stream(StreamId stream_id, const CatalogSnapshot& catalog);
-  Task<Status> assign_disk(DiskId disk_id, NodeId failed_node_id);
+  Task<Status> assign_disk(DiskId disk_id, NodeId node_id);
 
   DiskServer& server_;
   // When each stream's writer first failed to answer.

@@ -1,5 +1,6 @@
 #include "disk/ownership/owned_disk.h"
 
+#include "base/safety_rule.h"
 #include "disk/io/attachment_rules.h"
 
 namespace varve::disk {
@@ -58,6 +59,13 @@ void OwnedDisk::close_attachment(OpenAttachment& attachment, Status reason) {
 void OwnedDisk::close(const Status& reason) {
   change_state(DiskState::closed);
   for (const auto& [id, attachment] : open_attachments) close_attachment(*attachment, reason);
+}
+
+void OwnedDisk::close_for_release() {
+  // The next owner may acknowledge a write as soon as the record is committed.
+  if (!is_rule_enforced("disk.release_stops_serving_first")) return;
+  close(
+      make_error(StatusCode::kUnavailable, "disk '{}' has left this server", record.value.name()));
 }
 
 void OwnedDisk::change_state(DiskState next_state) {

@@ -49,6 +49,10 @@ class OwnedDisk {
 
   // True if no client would notice a change of owner.
   bool is_movable() const;
+  // Of the newest attachment; zero if that is no gateway's.
+  uint64_t get_gateway_id() const {
+    return open_attachments.empty() ? 0 : open_attachments.rbegin()->second->gateway_id;
+  }
 
   // Adds the entry that has the next sequence number.
   void append_entry(UnfoldedEntry entry);
@@ -68,6 +72,8 @@ class OwnedDisk {
   void unblock_writes() { change_state(DiskState::serving); }
   // Permanently stops serving the disk under this epoch.
   void close(const Status& reason);
+  // Precedes the commit of a record that gives the disk up.
+  void close_for_release();
 
   // While the stream is not fenced, only the owner writes the record.
   VersionedDisk record;

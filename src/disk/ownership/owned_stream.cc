@@ -45,11 +45,13 @@ OwnedStream::OwnedStream(ServerContext& context, std::unique_ptr<log::StreamWrit
 void OwnedStream::add_to_status(DiskServerStatus& status) const {
   uint64_t recovered_bytes = 0;
   for (const auto& [disk_id, disk] : state_.disks) {
+    if (disk->is_closed()) continue;
     recovered_bytes += disk->recovered.get_total_bytes();
     status.attachment_count += disk->open_attachments.size();
+    ++status.owned_disk_count;
   }
   status.unfolded_bytes += state_.backlog.get_total_bytes() + recovered_bytes;
-  status.owned_disk_count += state_.disks.size();
+
   status.has_degraded_entries |= recovered_bytes > 0 || state_.writer->is_fold_high_priority();
   if (!fold_pipeline_.get_last_error().ok()) {
     status.wait_reasons.push_back(fmt::format("cannot fold: {}", fold_pipeline_.get_last_error()));
@@ -82,6 +84,10 @@ Task<Status> OwnedStream::acquire_disk(std::shared_ptr<OwnedDisk> disk) {
     co_return make_error(StatusCode::kUnavailable, "this server thread already owns {} disks",
                          state_.disks.size());
   }
+  if (state_.disks.contains(disk->get_id())) {
+    fold_pipeline_.request_fold();
+    co_return absl::AbortedError("the disk is still leaving this stream");
+  }
   ++acquiring_disk_count_;
   const absl::Cleanup end_acquisition = [this] { --acquiring_disk_count_; };
   VARVE_CO_RETURN_IF_ERROR(co_await update_record(*disk, disk->record.value));
@@ -95,11 +101,7 @@ Task<Status> OwnedStream::acquire_disk(std::shared_ptr<OwnedDisk> disk) {
 Task<Status> OwnedStream::release_disk(OwnedDisk& disk, DiskRecord record,
                                        meta::Transaction transaction) {
   VARVE_CHECK(disk.unfolded.empty(), "disk_id={} has unfolded entries", disk.get_id());
-  // The next owner may acknowledge a write as soon as the record is committed.
-  if (is_rule_enforced("disk.release_stops_serving_first")) {
-    disk.close(
-        make_error(StatusCode::kUnavailable, "disk '{}' has left this server", record.name()));
-  }
+  disk.close_for_release();
   while (disk.is_head_changing) co_await disk.changed.wait();
   record.set_head(serialize_hash(disk.history->get_head_hash()));
   record.clear_owner_stream_id();

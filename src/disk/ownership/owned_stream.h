@@ -1,6 +1,7 @@
 #pragma once
 
 #include "disk/fold/fold_pipeline.h"
+#include "disk/ownership/disk_handover.h"
 #include "disk/server_status.h"
 #include "meta/commit_batcher.h"
 
@@ -16,6 +17,7 @@ class OwnedStream {
   bool is_fenced() const { return state_.writer->is_fenced(); }
   StreamState& get_state() { return state_; }
   FoldPipeline& get_fold_pipeline() { return fold_pipeline_; }
+  DiskHandover& get_handover() { return handover_; }
   void add_to_status(DiskServerStatus& status) const;
 
   // Returns null unless the stream serves the disk.
@@ -49,6 +51,7 @@ class OwnedStream {
   StreamState state_;
   FoldPipeline fold_pipeline_{state_};
   meta::CommitBatcher committer_;
+  DiskHandover handover_{state_, fold_pipeline_};
   size_t acquiring_disk_count_ = 0;
   Condition log_progressed_;
   Condition became_fenced_;

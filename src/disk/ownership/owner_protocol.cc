@@ -1,5 +1,7 @@
 #include "disk/ownership/owner_protocol.h"
 
+#include "health/successors.h"
+
 namespace varve::disk {
 
 Task<Result<meta::NodeRecord>> find_server_node(meta::NodeContext context, NodeId node_id) {
@@ -12,6 +14,30 @@ Task<Result<meta::NodeRecord>> find_server_node(meta::NodeContext context, NodeI
                          node_id);
   }
   co_return *node;
+}
+
+Task<Status> acquire_disk_on_node(meta::NodeContext context, DiskId disk_id, NodeId node_id,
+                                  Duration timeout) {
+  OwnerRequest request;
+  request.set_disk_id(get_value(disk_id));
+  request.mutable_describe();
+  co_return get_status(co_await call_server_node<OwnerResponse>(
+      context, node_id, owner_request_method, request, timeout));
+}
+
+std::vector<NodeId> list_successors(meta::NodeContext context, NodeId node_id) {
+  std::map<std::string, NodeId> ids_by_address;
+  std::vector<std::string> addresses;
+  for (const auto& [id, node] : context.membership.get_nodes()) {
+    if (!meta::is_available_server(node) || context.health.is_slow(id)) continue;
+    ids_by_address[addresses.emplace_back(node.nbd_address())] = id;
+  }
+  const meta::NodeRecord* const node = context.membership.find_node(node_id);
+  addresses = health::rank_successors(node == nullptr ? "" : node->nbd_address(), addresses);
+  std::vector<NodeId> successors(std::min(addresses.size(), health::successor_count));
+  for (size_t index = 0; index < successors.size(); ++index)
+    successors[index] = ids_by_address.at(addresses[index]);
+  return successors;
 }
 
 Task<Result<ProbeResponse>> probe_stream(meta::NodeContext context, StreamId stream_id,

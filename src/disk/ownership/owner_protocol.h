@@ -24,6 +24,13 @@ Task<Result<Response>> call_server_node(meta::NodeContext context, NodeId node_i
                                                              std::move(request), timeout);
 }
 
+// Has node_id acquire the disk. kAborted means that another node owns it.
+Task<Status> acquire_disk_on_node(meta::NodeContext context, DiskId disk_id, NodeId node_id,
+                                  Duration timeout);
+
+// Returns the healthy servers that take the disks of node_id, in the order that gateways use.
+std::vector<NodeId> list_successors(meta::NodeContext context, NodeId node_id);
+
 // Asks the writer of a stream about it.
 Task<Result<ProbeResponse>> probe_stream(meta::NodeContext context, StreamId stream_id,
                                          const log::StreamRecord& stream, DiskId disk_id,

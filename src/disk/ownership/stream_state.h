@@ -33,6 +33,8 @@ struct StreamState {
   AdmissionController admission{context, *writer, backlog};
   // Held from preparing new heads until they are installed.
   Semaphore head_mutex{1};
+  // Held from committing new heads until they are installed.
+  Semaphore head_commit_mutex{1};
 };
 
 }  // namespace varve::disk

@@ -69,17 +69,22 @@ ThreadLoad StreamSupervisor::get_load() const {
   load.set_is_congested(congested_share_ > 0.5);
   if (stream_ == nullptr) return load;
   std::vector<std::pair<double, DiskId>> movable_disks;
+  std::set<uint64_t> gateway_ids;
   for (const auto& [disk_id, disk] : stream_->get_state().disks) {
+    if (disk->is_closed()) continue;
+    if (disk->get_gateway_id() != 0) gateway_ids.insert(disk->get_gateway_id());
     load.set_total_cost(load.total_cost() + disk->cost_per_second);
     if (disk->is_movable() && disk->operation_mutex.get_used_count() == 0)
       movable_disks.emplace_back(disk->cost_per_second, disk_id);
   }
+  load.mutable_gateway_ids()->Add(gateway_ids.begin(), gateway_ids.end());
   std::ranges::sort(movable_disks, std::greater());
   movable_disks.resize(std::min(movable_disks.size(), max_listed_disk_count));
   for (const auto& [cost, disk_id] : movable_disks) {
     DiskLoad& disk = *load.add_movable_disks();
     disk.set_disk_id(get_value(disk_id));
     disk.set_cost(cost);
+    disk.set_gateway_id(stream_->get_state().disks.at(disk_id)->get_gateway_id());
   }
   return load;
 }

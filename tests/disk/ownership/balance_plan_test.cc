@@ -96,5 +96,16 @@ TEST(BalancePlanTest, PrefersAFreeThreadOfTheSameNode) {
   EXPECT_THAT(plan_disk_moves(loads, 10), ElementsAre(DiskMove{DiskId{1}, NodeId{2}}));
 }
 
+TEST(BalancePlanTest, PrefersANodeThatServesTheSameGateway) {
+  std::map<NodeId, LoadResponse> loads;
+  add_thread(loads[NodeId{1}], 0.5, {10, 10, 10, 10, 10, 10});
+  add_thread(loads[NodeId{2}], 0);
+  add_thread(loads[NodeId{3}], 0.1, {5});
+  loads[NodeId{1}].mutable_threads(0)->mutable_movable_disks(0)->set_gateway_id(7);
+  loads[NodeId{3}].mutable_threads(0)->add_gateway_ids(7);
+  EXPECT_THAT(plan_node_moves(loads, 2),
+              ElementsAre(DiskMove{DiskId{1}, NodeId{3}}, DiskMove{DiskId{2}, NodeId{2}}));
+}
+
 }  // namespace
 }  // namespace varve::disk
