@@ -121,7 +121,7 @@ class ClusterStarter {
       VARVE_CO_ASSIGN_OR_RETURN(admin::ClusterStatus status, co_await read_cluster_status(session));
       const MonotonicTime now = session.runtime.get_monotonic_time();
       VARVE_CO_ASSIGN_OR_RETURN(const bool are_nodes_ready, check_nodes(status));
-      if (are_nodes_ready && status.health() != "unavailable") {
+      if (are_nodes_ready && (status.health() != "unavailable" || status.is_partly_available())) {
         grace_deadline = std::min(grace_deadline, now + health_grace_period);
         if (status.health() == "ok" || now > grace_deadline) co_return status;
       }

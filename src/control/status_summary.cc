@@ -14,7 +14,7 @@ constexpr int write_quorum = 3;
 constexpr int fault_tolerant_count = 5;
 constexpr double capacity_warning_ratio = 0.8;
 
-enum class Health { ok, degraded, unavailable };
+enum class Health { ok, degraded, partly_unavailable, unavailable };
 
 class StatusBuilder {
  public:
@@ -28,7 +28,8 @@ class StatusBuilder {
     check_streams();
     add_catalog();
     check_collection();
-    constexpr const char* health_names[] = {"ok", "degraded", "unavailable"};
+    constexpr const char* health_names[] = {"ok", "degraded", "unavailable", "unavailable"};
+ status_.set_is_partly_available(health_ == Health::partly_unavailable);
     status_.set_health(health_names[get_value(health_)]);
     return std::move(status_);
   }
@@ -65,7 +66,7 @@ class StatusBuilder {
       }
     }
     for (const std::string& reason : node.report().wait_reasons()) {
-      add_reason(node.report().has_unavailable_disks() ? Health::unavailable : Health::degraded,
+      add_reason(node.report().has_unavailable_disks() ? Health::partly_unavailable : Health::degraded,
                  "node {}: {}", id, reason);
     }
   }
@@ -154,8 +155,7 @@ class StatusBuilder {
     if (!store.is_writable)
       add_reason(Health::unavailable, "fewer than three store nodes accept data");
     if (store.unreadable_partition_count > 0) {
-      add_reason(Health::unavailable,
-                 "{} partitions have no usable owner, so reads of their blocks wait",
+      add_reason(Health::partly_unavailable, "{} partitions have no usable owner, so reads of their blocks wait",
                  store.unreadable_partition_count);
     }
     if (store.under_replicated_partition_count > 0) {
