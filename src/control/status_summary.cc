@@ -29,7 +29,7 @@ class StatusBuilder {
     add_catalog();
     check_collection();
     constexpr const char* health_names[] = {"ok", "degraded", "unavailable", "unavailable"};
- status_.set_is_partly_available(health_ == Health::partly_unavailable);
+    status_.set_is_partly_available(health_ == Health::partly_unavailable);
     status_.set_health(health_names[get_value(health_)]);
     return std::move(status_);
   }
@@ -66,8 +66,9 @@ class StatusBuilder {
       }
     }
     for (const std::string& reason : node.report().wait_reasons()) {
-      add_reason(node.report().has_unavailable_disks() ? Health::partly_unavailable : Health::degraded,
-                 "node {}: {}", id, reason);
+      add_reason(
+          node.report().has_unavailable_disks() ? Health::partly_unavailable : Health::degraded,
+          "node {}: {}", id, reason);
     }
   }
 
@@ -155,7 +156,8 @@ class StatusBuilder {
     if (!store.is_writable)
       add_reason(Health::unavailable, "fewer than three store nodes accept data");
     if (store.unreadable_partition_count > 0) {
-      add_reason(Health::partly_unavailable, "{} partitions have no usable owner, so reads of their blocks wait",
+      add_reason(Health::partly_unavailable,
+                 "{} partitions have no usable owner, so reads of their blocks wait",
                  store.unreadable_partition_count);
     }
     if (store.under_replicated_partition_count > 0) {

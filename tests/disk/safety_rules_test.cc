@@ -133,7 +133,8 @@ TEST(DiskSafetyRulesTest, IsolatedOwnerServesNoStaleReadFromItsCache) {
   expect_rule_is_necessary("disk.read_needs_lease", []() -> Status {
     DiskCluster cluster;
     VARVE_RETURN_IF_ERROR(create_written_disk(cluster).status());
-    // The move folds the write, and the first read caches its block.
+    // The first read after the fold caches the block.
+    VARVE_RETURN_IF_ERROR(cluster.fold_disk("a"));
     VARVE_RETURN_IF_ERROR(cluster.run_admin(cluster.get_admin().move_disk("a", NodeId{2})));
     VARVE_ASSIGN_OR_RETURN(const TestClient client, cluster.attach(1, "a"));
     VARVE_RETURN_IF_ERROR(cluster.read_text(client, 0, block_size).status());
