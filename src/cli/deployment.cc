@@ -51,6 +51,8 @@ Status apply_node_attribute(const std::string& attribute, node::NodeConfig& node
     node.roles = absl::StrSplit(value, '+');
   } else if (key == "data" && value.starts_with('/')) {
     node.data_directories.emplace_back(value);
+  } else if (key == "log" && value.starts_with('/')) {
+    node.log_device_directory = value;
   } else if (key == "capacity") {
     VARVE_ASSIGN_OR_RETURN(node.capacity_bytes, parse_size(value));
   } else if (key == "threads") {

@@ -16,8 +16,8 @@ struct DeploymentSettings {
 };
 
 inline constexpr const char* node_specification_syntax =
-    "HOST[:PORT][,domain=NAME][,roles=server+log+store][,data=DIRECTORY]...[,threads=N]"
-    "[,capacity=SIZE]";
+    "HOST[:PORT][,domain=NAME][,roles=server+log+store][,data=DIRECTORY]..."
+    "[,log=DIRECTORY][,threads=N][,capacity=SIZE]";
 
 Result<node::ClusterConfig> create_deployment(const node::Path& directory,
                                               const DeploymentSettings& settings);

@@ -32,6 +32,9 @@ Status validate_node_config(const NodeConfig& node) {
   if (directories.empty() || directories.size() != node.data_directories.size()) {
     return make_node_error("'data_directories' must list one or more distinct directories");
   }
+  if (directories.contains(node.log_device_directory)) {
+    return make_node_error("'log_directory' must not be one of 'data_directories'");
+  }
   if (node.server_thread_count > max_server_thread_count) {
     return make_node_error(
         fmt::format("threads={} exceeds {}", node.server_thread_count, max_server_thread_count));
@@ -64,6 +67,16 @@ Status validate_nodes(const std::vector<NodeConfig>& nodes) {
 
 std::string NodeConfig::get_address(Service service) const {
   return format_address(host, port + get_value(service));
+}
+
+Path NodeConfig::get_log_directory() const {
+  return (log_device_directory.empty() ? data_directories.front() : log_device_directory) / "log";
+}
+
+std::vector<Path> NodeConfig::list_device_directories() const {
+  std::vector<Path> directories = data_directories;
+  if (!log_device_directory.empty()) directories.push_back(log_device_directory);
+  return directories;
 }
 
 std::vector<std::string> NodeConfig::get_store_directories() const {

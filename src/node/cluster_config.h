@@ -27,11 +27,14 @@ struct NodeConfig {
   std::string failure_domain;  // Empty makes the node a failure domain of its own.
   std::vector<std::string> roles = {"server", "log", "store"};
   std::vector<Path> data_directories;
+  Path log_device_directory;         // Empty puts the log into the first data directory.
   uint32_t server_thread_count = 0;  // Zero derives it from the number of processors.
   uint64_t capacity_bytes = 0;       // Zero is the size of the file systems.
 
   std::string get_address(Service service) const;
-  Path get_log_directory() const { return data_directories.front() / "log"; }
+  Path get_log_directory() const;
+  // The data directories, and log_device_directory if it is set.
+  std::vector<Path> list_device_directories() const;
   std::vector<std::string> get_store_directories() const;
   bool has_role(std::string_view role) const;
   bool operator==(const NodeConfig&) const = default;

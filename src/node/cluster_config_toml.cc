@@ -45,6 +45,7 @@ void visit_node_keys(NodeConfig& node, auto& visitor) {
   visitor.visit_key("failure_domain", node.failure_domain);
   visitor.visit_key("roles", node.roles);
   visitor.visit_key("data_directories", node.data_directories);
+  visitor.visit_key("log_directory", node.log_device_directory);
   visitor.visit_key("threads", node.server_thread_count);
   visitor.visit_key("capacity", SizeField{node.capacity_bytes});
 }

@@ -33,6 +33,25 @@ Result<HostFile> claim_data_directory(const Path& directory, std::string_view cl
   return lock;
 }
 
+Status claim_log_location(const NodeConfig& node) {
+  const Path record_path = node.data_directories.front() / "log_location";
+  NodeConfig previous = node;
+  previous.log_device_directory.clear();
+  if (is_existing_path(record_path)) {
+    VARVE_ASSIGN_OR_RETURN(previous.log_device_directory, read_text_file(record_path));
+  }
+  if (previous == node) return {};
+  const Path old_path = previous.get_log_directory();
+  std::error_code error;
+  if (has_directory_entries(old_path) &&
+      !std::filesystem::equivalent(old_path, node.get_log_directory(), error)) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "'log_directory' has changed, but '{}' still holds the log; move it to '{}'",
+                      old_path.string(), node.get_log_directory().string());
+  }
+  return write_private_file(record_path, node.log_device_directory.string());
+}
+
 bool is_data_directory_claimed(const Path& directory) {
   return is_existing_path(directory / "identity");
 }

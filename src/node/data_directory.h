@@ -9,6 +9,10 @@ namespace varve::node {
 Result<HostFile> claim_data_directory(const Path& directory, std::string_view cluster_id,
                                       NodeId id);
 
+// Records where the node keeps its log. Fails if the previous location still has log files, since
+// the node would start without them.
+Status claim_log_location(const NodeConfig& node);
+
 // False for a directory that is missing or new.
 bool is_data_directory_claimed(const Path& directory);
 

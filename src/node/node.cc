@@ -132,9 +132,14 @@ Task<Status> Node::start_log_role() {
   const meta::NodeContext context = co_await open_loop(*log_loop_);
   rpc::RpcServer& server = log_loop_->get_rpc_server();
   log::LogNodeOptions options = options_.log;
-  options.report_append = [this](MonotonicTime time) {
-    last_append_time_.store(time, std::memory_order_relaxed);
-  };
+  // The store yields to the log only on a device that they share.
+  if (std::ranges::none_of(options_.devices, [](const auto& device) {
+        return device.has_log && !device.has_store;
+      })) {
+    options.report_append = [this](MonotonicTime time) {
+      last_append_time_.store(time, std::memory_order_relaxed);
+    };
+  }
   VARVE_CO_ASSIGN_OR_RETURN(log_node_,
                             co_await log::LogNode::open(context, server, std::move(options)));
   co_return server.listen(options_.record.log_address());

@@ -77,10 +77,11 @@ Result<NodeOptions> make_node_options(const ClusterConfig& config, const NodeCon
       std::clamp(capacity_bytes / 2, min_log_capacity_bytes, options.log.capacity_bytes);
   options.store.local_store.directories = node.get_store_directories();
   options.store.local_store.capacity_limit_bytes = node.capacity_bytes;
-  for (const Path& directory : node.data_directories) {
-    options.devices.push_back({.directory = directory,
-                               .has_log = node.has_role("log") && options.devices.empty(),
-                               .has_store = node.has_role("store")});
+  for (const Path& directory : node.list_device_directories()) {
+    options.devices.push_back(
+        {.directory = directory,
+         .has_log = node.has_role("log") && directory / "log" == node.get_log_directory(),
+         .has_store = node.has_role("store") && directory != node.log_device_directory});
   }
   options.min_restart_uptime = get_min_restart_uptime();
   options.disk.max_fold_delay = config.max_fold_delay;
@@ -158,14 +159,14 @@ class NodeProcess {
  private:
   Task<Status> check_mounts() {
     const std::unique_ptr<meta::MetaStore> meta = create_meta_store_();
-    co_return co_await check_mount_points(*meta, node_.id, node_.data_directories);
+    co_return co_await check_mount_points(*meta, node_.id, node_.list_device_directories());
   }
 
   Task<Status> run_node(Node& node) {
     const std::unique_ptr<meta::MetaStore> meta = create_meta_store_();
     TaskGroup tasks;
-    tasks.spawn(
-        record_mount_points(*meta, node_.id, config_.find_node(node_.id)->data_directories));
+    tasks.spawn(record_mount_points(*meta, node_.id,
+                                    config_.find_node(node_.id)->list_device_directories()));
     co_return co_await node.wait_for_failure();
   }
 
@@ -196,7 +197,7 @@ class NodeProcess {
   }
 
   Status acquire_locks() {
-    for (const Path& directory : node_.data_directories) {
+    for (const Path& directory : node_.list_device_directories()) {
       VARVE_ASSIGN_OR_RETURN(HostFile lock,
                              claim_data_directory(directory, config_.cluster_id, node_.id));
       locks_.push_back(std::move(lock));
@@ -204,6 +205,7 @@ class NodeProcess {
     for (const std::string& directory : node_.get_store_directories()) {
       VARVE_RETURN_IF_ERROR(wait_for_earlier_file_operations(directory));
     }
+    VARVE_RETURN_IF_ERROR(claim_log_location(node_));
     return wait_for_earlier_file_operations(node_.get_log_directory());
   }
 

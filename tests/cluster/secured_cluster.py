@@ -23,7 +23,8 @@ class SecuredCluster(LocalCluster):
     def describe_node(self, node_id):
         data = self.scratch_directory / f"data-{node_id}"
         return (f"{self.get_node_address(node_id)},domain=rack-{node_id},threads=1,"
-                f"data={data}/first,data={data}/second")
+                f"data={data}/first,data={data}/second"
+                + (f",log={data}/third" if node_id == 2 else ""))
 
     def initialize(self, directory):
         numbers = range(1, NODE_COUNT + 1)

@@ -256,3 +256,8 @@ def test_monitor_and_revoked_credentials_reach_no_disk(cluster, name, flag, read
     with pytest.raises(OSError):
         NbdClient(cluster.get_node_address(1), f"{name}-disk", create_tls_context(credentials))
     assert cluster.run("disk", "list", "--cluster", bundle, check=False).returncode == 1
+
+
+def test_log_is_only_in_its_own_directory(cluster):
+    data = cluster.scratch_directory / "data-2"
+    assert {path.parent for path in data.glob("*/log/log-*")} == {data / "third/log"}

@@ -20,6 +20,22 @@ TEST(DataDirectoryTest, BelongsToTheFirstNodeThatClaimsIt) {
   EXPECT_EQ(std::filesystem::status(path).permissions(), std::filesystem::perms::owner_all);
 }
 
+TEST(DataDirectoryTest, RefusesToLeaveTheLogBehind) {
+  const TemporaryDirectory directory;
+  NodeConfig node{.data_directories = {directory.get_path("data")}};
+  ASSERT_OK(write_private_file(node.get_log_directory() / "log-000000", "frames"));
+  ASSERT_OK(claim_log_location(node));
+  for (const std::string& path :
+       {directory.get_path("first"), directory.get_path("second"), std::string()}) {
+    const Path old_path = node.get_log_directory();
+    node.log_device_directory = path;
+    EXPECT_EQ(claim_log_location(node).code(), StatusCode::kFailedPrecondition);
+    ASSERT_OK(create_private_directory(node.get_log_directory().parent_path()));
+    ASSERT_OK(rename_durably(old_path, node.get_log_directory()));
+    EXPECT_OK(claim_log_location(node));
+  }
+}
+
 TEST(DataDirectoryTest, CountsASharedFileSystemOnce) {
   const TemporaryDirectory first;
   const TemporaryDirectory second;
