@@ -27,7 +27,7 @@ CycleNodes::CycleNodes(meta::NodeContext context, const GcOptions& options, GcSu
 
 bool CycleNodes::has_timed_out(NodeId id, MonotonicTime failure_time) const {
   const meta::NodeRecord* node = context_.membership.find_node(id);
-  const Duration timeout = std::clamp((failure_time - start_time_) / 2, options_.min_node_timeout,
+  const Duration timeout = std::clamp((failure_time - start_time_) / 4, options_.min_node_timeout,
                                       options_.max_node_timeout);
   return node == nullptr || node->state() == meta::NODE_STATE_LOST ||
          context_.runtime.get_monotonic_time() >= failure_time + timeout;

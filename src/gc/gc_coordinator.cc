@@ -19,7 +19,7 @@ prometheus::Counter& get_cycle_counter(bool is_successful) {
                      {{"result", is_successful ? "ok" : "error"}});
 }
 
-void report_summary(const GcSummary& summary) {
+void report_summary(const GcSummary& summary, const GcStatus& status) {
   const Duration end_time(summary.end_time_ns());
   const Duration duration = end_time - Duration(summary.start_time_ns());
   get_cycle_counter(true).Increment();
@@ -30,8 +30,11 @@ void report_summary(const GcSummary& summary) {
   get_gauge("varve_gc_last_success_timestamp_seconds", "End of the last successful cycle")
       .Set(end_time / 1.0s);
   spdlog::info(
-      "gc cycle ended gc_epoch={} references={} deleted_bytes={} duration_ms={} warnings={}",
+      "gc cycle ended gc_epoch={} references={} deleted_bytes={} duration_ms={} expiry_ms={} "
+      "mark_ms={} sweep_ms={} compaction_ms={} warnings={}",
       summary.epoch(), summary.reference_count(), summary.deleted_bytes(), duration / 1ms,
+      status.get_milliseconds(GcPhase::expiring), status.get_milliseconds(GcPhase::marking),
+      status.get_milliseconds(GcPhase::sweeping), status.get_milliseconds(GcPhase::compacting),
       fmt::join(summary.warnings(), "; "));
 }
 
@@ -49,11 +52,14 @@ int64_t GcCoordinator::get_time_ns() const {
 }
 
 Task<Result<GcCycleRecord>> GcCoordinator::run_cycles(GcRequests requests, bool is_cycle_due) {
-  const absl::Cleanup reset_phase = [this] { status_.set_phase(GcPhase::idle); };
+  const absl::Cleanup reset_phase = [this] {
+    status_.set_phase(GcPhase::idle, context_.runtime.get_monotonic_time());
+  };
   CycleRecordWriter writer(context_.meta);
   VARVE_CO_RETURN_IF_ERROR(co_await writer.take_over());
   GcCycleRecord& record = writer.get_record();
   is_cycle_due |= has_new_request(requests, record);
+  status_ = {};
   Status status;
   if (record.has_open_cycle()) status = co_await finish_cycle(writer);
   // The roots of a new cycle may no longer include the damaged ones.
@@ -86,11 +92,12 @@ Task<Status> GcCoordinator::begin_cycle(CycleRecordWriter& writer, const GcReque
   GcSummary& summary = *cycle.mutable_summary();
   *summary.mutable_requests() = requests;
 
-  status_.set_phase(GcPhase::waiting);
+  status_ = {};
+  status_.set_phase(GcPhase::waiting, context_.runtime.get_monotonic_time());
   const Duration epoch_age = get_age(context_, writer.get_epoch_start_time_ns());
   co_await sleep_for(std::max(options_.min_epoch_interval - epoch_age, Duration()));
   summary.set_start_time_ns(get_time_ns());
-  status_.set_phase(GcPhase::expiring);
+  status_.set_phase(GcPhase::expiring, context_.runtime.get_monotonic_time());
   // One unreachable owner must not stop the collection of everything else.
   if (const Status status = co_await callbacks_.expire_history(); !status.ok()) {
     summary.add_warnings(fmt::format("some history was not expired: {}", status));
@@ -103,19 +110,23 @@ Task<Status> GcCoordinator::begin_cycle(CycleRecordWriter& writer, const GcReque
   summary.set_epoch(get_value(epoch));
   // From now on the nodes mark what running folds and merges put. The streams mark the rest.
   summary.set_initial_object_count(count_objects(co_await read_usage(epoch, GcEpoch{})));
-  VARVE_CO_RETURN_IF_ERROR(co_await callbacks_.mark_unfolded_blocks(epoch));
   VARVE_CO_ASSIGN_OR_RETURN(GcWorkRecord roots,
                             co_await list_roots(static_cast<meta::Revision>(epoch)));
   VARVE_CO_RETURN_IF_ERROR(co_await save_work(context_.meta, epoch, std::move(roots)));
   *writer.get_record().mutable_open_cycle() = std::move(cycle);
-  co_return Status();
+  co_return co_await writer.save();
 }
 
 Task<Status> GcCoordinator::finish_cycle(CycleRecordWriter& writer) {
   GcCycleRecord& record = writer.get_record();
-  status_ = {};
   GcCycle cycle(context_, store_, options_, writer, status_);
-  VARVE_CO_RETURN_IF_ERROR(co_await cycle.mark_objects());
+  // A failed server delays the first of these, and a failed store node the second.
+  std::vector<Task<Status>> steps;
+  if (!record.open_cycle().are_logs_marked()) steps.push_back(mark_logs(writer));
+  steps.push_back(cycle.mark_objects());
+  for (const Status& status : co_await wait_for_all(std::move(steps)))
+    VARVE_CO_RETURN_IF_ERROR(status);
+  VARVE_CO_RETURN_IF_ERROR(co_await cycle.complete_marks());
   if (record.open_cycle().is_sweeping()) {
     VARVE_CO_RETURN_IF_ERROR(co_await cycle.sweep_nodes());
     VARVE_CO_ASSIGN_OR_RETURN(const auto table, co_await read_partition_table(context_.meta));
@@ -131,10 +142,19 @@ Task<Status> GcCoordinator::finish_cycle(CycleRecordWriter& writer) {
   record.clear_open_cycle();
   record.clear_failure();
   VARVE_CO_RETURN_IF_ERROR(co_await writer.save());
-  report_summary(summary);
+  status_.set_phase(GcPhase::idle, context_.runtime.get_monotonic_time());
+  report_summary(summary, status_);
   // The schedule repeats the first of these, and the next cycle the second.
   co_await read_usage(epoch, epoch);
   (co_await remove_work(context_.meta, epoch)).IgnoreError();
+  co_return Status();
+}
+
+Task<Status> GcCoordinator::mark_logs(CycleRecordWriter& writer) {
+  GcOpenCycle& cycle = *writer.get_record().mutable_open_cycle();
+  VARVE_CO_RETURN_IF_ERROR(co_await callbacks_.mark_unfolded_blocks(
+      GcEpoch{cycle.summary().epoch()}, writer.get_saved_revision()));
+  cycle.set_are_logs_marked(true);
   co_return Status();
 }
 

@@ -13,7 +13,7 @@ namespace varve::gc {
 // What a cycle needs from the disk layer. All are called on the coordinator's event loop.
 struct GcDiskCallbacks {
   std::function<Task<Status>()> expire_history;
-  std::function<Task<Status>(GcEpoch)> mark_unfolded_blocks;
+  std::function<Task<Status>(GcEpoch, meta::Revision)> mark_unfolded_blocks;
   // At a revision, or the latest if that is zero.
   std::function<Task<Result<disk::DiskRoots>>(meta::Revision)> list_roots;
 };
@@ -40,6 +40,7 @@ class GcCoordinator {
  private:
   Task<Status> begin_cycle(CycleRecordWriter& writer, const GcRequests& requests);
   Task<Status> finish_cycle(CycleRecordWriter& writer);
+  Task<Status> mark_logs(CycleRecordWriter& writer);
   Task<Result<GcWorkRecord>> list_roots(meta::Revision revision);
   // Counts a node that is absent from usage as an average one.
   uint64_t count_objects(const UsageList& usage) const;

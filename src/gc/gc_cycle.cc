@@ -45,7 +45,7 @@ Task<Status> GcCycle::run_tasks(std::vector<MarkTask> tasks) {
 }
 
 Task<Status> GcCycle::mark_objects() {
-  status_.set_phase(GcPhase::marking);
+  status_.set_phase(GcPhase::marking, context_.runtime.get_monotonic_time());
   VARVE_CO_ASSIGN_OR_RETURN(work_, co_await load_current_work());
   walk_errors_ = co_await planner_.read_roots(work_.roots());
   summary_.set_reference_count(planner_.get_reference_count());
@@ -56,22 +56,25 @@ Task<Status> GcCycle::mark_objects() {
     VARVE_CO_RETURN_IF_ERROR(co_await run_tasks(planner_.plan_restored_layers(work_.findings())));
   }
   update_damage_report(planner_, work_, walk_errors_, *writer_.get_record().mutable_damage());
-  if (!walk_errors_.empty()) co_return describe_walk_errors(planner_, walk_errors_);
+  co_return walk_errors_.empty() ? Status() : describe_walk_errors(planner_, walk_errors_);
+}
 
-  const auto complete_marks = [this](NodeId /*id*/, std::string address) -> Task<Result<bool>> {
+Task<Status> GcCycle::complete_marks() {
+  const auto complete_on_node = [this](NodeId /*id*/, std::string address) -> Task<Result<bool>> {
     VARVE_CO_RETURN_IF_ERROR(co_await context_.rpc.call_with_message<GcEmpty>(
         std::move(address), complete_marks_method, completion_, options_.request_timeout));
     co_return true;
   };
-  co_return co_await nodes_.run_on_nodes(complete_marks);
+  co_return co_await nodes_.run_on_nodes(complete_on_node);
 }
 
 Task<Status> GcCycle::sweep_nodes() {
-  status_.set_phase(GcPhase::sweeping);
+  status_.set_phase(GcPhase::sweeping, context_.runtime.get_monotonic_time());
   GcJobRequest request;
   request.set_epoch(summary_.epoch());
   request.set_is_thorough(cycle_.is_thorough());
   std::map<NodeId, GcSweepResponse> responses;
+  std::map<NodeId, MonotonicTime> deferral_times;
   const auto sweep_node = [&](NodeId id, std::string address) -> Task<Result<bool>> {
     VARVE_CO_ASSIGN_OR_RETURN(
         const auto response,
@@ -79,16 +82,24 @@ Task<Status> GcCycle::sweep_nodes() {
             std::move(address), sweep_method, request, options_.request_timeout));
     if (response.is_finished()) responses[id] = response;
     if (response.deferred_partition_count() == 0) co_return response.is_finished();
-    co_return make_error(StatusCode::kUnavailable,
-                         "it has restarted, and partition_count={} await the marks of its peers",
-                         response.deferred_partition_count());
+    const auto deferral = deferral_times.try_emplace(id, context_.runtime.get_monotonic_time());
+    if (nodes_.has_timed_out(id, deferral.first->second)) co_return true;
+    co_await sleep_for(options_.retry_delay);
+    co_return false;
   };
   VARVE_CO_RETURN_IF_ERROR(co_await nodes_.run_on_nodes(sweep_node));
 
-  summary_.set_swept_node_count(nodes_.get_addresses().size());
   store::PartitionSet swept_partitions;
   store::PartitionSet intact_partitions = to_partition_set(cycle_.checked_partitions());
   for (const auto& [id, response] : responses) {
+    if (response.deferred_partition_count() == 0) {
+      summary_.set_swept_node_count(summary_.swept_node_count() + 1);
+    } else {
+      summary_.add_warnings(
+          fmt::format("node {} has restarted, and kept the garbage of partition_count={} that "
+                      "await the marks of its peers",
+                      id, response.deferred_partition_count()));
+    }
     summary_.set_retained_object_count(summary_.retained_object_count() +
                                        response.retained_count());
     summary_.set_deleted_object_count(summary_.deleted_object_count() + response.deleted_count());
@@ -121,6 +132,7 @@ Task<Status> GcCycle::collect_stripes() {
 }
 
 Task<Status> GcCycle::compact_nodes() {
+  status_.set_phase(GcPhase::compacting, context_.runtime.get_monotonic_time());
   GcJobRequest request;
   request.set_epoch(summary_.epoch());
   const auto compact_node = [&](NodeId /*id*/, std::string address) -> Task<Result<bool>> {

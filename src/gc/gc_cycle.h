@@ -17,6 +17,8 @@ class GcCycle {
           CycleRecordWriter& writer, GcStatus& status);
 
   Task<Status> mark_objects();
+  // Lets the nodes use their marks. Precondition: the logs are marked too.
+  Task<Status> complete_marks();
   Task<Status> sweep_nodes();
   // Follows the sweep.
   Task<Status> collect_stripes();

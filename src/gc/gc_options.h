@@ -28,7 +28,7 @@ struct GcOptions {
   // The least time between two epochs. Work that loses the race with one epoch has this long to
   // probe its objects and commit before the next.
   Duration min_epoch_interval = 3s;
-  Duration request_timeout = 5s;
+  Duration request_timeout = 3s;
   // Of a task whose walk fails, before the cycle is suspended.
   size_t max_attempt_count = 3;
   Duration retry_delay = 200ms;
@@ -36,7 +36,8 @@ struct GcOptions {
   Duration poll_duration = 1s;
   // A node stops a task for which no coordinator has asked in this long.
   Duration abandon_timeout = 30s;
-  // A cycle waits for a failed node for half of its own age, within these bounds.
+  // Each step of a cycle waits for a failed node for a quarter of the cycle's age, within these
+  // bounds.
   Duration min_node_timeout = 2s;
   Duration max_node_timeout = 30min;
 

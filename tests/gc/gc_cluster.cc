@@ -39,9 +39,10 @@ GcCluster::GcCluster(uint64_t seed, GcOptions options)
     : store::StoreCluster(get_store_options(seed, options)), gc_options_(options) {}
 
 GcCoordinator& GcCluster::create_coordinator() {
-  const GcDiskCallbacks callbacks{[]() -> Task<Status> { co_return Status(); },
-                                  [](GcEpoch /*epoch*/) -> Task<Status> { co_return Status(); },
-                                  std::bind_front(&GcCluster::list_roots, this)};
+  const GcDiskCallbacks callbacks{
+      []() -> Task<Status> { co_return Status(); },
+      [](GcEpoch /*epoch*/, meta::Revision /*revision*/) -> Task<Status> { co_return Status(); },
+      std::bind_front(&GcCluster::list_roots, this)};
   return get_client_node().create_object<GcCoordinator>(context_, create_client(), callbacks,
                                                         gc_options_);
 }

@@ -80,11 +80,11 @@ Task<> retain_unpublished_objects(StreamState& stream, GcEpoch gc_epoch) {
 
 }  // namespace
 
-Task<Status> mark_unfolded_blocks(ServerContext& context, GcEpoch gc_epoch) {
+Task<Status> mark_unfolded_blocks(ServerContext& context, GcEpoch gc_epoch,
+                                  meta::Revision revision) {
   // A stream that is created later reads an epoch that is at least this one.
-  VARVE_CO_ASSIGN_OR_RETURN(
-      const meta::ListResult listing,
-      co_await context.meta.list(log::stream_key_prefix, static_cast<meta::Revision>(gc_epoch)));
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult listing,
+                            co_await context.meta.list(log::stream_key_prefix, revision));
   VARVE_CO_ASSIGN_OR_RETURN(const StreamRecords records, parse_stream_records(listing));
   const std::vector streams(records.begin(), records.end());
   co_return co_await for_each_concurrently(

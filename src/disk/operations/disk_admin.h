@@ -100,7 +100,7 @@ class DiskAdmin {
   // due, and drops deleted disks whose retention has ended.
   Task<Status> expire_history();
   // Marks, for the cycle of gc_epoch, the blocks that only the log refers to.
-  Task<Status> mark_log(GcEpoch gc_epoch);
+  Task<Status> mark_log(GcEpoch gc_epoch, meta::Revision revision);
 
  private:
   Task<Result<DiskRecord>> find_writable_disk(std::string name);
