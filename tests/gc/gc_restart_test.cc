@@ -76,14 +76,15 @@ TEST_P(GcRestartTest, FourRestartsPerCycleAtMostDoubleItAndStoredBytesStayLevel)
   measure_cycle(0, {});
   const Duration quiet_duration = measure_cycle(0, {});
   const uint64_t quiet_bytes = read_status().stored_bytes;
-  std::array<uint64_t, 2> peak_bytes{};  // Of each half of the cycles.
+  std::array<uint64_t, 2> min_bytes{UINT64_MAX, UINT64_MAX};  // Of each half of the cycles.
   for (int cycle_index = 0; cycle_index < 8; ++cycle_index) {
     EXPECT_LT(measure_cycle(4, quiet_duration / 5) / 1ms, 2 * quiet_duration / 1ms);
     EXPECT_GE(read_record().last_summary().swept_node_count(), 4);
-    peak_bytes[cycle_index / 4] = std::max(peak_bytes[cycle_index / 4], read_status().stored_bytes);
+    const uint64_t stored_bytes = read_status().stored_bytes;
+    EXPECT_LT(stored_bytes, 2 * quiet_bytes) << "cycle_index=" << cycle_index;
+    min_bytes[cycle_index / 4] = std::min(min_bytes[cycle_index / 4], stored_bytes);
   }
-  EXPECT_LT(peak_bytes[0], 2 * quiet_bytes);
-  EXPECT_LT(peak_bytes[1], peak_bytes[0] * 5 / 4);
+  EXPECT_LT(min_bytes[1], min_bytes[0] * 5 / 4);
   is_stopping = true;
   ASSERT_TRUE(run_until([&] { return has_stopped; }));
   stop_controller();
