@@ -31,7 +31,7 @@ Task<Result<AdminClient::Peer>> AdminClient::send_hello(std::string address, Dur
                          "the node belongs to cluster_id={}, not to cluster_id={}",
                          hello.cluster_id(), options_.cluster_id);
   }
-  co_return Peer{std::move(address), hello.cluster_time_ns(), hello.controller_address()};
+  co_return Peer{std::move(address), hello.cluster_time_ns()};
 }
 
 Task<Result<AdminClient::Peer>> AdminClient::select_peer() {
@@ -116,10 +116,7 @@ Task<Result<Buffer>> AdminClient::call_with_failover(Peer peer, rpc::Method meth
 
 Task<Result<admin::QueryResponse>> AdminClient::run_query(admin::Query query) {
   VARVE_CO_ASSIGN_OR_RETURN(Peer peer, co_await select_peer());
-  // On another node, the cycle and the controller's scheduled ones would abort each other.
-  if (query.has_collect_garbage() && !peer.controller_address.empty()) {
-    peer = (co_await send_hello(peer.controller_address, options_.response_timeout)).value_or(peer);
-  }
+  query.set_nonce(runtime_.get_random());
   VARVE_CO_ASSIGN_OR_RETURN(
       const Buffer response,
       co_await call_with_failover(std::move(peer), query_method, serialize_message(query)));

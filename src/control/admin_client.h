@@ -46,7 +46,6 @@ class AdminClient {
   struct Peer {
     std::string address;
     int64_t cluster_time_ns = 0;
-    std::string controller_address;
   };
   struct Attempt {
     bool is_node_failure = false;

@@ -14,34 +14,35 @@ Task<bool> supports_cycles(meta::Membership& membership) {
   co_return membership.get_cluster_version() >= meta::ClusterVersion::v2;
 }
 
-Task<Result<gc::GcCycleRecord>> wait_for_cycle(meta::NodeContext context, gc::RequestKind kind,
+Task<Result<gc::GcCycleRecord>> wait_for_cycle(meta::NodeContext context, uint64_t nonce,
+                                               gc::RequestKind kind,
                                                ControllerLocator find_controller) {
   const auto is_controller_active = [&]() -> Task<bool> {
     const auto activity = co_await context.rpc.call_with_message<admin::Activity>(
         find_controller(), controller_activity_method, admin::Empty(), 1s);
     co_return activity.ok() && activity->is_running();
   };
-  co_return co_await gc::request_cycle(context.meta, kind, is_controller_active);
+  co_return co_await gc::request_cycle(context.meta, kind, nonce, is_controller_active);
 }
 
 }  // namespace
 
-Task<Status> collect_garbage(meta::NodeContext context, ControllerLocator find_controller,
-                             admin::QueryResponse& response) {
+Task<Status> collect_garbage(meta::NodeContext context, uint64_t nonce,
+                             ControllerLocator find_controller, admin::QueryResponse& response) {
   if (!co_await supports_cycles(context.membership)) {
     response.add_warnings(upgrade_message);
     co_return Status();
   }
-  VARVE_CO_ASSIGN_OR_RETURN(
-      const gc::GcCycleRecord record,
-      co_await wait_for_cycle(context, gc::RequestKind::collection, std::move(find_controller)));
+  VARVE_CO_ASSIGN_OR_RETURN(const gc::GcCycleRecord record,
+                            co_await wait_for_cycle(context, nonce, gc::RequestKind::collection,
+                                                    std::move(find_controller)));
   response.set_reclaimed_bytes(record.last_summary().reclaimed_bytes());
   *response.mutable_warnings() = record.last_summary().warnings();
   co_return gc::get_failure(record);
 }
 
-Task<Status> check_references(meta::NodeContext context, ControllerLocator find_controller,
-                              admin::ScrubSummary& summary) {
+Task<Status> check_references(meta::NodeContext context, uint64_t nonce,
+                              ControllerLocator find_controller, admin::ScrubSummary& summary) {
   const auto report_error = [&](const auto& cause) {
     summary.add_node_errors(fmt::format("some references were not checked: {}", cause));
   };
@@ -51,7 +52,7 @@ Task<Status> check_references(meta::NodeContext context, ControllerLocator find_
   }
   VARVE_CO_ASSIGN_OR_RETURN(
       const gc::GcCycleRecord record,
-      co_await wait_for_cycle(context, gc::RequestKind::check, std::move(find_controller)));
+      co_await wait_for_cycle(context, nonce, gc::RequestKind::check, std::move(find_controller)));
   if (record.has_failure()) report_error(gc::get_failure(record));
   if (!record.damage().check_error().empty()) report_error(record.damage().check_error());
   for (const gc::GcDamageReport::Disk& disk : record.damage().disks()) {

@@ -11,11 +11,11 @@ namespace varve::control {
 // Returns the control address of the controller, or an empty string. It is a hint.
 using ControllerLocator = std::function<std::string()>;
 
-Task<Status> collect_garbage(meta::NodeContext context, ControllerLocator find_controller,
-                             admin::QueryResponse& response);
+Task<Status> collect_garbage(meta::NodeContext context, uint64_t nonce,
+                             ControllerLocator find_controller, admin::QueryResponse& response);
 
 // Adds to summary the disks that refer to objects which no node has.
-Task<Status> check_references(meta::NodeContext context, ControllerLocator find_controller,
-                              admin::ScrubSummary& summary);
+Task<Status> check_references(meta::NodeContext context, uint64_t nonce,
+                              ControllerLocator find_controller, admin::ScrubSummary& summary);
 
 }  // namespace varve::control

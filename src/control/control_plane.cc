@@ -143,9 +143,9 @@ Task<Status> ControlPlane::handle_unpaged_query(const admin::Query& query,
     }
     case admin::Query::kCollectGarbage:
       co_return co_await collect_garbage(
-          context_, [this] { return find_controller_address(); }, response);
+          context_, query.nonce(), [this] { return find_controller_address(); }, response);
     case admin::Query::kScrub:
-      co_return co_await scrub_cluster(*response.mutable_scrub());
+      co_return co_await scrub_cluster(query.nonce(), *response.mutable_scrub());
     case admin::Query::kListGrants: {
       VARVE_CO_ASSIGN_OR_RETURN(const auto grants, co_await list_grants(context_.meta));
       response.mutable_grants()->Add(grants.begin(), grants.end());
@@ -162,7 +162,7 @@ Task<Status> ControlPlane::handle_unpaged_query(const admin::Query& query,
   }
 }
 
-Task<Status> ControlPlane::scrub_cluster(admin::ScrubSummary& summary) {
+Task<Status> ControlPlane::scrub_cluster(uint64_t nonce, admin::ScrubSummary& summary) {
   VARVE_CO_ASSIGN_OR_RETURN(const store::ScrubSummary result,
                             co_await store::scrub_store(context_));
   summary.set_checked_object_count(result.verified_object_count);
@@ -171,7 +171,7 @@ Task<Status> ControlPlane::scrub_cluster(admin::ScrubSummary& summary) {
   summary.set_repaired_object_count(result.restored_copy_count);
   summary.mutable_node_errors()->Add(result.node_errors.begin(), result.node_errors.end());
   co_return co_await check_references(
-      context_, [this] { return find_controller_address(); }, summary);
+      context_, nonce, [this] { return find_controller_address(); }, summary);
 }
 
 }  // namespace varve::control

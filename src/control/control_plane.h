@@ -35,15 +35,15 @@ class ControlPlane {
                ControlPlaneOptions options);
 
   bool is_controller() const { return controller_.is_active(); }
-  // A hint; it may be empty.
-  std::string find_controller_address() const;
 
  private:
+  // A hint; it may be empty.
+  std::string find_controller_address() const;
   void register_handlers(rpc::RpcServer& server);
   Task<Result<BufferChain>> handle_change(rpc::RpcRequest request);
   Task<Result<admin::QueryResponse>> handle_query(admin::Query query);
   Task<Status> handle_unpaged_query(const admin::Query& query, admin::QueryResponse& response);
-  Task<Status> scrub_cluster(admin::ScrubSummary& summary);
+  Task<Status> scrub_cluster(uint64_t nonce, admin::ScrubSummary& summary);
 
   meta::NodeContext context_;
   history::HistoryContext history_;

@@ -21,6 +21,22 @@ int64_t get_revision(const GcRequests& requests, RequestKind kind) {
   return kind == RequestKind::check ? requests.check_revision() : requests.collection_revision();
 }
 
+Task<Result<meta::Revision>> write_request(meta::MetaStore& meta, RequestKind kind,
+                                           uint64_t nonce) {
+  const std::string value =
+      fmt::to_string(nonce != 0 ? nonce : Runtime::get_current().get_random());
+  // The first attempt learns the revision from its failed comparison.
+  meta::KeyValue entry;
+  while (entry.value != value) {
+    meta::Transaction transaction;
+    transaction.put(get_request_key(kind), entry.revision, value);
+    const meta::CommitResult result = co_await commit_until_settled(meta, std::move(transaction));
+    if (result.is_applied) co_return result.revision;
+    entry = result.current_values.front();
+  }
+  co_return entry.revision;
+}
+
 }  // namespace
 
 GcRequests parse_requests(const std::vector<meta::KeyValue>& entries) {
@@ -44,15 +60,13 @@ bool has_new_request(const GcRequests& requests, const GcCycleRecord& record) {
   return is_new(RequestKind::collection) || is_new(RequestKind::check);
 }
 
-Task<Result<GcCycleRecord>> request_cycle(meta::MetaStore& meta, RequestKind kind,
+Task<Result<GcCycleRecord>> request_cycle(meta::MetaStore& meta, RequestKind kind, uint64_t nonce,
                                           std::function<Task<bool>()> is_controller_active) {
-  // An ambiguous commit may be taken for that of a concurrent request, which serves as well.
-  auto write_request = meta::update_versioned<GcEmpty>(
-      meta, get_request_key(kind), [](meta::Versioned<GcEmpty>& /*record*/) { return Status(); });
-  VARVE_CO_ASSIGN_OR_RETURN(const auto request,
-                            co_await run_with_timeout(request_timeout, std::move(write_request)));
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const meta::Revision revision,
+      co_await run_with_timeout(request_timeout, write_request(meta, kind, nonce)));
   const auto covers_request = [&](const GcRequests& requests) {
-    return get_revision(requests, kind) >= get_value(request.revision);
+    return get_revision(requests, kind) >= get_value(revision);
   };
   Result<GcCycleRecord> record = GcCycleRecord();
   meta::PrefixWatcher watcher(meta, cycle_key, [&](const std::vector<meta::KeyValue>& entries) {

@@ -25,7 +25,8 @@ bool has_new_request(const GcRequests& requests, const GcCycleRecord& record);
 // Waits for a whole cycle that starts after this call, or for a failed attempt at it, and returns
 // the record that has the outcome: it has a failure only in the second case. Returns kUnavailable
 // if is_controller_active is false for many seconds.
-Task<Result<GcCycleRecord>> request_cycle(meta::MetaStore& meta, RequestKind kind,
+// A call that repeats the last nonce, unless that is zero, waits for the same cycle.
+Task<Result<GcCycleRecord>> request_cycle(meta::MetaStore& meta, RequestKind kind, uint64_t nonce,
                                           std::function<Task<bool>()> is_controller_active);
 
 inline Status get_failure(const GcCycleRecord& record) {

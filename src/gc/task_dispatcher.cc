@@ -60,9 +60,11 @@ Task<Result<WalkErrors>> TaskDispatcher::run_tasks(std::vector<MarkTask> tasks) 
   }
   for (const Member& member : members_) {
     if (member.missing_task_ids.empty()) continue;
-    nodes_.exclude_node(member.id,
-                        make_error(StatusCode::kUnavailable, "it missed task_count={}: {}",
-                                   member.missing_task_ids.size(), member.last_error));
+    nodes_.exclude_node(
+        member.id,
+        make_error(
+            StatusCode::kUnavailable, "it missed task_count={}: {}", member.missing_task_ids.size(),
+            member.last_error.ok() ? "no response" : std::string(member.last_error.message())));
   }
   co_return WalkErrors();
 }

@@ -260,7 +260,6 @@ Task<Result<admin::HelloResponse>> Node::handle_hello() {
   }
   admin::HelloResponse response;
   response.set_cluster_id(options_.cluster_id);
-  response.set_controller_address(control_plane_->find_controller_address());
   response.set_cluster_time_ns(control::get_time_ns(
       clock_->get_time(control_loop_.get_runtime().get_monotonic_time()).wall_time));
   co_return response;

@@ -27,8 +27,8 @@ class GcCluster : public store::StoreCluster {
   // Runs a GcScheduler with a new coordinator, which it returns.
   GcCoordinator& start_controller();
   void stop_controller();
-  Task<Result<GcCycleRecord>> request(RequestKind kind) {
-    return request_cycle(context_.meta, kind, []() -> Task<bool> { co_return true; });
+  Task<Result<GcCycleRecord>> request(RequestKind kind, uint64_t nonce = 0) {
+    return request_cycle(context_.meta, kind, nonce, []() -> Task<bool> { co_return true; });
   }
 
   // The tasks run on the client node.

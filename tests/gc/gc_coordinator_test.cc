@@ -154,19 +154,23 @@ TEST_F(GcCoordinatorTest, ScheduledCyclesFindAMissingBlock) {
 
 TEST_F(GcCoordinatorTest, ARequestOutlivesItsControllerAndConcurrentOnesShareACycle) {
   std::vector<uint64_t> epochs;
-  const auto request_and_store = [&]() -> Task<> {
-    epochs.push_back((co_await request(RequestKind::collection)).value().last_summary().epoch());
+  const auto request_and_store = [&](uint64_t nonce) -> Task<> {
+    epochs.push_back(
+        (co_await request(RequestKind::collection, nonce)).value().last_summary().epoch());
   };
-  for (int count = 0; count < 2; ++count)
-    get_client_node().get_runtime().spawn(request_and_store());
+  for (const uint64_t nonce : {1, 2}) {
+    get_client_node().get_runtime().spawn(request_and_store(nonce));
+    run_for(500ms);
+  }
   run_for(1s);
   const GcStatus& status = start_controller().get_status();
   ASSERT_TRUE(run_until([&] { return status.finished_task_count > 0; }));
   stop_controller();
   const uint64_t epoch = read_record().open_cycle().summary().epoch();
   start_controller();
+  get_client_node().get_runtime().spawn(request_and_store(2));  // A resent request.
   run_for(10s);
-  EXPECT_THAT(epochs, ElementsAre(epoch, epoch));
+  EXPECT_THAT(epochs, ElementsAre(epoch, epoch, epoch));
 }
 
 TEST_F(GcCoordinatorTest, BackToBackCyclesAreSpaced) {
