@@ -20,16 +20,25 @@ std::string get_subject_attribute(const X509_NAME* subject, int nid) {
 
 Task<Result<SecuredSocket>> secure_socket(SSL_CTX* context, TlsSocket::Side side,
                                           std::unique_ptr<Socket> transport,
-                                          std::span<const std::string> revoked_names,
                                           uint64_t records_per_key) {
   auto socket = std::make_unique<TlsSocket>(context, side, std::move(transport), records_per_key);
   VARVE_CO_RETURN_IF_ERROR(co_await socket->perform_handshake());
-  VARVE_CO_ASSIGN_OR_RETURN(PeerIdentity peer,
-                            identify_peer(socket->get_peer_certificate(), revoked_names));
+  VARVE_CO_ASSIGN_OR_RETURN(PeerIdentity peer, identify_peer(socket->get_peer_certificate(), {}));
   if (peer.role == PeerRole::monitor) {
     co_return make_error(StatusCode::kUnauthenticated, "name={} may only read metrics", peer.name);
   }
   co_return SecuredSocket{std::move(socket), std::move(peer)};
+}
+
+// A refusal inside the handshake sends the peer an alert that names the cause.
+int verify_peer(X509_STORE_CTX* store, void* revoked_names) {
+  if (X509_verify_cert(store) != 1) return 0;
+  const std::string name =
+      get_subject_attribute(X509_get_subject_name(X509_STORE_CTX_get0_cert(store)), NID_commonName);
+  if (std::ranges::count(*static_cast<std::vector<std::string>*>(revoked_names), name) == 0)
+    return 1;
+  X509_STORE_CTX_set_error(store, X509_V_ERR_CERT_REVOKED);
+  return 0;
 }
 
 Status make_load_error(std::string_view description, const std::string& path) {
@@ -81,6 +90,7 @@ Result<std::unique_ptr<TlsContext>> TlsContext::load(const TlsFiles& files,
       context, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
   SSL_CTX_set_options(context, SSL_OP_CIPHER_SERVER_PREFERENCE | SSL_OP_NO_RENEGOTIATION);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  SSL_CTX_set_cert_verify_callback(context, verify_peer, &tls->revoked_names_);
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
   disable_session_resumption(context);
   if (SSL_CTX_load_verify_file(context, files.ca_certificate_path.c_str()) != 1) {
@@ -96,10 +106,9 @@ Result<std::unique_ptr<TlsContext>> TlsContext::load(const TlsFiles& files,
 }
 
 Task<Result<SecuredSocket>> TlsContext::connect(std::unique_ptr<Socket> socket) const {
-  VARVE_CO_ASSIGN_OR_RETURN(
-      SecuredSocket secured,
-      co_await secure_socket(context_.get(), TlsSocket::Side::client, std::move(socket),
-                             revoked_names_, records_per_key_));
+  VARVE_CO_ASSIGN_OR_RETURN(SecuredSocket secured,
+                            co_await secure_socket(context_.get(), TlsSocket::Side::client,
+                                                   std::move(socket), records_per_key_));
   if (secured.peer.role != PeerRole::node) {
     co_return make_error(StatusCode::kUnauthenticated, "server name={} has role={}, expected node",
                          secured.peer.name, get_role_name(secured.peer.role));
@@ -108,7 +117,7 @@ Task<Result<SecuredSocket>> TlsContext::connect(std::unique_ptr<Socket> socket) 
 }
 
 Task<Result<SecuredSocket>> TlsContext::accept(std::unique_ptr<Socket> socket) const {
-  return secure_socket(context_.get(), TlsSocket::Side::server, std::move(socket), revoked_names_,
+  return secure_socket(context_.get(), TlsSocket::Side::server, std::move(socket),
                        records_per_key_);
 }
 

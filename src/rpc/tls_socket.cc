@@ -10,7 +10,16 @@ namespace {
 constexpr size_t max_record_size = SSL3_RT_MAX_PLAIN_LENGTH;
 // Bounds the time for which one send occupies the event loop.
 constexpr size_t max_records_per_send = 32;
-// Bounds the time for which a handshake yields to other work, before each of its steps.
+
+// Under TLS 1.3 a client learns only at its first receive that its certificate was refused.
+bool is_certificate_alert(unsigned long error) {
+  constexpr std::array reasons{
+      SSL_R_SSLV3_ALERT_BAD_CERTIFICATE,     SSL_R_SSLV3_ALERT_UNSUPPORTED_CERTIFICATE,
+      SSL_R_SSLV3_ALERT_CERTIFICATE_REVOKED, SSL_R_SSLV3_ALERT_CERTIFICATE_EXPIRED,
+      SSL_R_SSLV3_ALERT_CERTIFICATE_UNKNOWN, SSL_R_TLSV1_ALERT_UNKNOWN_CA,
+      SSL_R_TLSV1_ALERT_DECRYPT_ERROR};
+  return std::ranges::count(reasons, ERR_GET_REASON(error)) > 0;
+}
 
 long control_bio(BIO* /*bio*/, int command, long /*number*/, void* /*pointer*/) {
   return command == BIO_CTRL_FLUSH ? 1 : 0;
@@ -95,6 +104,10 @@ Task<Result<size_t>> TlsSocket::receive(Buffer destination) {
     if (error == SSL_ERROR_WANT_READ) continue;
     has_input_ended_ = true;
     if (total_size > 0 || error == SSL_ERROR_ZERO_RETURN) break;
+    if (is_certificate_alert(ERR_peek_error())) {
+      co_return make_error(StatusCode::kUnauthenticated, "the peer refused this credential: {}",
+                           take_openssl_error());
+    }
     co_return make_error(StatusCode::kUnavailable, "TLS receive failed: {}", take_openssl_error());
   }
   co_return total_size;

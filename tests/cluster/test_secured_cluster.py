@@ -261,3 +261,23 @@ def test_monitor_and_revoked_credentials_reach_no_disk(cluster, name, flag, read
 def test_log_is_only_in_its_own_directory(cluster):
     data = cluster.scratch_directory / "data-2"
     assert {path.parent for path in data.glob("*/log/log-*")} == {data / "third/log"}
+
+
+@pytest.mark.parametrize("cause", ["revoked", "expired"])
+def test_gateway_and_command_line_name_a_refused_credential(cluster, tmp_path, cause):
+    """Replaces the certificate of a new bundle with one that has a revoked name or has expired."""
+    bundle = cluster.issue_client(f"{cause}-client")
+    authority = cluster.directory / "authority"
+    run_program("openssl", "req", "-new", "-key", f"{bundle}/credentials/client-key.pem", "-subj",
+                "/OU=client/CN=" + ("leaked" if cause == "revoked" else "old"),
+                "-out", tmp_path / "request")
+    run_program("openssl", "x509", "-req", "-in", tmp_path / "request", "-CA",
+                authority / "varve-cert.pem", "-CAkey", authority / "varve-key.pem", "-days",
+                1 if cause == "revoked" else -1, "-out", f"{bundle}/credentials/client-cert.pem")
+    assert cause in cluster.run("disk", "list", "--cluster", bundle, check=False).stderr
+    if cause == "expired":
+        assert cause in cluster.run("gateway", "--listen", tmp_path / "socket", "--cluster", bundle,
+                                    check=False).stderr
+    else:
+        with pytest.raises(NbdError, match="certificate revoked"):
+            NbdClient(cluster.start_gateway("--cluster", bundle), "disk")
