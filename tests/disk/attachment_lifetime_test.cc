@@ -1,6 +1,7 @@
 #include "disk/catalog/head_pins.h"
 #include "disk/disk_cluster.h"
 #include "disk/io/attachment_rules.h"
+#include "runtime/combinators.h"
 
 namespace varve::disk {
 namespace {
@@ -96,6 +97,33 @@ TEST(AttachmentLifetimeTest, AbandonedPinExpiresAndTheStateIsThenResumedByName) 
   EXPECT_EQ(cluster.read_text(cluster.attach(2, resumption).value(), 0, block_size).value(), text);
   resumption.resumed_disk_id = get_next(resumption.resumed_disk_id);
   EXPECT_TRUE(absl::IsNotFound(cluster.attach(2, resumption).status()));
+}
+
+TEST(AttachmentLifetimeTest, RestoreNeedsForceUnderAnIdleWriterWhoseOwnerIsPaused) {
+  expect_rule_is_necessary(
+      "disk.wait_for_resuming_writer", "the writer was fenced", []() -> Status {
+        DiskCluster cluster;
+        VARVE_RETURN_IF_ERROR(cluster.create_disk("a"));
+        VARVE_ASSIGN_OR_RETURN(const TestClient writer, attach_gateway(cluster, 0, "a"));
+        VARVE_RETURN_IF_ERROR(cluster.write_text(writer, text, 1));
+        cluster.get_host(0).pause();
+        std::optional<Result<SequenceNumber>> restore_result;
+        Condition is_done;
+        TaskGroup tasks;
+        tasks.spawn(store_result(
+            cluster.get_node(DiskCluster::node_count - 1)
+                .call(cluster.get_admin().restore_in_place({"a", SequenceNumber{}}, false)),
+            restore_result, is_done));
+        cluster.run_for(2500ms);
+        const Status status =
+            cluster.attach(DiskCluster::node_count - 1, make_resumption(writer)).status();
+        cluster.run_for(10s);
+        if (!status.ok())
+          return make_error(StatusCode::kInternal, "the writer was fenced: {}", status);
+        return restore_result && absl::IsFailedPrecondition(restore_result->status())
+                   ? Status()
+                   : absl::InternalError("the restore was not refused");
+      });
 }
 
 TEST(AttachmentLifetimeTest, DisconnectedWritersOfASharedDiskFenceNobody) {

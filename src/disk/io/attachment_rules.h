@@ -11,6 +11,9 @@ namespace varve::disk {
 // fences older ones.
 inline constexpr size_t max_numbered_attachment_count = 1024;
 
+// A gateway notices within this time that the owner of an idle disk has failed, and resumes.
+inline constexpr Duration resumption_timeout = 3s;
+
 AttachmentId make_attachment_id(DiskEpoch epoch, uint32_t counter);
 
 bool is_attachment_fenced(const history::AttachmentState& state, AttachmentId id);

@@ -46,6 +46,9 @@ class DiskAttachment final : public ReadingAttachment {
       disk_.open_attachments.erase(slot);
     }
     disk_.last_use_time = stream_.context.runtime.get_monotonic_time();
+    if (disk_.attachment_state.last_request_numbers.contains(get_info().attachment_id)) {
+      disk_.resumption_deadline = disk_.last_use_time + resumption_timeout;
+    }
   }
 
   void set_client_probe(ClientProbe probe) override { probe_client_ = std::move(probe); }
@@ -148,7 +151,7 @@ class DiskAttachment final : public ReadingAttachment {
   }
 
   void detach() override {
-    if (disk_.get_settings().is_shared() && state_.close_reason.ok()) {
+    if (state_.close_reason.ok()) {
       disk_.attachment_state.last_request_numbers.erase(get_info().attachment_id);
     }
   }

@@ -62,8 +62,17 @@ class OwnerOperation {
     });
   }
 
+  bool may_writer_resume() const {
+    return context_.runtime.get_monotonic_time() < disk_.resumption_deadline &&
+           std::ranges::any_of(
+               disk_.attachment_state.last_request_numbers,
+               [&](const auto& entry) { return !disk_.open_attachments.contains(entry.first); }) &&
+           is_rule_enforced("disk.wait_for_resuming_writer");
+  }
+
   // A command can overtake the disconnect of a client that has just exited, so this waits a moment.
   Task<Status> check_no_writer() {
+    while (may_writer_resume()) co_await sleep_for(disconnect_timeout / 25);
     const MonotonicTime deadline = context_.get_deadline(disconnect_timeout);
     while (has_writer() && context_.runtime.get_monotonic_time() < deadline)
       co_await sleep_for(disconnect_timeout / 25);

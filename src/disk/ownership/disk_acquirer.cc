@@ -31,10 +31,12 @@ Task<Status> DiskAcquirer::recover_stream(StreamId stream_id) {
 Task<> DiskAcquirer::run_acquisition(std::shared_ptr<OwnedStream> stream, VersionedDisk record,
                                      Future<Status> result) {
   const DiskId disk_id{record.value.id()};
+  const bool had_owner = record.value.owner_stream_id() != 0 || record.value.next_node_id() != 0;
   record.value.clear_next_node_id();
   const Result<std::shared_ptr<OwnedDisk>> disk = co_await load_disk(std::move(record));
   Status status = disk.status();
   if (disk.ok()) {
+    if (had_owner) (*disk)->resumption_deadline = context_.get_deadline(resumption_timeout);
     (*disk)->record.value.set_owner_stream_id(get_value(stream->get_id()));
     status = co_await stream->acquire_disk(*disk);
   } else if (absl::IsNotFound(status)) {

@@ -88,6 +88,8 @@ class OwnedDisk {
   uint32_t attachment_count = 0;  // Under this epoch, closed ones included.
   // No newer attachment has written. Those of earlier epochs are unknown, so all of them count.
   AttachmentId newest_writer{};
+  // Until then a gateway that has lost its connection may still be on its way here.
+  MonotonicTime resumption_deadline = MonotonicTime::min();
   MonotonicTime last_use_time;
   DiskAdmission admission;
   // In the units of DiskLoad: since the last sample, and averaged per second.
