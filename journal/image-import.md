@@ -20,7 +20,8 @@ counts the cuts, of seven, that `qemu-img check` passed or could not check, and 
 The wrong guess was that formats with a check are safe: it tolerates a partial last cluster. The import now compares the
 file's size with the end of the mapped data. That leaves qcow's compressed clusters, which have no checksum and inflate from
 zeros, so it also reads their tables. A qcow2 whose last compressed cluster is not padded to a sector is refused with them;
-`qemu-img convert` pads it. A raw disk is compared with its GPT, MBR or ext4 superblock.
+`qemu-img convert` pads it. A raw disk is compared with its GPT, MBR or ext4 superblock. DMG and cloop have no test, because `qemu-img`
+cannot create them.
 
 Serving the file to QEMU through a layer that fails reads past the end would need no knowledge of formats. It was not built,
 because QEMU rounds the reads of compressed clusters and grains up, past the end of intact files.
