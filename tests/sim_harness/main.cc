@@ -32,11 +32,11 @@ int run_seed(uint64_t seed) {
   }
   const checker::CheckSummary& checked = report->checked;
   fmt::print(
-      "seed={} passed writes={} unknown_writes={} reads={} restores={} faults={} "
+      "seed={} passed stripes={} writes={} unknown_writes={} reads={} restores={} faults={} "
       "reclaimed_bytes={} events={} digest={:016x}\n",
-      seed, checked.acknowledged_write_count, checked.unknown_write_count, checked.read_count,
-      checked.restored_range_count, report->fault_count, report->reclaimed_bytes,
-      report->event_count, report->trace_digest);
+      seed, report->has_stripes, checked.acknowledged_write_count, checked.unknown_write_count,
+      checked.read_count, checked.restored_range_count, report->fault_count,
+      report->reclaimed_bytes, report->event_count, report->trace_digest);
   return 0;
 }
 

@@ -29,6 +29,8 @@ class Simulation {
     VARVE_RETURN_IF_ERROR(state_.failure);
     VARVE_RETURN_IF_ERROR(status.value_or(absl::DeadlineExceededError("the simulation hangs")));
     VARVE_ASSIGN_OR_RETURN(report_.checked, check_observations(state_));
+    report_.has_stripes =
+        cluster_.get_options().control.controller.block_layout == store::BlockLayout::stripes;
     report_.event_count = cluster_.get_event_count();
     report_.trace_digest = cluster_.get_trace_digest();
     return report_;

@@ -6,6 +6,7 @@ namespace varve {
 
 struct SimulationReport {
   checker::CheckSummary checked;
+  bool has_stripes = false;
   size_t fault_count = 0;
   uint64_t reclaimed_bytes = 0;
   uint64_t event_count = 0;

@@ -50,7 +50,7 @@ Task<Status> StoreCluster::open_store_node(SimulatedNode& node) {
 
 StoreClient& StoreCluster::create_client() {
   SimulatedNode& node = get_client_node();
-  auto& cache = node.create_object<ObjectCache>(16 * mebibyte);
+  auto& cache = node.create_object<ObjectCache>(options_.cache_bytes.value_or(16 * mebibyte));
   return node.create_object<StoreClient>(node.get_context(), cache, options_.client);
 }
 

@@ -11,6 +11,7 @@ struct StoreClusterOptions {
   uint64_t seed = 1;
   size_t store_node_count = 5;
   BlockLayout layout = BlockLayout::replicas;
+  std::optional<uint64_t> cache_bytes;
   StoreNodeOptions node;
   StoreClientOptions client;
   // Adds the objects of a higher layer to each process of a store node.

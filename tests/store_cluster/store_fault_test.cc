@@ -1,16 +1,17 @@
 // Puts, gets and garbage collection under random faults. VARVE_SEED_COUNT sets the number of seeds.
 
-#include "store_cluster/store_cluster.h"
+#include "store_cluster/stripe_cluster.h"
 #include "support/seed_range.h"
 #include "support/status_matchers.h"
 
 namespace varve::store {
 namespace {
 
+template <typename Cluster>
 class FaultScenario {
  public:
-  explicit FaultScenario(uint64_t seed)
-      : cluster_({.seed = seed, .store_node_count = 5 + seed % 3}) {
+  explicit FaultScenario(uint64_t seed, size_t node_count)
+      : cluster_({.seed = seed, .store_node_count = node_count}) {
     cluster_.enable_random_fault_points();
     simulator::SimulatedEtcdOptions& etcd_options = cluster_.get_etcd().get_options();
     etcd_options.stale_read_probability = random_.draw_one_of({0.0, 0.2});
@@ -43,6 +44,8 @@ class FaultScenario {
   uint64_t get_trace_digest() const { return cluster_.get_trace_digest(); }
 
  private:
+  static constexpr bool has_stripes = std::is_same_v<Cluster, StripeCluster>;
+
   // Like a fold, it publishes objects only under the epoch for which they are marked.
   Task<> write_continuously() {
     while (true) {
@@ -67,17 +70,27 @@ class FaultScenario {
       co_await sleep_for(random_.draw_duration({1ms, 50ms}));
       if (live_objects_.empty()) continue;
       std::vector<Hash> hashes{random_.draw_element(live_objects_).hash};
+      const size_t death_count = death_counts_[hashes.front()];
       const auto contents = co_await cluster_.get_client().get_many(hashes, CachePolicy::bypass);
+      if (death_counts_[hashes.front()] != death_count) continue;
       if (!absl::IsUnavailable(contents.status())) read_error_.Update(contents.status());
       if (contents.ok()) EXPECT_EQ(compute_hash(contents->front()), hashes.front());
     }
   }
 
   void collect_garbage() {
+    for (size_t count = has_stripes ? live_objects_.size() / 5 : 0; count > 0; --count) {
+      std::swap(live_objects_[random_.draw_below(live_objects_.size())], live_objects_.back());
+      dead_objects_.push_back(live_objects_.back());
+      live_objects_.pop_back();
+      ++death_counts_[dead_objects_.back().hash];
+    }
     const StoreCluster::Objects roots = live_objects_;
     epoch_ = cluster_.increment_gc_epoch();
     cluster_.run_for(random_.draw_duration({0ms, 300ms}));
     cluster_.collect_garbage(epoch_, roots);
+    // It goes on during later faults and cycles.
+    if constexpr (has_stripes) cluster_.start_collection(epoch_, roots);
   }
 
   void destroy_data(NodeId id) {
@@ -133,6 +146,7 @@ class FaultScenario {
       const StoreCluster::Objects objects = live_objects_;
       const auto status = cluster_.call(get_store_status(cluster_.get_client_node().get_context()));
       if (status.ok() && status->under_replicated_partition_count == 0) {
+        if constexpr (has_stripes) return cluster_.check_redundancy(objects);
         return cluster_.check_copy_counts(objects, copy_count, SIZE_MAX);
       }
       cluster_.run_for(300ms);
@@ -141,23 +155,30 @@ class FaultScenario {
   }
 
   StoreCluster::Objects live_objects_, dead_objects_;
+  std::map<Hash, size_t> death_counts_;
   GcEpoch epoch_{};
   Status read_error_;
-  StoreCluster cluster_;
+  Cluster cluster_;
   simulator::Random& random_ = cluster_.get_random();
 };
 
 class StoreFaultTest : public testing::TestWithParam<uint64_t> {};
 
 TEST_P(StoreFaultTest, KeepsEveryPublishedObject) {
-  EXPECT_OK(FaultScenario(GetParam()).run_rounds());
+  EXPECT_OK(FaultScenario<StoreCluster>(GetParam(), 5 + GetParam() % 3).run_rounds());
+}
+
+TEST_P(StoreFaultTest, KeepsEveryStripedBlock) {
+  constexpr std::array<size_t, 6> node_counts{5, 6, 7, 8, 10, 16};
+  EXPECT_OK(FaultScenario<StripeCluster>(GetParam(), node_counts[GetParam() % node_counts.size()])
+                .run_rounds());
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, StoreFaultTest, testing::Range<uint64_t>(0, get_seed_count(6)));
 
 TEST(StoreFaultReplayTest, SeedDeterminesRun) {
   const auto compute_digest = [] {
-    FaultScenario scenario(1000);
+    FaultScenario<StoreCluster> scenario(1000, 6);
     EXPECT_OK(scenario.run_rounds());
     return scenario.get_trace_digest();
   };

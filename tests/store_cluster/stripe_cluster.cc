@@ -9,6 +9,7 @@ namespace {
 StoreClusterOptions enable_stripes(StoreClusterOptions options) {
   options.layout = BlockLayout::stripes;
   options.client.min_stripe_block_count = 1;
+  options.cache_bytes = options.cache_bytes.value_or(kibibyte);
   return options;
 }
 
@@ -28,6 +29,13 @@ std::map<Hash, std::set<NodeId>> StripeCluster::find_records(const Hash& hash) {
   for (const NodeId id : get_running_store_ids()) {
     const auto matches = run(get_store_node(id).call(find_store(id)->find_by_prefix({hash})));
     for (const PrefixMatch& match : matches.value()) holders[match.key].insert(id);
+  }
+  // A node that has the object does not return its locators.
+  for (auto& [key, ids] : holders) {
+    for (const NodeId id :
+         holders.contains(hash) && key != hash ? holders[hash] : std::set<NodeId>()) {
+      if (run(get_store_node(id).call(find_store(id)->contains({key})))->front()) ids.insert(id);
+    }
   }
   return holders;
 }

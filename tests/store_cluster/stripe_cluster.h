@@ -5,7 +5,8 @@
 
 namespace varve::store {
 
-// A StoreCluster that writes even a single block as a stripe.
+// A StoreCluster that writes even a single block as a stripe, and by default caches almost no
+// locator.
 class StripeCluster : public StoreCluster {
  public:
   // Suspends the collection of the first stripe at one of its two requests for marks.

@@ -24,6 +24,19 @@ StoreCluster::Objects put_stripes(StripeCluster& cluster, size_t stripe_count, s
   return all_blocks;
 }
 
+uint64_t count_lookups(StripeCluster& cluster) {
+  uint64_t count = 0;
+  for (const auto& [id, node] : cluster.read_status().nodes)
+    count += node.report.requested_object_count();
+  return count;
+}
+
+void drop_fragment(StripeCluster& cluster, FragmentId id) {
+  const NodeId node_id = cluster.read_table().groups[id.stripe_id.group_index].members[id.index];
+  EXPECT_OK(cluster.run(cluster.get_store_node(node_id).call(
+      cluster.find_store(node_id)->drop({encode_fragment_key(id)}, {}))));
+}
+
 void start_draining(StripeCluster& cluster, NodeId id) {
   cluster.get_store_node(id).update_record(
       [](meta::NodeRecord& record) { record.set_is_draining(true); });
@@ -69,10 +82,39 @@ TEST(StripeTest, LargePutIsSplitAndReadWithFewLookups) {
             cluster.get_locator(blocks.back()).fragment_id.stripe_id);
   EXPECT_LT(measure_expansion(cluster, blocks), 1.85);
   ASSERT_OK(cluster.read_and_compare(blocks));
-  uint64_t lookup_count = 0;
-  for (const auto& [id, node] : cluster.read_status().nodes)
-    lookup_count += node.report.requested_object_count();
-  EXPECT_LT(lookup_count, 50);
+  EXPECT_LT(count_lookups(cluster), 50);
+}
+
+TEST(StripeTest, CachedLocatorsSaveLookupsAndSurviveCompaction) {
+  StripeCluster cluster({.cache_bytes = 16 * mebibyte});
+  auto blocks = put_stripes(cluster, 1, 40);
+  blocks.resize(10);
+  ASSERT_OK(cluster.read_and_compare(blocks));
+  EXPECT_EQ(count_lookups(cluster), 0);
+  StoreClient& other_client = cluster.create_client();
+  ASSERT_OK(cluster.run(
+      cluster.start_collection(cluster.begin_epoch(), blocks, {}, &other_client).wait_for_value()));
+  const uint64_t initial_count = count_lookups(cluster);
+  for (int round = 0; round < 2; ++round) ASSERT_OK(cluster.read_and_compare(blocks));
+  EXPECT_EQ(count_lookups(cluster) - initial_count, blocks.size());
+}
+
+TEST(StripeTest, ScrubDropsOnlyTheLocatorsOfLostBlocks) {
+  StripeCluster cluster;
+  const auto blocks = put_stripes(cluster, 1, 9);
+  const auto small_objects =
+      encode_objects(std::vector{Buffer::copy_from(get_locator_contents(blocks[0].hash))});
+  ASSERT_OK(cluster.put(small_objects));
+  const StripeId stripe_id = cluster.get_locator(blocks[0]).fragment_id.stripe_id;
+  for (const FragmentIndex index : {2, 3, 4}) {
+    EXPECT_EQ(cluster.find_records(blocks.back().hash).size(), 1);
+    drop_fragment(cluster, {stripe_id, index});
+    for (FragmentIndex repaired = 2; repaired < index; ++repaired)
+      drop_fragment(cluster, {stripe_id, repaired});
+    ASSERT_OK(cluster.call(scrub_store(cluster.get_client_node().get_context())));
+  }
+  EXPECT_TRUE(cluster.find_records(blocks.back().hash).empty());
+  EXPECT_OK(cluster.read_and_compare({blocks.front(), small_objects.front()}));
 }
 
 TEST(StripeTest, PausedHoldersCostOneHedgeDelayEach) {
@@ -219,13 +261,8 @@ TEST(StripeTest, AllMembersCanBeReplacedAtOnce) {
 TEST(StripeTest, LossOfThreeMembersLosesOnlyTheirOwnBlocks) {
   StripeCluster cluster({.store_node_count = 7});
   const auto blocks = put_stripes(cluster, 1, 9);
-  const std::vector<NodeId> members = cluster.get_members(blocks[0]);
   const StripeId stripe_id = cluster.get_locator(blocks[0]).fragment_id.stripe_id;
-  for (const FragmentIndex index : {1, 2, 3}) {
-    const NodeId id = members[index];
-    ASSERT_OK(cluster.run(cluster.get_store_node(id).call(
-        cluster.find_store(id)->drop({encode_fragment_key({stripe_id, index})}, {}))));
-  }
+  for (const FragmentIndex index : {1, 2, 3}) drop_fragment(cluster, {stripe_id, index});
   EXPECT_EQ(cluster.read_and_compare({blocks.back()}).code(), StatusCode::kNotFound);
   ASSERT_OK(cluster.run_cycle(blocks));
   EXPECT_OK(cluster.wait_and_check_redundancy({blocks.front()}));
@@ -261,7 +298,7 @@ TEST(StripeTest, ScrubReplacesWrongFragmentsWithValidChecksums) {
       return cluster.run(node.call(store.get(keys)))->front().value_or(EncodedObject()).bytes;
     };
     const Buffer original = read_fragment();
-    ASSERT_OK(cluster.run(node.call(store.drop(keys, {}))));
+    drop_fragment(cluster, id);
     const EncodedObject wrong =
         create_fragment_record(id, Buffer::allocate_zeroed(original.size()));
     ASSERT_OK(cluster.run(node.call(store.put({wrong}, ObjectClass::block, {}))));

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/hash.h"
+#include "store/stripe/locator_cache.h"
 
 namespace varve::store {
 
@@ -35,12 +36,16 @@ class ObjectCache {
   // Calls each waiting listener once.
   void release_claims(std::span<const Hash> hashes);
 
+  // It takes a sixteenth of capacity_bytes in addition.
+  LocatorCache& get_locators() { return locators_; }
+
  private:
   class Shard;
 
   Shard& get_shard(const Hash& hash) { return *shards_[hash.get_word(3) & (shards_.size() - 1)]; }
 
   std::vector<std::unique_ptr<Shard>> shards_;
+  LocatorCache locators_;
 };
 
 }  // namespace varve::store

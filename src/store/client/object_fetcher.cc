@@ -93,7 +93,8 @@ Task<> ObjectFetcher::dispatch_fetches() {
 }
 
 void ObjectFetcher::dispatch_slice() {
-  FetchList unlocated_fetches;
+  FetchList unlocated_fetches, cached_fetches;
+  std::vector<LocatedFetch> cached_locations;
   std::vector<NodeId> destinations;
   ++slice_number_;
   const size_t queued_count = dispatch_queue_.size();
@@ -103,6 +104,11 @@ void ObjectFetcher::dispatch_slice() {
     dispatch_queue_.pop_front();
     fetch->may_join_run = false;
     if (fetch->is_finished || fetch->is_searching) continue;
+    if (const std::optional<FragmentRange> locator = take_cached_locator(*fetch)) {
+      cached_locations.push_back({fetch.get(), {*locator}});
+      cached_fetches.push_back(std::move(fetch));
+      continue;
+    }
     const NodeId id = select_owner(*fetch);
     if (id == NodeId{}) {
       fetch->is_searching = true;
@@ -122,6 +128,10 @@ void ObjectFetcher::dispatch_slice() {
   }
   send_in_batches(unlocated_fetches,
                   [&](FetchList batch) { tasks_.spawn(search_all_nodes(std::move(batch))); });
+  if (!cached_fetches.empty()) {
+    destinations.push_back(select_owner(*cached_fetches.front()));  // For a typical latency.
+    tasks_.spawn(read_by_cached_locators(std::move(cached_fetches), std::move(cached_locations)));
+  }
   if (!destinations.empty()) defer_next_iteration(queued_count, destinations.front());
 }
 

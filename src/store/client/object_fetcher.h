@@ -45,6 +45,7 @@ class ObjectFetcher {
     bool is_finished = false;
     bool is_searching = false;
     bool may_join_run = true;
+    bool may_use_cached_locator = true;
     size_t early_receiver_count = 0;  // Those that joined before the search began.
     absl::InlinedVector<NodeId, copy_count> asked_owners;
     absl::InlinedVector<NodeId, copy_count> lacking_nodes;  // They answered without a valid copy.
@@ -95,6 +96,9 @@ class ObjectFetcher {
   // A run is many fetches of one caller, whose blocks are likely to be adjacent in a stripe.
   bool try_start_run();
   Task<> fetch_run(FetchList fetches);
+  // Returns a locator at most once per fetch.
+  std::optional<FragmentRange> take_cached_locator(Fetch& fetch);
+  Task<> read_by_cached_locators(FetchList fetches, std::vector<LocatedFetch> located_fetches);
   Task<Status> read_located_blocks(std::vector<LocatedFetch> located_fetches);
   void remove_fetch(Fetch& fetch);
   void release_ended_claims();

@@ -27,6 +27,9 @@ bool ObjectFetcher::try_start_run() {
   if (length < (context_.runtime.should_inject_fault("stripe.short_run") ? 1 : min_run_length)) {
     return false;
   }
+  LocatorCache& cache = cache_.get_locators();
+  if (cache.find(dispatch_queue_.front()->hash) && cache.find((*std::prev(end))->hash))
+    return false;
   FetchList run(std::move_iterator(dispatch_queue_.begin()), std::move_iterator{end});
   dispatch_queue_.erase(dispatch_queue_.begin(), end);
   tasks_.spawn(fetch_run(std::move(run)));
@@ -67,6 +70,20 @@ Task<> ObjectFetcher::fetch_run(FetchList fetches) {
   dissolve_run();
 }
 
+std::optional<FragmentRange> ObjectFetcher::take_cached_locator(Fetch& fetch) {
+  if (!std::exchange(fetch.may_use_cached_locator, false) || placement_.get_table()->groups.empty())
+    return std::nullopt;
+  return cache_.get_locators().find(fetch.hash);
+}
+
+Task<> ObjectFetcher::read_by_cached_locators(FetchList fetches,
+                                              std::vector<LocatedFetch> located_fetches) {
+  (co_await read_located_blocks(std::move(located_fetches))).IgnoreError();
+  for (std::shared_ptr<Fetch>& fetch : fetches) {
+    if (!fetch->is_finished) enqueue_fetch(std::move(fetch));
+  }
+}
+
 // Only a search uses the slow way, since another owner may know a newer locator.
 Task<Status> ObjectFetcher::read_located_blocks(std::vector<LocatedFetch> located_fetches) {
   Status status;
@@ -86,6 +103,7 @@ Task<Status> ObjectFetcher::read_located_blocks(std::vector<LocatedFetch> locate
       for (size_t index = 0; index < blocks.size(); ++index) {
         Fetch& fetch = *fetches[index];
         const Status& error = contents[index].status();
+        if (error.ok()) cache_.get_locators().insert(fetch.hash, blocks[index].locator);
         if (error.ok() && !fetch.is_finished) finish_fetch(fetch, *contents[index]);
         if (absl::IsNotFound(error)) fetch.dead_locators.push_back(blocks[index].locator);
         // Compaction may have just moved the block, so even a dead locator proves nothing yet.

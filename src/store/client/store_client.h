@@ -55,8 +55,9 @@ class StoreClient : public ObjectStore {
   PlacementView placement_;
   StorePeers peers_;
   ObjectFetcher fetcher_;
-  BlockPutter block_putter_{context_, placement_, peers_, options_,
-                            std::bind_front(&StoreClient::replicate_records, this)};
+  BlockPutter block_putter_{context_, placement_,
+                            peers_,   cache_.get_locators(),
+                            options_, std::bind_front(&StoreClient::replicate_records, this)};
   StoreClient* delegate_ = nullptr;
   TaskGroup* delegate_tasks_ = nullptr;
   std::vector<StoreClient*> siblings_;

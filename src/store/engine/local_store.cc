@@ -393,11 +393,19 @@ Task<Result<HashPage>> LocalStore::list_partition(PartitionIndex partition, uint
                          "partition={} with cursor={} is out of range", partition, cursor);
   }
   range.first_key = std::max(range.first_key, cursor);
-  co_return co_await components_->finder.list_keys(range, false);
+  co_return co_await components_->finder.list_keys(
+      range, [](const IndexEntry& entry) { return !is_fragment_key(entry.hash); });
 }
 
 Task<Result<HashPage>> LocalStore::list_fragments(uint64_t first_key, uint64_t last_key) {
-  return components_->finder.list_keys({first_key, last_key}, true);
+  return components_->finder.list_keys(
+      {first_key, last_key}, [](const IndexEntry& entry) { return is_fragment_key(entry.hash); });
+}
+
+Task<Result<HashPage>> LocalStore::list_locators(uint64_t cursor) {
+  return components_->finder.list_keys({cursor, UINT64_MAX}, [](const IndexEntry& entry) {
+    return entry.location.stored_size == locator_record_size;
+  });
 }
 
 Task<Result<std::vector<PrefixMatch>>> LocalStore::find_by_prefix(std::vector<Hash> hashes) {

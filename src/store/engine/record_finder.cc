@@ -77,11 +77,12 @@ Task<Result<std::vector<Buffer>>> RecordFinder::read_ranges(std::vector<RecordRa
   co_return buffers;
 }
 
-Task<Result<HashPage>> RecordFinder::list_keys(KeyRange range, bool lists_fragments) {
+Task<Result<HashPage>> RecordFinder::list_keys(KeyRange range,
+                                               bool (*is_listed)(const IndexEntry&)) {
   VARVE_CO_ASSIGN_OR_RETURN(const IndexScan scan, co_await index_.scan(range));
   HashPage page{.next_cursor = scan.next_key};
   for (const IndexEntry& entry : scan.entries) {
-    if (is_fragment_key(entry.hash) != lists_fragments) continue;
+    if (!is_listed(entry)) continue;
     if (page.hashes.empty() || page.hashes.back() != entry.hash) page.hashes.push_back(entry.hash);
   }
   co_return page;

@@ -15,8 +15,8 @@ class RecordFinder {
   Task<Result<std::vector<EncodedObject>>> get_or_locate(std::vector<Hash> hashes,
                                                          Priority priority);
   Task<Result<std::vector<Buffer>>> read_ranges(std::vector<RecordRange> ranges, Priority priority);
-  // Lists either the fragments or the other records in a prefix of range.
-  Task<Result<HashPage>> list_keys(KeyRange range, bool lists_fragments);
+  // Lists a prefix of range.
+  Task<Result<HashPage>> list_keys(KeyRange range, bool (*is_listed)(const IndexEntry&));
 
  private:
   IndexReader& index_;

@@ -18,7 +18,7 @@ constexpr size_t max_running_scrub_count = 4;
 
 StoreScrubber::StoreScrubber(meta::NodeContext context, LocalStore& store, PlacementView& placement,
                              InventoryPublisher& publisher, ObjectCopier& copier,
-                             StripeScrubber& stripes, const StoreNodeOptions& options)
+                             StripeNode& stripes, const StoreNodeOptions& options)
     : context_(context),
       store_(store),
       placement_(placement),
@@ -86,6 +86,8 @@ Task<Result<StoreScrubResponse>> StoreScrubber::verify_packs(uint64_t bytes_per_
   response.set_verified_bytes(usage.live_bytes);
   response.set_damaged_copy_count(publisher_.get_damaged_copy_count() - initial_damaged_count);
   co_await restore_damaged_copies(response);
+  // Before the check of the copies, which would bring back what other owners have yet to drop.
+  VARVE_CO_RETURN_IF_ERROR(co_await stripes_.locator_scrubber.scrub_locators());
   co_return response;
 }
 
@@ -113,7 +115,7 @@ Task<> StoreScrubber::restore_damaged_copies(StoreScrubResponse& response) {
 Task<Result<StoreScrubResponse>> StoreScrubber::check_copies() {
   StoreScrubResponse response;
   response.set_is_finished(true);
-  Status first_error = co_await stripes_.scrub_fragments(response);
+  Status first_error = co_await stripes_.scrubber.scrub_fragments(response);
   std::vector<Hash> hashes;
   for (const PartitionIndex partition : publisher_.get_held_partitions()) {
     for (std::optional<uint64_t> cursor = 0; cursor;) {

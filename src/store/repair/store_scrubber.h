@@ -3,7 +3,7 @@
 #include "rpc/rpc_server.h"
 #include "store/repair/object_copier.h"
 #include "store/server/inventory_publisher.h"
-#include "store/stripe/stripe_scrubber.h"
+#include "store/stripe/stripe_node.h"
 
 namespace varve::store {
 
@@ -12,7 +12,7 @@ namespace varve::store {
 class StoreScrubber {
  public:
   StoreScrubber(meta::NodeContext context, LocalStore& store, PlacementView& placement,
-                InventoryPublisher& publisher, ObjectCopier& copier, StripeScrubber& stripes,
+                InventoryPublisher& publisher, ObjectCopier& copier, StripeNode& stripes,
                 const StoreNodeOptions& options);
 
   // Registers the handler and schedules the periodic scrub.
@@ -38,7 +38,7 @@ class StoreScrubber {
   PlacementView& placement_;
   InventoryPublisher& publisher_;
   ObjectCopier& copier_;
-  StripeScrubber& stripes_;
+  StripeNode& stripes_;
   const StoreNodeOptions& options_;
   std::map<uint64_t, RequestedScrub> requested_scrubs_;  // By scrub_id.
   Condition has_scrub_ended_;

@@ -20,7 +20,7 @@ struct StoreNode::Components {
         copier(context, *store, placement, options),
         repairer(context, *store, placement, publisher, service, copier, options),
         stripes(context, *store, placement, options),
-        scrubber(context, *store, placement, publisher, copier, stripes.scrubber, options) {}
+        scrubber(context, *store, placement, publisher, copier, stripes, options) {}
 
   Task<Result<StoreReport>> create_report(StoreReportRequest /*request*/) {
     publisher.observe_store();

@@ -14,9 +14,11 @@ constexpr Duration min_claim_poll_interval = 2ms;
 }  // namespace
 
 BlockPutter::BlockPutter(meta::NodeContext context, PlacementView& placement, StorePeers& peers,
-                         const StoreClientOptions& options, Replicator replicate)
+                         LocatorCache& cache, const StoreClientOptions& options,
+                         Replicator replicate)
     : runtime_(context.runtime),
       placement_(placement),
+      cache_(cache),
       options_(options),
       replicate_(std::move(replicate)),
       fragments_(context, placement, peers),
@@ -129,6 +131,7 @@ Task<Status> BlockPutter::commit_locators(const Request& request, std::span<cons
     const std::optional<FragmentRange>& locator = locators[index];
     if (!locator) continue;
     ids.insert(locator->fragment_id.stripe_id);
+    cache_.insert(hashes[index], *locator);
     Buffer record = contents.slice(index * locator_record_size, locator_record_size);
     copy_bytes(get_locator_contents(hashes[index]), record.data());
     objects.push_back(

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "store/stripe/fragment_client.h"
+#include "store/stripe/locator_cache.h"
 #include "store/stripe/stripe_writer.h"
 
 namespace varve::store {
@@ -16,7 +17,7 @@ class BlockPutter {
   using Replicator = std::function<Task<Status>(Request, std::vector<EncodedObject>)>;
 
   BlockPutter(meta::NodeContext context, PlacementView& placement, StorePeers& peers,
-              const StoreClientOptions& options, Replicator replicate);
+              LocatorCache& cache, const StoreClientOptions& options, Replicator replicate);
 
   // Writes the new blocks into stripes, in order. Replicates them if they are few, or if no group
   // responds. blocks has no duplicates.
@@ -38,6 +39,7 @@ class BlockPutter {
 
   Runtime& runtime_;
   PlacementView& placement_;
+  LocatorCache& cache_;
   const StoreClientOptions& options_;
   Replicator replicate_;
   FragmentClient fragments_;

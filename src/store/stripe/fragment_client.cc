@@ -158,6 +158,21 @@ Task<InventoryPage> FragmentClient::list_stripes(Request request, const Partitio
   co_return page;
 }
 
+Task<Result<StripeInventory>> FragmentClient::locate_fragment(Request request,
+                                                              const PartitionTable& table,
+                                                              FragmentId id) {
+  VARVE_CO_ASSIGN_OR_RETURN(const StripeGroup* group, table.find_group(id));
+  const uint64_t key = get_fragment_sort_key(id.stripe_id.group_index, id.stripe_id.unix_time);
+  InventoryPage page = co_await list_stripes(request, table, InventoryRange{key, key});
+  StripeInventory& inventory = page.stripes[id.stripe_id];
+  if (!page.proves_absence || inventory.has_fragment(id.index) ||
+      inventory.count_fragments() >= group->code.data_count) {
+    co_return std::move(inventory);
+  }
+  co_return make_error(StatusCode::kNotFound, "no store node has fragment_key={}",
+                       format_hash(encode_fragment_key(id)));
+}
+
 // Shortens range to what the node has listed.
 Task<Status> FragmentClient::add_inventory(Request request, InventoryRange& range,
                                            InventoryPage& page) {

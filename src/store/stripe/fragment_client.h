@@ -62,6 +62,9 @@ class FragmentClient {
   // Lists a prefix of range on all members of table, since former holders keep fragments too.
   Task<InventoryPage> list_stripes(Request request, const PartitionTable& table,
                                    InventoryRange range);
+  // Returns the inventory of id's stripe, or kNotFound if that can never yield the fragment.
+  Task<Result<StripeInventory>> locate_fragment(Request request, const PartitionTable& table,
+                                                FragmentId id);
   // Returns a whole fragment, from a holder or decoded. Each holder checks the record's checksum.
   Task<Result<Buffer>> load_fragment(Request request, FragmentId id, StripeCode code,
                                      const StripeInventory& inventory);

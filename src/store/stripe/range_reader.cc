@@ -31,8 +31,9 @@ Task<Result<Buffer>> RangeReader::run_read(FragmentRange range, bool may_ask_hol
   FragmentMap& sources = read->received_ranges;
   while (!sources.contains(index) && sources.size() < group->code.data_count) {
     request_fragments(read, *group);
-    if (read->count_requests(RequestState::pending) + read->count_requests(RequestState::late) ==
-        0) {
+    // If the stripe seems to be gone, another locator is more promising than a late holder.
+    if (read->count_requests(RequestState::pending) == 0 &&
+        read->count_requests(RequestState::late) + sources.size() < group->code.data_count) {
       co_return make_error(StatusCode::kUnavailable, "too few members have fragment_key={}",
                            format_hash(encode_fragment_key(range.fragment_id)));
     }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "store/stripe/fragment_service.h"
+#include "store/stripe/locator_scrubber.h"
 #include "store/stripe/stripe_scrubber.h"
 
 namespace varve::store {
@@ -14,13 +15,15 @@ struct StripeNode {
         repairer(context, store, placement, peers, options),
         service(context.runtime, store, placement,
                 std::bind_front(&StripeRepairer::invalidate_group, &repairer)),
-        scrubber(context, store, placement, peers, repairer) {}
+        scrubber(context, store, placement, peers, repairer),
+        locator_scrubber(context, store, placement, peers) {}
 
   PlacementView& placement;
   StorePeers peers;
   StripeRepairer repairer;
   FragmentService service;
   StripeScrubber scrubber;
+  LocatorScrubber locator_scrubber;
 };
 
 }  // namespace varve::store

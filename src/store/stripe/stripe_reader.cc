@@ -68,15 +68,9 @@ Task<Result<Buffer>> StripeReader::recover_range(FragmentRange range) {
   const std::shared_ptr<const PartitionTable> table = placement_.get_table();
   const FragmentId& id = range.fragment_id;
   VARVE_CO_ASSIGN_OR_RETURN(const StripeGroup* group, table->find_group(id));
-  const uint64_t key = get_fragment_sort_key(id.stripe_id.group_index, id.stripe_id.unix_time);
   const FragmentClient::Request request{.priority = Priority::client};
-  InventoryPage page = co_await fragments_.list_stripes(request, *table, InventoryRange{key, key});
-  StripeInventory& inventory = page.stripes[id.stripe_id];
-  if (page.proves_absence && !inventory.has_fragment(id.index) &&
-      inventory.count_fragments() < group->code.data_count) {
-    co_return make_error(StatusCode::kNotFound, "no store node has fragment_key={}",
-                         format_hash(encode_fragment_key(id)));
-  }
+  VARVE_CO_ASSIGN_OR_RETURN(StripeInventory inventory,
+                            co_await fragments_.locate_fragment(request, *table, id));
   VARVE_CO_ASSIGN_OR_RETURN(Buffer fragment,
                             co_await fragments_.load_fragment(request, id, group->code, inventory));
   auto verify = [id, fragment] { return verify_data_fragment(id, fragment); };
