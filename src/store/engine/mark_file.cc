@@ -18,16 +18,18 @@ struct MarkRecordHeader {
   uint32_t word_count;
 };
 
-bool visit_records(ByteSpan payload, MarkFile::RecordVisitor visit_record) {
+Task<bool> visit_records(ByteSpan payload, MarkFile::RecordVisitor visit_record) {
   std::vector<uint64_t> words;
   for (ByteReader reader(payload); reader.get_remaining_size() > 0;) {
     const auto header = reader.read<MarkRecordHeader>();
     const ByteSpan bytes = reader.read_bytes(header.word_count * sizeof(uint64_t));
     words.resize(bytes.size() / sizeof(uint64_t));
     copy_bytes(bytes, reinterpret_cast<std::byte*>(words.data()));
-    if (words.empty() || !visit_record(header.kind, words)) return false;
+    if (words.empty()) co_return false;
+    if (!co_await visit_record(header.kind, words)) co_return false;
+    co_await yield_if_due(Priority::marking);
   }
-  return true;
+  co_return true;
 }
 
 }  // namespace
@@ -44,12 +46,11 @@ Task<Status> MarkFile::load(RecordVisitor visit_record) {
     while (offset < bytes.size()) {
       const Result<Buffer> payload = decode_envelope(FileKind::marks, bytes.slice(offset));
       if (!payload.ok()) break;
-      if (!visit_records(*payload, visit_record)) {
+      if (!co_await visit_records(*payload, visit_record)) {
         co_return make_error(StatusCode::kAborted, "mark file_number={} has a rejected record",
                              file_number_);
       }
       offset += get_envelope_size(payload->size());
-      co_await yield_if_due(Priority::marking);
     }
     intact_size_ += offset;
     has_damaged_tail_ = offset == 0;

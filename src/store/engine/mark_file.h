@@ -28,7 +28,7 @@ class MarkFile {
  public:
   using Words = std::span<const uint64_t>;
   // Returns false to reject the record, which ends the load.
-  using RecordVisitor = absl::FunctionRef<bool(MarkRecordKind, Words)>;
+  using RecordVisitor = absl::FunctionRef<Task<bool>(MarkRecordKind, Words)>;
 
   MarkFile(StoreFiles& files, const SpaceManager& space, uint32_t file_number)
       : files_(files), space_(space), file_number_(file_number) {}

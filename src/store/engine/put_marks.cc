@@ -30,11 +30,11 @@ Task<> PutMarks::load() {
   file_.start_writing();
 }
 
-bool PutMarks::load_record(MarkRecordKind kind, MarkFile::Words words) {
+Task<bool> PutMarks::load_record(MarkRecordKind kind, MarkFile::Words words) {
   if (kind == MarkRecordKind::epoch) {
     table_.observe_epoch(GcEpoch{words.front()});
     all_marked_epoch_ = GcEpoch{words.back()};
-    return true;
+    co_return true;
   }
   for (const uint64_t word : words) {
     const Location location = decode_position(word);
@@ -45,7 +45,7 @@ bool PutMarks::load_record(MarkRecordKind kind, MarkFile::Words words) {
       confirmed_count_ = ++marked_count_;
     }
   }
-  return kind == MarkRecordKind::old_packs || kind == MarkRecordKind::locations;
+  co_return kind == MarkRecordKind::old_packs || kind == MarkRecordKind::locations;
 }
 
 void PutMarks::set_start_revision(GcEpoch start_revision) {

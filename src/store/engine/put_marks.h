@@ -37,7 +37,7 @@ class PutMarks {
  private:
   static constexpr GcEpoch every_epoch{INT64_MAX};
 
-  bool load_record(MarkRecordKind kind, MarkFile::Words words);
+  Task<bool> load_record(MarkRecordKind kind, MarkFile::Words words);
   bool is_old(const Location& location) const;
   void restart_file();
   void append_epoch_record();

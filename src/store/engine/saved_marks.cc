@@ -1,6 +1,7 @@
 #include "store/engine/saved_marks.h"
 
 #include "base/safety_rule.h"
+#include "runtime/cross_thread.h"
 
 namespace varve::store {
 
@@ -24,10 +25,27 @@ PartitionSet decode_partitions(MarkFile::Words words) {
   return partitions;
 }
 
+// Unmapping gigabytes of filters would occupy the event loop.
+Task<> release_subscription(std::shared_ptr<Subscription> subscription) {
+  co_await run_in_worker([owned = std::move(subscription)]() mutable {
+    return std::exchange(owned, nullptr).use_count();
+  });
+}
+
 }  // namespace
 
+Task<MarkFilters> allocate_filters(std::vector<uint64_t> block_counts) {
+  return run_in_worker([block_counts = std::move(block_counts)] {
+    MarkFilters filters(block_counts.size());
+    for (size_t index = 0; index < filters.size(); ++index) {
+      if (block_counts[index] > 0) filters[index].emplace(block_counts[index]);
+    }
+    return filters;
+  });
+}
+
 Task<> SavedMarks::load() {
-  const auto visit_record = std::bind_front(&SavedMarks::apply_record, this);
+  const auto visit_record = std::bind_front(&SavedMarks::load_record, this);
   const Status status = co_await file_.load(visit_record);
   if (!subscription_ || !(status.ok() || absl::IsDataLoss(status))) {
     subscription_.reset();
@@ -36,16 +54,34 @@ Task<> SavedMarks::load() {
   file_.start_writing();
 }
 
-bool SavedMarks::apply_record(MarkRecordKind kind, MarkFile::Words words) {
-  if (kind == MarkRecordKind::subscription) {
-    const GcEpoch epoch{words.front()};
-    if (words.size() != 1 + words_per_partition_set || epoch <= ended_epoch_) return false;
-    subscription_ = std::make_shared<Subscription>();
-    subscription_->epoch = epoch;
-    subscription_->id = SubscriptionId{Runtime::get_current().get_random()};
-    subscription_->partitions = decode_partitions(words.subspan(1));
-    return true;
+Task<bool> SavedMarks::load_record(MarkRecordKind kind, MarkFile::Words words) {
+  if (kind != MarkRecordKind::subscription) co_return apply_record(kind, words);
+  if (words.size() != 1 + words_per_partition_set) co_return false;
+  co_return co_await create_subscription(GcEpoch{words.front()},
+                                         decode_partitions(words.subspan(1)));
+}
+
+Task<bool> SavedMarks::create_subscription(GcEpoch epoch, PartitionSet partitions) {
+  constexpr uint64_t filter_bits_per_object = 10;
+  if (epoch <= ended_epoch_) co_return false;
+  auto subscription = std::make_shared<Subscription>();
+  subscription->epoch = epoch;
+  subscription->id = SubscriptionId{Runtime::get_current().get_random()};
+  subscription->partitions = partitions;
+  std::vector<uint64_t> block_counts(partition_count);
+  for (PartitionIndex partition = 0; partition < partition_count; ++partition) {
+    if (!partitions[partition]) continue;
+    block_counts[partition] = BloomFilter::compute_block_count(
+        index_.estimate_entry_count(partition), filter_bits_per_object);
+    subscription->filter_bytes += block_counts[partition] * sizeof(BloomFilter::Block);
   }
+  subscription->filters = co_await allocate_filters(std::move(block_counts));
+  if (epoch <= ended_epoch_) co_return false;
+  subscription_ = std::move(subscription);
+  co_return true;
+}
+
+bool SavedMarks::apply_record(MarkRecordKind kind, MarkFile::Words words) {
   if (!subscription_) return false;
   switch (kind) {
     case MarkRecordKind::marks:
@@ -80,23 +116,15 @@ void SavedMarks::insert_marks(MarkFile::Words marks) {
     if (const auto& later_filter = subscription.filters[get_partition(Mark{later_mark})]) {
       later_filter->prefetch(later_mark);
     }
-    const PartitionIndex partition = get_partition(Mark{marks[index]});
-    if (!subscription.partitions[partition]) continue;
-    std::optional<BloomFilter>& filter = subscription.filters[partition];
-    if (!filter) {
-      constexpr uint64_t filter_bits_per_object = 10;
-      filter.emplace(BloomFilter::compute_block_count(index_.estimate_entry_count(partition),
-                                                      filter_bits_per_object));
-      subscription.filter_bytes += filter->get_size();
-    }
-    filter->insert(marks[index]);
+    if (auto& filter = subscription.filters[get_partition(Mark{marks[index]})])
+      filter->insert(marks[index]);
   }
 }
 
 void SavedMarks::end_cycle(GcEpoch epoch) {
   ended_epoch_ = std::max(ended_epoch_, epoch);
   if (!subscription_ || subscription_->epoch > epoch) return;
-  subscription_.reset();
+  releases_.spawn(release_subscription(std::move(subscription_)));
   file_.discard();
 }
 
@@ -121,11 +149,13 @@ Status SavedMarks::check_id(SubscriptionId id) const {
 Task<Result<std::shared_ptr<const Subscription>>> SavedMarks::subscribe(GcEpoch epoch,
                                                                         PartitionSet partitions) {
   co_await wait_until_loaded();
-  if (epoch > ended_epoch_ && (!subscription_ || subscription_->epoch < epoch)) {
+  const Semaphore::Permit lock = co_await subscribe_mutex_.acquire();
+  const bool is_new = !subscription_ || subscription_->epoch < epoch;
+  if (is_new && co_await create_subscription(epoch, partitions)) {
     std::vector words{get_value(epoch)};
     append_partitions(partitions, words);
     file_.restart();
-    apply_and_append(MarkRecordKind::subscription, words);
+    file_.append(MarkRecordKind::subscription, words);
   }
   VARVE_CO_RETURN_IF_ERROR(check_epoch(epoch));
   co_return subscription_;
@@ -133,7 +163,8 @@ Task<Result<std::shared_ptr<const Subscription>>> SavedMarks::subscribe(GcEpoch 
 
 Task<Status> SavedMarks::add_marks(SubscriptionId id, MarkFile::Words marks) {
   VARVE_CO_RETURN_IF_ERROR(check_id(id));
-  apply_and_append(MarkRecordKind::marks, marks);
+  // A late repetition of a task adds nothing, and worker threads now read the filters.
+  if (!subscription_->is_complete) apply_and_append(MarkRecordKind::marks, marks);
   co_return co_await file_.wait_for_capacity();
 }
 
@@ -162,7 +193,7 @@ std::optional<bool> SavedMarks::find_mark(GcEpoch epoch, Mark mark) const {
       !subscription_->partitions[get_partition(mark)]) {
     return std::nullopt;
   }
-  return subscription_->has_mark(mark);
+  return subscription_->filters[get_partition(mark)]->may_contain(get_value(mark));
 }
 
 Result<std::shared_ptr<const Subscription>> SavedMarks::get_complete_subscription(

@@ -12,19 +12,19 @@ enum class MarkTaskId : uint64_t {};
 // Random, and replaced by each restart, which loses the marks that no end marker follows.
 enum class SubscriptionId : uint64_t {};
 
+using MarkFilters = std::vector<std::optional<BloomFilter>>;
+
+// Clears the filters in a worker thread. A block count of zero yields no filter.
+Task<MarkFilters> allocate_filters(std::vector<uint64_t> block_counts);
+
 // What a node has of the walk of one cycle.
 struct Subscription {
-  bool has_mark(Mark mark) const {
-    const std::optional<BloomFilter>& filter = filters[get_partition(mark)];
-    return filter && filter->may_contain(get_value(mark));
-  }
-
   GcEpoch epoch{};
   SubscriptionId id{};
   PartitionSet partitions;
   std::set<MarkTaskId> finished_task_ids;
   bool is_complete = false;  // It has the marks of every task of the cycle.
-  std::array<std::optional<BloomFilter>, partition_count> filters;
+  MarkFilters filters;       // By partition; set for those in partitions.
   uint64_t filter_bytes = 0;
   SweepResult sweep_progress;
 };
@@ -63,6 +63,9 @@ class SavedMarks {
 
  private:
   Task<> load();
+  Task<bool> load_record(MarkRecordKind kind, MarkFile::Words words);
+  // Returns false if the cycle has ended.
+  Task<bool> create_subscription(GcEpoch epoch, PartitionSet partitions);
   // Applies a record to subscription_. Returns false if it is malformed or its cycle has ended.
   bool apply_record(MarkRecordKind kind, MarkFile::Words words);
   void apply_and_append(MarkRecordKind kind, MarkFile::Words words);
@@ -74,7 +77,9 @@ class SavedMarks {
   GcEpoch ended_epoch_{};
   std::shared_ptr<Subscription> subscription_;
   MarkFile file_;
+  Semaphore subscribe_mutex_{1};
   TaskGroup loader_;
+  TaskGroup releases_;
 };
 
 }  // namespace varve::store

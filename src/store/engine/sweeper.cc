@@ -3,13 +3,15 @@
 #include <algorithm>
 
 #include "base/safety_rule.h"
+#include "runtime/cross_thread.h"
 #include "store/placement/record_key.h"
 
 namespace varve::store {
 
 namespace {
 
-constexpr PartitionIndex max_range_partition_count = 64;
+// A range of partitions is swept with a second set of filters. It ends once they have this size.
+constexpr uint64_t range_filter_bytes = mebibyte;
 // A checkpoint rewrites the pack table. It bounds what a restart repeats.
 constexpr uint64_t checkpoints_per_sweep = 16;
 constexpr uint64_t min_objects_per_checkpoint = 1'000'000;
@@ -37,9 +39,13 @@ Task<Result<SweepResult>> Sweeper::sweep(GcEpoch epoch, PartitionSet deferred_pa
   for (PartitionIndex first = 0; first < partition_count; ++first) {
     if (!partitions[first]) continue;
     PartitionIndex last = first;
-    while ((last + 1) % max_range_partition_count != 0 && partitions[last + 1]) ++last;
+    uint64_t filter_bytes = subscription->filters[first]->get_size();
+    while (filter_bytes < range_filter_bytes && last + 1 < partition_count &&
+           partitions[last + 1]) {
+      filter_bytes += subscription->filters[++last]->get_size();
+    }
     VARVE_CO_RETURN_IF_ERROR(
-        co_await sweep_range(*subscription, KeyRange::from_partitions(first, last), result));
+        co_await sweep_range(subscription, KeyRange::from_partitions(first, last), result));
     first = last;
     const uint64_t object_count = result.retained_count + result.deleted_count;
     if (object_count < saved_object_count + objects_per_checkpoint) continue;
@@ -50,16 +56,23 @@ Task<Result<SweepResult>> Sweeper::sweep(GcEpoch epoch, PartitionSet deferred_pa
   co_return result;
 }
 
-Task<Status> Sweeper::sweep_range(const Subscription& subscription, KeyRange range,
+Task<Status> Sweeper::sweep_range(std::shared_ptr<const Subscription> subscription, KeyRange range,
                                   SweepResult& result) {
-  FoundMarks found_marks;
+  const PartitionIndex first = range.get_first_partition();
+  std::vector<uint64_t> block_counts;
+  for (PartitionIndex partition = first; partition <= range.get_last_partition(); ++partition) {
+    block_counts.push_back(subscription->filters[partition]->get_block_count());
+    result.swept_partitions.set(partition);
+  }
+  MarkFilters found_marks = co_await allocate_filters(std::move(block_counts));
   for (std::optional<uint64_t> key = range.first_key; key;) {
     co_await yield_if_due(Priority::marking);
     VARVE_CO_ASSIGN_OR_RETURN(IndexScan scan, co_await index_.scan({*key, range.last_key}));
-    VARVE_CO_RETURN_IF_ERROR(saved_marks_.get_complete_subscription(subscription.epoch));
+    VARVE_CO_RETURN_IF_ERROR(saved_marks_.get_complete_subscription(subscription->epoch));
     supersede_older_copies(scan.entries);
     std::erase_if(scan.entries, [](const auto& entry) { return is_fragment_key(entry.hash); });
-    const std::vector<Location> garbage = select_garbage(subscription, scan.entries, found_marks);
+    const std::vector<Location> garbage =
+        select_garbage(*subscription, scan.entries, first, found_marks);
     // After a suspension here, a probe could have found an object present whose mark was checked.
     if (!is_rule_enforced("store.condemn_atomically")) co_await sleep_for(1ms);
     for (const Location& location : garbage) {
@@ -70,38 +83,38 @@ Task<Status> Sweeper::sweep_range(const Subscription& subscription, KeyRange ran
     result.retained_count += scan.entries.size() - garbage.size();
     key = scan.next_key;
   }
-  for (auto index = range.get_first_partition(); index <= range.get_last_partition(); ++index) {
-    // A mark without an object leaves, in 99 of 100 cases, a bit that no found object sets.
-    const auto found = found_marks.find(index);
-    result.intact_partitions[index] = found == found_marks.end()
-                                          ? !subscription.filters[index]
-                                          : found->second == subscription.filters[index];
-    result.swept_partitions.set(index);
-  }
+  // A mark without an object leaves, in 99 of 100 cases, a bit that no found object sets.
+  result.intact_partitions |=
+      co_await run_in_worker([subscription, first, found = std::move(found_marks)] {
+        PartitionSet partitions;
+        for (size_t index = 0; index < found.size(); ++index) {
+          partitions[first + index] = found[index] == subscription->filters[first + index];
+        }
+        return partitions;
+      });
   co_return Status();
 }
 
 std::vector<Location> Sweeper::select_garbage(const Subscription& subscription,
                                               std::span<const IndexEntry> entries,
-                                              FoundMarks& found_marks) const {
+                                              PartitionIndex first_partition,
+                                              MarkFilters& found_marks) const {
   std::vector<Location> garbage;
   const auto get_mark = [&](size_t index) {
     return get_value(compute_mark(entries[index].hash, subscription.epoch));
   };
   for (size_t index = 0; index < entries.size();) {
     const PartitionIndex partition = get_partition(entries[index].hash);
-    const std::optional<BloomFilter>& filter = subscription.filters[partition];
-    BloomFilter* const found =
-        filter ? &found_marks.try_emplace(partition, filter->get_block_count()).first->second
-               : nullptr;
+    const BloomFilter& filter = *subscription.filters[partition];
+    BloomFilter& found = *found_marks[partition - first_partition];
     for (; index < entries.size() && get_partition(entries[index].hash) == partition; ++index) {
-      if (filter && index + prefetch_distance < entries.size()) {
+      if (index + prefetch_distance < entries.size()) {
         const uint64_t later_mark = get_mark(index + prefetch_distance);
-        filter->prefetch(later_mark);
-        found->prefetch(later_mark);
+        filter.prefetch(later_mark);
+        found.prefetch(later_mark);
       }
-      if (const uint64_t mark = get_mark(index); filter && filter->may_contain(mark)) {
-        found->insert(mark);
+      if (const uint64_t mark = get_mark(index); filter.may_contain(mark)) {
+        found.insert(mark);
       } else if (!put_marks_.is_marked(entries[index].location)) {
         garbage.push_back(entries[index].location);
       }

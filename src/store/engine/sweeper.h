@@ -14,14 +14,14 @@ class Sweeper {
   Task<Result<SweepResult>> sweep(GcEpoch epoch, PartitionSet deferred_partitions);
 
  private:
-  // The marks of the objects that a sweep has found, in filters like those of the Subscription.
-  using FoundMarks = std::map<PartitionIndex, BloomFilter>;
-
-  Task<Status> sweep_range(const Subscription& subscription, KeyRange range, SweepResult& result);
-  // Returns the locations of entries that are garbage.
+  Task<Status> sweep_range(std::shared_ptr<const Subscription> subscription, KeyRange range,
+                           SweepResult& result);
+  // Returns the locations of entries that are garbage, and adds the marks of the others to
+  // found_marks, which starts at first_partition.
   std::vector<Location> select_garbage(const Subscription& subscription,
                                        std::span<const IndexEntry> entries,
-                                       FoundMarks& found_marks) const;
+                                       PartitionIndex first_partition,
+                                       MarkFilters& found_marks) const;
   // Deletes all but the newest copy of each object.
   void supersede_older_copies(std::vector<IndexEntry>& entries);
 
