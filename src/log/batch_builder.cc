@@ -9,21 +9,17 @@ BatchBuilder::BatchBuilder(StreamId stream_id, const StreamOptions& options)
       max_batch_size_(std::min(options.max_batch_size, max_payload_size)),
       chunk_size_(options.arena_chunk_size) {}
 
-AppendedEntry BatchBuilder::append(const EntryHeader& header, ByteSpan payload,
-                                   ByteSpan compressed_payload, ChecksumKey key) {
-  const ByteSpan logged_bytes = compressed_payload.empty() ? payload : compressed_payload;
-  const uint64_t entry_size = sizeof(EntryRecord) + logged_bytes.size();
+AppendedEntry BatchBuilder::append(const EntryHeader& header, ByteSpan payload, ChecksumKey key) {
+  const uint64_t entry_size = sizeof(EntryRecord) + payload.size();
   if (batches_.empty() || batches_.back().size + entry_size > max_batch_size_ ||
       batches_.back().records.size() == max_batch_entry_count || batches_.back().key != key) {
     attach_arena_bytes();
     batches_.push_back({.key = key});
   }
-  Buffer copy = copy_to_batch(logged_bytes);
-  batches_.back().records.push_back(encode_entry(header, logged_bytes, key));
+  Buffer copy = copy_payload(payload);
+  batches_.back().records.push_back(encode_entry(header, copy, key));
   batches_.back().size += entry_size;
-  const BatchNumber batch_number = get_next(oldest_batch_number_, batches_.size() - 1);
-  if (compressed_payload.empty()) return {batch_number, std::move(copy), {}};
-  return {batch_number, copy_to_arena(uncompressed_arena_, payload), std::move(copy)};
+  return {get_next(oldest_batch_number_, batches_.size() - 1), std::move(copy)};
 }
 
 bool BatchBuilder::has_full_batch() const {
@@ -42,38 +38,27 @@ BufferChain BatchBuilder::take_batch(BatchNumber acknowledged_through) {
   return bytes;
 }
 
-// This keeps the unused end of a chunk below an eighth.
-bool BatchBuilder::needs_own_allocation(const Arena& arena, size_t size) const {
-  return size > arena.chunk.size() - arena.used_size && size > chunk_size_ / 8;
-}
-
-Buffer BatchBuilder::copy_to_arena(Arena& arena, ByteSpan bytes) const {
-  if (needs_own_allocation(arena, bytes.size())) return Buffer::copy_from(bytes);
-  if (bytes.size() > arena.chunk.size() - arena.used_size) {
-    arena = {.chunk = Buffer::allocate_aligned(chunk_size_)};
+Buffer BatchBuilder::copy_payload(ByteSpan payload) {
+  if (payload.empty()) return {};
+  if (payload.size() > chunk_.size() - used_size_) {
+    attach_arena_bytes();
+    // Its own allocation keeps the unused end of a chunk below an eighth.
+    if (payload.size() > chunk_size_ / 8) {
+      return batches_.back().payloads.emplace_back(Buffer::copy_from(payload));
+    }
+    chunk_ = Buffer::allocate_aligned(chunk_size_);
+    attached_size_ = used_size_ = 0;
   }
-  Buffer copy = arena.chunk.slice(arena.used_size, bytes.size());
-  copy_bytes(bytes, copy.data());
-  arena.used_size += bytes.size();
+  Buffer copy = chunk_.slice(used_size_, payload.size());
+  copy_bytes(payload, copy.data());
+  used_size_ += payload.size();
   return copy;
 }
 
-Buffer BatchBuilder::copy_to_batch(ByteSpan bytes) {
-  if (bytes.empty()) return {};
-  if (bytes.size() > batch_arena_.chunk.size() - batch_arena_.used_size) {
-    attach_arena_bytes();
-    if (needs_own_allocation(batch_arena_, bytes.size())) {
-      return batches_.back().payloads.emplace_back(Buffer::copy_from(bytes));
-    }
-    attached_size_ = 0;
-  }
-  return copy_to_arena(batch_arena_, bytes);
-}
-
 void BatchBuilder::attach_arena_bytes() {
-  const size_t size = batch_arena_.used_size - attached_size_;
-  if (size > 0) batches_.back().payloads.push_back(batch_arena_.chunk.slice(attached_size_, size));
-  attached_size_ += size;
+  if (attached_size_ == used_size_) return;
+  batches_.back().payloads.push_back(chunk_.slice(attached_size_, used_size_ - attached_size_));
+  attached_size_ = used_size_;
 }
 
 }  // namespace varve::log

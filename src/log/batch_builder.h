@@ -10,9 +10,8 @@ namespace varve::log {
 struct AppendedEntry {
   BatchNumber batch_number{};
   // The writer's copy of the payload, in densely packed memory that the caller keeps until the
-  // fold.
+  // fold. It may be compressed; see payload_compression.h.
   Buffer payload;
-  Buffer compressed_payload;  // Empty unless the batch has it in place of payload.
 };
 
 // Collects entries into numbered batches. Each payload is copied once, into an arena; batches refer
@@ -21,9 +20,8 @@ class BatchBuilder {
  public:
   BatchBuilder(StreamId stream_id, const StreamOptions& options);
 
-  // key selects the version of the batch. compressed_payload may be empty.
-  AppendedEntry append(const EntryHeader& header, ByteSpan payload, ByteSpan compressed_payload,
-                       ChecksumKey key);
+  // key selects the version of the batch.
+  AppendedEntry append(const EntryHeader& header, ByteSpan payload, ChecksumKey key);
 
   bool is_empty() const { return batches_.empty(); }
   // True if the oldest batch can take no more entries.
@@ -41,15 +39,8 @@ class BatchBuilder {
     uint64_t size = sizeof(BatchHeader);
   };
 
-  struct Arena {
-    Buffer chunk;
-    size_t used_size = 0;
-  };
-
-  bool needs_own_allocation(const Arena& arena, size_t size) const;
-  Buffer copy_to_arena(Arena& arena, ByteSpan bytes) const;
-  Buffer copy_to_batch(ByteSpan bytes);
-  // Adds the bytes of batch_arena_ since the last call to the newest batch, as one Buffer.
+  Buffer copy_payload(ByteSpan payload);
+  // Adds the arena's bytes since the last call to the newest batch, as one Buffer.
   void attach_arena_bytes();
 
   const StreamId stream_id_;
@@ -57,9 +48,9 @@ class BatchBuilder {
   const uint64_t chunk_size_;
   std::deque<UnsentBatch> batches_;
   BatchNumber oldest_batch_number_{1};
-  Arena batch_arena_;
+  Buffer chunk_;
   size_t attached_size_ = 0;
-  Arena uncompressed_arena_;  // For the payloads that batches have in compressed form.
+  size_t used_size_ = 0;
 };
 
 }  // namespace varve::log

@@ -59,15 +59,14 @@ AppendedEntry BatchReplicator::append(const EntryHeader& header, ByteSpan payloa
     if (!ticks_.is_periodic()) context_.runtime.poll_until(poll_deadline);
   }
   has_work_.notify_all();
-  ByteSpan compressed_payload;
   if (is_cluster_upgraded()) {
-    compressed_payload = compressor_.try_compress(header, payload, now);
+    const ByteSpan compressed_payload = compressor_.try_compress(header, payload, now);
+    if (!compressed_payload.empty()) payload = compressed_payload;
     compressor_.record_duration(now, context_.runtime.get_monotonic_time());
   }
   // With CRC32C, the stale payload under a torn frame can pass for the new one.
   const bool is_keyed = is_cluster_upgraded() && is_rule_enforced("log.keyed_checksums");
-  return builder_.append(header, payload, compressed_payload,
-                         is_keyed ? checksum_key_ : no_checksum_key);
+  return builder_.append(header, payload, is_keyed ? checksum_key_ : no_checksum_key);
 }
 
 void BatchReplicator::switch_segment(const SegmentRecord& segment) {

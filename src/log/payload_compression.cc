@@ -16,6 +16,37 @@ static_assert(2 * max_compressed_length / compressed_size_unit <= UINT16_MAX + 1
 constexpr int time_share_divisor = 5;
 constexpr Duration time_share_window = 5ms;
 
+// Yields the encoded blocks of a compressed payload; past its end they are empty.
+class EncodedBlockReader {
+ public:
+  EncodedBlockReader(ByteSpan payload, size_t block_count, size_t first_block_index)
+      : encodings_(payload), sizes_(encodings_.read_bytes(block_count * sizeof(EncodedSize))) {
+    for (size_t index = 0; index < first_block_index; ++index) read_encoding();
+  }
+
+  ByteSpan read_encoding() { return encodings_.read_bytes(sizes_.read<EncodedSize>()); }
+
+  Result<Buffer> decompress_blocks(size_t count) {
+    Buffer blocks = Buffer::allocate(count * block_size);
+    for (size_t index = 0; index < count; ++index) {
+      const ByteSpan encoding = read_encoding();
+      const MutableByteSpan block = blocks.get_span().subspan(index * block_size, block_size);
+      if (encoding.size() == block_size) {
+        copy_bytes(encoding, block.data());
+      } else if (encoding.empty() || !decompress_bytes(encoding, block)) {
+        return make_error(StatusCode::kDataLoss,
+                          "compressed block with index={} size={} is malformed", index,
+                          encoding.size());
+      }
+    }
+    return blocks;
+  }
+
+ private:
+  ByteReader encodings_;
+  ByteReader sizes_;
+};
+
 }  // namespace
 
 ByteSpan PayloadCompressor::try_compress(const EntryHeader& header, ByteSpan payload,
@@ -44,29 +75,24 @@ void PayloadCompressor::record_duration(MonotonicTime start_time, MonotonicTime 
       std::min(time_share_divisor * (end_time - start_time), 2 * time_share_window);
 }
 
-Buffer get_encoded_block(const Buffer& compressed_payload, size_t block_count, size_t block_index) {
-  ByteReader sizes(compressed_payload);
-  size_t offset = block_count * sizeof(EncodedSize);
-  for (size_t index = 0; index < block_index; ++index) offset += sizes.read<EncodedSize>();
-  return compressed_payload.slice(offset, sizes.read<EncodedSize>());
+Buffer get_encoded_block(const Buffer& payload, size_t length, size_t offset) {
+  if (payload.size() == length) return payload.slice(offset, block_size);
+  const ByteSpan encoding =
+      EncodedBlockReader(payload, length / block_size, offset / block_size).read_encoding();
+  return payload.slice(encoding.data() - payload.data(), encoding.size());
+}
+
+Buffer read_payload_range(const Buffer& payload, size_t length, size_t offset, size_t size) {
+  if (payload.size() == length) return payload.slice(offset, size);
+  const Result<Buffer> blocks =
+      EncodedBlockReader(payload, length / block_size, offset / block_size)
+          .decompress_blocks(divide_rounding_up(offset % block_size + size, block_size));
+  VARVE_CHECK(blocks.ok(), "a payload has changed in memory: {}", blocks.status());
+  return blocks->slice(offset % block_size, size);
 }
 
 Result<Buffer> decompress_payload(ByteSpan compressed_payload, size_t block_count) {
-  ByteReader encodings(compressed_payload);
-  ByteReader sizes(encodings.read_bytes(block_count * sizeof(EncodedSize)));
-  Buffer payload = Buffer::allocate(block_count * block_size);
-  for (size_t block_index = 0; block_index < block_count; ++block_index) {
-    const ByteSpan encoding = encodings.read_bytes(sizes.read<EncodedSize>());
-    const MutableByteSpan block = payload.get_span().subspan(block_index * block_size, block_size);
-    if (encoding.size() == block_size) {
-      copy_bytes(encoding, block.data());
-    } else if (encoding.empty() || !decompress_bytes(encoding, block)) {
-      return make_error(StatusCode::kDataLoss,
-                        "block_index={} of a compressed payload with size={} is malformed",
-                        block_index, compressed_payload.size());
-    }
-  }
-  return payload;
+  return EncodedBlockReader(compressed_payload, block_count, 0).decompress_blocks(block_count);
 }
 
 }  // namespace varve::log

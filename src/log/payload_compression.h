@@ -6,9 +6,10 @@
 #include "base/result.h"
 #include "log/entry.h"
 
-// A compressed payload has the encoded size of each block, as a uint16_t, then the encoded blocks,
-// then zeros up to a multiple of compressed_size_unit. A block is encoded as in the block store, so
-// the fold need not compress it again. See docs/formats/log.md.
+// The payload of a write without a reference is compressed if it is shorter than the write. It has
+// the encoded size of each block, as a uint16_t, then the encoded blocks, then zeros up to a
+// multiple of compressed_size_unit. A block is encoded as in the block store, so the fold need not
+// compress it again. See docs/formats/log.md.
 namespace varve::log {
 
 inline constexpr uint32_t compressed_size_unit = 16;
@@ -29,9 +30,12 @@ class PayloadCompressor {
   std::string scratch_;
 };
 
-// Returns the encoding of one block, which is its contents if it has block_size bytes.
-// compressed_payload is a result of try_compress.
-Buffer get_encoded_block(const Buffer& compressed_payload, size_t block_count, size_t block_index);
+// The next two take a result of try_compress, or the plain payload, of a write of length bytes.
+
+// Returns the block at offset, which is compressed if it is shorter than block_size.
+Buffer get_encoded_block(const Buffer& payload, size_t length, size_t offset);
+Buffer read_payload_range(const Buffer& payload, size_t length, size_t offset, size_t size);
+
 // Malformed input is kDataLoss.
 Result<Buffer> decompress_payload(ByteSpan compressed_payload, size_t block_count);
 

@@ -27,11 +27,24 @@ TEST_F(PayloadCompressionTest, EncodesEachBlockAsTheStoreDoes) {
   for (size_t index = 0; index < block_count; ++index) {
     const Buffer block = entry_.payload.slice(index * block_size, block_size);
     const ByteSpan expected = index == 1 ? try_compress_bytes(block, scratch) : ByteSpan(block);
-    EXPECT_EQ(to_string_view(get_encoded_block(compressed, block_count, index)),
-              to_string_view(expected));
+    EXPECT_EQ(
+        to_string_view(get_encoded_block(compressed, entry_.header.length, index * block_size)),
+        to_string_view(expected));
   }
   EXPECT_EQ(to_string_view(decompress_payload(compressed, block_count).value()),
             to_string_view(entry_.payload));
+}
+
+TEST_F(PayloadCompressionTest, ReadsAnyRange) {
+  const size_t length = entry_.header.length;
+  for (const Buffer& payload : {compress_entry(), entry_.payload}) {
+    for (size_t offset = 0; offset < length; offset += 1024) {
+      for (const size_t size : {size_t{1}, size_t{1024}, length - offset}) {
+        EXPECT_EQ(to_string_view(read_payload_range(payload, length, offset, size)),
+                  to_string_view(entry_.payload.slice(offset, size)));
+      }
+    }
+  }
 }
 
 TEST_F(PayloadCompressionTest, ReadsCommittedBytes) {

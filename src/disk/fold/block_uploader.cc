@@ -1,5 +1,6 @@
 #include "disk/fold/block_uploader.h"
 
+#include "base/compression.h"
 #include "runtime/cross_thread.h"
 
 namespace varve::disk {
@@ -11,25 +12,40 @@ struct EncodedSlice {
   std::vector<size_t> block_indexes;  // Of each object; all-zero blocks have no object.
 };
 
-EncodedSlice encode_slice(std::vector<Buffer> blocks, std::vector<Buffer> encodings) {
+// A group fills the lanes of the hash function, and is still in the processor's cache by then.
+EncodedSlice encode_slice(const std::vector<Buffer>& blocks) {
+  constexpr size_t group_block_count = 16;
+  const Buffer group_space = Buffer::allocate_aligned(group_block_count * block_size);
   EncodedSlice encoded;
-  for (size_t index = 0; index < blocks.size(); ++index) {
-    if (is_all_zero(blocks[index])) continue;
-    std::swap(blocks[encoded.block_indexes.size()], blocks[index]);
-    std::swap(encodings[encoded.block_indexes.size()], encodings[index]);
-    encoded.block_indexes.push_back(index);
+  encoded.objects.reserve(blocks.size());
+  std::vector<Buffer> contents;
+  std::vector<Buffer> encodings;
+  for (size_t index = 0; index < blocks.size(); contents.clear(), encodings.clear()) {
+    for (; index < blocks.size() && contents.size() < group_block_count; ++index) {
+      Buffer block = blocks[index];
+      Buffer encoding;
+      if (block.size() < block_size) {
+        encoding =
+            std::exchange(block, group_space.slice(contents.size() * block_size, block_size));
+        VARVE_CHECK(decompress_bytes(encoding, block.get_span()),
+                    "a compressed block with size={} has changed in memory", encoding.size());
+      }
+      if (is_all_zero(block)) continue;
+      contents.push_back(std::move(block));
+      encodings.push_back(std::move(encoding));
+      encoded.block_indexes.push_back(index);
+    }
+    std::ranges::move(store::encode_objects(contents, encodings),
+                      std::back_inserter(encoded.objects));
   }
-  encoded.objects =
-      store::encode_objects(std::span(blocks).first(encoded.block_indexes.size()), encodings);
   return encoded;
 }
 
 }  // namespace
 
-void BlockUploader::add_block(Buffer block, Hash& hash, uint32_t& stored_bytes, Buffer encoding) {
+void BlockUploader::add_block(Buffer block, Hash& hash, uint32_t& stored_bytes) {
   hash = Hash{};
   slice_.blocks.push_back(std::move(block));
-  slice_.encodings.push_back(std::move(encoding));
   slice_.destinations.push_back({&hash, &stored_bytes});
 }
 
@@ -56,10 +72,8 @@ Task<Status> BlockUploader::finish() {
 }
 
 Task<> BlockUploader::upload_slice(Slice slice) {
-  EncodedSlice encoded = co_await run_in_worker(
-      [blocks = std::move(slice.blocks), encodings = std::move(slice.encodings)]() mutable {
-        return encode_slice(std::move(blocks), std::move(encodings));
-      });
+  EncodedSlice encoded =
+      co_await run_in_worker([blocks = std::move(slice.blocks)] { return encode_slice(blocks); });
   std::vector<Hash> hashes;
   hashes.reserve(encoded.objects.size());
   for (size_t index = 0; index < encoded.objects.size(); ++index) {

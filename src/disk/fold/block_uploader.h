@@ -27,8 +27,8 @@ class BlockUploader {
       : store_(store), writer_(writer), window_(window), options_(std::move(options)) {}
 
   // By the end of finish, hash is set and the stored size is added to stored_bytes. Both must
-  // outlive the BlockUploader. encoding is the stored form of block, if the log has computed it.
-  void add_block(Buffer block, Hash& hash, uint32_t& stored_bytes, Buffer encoding = {});
+  // outlive the BlockUploader. A block that is shorter than block_size is already compressed.
+  void add_block(Buffer block, Hash& hash, uint32_t& stored_bytes);
   bool has_full_slice() const { return slice_.blocks.size() >= window_.get_slice_block_count(); }
   // Waits until the slice may start, and starts it. Returns the error of any earlier slice.
   Task<Status> start_slice();
@@ -41,7 +41,6 @@ class BlockUploader {
   };
   struct Slice {
     std::vector<Buffer> blocks;
-    std::vector<Buffer> encodings;
     std::vector<Destination> destinations;
   };
 

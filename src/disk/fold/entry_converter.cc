@@ -15,10 +15,8 @@ bool is_zeroing(Operation operation) {
 
 }  // namespace
 
-void EntryConverter::add_change(history::HistoryEntry entry, const Buffer* payload,
-                                const Buffer* compressed_payload) {
-  const Change& change =
-      changes_.emplace_back(Change{std::move(entry), payload, compressed_payload});
+void EntryConverter::add_change(history::HistoryEntry entry, const Buffer* payload) {
+  const Change& change = changes_.emplace_back(Change{std::move(entry), payload});
   if (change.entry.operation != Operation::write && !is_zeroing(change.entry.operation)) return;
   for (const uint64_t block : change.get_range().get_partial_blocks()) partial_blocks_[block];
 }
@@ -84,7 +82,8 @@ Buffer EntryConverter::get_written_bytes(const Change& change, uint64_t block) c
   const ByteRange range = change.get_range();
   const ByteRange written = range.intersect(ByteRange::from_block(block));
   if (change.payload != nullptr) {
-    return change.payload->slice(written.begin - range.begin, written.size());
+    return log::read_payload_range(*change.payload, range.size(), written.begin - range.begin,
+                                   written.size());
   }
   const Hash& hash = change.entry.block_hashes[block - range.get_first_block()];
   return replayed_blocks_.at(hash).slice(written.begin % block_size, written.size());
@@ -112,13 +111,9 @@ void EntryConverter::convert_written_block(Change& change, uint64_t block,
     partial->second = get_written_bytes(change, block);
   }
   if (change.payload == nullptr) return;
-  Buffer encoding;
-  if (change.compressed_payload != nullptr && !change.compressed_payload->empty()) {
-    encoding = log::get_encoded_block(*change.compressed_payload, range.get_block_count(),
-                                      block - range.get_first_block());
-  }
-  uploader.add_block(get_written_bytes(change, block), hash, change.stored_bytes,
-                     std::move(encoding));
+  const uint64_t offset = block * block_size - range.begin;
+  uploader.add_block(log::get_encoded_block(*change.payload, range.size(), offset), hash,
+                     change.stored_bytes);
 }
 
 void EntryConverter::convert_zeroing(Change& change, BlockUploader& uploader) {

@@ -16,9 +16,9 @@ namespace varve::disk {
 class EntryConverter {
  public:
   // The bytes of a write are payload or, if that is null, the blocks that entry.block_hashes names,
-  // which are replayed by reference. Both payloads outlive the call of convert_changes.
-  void add_change(history::HistoryEntry entry, const Buffer* payload,
-                  const Buffer* compressed_payload = nullptr);
+  // which are replayed by reference. payload may be compressed by the log, and outlives the call of
+  // convert_changes.
+  void add_change(history::HistoryEntry entry, const Buffer* payload);
   // block_map is the state before the first change.
   Task<Status> load_partial_blocks(store::ObjectStore& store, const history::BlockMap& block_map);
   Task<Status> convert_changes(BlockUploader& uploader);
@@ -28,7 +28,6 @@ class EntryConverter {
   struct Change {
     history::HistoryEntry entry;
     const Buffer* payload = nullptr;
-    const Buffer* compressed_payload = nullptr;  // From the log. It may be empty.
     uint32_t stored_bytes = 0;
 
     ByteRange get_range() const { return ByteRange::from_length(entry.offset, entry.length); }

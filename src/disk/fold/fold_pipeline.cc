@@ -224,7 +224,7 @@ Task<Status> FoldPipeline::convert_entries(DiskFold& fold, store::ObjectWriter& 
   std::vector<Hash> unmarked_hashes;
   for (auto sequence = get_next(disk.unfolded.get_folded_sequence());
        sequence <= fold.last_sequence; sequence = get_next(sequence)) {
-    const auto& [header, payload, compressed_payload] = disk.unfolded.get_entry(sequence);
+    const auto& [header, payload] = disk.unfolded.get_entry(sequence);
     if (!is_shared || !has_detached(disk.attachment_state, header.attachment_id)) {
       record_entry(fold.attachments, header, is_shared);
     }
@@ -240,8 +240,7 @@ Task<Status> FoldPipeline::convert_entries(DiskFold& fold, store::ObjectWriter& 
       writer.add_stored_objects(hashes);
       append_unmarked_hashes(payload, writer.get_gc_epoch(), unmarked_hashes);
     }
-    fold.converter.add_change(std::move(entry), header.has_reference ? nullptr : &payload,
-                              &compressed_payload);
+    fold.converter.add_change(std::move(entry), header.has_reference ? nullptr : &payload);
     if (get_value(sequence) % 64 == 0) co_await yield_if_due(Priority::fold);
   }
   // The cycle may ask the stream to mark only after this fold has dropped the entries.

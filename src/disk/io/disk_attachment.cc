@@ -205,7 +205,7 @@ class DiskAttachment final : public ReadingAttachment {
   }
 
   bool is_block_map_current(ByteRange range) override {
-    return disk_.unfolded.get_patches(range).empty() && can_serve_read();
+    return disk_.unfolded.find_patches(range, 1).empty() && can_serve_read();
   }
 
   Task<Result<BufferChain>> try_read(ByteRange range) override {
@@ -228,7 +228,7 @@ class DiskAttachment final : public ReadingAttachment {
 
   Task<Result<std::vector<exports::AllocationExtent>>> try_get_allocation(
       ByteRange range) override {
-    std::vector<Patch> patches = disk_.unfolded.get_patches(range, max_allocation_patch_count);
+    std::vector<Patch> patches = disk_.unfolded.find_patches(range, max_allocation_patch_count);
     if (patches.size() == max_allocation_patch_count) range.end = patches.back().range.end;
     auto extents = co_await read_allocation(get_block_map(), range, std::move(patches));
     if (!can_serve_read()) VARVE_CO_RETURN_IF_ERROR(co_await local_.stream->wait_for_lease());

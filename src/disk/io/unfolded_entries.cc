@@ -1,6 +1,7 @@
 #include "disk/io/unfolded_entries.h"
 
 #include "base/hash.h"
+#include "log/payload_compression.h"
 
 namespace varve::disk {
 
@@ -55,7 +56,7 @@ void UnfoldedEntries::drop_folded(SequenceNumber sequence) {
   extents_ = std::move(remaining);
 }
 
-std::vector<Patch> UnfoldedEntries::get_patches(ByteRange range, size_t max_count) {
+std::vector<Patch> UnfoldedEntries::find_patches(ByteRange range, size_t max_count) {
   index_visible_entries();
   std::vector<Patch> patches;
   for (auto extent = extents_.upper_bound(range.begin);
@@ -67,6 +68,14 @@ std::vector<Patch> UnfoldedEntries::get_patches(ByteRange range, size_t max_coun
     patch.sequence = extent->second.sequence;
     patch.is_zero = entry.header.operation != Operation::write;
     patch.has_hashes = entry.header.has_reference;
+  }
+  return patches;
+}
+
+std::vector<Patch> UnfoldedEntries::get_patches(ByteRange range) {
+  std::vector<Patch> patches = find_patches(range, SIZE_MAX);
+  for (Patch& patch : patches) {
+    const UnfoldedEntry& entry = get_entry(patch.sequence);
     if (entry.payload.empty()) continue;
     if (patch.has_hashes) {
       const uint32_t skipped_bytes = patch.range.begin - entry.header.offset;
@@ -74,7 +83,8 @@ std::vector<Patch> UnfoldedEntries::get_patches(ByteRange range, size_t max_coun
                                         patch.range.get_block_count() * sizeof(Hash));
     } else {
       patch.bytes =
-          entry.payload.slice(patch.range.begin - entry.header.offset, patch.range.size());
+          log::read_payload_range(entry.payload, entry.header.length,
+                                  patch.range.begin - entry.header.offset, patch.range.size());
     }
   }
   return patches;

@@ -13,8 +13,8 @@ namespace varve::disk {
 struct UnfoldedEntry {
   log::EntryHeader header;
   // Of a write. It is empty while the payload of a recovered entry has not been fetched.
+  // It may be compressed; see log/payload_compression.h.
   Buffer payload;
-  Buffer compressed_payload;  // See log::AppendedEntry.
 
   ByteRange get_range() const { return ByteRange::from_length(header.offset, header.length); }
   bool lacks_payload() const { return header.operation == Operation::write && payload.empty(); }
@@ -56,8 +56,10 @@ class UnfoldedEntries {
   // be past the last one, because a restore, resize or replay bypasses the log.
   void drop_folded(SequenceNumber sequence);
 
-  // Returns the first max_count visible patches within range, in address order.
-  std::vector<Patch> get_patches(ByteRange range, size_t max_count = SIZE_MAX);
+  // Returns the first max_count visible patches within range, in address order, without bytes.
+  std::vector<Patch> find_patches(ByteRange range, size_t max_count);
+  // Returns all of them, with bytes.
+  std::vector<Patch> get_patches(ByteRange range);
 
  private:
   struct Extent {

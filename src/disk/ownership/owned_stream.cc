@@ -127,7 +127,7 @@ SequenceNumber OwnedStream::append_entry(OwnedDisk& disk, log::EntryHeader heade
   header.timestamp = disk.get_next_timestamp(state_.context.clock.get_time(now).wall_time);
   log::AppendedEntry appended = state_.writer->append(header, payload, write_class);
   state_.backlog.add_entry(disk, header, appended.batch_number, now);
-  disk.append_entry({header, std::move(appended.payload), std::move(appended.compressed_payload)});
+  disk.append_entry({header, std::move(appended.payload)});
   return header.sequence;
 }
 
