@@ -20,6 +20,8 @@ record their time; [docs](../README.md#documentation) describe the present.
 - [The block map and history](map.md)
 - [The disk server](disk-server.md)
 - [Garbage collection](garbage-collection.md)
+- [Resumable collection](resumable-collection.md)
+- [When a collection cycle starts](collection-schedule.md)
 - [The NBD server and the gateway](nbd-and-gateway.md)
 - [The control plane and the command line](control-plane.md)
 - [Commands that destroy or misread](destructive-commands.md)

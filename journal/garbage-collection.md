@@ -5,7 +5,8 @@
 Blocks are shared among all disks and all their versions, a wrongly deleted one is the worst possible
 fault, and the first deployment retains 389 G entries. Reference counts would put a distributed update
 on every write and stay wrong after one lost update, so collection is mark and sweep. Its safety rests
-on the epoch alone: no timeout or grace period takes part.
+on the epoch alone: no timeout or grace period takes part. [Resumable collection](resumable-collection.md) later
+replaced the shares by tasks.
 
 ## Walking shared layers once
 
@@ -37,16 +38,11 @@ its garbage for one cycle, which is a warning. A worker that fails loses its sha
 and sweeps are polled every second rather than awaited with a long timeout, so a dead worker is noticed
 in seconds, and a walk without a coordinator stops after 30 s.
 
-## Pace and schedule
+## Pace
 
-A worker sleeps between batches for a rate of at most 4 M marks per second, or 0.5 M if its event
-loop was busy during the last sleep. At full scale a node has 2.6 G marks, so marking takes at least
-11 to 87 minutes (computed). Epochs are at least 3 s apart, whichever node begins them, so a fold
-that loses one race can probe and commit before the next.
-
-A cycle runs 16 to 32 times per retention, after growth by half and by 4 GiB, when a node's free
-space has halved, and within seconds when a node is full. A fixed threshold of free space was rejected:
-a cluster that stays below it would collect without pause.
+A worker sends at most 4 M marks per second, at a priority below that of clients. Epochs are at least 3 s
+apart, whichever node begins them, so a fold that loses one race can probe and commit before the next.
+[The schedule](collection-schedule.md) has its own entry.
 
 ## Rules
 
@@ -54,8 +50,6 @@ a cluster that stays below it would collect without pause.
 |---|---|---|
 | `gc.publish_requires_epoch` | `AFoldThatAWholeCycleOvertakesPutsItsObjectsAgain` | the published head has been swept |
 | `gc.mark_restore_entries` | `MarksTheBlocksOfARestoreWhoseSourceHasExpired` | restored blocks are swept |
-| `gc.mark_shadowed_entries` | `MarksTheBlocksOfALayerThatOneCloneShadowsAndAnotherReads` | the second clone loses its layer |
-| `gc.visited_key_has_kind_and_mode` | `MarksTheBlocksOfALayerThatWasFirstVisitedForItsPages` | the layer's blocks are not walked |
 | `gc.abort_on_unreadable_object` | `AnyUnreadableObjectAbortsTheWalk` | what the object refers to is swept |
 | `gc.end_marker_follows_all_marks` | `WithholdsTheEndMarkerAfterALostBatch` | a node may sweep without a batch |
 
@@ -81,11 +75,6 @@ A retention of minutes is needed to show the ratio that the schedule aims at. On
 
 ## Limits
 
-- One disk is walked by one worker. A disk that took 60,000 writes per second for 72 hours would
-  take over an hour, and the cycle would wait for it. The worker reads eight intervals at a time,
-  since one after another took 692 s for 100 M entries at 3 ms per round trip. A test's history, with
-  three intervals per page, went from 655 round trips to 264; the 100 M were not measured again.
-- Two coordinators are safe but end each other's cycles; each gives up after three attempts.
 - The schedule follows the cluster's retention. A disk with a shorter one is collected later.
 
 ## Sources

@@ -113,13 +113,19 @@ build/sanitize/bin/varve_simulate 1 --count 20 --without-rule GUARD        # ran
 | | `store.mark_on_put_and_probe` | `store`: `MarksEveryPutAndProbeAfterLearningOfTheEpoch` | [store-packs-and-index](store-packs-and-index.md) |
 | | `store.relocation_keeps_mark` | `store`: `KeepsMarksThroughCompaction` | [store-packs-and-index](store-packs-and-index.md) |
 | | `store.newer_epoch_ends_cycle` | `store`: `EndsACycleAtANewerEpoch` | [store-packs-and-index](store-packs-and-index.md) |
-| A node that started after an epoch began skips its cycle. | `store.skip_cycle_older_than_process` | `store`: `SkipsACycleThatBeganBeforeTheProcess` | [store-packs-and-index](store-packs-and-index.md) |
-| Shadowed entries are marked. | `gc.mark_shadowed_entries` | `gc`: `MarksTheBlocksOfALayerThatOneCloneShadowsAndAnotherReads` | [garbage-collection](garbage-collection.md) |
-| The visited set is keyed by kind, hash and mode. | `gc.visited_key_has_kind_and_mode` | `gc`: `MarksTheBlocksOfALayerThatWasFirstVisitedForItsPages` | [garbage-collection](garbage-collection.md) |
-| An unreadable object aborts the cycle. | `gc.abort_on_unreadable_object` | `gc`: `AnyUnreadableObjectAbortsTheWalk` | [garbage-collection](garbage-collection.md) |
-| A node sweeps only if it subscribed before marking and has every end marker. | `store.subscribe_before_marking` | `store`: `SweepsOnlyIfSubscribedBeforeMarking` | [store-packs-and-index](store-packs-and-index.md) |
-| | `store.sweep_requires_end_markers` | `store`: `SweepsOnlyWithEveryEndMarker` | [store-packs-and-index](store-packs-and-index.md) |
+| The mark of a put or probe survives a restart, or the node sweeps nothing in that epoch. | `store.save_marks_before_replying` | `store`: `SavesTheMarkOfAnOldObjectBeforeReplying` | [resumable-collection](resumable-collection.md) |
+| | `store.restart_marks_new_locations` | `store`: `KeepsTheNewObjectsOfAnEarlierProcess` | [resumable-collection](resumable-collection.md) |
+| | `store.lost_marks_mark_all` | `store`: `SweepsNothingInAnEpochWhosePutMarksAreDamaged` | [resumable-collection](resumable-collection.md) |
+| | `store.unsaved_marks_remove_file` | `store`: `RemovesTheFileIfAFullDeviceCannotSaveAMark` | [resumable-collection](resumable-collection.md) |
+| A rollback of such marks is repaired or detected before the sweep. | `store.sweep_follows_comparison` | `gc`: `ARestartedNodeSweepsOnlyAfterMergingTheMarksOfItsPeers` | [resumable-collection](resumable-collection.md) |
+| | `store.restart_detects_lost_marks` | `gc`: `EtcdRevealsTheLossOfAnOlderMark` | [resumable-collection](resumable-collection.md) |
+| An unreadable object suspends the cycle. | `gc.abort_on_unreadable_object` | `gc`: `AnyUnreadableObjectAbortsTheWalk` | [garbage-collection](garbage-collection.md) |
+| A node sweeps only if it has every mark and end marker. | `store.sweep_requires_end_markers` | `store`: `SweepsOnlyWithEveryEndMarker` | [store-packs-and-index](store-packs-and-index.md) |
 | | `gc.end_marker_follows_all_marks` | `gc`: `WithholdsTheEndMarkerAfterALostBatch` | [garbage-collection](garbage-collection.md) |
+| | `store.restart_ends_running_tasks` | `store`: `RefusesTheEndMarkerOfATaskThatBeganBeforeARestart` | [resumable-collection](resumable-collection.md) |
+| | `store.truncate_damaged_marks` | `store`: `DiscardsTheEndMarkersThatFollowDamagedMarks` | [resumable-collection](resumable-collection.md) |
+| A coordinator knows every restored layer that a finished task has found. | `gc.findings_precede_end_markers` | `gc`: `AreSavedBeforeTheEndMarkers` | [resumable-collection](resumable-collection.md) |
+| | `gc.read_work_at_own_revision` | `gc`: `AreNotLostByAStaleRead` | [resumable-collection](resumable-collection.md) |
 | Condemning is atomic with checking the mark, and the object is then absent. | `store.condemn_atomically` | `store`: `ChecksMarksAtomicallyWithCondemning` | [store-packs-and-index](store-packs-and-index.md) |
 | | `store.condemned_is_absent` | `store`: `TreatsCondemnedObjectsAsAbsent` | [store-packs-and-index](store-packs-and-index.md) |
 | A pack is deleted only after its survivors are durable. | `store.delete_pack_after_copies_are_durable` | `store`: `DeletesAPackOnlyAfterItsSurvivorsAreDurable` | [store-packs-and-index](store-packs-and-index.md) |

@@ -82,9 +82,7 @@ Each test in `tests/store/local_store_rules_test.cc` passes with its rule and fa
 | `sync_recovered_packs` | `SyncsThePacksOfAKilledProcess` |
 | `mark_on_put_and_probe` | `MarksEveryPutAndProbeAfterLearningOfTheEpoch` |
 | `relocation_keeps_mark` | `KeepsMarksThroughCompaction` |
-| `skip_cycle_older_than_process` | `SkipsACycleThatBeganBeforeTheProcess` |
 | `newer_epoch_ends_cycle` | `EndsACycleAtANewerEpoch` |
-| `subscribe_before_marking` | `SweepsOnlyIfSubscribedBeforeMarking`, `IgnoresLateDuplicatesOfAFinishedCycle` |
 | `sweep_requires_end_markers` | `SweepsOnlyWithEveryEndMarker` |
 | `condemned_is_absent` | `TreatsCondemnedObjectsAsAbsent` |
 | `condemn_atomically` | `ChecksMarksAtomicallyWithCondemning` |

@@ -85,7 +85,7 @@ def main() -> None:
             list(pool.map(lambda index: fill_disk(cluster, index, write_count),
                           range(FILLED_DISK_COUNT)))
         with cluster.spawn_varve(
-                "bench", "--disks", 100, "--disk-size", "4M", "--data", "compressible", "--rate",
+                "bench", "--disks", 25, "--disk-size", "16M", "--data", "compressible", "--rate",
                 arguments.rate, "--duration", "24h", "--connect", cluster.gateway_path) as load:
             try:
                 cluster.run_varve("cluster", "gc")

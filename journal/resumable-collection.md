@@ -1,0 +1,53 @@
+# Resumable collection
+
+## Problem
+
+A cycle had its roots in the controller's memory and its marks in the nodes'. It started over when the controller failed, and a
+node that restarted skipped it. Under faults that recur faster than a cycle ends, nothing was reclaimed, and
+[one run](faults-on-real-machines.md) filled its cluster. At 200 nodes a cycle takes hours, so some restart is certain.
+
+## Decision
+
+| state | where it is saved | a restart costs |
+|---|---|---|
+| roots, and the restored layers that walks find | etcd, under `gc/work/` | reading the heads again |
+| marks of the walk | each receiver appends them to a file, 8 bytes each, and syncs at a task's end marker | loading the file, and the tasks that were running |
+| marks of puts and probes | another file, synced before the reply | nothing |
+| progress of the sweep | the first file, by partition | one range of the index |
+
+- The tasks are a function of the roots, and a task's id is a digest of its walks. A new controller computes the same ones and
+  asks each node which end markers it has, so etcd sees no write per task.
+- Long histories and large layers are split by key range. Each worker has about 32 tasks, of at most 64 M marks.
+- Only a put or probe of an object that is older than the epoch writes a record. After a restart every newer location counts
+  as marked, so unique data costs no extra sync.
+- Saving the Bloom filters instead of the marks was rejected on paper: they are 26 GB per node at full scale, and each task
+  changes all of their pages.
+- A step waits for a failed node for a quarter of the cycle's age, within 2 s and 30 min. In the simulator a half made cycles
+  too long, and an eighth left out nodes that were only restarting.
+
+## Rollbacks
+
+The marks of a walk are facts about fixed roots, so any prefix of that file is valid. The marks of puts are not: three owners
+that are rolled back one after another would each sweep an object that a later root needs. A restarted node therefore sweeps a
+partition only after [its peers have compared their recent puts](store-rollback.md) with it, which marks those. For older marks
+each node publishes its count in etcd, and one that finds fewer in its file counts everything as marked for that epoch.
+
+`spec/gc_epoch.pml` now has saved marks, restarts and a successor of the coordinator: 8.2 M states. `spec/gc_rollback.pml` has the
+rollbacks. Its counterexamples showed that a peer must publish its own count before it ends a comparison, and must probe all owners.
+[Safety rules](safety-rules.md) lists the guards and their tests.
+
+## Missing objects
+
+Repair compares the copies that exist, so an object without any went unnoticed. A lookup for each reference would cost far more
+than the cycle. Instead the sweep inserts the marked objects that it finds into a second filter. If that lacks a bit of the first,
+the node lacks a marked object of that partition. If no node has them all, the next cycle looks up each reference into that
+partition, and names the disks. `cluster scrub` has a cycle do so for all partitions.
+
+## Idle disks and full clusters
+
+- The merge of an attached disk was installed only by its next fold, so an idle disk kept what it had trimmed. Maintenance now
+  installs it.
+- Each cycle has the streams mark the objects of their unpublished folds and merges, so frequent cycles no longer restart those.
+- A trim needs no block, so a full cluster accepts it, from the reserve for folds.
+- `disk delete` no longer needs a fold: the deleted disk keeps its owner until there is space. A purge or an undelete before
+  then fences that owner's stream.
