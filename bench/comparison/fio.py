@@ -6,12 +6,15 @@ import re
 import signal
 import subprocess
 import threading
+import time
 from dataclasses import dataclass
+from operator import sub
+from pathlib import Path
 
 from comparison.report import Metrics
-from comparison.system import DISK_COUNT, Deployment, System
+from comparison.system import DISK_COUNT, Deployment, System, read_cpu_seconds
 
-JOB_SYNTAX = "PATTERN-SIZE-DISKSxDEPTH[-kill|-pause][:SECONDS]"
+JOB_SYNTAX = "PATTERN-SIZE-DISKSxDEPTH[@RATE][-kill|-pause][:SECONDS]"
 FAULT_SIGNALS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP}
 
 
@@ -22,6 +25,7 @@ class Job:
     block_size: str
     disk_count: int
     queue_depth: int  # Per disk.
+    rate: int | None  # Poisson arrivals per second, over all disks; None is a closed loop.
     # Goes to one storage server halfway through the job. fio waits for its outstanding requests,
     # so the highest latency includes the whole stall, however short the job is.
     fault_signal: signal.Signals | None
@@ -33,12 +37,14 @@ class Job:
 
     @staticmethod
     def parse(text: str) -> "Job":
-        match = re.fullmatch(r"((\w+)-(\w+)-(\d+)x(\d+)(?:-(kill|pause))?)(?::(\d+))?", text)
+        match = re.fullmatch(
+            r"((\w+)-(\w+)-(\d+)x(\d+)(?:@(\d+))?(?:-(kill|pause))?)(?::(\d+))?", text)
         if not match:
             raise ValueError(f"job={text} does not match {JOB_SYNTAX}")
-        name, pattern, block_size, disk_count, queue_depth, fault, seconds = match.groups()
+        name, pattern, block_size, disk_count, queue_depth, rate, fault, seconds = match.groups()
         return Job(name, pattern, block_size, int(disk_count), int(queue_depth),
-                   FAULT_SIGNALS.get(fault), int(seconds) if seconds else None)
+                   int(rate) if rate else None, FAULT_SIGNALS.get(fault),
+                   int(seconds) if seconds else None)
 
 
 PREFILL_JOB = Job.parse(f"write-4m-{DISK_COUNT}x2")
@@ -52,6 +58,8 @@ def create_fio_command(deployment: Deployment, job: Job, seconds: int) -> list[s
         # With the random map, a pass reads each block once, so that no read finds it cached.
         f"--norandommap={int(not job.is_read)}",
     ]
+    if job.rate:
+        command += [f"--rate_iops={job.rate // job.disk_count}", "--rate_process=poisson"]
     if seconds > 0:
         command += [f"--runtime={seconds}", f"--time_based={int(not job.is_read)}"]
     for index, options in enumerate(deployment.fio_options_per_disk[:job.disk_count]):
@@ -76,6 +84,17 @@ def run_fio(deployment: Deployment, job: Job, seconds: int) -> Metrics:
     }
 
 
+def read_cpu_times(deployment: Deployment) -> tuple[float, float, float]:
+    """Returns the CPU seconds of the servers, of the clients, and of the machine, with steal."""
+    user, nice, system, _, _, irq, soft_irq, steal = map(
+        int, Path("/proc/stat").read_text().split()[1:9])
+    own_times = os.times()
+    return (read_cpu_seconds(deployment.server_pids),
+            read_cpu_seconds(deployment.client_pids) + own_times.children_user
+            + own_times.children_system,
+            (user + nice + system + irq + soft_irq + steal) / os.sysconf("SC_CLK_TCK"))
+
+
 def measure_job(system: System, deployment: Deployment, job: Job, seconds: int) -> Metrics:
     """Runs job for seconds, or for one pass if that is zero. CPU counts until system is idle."""
     if job.fault_signal:
@@ -87,10 +106,16 @@ def measure_job(system: System, deployment: Deployment, job: Job, seconds: int) 
             return {"max_ms": run_fio(deployment, job, seconds)["max_ms"]}
         finally:
             timer.cancel()
-    initial_cpu_seconds = deployment.read_cpu_seconds()
+    start_time, initial_times = time.monotonic(), read_cpu_times(deployment)
     metrics = run_fio(deployment, job, seconds)
+    server_seconds, client_seconds, machine_seconds = map(
+        sub, read_cpu_times(deployment), initial_times)
+    other_seconds = max(machine_seconds - server_seconds - client_seconds, 0)
+    other_core_count = other_seconds / (time.monotonic() - start_time)
     if not job.is_read:
         system.wait_until_idle()
-    cpu_seconds = deployment.read_cpu_seconds() - initial_cpu_seconds
-    metrics["requests_per_cpu_second"] = metrics.pop("request_count") / cpu_seconds
-    return metrics
+        server_seconds = read_cpu_seconds(deployment.server_pids) - initial_times[0]
+    request_count = metrics.pop("request_count")
+    return metrics | {"requests_per_cpu_second": request_count / server_seconds,
+                      "client_us_per_request": 1e6 * client_seconds / request_count,
+                      "other_core_count": other_core_count}

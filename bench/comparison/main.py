@@ -42,7 +42,7 @@ def parse_arguments() -> argparse.Namespace:
 
 
 def create_systems(arguments: argparse.Namespace) -> list[System]:
-    systems: list[System] = [VarveSystem(name, binary, arguments.base_port)
+    systems: list[System] = [VarveSystem(name, binary, arguments)
                              for name, binary in get_binaries(arguments).items()]
     if not arguments.no_ceph:
         systems.append(CephSystem(arguments.base_port))
@@ -84,7 +84,7 @@ def main() -> None:
     arguments = parse_arguments()
     arguments.directory.mkdir(parents=True, exist_ok=True)
     sweep_names = [job.name for job in arguments.jobs
-                   if job.name.startswith("randwrite-4k-") and not job.fault_signal]
+                   if job.name.startswith("randwrite-4k-") and not (job.fault_signal or job.rate)]
     with Results(arguments.output) as results:
         try:
             for _, system in product(range(arguments.rounds), create_systems(arguments)):

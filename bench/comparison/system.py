@@ -15,6 +15,11 @@ def read_cpu_tick_count(pid: int) -> int:
     return int(fields[11]) + int(fields[12])
 
 
+def read_cpu_seconds(pids: list[int]) -> float:
+    """Returns the user and system time of the processes."""
+    return sum(map(read_cpu_tick_count, pids)) / os.sysconf("SC_CLK_TCK")
+
+
 @dataclass(frozen=True)
 class Deployment:
     """How fio reaches the disks of a running system, and which processes serve them."""
@@ -22,10 +27,7 @@ class Deployment:
     server_pids: list[int]  # The last one is a storage server, which fault jobs kill or pause.
     fio_options_per_disk: list[dict[str, str]]
     fio_environment: dict[str, str] = field(default_factory=dict)
-
-    def read_cpu_seconds(self) -> float:
-        """Returns the user and system time of all server processes."""
-        return sum(map(read_cpu_tick_count, self.server_pids)) / os.sysconf("SC_CLK_TCK")
+    client_pids: list[int] = field(default_factory=list)  # Between fio and the servers.
 
 
 class System(ABC):
