@@ -152,8 +152,10 @@ Task<Status> Node::start_store_role() {
   options.local_store.scheduler.get_last_append_time = [this] { return last_append_time_.load(); };
   VARVE_CO_ASSIGN_OR_RETURN(store_node_,
                             co_await store::StoreNode::open(context, server, std::move(options)));
+  store::StoreClientOptions client_options = options_.store_client;
+  client_options.read_priority = Priority::marking;
   store::StoreClient& store =
-      store_loop_->create_store_client(context, object_cache_, options_.store_client);
+      store_loop_->create_store_client(context, object_cache_, client_options);
   gc_service_.emplace(context, server, store, *store_node_, options_.control.gc);
   co_return server.listen(options_.record.store_address());
 }
@@ -167,8 +169,9 @@ Task<disk::DiskService::Thread> Node::open_store_client(NodeLoop& loop, NodeLoop
   if (store_loop_) {
     context.rpc.add_local_server(options_.record.store_address(), store_loop_->get_rpc_server());
   }
-  store::StoreClient& store =
-      loop.create_store_client(context, object_cache_, options_.store_client);
+  store::StoreClientOptions options = options_.store_client;
+  if (upload_loop == nullptr) options.read_priority = Priority::fold;
+  store::StoreClient& store = loop.create_store_client(context, object_cache_, options);
   if (upload_loop != nullptr)
     store.delegate_puts(upload_loop->get_store_client(), upload_loop->get_tasks());
   co_return disk::DiskService::Thread{context, store};

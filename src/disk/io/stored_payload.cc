@@ -5,12 +5,13 @@
 
 namespace varve::disk {
 
-Task<Result<Buffer>> store_payload(store::ObjectStore& store, Buffer payload, GcEpoch gc_epoch) {
+Task<Result<Buffer>> store_payload(store::ObjectStore& store, Buffer payload, GcEpoch gc_epoch,
+                                   bool is_pipelined) {
   std::vector<Hash> hashes(payload.size() / block_size);
   uint32_t stored_bytes = 0;
   store::ObjectWriter writer(store, gc_epoch);
   UploadWindow window;
-  BlockUploader uploader(store, writer, window, {});
+  BlockUploader uploader(store, writer, window, {.is_pipelined = [=] { return is_pipelined; }});
   for (size_t index = 0; index < hashes.size(); ++index) {
     uploader.add_block(payload.slice(index * block_size, block_size), hashes[index], stored_bytes);
     if (uploader.has_full_slice()) VARVE_CO_RETURN_IF_ERROR(co_await uploader.start_slice());

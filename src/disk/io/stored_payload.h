@@ -17,7 +17,8 @@ struct ReferenceHeader {
 static_assert(sizeof(ReferenceHeader) + sizeof(Hash) == log::get_reference_size(block_size));
 
 // Puts payload, which consists of whole blocks, and returns the reference to it.
-Task<Result<Buffer>> store_payload(store::ObjectStore& store, Buffer payload, GcEpoch gc_epoch);
+Task<Result<Buffer>> store_payload(store::ObjectStore& store, Buffer payload, GcEpoch gc_epoch,
+                                   bool is_pipelined);
 
 ReferenceHeader get_reference_header(ByteSpan reference);
 std::span<const Hash> get_reference_hashes(ByteSpan reference);

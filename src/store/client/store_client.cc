@@ -177,6 +177,12 @@ Task<Status> StoreClient::rewrite_objects(std::span<const Hash> hashes, GcEpoch 
 
 Task<Result<std::vector<Buffer>>> StoreClient::get_many(std::vector<Hash> hashes,
                                                         CachePolicy cache_policy) {
+  if (delegate_ != nullptr && cache_policy == CachePolicy::bypass) {
+    co_return co_await run_on(delegate_->context_.runtime, *delegate_tasks_,
+                              [delegate = delegate_, hashes = std::move(hashes)]() mutable {
+                                return delegate->get_many(std::move(hashes), CachePolicy::bypass);
+                              });
+  }
   const auto receiver = std::make_shared<ObjectFetcher::Receiver>();
   receiver->contents.resize(hashes.size());
   for (size_t index = 0; index < hashes.size(); ++index) {

@@ -24,8 +24,8 @@ class StoreClient : public ObjectStore {
   bool is_full() const override;
   uint64_t estimate_headroom_per_node() const override;
 
-  // From now on, puts run on the loop of delegate as members of delegate_tasks, so that copying
-  // their bytes into sockets does not delay this loop. Cancelling such a put does not stop it.
+  // From now on, puts and gets that bypass the cache run on the loop of delegate as members of
+  // delegate_tasks, so that they do not delay this loop. Cancelling one does not stop it.
   void delegate_puts(StoreClient& delegate, TaskGroup& delegate_tasks) {
     delegate_ = &delegate;
     delegate_tasks_ = &delegate_tasks;

@@ -1,10 +1,12 @@
 #pragma once
 
+#include "base/priority.h"
 #include "base/units.h"
 
 namespace varve::store {
 
 struct StoreClientOptions {
+  Priority read_priority = Priority::client;  // The highest that a read has.
   // A request is late after the node's smoothed latency plus four deviations, but at least this.
   Duration min_get_hedge_delay = 10ms;
   Duration min_put_hedge_delay = 250ms;

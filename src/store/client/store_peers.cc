@@ -37,9 +37,14 @@ Task<Result<std::vector<EncodedObject>>> StorePeers::get(Request request,
 Task<Result<std::vector<EncodedObject>>> StorePeers::read(Request request, rpc::Method method,
                                                           BufferChain payload,
                                                           uint64_t object_count) {
-  VARVE_CO_ASSIGN_OR_RETURN(const Buffer response,
-                            co_await call(request, get_peer(request.node_id).reads, object_count,
-                                          method, std::move(payload)));
+  request.priority = std::max(request.priority, options_.read_priority);
+  // A read that yields to clients takes as long as a put, which says nothing about their reads.
+  const bool is_awaited = request.priority == Priority::client;
+  Peer& peer = get_peer(request.node_id);
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const Buffer response,
+      co_await call(request, is_awaited ? peer.reads : peer.writes,
+                    object_count * (is_awaited ? 1 : block_size), method, std::move(payload)));
   co_return parse_object_list(response);
 }
 
