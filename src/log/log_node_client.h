@@ -56,6 +56,8 @@ Task<Status> call_nodes_with_hedging(std::vector<NodeId> nodes, size_t required_
     } else if (calls.empty()) {
       co_return make_error(StatusCode::kUnavailable, "{} of {} required log nodes succeeded{}",
                            success_count, required_count, errors);
+    } else if (call_count == nodes.size()) {
+      co_await is_call_finished.wait();
     } else if (!co_await is_call_finished.wait_for(hedge_delay)) {
       ++allowed_call_count;
     }
