@@ -30,6 +30,7 @@ class Sample:
     device_bytes: int
     write_count: float
     mark_count: float
+    compacted_bytes: float
 
 
 def compute_disk_count(rate: int, retention_seconds: int) -> int:
@@ -43,7 +44,8 @@ def take_sample(cluster: Cluster) -> Sample:
         sum(member["cpu_seconds"] or 0 for member in status["nodes"]),
         sum(node["device_bytes_written"] or 0 for node in status["nodes"]),
         *(sum(cluster.read_counter(name, status))
-          for name in ("varve_writes_total", "varve_gc_marks_total")))
+          for name in ("varve_writes_total", "varve_gc_marks_total",
+                       "varve_store_compaction_copied_bytes_total")))
 
 
 def compute_mean_p99(report: Any, warmup_seconds: int, start_time: float, end_time: float) -> float:
@@ -61,6 +63,8 @@ def summarize_period(samples: list[Sample]) -> Metrics:
         "node_us_per_write": 1e6 * (last.cpu_seconds - first.cpu_seconds) / write_count,
         "device_bytes_per_client_byte":
             (last.device_bytes - first.device_bytes) / write_count / BLOCK_SIZE,
+        "compacted_bytes_per_client_byte":
+            (last.compacted_bytes - first.compacted_bytes) / write_count / BLOCK_SIZE,
         "marks_per_write": (last.mark_count - first.mark_count) / write_count,
         "stored_mebibytes": mean(sample.stored_bytes for sample in samples) / MEBIBYTE,
         "growth_mebibytes_per_second": linear_regression(

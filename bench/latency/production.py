@@ -111,6 +111,8 @@ def main() -> None:
                 range(arguments.rounds), jobs.items(), get_binaries(arguments).items()):
             has_small_caches = arguments.tls and PREFILLED in options
             up_arguments = ["--cache-size", READ_CACHE_SIZE] if has_small_caches else []
+            if scenario == "repair":  # Five nodes remain, so stripes keep their code.
+                up_arguments += ["--nodes", "6"]
             if scenario == "aged":
                 up_arguments += ["--retention", f"{arguments.retention_seconds}s"]
             with (results.tolerate_failure(job_name, system_name),

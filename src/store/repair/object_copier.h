@@ -1,8 +1,8 @@
 #pragma once
 
-#include "base/metrics.h"
 #include "store/client/store_peers.h"
 #include "store/engine/local_store.h"
+#include "store/repair/repair_progress.h"
 #include "store/server/store_node_options.h"
 
 namespace varve::store {
@@ -50,8 +50,7 @@ class ObjectCopier {
   Semaphore batch_slots_;
   uint64_t sent_bytes_ = 0;
   uint64_t probed_object_count_ = 0;
-  prometheus::Counter& repaired_bytes_ = get_counter(
-      "varve_store_repaired_bytes_total", "Bytes sent for repair, handoff and rebalancing.");
+  prometheus::Counter& repaired_bytes_ = get_repaired_bytes_counter();
 };
 
 }  // namespace varve::store

@@ -9,9 +9,6 @@ namespace varve::store {
 
 namespace {
 
-// The weight that each step leaves to the earlier ones in the estimated rate.
-constexpr double rate_decay = 0.9;
-
 Task<Result<bool>> has_objects(LocalStore& store, PartitionIndex partition) {
   for (std::optional<uint64_t> cursor = 0; cursor;) {
     VARVE_CO_ASSIGN_OR_RETURN(const HashPage page,
@@ -51,15 +48,6 @@ Repairer::Repairer(meta::NodeContext context, LocalStore& store, PlacementView& 
 void Repairer::start() {
   if (store_.get_usage().object_count > 0) tasks_.spawn(adopt_unlisted_partitions());
   tasks_.spawn(repair_continuously());
-}
-
-RepairProgress Repairer::estimate_progress() const {
-  RepairProgress progress{.remaining_bytes = estimate_remaining_bytes()};
-  if (completed_bytes_ >= 1) {
-    const auto time = working_time_ * (progress.remaining_bytes / completed_bytes_);
-    progress.remaining_time = duration_cast<Duration>(std::min<decltype(time)>(time, 365 * 24h));
-  }
-  return progress;
 }
 
 uint64_t Repairer::estimate_remaining_bytes() const {
@@ -173,9 +161,7 @@ Task<> Repairer::repair_ranges(const PartitionTable& table, std::vector<RangeRef
     }
     const uint64_t completed_bytes = subtract_saturating(initial_bytes, estimate_remaining_bytes());
     if (completed_bytes == 0) continue;
-    completed_bytes_ = completed_bytes_ * rate_decay + completed_bytes;
-    working_time_ =
-        working_time_ * rate_decay + (context_.runtime.get_monotonic_time() - start_time);
+    rate_.record_work(completed_bytes, context_.runtime.get_monotonic_time() - start_time);
   }
 }
 

@@ -8,12 +8,6 @@
 
 namespace varve::store {
 
-// Estimates of a node's outstanding repair and rebalancing.
-struct RepairProgress {
-  uint64_t remaining_bytes = 0;
-  std::optional<Duration> remaining_time;  // Unknown until some of the work is done.
-};
-
 // Copies a store node's partitions to their owners, or hands them off. Repair, rebalancing, the
 // return of stand-in copies and the comparison after a restart are all this one process.
 // Invariant: it does not probe for work that cannot finish, since probes keep garbage alive.
@@ -25,7 +19,9 @@ class Repairer {
            const StoreNodeOptions& options);
 
   void start();
-  RepairProgress estimate_progress() const;
+  RepairProgress estimate_progress() const {
+    return rate_.estimate_progress(estimate_remaining_bytes());
+  }
 
  private:
   using Targets = std::bitset<target_count>;
@@ -65,9 +61,7 @@ class Repairer {
   ObjectCopier& copier_;
   const StoreNodeOptions& options_;
   PartitionRepairs repairs_;
-  // Decaying sums over the recent steps.
-  double completed_bytes_ = 0;
-  std::chrono::duration<double> working_time_{};
+  RepairRate rate_;
   TaskGroup tasks_;
 };
 

@@ -37,7 +37,8 @@ struct StoreNode::Components {
     report.set_repaired_bytes(copier.get_sent_bytes());
     report.set_requested_object_count(service.get_requested_object_count());
     report.set_probed_object_count(copier.get_probed_object_count());
-    const RepairProgress progress = repairer.estimate_progress();
+    RepairProgress progress = repairer.estimate_progress();
+    progress.add_progress(stripes.repairer.estimate_progress());
     report.set_remaining_repair_bytes(progress.remaining_bytes);
     if (progress.remaining_time) {
       report.set_remaining_repair_seconds(ceil<std::chrono::seconds>(*progress.remaining_time) /

@@ -4,6 +4,7 @@
 
 #include "base/metrics.h"
 #include "base/safety_rule.h"
+#include "store/repair/repair_progress.h"
 
 namespace varve::store {
 
@@ -127,6 +128,11 @@ Task<Result<BufferChain>> StoreService::get_objects(Request& request) {
   requested_object_count_ += hashes.size();
   VARVE_CO_ASSIGN_OR_RETURN(auto objects, co_await store_.get_or_locate(
                                               std::move(hashes), request.header.get_priority()));
+  if (request.header.get_priority() == Priority::repair) {
+    uint64_t byte_count = 0;
+    for (const EncodedObject& object : objects) byte_count += object.bytes.size();
+    get_repaired_bytes_counter().Increment(static_cast<double>(byte_count));
+  }
   co_return encode_object_list(std::move(objects));
 }
 

@@ -70,6 +70,19 @@ StripeReport StripeRepairer::create_report() {
   return report;
 }
 
+RepairProgress StripeRepairer::estimate_progress() const {
+  const std::vector<StripeGroup>& groups = placement_.get_table()->groups;
+  uint64_t source_count = 0;
+  for (const auto& [index, state] : states_) {
+    if (state.missing_fragment_count == 0 || !groups[index].has_member(context_.node_id)) continue;
+    source_count += state.missing_fragment_count * groups[index].code.data_count;
+  }
+  const uint64_t mean_size = restored_fragment_count_ == 0
+                                 ? max_object_size / 2
+                                 : restored_bytes_ / restored_fragment_count_;
+  return rate_.estimate_progress(source_count * mean_size);
+}
+
 Task<Status> StripeRepairer::check_group(GroupIndex group_index) {
   const std::shared_ptr<const PartitionTable> table = placement_.get_table();
   if (!table->groups[group_index].has_member(context_.node_id)) co_return Status();
@@ -80,6 +93,7 @@ Task<> StripeRepairer::repair_continuously() {
   while (true) {
     observe_losses();
     const std::shared_ptr<const PartitionTable> table = placement_.get_table();
+    last_progress_time_ = context_.runtime.get_monotonic_time();
     for (const Scope scope : {Scope::endangered_stripes, Scope::all_stripes}) {
       const Status status = co_await attempt_each_concurrently(
           table->groups.size(), max_concurrent_group_count,
@@ -98,10 +112,12 @@ Task<Status> StripeRepairer::repair_group(const PartitionTable& table, GroupInde
   const uint64_t invalidation_count = state.invalidation_count;
   Status status;
   if (get_redundancy(table, group_index) != Redundancy::complete) {
+    if (scope == Scope::endangered_stripes) state.missing_fragment_count = 0;
     const Result<Redundancy> redundancy = co_await synchronize_group(table, group_index, scope);
     if (state.invalidation_count != invalidation_count) co_return Status();
     state.compared_version = table.version;
     state.redundancy = redundancy.value_or(Redundancy::incomplete);
+    if (state.redundancy != Redundancy::incomplete) state.missing_fragment_count = 0;
     status = redundancy.status();
   }
   if (scope == Scope::all_stripes && needs_handoff(table, group_index)) {
@@ -157,7 +173,9 @@ Task<Result<StripeRepairer::Redundancy>> StripeRepairer::synchronize_page(
     } else if (scope == Scope::endangered_stripes &&
                inventory.count_fragments() + 1 >= group.code.get_width()) {
       redundancy = Redundancy::incomplete;
+      ++states_[id.group_index].missing_fragment_count;
     } else {
+      if (scope == Scope::endangered_stripes) ++states_[id.group_index].missing_fragment_count;
       incomplete_stripes.emplace_back(inventory.count_fragments(), id);
     }
   }
@@ -200,6 +218,12 @@ Task<Status> StripeRepairer::restore_fragment(const PartitionTable& table, Fragm
     invalidate_group(group_index);
   }
   ++restored_fragment_count_;
+  restored_bytes_ += fragment.size();
+  uint64_t& missing_count = states_[group_index].missing_fragment_count;
+  missing_count = subtract_saturating(missing_count, 1);
+  const MonotonicTime now = context_.runtime.get_monotonic_time();
+  rate_.record_work(fragment.size() * code.data_count,
+                    now - std::exchange(last_progress_time_, now));
   restored_bytes.Increment(static_cast<double>(fragment.size()));
   co_return Status();
 }

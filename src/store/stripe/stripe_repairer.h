@@ -1,6 +1,7 @@
 #pragma once
 
 #include "store/engine/local_store.h"
+#include "store/repair/repair_progress.h"
 #include "store/server/store_node_options.h"
 #include "store/store_records.pb.h"
 #include "store/stripe/fragment_client.h"
@@ -20,6 +21,7 @@ class StripeRepairer {
   // Makes the group count as unrepaired until it has been compared again.
   void invalidate_group(GroupIndex group_index);
   StripeReport create_report();
+  RepairProgress estimate_progress() const;
   // Compares a group that counts as complete, in case a loss has gone unnoticed.
   Task<Status> check_group(GroupIndex group_index);
   uint64_t get_restored_fragment_count() const { return restored_fragment_count_; }
@@ -39,6 +41,7 @@ class StripeRepairer {
     TableVersion compared_version{};
     Redundancy redundancy = Redundancy::incomplete;
     TableVersion handed_off_version{};
+    uint64_t missing_fragment_count = 0;
   };
 
   void observe_losses();
@@ -65,6 +68,9 @@ class StripeRepairer {
   std::map<GroupIndex, GroupState> states_;
   uint64_t observed_loss_count_ = 0;
   uint64_t restored_fragment_count_ = 0;
+  uint64_t restored_bytes_ = 0;
+  RepairRate rate_;
+  MonotonicTime last_progress_time_;
   // Each transfer holds up to one stripe in memory.
   Semaphore transfer_slots_{8};
   TaskGroup tasks_;
