@@ -128,6 +128,8 @@ build/sanitize/bin/varve_simulate 1 --count 20 --without-rule GUARD        # ran
 | | `gc.read_work_at_own_revision` | `gc`: `AreNotLostByAStaleRead` | [resumable-collection](resumable-collection.md) |
 | Condemning is atomic with checking the mark, and the object is then absent. | `store.condemn_atomically` | `store`: `ChecksMarksAtomicallyWithCondemning` | [store-packs-and-index](store-packs-and-index.md) |
 | | `store.condemned_is_absent` | `store`: `TreatsCondemnedObjectsAsAbsent` | [store-packs-and-index](store-packs-and-index.md) |
+| A fragment with a hole never counts as present. | `store.hole_follows_saved_deletion` | `store`: `SavesADeletionBeforePunchingItsHole` | [compaction](compaction.md) |
+| | `store.recovery_excludes_holes` | `store`: `FindsHolesInAPackWhoseSavedStateIsLost` | [compaction](compaction.md) |
 | A pack is deleted only after its survivors are durable. | `store.delete_pack_after_copies_are_durable` | `store`: `DeletesAPackOnlyAfterItsSurvivorsAreDurable` | [store-packs-and-index](store-packs-and-index.md) |
 
 ## Rules that have no switch

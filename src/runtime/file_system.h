@@ -31,6 +31,8 @@ class File {
   virtual Task<Status> write_and_sync(uint64_t offset, Buffer data) = 0;
   // Reserves space and extends the file with zeros to at least size.
   virtual Task<Status> allocate(uint64_t size) = 0;
+  // Frees an aligned range, which then reads as zeros. It must not be written again.
+  virtual Task<Status> punch_hole(uint64_t offset, uint64_t size) = 0;
   virtual Task<Status> truncate(uint64_t size) = 0;
   virtual Task<Result<uint64_t>> get_size() = 0;
 };

@@ -196,6 +196,14 @@ class UringFile final : public File {
     co_return co_await execute_entry("fallocate", entry);
   }
 
+  Task<Status> punch_hole(uint64_t offset, uint64_t size) override {
+    io_uring_sqe entry{};
+    io_uring_prep_fallocate(&entry, descriptor_->get_number(),
+                            FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(offset),
+                            static_cast<off_t>(size));
+    co_return co_await execute_entry("fallocate", entry);
+  }
+
   Task<Status> truncate(uint64_t size) override {
     return runtime_.run_blocking([descriptor = descriptor_, path = path_, size] {
       return check_system_call(::ftruncate(descriptor->get_number(), static_cast<off_t>(size)),

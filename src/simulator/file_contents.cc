@@ -24,6 +24,13 @@ void FileContents::write(uint64_t offset, const Buffer& data) {
   size_ = std::max(size_, offset + data.size());
 }
 
+void FileContents::punch_hole(uint64_t offset, uint64_t size) {
+  for (size_t position = 0; position < size; position += page_size) {
+    replace_page(offset + position, {});
+  }
+  hole_size_ += size;
+}
+
 void FileContents::resize(uint64_t size) {
   if (size < size_) {
     while (!pages_.empty() && pages_.rbegin()->first >= size) {

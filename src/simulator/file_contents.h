@@ -20,9 +20,11 @@ class FileContents {
   };
 
   uint64_t get_size() const { return size_; }
+  uint64_t get_used_bytes() const { return size_ - std::min(size_, hole_size_); }
   Buffer read(uint64_t offset, size_t size) const;
   // offset and data.size() are multiples of the page size. data must not change afterwards.
   void write(uint64_t offset, const Buffer& data);
+  void punch_hole(uint64_t offset, uint64_t size);
   void resize(uint64_t size);
 
   void make_range_durable(uint64_t offset, size_t size);
@@ -54,6 +56,7 @@ class FileContents {
   void tear_page(uint64_t offset, const std::vector<ReplacedPage>& versions, Random& random);
 
   uint64_t size_ = 0;
+  uint64_t hole_size_ = 0;
   uint64_t durable_size_ = 0;
   uint64_t change_count_ = 0;
   absl::btree_map<uint64_t, Buffer> pages_;

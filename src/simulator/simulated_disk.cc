@@ -38,7 +38,7 @@ void apply_entries(const FileMap& entries, FileMap& files) {
 
 uint64_t SimulatedDisk::get_used_bytes() const {
   uint64_t used_bytes = 0;
-  for (const auto& [path, contents] : files_) used_bytes += contents->get_size();
+  for (const auto& [path, contents] : files_) used_bytes += contents->get_used_bytes();
   return used_bytes;
 }
 

@@ -45,6 +45,13 @@ Task<Status> SimulatedFile::write(uint64_t offset, Buffer data, Durability durab
   });
 }
 
+Task<Status> SimulatedFile::punch_hole(uint64_t offset, uint64_t size) {
+  co_return co_await disk_.submit([contents = contents_, offset, size](bool /*is_complete*/) {
+    contents->punch_hole(offset, size);
+    return Status();
+  });
+}
+
 Task<Status> SimulatedFile::sync() {
   co_return co_await disk_.submit(
       [&disk = disk_, contents = contents_, point = contents_->get_sync_point()](bool is_complete) {

@@ -15,6 +15,7 @@ class SimulatedFile final : public File {
   Task<Status> sync() override;
   Task<Status> write_and_sync(uint64_t offset, Buffer data) override;
   Task<Status> allocate(uint64_t size) override { return resize(size, false); }
+  Task<Status> punch_hole(uint64_t offset, uint64_t size) override;
   Task<Status> truncate(uint64_t size) override { return resize(size, true); }
   Task<Result<uint64_t>> get_size() override { co_return contents_->get_size(); }
 

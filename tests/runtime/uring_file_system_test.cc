@@ -61,6 +61,16 @@ TEST_P(UringFileSystemTest, AllocateExtendsWithZerosAndNeverShrinks) {
   EXPECT_EQ(run(create_file("data")->get_size()).value(), mebibyte);
 }
 
+TEST_P(UringFileSystemTest, HoleReadsAsZerosAndKeepsTheSizeAndItsNeighbors) {
+  const auto file = create_file("data");
+  const Buffer data = Buffer::allocate_aligned(3 * block_size);
+  std::ranges::fill(data, std::byte{1});
+  ASSERT_OK(run(file->write(0, data, Durability::synced)));
+  ASSERT_OK(run(file->punch_hole(block_size, block_size)));
+  std::ranges::fill(data.slice(block_size, block_size), std::byte{0});
+  EXPECT_TRUE(to_string_view(run(file->read(0, mebibyte)).value()) == to_string_view(data));
+}
+
 TEST_P(UringFileSystemTest, CreatesPrivateEntriesAndRenamesAndRemovesThem) {
   ASSERT_OK(run(file_system_.create_directories(root_.get_path("a/b/"))));
   ASSERT_OK(run(file_system_.create_directories(root_.get_path("a/b"))));

@@ -85,6 +85,7 @@ Task<Result<CompactionResult>> Compactor::compact(CompactionGoal goal) {
 Task<Status> Compactor::compact_packs(CompactionGoal goal, CompactionResult& result) {
   // Deleting these needs no space, and may free what the copies need.
   VARVE_CO_RETURN_IF_ERROR(co_await delete_dead_packs(result));
+  VARVE_CO_RETURN_IF_ERROR(ignore_full_device(co_await puncher_.punch_holes(result)));
   std::vector<CompactionCandidate> candidates;
   for (const PackId pack_id : table_.list_packs()) {
     const PackState& pack = *table_.find_pack(pack_id);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/metrics.h"
+#include "store/engine/hole_puncher.h"
 #include "store/engine/local_store_space.h"
 #include "store/pack/pack_reader.h"
 
@@ -40,6 +41,7 @@ class Compactor {
   Task<Result<CompactionResult>> compact(CompactionGoal goal);
   // Closes the open packs if one has a deleted object.
   Task<Status> close_pack_with_garbage();
+  void add_dropped_record(const IndexEntry& entry) { puncher_.add_deleted_record(entry); }
   // No object moves and no pack is deleted while the result is held.
   Task<Semaphore::Permit> pause() { return step_mutex_.acquire(); }
 
@@ -61,6 +63,7 @@ class Compactor {
   PackWriter& writer_;
   SpaceManager& space_;
   DeviceScheduler& device_;
+  HolePuncher puncher_{files_, table_};
   uint64_t initial_live_bytes_ = 0;  // Of the running compaction.
   prometheus::Counter& copied_bytes_ = get_counter("varve_store_compaction_copied_bytes_total",
                                                    "Bytes that compaction has written again.");

@@ -219,9 +219,11 @@ Task<Status> LocalStore::Components::drop_slice(std::span<const Hash> hashes, Gc
     }
     if (is_allowed && !is_allowed()) co_return absl::AbortedError("is_allowed returned false");
     has_copies = false;
-    for (const std::optional<Location>& location : locations) {
+    for (size_t index = 0; index < hashes.size(); ++index) {
+      const std::optional<Location>& location = locations[index];
       if (!location || (keeps_used && put_marks.is_marked(*location))) continue;
       table.mark_deleted(*location);
+      compactor.add_dropped_record({hashes[index], *location});
       has_copies = is_cleanup_due = true;
     }
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/safety_rule.h"
+#include "store/engine/hole_puncher.h"
 
 namespace varve::store {
 
@@ -63,6 +64,7 @@ Task<Result<std::vector<IndexEntry>>> StoreRecovery::adopt_pack(PackId pack_id,
   while (!listing.entries.empty() && !listing.entries.back().is_readable()) {
     listing.entries.pop_back();
   }
+  VARVE_CO_RETURN_IF_ERROR(co_await exclude_holes(*file, listing));
   table_.open_pack(pack_id, directory_index);
   table_.extend_pack(pack_id, listing.entries, listing.file_size);
   table_.close_pack(pack_id);

@@ -163,6 +163,12 @@ void PackTable::close_pack(PackId pack_id) {
   set_dirty(pack_id);
 }
 
+void PackTable::shrink_pack(PackId pack_id, uint64_t hole_size) {
+  packs_.at(pack_id).file_size -= hole_size;
+  file_bytes_ -= hole_size;
+  set_dirty(pack_id);
+}
+
 void PackTable::erase_pack(PackId pack_id) {
   update_totals(packs_.at(pack_id), -1);
   packs_.erase(pack_id);

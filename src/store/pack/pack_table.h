@@ -28,7 +28,7 @@ struct PackState {
   bool is_open = false;
   uint32_t object_count = 0;  // The ordinals below it are inside the synced length.
   uint32_t live_count = 0;
-  uint64_t file_size = 0;
+  uint64_t file_size = 0;  // Without holes.
   uint64_t live_bytes = 0;
   OrdinalSet deleted;
   OrdinalSet marked;  // Put or probed during marked_epoch.
@@ -59,6 +59,7 @@ class PackTable {
   // Records that the synced length of an open pack has grown to file_size, and holds entries too.
   void extend_pack(PackId pack_id, std::span<const PackEntry> entries, uint64_t file_size);
   void close_pack(PackId pack_id);
+  void shrink_pack(PackId pack_id, uint64_t hole_size);
   void erase_pack(PackId pack_id);
   // The result is valid until the next open_pack or erase_pack.
   const PackState* find_pack(PackId pack_id) const {

@@ -1,0 +1,85 @@
+#include "store/engine/hole_puncher.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/safety_rule.h"
+#include "runtime/combinators.h"
+#include "store/object_encoding.h"
+#include "store/placement/record_key.h"
+
+namespace varve::store {
+
+namespace {
+
+constexpr size_t max_concurrent_read_count = 32;
+
+bool may_have_hole(const Hash& key, uint32_t stored_size) {
+  return is_fragment_key(key) && stored_size >= 2 * io_alignment;
+}
+
+}  // namespace
+
+void HolePuncher::add_deleted_record(const IndexEntry& entry) {
+  if (!may_have_hole(entry.hash, entry.location.stored_size)) return;
+  deleted_records_[entry.location.pack_id].push_back(entry.location);
+}
+
+Task<Status> HolePuncher::punch_holes(CompactionResult& result) {
+  std::map<PackId, std::vector<Location>> records;
+  for (auto& [pack_id, locations] : std::exchange(deleted_records_, {})) {
+    const PackState* pack = table_.find_pack(pack_id);
+    if (pack != nullptr)
+      (pack->is_open ? deleted_records_ : records)[pack_id] = std::move(locations);
+  }
+  if (records.empty()) co_return Status();
+  // Otherwise a restart would find a fragment of zeros present.
+  if (is_rule_enforced("store.hole_follows_saved_deletion")) {
+    VARVE_CO_RETURN_IF_ERROR(co_await table_.save());
+  }
+  for (const auto& [pack_id, locations] : records) {
+    // No live byte is affected, and compaction frees the space later.
+    const Status status = co_await punch_pack(pack_id, locations, result);
+    if (!status.ok()) spdlog::warn("cannot punch holes: pack_id={} error={}", pack_id, status);
+  }
+  co_return Status();
+}
+
+Task<Status> HolePuncher::punch_pack(PackId pack_id, std::span<const Location> locations,
+                                     CompactionResult& result) {
+  const size_t directory_index = table_.find_pack(pack_id)->directory_index;
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const auto file,
+      co_await files_.open_file(FileKind::pack, get_value(pack_id), directory_index));
+  for (const Location& location : locations) {
+    const uint64_t offset = align_up(location.offset, io_alignment);
+    const uint64_t size =
+        align_down(location.offset + get_record_size(location.stored_size), io_alignment) - offset;
+    VARVE_CO_RETURN_IF_ERROR(co_await file->punch_hole(offset, size));
+    table_.shrink_pack(pack_id, size);
+    result.deleted_bytes += size;
+  }
+  // The table's next save counts these bytes as free.
+  co_return co_await file->sync();
+}
+
+Task<Status> exclude_holes(File& file, PackListing& listing) {
+  if (!is_rule_enforced("store.recovery_excludes_holes")) co_return Status();
+  const auto check_entry = [&](size_t ordinal) -> Task<Status> {
+    PackEntry& entry = listing.entries[ordinal];
+    if (!entry.is_readable() || !may_have_hole(entry.hash, entry.stored_size)) co_return Status();
+    const Result<Buffer> block =
+        co_await read_with_retries(file, align_up(entry.offset, io_alignment), io_alignment);
+    // An unreadable record is left to the read or the scrub that next needs it.
+    if (!block.ok() || !is_all_zero(*block)) co_return Status();
+    VARVE_CO_ASSIGN_OR_RETURN(
+        const Buffer record,
+        co_await read_with_retries(file, entry.offset, get_record_size(entry.stored_size)));
+    const std::optional<EncodedObject> object = decode_record(entry.hash, record);
+    if (!object || !verify_hashes(std::span(&*object, 1)).front()) entry.offset = 0;
+    co_return Status();
+  };
+  co_return co_await for_each_concurrently(listing.entries.size(), max_concurrent_read_count,
+                                           check_entry);
+}
+
+}  // namespace varve::store
