@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include "store/server/store_service.h"
 #include "store/stripe/stripe_protocol.h"
 
