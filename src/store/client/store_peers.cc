@@ -77,7 +77,7 @@ Task<Result<Buffer>> StorePeers::call(const Request& request, Channel& channel, 
                                       rpc::Method method, BufferChain payload) {
   std::optional<MonotonicTime> send_time;
   TaskGroup hedge_timeout_task;
-  if (request.handle_hedge_timeout)
+  if (request.handle_hedge_timeout && !is_background(request.priority))
     hedge_timeout_task.spawn(detect_hedge_timeout(request, channel, send_time));
   const Semaphore::Permit permit = co_await channel.window.acquire(unit_count);
   send_time = context_.runtime.get_monotonic_time();

@@ -8,6 +8,9 @@
 
 namespace varve::store {
 
+// A busy node delays such requests on purpose, so they are never hedged.
+inline bool is_background(Priority priority) { return priority > Priority::fold; }
+
 // Sends single requests to store nodes, bounds those in flight, and reports their outcomes to
 // PeerHealth. Thread: owned by one event loop.
 class StorePeers {
@@ -42,6 +45,9 @@ class StorePeers {
   Task<Status> publish_write_mark(Request request);
   // Grows whenever a response comes from another process than the previous one did.
   uint64_t get_restart_count(NodeId id) { return get_peer(id).restart_count; }
+  // Bypasses the windows, and its failure does not make puts avoid the node.
+  Task<Result<Buffer>> exchange_messages(const Request& request, rpc::Method method,
+                                         BufferChain payload);
 
   // Hints. Slow gets do not divert puts, because a stand-in costs far more than another replica.
   bool is_writable(NodeId id) const;
@@ -93,8 +99,6 @@ class StorePeers {
                             rpc::Method method, BufferChain payload);
   Task<> detect_hedge_timeout(const Request& request, Channel& channel,
                               const std::optional<MonotonicTime>& send_time);
-  Task<Result<Buffer>> exchange_messages(const Request& request, rpc::Method method,
-                                         BufferChain payload);
   void record_headroom(uint64_t sample_bytes);
   void suspect_node(NodeId id, health::RequestKind kind, MonotonicTime send_time);
   // Returns false while the node should be probed again.

@@ -22,8 +22,7 @@ size_t StripeInventory::count_fragments() const {
 }
 
 Task<FragmentClient::ResponsesByNode> FragmentClient::send_keys(Request request, rpc::Method method,
-                                                                const KeysByNode& keys_by_node,
-                                                                HedgeTimeout hedge_timeout) {
+                                                                const KeysByNode& keys_by_node) {
   ResponsesByNode responses;
   Condition has_response;
   const auto add_response = [&](NodeId id, Result<Buffer> response) {
@@ -32,17 +31,17 @@ Task<FragmentClient::ResponsesByNode> FragmentClient::send_keys(Request request,
   };
   const auto send_to_node = [&](Request node_request, const std::vector<Hash>& keys) -> Task<> {
     BufferChain payload{encode_array(keys)};
-    add_response(node_request.node_id,
-                 co_await peers_.write(node_request, method, std::move(payload),
-                                       keys.size() * window_bytes_per_key));
+    auto call = !is_background(request.priority)
+                    ? peers_.write(node_request, method, std::move(payload),
+                                   keys.size() * window_bytes_per_key)
+                    : peers_.exchange_messages(node_request, method, std::move(payload));
+    add_response(node_request.node_id, co_await call);
   };
   TaskGroup calls;
   for (const auto& [id, keys] : keys_by_node) {
     request.node_id = id;
-    if (hedge_timeout == HedgeTimeout::fails) {
-      request.handle_hedge_timeout =
-          std::bind_front(add_response, id, absl::DeadlineExceededError("hedge timeout"));
-    }
+    request.handle_hedge_timeout =
+        std::bind_front(add_response, id, absl::DeadlineExceededError("hedge timeout"));
     calls.spawn(send_to_node(request, keys));
   }
   while (responses.size() < keys_by_node.size()) co_await has_response.wait();
@@ -68,7 +67,7 @@ Task<std::vector<FragmentClient::KnownCopies>> FragmentClient::find_copies(
       hashes_by_node[*owner].push_back(hash);
       results_by_node[*owner].push_back(&copies[&hash - hashes.data()]);
     }
-    const auto responses = co_await send_keys(request, method, hashes_by_node, HedgeTimeout::fails);
+    const auto responses = co_await send_keys(request, method, hashes_by_node);
     for (const auto& [id, response] : responses) {
       const auto found_copies = parse_array<FoundCopy>(response.value_or(Buffer()));
       const std::vector<Hash>& node_hashes = hashes_by_node[id];
@@ -105,8 +104,7 @@ Task<std::set<StripeId>> FragmentClient::probe_stripes(Request request,
       keys_by_node[group.members[index]].push_back(encode_fragment_key({id, index}));
     }
   }
-  const auto responses =
-      co_await send_keys(request, probe_fragments_method, keys_by_node, HedgeTimeout::fails);
+  const auto responses = co_await send_keys(request, probe_fragments_method, keys_by_node);
   for (const auto& [node_id, keys] : keys_by_node) {
     const auto is_present =
         parse_presence_list(responses.at(node_id).value_or(Buffer()), keys.size());
@@ -181,9 +179,9 @@ Task<Status> FragmentClient::add_inventory(Request request, InventoryRange& rang
     co_return make_error(StatusCode::kUnavailable, "store node_id={} is down", request.node_id);
   }
   BufferChain payload{Buffer::copy_from(get_object_bytes(range))};
-  VARVE_CO_ASSIGN_OR_RETURN(const Buffer response,
-                            co_await peers_.write(request, list_fragments_method,
-                                                  std::move(payload), window_bytes_per_key));
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const Buffer response,
+      co_await peers_.exchange_messages(request, list_fragments_method, std::move(payload)));
   ByteReader reader(response);
   const auto header = reader.read<InventoryHeader>();
   if (!reader.is_valid() || header.last_key < range.first_key) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "store/client/store_peers.h"
 #include "store/stripe/stripe_protocol.h"
 
@@ -72,9 +74,8 @@ class FragmentClient {
   // The keys for each node, or its response. The latter is an error if the node was late.
   using KeysByNode = std::map<NodeId, std::vector<Hash>>;
   using ResponsesByNode = std::map<NodeId, Result<Buffer>>;
-  enum class HedgeTimeout { is_ignored, fails };
   Task<ResponsesByNode> send_keys(Request request, rpc::Method method,
-                                  const KeysByNode& keys_by_node, HedgeTimeout hedge_timeout);
+                                  const KeysByNode& keys_by_node);
 
  private:
   Task<Status> add_inventory(Request request, InventoryRange& range, InventoryPage& page);

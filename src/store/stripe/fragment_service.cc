@@ -31,6 +31,7 @@ void FragmentService::register_handlers(StoreService& service, rpc::RpcServer& s
   };
   add_handler(find_copies_method, &FragmentService::find_copies, false);
   add_handler(find_or_claim_copies_method, &FragmentService::find_copies, true);
+  add_handler(find_keys_method, &FragmentService::find_keys);
   add_handler(put_fragment_method, &FragmentService::put_fragment);
   add_handler(probe_fragments_method, &FragmentService::probe_fragments);
   add_handler(read_ranges_method, &FragmentService::read_ranges);
@@ -77,6 +78,12 @@ FragmentService::Response FragmentService::find_copies(bool should_claim, Reques
     if (!has_copy[index] && !try_claim(hashes[index])) copies.push_back({index, Hash{}});
   }
   co_return BufferChain{encode_array(copies)};
+}
+
+FragmentService::Response FragmentService::find_keys(Request& request) {
+  VARVE_CO_ASSIGN_OR_RETURN(auto hashes, parse_array<Hash>(request.payload, max_list_length));
+  VARVE_CO_ASSIGN_OR_RETURN(const auto matches, co_await store_.find_by_prefix(std::move(hashes)));
+  co_return BufferChain{encode_array(matches)};
 }
 
 bool FragmentService::try_claim(const Hash& hash) {

@@ -31,6 +31,8 @@ class FragmentService {
   // Returns the object or the locators of each hash. With should_claim, it reports a hash that has
   // neither but was recently asked for, since that writer is about to store it.
   Response find_copies(bool should_claim, Request& request);
+  // Like find_copies, but reads only the index, so no put may rely on the result.
+  Response find_keys(Request& request);
   Response put_fragment(Request& request);
   // Marks the fragments, and returns which are present and not retired.
   Response probe_fragments(Request& request);

@@ -29,8 +29,7 @@ Task<Status> LocatorScrubber::scrub_batch(KeysByFragment locator_keys) {
     fragment_keys[(*group)->members[id.index]].push_back(encode_fragment_key(id));
   }
   const FragmentClient::Request request{.priority = Priority::scrub};
-  const auto responses = co_await fragments_.send_keys(request, find_copies_method, fragment_keys,
-                                                       FragmentClient::HedgeTimeout::is_ignored);
+  const auto responses = co_await fragments_.send_keys(request, find_keys_method, fragment_keys);
   for (const auto& [node_id, response] : responses) {
     if (!response.ok()) continue;
     VARVE_CO_ASSIGN_OR_RETURN(const auto copies, parse_array<FoundCopy>(*response));

@@ -184,7 +184,7 @@ Task<double> StripeCollector::estimate_garbage_ratio(const Manifest& manifest, b
   }
   const std::vector<Hash> hashes = collect_entry_hashes(sample);
   const std::vector<bool> is_live = co_await collection_.find_live_blocks(hashes);
-  const auto copies = co_await fragments_.find_copies(request_, find_copies_method, hashes);
+  const auto copies = co_await fragments_.find_copies(request_, find_keys_method, hashes);
   double total_bytes = 0, garbage_bytes = 0;
   for (size_t index = 0; index < sample.size(); ++index) {
     const FragmentRange& locator = sample[index].locator;
@@ -213,8 +213,8 @@ Task<Result<bool>> StripeCollector::retire_stripe(const PartitionTable& table, S
   // One round misses a put that follows the restart of an early node and precedes the rollback of a
   // late one. It can also miss a mark that moves in a handoff.
   for (int round = 0; round < 2; ++round) {
-    const auto responses = co_await fragments_.send_keys(
-        request, retire_fragments_method, keys_by_node, FragmentClient::HedgeTimeout::is_ignored);
+    const auto responses =
+        co_await fragments_.send_keys(request, retire_fragments_method, keys_by_node);
     for (const auto& [node_id, keys] : keys_by_node) {
       VARVE_CO_ASSIGN_OR_RETURN(const Buffer response, responses.at(node_id));
       VARVE_CO_ASSIGN_OR_RETURN(const auto is_unused, parse_presence_list(response, keys.size()));
@@ -262,8 +262,8 @@ Task<Status> StripeCollector::finish_batch(Batch batch) {
     if (absl::IsResourceExhausted(status)) copy_status_ = status;
     if (is_rule_enforced("stripe.drop_follows_copies")) VARVE_CO_RETURN_IF_ERROR(status);
   }
-  const auto responses = co_await fragments_.send_keys(
-      request_, drop_records_method, batch.dropped_keys, FragmentClient::HedgeTimeout::is_ignored);
+  const auto responses =
+      co_await fragments_.send_keys(request_, drop_records_method, batch.dropped_keys);
   for (const auto& [node_id, response] : responses) VARVE_CO_RETURN_IF_ERROR(response);
   result_.garbage_bytes += batch.result.garbage_bytes;
   result_.copied_bytes += batch.result.copied_bytes;

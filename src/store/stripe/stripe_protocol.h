@@ -16,6 +16,7 @@ inline constexpr rpc::Method get_neighbors_method{0x0325};
 inline constexpr rpc::Method list_fragments_method{0x0326};
 inline constexpr rpc::Method retire_fragments_method{0x0327};
 inline constexpr rpc::Method drop_records_method{0x0328};
+inline constexpr rpc::Method find_keys_method{0x0329};
 
 // The most hashes in a request of get_neighbors_method.
 inline constexpr size_t max_neighbor_count = 256;

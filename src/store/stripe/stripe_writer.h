@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "store/client/store_peers.h"
 #include "store/stripe/stripe_format.h"
 
