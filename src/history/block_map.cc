@@ -49,7 +49,7 @@ Task<Result<std::vector<Hash>>> BlockMap::get_hashes_at(
   std::vector<Hash> hashes;
   hashes.reserve(block_addresses.size());
   for (std::span<const uint64_t> remaining = block_addresses; !remaining.empty();) {
-    if (!hashes.empty()) co_await Scheduler::get_current().wait_for_next_iteration();
+    if (!hashes.empty()) co_await yield_if_due(Priority::fold);
     const size_t count = std::min(remaining.size(), max_addresses_per_iteration);
     BlockLookup lookup(context, stack, count, /*is_sequential=*/false);
     for (const uint64_t address : remaining.first(count)) lookup.add_block(address);

@@ -1,5 +1,7 @@
 #include "disk/fold/block_uploader.h"
 
+#include <numeric>
+
 #include "base/compression.h"
 #include "runtime/cross_thread.h"
 
@@ -13,7 +15,11 @@ struct EncodedSlice {
 };
 
 // A group fills the lanes of the hash function, and is still in the processor's cache by then.
-EncodedSlice encode_slice(const std::vector<Buffer>& blocks) {
+EncodedSlice encode_slice(const std::vector<Buffer>& blocks,
+                          const std::vector<BlockUploader::BlockPosition>& positions) {
+  std::vector<size_t> order(blocks.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::sort(order, {}, [&](size_t index) { return positions[index]; });
   constexpr size_t group_block_count = 16;
   const Buffer group_space = Buffer::allocate_aligned(group_block_count * block_size);
   EncodedSlice encoded;
@@ -22,7 +28,7 @@ EncodedSlice encode_slice(const std::vector<Buffer>& blocks) {
   std::vector<Buffer> encodings;
   for (size_t index = 0; index < blocks.size(); contents.clear(), encodings.clear()) {
     for (; index < blocks.size() && contents.size() < group_block_count; ++index) {
-      Buffer block = blocks[index];
+      Buffer block = blocks[order[index]];
       Buffer encoding;
       if (block.size() < block_size) {
         encoding =
@@ -33,7 +39,7 @@ EncodedSlice encode_slice(const std::vector<Buffer>& blocks) {
       if (is_all_zero(block)) continue;
       contents.push_back(std::move(block));
       encodings.push_back(std::move(encoding));
-      encoded.block_indexes.push_back(index);
+      encoded.block_indexes.push_back(order[index]);
     }
     std::ranges::move(store::encode_objects(contents, encodings),
                       std::back_inserter(encoded.objects));
@@ -43,8 +49,10 @@ EncodedSlice encode_slice(const std::vector<Buffer>& blocks) {
 
 }  // namespace
 
-void BlockUploader::add_block(Buffer block, Hash& hash, uint32_t& stored_bytes) {
+void BlockUploader::add_block(BlockPosition position, Buffer block, Hash& hash,
+                              uint32_t& stored_bytes) {
   hash = Hash{};
+  slice_.positions.push_back(position);
   slice_.blocks.push_back(std::move(block));
   slice_.destinations.push_back({&hash, &stored_bytes});
 }
@@ -72,8 +80,10 @@ Task<Status> BlockUploader::finish() {
 }
 
 Task<> BlockUploader::upload_slice(Slice slice) {
-  EncodedSlice encoded =
-      co_await run_in_worker([blocks = std::move(slice.blocks)] { return encode_slice(blocks); });
+  EncodedSlice encoded = co_await run_in_worker(
+      [blocks = std::move(slice.blocks), positions = std::move(slice.positions)] {
+        return encode_slice(blocks, positions);
+      });
   std::vector<Hash> hashes;
   hashes.reserve(encoded.objects.size());
   for (size_t index = 0; index < encoded.objects.size(); ++index) {

@@ -8,10 +8,13 @@
 
 namespace varve::disk {
 
-// Hashes, compresses and puts the block versions of one fold, in slices that mix its disks. Worker
-// threads do the computation, so one hot disk can use several cores.
+// Hashes, compresses and puts the block versions of one fold, in slices that are sorted by disk and
+// address. Worker threads do the computation, so one hot disk can use several cores.
 class BlockUploader {
  public:
+  // The index of a disk, and of a block in it.
+  using BlockPosition = std::pair<uint32_t, uint64_t>;
+
   struct Options {
     // Asked before each put.
     std::function<Priority()> get_priority = [] { return Priority::client; };
@@ -26,11 +29,13 @@ class BlockUploader {
                 Options options)
       : store_(store), writer_(writer), window_(window), options_(std::move(options)) {}
 
+  uint32_t allocate_disk_index() { return disk_count_++; }
   // By the end of finish, hash is set and the stored size is added to stored_bytes. Both must
   // outlive the BlockUploader. A block that is shorter than block_size is already compressed.
-  void add_block(Buffer block, Hash& hash, uint32_t& stored_bytes);
+  void add_block(BlockPosition position, Buffer block, Hash& hash, uint32_t& stored_bytes);
   bool has_full_slice() const { return slice_.blocks.size() >= window_.get_slice_block_count(); }
-  // Waits until the slice may start, and starts it. Returns the error of any earlier slice.
+  // If the slice is full, waits until it may start, and starts it. Returns the error of any earlier
+  // slice.
   Task<Status> start_slice();
   Task<Status> finish();
 
@@ -41,6 +46,7 @@ class BlockUploader {
   };
   struct Slice {
     std::vector<Buffer> blocks;
+    std::vector<BlockPosition> positions;
     std::vector<Destination> destinations;
   };
 
@@ -52,6 +58,7 @@ class BlockUploader {
   UploadWindow& window_;
   Options options_;
   Slice slice_;
+  uint32_t disk_count_ = 0;
   Status status_;
   Condition slice_finished_;
   TaskGroup uploads_;

@@ -1,13 +1,14 @@
 #include "disk/fold/entry_converter.h"
 
 #include "log/payload_compression.h"
+#include "runtime/runtime.h"
 
 namespace varve::disk {
 
 namespace {
 
-// Per request. A whole fold's reads at once would delay the log's syncs on a shared device.
-constexpr size_t max_loaded_block_count = 128;
+constexpr size_t max_loaded_block_count = 512;  // Per request.
+constexpr size_t blocks_per_step = 32;
 
 bool is_zeroing(Operation operation) {
   return operation == Operation::trim || operation == Operation::write_zeroes;
@@ -18,27 +19,29 @@ bool is_zeroing(Operation operation) {
 void EntryConverter::add_change(history::HistoryEntry entry, const Buffer* payload) {
   const Change& change = changes_.emplace_back(Change{std::move(entry), payload});
   if (change.entry.operation != Operation::write && !is_zeroing(change.entry.operation)) return;
-  for (const uint64_t block : change.get_range().get_partial_blocks()) partial_blocks_[block];
+  for (const uint64_t block : change.get_range().get_partial_blocks()) {
+    if (partial_blocks_[block].remaining_patch_count++ == 0) unloaded_blocks_.push_back(block);
+  }
 }
 
-Task<Status> EntryConverter::load_partial_blocks(store::ObjectStore& store,
-                                                 const history::BlockMap& block_map) {
-  if (partial_blocks_.empty()) co_return Status();
-  zero_block_ = Buffer::allocate_zeroed(block_size);
-  for (auto next = partial_blocks_.begin(); next != partial_blocks_.end();) {
-    std::vector<uint64_t> addresses;
-    for (auto partial = next;
-         partial != partial_blocks_.end() && addresses.size() < max_loaded_block_count; ++partial) {
+Task<Status> EntryConverter::load_versions(store::ObjectStore& store,
+                                           const history::BlockMap& block_map, uint64_t block) {
+  if (!partial_blocks_.at(block).version.empty()) co_return Status();
+  std::vector<uint64_t> addresses;
+  for (; !unloaded_blocks_.empty() && addresses.size() < max_loaded_block_count;
+       unloaded_blocks_.pop_front()) {
+    const auto partial = partial_blocks_.find(unloaded_blocks_.front());
+    if (partial != partial_blocks_.end() && partial->second.version.empty())
       addresses.push_back(partial->first);
-    }
-    VARVE_CO_ASSIGN_OR_RETURN(std::vector<Hash> hashes,
-                              co_await block_map.get_hashes_at(std::move(addresses)));
-    VARVE_CO_ASSIGN_OR_RETURN(
-        std::vector<Buffer> versions,
-        co_await store.get_many(std::move(hashes), store::CachePolicy::bypass));
-    for (Buffer& version : versions) (next++)->second = std::move(version);
   }
-  co_return co_await load_replayed_blocks(store);
+  std::ranges::sort(addresses);
+  VARVE_CO_ASSIGN_OR_RETURN(std::vector<Hash> hashes, co_await block_map.get_hashes_at(addresses));
+  VARVE_CO_ASSIGN_OR_RETURN(std::vector<Buffer> versions,
+                            co_await store.get_many(std::move(hashes), store::CachePolicy::bypass));
+  for (size_t index = 0; index < addresses.size(); ++index) {
+    partial_blocks_.at(addresses[index]).version = std::move(versions[index]);
+  }
+  co_return Status();
 }
 
 Task<Status> EntryConverter::load_replayed_blocks(store::ObjectStore& store) {
@@ -60,22 +63,39 @@ Task<Status> EntryConverter::load_replayed_blocks(store::ObjectStore& store) {
   co_return Status();
 }
 
-Task<Status> EntryConverter::convert_changes(BlockUploader& uploader) {
+Task<Status> EntryConverter::convert_changes(store::ObjectStore& store,
+                                             const history::BlockMap& block_map,
+                                             BlockUploader& uploader) {
+  disk_index_ = uploader.allocate_disk_index();
+  if (!partial_blocks_.empty()) {
+    zero_block_ = Buffer::allocate_zeroed(block_size);
+    VARVE_CO_RETURN_IF_ERROR(co_await load_replayed_blocks(store));
+  }
+  size_t block_count = 0;
+  const auto finish_step = [&]() -> Task<Status> {
+    co_await yield_if_due(Priority::fold);
+    co_return co_await uploader.start_slice();
+  };
   for (Change& change : changes_) {
+    const ByteRange range = change.get_range();
     if (is_zeroing(change.entry.operation)) {
+      for (const uint64_t block : range.get_partial_blocks()) {
+        VARVE_CO_RETURN_IF_ERROR(co_await load_versions(store, block_map, block));
+      }
       convert_zeroing(change, uploader);
-      if (uploader.has_full_slice()) VARVE_CO_RETURN_IF_ERROR(co_await uploader.start_slice());
+      if (++block_count % blocks_per_step == 0) VARVE_CO_RETURN_IF_ERROR(co_await finish_step());
     }
     if (change.entry.operation != Operation::write) continue;
-    const ByteRange range = change.get_range();
     change.entry.block_hashes.resize(range.get_block_count());
     for (uint64_t block = range.get_first_block(); block < range.get_end_block(); ++block) {
+      if (!range.covers_block(block)) {
+        VARVE_CO_RETURN_IF_ERROR(co_await load_versions(store, block_map, block));
+      }
       convert_written_block(change, block, uploader);
-      if (uploader.has_full_slice()) VARVE_CO_RETURN_IF_ERROR(co_await uploader.start_slice());
+      if (++block_count % blocks_per_step == 0) VARVE_CO_RETURN_IF_ERROR(co_await finish_step());
     }
   }
-  partial_blocks_.clear();
-  co_return Status();
+  co_return co_await finish_step();
 }
 
 Buffer EntryConverter::get_written_bytes(const Change& change, uint64_t block) const {
@@ -89,12 +109,18 @@ Buffer EntryConverter::get_written_bytes(const Change& change, uint64_t block) c
   return replayed_blocks_.at(hash).slice(written.begin % block_size, written.size());
 }
 
-const Buffer& EntryConverter::patch_block(uint64_t block, ByteRange range, ByteSpan bytes) {
+Buffer EntryConverter::patch_block(uint64_t block, ByteRange range, ByteSpan bytes) {
   const ByteRange patched = range.intersect(ByteRange::from_block(block));
-  Buffer& version = partial_blocks_.at(block);
-  version = Buffer::copy_from(version);
+  const auto partial = partial_blocks_.find(block);
+  Buffer version = std::move(partial->second.version);
+  if (!version.is_unique()) version = Buffer::copy_from(version);
   copy_bytes(bytes.empty() ? ByteSpan(zero_block_).first(patched.size()) : bytes,
              version.data() + patched.begin % block_size);
+  if (--partial->second.remaining_patch_count == 0) {
+    partial_blocks_.erase(partial);
+  } else {
+    partial->second.version = version;
+  }
   return version;
 }
 
@@ -104,15 +130,17 @@ void EntryConverter::convert_written_block(Change& change, uint64_t block,
   Hash& hash = change.entry.block_hashes[block - range.get_first_block()];
   if (!range.covers_block(block)) {
     const Buffer bytes = get_written_bytes(change, block);
-    uploader.add_block(patch_block(block, range, bytes), hash, change.stored_bytes);
+    uploader.add_block({disk_index_, block}, patch_block(block, range, bytes), hash,
+                       change.stored_bytes);
     return;
   }
   if (const auto partial = partial_blocks_.find(block); partial != partial_blocks_.end()) {
-    partial->second = get_written_bytes(change, block);
+    partial->second.version = get_written_bytes(change, block);
   }
   if (change.payload == nullptr) return;
   const uint64_t offset = block * block_size - range.begin;
-  uploader.add_block(log::get_encoded_block(*change.payload, range.size(), offset), hash,
+  uploader.add_block({disk_index_, block},
+                     log::get_encoded_block(*change.payload, range.size(), offset), hash,
                      change.stored_bytes);
 }
 
@@ -121,12 +149,12 @@ void EntryConverter::convert_zeroing(Change& change, BlockUploader& uploader) {
   const auto edges = range.get_partial_blocks();
   change.entry.block_hashes.resize(edges.size());
   for (size_t index = 0; index < edges.size(); ++index) {
-    uploader.add_block(patch_block(edges[index], range, {}), change.entry.block_hashes[index],
-                       change.stored_bytes);
+    uploader.add_block({disk_index_, edges[index]}, patch_block(edges[index], range, {}),
+                       change.entry.block_hashes[index], change.stored_bytes);
   }
   for (auto partial = partial_blocks_.lower_bound(divide_rounding_up(range.begin, block_size));
        partial != partial_blocks_.end() && range.covers_block(partial->first); ++partial) {
-    partial->second = zero_block_;
+    partial->second.version = zero_block_;
   }
 }
 

@@ -248,9 +248,8 @@ Task<Status> FoldPipeline::convert_entries(DiskFold& fold, store::ObjectWriter& 
     VARVE_CO_RETURN_IF_ERROR(
         co_await stream_.context.store.retain(std::move(unmarked_hashes), writer.get_gc_epoch()));
   }
-  VARVE_CO_RETURN_IF_ERROR(co_await fold.converter.load_partial_blocks(
-      stream_.context.store, disk.history->get_block_map()));
-  co_return co_await fold.converter.convert_changes(uploader);
+  co_return co_await fold.converter.convert_changes(stream_.context.store,
+                                                    disk.history->get_block_map(), uploader);
 }
 
 }  // namespace varve::disk

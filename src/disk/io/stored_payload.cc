@@ -13,7 +13,8 @@ Task<Result<Buffer>> store_payload(store::ObjectStore& store, Buffer payload, Gc
   UploadWindow window;
   BlockUploader uploader(store, writer, window, {.is_pipelined = [=] { return is_pipelined; }});
   for (size_t index = 0; index < hashes.size(); ++index) {
-    uploader.add_block(payload.slice(index * block_size, block_size), hashes[index], stored_bytes);
+    uploader.add_block({0, index}, payload.slice(index * block_size, block_size), hashes[index],
+                       stored_bytes);
     if (uploader.has_full_slice()) VARVE_CO_RETURN_IF_ERROR(co_await uploader.start_slice());
   }
   VARVE_CO_RETURN_IF_ERROR(co_await uploader.finish());

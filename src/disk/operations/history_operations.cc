@@ -152,9 +152,8 @@ Task<Result<uint64_t>> replay_entries(OwnedStream& stream, OwnedDisk& disk,
         }
         UploadWindow window;
         BlockUploader uploader(context.store, writer, window, {});
-        VARVE_CO_RETURN_IF_ERROR(
-            co_await converter.load_partial_blocks(context.store, disk.history->get_block_map()));
-        VARVE_CO_RETURN_IF_ERROR(co_await converter.convert_changes(uploader));
+        VARVE_CO_RETURN_IF_ERROR(co_await converter.convert_changes(
+            context.store, disk.history->get_block_map(), uploader));
         VARVE_CO_RETURN_IF_ERROR(co_await uploader.finish());
         co_return NewEntries{converter.take_entries(), size_bytes,
                              is_rule_enforced("disk.replay_fences_attachments")};

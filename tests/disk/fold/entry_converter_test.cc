@@ -1,0 +1,71 @@
+#include "disk/fold/entry_converter.h"
+
+#include <random>
+
+#include "disk/disk_cluster.h"
+#include "support/memory_object_store.h"
+
+namespace varve::disk {
+namespace {
+
+TEST(EntryConverterTest, MergesMorePartialBlocksThanOneRequestLoads) {
+  constexpr uint64_t disk_size = 1500 * block_size;
+  DiskCluster cluster;
+  ASSERT_OK(cluster.create_disk("a", disk_size));
+  const TestClient client = cluster.attach(0, "a").value();
+  std::mt19937 random(cluster.get_node(0).get_context().runtime.get_random());
+  std::string expected(disk_size, 0);
+  std::ranges::generate(expected, [&] { return static_cast<char>(random()); });
+  ASSERT_OK(cluster.write_text(client, expected));
+  ASSERT_OK(cluster.fold_disk("a"));
+  std::string expected_midway;
+  for (int sequence = 2; sequence <= 2000; ++sequence) {
+    const std::string text(1 + random() % (2 * block_size),
+                           sequence % 5 == 0 ? '\0' : static_cast<char>(random()));
+    exports::WriteRequest request{.operation = Operation::trim,
+                                  .offset = random() % (disk_size - text.size()),
+                                  .length = static_cast<uint32_t>(text.size())};
+    if (text[0] != 0) {
+      request.operation = Operation::write;
+      request.payload = to_bytes(text);
+    }
+    ASSERT_OK(cluster.run(cluster.submit_and_wait(client, request)));
+    expected.replace(request.offset, text.size(), text);
+    if (sequence == 1000) expected_midway = expected;
+  }
+  ASSERT_OK(cluster.fold_disk("a"));
+  EXPECT_TRUE(cluster.check_contents(1, "a@1000", expected_midway).ok());
+  EXPECT_TRUE(cluster.check_contents(1, "a@2000", expected).ok());
+}
+
+struct RecordingStore : MemoryObjectStore {
+  Task<Status> put(std::vector<store::EncodedObject> encoded_objects,
+                   store::ObjectClass /*object_class*/, GcEpoch /*gc_epoch*/,
+                   Priority /*priority*/) override {
+    for (const store::EncodedObject& object : encoded_objects) put_hashes.push_back(object.hash);
+    co_return Status();
+  }
+
+  std::vector<Hash> put_hashes;
+};
+
+TEST(BlockUploaderTest, PutsBlocksInDiskAndAddressOrder) {
+  simulator::Simulator simulator;
+  RecordingStore store;
+  store::ObjectWriter writer(store, {});
+  UploadWindow window;
+  BlockUploader uploader(store, writer, window, {});
+  const BlockUploader::BlockPosition positions[] = {{1, 0}, {0, 7}, {0, 2}};
+  std::vector<Hash> hashes(3);
+  uint32_t stored_bytes = 0;
+  for (size_t index = 0; index < hashes.size(); ++index) {
+    const std::string block(block_size, static_cast<char>(index + 1));
+    uploader.add_block(positions[index], Buffer::copy_from(to_bytes(block)), hashes[index],
+                       stored_bytes);
+  }
+  ASSERT_OK(simulator.run(uploader.finish()));
+  EXPECT_EQ(store.put_hashes, std::vector(hashes.rbegin(), hashes.rend()));
+}
+
+}  // namespace
+}  // namespace varve::disk
