@@ -56,6 +56,19 @@ def fetch_over_tls(address, credentials_directory, path="/health"):
         return reply
 
 
+@pytest.mark.parametrize("version", [ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3])
+def test_metrics_port_serves_a_client_that_offers_its_previous_session(cluster, version):
+    context = create_tls_context(cluster.directory / "credentials")
+    context.maximum_version = version
+    session = None
+    for _ in range(3):
+        with context.wrap_socket(connect_socket(cluster.get_node_address(1, METRICS)),
+                                 session=session) as connection:
+            connection.sendall(b"GET /metrics HTTP/1.1\r\nHost: localhost\r\n\r\n")
+            assert connection.recv(100).startswith(b"HTTP/1.1 200")
+            session = connection.session
+
+
 def test_http_ports_refuse_every_credential_but_their_own(cluster, foreign_directory):
     administrator = cluster.directory / "credentials"
     client = f"{cluster.issue_client('http-client')}/credentials"
