@@ -15,7 +15,7 @@ struct DeviceSchedulerOptions {
   // Repair gets more than its share, up to max_repair_boost times, while its reads and writes
   // together are slower than this. A share of time alone would let a slow device prolong the risk
   // of a loss.
-  uint64_t min_repair_bytes_per_second = 200'000'000;
+  uint64_t min_repair_bytes_per_second = 300'000'000;
   // The time of the last client I/O that another event loop, that of the log, sent to the device.
   std::function<MonotonicTime()> get_last_append_time = [] { return MonotonicTime::min(); };
 };

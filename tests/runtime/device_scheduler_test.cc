@@ -67,7 +67,7 @@ TEST_F(DeviceSchedulerTest, YieldsOnlyToClientsAndLessWithABoost) {
 
 TEST_F(DeviceSchedulerTest, RaisesTheShareOfRepairToItsMinimumRateWithinABound) {
   const std::pair<uint64_t, double> cases[] = {
-      {4'000'000, 30.0 / 130}, {400'000, 0.5}, {4000, 240.0 / 340}};
+      {4'000'000, 30.0 / 130}, {600'000, 0.5}, {4000, 240.0 / 340}};
   for (const auto& [byte_count, expected_share] : cases) {
     tasks_.spawn(run_steps(Priority::repair, 1ms, byte_count));
     measure_shares();

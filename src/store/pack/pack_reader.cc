@@ -135,10 +135,14 @@ Task<Result<PackReader::Objects>> PackReader::read_objects(std::span<const Index
   for (std::span<const RangeRead> rest = ranges; !rest.empty();) {
     size_t count = 0;
     uint64_t cost_bytes = 0;
+    uint64_t record_bytes = 0;
     for (; count < rest.size() && cost_bytes <= step_size / 2; ++count) {
       cost_bytes += std::max(rest[count].end - rest[count].offset, min_read_cost_bytes);
+      for (const size_t index : rest[count].entry_indexes) {
+        record_bytes += get_record_size(entries[index].location.stored_size);
+      }
     }
-    const DeviceScheduler::Permit permit = co_await device_.acquire(priority, cost_bytes);
+    const DeviceScheduler::Permit permit = co_await device_.acquire(priority, record_bytes);
     VARVE_CO_RETURN_IF_ERROR(co_await for_each_concurrently(
         count, permit ? max_yielding_read_count : max_concurrent_read_count,
         [&](size_t index) { return read_range(rest[index], entries, verification, objects); }));

@@ -104,7 +104,12 @@ void Repairer::plan_repairs(const PartitionTable& table,
       repairs_.erase(previous);
     }
     const bool is_owner = entry.has_owner(context_.node_id);
-    if (is_owner && !inventory_entry.needs_synchronization(entry)) continue;
+    const auto emptied = emptied_partitions_.find(partition);
+    const bool awaits_release = emptied != emptied_partitions_.end() &&
+                                !service_.has_write_after(partition, emptied->second) &&
+                                is_release_deferred(partition);
+    if ((is_owner || awaits_release) && !inventory_entry.needs_synchronization(entry)) continue;
+    emptied_partitions_.erase(partition);
 
     PartitionRepair& repair = repairs_[partition];
     repair.table_version = table.version;
@@ -309,9 +314,12 @@ void Repairer::finish_partition_if_done(PartitionIndex partition) {
     if (!repair.is_done(target)) return;
   }
   publisher_.set_synchronized_version(partition, repair.table_version);
-  if (is_handed_off && !service_.has_write_after(partition, repair.last_write_number) &&
-      !is_release_deferred(partition)) {
-    publisher_.release_partition(partition);
+  if (is_handed_off && !service_.has_write_after(partition, repair.last_write_number)) {
+    if (is_release_deferred(partition)) {
+      emptied_partitions_[partition] = repair.last_write_number;
+    } else {
+      publisher_.release_partition(partition);
+    }
   }
   repairs_.erase(position);
 }

@@ -61,6 +61,8 @@ class Repairer {
   ObjectCopier& copier_;
   const StoreNodeOptions& options_;
   PartitionRepairs repairs_;
+  // For each partition whose release is deferred, the last write that its handoff has covered.
+  std::map<PartitionIndex, StoreService::WriteNumber> emptied_partitions_;
   RepairRate rate_;
   TaskGroup tasks_;
 };
