@@ -172,6 +172,8 @@ Task<disk::DiskService::Thread> Node::open_store_client(NodeLoop& loop, NodeLoop
   store::StoreClientOptions options = options_.store_client;
   if (upload_loop == nullptr) options.read_priority = Priority::fold;
   store::StoreClient& store = loop.create_store_client(context, object_cache_, options);
+  if (store_loop_ && upload_loop != nullptr)
+    store.enable_direct_reads(store_node_->get_direct_read_planner());
   if (upload_loop != nullptr)
     store.delegate_puts(upload_loop->get_store_client(), upload_loop->get_tasks());
   co_return disk::DiskService::Thread{context, store};

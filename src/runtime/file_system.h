@@ -21,6 +21,7 @@ class File {
   virtual ~File() = default;
 
   // Any offset and size. The result is shorter than size only at the end of the file.
+  // Unlike the other methods, it may be called on any event loop of the process.
   virtual Task<Result<Buffer>> read(uint64_t offset, size_t size) = 0;
   // offset, data.size() and data.data() are multiples of Buffer::direct_io_alignment.
   // Durability::synced makes this write durable, and no other.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/functional/any_invocable.h>
+#include <absl/functional/function_ref.h>
 
 #include <string_view>
 
@@ -13,7 +14,8 @@
 namespace varve {
 
 // One event loop, and the only way in which protocol code reaches clocks, randomness, sockets,
-// files and other threads. Thread: only post may be called from another thread.
+// files and other threads. Thread: only post and try_run_between_iterations may be called from
+// another thread.
 class Runtime : public Scheduler {
  public:
   using Callback = absl::AnyInvocable<void()>;
@@ -43,6 +45,9 @@ class Runtime : public Scheduler {
 
   // Runs callback on this loop, later, in order per calling thread.
   virtual void post(Callback callback) = 0;
+  // Calls function on the calling thread and returns true, unless this loop is in an iteration. The
+  // next one waits for function, which may therefore use the loop's data, but not wake its tasks.
+  virtual bool try_run_between_iterations(absl::FunctionRef<void()> function) = 0;
   // Runs work on a worker thread of the process.
   virtual void post_to_worker(Callback work) = 0;
 

@@ -130,7 +130,8 @@ class UringFile final : public File {
     }
     if (size == 0) co_return Buffer();
     const size_t prefix_size = offset % read_alignment_;
-    UringOperation<BufferRequest> operation(runtime_.get_queue());
+    UringOperation<BufferRequest> operation(
+        static_cast<UringRuntime&>(Runtime::get_current()).get_queue());
     operation->descriptor = descriptor_;
     const Buffer& buffer = operation->buffer =
         allocate_with_alignment(align_up(prefix_size + size, read_alignment_), read_alignment_);

@@ -80,6 +80,13 @@ void UringRuntime::post(Callback callback) {
   ::eventfd_write(event->get_number(), 1);
 }
 
+bool UringRuntime::try_run_between_iterations(absl::FunctionRef<void()> function) {
+  if (&get_current() == this) return false;
+  const std::unique_lock lock(iteration_mutex_, std::try_to_lock);
+  if (lock) function();
+  return lock.owns_lock();
+}
+
 void UringRuntime::post_to_pool(ThreadPool& pool, Callback work) {
   {
     const std::lock_guard lock(mutex_);
@@ -118,6 +125,7 @@ void UringRuntime::run_until_complete(Task<> task) {
   root.spawn(std::move(task));
   while (!root.empty()) {
     wait_for_events();
+    const std::lock_guard lock(iteration_mutex_);
     run_posted_callbacks();
     run_iteration();
   }

@@ -58,6 +58,7 @@ class UringRuntime final : public Runtime {
   void defer_events_until(MonotonicTime deadline) override { deferral_deadline_ = deadline; }
   EpollDeferredInput& get_deferred_input() override { return deferred_input_; }
   void post(Callback callback) override;
+  bool try_run_between_iterations(absl::FunctionRef<void()> function) override;
   void post_to_worker(Callback work) override {
     post_to_pool(ThreadPool::get_worker_pool(), std::move(work));
   }
@@ -90,7 +91,8 @@ class UringRuntime final : public Runtime {
   MonotonicTime deferral_deadline_;
   Duration polling_time_{};
 
-  std::mutex mutex_;  // Guards the next four members.
+  std::mutex iteration_mutex_;  // Held while tasks or callbacks run.
+  std::mutex mutex_;            // Guards the next four members.
   std::vector<Callback> posted_callbacks_;
   bool is_sleeping_ = false;
   size_t pool_job_count_ = 0;

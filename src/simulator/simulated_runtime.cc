@@ -32,6 +32,12 @@ void SimulatedRuntime::post(Callback callback) {
   request_iteration();
 }
 
+bool SimulatedRuntime::try_run_between_iterations(absl::FunctionRef<void()> function) {
+  if (is_paused_ || should_inject_fault("runtime.loop_is_in_iteration")) return false;
+  function();
+  return true;
+}
+
 void SimulatedRuntime::post_to_worker(Callback work) {
   if (!is_terminated_) host_.post_to_worker(std::move(work));
 }

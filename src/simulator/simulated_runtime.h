@@ -49,6 +49,7 @@ class SimulatedRuntime final : public Runtime {
   bool should_inject_fault(std::string_view point_name) override;
   DeferredInput& get_deferred_input() override { return deferred_input_; }
   void post(Callback callback) override;
+  bool try_run_between_iterations(absl::FunctionRef<void()> function) override;
   void post_to_worker(Callback work) override;
   Task<Result<std::unique_ptr<Socket>>> connect(std::string address) override;
   Result<std::unique_ptr<Listener>> listen(std::string address) override;

@@ -1,5 +1,7 @@
 #include "runtime/uring_runtime.h"
 
+#include <future>
+
 #include "runtime/loop_thread.h"
 #include "support/uring_test.h"
 
@@ -37,6 +39,23 @@ TEST_F(UringRuntimeTest, DeferredEventsWaitForTheDeadlineButTimersDoNot) {
     co_return runtime_->get_monotonic_time() - start_time;
   };
   EXPECT_GE(run(wait_for_worker()), 600ms);
+}
+
+TEST_F(UringRuntimeTest, FunctionBetweenIterationsNeverOverlapsOne) {
+  const std::unique_ptr<LoopThread> thread = LoopThread::start("other").value();
+  Runtime& other = thread->get_runtime();
+  std::promise<void> has_started, may_end;
+  bool has_ended = false;
+  other.post([&] {
+    has_started.set_value();
+    may_end.get_future().wait();
+    has_ended = true;
+  });
+  has_started.get_future().wait();
+  const auto expect_end = [&] { EXPECT_TRUE(has_ended); };
+  EXPECT_FALSE(other.try_run_between_iterations(expect_end));
+  may_end.set_value();
+  while (!other.try_run_between_iterations(expect_end)) std::this_thread::yield();
 }
 
 TEST_F(UringRuntimeTest, RunsPostedCallbacksInOrderPerThread) {

@@ -31,6 +31,11 @@ class StoreClient : public ObjectStore {
     delegate_tasks_ = &delegate_tasks;
   }
 
+  // planner belongs to this node's store.
+  void enable_direct_reads(DirectReadPlanner planner) {
+    peers_.enable_direct_reads(std::move(planner));
+  }
+
   // Returns once there is a partition table, without which every put fails.
   Task<> wait_for_table();
   // Lets sibling, which shares the cache from another event loop, perform large prefetches, so that

@@ -5,6 +5,14 @@
 
 namespace varve::store {
 
+namespace {
+
+// Per event loop. More reads gain from the batches of the store's loop, which also keeps them from
+// filling the device's queue.
+constexpr size_t max_direct_read_count = 8;
+
+}  // namespace
+
 StorePeers::StorePeers(meta::NodeContext context, PlacementView& placement,
                        const StoreClientOptions& options)
     : context_(context), placement_(placement), options_(options) {}
@@ -30,8 +38,32 @@ Task<Result<std::vector<bool>>> StorePeers::probe(Request request, std::vector<H
 
 Task<Result<std::vector<EncodedObject>>> StorePeers::get(Request request,
                                                          std::vector<Hash> hashes) {
+  // A direct read has no timeout and reveals no table version, so it cannot be the last resort.
+  if (request.node_id == context_.node_id && plan_direct_reads_ && request.handle_hedge_timeout &&
+      get_peer(request.node_id).reads.window.get_used_count() + hashes.size() <=
+          max_direct_read_count) {
+    if (std::vector<DirectRead> reads = plan_direct_reads_(hashes); !reads.empty()) {
+      return get_directly(std::move(request), std::move(hashes), std::move(reads));
+    }
+  }
   BufferChain payload{encode_hash_list(hashes)};
   return read(std::move(request), get_objects_method, std::move(payload), hashes.size());
+}
+
+Task<Result<std::vector<EncodedObject>>> StorePeers::get_directly(Request request,
+                                                                  std::vector<Hash> hashes,
+                                                                  std::vector<DirectRead> reads) {
+  const auto read_or_ask_store = [&]() -> Task<Result<std::vector<EncodedObject>>> {
+    if (auto records = co_await perform_direct_reads(std::move(reads)))
+      co_return *std::move(records);
+    BufferChain payload{encode_hash_list(hashes)};
+    VARVE_CO_ASSIGN_OR_RETURN(
+        const Buffer response,
+        co_await exchange_messages(request, get_objects_method, std::move(payload)));
+    co_return parse_object_list(response);
+  };
+  co_return co_await track_exchange(request, get_peer(request.node_id).reads, hashes.size(),
+                                    read_or_ask_store());
 }
 
 Task<Result<std::vector<EncodedObject>>> StorePeers::read(Request request, rpc::Method method,
@@ -75,13 +107,20 @@ bool StorePeers::is_writable(NodeId id) const {
 
 Task<Result<Buffer>> StorePeers::call(const Request& request, Channel& channel, uint64_t unit_count,
                                       rpc::Method method, BufferChain payload) {
+  return track_exchange(request, channel, unit_count,
+                        exchange_messages(request, method, std::move(payload)));
+}
+
+template <typename T>
+Task<Result<T>> StorePeers::track_exchange(const Request& request, Channel& channel,
+                                           uint64_t unit_count, Task<Result<T>> exchange) {
   std::optional<MonotonicTime> send_time;
   TaskGroup hedge_timeout_task;
   if (request.handle_hedge_timeout && !is_background(request.priority))
     hedge_timeout_task.spawn(detect_hedge_timeout(request, channel, send_time));
   const Semaphore::Permit permit = co_await channel.window.acquire(unit_count);
   send_time = context_.runtime.get_monotonic_time();
-  Result<Buffer> response = co_await exchange_messages(request, method, std::move(payload));
+  Result<T> response = co_await exchange;
   if (response.ok()) {
     channel.last_response_time = context_.runtime.get_monotonic_time();
     channel.last_acknowledged_send_time = *send_time;

@@ -3,6 +3,7 @@
 #include "meta/node_context.h"
 #include "runtime/semaphore.h"
 #include "store/client/store_client_options.h"
+#include "store/pack/direct_read.h"
 #include "store/placement/placement_view.h"
 #include "store/store_protocol.h"
 
@@ -29,6 +30,8 @@ class StorePeers {
 
   StorePeers(meta::NodeContext context, PlacementView& placement,
              const StoreClientOptions& options);
+
+  void enable_direct_reads(DirectReadPlanner planner) { plan_direct_reads_ = std::move(planner); }
 
   // put and probe return kFailedPrecondition if the node knows newer owners than table_version.
   Task<Status> put(Request request, std::vector<EncodedObject> objects);
@@ -97,6 +100,12 @@ class StorePeers {
   Peer& get_peer(NodeId id) { return peers_.try_emplace(id, options_).first->second; }
   Task<Result<Buffer>> call(const Request& request, Channel& channel, uint64_t unit_count,
                             rpc::Method method, BufferChain payload);
+  // Runs exchange within the window of channel, and reports its lateness and its outcome.
+  template <typename T>
+  Task<Result<T>> track_exchange(const Request& request, Channel& channel, uint64_t unit_count,
+                                 Task<Result<T>> exchange);
+  Task<Result<std::vector<EncodedObject>>> get_directly(Request request, std::vector<Hash> hashes,
+                                                        std::vector<DirectRead> reads);
   Task<> detect_hedge_timeout(const Request& request, Channel& channel,
                               const std::optional<MonotonicTime>& send_time);
   void record_headroom(uint64_t sample_bytes);
@@ -108,6 +117,7 @@ class StorePeers {
   PlacementView& placement_;
   StoreClientOptions options_;
   std::map<NodeId, Peer> peers_;
+  DirectReadPlanner plan_direct_reads_;
   std::optional<uint64_t> headroom_bytes_;
   MonotonicTime headroom_time_;
   TaskGroup ping_tasks_;

@@ -419,6 +419,10 @@ Task<Result<std::vector<EncodedObject>>> LocalStore::get_or_locate(std::vector<H
   return components_->finder.get_or_locate(std::move(hashes), priority);
 }
 
+std::vector<DirectRead> LocalStore::plan_direct_reads(std::span<const Hash> hashes) {
+  return components_->finder.plan_direct_reads(hashes);
+}
+
 Task<Result<std::vector<Buffer>>> LocalStore::read_ranges(std::vector<RecordRange> ranges,
                                                           Priority priority) {
   return components_->finder.read_ranges(std::move(ranges), priority);

@@ -7,6 +7,7 @@
 #include "store/engine/local_store_types.h"
 #include "store/mark.h"
 #include "store/object_store.h"
+#include "store/pack/direct_read.h"
 #include "store/placement/record_key.h"
 #include "store/put_timestamp.h"
 
@@ -54,6 +55,8 @@ class LocalStore {
   // Returns the records of those keys, with the stored form of each that is not a locator.
   Task<Result<std::vector<EncodedObject>>> get_or_locate(std::vector<Hash> hashes,
                                                          Priority priority);
+  // Locates the records of get_or_locate. Returns none if that takes I/O, or if a hash has none.
+  std::vector<DirectRead> plan_direct_reads(std::span<const Hash> hashes);
   // Returns unverified bytes, up to the end of each record; none if it is absent or unreadable.
   Task<Result<std::vector<Buffer>>> read_ranges(std::vector<RecordRange> ranges, Priority priority);
   // Lists a prefix of an inclusive range of sort keys. No other listing, and no sweep, sees

@@ -48,6 +48,20 @@ Task<Result<std::vector<EncodedObject>>> RecordFinder::get_or_locate(std::vector
   }
 }
 
+std::vector<DirectRead> RecordFinder::plan_direct_reads(std::span<const Hash> hashes) {
+  std::vector<DirectRead> reads;
+  size_t found_count = 0;
+  for (const auto& [hash_index, entry] : index_.find_cached_by_prefix(hashes)) {
+    if (hash_index == found_count) ++found_count;
+    DirectRead& read = reads.emplace_back(DirectRead{.entry = entry});
+    if (entry.hash != hashes[hash_index]) continue;
+    read.file = reader_.find_open_file(entry.location.pack_id);
+    if (read.file == nullptr) return {};
+  }
+  if (found_count < hashes.size()) return {};
+  return reads;
+}
+
 Task<Result<std::vector<Buffer>>> RecordFinder::read_ranges(std::vector<RecordRange> ranges,
                                                             Priority priority) {
   std::vector<Hash> keys;

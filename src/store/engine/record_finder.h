@@ -1,6 +1,7 @@
 #pragma once
 
 #include "store/index/index_reader.h"
+#include "store/pack/direct_read.h"
 #include "store/pack/pack_reader.h"
 #include "store/placement/record_key.h"
 
@@ -14,6 +15,7 @@ class RecordFinder {
   Task<Result<std::vector<PrefixMatch>>> find_by_prefix(std::vector<Hash> hashes);
   Task<Result<std::vector<EncodedObject>>> get_or_locate(std::vector<Hash> hashes,
                                                          Priority priority);
+  std::vector<DirectRead> plan_direct_reads(std::span<const Hash> hashes);
   Task<Result<std::vector<Buffer>>> read_ranges(std::vector<RecordRange> ranges, Priority priority);
   // Lists a prefix of range.
   Task<Result<HashPage>> list_keys(KeyRange range, bool (*is_listed)(const IndexEntry&));

@@ -34,8 +34,20 @@ Task<Result<IndexReader::Locations>> IndexReader::find(std::span<const Hash> has
 Task<Result<std::vector<IndexReader::Match>>> IndexReader::find_by_prefix(
     std::span<const Hash> hashes) {
   VARVE_CO_ASSIGN_OR_RETURN(Search search, co_await run_search(hashes, true));
+  co_return select_prefix_matches(std::move(search));
+}
+
+std::vector<IndexReader::Match> IndexReader::find_cached_by_prefix(
+    std::span<const Hash> hashes) const {
+  if (state_.is_damaged || !files_.get_device_status().ok()) return {};
+  Search search = search_memory(hashes, true);
+  return search.page_reads.empty() ? select_prefix_matches(std::move(search))
+                                   : std::vector<Match>();
+}
+
+std::vector<IndexReader::Match> IndexReader::select_prefix_matches(Search search) const {
   const auto is_exact = [&](const Match& match) {
-    return match.entry.hash == hashes[match.hash_index];
+    return match.entry.hash == search.hashes[match.hash_index];
   };
   std::vector<Match>& matches = search.matches;
   std::erase_if(matches, [&](const Match& match) { return !table_.is_live(match.entry.location); });
@@ -53,7 +65,19 @@ Task<Result<std::vector<IndexReader::Match>>> IndexReader::find_by_prefix(
     }
   }
   matches.resize(kept_count);
-  co_return std::move(matches);
+  return std::move(matches);
+}
+
+IndexReader::Search IndexReader::search_memory(std::span<const Hash> hashes,
+                                               bool matches_prefix) const {
+  Search search{.hashes = hashes, .matches_prefix = matches_prefix};
+  search.matches.reserve(hashes.size());
+  for (const Hash& hash : hashes.first(std::min(prefetch_distance, hashes.size()))) prefetch(hash);
+  for (size_t index = 0; index < hashes.size(); ++index) {
+    if (index + prefetch_distance < hashes.size()) prefetch(hashes[index + prefetch_distance]);
+    if (!search_memtables(index, search)) search_runs(index, search);
+  }
+  return search;
 }
 
 Task<Result<IndexReader::Search>> IndexReader::run_search(std::span<const Hash> hashes,
@@ -61,14 +85,7 @@ Task<Result<IndexReader::Search>> IndexReader::run_search(std::span<const Hash> 
   while (true) {
     VARVE_CO_RETURN_IF_ERROR(co_await wait_until_intact());
     const uint64_t generation = state_.generation;
-    Search search{.hashes = hashes, .matches_prefix = matches_prefix};
-    search.matches.reserve(hashes.size());
-    for (const Hash& hash : hashes.first(std::min(prefetch_distance, hashes.size())))
-      prefetch(hash);
-    for (size_t index = 0; index < hashes.size(); ++index) {
-      if (index + prefetch_distance < hashes.size()) prefetch(hashes[index + prefetch_distance]);
-      if (!search_memtables(index, search)) search_runs(index, search);
-    }
+    Search search = search_memory(hashes, matches_prefix);
     if (search.page_reads.empty()) co_return search;
 
     auto next_read = search.page_reads.begin();

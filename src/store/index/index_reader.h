@@ -29,6 +29,8 @@ class IndexReader {
   // Returns, for each hash in order, its newest live entry, or else that of each key with its
   // prefix.
   Task<Result<std::vector<Match>>> find_by_prefix(std::span<const Hash> hashes);
+  // Like find_by_prefix, but returns nothing if that would have to wait.
+  std::vector<Match> find_cached_by_prefix(std::span<const Hash> hashes) const;
   // Returns the entries of a prefix of range, which are a few thousand at most.
   Task<Result<IndexScan>> scan(KeyRange range);
   // Returns an upper bound.
@@ -67,6 +69,9 @@ class IndexReader {
   // Returns true if the hash itself has a live entry.
   bool search_memtables(size_t hash_index, Search& search) const;
   void search_runs(size_t hash_index, Search& search) const;
+  // Leaves the pages that are not cached in page_reads.
+  Search search_memory(std::span<const Hash> hashes, bool matches_prefix) const;
+  std::vector<Match> select_prefix_matches(Search search) const;
   Locations select_locations(const Search& search) const;
   uint64_t count_memtable_entries(PartitionIndex partition) const;
   KeyRange limit_scan_range(KeyRange range) const;

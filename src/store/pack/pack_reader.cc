@@ -35,27 +35,31 @@ PackReader::PackReader(const LocalStoreOptions& options, StoreFiles& files, Pack
       device_(device),
       device_slots_(max_reads_per_device * options.directories.size()) {}
 
-Task<Result<std::shared_ptr<File>>> PackReader::open_pack(PackId pack_id) {
-  auto iterator = open_files_.find(pack_id);
-  if (iterator == open_files_.end()) {
-    const PackState* pack = table_.find_pack(pack_id);
-    if (pack == nullptr) co_return nullptr;
-    const size_t directory_index = pack->directory_index;
-    auto file = co_await files_.open_file(FileKind::pack, get_value(pack_id), directory_index);
-    if (absl::IsNotFound(file.status())) {
-      VARVE_CO_RETURN_IF_ERROR(co_await files_.check_readable(directory_index));
-      co_return nullptr;
-    }
-    if (table_.find_pack(pack_id) == nullptr) co_return nullptr;
-    VARVE_CO_RETURN_IF_ERROR(file.status());
-    if (open_files_.size() >= options_.max_open_pack_count) close_file(use_order_.front().pack_id);
-    iterator = open_files_.try_emplace(pack_id).first;
-    iterator->second.pack_id = pack_id;
-    iterator->second.file = *std::move(file);
-  }
+std::shared_ptr<File> PackReader::find_open_file(PackId pack_id) {
+  const auto iterator = open_files_.find(pack_id);
+  if (iterator == open_files_.end()) return nullptr;
   iterator->second.unlink();
   use_order_.push_back(iterator->second);
-  co_return iterator->second.file;
+  return iterator->second.file;
+}
+
+Task<Result<std::shared_ptr<File>>> PackReader::open_pack(PackId pack_id) {
+  if (std::shared_ptr<File> file = find_open_file(pack_id)) co_return file;
+  const PackState* pack = table_.find_pack(pack_id);
+  if (pack == nullptr) co_return nullptr;
+  const size_t directory_index = pack->directory_index;
+  auto file = co_await files_.open_file(FileKind::pack, get_value(pack_id), directory_index);
+  if (absl::IsNotFound(file.status())) {
+    VARVE_CO_RETURN_IF_ERROR(co_await files_.check_readable(directory_index));
+    co_return nullptr;
+  }
+  if (table_.find_pack(pack_id) == nullptr) co_return nullptr;
+  VARVE_CO_RETURN_IF_ERROR(file.status());
+  if (open_files_.size() >= options_.max_open_pack_count) close_file(use_order_.front().pack_id);
+  OpenFile& open_file = open_files_[pack_id];
+  open_file.pack_id = pack_id;
+  open_file.file = *std::move(file);
+  co_return find_open_file(pack_id);
 }
 
 std::vector<PackReader::RangeRead> PackReader::plan_reads(std::span<const IndexEntry> entries,

@@ -28,6 +28,8 @@ class PackReader {
   // object_count, which was read before listing, that listing lacks.
   std::vector<IndexEntry> select_live_entries(PackId pack_id, const PackListing& listing,
                                               uint32_t object_count);
+  // Returns null unless the pack is open.
+  std::shared_ptr<File> find_open_file(PackId pack_id);
   // Call it after deleting a pack, whose space is freed only when the file is closed.
   void close_file(PackId pack_id) { open_files_.erase(pack_id); }
 

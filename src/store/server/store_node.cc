@@ -91,6 +91,10 @@ LocalStore& StoreNode::get_local_store() { return *components_->store; }
 
 StripeNode& StoreNode::get_stripe_node() { return components_->stripes; }
 
+DirectReadPlanner StoreNode::get_direct_read_planner() {
+  return std::bind_front(&StoreService::plan_direct_reads, &components_->service);
+}
+
 std::vector<PartitionIndex> StoreNode::get_held_partitions() const {
   return components_->publisher.get_held_partitions();
 }

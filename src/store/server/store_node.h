@@ -22,6 +22,8 @@ class StoreNode {
 
   LocalStore& get_local_store();
   StripeNode& get_stripe_node();
+  // The result may be called on any event loop while this object exists.
+  DirectReadPlanner get_direct_read_planner();
   // The partitions of which this node may hold objects, as an owner or otherwise; ascending.
   std::vector<PartitionIndex> get_held_partitions() const;
   // Returns the partitions in which a rollback could have erased marks of epoch, and whose other

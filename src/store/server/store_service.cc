@@ -122,10 +122,7 @@ Task<Status> StoreService::make_rollback_detectable(const StoreRequestHeader& he
 Task<Result<BufferChain>> StoreService::get_objects(Request& request) {
   VARVE_CO_ASSIGN_OR_RETURN(std::vector<Hash> hashes,
                             parse_hash_list(request.payload, max_get_count));
-  static prometheus::Counter& requested_objects = get_counter(
-      "varve_store_requested_objects_total", "Objects that gets requested from this store node.");
-  requested_objects.Increment(static_cast<double>(hashes.size()));
-  requested_object_count_ += hashes.size();
+  count_requested_objects(hashes.size());
   VARVE_CO_ASSIGN_OR_RETURN(auto objects, co_await store_.get_or_locate(
                                               std::move(hashes), request.header.get_priority()));
   if (request.header.get_priority() == Priority::repair) {
@@ -134,6 +131,24 @@ Task<Result<BufferChain>> StoreService::get_objects(Request& request) {
     get_repaired_bytes_counter().Increment(static_cast<double>(byte_count));
   }
   co_return encode_object_list(std::move(objects));
+}
+
+std::vector<DirectRead> StoreService::plan_direct_reads(std::span<const Hash> hashes) {
+  std::vector<DirectRead> reads;
+  context_.runtime.try_run_between_iterations([&] {
+    reads = store_.plan_direct_reads(hashes);
+    if (reads.empty()) return;
+    store_.get_device_scheduler().record_request(Priority::client);
+    count_requested_objects(hashes.size());
+  });
+  return reads;
+}
+
+void StoreService::count_requested_objects(size_t object_count) {
+  static prometheus::Counter& requested_objects = get_counter(
+      "varve_store_requested_objects_total", "Objects that gets requested from this store node.");
+  requested_objects.Increment(static_cast<double>(object_count));
+  requested_object_count_ += object_count;
 }
 
 Task<Result<StoreService::WriteNumber>> StoreService::begin_write(const Request& request,

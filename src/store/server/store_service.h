@@ -29,6 +29,8 @@ class StoreService {
 
   void register_handlers(rpc::RpcServer& server);
   void register_handler(rpc::RpcServer& server, rpc::Method method, PayloadHandler handler);
+  // A DirectReadPlanner. Thread: any event loop.
+  std::vector<DirectRead> plan_direct_reads(std::span<const Hash> hashes);
 
   // Returns the number of the last write that was accepted before the call, once all through it
   // have ended.
@@ -53,6 +55,7 @@ class StoreService {
   Task<Result<BufferChain>> probe_objects(Request& request);
   Task<Status> make_rollback_detectable(const StoreRequestHeader& header);
   Task<Result<BufferChain>> get_objects(Request& request);
+  void count_requested_objects(size_t object_count);
   // Returns kFailedPrecondition if the table that routed the write is stale.
   Task<Result<WriteNumber>> begin_write(const Request& request, std::span<const Hash> hashes);
   Status check_routing(const Request& request, std::span<const Hash> hashes) const;
