@@ -14,6 +14,8 @@ namespace {
 constexpr Duration membership_retry_delay = 100ms;
 // A device has recovered once it has passed its probes for this long.
 constexpr Duration device_recovery_period = 5s;
+// This many loops fetch blocks as fast as one sends them to its clients.
+constexpr size_t max_sibling_count = 4;
 
 nbd::NbdThread make_nbd_thread(meta::NodeContext context, exports::ExportProvider& provider) {
   return {.runtime = context.runtime,
@@ -192,9 +194,14 @@ Task<Status> Node::start_server_role() {
   }
   const std::vector<disk::DiskService::Thread> threads = co_await wait_for_all(std::move(openings));
   // No loop uses its StoreClient before the DiskService has posted to it.
-  for (NodeLoop& loop : server_loops_) {
-    for (NodeLoop& other : server_loops_) {
-      if (&other != &loop) loop.get_store_client().add_sibling(other.get_store_client());
+  for (size_t index = 0; index < server_loops_.size(); ++index) {
+    // The first loop has the log, and reads ahead for no other.
+    const size_t candidate_count = server_loops_.size() - 1;
+    for (size_t distance = 0; distance < std::min(max_sibling_count, candidate_count); ++distance) {
+      const size_t sibling_index = 1 + (index + distance) % candidate_count;
+      if (sibling_index == index) continue;
+      server_loops_[index].get_store_client().add_sibling(
+          server_loops_[sibling_index].get_store_client());
     }
   }
   rpc::RpcServer& server = server_loops_.front().get_rpc_server();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -30,7 +31,13 @@ std::vector<EncodedObject> encode_objects(std::span<const Buffer> objects,
                                           std::span<const Buffer> encodings = {});
 
 // prefetch caches like retain, but does not count as a use of the object.
-enum class CachePolicy { retain, prefetch, bypass };
+// bypass, for background work, and scan, for clients, do not cache.
+enum class CachePolicy { retain, prefetch, bypass, scan };
+
+struct ScannedBlocks {
+  std::vector<Buffer> contents;       // Slices of larger allocations.
+  std::shared_ptr<void> reservation;  // Accounts for their memory.
+};
 
 // The content-addressed store, as one event loop sees it. Requests from concurrent calls are
 // batched per node. Thread: owned by one event loop.
@@ -53,6 +60,13 @@ class ObjectStore {
   virtual Task<Status> prefetch(std::vector<Hash> hashes) {
     co_return (co_await get_many(std::move(hashes), CachePolicy::prefetch)).status();
   }
+  // For a fast sequential reader. Returns the verified blocks without caching them, or else
+  // prefetches them and returns none: if others read them too, or if too many are reserved.
+  virtual Task<Result<ScannedBlocks>> scan(std::vector<Hash> hashes) {
+    VARVE_CO_ASSIGN_OR_RETURN(auto contents,
+                              co_await get_many(std::move(hashes), CachePolicy::scan));
+    co_return ScannedBlocks{.contents = std::move(contents)};
+  }
   // Returns the contents if that takes no I/O.
   virtual std::optional<Buffer> find_cached(const Hash& hash) = 0;
   // True while servers must refuse new writes, so that the reserve remains for folding the
@@ -62,6 +76,22 @@ class ObjectStore {
   // their backlog below it, since acknowledged writes that do not fit could never be folded.
   virtual uint64_t estimate_headroom_per_node() const = 0;
 
+  // Fills each empty element of contents with the object of the same index.
+  Task<Status> get_missing(std::span<const Hash> hashes, std::span<Buffer> contents,
+                           CachePolicy cache_policy) {
+    std::vector<Hash> missing_hashes;
+    for (size_t index = 0; index < hashes.size(); ++index) {
+      if (contents[index].empty()) missing_hashes.push_back(hashes[index]);
+    }
+    if (missing_hashes.empty()) co_return Status();
+    VARVE_CO_ASSIGN_OR_RETURN(auto objects,
+                              co_await get_many(std::move(missing_hashes), cache_policy));
+    auto next_object = objects.begin();
+    for (Buffer& element : contents) {
+      if (element.empty()) element = std::move(*next_object++);
+    }
+    co_return Status();
+  }
   Task<Result<Buffer>> get(Hash hash) {
     std::vector<Hash> hashes{hash};
     VARVE_CO_ASSIGN_OR_RETURN(std::vector<Buffer> objects,

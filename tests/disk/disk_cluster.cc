@@ -15,9 +15,10 @@ DiskServerOptions DiskCluster::get_small_options() {
           .history = {.max_overlay_update_count = 16, .max_overlay_chunk_count = 3}};
 }
 
-DiskCluster::DiskCluster(uint64_t seed, DiskServerOptions options)
+DiskCluster::DiskCluster(uint64_t seed, DiskServerOptions options, uint64_t cache_bytes)
     : SimulatedCluster(seed, node_count, [this](SimulatedNode& node) { return start_roles(node); }),
-      options_(options) {
+      options_(options),
+      cache_bytes_(cache_bytes) {
   EXPECT_OK(run(start_stopped_nodes()));
   EXPECT_OK(run_admin(store::update_partition_table(get_node(node_count - 1).get_context())));
   run_for(1s);
@@ -40,7 +41,7 @@ Task<Status> DiskCluster::start_roles(SimulatedNode& node) {
                             co_await store::StoreNode::open(context, server, store_options));
   store::StoreNode& store_node = node.adopt_object(std::move(opened));
   auto& store = node.create_object<store::StoreClient>(
-      context, node.create_object<store::ObjectCache>(mebibyte));
+      context, node.create_object<store::ObjectCache>(cache_bytes_));
   node.create_object<gc::GcService>(context, server, store, store_node);
 
   const size_t node_index = get_value(node.get_id()) - 1;

@@ -23,7 +23,8 @@ class DiskCluster : public SimulatedCluster {
   static constexpr size_t node_count = 5;
   static DiskServerOptions get_small_options();
 
-  explicit DiskCluster(uint64_t seed = 1, DiskServerOptions options = {});
+  explicit DiskCluster(uint64_t seed = 1, DiskServerOptions options = {},
+                       uint64_t cache_bytes = mebibyte);
 
   DiskService& get_service(size_t node_index) { return *services_.at(node_index); }
   store::ObjectStore& get_store(size_t node_index) { return *stores_.at(node_index); }
@@ -64,6 +65,7 @@ class DiskCluster : public SimulatedCluster {
   Task<Status> start_roles(SimulatedNode& node);
 
   DiskServerOptions options_;
+  uint64_t cache_bytes_;
   std::function<Task<>()> before_marking_;
   std::array<DiskService*, node_count> services_{};
   std::array<store::ObjectStore*, node_count> stores_{};

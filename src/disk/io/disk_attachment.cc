@@ -223,8 +223,7 @@ class DiskAttachment final : public ReadingAttachment {
       VARVE_CO_RETURN_IF_ERROR(
           co_await disk_.recovered.load_payloads(disk_.unfolded, std::move(unloaded_sequences)));
     }
-    Result<BufferChain> bytes =
-        co_await read_range(get_store(), get_block_map(), range, std::move(patches));
+    Result<BufferChain> bytes = co_await read_with_patches(range, std::move(patches));
     if (!can_serve_read()) VARVE_CO_RETURN_IF_ERROR(co_await local_.stream->wait_for_lease());
     co_return bytes;
   }

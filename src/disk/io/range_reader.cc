@@ -45,7 +45,8 @@ void append_extent(std::vector<exports::AllocationExtent>& extents, uint64_t len
 }  // namespace
 
 Task<Result<BufferChain>> read_range(store::ObjectStore& store, const history::BlockMap& block_map,
-                                     ByteRange range, std::vector<Patch> patches) {
+                                     ReadAhead& read_ahead, ByteRange range,
+                                     std::vector<Patch> patches) {
   uint64_t patched_bytes = 0;
   for (const Patch& patch : patches) patched_bytes += patch.range.size();
   std::vector<Hash> hashes;
@@ -55,10 +56,17 @@ Task<Result<BufferChain>> read_range(store::ObjectStore& store, const history::B
   }
   if (!patches.empty()) hashes = list_needed_hashes(range, hashes, patches);
   std::vector<Buffer> blocks;
-  if (!hashes.empty()) {
-    VARVE_CO_ASSIGN_OR_RETURN(
-        blocks, co_await store.get_many(std::move(hashes), store::CachePolicy::retain));
-  }
+  blocks.reserve(hashes.size());
+  const auto find_held_blocks = [&](ByteRange part) {
+    for (uint64_t block = part.get_first_block(); block < part.get_end_block(); ++block) {
+      blocks.push_back(read_ahead.find_block(block, hashes[blocks.size()]));
+    }
+  };
+  visit_parts(range, patches, find_held_blocks, [&](const Patch& patch) {
+    if (patch.has_hashes) find_held_blocks(patch.range);
+  });
+  read_ahead.release_range(range);
+  VARVE_CO_RETURN_IF_ERROR(co_await store.get_missing(hashes, blocks, store::CachePolicy::retain));
 
   BufferChain chain;
   chain.reserve(blocks.size() + patches.size());
@@ -66,7 +74,10 @@ Task<Result<BufferChain>> read_range(store::ObjectStore& store, const history::B
   const auto add_gap = [&](ByteRange gap) {
     for (uint64_t block = gap.get_first_block(); block < gap.get_end_block(); ++block) {
       const ByteRange part = gap.intersect(ByteRange::from_block(block));
-      chain.push_back((next_block++)->slice(part.begin % block_size, part.size()));
+      Buffer& contents = *next_block++;
+      chain.push_back(part.size() == contents.size()
+                          ? std::move(contents)
+                          : contents.slice(part.begin % block_size, part.size()));
     }
   };
   visit_parts(range, patches, add_gap, [&](const Patch& patch) {
@@ -108,7 +119,6 @@ Task<Status> prefetch_range(store::ObjectStore& store, const history::BlockMap& 
   VARVE_CO_ASSIGN_OR_RETURN(
       std::vector<Hash> hashes,
       co_await block_map.get_hashes(range.get_first_block(), range.get_block_count()));
-  std::erase(hashes, Hash{});
   co_return co_await store.prefetch(std::move(hashes));
 }
 

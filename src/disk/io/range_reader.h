@@ -1,5 +1,6 @@
 #pragma once
 
+#include "disk/io/read_ahead.h"
 #include "disk/io/unfolded_entries.h"
 #include "exports/attachment.h"
 #include "history/block_map.h"
@@ -10,7 +11,8 @@ namespace varve::disk {
 
 // The patches have their bytes.
 Task<Result<BufferChain>> read_range(store::ObjectStore& store, const history::BlockMap& block_map,
-                                     ByteRange range, std::vector<Patch> patches);
+                                     ReadAhead& read_ahead, ByteRange range,
+                                     std::vector<Patch> patches);
 
 // Describes a non-empty prefix of range.
 Task<Result<std::vector<exports::AllocationExtent>>> read_allocation(

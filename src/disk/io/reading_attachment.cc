@@ -8,11 +8,7 @@
 namespace varve::disk {
 
 namespace {
-constexpr uint64_t min_sequential_bytes = 128 * kibibyte;
-constexpr uint64_t max_read_ahead_bytes = 8 * mebibyte;
-constexpr size_t max_read_ahead_task_count = 16;
-// A read stops waiting for a read-ahead after this long, since another block may be delaying it.
-constexpr Duration read_ahead_timeout = 50ms;
+constexpr uint64_t max_prefetch_bytes = 8 * mebibyte;
 constexpr Duration retry_delay = 100ms;
 constexpr int max_missing_object_count = 10;
 
@@ -55,22 +51,17 @@ Task<Result<T>> ReadingAttachment::retry_request(
 
 Task<Result<BufferChain>> ReadingAttachment::read(uint64_t offset, uint32_t length) {
   record_read();
-  if (check_range(offset, length).ok()) start_read_ahead(ByteRange::from_length(offset, length));
-  if (!read_ahead_ranges_.empty()) return read_after_read_ahead(offset, length);
+  if (check_range(offset, length).ok()) {
+    const ByteRange range = ByteRange::from_length(offset, length);
+    read_ahead_.record_read(range, get_block_map());
+    if (read_ahead_.is_fetching(range)) return read_after_read_ahead(offset, length);
+  }
   return retry_request(&ReadingAttachment::try_read, offset, length);
 }
 
-// One wait costs far less than joining the fetch of each block.
 Task<Result<BufferChain>> ReadingAttachment::read_after_read_ahead(uint64_t offset,
                                                                    uint32_t length) {
-  const auto overlaps_read = [&](ByteRange range) {
-    return range.begin < offset + length && offset < range.end;
-  };
-  const MonotonicTime deadline = Scheduler::get_current().get_monotonic_time() + read_ahead_timeout;
-  bool has_time_left = true;
-  while (has_time_left && std::ranges::any_of(read_ahead_ranges_, overlaps_read)) {
-    has_time_left = co_await has_read_ahead_ended_.wait_until(deadline);
-  }
+  co_await read_ahead_.wait_until_fetched(ByteRange::from_length(offset, length));
   co_return co_await retry_request(&ReadingAttachment::try_read, offset, length);
 }
 
@@ -85,7 +76,8 @@ std::optional<Buffer> ReadingAttachment::try_read_cached(uint64_t offset, uint32
   std::optional<Buffer> block = store_.find_cached(*hash);
   if (!block || !is_block_map_current(range)) return std::nullopt;
   record_read();
-  start_read_ahead(range);
+  read_ahead_.record_read(range, get_block_map());
+  read_ahead_.release_range(range);
   if (length == block->size()) return block;
   return block->slice(offset % block_size, length);
 }
@@ -97,35 +89,9 @@ Task<Result<std::vector<exports::AllocationExtent>>> ReadingAttachment::get_allo
 
 Task<Status> ReadingAttachment::prefetch(uint64_t offset, uint64_t length) {
   VARVE_CO_RETURN_IF_ERROR(check_range(offset, length));
-  const ByteRange range = ByteRange::from_length(offset, std::min(length, max_read_ahead_bytes));
+  const ByteRange range = ByteRange::from_length(offset, std::min(length, max_prefetch_bytes));
   (co_await prefetch_range(store_, get_block_map(), range)).IgnoreError();
   co_return Status();
-}
-
-void ReadingAttachment::start_read_ahead(ByteRange range) {
-  if (range.begin != sequential_range_.end) {
-    sequential_range_ = range;
-    read_ahead_end_ = range.end;
-    return;
-  }
-  sequential_range_.end = range.end;
-  const uint64_t window_bytes = std::min(sequential_range_.size(), max_read_ahead_bytes);
-  const ByteRange next_range{std::max(read_ahead_end_, range.end),
-                             std::min(range.end + window_bytes, info_.size_bytes)};
-  if (window_bytes < min_sequential_bytes || next_range.begin + window_bytes / 4 > next_range.end ||
-      read_ahead_tasks_.size() >= max_read_ahead_task_count) {
-    return;
-  }
-  read_ahead_end_ = next_range.end;
-  read_ahead_tasks_.spawn(read_ahead(next_range));
-}
-
-Task<> ReadingAttachment::read_ahead(ByteRange range) {
-  const auto position = read_ahead_ranges_.insert(read_ahead_ranges_.end(), range);
-  // A failure only leaves the range uncached; the read that needs it reports the error.
-  (co_await prefetch_range(store_, get_block_map(), range)).IgnoreError();
-  read_ahead_ranges_.erase(position);
-  has_read_ahead_ended_.notify_all();
 }
 
 }  // namespace varve::disk

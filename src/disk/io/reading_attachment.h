@@ -1,9 +1,6 @@
 #pragma once
 
-#include <list>
-
 #include "disk/io/range_reader.h"
-#include "runtime/task_group.h"
 
 namespace varve::disk {
 
@@ -24,6 +21,10 @@ class ReadingAttachment : public exports::Attachment {
 
   Status check_range(uint64_t offset, uint64_t length) const;
   store::ObjectStore& get_store() const { return store_; }
+  // The patches have their bytes.
+  Task<Result<BufferChain>> read_with_patches(ByteRange range, std::vector<Patch> patches) {
+    return read_range(store_, get_block_map(), read_ahead_, range, std::move(patches));
+  }
 
   virtual const history::BlockMap& get_block_map() const = 0;
   // Not ok once the connection must close.
@@ -40,18 +41,10 @@ class ReadingAttachment : public exports::Attachment {
   Task<Result<T>> retry_request(Task<Result<T>> (ReadingAttachment::*attempt)(ByteRange),
                                 uint64_t offset, uint64_t length);
   Task<Result<BufferChain>> read_after_read_ahead(uint64_t offset, uint32_t length);
-  void start_read_ahead(ByteRange range);
-  Task<> read_ahead(ByteRange range);
 
   store::ObjectStore& store_;
   exports::ExportInfo info_;
-  // The latest run of adjacent reads, and how far it has been prefetched.
-  ByteRange sequential_range_;
-  uint64_t read_ahead_end_ = 0;
-  std::list<ByteRange> read_ahead_ranges_;  // One per task.
-  Condition has_read_ahead_ended_;
-  // These tasks use the subclass only before their first suspension.
-  TaskGroup read_ahead_tasks_;
+  ReadAhead read_ahead_{store_};
 };
 
 }  // namespace varve::disk

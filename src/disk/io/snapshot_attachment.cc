@@ -38,7 +38,7 @@ class SnapshotAttachment final : public ReadingAttachment {
   }
   bool is_block_map_current(ByteRange /*range*/) override { return true; }
   Task<Result<BufferChain>> try_read(ByteRange range) override {
-    return read_range(get_store(), *block_map_, range, {});
+    return read_with_patches(range, {});
   }
   Task<Result<std::vector<exports::AllocationExtent>>> try_get_allocation(
       ByteRange range) override {

@@ -143,7 +143,8 @@ class alignas(64) ObjectCache::Shard {
   absl::flat_hash_map<Hash, Listeners> claims_;
 };
 
-ObjectCache::ObjectCache(uint64_t capacity_bytes) : locators_(capacity_bytes / 16) {
+ObjectCache::ObjectCache(uint64_t capacity_bytes)
+    : locators_(capacity_bytes / 16), scan_filter_(*this, capacity_bytes) {
   const uint64_t shard_count =
       std::bit_floor(std::clamp<uint64_t>(capacity_bytes / min_shard_bytes, 1, max_shard_count));
   while (shards_.size() < shard_count) {

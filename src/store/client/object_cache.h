@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/hash.h"
+#include "store/client/scan_filter.h"
 #include "store/stripe/locator_cache.h"
 
 namespace varve::store {
@@ -38,6 +39,7 @@ class ObjectCache {
 
   // It takes a sixteenth of capacity_bytes in addition.
   LocatorCache& get_locators() { return locators_; }
+  ScanFilter& get_scan_filter() { return scan_filter_; }
 
  private:
   class Shard;
@@ -46,6 +48,7 @@ class ObjectCache {
 
   std::vector<std::unique_ptr<Shard>> shards_;
   LocatorCache locators_;
+  ScanFilter scan_filter_;
 };
 
 }  // namespace varve::store

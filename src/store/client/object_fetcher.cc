@@ -52,14 +52,15 @@ ObjectFetcher::~ObjectFetcher() {
 
 void ObjectFetcher::start_fetch(const Hash& hash, CachePolicy cache_policy,
                                 std::shared_ptr<Receiver> receiver, size_t index) {
+  const bool should_cache =
+      cache_policy == CachePolicy::retain || cache_policy == CachePolicy::prefetch;
   std::shared_ptr<Fetch>& fetch = fetches_[hash];
   if (!fetch) {
     fetch = std::make_shared<Fetch>(Fetch{.hash = hash});
-    const bool needs_claim = cache_policy != CachePolicy::bypass;
-    fetch->has_claim = needs_claim && cache_.try_claim(hash, claim_listener_);
-    if (fetch->has_claim || !needs_claim) enqueue_fetch(fetch);
+    fetch->has_claim = should_cache && cache_.try_claim(hash, claim_listener_);
+    if (fetch->has_claim || !should_cache) enqueue_fetch(fetch);
   }
-  fetch->should_cache |= cache_policy != CachePolicy::bypass;
+  fetch->should_cache |= should_cache;
   fetch->is_used |= cache_policy != CachePolicy::prefetch;
   ++receiver->missing_count;
   fetch->receivers.emplace_back(std::move(receiver), index);
@@ -250,11 +251,15 @@ Task<Status> ObjectFetcher::request_objects(StorePeers::Request request, const F
   co_return co_await accept_records(id, fetches, std::move(records));
 }
 
-Task<Status> ObjectFetcher::accept_records(NodeId id, const FetchList& fetches,
-                                           std::vector<EncodedObject> records) {
+void ObjectFetcher::count_fetched_objects(size_t object_count) {
   static prometheus::Counter& fetched_objects =
       get_counter("varve_store_fetched_objects_total", "Objects received from store nodes.");
-  fetched_objects.Increment(static_cast<double>(records.size()));
+  fetched_objects.Increment(static_cast<double>(object_count));
+}
+
+Task<Status> ObjectFetcher::accept_records(NodeId id, const FetchList& fetches,
+                                           std::vector<EncodedObject> records) {
+  count_fetched_objects(records.size());
   const auto record_absence = [id](Fetch& fetch) {
     if (id != NodeId{} && !fetch.is_finished && !fetch.is_searching)
       fetch.lacking_nodes.push_back(id);

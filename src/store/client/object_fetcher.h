@@ -34,6 +34,9 @@ class ObjectFetcher {
   // Counts the object as missing until it is stored in receiver->contents[index].
   void start_fetch(const Hash& hash, CachePolicy cache_policy, std::shared_ptr<Receiver> receiver,
                    size_t index);
+  // Asks one owner for each block, and shares no fetch. Returns an empty Buffer for each hash that
+  // is zero, or whose owner is late or has no valid copy.
+  Task<std::vector<Buffer>> try_fetch_in_bulk(std::vector<Hash> hashes);
 
  private:
   struct Fetch {
@@ -77,7 +80,15 @@ class ObjectFetcher {
     Status status;
     Condition has_changed;
   };
+  struct BulkFetch {
+    std::vector<Hash> hashes;
+    std::vector<Buffer> contents;  // The caller takes them when awaited_count is zero.
+    size_t awaited_count = 0;      // Requests that are neither complete nor late.
+    Condition is_done;
+  };
 
+  static void count_fetched_objects(size_t object_count);
+  Task<> ask_in_bulk(NodeId id, std::shared_ptr<BulkFetch> bulk, std::vector<size_t> indexes);
   void resume_fetches(std::span<const Hash> released_hashes);
   void enqueue_fetch(std::shared_ptr<Fetch> fetch);
   Task<> dispatch_fetches();

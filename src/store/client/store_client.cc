@@ -202,15 +202,37 @@ Task<Result<std::vector<Buffer>>> StoreClient::get_many(std::vector<Hash> hashes
   co_return std::move(receiver->contents);
 }
 
-Task<Status> StoreClient::prefetch(std::vector<Hash> hashes) {
-  const bool is_large = hashes.size() >= min_delegated_hash_count ||
-                        context_.runtime.should_inject_fault("store.delegate_small_prefetch");
-  if (siblings_.empty() || !is_large) return ObjectStore::prefetch(std::move(hashes));
+template <typename T>
+Task<T> StoreClient::delegate_fetch(Task<T> (StoreClient::*method)(std::vector<Hash>),
+                                    std::vector<Hash> hashes) {
+  const bool is_large =
+      hashes.size() - std::ranges::count(hashes, Hash{}) >= min_delegated_hash_count ||
+      context_.runtime.should_inject_fault("store.delegate_small_prefetch");
+  if (siblings_.empty() || !is_large) return (this->*method)(std::move(hashes));
   StoreClient& sibling = *siblings_[delegated_prefetch_count_++ % siblings_.size()];
   return run_on(sibling.context_.runtime, sibling.tasks_,
-                [&sibling, hashes = std::move(hashes)]() mutable {
-                  return sibling.ObjectStore::prefetch(std::move(hashes));
+                [&sibling, method, hashes = std::move(hashes)]() mutable {
+                  return (sibling.*method)(std::move(hashes));
                 });
+}
+
+Task<Status> StoreClient::prefetch(std::vector<Hash> hashes) {
+  return delegate_fetch(&StoreClient::run_prefetch, std::move(hashes));
+}
+
+Task<Result<ScannedBlocks>> StoreClient::scan(std::vector<Hash> hashes) {
+  return delegate_fetch(&StoreClient::run_scan, std::move(hashes));
+}
+
+Task<Result<ScannedBlocks>> StoreClient::run_scan(std::vector<Hash> hashes) {
+  ScannedBlocks blocks{.reservation = cache_.get_scan_filter().try_admit_scan(hashes)};
+  if (blocks.reservation == nullptr) {
+    VARVE_CO_RETURN_IF_ERROR(co_await run_prefetch(std::move(hashes)));
+    co_return blocks;
+  }
+  blocks.contents = co_await fetcher_.try_fetch_in_bulk(hashes);
+  VARVE_CO_RETURN_IF_ERROR(co_await get_missing(hashes, blocks.contents, CachePolicy::scan));
+  co_return blocks;
 }
 
 std::optional<Buffer> StoreClient::find_cached(const Hash& hash) {

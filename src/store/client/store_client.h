@@ -20,6 +20,7 @@ class StoreClient : public ObjectStore {
   Task<Result<std::vector<Buffer>>> get_many(std::vector<Hash> hashes,
                                              CachePolicy cache_policy) override;
   Task<Status> prefetch(std::vector<Hash> hashes) override;
+  Task<Result<ScannedBlocks>> scan(std::vector<Hash> hashes) override;
   std::optional<Buffer> find_cached(const Hash& hash) override;
   bool is_full() const override;
   uint64_t estimate_headroom_per_node() const override;
@@ -45,6 +46,14 @@ class StoreClient : public ObjectStore {
  private:
   Task<Status> run_put(std::vector<EncodedObject> objects, ObjectClass object_class,
                        GcEpoch gc_epoch, Priority priority);
+  // Returns the result of method on the next sibling, or on this client if hashes are few.
+  template <typename T>
+  Task<T> delegate_fetch(Task<T> (StoreClient::*method)(std::vector<Hash>),
+                         std::vector<Hash> hashes);
+  Task<Status> run_prefetch(std::vector<Hash> hashes) {
+    return ObjectStore::prefetch(std::move(hashes));
+  }
+  Task<Result<ScannedBlocks>> run_scan(std::vector<Hash> hashes);
   Task<> poll_headroom_once_needed();
   // Uses the object class, the epoch and the priority of request.
   Task<Status> replicate_records(StorePeers::Request request, std::vector<EncodedObject> objects);

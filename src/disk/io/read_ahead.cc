@@ -1,0 +1,99 @@
+#include "disk/io/read_ahead.h"
+
+namespace varve::disk {
+
+namespace {
+
+constexpr uint64_t min_window_bytes = 128 * kibibyte;
+constexpr uint64_t max_window_bytes = 8 * mebibyte;
+constexpr size_t max_segment_count = 16;
+// A read stops waiting for a segment after this long, since another block may be delaying it.
+constexpr Duration fetch_timeout = 250ms;
+// A fast reader has read this much at this rate, so that it needs a window well within
+// hold_timeout.
+constexpr uint64_t min_fast_reader_bytes = mebibyte;
+constexpr uint64_t min_fast_reader_bytes_per_ms = 16 * kibibyte;
+constexpr Duration hold_timeout = 1s;
+
+uint64_t get_overlap_size(ByteRange left, ByteRange right) {
+  return subtract_saturating(std::min(left.end, right.end), std::max(left.begin, right.begin));
+}
+
+}  // namespace
+
+void ReadAhead::record_read(ByteRange range, const history::BlockMap& block_map) {
+  if (range.begin != sequential_range_.end) {
+    sequential_range_ = range;
+    end_offset_ = range.end;
+    return;
+  }
+  sequential_range_.end = range.end;
+  const uint64_t window_bytes = std::min(sequential_range_.size(), max_window_bytes);
+  const ByteRange next_range{std::max(end_offset_, range.end),
+                             std::min(range.end + window_bytes, block_map.get_size_bytes())};
+  if (window_bytes < min_window_bytes || next_range.begin >= next_range.end ||
+      next_range.begin - range.end > window_bytes / 4 * 3 ||
+      segments_.size() >= max_segment_count) {
+    return;
+  }
+  // The reader has advanced by about next_range.size() since the previous segment.
+  const MonotonicTime now = Scheduler::get_current().get_monotonic_time();
+  const uint64_t elapsed_ms = (now - std::exchange(last_segment_time_, now)) / 1ms;
+  const bool is_reader_fast = window_bytes >= min_fast_reader_bytes &&
+                              elapsed_ms <= next_range.size() / min_fast_reader_bytes_per_ms;
+  end_offset_ = next_range.end;
+  tasks_.spawn(run_segment(next_range, block_map, is_reader_fast));
+}
+
+// A failure only leaves the range unfetched; the read that needs it reports the error.
+Task<> ReadAhead::run_segment(ByteRange range, const history::BlockMap& block_map,
+                              bool is_reader_fast) {
+  const auto segment = segments_.emplace(segments_.end(), range);
+  Result<std::vector<Hash>> hashes =
+      co_await block_map.get_hashes(range.get_first_block(), range.get_block_count());
+  if (hashes.ok() && is_reader_fast) {
+    segment->hashes = *hashes;
+    segment->blocks = (co_await store_.scan(*std::move(hashes))).value_or(store::ScannedBlocks());
+  } else if (hashes.ok()) {
+    (co_await store_.prefetch(*std::move(hashes))).IgnoreError();
+  }
+  segment->is_fetched = true;
+  has_fetched_segment_.notify_all();
+  if (!segment->blocks.contents.empty() && segment->unread_bytes > 0) {
+    co_await segment->is_read.wait_for(hold_timeout);
+  }
+  segments_.erase(segment);
+}
+
+bool ReadAhead::is_fetching(ByteRange range) const {
+  return std::ranges::any_of(segments_, [&](const Segment& segment) {
+    return !segment.is_fetched && get_overlap_size(segment.range, range) > 0;
+  });
+}
+
+Task<> ReadAhead::wait_until_fetched(ByteRange range) {
+  const MonotonicTime deadline = Scheduler::get_current().get_monotonic_time() + fetch_timeout;
+  for (bool has_time_left = true; has_time_left && is_fetching(range);) {
+    has_time_left = co_await has_fetched_segment_.wait_until(deadline);
+  }
+}
+
+Buffer ReadAhead::find_block(uint64_t block, const Hash& hash) const {
+  for (const Segment& segment : segments_) {
+    const uint64_t index = block - segment.range.get_first_block();
+    if (index < segment.blocks.contents.size() && segment.hashes[index] == hash) {
+      return segment.blocks.contents[index];
+    }
+  }
+  return {};
+}
+
+void ReadAhead::release_range(ByteRange range) {
+  for (Segment& segment : segments_) {
+    segment.unread_bytes =
+        subtract_saturating(segment.unread_bytes, get_overlap_size(segment.range, range));
+    if (segment.unread_bytes == 0) segment.is_read.notify_all();
+  }
+}
+
+}  // namespace varve::disk

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <vector>
+
+#include "base/hash.h"
+
+namespace varve::store {
+
+class ObjectCache;
+
+// Decides which blocks of sequential readers bypass the cache: those that nobody has read within
+// about the cache's capacity, judging by a sample of their hashes. A second reader caches them.
+// Thread: shared by the event loops of a node.
+class ScanFilter {
+ public:
+  ScanFilter(ObjectCache& cache, uint64_t cache_bytes);
+
+  // Records the blocks as read. Returns null if they should be cached, and otherwise a reservation
+  // of their memory. All reservations together are at most a quarter of cache_bytes.
+  std::shared_ptr<void> try_admit_scan(std::span<const Hash> hashes);
+
+ private:
+  bool record_and_detect_reuse(std::span<const Hash> hashes);
+
+  ObjectCache& cache_;
+  // Each sampled hash overwrites an earlier one of its slot.
+  std::vector<std::atomic<uint16_t>> sample_tags_;
+  // A reservation can outlive this object, in a posted callback.
+  std::shared_ptr<std::atomic<int64_t>> available_bytes_;
+};
+
+}  // namespace varve::store
