@@ -10,19 +10,9 @@ namespace varve::store {
 namespace {
 
 constexpr size_t max_concurrent_read_count = 64;
-
-// Returns the index of the first entry whose key is not below key. Keys are uniform, so a linear
-// search from the interpolated position touches fewer cache lines than a binary search.
-size_t find_lower_bound(std::span<const IndexEntry> page, uint64_t key) {
-  const uint64_t first_key = get_sort_key(page.front().hash);
-  const uint64_t last_key = get_sort_key(page.back().hash);
-  if (key <= first_key) return 0;
-  if (key > last_key) return page.size();
-  size_t index = (key - first_key) / ((last_key - first_key) / page.size() + 1);
-  while (get_sort_key(page[index].hash) < key) ++index;
-  while (get_sort_key(page[index - 1].hash) >= key) --index;
-  return index;
-}
+constexpr size_t candidates_per_pass = 16;
+// Two standard deviations of IndexRun::estimate_position.
+constexpr size_t prefetch_radius = 8;
 
 }  // namespace
 
@@ -72,11 +62,14 @@ IndexReader::Search IndexReader::search_memory(std::span<const Hash> hashes,
                                                bool matches_prefix) const {
   Search search{.hashes = hashes, .matches_prefix = matches_prefix};
   search.matches.reserve(hashes.size());
+  Candidates candidates;
   for (const Hash& hash : hashes.first(std::min(prefetch_distance, hashes.size()))) prefetch(hash);
   for (size_t index = 0; index < hashes.size(); ++index) {
     if (index + prefetch_distance < hashes.size()) prefetch(hashes[index + prefetch_distance]);
-    if (!search_memtables(index, search)) search_runs(index, search);
+    if (!search_memtables(index, search)) list_candidates(hashes[index], index, candidates);
+    if (candidates.size() >= candidates_per_pass) search_candidates(candidates, search);
   }
+  search_candidates(candidates, search);
   return search;
 }
 
@@ -131,27 +124,53 @@ bool IndexReader::search_memtables(size_t hash_index, Search& search) const {
   return is_found;
 }
 
-void IndexReader::search_runs(size_t hash_index, Search& search) const {
-  const Hash& hash = search.hashes[hash_index];
+void IndexReader::list_candidates(const Hash& hash, size_t hash_index,
+                                  Candidates& candidates) const {
   for (const auto& run : state_.get_runs(get_partition(hash))) {
     if (!run->get_filter().may_contain(get_filter_key(hash))) continue;
     const PageRange pages = run->find_pages({get_sort_key(hash), get_sort_key(hash)});
     for (uint32_t page_index = pages.first; page_index < pages.end; ++page_index) {
-      if (const auto* page = run->find_cached_page(page_index)) {
-        search_page(*page, hash_index, search);
-        continue;
-      }
-      const auto [iterator, is_new] = search.page_reads.try_emplace(
-          {run->get_info().run_id, page_index}, PageRead{.run = run, .page_index = page_index});
-      iterator->second.hash_indexes.push_back(hash_index);
+      candidates.push_back({&run, page_index, hash_index});
     }
   }
 }
 
-bool IndexReader::search_page(std::span<const IndexEntry> page, size_t hash_index, Search& search) {
+// Each loop prefetches what the next one reads, so that the candidates' cache misses overlap.
+void IndexReader::search_candidates(Candidates& candidates, Search& search) {
+  for (Candidate& candidate : candidates) {
+    candidate.page = (*candidate.run)->find_cached_page(candidate.page_index);
+    __builtin_prefetch(candidate.page);
+  }
+  for (auto& [run, page_index, hash_index, page, position] : candidates) {
+    if (page == nullptr) continue;
+    position = (*run)->estimate_position(page_index, search.hashes[hash_index]);
+    const size_t end = std::min(position + prefetch_radius, page->size());
+    for (size_t index = subtract_saturating(position, prefetch_radius); index < end; ++index) {
+      __builtin_prefetch(&(*page)[index]);
+    }
+  }
+  for (const auto& [run, page_index, hash_index, page, position] : candidates) {
+    if (page != nullptr) {
+      search_page(*page, position, hash_index, search);
+      continue;
+    }
+    const auto [iterator, is_new] = search.page_reads.try_emplace(
+        {(*run)->get_info().run_id, page_index}, PageRead{.run = *run, .page_index = page_index});
+    iterator->second.hash_indexes.push_back(hash_index);
+  }
+  candidates.clear();
+}
+
+// A linear search from the estimated position touches fewer cache lines than a binary search.
+bool IndexReader::search_page(std::span<const IndexEntry> page, size_t position, size_t hash_index,
+                              Search& search) {
   const Hash& hash = search.hashes[hash_index];
+  position = std::min(position, page.size());
+  while (position < page.size() && get_sort_key(page[position].hash) < get_sort_key(hash))
+    ++position;
+  while (position > 0 && get_sort_key(page[position - 1].hash) >= get_sort_key(hash)) --position;
   const size_t earlier_match_count = search.matches.size();
-  for (const IndexEntry& entry : page.subspan(find_lower_bound(page, get_sort_key(hash)))) {
+  for (const IndexEntry& entry : page.subspan(position)) {
     if (get_sort_key(entry.hash) != get_sort_key(hash)) break;
     search.add_if_matching(hash_index, entry);
   }
@@ -163,7 +182,9 @@ Task<Status> IndexReader::read_and_search_page(const PageRead& page_read, Search
   VARVE_CO_ASSIGN_OR_RETURN(auto page, co_await page_read.run->read_pages(pages));
   bool has_match = false;
   for (const size_t hash_index : page_read.hash_indexes) {
-    has_match |= search_page(page, hash_index, search);
+    const size_t position =
+        page_read.run->estimate_position(page_read.page_index, search.hashes[hash_index]);
+    has_match |= search_page(page, position, hash_index, search);
   }
   // The false positives of new objects would fill the cache with pages that nobody reads.
   if (!has_match) co_return Status();

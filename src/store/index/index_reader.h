@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include "store/index/index_state.h"
 #include "store/pack/pack_table.h"
 
@@ -56,8 +58,18 @@ class IndexReader {
     std::vector<Match> matches;
     std::map<std::pair<RunId, uint32_t>, PageRead> page_reads;
   };
+  // A page that may have a hash.
+  struct Candidate {
+    const std::shared_ptr<IndexRun>* run;
+    uint32_t page_index;
+    size_t hash_index;
+    const std::vector<IndexEntry>* page = nullptr;
+    size_t position = 0;  // An estimate, within page.
+  };
+  using Candidates = absl::InlinedVector<Candidate, 32>;
 
-  static bool search_page(std::span<const IndexEntry> page, size_t hash_index, Search& search);
+  static bool search_page(std::span<const IndexEntry> page, size_t position, size_t hash_index,
+                          Search& search);
   static Task<Status> read_and_search_page(const PageRead& page_read, Search& search);
 
   // Includes the entries that are not live.
@@ -68,7 +80,8 @@ class IndexReader {
   void prefetch(const Hash& hash) const;
   // Returns true if the hash itself has a live entry.
   bool search_memtables(size_t hash_index, Search& search) const;
-  void search_runs(size_t hash_index, Search& search) const;
+  void list_candidates(const Hash& hash, size_t hash_index, Candidates& candidates) const;
+  static void search_candidates(Candidates& candidates, Search& search);
   // Leaves the pages that are not cached in page_reads.
   Search search_memory(std::span<const Hash> hashes, bool matches_prefix) const;
   std::vector<Match> select_prefix_matches(Search search) const;

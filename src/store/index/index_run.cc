@@ -82,6 +82,12 @@ PageRange IndexRun::find_pages(KeyRange range) const {
           .end = static_cast<uint32_t>(end - fence_keys_.begin())};
 }
 
+size_t IndexRun::estimate_position(uint32_t page_index, const Hash& hash) const {
+  if (page_index + 1 == fence_keys_.size()) return 0;
+  const uint64_t key_count = fence_keys_[page_index + 1] - fence_keys_[page_index];
+  return (get_sort_key(hash) - fence_keys_[page_index]) / (key_count / entries_per_index_page + 1);
+}
+
 Task<Result<std::vector<IndexEntry>>> IndexRun::read_pages(PageRange pages) {
   std::vector<IndexEntry> entries;
   const size_t page_count = pages.end - pages.first;

@@ -58,6 +58,8 @@ class IndexRun {
 
   // Returns the pages that may hold keys of range.
   PageRange find_pages(KeyRange range) const;
+  // Interpolates the index of hash within a full page between the fences, since keys are uniform.
+  size_t estimate_position(uint32_t page_index, const Hash& hash) const;
   // Returns kDataLoss for a damaged or unreadable page.
   Task<Result<std::vector<IndexEntry>>> read_pages(PageRange pages);
   // The result is valid until the next cache_page of any run.
