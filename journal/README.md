@@ -35,6 +35,8 @@ record their time; [docs](../README.md#documentation) describe the present.
 - [Batches, wake-ups and polling](batches-and-wake-ups.md)
 - [Sends by reference and non-temporal copies](zero-copy-sends.md)
 - [Overload, background work and the virtual disk](overload-and-the-device.md)
+- [One scheduler, one admission controller](scheduler-and-admission.md)
+- [What etcd cost per write](etcd-cost.md)
 - [Large writes](large-writes.md)
 - [The read path](read-path.md)
 - [Partial writes](partial-writes.md)

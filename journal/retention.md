@@ -20,3 +20,4 @@ History is contiguous, so the writes after a shortening also last until the hold
 
 The cluster simulation had never shortened a retention. It now lengthens one while the disk is idle, notes the sequence, shortens it, and goes on
 to overwrite or delete the disk. Every later description of the disk is checked against that promise, and against the one made at each deletion.
+Without holds, 10 of seeds 1 to 40 fail.
