@@ -173,7 +173,7 @@ Task<Status> run_scrub(Session& session, const NoArguments& /*arguments*/) {
                            scrub.checked_object_count(), format_size(scrub.checked_bytes()),
                            scrub.corrupt_object_count(), scrub.repaired_object_count()));
   if (!descriptions.empty()) {
-    co_return make_error(StatusCode::kDataLoss, "no node has these referenced objects: {}",
+    co_return make_error(StatusCode::kDataLoss, "no node has these referenced objects: at least {}",
                          fmt::join(descriptions, ", "));
   }
   if (scrub.node_errors().empty()) co_return Status();

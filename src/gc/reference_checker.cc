@@ -8,6 +8,8 @@ namespace varve::gc {
 namespace {
 constexpr size_t hashes_per_check = 4096;
 constexpr size_t max_concurrent_search_count = 128;
+// Proving an absence takes requests to every node, so the checks of a walk end after this many.
+constexpr uint64_t max_missing_object_count = 256;
 }  // namespace
 
 void ReferenceChecker::add_mark(const Hash& hash) {
@@ -22,7 +24,9 @@ Task<> ReferenceChecker::flush_if_full() {
 
 Task<> ReferenceChecker::check_objects() {
   const std::vector<Hash> hashes = std::exchange(unchecked_hashes_, {});
-  if (hashes.empty() || !scope_.error.ok()) co_return;
+  if (hashes.empty() || !scope_.error.ok() || missing_object_count_ >= max_missing_object_count) {
+    co_return;
+  }
   const std::vector<bool> is_stored =
       co_await find_stored_objects(scope_.context, scope_.table, hashes);
   std::vector<Hash> unlocated_hashes;
