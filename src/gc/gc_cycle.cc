@@ -114,15 +114,17 @@ Task<Status> GcCycle::sweep_nodes() {
 }
 
 Task<Status> GcCycle::collect_stripes() {
-  GcJobRequest request;
-  request.set_epoch(summary_.epoch());
-  request.set_is_thorough(cycle_.is_thorough());
+  std::map<NodeId, GcJobRequest> requests;
   const auto collect_on_node = [&](NodeId id, std::string address) -> Task<Result<bool>> {
+    GcJobRequest& request = requests[id];
+    request.set_epoch(summary_.epoch());
+    request.set_is_thorough(cycle_.is_thorough());
     VARVE_CO_ASSIGN_OR_RETURN(
         const auto response,
         co_await context_.rpc.call_with_message<GcStripeResponse>(
             std::move(address), collect_stripes_method, request, options_.request_timeout));
     summary_.set_deleted_bytes(summary_.deleted_bytes() + response.deleted_bytes());
+    request.set_stripe_cursor(std::max(request.stripe_cursor(), response.cursor()));
     if (!response.error().empty())
       summary_.add_warnings(
           fmt::format("node {} kept stripes with garbage: {}", id, response.error()));

@@ -130,7 +130,11 @@ Task<Result<GcSweepResponse>> GcService::poll_sweep(GcJobRequest request) {
 }
 
 Task<Result<GcStripeResponse>> GcService::poll_stripe_collection(GcJobRequest request) {
-  return stripe_job_.poll(request.epoch(), collect_stripes(request));
+  VARVE_CO_ASSIGN_OR_RETURN(GcStripeResponse response,
+                            co_await stripe_job_.poll(request.epoch(), collect_stripes(request)));
+  if (stripe_progress_.epoch == GcEpoch{request.epoch()})
+    response.set_cursor(stripe_progress_.cursor);
+  co_return response;
 }
 
 Task<Result<GcCompactResponse>> GcService::poll_compaction(GcJobRequest request) {
@@ -183,8 +187,13 @@ Task<Result<GcStripeResponse>> GcService::collect_stripes(GcJobRequest request) 
   };
   const double max_garbage_ratio =
       store::select_max_garbage_ratio(local_store_.get_usage(), request.is_thorough());
-  store::StripeCollector collector(context_, node.placement, node.peers, cluster_store_,
-                                   {epoch, find_live_blocks, max_garbage_ratio});
+  store::StripeCollector collector(
+      context_, node.placement, node.peers, cluster_store_,
+      {.epoch = epoch,
+       .find_live_blocks = find_live_blocks,
+       .max_garbage_ratio = max_garbage_ratio,
+       .cursor = request.stripe_cursor(),
+       .handle_cursor = [&](uint64_t cursor) { stripe_progress_ = {epoch, cursor}; }});
   const Status status = co_await collector.collect_stripes();
   GcStripeResponse response;
   response.set_deleted_bytes(collector.get_result().garbage_bytes);

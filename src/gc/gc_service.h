@@ -43,6 +43,10 @@ class GcService {
   PolledJob<GcTaskResponse> task_job_;
   PolledJob<GcSweepResponse> sweep_job_;
   PolledJob<GcStripeResponse> stripe_job_;
+  struct {
+    GcEpoch epoch{};
+    uint64_t cursor = 0;
+  } stripe_progress_;
   PolledJob<GcCompactResponse> compaction_job_;
 };
 

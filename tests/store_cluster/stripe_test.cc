@@ -191,6 +191,50 @@ TEST(StripeTest, CollectionCopiesSurvivorsAndLeavesNothingElse) {
   EXPECT_EQ(cluster.read_and_compare({blocks[0]}).code(), StatusCode::kNotFound);
 }
 
+TEST(StripeTest, CollectionEstimatesStripesInBatchesAndContinuesAtACursor) {
+  StripeCluster cluster;
+  const auto blocks = put_stripes(cluster, 200, 1);
+  const GcEpoch epoch = cluster.begin_epoch();
+  size_t request_count = 0;
+  std::set<Hash> sampled_hashes;
+  std::set<uint64_t> cursors;
+  const auto find_live_blocks = [&](std::vector<Hash> hashes) -> Task<std::vector<bool>> {
+    ++request_count;
+    sampled_hashes.insert(hashes.begin(), hashes.end());
+    co_return std::vector<bool>(hashes.size(), true);
+  };
+  const auto collect_from = [&](uint64_t cursor) {
+    meta::NodeContext context = cluster.get_client_node().get_context();
+    for (const NodeId id : cluster.get_store_ids()) {
+      context.node_id = id;
+      const auto collect_stripes = [&]() -> Task<Status> {
+        StripeCollector collector(
+            context, cluster.get_placement(), cluster.get_peers(), cluster.get_client(),
+            {.epoch = epoch,
+             .find_live_blocks = find_live_blocks,
+             .cursor = cursor,
+             .min_stripes_per_cursor = 1,
+             .handle_cursor = [&](uint64_t next_cursor) { cursors.insert(next_cursor); }});
+        co_return co_await collector.collect_stripes();
+      };
+      EXPECT_OK(cluster.run(collect_stripes()));
+    }
+  };
+  collect_from(0);
+  EXPECT_EQ(sampled_hashes.size(), blocks.size());
+  EXPECT_LE(request_count, cluster.read_table().groups.size());
+  ASSERT_GT(cursors.size(), 1);
+
+  sampled_hashes.clear();
+  const uint64_t cursor = *cursors.begin();
+  collect_from(cursor);
+  for (const EncodedObject& block : blocks) {
+    const StripeId id = cluster.get_locator(block).fragment_id.stripe_id;
+    EXPECT_EQ(sampled_hashes.contains(block.hash),
+              get_fragment_sort_key(id.group_index, id.unix_time) >= cursor);
+  }
+}
+
 TEST(StripeTest, CollectionCopiesSurvivorsWhoseOwnersLackTheirLocators) {
   StripeCluster cluster;
   const auto blocks = put_stripes(cluster, 1, 10);

@@ -2,6 +2,7 @@
 
 #include "base/metrics.h"
 #include "base/safety_rule.h"
+#include "base/slices.h"
 #include "runtime/combinators.h"
 #include "runtime/cross_thread.h"
 
@@ -10,7 +11,8 @@ namespace varve::store {
 namespace {
 
 constexpr size_t max_concurrent_stripe_count = 4;
-constexpr size_t sample_block_count = 128;
+// An estimate sends requests to nearly every node, however few stripes it covers.
+constexpr size_t stripes_per_estimate = 64;
 constexpr size_t batch_survivor_count = 4096;
 constexpr size_t max_batch_block_count = 32 * 1024;
 // Enough for a node to restart.
@@ -26,6 +28,10 @@ NodeId select_leader(const PartitionTable& table, GroupIndex group_index) {
     if (table.members.contains(id)) return id;
   }
   return {};
+}
+
+bool is_decodable(const PartitionTable& table, StripeId id, const StripeInventory& inventory) {
+  return inventory.count_fragments() >= table.groups[id.group_index].code.data_count;
 }
 
 std::vector<Hash> collect_entry_hashes(std::span<const ManifestEntry> entries) {
@@ -69,14 +75,21 @@ Task<Status> StripeCollector::collect_stripes() {
     if (select_leader(*placement_.get_table(), index) != context_.node_id) continue;
     status.Update(co_await collect_group(index));
   }
-  status.Update(co_await finish_batch(std::move(dead_batch_)));
-  status.Update(co_await finish_batch(std::move(copy_batch_)));
+  status.Update(co_await finish_batches());
+  co_return status;
+}
+
+Task<Status> StripeCollector::finish_batches() {
+  Status status = co_await finish_batch(std::exchange(dead_batch_, {}));
+  status.Update(co_await finish_batch(std::exchange(copy_batch_, {})));
   co_return status;
 }
 
 Task<Status> StripeCollector::collect_group(GroupIndex group_index) {
   Status status;
-  for (std::optional<InventoryRange> range = get_group_range(group_index); range;) {
+  std::optional<InventoryRange> range = get_group_range(group_index);
+  range->first_key = std::max(range->first_key, collection_.cursor);
+  while (range && range->first_key <= range->last_key) {
     co_await placement_.wait_for_newest_table();
     const std::shared_ptr<const PartitionTable> table = placement_.get_table();
     const InventoryPage page = co_await fragments_.list_stripes(request_, *table, *range);
@@ -92,33 +105,72 @@ Task<Status> StripeCollector::collect_group(GroupIndex group_index) {
       co_return make_error(StatusCode::kAborted, "gc_epoch={} has been followed by gc_epoch={}",
                            collection_.epoch, page.gc_epoch);
     }
-    auto next_stripe = page.stripes.begin();
-    status.Update(co_await attempt_each_concurrently(
-        page.stripes.size(), max_concurrent_stripe_count,
-        [&](size_t /*index*/) { return collect_stripe(*table, page, (next_stripe++)->first); }));
+    const std::vector<StripeId> ids = list_candidates(*table, page);
+    for (const auto slice : split_into_slices(std::span(ids), stripes_per_estimate)) {
+      status.Update(co_await collect_candidates(*table, page, slice));
+    }
+    stripes_since_cursor_ += ids.size();
+    if (stripes_since_cursor_ >= collection_.min_stripes_per_cursor) {
+      stripes_since_cursor_ = 0;
+      status.Update(co_await finish_batches());
+      collection_.handle_cursor(page.remaining_range ? page.remaining_range->first_key
+                                                     : range->last_key + 1);
+    }
     range = page.remaining_range;
   }
   co_return status;
 }
 
-Task<Status> StripeCollector::collect_stripe(const PartitionTable& table, const InventoryPage& page,
-                                             StripeId id) {
+std::vector<StripeId> StripeCollector::list_candidates(const PartitionTable& table,
+                                                       const InventoryPage& page) const {
+  std::vector<StripeId> ids;
+  for (const auto& [id, inventory] : page.stripes) {
+    const Duration age = context_.runtime.get_wall_time().time_since_epoch() - id.unix_time * 1s;
+    if (inventory.is_used && age < min_age_of_used_stripe) continue;
+    // The fragments that are left may be needed when a lost node returns.
+    if (is_decodable(table, id, inventory) || page.proves_absence) ids.push_back(id);
+  }
+  return ids;
+}
+
+Task<Status> StripeCollector::collect_candidates(const PartitionTable& table,
+                                                 const InventoryPage& page,
+                                                 std::span<const StripeId> ids) {
+  std::vector<StripeSample> samples;
+  const auto add_sample = [&](size_t index) -> Task<Status> {
+    const StripeId id = ids[index];
+    const StripeInventory& inventory = page.stripes.at(id);
+    VARVE_CO_ASSIGN_OR_RETURN(
+        const Manifest manifest,
+        co_await read_manifests(id, table.groups[id.group_index].code, inventory));
+    samples.push_back({id, inventory.is_used, sample_manifest(manifest, context_.runtime)});
+    co_return Status();
+  };
+  Status status = co_await attempt_each_concurrently(ids.size(), ids.size(), add_sample);
+  const std::vector<double> garbage_ratios =
+      co_await estimate_garbage_ratios(samples, collection_.find_live_blocks, fragments_, request_);
+  const auto collect_if_due = [&](size_t index) -> Task<Status> {
+    const StripeId id = samples[index].id;
+    const StripeInventory& inventory = page.stripes.at(id);
+    if (is_decodable(table, id, inventory)) {
+      if (garbage_ratios[index] <= collection_.max_garbage_ratio &&
+          !table.needs_narrowing(table.groups[id.group_index])) {
+        co_return Status();
+      }
+      if (garbage_ratios[index] < 1) VARVE_CO_RETURN_IF_ERROR(copy_status_);
+    }
+    co_return co_await collect_stripe(table, id, inventory);
+  };
+  status.Update(co_await attempt_each_concurrently(samples.size(), max_concurrent_stripe_count,
+                                                   collect_if_due));
+  co_return status;
+}
+
+Task<Status> StripeCollector::collect_stripe(const PartitionTable& table, StripeId id,
+                                             const StripeInventory& inventory) {
   const StripeGroup& group = table.groups[id.group_index];
-  const StripeInventory& inventory = page.stripes.at(id);
-  const Duration age = context_.runtime.get_wall_time().time_since_epoch() - id.unix_time * 1s;
-  if (inventory.is_used && age < min_age_of_used_stripe) co_return Status();
-  const bool is_decodable = inventory.count_fragments() >= group.code.data_count;
-  // The fragments that are left may be needed when a lost node returns.
-  if (!is_decodable && !page.proves_absence) co_return Status();
   VARVE_CO_ASSIGN_OR_RETURN(const Manifest manifest,
                             co_await read_manifests(id, group.code, inventory));
-  if (is_decodable) {
-    const double garbage_ratio = co_await estimate_garbage_ratio(manifest, inventory.is_used);
-    if (garbage_ratio <= collection_.max_garbage_ratio && !table.needs_narrowing(group)) {
-      co_return Status();
-    }
-    if (garbage_ratio < 1) VARVE_CO_RETURN_IF_ERROR(copy_status_);
-  }
   VARVE_CO_ASSIGN_OR_RETURN(const bool is_unused, co_await retire_stripe(table, id, inventory));
   if (!is_unused) co_return Status();
   VARVE_CO_ASSIGN_OR_RETURN(auto survivors,
@@ -173,30 +225,6 @@ Task<Result<StripeCollector::Manifest>> StripeCollector::read_manifests(
   Manifest manifest;
   for (const Manifest& part : parts) manifest.insert(manifest.end(), part.begin(), part.end());
   co_return manifest;
-}
-
-// Garbage is a block that is unmarked, or of which puts prefer another copy.
-Task<double> StripeCollector::estimate_garbage_ratio(const Manifest& manifest, bool is_used) {
-  Manifest sample;
-  const size_t stride = std::max<size_t>(manifest.size() / sample_block_count, 1);
-  for (size_t index = 0; index + stride <= manifest.size(); index += stride) {
-    sample.push_back(manifest[index + context_.runtime.get_random() % stride]);
-  }
-  const std::vector<Hash> hashes = collect_entry_hashes(sample);
-  const std::vector<bool> is_live = co_await collection_.find_live_blocks(hashes);
-  const auto copies = co_await fragments_.find_copies(request_, find_keys_method, hashes);
-  double total_bytes = 0, garbage_bytes = 0;
-  for (size_t index = 0; index < sample.size(); ++index) {
-    const FragmentRange& locator = sample[index].locator;
-    const auto& locators = copies[index].locators;
-    const bool is_duplicate =
-        copies[index].has_object || (!locators.empty() && locators.front() != locator);
-    // A block that was put during this epoch is unmarked, but the sweep has kept its locator.
-    const bool is_dead = !is_live[index] && (!is_used || locators.empty());
-    total_bytes += locator.size;
-    if (is_duplicate || is_dead) garbage_bytes += locator.size;
-  }
-  co_return sample.empty() ? 1 : garbage_bytes / total_bytes;
 }
 
 // A member that lacked its fragment may receive it from a writer or a former holder at any time.

@@ -2,18 +2,22 @@
 
 #include "store/engine/local_store_types.h"
 #include "store/stripe/fragment_client.h"
+#include "store/stripe/garbage_estimate.h"
 #include "store/stripe/range_reader.h"
-#include "store/stripe/stripe_format.h"
 
 namespace varve::store {
 
 struct StripeCollection {
   // A cycle whose marking is complete.
   GcEpoch epoch{};
-  // Returns false only for the hashes that this cycle has certainly not marked.
-  std::function<Task<std::vector<bool>>(std::vector<Hash>)> find_live_blocks;
+  LiveBlockFinder find_live_blocks;
   // A stripe is compacted if more than this share of its bytes is garbage.
   double max_garbage_ratio = 0;
+  // The stripes below this value of get_fragment_sort_key are skipped.
+  uint64_t cursor = 0;
+  // Receives the cursor at which another collector could continue, after this many stripes.
+  size_t min_stripes_per_cursor = 1024;
+  std::function<void(uint64_t)> handle_cursor = [](uint64_t /*cursor*/) {};
 };
 
 // Returns the max_garbage_ratio for nodes with this usage, which falls with their free space.
@@ -48,16 +52,21 @@ class StripeCollector {
   };
 
   Task<Status> collect_group(GroupIndex group_index);
-  Task<Status> collect_stripe(const PartitionTable& table, const InventoryPage& page, StripeId id);
+  std::vector<StripeId> list_candidates(const PartitionTable& table,
+                                        const InventoryPage& page) const;
+  Task<Status> collect_candidates(const PartitionTable& table, const InventoryPage& page,
+                                  std::span<const StripeId> ids);
+  Task<Status> collect_stripe(const PartitionTable& table, StripeId id,
+                              const StripeInventory& inventory);
   Task<Result<Manifest>> read_manifests(StripeId id, StripeCode code,
                                         const StripeInventory& inventory);
-  Task<double> estimate_garbage_ratio(const Manifest& manifest, bool is_used);
   // Returns whether no holder has used the stripe in this epoch.
   Task<Result<bool>> retire_stripe(const PartitionTable& table, StripeId id,
                                    StripeInventory inventory);
   Task<Result<std::vector<EncodedObject>>> load_survivors(Manifest manifest, StripeCode code,
                                                           const StripeInventory& inventory);
   Task<Status> finish_batch(Batch batch);
+  Task<Status> finish_batches();
 
   meta::NodeContext context_;
   PlacementView& placement_;
@@ -70,6 +79,7 @@ class StripeCollector {
   Batch dead_batch_, copy_batch_;
   Status copy_status_;
   size_t failed_listing_count_ = 0;  // Since the last that succeeded.
+  size_t stripes_since_cursor_ = 0;
   StripeCollectionResult result_;
 };
 

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "store/stripe/fragment_client.h"
+#include "store/stripe/stripe_format.h"
+
+// Estimates the garbage of stripes from samples of their blocks. Safety does not depend on it.
+namespace varve::store {
+
+// Returns false only for the hashes that the cycle has certainly not marked.
+using LiveBlockFinder = std::function<Task<std::vector<bool>>(std::vector<Hash>)>;
+
+struct StripeSample {
+  StripeId id;
+  bool is_used = false;  // A put has used the stripe in this epoch.
+  std::vector<ManifestEntry> entries;
+};
+
+// Returns evenly spread entries of manifest, in random order.
+std::vector<ManifestEntry> sample_manifest(std::span<const ManifestEntry> manifest,
+                                           Runtime& runtime);
+
+// Returns each sample's share of bytes in blocks that are unmarked, or of which puts prefer another
+// copy.
+Task<std::vector<double>> estimate_garbage_ratios(std::span<const StripeSample> samples,
+                                                  const LiveBlockFinder& find_live_blocks,
+                                                  FragmentClient& fragments,
+                                                  FragmentClient::Request request);
+
+}  // namespace varve::store
