@@ -80,6 +80,20 @@ build/sanitize/bin/varve_simulate 1 --count 20 --without-rule GUARD        # ran
 | | `store.journal_duplicates` | `store_cluster`: `RollbackOfObjectsThatWereOldOnThePeersIsRepaired` | [store-rollback](store-rollback.md) |
 | | `store.old_put_awaits_published_mark` | `store_cluster`: `RollbackOfThePutsLastCopyIsRepairedHoweverLateItArrived` | [store-rollback](store-rollback.md) |
 | | `store.repair_awaits_published_mark` | `store_cluster`: `RollbackOfARepairIsRepaired` | [store-rollback](store-rollback.md) |
+| A put relies only on a complete stripe that has its block. | `stripe.id_is_unique` | `store_cluster`: `StripesOfOneSecondHaveDistinctIds` | [stripes](stripes.md) |
+| | `stripe.duplicate_matches_whole_hash` | `store_cluster`: `BlockWithTheSamePrefixIsNoDuplicate` | [stripes](stripes.md) |
+| | `stripe.probe_follows_all_acknowledgements` | `store_cluster`: `PutNoticesMemberThatIsWipedBeforeTheOthersHaveFragments` | [stripes](stripes.md) |
+| | `stripe.stale_table_is_refused` | `store_cluster`: `FormerMembersRefuseAStaleWriter` | [stripes](stripes.md) |
+| Compaction drops no stripe or locator that is needed. | `stripe.put_probes_every_fragment`, `stripe.used_stripe_is_kept` | `store_cluster`: `DuplicateKeepsItsStripeThroughTheCycle` | [stripes](stripes.md) |
+| | `stripe.marks_are_of_current_epoch` | `store_cluster`: `MarksOfAnEarlierCycleDropNothing` | [stripes](stripes.md) |
+| | `stripe.drop_requires_retirement`, `stripe.used_locator_is_kept` | `store_cluster`: `RestartEndsRetirementAndPreventsTheDrop` | [stripes](stripes.md) |
+| | `stripe.members_merge_marks` | `store_cluster`: `RolledBackMemberRegainsItsMark` | [stripes](stripes.md) |
+| | `stripe.drop_follows_copies` | `store_cluster`: `StripeIsKeptIfItsSurvivorsCannotBePut` | [stripes](stripes.md) |
+| | `stripe.absence_needs_every_node` | `store_cluster`: `FragmentsAreKeptAndReadsWaitForThreeLostMembers` | [stripes](stripes.md) |
+| A stripe regains and keeps all its fragments. | `stripe.members_compare_inventories` | `store_cluster`: `RolledBackMemberDecodesItsFragments` | [stripes](stripes.md) |
+| | `stripe.inventory_needs_two_rounds` | `store_cluster`: `InventoryHasFragmentThatMovesDuringTheListing` | [stripes](stripes.md) |
+| | `stripe.drop_follows_handoff` | `store_cluster`: `FormerHolderKeepsFragmentThatItsSuccessorRefuses` | [stripes](stripes.md) |
+| | `stripe.drop_needs_complete_stripe` | `store_cluster`: `FormerHolderKeepsFragmentWhileTheStripeIsIncomplete` | [stripes](stripes.md) |
 | An object on lost nodes is not reported as missing. | `store.absence_needs_every_node` | `store_cluster`: `GetWaitsForThreeLostOwners` | |
 | An object that moves is not reported as missing. | `store.absence_needs_two_rounds` | `store_cluster`: `AbsenceNeedsTwoRounds` | [store-placement-and-repair](store-placement-and-repair.md) |
 

@@ -41,12 +41,12 @@ With one writer and two compactors it passes too (24 M states), which is too slo
 | rule | in the code | test |
 |---|---|---|
 | m + 1 fragments carry the manifest | Each data fragment begins with the manifest of its blocks, so it is coded with them. That costs 47 bytes per block at 8+3, not 136. | `LossOfThreeMembersLosesOnlyTheirOwnBlocks` |
-| A group keeps its id and code; a former holder drops last | unchanged | `JoinMovesOneFragmentPerGroupInProportionToCapacity`, `FormerHolderKeepsFragmentThatItsSuccessorRefuses` |
+| A group keeps its id and code; a former holder drops last | Stricter: it drops only once every member has its fragment. A simulator seed lost a block without that: a lost host returned under a new id, took over a second fragment of a stripe from a draining node, and was wiped again. | `FormerHolderKeepsFragmentWhileTheStripeIsIncomplete`, `JoinMovesOneFragmentPerGroupInProportionToCapacity`, `FormerHolderKeepsFragmentThatItsSuccessorRefuses` |
 | An id has an epoch, a start number and a counter | No rule needs the epoch, so an id is a group, a second and 48 random bits, and fits into the locator's key. At 400 stripes/s in 1,000 groups, two collide once in 100,000 years. | `StripesOfOneSecondHaveDistinctIds` |
 | Locators follow all fragments | unchanged, and rule 1 above would catch a violation | `PutNoticesMemberThatIsWipedBeforeTheOthersHaveFragments` |
 | Locators form a set | The key has the stripe id. Making `contains` match prefixes broke this once: handoff dropped a new locator because the owner had the old one. | `CollectionRemovesDuplicatesAndAbandonedStripes` |
 | The prober ignores retired and damaged stripes | rule 1 | `DuplicateKeepsItsStripeThroughTheCycle` |
-| Fragments obey the rules of partitions | A stale table is refused. Nothing is kept in etcd: a member compares its groups with all nodes after every start, and is unrepaired until then. The probe after all acknowledgements replaces the new table version. | `FormerMembersRefuseAStaleWriter`, `RolledBackMemberDecodesItsFragments`, `UseSurvivesRollbacksOfOneMemberAfterAnother` |
+| Fragments obey the rules of partitions | A stale table is refused. Nothing is kept in etcd: a member compares its groups with all nodes after every start, and is unrepaired until then. The probe after all acknowledgements replaces the new table version. | `FormerMembersRefuseAStaleWriter`, `RolledBackMemberDecodesItsFragments`, `RolledBackMemberRegainsItsMark` |
 | Retirement is published with the epoch | rule 2 | `RestartEndsRetirementAndPreventsTheDrop` |
 | Marks apply only to stripes retired by then | They apply only in their own epoch, to stripes unused in it. | `MarksOfAnEarlierCycleDropNothing` |
 | Streams retain their hashes first | unchanged; `retain` probes the stripes | `CycleMarksTheReferencesOfFencedStreams`, `DeduplicatesAgainstReplicasStripesAndConcurrentPuts` |

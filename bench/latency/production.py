@@ -32,6 +32,9 @@ SCENARIOS = {
     "upgrade": "--workload upgrade --disks 64 --disk-size 10G --fill-size 64M --rate 1000",
     "unaligned": f"--workload unaligned {PREFILLED} --rate 10000",
     "cold-reads": f"{PREFILLED} --data compressible --read-percent 100 --queue-depth 1",
+    "cold-reads-32": f"{PREFILLED} --data compressible --read-percent 100 --queue-depth 32",
+    "sequential-reads": f"--workload sequential {PREFILLED} --read-percent 100",
+    "sequential-writes": "--workload sequential --read-percent 0",
     "aged": AGED,
     "repair": f"{AGED} --drain-timeout 0s",
 }

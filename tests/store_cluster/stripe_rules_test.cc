@@ -84,25 +84,27 @@ TEST(StripeRulesTest, RestartEndsRetirementAndPreventsTheDrop) {
   }
 }
 
-TEST(StripeRulesTest, UseSurvivesRollbacksOfOneMemberAfterAnother) {
-  expect_rule_is_necessary("stripe.members_merge_marks", "lacks redundancy", [] {
-    return collect_during_revival(
-        Breakpoint::Position::before_retirement,
-        [](StripeCluster& cluster, const auto& blocks, GcEpoch epoch) {
-          // Every node saves the epoch, or else its rollback would mark everything.
-          VARVE_RETURN_IF_ERROR(cluster.put(cluster.create_objects(1), epoch));
-          std::map<NodeId, simulator::SimulatedDisk::Snapshot> snapshots;
-          for (const NodeId id : cluster.get_store_ids())
-            snapshots[id] = cluster.get_store_host(id).get_disk().take_snapshot();
-          VARVE_RETURN_IF_ERROR(cluster.put(blocks, epoch));
-          for (const auto& [id, snapshot] : snapshots) {
-            cluster.get_store_host(id).kill();
-            cluster.get_store_host(id).get_disk().roll_back(snapshot);
-            VARVE_RETURN_IF_ERROR(cluster.restart_node(id));
-            VARVE_RETURN_IF_ERROR(cluster.wait_until_repaired());
-          }
-          return Status();
-        });
+// If each member in turn lost its mark, none would be left to refuse the retirement.
+TEST(StripeRulesTest, RolledBackMemberRegainsItsMark) {
+  expect_rule_is_necessary("stripe.members_merge_marks", "has forgotten the put", [] {
+    StripeCluster cluster;
+    const auto blocks = cluster.create_objects(1);
+    VARVE_RETURN_IF_ERROR(cluster.put(blocks));
+    const GcEpoch epoch = cluster.begin_epoch();
+    // The member saves the epoch, or else its rollback would mark everything.
+    VARVE_RETURN_IF_ERROR(cluster.put(cluster.create_objects(1), epoch));
+    SimulatedNode& member = cluster.get_store_node(cluster.get_members(blocks[0])[0]);
+    const auto snapshot = member.get_host().get_disk().take_snapshot();
+    VARVE_RETURN_IF_ERROR(cluster.put(blocks, epoch));
+    member.get_host().kill();
+    member.get_host().get_disk().roll_back(snapshot);
+    VARVE_RETURN_IF_ERROR(cluster.restart_node(member.get_id()));
+    VARVE_RETURN_IF_ERROR(cluster.wait_until_repaired());
+    const Hash key = encode_fragment_key(cluster.get_locator(blocks[0]).fragment_id);
+    const auto is_used =
+        cluster.run(member.call(cluster.find_store(member.get_id())->find_used({key}, epoch)));
+    return is_used.value().front() ? Status()
+                                   : absl::DataLossError("a member has forgotten the put");
   });
 }
 
@@ -248,6 +250,30 @@ TEST(StripeRulesTest, FormerHolderKeepsFragmentThatItsSuccessorRefuses) {
     });
     cluster.run_for(20s);
     return cluster.check_redundancy(blocks);
+  });
+}
+
+TEST(StripeRulesTest, FormerHolderKeepsFragmentWhileTheStripeIsIncomplete) {
+  expect_rule_is_necessary("stripe.drop_needs_complete_stripe", "no store node has", [] {
+    StripeCluster cluster;
+    const auto blocks = cluster.create_objects(1);
+    VARVE_RETURN_IF_ERROR(cluster.put(blocks));
+    const std::vector<NodeId> members = cluster.get_members(blocks[0]);
+    // One host is lost, and returns under a new id, which takes over from a draining node.
+    cluster.get_store_host(members[4]).kill();
+    cluster.get_store_node(members[0]).update_record([](meta::NodeRecord& record) {
+      record.set_is_draining(true);
+    });
+    const NodeId new_id = cluster.add_node().get_id();
+    VARVE_RETURN_IF_ERROR(cluster.restart_node(new_id));
+    cluster.run_for(1s);
+    cluster.remove_node(members[4]);
+    cluster.run_for(20s);
+    // It is lost again before the health is ok, together with a second host.
+    for (const NodeId id : {new_id, members[2]}) cluster.get_store_host(id).kill();
+    for (const NodeId id : {new_id, members[2]})
+      VARVE_RETURN_IF_ERROR(cluster.wipe_and_restart_node(id));
+    return cluster.read_and_compare(blocks);
   });
 }
 

@@ -23,7 +23,8 @@ constexpr StripeCode fallback_code{2, 2};
 
 class GroupAssigner {
  public:
-  explicit GroupAssigner(PartitionTable& table) : groups_(table.groups) {
+  explicit GroupAssigner(PartitionTable& table)
+      : groups_(table.groups), table_members_(table.members) {
     std::map<std::string, size_t> domain_indexes;
     for (const auto& [id, member] : table.members) {
       if (member.is_draining) continue;
@@ -57,7 +58,11 @@ class GroupAssigner {
         if (candidates_.contains(id)) ++candidates_[id].group_count;
       }
     }
+    // A member that has left is replaced before one that is draining.
     for (const GroupIndex group_index : group_indexes) {
+      for (NodeId& member : groups_[group_index].members) {
+        if (!table_members_.contains(member)) try_replace_member(group_index, member);
+      }
       for (NodeId& member : groups_[group_index].members) {
         if (!candidates_.contains(member)) try_replace_member(group_index, member);
       }
@@ -122,6 +127,7 @@ class GroupAssigner {
   }
 
   std::vector<StripeGroup>& groups_;
+  const std::map<NodeId, TableMember>& table_members_;
   std::map<NodeId, Candidate> candidates_;
   std::vector<size_t> domain_sizes_;
   // False if there are so few failure domains that no code survives the loss of each.

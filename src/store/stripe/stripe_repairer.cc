@@ -229,24 +229,54 @@ Task<Status> StripeRepairer::restore_fragment(const PartitionTable& table, Fragm
 }
 
 Task<Status> StripeRepairer::hand_off_group(const PartitionTable& table, GroupIndex group_index) {
-  const StripeGroup& group = table.groups[group_index];
   const InventoryRange range = get_group_range(group_index);
+  Status status;
   for (std::optional<uint64_t> cursor = range.first_key; cursor;) {
-    VARVE_CO_ASSIGN_OR_RETURN(const HashPage page,
+    VARVE_CO_ASSIGN_OR_RETURN(HashPage local_page,
                               co_await store_.list_fragments(*cursor, range.last_key));
-    VARVE_CO_RETURN_IF_ERROR(co_await attempt_each_concurrently(
-        page.hashes.size(), max_concurrent_fragment_count, [&](size_t index) {
-          const Hash& key = page.hashes[index];
-          return hand_off_fragment(table, key, group.members.at(decode_fragment_key(key).index));
+    cursor = local_page.next_cursor;
+    std::vector<FragmentId> ids;
+    for (const Hash& key : local_page.hashes) {
+      const FragmentId id = decode_fragment_key(key);
+      if (table.groups[group_index].members.at(id.index) != context_.node_id) ids.push_back(id);
+    }
+    if (ids.empty()) continue;
+    const auto get_key = [&](const FragmentId& id) {
+      return get_fragment_sort_key(group_index, id.stripe_id.unix_time);
+    };
+    const FragmentClient::Request request{.priority = Priority::repair};
+    InventoryPage page = co_await fragments_.list_stripes(
+        request, table, InventoryRange{get_key(ids.front()), get_key(ids.back())});
+    if (page.remaining_range) {
+      cursor = page.remaining_range->first_key;
+      std::erase_if(ids, [&](const FragmentId& id) { return get_key(id) >= cursor; });
+    }
+    status.Update(co_await attempt_each_concurrently(
+        ids.size(), max_concurrent_fragment_count, [&](size_t index) {
+          return hand_off_fragment(table, ids[index], page.stripes[ids[index].stripe_id],
+                                   page.status.ok());
         }));
-    cursor = page.next_cursor;
   }
-  co_return Status();
+  co_return status;
 }
 
-Task<Status> StripeRepairer::hand_off_fragment(const PartitionTable& table, Hash key,
-                                               NodeId member_id) {
-  if (member_id == context_.node_id) co_return Status();
+Task<Status> StripeRepairer::hand_off_fragment(const PartitionTable& table, FragmentId id,
+                                               StripeInventory inventory,
+                                               bool is_inventory_complete) {
+  const StripeGroup& group = table.groups[id.stripe_id.group_index];
+  const NodeId member_id = group.members[id.index];
+  const bool is_copied = !inventory.copies.insert({id.index, member_id}).second;
+  bool may_drop = true;
+  for (FragmentIndex index = 0; index < group.members.size(); ++index) {
+    // Otherwise the successor, which may have lost another fragment of the stripe, can lose this
+    // one too.
+    may_drop &= inventory.copies.contains({index, group.members[index]}) ||
+                !is_rule_enforced("stripe.drop_needs_complete_stripe");
+  }
+  may_drop |= is_inventory_complete && inventory.count_fragments() < group.code.data_count;
+  const Status drop_status =
+      may_drop ? Status() : absl::UnavailableError("a member lacks its fragment");
+  if (is_copied) VARVE_CO_RETURN_IF_ERROR(drop_status);
   const Semaphore::Permit slot = co_await transfer_slots_.acquire();
   // Without this check at the drop, two nodes with different tables each drop their copy because
   // the other has acknowledged it.
@@ -258,7 +288,7 @@ Task<Status> StripeRepairer::hand_off_fragment(const PartitionTable& table, Hash
     co_return make_error(StatusCode::kUnavailable, "store node_id={} accepts no fragment now",
                          member_id);
   }
-  const std::vector<Hash> keys{key};
+  const std::vector<Hash> keys{encode_fragment_key(id)};
   const StorePeers::Request request{.node_id = member_id,
                                     .priority = Priority::repair,
                                     .table_version = table.version,
@@ -267,10 +297,12 @@ Task<Status> StripeRepairer::hand_off_fragment(const PartitionTable& table, Hash
                             co_await store_.get(keys, Verification::hash, Priority::repair));
   const std::optional<EncodedObject>& record = records.front();
   if (!record) co_return Status();
+  // Even if the successor has the fragment, the put passes on its mark.
   BufferChain payload = encode_object_list({*record});
   const Result<Buffer> response =
       co_await peers_.write(request, put_fragment_method, std::move(payload), record->size);
   if (is_rule_enforced("stripe.drop_follows_handoff")) VARVE_CO_RETURN_IF_ERROR(response);
+  VARVE_CO_RETURN_IF_ERROR(drop_status);
   co_return co_await store_.drop(keys, request.gc_epoch, is_table_current);
 }
 

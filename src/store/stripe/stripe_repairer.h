@@ -57,7 +57,8 @@ class StripeRepairer {
   Task<Status> restore_fragment(const PartitionTable& table, FragmentId id,
                                 const StripeInventory& inventory);
   Task<Status> hand_off_group(const PartitionTable& table, GroupIndex group_index);
-  Task<Status> hand_off_fragment(const PartitionTable& table, Hash key, NodeId member_id);
+  Task<Status> hand_off_fragment(const PartitionTable& table, FragmentId id,
+                                 StripeInventory inventory, bool is_inventory_complete);
 
   meta::NodeContext context_;
   LocalStore& store_;
