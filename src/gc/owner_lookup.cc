@@ -39,7 +39,7 @@ Task<std::vector<bool>> find_matches(meta::NodeContext context, const store::Par
     TaskGroup requests;
     for (auto& [id, indexes] : indexes_by_owner) {
       const meta::NodeRecord* node = context.membership.find_node(id);
-      if (node == nullptr || context.rpc.is_unresponsive(node->store_address())) continue;
+      if (node == nullptr || !context.health.is_healthy(id, health::RequestKind::get)) continue;
       requests.spawn(ask_owner(node->store_address(), std::move(indexes)));
     }
     co_await requests.wait_until_empty();

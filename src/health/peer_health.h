@@ -19,10 +19,9 @@ enum class RequestKind : uint8_t {
   append,  // To a log node.
   put,     // To a store node.
   get,     // To a store node.
-  disk,    // To the owner of a disk.
   ping,    // Touches no device.
 };
-inline constexpr size_t request_kind_count = 5;
+inline constexpr size_t request_kind_count = 4;
 
 // What the controller has concluded from the observations of all nodes.
 struct ClusterVerdict {

@@ -9,12 +9,8 @@ ClientConnection::PendingCall::~PendingCall() {
 }
 
 ClientConnection::ClientConnection(Runtime& runtime, const TlsContext* tls, std::string address,
-                                   const RpcClientOptions& options, bool is_unresponsive)
-    : runtime_(runtime),
-      tls_(tls),
-      address_(std::move(address)),
-      options_(options),
-      is_unresponsive_(is_unresponsive) {
+                                   const RpcClientOptions& options)
+    : runtime_(runtime), tls_(tls), address_(std::move(address)), options_(options) {
   write_preamble(writer_.emplace());
   tasks_.spawn(run_connection());
 }
@@ -48,7 +44,6 @@ Task<> ClientConnection::close_after(Task<Status> task) {
   if (!status_.ok()) co_return;
   status_ =
       make_error(StatusCode::kUnavailable, "connection to address={} failed: {}", address_, cause);
-  is_unresponsive_ = true;
   // The peer of an established connection may already have restarted.
   if (received_frame_count_ == 0) {
     reconnect_time_ = runtime_.get_monotonic_time() + options_.reconnect_backoff;
@@ -82,7 +77,6 @@ Task<Status> ClientConnection::receive_responses() {
 
 void ClientConnection::record_received_frame() {
   ++received_frame_count_;
-  is_unresponsive_ = !status_.ok();
   needs_probe_ = false;
   has_received_.notify_all();
 }
@@ -91,17 +85,12 @@ void ClientConnection::record_received_frame() {
 Task<Status> ClientConnection::detect_unresponsiveness() {
   uint64_t frame_count = 0;
   while (true) {
-    const MonotonicTime deadline = runtime_.get_monotonic_time() + options_.response_timeout;
     if (received_frame_count_ == frame_count) {
-      co_await has_received_.wait_for(options_.unresponsive_timeout);
-    }
-    if (received_frame_count_ == frame_count) {
-      is_unresponsive_ = true;
-      co_await has_received_.wait_until(deadline);
+      co_await has_received_.wait_for(options_.response_timeout);
     }
     // If this process was paused, the answer may be waiting in the socket.
     if (received_frame_count_ == frame_count) {
-      co_await has_received_.wait_for(options_.unresponsive_timeout);
+      co_await has_received_.wait_for(100ms);
     }
     if (received_frame_count_ == frame_count) {
       co_return make_error(StatusCode::kUnavailable, "peer was silent for {} ms",

@@ -13,9 +13,7 @@ struct RpcClientOptions {
   size_t max_send_queue_size = 128 * mebibyte;
   // Calls fail at once for this long after a connection attempt has failed.
   Duration reconnect_backoff = 20ms;
-  // A peer that leaves a handshake or a probe unanswered for this long is reported unresponsive.
-  Duration unresponsive_timeout = 100ms;
-  // ... and after this long its connection is closed.
+  // A connection is closed if its handshake or a probe gets no response for this long.
   Duration response_timeout = 5s;
 };
 
@@ -43,10 +41,9 @@ class ClientConnection {
   };
 
   ClientConnection(Runtime& runtime, const TlsContext* tls, std::string address,
-                   const RpcClientOptions& options, bool is_unresponsive);
+                   const RpcClientOptions& options);
 
   Status send_request(Method method, BufferChain body, PendingCall& call);
-  bool is_unresponsive() const { return is_unresponsive_; }
   bool should_be_replaced() const {
     return !status_.ok() && runtime_.get_monotonic_time() >= reconnect_time_;
   }
@@ -68,7 +65,6 @@ class ClientConnection {
   const TlsContext* tls_;
   std::string address_;
   RpcClientOptions options_;
-  bool is_unresponsive_;
   Status status_;  // Not ok once the connection is closed.
   MonotonicTime reconnect_time_;
   uint64_t last_call_id_ = 0;

@@ -12,7 +12,9 @@ Task<Result<Buffer>> RpcClient::call(std::string address, Method method, BufferC
     co_return co_await run_with_timeout(timeout, local->second.call(method, std::move(body)));
   }
   std::unique_ptr<ClientConnection>& connection = connections_[address];
-  refresh_connection(address, connection);
+  if (connection == nullptr || connection->should_be_replaced()) {
+    connection = std::make_unique<ClientConnection>(runtime_, tls_, address, options_);
+  }
   ClientConnection::PendingCall call;
   VARVE_CO_RETURN_IF_ERROR(connection->send_request(method, std::move(body), call));
   const MonotonicTime now = runtime_.get_monotonic_time();
@@ -21,20 +23,6 @@ Task<Result<Buffer>> RpcClient::call(std::string address, Method method, BufferC
   co_return make_error(StatusCode::kDeadlineExceeded,
                        "call of method={:#06x} to address={} timed out after {} ms",
                        get_value(method), address, timeout / 1ms);
-}
-
-bool RpcClient::is_unresponsive(const std::string& address) {
-  const auto entry = connections_.find(address);
-  if (entry == connections_.end()) return false;
-  refresh_connection(address, entry->second);
-  return entry->second->is_unresponsive();
-}
-
-void RpcClient::refresh_connection(const std::string& address,
-                                   std::unique_ptr<ClientConnection>& connection) {
-  if (connection != nullptr && !connection->should_be_replaced()) return;
-  const bool has_failed = connection != nullptr;
-  connection = std::make_unique<ClientConnection>(runtime_, tls_, address, options_, has_failed);
 }
 
 }  // namespace varve::rpc

@@ -40,16 +40,7 @@ class RpcClient {
     co_return parse_message<Response>(response);
   }
 
-  // A hint for choosing among peers: the connection to address has failed, or the peer has been
-  // silent since a call timed out or was cancelled. Asking also probes the peer, so the hint clears
-  // by itself when the peer recovers. False for an address that was never called.
-  bool is_unresponsive(const std::string& address);
-
  private:
-  // Replaces connection if it is null, or closed and past its backoff.
-  void refresh_connection(const std::string& address,
-                          std::unique_ptr<ClientConnection>& connection);
-
   Runtime& runtime_;
   const TlsContext* tls_;
   RpcClientOptions options_;

@@ -116,7 +116,7 @@ TEST_F(RpcTest, ReturnsErrorsWithoutClosingTheConnection) {
   EXPECT_OK(get_call_status(echo_method, max_rpc_body_size));
 }
 
-TEST_F(RpcTest, FailsAtOnceWhileThePeerIsDownAndRecoversWithoutACall) {
+TEST_F(RpcTest, FailsAtOnceWhileThePeerIsDownAndRecovers) {
   start_server();
   ASSERT_OK(get_call_status(ping_method));
   host_.kill();
@@ -124,12 +124,9 @@ TEST_F(RpcTest, FailsAtOnceWhileThePeerIsDownAndRecoversWithoutACall) {
   for (int index = 0; index < 10; ++index)
     EXPECT_EQ(get_call_status(ping_method).code(), StatusCode::kUnavailable);
   EXPECT_LT(get_time() - start_time, 10ms);
-  EXPECT_TRUE(client_.is_unresponsive(address));
   start_server();
   simulator_.run_for(50ms);
-  EXPECT_TRUE(client_.is_unresponsive(address));
   simulator_.run_for(10ms);
-  EXPECT_FALSE(client_.is_unresponsive(address));
   EXPECT_OK(get_call_status(ping_method));
 }
 
@@ -138,20 +135,17 @@ TEST_F(RpcTest, SlowHandlerDoesNotCostOtherCallsTheirConnection) {
   ASSERT_OK(get_call_status(ping_method));
   tasks_.spawn(discard_result(call(slow_method, 0, 10ms)));
   EXPECT_OK(get_call_status(slow_method));
-  EXPECT_FALSE(client_.is_unresponsive(address));
 }
 
-TEST_F(RpcTest, CancelledCallRevealsAPausedPeer) {
+TEST_F(RpcTest, CancelledCallStillReachesAPausedPeer) {
   start_server();
   ASSERT_OK(get_call_status(ping_method));
   host_.pause();
   tasks_.spawn(discard_result(call(echo_method)));
   tasks_.cancel_all();
   simulator_.run_for(200ms);
-  EXPECT_TRUE(client_.is_unresponsive(address));
   host_.resume();
   simulator_.run_for(10ms);
-  EXPECT_FALSE(client_.is_unresponsive(address));
   EXPECT_EQ(received_sizes_.size(), 1);
 }
 
