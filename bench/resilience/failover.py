@@ -5,7 +5,9 @@ import os
 import signal
 import sys
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from itertools import product
 from operator import itemgetter
@@ -35,15 +37,15 @@ class Scenario:
 
 
 SCENARIOS = [
-    Scenario("none", signal.SIGKILL, 0, 100),
-    Scenario("kill-one", signal.SIGKILL, 1, 100),
-    Scenario("kill-two", signal.SIGKILL, 2, 100),
-    Scenario("pause-one", signal.SIGSTOP, 1, 100),
-    Scenario("pause-two", signal.SIGSTOP, 2, 100),
-    Scenario("kill-owner", signal.SIGKILL, 1, 1000, hits_owner=True),
-    Scenario("pause-owner", signal.SIGSTOP, 1, 1000, hits_owner=True),
-    Scenario("kill-two-owners", signal.SIGKILL, 2, 1000, hits_owner=True),
-    Scenario("pause-two-owners", signal.SIGSTOP, 2, 1000, hits_owner=True),
+    Scenario("none", signal.SIGKILL, 0, 30),
+    Scenario("kill-one", signal.SIGKILL, 1, 30),
+    Scenario("kill-two", signal.SIGKILL, 2, 30),
+    Scenario("pause-one", signal.SIGSTOP, 1, 30),
+    Scenario("pause-two", signal.SIGSTOP, 2, 30),
+    Scenario("kill-owner", signal.SIGKILL, 1, 300, hits_owner=True),
+    Scenario("pause-owner", signal.SIGSTOP, 1, 300, hits_owner=True),
+    Scenario("kill-two-owners", signal.SIGKILL, 2, 300, hits_owner=True),
+    Scenario("pause-two-owners", signal.SIGSTOP, 2, 300, hits_owner=True),
 ]
 
 
@@ -62,16 +64,26 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def list_bench_arguments(cluster: Cluster, uses_gateway: bool) -> list[object]:
-    addresses = cluster.list_nbd_addresses()[:OWNER_COUNT]
-    return ["--connect", cluster.gateway_path if uses_gateway else ",".join(addresses),
-            "--disks", 15, "--disk-size", "32M", "--prefill", "--read-percent", 30, "--threads", 1,
-            "--drain-timeout", "0s", "--keep"]
+@contextmanager
+def prepare_bench(cluster: Cluster, uses_gateway: bool) -> Iterator[list[object]]:
+    """Yields the arguments of `varve bench`. A gateway per node makes every node an owner."""
+    with ExitStack() as stack:
+        addresses = cluster.list_nbd_addresses()[:OWNER_COUNT]
+        if uses_gateway:
+            addresses = []
+            for node in cluster.get_status()["nodes"]:
+                path = cluster.directory / f"gateway-{node['id']}.sock"
+                log_file = stack.enter_context(path.with_suffix(".log").open("wb"))
+                stack.enter_context(
+                    run_gateway(cluster, log_file, path, "--prefer-node", node["id"]))
+                addresses.append(str(path))
+        yield ["--connect", ",".join(addresses), "--disks", 15, "--disk-size", "32M", "--prefill",
+               "--read-percent", 30, "--threads", 1, "--drain-timeout", "0s", "--keep"]
 
 
 def measure_peak_rate(arguments: argparse.Namespace, uses_gateway: bool) -> float:
-    with create_cluster(arguments) as cluster:
-        report = cluster.run_varve("bench", *list_bench_arguments(cluster, uses_gateway),
+    with create_cluster(arguments) as cluster, prepare_bench(cluster, uses_gateway) as options:
+        report = cluster.run_varve("bench", *options,
                                    "--warmup", f"{PEAK_SECONDS}s", "--duration", f"{PEAK_SECONDS}s")
     return float(report["reads"]["per_second"] + report["writes"]["per_second"])
 
@@ -88,10 +100,11 @@ def choose_target_pids(cluster: Cluster, scenario: Scenario) -> list[int]:
 
 def run_scenario(arguments: argparse.Namespace, scenario: Scenario, binary: Path, rate: int) -> Any:
     """Returns the report of `varve bench`. The victims stay down until it ends."""
-    with create_cluster(arguments, binary=binary) as cluster, ThreadPoolExecutor() as pool:
+    with (create_cluster(arguments, binary=binary) as cluster,
+          prepare_bench(cluster, scenario.hits_owner) as options, ThreadPoolExecutor() as pool):
         start_time = time.time() + arguments.setup_seconds
         report = pool.submit(
-            cluster.run_bench_at, start_time, *list_bench_arguments(cluster, scenario.hits_owner),
+            cluster.run_bench_at, start_time, *options,
             "--rate", rate, "--duration", f"{arguments.seconds}s", "--warmup", f"{WARMUP_SECONDS}s",
             "--interval", "50ms")
         fault_time = start_time + WARMUP_SECONDS + get_fault_seconds(arguments)
