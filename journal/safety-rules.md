@@ -35,7 +35,9 @@ build/sanitize/bin/varve_simulate 1 --count 20 --without-rule GUARD        # ran
 | A writer leaves a segment before it records the end. | `log.leave_segment_before_closing` | `log`: `LeavesSegmentBeforeClosingIt` | [log](log.md) |
 | Takeover seals every open segment, on all but two members. | `log.seal_every_open_segment` | `log`: `SealsEveryOpenSegment` | [log](log.md) |
 | | `log.seal_quorum` | `log`: `SealsAllButTwoMembers` | [log](log.md) |
-| It waits one lease period from the latest renewal or restart. | `log.wait_for_lease` | `log`: `WaitsForLease` | [log](log.md) |
+| The batch after an idle mark is acknowledged only on all members, until etcd has cleared the mark. | `log.batch_after_idle_mark_needs_all_members` | `log`: `WriteAfterTheMarkSurvivesTwoUndetectedRollbacks` | [takeover](takeover.md) |
+| A writer records a longer lease before it uses it. | `log.record_lease_before_use` | `log`: `RecordsALongerLeaseBeforeUsingIt` | [takeover](takeover.md) |
+| Recovery waits one lease period from the latest renewal or restart. | `log.wait_for_lease` | `log`: `WaitsForLease` | [log](log.md) |
 | | `log.restart_counts_as_renewal` | `log`: `CountsRestartAsRenewal` | [log](log.md) |
 | A member answers a seal only after syncing what it accepted. | `log.sync_before_seal_reply` | `log`: `SyncsBeforeAnsweringSeal` | [log](log.md) |
 | The unacknowledged tail gets three copies before it is served. | `log.replicate_tail` | `log`: `ReplicatesTailBeforeServing` | [log](log.md) |
@@ -50,6 +52,9 @@ build/sanitize/bin/varve_simulate 1 --count 20 --without-rule GUARD        # ran
 
 | rule | guard | test, by directory in `tests/` | entry |
 |---|---|---|---|
+| The log keeps handed-over entries until no record names them. | `log.hold_handed_over_batches` | `disk`: `LogKeepsTheEntriesThroughLaterFolds` | [takeover](takeover.md) |
+| A handover records no head that a fold has replaced. | `disk.handover_records_current_head` | `disk`: `RecordsTheHeadOfAFoldThatIsBeingCommitted` | [takeover](takeover.md) |
+| A disk with unfolded references is folded, not handed over. | `disk.handover_excludes_references` | `disk`: `DiskWithReferencesIsFoldedInstead` | [takeover](takeover.md) |
 | An owner stops serving before it releases a disk. | `disk.release_stops_serving_first` | `disk`: `OwnerStopsServingBeforeItReleases` | [disk-server](disk-server.md) |
 | A head in a stream's table counts only under the current epoch. | `disk.table_head_needs_current_epoch` | `disk`: `TableHeadCountsOnlyUnderTheCurrentEpoch` | [disk-server](disk-server.md) |
 | A read needs the lease. | `disk.read_needs_lease` | `disk`: `IsolatedOwnerServesNoStaleRead` | [disk-server](disk-server.md) |

@@ -17,10 +17,14 @@
 // check: pass -DROLL -DFIRST_MEMBERS=7 -DRECOVERER_COUNT=2
 // check: pass -DROLL -DFIRST_MEMBERS=7 -DLOSS_COUNT=1
 // check: pass -DROLL -DFIRST_MEMBERS=7 -DBATCH_COUNT=2
+// The stream starts with an idle mark:
+// check: pass -DIDLE_MARK -DLOSS_COUNT=2
+// check: pass -DIDLE_MARK -DROLL -DFIRST_MEMBERS=7 -DLOSS_COUNT=1
 // Three detected losses may block recovery, but never shorten the log:
 // check: pass -DLOSS_COUNT=3 -DFIRST_MEMBERS=15 -DNODE_COUNT=4
 // Mutants:
 // check: fail -DWITHOUT_THREE_COPIES
+// check: fail -DWITHOUT_ALL_MEMBERS -DIDLE_MARK -DLOSS_COUNT=1
 // check: fail -DWITHOUT_SEAL_QUORUM
 // check: fail -DWITHOUT_RESTART_SEALS -DLOSS_COUNT=1
 // check: fail -DWITHOUT_START_COUNT_EVIDENCE -DLOSS_COUNT=1
@@ -74,6 +78,11 @@ byte segment_count = 1;
 bool is_first_closed;
 byte recorded_acknowledged_count;  // From first_batch and last_batch of the segments.
 byte recorded_end = NO_END;
+#ifdef IDLE_MARK
+bool is_idle = true;
+#else
+#define is_idle false
+#endif
 
 // The log nodes.
 byte holders[BATCH_COUNT];
@@ -162,16 +171,26 @@ inline deliver_append() {
   fi
 }
 
+#ifdef WITHOUT_ALL_MEMBERS
+#define REQUIRED_COUNT WRITE_QUORUM
+#else
+#define REQUIRED_COUNT \
+  (is_idle && acknowledged_count == 0 -> COUNT(MEMBERS(current_segment)) : WRITE_QUORUM)
+#endif
+
 active proctype writer() {
 end:
   do
   :: atomic { deliver_append(); reset_temporaries() }
   :: atomic {
-      acknowledged_count < BATCH_COUNT && COUNT(accepted[acknowledged_count]) >= WRITE_QUORUM ->
+      acknowledged_count < BATCH_COUNT && COUNT(accepted[acknowledged_count]) >= REQUIRED_COUNT ->
       accepted[acknowledged_count] = 0;
       acknowledged_count++;
       check_invariants()
     }
+#ifdef IDLE_MARK
+  :: atomic { !is_fenced && is_idle -> is_idle = false }
+#endif
 #ifdef ROLL
   :: atomic {
       !is_fenced && segment_count == 1 ->
@@ -251,6 +270,8 @@ end:
 // Members that are silent count as lost only if etcd has their loss mark.
 #define PROVES_ABSENCE(segment) \
   (!IS_OPEN(segment) || \
+   (is_idle && recorded_acknowledged_count == 0 && seen[0] == 0 && \
+    COUNT(MEMBERS(segment) & replied) >= 3 && lost_count[segment] <= 2) || \
    unrestarted_count[segment] + MAX_UNSEALED_COUNT >= COUNT(MEMBERS(segment)) || \
    ((SILENT(segment) & ~marked[segment]) == 0 && \
     lost_count[segment] + COUNT(SILENT(segment)) <= 2))
