@@ -1,7 +1,6 @@
 #include "control/health_agent.h"
 
 #include "control/control_methods.h"
-#include "control/node_lifecycle.h"
 #include "health/verdict.h"
 #include "runtime/combinators.h"
 
@@ -102,13 +101,32 @@ Task<Result<health::CompareResponse>> HealthAgent::handle_comparison(
   co_return response;
 }
 
+// One loop can be busy with its own work, but a slow process or network delays all.
+Task<bool> HealthAgent::ping_any_loop(NodeId node_id) {
+  const meta::NodeRecord* const node = context_.membership.find_node(node_id);
+  if (node == nullptr) co_return false;
+  bool has_response = false;
+  Condition is_ping_finished;
+  const auto ping_loop = [&](std::string address) -> Task<> {
+    if ((co_await context_.rpc.call(std::move(address), rpc::ping_method, {}, ping_timeout)).ok())
+      has_response = true;
+    is_ping_finished.notify_all();
+  };
+  TaskGroup pings;
+  for (const std::string& address : {node->control_address(), node->log_address()}) {
+    if (!address.empty()) pings.spawn(ping_loop(address));
+  }
+  while (!has_response && !pings.empty()) co_await is_ping_finished.wait();
+  co_return has_response;
+}
+
 Task<Result<Duration>> HealthAgent::measure_round_trip(NodeId node_id, Duration period) {
   const MonotonicTime end_time = context_.runtime.get_monotonic_time() + period;
   Duration total_latency{};
   int ping_count = 0;
   do {
     const MonotonicTime send_time = context_.runtime.get_monotonic_time();
-    if (!co_await ping_node(context_, node_id, ping_timeout)) {
+    if (!co_await ping_any_loop(node_id)) {
       co_return make_error(StatusCode::kUnavailable, "node_id={} does not respond", node_id);
     }
     total_latency += context_.runtime.get_monotonic_time() - send_time;

@@ -27,6 +27,7 @@ class HealthAgent {
   Task<Result<health::CompareResponse>> handle_comparison(health::CompareRequest request);
   // Returns the mean round trip of the pings that start within period.
   Task<Result<Duration>> measure_round_trip(NodeId node_id, Duration period);
+  Task<bool> ping_any_loop(NodeId node_id);
 
   meta::NodeContext context_;
   health::DeviceMonitor devices_;

@@ -68,9 +68,13 @@ class StreamSealer {
   }
 
   Task<Status> fence_stream() {
-    VARVE_CO_ASSIGN_OR_RETURN(const auto entries,
-                              co_await meta::read_current_values(context_.meta, {key_}));
-    VARVE_CO_RETURN_IF_ERROR(adopt_record(entries.front()));
+    // A plain read is faster, and may be stale if the record is then replaced by compare-and-swap.
+    VARVE_CO_ASSIGN_OR_RETURN(const meta::KeyValue hint, co_await context_.meta.get(key_));
+    if (!adopt_record(hint).ok() || record_.value.is_fenced()) {
+      VARVE_CO_ASSIGN_OR_RETURN(const auto entries,
+                                co_await meta::read_current_values(context_.meta, {key_}));
+      VARVE_CO_RETURN_IF_ERROR(adopt_record(entries.front()));
+    }
     while (!record_.value.is_fenced()) {
       StreamRecord fenced_record = record_.value;
       fenced_record.set_is_fenced(true);

@@ -28,6 +28,21 @@ Task<Status> DiskAcquirer::recover_stream(StreamId stream_id) {
   co_return (co_await recover_owner({stream_id})).status();
 }
 
+void DiskAcquirer::prefetch_history(const DiskRecord& record, const log::StreamRecord& owner) {
+  if (!prefetched_disk_ids_.insert(DiskId{record.id()}).second) return;
+  tasks_.spawn(run_prefetch(record, parse_hash(owner.root()).value_or(Hash{})));
+}
+
+Task<> DiskAcquirer::run_prefetch(DiskRecord record, Hash root) {
+  const Result<StreamTable> table = co_await StreamTable::load(context_.store, root);
+  const Result<Hash> head_hash = table.ok() ? table->resolve_head(record) : table.status();
+  if (head_hash.ok()) {
+    (co_await history::DiskHistory::open(context_.history, *head_hash, context_.options.history))
+        .IgnoreError();
+  }
+  prefetched_disk_ids_.erase(DiskId{record.id()});
+}
+
 Task<> DiskAcquirer::run_acquisition(std::shared_ptr<OwnedStream> stream, VersionedDisk record,
                                      Future<Status> result) {
   const DiskId disk_id{record.value.id()};
@@ -63,11 +78,19 @@ Task<Result<std::shared_ptr<OwnedDisk>>> DiskAcquirer::load_disk(VersionedDisk r
   record.value.clear_fenced_streams();
   record.value.clear_is_handed_over();
 
+  // The entries are read while the history loads, and in one request for all disks.
+  std::vector<Future<Result<StreamEntries>>> entry_lists(fenced_streams.size());
+  TaskGroup reads;
+  for (size_t index = 0; const FencedStream& fenced_stream : fenced_streams) {
+    reads.spawn(
+        read_stream_entries(fenced_stream, DiskId{record.value.id()}, entry_lists[index++]));
+  }
   VARVE_CO_ASSIGN_OR_RETURN(
       auto history,
       co_await history::DiskHistory::open(context_.history, head_hash, context_.options.history));
   auto disk = std::make_shared<OwnedDisk>(std::move(record), std::move(history));
-  for (FencedStream& fenced_stream : fenced_streams) {
+  for (size_t index = 0; FencedStream & fenced_stream : fenced_streams) {
+    const auto& entry_list = entry_lists[index++];
     // The record names a stream for a moment after the fold, when its copies may already be lost.
     const SequenceNumber last_sequence{fenced_stream.last_sequence()};
     if (last_sequence != SequenceNumber{} &&
@@ -75,8 +98,9 @@ Task<Result<std::shared_ptr<OwnedDisk>>> DiskAcquirer::load_disk(VersionedDisk r
         is_rule_enforced("disk.takeover_skips_folded_streams")) {
       continue;
     }
+    VARVE_CO_ASSIGN_OR_RETURN(const StreamEntries entries, co_await entry_list.wait_for_value());
     VARVE_CO_ASSIGN_OR_RETURN(const bool has_entries,
-                              co_await adopt_recovered_entries(*disk, fenced_stream));
+                              co_await adopt_recovered_entries(*disk, fenced_stream, entries));
     const DiskRecord& next_record = disk->record.value;
     if (disk->unfolded.get_last_sequence() < last_sequence &&
         next_record.loss_epoch() != next_record.epoch()) {
@@ -93,21 +117,27 @@ Task<Result<std::shared_ptr<OwnedDisk>>> DiskAcquirer::load_disk(VersionedDisk r
   co_return disk;
 }
 
+Task<> DiskAcquirer::read_stream_entries(FencedStream fenced_stream, DiskId disk_id,
+                                         Future<Result<StreamEntries>> result) {
+  const auto owner = co_await recover_owner({StreamId{fenced_stream.stream_id()},
+                                             BatchNumber{fenced_stream.first_batch()},
+                                             BatchNumber{fenced_stream.last_batch()}});
+  if (!owner.ok()) co_return result.set_value(owner.status());
+  auto entries = co_await (*owner)->log->read_entries(disk_id);
+  if (!entries.ok()) co_return result.set_value(entries.status());
+  result.set_value(StreamEntries{(*owner)->log, *std::move(entries)});
+}
+
 Task<Result<bool>> DiskAcquirer::adopt_recovered_entries(OwnedDisk& disk,
-                                                         FencedStream& fenced_stream) {
-  const EntrySource source{StreamId{fenced_stream.stream_id()},
-                           BatchNumber{fenced_stream.first_batch()},
-                           BatchNumber{fenced_stream.last_batch()}};
-  VARVE_CO_ASSIGN_OR_RETURN(const auto owner, co_await recover_owner(source));
-  VARVE_CO_ASSIGN_OR_RETURN(const std::vector<log::RecoveredEntry> entries,
-                            co_await owner->log->read_entries(disk.get_id()));
+                                                         FencedStream& fenced_stream,
+                                                         const StreamEntries& stream) {
   DiskRecord& record = disk.record.value;
-  if (owner->log->get_accepted_loss_count() > fenced_stream.accepted_loss_count()) {
-    fenced_stream.set_accepted_loss_count(owner->log->get_accepted_loss_count());
+  if (stream.log->get_accepted_loss_count() > fenced_stream.accepted_loss_count()) {
+    fenced_stream.set_accepted_loss_count(stream.log->get_accepted_loss_count());
     record.set_loss_epoch(record.epoch());
   }
   const SequenceNumber initial_sequence = disk.unfolded.get_last_sequence();
-  for (const log::RecoveredEntry& entry : entries) {
+  for (const log::RecoveredEntry& entry : stream.entries) {
     if (entry.header.disk_epoch != DiskEpoch{fenced_stream.epoch()} ||
         entry.header.sequence <= initial_sequence) {
       continue;
@@ -118,7 +148,7 @@ Task<Result<bool>> DiskAcquirer::adopt_recovered_entries(OwnedDisk& disk,
                            "the log of '{}' continues with sequence={} after sequence={}",
                            record.name(), entry.header.sequence, disk.unfolded.get_last_sequence());
     }
-    disk.recovered.add_entry(owner->log, entry);
+    disk.recovered.add_entry(stream.log, entry);
     disk.append_entry({.header = entry.header});
     disk.unfolded.make_visible(entry.header.sequence);
     co_await yield_if_due(Priority::client);
@@ -139,6 +169,7 @@ Task<> DiskAcquirer::run_recovery(EntrySource source, Recovery recovery) {
       get_counter("varve_takeovers_total", "Streams of failed owners that this node recovered.");
   constexpr Duration reuse_period = 10s;
   const StreamId stream_id = source.stream_id;
+  const MonotonicTime start_time = context_.runtime.get_monotonic_time();
   const auto owner = co_await load_owner(source);
   recovery.set_value(owner);
   std::erase_if(failures_, [&](const auto& entry) {
@@ -147,7 +178,8 @@ Task<> DiskAcquirer::run_recovery(EntrySource source, Recovery recovery) {
   });
   if (owner.ok()) {
     if (source.first_batch == BatchNumber{}) {
-      spdlog::info("recovered a fenced stream stream_id={}", stream_id);
+      spdlog::info("recovered a fenced stream stream_id={} duration_ms={}", stream_id,
+                   (context_.runtime.get_monotonic_time() - start_time) / 1ms);
       takeover_count.Increment();
     }
     co_await sleep_for(reuse_period);

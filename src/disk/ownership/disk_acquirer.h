@@ -13,6 +13,9 @@ class DiskAcquirer {
 
   // Joins the acquisition of the same disk if one is running. kAborted means that record is stale.
   Task<Status> acquire_disk(std::shared_ptr<OwnedStream> stream, VersionedDisk record);
+  // Fills the caches with the history that a takeover will need, unless the owner folds again.
+  void prefetch_history(const DiskRecord& record, const log::StreamRecord& owner);
+  bool is_recovering(StreamId stream_id) const { return recoveries_.contains({stream_id}); }
   // Recovers a stream that owns disks. After a failure the status reports them as unavailable.
   Task<Status> recover_stream(StreamId stream_id);
   void add_to_status(DiskServerStatus& status) const;
@@ -30,6 +33,10 @@ class DiskAcquirer {
 
     auto operator<=>(const EntrySource&) const = default;
   };
+  struct StreamEntries {
+    std::shared_ptr<log::RecoveredStream> log;
+    std::vector<log::RecoveredEntry> entries;
+  };
   struct FailedRecovery {
     Status status;
     MonotonicTime expiry_time;
@@ -41,7 +48,11 @@ class DiskAcquirer {
   // Loads the disk's head and its unfolded entries, and derives its next record.
   Task<Result<std::shared_ptr<OwnedDisk>>> load_disk(VersionedDisk record);
   // Returns whether the stream has any entry that disk lacked.
-  Task<Result<bool>> adopt_recovered_entries(OwnedDisk& disk, FencedStream& fenced_stream);
+  Task<Result<bool>> adopt_recovered_entries(OwnedDisk& disk, FencedStream& fenced_stream,
+                                             const StreamEntries& stream);
+  Task<> read_stream_entries(FencedStream fenced_stream, DiskId disk_id,
+                             Future<Result<StreamEntries>> result);
+  Task<> run_prefetch(DiskRecord record, Hash root);
 
   // The disks of one stream share its recovery.
   Task<Result<std::shared_ptr<const FencedOwner>>> recover_owner(EntrySource source);
@@ -50,6 +61,7 @@ class DiskAcquirer {
 
   ServerContext& context_;
   std::map<DiskId, Future<Status>> acquisitions_;
+  std::set<DiskId> prefetched_disk_ids_;  // While their prefetch runs.
   std::map<EntrySource, Recovery> recoveries_;
   std::map<StreamId, FailedRecovery> failures_;
   TaskGroup tasks_;

@@ -26,21 +26,23 @@ Task<Result<DiskLocation>> DiskLocator::try_locate_disk(LocateRequest& request,
                          "the disk has been deleted");
   }
 
-  if (const StreamId owner_id{record.value.owner_stream_id()};
-      owner_id != StreamId{} && !record.value.is_handed_over()) {
-    VARVE_CO_ASSIGN_OR_RETURN(auto location, co_await check_owner(request, owner_id, read_mode));
+  if (record.value.owner_stream_id() != 0 && !record.value.is_handed_over()) {
+    VARVE_CO_ASSIGN_OR_RETURN(auto location,
+                              co_await check_owner(request, record.value, read_mode));
     if (location) co_return std::move(*location);
   } else if (const NodeId next_node_id{record.value.next_node_id()};
              next_node_id != NodeId{} && next_node_id != context_.node_id &&
              co_await is_node_reachable(next_node_id)) {
     co_return co_await describe_remote_owner(next_node_id);
   }
-  co_return co_await acquire_disk(std::move(record), request.is_resumable);
+  co_return co_await acquire_disk(request, std::move(record));
 }
 
 Task<Result<std::optional<DiskLocation>>> DiskLocator::check_owner(LocateRequest& request,
-                                                                   StreamId stream_id,
+                                                                   const DiskRecord& record,
                                                                    ReadMode read_mode) {
+  const StreamId stream_id{record.owner_stream_id()};
+  if (acquirer_.is_recovering(stream_id)) co_return std::nullopt;
   VARVE_CO_ASSIGN_OR_RETURN(const auto stream,
                             co_await read_record<log::StreamRecord>(
                                 context_.meta, log::get_stream_key(stream_id), read_mode));
@@ -49,14 +51,12 @@ Task<Result<std::optional<DiskLocation>>> DiskLocator::check_owner(LocateRequest
 
   const Duration owner_timeout = context_.options.owner_timeout;
   const NodeId node_id{stream.value.node_id()};
-  // Any other thread would need a stream of its own and a second probe to judge the owner, and the
-  // acquiring thread a third, which would double the stall of a failover.
-  if (const uint32_t thread_index = context_.thread_assignment.choose_thread(request.disk_id);
-      request.is_resumption && node_id != context_.node_id &&
-      thread_index != context_.thread_index) {
-    co_return exports::LocalOwner{thread_index};
+  // The acquirer must check the owner itself, so a check here would double the stall.
+  if (request.is_resumption && node_id != context_.node_id) {
+    if (auto acquirer = co_await find_other_acquirer(request, record)) co_return acquirer;
+    streams_.start();
+    if (request.owner_unresponsive_duration > 0s) acquirer_.prefetch_history(record, stream.value);
   }
-  if (request.is_resumption && node_id != context_.node_id) streams_.start();
   Task<OwnerState> check = request.is_resumption
                                ? checker_.check_suspected_owner(stream_id, stream.value,
                                                                 request.owner_unresponsive_duration)
@@ -93,17 +93,28 @@ Task<Result<std::optional<DiskLocation>>> DiskLocator::check_owner(LocateRequest
   co_return location;
 }
 
-Task<Result<DiskLocation>> DiskLocator::acquire_disk(VersionedDisk record, bool is_resumable) {
-  const DiskId disk_id{record.value.id()};
-  if (is_resumable && context_.health.is_slow(context_.node_id) &&
-      NodeId{record.value.next_node_id()} != context_.node_id) {
+Task<std::optional<DiskLocation>> DiskLocator::find_other_acquirer(const LocateRequest& request,
+                                                                   const DiskRecord& record) {
+  const bool is_destination = NodeId{record.next_node_id()} == context_.node_id;
+  if (request.is_resumable && !is_destination && context_.health.is_slow(context_.node_id)) {
     for (const NodeId node_id : list_successors(context_, context_.node_id)) {
-      if (co_await is_node_reachable(node_id)) co_return co_await describe_remote_owner(node_id);
+      if (!co_await is_node_reachable(node_id)) continue;
+      if (const auto successor = co_await describe_remote_owner(node_id); successor.ok())
+        co_return *successor;
     }
   }
-  const uint32_t thread_index = context_.thread_assignment.choose_thread(disk_id);
-  if (thread_index != context_.thread_index) co_return exports::LocalOwner{thread_index};
+  const ThreadAssignment& threads = context_.thread_assignment;
+  const uint32_t thread_index = request.is_resumption
+                                    ? threads.choose_thread_for_takeover(request.disk_id)
+                                    : threads.choose_thread(request.disk_id);
+  if (thread_index == context_.thread_index) co_return std::nullopt;
+  co_return exports::LocalOwner{thread_index};
+}
 
+Task<Result<DiskLocation>> DiskLocator::acquire_disk(const LocateRequest& request,
+                                                     VersionedDisk record) {
+  const DiskId disk_id = request.disk_id;
+  if (auto acquirer = co_await find_other_acquirer(request, record.value)) co_return *acquirer;
   VARVE_CO_ASSIGN_OR_RETURN(const std::shared_ptr<OwnedStream> stream,
                             co_await streams_.wait_for_stream(context_.options.owner_timeout));
   if (stream->get_id() == StreamId{record.value.owner_stream_id()} &&
@@ -111,7 +122,8 @@ Task<Result<DiskLocation>> DiskLocator::acquire_disk(VersionedDisk record, bool 
     co_return absl::AbortedError("the disk is being acquired or released");
   }
   VARVE_CO_RETURN_IF_ERROR(co_await acquirer_.acquire_disk(stream, std::move(record)));
-  context_.thread_assignment.report_disk_count(thread_index, stream->get_state().disks.size());
+  context_.thread_assignment.report_disk_count(context_.thread_index,
+                                               stream->get_state().disks.size());
   const std::shared_ptr<OwnedDisk> disk = stream->find_disk(disk_id);
   if (disk == nullptr) co_return absl::AbortedError("the owner has changed");
   co_return LocalDisk{stream, disk};

@@ -35,9 +35,13 @@ class DiskLocator {
   // These return kAborted if the state has changed and must be read again.
   Task<Result<DiskLocation>> try_locate_disk(LocateRequest& request, ReadMode read_mode);
   // Returns nothing if the owner has failed.
-  Task<Result<std::optional<DiskLocation>>> check_owner(LocateRequest& request, StreamId stream_id,
+  Task<Result<std::optional<DiskLocation>>> check_owner(LocateRequest& request,
+                                                        const DiskRecord& record,
                                                         ReadMode read_mode);
-  Task<Result<DiskLocation>> acquire_disk(VersionedDisk record, bool is_resumable);
+  Task<Result<DiskLocation>> acquire_disk(const LocateRequest& request, VersionedDisk record);
+  // Returns the other thread or node that would acquire the disk instead of this thread.
+  Task<std::optional<DiskLocation>> find_other_acquirer(const LocateRequest& request,
+                                                        const DiskRecord& record);
   Task<Result<DiskLocation>> describe_remote_owner(NodeId node_id);
   // Returns whether the node that a disk is being moved to answers.
   Task<bool> is_node_reachable(NodeId node_id);

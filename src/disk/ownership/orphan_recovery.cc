@@ -93,6 +93,12 @@ Task<Status> OrphanRecovery::recover_stream(StreamId stream_id, const CatalogSna
         co_await remove_abandoned_pins(context.meta, context.get_cluster_time()));
     co_return co_await log::delete_stream(context, stream_id);
   }
+  // The gateways are resuming these disks, and a second acquirer would only delay them.
+  const MonotonicTime now = context.runtime.get_monotonic_time();
+  if (now - unresponsive_start_times_.try_emplace(stream_id, now).first->second <
+      context.options.orphan_timeout) {
+    co_return Status();
+  }
   std::vector<NodeId> successors = list_successors(context, NodeId{stream->second.value.node_id()});
   if (successors.empty()) successors.push_back(context.node_id);
   co_return co_await attempt_each_concurrently(

@@ -56,7 +56,7 @@ Task<OwnerState> OwnerChecker::run_check(StreamId stream_id, log::StreamRecord s
       const ProbeResponse& response = **probe;
       if (!response.is_stream_alive()) co_return OwnerState::stream_ended;
       // A writer that lacks a quorum first tries to roll to other members.
-      if (Duration(response.stall_ns()) >= 2 * timeout) break;
+      if (Duration(response.stall_ns()) >= std::max(timeout, max_timeout / 2)) break;
       co_return response.is_disk_idle() ? OwnerState::alive_with_idle_disk : OwnerState::alive;
     }
     // An overloaded owner responds late, but does not refuse connections.

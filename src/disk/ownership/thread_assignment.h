@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <optional>
 #include <vector>
 
 #include "base/ids.h"
@@ -17,13 +18,16 @@ inline constexpr size_t high_disk_count = 256;
 // Thread: shared by the server threads of a node.
 class ThreadAssignment {
  public:
-  explicit ThreadAssignment(size_t thread_count) : is_busy_(thread_count) {}
+  explicit ThreadAssignment(size_t thread_count)
+      : is_busy_(thread_count), is_loaded_(thread_count), disk_counts_(thread_count) {}
 
   size_t get_thread_count() const { return is_busy_.size(); }
 
   // Each thread reports about once a second, so all threads agree on a choice in between.
   void report_load(uint32_t thread_index, double utilization, size_t disk_count) {
-    is_busy_[thread_index] = utilization > high_utilization || disk_count >= high_disk_count;
+    is_loaded_[thread_index] = utilization > high_utilization;
+    disk_counts_[thread_index] = disk_count;
+    is_busy_[thread_index] = is_loaded_[thread_index] || disk_count >= high_disk_count;
   }
 
   // Called after each acquisition, since thousands of disks can attach between two reports.
@@ -38,8 +42,22 @@ class ThreadAssignment {
     return get_value(disk_id) % is_busy_.size();
   }
 
+  // For a disk whose client is stalled. A thread in use has its stream and its connections already,
+  // and the choice does not change in the middle of a takeover.
+  uint32_t choose_thread_for_takeover(DiskId disk_id) const {
+    std::optional<uint32_t> best_index;
+    for (uint32_t index = 0; index < is_busy_.size(); ++index) {
+      if (is_loaded_[index] || (index > 0 && disk_counts_[index] == 0)) continue;
+      if (!best_index || disk_counts_[index] < disk_counts_[*best_index]) best_index = index;
+    }
+    return best_index.value_or(choose_thread(disk_id));
+  }
+
  private:
   std::vector<std::atomic<bool>> is_busy_;
+  // As of the last report_load.
+  std::vector<std::atomic<bool>> is_loaded_;
+  std::vector<std::atomic<size_t>> disk_counts_;
 };
 
 }  // namespace varve::disk

@@ -31,5 +31,13 @@ TEST(ThreadAssignmentTest, AvoidsThreadOnlyWhileItIsBusy) {
   EXPECT_EQ(assignment.choose_thread(DiskId{3}), 0);
 }
 
+TEST(ThreadAssignmentTest, TakeoverStartsAnotherThreadOnlyIfThoseInUseAreLoaded) {
+  ThreadAssignment assignment(2);
+  assignment.report_load(0, 0.1, high_disk_count);
+  EXPECT_EQ(assignment.choose_thread_for_takeover(DiskId{1}), 0);
+  assignment.report_load(0, 0.9, 1);
+  EXPECT_EQ(assignment.choose_thread_for_takeover(DiskId{1}), 1);
+}
+
 }  // namespace
 }  // namespace varve::disk
