@@ -56,5 +56,13 @@ TEST_F(OwnerCheckerTest, WaitsForAnOwnerThatItsLogNodesStillHear) {
   EXPECT_EQ(cluster_.attach(1, resumption_).status().code(), StatusCode::kAlreadyExists);
 }
 
+TEST_F(OwnerCheckerTest, WaitsForAnOwnerWhileOtherNodesAreLateToo) {
+  for (const size_t index : {0, 2, 3}) {
+    cluster_.get_host(index).pause();
+    cluster_.schedule_after(1s, [this, index] { cluster_.get_host(index).resume(); });
+  }
+  EXPECT_EQ(cluster_.attach(1, resumption_).status().code(), StatusCode::kAlreadyExists);
+}
+
 }  // namespace
 }  // namespace varve::disk
