@@ -6,6 +6,7 @@ import os
 import resource
 import shutil
 import struct
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from local_cluster import MEBIBYTE, run_program, wait_until
@@ -131,16 +132,22 @@ def test_roles_work_again_after_descriptors_have_run_out(cluster):
     cluster.create_disk("a", len(contents))
     node = cluster.nodes[1]
     log_path = cluster.directory / "logs/node-1.log"
-    with NbdClient(node.address, "a") as client:
+    wait_until((node.directory / "probe").exists, "the node had opened its probe file")
+
+    def write_contents():
+        for offset in range(0, len(contents), 65536):
+            client.write(offset, contents[offset:offset + 65536])
+
+    with NbdClient(node.address, "a") as client, ThreadPoolExecutor() as pool:
         client.write(0, contents[:4096])
         limits = resource.prlimit(node.pid, resource.RLIMIT_NOFILE)
         resource.prlimit(node.pid, resource.RLIMIT_NOFILE, (3, limits[1]))
-        # The node's log needs new files for these writes.
-        for offset in range(0, len(contents), 65536):
-            client.write(offset, contents[offset:offset + 65536])
+        # The node's log and store need new files. Its own writes may wait for a new connection.
+        writes = pool.submit(write_contents)
         wait_until(lambda: any("path=" in line and "Too many open files" in line
                                for line in log_path.read_text().splitlines()), "an open failed")
         resource.prlimit(node.pid, resource.RLIMIT_NOFILE, limits)
+        writes.result()
     cluster.wait_until_healthy()
     assert fetch(node, "/health")[0] == 200
     assert log_path.read_text().count("event=node_starting") == 1
