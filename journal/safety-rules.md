@@ -53,6 +53,7 @@ build/sanitize/bin/varve_simulate 1 --count 20 --without-rule GUARD        # ran
 | rule | guard | test, by directory in `tests/` | entry |
 |---|---|---|---|
 | The log keeps handed-over entries until no record names them. | `log.hold_handed_over_batches` | `disk`: `LogKeepsTheEntriesThroughLaterFolds` | [takeover](takeover.md) |
+| A request to fold a disk is repeated at its next owner after a handover. | `disk.fold_request_follows_handover` | `disk`: `CloneWhoseFoldAHandoverOvertakesHasEveryWrite` | [takeover](takeover.md) |
 | A handover records no head that a fold has replaced. | `disk.handover_records_current_head` | `disk`: `RecordsTheHeadOfAFoldThatIsBeingCommitted` | [takeover](takeover.md) |
 | A disk with unfolded references is folded, not handed over. | `disk.handover_excludes_references` | `disk`: `DiskWithReferencesIsFoldedInstead` | [takeover](takeover.md) |
 | An owner stops serving before it releases a disk. | `disk.release_stops_serving_first` | `disk`: `OwnerStopsServingBeforeItReleases` | [disk-server](disk-server.md) |

@@ -204,6 +204,10 @@ Task<Result<OwnerResponse>> perform_owner_request(LocalDisk local, OwnerRequest 
   OwnerResponse response;
   if (request.has_fold()) {
     VARVE_CO_RETURN_IF_ERROR(co_await fold_entries(*local.stream, disk));
+    // A fold skips a disk that is handed over meanwhile.
+    if (disk.is_closed() && is_rule_enforced("disk.fold_request_follows_handover")) {
+      co_return absl::AbortedError("the disk has left this server");
+    }
   } else if (!request.has_describe()) {
     const Semaphore::Permit lock = co_await disk.operation_mutex.acquire();
     if (disk.is_closed()) co_return absl::AbortedError("the disk has left this server");

@@ -97,6 +97,26 @@ TEST(DiskHandoverTest, LogKeepsTheEntriesThroughLaterFolds) {
       });
 }
 
+TEST(DiskHandoverTest, CloneWhoseFoldAHandoverOvertakesHasEveryWrite) {
+  expect_rule_is_necessary(
+      "disk.fold_request_follows_handover", "differs from the expected", []() -> Status {
+        HandoverCluster cluster;
+        VARVE_RETURN_IF_ERROR(cluster.write_text(cluster.client, text));
+        // The fold waits for etcd before it selects its disks.
+        const auto block =
+            cluster.get_network().partition(cluster.get_host(0), cluster.get_etcd().get_host());
+        TaskGroup tasks;
+        tasks.spawn(discard_result(cluster.get_node(4).call(cluster.get_admin().create_disk(
+            DiskCluster::make_new_disk("clone", DiskVersion{.name = "a"})))));
+        cluster.run_for(100ms);
+        tasks.spawn(discard_result(cluster.release_disk()));
+        cluster.run_for(100ms);
+        cluster.get_network().unblock(block);
+        cluster.run_for(10s);
+        return cluster.check_contents(2, "clone", text);
+      });
+}
+
 TEST(DiskHandoverTest, DiskWithReferencesIsFoldedInstead) {
   expect_rule_is_necessary("disk.handover_excludes_references", "store node has hash",
                            []() -> Status {
