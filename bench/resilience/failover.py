@@ -16,7 +16,7 @@ from typing import Any
 
 from comparison.plot import Point, save_plot
 from comparison.report import Metrics, Results
-from resilience.cluster import Cluster, sleep_until
+from resilience.cluster import Cluster, run_gateway, sleep_until
 from resilience.cluster_setup import add_comparison_arguments, create_cluster, get_binaries
 
 LOAD_SHARE = 0.7
