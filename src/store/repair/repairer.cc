@@ -74,7 +74,7 @@ Task<> Repairer::repair_continuously() {
     const std::shared_ptr<const PartitionTable> table = placement_.get_table();
     const uint64_t addition_count = publisher_.get_addition_count();
     plan_repairs(*table, co_await service_.wait_for_earlier_writes());
-    const bool had_work = !repairs_.empty();
+    const bool had_work = !repairs_.empty() || !emptied_partitions_.empty();
     co_await read_recent_hashes();
     for (std::vector<RangeReference>& ranges : order_ranges(repairs_, context_.node_id)) {
       const uint64_t sent_bytes = copier_.get_sent_bytes();
