@@ -89,6 +89,17 @@ TEST(StoreRollbackTest, ComparisonProbesOnlyRecentObjectsAndSendsNoneAfterAnInta
   }
 }
 
+TEST(StoreRollbackTest, ComparisonDoesNotGrowWhenRestartsAreFrequent) {
+  RollbackScenario scenario;
+  for (int restart_count = 0; restart_count < 8; ++restart_count) {
+    const auto objects = scenario.cluster.create_objects(50);
+    ASSERT_OK(scenario.cluster.put(objects));
+    ASSERT_OK(scenario.roll_back());
+    ASSERT_OK(scenario.cluster.check_repair(objects));
+  }
+  EXPECT_LE(scenario.count_probed_objects(), 6 * 3 * 50);
+}
+
 TEST(StoreRollbackTest, RestartedNodeServesAndStaysUnderReplicatedUntilItsPeersHaveCompared) {
   StoreCluster cluster({.store_node_count = 3});
   const auto objects = cluster.create_objects(10);

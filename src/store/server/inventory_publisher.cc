@@ -62,8 +62,11 @@ Task<Status> InventoryPublisher::load_records() {
   store_.observe_epoch(static_cast<GcEpoch>(entries[3].revision));
 
   const PutTimestamp previous_start{mark.value.comparison_start()};
-  comparison_start_ = previous_start == PutTimestamp{} ? no_comparison : previous_start;
-  if (comparison_start_ != no_comparison) next_comparison_start_ = comparison_start_;
+  comparison_start_ = no_comparison;
+  // A node that restarts within every write_mark_interval must advance too.
+  if (previous_start != PutTimestamp{} && previous_start != no_comparison) {
+    comparison_start_ = next_comparison_start_ = static_cast<PutTimestamp>(entries[1].revision);
+  }
   // Without this rule, a node that returns empty or rolled back is never refilled.
   if (!mark.exists() || !is_rule_enforced("store.restart_detects_loss")) co_return Status();
   if (StoreId{mark.value.store_id()} != store_.get_store_id()) {
