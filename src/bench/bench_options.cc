@@ -7,7 +7,7 @@ namespace {
 
 constexpr uint32_t max_disk_count = 1'000'000;
 constexpr int64_t max_interval_count = 100'000;
-constexpr uint64_t min_disk_size = 16 * mebibyte;
+constexpr uint64_t min_disk_size = 4 * mebibyte;
 constexpr double fleet_requests_per_disk_second = 37;
 
 struct WorkloadDefaults {
@@ -54,10 +54,10 @@ Status validate_options(const BenchOptions& options) {
       {options.disk_count >= 1 && options.disk_count <= max_disk_count,
        "--disks must be from 1 to 1000000"},
       {options.disk_size >= min_disk_size && options.disk_size % block_size == 0,
-       "--disk-size must be a multiple of 4K and at least 16M"},
+       "--disk-size must be a multiple of 4K and at least 4M"},
       {options.fill_size >= min_disk_size && options.fill_size <= options.disk_size &&
            options.fill_size % block_size == 0,
-       "--fill-size must be a multiple of 4K from 16M to --disk-size"},
+       "--fill-size must be a multiple of 4K from 4M to --disk-size"},
       {request_size > 0 && request_size % checker::sector_size == 0 &&
            request_size <= std::min(max_payload_size, options.fill_size / 8),
        "--request-size must be a multiple of 512, at most 32M and an eighth of --disk-size and "
