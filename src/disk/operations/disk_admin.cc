@@ -257,11 +257,13 @@ Task<Result<SequenceNumber>> DiskAdmin::replay_entries(std::string source_name, 
     const uint64_t applied_count = replay.first_sequence() - get_value(first_sequence);
     if (!response.ok() && applied_count == 0) co_return response.status();
     if (!response.ok()) {
-      co_return make_error(response.status().code(),
-                           "the replay stopped at sequence {} of '{}': {}; to undo it: varve disk "
-                           "restore {} --sequence {} --in-place",
-                           replay.first_sequence(), source_name, response.status(), target_name,
-                           replay.expected_target_sequence() - applied_count);
+      // The code of a refusal would tell the caller that nothing was applied.
+      co_return make_error(
+          absl::IsDataLoss(response.status()) ? StatusCode::kDataLoss : StatusCode::kAborted,
+          "the replay stopped at sequence {} of '{}': {}; to undo it: varve disk "
+          "restore {} --sequence {} --in-place",
+          replay.first_sequence(), source_name, response.status(), target_name,
+          replay.expected_target_sequence() - applied_count);
     }
     if (response->replayed_entry_count() == 0) continue;
     replay.set_expected_target_sequence(response->last_sequence());
