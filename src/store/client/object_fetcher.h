@@ -88,7 +88,8 @@ class ObjectFetcher {
   };
 
   static void count_fetched_objects(size_t object_count);
-  Task<> ask_in_bulk(NodeId id, std::shared_ptr<BulkFetch> bulk, std::vector<size_t> indexes);
+  Task<> ask_in_bulk(std::optional<NodeId> owner_id, std::shared_ptr<BulkFetch> bulk,
+                     std::vector<size_t> indexes);
   void resume_fetches(std::span<const Hash> released_hashes);
   void enqueue_fetch(std::shared_ptr<Fetch> fetch);
   Task<> dispatch_fetches();
@@ -107,6 +108,10 @@ class ObjectFetcher {
   // A run is many fetches of one caller, whose blocks are likely to be adjacent in a stripe.
   bool try_start_run();
   Task<> fetch_run(FetchList fetches);
+  // Returns the blocks in the order of hashes, unverified, or none.
+  Task<std::vector<EncodedObject>> get_neighbors(std::vector<Hash> hashes,
+                                                 std::function<void()> handle_hedge_timeout);
+  static bool is_run_worthwhile(size_t remaining_count, size_t found_count, bool is_first_request);
   // Returns a locator at most once per fetch.
   std::optional<FragmentRange> take_cached_locator(Fetch& fetch);
   Task<> read_by_cached_locators(FetchList fetches, std::vector<LocatedFetch> located_fetches);

@@ -37,35 +37,45 @@ bool ObjectFetcher::try_start_run() {
 }
 
 // Looks up the first block, and asks its holder for all that are in the same fragment.
+Task<std::vector<EncodedObject>> ObjectFetcher::get_neighbors(
+    std::vector<Hash> hashes, std::function<void()> handle_hedge_timeout) {
+  StorePeers::Request request{.handle_hedge_timeout = std::move(handle_hedge_timeout)};
+  const std::vector<Hash> first_hash{hashes.front()};
+  request.node_id = select_owner({.hash = hashes.front()});
+  const auto records = co_await peers_.get(request, first_hash);
+  if (!records.ok() || records->empty() || records->front().hash == hashes.front())
+    co_return std::vector<EncodedObject>();
+  const FragmentId id = decode_locator_key(records->front().hash).fragment_id;
+  const Result<const StripeGroup*> group = placement_.get_table()->find_group(id);
+  request.node_id = group.ok() ? (*group)->members[id.index] : NodeId{};
+  if (!peers_.is_readable(request.node_id)) co_return std::vector<EncodedObject>();
+  hashes.push_back(encode_fragment_key(id));
+  BufferChain payload{encode_array(hashes)};
+  auto blocks =
+      co_await peers_.read(request, get_neighbors_method, std::move(payload), max_get_count);
+  co_return std::move(blocks).value_or(std::vector<EncodedObject>());
+}
+
+// The first request finds few blocks if the run begins at the end of a fragment.
+bool ObjectFetcher::is_run_worthwhile(size_t remaining_count, size_t found_count,
+                                      bool is_first_request) {
+  return remaining_count >= min_neighbor_count &&
+         found_count >= (is_first_request ? 1 : min_neighbor_count);
+}
+
 Task<> ObjectFetcher::fetch_run(FetchList fetches) {
   bool is_dissolved = false;
   const auto dissolve_run = [&] {
     if (std::exchange(is_dissolved, true)) return;
     for (const std::shared_ptr<Fetch>& fetch : fetches) enqueue_fetch(fetch);
   };
-  StorePeers::Request request{.handle_hedge_timeout = dissolve_run};
-  // The first request finds few blocks if the run begins at the end of a fragment.
   for (bool is_first = true; !is_dissolved; is_first = false) {
-    std::vector<Hash> keys{fetches.front()->hash};
-    request.node_id = select_owner(*fetches.front());
-    const auto records = co_await peers_.get(request, keys);
-    if (!records.ok() || records->empty() || records->front().hash == keys.front()) break;
-    const FragmentId id = decode_locator_key(records->front().hash).fragment_id;
-    const Result<const StripeGroup*> group = placement_.get_table()->find_group(id);
-    request.node_id = group.ok() ? (*group)->members[id.index] : NodeId{};
-    if (is_dissolved || !peers_.is_readable(request.node_id)) break;
-
-    keys.resize(fetches.size());
-    std::ranges::transform(fetches, keys.begin(), &Fetch::hash);
-    keys.push_back(encode_fragment_key(id));
-    BufferChain payload{encode_array(keys)};
-    auto blocks =
-        co_await peers_.read(request, get_neighbors_method, std::move(payload), max_get_count);
-    if (!blocks.ok()) break;
-    (co_await accept_records(NodeId{}, fetches, *std::move(blocks))).IgnoreError();
+    std::vector<Hash> hashes(fetches.size());
+    std::ranges::transform(fetches, hashes.begin(), &Fetch::hash);
+    std::vector<EncodedObject> blocks = co_await get_neighbors(std::move(hashes), dissolve_run);
+    (co_await accept_records(NodeId{}, fetches, std::move(blocks))).IgnoreError();
     const size_t found_count = std::erase_if(fetches, std::mem_fn(&Fetch::is_finished));
-    if (fetches.size() < min_neighbor_count || found_count < (is_first ? 1 : min_neighbor_count))
-      break;
+    if (!is_run_worthwhile(fetches.size(), found_count, is_first)) break;
   }
   dissolve_run();
 }
