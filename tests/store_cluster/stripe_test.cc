@@ -1,3 +1,4 @@
+#include "runtime/combinators.h"
 #include "store_cluster/stripe_cluster.h"
 #include "support/status_matchers.h"
 
@@ -103,6 +104,23 @@ TEST(StripeTest, LargePutIsSplitAndReadWithFewLookups) {
   EXPECT_LT(measure_expansion(cluster, blocks), 1.85);
   ASSERT_OK(cluster.read_and_compare(blocks));
   EXPECT_LT(count_lookups(cluster), 50);
+}
+
+TEST(StripeTest, ScanReadsStripesAndReplicasAlsoWithAPausedHolder) {
+  StripeCluster cluster({.cache_bytes = 64 * mebibyte});
+  for (const bool is_paused : {false, true}) {
+    auto blocks = put_stripes(cluster, 2, 200);
+    const auto replicated = cluster.create_objects(10);
+    ASSERT_OK(cluster.call(
+        cluster.get_client().put(replicated, ObjectClass::metadata, {}, Priority::fold)));
+    blocks.insert(blocks.begin() + 100, replicated.begin(), replicated.end());
+    if (is_paused) cluster.get_store_host(cluster.get_members(blocks[0])[1]).pause();
+    const auto scanned =
+        cluster.call(run_with_timeout(1s, cluster.get_client().scan(collect_hashes(blocks))));
+    ASSERT_OK(scanned);
+    EXPECT_EQ(collect_hashes(encode_objects(scanned->contents)), collect_hashes(blocks));
+    EXPECT_TRUE(is_paused || count_lookups(cluster) < 50);
+  }
 }
 
 TEST(StripeTest, CachedLocatorsSaveLookupsAndSurviveCompaction) {

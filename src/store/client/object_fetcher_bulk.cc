@@ -73,13 +73,17 @@ Task<> ObjectFetcher::ask_in_bulk(std::optional<NodeId> owner_id, std::shared_pt
     if (bulk->awaited_count == 0) co_return;
     std::vector<Result<Buffer>> contents = decode_objects(records);
     size_t position = 0;
+    ptrdiff_t skipped_count = 0;
     for (const size_t index : std::exchange(indexes, {})) {
       if (position < records.size() && records[position].hash == bulk->hashes[index]) {
         bulk->contents[index] = std::move(contents[position++]).value_or(Buffer());
+        skipped_count = std::ssize(indexes);
       } else {
         indexes.push_back(index);
       }
     }
+    // The block after the last one found is likely to begin the next fragment.
+    std::ranges::rotate(indexes, indexes.begin() + skipped_count);
     if (owner_id || !is_run_worthwhile(indexes.size(), position, is_first)) break;
   }
   stop_awaiting();

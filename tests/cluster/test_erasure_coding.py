@@ -1,0 +1,85 @@
+"""Clusters that store blocks in stripes, and the change between the two layouts."""
+
+import errno
+import itertools
+import os
+import shutil
+
+from local_cluster import MEBIBYTE, wait_until
+from nbd_client import TRIM, NbdClient, NbdError, read_export
+
+SIZE = 32 * MEBIBYTE
+
+
+def write_disk(cluster, name, contents):
+    """Returns the growth of the stored bytes, as a multiple of the contents."""
+    initial_bytes = cluster.get_status()["stored_bytes"]
+    cluster.create_disk(name, len(contents))
+    with NbdClient(cluster.nodes[1].address, name) as client:
+        for offset in range(0, len(contents), MEBIBYTE):
+            client.write(offset, contents[offset:offset + MEBIBYTE])
+        cluster.run("disk", "log", name)  # Forces a fold.
+    return (cluster.get_status()["stored_bytes"] - initial_bytes) / len(contents)
+
+
+def switch_layout(cluster, flag):
+    cluster.run("cluster", "down")
+    cluster.nodes = {}
+    cluster.run("cluster", "up", flag)
+    cluster.start()  # Without the flag, which must not reset the setting.
+    cluster.wait_until_healthy()
+
+
+def test_layouts_deduplicate_against_each_other(cluster):
+    replicated, striped = os.urandom(SIZE), os.urandom(SIZE)
+    switch_layout(cluster, "--no-erasure-coding")
+    assert 3 < write_disk(cluster, "replicated", replicated) < 3.2
+    switch_layout(cluster, "--erasure-coding")
+    assert 5 / 3 < write_disk(cluster, "striped", striped) < 2.3
+    assert write_disk(cluster, "replicated-again", replicated) < 0.2
+    switch_layout(cluster, "--no-erasure-coding")
+    assert write_disk(cluster, "striped-again", striped) < 0.2
+    assert read_export(cluster.nodes[2].address, "replicated-again") == replicated
+    assert read_export(cluster.nodes[2].address, "striped-again") == striped
+
+
+def test_stripes_are_narrowed_after_a_removal_and_survive_two_more_losses(start_cluster):
+    cluster = start_cluster("--erasure-coding")
+    contents = os.urandom(SIZE)
+    write_disk(cluster, "disk", contents)
+    cluster.nodes[5].kill()
+    cluster.run("node", "remove", 5)
+    # Four nodes are never healthy, since two of them could not accept writes.
+    wait_until(lambda: cluster.get_status()["under_replicated_partitions"] == 0, "repair ended")
+    for node_id in (1, 2):
+        cluster.nodes[node_id].kill()
+        shutil.rmtree(cluster.nodes[node_id].data_directory)
+    cluster.start()
+    assert read_export(cluster.nodes[3].address, "disk") == contents
+
+
+def test_full_cluster_compacts_stripes_that_are_half_trimmed(start_cluster):
+    cluster = start_cluster("--erasure-coding", "--node-capacity", "256M", "--retention", "2s")
+    cluster.create_disk("filler", 1024 * MEBIBYTE)
+    client = NbdClient(cluster.start_gateway(), "filler")
+    half_size = MEBIBYTE // 2
+    kept_halves = {}
+
+    def try_write(offset):
+        data = os.urandom(MEBIBYTE)
+        try:
+            client.write(offset, data)
+        except NbdError as error:
+            assert error.code == errno.ENOSPC
+            return False
+        kept_halves[offset] = data[:half_size]
+        return True
+
+    end_offset = next(offset for offset in itertools.count(0, MEBIBYTE) if not try_write(offset))
+    assert end_offset > 5 * 256 * MEBIBYTE / 3, "stripes held no more than three copies would"
+    for offset in kept_halves:
+        client.call(TRIM, offset + half_size, half_size)
+    wait_until(lambda: cluster.get_status()["stored_bytes"] < 1.5 * end_offset,
+               "the trimmed blocks were reclaimed")
+    wait_until(lambda: try_write(end_offset), "a write was accepted")
+    assert all(client.read(offset, half_size) == data for offset, data in kept_halves.items())
