@@ -76,6 +76,8 @@ class Attachment {
   // Sequences the request and copies its payload. Call it without suspending after admission.
   // The request is durable once get_durable_sequence() reaches the returned number.
   virtual Result<SequenceNumber> submit_write(const WriteRequest& request) = 0;
+  // Whether the last write waits for a periodic batch, as the next one then probably will.
+  virtual bool do_writes_wait() const { return false; }
   virtual SequenceNumber get_durable_sequence() const = 0;
   virtual Task<Status> wait_until_durable(SequenceNumber sequence) = 0;
 

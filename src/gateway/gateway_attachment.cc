@@ -8,6 +8,9 @@
 namespace varve::gateway {
 namespace {
 
+// More would not be sent in the moment before the tick, and amortizes a send of its own.
+constexpr uint64_t max_held_size = 64 * kibibyte;
+
 nbd::NbdCommand get_command(Operation operation) {
   if (operation == Operation::write) return nbd::NbdCommand::write;
   return operation == Operation::trim ? nbd::NbdCommand::trim : nbd::NbdCommand::write_zeroes;
@@ -29,6 +32,7 @@ nbd::ExportChoice GatewayAttachment::make_choice(std::string export_name) {
 GatewayAttachment::GatewayAttachment(GatewayRouter& router, exports::ExportInfo info,
                                      std::optional<nbd::OpenedExport> opened)
     : router_(router), runtime_(router.get_runtime()), info_(std::move(info)) {
+  holder_.send_writes = [this] { send_writes(); };
   if (opened) adopt_connection(*std::move(opened));
   router.add_route(route_);
   tasks_.spawn(maintain_connection());
@@ -63,7 +67,15 @@ Result<SequenceNumber> GatewayAttachment::submit_write(const exports::WriteReque
                                  Buffer::copy_from(request.payload), last_write_number_},
                      .start_time = add_pending_request(),
                      .send_count = is_replayed ? 1U : 0U});
-  if (is_connection_usable_) send_write(writes_.back());
+  ++held_write_count_;
+  held_size_ += request.payload.size();
+  // The socket of so busy a client would fill up within a period.
+  if (held_size_ > max_held_size) runtime_.get_deferred_input().suspend();
+  TickFollower& ticks = router_.get_ticks();
+  const bool may_wait = is_connection_usable_ && channel_ != nullptr &&
+                        channel_->do_writes_wait() && held_size_ <= max_held_size;
+  if (may_wait) ticks.record_write();
+  may_wait&& ticks.is_ticking() ? ticks.add_holder(holder_) : send_writes();
   return SequenceNumber{last_write_number_};
 }
 
@@ -86,6 +98,7 @@ Task<Status> GatewayAttachment::wait_until_durable(SequenceNumber sequence) {
 Task<Result<nbd::NbdReply>> GatewayAttachment::run_query(nbd::NbdCommand command, uint64_t offset,
                                                          uint64_t length) {
   VARVE_CO_RETURN_IF_ERROR(final_error_);
+  runtime_.get_deferred_input().suspend();
   const PendingQuery query{.request = {.command = command,
                                        .offset = offset,
                                        .length = static_cast<uint32_t>(length),
@@ -129,11 +142,16 @@ MonotonicTime GatewayAttachment::record_reply() {
   return route_.last_progress_time;
 }
 
-void GatewayAttachment::send_write(PendingWrite& write) {
-  ++write.send_count;
-  client_->submit(write.request, [this, &write](const Result<nbd::NbdReply>& reply) {
-    handle_write_reply(write, reply.status());
-  });
+void GatewayAttachment::send_writes() {
+  if (!is_connection_usable_) return;
+  for (held_size_ = 0; held_write_count_ > 0; --held_write_count_) {
+    PendingWrite& write = writes_[writes_.size() - held_write_count_];
+    if (write.outcome) continue;
+    ++write.send_count;
+    client_->submit(write.request, [this, &write](const Result<nbd::NbdReply>& reply) {
+      handle_write_reply(write, reply.status());
+    });
+  }
 }
 
 void GatewayAttachment::handle_write_reply(PendingWrite& write, const Status& status) {
@@ -174,17 +192,16 @@ void GatewayAttachment::adopt_connection(nbd::OpenedExport opened) {
   connection_tasks_.cancel_all();
   route_.server = &router_.get_server(opened.address);
   route_.last_progress_time = runtime_.get_monotonic_time();
-  nbd::Channel* const channel = opened.channel;
+  channel_ = opened.channel;
   client_ = std::make_unique<nbd::NbdClient>(std::move(opened));
   is_connection_usable_ = true;
-  for (PendingWrite& write : writes_) {
-    if (!write.outcome) send_write(write);
-  }
+  held_write_count_ = writes_.size();
+  send_writes();
   for (const auto& [cookie, query] : queries_) send_query(query.request);
   connection_tasks_.spawn(abandon_connection_after(client_->wait_until_closed()));
-  if (channel == nullptr) return;
+  if (channel_ == nullptr) return;
   connection_tasks_.spawn(abandon_connection_after(
-      channel->forward_confirmations([this] { return confirm_client(); })));
+      channel_->forward_confirmations([this] { return confirm_client(); })));
 }
 
 Task<Status> GatewayAttachment::confirm_client() {
@@ -269,6 +286,7 @@ Task<> GatewayAttachment::maintain_connection() {
                 final_error_);
   connection_tasks_.cancel_all();
   client_.reset();
+  is_connection_usable_ = false;
   route_.unlink();
   router_.get_metrics().failed_attachment_count.Increment();
   for (PendingWrite& write : writes_) {

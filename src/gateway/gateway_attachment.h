@@ -58,7 +58,7 @@ class GatewayAttachment : public exports::Attachment {
   // These return the current time.
   MonotonicTime add_pending_request();
   MonotonicTime record_reply();
-  void send_write(PendingWrite& write);
+  void send_writes();
   void handle_write_reply(PendingWrite& write, const Status& status);
   void complete_write(PendingWrite& write, Status status);
   void drop_durable_writes();
@@ -84,6 +84,9 @@ class GatewayAttachment : public exports::Attachment {
 
   uint64_t last_write_number_ = 0;
   std::deque<PendingWrite> writes_;  // All above the durable sequence.
+  size_t held_write_count_ = 0;      // At the end of writes_, and not sent on this connection.
+  uint64_t held_size_ = 0;
+  TickFollower::Holder holder_;
   uint64_t pending_payload_size_ = 0;
   Condition has_completed_write_;
   uint64_t last_query_cookie_ = uint64_t{1} << 63;
@@ -93,6 +96,7 @@ class GatewayAttachment : public exports::Attachment {
   AttachmentRoute route_;
   nbd::OwnerCheckSchedule check_schedule_;
   std::unique_ptr<nbd::NbdClient> client_;
+  nbd::Channel* channel_ = nullptr;  // Of client_, if that is multiplexed.
   bool is_connection_usable_ = false;
   MonotonicTime last_outage_time_ = MonotonicTime::min();  // The server had long been unresponsive.
   TaskGroup connection_tasks_;

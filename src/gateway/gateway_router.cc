@@ -34,7 +34,9 @@ GatewayRouter::GatewayRouter(Runtime& runtime, GatewayOptions options)
     : runtime_(runtime),
       options_(std::move(options)),
       gateway_id_(std::max<uint64_t>(runtime.get_random(), 1)),
-      servers_(runtime, options_.tls, options_.owner_watch, gateway_id_) {
+      ticks_(runtime),
+      servers_(runtime, options_.tls, options_.owner_watch, gateway_id_,
+               std::bind_front(&TickFollower::handle_server_tick, &ticks_)) {
   VARVE_CHECK(!options_.seed_addresses.empty(), "seed_addresses is empty");
   tasks_.spawn(refresh_server_list());
   tasks_.spawn(watch_routes());
@@ -267,7 +269,7 @@ void GatewayRouter::detach(std::unique_ptr<nbd::NbdClient> client) {
 Task<> GatewayRouter::watch_routes() {
   const Duration interval = options_.owner_watch.ping_interval;
   for (MonotonicTime ping_time = MonotonicTime::min();;) {
-    co_await sleep_for(interval);
+    co_await ticks_.sleep_at_least(interval);
     const MonotonicTime now = runtime_.get_monotonic_time();
     if (now >= ping_time) {
       ping_time = now + idle_ping_interval;

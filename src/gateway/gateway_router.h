@@ -2,6 +2,7 @@
 
 #include "gateway/gateway_metrics.h"
 #include "gateway/gateway_options.h"
+#include "gateway/tick_follower.h"
 #include "nbd/nbd_client.h"
 #include "nbd/remote_server.h"
 
@@ -45,6 +46,7 @@ class GatewayRouter {
 
   Runtime& get_runtime() const { return runtime_; }
   nbd::RemoteServer& get_server(const std::string& address) { return servers_.get_server(address); }
+  TickFollower& get_ticks() { return ticks_; }
   GatewayMetrics& get_metrics() { return metrics_; }
   const GatewayOptions& get_options() const { return options_; }
 
@@ -78,6 +80,7 @@ class GatewayRouter {
   Runtime& runtime_;
   GatewayOptions options_;
   const uint64_t gateway_id_;
+  TickFollower ticks_;
   nbd::RemoteServers servers_;
   std::vector<std::string> learned_addresses_;
   IntrusiveList<AttachmentRoute> routes_;

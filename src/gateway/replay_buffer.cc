@@ -174,6 +174,11 @@ ReplayBuffer::Request& ReplayBuffer::get_request(uint64_t number) {
 
 bool ReplayBuffer::has_input_space() const { return pending_size_ < max_pending_size; }
 
+bool ReplayBuffer::may_have_more_input() const {
+  return next_request_offset_ > get_input_end() ||
+         get_state().receive.msg_len >= max_receive_size / 4;
+}
+
 bool ReplayBuffer::receive_input(int socket) {
   replayed_end_ = 0;
   if (get_input_end() > compaction_ratio * (pending_size_ + request_header_size)) compact_input();

@@ -30,6 +30,9 @@ class ReplayBuffer {
 
   // False while a client that does not read its replies has too many bytes of requests pending.
   bool has_input_space() const;
+  // True if the last receive ended inside a payload, or took so much that the client may be
+  // blocked.
+  bool may_have_more_input() const;
   // These do not block, and return false with errno, which is zero at the end of the stream.
   // Precondition of receive_input: has_input_space(), and take_input has returned zero.
   bool receive_input(int socket);

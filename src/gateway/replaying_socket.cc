@@ -20,6 +20,10 @@ ReplayingSocket::ReplayingSocket(UringRuntime& runtime, std::unique_ptr<Socket> 
       transport_(std::move(transport)),
       descriptor_(get_socket_descriptor(*transport_)),
       buffer_(std::move(buffer)) {
+  // The default of a Unix socket takes a fifth of a 1 MiB reply. The kernel caps the size.
+  constexpr int send_buffer_size = mebibyte;
+  ::setsockopt(descriptor_->get_number(), SOL_SOCKET, SO_SNDBUF, &send_buffer_size,
+               sizeof(send_buffer_size));
   earlier_output_.spawn(finish_earlier_output());
 }
 
@@ -28,7 +32,13 @@ Task<Result<size_t>> ReplayingSocket::receive(Buffer destination) {
     if (const size_t size = buffer_->take_input(destination.get_span()); size > 0) co_return size;
     while (!buffer_->has_input_space() && !is_shut_down_) co_await has_input_space_.wait();
     if (is_shut_down_) co_return 0;
-    co_await poll_descriptor(runtime_, descriptor_, POLLIN);
+    EpollDeferredInput& deferred_input = runtime_.get_deferred_input();
+    // A large request would otherwise take one period per socket buffer.
+    if (allows_deferred_input_ && deferred_input.is_active() && !buffer_->may_have_more_input()) {
+      co_await deferred_input.wait_until_reaped(*descriptor_);
+    } else {
+      co_await poll_descriptor(runtime_, descriptor_, POLLIN);
+    }
     if (buffer_->receive_input(descriptor_->get_number())) continue;
     if (errno == 0) co_return 0;
     if (errno != EAGAIN) co_return make_transfer_error(errno);

@@ -14,6 +14,9 @@ class ReplayingSocket final : public Socket, public ListHook {
                   std::unique_ptr<ReplayBuffer> buffer);
 
   Task<Result<size_t>> receive(Buffer destination) override;
+  void allow_deferred_input() override {
+    allows_deferred_input_ = runtime_.get_deferred_input().register_socket(*descriptor_);
+  }
   Task<Status> send(BufferChain chain) override;
   Task<Status> confirm_peer() override { return transport_->confirm_peer(); }
   void shutdown() override;
@@ -32,6 +35,7 @@ class ReplayingSocket final : public Socket, public ListHook {
   const std::unique_ptr<Socket> transport_;
   const SharedDescriptor descriptor_;
   const std::unique_ptr<ReplayBuffer> buffer_;
+  bool allows_deferred_input_ = false;
   bool is_shut_down_ = false;
   Condition has_input_space_;
   TaskGroup earlier_output_;

@@ -102,6 +102,7 @@ void Channel::write_output() {
 
 void Channel::write_data_frame() {
   size_t size = get_next_frame_size();
+  if (has_carried_writes_) connection_->announce_tick();
   write_frame(FrameType::data, size);
   credit_ -= size;
   output_size_ -= size;
@@ -142,6 +143,9 @@ Status Channel::handle_control_frame(const FrameHeader& frame) {
     case FrameType::credit:
       credit_ += frame.value;
       write_output();
+      return {};
+    case FrameType::write_class:
+      do_writes_wait_ = frame.value != 0;
       return {};
     case FrameType::end_of_output:
     case FrameType::close:

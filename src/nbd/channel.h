@@ -29,6 +29,14 @@ class Channel final : public Socket, public ListHook {
   void move_to(Runtime& runtime) override;
   std::string get_peer_address() const override { return peer_address_; }
 
+  // The server tells whether this channel's writes wait for its tick, so that the client can as
+  // well.
+  void set_writes_wait(bool do_writes_wait) {
+    has_carried_writes_ = true;
+    if (std::exchange(do_writes_wait_, do_writes_wait) != do_writes_wait)
+      write_frame(FrameType::write_class, do_writes_wait ? 1 : 0);
+  }
+  bool do_writes_wait() const { return do_writes_wait_; }
   // True if the reader has consumed all input and awaits more.
   bool is_reader_waiting() const { return is_readable_.has_waiters(); }
   // The other side of confirm_peer: answers each request after confirm_client has succeeded.
@@ -51,6 +59,8 @@ class Channel final : public Socket, public ListHook {
   MultiplexedConnection* connection_;  // Null once status_ is an error.
   const uint32_t id_;
   bool has_input_ended_ = false;
+  bool has_carried_writes_ = false;
+  bool do_writes_wait_ = false;
 
   Buffer destination_;  // Of the pending receive, which has been given received_size_ bytes.
   size_t received_size_ = 0;

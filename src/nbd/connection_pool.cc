@@ -71,6 +71,7 @@ Task<> ConnectionPool::run_connection(uint32_t thread_index, std::shared_ptr<Ent
   if (!transport.ok()) co_return;
   MultiplexedConnection& connection =
       entry->connection.emplace(*std::move(transport), context_.window_budget);
+  connection.set_tick_handler(context_.handle_tick);
   while (connection.get_status().ok()) {
     co_await connection.wait_for_close(context_.runtime.get_monotonic_time() + idle_timeout);
     if (!connection.has_channels()) break;

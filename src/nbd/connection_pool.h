@@ -12,6 +12,7 @@ struct ConnectionContext {
   Runtime& runtime;
   const rpc::TlsContext* tls = nullptr;
   uint64_t gateway_id = 0;
+  MultiplexedConnection::TickHandler handle_tick;
   Semaphore window_budget{gibibyte};
 };
 

@@ -11,6 +11,8 @@ constexpr size_t max_bulk_queue_size = 512 * kibibyte;
 constexpr size_t max_data_queue_size = 2 * mebibyte;
 // Only control frames, which a client can provoke without reading them, lead to this size.
 constexpr size_t max_queue_size = 4 * mebibyte;
+constexpr Duration max_tick_period = 20ms;
+constexpr uint64_t ticks_per_round_trip_sample = 1024;
 
 }  // namespace
 
@@ -44,6 +46,32 @@ Duration MultiplexedConnection::get_unresponsive_duration() const {
 
 void MultiplexedConnection::write_frame(FrameType type, uint32_t channel_id, uint32_t value) {
   writer_.write_bytes(get_object_bytes(FrameHeader{channel_id, type, value}));
+}
+
+void MultiplexedConnection::announce_tick() {
+  if (!accept_channel_ || writer_.get_queued_size() > 0) return;
+  Runtime& runtime = Runtime::get_current();
+  const DeferredInput& input = runtime.get_deferred_input();
+  const Duration period = input.get_period();
+  const Duration delay = input.get_next_reaping_time() - runtime.get_monotonic_time();
+  FrameHeader frame{.type = input.is_active() ? FrameType::reaping_tick : FrameType::tick};
+  if (period <= max_tick_period && std::chrono::abs(delay) < period) {
+    frame.channel_id = period / 1us;
+    frame.value = (delay + period) % period / 1us;
+  } else if (input.is_active()) {
+    return;  // The loop is late, which says nothing about its later ticks.
+  }
+  writer_.write_bytes(get_object_bytes(frame));
+}
+
+void MultiplexedConnection::handle_tick_frame(const FrameHeader& frame) {
+  if (!handle_tick_) return;
+  if (tick_frame_count_++ % ticks_per_round_trip_sample == 0)
+    round_trip_time_ = connection_.get_socket().get_round_trip_time();
+  const MonotonicTime now = Scheduler::get_current().get_monotonic_time();
+  handle_tick_({.period = frame.channel_id.value() * 1us,
+                .send_deadline = now + frame.value.value() * 1us - round_trip_time_,
+                .defers_input = frame.type == FrameType::reaping_tick});
 }
 
 bool MultiplexedConnection::can_write_data(size_t size) const {
@@ -93,6 +121,10 @@ Task<Status> MultiplexedConnection::receive_frames() {
 }
 
 Status MultiplexedConnection::handle_control_frame(const FrameHeader& frame) {
+  if (frame.type == FrameType::tick || frame.type == FrameType::reaping_tick) {
+    handle_tick_frame(frame);
+    return {};
+  }
   Channel* channel = find_channel(frame.channel_id);
   if (frame.type == FrameType::open) {
     if (!accept_channel_ || channel != nullptr) {

@@ -10,6 +10,15 @@
 
 namespace varve::nbd {
 
+// When a server next sends a batch to the log. Only cost depends on it.
+struct ServerTick {
+  Duration period{};  // Zero if the server sends each write at once.
+  // What is sent later than this arrives after the tick.
+  MonotonicTime send_deadline;
+  // The server does not even read requests before the tick.
+  bool defers_input = false;
+};
+
 // Carries any number of Channels over one connection (docs/formats/nbd-extension.md), so that the
 // requests of all disks in one loop iteration share a send, a TLS record and a wake-up. It always
 // reads its connection: a Channel whose reader stalls only runs out of credit.
@@ -17,6 +26,7 @@ namespace varve::nbd {
 class MultiplexedConnection {
  public:
   using ChannelHandler = std::function<void(std::unique_ptr<Channel>)>;
+  using TickHandler = std::function<void(const ServerTick&)>;
 
   // The server's side has accept_channel, and only the other side opens channels. Receive windows
   // grow with bytes of window_budget, which outlives the channels.
@@ -24,6 +34,8 @@ class MultiplexedConnection {
                         ChannelHandler accept_channel = {});
   ~MultiplexedConnection();
 
+  // The server announces its next tick with each batch of replies.
+  void set_tick_handler(TickHandler handler) { handle_tick_ = std::move(handler); }
   // Precondition: get_status() is OK.
   std::unique_ptr<Channel> open_channel();
   bool has_channels() const { return !channels_.empty(); }
@@ -40,6 +52,8 @@ class MultiplexedConnection {
   friend class Channel;
 
   void write_frame(FrameType type, uint32_t channel_id, uint32_t value = 0);
+  void announce_tick();
+  void handle_tick_frame(const FrameHeader& frame);
   bool can_write_data(size_t size) const;
   Task<> schedule_blocked_senders();
   Task<> run_connection();
@@ -51,6 +65,9 @@ class MultiplexedConnection {
   NbdConnection connection_;
   Semaphore& window_budget_;
   ChannelHandler accept_channel_;
+  TickHandler handle_tick_;
+  Duration round_trip_time_{};
+  uint64_t tick_frame_count_ = 0;
   SocketWriter writer_;
   absl::btree_map<uint32_t, Channel*> channels_;
   uint32_t last_channel_id_ = 0;

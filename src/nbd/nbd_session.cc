@@ -43,6 +43,7 @@ NbdSession::NbdSession(NbdConnection& connection, ExportChoice choice,
                        exports::Attachment& attachment, SharedBufferPool& buffer_pool,
                        const NbdServerOptions& options)
     : connection_(connection),
+      channel_(dynamic_cast<Channel*>(&connection.get_socket())),
       choice_(std::move(choice)),
       attachment_(attachment),
       buffer_pool_(buffer_pool),
@@ -261,6 +262,7 @@ Status NbdSession::submit_write(const NbdRequestHeader& request, ByteSpan payloa
       .reference = reference,
       .cookie = request.cookie};
   VARVE_ASSIGN_OR_RETURN(const SequenceNumber sequence, attachment_.submit_write(write));
+  if (channel_ != nullptr) channel_->set_writes_wait(attachment_.do_writes_wait());
   pending_writes_.push_back({request.cookie, sequence});
   has_pending_write_.notify_all();
   return {};

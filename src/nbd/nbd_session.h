@@ -73,6 +73,7 @@ class NbdSession {
   Task<Status> handle_cache(const NbdRequestHeader& request);
 
   NbdConnection& connection_;
+  Channel* const channel_;  // The connection's socket, if that is multiplexed.
   const ExportChoice choice_;
   exports::Attachment& attachment_;
   SharedBufferPool& buffer_pool_;

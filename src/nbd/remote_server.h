@@ -83,8 +83,11 @@ class RemoteServer : public ConnectionPool {
 class RemoteServers {
  public:
   RemoteServers(Runtime& runtime, const rpc::TlsContext* tls, const OwnerWatchOptions& options,
-                uint64_t gateway_id = 0)
-      : context_{.runtime = runtime, .tls = tls, .gateway_id = gateway_id},
+                uint64_t gateway_id = 0, MultiplexedConnection::TickHandler handle_tick = {})
+      : context_{.runtime = runtime,
+                 .tls = tls,
+                 .gateway_id = gateway_id,
+                 .handle_tick = std::move(handle_tick)},
         options_(options),
         health_(runtime) {}
 

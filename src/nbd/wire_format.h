@@ -178,6 +178,9 @@ enum class FrameType : uint8_t {
   close = 4,
   confirmation_request = 5,
   confirmation = 6,
+  tick = 7,
+  reaping_tick = 8,
+  write_class = 9,
 };
 
 // Of a multiplexed connection.

@@ -25,6 +25,7 @@ class TlsSocket final : public Socket {
   void allow_deferred_input() override { transport_->allow_deferred_input(); }
   Task<Status> send(BufferChain chain) override;
   Task<Status> confirm_peer() override { return transport_->confirm_peer(); }
+  Duration get_round_trip_time() const override { return transport_->get_round_trip_time(); }
   void shutdown() override { transport_->shutdown(); }
   Task<> shutdown_output() override;
   void move_to(Runtime& runtime) override { transport_->move_to(runtime); }

@@ -19,7 +19,7 @@ class DeferredInput {
     if (std::exchange(is_suspension_requested_, false))
       suspended_until_ = now + suspension_duration;
     is_active_ = now >= suspended_until_;
-    next_reaping_time_ = next_reaping_time;
+    period_ = next_reaping_time - std::exchange(next_reaping_time_, next_reaping_time);
     if (is_reaped_.has_waiters()) wake_readable_sockets();
   }
   // Returns when the sockets have delivered the input that reap found.
@@ -42,6 +42,8 @@ class DeferredInput {
   bool is_active() const { return is_active_; }
   // In the past unless reap is called periodically.
   MonotonicTime get_next_reaping_time() const { return next_reaping_time_; }
+  // The time between the last two values of get_next_reaping_time().
+  Duration get_period() const { return period_; }
   // Precondition: is_active().
   Waiter wait_for_reaping() { return is_reaped_.wait(); }
   // Called after a receive that has not emptied its socket.
@@ -61,6 +63,7 @@ class DeferredInput {
   bool is_suspension_requested_ = false;
   MonotonicTime suspended_until_ = MonotonicTime::min();
   MonotonicTime next_reaping_time_;
+  Duration period_{};
   Condition is_reaped_;
 };
 

@@ -5,6 +5,7 @@
 
 #include "base/buffer.h"
 #include "base/result.h"
+#include "base/units.h"
 #include "runtime/task.h"
 
 namespace varve {
@@ -37,6 +38,8 @@ class Socket {
   // Binds the Socket to another event loop of this process. No operation may be pending.
   virtual void move_to(Runtime& runtime) = 0;
   virtual std::string get_peer_address() const = 0;
+  // The lowest of the recent round trip times; zero if it is unknown.
+  virtual Duration get_round_trip_time() const { return {}; }
 };
 
 class Listener {

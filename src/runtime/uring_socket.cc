@@ -68,11 +68,11 @@ uint64_t get_queued_size(const FileDescriptor& descriptor) {
   return size;
 }
 
-uint64_t get_acknowledged_size(const FileDescriptor& descriptor) {
+tcp_info get_tcp_info(const FileDescriptor& descriptor) {
   tcp_info info{};
   socklen_t size = sizeof(info);
   ::getsockopt(descriptor.get_number(), IPPROTO_TCP, TCP_INFO, &info, &size);
-  return info.tcpi_bytes_acked;
+  return info;
 }
 
 struct SendRequest : UringQueue::Request {
@@ -149,12 +149,13 @@ class UringSocket final : public Socket {
     SocketAddress address;
     ::getsockname(descriptor_->get_number(), address.get_pointer(), &address.size);
     uint64_t end_position = address.get_family() == AF_UNIX ? 0 : get_queued_size(*descriptor_);
-    end_position += get_acknowledged_size(*descriptor_);
+    end_position += get_tcp_info(*descriptor_).tcpi_bytes_acked;
     for (Duration delay = 100us;; delay = std::min<Duration>(2 * delay, 10ms)) {
       pollfd state{.fd = descriptor_->get_number()};
       if (::poll(&state, 1, 0) > 0) co_return make_socket_error("send to", peer_address_, EPIPE);
       // end_position is too high if an acknowledgement arrived while it was computed.
-      if (get_acknowledged_size(*descriptor_) >= end_position || get_queued_size(*descriptor_) == 0)
+      if (get_tcp_info(*descriptor_).tcpi_bytes_acked >= end_position ||
+          get_queued_size(*descriptor_) == 0)
         co_return Status();
       co_await sleep_for(delay);
     }
@@ -186,6 +187,9 @@ class UringSocket final : public Socket {
     is_registered_ = false;
   }
   std::string get_peer_address() const override { return peer_address_; }
+  Duration get_round_trip_time() const override {
+    return get_tcp_info(*descriptor_).tcpi_min_rtt * 1us;
+  }
   const SharedDescriptor& get_descriptor() const { return descriptor_; }
 
  private:

@@ -141,6 +141,10 @@ class DiskAttachment final : public ReadingAttachment {
                                        classify_write(request));
   }
 
+  bool do_writes_wait() const override {
+    return last_write_class_ == log::WriteClass::asynchronous;
+  }
+
   SequenceNumber get_durable_sequence() const override {
     return disk_.unfolded.get_visible_sequence();
   }
@@ -193,12 +197,13 @@ class DiskAttachment final : public ReadingAttachment {
 
   log::WriteClass classify_write(const exports::WriteRequest& request) {
     const Duration max_batch_delay = stream_.context.options.stream.max_batch_delay;
-    return classifier_.classify_write(
-        {.range = ByteRange::from_length(request.offset, request.length),
-         .queue_depth =
-             get_value(disk_.unfolded.get_last_sequence()) + 1 - get_value(get_durable_sequence()),
-         .time = stream_.context.runtime.get_monotonic_time(),
-         .max_round_trip_time = max_batch_delay + 2 * stream_.writer->get_smoothed_latency()});
+    return last_write_class_ = classifier_.classify_write(
+               {.range = ByteRange::from_length(request.offset, request.length),
+                .queue_depth = get_value(disk_.unfolded.get_last_sequence()) + 1 -
+                               get_value(get_durable_sequence()),
+                .time = stream_.context.runtime.get_monotonic_time(),
+                .max_round_trip_time =
+                    max_batch_delay + 2 * stream_.writer->get_smoothed_latency()});
   }
 
   // A successor acknowledges nothing while the lease holds, so a version that was chosen before
@@ -242,6 +247,7 @@ class DiskAttachment final : public ReadingAttachment {
   OwnedDisk& disk_ = *local_.disk;
   OpenAttachment state_;
   WriteClassifier classifier_;
+  log::WriteClass last_write_class_ = log::WriteClass::synchronous;
   uint64_t streamed_bytes_ = 0;
   // The client was still connected after this attachment had opened.
   AttachmentId newest_concurrent_id_ = get_info().attachment_id;
