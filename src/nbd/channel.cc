@@ -85,6 +85,17 @@ Task<Status> Channel::send(BufferChain chain) {
   co_return output_size_ == 0 ? Status() : status_;
 }
 
+bool Channel::try_send(ByteSpan header, const Buffer& payload) {
+  const size_t size = header.size() + payload.size();
+  if (connection_ == nullptr || size > std::min(credit_, max_frame_size) ||
+      !connection_->can_write_data(size))
+    return false;
+  start_data_frame(size);
+  connection_->writer_.write_bytes(header);
+  if (!payload.empty()) connection_->writer_.write_buffer(payload);
+  return true;
+}
+
 size_t Channel::get_next_frame_size() const {
   return std::min({output_size_, credit_, max_frame_size});
 }
@@ -100,11 +111,15 @@ void Channel::write_output() {
   }
 }
 
-void Channel::write_data_frame() {
-  size_t size = get_next_frame_size();
+void Channel::start_data_frame(size_t size) {
   if (has_carried_writes_) connection_->announce_tick();
   write_frame(FrameType::data, size);
   credit_ -= size;
+}
+
+void Channel::write_data_frame() {
+  size_t size = get_next_frame_size();
+  start_data_frame(size);
   output_size_ -= size;
   while (size > 0) {
     Buffer piece = std::move(output_[output_index_]);

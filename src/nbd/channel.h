@@ -22,6 +22,7 @@ class Channel final : public Socket, public ListHook {
   Task<Result<size_t>> receive(Buffer destination) override;
   // Completes when the connection has queued every byte.
   Task<Status> send(BufferChain chain) override;
+  bool try_send(ByteSpan header, const Buffer& payload) override;
   // The peer is a gateway or a relay, which confirms only after its own client has.
   Task<Status> confirm_peer() override;
   void shutdown() override;
@@ -48,6 +49,7 @@ class Channel final : public Socket, public ListHook {
 
   void write_frame(FrameType type, uint32_t value = 0);
   size_t get_next_frame_size() const;
+  void start_data_frame(size_t size);
   void write_data_frame();
   // Writes as much of output_ as the credit and the connection allow.
   void write_output();

@@ -35,12 +35,12 @@ void NbdClient::submit(NbdRequest request, ReplyHandler handler) {
                                                 .length = request.length,
                                                 .handler = std::move(handler)});
   if (!status_.ok()) return is_closed_.notify_all();
-  writer_.write_bytes(get_object_bytes(NbdRequestHeader{.flags = request.flags,
-                                                        .command = get_value(request.command),
-                                                        .cookie = cookie,
-                                                        .offset = request.offset,
-                                                        .length = request.length}));
-  writer_.write_buffer(std::move(request.payload));
+  const NbdRequestHeader header{.flags = request.flags,
+                                .command = get_value(request.command),
+                                .cookie = cookie,
+                                .offset = request.offset,
+                                .length = request.length};
+  writer_.write_message(get_object_bytes(header), request.payload);
 }
 
 Task<Result<NbdReply>> NbdClient::call(NbdRequest request) {

@@ -21,13 +21,21 @@ void ReplyWriter::write_error(uint64_t cookie, const Status& status) {
 }
 
 void ReplyWriter::write_data(uint64_t cookie, uint64_t offset, BufferChain data) {
+  const size_t size = get_total_size(data);
+  const Buffer first_piece = data.empty() ? Buffer() : std::move(data.front());
   if (!has_structured_replies_) {
-    write_success(cookie);
-  } else if (const size_t size = get_total_size(data); size == 0) {
+    write_header(get_object_bytes(NbdSimpleReply{.cookie = cookie}), first_piece);
+  } else if (size == 0) {
     write_chunk_header(cookie, NbdChunk::none, 0);  // A data chunk must not be empty.
   } else {
-    write_chunk_header(cookie, NbdChunk::offset_data, sizeof(Big64) + size);
-    output_.write_bytes(get_object_bytes(Big64(offset)));
+    const struct {
+      NbdChunkHeader chunk;
+      Big64 offset;
+    } header{{.type = get_value(NbdChunk::offset_data),
+              .cookie = cookie,
+              .length = Big32(sizeof(Big64) + size)},
+             offset};
+    write_header(get_object_bytes(header), first_piece);
   }
   for (Buffer& buffer : data) output_.write_buffer(std::move(buffer));
 }

@@ -29,8 +29,8 @@ class ReplyWriter {
   void write_extents(uint64_t cookie, std::span<const exports::AllocationExtent> extents);
 
  private:
-  void write_header(ByteSpan header) {
-    output_.write_bytes(header.subspan(std::exchange(sent_ahead_size_, 0)));
+  void write_header(ByteSpan header, const Buffer& payload = {}) {
+    output_.write_message(header.subspan(std::exchange(sent_ahead_size_, 0)), payload);
   }
   void write_chunk_header(uint64_t cookie, NbdChunk type, size_t payload_size);
 

@@ -12,7 +12,10 @@ constexpr size_t max_staging_size = 32 * kibibyte;
 
 }  // namespace
 
-void SocketWriter::start(Socket& socket) { tasks_.spawn(send_batches(socket)); }
+void SocketWriter::start(Socket& socket) {
+  socket_ = &socket;
+  tasks_.spawn(send_batches(socket));
+}
 
 void SocketWriter::write_bytes(ByteSpan bytes) {
   if (bytes.empty() || !status_.ok()) return;
@@ -35,6 +38,12 @@ void SocketWriter::write_buffer(Buffer buffer) {
   queued_size_ += buffer.size();
   chain_.push_back(std::move(buffer));
   has_output_.notify_all();
+}
+
+void SocketWriter::write_message(ByteSpan header, const Buffer& payload) {
+  if (queued_size_ == 0 && socket_ != nullptr && socket_->try_send(header, payload)) return;
+  write_bytes(header);
+  write_buffer(payload);
 }
 
 void SocketWriter::move_staged_bytes_to_chain() {

@@ -22,6 +22,8 @@ class SocketWriter {
 
   void write_bytes(ByteSpan bytes);
   void write_buffer(Buffer buffer);
+  // Like those two together, but tries Socket::try_send first.
+  void write_message(ByteSpan header, const Buffer& payload = {});
 
   // The number of bytes that are written and not yet accepted by the kernel.
   size_t get_queued_size() const { return queued_size_; }
@@ -35,6 +37,7 @@ class SocketWriter {
   Task<> send_batches(Socket& socket);
   void move_staged_bytes_to_chain();
 
+  Socket* socket_ = nullptr;
   BufferChain chain_;
   Buffer staging_buffer_;  // [staged_begin_, staged_end_) follows chain_ in the stream.
   size_t staged_begin_ = 0;
