@@ -3,7 +3,6 @@
 import errno
 import itertools
 import os
-import shutil
 
 from local_cluster import MEBIBYTE, wait_until
 from nbd_client import TRIM, NbdClient, NbdError, read_export
@@ -52,8 +51,7 @@ def test_stripes_are_narrowed_after_a_removal_and_survive_two_more_losses(start_
     # Four nodes are never healthy, since two of them could not accept writes.
     wait_until(lambda: cluster.get_status()["under_replicated_partitions"] == 0, "repair ended")
     for node_id in (1, 2):
-        cluster.nodes[node_id].kill()
-        shutil.rmtree(cluster.nodes[node_id].data_directory)
+        cluster.nodes[node_id].destroy()
     cluster.start()
     assert read_export(cluster.nodes[3].address, "disk") == contents
 
