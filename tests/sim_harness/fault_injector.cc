@@ -17,6 +17,7 @@ FaultInjector::FaultInjector(NodeCluster& cluster)
       {"block_one_way", &FaultInjector::block_one_way},
       {"reset_connections", &FaultInjector::reset_connections},
       {"slow_down_disk", &FaultInjector::slow_down_disk},
+      {"slow_down_network", &FaultInjector::slow_down_network},
       {"fill_disk", &FaultInjector::fill_disk},
       {"step_clock", &FaultInjector::step_clock},
       {"stop_etcd", &FaultInjector::stop_etcd},
@@ -205,6 +206,14 @@ Task<> FaultInjector::block_one_way(simulator::Host& host) {
        &cluster_.get_driver().get_host()});
   return block_links({random_.draw_bool(0.5) ? simulator::LinkFilter{&host, peer}
                                              : simulator::LinkFilter{peer, &host}});
+}
+
+// It lasts long enough for the node to be found slow, and to hand over its disks.
+Task<> FaultInjector::slow_down_network(simulator::Host& host) {
+  cluster_.get_network().set_send_delay(host, {10ms, 80ms});
+  co_await sleep_for(2s);
+  co_await wait_for_fault_duration();
+  cluster_.get_network().set_send_delay(host, {1us, 1us});
 }
 
 Task<> FaultInjector::reset_connections(simulator::Host& host) {
