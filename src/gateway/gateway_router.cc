@@ -275,13 +275,19 @@ Task<> GatewayRouter::watch_routes() {
       ping_time = now + idle_ping_interval;
       ping_servers_and_update_metrics();
     }
+    std::set<std::string> stalled_addresses;
     for (AttachmentRoute& route : routes_) {
       if ((route.has_pending_requests && now - route.last_progress_time >= interval) ||
           (route.server != nullptr &&
            route.server->get_unresponsive_duration() >= options_.relay_delay)) {
         route.needs_check.notify_all();
+        if (route.server != nullptr && !route.server->has_recent_reply(interval))
+          stalled_addresses.insert(route.server->get_address());
       }
     }
+    // The first successor may have failed with the owner, and is then skipped without a delay.
+    for (const std::string& address : stalled_addresses)
+      get_server(list_successors(address).front()).request_ping();
   }
 }
 

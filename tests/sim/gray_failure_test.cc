@@ -129,10 +129,16 @@ TEST_F(GrayFailureTest, IdleDiskDoesNotWaitForALogNodeAfterACrashOfAllNodes) {
   EXPECT_LT(measure_max_latency(10s), 3s);
 }
 
-TEST_F(GrayFailureTest, OwnerThatLosesPowerStallsItsDiskForLittleMoreThanItsLease) {
+// The parameter is the distance from the owner of another node that fails with it.
+class FailedOwnerTest : public GrayFailureTest, public testing::WithParamInterface<int> {};
+
+TEST_P(FailedOwnerTest, StallIsLittleLongerThanTheLease) {
   get_owner().cut_power();
+  cluster_.get_host((owner_id_ - 1 + GetParam()) % 5).cut_power();
   EXPECT_LT(measure_max_latency(5s), 300ms);
 }
+
+INSTANTIATE_TEST_SUITE_P(Distances, FailedOwnerTest, testing::Range(0, 5));
 
 TEST_F(GrayFailureTest, WritesResumeSoonAfterAPowerLossOfAllNodes) {
   for (size_t index = 0; index < 5; ++index) cluster_.get_host(index).cut_power();
