@@ -9,7 +9,7 @@ import uuid
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from comparison.system import DISK_COUNT, DISK_SIZE_MIB, Deployment, System, run_command
+from comparison.system import DISK_COUNT, Deployment, System, run_command
 
 OSD_COUNT = 5
 OSD_SIZE_MIB = 4608
@@ -106,7 +106,7 @@ class CephSystem(System):
         self._run_tool("ceph", "osd", "set", flag)
 
     def _create_image(self, index: int) -> None:
-        self._run_tool("rbd", "create", f"rbd/disk{index}", "--size", f"{DISK_SIZE_MIB}M",
+        self._run_tool("rbd", "create", f"rbd/disk{index}", "--size", f"{self.disk_size_mib}M",
                        "--image-feature", "layering")
 
     def _wait_until_clean(self) -> None:

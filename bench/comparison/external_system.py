@@ -3,7 +3,7 @@
 import json
 from pathlib import Path
 
-from comparison.system import DISK_COUNT, DISK_SIZE_MIB, Deployment, System, run_command
+from comparison.system import DISK_COUNT, Deployment, System, run_command
 
 
 class ExternalSystem(System):
@@ -17,7 +17,7 @@ class ExternalSystem(System):
 
     def start(self, directory: Path) -> Deployment:
         self._directory = directory
-        output = run_command(self._adapter, "start", directory, DISK_COUNT, DISK_SIZE_MIB)
+        output = run_command(self._adapter, "start", directory, DISK_COUNT, self.disk_size_mib)
         return Deployment(**json.loads(output))
 
     def stop(self) -> None:

@@ -37,6 +37,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--jobs", nargs="+", type=Job.parse, metavar=JOB_SYNTAX,
                         default=[Job.parse(name) for name in DEFAULT_JOB_NAMES])
     parser.add_argument("--seconds", type=int, default=10, help="of a job that names none")
+    parser.add_argument("--disk-size-mib", type=int, default=System.disk_size_mib)
     parser.add_argument("--plot", type=Path, help="receives an SVG of the randwrite-4k jobs")
     return parser.parse_args()
 
@@ -46,7 +47,10 @@ def create_systems(arguments: argparse.Namespace) -> list[System]:
                              for name, binary in get_binaries(arguments).items()]
     if not arguments.no_ceph:
         systems.append(CephSystem(arguments.base_port))
-    return systems + [ExternalSystem(name, Path(adapter)) for name, adapter in arguments.peer]
+    systems += [ExternalSystem(name, Path(adapter)) for name, adapter in arguments.peer]
+    for system in systems:
+        system.disk_size_mib = arguments.disk_size_mib
+    return systems
 
 
 @contextmanager

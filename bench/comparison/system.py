@@ -7,7 +7,6 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 DISK_COUNT = 16
-DISK_SIZE_MIB = 256
 
 
 def read_cpu_tick_count(pid: int) -> int:
@@ -34,6 +33,7 @@ class System(ABC):
     """Five servers on loopback, three durable copies, and DISK_COUNT disks."""
 
     name: str
+    disk_size_mib = 256
     # A system that keeps every write would fill the device, so it gets new clusters between jobs.
     keeps_history = False
 

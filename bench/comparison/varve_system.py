@@ -7,7 +7,7 @@ from dataclasses import replace
 from itertools import cycle
 from pathlib import Path
 
-from comparison.system import DISK_COUNT, DISK_SIZE_MIB, Deployment, System
+from comparison.system import DISK_COUNT, Deployment, System
 from resilience.cluster import Cluster, run_gateway
 from resilience.cluster_setup import create_cluster
 
@@ -43,7 +43,7 @@ class VarveSystem(System):
         return self._connect_disks()
 
     def _create_disk(self, name: str) -> None:
-        self._cluster.run_varve("disk", "create", name, "--size", f"{DISK_SIZE_MIB}M")
+        self._cluster.run_varve("disk", "create", name, "--size", f"{self.disk_size_mib}M")
 
     def stop(self) -> None:
         self._gateways.close()
