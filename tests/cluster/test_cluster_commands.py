@@ -147,7 +147,8 @@ def test_node_is_added_then_another_drained_and_removed(cluster):
     assert "last copy" in cluster.run("node", "remove", 4, check=False).stderr
 
 
-def test_scrub_verifies_and_gc_reclaims_a_purged_disk(cluster):
+def test_scrub_verifies_and_gc_reclaims_a_purged_disk(start_cluster):
+    cluster = start_cluster("--no-erasure-coding")
     write_random_disk(cluster, size_bytes=32 * MEBIBYTE)
     for number in range(3):
         cluster.run("disk", "create", f"clone-{number}", "--from", "disk")

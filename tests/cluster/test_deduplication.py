@@ -8,7 +8,8 @@ DATA_SIZE = 1024 * MEBIBYTE
 DISK_COUNT = 10
 
 
-def test_ten_equal_disks_store_three_copies_and_clones_store_none(cluster):
+def test_ten_equal_disks_store_three_copies_and_clones_store_none(start_cluster):
+    cluster = start_cluster("--no-erasure-coding")
     data_path = cluster.scratch_directory / "data.img"
     generator = random.Random(1)
     with open(data_path, "wb") as data_file:

@@ -33,7 +33,7 @@ def damage_every_copy(cluster, block):
 
 
 def test_scrub_and_health_name_the_disks_of_a_lost_block(start_cluster):
-    cluster = start_cluster()
+    cluster = start_cluster("--no-erasure-coding")
     address = cluster.start_gateway()
     write_disk(cluster, address, "intact")
     data = write_disk(cluster, address, "damaged")
