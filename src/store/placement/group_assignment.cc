@@ -60,12 +60,14 @@ class GroupAssigner {
     }
     // A member that has left is replaced before one that is draining.
     for (const GroupIndex group_index : group_indexes) {
+      const bool is_new = groups_[group_index].has_member(NodeId{});
       for (NodeId& member : groups_[group_index].members) {
         if (!table_members_.contains(member)) try_replace_member(group_index, member);
       }
       for (NodeId& member : groups_[group_index].members) {
         if (!candidates_.contains(member)) try_replace_member(group_index, member);
       }
+      if (is_new) balance_data_fragments(groups_[group_index]);
     }
     // One move per group leaves its stripes decodable from the members while fragments move.
     for (const GroupIndex group_index : group_indexes) {
@@ -81,6 +83,7 @@ class GroupAssigner {
     size_t domain_index = 0;
     double weight = 0;
     size_t group_count = 0;
+    size_t new_data_fragment_count = 0;
   };
 
   // True if no failure domain needs to hold more fragments than the code can lose.
@@ -97,6 +100,18 @@ class GroupAssigner {
          groups_.size() < max_stripe_group_count;
          ++count) {
       groups_.push_back({.code = code, .members = std::vector<NodeId>(code.get_width())});
+    }
+  }
+
+  // Only data fragments are read.
+  void balance_data_fragments(StripeGroup& group) {
+    std::ranges::sort(group.members, {}, [&](NodeId id) {
+      const Candidate& candidate = candidates_.at(id);
+      return std::pair(static_cast<double>(candidate.new_data_fragment_count) / candidate.weight,
+                       id);
+    });
+    for (const NodeId id : std::span(group.members).first(group.code.data_count)) {
+      ++candidates_.at(id).new_data_fragment_count;
     }
   }
 

@@ -48,6 +48,12 @@ TEST(GroupAssignmentTest, CodeFollowsNodesAndFailureDomains) {
     }
     for (const auto& [id, member] : table.members) {
       EXPECT_NEAR(count_groups(table, id), 5 * expected_code.get_width(), 1);
+      const auto holds_data = [&, node_id = id](const StripeGroup& group) {
+        return group.code == expected_code &&
+               std::ranges::count(std::span(group.members).first(group.code.data_count), node_id) >
+                   0;
+      };
+      EXPECT_NEAR(std::ranges::count_if(table.groups, holds_data), 5 * expected_code.data_count, 2);
     }
   }
   EXPECT_TRUE(update_table({}, create_group_members(3, 3)).groups.empty());
