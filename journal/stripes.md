@@ -64,6 +64,7 @@ With one writer and two compactors it passes too (24 M states), which is too slo
 - **One node per group compacts,** instead of each holder its own fragment. That reads the survivors' fragments over the network, but
   needs no agreement among k compactors.
 - **The threshold is 64 new blocks,** not 1 MiB, so that a fold at a low rate and a 256 KiB write are coded too.
-- **There is no forwarding from owner to holder, and no cache of locators.**
+- **There is no forwarding from owner to holder,** since an RPC cannot be answered by a third node.
+- **The scrub drops locators whose stripes can never yield their blocks,** so that the check of references reports the loss.
 - **The scrub checks a random 4 KiB of each parity fragment** against the data, and all of it against its checksum. Checking all of it
   would send every byte over the network m times a week.
