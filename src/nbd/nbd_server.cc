@@ -14,6 +14,7 @@ namespace varve::nbd {
 namespace {
 
 constexpr Duration retry_delay = 50ms;
+constexpr Duration unused_connection_timeout = 1min;
 
 struct Client {
   ServerHandshake handshake;
@@ -111,7 +112,12 @@ class NbdServer::Worker {
                                                       .server_home_token = server_.home_token_});
     MultiplexedConnection connection(std::move(handshake.get_connection()), window_budget_,
                                      std::bind_front(&Worker::accept_channel, this, origin));
-    while (connection.get_status().ok()) co_await connection.wait_for_close();
+    while (connection.get_status().ok()) {
+      const bool has_closed = co_await connection.wait_for_close(
+          thread_.runtime.get_monotonic_time() + unused_connection_timeout);
+      if (!has_closed && !connection.has_channels())
+        co_return absl::DeadlineExceededError("the connection has no channels");
+    }
     co_return connection.get_status();
   }
 
