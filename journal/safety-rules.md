@@ -64,6 +64,11 @@ build/sanitize/bin/varve_simulate 1 --count 20 --without-rule GUARD        # ran
 | The gateway resumes its attachment, and each request is applied once. | `nbd.resume_attachment` | `nbd`: `ResumptionKeepsFencedClientFromOverwriting` | [nbd-and-gateway](nbd-and-gateway.md) |
 | | `disk.skip_applied_requests` | `disk`: `ResentRequestIsAppliedOnce` | [disk-server](disk-server.md) |
 | | `nbd.stop_after_refused_write` | `nbd`: `RefusedWriteIsNeverAcknowledgedAfterResend` | [nbd-and-gateway](nbd-and-gateway.md) |
+| After a newer writer, a shared disk takes a write only from a connected client. | `disk.shared_write_needs_connected_client` | `disk`: `DelayedWriteOfAClosedConnectionNeverReplacesNewerData` | [attachments-and-grants](attachments-and-grants.md) |
+| An unforced restore waits for a writer that is resuming. | `disk.wait_for_resuming_writer` | `disk`: `RestoreNeedsForceUnderAnIdleWriterWhoseOwnerIsPaused` | [attachments-and-grants](attachments-and-grants.md) |
+| The pin of a gateway's export outlasts its server. | `disk.attachment_pin_outlasts_holder` | `disk`: `PastStateIsResumedAfterItsPurgeAndTheFailureOfItsServer` | [attachments-and-grants](attachments-and-grants.md) |
+| A client attaches only the disk id that a current grant names. | `nbd.attach_authorized_disk_id` | `nbd`: `AttachesOnlyTheDiskIdThatWasAuthorized` | [attachments-and-grants](attachments-and-grants.md) |
+|  | `control.grant_reads_are_current` | `control`: `RevokedGrantIsRefusedDespiteStaleReads` | [attachments-and-grants](attachments-and-grants.md) |
 
 ## Block store
 
