@@ -1,0 +1,23 @@
+# Open problems
+
+Unfixed bugs and unfinished work. Delete a line when it is fixed.
+
+## Commands
+
+- `disk restore-many` is not atomic if a restore fails after the checks; it prints how to undo. That path has no test.
+- DMG and cloop imports have no test. A truncated raw image is detected only by its GPT, MBR or ext4 superblock.
+- The certificates of etcd members are not monitored for expiry, though they are issued and renewed with the nodes'.
+
+## Reads
+
+- Cold reads, sequential reads and the boot storm miss their targets; see [direct reads and scans](direct-reads-and-scans.md).
+
+## Writes
+
+## Gateway
+
+## Collection and repair
+
+## Failures
+
+## Stripes
