@@ -21,3 +21,11 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
 ## Failures
 
 ## Stripes
+
+## Gateway
+
+- Its CPU time per write is about half that of af1c1a6, not a third, and large reads cost more than before ([multiplexing](multiplexing.md)).
+  Its ticks have been measured only over loopback.
+- On a shared disk, a client that abandons a write and continues on a connection that was already open is not protected.
+- Without `reconnect-delay`, a running VM sees a new disk size only by migration or through QMP.
+- The simulator does not restart gateways; only unit tests and real processes do.
