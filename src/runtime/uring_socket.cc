@@ -20,6 +20,8 @@ namespace {
 constexpr int keepalive_idle_seconds = 30;
 constexpr int keepalive_interval_seconds = 10;
 constexpr int keepalive_probe_count = 3;
+// A deep queue then moves through gateway, server and log in pieces whose stages overlap.
+constexpr size_t max_client_receive_size = 64 * kibibyte;
 constexpr size_t min_low_water_mark = 128 * kibibyte;
 constexpr size_t max_low_water_mark = mebibyte;
 constexpr Duration accept_retry_delay = 50ms;
@@ -116,6 +118,10 @@ class UringSocket final : public Socket {
     }
     UringOperation<BufferRequest> operation(runtime_->get_queue());
     operation->descriptor = descriptor_;
+    if (allows_deferred_input_ && low_water_mark_ == 1 &&
+        destination.size() > max_client_receive_size) {
+      destination = destination.slice(0, max_client_receive_size);
+    }
     io_uring_sqe entry{};
     io_uring_prep_recv(&entry, descriptor_->get_number(), destination.data(), destination.size(),
                        0);
