@@ -42,6 +42,7 @@ GatewayAttachment::GatewayAttachment(GatewayRouter& router, exports::ExportInfo 
 GatewayAttachment::~GatewayAttachment() {
   tasks_.cancel_all();
   connection_tasks_.cancel_all();
+  router_.get_serial_writer().record_completion(writes_.size());
   if (!final_error_.ok()) router_.get_metrics().failed_attachment_count.Decrement();
   if (client_ != nullptr && writes_.empty()) router_.detach(std::move(client_));
 }
@@ -67,6 +68,7 @@ Result<SequenceNumber> GatewayAttachment::submit_write(const exports::WriteReque
                                  Buffer::copy_from(request.payload), last_write_number_},
                      .start_time = add_pending_request(),
                      .send_count = is_replayed ? 1U : 0U});
+  runtime_.poll_until(router_.get_serial_writer().record_arrival(1, writes_.back().start_time));
   ++held_write_count_;
   held_size_ += request.payload.size();
   // The socket of so busy a client would fill up within a period.
@@ -175,7 +177,10 @@ void GatewayAttachment::complete_write(PendingWrite& write, Status status) {
 }
 
 void GatewayAttachment::drop_durable_writes() {
-  while (!writes_.empty() && writes_.front().outcome == Status()) writes_.pop_front();
+  while (!writes_.empty() && writes_.front().outcome == Status()) {
+    writes_.pop_front();
+    router_.get_serial_writer().record_completion(1);
+  }
 }
 
 void GatewayAttachment::send_query(const nbd::NbdRequest& request) {

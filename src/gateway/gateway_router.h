@@ -5,6 +5,7 @@
 #include "gateway/tick_follower.h"
 #include "nbd/nbd_client.h"
 #include "nbd/remote_server.h"
+#include "runtime/serial_writer_detector.h"
 
 namespace varve::gateway {
 
@@ -46,6 +47,7 @@ class GatewayRouter {
 
   Runtime& get_runtime() const { return runtime_; }
   nbd::RemoteServer& get_server(const std::string& address) { return servers_.get_server(address); }
+  SerialWriterDetector& get_serial_writer() { return serial_writer_; }
   TickFollower& get_ticks() { return ticks_; }
   GatewayMetrics& get_metrics() { return metrics_; }
   const GatewayOptions& get_options() const { return options_; }
@@ -80,6 +82,7 @@ class GatewayRouter {
   Runtime& runtime_;
   GatewayOptions options_;
   const uint64_t gateway_id_;
+  SerialWriterDetector serial_writer_;
   TickFollower ticks_;
   nbd::RemoteServers servers_;
   std::vector<std::string> learned_addresses_;

@@ -4,9 +4,9 @@
 #include "log/batch_builder.h"
 #include "log/log_protocol.h"
 #include "log/segment_members.h"
-#include "log/serial_writer_detector.h"
 #include "log/tick_schedule.h"
 #include "meta/node_context.h"
+#include "runtime/serial_writer_detector.h"
 #include "runtime/task_group.h"
 
 namespace varve::log {

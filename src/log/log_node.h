@@ -2,9 +2,9 @@
 
 #include "log/batch_reader.h"
 #include "log/frame_writer.h"
-#include "log/serial_writer_detector.h"
 #include "meta/node_context.h"
 #include "rpc/rpc_server.h"
+#include "runtime/serial_writer_detector.h"
 
 namespace varve::log {
 

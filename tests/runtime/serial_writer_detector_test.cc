@@ -1,8 +1,8 @@
-#include "log/serial_writer_detector.h"
+#include "runtime/serial_writer_detector.h"
 
 #include <gtest/gtest.h>
 
-namespace varve::log {
+namespace varve {
 namespace {
 
 class SerialWriterDetectorTest : public testing::Test {
@@ -40,4 +40,4 @@ TEST_F(SerialWriterDetectorTest, DoesNotPollForOverlappingWrites) {
 }
 
 }  // namespace
-}  // namespace varve::log
+}  // namespace varve

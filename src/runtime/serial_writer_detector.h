@@ -4,7 +4,7 @@
 
 #include "base/units.h"
 
-namespace varve::log {
+namespace varve {
 
 // Recognizes traffic that is nothing but one client that sends each write as soon as the previous
 // one is acknowledged. Waking sleeping threads is a third of that client's latency, and the
@@ -33,4 +33,4 @@ class SerialWriterDetector {
   MonotonicTime arrival_time_;
 };
 
-}  // namespace varve::log
+}  // namespace varve
