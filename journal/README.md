@@ -13,6 +13,7 @@ record their time; [docs](../README.md#documentation) describe the present.
 - [Retention is a promise about time](retention.md)
 - [The replicated log](log.md)
 - [Keyed checksums](keyed-checksums.md)
+- [The acknowledgement path: ticks, one thread and compression](acknowledgement-path.md)
 - [Packs, index and sweep of a store node](store-packs-and-index.md)
 - [The store's put path and background work](store-put-path.md)
 - [Store placement and repair](store-placement-and-repair.md)
