@@ -30,28 +30,6 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
 - Without `reconnect-delay`, a running VM sees a new disk size only by migration or through QMP.
 - The simulator does not restart gateways; only unit tests and real processes do.
 
-Unfixed bugs and unfinished work. Delete a line when it is fixed.
-
-## Commands
-
-- `disk restore-many` is not atomic if a restore fails after the checks; it prints how to undo. That path has no test.
-- DMG and cloop imports have no test. A truncated raw image is detected only by its GPT, MBR or ext4 superblock.
-- The certificates of etcd members are not monitored for expiry, though they are issued and renewed with the nodes'.
-
-## Reads
-
-- Cold reads, sequential reads and the boot storm miss their targets; see [direct reads and scans](direct-reads-and-scans.md).
-
-## Writes
-
-## Gateway
-
-## Collection and repair
-
-## Failures
-
-## Stripes
-
 ## The acknowledgement path
 
 - A write costs about half of what it did in af1c1a6, not a third; `database` costs four fifths, not half; and one hot disk has not
