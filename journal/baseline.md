@@ -5,7 +5,7 @@ Machines vary too much for its figures to be reused: build it, and alternate it 
 least three times, as `bench/compare_peers --baseline BINARY` does.
 
 Three runs on an otherwise idle 32-core EPYC VM, with the method and commands of
-[the performance page](../docs/performance.md), which has the whole 1,000-disk table:
+[the performance page](figures-of-af1c1a6/README.md), which has the whole 1,000-disk table:
 
 | job | metric | baseline |
 |---|---|---|

@@ -2,7 +2,7 @@
 
 **Problem.** `bench/cli_timing` and the independent check showed three commands whose time followed something
 other than their result, and an export far below the speed of the store. All times here are from tmpfs on a busy
-32-core VM, except the first column, which is from an 8-core one. [The table](../docs/performance/history.md#commands) has the rest.
+32-core VM, except the first column, which is from an 8-core one. [The table](figures-of-af1c1a6/history.md#commands) has the rest.
 
 | | before | after |
 |---|---|---|

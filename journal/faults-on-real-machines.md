@@ -1,7 +1,7 @@
 # Faults on real machines
 
 The simulator has no real TLS, etcd, file system or processor limit, so the system was checked again
-on rented virtual machines, from the outside. `docs/performance/failures.md` has the method and the
+on rented virtual machines, from the outside. figures-of-af1c1a6/failures.md has the method and the
 current figures. The machines took about 85 core-hours.
 
 ## Random faults on nine machines

@@ -4,7 +4,7 @@ The aim was 40,000 disks and 1.5 M writes/s. Runs 1 to 21, on 8-core machines, r
 plaintext, and used about 590 core-hours. [Runs 22 to 38](#reaching-15-m), on 4-core machines, reached 1.53 M/s
 with TLS and gateways, and used 580. Every obstacle but the network itself was a feedback loop that turns a
 brief overload into a lasting one, and five nodes or the simulator had shown none of them.
-[The results](../docs/performance/fleet.md) describe the rented virtual machines.
+[The results](figures-of-af1c1a6/fleet.md) describe the rented virtual machines.
 
 ## The network
 

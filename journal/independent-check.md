@@ -267,7 +267,7 @@ with 4.9 M writes each. The same hazard in the log, where a successor could have
 
 ### Recorded runs
 
-[Failures](../docs/performance/failures.md#random-faults-on-separate-machines) describes the load and counts the faults.
+[Failures](figures-of-af1c1a6/failures.md#random-faults-on-separate-machines) describes the load and counts the faults.
 
 | setting | seed | seconds | writes | reads | result |
 |---|---|---|---|---|---|

@@ -61,7 +61,7 @@ gave 2, 3 and 3 cycles against 2, 3 and 2, so most of that difference has anothe
 It yielded until puts had added a sixteenth to the store, and then ran at full speed. What must be bounded is the
 garbage at the next cycle, and that stays bounded if each compaction frees more than is put while it runs. Puts now have
 an allowance of half of the bytes freed so far. Beyond it, a thirty-second of the store ends the pauses but keeps the short
-steps, and a sixteenth ends all restraint. [Performance](../docs/performance.md#targets-without-a-peer) has the result.
+steps, and a sixteenth ends all restraint. [Performance](figures-of-af1c1a6/README.md#targets-without-a-peer) has the result.
 
 ## Memory in the soak test
 

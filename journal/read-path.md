@@ -1,6 +1,6 @@
 # The read path
 
-Results are in [docs/performance/reads.md](../docs/performance/reads.md). Figures marked *loaded* are
+Results are in [figures-of-af1c1a6/reads.md](figures-of-af1c1a6/reads.md). Figures marked *loaded* are
 single runs on the 32-core VM at a load average of 25 to 80. They show direction only; counts of device
 reads and hedges are more reliable than rates, though the device counts include other programs' reads.
 

@@ -1,6 +1,6 @@
 # Rewinding at scale, command timing, and the deployment page
 
-The figures are in [docs/performance/history.md](../docs/performance/history.md). The runs used 17
+The figures are in [figures-of-af1c1a6/history.md](figures-of-af1c1a6/history.md). The runs used 17
 rented virtual machines, about 51 core-hours in all. Most comparisons below are one run before and one
 after, on machines whose speed varies, so only the large differences mean anything.
 
