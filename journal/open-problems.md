@@ -37,3 +37,10 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
 - `WriteClassifier` ignores flush and FUA. A client that waits for random writes, with pauses or a varying depth, waits for ticks.
 - The first read after a second without reads can wait for one period.
 - Ticks were measured only on one host. Clocks that differ by over 0.5 ms should cost shared syncs, and nothing else.
+
+## Scheduling and admission
+
+- A quiet disk's p99 beside a saturating tenant on its server thread is [more than twice](scheduler-and-admission.md) its p99 alone.
+  Receiving a tenant's payloads is not scheduled, and a move by the balancer stalls the quiet disk for about 50 ms.
+- A large write that is not aligned to 4 KiB is one log entry, which delays its whole stream.
+- Reads have no fair queue among disks. A store has one device scheduler for all its directories, and index I/O bypasses it.

@@ -54,4 +54,13 @@ and patched them without yielding: 6 ms on average per slice, and up to 109 ms. 
 
 That is 2.3 to 2.7 times the median alone, where the aim was 2, and beside large writes it is worse than before, at 14% more throughput. Runs this short
 did not reproduce the 309 ms. Three changes followed: the fold's conversion in steps, its reads within its share and off the server thread, and at most 2 MiB of large
-writes in flight per disk beside quiet ones.
+writes in flight per disk beside quiet ones. A second comparison also includes other commits, among them moves without a fold:
+
+| quiet disk's p99 in ms | alone | unaligned | 1 MiB × QD16 | 8 MiB, limited |
+|---|---|---|---|---|
+| before them | 3.9, 4.0, 4.1 | 8.5, 8.7, 9.7 | 9.5, 9.6, 9.7 | 7.6, 10.6, 8.0 |
+| with them; the last run had steal time | 3.5, 3.8, 4.2 | 8.5, 40, 35 | 39, 47, 34 | 7.8, 7.8, 17 |
+
+**No gain in p99 was shown.** Beside large writes the median fell from 3.4 to 2.4 ms, and the tenant from 437 to 257 MiB/s. On a busy host, the
+balancer was seen to move the *quiet* disk, since the tenant fits nowhere else. That stalls it once for 40 to 60 ms, over 1% of so short a run, and its p99 is
+then back at 4 ms. This probably explains the high values, but was not confirmed on the quiet host, and runs of 8 s on the busy one had 36 to 201 ms too.
