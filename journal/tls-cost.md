@@ -3,6 +3,19 @@
 A written block is encrypted and decrypted about five times: gateway to owner, two remote log copies and two or three
 store copies. OpenSSL 3.0 computes AES-GCM with 128-bit instructions, at 1.6 µs per 4 KiB; libipsec-mb uses VAES and takes 0.33.
 
+## In af1c1a6
+
+TLS took about a third off the writes per CPU second. These are alternating runs of `cluster init` with
+and without `--plaintext`: five nodes of one server thread, five etcd members and the client on one rented
+8-core EPYC virtual machine, over loopback. The loads are `varve bench --duration 15s` and `varve bench
+--disks 1 --queue-depth 1`.
+
+| 4 KiB writes, three runs | TLS | plaintext | ratio of the medians |
+|---|---|---|---|
+| per server CPU second | 6,780, 6,850, 6,830 | 10,190, 10,560, 10,510 | 0.65 |
+| per second | 37,400, 35,600, 38,400 | 41,000, 43,000, 42,900 | 0.87 |
+| p50 at queue depth 1, ms | 1.09, 0.92, 0.95 | 0.78, 0.94, 0.72 | 1.21 |
+
 ## Options
 
 | option | outcome |
