@@ -21,6 +21,8 @@ record their time; [docs](../README.md#documentation) describe the present.
 - [Erasure-coded stripes](stripes.md), and [what they gain and cost](stripes-measurements.md)
 - [The block map and history](map.md)
 - [The disk server](disk-server.md)
+- [Peer health and failed devices](peer-health.md)
+- [Cheap changes of owner](takeover.md)
 - [Garbage collection](garbage-collection.md)
 - [Resumable collection](resumable-collection.md)
 - [When a collection cycle starts](collection-schedule.md)
