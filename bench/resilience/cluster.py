@@ -1,6 +1,7 @@
 """A temporary five-node `varve cluster up` cluster with one gateway."""
 
 import json
+import re
 import ssl
 import subprocess
 import tempfile
@@ -46,6 +47,12 @@ class Cluster:
 
     def stop_members(self) -> None:
         self.run_varve("cluster", "down")
+
+    def restart_with_setting(self, key: str, value: str) -> None:
+        self.stop_members()
+        for path in self.directory.rglob("cluster.toml"):
+            path.write_text(re.sub(f"(?m)^{key} = .*", f'{key} = "{value}"', path.read_text()))
+        self.start_members()
 
     def get_status(self) -> Any:
         return self.run_varve("cluster", "status")

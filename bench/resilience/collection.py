@@ -25,17 +25,10 @@ def parse_arguments() -> argparse.Namespace:
         formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     add_cluster_arguments(parser)
     parser.add_argument("--block-count", type=int, default=50_000_000,
-                        help="each takes about 550 bytes over all nodes")
+                        help="each takes about 750 bytes over all nodes")
     parser.add_argument("--rate", type=int, default=37_500, help="4 KiB writes per second")
     parser.add_argument("--rounds", type=int, default=3)
     return parser.parse_args()
-
-
-def disable_scheduled_cycles(cluster: Cluster) -> None:
-    cluster.stop_members()
-    for path in cluster.directory.rglob("cluster.toml"):
-        path.write_text(path.read_text().replace('gc_interval = "6h"', 'gc_interval = "0"'))
-    cluster.start_members()
 
 
 def fill_disk(cluster: Cluster, disk_index: int, write_count: int) -> None:
@@ -79,7 +72,7 @@ def main() -> None:
     arguments = parse_arguments()
     results = []
     with create_cluster(arguments, "--retention", "10s") as cluster:
-        disable_scheduled_cycles(cluster)
+        cluster.restart_with_setting("gc_interval", "0")
         write_count = arguments.block_count // FILLED_DISK_COUNT // BLOCKS_PER_WRITE
         with ThreadPoolExecutor(FILLED_DISK_COUNT) as pool:
             list(pool.map(lambda index: fill_disk(cluster, index, write_count),

@@ -25,7 +25,11 @@ SAMPLE_INTERVAL_SECONDS = 10
 SAMPLES_PER_KILL = 6
 # A restart resets a node's memory and would hide a leak, so this many nodes are never killed.
 SPARED_NODE_COUNT = 2
-MAX_STORAGE_RATIO = 1.3
+# Metadata and delayed expiry add a fifth, garbage that awaits a cycle a tenth, and compaction
+# leaves 30% of garbage in the packs.
+MAX_STORAGE_RATIO = 1.9
+# The default caches would still be filling at the end, which looks like a leak.
+CACHE_SIZE = "8MiB"
 MAX_MEMORY_GROWTH = 1.1
 MAX_RESIDUAL_SHARE = 0.01
 
@@ -150,6 +154,7 @@ def evaluate_run(samples: list[Sample], residual_bytes: int) -> list[tuple[str, 
 def main() -> None:
     arguments = parse_arguments()
     with create_cluster(arguments, "--retention", f"{arguments.retention_seconds}s") as cluster:
+        cluster.restart_with_setting("cache_size", CACHE_SIZE)
         writers = [DiskWriter(cluster, f"soak-{index}", DISK_SIZE) for index in range(DISK_COUNT)]
         samples = run_load(cluster, writers, arguments)
         for writer in writers:

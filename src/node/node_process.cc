@@ -72,6 +72,13 @@ Result<NodeOptions> make_node_options(const ClusterConfig& config, const NodeCon
   NodeOptions options{.cluster_id = config.cluster_id,
                       .record = make_node_record(node, capacity_bytes),
                       .object_cache_bytes = config.cache_bytes};
+  // The caches of pages follow a small cache_size.
+  uint64_t& index_cache_bytes = options.store.local_store.index_cache_bytes;
+  index_cache_bytes = 2 * std::min(index_cache_bytes / 2, config.cache_bytes);
+  options.disk.history_cache_bytes =
+      std::min(options.disk.history_cache_bytes, config.cache_bytes / 2);
+  options.control.history_cache_bytes =
+      std::min(options.control.history_cache_bytes, config.cache_bytes / 2);
   options.log.directory = node.get_log_directory();
   options.log.capacity_bytes =
       std::clamp(capacity_bytes / 2, min_log_capacity_bytes, options.log.capacity_bytes);
