@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/safety_rule.h"
+#include "runtime/combinators.h"
 #include "runtime/cross_thread.h"
 #include "store/placement/record_key.h"
 
@@ -12,6 +13,8 @@ namespace {
 
 // A range of partitions is swept with a second set of filters. It ends once they have this size.
 constexpr uint64_t range_filter_bytes = mebibyte;
+// A step of a scan reads few pages, so one scan alone would follow the latency of the device.
+constexpr size_t concurrent_scan_count = 8;
 // A checkpoint rewrites the pack table. It bounds what a restart repeats.
 constexpr uint64_t checkpoints_per_sweep = 16;
 constexpr uint64_t min_objects_per_checkpoint = 1'000'000;
@@ -65,14 +68,38 @@ Task<Status> Sweeper::sweep_range(std::shared_ptr<const Subscription> subscripti
     result.swept_partitions.set(partition);
   }
   MarkFilters found_marks = co_await allocate_filters(std::move(block_counts));
+  // The key count is a multiple of 2^52, but may be 2^64.
+  const uint64_t part_size = (range.last_key - range.first_key) / concurrent_scan_count + 1;
+  const auto sweep_part = [&](size_t index) {
+    const uint64_t first_key = range.first_key + index * part_size;
+    return sweep_keys(*subscription, {first_key, first_key + part_size - 1}, first, found_marks,
+                      result);
+  };
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await for_each_concurrently(concurrent_scan_count, concurrent_scan_count, sweep_part));
+  // A mark without an object leaves, in 99 of 100 cases, a bit that no found object sets.
+  result.intact_partitions |=
+      co_await run_in_worker([subscription, first, found = std::move(found_marks)] {
+        PartitionSet partitions;
+        for (size_t index = 0; index < found.size(); ++index) {
+          partitions[first + index] = found[index] == subscription->filters[first + index];
+        }
+        return partitions;
+      });
+  co_return Status();
+}
+
+Task<Status> Sweeper::sweep_keys(const Subscription& subscription, KeyRange range,
+                                 PartitionIndex first_partition, MarkFilters& found_marks,
+                                 SweepResult& result) {
   for (std::optional<uint64_t> key = range.first_key; key;) {
     co_await yield_if_due(Priority::marking);
     VARVE_CO_ASSIGN_OR_RETURN(IndexScan scan, co_await index_.scan({*key, range.last_key}));
-    VARVE_CO_RETURN_IF_ERROR(saved_marks_.get_complete_subscription(subscription->epoch));
+    VARVE_CO_RETURN_IF_ERROR(saved_marks_.get_complete_subscription(subscription.epoch));
     supersede_older_copies(scan.entries);
     std::erase_if(scan.entries, [](const auto& entry) { return is_fragment_key(entry.hash); });
     const std::vector<Location> garbage =
-        select_garbage(*subscription, scan.entries, first, found_marks);
+        select_garbage(subscription, scan.entries, first_partition, found_marks);
     // After a suspension here, a probe could have found an object present whose mark was checked.
     if (!is_rule_enforced("store.condemn_atomically")) co_await sleep_for(1ms);
     for (const Location& location : garbage) {
@@ -83,15 +110,6 @@ Task<Status> Sweeper::sweep_range(std::shared_ptr<const Subscription> subscripti
     result.retained_count += scan.entries.size() - garbage.size();
     key = scan.next_key;
   }
-  // A mark without an object leaves, in 99 of 100 cases, a bit that no found object sets.
-  result.intact_partitions |=
-      co_await run_in_worker([subscription, first, found = std::move(found_marks)] {
-        PartitionSet partitions;
-        for (size_t index = 0; index < found.size(); ++index) {
-          partitions[first + index] = found[index] == subscription->filters[first + index];
-        }
-        return partitions;
-      });
   co_return Status();
 }
 

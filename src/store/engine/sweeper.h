@@ -16,6 +16,9 @@ class Sweeper {
  private:
   Task<Status> sweep_range(std::shared_ptr<const Subscription> subscription, KeyRange range,
                            SweepResult& result);
+  Task<Status> sweep_keys(const Subscription& subscription, KeyRange range,
+                          PartitionIndex first_partition, MarkFilters& found_marks,
+                          SweepResult& result);
   // Returns the locations of entries that are garbage, and adds the marks of the others to
   // found_marks, which starts at first_partition.
   std::vector<Location> select_garbage(const Subscription& subscription,

@@ -136,7 +136,19 @@ Task<Result<PackReader::Objects>> PackReader::read_objects(std::span<const Index
       plan_reads(entries, indexes, std::min(options_.max_io_size, step_size),
                  priority == Priority::repair ? max_repair_read_gap : max_read_gap);
   Objects objects(entries.size());
-  for (std::span<const RangeRead> rest = ranges; !rest.empty();) {
+  std::span<const RangeRead> rest = ranges;
+  // A walk asks for a few small pages at a time, and one step per request would allow only tens of
+  // requests per second. So its reads are bounded in number instead.
+  if (priority == Priority::marking) {
+    const auto read_in_slot = [&](size_t index) -> Task<Status> {
+      const Semaphore::Permit slot = co_await marking_read_slots_.acquire();
+      co_return co_await read_range(ranges[index], entries, verification, objects);
+    };
+    VARVE_CO_RETURN_IF_ERROR(
+        co_await for_each_concurrently(ranges.size(), max_marking_read_count, read_in_slot));
+    rest = {};
+  }
+  while (!rest.empty()) {
     size_t count = 0;
     uint64_t cost_bytes = 0;
     uint64_t record_bytes = 0;

@@ -34,6 +34,8 @@ class PackReader {
   void close_file(PackId pack_id) { open_files_.erase(pack_id); }
 
  private:
+  static constexpr size_t max_marking_read_count = 8;
+
   struct OpenFile : ListHook {
     PackId pack_id{};
     std::shared_ptr<File> file;
@@ -63,6 +65,7 @@ class PackReader {
   Semaphore device_slots_;
   IntrusiveList<OpenFile> use_order_;
   absl::node_hash_map<PackId, OpenFile> open_files_;
+  Semaphore marking_read_slots_{max_marking_read_count};
 };
 
 // Removes and returns a prefix of entries, not empty, whose records have about max_bytes.
