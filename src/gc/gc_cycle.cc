@@ -3,6 +3,7 @@
 #include "base/safety_rule.h"
 #include "gc/damage_report.h"
 #include "gc/gc_protocol.h"
+#include "gc/owner_lookup.h"
 #include "gc/task_dispatcher.h"
 #include "gc/work_records.h"
 
@@ -73,6 +74,8 @@ Task<Status> GcCycle::sweep_nodes() {
   GcJobRequest request;
   request.set_epoch(summary_.epoch());
   request.set_is_thorough(cycle_.is_thorough());
+  VARVE_CO_ASSIGN_OR_RETURN(const store::PartitionSet pending_partitions,
+                            co_await list_pending_partitions(context_.meta));
   std::map<NodeId, GcSweepResponse> responses;
   std::map<NodeId, MonotonicTime> deferral_times;
   const auto sweep_node = [&](NodeId id, std::string address) -> Task<Result<bool>> {
@@ -107,9 +110,14 @@ Task<Status> GcCycle::sweep_nodes() {
     swept_partitions |= to_partition_set(response.swept_partitions());
     intact_partitions |= to_partition_set(response.intact_partitions());
   }
-  PartitionList& suspects = *writer_.get_record().mutable_damage()->mutable_suspect_partitions();
-  suspects =
-      to_partition_list(to_partition_set(suspects) | (swept_partitions & ~intact_partitions));
+  // While objects are being copied, every holder may lack some. Checking such partitions would cost
+  // a lookup for each of their references, so a later sweep decides.
+  const store::PartitionSet incomplete_partitions = swept_partitions & ~intact_partitions;
+  GcDamageReport& damage = *writer_.get_record().mutable_damage();
+  damage.set_has_undecided_partitions((incomplete_partitions & pending_partitions).any());
+  *damage.mutable_suspect_partitions() =
+      to_partition_list(to_partition_set(damage.suspect_partitions()) |
+                        (incomplete_partitions & ~pending_partitions));
   co_return Status();
 }
 

@@ -70,6 +70,7 @@ Task<Result<std::string_view>> GcScheduler::find_reason(const GcCycleRecord& rec
   const GcSummary& summary = record.has_last_summary() ? record.last_summary() : initial_summary_;
   const GcBaseline baseline{get_age(context_, summary.end_time_ns()), summary, record.damage()};
   const bool has_lost_copies =
+      record.damage().has_undecided_partitions() ||
       std::ranges::any_of(placement_.get_table()->entries, [&](const store::PartitionEntry& entry) {
         return get_value(std::max(entry.loss_version, entry.restart_version)) >
                summary.table_version();

@@ -3,6 +3,8 @@
 #include "base/encoding.h"
 #include "base/slices.h"
 #include "gc/gc_protocol.h"
+#include "meta/transactions.h"
+#include "store/placement/partition_inventory.h"
 
 namespace varve::gc {
 
@@ -68,6 +70,23 @@ Task<Result<store::PartitionTable>> read_partition_table(meta::MetaStore& meta) 
   VARVE_CO_ASSIGN_OR_RETURN(const meta::KeyValue entry,
                             co_await meta.get(store::partition_table_key));
   co_return store::PartitionTable::parse(entry);
+}
+
+Task<Result<store::PartitionSet>> list_pending_partitions(meta::MetaStore& meta) {
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const auto records,
+      co_await meta::list_messages<store::InventoryRecord>(meta, store::inventory_key_prefix));
+  VARVE_CO_ASSIGN_OR_RETURN(const auto table, co_await read_partition_table(meta));
+  store::PartitionSet partitions;
+  for (const store::InventoryRecord& record : records) {
+    const NodeId id{record.node_id()};
+    if (!table.members.contains(id)) continue;
+    VARVE_CO_ASSIGN_OR_RETURN(const auto inventory, store::parse_inventory(record));
+    for (const auto& [partition, entry] : inventory) {
+      if (entry.is_pending(table.entries[partition], id)) partitions.set(partition);
+    }
+  }
+  co_return partitions;
 }
 
 }  // namespace varve::gc

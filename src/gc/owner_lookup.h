@@ -21,4 +21,7 @@ Task<std::vector<bool>> find_stored_objects(meta::NodeContext context,
 // A plain read, so the result is a hint.
 Task<Result<store::PartitionTable>> read_partition_table(meta::MetaStore& meta);
 
+// Returns the partitions with outstanding repair, rebalancing or handoff.
+Task<Result<store::PartitionSet>> list_pending_partitions(meta::MetaStore& meta);
+
 }  // namespace varve::gc

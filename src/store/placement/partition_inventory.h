@@ -25,6 +25,15 @@ struct InventoryEntry {
   bool has_unrecorded_restart(const PartitionEntry& entry) const {
     return restart_version != TableVersion{} && restart_version >= entry.restart_version;
   }
+  // After a loss or a restart, any holder may have objects that are left with fewer than three
+  // copies.
+  bool is_damaged(const PartitionEntry& entry) const {
+    return has_unrecorded_loss(entry) || has_unrecorded_restart(entry) || needs_repair(entry);
+  }
+  // The node, whose id is given, has work left in the partition.
+  bool is_pending(const PartitionEntry& entry, NodeId id) const {
+    return is_damaged(entry) || needs_synchronization(entry) || !entry.has_owner(id);
+  }
 
   TableVersion synchronized_version{};
   TableVersion loss_version{};

@@ -71,14 +71,8 @@ class StatusBuilder {
   bool add_inventory_entry(NodeId id, PartitionIndex partition,
                            const InventoryEntry& inventory_entry) {
     const PartitionEntry& entry = table_.entries[partition];
-    // After a loss or a restart, any holder may have objects that are left with fewer than three
-    // copies.
-    const bool is_damaged = inventory_entry.has_unrecorded_loss(entry) ||
-                            inventory_entry.has_unrecorded_restart(entry) ||
-                            inventory_entry.needs_repair(entry);
-    const bool is_pending =
-        is_damaged || inventory_entry.needs_synchronization(entry) || !entry.has_owner(id);
-    if (is_damaged) is_under_replicated_.set(partition);
+    const bool is_pending = inventory_entry.is_pending(entry, id);
+    if (inventory_entry.is_damaged(entry)) is_under_replicated_.set(partition);
     if (is_pending) is_pending_.set(partition);
     return is_pending;
   }
