@@ -36,9 +36,13 @@ Task<Status> collect_garbage(meta::NodeContext context, uint64_t nonce,
   VARVE_CO_ASSIGN_OR_RETURN(const gc::GcCycleRecord record,
                             co_await wait_for_cycle(context, nonce, gc::RequestKind::collection,
                                                     std::move(find_controller)));
-  response.set_reclaimed_bytes(record.last_summary().reclaimed_bytes());
-  *response.mutable_warnings() = record.last_summary().warnings();
-  co_return gc::get_failure(record);
+  VARVE_CO_RETURN_IF_ERROR(gc::get_failure(record));
+  gc::GcSummary summary = record.last_summary();
+  VARVE_CO_ASSIGN_OR_RETURN(const uint64_t reclaimed_bytes,
+                            co_await gc::compact_nodes(context, summary));
+  response.set_reclaimed_bytes(reclaimed_bytes);
+  *response.mutable_warnings() = summary.warnings();
+  co_return Status();
 }
 
 Task<Status> check_references(meta::NodeContext context, uint64_t nonce,

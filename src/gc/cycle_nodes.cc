@@ -4,6 +4,11 @@
 
 namespace varve::gc {
 
+namespace {
+// An undisturbed cycle takes at most this many times as long as its marks at max_marks_per_second.
+constexpr uint64_t max_slowdown = 40;
+}  // namespace
+
 StoreAddresses list_store_addresses(const meta::Membership& membership) {
   StoreAddresses addresses;
   for (const auto& [id, record] : membership.get_nodes()) {
@@ -27,14 +32,23 @@ CycleNodes::CycleNodes(meta::NodeContext context, const GcOptions& options, GcSu
 
 bool CycleNodes::has_timed_out(NodeId id, MonotonicTime failure_time) const {
   const meta::NodeRecord* node = context_.membership.find_node(id);
-  const Duration timeout = std::clamp((failure_time - start_time_) / 4, options_.min_node_timeout,
-                                      options_.max_node_timeout);
+  // Outages add to a cycle's age, but not to the cost of the next one, which waiting delays.
+  const Duration max_age =
+      1ms *
+      static_cast<int64_t>(1000 * max_slowdown * summary_.reference_count() /
+                           std::max<size_t>(addresses_.size(), 1) / options_.max_marks_per_second);
+  const Duration timeout = std::clamp(std::min(failure_time - start_time_, max_age) / 4,
+                                      options_.min_node_timeout, options_.max_node_timeout);
   return node == nullptr || node->state() == meta::NODE_STATE_LOST ||
          context_.runtime.get_monotonic_time() >= failure_time + timeout;
 }
 
 void CycleNodes::exclude_node(NodeId id, const Status& cause) {
-  summary_.add_warnings(fmt::format("node {} kept its garbage: {}", id, cause));
+  const std::string prefix = fmt::format("node {} kept its garbage: ", id);
+  const auto has_prefix = [&](const std::string& warning) { return warning.starts_with(prefix); };
+  if (std::ranges::none_of(summary_.warnings(), has_prefix)) {
+    summary_.add_warnings(fmt::format("{}{}", prefix, cause));
+  }
   addresses_.erase(id);
 }
 

@@ -31,11 +31,10 @@ void report_summary(const GcSummary& summary, const GcStatus& status) {
       .Set(end_time / 1.0s);
   spdlog::info(
       "gc cycle ended gc_epoch={} references={} deleted_bytes={} duration_ms={} expiry_ms={} "
-      "mark_ms={} sweep_ms={} compaction_ms={} warnings={}",
+      "mark_ms={} sweep_ms={} warnings={}",
       summary.epoch(), summary.reference_count(), summary.deleted_bytes(), duration / 1ms,
       status.get_milliseconds(GcPhase::expiring), status.get_milliseconds(GcPhase::marking),
-      status.get_milliseconds(GcPhase::sweeping), status.get_milliseconds(GcPhase::compacting),
-      fmt::join(summary.warnings(), "; "));
+      status.get_milliseconds(GcPhase::sweeping), fmt::join(summary.warnings(), "; "));
 }
 
 }  // namespace
@@ -132,7 +131,6 @@ Task<Status> GcCoordinator::finish_cycle(CycleRecordWriter& writer) {
     VARVE_CO_ASSIGN_OR_RETURN(const auto table, co_await read_partition_table(context_.meta));
     if (!table.groups.empty()) VARVE_CO_RETURN_IF_ERROR(co_await cycle.collect_stripes());
   }
-  if (record.open_cycle().is_thorough()) VARVE_CO_RETURN_IF_ERROR(co_await cycle.compact_nodes());
 
   GcSummary summary = cycle.get_summary();
   const GcEpoch epoch{summary.epoch()};

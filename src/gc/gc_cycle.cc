@@ -141,19 +141,4 @@ Task<Status> GcCycle::collect_stripes() {
   co_return co_await nodes_.run_on_nodes(collect_on_node);
 }
 
-Task<Status> GcCycle::compact_nodes() {
-  status_.set_phase(GcPhase::compacting, context_.runtime.get_monotonic_time());
-  GcJobRequest request;
-  request.set_epoch(summary_.epoch());
-  const auto compact_node = [&](NodeId /*id*/, std::string address) -> Task<Result<bool>> {
-    VARVE_CO_ASSIGN_OR_RETURN(
-        const auto response,
-        co_await context_.rpc.call_with_message<GcCompactResponse>(
-            std::move(address), compact_method, request, options_.request_timeout));
-    summary_.set_reclaimed_bytes(summary_.reclaimed_bytes() + response.reclaimed_bytes());
-    co_return response.is_finished();
-  };
-  co_return co_await nodes_.run_on_nodes(compact_node);
-}
-
 }  // namespace varve::gc

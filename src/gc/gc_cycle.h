@@ -22,8 +22,6 @@ class GcCycle {
   Task<Status> sweep_nodes();
   // Follows the sweep.
   Task<Status> collect_stripes();
-  // Waits until the nodes have reclaimed nearly all of the garbage.
-  Task<Status> compact_nodes();
   const GcSummary& get_summary() const { return summary_; }
 
  private:

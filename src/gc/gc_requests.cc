@@ -1,6 +1,8 @@
 #include "gc/gc_requests.h"
 
+#include "gc/cycle_nodes.h"
 #include "gc/cycle_record.h"
+#include "gc/gc_protocol.h"
 #include "meta/prefix_watcher.h"
 #include "runtime/combinators.h"
 #include "runtime/runtime.h"
@@ -82,6 +84,24 @@ Task<Result<GcCycleRecord>> request_cycle(meta::MetaStore& meta, RequestKind kin
     failed_poll_count = is_active ? 0 : failed_poll_count + 1;
   }
   co_return absl::UnavailableError("no controller is active; the cycle continues when one is");
+}
+
+Task<Result<uint64_t>> compact_nodes(meta::NodeContext context, GcSummary& summary) {
+  const GcOptions options;
+  GcJobRequest request;
+  request.set_epoch(summary.epoch());
+  uint64_t reclaimed_bytes = 0;
+  const auto compact_node = [&](NodeId /*id*/, std::string address) -> Task<Result<bool>> {
+    VARVE_CO_ASSIGN_OR_RETURN(
+        const auto response,
+        co_await context.rpc.call_with_message<GcCompactResponse>(
+            std::move(address), compact_method, request, options.request_timeout));
+    reclaimed_bytes += response.reclaimed_bytes();
+    co_return response.is_finished();
+  };
+  CycleNodes nodes(context, options, summary);
+  VARVE_CO_RETURN_IF_ERROR(co_await nodes.run_on_nodes(compact_node));
+  co_return reclaimed_bytes;
 }
 
 }  // namespace varve::gc

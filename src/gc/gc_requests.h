@@ -3,7 +3,7 @@
 #include <functional>
 
 #include "gc/gc_records.pb.h"
-#include "meta/meta_store.h"
+#include "meta/node_context.h"
 
 // An administrator's requests for a cycle. They are keys in etcd, so any node can accept one, and
 // it outlives the controller that serves it.
@@ -12,7 +12,7 @@ namespace varve::gc {
 inline constexpr const char* request_key_prefix = "gc/requests/";
 
 enum class RequestKind {
-  collection,  // Expire, mark, sweep and compact.
+  collection,  // Expire, mark and sweep.
   check,       // Check that every referenced object exists.
 };
 
@@ -28,6 +28,10 @@ bool has_new_request(const GcRequests& requests, const GcCycleRecord& record);
 // A call that repeats the last nonce, unless that is zero, waits for the same cycle.
 Task<Result<GcCycleRecord>> request_cycle(meta::MetaStore& meta, RequestKind kind, uint64_t nonce,
                                           std::function<Task<bool>()> is_controller_active);
+
+// Waits until the nodes have reclaimed nearly all of the garbage that the cycle of summary has
+// swept, and returns its bytes. It adds to the warnings. Later cycles do not wait for it.
+Task<Result<uint64_t>> compact_nodes(meta::NodeContext context, GcSummary& summary);
 
 inline Status get_failure(const GcCycleRecord& record) {
   return {static_cast<StatusCode>(record.failure().code()), record.failure().message()};

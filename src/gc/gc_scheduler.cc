@@ -87,7 +87,10 @@ Task<Result<std::string_view>> GcScheduler::find_reason(const GcCycleRecord& rec
                                  end_time + pause_per_estimate_duration * (end_time - start_time));
   if (is_damage(estimate.status())) co_return "damage";
   VARVE_CO_RETURN_IF_ERROR(estimate);
-  co_return find_estimated_reason(options_, baseline, *estimate);
+  const std::string_view estimated_reason = find_estimated_reason(options_, baseline, *estimate);
+  // The pause bounds the cost of the estimates that start no cycle.
+  if (!estimated_reason.empty()) next_estimate_time_ = end_time;
+  co_return estimated_reason;
 }
 
 }  // namespace varve::gc

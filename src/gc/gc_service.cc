@@ -51,6 +51,8 @@ GcService::GcService(meta::NodeContext context, rpc::RpcServer& server,
   register_method(server, compact_method, *this, &GcService::poll_compaction);
   register_method(server, find_stored_method, *this, &GcService::find_stored);
   register_method(server, find_unmarked_method, *this, &GcService::find_unmarked);
+  // The previous process may have ended between a sweep and the end of its compaction.
+  local_store_.request_cleanup();
 }
 
 Task<Result<GcUsage>> GcService::get_usage(GcUsageRequest request) {
@@ -138,7 +140,9 @@ Task<Result<GcStripeResponse>> GcService::poll_stripe_collection(GcJobRequest re
 }
 
 Task<Result<GcCompactResponse>> GcService::poll_compaction(GcJobRequest request) {
-  return compaction_job_.poll(request.epoch(), compact_store());
+  // Requests for different cycles would keep replacing each other's jobs.
+  compaction_epoch_ = std::max(compaction_epoch_, request.epoch());
+  return compaction_job_.poll(compaction_epoch_, compact_store());
 }
 
 Task<Result<GcLookupResponse>> GcService::find_stored(GcLookup lookup) {
@@ -163,11 +167,14 @@ Task<Result<GcLookupResponse>> GcService::find_unmarked(GcLookup lookup) {
 
 Task<Result<GcSweepResponse>> GcService::sweep_store(GcJobRequest request) {
   const GcEpoch epoch{request.epoch()};
+  if (request.is_thorough() && thorough_sweep_.epoch < epoch) {
+    thorough_sweep_ = {epoch, local_store_.get_reclaimed_bytes()};
+  }
   VARVE_CO_ASSIGN_OR_RETURN(const store::PartitionSet deferred_partitions,
                             co_await store_node_.list_unmerged_partitions(epoch));
   VARVE_CO_ASSIGN_OR_RETURN(const store::SweepResult result,
                             co_await local_store_.sweep(epoch, deferred_partitions));
-  if (!request.is_thorough()) local_store_.request_cleanup();
+  local_store_.request_cleanup();
   GcSweepResponse response;
   response.set_retained_count(result.retained_count);
   response.set_deleted_count(result.deleted_count);
@@ -202,9 +209,10 @@ Task<Result<GcStripeResponse>> GcService::collect_stripes(GcJobRequest request) 
 }
 
 Task<Result<GcCompactResponse>> GcService::compact_store() {
-  VARVE_CO_ASSIGN_OR_RETURN(const store::CompactionResult result, co_await local_store_.compact());
+  VARVE_CO_RETURN_IF_ERROR(co_await local_store_.compact());
   GcCompactResponse response;
-  response.set_reclaimed_bytes(subtract_saturating(result.deleted_bytes, result.copied_bytes));
+  response.set_reclaimed_bytes(local_store_.get_reclaimed_bytes() -
+                               thorough_sweep_.initial_reclaimed_bytes);
   co_return response;
 }
 

@@ -48,6 +48,11 @@ class GcService {
     uint64_t cursor = 0;
   } stripe_progress_;
   PolledJob<GcCompactResponse> compaction_job_;
+  uint64_t compaction_epoch_ = 0;
+  struct {
+    GcEpoch epoch{};
+    uint64_t initial_reclaimed_bytes = 0;
+  } thorough_sweep_;
 };
 
 }  // namespace varve::gc

@@ -74,7 +74,7 @@ Hash GcCluster::find_first_chunk(size_t disk_id) {
 }
 
 void GcCluster::drop_all_copies(const Hash& hash) {
-  for (const NodeId id : get_store_ids()) {
+  for (const NodeId id : get_running_store_ids()) {
     store::LocalStore& local_store = *find_store(id);
     EXPECT_OK(run(get_store_node(id).call(local_store.drop({hash}, local_store.get_epoch()))));
   }

@@ -50,7 +50,8 @@ TEST_F(GcCoordinatorTest, SweepsTheGarbageAndInTheEndEverything) {
 
   while (!disks.empty()) ASSERT_OK(call(delete_disk(disks.begin()->first)));
   start_controller();
-  EXPECT_GT(call(request(RequestKind::collection)).value().last_summary().reclaimed_bytes(), 0);
+  GcSummary last_summary = call(request(RequestKind::collection)).value().last_summary();
+  EXPECT_GT(call(compact_nodes(get_client_node().get_context(), last_summary)).value(), 0);
   EXPECT_EQ(count_all_copies(), 0);
   run_for(1s);
   EXPECT_THAT(call(get_client_node().get_context().meta.list("gc/work/"))->entries, ElementsAre());
@@ -150,6 +151,25 @@ TEST_F(GcCoordinatorTest, ScheduledCyclesFindAMissingBlock) {
   run_for(80s);
   ASSERT_EQ(read_record().damage().disks_size(), 1);
   EXPECT_EQ(read_record().damage().disks(0).name(), "heads/2");
+}
+
+TEST_F(GcCoordinatorTest, APartitionIsCheckedOnlyAfterItsHandoff) {
+  for (const uint32_t id : {2, 3}) get_store_host(NodeId{id}).kill();
+  add_full_disk(200);
+  const store::PartitionTable table = read_table();
+  const auto state = disks.rbegin()->second->get_state(SequenceNumber{1});
+  for (uint64_t block = 0; block < 200; ++block) {
+    const Hash& hash = state.blocks.at(block);
+    if (table.get_entry(hash).has_owner(NodeId{2})) drop_all_copies(hash);
+  }
+  ASSERT_OK(run_cycle());
+  EXPECT_THAT(read_record().damage().suspect_partitions(), ElementsAre());
+  EXPECT_TRUE(read_record().damage().has_undecided_partitions());
+
+  for (const uint32_t id : {2, 3}) ASSERT_OK(restart_node(NodeId{id}));
+  start_controller();
+  run_for(3min);
+  EXPECT_EQ(read_record().damage().disks_size(), 1);
 }
 
 TEST_F(GcCoordinatorTest, ARequestOutlivesItsControllerAndConcurrentOnesShareACycle) {

@@ -73,6 +73,7 @@ Task<Result<CompactionResult>> Compactor::compact(CompactionGoal goal) {
   initial_live_bytes_ = space_.get_usage().live_bytes;
   CompactionResult result;
   Status status = co_await compact_packs(goal, result);
+  reclaimed_bytes_ += subtract_saturating(result.deleted_bytes, result.copied_bytes);
   status.Update(ignore_full_device(co_await index_.purge_dead_entries()));
   status.Update(ignore_full_device(co_await table_.save()));
   index_.resume_after_freeing_space();

@@ -39,6 +39,7 @@ class Compactor {
         device_(device) {}
 
   Task<Result<CompactionResult>> compact(CompactionGoal goal);
+  uint64_t get_reclaimed_bytes() const { return reclaimed_bytes_; }
   // Closes the open packs if one has a deleted object.
   Task<Status> close_pack_with_garbage();
   void add_dropped_record(const IndexEntry& entry) { puncher_.add_deleted_record(entry); }
@@ -65,6 +66,7 @@ class Compactor {
   DeviceScheduler& device_;
   HolePuncher puncher_{files_, table_};
   uint64_t initial_live_bytes_ = 0;  // Of the running compaction.
+  uint64_t reclaimed_bytes_ = 0;
   prometheus::Counter& copied_bytes_ = get_counter("varve_store_compaction_copied_bytes_total",
                                                    "Bytes that compaction has written again.");
   Semaphore run_mutex_{1};

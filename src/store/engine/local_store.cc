@@ -562,6 +562,10 @@ void LocalStore::request_cleanup() {
   components_->has_cleanup_request.notify_all();
 }
 
+uint64_t LocalStore::get_reclaimed_bytes() const {
+  return components_->compactor.get_reclaimed_bytes();
+}
+
 Task<Result<CompactionResult>> LocalStore::compact(CompactionGoal goal) {
   components_->is_cleanup_due = false;
   co_return co_await components_->run_to_completion(components_->compactor.compact(goal));

@@ -125,6 +125,8 @@ class LocalStore {
   Task<Result<SweepResult>> sweep(GcEpoch epoch, PartitionSet deferred_partitions = {});
   // Starts a compaction in the background, without waiting for cleanup_delay.
   void request_cleanup();
+  // The net bytes that the finished compactions of this process have freed.
+  uint64_t get_reclaimed_bytes() const;
   // Reclaims the space of deleted objects, also on a device that has no free space.
   Task<Result<CompactionResult>> compact(CompactionGoal goal = CompactionGoal::thorough);
 

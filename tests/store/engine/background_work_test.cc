@@ -43,6 +43,21 @@ TEST_F(BackgroundWorkTest, ScrubYieldsToClientRequestsForTheBusyPeriod) {
   EXPECT_LT(measure_duration(store->scrub(gibibyte)), 2 * idle_duration);
 }
 
+TEST_F(BackgroundWorkTest, SmallReadsOfMarkingDoNotPauseForClients) {
+  const auto read_one_by_one = [&](Priority priority) -> Task<Status> {
+    for (const Hash& hash : get_numbered_hashes(make_number_range(0, 100))) {
+      std::vector<Hash> hashes{hash};
+      VARVE_CO_RETURN_IF_ERROR(
+          co_await store->get(std::move(hashes), Verification::checksum, priority));
+    }
+    co_return Status();
+  };
+  const Duration idle_duration = measure_duration(read_one_by_one(Priority::marking));
+  is_log_busy = true;
+  EXPECT_LT(measure_duration(read_one_by_one(Priority::marking)), 2 * idle_duration);
+  EXPECT_GT(measure_duration(read_one_by_one(Priority::scrub)), 4 * idle_duration);
+}
+
 TEST_F(BackgroundWorkTest, CompactionYieldsToTheLogAndKeepsEveryObject) {
   ASSERT_OK(sweep(make_number_range(0, 1000, 2)));
   const Duration idle_duration = measure_duration(store->compact());
