@@ -23,7 +23,8 @@ node that restarted skipped it. Under faults that recur faster than a cycle ends
 - Saving the Bloom filters instead of the marks was rejected on paper: they are 26 GB per node at full scale, and each task
   changes all of their pages.
 - A step waits for a failed node for a quarter of the cycle's age, within 2 s and 30 min. In the simulator a half made cycles
-  too long, and an eighth left out nodes that were only restarting.
+  too long, and an eighth left out nodes that were only restarting. The age counts only up to a bound that follows the
+  number of references, since outages otherwise lengthen every later wait.
 
 ## Rollbacks
 
@@ -40,8 +41,8 @@ rollbacks. Its counterexamples showed that a peer must publish its own count bef
 
 Repair compares the copies that exist, so an object without any went unnoticed. A lookup for each reference would cost far more
 than the cycle. Instead the sweep inserts the marked objects that it finds into a second filter. If that lacks a bit of the first,
-the node lacks a marked object of that partition. If no node has them all, the next cycle looks up each reference into that
-partition, and names the disks. `cluster scrub` has a cycle do so for all partitions.
+the node lacks a marked object of that partition. If no node has them all and no repair is pending there, the next cycle looks up
+each reference into that partition, and names the disks. `cluster scrub` has a cycle do so for all partitions.
 
 ## Idle disks and full clusters
 
@@ -51,3 +52,32 @@ partition, and names the disks. `cluster scrub` has a cycle do so for all partit
 - A trim needs no block, so a full cluster accepts it, from the reserve for folds.
 - `disk delete` no longer needs a fold: the deleted disk keeps its owner until there is space. A purge or an undelete before
   then fences that owner's stream.
+
+## Measurements
+
+Five rented 8-core machines with TLS held 102 M small blocks, 61 M copies each, and took 7,500 writes/s each, nine in ten of them
+duplicates. Each row is one cycle. `bench/collection` does the same on one machine.
+
+| | marking | sweep | until the sweep ended |
+|---|---|---|---|
+| no faults | 34 s | 38 s | 73 s |
+| the controller and another node killed twice each, 15 s apart | | | 139 s, or 1.9 times |
+
+In the second, two restarted nodes kept the garbage of 735 and 2,151 of their 2,458 partitions, because their peers had not finished
+comparing. In the simulator, `GcRestartTest` requires eight such cycles in a row to stay within twice the quiet time.
+
+## The run that filled its cluster
+
+The scripts of [seed 1824245820](independent-check.md#recorded-runs) were not kept, so the run was rebuilt from its description: seven
+servers with 8 GiB, 14,700 requests/s, and the same counts of faults. **It has not passed on separate machines.**
+
+| attempt | result | finding |
+|---|---|---|
+| 1 | stopped at 320 s, filling | Cycles waited for failed nodes in one step after another. |
+| 2 | full at 364 s | The load stored 130 MB/s, against about 90 in the original, and rollbacks kept two nodes down for too long. Both were corrected. |
+| 3 | stopped at 340 s, nearly full | Marking read through the device scheduler, one small request per step, and a cycle took minutes. Its reads are now bounded in number instead. |
+| 4 | full at 366 s | Cycles took 30 to 100 s, much of it waiting for the compaction of `cluster gc` and for restarted nodes. Repair copied 5 GB in 100 s. |
+
+Since then the command, not the cycle, waits for that compaction, the waits have their bound, and partitions under repair are not
+looked up. Release 0.1.0 ran beside attempt 3 and was only half full when it was stopped at 400 s. So the rebuilt run does not
+reproduce the original failure, and where a cycle takes seconds, starting over did better than resuming did at that time.
