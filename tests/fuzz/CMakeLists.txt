@@ -1,5 +1,5 @@
 # Each <name>_fuzzer.cc is a libFuzzer target, with optional seed inputs in seeds/<name>/.
-# ctest gives each a short run with a fixed seed. For a long run, see docs/fuzzing.md.
+# ctest gives each a short run with a fixed seed. For a long run, see docs/testing.md.
 if(NOT VARVE_SANITIZE)
   return()
 endif()
