@@ -127,6 +127,9 @@ Task<> MarkFile::run_writes() {
 }
 
 Task<Status> MarkFile::write_frames(std::deque<ByteWriter> payloads) {
+  // An end marker would otherwise take the place of marks whose write has failed.
+  if (is_rule_enforced("store.failed_write_ends_marks"))
+    VARVE_CO_RETURN_IF_ERROR(files_.get_device_status());
   if (!file_) {
     VARVE_CO_ASSIGN_OR_RETURN(file_, co_await files_.create_file(FileKind::marks, file_number_));
   }

@@ -193,6 +193,22 @@ TEST(SavedMarksTest, RefusesTheEndMarkerOfATaskThatBeganBeforeARestart) {
   });
 }
 
+TEST(SavedMarksTest, SavesNoEndMarkerAfterAFailedWrite) {
+  expect_mark_rule("store.failed_write_ends_marks", [](MarkScenario& scenario) {
+    VARVE_RETURN_IF_ERROR(scenario.run_task(1));
+    const SubscriptionId id = scenario.subscribe()->id;
+    VARVE_RETURN_IF_ERROR(scenario.add_marks(id, {2}));
+    for (const double error_probability : {1.0, 0.0}) {
+      scenario.host.get_disk().get_options().write_error_probability = error_probability;
+      EXPECT_FALSE(scenario.finish_task(id, 2).ok());
+    }
+    VARVE_RETURN_IF_ERROR(scenario.restart_after_power_loss());
+    VARVE_RETURN_IF_ERROR(scenario.run_task(2));
+    VARVE_RETURN_IF_ERROR(scenario.complete_and_sweep({MarkTaskId{1}, MarkTaskId{2}}));
+    return scenario.verify_present({1, 2});
+  });
+}
+
 TEST(SavedMarksTest, DiscardsTheEndMarkersThatFollowDamagedMarks) {
   expect_mark_rule("store.truncate_damaged_marks", [](MarkScenario& scenario) {
     // The second frame has the marks of both tasks, and the third the end marker of task 2.
