@@ -22,6 +22,18 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
 
 ## Stripes
 
+- `erasure_coding` is off by default until 5,000 fresh simulator seeds with stripes all pass; [three failed](stripes-measurements.md#checks)
+  in the last run. To turn it on, change `has_erasure_coding` in `cluster_config.h`; the cluster tests pass either way.
+- Stripes have not run on more than 16 nodes. A put sends look-ups and locators to every node, and a restart lists each of its groups on every node.
+- Locators take 456 bytes per block, so data that compresses 2× is stored 1.92 times on five nodes and 1.62 times at 8+3 (computed), not 1.85 and 1.55.
+  Every owner keeps filters for them.
+- Cold random reads cost more than from copies, and a block whose locator is not cached takes two round trips.
+- Nothing widens a code. Blocks that were written as 2+2 or as copies while a node was down stay so until their stripe is compacted, and copies for ever.
+- While a member of a stripe is down, its blocks are stored again instead of deduplicated, and no stripe is compacted while any node is down but not lost.
+- Retiring twice and at every member, and the second probe of a duplicate, are checked only by `spec/stripe_collection.pml`, not by a simulator test.
+- After more than m fragments are lost, only a scrub makes the health report the missing blocks.
+- The log is not erasure-coded; that was not tried.
+
 ## Gateway
 
 - Its CPU time per write is about half that of af1c1a6, not a third, and large reads cost more than before ([multiplexing](multiplexing.md)).

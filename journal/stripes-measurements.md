@@ -28,3 +28,31 @@ The machine had a load of 35 to 60 on 32 cores, so only CPU time and bytes are u
 - **A wrong guess.** Stored bytes varied between 2,768 and 3,841 MiB for the same data. I suspected abandoned stripes, and then suspicions left from a restart. The
   cause was a collection cycle: a busy node delays the compactor's look-ups on purpose, their hedge timeouts made the whole
   process suspect that node, and `retain` rewrote its stripes' blocks as three copies. Background requests are no longer hedged.
+
+## Sixteen machines
+
+Sixteen rented nodes and four clients, of four cores each, with TLS, a round trip of 2 ms and a `cache_size` of 32 MiB. The layouts alternated, three runs each.
+Ranges are over runs and clients. In the second run of each layout one client started late, so its totals of the first workload are left out.
+
+| | three copies | 8+3 stripes |
+|---|---|---|
+| `fleet`, 2,560 disks, 48,000 writes of 4 KiB per second through gateways: p50 in ms | 8.8 to 14.3 | 9.1 to 14.2 |
+| ... p99 in ms | 23 to 156 | 19 to 62 |
+| ... node µs per write, for 18 s of load | 130 to 144 | 129 to 135 |
+| ... device bytes per client byte | 4.6 to 4.7 | 3.8 |
+| ... stored MiB | 5,610 to 5,720 | 2,860 to 2,880 |
+| sequential writes of unique data, MiB/s per client, near its network's limit | 81 to 121 | 107 to 144 |
+| ... device bytes per client byte | 3.2 to 3.5 | 1.6 to 1.9 |
+| cold 4 KiB reads at QD1, locators mostly cached: p50 in ms | 3.1 to 5.1 | 3.8 to 5.8 |
+| stored bytes per unique byte, with maps | 3.1 to 3.3 | 1.50 to 1.52 |
+
+The CPU time that fewer bytes save goes into the look-ups and the three locators per block.
+
+## Checks
+
+- After two of those 16 nodes were killed and removed, the health was `ok` within 13 s, with 10 GB stored, and a scrub found no object missing.
+  It restored 37 copies. I believe that they were garbage which a concurrent cycle had swept on only some owners, but did not confirm it.
+- `bench/fault_run --erasure-coding --tls` passed in 200 s at 1,200 requests/s.
+- The first 580 simulator seeds found the loss in the handoff that [stripes](stripes.md) describes. Then 5,161 of 5,164 fresh seeds with stripes passed.
+  One lost a block through the saved marks: after a failed write, a node appended a cycle's completion in the place of its marks, restarted, and
+  reported live blocks as unmarked. That is fixed. In the other two the checker rejected a read of valid contents, which the store cannot cause.

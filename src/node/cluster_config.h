@@ -58,7 +58,8 @@ struct ClusterConfig {
   Duration retention = 72h;
   bool allow_purge = false;
   // Stores new blocks in stripes, which take about half the space of three copies. It is off until
-  // stripes have passed the fault runs; see journal/stripes.md.
+  // 5,000 simulator seeds pass with it. Turn it on where space matters more than cold random reads;
+  // see journal/stripes-measurements.md.
   bool has_erasure_coding = false;
   Duration lost_after = 5min;
   Duration gc_interval = 6h;  // An upper bound. Zero turns automatic collection off.
