@@ -8,6 +8,7 @@ import signal
 import time
 from collections import Counter
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -17,6 +18,7 @@ from resilience.cluster import Cluster
 
 HEALTH_TIMEOUT_SECONDS = 240
 MAX_OUTAGE_SECONDS = 3
+LEASE_SECONDS = 0.2
 
 
 def are_threads_in_state(pid: int, state: str) -> bool:
@@ -40,12 +42,27 @@ def resume_members(members: list[Any]) -> None:
         os.kill(member["pid"], signal.SIGCONT)
 
 
+def save_directories(nodes: list[Any]) -> None:
+    signal_members(nodes, signal.SIGSTOP, "T")
+    for node in nodes:
+        run_command("cp", "-a", node["data_directory"], node["data_directory"] + ".old")
+    resume_members(nodes)
+
+
+def restore_directories(nodes: list[Any]) -> None:
+    for node in nodes:
+        shutil.rmtree(node["data_directory"])
+        os.rename(node["data_directory"] + ".old", node["data_directory"])
+
+
 class FaultInjector:
     def __init__(self, cluster: Cluster, seed: int) -> None:
         self._cluster = cluster
         self._random = random.Random(seed)
         self._faults = [self.kill_nodes, self.pause_nodes, self.wipe_nodes, self.roll_back_nodes,
-                        self.kill_during_rebalancing, self.kill_all_nodes, self.pause_etcd_members]
+                        self.kill_during_rebalancing, self.kill_all_nodes, self.pause_etcd_members,
+                        self.pause_for_about_one_lease, self.roll_back_briefly_then_wipe_others,
+                        self.kill_during_moves]
         self._remaining_faults = self._faults[:0]
         self._nodes: list[Any] = []
         self._killed_ids: set[int] = set()
@@ -93,16 +110,50 @@ class FaultInjector:
             shutil.rmtree(node["data_directory"])
         self._sleep_for_outage()
 
+    def pause_for_about_one_lease(self, nodes: list[Any]) -> None:
+        """The owner resumes just before, during or just after its takeover."""
+        for _ in range(12):
+            paused_nodes = self._random.sample(nodes, self._random.randint(1, 2))
+            signal_members(paused_nodes, signal.SIGSTOP, "T")
+            time.sleep(LEASE_SECONDS * self._random.uniform(0.5, 2))
+            resume_members(paused_nodes)
+            time.sleep(LEASE_SECONDS * self._random.uniform(0, 2))
+
     def roll_back_nodes(self, nodes: list[Any]) -> None:
-        signal_members(nodes, signal.SIGSTOP, "T")
-        for node in nodes:
-            run_command("cp", "-a", node["data_directory"], node["data_directory"] + ".old")
-        resume_members(nodes)
+        save_directories(nodes)
         time.sleep(1)
         self._sleep_for_outage()
-        self.wipe_nodes(nodes)
-        for node in nodes:
-            os.rename(node["data_directory"] + ".old", node["data_directory"])
+        self.kill_nodes(nodes)
+        restore_directories(nodes)
+
+    def roll_back_briefly_then_wipe_others(self, nodes: list[Any]) -> None:
+        """No process survives that saw the lost writes, and the health is then relied on."""
+        save_directories(nodes)
+        time.sleep(self._random.uniform(0.05, 0.5))
+        self._kill_nodes(self._nodes)
+        restore_directories(nodes)
+        self._restart_nodes()
+        self._nodes = self.wait_until_healthy()["nodes"]
+        self._killed_ids.clear()
+        rolled_back_ids = [node["id"] for node in nodes]
+        self.wipe_nodes(self._random.sample(
+            [node for node in self._nodes if node["id"] not in rolled_back_ids], 2))
+
+    def kill_during_moves(self, nodes: list[Any]) -> None:
+        """Disks move back and forth between the two nodes, so their entries stay in both logs."""
+        disks = self._cluster.run_varve("disk", "list")
+        end_time = time.monotonic() + MAX_OUTAGE_SECONDS
+
+        def move_repeatedly(disk: Any) -> None:
+            while time.monotonic() < end_time and not self._killed_ids:
+                for node in nodes:
+                    self._cluster.try_varve("disk", "move", disk["name"], "--to", node["id"])
+
+        with ThreadPoolExecutor(8) as pool:
+            pool.map(move_repeatedly, self._random.sample(disks, 8))
+            self._sleep_for_outage()
+            self._random.choice([self.kill_nodes, self.wipe_nodes])(nodes)
+            self._restart_nodes()
 
     def kill_during_rebalancing(self, nodes: list[Any]) -> None:
         self._cluster.run_varve("node", "drain", nodes[0]["id"])

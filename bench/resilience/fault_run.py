@@ -13,9 +13,10 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 
-from resilience.cluster import Cluster, run_gateway
+from resilience.cluster import Cluster
 from resilience.cluster_setup import add_cluster_arguments, create_cluster
 from resilience.fault_injector import FaultInjector
+from resilience.gateway_restarts import RestartedGateway
 from resilience.planted_violations import VIOLATIONS, keep_records, rewrite_history
 from resilience.rolling_upgrade import upgrade_nodes
 from resilience.secured_cluster import SecuredCluster
@@ -29,9 +30,9 @@ DISK_COUNT = SKEWED_DISK_COUNT + DUPLICATE_DISK_COUNT + SEQUENTIAL_DISK_COUNT
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
-        description="Records what clients send and receive through a gateway while nodes are "
-        "killed, paused, wiped, rolled back and drained and garbage is collected. Then checks the "
-        "records, and that the checker rejects planted violations.",
+        description="Records what clients send and receive through gateways while nodes are "
+        "killed, paused, wiped, rolled back and drained, gateways restart and garbage is "
+        "collected. Then checks the records, and that the checker rejects planted violations.",
         formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     add_cluster_arguments(parser)
     parser.add_argument("--seconds", type=int, default=300, help="the duration of the load")
@@ -86,17 +87,15 @@ def run_load(cluster: Cluster, arguments: argparse.Namespace) -> dict[str, objec
     """Writes a history for each workload into the cluster's directory, and returns the reports."""
     with ExitStack() as stack:
         processes: dict[str, subprocess.Popen[bytes]] = {}
-        gateway_paths = [cluster.gateway_path]
-        if arguments.upgrade_from:  # Gateways of both releases meet nodes of both.
-            gateway_paths.append(cluster.directory / "new.sock")
-            stack.enter_context(run_gateway(
-                Cluster(arguments.binary, cluster.directory, []),
-                stack.enter_context((cluster.directory / "logs/new-gateway.log").open("wb")),
-                gateway_paths[-1]))
+        # In an upgrade, gateways of both releases meet nodes of both. Restarts could hide a hung
+        # gateway, so the seed decides which workloads use the one that is restarted.
+        gateway = stack.enter_context(
+            RestartedGateway(Cluster(arguments.binary, cluster.directory, [])))
+        gateway_paths = [cluster.gateway_path, gateway.socket_path]
         for index, (name, options) in enumerate(list_workloads(arguments.rate).items()):
             processes[name] = stack.enter_context(cluster.spawn_varve(
                 "bench", *options, "--seed", arguments.seed + index, "--threads", 2, "--duration",
-                f"{arguments.seconds}s", "--connect", gateway_paths[index % len(gateway_paths)],
+                f"{arguments.seconds}s", "--connect", gateway_paths[(arguments.seed + index) % 2],
                 "--request-timeout", "2m",
                 "--failure-timeout", "2m", "--drain-timeout", "0s", "--interval", "1m",
                 "--history", cluster.directory / f"{name}.history"))
@@ -108,8 +107,9 @@ def run_load(cluster: Cluster, arguments: argparse.Namespace) -> dict[str, objec
         end_time = time.monotonic() + arguments.seconds
 
         stop_event = threading.Event()
-        maintenance = stack.enter_context(ThreadPoolExecutor(1)).submit(
-            run_maintenance, cluster, stop_event)
+        pool = stack.enter_context(ThreadPoolExecutor(2))
+        maintenance = pool.submit(run_maintenance, cluster, stop_event)
+        restarts = pool.submit(gateway.restart_until, stop_event, arguments.seed)
         stack.callback(stop_event.set)
         injector = FaultInjector(cluster, arguments.seed)
         if arguments.upgrade_from:
@@ -122,6 +122,7 @@ def run_load(cluster: Cluster, arguments: argparse.Namespace) -> dict[str, objec
         while time.monotonic() < end_time:
             injector.inject_next_fault()
         stop_event.set()
+        injector.fault_counts["restart_gateway"] = restarts.result()
         reports = {name: json.loads(process.communicate()[0])
                    for name, process in processes.items()}
         print(dict(injector.fault_counts + maintenance.result()))
