@@ -137,11 +137,14 @@ Task<Result<exports::AttachResult>> DiskServer::resume_snapshot(exports::AttachR
     return pins_.copy_pin(request.resumed_disk_id, request.resumed_attachment_id, holder->get_id());
   });
   if (absl::IsNotFound(pin.status())) {  // The state may still be inside its retention window.
-    VARVE_CO_ASSIGN_OR_RETURN(NamedVersion version, co_await find_export(request.export_name));
-    if (version.is_live_disk() || DiskId{version.record.id()} != request.resumed_disk_id) {
+    Result<NamedVersion> version = co_await find_export(request.export_name);
+    if (!absl::IsNotFound(version.status())) VARVE_CO_RETURN_IF_ERROR(version.status());
+    // Only resumed_disk_id is authorized, so the error must not tell whether the name exists.
+    if (!version.ok() || version->is_live_disk() ||
+        DiskId{version->record.id()} != request.resumed_disk_id) {
       co_return pin.status();
     }
-    co_return co_await attach_snapshot(std::move(version), request.resumed_attachment_id);
+    co_return co_await attach_snapshot(*std::move(version), request.resumed_attachment_id);
   }
   VARVE_CO_RETURN_IF_ERROR(pin.status());
   const PinRecord& record = (*pin)->get_record();

@@ -99,6 +99,18 @@ TEST(AttachmentLifetimeTest, AbandonedPinExpiresAndTheStateIsThenResumedByName) 
   EXPECT_TRUE(absl::IsNotFound(cluster.attach(2, resumption).status()));
 }
 
+// A resumption is authorized by resumed_disk_id alone, so its export_name may be another tenant's.
+TEST(AttachmentLifetimeTest, ResumptionDoesNotRevealWhetherAnotherDiskExists) {
+  DiskCluster cluster;
+  exports::AttachRequest resumption = make_resumption(open_past_state(cluster).value());
+  resumption.resumed_attachment_id = get_next(resumption.resumed_attachment_id);
+  resumption.export_name = "other@0";
+  const Status expected = cluster.attach(2, resumption).status();
+  ASSERT_TRUE(absl::IsNotFound(expected)) << expected;
+  ASSERT_OK(cluster.create_disk("other"));
+  EXPECT_EQ(cluster.attach(2, resumption).status(), expected);
+}
+
 TEST(AttachmentLifetimeTest, RestoreNeedsForceUnderAnIdleWriterWhoseOwnerIsPaused) {
   expect_rule_is_necessary(
       "disk.wait_for_resuming_writer", "the writer was fenced", []() -> Status {
