@@ -179,6 +179,24 @@ TEST(SavedMarksTest, SweepsOnlyWithEveryEndMarker) {
   });
 }
 
+TEST(SavedMarksTest, IgnoresLateDuplicatesOfAFinishedCycle) {
+  MarkScenario scenario;
+  const SubscriptionId id = scenario.subscribe()->id;
+  ASSERT_OK(scenario.run_task(1));
+  ASSERT_OK(scenario.complete_and_sweep({MarkTaskId{1}}));
+  scenario.host.get_runtime().run_in_scope([&] { scenario.store->end_cycle(scenario.epoch); });
+  for (int start_count = 1; start_count <= 2; ++start_count) {
+    // Every request arrives again, except that with the marks.
+    SavedMarks& marks = scenario.store->get_saved_marks();
+    scenario.run(marks.subscribe(scenario.epoch, ~PartitionSet())).IgnoreError();
+    EXPECT_FALSE(scenario.finish_task(id, 1).ok());
+    scenario.run(marks.complete_marks(scenario.epoch, {MarkTaskId{1}})).IgnoreError();
+    scenario.run(scenario.store->sweep(scenario.epoch)).IgnoreError();
+    EXPECT_OK(scenario.verify_present({1}));
+    ASSERT_OK(scenario.restart_after_power_loss());
+  }
+}
+
 TEST(SavedMarksTest, RefusesTheEndMarkerOfATaskThatBeganBeforeARestart) {
   expect_mark_rule("store.restart_ends_running_tasks", [](MarkScenario& scenario) {
     VARVE_RETURN_IF_ERROR(scenario.run_task(1));
