@@ -116,6 +116,8 @@ void Repairer::plan_repairs(const PartitionTable& table,
     repair.last_write_number = last_write_number;
     if (inventory_entry.synchronized_version < entry.loss_version) {
       repair.lost_copy_count = std::clamp<uint32_t>(entry.lost_copy_count, 1, copy_count - 1);
+      // The rate of earlier handoffs, which are small, says nothing about this repair.
+      if (is_owner) rate_ = {};
     }
     PartitionSize size;
     if (is_owner && inventory_entry.synchronized_version >= entry.change_version) {
