@@ -18,6 +18,8 @@ record their time; [docs](../README.md#documentation) describe the present.
 - [The store's put path and background work](store-put-path.md)
 - [Store placement and repair](store-placement-and-repair.md)
 - [Every restart of a store node may be a rollback](store-rollback.md)
+- [Repair with a guaranteed rate](repair-rate.md)
+- [Compaction by cost and benefit](compaction.md)
 - [Erasure-coded stripes](stripes.md), and [what they gain and cost](stripes-measurements.md)
 - [The block map and history](map.md)
 - [The disk server](disk-server.md)

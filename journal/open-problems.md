@@ -18,6 +18,14 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
 
 ## Collection and repair
 
+- [Repair](repair-rate.md) sends 19 to 34 MB/s per node, not 75, and has not been measured between machines. Placement lets two nodes
+  share several partitions, so the last partitions of a lost node take about twice the mean time, which exceeds five hours.
+- The repair of stripes has been measured only on an overloaded machine, at about 20 MB/s per sender and with p99 at 3 and 14 times.
+- An [aged cluster](compaction.md#the-aged-benchmark) costs 1.30 times the CPU of a young one, not 1.25. With stripes, no aged run has become level.
+- A restarted node compares the keys of all its fragments, not only the recent ones, so with stripes that cost follows its size.
+- A sender that restarts probes its partitions again from their start. The time left omits the narrowing and the handoff of stripes.
+- A locator takes 152 bytes per copy, of which 80 are its two pack entries.
+
 ## Failures
 
 ## Stripes

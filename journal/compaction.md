@@ -1,0 +1,63 @@
+# Compaction by cost and benefit
+
+## Problem
+
+Compaction ran until 5% of the pack bytes was garbage, and wrote survivors into the pack of the new objects. Once history
+expires, overwrites leave a little garbage in every pack, so nearly the whole store was copied in every cycle. The target is
+at most 2 extra device bytes per client byte.
+
+## A model
+
+500,000 live blocks, 200,000 in the history, packs of 512, three cycles per retention, and compaction spread over each
+cycle. The address of a write is a uniform number to the power of the skew: 3 is the `fleet` workload, and 7.2 sends 80%
+of the writes to 20% of the blocks. Each figure is the copies per written block; 10.5 is the whole store in every cycle.
+
+| garbage | survivors | skew 1 | skew 3 | skew 7.2 |
+|---|---|---|---|---|
+| 5% | mixed with new blocks | 10.5 | 10.5 | 10.5 |
+| 5% | apart | 5.2 | 4.4 | 2.9 |
+| 30% | mixed | 0.56 | 0.66 | 0.78 |
+| **30%** | **apart** | 0.51 | 0.65 | 0.58 |
+
+- The limit is nearly all of the gain. Separation matters when space is short, or the skew high.
+- The first model compacted in an instant, and showed no gain from separation at all: survivors that arrive in a burst
+  have packs of their own anyway. A paced compaction mixes them.
+- Ranking victims by bytes freed per byte copied, times 1, the square root of the age, or the age, gave 0.65, 0.58 and 0.58
+  in the last cell and the same within 0.01 at lower skews. The square root stays.
+
+## Design
+
+- The limit is 30%, or half of the space that live objects leave if that is less, and 5% on a full store and for `cluster gc`.
+  Packs that are four fifths garbage are always compacted.
+- Two packs are open. The write mark is the position in the newest pack, and the index is saved up to a pack id, so a
+  second sequence of packs would have broken both. Instead each pack for puts reserves the id before its own for
+  survivors, and the two close together. The format is unchanged.
+- No write mark covers the survivors' pack, so victims are deleted, about a pack's worth at a time, only after it is closed and saved.
+
+## Fragments
+
+Stripes tolerate their own garbage and copy their own survivors. Compacting the packs of their dropped fragments did both again.
+Packs for fragments alone would not help, since neighbouring fragments belong to stripes that die at different times. So a
+dropped fragment is freed with `FALLOC_FL_PUNCH_HOLE`, after its deletion is saved. If that saved state is ever lost, recovery
+reads one block of each fragment to find the holes. With `--erasure-coding`, at 8,000 writes/s and 15 s of retention, in one run
+each, local compaction fell from 0.22 to 0.01 bytes per client byte, and the mean stored bytes from 3,756 to 3,310 MiB. Neither run was level
+after nine retentions: they still grew at 28% and 18% of the young cluster's rate. Three copies were level at 4,541 MiB.
+
+## The aged benchmark
+
+`bench/production DIRECTORY --scenarios aged --rates 10000 --retention-seconds 18 --warmup-seconds 3`: five nodes with three copies
+on one ext4 disk of a quiet 32-core VM, live data of 2.5 times the history, eight retentions. It is **one run**. Young is the
+time before the first write expires, and aged the second half of the run.
+
+| | young | aged | target |
+|---|---|---|---|
+| growth of the stored bytes, MiB/s | 60.5 | −3.4 | level |
+| node µs per write, without etcd | 166 | 216 | 1.25 times; missed, at 1.30 |
+| mean of the p99 of each second, ms | 10.3 | 7.8 | 1.25 times |
+| device bytes per client byte | 4.23 | 4.48 | 2 more |
+| of which compaction copied | 0 | 0.72 | |
+| marks per write | 0 | 7.2 | 12 |
+
+The young period follows the prefill, whose remaining work raises its p99 and device bytes, so 0.72 is the better figure for
+the extra bytes. The data compresses by half; incompressible data would double it. The 50 µs were not profiled. They pay for
+7.2 marks, each swept on three nodes, and for 1.3 copies.
