@@ -8,6 +8,7 @@ namespace varve::nbd {
 std::shared_ptr<SharedBufferPool::DiskQuota> SharedBufferPool::get_quota(DiskId disk_id) {
   std::shared_ptr<DiskQuota> quota = quotas_[disk_id].lock();
   if (quota != nullptr) return quota;
+  // NOLINTNEXTLINE(modernize-make-shared): it takes no deleter.
   quota = std::shared_ptr<DiskQuota>(new DiskQuota(2 * options_.max_connection_bytes),
                                      [this, disk_id](DiskQuota* unused) {
                                        quotas_.erase(disk_id);

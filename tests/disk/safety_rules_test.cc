@@ -60,49 +60,53 @@ Status check_no_stale_read(DiskCluster& cluster, TestClient client) {
 }
 
 TEST(DiskSafetyRulesTest, TableHeadCountsOnlyUnderTheCurrentEpoch) {
-  expect_rule_is_necessary("disk.table_head_needs_current_epoch", []() -> Status {
-    DiskCluster cluster;
-    VARVE_RETURN_IF_ERROR(create_written_disk(cluster).status());
-    VARVE_RETURN_IF_ERROR(cluster.run_admin(cluster.get_admin().move_disk("a", NodeId{2})));
-    VARVE_RETURN_IF_ERROR(write_through_new_owner(cluster, 1));
-    VARVE_RETURN_IF_ERROR(cluster.run_admin(cluster.get_admin().move_disk("a", NodeId{1})));
-    cluster.get_host(0).kill();
-    return cluster.check_contents(2, "a", new_text);
-  });
+  expect_rule_is_necessary(
+      "disk.table_head_needs_current_epoch", "differs from the expected contents", []() -> Status {
+        DiskCluster cluster;
+        VARVE_RETURN_IF_ERROR(create_written_disk(cluster).status());
+        VARVE_RETURN_IF_ERROR(cluster.run_admin(cluster.get_admin().move_disk("a", NodeId{2})));
+        VARVE_RETURN_IF_ERROR(write_through_new_owner(cluster, 1));
+        VARVE_RETURN_IF_ERROR(cluster.run_admin(cluster.get_admin().move_disk("a", NodeId{1})));
+        cluster.get_host(0).kill();
+        return cluster.check_contents(2, "a", new_text);
+      });
 }
 
 TEST(DiskSafetyRulesTest, ResentRequestIsAppliedOnce) {
-  expect_rule_is_necessary("disk.skip_applied_requests", []() -> Status {
-    for (const bool is_folded : {false, true}) {
-      DiskCluster cluster;
-      VARVE_ASSIGN_OR_RETURN(const TestClient client, create_written_disk(cluster, 7));
-      if (is_folded) VARVE_RETURN_IF_ERROR(cluster.fold_disk("a"));
-      const exports::ExportInfo info = client.get_attachment().get_info();
-      cluster.get_host(0).kill();
-      VARVE_ASSIGN_OR_RETURN(const TestClient resumed,
-                             cluster.attach(1, {.resumed_disk_id = info.disk_id,
-                                                .resumed_attachment_id = info.attachment_id}));
-      VARVE_RETURN_IF_ERROR(cluster.write_text(resumed, old_text, 7));
-      VARVE_RETURN_IF_ERROR(cluster.write_text(resumed, new_text, 8));
-      VARVE_ASSIGN_OR_RETURN(const SequenceNumber sequence, cluster.get_last_sequence("a"));
-      if (sequence != SequenceNumber{2}) return absl::DataLossError("a request was applied twice");
-    }
-    return {};
-  });
+  expect_rule_is_necessary(
+      "disk.skip_applied_requests", "a request was applied twice", []() -> Status {
+        for (const bool is_folded : {false, true}) {
+          DiskCluster cluster;
+          VARVE_ASSIGN_OR_RETURN(const TestClient client, create_written_disk(cluster, 7));
+          if (is_folded) VARVE_RETURN_IF_ERROR(cluster.fold_disk("a"));
+          const exports::ExportInfo info = client.get_attachment().get_info();
+          cluster.get_host(0).kill();
+          VARVE_ASSIGN_OR_RETURN(const TestClient resumed,
+                                 cluster.attach(1, {.resumed_disk_id = info.disk_id,
+                                                    .resumed_attachment_id = info.attachment_id}));
+          VARVE_RETURN_IF_ERROR(cluster.write_text(resumed, old_text, 7));
+          VARVE_RETURN_IF_ERROR(cluster.write_text(resumed, new_text, 8));
+          VARVE_ASSIGN_OR_RETURN(const SequenceNumber sequence, cluster.get_last_sequence("a"));
+          if (sequence != SequenceNumber{2})
+            return absl::DataLossError("a request was applied twice");
+        }
+        return {};
+      });
 }
 
 TEST(DiskSafetyRulesTest, NewerWriterFencesOlderAttachments) {
-  expect_rule_is_necessary("disk.write_fences_older_attachments", []() -> Status {
-    DiskCluster cluster;
-    VARVE_ASSIGN_OR_RETURN(const TestClient older, create_written_disk(cluster));
-    VARVE_RETURN_IF_ERROR(write_through_new_owner(cluster, 0));
-    cluster.write_text(older, old_text).IgnoreError();
-    return cluster.check_contents(0, "a", new_text);
-  });
+  expect_rule_is_necessary(
+      "disk.write_fences_older_attachments", "differs from the expected contents", []() -> Status {
+        DiskCluster cluster;
+        VARVE_ASSIGN_OR_RETURN(const TestClient older, create_written_disk(cluster));
+        VARVE_RETURN_IF_ERROR(write_through_new_owner(cluster, 0));
+        cluster.write_text(older, old_text).IgnoreError();
+        return cluster.check_contents(0, "a", new_text);
+      });
 }
 
 TEST(DiskSafetyRulesTest, RestoreFencesAttachmentsAcrossFailover) {
-  expect_rule_is_necessary("disk.restore_fences_attachments", []() -> Status {
+  expect_rule_is_necessary("disk.restore_fences_attachments", "not fenced", []() -> Status {
     DiskCluster cluster;
     VARVE_ASSIGN_OR_RETURN(const TestClient client, create_written_disk(cluster));
     const exports::ExportInfo info = client.get_attachment().get_info();
@@ -120,7 +124,7 @@ TEST(DiskSafetyRulesTest, RestoreFencesAttachmentsAcrossFailover) {
 }
 
 TEST(DiskSafetyRulesTest, IsolatedOwnerServesNoStaleRead) {
-  expect_rule_is_necessary("disk.read_needs_lease", []() -> Status {
+  expect_rule_is_necessary("disk.read_needs_lease", "stale read", []() -> Status {
     DiskCluster cluster;
     VARVE_ASSIGN_OR_RETURN(const TestClient client, create_written_disk(cluster));
     cluster.get_network().isolate(cluster.get_host(0));
@@ -130,7 +134,7 @@ TEST(DiskSafetyRulesTest, IsolatedOwnerServesNoStaleRead) {
 }
 
 TEST(DiskSafetyRulesTest, IsolatedOwnerServesNoStaleReadFromItsCache) {
-  expect_rule_is_necessary("disk.read_needs_lease", []() -> Status {
+  expect_rule_is_necessary("disk.read_needs_lease", "stale read", []() -> Status {
     DiskCluster cluster;
     VARVE_RETURN_IF_ERROR(create_written_disk(cluster).status());
     // The first read after the fold caches the block.
@@ -146,7 +150,7 @@ TEST(DiskSafetyRulesTest, IsolatedOwnerServesNoStaleReadFromItsCache) {
 }
 
 TEST(DiskSafetyRulesTest, OwnerStopsServingBeforeItReleases) {
-  expect_rule_is_necessary("disk.release_stops_serving_first", []() -> Status {
+  expect_rule_is_necessary("disk.release_stops_serving_first", "stale read", []() -> Status {
     DiskCluster cluster;
     VARVE_ASSIGN_OR_RETURN(const TestClient client, create_written_disk(cluster));
     // The release is applied, and the owner never learns so.
@@ -163,7 +167,7 @@ TEST(DiskSafetyRulesTest, OwnerStopsServingBeforeItReleases) {
 }
 
 TEST(DiskSafetyRulesTest, FoldThatLosesTheRaceWithCollectionPutsItsBlocksAgain) {
-  expect_rule_is_necessary("disk.fold_requires_gc_epoch", []() -> Status {
+  expect_rule_is_necessary("disk.fold_requires_gc_epoch", "store node has hash", []() -> Status {
     DiskCluster cluster;
     VARVE_RETURN_IF_ERROR(create_written_disk(cluster).status());
     hold_commits(cluster, cluster.get_host(0), log::stream_key_prefix);
@@ -182,16 +186,17 @@ TEST(DiskSafetyRulesTest, FoldThatLosesTheRaceWithCollectionPutsItsBlocksAgain) 
 }
 
 TEST(DiskSafetyRulesTest, CloneHasTheWritesThatAreOnlyInTheLog) {
-  expect_rule_is_necessary("disk.restore_folds_first", []() -> Status {
-    DiskCluster cluster;
-    VARVE_RETURN_IF_ERROR(create_written_disk(cluster).status());
-    VARVE_RETURN_IF_ERROR(cluster.create_disk("b", DiskVersion{"a", LatestPoint{}}));
-    return cluster.check_contents(1, "b", old_text);
-  });
+  expect_rule_is_necessary(
+      "disk.restore_folds_first", "differs from the expected contents", []() -> Status {
+        DiskCluster cluster;
+        VARVE_RETURN_IF_ERROR(create_written_disk(cluster).status());
+        VARVE_RETURN_IF_ERROR(cluster.create_disk("b", DiskVersion{"a", LatestPoint{}}));
+        return cluster.check_contents(1, "b", old_text);
+      });
 }
 
 TEST(DiskSafetyRulesTest, PinnedExportSurvivesThePurgeOfItsDisk) {
-  expect_rule_is_necessary("disk.pins_are_roots", []() -> Status {
+  expect_rule_is_necessary("disk.pins_are_roots", "store node has hash", []() -> Status {
     DiskCluster cluster;
     VARVE_RETURN_IF_ERROR(create_written_disk(cluster).status());
     VARVE_ASSIGN_OR_RETURN(const TestClient snapshot, cluster.attach(1, "a@1"));
@@ -204,7 +209,7 @@ TEST(DiskSafetyRulesTest, PinnedExportSurvivesThePurgeOfItsDisk) {
 }
 
 TEST(DiskSafetyRulesTest, CloneThatLosesTheRaceWithCollectionStartsOver) {
-  expect_rule_is_necessary("disk.create_requires_gc_epoch", []() -> Status {
+  expect_rule_is_necessary("disk.create_requires_gc_epoch", "store node has hash", []() -> Status {
     DiskCluster cluster;
     VARVE_RETURN_IF_ERROR(create_written_disk(cluster).status());
     hold_commits(cluster, cluster.get_host(3), name_key_prefix);
@@ -219,22 +224,23 @@ TEST(DiskSafetyRulesTest, CloneThatLosesTheRaceWithCollectionStartsOver) {
 }
 
 TEST(DiskSafetyRulesTest, DelayedCreationDoesNotRecreateAPurgedDisk) {
-  expect_rule_is_necessary("disk.create_precedes_removals", []() -> Status {
-    DiskCluster cluster;
-    // Only the first copy of the transaction is held; the second creates the disk.
-    cluster.get_etcd().set_commit_hook(
-        [&](const simulator::Host& /*client*/, const meta::Transaction& sent) {
-          return mutates_prefix(sent, name_key_prefix) &&
-                         cluster.get_etcd().get_held_commit_count() == 0
-                     ? simulator::CommitFault::hold
-                     : simulator::CommitFault::none;
-        });
-    VARVE_RETURN_IF_ERROR(cluster.create_disk("a"));
-    VARVE_RETURN_IF_ERROR(cluster.run_admin(cluster.get_admin().delete_disk("a", true)));
-    VARVE_RETURN_IF_ERROR(cluster.run_admin(cluster.get_admin().purge_disk("a")));
-    release_commits(cluster);
-    return cluster.create_disk("a");
-  });
+  expect_rule_is_necessary(
+      "disk.create_precedes_removals", "a disk or image named 'a' already exists", []() -> Status {
+        DiskCluster cluster;
+        // Only the first copy of the transaction is held; the second creates the disk.
+        cluster.get_etcd().set_commit_hook(
+            [&](const simulator::Host& /*client*/, const meta::Transaction& sent) {
+              return mutates_prefix(sent, name_key_prefix) &&
+                             cluster.get_etcd().get_held_commit_count() == 0
+                         ? simulator::CommitFault::hold
+                         : simulator::CommitFault::none;
+            });
+        VARVE_RETURN_IF_ERROR(cluster.create_disk("a"));
+        VARVE_RETURN_IF_ERROR(cluster.run_admin(cluster.get_admin().delete_disk("a", true)));
+        VARVE_RETURN_IF_ERROR(cluster.run_admin(cluster.get_admin().purge_disk("a")));
+        release_commits(cluster);
+        return cluster.create_disk("a");
+      });
 }
 
 TEST(DiskSafetyRulesTest, UnansweredResizeIsReportedAsUnknownAndNotRepeated) {
@@ -255,30 +261,32 @@ TEST(DiskSafetyRulesTest, UnansweredResizeIsReportedAsUnknownAndNotRepeated) {
 }
 
 TEST(DiskSafetyRulesTest, TakeoverDoesNotNeedAStreamWhoseEntriesAreFolded) {
-  expect_rule_is_necessary("disk.takeover_skips_folded_streams", []() -> Status {
-    DiskCluster cluster;
-    VARVE_ASSIGN_OR_RETURN(const TestClient client, create_written_disk(cluster));
-    const std::string disk_key = get_disk_key(client.get_attachment().get_info().disk_id);
-    cluster.get_host(0).kill();
-    VARVE_RETURN_IF_ERROR(cluster.attach(1, "a").status());
-    // The new owner folds, and dies before it has removed the first stream from the record.
-    hold_commits(cluster, cluster.get_host(1), disk_key_prefix);
-    VARVE_RETURN_IF_ERROR(wait_for_held_commit(cluster));
-    cluster.get_host(1).kill();
+  expect_rule_is_necessary(
+      "disk.takeover_skips_folded_streams", "stream_id=[0-9]+ does not exist", []() -> Status {
+        DiskCluster cluster;
+        VARVE_ASSIGN_OR_RETURN(const TestClient client, create_written_disk(cluster));
+        const std::string disk_key = get_disk_key(client.get_attachment().get_info().disk_id);
+        cluster.get_host(0).kill();
+        VARVE_RETURN_IF_ERROR(cluster.attach(1, "a").status());
+        // The new owner folds, and dies before it has removed the first stream from the record.
+        hold_commits(cluster, cluster.get_host(1), disk_key_prefix);
+        VARVE_RETURN_IF_ERROR(wait_for_held_commit(cluster));
+        cluster.get_host(1).kill();
 
-    const simulator::RevisionedStore& etcd = cluster.get_etcd().get_store();
-    VARVE_ASSIGN_OR_RETURN(const auto disk, meta::parse_versioned<DiskRecord>(etcd.get(disk_key)));
-    const std::string stream_key =
-        log::get_stream_key(StreamId{disk.value.fenced_streams(0).stream_id()});
-    meta::Transaction lose_stream;
-    lose_stream.remove(stream_key, etcd.get(stream_key).revision);
-    cluster.get_etcd().apply(lose_stream);
-    return cluster.check_contents(2, "a", old_text);
-  });
+        const simulator::RevisionedStore& etcd = cluster.get_etcd().get_store();
+        VARVE_ASSIGN_OR_RETURN(const auto disk,
+                               meta::parse_versioned<DiskRecord>(etcd.get(disk_key)));
+        const std::string stream_key =
+            log::get_stream_key(StreamId{disk.value.fenced_streams(0).stream_id()});
+        meta::Transaction lose_stream;
+        lose_stream.remove(stream_key, etcd.get(stream_key).revision);
+        cluster.get_etcd().apply(lose_stream);
+        return cluster.check_contents(2, "a", old_text);
+      });
 }
 
 TEST(DiskSafetyRulesTest, ReplayWhosePinIsDroppedRefersToNoCollectedBlock) {
-  expect_rule_is_necessary("disk.replay_marks_blocks", []() -> Status {
+  expect_rule_is_necessary("disk.replay_marks_blocks", "store node has hash", []() -> Status {
     DiskCluster cluster;
     VARVE_RETURN_IF_ERROR(create_written_disk(cluster).status());
     // A held fold of another disk delays the replay on the target's owner, node 1.

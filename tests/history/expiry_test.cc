@@ -61,13 +61,14 @@ TEST_F(ExpiryTest, RefusesPointsOutsideTheWindowAndNamesTheValidRange) {
 }
 
 TEST(ExpiryRuleTest, AWallClockJumpExpiresNothing) {
-  expect_rule_is_necessary("history.expiry_requires_uptime", [] {
-    ExpiryHarness harness;
-    harness.write_interval();
-    harness.now.wall_time += 1000h;
-    harness.expire_after(1h);
-    return harness.run(harness.disk.verify_state(harness.context, SequenceNumber{0}));
-  });
+  expect_rule_is_necessary(
+      "history.expiry_requires_uptime", "sequence 0 is outside the valid range 1 to 1", [] {
+        ExpiryHarness harness;
+        harness.write_interval();
+        harness.now.wall_time += 1000h;
+        harness.expire_after(1h);
+        return harness.run(harness.disk.verify_state(harness.context, SequenceNumber{0}));
+      });
 }
 
 TEST_F(ExpiryTest, UptimeAloneExpiresNothing) {

@@ -13,23 +13,26 @@ class LayerMergeTest : public testing::Test, public HistoryHarness {
 };
 
 TEST(LayerMergeRuleTest, AMergeThatARestoreOvertakesIsNotInstalled) {
-  expect_rule_is_necessary("history.merge_inputs_in_stack", []() -> Status {
-    HistoryHarness harness;
-    ModelDisk& disk = harness.create_disk(64);
-    for (int count = 0; count < 3; ++count) harness.write_blocks(disk, 0, 50);
-    VARVE_RETURN_IF_ERROR(harness.fold_entries(disk));
-    const MergePlan plan = disk.get_history().plan_merge().value();
-    disk.add_restore(harness.now.wall_time, SequenceNumber{1});
-    VARVE_RETURN_IF_ERROR(harness.fold_entries(disk));
+  expect_rule_is_necessary(
+      "history.merge_inputs_in_stack", "a hash differs from the model", []() -> Status {
+        HistoryHarness harness;
+        ModelDisk& disk = harness.create_disk(64);
+        for (int count = 0; count < 3; ++count) harness.write_blocks(disk, 0, 50);
+        VARVE_RETURN_IF_ERROR(harness.fold_entries(disk));
+        const MergePlan plan = disk.get_history().plan_merge().value();
+        disk.add_restore(harness.now.wall_time, SequenceNumber{1});
+        VARVE_RETURN_IF_ERROR(harness.fold_entries(disk));
 
-    HistoryChange change{.now = harness.now, .retention = {harness.retention}};
-    VARVE_ASSIGN_OR_RETURN(change.merge,
-                           harness.run(merge_layers(harness.context, plan, harness.writer)));
-    VARVE_ASSIGN_OR_RETURN(const HistoryUpdate update,
-                           harness.run(disk.get_history().prepare_update(change, harness.writer)));
-    VARVE_RETURN_IF_ERROR(harness.run(harness.writer.flush()));
-    return harness.run(disk.verify_map(BlockMap(harness.context, update.stack), SequenceNumber{4}));
-  });
+        HistoryChange change{.now = harness.now, .retention = {harness.retention}};
+        VARVE_ASSIGN_OR_RETURN(change.merge,
+                               harness.run(merge_layers(harness.context, plan, harness.writer)));
+        VARVE_ASSIGN_OR_RETURN(
+            const HistoryUpdate update,
+            harness.run(disk.get_history().prepare_update(change, harness.writer)));
+        VARVE_RETURN_IF_ERROR(harness.run(harness.writer.flush()));
+        return harness.run(
+            disk.verify_map(BlockMap(harness.context, update.stack), SequenceNumber{4}));
+      });
 }
 
 TEST(InstallMergeTest, AMergeWithoutZeroExtentsIsInstalledOnlyAtTheBottom) {

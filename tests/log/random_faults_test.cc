@@ -337,10 +337,12 @@ TEST(LogRandomFaultsTest, KeepsEveryAcknowledgedEntry) {
 }
 
 TEST(LogRandomFaultsTest, DetectsOverlappingLease) {
-  expect_rule_is_necessary("log.wait_for_lease", [] {
-    for (uint64_t seed = 1; seed <= 6; ++seed) VARVE_RETURN_IF_ERROR(RandomFaultRun(seed).run());
-    return Status();
-  });
+  expect_rule_is_necessary("log.wait_for_lease",
+                           "the lease overlaps the successor|the lease overlaps a successor", [] {
+                             for (uint64_t seed = 1; seed <= 6; ++seed)
+                               VARVE_RETURN_IF_ERROR(RandomFaultRun(seed).run());
+                             return Status();
+                           });
 }
 
 TEST(LogRandomFaultsTest, ReplaysSeedExactly) {

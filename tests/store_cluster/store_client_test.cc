@@ -39,7 +39,7 @@ TEST(StoreClientTest, MissingObjectIsNotFoundOnlyIfEveryNodeAnswers) {
 }
 
 TEST(StoreClientTest, GetWaitsForThreeLostOwners) {
-  expect_rule_is_necessary("store.absence_needs_every_node", [] {
+  expect_rule_is_necessary("store.absence_needs_every_node", "store node has hash", [] {
     StoreCluster cluster({.store_node_count = 7});
     const auto objects = cluster.create_objects(1);
     VARVE_RETURN_IF_ERROR(cluster.put(objects));
@@ -344,7 +344,7 @@ TEST(StoreClientTest, NodeRejectsMalformedRequestsAndKeepsServing) {
 }
 
 TEST(StoreClientTest, NodeAtAddressOfAnotherCountsAsOneCopy) {
-  expect_rule_is_necessary("store.requests_name_node", []() -> Status {
+  expect_rule_is_necessary("store.requests_name_node", "has copy_count=[012]", []() -> Status {
     StoreCluster cluster;
     SimulatedNode& replaced_node = cluster.get_store_node(NodeId{3});
     replaced_node.get_host().kill();

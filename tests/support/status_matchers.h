@@ -7,17 +7,6 @@
 
 namespace varve {
 
-// Expects that scenario, a function that returns a Status, passes, and that it fails without the
-// named safety rule in the builds that can remove one.
-template <typename Scenario>
-void expect_rule_is_necessary([[maybe_unused]] std::string_view rule_name, Scenario scenario) {
-  EXPECT_EQ(scenario(), Status());
-#ifdef VARVE_REMOVABLE_RULES
-  const ScopedRuleRemoval removal(rule_name);
-  EXPECT_NE(scenario(), Status()) << "the scenario passes without rule_name=" << rule_name;
-#endif
-}
-
 // Expects that scenario succeeds, and that without the rule its error message matches the regular
 // expression violation_pattern. Another failure, such as a timeout, proves nothing about the rule.
 template <typename Scenario>

@@ -10,8 +10,9 @@ constexpr uint64_t seed_count = 20;
 
 // Runs scenario on a store that holds the objects 0 to 199, once per seed.
 template <typename Scenario>
-void expect_store_rule(std::string_view rule_name, Scenario scenario, uint64_t run_count = 1) {
-  expect_rule_is_necessary(rule_name, [&] {
+void expect_store_rule(std::string_view rule_name, const std::string& violation_pattern,
+                       Scenario scenario, uint64_t run_count = 1) {
+  expect_rule_is_necessary(rule_name, violation_pattern, [&] {
     for (uint64_t seed = 1; seed <= run_count; ++seed) {
       LocalStoreHarness harness(seed);
       VARVE_RETURN_IF_ERROR(harness.start());
@@ -54,7 +55,7 @@ TEST(LocalStoreRulesTest, SyncsBeforeAcknowledging) {
     VARVE_RETURN_IF_ERROR(harness.restart_after_power_loss());
     return harness.verify_present({200});
   };
-  expect_store_rule("store.sync_before_acknowledging", scenario, seed_count);
+  expect_store_rule("store.sync_before_acknowledging", "is absent or wrong", scenario, seed_count);
 }
 
 TEST(LocalStoreRulesTest, ProbesOnlyInsideTheSyncedLength) {
@@ -62,7 +63,7 @@ TEST(LocalStoreRulesTest, ProbesOnlyInsideTheSyncedLength) {
     begin_unsynced_put(harness);
     return verify_probe_survives_power_loss(harness);
   };
-  expect_store_rule("store.probe_only_synced", scenario, seed_count);
+  expect_store_rule("store.probe_only_synced", "is absent or wrong", scenario, seed_count);
 }
 
 TEST(LocalStoreRulesTest, SyncsThePacksOfAKilledProcess) {
@@ -72,7 +73,7 @@ TEST(LocalStoreRulesTest, SyncsThePacksOfAKilledProcess) {
     VARVE_RETURN_IF_ERROR(harness.start());
     return verify_probe_survives_power_loss(harness);
   };
-  expect_store_rule("store.sync_recovered_packs", scenario, seed_count);
+  expect_store_rule("store.sync_recovered_packs", "is absent or wrong", scenario, seed_count);
 }
 
 TEST(LocalStoreRulesTest, MarksEveryPutAndProbeAfterLearningOfTheEpoch) {
@@ -83,49 +84,54 @@ TEST(LocalStoreRulesTest, MarksEveryPutAndProbeAfterLearningOfTheEpoch) {
         return harness.put({200});
       }};
   for (const auto& add_references : references) {
-    expect_store_rule("store.mark_on_put_and_probe", [&](LocalStoreHarness& harness) {
-      harness.epoch = GcEpoch{2};
-      VARVE_RETURN_IF_ERROR(add_references(harness));
-      VARVE_RETURN_IF_ERROR(harness.mark_roots({}));
-      VARVE_RETURN_IF_ERROR(sweep_and_verify(harness, harness.epoch));
-      VARVE_RETURN_IF_ERROR(harness.verify_absent({2}));
-      return harness.verify_present({200});
-    });
+    expect_store_rule("store.mark_on_put_and_probe", "is absent or wrong",
+                      [&](LocalStoreHarness& harness) {
+                        harness.epoch = GcEpoch{2};
+                        VARVE_RETURN_IF_ERROR(add_references(harness));
+                        VARVE_RETURN_IF_ERROR(harness.mark_roots({}));
+                        VARVE_RETURN_IF_ERROR(sweep_and_verify(harness, harness.epoch));
+                        VARVE_RETURN_IF_ERROR(harness.verify_absent({2}));
+                        return harness.verify_present({200});
+                      });
   }
 }
 
 TEST(LocalStoreRulesTest, KeepsMarksThroughCompaction) {
-  expect_store_rule("store.relocation_keeps_mark", [](LocalStoreHarness& harness) {
-    VARVE_RETURN_IF_ERROR(harness.sweep({1}).status());
-    harness.epoch = get_next(harness.epoch);
-    VARVE_RETURN_IF_ERROR(harness.count_present({1}).status());
-    VARVE_RETURN_IF_ERROR(harness.compact());
-    VARVE_RETURN_IF_ERROR(harness.mark_roots({}));
-    return sweep_and_verify(harness, harness.epoch);
-  });
+  expect_store_rule("store.relocation_keeps_mark", "is absent or wrong",
+                    [](LocalStoreHarness& harness) {
+                      VARVE_RETURN_IF_ERROR(harness.sweep({1}).status());
+                      harness.epoch = get_next(harness.epoch);
+                      VARVE_RETURN_IF_ERROR(harness.count_present({1}).status());
+                      VARVE_RETURN_IF_ERROR(harness.compact());
+                      VARVE_RETURN_IF_ERROR(harness.mark_roots({}));
+                      return sweep_and_verify(harness, harness.epoch);
+                    });
 }
 
 TEST(LocalStoreRulesTest, EndsACycleAtANewerEpoch) {
-  expect_store_rule("store.newer_epoch_ends_cycle", [](LocalStoreHarness& harness) {
-    harness.epoch = GcEpoch{2};
-    VARVE_RETURN_IF_ERROR(harness.mark_roots({}));
-    VARVE_RETURN_IF_ERROR(harness.put({1}));
-    harness.spawn(harness.store->sweep(harness.epoch));
-    harness.spawn(harness.store->probe({}, GcEpoch{3}));
-    harness.simulator.run_for(1s);
-    return harness.verify_present({1});
-  });
+  expect_store_rule("store.newer_epoch_ends_cycle", "is absent or wrong",
+                    [](LocalStoreHarness& harness) {
+                      harness.epoch = GcEpoch{2};
+                      VARVE_RETURN_IF_ERROR(harness.mark_roots({}));
+                      VARVE_RETURN_IF_ERROR(harness.put({1}));
+                      harness.spawn(harness.store->sweep(harness.epoch));
+                      harness.spawn(harness.store->probe({}, GcEpoch{3}));
+                      harness.simulator.run_for(1s);
+                      return harness.verify_present({1});
+                    });
 }
 
 TEST(LocalStoreRulesTest, TreatsCondemnedObjectsAsAbsent) {
-  expect_store_rule("store.condemned_is_absent", [](LocalStoreHarness& harness) {
-    VARVE_RETURN_IF_ERROR(harness.sweep({}).status());
-    VARVE_RETURN_IF_ERROR(harness.put({1}));
-    VARVE_RETURN_IF_ERROR(harness.compact());
-    VARVE_RETURN_IF_ERROR(harness.restart_after_power_loss());
-    VARVE_ASSIGN_OR_RETURN(const auto hashes, harness.list_hashes());
-    return hashes == get_numbered_hashes({1}) ? Status() : absl::DataLossError("object 1 is lost");
-  });
+  expect_store_rule(
+      "store.condemned_is_absent", "object 1 is lost", [](LocalStoreHarness& harness) {
+        VARVE_RETURN_IF_ERROR(harness.sweep({}).status());
+        VARVE_RETURN_IF_ERROR(harness.put({1}));
+        VARVE_RETURN_IF_ERROR(harness.compact());
+        VARVE_RETURN_IF_ERROR(harness.restart_after_power_loss());
+        VARVE_ASSIGN_OR_RETURN(const auto hashes, harness.list_hashes());
+        return hashes == get_numbered_hashes({1}) ? Status()
+                                                  : absl::DataLossError("object 1 is lost");
+      });
 }
 
 TEST(LocalStoreRulesTest, ChecksMarksAtomicallyWithCondemning) {
@@ -142,16 +148,18 @@ TEST(LocalStoreRulesTest, ChecksMarksAtomicallyWithCondemning) {
     harness.simulator.run_for(1s);
     return harness.verify_present(present_numbers);
   };
-  expect_store_rule("store.condemn_atomically", scenario, seed_count);
+  expect_store_rule("store.condemn_atomically", "is absent or wrong", scenario, seed_count);
 }
 
 TEST(LocalStoreRulesTest, DropsOnlyInTheExpectedEpoch) {
-  expect_store_rule("store.drop_checks_epoch", [](LocalStoreHarness& harness) {
-    VARVE_RETURN_IF_ERROR(
-        harness.run(harness.store->put({get_numbered_object(1)}, ObjectClass::block, GcEpoch{2})));
-    harness.run(harness.store->drop(get_numbered_hashes({1}), GcEpoch{1})).IgnoreError();
-    return harness.verify_present({1});
-  });
+  expect_store_rule(
+      "store.drop_checks_epoch", "is absent or wrong|has copy_count=[012]",
+      [](LocalStoreHarness& harness) {
+        VARVE_RETURN_IF_ERROR(harness.run(
+            harness.store->put({get_numbered_object(1)}, ObjectClass::block, GcEpoch{2})));
+        harness.run(harness.store->drop(get_numbered_hashes({1}), GcEpoch{1})).IgnoreError();
+        return harness.verify_present({1});
+      });
 }
 
 TEST(LocalStoreRulesTest, DeletesAPackOnlyAfterItsSurvivorsAreDurable) {
@@ -164,7 +172,8 @@ TEST(LocalStoreRulesTest, DeletesAPackOnlyAfterItsSurvivorsAreDurable) {
     VARVE_RETURN_IF_ERROR(harness.restart_after_power_loss());
     return harness.verify_present(roots);
   };
-  expect_store_rule("store.delete_pack_after_copies_are_durable", scenario, seed_count);
+  expect_store_rule("store.delete_pack_after_copies_are_durable", "is absent or wrong", scenario,
+                    seed_count);
 }
 
 }  // namespace

@@ -180,20 +180,22 @@ TEST_F(LocalStoreTest, ReportsALossAfterEachRestartUntilItIsConfirmed) {
   uint64_t damaged_number = 0;
   ASSERT_OK(start());
   ASSERT_OK(put(numbers));
-  expect_rule_is_necessary("store.loss_outlives_process", [&]() -> Status {
-    damage_object(++damaged_number);
-    VARVE_RETURN_IF_ERROR(run(store->scrub(gibibyte)).status());
-    VARVE_RETURN_IF_ERROR(compact());
-    VARVE_RETURN_IF_ERROR(restart_after_power_loss());
-    const LossReport report = store->take_loss_report();
-    if (!report.has_unknown_losses) return absl::DataLossError("the loss was forgotten");
+  expect_rule_is_necessary("store.loss_outlives_process", "the loss was forgotten",
+                           [&]() -> Status {
+                             damage_object(++damaged_number);
+                             VARVE_RETURN_IF_ERROR(run(store->scrub(gibibyte)).status());
+                             VARVE_RETURN_IF_ERROR(compact());
+                             VARVE_RETURN_IF_ERROR(restart_after_power_loss());
+                             const LossReport report = store->take_loss_report();
+                             if (!report.has_unknown_losses)
+                               return absl::DataLossError("the loss was forgotten");
 
-    store->confirm_losses(report.loss_count);
-    VARVE_RETURN_IF_ERROR(compact());
-    VARVE_RETURN_IF_ERROR(restart_after_power_loss());
-    EXPECT_FALSE(store->take_loss_report().has_unknown_losses);
-    return {};
-  });
+                             store->confirm_losses(report.loss_count);
+                             VARVE_RETURN_IF_ERROR(compact());
+                             VARVE_RETURN_IF_ERROR(restart_after_power_loss());
+                             EXPECT_FALSE(store->take_loss_report().has_unknown_losses);
+                             return {};
+                           });
 }
 
 TEST_F(LocalStoreTest, RecoversTheExtentsAfterADamagedOne) {
