@@ -69,6 +69,22 @@ TEST_F(BackgroundWorkTest, CompactionYieldsToTheLogAndKeepsEveryObject) {
   EXPECT_OK(verify_present(make_number_range(0, 1000, 4)));
 }
 
+TEST_F(BackgroundWorkTest, CompactionStopsYieldingBeforeTheStoreIsFull) {
+  is_log_busy = true;
+  const auto measure_compaction = [&](double fold_reserve_fraction) {
+    options.fold_reserve = {fold_reserve_fraction, UINT64_MAX};
+    EXPECT_OK(restart_after_power_loss());
+    EXPECT_OK(sweep({}));
+    EXPECT_OK(run(store->compact()));
+    EXPECT_OK(put(make_number_range(0, 2000)));
+    EXPECT_OK(sweep(make_number_range(0, 2000, 2)));
+    EXPECT_FALSE(store->get_usage().is_full);
+    return measure_duration(store->compact());
+  };
+  const Duration yielding_duration = measure_compaction(0.01);
+  EXPECT_LT(measure_compaction(0.3), yielding_duration * 2 / 3);
+}
+
 TEST_F(BackgroundWorkTest, CompactionYieldsOnlyWhileItFreesMoreThanIsPut) {
   is_log_busy = true;
   const auto measure_compaction = [&](uint64_t put_count) {
