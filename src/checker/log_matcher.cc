@@ -1,6 +1,7 @@
 #include "checker/log_matcher.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace varve::checker {
 namespace {
@@ -69,11 +70,13 @@ bool LogMatcher::advance_decisions(const Violation& violation) {
     const LoggedEntry* entry = log_[decision.entry_index];
     const bool can_be_cause =
         decision.entry_index < violation.entry_count &&
-        (entry == nullptr || decision.entry_index + 1 == violation.entry_count ||
+        (is_exhaustive_ || entry == nullptr || decision.entry_index + 1 == violation.entry_count ||
          violation.range.overlaps({entry->offset, entry->offset + entry->length}));
     if (can_be_cause && ++decision.candidate_index < decision.candidate_count) return true;
   }
-  return false;
+  // A decision about another range can also be the cause, through the order of its connection. That
+  // is rare and has many more combinations, so only a second search includes it.
+  return !std::exchange(is_exhaustive_, true);
 }
 
 void LogMatcher::reset_cursors() {

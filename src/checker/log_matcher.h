@@ -52,6 +52,7 @@ class LogMatcher {
   std::vector<Cursor> cursors_;                       // By the time of their first change.
   std::vector<AcknowledgedChange> acknowledgements_;  // By complete_time.
   std::vector<Decision> decisions_;
+  bool is_exhaustive_ = false;
 
   size_t next_decision_index_ = 0;
   size_t next_acknowledgement_index_ = 0;

@@ -153,6 +153,20 @@ TEST_F(HistoryCheckerTest, SharedDiskMayReorderOnlyConcurrentWrites) {
   expect_violation("out of order");
 }
 
+TEST_F(HistoryCheckerTest, RevisesTheOrderOfAnotherBlockToExplainARead) {
+  disk_.is_shared = true;
+  const RecordedAttachment second = attach({2, 3});
+  write(second, 1, {10, 20}, 1);
+  write(first_, 2, {11, 22}, 1);
+  write(first_, 3, {12, 22}, 0);
+  write(second, 4, {21, 30}, 0);
+  append_log(disk_, {1, 0, 1, 0});
+  read(4, {40, 41});
+  EXPECT_OK(check());
+  read(2, {42, 43}, 1);
+  expect_violation("stale or wrong read");
+}
+
 TEST_F(HistoryCheckerTest, DetectsFencedWriteEvenIfItIsTheFirstOfItsAttachment) {
   write_without_reply(first_, 1, 10, 1);
   write(attach({20, 21}), 2, {22, 23});
