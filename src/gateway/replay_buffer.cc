@@ -18,7 +18,9 @@ constexpr uint64_t compaction_ratio = 4;
 // Only the pages in use take memory.
 constexpr uint64_t header_capacity = 64 * kibibyte;
 constexpr uint64_t input_capacity = (compaction_ratio + 2) * max_pending_size;
-constexpr uint64_t output_capacity = 4 * uint64_t{max_payload_size};
+// A session queues a little over two payloads: its pending reads, and as many bytes of other
+// replies. Half of the area is for the offsets of their requests.
+constexpr uint64_t output_capacity = 6 * uint64_t{max_payload_size};
 constexpr uint64_t memory_size = header_capacity + input_capacity + output_capacity;
 
 // The first byte of a stored request is that of its magic number while it is pending, one of these,

@@ -3,6 +3,7 @@
 import os
 import random
 import re
+import select
 import signal
 import threading
 import time
@@ -12,7 +13,7 @@ from pathlib import Path
 import pytest
 
 from local_cluster import MEBIBYTE, wait_until
-from nbd_client import WRITE, NbdClient
+from nbd_client import FLUSH, MAX_PAYLOAD_SIZE, READ, WRITE, NbdClient, encode_request, read_export
 from workload import Workload, stop_and_verify
 
 
@@ -76,6 +77,29 @@ def test_pending_write_outlasts_restarts_while_all_nodes_are_paused(cluster):
         client.receive_reply()
         assert client.read(0, 4) == b"data"
     assert cluster.get_disk_info("disk")["last_sequence"] == 1
+
+
+def test_buffer_holds_the_most_replies_that_a_client_can_leave_unread(cluster):
+    cluster.create_disk("disk", MAX_PAYLOAD_SIZE)
+    address = cluster.start_gateway()
+    reply_size = 16
+    flush_count = (MAX_PAYLOAD_SIZE + 8 * MEBIBYTE) // reply_size
+    with NbdClient(address, "disk") as client:
+        for node in cluster.nodes.values():
+            node.pause()
+        # The replies to the flushes take the space that the pending read has reserved.
+        client.send_request(READ, 0, MAX_PAYLOAD_SIZE)
+        requests = memoryview(encode_request(FLUSH, 0, 0) * flush_count)
+        while requests and select.select([], [client.socket], [], 1)[1]:
+            requests = requests[client.socket.send(requests):]
+        for node in cluster.nodes.values():
+            node.resume()
+        read_export(address, "disk")  # The pending read completes meanwhile.
+        sender = threading.Thread(target=client.socket.sendall, args=(requests,))
+        sender.start()
+        client.receive_bytes((flush_count + 1) * reply_size + MAX_PAYLOAD_SIZE)
+        sender.join()
+        assert client.read(0, 4) == bytes(4)
 
 
 def test_keeper_is_replaced_when_killed_and_ends_with_the_last_connection(cluster):
