@@ -144,7 +144,7 @@ class StatusBuilder {
     }
     const store::StoreStatus& store = *observation_.store;
     status_.set_stored_bytes(store.stored_bytes);
-    status_.set_unique_bytes(store.live_bytes / store::copy_count);
+    status_.set_unique_bytes(store.unique_bytes);
     status_.set_capacity_bytes(store.capacity_bytes);
     status_.set_available_bytes(store.available_bytes);
     status_.set_under_replicated_partitions(store.under_replicated_partition_count);

@@ -106,6 +106,16 @@ TEST(StripeTest, LargePutIsSplitAndReadWithFewLookups) {
   EXPECT_LT(count_lookups(cluster), 50);
 }
 
+TEST(StripeTest, UniqueBytesExcludeParityAndCopies) {
+  StripeCluster cluster;
+  const auto replicated = cluster.create_objects(200);
+  ASSERT_OK(cluster.call(
+      cluster.get_client().put(replicated, ObjectClass::metadata, {}, Priority::fold)));
+  const double size = sum_stored_sizes(replicated) + sum_stored_sizes(put_stripes(cluster, 2, 200));
+  cluster.run_for(10s);
+  EXPECT_NEAR(cluster.read_status().unique_bytes, size, 0.08 * size);
+}
+
 TEST(StripeTest, ScanReadsStripesAndReplicasAlsoWithAPausedHolder) {
   StripeCluster cluster({.cache_bytes = 64 * mebibyte});
   for (const bool is_paused : {false, true}) {

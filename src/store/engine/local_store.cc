@@ -404,6 +404,10 @@ Task<Result<HashPage>> LocalStore::list_fragments(uint64_t first_key, uint64_t l
       {first_key, last_key}, [](const IndexEntry& entry) { return is_fragment_key(entry.hash); });
 }
 
+Task<Result<uint64_t>> LocalStore::sum_fragment_sizes(uint64_t first_key, uint64_t last_key) {
+  return components_->finder.sum_fragment_sizes({first_key, last_key});
+}
+
 Task<Result<HashPage>> LocalStore::list_locators(uint64_t cursor) {
   return components_->finder.list_keys({cursor, UINT64_MAX}, [](const IndexEntry& entry) {
     return entry.location.stored_size == locator_record_size;

@@ -62,6 +62,7 @@ class LocalStore {
   // Lists a prefix of an inclusive range of sort keys. No other listing, and no sweep, sees
   // fragments.
   Task<Result<HashPage>> list_fragments(uint64_t first_key, uint64_t last_key);
+  Task<Result<uint64_t>> sum_fragment_sizes(uint64_t first_key, uint64_t last_key);
   // Like list_partition, for the records of all partitions that have the stored size of a locator.
   Task<Result<HashPage>> list_locators(uint64_t cursor);
   // Returns the next few thousand hashes at most. cursor is zero or a next_cursor.

@@ -1,6 +1,7 @@
 #include "store/engine/record_finder.h"
 
 #include "base/slices.h"
+#include "runtime/runtime.h"
 
 namespace varve::store {
 
@@ -89,6 +90,19 @@ Task<Result<std::vector<Buffer>>> RecordFinder::read_ranges(std::vector<RecordRa
       buffers[range_indexes[index]] = std::move(object->bytes);
   }
   co_return buffers;
+}
+
+Task<Result<uint64_t>> RecordFinder::sum_fragment_sizes(KeyRange range) {
+  uint64_t size = 0;
+  for (std::optional<uint64_t> key = range.first_key; key;) {
+    co_await yield_if_due(Priority::scrub);
+    VARVE_CO_ASSIGN_OR_RETURN(const IndexScan scan, co_await index_.scan({*key, range.last_key}));
+    for (const IndexEntry& entry : scan.entries) {
+      if (is_fragment_key(entry.hash)) size += entry.location.stored_size;
+    }
+    key = scan.next_key;
+  }
+  co_return size;
 }
 
 Task<Result<HashPage>> RecordFinder::list_keys(KeyRange range,

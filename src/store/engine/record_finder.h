@@ -17,6 +17,7 @@ class RecordFinder {
                                                          Priority priority);
   std::vector<DirectRead> plan_direct_reads(std::span<const Hash> hashes);
   Task<Result<std::vector<Buffer>>> read_ranges(std::vector<RecordRange> ranges, Priority priority);
+  Task<Result<uint64_t>> sum_fragment_sizes(KeyRange range);
   // Lists a prefix of range.
   Task<Result<HashPage>> list_keys(KeyRange range, bool (*is_listed)(const IndexEntry&));
 

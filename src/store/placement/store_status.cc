@@ -80,6 +80,8 @@ class StatusBuilder {
   void add_usage(const StoreReport& report) {
     status_.stored_bytes += report.stored_bytes();
     status_.live_bytes += report.live_bytes();
+    status_.unique_bytes +=
+        report.has_unique_bytes() ? report.unique_bytes() : report.live_bytes() / copy_count;
     status_.object_copy_count += report.object_count();
     status_.capacity_bytes += report.capacity_bytes();
     status_.available_bytes += report.available_bytes();

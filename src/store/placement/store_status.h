@@ -19,7 +19,7 @@ struct StoreNodeStatus {
 struct StoreStatus {
   TableVersion table_version{};
   // Sums over the responsive nodes that are not lost.
-  uint64_t stored_bytes = 0, live_bytes = 0, object_copy_count = 0;
+  uint64_t stored_bytes = 0, live_bytes = 0, unique_bytes = 0, object_copy_count = 0;
   uint64_t capacity_bytes = 0, available_bytes = 0;
   // Zero only if every object has three copies on nodes that are up.
   uint32_t under_replicated_partition_count = 0;

@@ -23,6 +23,7 @@ struct StoreNode::Components {
         scrubber(context, *store, placement, publisher, copier, stripes, options) {}
 
   Task<Result<StoreReport>> create_report(StoreReportRequest /*request*/) {
+    const uint64_t unique_bytes = co_await stripes.unique_bytes.estimate_unique_bytes();
     publisher.observe_store();
     const StoreUsage usage = store->get_usage();
     StoreReport report;
@@ -30,6 +31,7 @@ struct StoreNode::Components {
     *report.mutable_stripes() = stripes.repairer.create_report();
     report.set_object_count(usage.object_count);
     report.set_live_bytes(usage.live_bytes);
+    report.set_unique_bytes(unique_bytes);
     report.set_stored_bytes(usage.stored_bytes);
     report.set_capacity_bytes(usage.capacity_bytes);
     report.set_available_bytes(usage.available_bytes);

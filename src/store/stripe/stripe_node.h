@@ -3,6 +3,7 @@
 #include "store/stripe/fragment_service.h"
 #include "store/stripe/locator_scrubber.h"
 #include "store/stripe/stripe_scrubber.h"
+#include "store/stripe/unique_byte_estimator.h"
 
 namespace varve::store {
 
@@ -16,7 +17,8 @@ struct StripeNode {
         service(context.runtime, store, placement,
                 std::bind_front(&StripeRepairer::invalidate_group, &repairer)),
         scrubber(context, store, placement, peers, repairer),
-        locator_scrubber(context, store, placement, peers) {}
+        locator_scrubber(context, store, placement, peers),
+        unique_bytes(store, placement) {}
 
   PlacementView& placement;
   StorePeers peers;
@@ -24,6 +26,7 @@ struct StripeNode {
   FragmentService service;
   StripeScrubber scrubber;
   LocatorScrubber locator_scrubber;
+  UniqueByteEstimator unique_bytes;
 };
 
 }  // namespace varve::store
