@@ -159,7 +159,7 @@ Task<Status> StreamWriter::adapt_lease_period() {
   const Duration required_period = lease_latency_multiple * replicator_->get_quorum_latency();
   Duration period = recorded_period;
   while (period < std::min(required_period, max_lease_factor * options_.lease_period)) period *= 2;
-  while (period > std::max(4 * required_period, options_.lease_period)) period /= 2;
+  while (period > std::max(3 * required_period, options_.lease_period)) period /= 2;
   if (period == recorded_period) co_return Status();
   if (period < recorded_period || !is_rule_enforced("log.record_lease_before_use"))
     replicator_->set_lease_period(period);
