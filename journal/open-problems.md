@@ -28,6 +28,16 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
 
 ## Failures
 
+- On [16 machines](takeover.md#on-16-machines), two failed nodes stall for 0.5 to 1.0 s, not 0.6, and a power loss for 8.2 to 8.6 s, not 8.
+  Peer health has not run on more machines, and no failed node there held an etcd member.
+- After a crash of all nodes, an idle disk on a busy stream still waits for a log node that stays down.
+- The failure of a node's first device stops its whole store. A stalled device is not excluded; its node is lost after `lost_after`.
+- A disk with unfolded large writes is folded before it moves. Clients without a gateway stay on a slow node.
+- A node that was slow or restarted gets disks back only when another has 1.4 times the mean load.
+- If three log nodes lose entries that a live stream has just handed over, `cluster accept-loss` lists the disk only after that
+  stream's node has been restarted. That path has no test.
+- The controller's election and the etcd client do not use `PeerHealth`. `OwnedDisk` still has public fields besides its state.
+
 ## Stripes
 
 - `erasure_coding` is off by default until 5,000 fresh simulator seeds with stripes all pass; [three failed](stripes-measurements.md#checks)

@@ -62,3 +62,46 @@ is found by r replies if k + r ≥ 8.
 | **mark the end in etcd; the next batch needs all five members, or the mark cleared** | waits for the faster of the two | unchanged |
 
 Recovery of a marked stream needs three replies. `spec/log.pml` checks it. An idle disk on a busy stream still waits.
+
+## On 16 machines
+
+16 nodes and 8 hypervisors with 4 cores each, TLS, 2,560 disks, 48,000 writes/s, a round trip of 2 ms. The released binary's figures
+are from an earlier sitting, so they are not a paired comparison. Without a fault, the p99 of a half second was mostly 25 to 120 ms, and
+at times 600. Each run had one history of eight checked, which passed.
+
+| | released | run 1 | run 2 | run 3 | target |
+|---|---|---|---|---|---|
+| one node sends with 10% loss and 20 ms: found slow after | never | 1.6 s | 1.6 s | 1.7 s | |
+| ... p99 is within the noise after | never | 3 s | 4 s | 2 s | 3 s |
+| ... highest latency | 1.05 s | 0.96 s | 1.12 s | 0.34 s | |
+| two nodes cut off (run 3: destroyed): highest latency | 1.4 s | 1.95 s | 0.48 and 0.96 s | 0.71 s | 0.6 s |
+| power loss everywhere, restarted after 4 s: stall | 15.8 s | 12.2 s | 8.2 s | 8.6 s | 8 s |
+
+I had expected the lease to be the stall. In run 1 an owner was found dead after 0.2 to 0.4 s, and the rest came afterwards. These changed
+together before run 2, so their separate gains are unknown:
+
+| observed | change |
+|---|---|
+| A successor passed 256 disks and gave the rest to a thread without a stream or connections, which checked the owner three times. | A takeover uses the threads that are in use. |
+| The controller assigned the same disks to other nodes, and each recovered the stream. | It leaves them to their gateways for 5 s. |
+| The history was loaded after the recovery, and then the entries. | The history loads during the check, and the entries beside it. |
+| An owner was fenced for a stall of 414 ms while it caught up. | One that responds gets 1.6 s. |
+| In the simulator, a gateway waited for a dead owner and then for its dead successor: 600 ms. | It pings both at once: 350 ms. |
+
+What limits them now:
+
+- **Two nodes.** Detection takes one lease, recovery 40 to 70 ms, and resuming 130 to 250 disks 100 to 400 ms. The 0.96 s was an owner whose
+  lease was still 400 ms, 19 s after the power loss; it now shrinks at 13 instead of 10 ms of latency.
+- **Power loss.** Nodes serve 1.5 s after their start, and most disks within another second. The last are on the successor that got most
+  disks, 428 in run 3, where their loads probably queue behind the resent writes. A gateway goes to a successor even if the former
+  owner is back, so the disks end up uneven.
+- **A slow node** commits its handovers over its own slow link, which took 0.7 s. Fencing it would be no faster than a lease, and
+  would disconnect its other clients. In run 2 another node was found slow for 6 s during a collection, and its evacuation cost 0.6 s.
+
+A second set of 2,560 disks overloaded the cluster for 30 s. Its unsent requests were dropped at the end; the first set's were not.
+
+| offered | acknowledged | streams fenced | longest stall | the first set's queues were gone after |
+|---|---|---|---|---|
+| 288,000/s (run 1) | 202,000/s | 0 | 1.8 s | 3 s |
+| 448,000/s | 281,000/s | 0 | 2.0 s | 7 s |
+| 748,000/s | 274,000/s | 0 | 1.6 s | 7 s |
