@@ -1,7 +1,7 @@
 # Journal
 
 One entry per design decision: the problem, the options with their numbers, and what failed. Entries
-record their time; [docs](../README.md#documentation) describe the present.
+record their time; [docs](../README.md#documentation) describe the present, and [open problems](open-problems.md) what is unfinished.
 
 ## Architecture
 
@@ -29,6 +29,9 @@ record their time; [docs](../README.md#documentation) describe the present.
 - [Resumable collection](resumable-collection.md)
 - [When a collection cycle starts](collection-schedule.md)
 - [The NBD server and the gateway](nbd-and-gateway.md)
+- [Multiplexing](multiplexing.md)
+- [Restarting a gateway without closing its connections](gateway-restart.md)
+- [Attachments that outlive their connection, and grants](attachments-and-grants.md)
 - [The control plane and the command line](control-plane.md)
 - [Commands that destroy or misread](destructive-commands.md)
 - [Importing images as people download them](image-import.md)
@@ -36,6 +39,7 @@ record their time; [docs](../README.md#documentation) describe the present.
 ## Speed
 
 - [The baseline](baseline.md)
+- [The figures of commit af1c1a6 and earlier](figures-of-af1c1a6/README.md)
 - [The load generator](load-generator.md)
 - [The cost of a small write](write-path.md)
 - [Batches, wake-ups and polling](batches-and-wake-ups.md)

@@ -2,7 +2,7 @@
 
 ## Problem
 
-The store wrote, sent and kept every block three times. Each write reached a device 6.5 times, and the customer's cluster needed
+The store wrote, sent and kept every block three times. Each write reached a device 6.5 times, and a [cluster for 40,000 disks](../docs/capacity.md) needed
 14 PB. The starting design wrote a fold's blocks once, as a Reed-Solomon stripe, and placed only locators by hash. It came with two
 Spin models and with rules that each close a loss. This entry says where the code departs from that design, and why.
 [stripes-measurements](stripes-measurements.md) has the figures.
