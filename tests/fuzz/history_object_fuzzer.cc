@@ -15,7 +15,7 @@ void check_round_trip(ByteSpan bytes) {
   const Buffer encoded = object->encode();
   const Result<T> copy = T::decode(encoded);
   VARVE_CHECK(copy.ok() && std::ranges::equal(copy->encode(), encoded),
-              "an object of kind={} changed: {}", T::kind, copy.status());
+              "an object of kind={} changed: {}", get_value(T::kind), copy.status());
 }
 
 void check_chunk(ByteSpan bytes) {
