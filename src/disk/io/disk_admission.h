@@ -1,7 +1,6 @@
 #pragma once
 
 #include "disk/io/rate_limiter.h"
-#include "runtime/semaphore.h"
 
 namespace varve::disk {
 
@@ -12,8 +11,6 @@ struct DiskAdmission {
   uint64_t finish_tag = 0;       // Of its last write in the fair queue.
   // The time at which the guaranteed rate has paid for all its writes.
   MonotonicTime guarantee_used_until;
-  // Bounds the bytes that writes put directly into the store, while quiet disks write too.
-  Semaphore put_window{2 * mebibyte};
 };
 
 }  // namespace varve::disk

@@ -102,8 +102,6 @@ class DiskAttachment final : public ReadingAttachment {
 
   Task<Buffer> store_payload(Buffer payload) override {
     const bool has_neighbors = stream_.admission.has_guaranteed_traffic();
-    Semaphore::Permit slot;
-    if (has_neighbors) slot = co_await disk_.admission.put_window.acquire(payload.size());
     const Result<Buffer> reference = co_await varve::disk::store_payload(
         get_store(), std::move(payload), *stream_.gc_epoch, !has_neighbors);
     co_return reference.value_or(Buffer());
