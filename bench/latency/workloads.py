@@ -12,7 +12,7 @@ from latency.bench_metrics import summarize_latency, summarize_report
 from resilience.cluster import MEBIBYTE, Cluster
 from resilience.cluster_setup import add_comparison_arguments, create_cluster, get_binaries
 
-HOT_DISK_RATE = 60_000
+HOT_DISK_RATE = 80_000
 NEIGHBOUR_RATE = 5000
 BACKGROUND_RATE = 20_000
 # The options of `varve bench` in the scenarios that need nothing else.
