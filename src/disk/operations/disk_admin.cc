@@ -393,7 +393,7 @@ Task<Status> DiskAdmin::discard_disk(std::string name) {
 
 Task<Status> DiskAdmin::recover_orphans() { return orphan_recovery_.run_pass(); }
 
-Task<Status> DiskAdmin::balance_load() { return balance_disk_load(server_); }
+Task<Status> DiskAdmin::balance_load() { return balance_disk_load(server_, isolation_planner_); }
 
 Task<Status> DiskAdmin::mark_log(GcEpoch gc_epoch, meta::Revision revision) {
   return mark_unfolded_blocks(context_, gc_epoch, revision);

@@ -6,6 +6,7 @@
 #include "disk/catalog/disk_roots.h"
 #include "disk/disk_record.pb.h"
 #include "disk/operations/loss_acceptance.h"
+#include "disk/ownership/isolation_planner.h"
 #include "disk/ownership/orphan_recovery.h"
 #include "disk/server_context.h"
 #include "meta/commit_batcher.h"
@@ -115,6 +116,7 @@ class DiskAdmin {
   DiskServer& server_;
   ServerContext& context_;
   OrphanRecovery orphan_recovery_;
+  IsolationPlanner isolation_planner_;
   meta::CommitBatcher creations_{context_.meta};
 };
 

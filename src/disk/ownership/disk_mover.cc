@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 #include "disk/operations/owner_operations.h"
 #include "disk/ownership/balance_plan.h"
 #include "disk/retry.h"
@@ -85,7 +87,7 @@ Task<> evacuate_while_slow(DiskServer& server) {
   }
 }
 
-Task<Status> balance_disk_load(DiskServer& server) {
+Task<Status> balance_disk_load(DiskServer& server, IsolationPlanner& isolation_planner) {
   ServerContext& context = server.get_context();
   std::vector<NodeId> node_ids;
   for (const auto& [node_id, node] : context.membership.get_nodes()) {
@@ -102,9 +104,20 @@ Task<Status> balance_disk_load(DiskServer& server) {
       });
 
   const std::map<DiskId, NodeId> owner_ids = map_disks_to_owners(loads);
-  std::vector<DiskMove> moves = plan_node_moves(loads, max_move_count);
-  for (const DiskMove& move : plan_disk_moves(loads, max_move_count - moves.size())) {
-    if (std::ranges::count(moves, move.disk_id, &DiskMove::disk_id) == 0) moves.push_back(move);
+  std::vector<DiskMove> moves =
+      isolation_planner.plan_moves(loads, context.runtime.get_monotonic_time());
+  // The reported loads of these nodes are outdated by those moves.
+  std::set<NodeId> changed_node_ids;
+  for (const DiskMove& move : moves)
+    changed_node_ids.insert({owner_ids.at(move.disk_id), move.destination});
+  for (const auto plan_moves : {plan_node_moves, plan_disk_moves}) {
+    for (const DiskMove& move : plan_moves(loads, max_move_count)) {
+      if (moves.size() < max_move_count && !changed_node_ids.contains(move.destination) &&
+          !changed_node_ids.contains(owner_ids.at(move.disk_id)) &&
+          std::ranges::count(moves, move.disk_id, &DiskMove::disk_id) == 0) {
+        moves.push_back(move);
+      }
+    }
   }
   if (!moves.empty()) spdlog::info("balancing disks move_count={}", moves.size());
   // Each gateway reconnects at once and is sent to the destination, which then acquires the disk.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "disk/disk_server.h"
+#include "disk/ownership/isolation_planner.h"
 
 namespace varve::disk {
 
@@ -13,6 +14,6 @@ Task<> evacuate_while_slow(DiskServer& server);
 
 // Asks every server for its load, and moves disks off the busy threads. It moves only disks whose
 // clients all use a gateway, since any other client would lose its connection.
-Task<Status> balance_disk_load(DiskServer& server);
+Task<Status> balance_disk_load(DiskServer& server, IsolationPlanner& isolation_planner);
 
 }  // namespace varve::disk

@@ -2,23 +2,13 @@
 
 #include <gmock/gmock.h>
 
+#include "disk/ownership/thread_loads.h"
+
 namespace varve::disk {
 namespace {
 
 using testing::ElementsAre;
 using testing::IsEmpty;
-
-// Adds a thread whose disks, numbered from 1, have costs.
-void add_thread(LoadResponse& node, double utilization, const std::vector<double>& costs = {}) {
-  ThreadLoad& thread = *node.add_threads();
-  thread.set_utilization(utilization);
-  for (const double cost : costs) {
-    DiskLoad& disk = *thread.add_movable_disks();
-    disk.set_disk_id(thread.movable_disks_size());
-    disk.set_cost(cost);
-    thread.set_total_cost(thread.total_cost() + cost);
-  }
-}
 
 TEST(BalancePlanTest, LeavesLightAndEvenLoadAlone) {
   for (const double utilization : {0.0, 0.55}) {
