@@ -20,7 +20,7 @@ record their time; [docs](../README.md#documentation) describe the present, and 
 - [Every restart of a store node may be a rollback](store-rollback.md)
 - [Repair with a guaranteed rate](repair-rate.md)
 - [Compaction by cost and benefit](compaction.md)
-- [Erasure-coded stripes](stripes.md), and [what they gain and cost](stripes-measurements.md)
+- [Erasure-coded stripes](stripes.md), [what they gain and cost](stripes-measurements.md), and [their review](stripes-review.md)
 - [The block map and history](map.md)
 - [The disk server](disk-server.md)
 - [Peer health and failed devices](peer-health.md)

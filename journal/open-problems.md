@@ -49,6 +49,8 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
 - Nothing widens a code. Blocks that were written as 2+2 or as copies while a node was down stay so until their stripe is compacted, and copies for ever.
 - While a member of a stripe is down, its blocks are stored again instead of deduplicated, and no stripe is compacted while any node is down but not lost.
 - Retiring twice and at every member, and the second probe of a duplicate, are checked only by `spec/stripe_collection.pml`, not by a simulator test.
+- The fragments of abandoned and partly dropped stripes are not collected while a lost node has not been removed.
+- A put loses its marks if every member of its stripe is rolled back and compared during its probes ([review](stripes-review.md)).
 - After more than m fragments are lost, only a scrub makes the health report the missing blocks.
 - The log is not erasure-coded; that was not tried.
 

@@ -98,11 +98,14 @@ build/sanitize/bin/varve_simulate 1 --count 20 --without-rule GUARD        # ran
 | Compaction drops no stripe or locator that is needed. | `stripe.put_probes_every_fragment`, `stripe.used_stripe_is_kept` | `store_cluster`: `DuplicateKeepsItsStripeThroughTheCycle` | [stripes](stripes.md) |
 | | `stripe.marks_are_of_current_epoch` | `store_cluster`: `MarksOfAnEarlierCycleDropNothing` | [stripes](stripes.md) |
 | | `stripe.drop_requires_retirement`, `stripe.used_locator_is_kept` | `store_cluster`: `RestartEndsRetirementAndPreventsTheDrop` | [stripes](stripes.md) |
+| | `stripe.group_change_prevents_drop` | `store_cluster`: `FragmentThatMovesAwayAndBackIsNotDropped` | [stripes-review](stripes-review.md) |
+| | `stripe.drop_requires_own_retirement` | `store_cluster`: `RetirementByAnotherCollectorPermitsNoDrop` | [stripes-review](stripes-review.md) |
 | | `stripe.members_merge_marks` | `store_cluster`: `RolledBackMemberRegainsItsMark` | [stripes](stripes.md) |
 | | `stripe.drop_follows_copies` | `store_cluster`: `StripeIsKeptIfItsSurvivorsCannotBePut` | [stripes](stripes.md) |
 | | `stripe.absence_needs_every_node` | `store_cluster`: `FragmentsAreKeptAndReadsWaitForThreeLostMembers` | [stripes](stripes.md) |
 | A stripe regains and keeps all its fragments. | `stripe.members_compare_inventories` | `store_cluster`: `RolledBackMemberDecodesItsFragments` | [stripes](stripes.md) |
 | | `stripe.inventory_needs_two_rounds` | `store_cluster`: `InventoryHasFragmentThatMovesDuringTheListing` | [stripes](stripes.md) |
+| | `stripe.old_groups_obey_domain_limit` | `store_cluster`: `SecondFailureDomainNarrowsStripesUntilTheFirstCanBeLost` | [stripes-review](stripes-review.md) |
 | | `stripe.drop_follows_handoff` | `store_cluster`: `FormerHolderKeepsFragmentThatItsSuccessorRefuses` | [stripes](stripes.md) |
 | | `stripe.drop_needs_complete_stripe` | `store_cluster`: `FormerHolderKeepsFragmentWhileTheStripeIsIncomplete` | [stripes](stripes.md) |
 | An object on lost nodes is not reported as missing. | `store.absence_needs_every_node` | `store_cluster`: `GetWaitsForThreeLostOwners` | |

@@ -1,7 +1,8 @@
 // Deduplication against stripes, and their compaction. One hash, and STRIPE_COUNT stripes with one
 // fragment on each of two nodes. A stripe that lacks a fragment counts as unreadable, so the model
 // also finds a silent loss of redundancy. A third node holds the locators. Nodes restart, which ends
-// retirements and can undo a drop; one at a time is rolled back, which loses its marks.
+// retirements and can undo a drop; one at a time is rolled back, which loses its marks. Only
+// the last two restarts can be rollbacks; journal/stripes-review.md says what a third one does.
 // Invariant: while a root refers to the hash, some stripe has a locator and all its fragments.
 // Left out: replicated objects, clones and references in the log (gc_epoch.pml), lost fragments and
 // changes of members (stripe_repair.pml), and liveness.
@@ -9,6 +10,8 @@
 // check: pass -DMAX_EPOCH=1 -DMAX_RESTART_COUNT=2
 // check: pass -DMAX_RESTART_COUNT=1
 // check: pass -DCOMPACTOR_COUNT=2 -DWRITER_COUNT=0
+// check: pass -DCOMPACTOR_COUNT=2 -DWRITER_COUNT=0 -DMAX_EPOCH=1 -DMAX_RESTART_COUNT=3
+// check: fail -DCOMPACTOR_COUNT=2 -DWRITER_COUNT=0 -DMAX_EPOCH=1 -DMAX_RESTART_COUNT=3 -DSHARE_RETIREMENTS
 // check: fail -DWITHOUT_PROBES
 // check: fail -DWITHOUT_USE_CHECK
 // check: fail -DWITHOUT_CURRENT_MARKS
@@ -109,6 +112,13 @@ inline list_fragment(n) {
 #define is_retired_at(n) true
 #endif
 
+// Each compactor has four bits of droppable.
+#ifdef SHARE_RETIREMENTS
+#define own_shift 0
+#else
+#define own_shift (4 * (_pid % 2))
+#endif
+
 inline retire_fragment(n) {
   d_step {
     if
@@ -118,7 +128,7 @@ inline retire_fragment(n) {
 #ifndef WITHOUT_USE_CHECK
        source = source & ~used[n];
 #endif
-       droppable[n] = droppable[n] | source
+       droppable[n] = droppable[n] | (source << own_shift)
     :: else
     fi
   }
@@ -128,11 +138,11 @@ inline drop_fragment(n) {
   d_step {
     target = (is_listed[n] && is_epoch_current(n) -> source & stored[n] : 0);
 #ifndef WITHOUT_RETIREMENT_CHECK
-    target = target & droppable[n];
+    target = target & (droppable[n] >> own_shift);
 #endif
     stored[n] = stored[n] & ~target;
     retired[n] = retired[n] & ~target;
-    droppable[n] = droppable[n] & ~target;
+    droppable[n] = droppable[n] & ~(target | (target << 4));
     dropped[n] = dropped[n] | (MAX_RESTART_COUNT > 0 -> target : 0);
     target = 0;
     is_listed[n] = false
@@ -176,7 +186,11 @@ inline change_node(n) {
   :: restart_count < MAX_RESTART_COUNT ->
      restart_count++; retired[n] = 0; droppable[n] = 0; observe_epoch(n, gc_epoch);
      if :: stored[n] = stored[n] | dropped[n] :: true fi;
-     if :: !is_rolled_back[1 - n] -> is_rolled_back[n] = true; used[n] = 0 :: true fi
+     if
+     :: !is_rolled_back[1 - n] && restart_count + 2 > MAX_RESTART_COUNT ->
+        is_rolled_back[n] = true; used[n] = 0
+     :: true
+     fi
   :: is_rolled_back[n] ->
      is_rolled_back[n] = false;
 #ifndef WITHOUT_MARK_MERGE

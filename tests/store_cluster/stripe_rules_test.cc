@@ -84,6 +84,64 @@ TEST(StripeRulesTest, RestartEndsRetirementAndPreventsTheDrop) {
   }
 }
 
+// Only the first member keeps its retirement, and the put does not probe it.
+TEST(StripeRulesTest, FragmentThatMovesAwayAndBackIsNotDropped) {
+  const auto revive_blocks = [](StripeCluster& cluster, const auto& blocks, GcEpoch epoch) {
+    const auto move_fragments = [&](NodeId source_id, NodeId destination_id) {
+      for (const NodeId id : {source_id, destination_id}) {
+        cluster.get_store_node(id).update_record(
+            [&](meta::NodeRecord& record) { record.set_is_draining(id == source_id); });
+      }
+      VARVE_RETURN_IF_ERROR(cluster.run(cluster.start_stopped_nodes()));
+      cluster.run_for(1s);
+      return cluster.wait_until_repaired();
+    };
+    const std::vector<NodeId> members = cluster.get_members(blocks[0]);
+    for (const NodeId id : std::span(members).subspan(1))
+      VARVE_RETURN_IF_ERROR(cluster.restart_node(id));
+    const NodeId new_id = cluster.add_node().get_id();
+    VARVE_RETURN_IF_ERROR(move_fragments(members[0], new_id));
+    VARVE_RETURN_IF_ERROR(cluster.put(blocks, epoch));
+    return move_fragments(new_id, members[0]);
+  };
+  expect_rule_is_necessary("stripe.group_change_prevents_drop", "lacks redundancy", [&] {
+    return collect_during_revival(Breakpoint::Position::after_retirement, revive_blocks);
+  });
+}
+
+TEST(StripeRulesTest, RetirementByAnotherCollectorPermitsNoDrop) {
+  const auto revive_blocks = [](StripeCluster& cluster, const auto& blocks, GcEpoch epoch) {
+    for (const NodeId id : cluster.get_store_ids()) VARVE_RETURN_IF_ERROR(cluster.restart_node(id));
+    cluster.run_for(10s);
+    SimulatedNode& member = cluster.get_store_node(cluster.get_members(blocks[0])[0]);
+    const auto snapshot = member.get_host().get_disk().take_snapshot();
+    VARVE_RETURN_IF_ERROR(cluster.put(blocks, epoch));
+    member.get_host().kill();
+    member.get_host().get_disk().roll_back(snapshot);
+    // The member cannot regain its mark before the second collector reaches it.
+    for (const NodeId id : cluster.get_running_store_ids()) {
+      cluster.get_network().partition(member.get_host(), cluster.get_store_host(id));
+    }
+    VARVE_RETURN_IF_ERROR(cluster.restart_node(member.get_id()));
+    cluster.run_for(1s);
+    FragmentClient client(cluster.get_client_node().get_context(), cluster.get_placement(),
+                          cluster.get_peers());
+    const FragmentClient::KeysByNode keys{
+        {member.get_id(), {encode_fragment_key(cluster.get_locator(blocks[0]).fragment_id)}}};
+    const auto responses =
+        cluster.call(client.send_keys({.priority = Priority::compaction,
+                                       .table_version = cluster.read_table().version,
+                                       .gc_epoch = epoch},
+                                      retire_fragments_method, keys, CollectorId{1}));
+    VARVE_RETURN_IF_ERROR(responses.at(member.get_id()));
+    cluster.get_network().unblock_all();
+    return cluster.wait_until_repaired();
+  };
+  expect_rule_is_necessary("stripe.drop_requires_own_retirement", "lacks redundancy", [&] {
+    return collect_during_revival(Breakpoint::Position::after_retirement, revive_blocks);
+  });
+}
+
 // If each member in turn lost its mark, none would be left to refuse the retirement.
 TEST(StripeRulesTest, RolledBackMemberRegainsItsMark) {
   expect_rule_is_necessary("stripe.members_merge_marks", "has forgotten the put", [] {
@@ -213,6 +271,33 @@ TEST(StripeRulesTest, FormerMembersRefuseAStaleWriter) {
     VARVE_RETURN_IF_ERROR(cluster.run(put.wait_for_value()));
     return cluster.wait_and_check_redundancy(blocks);
   });
+}
+
+TEST(StripeRulesTest, SecondFailureDomainNarrowsStripesUntilTheFirstCanBeLost) {
+  expect_rule_is_necessary(
+      "stripe.old_groups_obey_domain_limit", "no responsive store node has", [] {
+        StripeCluster cluster;
+        const std::vector<NodeId> old_ids = cluster.get_store_ids();
+        const auto set_domain = [](SimulatedNode& node, const char* domain) {
+          node.update_record([=](meta::NodeRecord& record) { record.set_failure_domain(domain); });
+        };
+        for (const NodeId id : old_ids) set_domain(cluster.get_store_node(id), "first");
+        cluster.run_for(1s);
+        auto blocks = cluster.create_objects(30);
+        VARVE_RETURN_IF_ERROR(cluster.put(blocks));
+        for (int count = 0; count < 2; ++count) set_domain(cluster.add_node(), "second");
+        VARVE_RETURN_IF_ERROR(cluster.run(cluster.start_stopped_nodes()));
+        cluster.run_for(10s);
+        blocks.push_back(cluster.create_objects(1).front());
+        VARVE_RETURN_IF_ERROR(cluster.put({blocks.back()}));
+        const size_t new_width = cluster.get_members(blocks.back()).size();
+        VARVE_RETURN_IF_ERROR(cluster.run_cycle(blocks));
+        VARVE_RETURN_IF_ERROR(cluster.wait_and_check_redundancy(blocks));
+        for (const NodeId id : old_ids) cluster.get_store_host(id).kill();
+        VARVE_RETURN_IF_ERROR(cluster.read_and_compare(blocks));
+        EXPECT_EQ(new_width, 4);
+        return Status();
+      });
 }
 
 // A member is draining, and its successor is cut off from the other store nodes.

@@ -298,6 +298,23 @@ TEST(StripeTest, CollectionRemovesDuplicatesAndAbandonedStripes) {
   EXPECT_LT(measure_expansion(cluster, blocks), 2.2);
 }
 
+TEST(StripeTest, AbandonedFragmentIsCollectedOnceALostNodeIsRemoved) {
+  StripeCluster cluster({.store_node_count = 6});
+  cluster.get_store_host(NodeId{2}).kill();
+  cluster.set_node_state(NodeId{2}, meta::NODE_STATE_LOST);
+  cluster.run_for(5s);
+  const auto fragments = encode_stripe({1, 1, 0}, {3, 2}, cluster.create_objects(3)).fragments;
+  const NodeId id = cluster.read_table().groups[0].members[0];
+  ASSERT_OK(cluster.run(cluster.get_store_node(id).call(
+      cluster.find_store(id)->put({fragments[0]}, ObjectClass::block, {}))));
+  ASSERT_OK(cluster.run_cycle({}));
+  EXPECT_EQ(cluster.count_all_copies(), 1);
+  cluster.remove_node(NodeId{2});
+  cluster.run_for(1s);
+  ASSERT_OK(cluster.run_cycle({}));
+  EXPECT_EQ(cluster.count_all_copies(), 0);
+}
+
 TEST(StripeTest, StripeThatIsUsedInEveryCycleIsCompactedInTheSecond) {
   StripeCluster cluster;
   const StoreCluster::Objects popular{put_stripes(cluster, 1, 100).front()};

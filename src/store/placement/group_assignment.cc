@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <optional>
 
+#include "base/safety_rule.h"
+
 namespace varve::store {
 
 namespace {
@@ -65,7 +67,9 @@ class GroupAssigner {
         if (!table_members_.contains(member)) try_replace_member(group_index, member);
       }
       for (NodeId& member : groups_[group_index].members) {
-        if (!candidates_.contains(member)) try_replace_member(group_index, member);
+        if (!candidates_.contains(member) || exceeds_domain_limit(groups_[group_index], member)) {
+          try_replace_member(group_index, member);
+        }
       }
       if (is_new) balance_data_fragments(groups_[group_index]);
     }
@@ -75,6 +79,8 @@ class GroupAssigner {
       for (size_t step = 0; step < members.size(); ++step) {
         if (try_replace_member(group_index, members[(group_index + step) % members.size()])) break;
       }
+      groups_[group_index].exceeds_domain_limit = std::ranges::any_of(
+          members, [&](NodeId id) { return exceeds_domain_limit(groups_[group_index], id); });
     }
   }
 
@@ -92,6 +98,18 @@ class GroupAssigner {
     for (const size_t size : domain_sizes_)
       fragment_count += std::min<size_t>(size, code.parity_count);
     return fragment_count >= code.get_width();
+  }
+
+  // True if the loss of member's failure domain would lose the stripes of group, and some code
+  // would avoid that.
+  bool exceeds_domain_limit(const StripeGroup& group, NodeId member) const {
+    if (!are_domains_limited_ || !candidates_.contains(member)) return false;
+    const auto shares_domain = [&](NodeId id) {
+      return candidates_.contains(id) &&
+             candidates_.at(id).domain_index == candidates_.at(member).domain_index;
+    };
+    return std::ranges::count_if(group.members, shares_domain) > group.code.parity_count &&
+           is_rule_enforced("stripe.old_groups_obey_domain_limit");
   }
 
   void add_groups(StripeCode code, size_t target_count) {

@@ -81,6 +81,7 @@ Result<PartitionTable> PartitionTable::parse(const meta::KeyValue& entry) {
     }
     group.code = {data_count, width - data_count};
     group.change_version = TableVersion{group_record.change_version()};
+    group.exceeds_domain_limit = group_record.exceeds_domain_limit();
   }
   return table;
 }
@@ -107,6 +108,7 @@ std::string PartitionTable::serialize() const {
     for (const NodeId id : group.members) group_record.add_member_ids(get_value(id));
     group_record.set_data_count(group.code.data_count);
     group_record.set_change_version(get_value(group.change_version));
+    group_record.set_exceeds_domain_limit(group.exceeds_domain_limit);
   }
   return record.SerializeAsString();
 }
@@ -120,6 +122,7 @@ Result<const StripeGroup*> PartitionTable::find_group(const FragmentId& id) cons
 }
 
 bool PartitionTable::needs_narrowing(const StripeGroup& group) const {
+  if (group.exceeds_domain_limit) return true;
   return std::ranges::any_of(group.members, [&](NodeId id) {
     return !members.contains(id) || members.at(id).is_draining;
   });

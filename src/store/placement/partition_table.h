@@ -81,6 +81,8 @@ struct StripeGroup {
   std::vector<NodeId> members;
   // Nodes refuse writes that were routed by an older table, and members compare their inventories.
   TableVersion change_version{};
+  // A failure domain has more members than parity_count, which only a narrower code can avoid.
+  bool exceeds_domain_limit = false;
 };
 
 // Where objects belong. A published table is immutable, so any thread may read it.
@@ -93,7 +95,8 @@ struct PartitionTable {
 
   // Returns kUnavailable if this table has no such group or index.
   Result<const StripeGroup*> find_group(const FragmentId& id) const;
-  // True if a member has left or is draining, so that the stripes must be copied to other groups.
+  // True if a member has left or is draining, or the group exceeds_domain_limit, so that the
+  // stripes must be copied to other groups.
   bool needs_narrowing(const StripeGroup& group) const;
 
   TableVersion version{};

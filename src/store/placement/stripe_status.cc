@@ -27,8 +27,8 @@ std::string describe_narrowing(const PartitionTable& table, const std::set<Group
   const double growth = std::max(compute_expansion(new_code) / old_expansion - 1, 0.0);
   const auto needed_bytes = static_cast<uint64_t>(growth * static_cast<double>(status.live_bytes));
   return fmt::format(
-      "{} stripe groups have too few nodes, so collection copies their blocks into a narrower "
-      "code, which needs up to {} more bytes; {}",
+      "{} stripe groups have too few nodes or failure domains, so collection copies their blocks "
+      "into a narrower code, which needs up to {} more bytes; {}",
       indexes.size(), needed_bytes,
       needed_bytes < status.available_bytes ? "that fits" : "that may not fit, so add a node");
 }

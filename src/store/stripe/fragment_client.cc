@@ -21,8 +21,9 @@ size_t StripeInventory::count_fragments() const {
   return std::popcount(index_bits);
 }
 
-Task<FragmentClient::ResponsesByNode> FragmentClient::send_keys(Request request, rpc::Method method,
-                                                                const KeysByNode& keys_by_node) {
+Task<FragmentClient::ResponsesByNode> FragmentClient::send_keys(
+    Request request, rpc::Method method, const KeysByNode& keys_by_node,
+    std::optional<CollectorId> collector_id) {
   ResponsesByNode responses;
   Condition has_response;
   const auto add_response = [&](NodeId id, Result<Buffer> response) {
@@ -30,7 +31,9 @@ Task<FragmentClient::ResponsesByNode> FragmentClient::send_keys(Request request,
     has_response.notify_all();
   };
   const auto send_to_node = [&](Request node_request, const std::vector<Hash>& keys) -> Task<> {
-    BufferChain payload{encode_array(keys)};
+    BufferChain payload;
+    if (collector_id) payload.push_back(Buffer::copy_from(get_object_bytes(*collector_id)));
+    payload.push_back(encode_array(keys));
     auto call = !is_background(request.priority)
                     ? peers_.write(node_request, method, std::move(payload),
                                    keys.size() * window_bytes_per_key)

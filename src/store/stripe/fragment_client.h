@@ -75,7 +75,8 @@ class FragmentClient {
   using KeysByNode = std::map<NodeId, std::vector<Hash>>;
   using ResponsesByNode = std::map<NodeId, Result<Buffer>>;
   Task<ResponsesByNode> send_keys(Request request, rpc::Method method,
-                                  const KeysByNode& keys_by_node);
+                                  const KeysByNode& keys_by_node,
+                                  std::optional<CollectorId> collector_id = {});
 
  private:
   Task<Status> add_inventory(Request request, InventoryRange& range, InventoryPage& page);

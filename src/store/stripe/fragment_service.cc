@@ -16,6 +16,14 @@ Result<std::vector<Hash>> parse_fragment_keys(ByteSpan payload) {
   return absl::InvalidArgumentError("a key of the request is not a fragment key");
 }
 
+Result<CollectorId> take_collector_id(Buffer& payload) {
+  ByteReader reader(payload);
+  const auto collector_id = reader.read<CollectorId>();
+  if (!reader.is_valid()) return absl::InvalidArgumentError("the request has no collector_id");
+  payload = payload.slice(sizeof(collector_id));
+  return collector_id;
+}
+
 }  // namespace
 
 FragmentService::FragmentService(Runtime& runtime, LocalStore& store, PlacementView& placement,
@@ -91,14 +99,18 @@ bool FragmentService::try_claim(const Hash& hash) {
          recent_claims_.insert(hash.get_word(1)).second;
 }
 
+bool FragmentService::has_group_changed(const Hash& key, TableVersion version) const {
+  const std::vector<StripeGroup>& groups = placement_.get_table()->groups;
+  const GroupIndex index = decode_fragment_key(key).stripe_id.group_index;
+  return index < groups.size() && groups[index].change_version > version;
+}
+
 Status FragmentService::check_routing(const Request& request, std::span<const Hash> keys) const {
   // Otherwise a stripe can be completed on the former members after a new one has listed the group.
   if (!is_rule_enforced("stripe.stale_table_is_refused")) return {};
-  const std::vector<StripeGroup>& groups = placement_.get_table()->groups;
   const TableVersion version = request.header.table_version;
   for (const Hash& key : keys) {
-    const GroupIndex index = decode_fragment_key(key).stripe_id.group_index;
-    if (index >= groups.size() || groups[index].change_version <= version) continue;
+    if (!has_group_changed(key, version)) continue;
     return make_error(StatusCode::kFailedPrecondition, "table_version={} is stale", version);
   }
   return {};
@@ -230,6 +242,7 @@ GcEpoch FragmentService::get_collection_epoch(const Request& request) const {
 }
 
 FragmentService::Response FragmentService::retire_fragments(Request& request) {
+  VARVE_CO_ASSIGN_OR_RETURN(const CollectorId collector_id, take_collector_id(request.payload));
   VARVE_CO_ASSIGN_OR_RETURN(const auto keys, parse_fragment_keys(request.payload));
   const GcEpoch epoch = get_collection_epoch(request);
   store_.observe_epoch(epoch);
@@ -244,26 +257,48 @@ FragmentService::Response FragmentService::retire_fragments(Request& request) {
   VARVE_CO_RETURN_IF_ERROR(check_routing(request, keys));
   for (size_t index = 0; is_used.ok() && index < keys.size(); ++index) {
     is_unused[index] = !(*is_used)[index] || !is_rule_enforced("stripe.used_stripe_is_kept");
-    retirements_[keys[index]] = {epoch, is_unused[index]};
+    retirements_[keys[index]] = {epoch, collector_id, request.header.table_version,
+                                 is_unused[index]};
   }
   co_return BufferChain{encode_presence_list(is_unused)};
 }
 
+bool FragmentService::may_drop_fragment(const Hash& key, GcEpoch epoch,
+                                        CollectorId collector_id) const {
+  if (!is_rule_enforced("stripe.drop_requires_retirement")) return true;
+  const auto entry = retirements_.find(key);
+  if (entry == retirements_.end()) return false;
+  const Retirement& retirement = entry->second;
+  // Another collector may have reached only this node, after a rollback that has lost its mark.
+  if (retirement.collector_id != collector_id &&
+      is_rule_enforced("stripe.drop_requires_own_retirement")) {
+    return false;
+  }
+  // The fragment may have been on another node meanwhile, where a put could rely on it.
+  if (has_group_changed(key, retirement.table_version) &&
+      is_rule_enforced("stripe.group_change_prevents_drop")) {
+    return false;
+  }
+  return retirement.epoch == epoch && retirement.is_unused;
+}
+
 FragmentService::Response FragmentService::drop_records(Request& request) {
+  VARVE_CO_ASSIGN_OR_RETURN(const CollectorId collector_id, take_collector_id(request.payload));
   VARVE_CO_ASSIGN_OR_RETURN(auto keys, parse_array<Hash>(request.payload));
   const GcEpoch epoch = get_collection_epoch(request);
+  co_await placement_.wait_for_newest_table();
   std::vector<Hash> fragment_keys, locator_keys;
   for (const Hash& key : keys) {
-    const auto retirement = retirements_.find(key);
     if (!is_fragment_key(key)) {
       locator_keys.push_back(key);
-    } else if ((retirement != retirements_.end() && retirement->second.epoch == epoch &&
-                retirement->second.is_unused) ||
-               !is_rule_enforced("stripe.drop_requires_retirement")) {
+    } else if (may_drop_fragment(key, epoch, collector_id)) {
       fragment_keys.push_back(key);
     }
   }
-  Status status = co_await store_.drop(fragment_keys, epoch);
+  const auto is_table_current = [this, version = placement_.get_table()->version] {
+    return placement_.get_newest_version() == version;
+  };
+  Status status = co_await store_.drop(fragment_keys, epoch, is_table_current);
   if (status.ok()) {
     for (const Hash& key : fragment_keys) retirements_.erase(key);
     status = co_await store_.drop_unused(std::move(locator_keys), epoch);

@@ -9,7 +9,8 @@ namespace varve::store {
 
 // Serves the methods of stripe_protocol.h from a LocalStore.
 // Invariant: a fragment is dropped only while it is retired, and a probe of a retired fragment
-// fails. A retirement is volatile, so a restart can end it, but then also prevents the drop.
+// fails. A retirement is volatile, so a restart or a move of the fragment can end it, but then
+// also prevents the drop.
 // Thread: owned by one event loop.
 class FragmentService {
  public:
@@ -25,6 +26,8 @@ class FragmentService {
 
   struct Retirement {
     GcEpoch epoch{};
+    CollectorId collector_id{};
+    TableVersion table_version{};
     bool is_unused = false;  // The fragment was neither put nor probed during epoch.
   };
 
@@ -44,11 +47,14 @@ class FragmentService {
   Response list_fragments(Request& request);
   // Retires the fragments, present or not, through the next cycle. Returns which are unused.
   Response retire_fragments(Request& request);
-  // Drops retired fragments and locators, unless they were put or probed during the epoch.
+  // Drops the fragments that the sender has retired as unused, and the locators that were neither
+  // put nor probed during the epoch.
   Response drop_records(Request& request);
 
   GcEpoch get_collection_epoch(const Request& request) const;
   bool try_claim(const Hash& hash);
+  bool has_group_changed(const Hash& key, TableVersion version) const;
+  bool may_drop_fragment(const Hash& key, GcEpoch epoch, CollectorId collector_id) const;
   Status check_routing(const Request& request, std::span<const Hash> keys) const;
   Task<Result<std::vector<Buffer>>> read_local_ranges(std::span<const FragmentRange> ranges,
                                                       Priority priority);

@@ -65,6 +65,7 @@ StripeCollector::StripeCollector(meta::NodeContext context, PlacementView& place
       placement_(placement),
       store_(store),
       collection_(std::move(collection)),
+      id_{context.runtime.get_random()},
       request_{.priority = Priority::compaction, .gc_epoch = collection_.epoch},
       fragments_(context, placement, peers),
       ranges_(context.runtime, placement, peers, Priority::compaction) {}
@@ -242,7 +243,7 @@ Task<Result<bool>> StripeCollector::retire_stripe(const PartitionTable& table, S
   // late one. It can also miss a mark that moves in a handoff.
   for (int round = 0; round < 2; ++round) {
     const auto responses =
-        co_await fragments_.send_keys(request, retire_fragments_method, keys_by_node);
+        co_await fragments_.send_keys(request, retire_fragments_method, keys_by_node, id_);
     for (const auto& [node_id, keys] : keys_by_node) {
       VARVE_CO_ASSIGN_OR_RETURN(const Buffer response, responses.at(node_id));
       VARVE_CO_ASSIGN_OR_RETURN(const auto is_unused, parse_presence_list(response, keys.size()));
@@ -291,7 +292,7 @@ Task<Status> StripeCollector::finish_batch(Batch batch) {
     if (is_rule_enforced("stripe.drop_follows_copies")) VARVE_CO_RETURN_IF_ERROR(status);
   }
   const auto responses =
-      co_await fragments_.send_keys(request_, drop_records_method, batch.dropped_keys);
+      co_await fragments_.send_keys(request_, drop_records_method, batch.dropped_keys, id_);
   for (const auto& [node_id, response] : responses) VARVE_CO_RETURN_IF_ERROR(response);
   result_.garbage_bytes += batch.result.garbage_bytes;
   result_.copied_bytes += batch.result.copied_bytes;

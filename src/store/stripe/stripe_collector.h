@@ -72,6 +72,7 @@ class StripeCollector {
   PlacementView& placement_;
   ObjectStore& store_;
   const StripeCollection collection_;
+  const CollectorId id_;
   const FragmentClient::Request request_;
   FragmentClient fragments_;
   RangeReader ranges_;

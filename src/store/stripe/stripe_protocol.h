@@ -24,6 +24,9 @@ inline constexpr size_t max_neighbor_count = 256;
 // Its key is the hash for an object, a locator key, or zero if another writer has claimed the hash.
 using FoundCopy = PrefixMatch;
 
+// Random for each StripeCollector. It precedes the keys of a retirement and of a drop.
+enum class CollectorId : uint64_t {};
+
 // An inclusive range of values of get_fragment_sort_key.
 struct InventoryRange {
   uint64_t first_key = 0;

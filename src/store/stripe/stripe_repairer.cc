@@ -179,6 +179,8 @@ Task<Result<StripeRepairer::Redundancy>> StripeRepairer::synchronize_page(
       incomplete_stripes.emplace_back(inventory.count_fragments(), id);
     }
   }
+  // The probe would carry the marks of an ended epoch into this one, and so keep the stripes.
+  if (page.gc_epoch < store_.get_epoch()) used_keys.clear();
   // A rollback loses marks too. Rollbacks of one member after another would leave none.
   if (!used_keys.empty() && is_rule_enforced("stripe.members_merge_marks")) {
     VARVE_CO_RETURN_IF_ERROR(co_await store_.probe(std::move(used_keys), page.gc_epoch));

@@ -72,7 +72,7 @@ std::optional<GroupIndex> StripeWriter::select_group(const PartitionTable& table
   std::pair<bool, size_t> best_rank;
   for (GroupIndex index = 0; index < table.groups.size(); ++index) {
     const StripeGroup& group = table.groups[index];
-    if (!group.is_within(usable_ids)) continue;
+    if (group.exceeds_domain_limit || !group.is_within(usable_ids)) continue;
     const std::pair<bool, size_t> rank(std::ranges::none_of(group.members, is_full),
                                        group.code.get_width());
     if (rank > best_rank) best_indexes.clear();

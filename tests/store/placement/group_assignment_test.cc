@@ -76,6 +76,21 @@ TEST(GroupAssignmentTest, JoinMovesOneFragmentPerGroupInProportionToCapacity) {
   }
 }
 
+TEST(GroupAssignmentTest, GroupsSpreadOverFailureDomainsThatJoinAtOnce) {
+  Members members = create_group_members(13, 1);
+  const PartitionTable table = update_table({}, members);
+  for (uint32_t id = 14; id <= 22; ++id)
+    members[NodeId{id}] = {std::to_string(1 + id % 3), gibibyte};
+  const PartitionTable next = update_table(table, members);
+  for (const StripeGroup& group : next.groups) {
+    EXPECT_FALSE(next.needs_narrowing(group));
+    std::map<std::string, size_t> domain_counts;
+    for (const NodeId id : group.members) {
+      ASSERT_LE(++domain_counts[members.at(id).failure_domain], group.code.parity_count);
+    }
+  }
+}
+
 TEST(GroupAssignmentTest, MemberWithoutReplacementKeepsItsIndexUntilItReturns) {
   const PartitionTable table = update_table({}, create_group_members(5, 5));
   const PartitionTable shrunk = update_table(table, create_group_members(4, 5));
