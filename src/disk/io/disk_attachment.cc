@@ -110,9 +110,10 @@ class DiskAttachment final : public ReadingAttachment {
   Result<SequenceNumber> submit_write(const exports::WriteRequest& request) override {
     const AttachmentId id = get_info().attachment_id;
     VARVE_RETURN_IF_ERROR(state_.close_reason);
-    VARVE_RETURN_IF_ERROR(check_range(request.offset, request.length));
     VARVE_CHECK(disk_.accepts_writes(), "disk_id={} got a write without admission", disk_.get_id());
     if (is_attachment_fenced(disk_.attachment_state, id)) return make_fenced_error(disk_);
+    // After the fence: a resent write may have been applied before a restore shrank the disk.
+    VARVE_RETURN_IF_ERROR(check_range(request.offset, request.length));
     if (is_request_applied(disk_.attachment_state, id, request.request_number)) {
       return disk_.unfolded.get_last_sequence();
     }

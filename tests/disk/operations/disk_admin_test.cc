@@ -163,6 +163,16 @@ TEST_F(DiskAdminTest, InPlaceRestoreNeedsForceUnderAWriterAndCanBeUndone) {
   EXPECT_EQ(cluster_.get_last_sequence("b").value(), SequenceNumber{0});
 }
 
+// A gateway reports a fenced resend as possibly applied, but a range error as not applied.
+TEST_F(DiskAdminTest, ResentWriteBeyondARestoredSizeIsFenced) {
+  ASSERT_OK(cluster_.run_admin(admin_.resize_disk("a", 2 * test_disk_size)));
+  const TestClient client = cluster_.attach(0, "a").value();
+  const std::string text(test_disk_size + 1, 'x');
+  ASSERT_OK(cluster_.write_text(client, text, 1));
+  ASSERT_OK(cluster_.run_admin(admin_.restore_in_place({"a", SequenceNumber{1}}, true)));
+  EXPECT_EQ(cluster_.write_text(client, text, 1).code(), StatusCode::kPermissionDenied);
+}
+
 TEST(ReplayTest, KeepsTheTargetsStackShallow) {
   DiskServerOptions options;
   options.history.max_overlay_chunk_count = 1;  // Each replay then adds one layer.
