@@ -34,6 +34,9 @@ def signal_members(members: list[Any], signal_number: int, expected_state: str) 
     for member in members:
         os.kill(member["pid"], signal_number)
     while not all(are_threads_in_state(member["pid"], expected_state) for member in members):
+        for member in members:
+            if expected_state != "Z" and are_threads_in_state(member["pid"], "Z"):
+                raise RuntimeError(f"pid={member['pid']} exited by itself")
         time.sleep(0.01)
 
 
