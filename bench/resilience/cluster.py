@@ -41,6 +41,9 @@ class Cluster:
                     stderr: IO[bytes] | None = None) -> "subprocess.Popen[bytes]":
         return subprocess.Popen(self.get_command(*arguments), stdout=subprocess.PIPE, stderr=stderr)
 
+    def get_node_command(self, node_id: int) -> list[str]:
+        return self.get_command("node", "run", "--id", node_id)
+
     def start_members(self) -> None:
         """Starts every member that is down."""
         self.run_varve("cluster", "up", *self._up_arguments)

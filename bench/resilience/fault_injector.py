@@ -5,11 +5,12 @@ import os
 import random
 import shutil
 import signal
+import subprocess
 import time
 from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any
 
@@ -45,6 +46,12 @@ def resume_members(members: list[Any]) -> None:
         os.kill(member["pid"], signal.SIGCONT)
 
 
+def kill_running_process(process: "subprocess.Popen[bytes]") -> None:
+    if process.poll() is not None:
+        raise RuntimeError(f"pid={process.pid} exited by itself")
+    process.kill()
+
+
 def save_directories(nodes: list[Any]) -> None:
     signal_members(nodes, signal.SIGSTOP, "T")
     for node in nodes:
@@ -65,7 +72,7 @@ class FaultInjector:
         self._faults = [self.kill_nodes, self.pause_nodes, self.wipe_nodes, self.roll_back_nodes,
                         self.kill_during_rebalancing, self.kill_all_nodes, self.pause_etcd_members,
                         self.pause_for_about_one_lease, self.roll_back_briefly_then_wipe_others,
-                        self.kill_during_moves]
+                        self.kill_during_moves, self.kill_all_nodes_and_leave_one_down]
         self._remaining_faults = self._faults[:0]
         self._nodes: list[Any] = []
         self._killed_ids: set[int] = set()
@@ -168,6 +175,18 @@ class FaultInjector:
 
     def kill_all_nodes(self, _: list[Any]) -> None:
         self.kill_nodes(self._nodes)
+
+    def kill_all_nodes_and_leave_one_down(self, nodes: list[Any]) -> None:
+        """The others recover what they can without it, and are then killed again."""
+        self.kill_all_nodes(nodes)
+        with ExitStack() as stack:
+            for node_id in {node["id"] for node in self._nodes} - {nodes[0]["id"]}:
+                with (self._cluster.directory / f"logs/node-{node_id}.log").open("ab") as log_file:
+                    process = stack.enter_context(subprocess.Popen(
+                        self._cluster.get_node_command(node_id), stdout=log_file, stderr=log_file))
+                stack.callback(kill_running_process, process)
+            time.sleep(MAX_OUTAGE_SECONDS)
+            self._sleep_for_outage()
 
     def pause_etcd_members(self, nodes: list[Any]) -> None:
         """Pauses two etcd members together with one node."""

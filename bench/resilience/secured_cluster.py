@@ -53,14 +53,17 @@ class SecuredCluster(Cluster):
             self._processes[name] = subprocess.Popen(
                 command, cwd=bundle, stdout=log_file, stderr=log_file)
 
+    def get_node_command(self, node_id: int) -> list[str]:
+        return [str(self.node_binaries[node_id].resolve()), "node", "run",
+                "--cluster", str(self.directory / f"nodes/{node_id}")]
+
     def start_members(self) -> None:
         for number in range(1, ETCD_MEMBER_COUNT + 1):
             self._start_process(f"etcd-{number}", ["etcd", "--config-file", "etcd.yaml"],
                                 self.directory / f"etcd/{number}")
-        for node_id, binary in self.node_binaries.items():
+        for node_id in self.node_binaries:
             (self.directory / f"data-{node_id}").mkdir(exist_ok=True)
-            self._start_process(f"node-{node_id}",
-                                [str(binary.resolve()), "node", "run", "--cluster", "."],
+            self._start_process(f"node-{node_id}", self.get_node_command(node_id),
                                 self.directory / f"nodes/{node_id}")
         deadline = time.monotonic() + START_TIMEOUT_SECONDS
         while not self._is_serving():
