@@ -38,6 +38,6 @@ scenarios but no guard to remove: coded manifests, locators as a set, enumeratin
 
 ## Not checked
 
-The walk of maps and histories, the streams' marking of their logs, the comparison of replicated objects after a rollback,
-`spec/gc_epoch.pml` and `spec/gc_rollback.pml` themselves, index scans during merges, the fetcher's search, the erasure code, a full
-cluster with stripes, and anything on real devices or machines.
+The coverage of maps and histories by the walk, the streams' marking of their logs, the put journal, index scans during merges, the
+fetcher's search, the erasure code, a full cluster with stripes, and anything on real devices or machines. `spec/gc_epoch.pml`,
+`spec/gc_rollback.pml` and `spec/stripe_repair.pml` were read, but not run with larger bounds.
