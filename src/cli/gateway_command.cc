@@ -2,10 +2,13 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
+#include <future>
+
 #include "cli/command.h"
 #include "cli/output.h"
 #include "gateway/gateway.h"
 #include "gateway/keeper.h"
+#include "node/allocator.h"
 #include "node/metrics_server.h"
 
 namespace varve::cli {
@@ -135,6 +138,15 @@ Task<Status> run_gateway(Session& session, const GatewayArguments& arguments) {
   while (true) co_await sleep_until(MonotonicTime::max());
 }
 
+// The heap of the main thread already has small pages.
+Status run_gateway_thread(const GlobalOptions& options, const GatewayArguments& arguments) {
+  node::reserve_huge_page_heap();
+  const auto run_loop = [&] {
+    return run_session(options, [&](Session& session) { return run_gateway(session, arguments); });
+  };
+  return std::async(std::launch::async, run_loop).get();
+}
+
 Status run_keeper(const GlobalOptions& /*options*/, const NoArguments& /*arguments*/) {
   set_thread_name("varve-keeper");
   return gateway::run_keeper(STDIN_FILENO);
@@ -186,7 +198,7 @@ void add_gateway_command(CommandLine& command_line) {
       command_line.get_root(),
       {"gateway", "Serve NBD on a hypervisor, hiding node failures from its VMs",
        "varve gateway --listen /run/varve/nbd.sock"},
-      run_gateway);
+      run_gateway_thread);
   app.add_option("--listen", arguments.address, "A loopback address or a Unix socket")
       ->type_name("HOST:PORT|SOCKET_PATH")
       ->required();

@@ -1,7 +1,6 @@
 #include "node/node_process.h"
 
 #include <fmt/ranges.h>
-#include <mimalloc.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
@@ -10,6 +9,7 @@
 #include <fstream>
 
 #include "meta/etcd_store.h"
+#include "node/allocator.h"
 #include "node/credential_expiry.h"
 #include "node/data_directory.h"
 #include "node/metrics_server.h"
@@ -24,23 +24,6 @@ namespace {
 constexpr uint64_t rusage_block_size = 512;
 constexpr uint32_t server_threads_per_upload_thread = 4;
 constexpr uint64_t min_log_capacity_bytes = 256 * mebibyte;
-
-// A node cycles hundreds of mebibytes of payloads per second through its heap. By default mimalloc
-// returns each to the kernel, which costs a page fault per write; see journal/write-path.md.
-void configure_allocator() {
-#if !__has_feature(address_sanitizer)
-  mi_option_disable(mi_option_allow_decommit);
-  mi_option_enable(mi_option_large_os_pages);
-#endif
-}
-
-// A thread's first 32 MiB of heap have huge pages only if they are committed at once. Event loops
-// need that, since small pages fragment their device writes; dozens of pool threads do not.
-void commit_new_thread_heaps([[maybe_unused]] bool is_eager) {
-#if !__has_feature(address_sanitizer)
-  mi_option_set(mi_option_eager_commit_delay, is_eager ? 0 : 1);
-#endif
-}
 
 // Every role has loops of its own, and the nodes of a local cluster share the processors.
 uint32_t choose_server_thread_count(const ClusterConfig& config, const NodeConfig& node) {
@@ -299,7 +282,7 @@ Status run_node_process(const ClusterConfig& config, NodeId id) {
                       "run a node from the directory that `cluster init` wrote for it: nodes/{}",
                       id);
   }
-  configure_allocator();
+  configure_node_allocator();
   umask(0077);
   std::signal(SIGPIPE, SIG_IGN);
   spdlog::set_level(spdlog::level::info);
