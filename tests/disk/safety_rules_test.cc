@@ -61,7 +61,8 @@ Status check_no_stale_read(DiskCluster& cluster, TestClient client) {
 
 TEST(DiskSafetyRulesTest, TableHeadCountsOnlyUnderTheCurrentEpoch) {
   expect_rule_is_necessary(
-      "disk.table_head_needs_current_epoch", "differs from the expected contents", []() -> Status {
+      "disk.table_head_needs_current_epoch", "continues with sequence=2 after sequence=0",
+      []() -> Status {
         DiskCluster cluster;
         VARVE_RETURN_IF_ERROR(create_written_disk(cluster).status());
         VARVE_RETURN_IF_ERROR(cluster.run_admin(cluster.get_admin().move_disk("a", NodeId{2})));
