@@ -9,6 +9,9 @@ from typing import Any
 from resilience.cluster import Cluster
 
 ETCD_MEMBER_COUNT = 5
+# The timer slack is that of packaging/systemd/varve-etcd.service.
+ETCD_COMMAND = ["sh", "-c",
+                "echo 5000000 > /proc/self/timerslack_ns && exec etcd --config-file etcd.yaml"]
 ETCD_PORT_OFFSET = 800
 PORTS_PER_MEMBER = 10
 START_TIMEOUT_SECONDS = 240
@@ -59,8 +62,7 @@ class SecuredCluster(Cluster):
 
     def start_members(self) -> None:
         for number in range(1, ETCD_MEMBER_COUNT + 1):
-            self._start_process(f"etcd-{number}", ["etcd", "--config-file", "etcd.yaml"],
-                                self.directory / f"etcd/{number}")
+            self._start_process(f"etcd-{number}", ETCD_COMMAND, self.directory / f"etcd/{number}")
         for node_id in self.node_binaries:
             (self.directory / f"data-{node_id}").mkdir(exist_ok=True)
             self._start_process(f"node-{node_id}", self.get_node_command(node_id),
