@@ -40,8 +40,8 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
 
 ## Stripes
 
-- `erasure_coding` is off by default until 5,000 fresh simulator seeds with stripes all pass; [three failed](stripes-measurements.md#checks)
-  in the last run. To turn it on, change `has_erasure_coding` in `cluster_config.h`; the cluster tests pass either way.
+- `erasure_coding` is off by default until 5,000 fresh simulator seeds with stripes all pass; [only 397](stripes-measurements.md#checks)
+  have run since the last fixes. To turn it on, change `has_erasure_coding` in `cluster_config.h`; the cluster tests pass either way.
 - Stripes have not run on more than 16 nodes. A put sends look-ups and locators to every node, and a restart lists each of its groups on every node.
 - Locators take 456 bytes per block, so data that compresses 2× is stored 1.92 times on five nodes and 1.62 times at 8+3 (computed), not 1.85 and 1.55.
   Every owner keeps filters for them.

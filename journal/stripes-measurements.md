@@ -48,6 +48,19 @@ Ranges are over runs and clients. In the second run of each layout one client st
 
 The CPU time that fewer bytes save goes into the look-ups and the three locators per block.
 
+## An aged cluster
+
+`bench/production --scenarios aged` at 8,000 writes/s on five nodes, on the loaded machine, one run each.
+
+| layout, retention × windows | stored MiB | growth in MiB/s | device bytes per client byte: young; aged | aged node µs per write |
+|---|---|---|---|---|
+| three copies, 15 s × 10 | 4,639 | -0.2 | 2.98; 4.67 | 177 |
+| stripes, 15 s × 10 | 3,268 | 2.8 | 2.50; 3.46 | 178 |
+| stripes, 8 s × 36 | 1,916 | -0.6 | 6.15; 3.35 | 165 |
+
+The second run failed the benchmark's check that stored bytes are level. A stripe is compacted at 50% garbage while space is
+plentiful, which probably takes more than ten windows to reach. The third run is level; its high young figure is not explained.
+
 ## Checks
 
 - After two of those 16 nodes were killed and removed, the health was `ok` within 13 s, with 10 GB stored, and a scrub found no object missing.
@@ -55,4 +68,7 @@ The CPU time that fewer bytes save goes into the look-ups and the three locators
 - `bench/fault_run --erasure-coding --tls` passed in 200 s at 1,200 requests/s.
 - The first 580 simulator seeds found the loss in the handoff that [stripes](stripes.md) describes. Then 5,161 of 5,164 fresh seeds with stripes passed.
   One lost a block through the saved marks: after a failed write, a node appended a cycle's completion in the place of its marks, restarted, and
-  reported live blocks as unmarked. That is fixed. In the other two the checker rejected a read of valid contents, which the store cannot cause.
+  reported live blocks as unmarked. That is fixed. The other two were false alarms of the checker, also fixed.
+- Then 5,293 of 5,294 passed. In the other, a gateway resent an applied write after a restore had shrunk the disk, and got a range error.
+  The fence is now checked first.
+- Both runs precede the fixes of [the review](stripes-review.md). After them, 397 of 397 passed.
