@@ -47,6 +47,7 @@ record their time; [docs](../README.md#documentation) describe the present, and 
 - [Overload, background work and the virtual disk](overload-and-the-device.md)
 - [One scheduler, one admission controller](scheduler-and-admission.md)
 - [What etcd cost per write](etcd-cost.md)
+- [The remaining CPU cost of a write, and the gateway's huge pages](remaining-cpu-cost.md)
 - [Large writes](large-writes.md)
 - [The read path](read-path.md)
 - [Direct reads, and scans that bypass the cache](direct-reads-and-scans.md)
