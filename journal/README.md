@@ -46,6 +46,7 @@ record their time; [docs](../README.md#documentation) describe the present, and 
 - [Sends by reference and non-temporal copies](zero-copy-sends.md)
 - [Overload, background work and the virtual disk](overload-and-the-device.md)
 - [One scheduler, one admission controller](scheduler-and-admission.md)
+- [Moving the disk that causes the load](moving-the-dominant-disk.md)
 - [What etcd cost per write](etcd-cost.md)
 - [The remaining CPU cost of a write, and the gateway's huge pages](remaining-cpu-cost.md)
 - [Large writes](large-writes.md)

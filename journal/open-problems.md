@@ -72,7 +72,8 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
 
 ## Scheduling and admission
 
-- A quiet disk's p99 beside a saturating tenant on its server thread is [more than twice](scheduler-and-admission.md) its p99 alone.
-  Receiving a tenant's payloads is not scheduled, and a move by the balancer stalls the quiet disk for about 50 ms.
+- A quiet disk's p99 is [2.2 times](moving-the-dominant-disk.md) its p99 alone beside 8 MiB writes, and beside a saturating tenant that cannot move.
+  Receiving a tenant's payloads is not scheduled. Without a quieter destination for the tenant, the balancer still moves its neighbours, which stalls each for about 50 ms.
+- The neighbours of a hot disk that uses no gateway have a p99 of 9 to 23 ms, not 5.
 - A large write that is not aligned to 4 KiB is one log entry, which delays its whole stream.
 - Reads have no fair queue among disks. A store has one device scheduler for all its directories, and index I/O bypasses it.

@@ -64,3 +64,4 @@ writes in flight per disk beside quiet ones. A second comparison also includes o
 **No gain in p99 was shown.** Beside large writes the median fell from 3.4 to 2.4 ms, and the tenant from 437 to 257 MiB/s. On a busy host, the
 balancer was seen to move the *quiet* disk, since the tenant fits nowhere else. That stalls it once for 40 to 60 ms, over 1% of so short a run, and its p99 is
 then back at 4 ms. This probably explains the high values, but was not confirmed on the quiet host, and runs of 8 s on the busy one had 36 to 201 ms too.
+It was [confirmed and fixed later](moving-the-dominant-disk.md), and the limit of 2 MiB was deleted.
