@@ -18,6 +18,13 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
 
 ## Collection and repair
 
+- [The run that filled its cluster](resumable-collection.md#the-run-that-filled-its-cluster) has passed once, with little space left.
+- A restarted node can keep most of its garbage for that cycle, since its peers' comparison can outlast the wait.
+  On real machines only one cycle with restarts has been timed.
+- An unreadable map page or head suspends all collection until its disk is purged.
+- Without a scrub, a missing object is reported only two cycles after its partition's repair has ended.
+- `cluster scrub` looks up every reference inside a cycle, which delays collection by about 14 h at full scale.
+- If other files have taken the store's reserve, trims fail and history cannot expire. Deleting and purging a disk works.
 - [Repair](repair-rate.md) sends 19 to 34 MB/s per node, not 75, and has not been measured between machines. Placement lets two nodes
   share several partitions, so the last partitions of a lost node take about twice the mean time, which exceeds five hours.
 - The repair of stripes has been measured only on an overloaded machine, at about 20 MB/s per sender and with p99 at 3 and 14 times.

@@ -69,7 +69,7 @@ comparing. In the simulator, `GcRestartTest` requires eight such cycles in a row
 ## The run that filled its cluster
 
 The scripts of [seed 1824245820](independent-check.md#recorded-runs) were not kept, so the run was rebuilt from its description: seven
-servers with 8 GiB, 14,700 requests/s, and the same counts of faults. **It has not passed on separate machines.**
+servers with 8 GiB, 14,700 requests/s, and the same counts of faults.
 
 | attempt | result | finding |
 |---|---|---|
@@ -77,7 +77,20 @@ servers with 8 GiB, 14,700 requests/s, and the same counts of faults. **It has n
 | 2 | full at 364 s | The load stored 130 MB/s, against about 90 in the original, and rollbacks kept two nodes down for too long. Both were corrected. |
 | 3 | stopped at 340 s, nearly full | Marking read through the device scheduler, one small request per step, and a cycle took minutes. Its reads are now bounded in number instead. |
 | 4 | full at 366 s | Cycles took 30 to 100 s, much of it waiting for the compaction of `cluster gc` and for restarted nodes. Repair copied 5 GB in 100 s. |
+| 5 | **no `ENOSPC`** in 720 s and 6.6 M writes | 39 cycles ended, at most 43 s apart. One node was full for about half a minute. |
 
-Since then the command, not the cycle, waits for that compaction, the waits have their bound, and partitions under repair are not
-looked up. Release 0.1.0 ran beside attempt 3 and was only half full when it was stopped at 400 s. So the rebuilt run does not
-reproduce the original failure, and where a cycle takes seconds, starting over did better than resuming did at that time.
+Before the last, four things changed. The command, not the cycle, waits for that compaction; the waits have their bound; partitions under
+repair are not looked up; and compaction stops yielding before a node is full. Without the fourth, the same run at 0.4 of the size on
+one overloaded machine got `ENOSPC` at about 600 s.
+
+The checker accepted seven loads of attempt 5, and was undecided about the eighth, whose history had expired, as in the original.
+The final scrub found no missing object, and restored 32,263 of 10.3 M copies. Those are probably garbage that only some owners'
+filters had kept; that was not confirmed.
+
+Release 0.1.0 ran beside attempt 3 and was only half full when it was stopped at 400 s. So the rebuilt run is not shown to reproduce
+the original failure.
+
+## Soak
+
+`bench/soak` passed in 24 minutes, before the changes that followed attempt 3. It now uses small caches, and memory grew by 5.7% in
+the last third. Stored bytes peaked at 1.6 times three copies of the retained data; the limit rose from 1.3 to 1.9 with the garbage policy.
