@@ -65,4 +65,5 @@ record their time; [docs](../README.md#documentation) describe the present, and 
 - [The simulator, the history checker and what they found](simulator.md)
 - [Faults on real machines](faults-on-real-machines.md)
 - [Independent check](independent-check.md)
+- [Independent check of cluster version 2](independent-check-version-2.md)
 - [Design review and continuous integration](design-review.md)

@@ -37,6 +37,8 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
 
 - On [16 machines](takeover.md#on-16-machines), two failed nodes stall for 0.5 to 1.0 s, not 0.6, and a power loss for 8.2 to 8.6 s, not 8.
   Peer health has not run on more machines, and no failed node there held an etcd member.
+- While one of its log nodes is down, the first write of an idle stream needs an etcd commit, so it waits through an outage of etcd.
+  In af1c1a6 it did not. That is the cost of [the idle mark](takeover.md#idle-streams).
 - After a crash of all nodes, an idle disk on a busy stream still waits for a log node that stays down.
 - The failure of a node's first device stops its whole store. A stalled device is not excluded; its node is lost after `lost_after`.
 - A disk with unfolded large writes is folded before it moves. Clients without a gateway stay on a slow node.
@@ -58,6 +60,8 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
 - Retiring twice and at every member, and the second probe of a duplicate, are checked only by `spec/stripe_collection.pml`, not by a simulator test.
 - The fragments of abandoned and partly dropped stripes are not collected while a lost node has not been removed.
 - A put loses its marks if every member of its stripe is rolled back and compared during its probes ([review](stripes-review.md)).
+- A superseded locator of a live block can stay on one owner, and a scrub then counts its copies as restored. `bench/fault_run --erasure-coding`
+  failed its scrub in [2 of 7 runs](independent-check-version-2.md#findings); the one that was examined had this cause.
 - After more than m fragments are lost, only a scrub makes the health report the missing blocks.
 - The log is not erasure-coded; that was not tried.
 

@@ -2,10 +2,8 @@
 
 Each rule closes one way to lose data or to give a wrong answer. The code guards it with
 `is_rule_enforced("NAME")`, and its test calls `expect_rule_is_necessary`: the scenario must pass, and in
-a `sanitize` build it must fail once the rule is removed. All 75 guards have such a test. The
-[independent check](independent-check.md) saw both results for all but the last four rows of "Every lost copy
-is repaired", which were added after its sanitize run. The linked entry says what happens
-without the rule. A row without a rule continues the one above it.
+a `sanitize` build it must fail once the rule is removed. Every guard has such a test. The linked entry
+says what happens without the rule. A row without a rule continues the one above it.
 
 ```sh
 scripts/test sanitize                                                      # every scenario

@@ -1,0 +1,57 @@
+# Independent check of cluster version 2
+
+A checker that wrote none of the code since af1c1a6 compared it with [the guarantees](../docs/guarantees.md): by reading, with the
+real binary, and with recorded histories. It found no lost write and no wrong read.
+
+## Findings
+
+| finding | found by | outcome |
+|---|---|---|
+| A client that left 32 MiB of flush replies unread behind a pending 32 MiB read aborted its gateway. | comparing the replay buffer's capacity with the session's limits | fixed |
+| The error of a resumption told a tenant whether a disk of another name exists. | a test that no longer bound the disk id to the name | fixed |
+| With stripes, the status showed a dedup ratio of 2.6 for random data. | use | fixed |
+| With etcd paused and one node killed, the first write to an idle disk waits. af1c1a6 answers it. | reading the idle mark, then both binaries | [open](open-problems.md) |
+| With stripes, the fault run's scrub restored 32 and 18 copies in 2 of 7 runs. | the fault run | [open](open-problems.md) |
+
+My first guess for the last was unswept garbage, but later cycles deleted nothing. The 18 were logged: nine locators that each had
+one copy, of blocks that also had a newer locator on all owners. No fragment was missing.
+
+## Recorded histories
+
+`bench/fault_run` gained gateway restarts throughout, pauses of 100 to 400 ms, brief rollbacks of two nodes followed by the loss of two
+others, kills during moves, and a crash of all nodes with one staying down. All runs had TLS, six nodes on tmpfs, and a loaded machine.
+
+| seed | variant | node faults | gateway restarts | acknowledged writes | histories |
+|---|---|---|---|---|---|
+| 487424991 | | 29 | 89 | 301,381 | pass |
+| 277024357 | upgrade from af1c1a6 | 30 | 95 | 299,742 | pass |
+| 356798658 | stripes | 37 | 87 | 301,472 | pass; the scrub fails |
+| 835468125 | | 23 | 95 | 601,752 | pass |
+| 407615298 | aa17c5d | 23 | 74 | 676,908 | pass |
+
+Only the last two had the node that stays down. No client saw an error or reconnected. In a first attempt at seed 356798658, two paused
+nodes died of a `SIGHUP` whose sender is unknown. No node sends one, and 780 further pauses did not reproduce it.
+
+Of the simulator seeds 7340000 to 7341999 on 7e9fc16, the checker rejected 7341590. It passes with only the checker's fix, 776d1a8, applied.
+
+## With the real binary
+
+These passed, from scripts that are not in the repository:
+
+- eight short rollbacks under load, each followed by the loss of two other nodes, and two rollbacks across an idle mark;
+- 26 variants of a delayed write to a shared disk, and 337 gateway kills under four writers of one;
+- eight ways to shorten a retention, and an expired past state through failures of its server, its gateway and all nodes;
+- reads while three of seven nodes are lost, and 25 reuses of a granted name around a paused node;
+- imports with references or truncation, the commands that need `--force`, and two bursts in a timeline;
+- upgrading four of five nodes and downgrading them again, under load.
+
+## Changed tests
+
+Deleted tests belong to deleted mechanisms or have successors, except `IgnoresLateDuplicatesOfAFinishedCycle`, which is restored. The soak's
+storage limit rose from 1.3 to 1.9 times, because [compaction](compaction.md) now tolerates more garbage. The simulation tolerates a
+gateway's error after a replay of unknown outcome, as it did after a restore, since replays now fence.
+
+## Not checked
+
+Power loss, torn log frames and partitions outside the simulator; a real guest's timeline; the rule tests in a `sanitize` build; data races;
+and most of the code of stripes.
