@@ -12,10 +12,6 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
 
 - Cold reads, sequential reads and the boot storm miss their targets; see [direct reads and scans](direct-reads-and-scans.md).
 
-## Writes
-
-## Gateway
-
 ## Collection and repair
 
 - [The run that filled its cluster](resumable-collection.md#the-run-that-filled-its-cluster) has passed once, with little space left.
