@@ -111,7 +111,9 @@ def test_failed_device_takes_only_its_own_data_out_of_service(cluster):
     with add_device(cluster, is_first=False) as device:
         contents = write_new_disk(cluster, "a")
         cluster.run("cluster", "gc")
-        packs = {path: path.stat().st_ino for path in cluster.nodes[1].directory.glob("*/pack-*")}
+        # A restart deletes the empty pack that the store has created in advance.
+        packs = {path: path.stat().st_ino for path in cluster.nodes[1].directory.glob("*/pack-*")
+                 if path.stat().st_size > 0}
         assert packs
         device.fail()
         wait_for_reason(cluster, f"node 1: the device of '{device.mount_point}/varve' has failed")
