@@ -11,6 +11,7 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
 ## Reads
 
 - Cold reads, sequential reads and the boot storm miss their targets; see [direct reads and scans](direct-reads-and-scans.md).
+  At 1 M reads/s the storm's p99 was 6.6, 13 and 23 ms, against 20, 43 and 28 for af1c1a6 and a target of 10.
 
 ## Collection and repair
 
@@ -45,8 +46,8 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
 
 ## Stripes
 
-- `erasure_coding` is off by default until 5,000 fresh simulator seeds with stripes all pass; [only 397](stripes-measurements.md#checks)
-  have run since the last fixes. To turn it on, change `has_erasure_coding` in `cluster_config.h`; the cluster tests pass either way.
+- `erasure_coding` is off by default until 5,000 fresh simulator seeds with stripes all pass; about 1,600
+  have run since [the last fixes](stripes-review.md), and passed. To turn it on, change `has_erasure_coding` in `cluster_config.h`; the cluster tests pass either way.
 - Stripes have not run on more than 16 nodes. A put sends look-ups and locators to every node, and a restart lists each of its groups on every node.
 - Locators take 456 bytes per block, so data that compresses 2× is stored 1.92 times on five nodes and 1.62 times at 8+3 (computed), not 1.85 and 1.55.
   Every owner keeps filters for them.
@@ -73,6 +74,8 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
 
 - A write costs about half of what it did in af1c1a6, not a third; `database` costs four fifths, not half; and one hot disk has not
   reached 80,000 writes/s. [The profile](acknowledgement-path.md#the-distance-to-the-floor) is flat.
+- Sixteen disks at queue depth 32, in plaintext on tmpfs, are slower than in af1c1a6. Alternating runs of 6 s with incompressible data took 17,600, 18,200 and
+  18,800 writes per CPU second against 22,900, 22,800 and 24,000, at 173,000 against 235,000 writes/s. The cause has not been profiled.
 - `WriteClassifier` ignores flush and FUA. A client that waits for random writes, with pauses or a varying depth, waits for ticks.
 - The first read after a second without reads can wait for one period.
 - Ticks were measured only on one host. Clocks that differ by over 0.5 ms should cost shared syncs, and nothing else.
