@@ -7,6 +7,12 @@
 
 namespace varve::disk {
 
+inline prometheus::Histogram& get_write_latency_histogram() {
+  return get_latency_histogram(
+      "varve_write_latency_seconds",
+      "Time from sequencing to durability, sampled from the oldest write of each acknowledgement.");
+}
+
 // The entries that one fold takes: all entries of the batches through last_batch, and entries that
 // the disks have inherited.
 struct FoldCut {
@@ -64,9 +70,7 @@ class Backlog {
   BatchNumber folded_batch_{};
   uint64_t total_bytes_ = 0;
   uint64_t durable_bytes_ = 0;
-  prometheus::Histogram& write_latency_ = get_latency_histogram(
-      "varve_write_latency_seconds",
-      "Time from sequencing to durability, sampled from the oldest write of each acknowledgement.");
+  prometheus::Histogram& write_latency_ = get_write_latency_histogram();
 };
 
 }  // namespace varve::disk

@@ -3,10 +3,13 @@
 #include <cmath>
 #include <numeric>
 
+#include "disk/fold/backlog.h"
+
 namespace varve::disk {
 
 void StreamSupervisor::start() {
   if (!tasks_.empty()) return;
+  get_write_latency_histogram();  // An alert needs its series before the first stream exists.
   tasks_.spawn(supervise_stream());
   tasks_.spawn(sample_load());
 }
