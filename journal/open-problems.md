@@ -12,6 +12,7 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
 
 - Cold reads, sequential reads and the boot storm miss their targets; see [direct reads and scans](direct-reads-and-scans.md).
   At 1 M reads/s the storm's p99 was 6.6, 13 and 23 ms, against 20, 43 and 28 for af1c1a6 and a target of 10.
+  On [another host](figures-of-aa17c5d.md) it was 24 to 655 ms, and worse than af1c1a6.
 
 ## Collection and repair
 
@@ -36,6 +37,9 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
   Peer health has not run on more machines, and no failed node there held an etcd member.
 - While one of its log nodes is down, the first write of an idle stream needs an etcd commit, so it waits through an outage of etcd.
   In af1c1a6 it did not. That is the cost of [the idle mark](takeover.md#idle-streams).
+- After an owner's failure on one machine, the load had not caught up at the end of [three of six runs](figures-of-aa17c5d.md), with latencies
+  of up to 0.96 s; that happened once in six with af1c1a6. The cause is unknown.
+- `test_failed_device_takes_only_its_own_data_out_of_service` would fail if a compaction rewrote a pack during it.
 - After a crash of all nodes, an idle disk on a busy stream still waits for a log node that stays down.
 - The failure of a node's first device stops its whole store. A stalled device is not excluded; its node is lost after `lost_after`.
 - A disk with unfolded large writes is folded before it moves. Clients without a gateway stay on a slow node.
@@ -76,6 +80,8 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
   reached 80,000 writes/s. [The profile](acknowledgement-path.md#the-distance-to-the-floor) is flat.
 - Sixteen disks at queue depth 32, in plaintext on tmpfs, are slower than in af1c1a6. Alternating runs of 6 s with incompressible data took 17,600, 18,200 and
   18,800 writes per CPU second against 22,900, 22,800 and 24,000, at 173,000 against 235,000 writes/s. The cause has not been profiled.
+- The production benchmark's p50 is about 1 ms [higher than in af1c1a6](figures-of-aa17c5d.md). The p99.9 of `database` writes and the p99 of `mixed` reads
+  are higher too, for an unknown reason.
 - `WriteClassifier` ignores flush and FUA. A client that waits for random writes, with pauses or a varying depth, waits for ticks.
 - The first read after a second without reads can wait for one period.
 - Ticks were measured only on one host. Clocks that differ by over 0.5 ms should cost shared syncs, and nothing else.
