@@ -108,3 +108,10 @@ Another 10,000 from 300001, on commit be40311, found two faults, neither of whic
 | 302202 | The status took a replacement's report for that of the node whose address it had, so `node remove` refused the old node as running. | A report names its node. The seed passes with this fix alone. |
 
 10,000 new seeds from 400001 then passed on commit c53cc83.
+
+## False alarms on shared disks
+
+Seeds 125394 and 127291 of commit 4890130 reported a stale read. Read-ahead was suspected first, but both reads were correct. After
+a violation the checker revised only decisions about the same range, although a decision about another range constrains the later
+writes of its connection. A second search now includes every decision; it runs only after the pruned one fails, because it has many
+more combinations. Both seeds pass on that commit with only this change, and every accepted order is still checked in full.
