@@ -33,6 +33,13 @@ uint32_t compute_object_checksum(const EncodedObject& object) {
   return compute_crc32c(object.bytes, compute_crc32c(get_object_bytes(object.hash)));
 }
 
+EncodedObject create_record(const Hash& key, Buffer contents) {
+  EncodedObject record{.hash = key, .bytes = std::move(contents)};
+  record.size = record.bytes.size();
+  record.checksum = compute_object_checksum(record);
+  return record;
+}
+
 std::vector<EncodedObject> encode_objects(std::span<const Buffer> objects,
                                           std::span<const Buffer> encodings) {
   const std::vector<Hash> hashes = compute_buffer_hashes(objects);
@@ -71,7 +78,7 @@ std::vector<Result<Buffer>> decode_objects(std::span<const EncodedObject> object
 
 std::vector<bool> verify_hashes(std::span<const EncodedObject> objects) {
   const auto is_object = [](const EncodedObject& record) {
-    return !is_fragment_key(record.hash) && record.size != locator_record_size;
+    return !is_fragment_key(record.hash) && record.size != 0;
   };
   std::vector<EncodedObject> hashed_objects;
   std::ranges::copy_if(objects, std::back_inserter(hashed_objects), is_object);
@@ -80,9 +87,13 @@ std::vector<bool> verify_hashes(std::span<const EncodedObject> objects) {
   std::vector<bool> is_intact;
   is_intact.reserve(objects.size());
   for (const EncodedObject& record : objects) {
-    is_intact.push_back(is_object(record) ? (next_contents++)->ok()
-                                          : !is_fragment_key(record.hash) ||
-                                                is_fragment_intact(record.hash, record.bytes));
+    if (is_object(record)) {
+      is_intact.push_back((next_contents++)->ok());
+    } else if (is_fragment_key(record.hash)) {
+      is_intact.push_back(is_fragment_intact(record.hash, record.bytes));
+    } else {
+      is_intact.push_back(record.checksum == compute_object_checksum(record));
+    }
   }
   return is_intact;
 }

@@ -6,6 +6,8 @@ namespace varve::store {
 
 // Returns the expected value of object.checksum.
 uint32_t compute_object_checksum(const EncodedObject& object);
+// Returns the record that stores contents, uncompressed, under key.
+EncodedObject create_record(const Hash& key, Buffer contents = {});
 
 // Returns the contents of each object, or kDataLoss for one that does not decompress or whose
 // contents do not have its hash. Uncompressed contents share object.bytes. Thread: any.

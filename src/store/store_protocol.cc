@@ -37,7 +37,7 @@ BufferChain encode_object_list(std::vector<EncodedObject> objects) {
   for (EncodedObject& object : objects) {
     writer.write(ObjectDescriptor{object.hash, static_cast<uint32_t>(object.bytes.size()),
                                   object.size, object.checksum});
-    chain.push_back(std::move(object.bytes));
+    if (!object.bytes.empty()) chain.push_back(std::move(object.bytes));
   }
   chain.front() = writer.to_buffer();
   return chain;
@@ -60,7 +60,8 @@ Result<std::vector<EncodedObject>> parse_object_list(const Buffer& payload) {
                         "object index={} has invalid encoded_size={} or size={}", objects.size(),
                         encoded_size, size);
     }
-    objects.push_back({hash, payload.slice(offset, encoded_size), size, checksum});
+    objects.push_back({hash, {}, size, checksum});
+    if (encoded_size > 0) objects.back().bytes = payload.slice(offset, encoded_size);
     offset += encoded_size;
   }
   if (offset != payload.size()) {

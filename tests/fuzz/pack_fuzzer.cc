@@ -57,7 +57,7 @@ Task<Status> list_pack(FileSystem& file_system, Buffer pack) {
   VARVE_CHECK(listing.entries.size() <= store::max_pack_object_count, "entry_count={} is too large",
               listing.entries.size());
   for (const store::PackEntry& entry : listing.entries) {
-    if (!entry.is_readable()) continue;
+    if (!entry.is_readable() || entry.stored_size == 0) continue;
     store::decode_record(entry.hash,
                          pack.slice(entry.offset, store::get_record_size(entry.stored_size)));
   }

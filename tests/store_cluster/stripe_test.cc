@@ -150,8 +150,7 @@ TEST(StripeTest, CachedLocatorsSaveLookupsAndSurviveCompaction) {
 TEST(StripeTest, ScrubDropsOnlyTheLocatorsOfLostBlocks) {
   StripeCluster cluster;
   const auto blocks = put_stripes(cluster, 1, 9);
-  const auto small_objects =
-      encode_objects(std::vector{Buffer::copy_from(get_locator_contents(blocks[0].hash))});
+  const auto small_objects = encode_objects(std::vector{Buffer::copy_from(to_bytes("a"))});
   ASSERT_OK(cluster.put(small_objects));
   const StripeId stripe_id = cluster.get_locator(blocks[0]).fragment_id.stripe_id;
   for (const FragmentIndex index : {2, 3, 4}) {

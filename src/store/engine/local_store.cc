@@ -143,7 +143,7 @@ Task<Status> LocalStore::Components::put_slice(std::span<EncodedObject> objects,
   VARVE_CO_ASSIGN_OR_RETURN(const auto locations, co_await index_reader.find(hashes));
   uint64_t new_bytes = 0;
   for (size_t index = 0; index < objects.size(); ++index) {
-    if (!locations[index]) new_bytes += objects[index].bytes.size() + object_overhead;
+    if (!locations[index]) new_bytes += get_packed_size(objects[index].bytes.size());
   }
   if (new_bytes > 0) {
     VARVE_CO_RETURN_IF_ERROR(index_status);
@@ -410,7 +410,7 @@ Task<Result<uint64_t>> LocalStore::sum_fragment_sizes(uint64_t first_key, uint64
 
 Task<Result<HashPage>> LocalStore::list_locators(uint64_t cursor) {
   return components_->finder.list_keys({cursor, UINT64_MAX}, [](const IndexEntry& entry) {
-    return entry.location.stored_size == locator_record_size;
+    return entry.location.stored_size == 0;
   });
 }
 

@@ -63,7 +63,7 @@ class LocalStore {
   // fragments.
   Task<Result<HashPage>> list_fragments(uint64_t first_key, uint64_t last_key);
   Task<Result<uint64_t>> sum_fragment_sizes(uint64_t first_key, uint64_t last_key);
-  // Like list_partition, for the records of all partitions that have the stored size of a locator.
+  // Like list_partition, for the locators of all partitions.
   Task<Result<HashPage>> list_locators(uint64_t cursor);
   // Returns the next few thousand hashes at most. cursor is zero or a next_cursor.
   Task<Result<HashPage>> list_partition(PartitionIndex partition, uint64_t cursor = 0);

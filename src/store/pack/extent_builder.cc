@@ -10,7 +10,7 @@ namespace {
 constexpr uint64_t min_records_size_for_gap = 256 * kibibyte;
 
 uint64_t get_directory_capacity() {
-  return align_up(get_records_offset(ExtentBuilder::max_object_count), io_alignment);
+  return align_up(get_max_directory_size(ExtentBuilder::max_object_count), io_alignment);
 }
 
 }  // namespace
@@ -28,6 +28,9 @@ bool ExtentBuilder::has_room(const EncodedObject& object) const {
 }
 
 const PackEntry& ExtentBuilder::add_object(const EncodedObject& object) {
+  if (object.bytes.empty()) {
+    return entries_.emplace_back(PackEntry{object.hash, PackEntry::key_only_offset});
+  }
   encode_record(object, buffer_.data() + get_directory_capacity() + records_size_);
   entries_.push_back({object.hash, static_cast<uint32_t>(records_size_),
                       static_cast<uint32_t>(object.bytes.size())});
@@ -36,7 +39,7 @@ const PackEntry& ExtentBuilder::add_object(const EncodedObject& object) {
 }
 
 Buffer ExtentBuilder::finish(ExtentHeader& header) {
-  const uint64_t directory_size = get_records_offset(entries_.size());
+  const uint64_t directory_size = compute_directory_size(header.version, entries_);
   uint64_t records_offset = align_up(directory_size, io_alignment);
   const Buffer extent = buffer_.slice(get_directory_capacity() - records_offset);
   if (records_size_ < min_records_size_for_gap) {
@@ -47,7 +50,9 @@ Buffer ExtentBuilder::finish(ExtentHeader& header) {
   std::fill(extent.data() + directory_size, extent.data() + records_offset, std::byte{0});
   std::fill(extent.data() + records_offset + records_size_, extent.data() + header.size,
             std::byte{0});
-  for (PackEntry& entry : entries_) entry.offset += header.offset + records_offset;
+  for (PackEntry& entry : entries_) {
+    if (entry.stored_size != 0) entry.offset += header.offset + records_offset;
+  }
   encode_extent_directory(header, entries_, extent.get_span());
   return extent.slice(0, header.size);
 }

@@ -43,6 +43,9 @@ struct RecordHeader {
 };
 
 struct PackEntry {
+  // The offset of a key without contents, which has no record.
+  static constexpr uint32_t key_only_offset = 1;
+
   Hash hash;
   uint32_t offset = 0;
   uint32_t stored_size = 0;
@@ -52,12 +55,9 @@ struct PackEntry {
   bool operator==(const PackEntry&) const = default;
 };
 
-// The bytes of a pack that each object takes in addition to its stored bytes.
-inline constexpr uint64_t object_overhead = sizeof(RecordHeader) + 2 * sizeof(PackEntry);
-
 enum class ExtentKind : uint16_t { data = 1, footer = 2 };
 
-// The entries of an extent of version 1 have a CRC32C, which a guest can forge.
+// The entries of an extent of version 1 have a fixed size, and a CRC32C, which a guest can forge.
 inline constexpr uint32_t keyed_extent_version = 2;
 
 struct ExtentHeader {
@@ -76,13 +76,22 @@ struct ExtentHeader {
 };
 static_assert(PlainData<ExtentHeader> && sizeof(ExtentHeader) == 48 && sizeof(PackEntry) == 40);
 
-inline uint64_t get_record_size(uint64_t stored_size) { return sizeof(RecordHeader) + stored_size; }
-// Returns the offset of the first record within a data extent.
-inline uint64_t get_records_offset(uint64_t object_count) {
+inline uint64_t get_record_size(uint64_t stored_size) {
+  return stored_size == 0 ? 0 : sizeof(RecordHeader) + stored_size;
+}
+// Returns the most bytes that an object takes in a pack, with its two entries. If it were fewer
+// than the actual ones, compaction would copy packs that have no garbage.
+inline uint64_t get_packed_size(uint64_t stored_size) {
+  return get_record_size(stored_size) +
+         2 * (stored_size == 0 ? 1 + sizeof(Hash) : sizeof(PackEntry));
+}
+inline uint64_t get_max_directory_size(uint64_t object_count) {
   return sizeof(ExtentHeader) + object_count * sizeof(PackEntry);
 }
+// Returns the bytes of a header and entries. It does not depend on their offsets.
+uint64_t compute_directory_size(uint32_t version, std::span<const PackEntry> entries);
 
-// Writes get_record_size(object.bytes.size()) bytes.
+// Writes get_record_size(object.bytes.size()) bytes. object.bytes is not empty.
 void encode_record(const EncodedObject& object, std::byte* destination);
 // Returns nullopt unless record is an intact record of hash. The result shares record.
 std::optional<EncodedObject> decode_record(const Hash& hash, const Buffer& record);

@@ -85,6 +85,10 @@ class PackScanner {
     last_objects_.clear();
     last_ordinals_.clear();
     for (PackEntry entry : *entries) {
+      if (entry.stored_size == 0) {
+        listing_.entries.push_back(entry);
+        continue;
+      }
       const uint64_t position = entry.offset - header.offset;
       const uint64_t size = get_record_size(entry.stored_size);
       std::optional<EncodedObject> object;

@@ -1,7 +1,6 @@
 #include "store/pack/pack_reader.h"
 
 #include <algorithm>
-#include <numeric>
 
 #include "runtime/combinators.h"
 #include "store/object_encoding.h"
@@ -128,14 +127,21 @@ Task<Status> PackReader::read_range(RangeRead range, std::span<const IndexEntry>
 Task<Result<PackReader::Objects>> PackReader::read_objects(std::span<const IndexEntry> entries,
                                                            Verification verification,
                                                            Priority priority) {
-  std::vector<size_t> indexes(entries.size());
-  std::iota(indexes.begin(), indexes.end(), 0);
+  Objects objects(entries.size());
+  std::vector<size_t> indexes;
+  indexes.reserve(entries.size());
+  for (size_t index = 0; index < entries.size(); ++index) {
+    if (entries[index].location.stored_size == 0) {
+      objects[index] = create_record(entries[index].hash);
+    } else {
+      indexes.push_back(index);
+    }
+  }
   std::ranges::sort(indexes, {}, [&](size_t index) { return entries[index].location; });
   const uint64_t step_size = device_.get_step_size(priority, UINT64_MAX);
   const std::vector<RangeRead> ranges =
       plan_reads(entries, indexes, std::min(options_.max_io_size, step_size),
                  priority == Priority::repair ? max_repair_read_gap : max_read_gap);
-  Objects objects(entries.size());
   std::span<const RangeRead> rest = ranges;
   // A walk asks for a few small pages at a time, and one step per request would allow only tens of
   // requests per second. So its reads are bounded in number instead.

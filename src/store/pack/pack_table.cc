@@ -153,7 +153,7 @@ void PackTable::extend_pack(PackId pack_id, std::span<const PackEntry> entries,
   update_totals(pack, -1);
   pack.object_count += entries.size();
   pack.live_count += entries.size();
-  for (const PackEntry& entry : entries) pack.live_bytes += entry.stored_size + object_overhead;
+  for (const PackEntry& entry : entries) pack.live_bytes += get_packed_size(entry.stored_size);
   pack.file_size = file_size;
   update_totals(pack, 1);
 }
@@ -188,7 +188,7 @@ void PackTable::mark_deleted(const Location& location) {
   PackState& pack = packs_.at(location.pack_id);
   update_totals(pack, -1);
   pack.deleted.insert(location.ordinal, pack.object_count);
-  pack.live_bytes -= std::min(pack.live_bytes, location.stored_size + object_overhead);
+  pack.live_bytes -= std::min(pack.live_bytes, get_packed_size(location.stored_size));
   // The size of a damaged object may be unknown, which leaves a remainder.
   if (--pack.live_count == 0) pack.live_bytes = 0;
   update_totals(pack, 1);

@@ -111,8 +111,8 @@ PackWriter::Commit& PackWriter::enqueue(const EncodedObject& object, bool is_rel
   }
   Commit& commit = *last;
   commit.extent->add_object(object);
-  commit.byte_count += object.bytes.size() + object_overhead;
-  queued_bytes_ += object.bytes.size() + object_overhead;
+  commit.byte_count += get_packed_size(object.bytes.size());
+  queued_bytes_ += get_packed_size(object.bytes.size());
   return commit;
 }
 
@@ -269,7 +269,7 @@ bool PackWriter::is_full(const std::optional<OpenPack>& pack) const {
 Task<Status> PackWriter::write_footer(OpenPack& pack) {
   if (pack.entries.empty()) co_return Status();
   ExtentHeader header = make_extent_header(pack, ExtentKind::footer);
-  header.size = align_up(get_records_offset(pack.entries.size()), io_alignment);
+  header.size = align_up(compute_directory_size(header.version, pack.entries), io_alignment);
   const Buffer footer = Buffer::allocate_aligned(header.size);
   std::ranges::fill(footer, std::byte{0});
   encode_extent_directory(header, pack.entries, footer.get_span());

@@ -11,8 +11,8 @@ namespace varve::store {
 // A store node keeps three kinds of record under 32-byte keys; see docs/formats/stripes.md.
 //   object    The key is its SHA-256.
 //   locator   The key is the prefix of a block's hash, followed by the block's position in a
-//   stripe.
-//             It is therefore placed, marked, swept and repaired like an object of that hash.
+//             stripe. It is therefore placed, marked, swept and repaired like an object of that
+//             hash. It has no contents, so the index answers every request for it.
 //   fragment  The key names a stripe and an index. Partitions and sweeps do not apply to it.
 
 inline constexpr size_t key_prefix_size = 16;
@@ -127,14 +127,6 @@ inline FragmentRange decode_locator_key(const Hash& key) {
            get_bits(2, 60, 4)},
           get_bits(3, 32, 20),
           get_bits(3, 52, 12) + 1};
-}
-
-// The contents of a locator record are the rest of its block's hash. A read needs only the key,
-// since it verifies the block, but deduplication compares all 256 bits.
-inline constexpr size_t locator_record_size = sizeof(Hash) - key_prefix_size;
-
-inline ByteSpan get_locator_contents(const Hash& block_hash) {
-  return get_object_bytes(block_hash).last(locator_record_size);
 }
 
 }  // namespace varve::store

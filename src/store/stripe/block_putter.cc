@@ -2,6 +2,7 @@
 
 #include "base/safety_rule.h"
 #include "runtime/combinators.h"
+#include "store/object_encoding.h"
 
 namespace varve::store {
 
@@ -43,9 +44,9 @@ Task<Result<bool>> BlockPutter::try_put_blocks(const Request& request,
                                                std::vector<EncodedObject>& blocks,
                                                bool respects_claims) {
   const std::vector<Hash> hashes = collect_hashes(blocks);
-  const auto copies = co_await fragments_.find_copies(
+  auto copies = co_await fragments_.find_copies(
       request, respects_claims ? find_or_claim_copies_method : find_copies_method, hashes);
-  Locators locators = co_await select_locators(request, copies);
+  Locators locators = co_await select_locators(request, hashes, copies);
 
   std::vector<size_t> new_indexes;
   std::vector<EncodedObject> new_blocks;
@@ -84,8 +85,8 @@ Task<Result<bool>> BlockPutter::try_put_blocks(const Request& request,
 
 Task<Result<std::vector<Hash>>> BlockPutter::retain_blocks(Request request,
                                                            std::vector<Hash> hashes) {
-  const auto copies = co_await fragments_.find_copies(request, find_copies_method, hashes);
-  Locators locators = co_await select_locators(request, copies);
+  auto copies = co_await fragments_.find_copies(request, find_copies_method, hashes);
+  Locators locators = co_await select_locators(request, hashes, copies);
   VARVE_CO_RETURN_IF_ERROR(co_await commit_locators(request, hashes, locators, {}));
   std::vector<Hash> unconfirmed_hashes;
   for (size_t index = 0; index < hashes.size(); ++index) {
@@ -96,7 +97,9 @@ Task<Result<std::vector<Hash>>> BlockPutter::retain_blocks(Request request,
 
 // A probe keeps its stripe for the rest of the cycle, so a block's locators are tried one by one.
 Task<BlockPutter::Locators> BlockPutter::select_locators(const Request& request,
-                                                         std::span<const KnownCopies> copies) {
+                                                         std::span<const Hash> hashes,
+                                                         std::span<KnownCopies> copies) {
+  co_await fragments_.check_locators(request, hashes, copies);
   Locators locators(copies.size());
   for (size_t rank = 0; rank < max_probed_locator_count; ++rank) {
     std::vector<size_t> indexes;
@@ -124,7 +127,6 @@ Task<BlockPutter::Locators> BlockPutter::select_locators(const Request& request,
 // retirement that has overtaken the first.
 Task<Status> BlockPutter::commit_locators(const Request& request, std::span<const Hash> hashes,
                                           Locators& locators, std::vector<EncodedObject> objects) {
-  const Buffer contents = Buffer::allocate(hashes.size() * locator_record_size);
   std::set<StripeId> ids;
   objects.reserve(hashes.size());
   for (size_t index = 0; index < hashes.size(); ++index) {
@@ -132,10 +134,7 @@ Task<Status> BlockPutter::commit_locators(const Request& request, std::span<cons
     if (!locator) continue;
     ids.insert(locator->fragment_id.stripe_id);
     cache_.insert(hashes[index], *locator);
-    Buffer record = contents.slice(index * locator_record_size, locator_record_size);
-    copy_bytes(get_locator_contents(hashes[index]), record.data());
-    objects.push_back(
-        create_record(encode_locator_key(hashes[index], *locator), std::move(record)));
+    objects.push_back(create_record(encode_locator_key(hashes[index], *locator)));
   }
   std::optional<std::set<StripeId>> confirmed_ids;
   Condition is_probed;

@@ -32,7 +32,8 @@ class BlockPutter {
   // Leaves in blocks those that need another attempt. Returns whether a stripe was unconfirmed.
   Task<Result<bool>> try_put_blocks(const Request& request, std::vector<EncodedObject>& blocks,
                                     bool respects_claims);
-  Task<Locators> select_locators(const Request& request, std::span<const KnownCopies> copies);
+  Task<Locators> select_locators(const Request& request, std::span<const Hash> hashes,
+                                 std::span<KnownCopies> copies);
   // Replicates objects and the locators, and clears those whose stripe is not confirmed.
   Task<Status> commit_locators(const Request& request, std::span<const Hash> hashes,
                                Locators& locators, std::vector<EncodedObject> objects);

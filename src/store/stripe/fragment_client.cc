@@ -12,6 +12,8 @@ namespace {
 
 // A look-up can cost the node a page read, so each key is charged far more than its size.
 constexpr uint64_t window_bytes_per_key = 512;
+// Per request. Each locator can cost the node the read of a manifest.
+constexpr size_t max_checked_locator_count = 1024;
 
 }  // namespace
 
@@ -89,6 +91,43 @@ Task<std::vector<FragmentClient::KnownCopies>> FragmentClient::find_copies(
     }
   }
   co_return copies;
+}
+
+Task<> FragmentClient::check_locators(Request request, std::span<const Hash> hashes,
+                                      std::span<KnownCopies> copies) {
+  // Two blocks with the same prefix can be constructed, at a cost of about 2^64 hashes.
+  if (!is_rule_enforced("stripe.duplicate_matches_whole_hash")) co_return;
+  for (size_t next_index = 0; next_index < copies.size();) {
+    const PartitionTable& table = *placement_.get_table();
+    request.table_version = table.version;
+    const absl::flat_hash_set<NodeId> writable_ids = peers_.list_writable_nodes();
+    KeysByNode pairs_by_node;  // The fields of LocatedHash.
+    std::map<NodeId, std::vector<size_t>> indexes_by_node;
+    for (bool has_full_request = false; next_index < copies.size() && !has_full_request;
+         ++next_index) {
+      const Hash& hash = hashes[next_index];
+      for (const FragmentRange& locator : std::exchange(copies[next_index].locators, {})) {
+        const Result<const StripeGroup*> group = table.find_group(locator.fragment_id);
+        if (!group.ok()) continue;
+        const NodeId id = (*group)->members[locator.fragment_id.index];
+        if (!writable_ids.contains(id)) continue;
+        pairs_by_node[id].insert(pairs_by_node[id].end(),
+                                 {hash, encode_locator_key(hash, locator)});
+        indexes_by_node[id].push_back(next_index);
+        has_full_request |= indexes_by_node[id].size() >= max_checked_locator_count;
+      }
+    }
+    const auto responses = co_await send_keys(request, check_locators_method, pairs_by_node);
+    for (const auto& [id, indexes] : indexes_by_node) {
+      const auto is_listed =
+          parse_presence_list(responses.at(id).value_or(Buffer()), indexes.size());
+      for (size_t position = 0; is_listed.ok() && position < indexes.size(); ++position) {
+        if (!(*is_listed)[position]) continue;
+        copies[indexes[position]].locators.push_back(
+            decode_locator_key(pairs_by_node[id][2 * position + 1]));
+      }
+    }
+  }
 }
 
 Task<std::set<StripeId>> FragmentClient::probe_stripes(Request request,

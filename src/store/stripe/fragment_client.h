@@ -58,6 +58,10 @@ class FragmentClient {
   // method is find_copies_method or find_or_claim_copies_method. A late owner yields no copies.
   Task<std::vector<KnownCopies>> find_copies(Request request, rpc::Method method,
                                              std::span<const Hash> hashes);
+  // Removes from copies, which is the result for hashes, each locator that its holder does not
+  // confirm to be of the whole hash.
+  Task<> check_locators(Request request, std::span<const Hash> hashes,
+                        std::span<KnownCopies> copies);
   // Returns the stripes of which each member has its fragment, unretired, and has marked it.
   Task<std::set<StripeId>> probe_stripes(Request request, const std::set<StripeId>& ids);
 

@@ -1,6 +1,7 @@
 #include "store/stripe/fragment_service.h"
 
 #include "base/safety_rule.h"
+#include "base/slices.h"
 #include "store/stripe/stripe_format.h"
 
 namespace varve::store {
@@ -9,6 +10,7 @@ namespace {
 
 // A claim lasts between one and two of these.
 constexpr Duration claim_rotation_interval = 500ms;
+constexpr size_t max_batch_manifest_count = 24;
 
 Result<std::vector<Hash>> parse_fragment_keys(ByteSpan payload) {
   VARVE_ASSIGN_OR_RETURN(std::vector<Hash> keys, parse_array<Hash>(payload, max_list_length));
@@ -39,7 +41,7 @@ void FragmentService::register_handlers(StoreService& service, rpc::RpcServer& s
   };
   add_handler(find_copies_method, &FragmentService::find_copies, false);
   add_handler(find_or_claim_copies_method, &FragmentService::find_copies, true);
-  add_handler(find_keys_method, &FragmentService::find_keys);
+  add_handler(check_locators_method, &FragmentService::check_locators);
   add_handler(put_fragment_method, &FragmentService::put_fragment);
   add_handler(probe_fragments_method, &FragmentService::probe_fragments);
   add_handler(read_ranges_method, &FragmentService::read_ranges);
@@ -51,30 +53,14 @@ void FragmentService::register_handlers(StoreService& service, rpc::RpcServer& s
 
 FragmentService::Response FragmentService::find_copies(bool should_claim, Request& request) {
   VARVE_CO_ASSIGN_OR_RETURN(const auto hashes, parse_array<Hash>(request.payload, max_list_length));
-  VARVE_CO_ASSIGN_OR_RETURN(const auto matches, co_await store_.find_by_prefix(hashes));
-  std::vector<Hash> locator_keys;
-  for (const auto& [hash_index, key] : matches) {
-    if (key != hashes[hash_index]) locator_keys.push_back(key);
-  }
-  VARVE_CO_ASSIGN_OR_RETURN(const auto records,
-                            co_await store_.get(std::move(locator_keys), Verification::hash,
-                                                request.header.get_priority()));
-  std::vector<FoundCopy> copies;
+  VARVE_CO_ASSIGN_OR_RETURN(std::vector<FoundCopy> copies, co_await store_.find_by_prefix(hashes));
+  if (should_claim) claim_hashes(hashes, copies);
+  co_return BufferChain{encode_array(copies)};
+}
+
+void FragmentService::claim_hashes(std::span<const Hash> hashes, std::vector<FoundCopy>& copies) {
   std::vector<bool> has_copy(hashes.size());
-  auto next_record = records.begin();
-  for (const auto& [hash_index, key] : matches) {
-    const Hash& hash = hashes[hash_index];
-    if (key != hash) {
-      // Two blocks with the same prefix can be constructed, at a cost of about 2^64 hashes.
-      const std::optional<EncodedObject>& record = *next_record++;
-      if (!record || (!std::ranges::equal(record->bytes, get_locator_contents(hash)) &&
-                      is_rule_enforced("stripe.duplicate_matches_whole_hash"))) {
-        continue;
-      }
-    }
-    copies.push_back({hash_index, key});
-    has_copy[hash_index] = true;
-  }
+  for (const FoundCopy& copy : copies) has_copy[copy.hash_index] = true;
   const Duration age = runtime_.get_monotonic_time() - claim_rotation_time_;
   if (age >= claim_rotation_interval) {
     older_claims_ = std::exchange(recent_claims_, {});
@@ -82,21 +68,39 @@ FragmentService::Response FragmentService::find_copies(bool should_claim, Reques
     recent_claims_.reserve(older_claims_.size());
     claim_rotation_time_ += age;
   }
-  for (uint32_t index = 0; should_claim && index < hashes.size(); ++index) {
-    if (!has_copy[index] && !try_claim(hashes[index])) copies.push_back({index, Hash{}});
+  for (uint32_t index = 0; index < hashes.size(); ++index) {
+    const uint64_t claim = hashes[index].get_word(1);
+    if (!has_copy[index] &&
+        (older_claims_.contains(claim) || !recent_claims_.insert(claim).second)) {
+      copies.push_back({index, Hash{}});
+    }
   }
-  co_return BufferChain{encode_array(copies)};
 }
 
-FragmentService::Response FragmentService::find_keys(Request& request) {
-  VARVE_CO_ASSIGN_OR_RETURN(auto hashes, parse_array<Hash>(request.payload, max_list_length));
-  VARVE_CO_ASSIGN_OR_RETURN(const auto matches, co_await store_.find_by_prefix(std::move(hashes)));
-  co_return BufferChain{encode_array(matches)};
-}
-
-bool FragmentService::try_claim(const Hash& hash) {
-  return !older_claims_.contains(hash.get_word(1)) &&
-         recent_claims_.insert(hash.get_word(1)).second;
+FragmentService::Response FragmentService::check_locators(Request& request) {
+  VARVE_CO_ASSIGN_OR_RETURN(const auto pairs, parse_array<LocatedHash>(request.payload));
+  std::map<FragmentId, std::vector<size_t>> indexes_by_fragment;
+  for (size_t index = 0; index < pairs.size(); ++index) {
+    indexes_by_fragment[decode_locator_key(pairs[index].locator_key).fragment_id].push_back(index);
+  }
+  std::vector<bool> is_listed(pairs.size());
+  std::vector<FragmentId> ids;
+  ids.reserve(indexes_by_fragment.size());
+  for (const auto& [id, indexes] : indexes_by_fragment) ids.push_back(id);
+  for (const auto batch : split_into_slices(std::span(ids), max_batch_manifest_count)) {
+    VARVE_CO_ASSIGN_OR_RETURN(const auto manifests,
+                              co_await read_manifests(batch, request.header.get_priority()));
+    for (size_t position = 0; position < batch.size(); ++position) {
+      const FragmentManifest& manifest = manifests[position];
+      for (const size_t index : indexes_by_fragment[batch[position]]) {
+        const FragmentRange locator = decode_locator_key(pairs[index].locator_key);
+        const auto entry = std::ranges::lower_bound(manifest, locator, {}, &ManifestEntry::locator);
+        is_listed[index] = entry != manifest.end() && entry->locator == locator &&
+                           entry->hash == pairs[index].hash;
+      }
+    }
+  }
+  co_return BufferChain{encode_presence_list(is_listed)};
 }
 
 bool FragmentService::has_group_changed(const Hash& key, TableVersion version) const {
@@ -160,6 +164,26 @@ Task<Result<std::vector<Buffer>>> FragmentService::read_local_ranges(
   return store_.read_ranges(std::move(record_ranges), priority);
 }
 
+Task<Result<std::vector<FragmentService::FragmentManifest>>> FragmentService::read_manifests(
+    std::span<const FragmentId> ids, Priority priority) {
+  std::vector<FragmentRange> ranges;
+  ranges.reserve(ids.size());
+  for (const FragmentId& id : ids) ranges.push_back({id, 0, typical_manifest_size});
+  VARVE_CO_ASSIGN_OR_RETURN(const auto prefixes, co_await read_local_ranges(ranges, priority));
+  std::vector<FragmentManifest> manifests(ids.size());
+  for (size_t index = 0; index < ids.size(); ++index) {
+    const auto read_range = [&](FragmentRange range) -> Task<Result<Buffer>> {
+      if (range == ranges[index]) co_return prefixes[index];
+      VARVE_CO_ASSIGN_OR_RETURN(auto buffers,
+                                co_await read_local_ranges(std::span(&range, 1), priority));
+      co_return std::move(buffers.front());
+    };
+    manifests[index] =
+        (co_await read_manifest(ids[index], read_range)).value_or(FragmentManifest());
+  }
+  co_return manifests;
+}
+
 FragmentService::Response FragmentService::read_ranges(Request& request) {
   VARVE_CO_ASSIGN_OR_RETURN(auto ranges, parse_array<RecordRange>(request.payload, max_get_count));
   VARVE_CO_ASSIGN_OR_RETURN(
@@ -180,21 +204,17 @@ FragmentService::Response FragmentService::get_neighbors(Request& request) {
     co_return absl::InvalidArgumentError("the request does not end with a fragment key");
   }
   const Priority priority = request.header.get_priority();
-  const auto read_range = [&](FragmentRange range) -> Task<Result<Buffer>> {
-    VARVE_CO_ASSIGN_OR_RETURN(auto buffers,
-                              co_await read_local_ranges(std::span(&range, 1), priority));
-    co_return std::move(buffers.front());
-  };
-  const auto manifest = co_await read_manifest(decode_fragment_key(hashes.back()), read_range);
-  // The sender then reads the blocks by their locators, which deals with absence and damage.
-  if (!manifest.ok()) co_return encode_object_list({});
+  const FragmentId id = decode_fragment_key(hashes.back());
+  // The sender reads the omitted blocks by their locators, which deals with absence and damage.
+  VARVE_CO_ASSIGN_OR_RETURN(const auto manifests,
+                            co_await read_manifests(std::span(&id, 1), priority));
   hashes.pop_back();
 
   absl::flat_hash_map<Hash, size_t> hash_indexes(hashes.size());
   for (size_t index = 0; index < hashes.size(); ++index) hash_indexes[hashes[index]] = index;
   std::vector<const ManifestEntry*> entries;
   std::vector<FragmentRange> ranges;
-  for (const ManifestEntry& entry : *manifest) {
+  for (const ManifestEntry& entry : manifests.front()) {
     if (!hash_indexes.contains(entry.hash)) continue;
     entries.push_back(&entry);
     ranges.push_back(entry.locator);

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "store/server/store_service.h"
+#include "store/stripe/stripe_format.h"
 #include "store/stripe/stripe_protocol.h"
 
 namespace varve::store {
@@ -23,6 +24,7 @@ class FragmentService {
  private:
   using Request = StoreService::Request;
   using Response = Task<Result<BufferChain>>;
+  using FragmentManifest = std::vector<ManifestEntry>;
 
   struct Retirement {
     GcEpoch epoch{};
@@ -34,8 +36,8 @@ class FragmentService {
   // Returns the object or the locators of each hash. With should_claim, it reports a hash that has
   // neither but was recently asked for, since that writer is about to store it.
   Response find_copies(bool should_claim, Request& request);
-  // Like find_copies, but reads only the index, so no put may rely on the result.
-  Response find_keys(Request& request);
+  // Returns which locators the manifests list with all 256 bits of their hashes.
+  Response check_locators(Request& request);
   Response put_fragment(Request& request);
   // Marks the fragments, and returns which are present and not retired.
   Response probe_fragments(Request& request);
@@ -52,12 +54,16 @@ class FragmentService {
   Response drop_records(Request& request);
 
   GcEpoch get_collection_epoch(const Request& request) const;
-  bool try_claim(const Hash& hash);
+  // Claims the hashes that copies lacks, and adds to it those that were already claimed.
+  void claim_hashes(std::span<const Hash> hashes, std::vector<FoundCopy>& copies);
   bool has_group_changed(const Hash& key, TableVersion version) const;
   bool may_drop_fragment(const Hash& key, GcEpoch epoch, CollectorId collector_id) const;
   Status check_routing(const Request& request, std::span<const Hash> keys) const;
   Task<Result<std::vector<Buffer>>> read_local_ranges(std::span<const FragmentRange> ranges,
                                                       Priority priority);
+  // The manifest of an absent or damaged fragment is empty.
+  Task<Result<std::vector<FragmentManifest>>> read_manifests(std::span<const FragmentId> ids,
+                                                             Priority priority);
 
   Runtime& runtime_;
   LocalStore& store_;

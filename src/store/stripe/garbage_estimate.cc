@@ -51,7 +51,8 @@ Task<std::vector<double>> estimate_garbage_ratios(std::span<const StripeSample> 
   const auto look_up_copies = [&](std::span<SampledBlock> selection) -> Task<> {
     std::vector<Hash> selected_hashes;
     for (const SampledBlock& block : selection) selected_hashes.push_back(block.entry->hash);
-    const auto copies = co_await fragments.find_copies(request, find_keys_method, selected_hashes);
+    const auto copies =
+        co_await fragments.find_copies(request, find_copies_method, selected_hashes);
     for (size_t index = 0; index < selection.size(); ++index) {
       SampledBlock& block = selection[index];
       const auto& locators = copies[index].locators;

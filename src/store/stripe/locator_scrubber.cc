@@ -29,7 +29,7 @@ Task<Status> LocatorScrubber::scrub_batch(KeysByFragment locator_keys) {
     fragment_keys[(*group)->members[id.index]].push_back(encode_fragment_key(id));
   }
   const FragmentClient::Request request{.priority = Priority::scrub};
-  const auto responses = co_await fragments_.send_keys(request, find_keys_method, fragment_keys);
+  const auto responses = co_await fragments_.send_keys(request, find_copies_method, fragment_keys);
   for (const auto& [node_id, response] : responses) {
     if (!response.ok()) continue;
     VARVE_CO_ASSIGN_OR_RETURN(const auto copies, parse_array<FoundCopy>(*response));
@@ -39,24 +39,11 @@ Task<Status> LocatorScrubber::scrub_batch(KeysByFragment locator_keys) {
       const FragmentId id = decode_fragment_key(key);
       const auto inventory = co_await fragments_.locate_fragment(request, *table, id);
       if (!absl::IsNotFound(inventory.status())) continue;
-      VARVE_CO_RETURN_IF_ERROR(co_await drop_locators(std::move(locator_keys[id])));
+      VARVE_CO_RETURN_IF_ERROR(
+          co_await store_.drop(std::move(locator_keys[id]), store_.get_epoch()));
     }
   }
   co_return Status();
-}
-
-Task<Status> LocatorScrubber::drop_locators(std::vector<Hash> keys) {
-  VARVE_CO_ASSIGN_OR_RETURN(const auto records,
-                            co_await store_.get(keys, Verification::checksum, Priority::scrub));
-  keys.clear();
-  for (const std::optional<EncodedObject>& record : records) {
-    // An object can have the stored size of a locator.
-    if (record && record->size == locator_record_size &&
-        compute_hash(record->bytes) != record->hash) {
-      keys.push_back(record->hash);
-    }
-  }
-  co_return co_await store_.drop(std::move(keys), store_.get_epoch());
 }
 
 }  // namespace varve::store

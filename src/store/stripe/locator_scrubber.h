@@ -23,7 +23,6 @@ class LocatorScrubber {
   using KeysByFragment = std::map<FragmentId, std::vector<Hash>>;
 
   Task<Status> scrub_batch(KeysByFragment locator_keys);
-  Task<Status> drop_locators(std::vector<Hash> keys);
 
   LocalStore& store_;
   PlacementView& placement_;

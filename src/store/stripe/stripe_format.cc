@@ -108,13 +108,6 @@ EncodedStripe encode_stripe(StripeId id, StripeCode code, std::span<const Encode
   return stripe;
 }
 
-EncodedObject create_record(const Hash& key, Buffer contents) {
-  EncodedObject record{.hash = key, .bytes = std::move(contents)};
-  record.size = record.bytes.size();
-  record.checksum = compute_object_checksum(record);
-  return record;
-}
-
 EncodedObject create_fragment_record(const FragmentId& id, Buffer fragment) {
   const Hash key = encode_fragment_key(id);
   const uint64_t trailer = compute_fragment_trailer(key, fragment);

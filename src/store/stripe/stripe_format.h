@@ -25,9 +25,7 @@ std::vector<std::span<const EncodedObject>> split_into_stripes(
 // blocks is an element of split_into_stripes.
 EncodedStripe encode_stripe(StripeId id, StripeCode code, std::span<const EncodedObject> blocks);
 
-// Returns the record that stores contents, uncompressed, under key.
-EncodedObject create_record(const Hash& key, Buffer contents);
-// Also overwrites the trailer of fragment, which the erasure code does not cover.
+// Overwrites the trailer of fragment, which the erasure code does not cover.
 EncodedObject create_fragment_record(const FragmentId& id, Buffer fragment);
 
 // Returns how many bytes parse_manifest needs, given the first bytes of a data fragment.

@@ -16,13 +16,18 @@ inline constexpr rpc::Method get_neighbors_method{0x0325};
 inline constexpr rpc::Method list_fragments_method{0x0326};
 inline constexpr rpc::Method retire_fragments_method{0x0327};
 inline constexpr rpc::Method drop_records_method{0x0328};
-inline constexpr rpc::Method find_keys_method{0x0329};
+inline constexpr rpc::Method check_locators_method{0x032a};
 
 // The most hashes in a request of get_neighbors_method.
 inline constexpr size_t max_neighbor_count = 256;
 
 // Its key is the hash for an object, a locator key, or zero if another writer has claimed the hash.
 using FoundCopy = PrefixMatch;
+
+struct LocatedHash {
+  Hash hash;
+  Hash locator_key;
+};
 
 // Random for each StripeCollector. It precedes the keys of a retirement and of a drop.
 enum class CollectorId : uint64_t {};

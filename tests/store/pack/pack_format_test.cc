@@ -6,6 +6,7 @@
 #include "store/mark.h"
 #include "store/object_encoding.h"
 #include "store/pack/pack_table.h"
+#include "store/placement/record_key.h"
 #include "support/status_matchers.h"
 
 namespace varve::store {
@@ -92,7 +93,7 @@ TEST(PackFormatTest, EncodesARecord) {
 
 TEST(PackFormatTest, EncodesADataExtent) {
   const Buffer extent = make_extent(ExtentKind::data, {make_test_hash(), 8192 + 88, 3});
-  const MutableByteSpan directory = extent.get_span().first(get_records_offset(1));
+  const MutableByteSpan directory = extent.get_span().first(get_max_directory_size(1));
   EXPECT_EQ(format_hex(directory),
             "5652504b010000008877665544332211070000000100000000200000001000000000000001000000"
             "3cf395093e2175eaba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad"
@@ -110,6 +111,39 @@ TEST(PackFormatTest, EncodesAFooter) {
   const auto is_accepted = [&] { return has_valid_directory(header, footer); };
   expect_bit_flips_are_detected(header, is_accepted);
   expect_bit_flips_are_detected(footer.get_span().first(sizeof(PackEntry)), is_accepted);
+}
+
+TEST(PackFormatTest, Version2AbbreviatesTheLocatorsOfOneStripe) {
+  const auto make_locator = [](uint64_t nonce, FragmentIndex index) {
+    return PackEntry{
+        encode_locator_key(make_test_hash(), {{{0x01020304, nonce, 0xabc}, index}, 0xfffff, 4096}),
+        PackEntry::key_only_offset};
+  };
+  const std::vector<PackEntry> entries{{make_test_hash(), 8192 + 208, 3},
+                                       make_locator(5, 0),
+                                       make_locator(5, 15),
+                                       make_locator(6, 15)};
+  for (const uint32_t version : {1U, keyed_extent_version}) {
+    const Buffer extent = Buffer::allocate_zeroed(io_alignment);
+    encode_extent_directory({.version = version,
+                             .pack_id = pack_id,
+                             .kind = ExtentKind::data,
+                             .offset = 8192,
+                             .size = io_alignment},
+                            entries, extent.get_span());
+    EXPECT_EQ(decode_extent_entries(decode_extent_header(extent, pack_id).value(), extent),
+              entries);
+    const MutableByteSpan directory =
+        extent.get_span().first(compute_directory_size(version, entries));
+    expect_bit_flips_are_detected(directory, [&] { return has_valid_directory(extent, extent); });
+    EXPECT_FALSE(has_valid_directory(extent, directory.first(directory.size() - 1)));
+    if (version == 1) continue;
+    EXPECT_EQ(format_hex(directory.subspan(sizeof(ExtentHeader))),
+              "01ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015add0200000030000"
+              "02ba7816bf8f01cfea414140de5dae2223050000000000bc0a04030201ffffffff"
+              "f3ba7816bf8f01cfea414140de5dae2223ffffffff"
+              "02ba7816bf8f01cfea414140de5dae2223060000000000bcfa04030201ffffffff");
+  }
 }
 
 TEST(PackFormatTest, RejectsARecordOutsideItsExtent) {
