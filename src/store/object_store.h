@@ -75,6 +75,8 @@ class ObjectStore {
   // Estimates the bytes of new blocks that the store can still accept, per store node. Servers keep
   // their backlog below it, since acknowledged writes that do not fit could never be folded.
   virtual uint64_t estimate_headroom_per_node() const = 0;
+  // The store nodes, to each of which a large put sends messages.
+  virtual size_t get_node_count() const { return 1; }
 
   // Fills each empty element of contents with the object of the same index.
   Task<Status> get_missing(std::span<const Hash> hashes, std::span<Buffer> contents,

@@ -9,6 +9,8 @@ namespace varve::disk {
 
 namespace {
 
+constexpr size_t hashes_per_step = 1024;
+
 struct EncodedSlice {
   std::vector<store::EncodedObject> objects;
   std::vector<size_t> block_indexes;  // Of each object; all-zero blocks have no object.
@@ -57,6 +59,11 @@ void BlockUploader::add_block(BlockPosition position, Buffer block, Hash& hash,
   slice_.destinations.push_back({&hash, &stored_bytes});
 }
 
+bool BlockUploader::has_full_slice() const {
+  return slice_.blocks.size() >=
+         window_.get_slice_block_count(options_.is_pipelined(), store_.get_node_count());
+}
+
 Task<Status> BlockUploader::start_slice() {
   return start_slice_if([this] { return has_full_slice(); });
 }
@@ -64,7 +71,7 @@ Task<Status> BlockUploader::start_slice() {
 // Several disks may wait here for one slice, and only the first must start it.
 Task<Status> BlockUploader::start_slice_if(std::function<bool()> is_due) {
   while (status_.ok() && is_due()) {
-    if (uploads_.size() >= (options_.is_pipelined() ? window_.get_slice_count() : 1)) {
+    if (uploads_.size() >= window_.get_slice_count(options_.is_pipelined())) {
       co_await slice_finished_.wait();
     } else {
       uploads_.spawn(upload_slice(std::exchange(slice_, {})));
@@ -92,13 +99,15 @@ Task<> BlockUploader::upload_slice(Slice slice) {
     *destination.hash = object.hash;
     *destination.stored_bytes += object.bytes.size();
     hashes.push_back(object.hash);
+    if (hashes.size() % hashes_per_step == 0) co_await yield_if_due(Priority::fold);
   }
   if (!encoded.objects.empty()) {
     Runtime& runtime = Runtime::get_current();
     const MonotonicTime start_time = runtime.get_monotonic_time();
     status_.Update(co_await store_.put(std::move(encoded.objects), store::ObjectClass::block,
                                        writer_.get_gc_epoch(), options_.get_priority()));
-    window_.record_put(hashes.size(), runtime.get_monotonic_time() - start_time);
+    window_.record_put(hashes.size(), store_.get_node_count(),
+                       runtime.get_monotonic_time() - start_time);
   }
   if (status_.ok()) writer_.add_stored_objects(hashes);
   if (status_.ok()) options_.report_progress(slice.destinations.size() * block_size);

@@ -33,7 +33,7 @@ class BlockUploader {
   // By the end of finish, hash is set and the stored size is added to stored_bytes. Both must
   // outlive the BlockUploader. A block that is shorter than block_size is already compressed.
   void add_block(BlockPosition position, Buffer block, Hash& hash, uint32_t& stored_bytes);
-  bool has_full_slice() const { return slice_.blocks.size() >= window_.get_slice_block_count(); }
+  bool has_full_slice() const;
   // If the slice is full, waits until it may start, and starts it. Returns the error of any earlier
   // slice.
   Task<Status> start_slice();

@@ -6,29 +6,39 @@
 
 namespace varve::disk {
 
-// Bounds the blocks that a BlockUploader has in flight. Large slices cost the fewest messages,
-// syncs and wake-ups, but on a slow network or device their requests would time out. So each fast
-// put widens the window by its blocks, and a slow one halves it.
+// Sizes the puts of a BlockUploader. Each put sends messages to every store node, so a whole fold
+// is best put at once, but on a slow network or device its requests would time out. So the size
+// grows after a fast put, and halves after a slow one.
 class UploadWindow {
  public:
-  size_t get_slice_block_count() const {
-    return std::max(block_count_ / max_slice_count, min_slice_block_count);
+  // Pipelined slices are smaller, since throttled writes are admitted as each one ends.
+  size_t get_slice_block_count(bool is_pipelined, size_t node_count) const {
+    if (!is_pipelined) return block_count_;
+    return std::min(block_count_, std::max(pipelined_block_count, blocks_per_node * node_count));
   }
-  size_t get_slice_count() const { return block_count_ / get_slice_block_count(); }
+  size_t get_slice_count(bool is_pipelined) const {
+    if (!is_pipelined) return 1;
+    return block_count_ == min_block_count ? 2 : 4;
+  }
 
-  void record_put(size_t block_count, Duration duration) {
-    block_count_ = std::clamp(
-        duration <= max_fast_put_duration ? block_count_ + block_count : block_count_ / 2,
-        2 * min_slice_block_count, max_slice_count * max_slice_block_count);
+  void record_put(size_t block_count, size_t node_count, Duration duration) {
+    const bool is_fast = duration <= base_duration + duration_per_node * node_count +
+                                         duration_per_block * block_count;
+    block_count_ = std::clamp(is_fast ? std::max(block_count_, 3 * block_count) : block_count_ / 2,
+                              min_block_count, max_block_count);
   }
 
  private:
-  static constexpr size_t min_slice_block_count = 256;
-  static constexpr size_t max_slice_block_count = 2048;
-  static constexpr size_t max_slice_count = 4;
-  static constexpr Duration max_fast_put_duration = 200ms;
+  static constexpr size_t min_block_count = 256;
+  static constexpr size_t max_block_count = 20 * 1024;
+  static constexpr size_t pipelined_block_count = 2048;
+  static constexpr size_t blocks_per_node = 64;
+  // The terms of the longest duration of a fast put.
+  static constexpr Duration base_duration = 150ms;
+  static constexpr Duration duration_per_node = 10ms;
+  static constexpr Duration duration_per_block = 100us;
 
-  size_t block_count_ = 2 * min_slice_block_count;
+  size_t block_count_ = min_block_count;
 };
 
 }  // namespace varve::disk

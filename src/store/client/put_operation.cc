@@ -8,7 +8,6 @@ namespace {
 
 // Routing this many objects occupies the loop for about 200 microseconds.
 constexpr size_t max_slice_object_count = 1024;
-constexpr size_t max_message_object_count = 512;
 // The few large messages of a small cluster all fit into the send window.
 constexpr uint64_t max_window_charge = 128 * kibibyte;
 // A smaller message costs less than the round trip of a probe.
@@ -130,7 +129,7 @@ void PutOperation::add_target(uint32_t object_index, NodeId id) {
   destination.object_indexes.push_back(object_index);
   destination.size += objects_[object_index].bytes.size();
   if (destination.size >= services_.options.max_put_message_size ||
-      destination.object_indexes.size() == max_message_object_count) {
+      destination.object_indexes.size() == max_list_length) {
     send_batch(id, destination);
   }
 }

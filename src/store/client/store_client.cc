@@ -12,6 +12,9 @@ namespace {
 
 // The most hashes that a call processes without yielding the event loop.
 constexpr size_t max_slice_hash_count = 1024;
+// The objects of one put, apart from locators, that are replicated at a time. Log batches queue
+// behind them in the network and on the devices.
+constexpr size_t max_replicated_payload_count = 2560;
 constexpr size_t max_retain_concurrency = 4;
 constexpr size_t max_rewrite_count = 128;
 // A smaller prefetch costs less than waking another event loop.
@@ -80,6 +83,20 @@ Task<Status> StoreClient::run_put(std::vector<EncodedObject> objects, ObjectClas
 
 Task<Status> StoreClient::replicate_records(StorePeers::Request request,
                                             std::vector<EncodedObject> objects) {
+  for (std::span<EncodedObject> rest = objects; !rest.empty();) {
+    size_t count = 0;
+    for (size_t payload_count = 0;
+         count < rest.size() && payload_count < max_replicated_payload_count; ++count) {
+      payload_count += rest[count].bytes.empty() ? 0 : 1;
+    }
+    VARVE_CO_RETURN_IF_ERROR(co_await replicate_part(request, rest.first(count)));
+    rest = rest.subspan(count);
+  }
+  co_return Status();
+}
+
+Task<Status> StoreClient::replicate_part(StorePeers::Request request,
+                                         std::span<EncodedObject> objects) {
   std::optional<MonotonicTime> deadline;
   while (true) {
     const TableVersion version = placement_.get_table()->version;
@@ -90,11 +107,11 @@ Task<Status> StoreClient::replicate_records(StorePeers::Request request,
     const MonotonicTime now = context_.runtime.get_monotonic_time();
     if (!deadline) deadline = now + options_.retry_timeout;
     if (now >= *deadline) co_return Status(StatusCode::kUnavailable, status.message());
-    std::vector<EncodedObject> unstored_objects;
+    size_t unstored_count = 0;
     for (size_t index = 0; index < objects.size(); ++index) {
-      if (!operation.is_stored(index)) unstored_objects.push_back(std::move(objects[index]));
+      if (!operation.is_stored(index)) objects[unstored_count++] = std::move(objects[index]);
     }
-    objects = std::move(unstored_objects);
+    objects = objects.first(unstored_count);
     if (placement_.get_table()->version == version) {
       co_await placement_.wait_for_change(options_.retry_delay);
     }

@@ -24,6 +24,7 @@ class StoreClient : public ObjectStore {
   std::optional<Buffer> find_cached(const Hash& hash) override;
   bool is_full() const override;
   uint64_t estimate_headroom_per_node() const override;
+  size_t get_node_count() const override { return placement_.get_table()->members.size(); }
 
   // From now on, puts and gets that bypass the cache run on the loop of delegate as members of
   // delegate_tasks, so that they do not delay this loop. Cancelling one does not stop it.
@@ -57,6 +58,7 @@ class StoreClient : public ObjectStore {
   Task<> poll_headroom_once_needed();
   // Uses the object class, the epoch and the priority of request.
   Task<Status> replicate_records(StorePeers::Request request, std::vector<EncodedObject> objects);
+  Task<Status> replicate_part(StorePeers::Request request, std::span<EncodedObject> objects);
   Task<Status> retain_slice(std::span<const Hash> hashes, GcEpoch gc_epoch);
   Task<std::vector<Hash>> find_unconfirmed_hashes(std::span<const Hash> hashes, GcEpoch gc_epoch);
   Task<Status> rewrite_objects(std::span<const Hash> hashes, GcEpoch gc_epoch);

@@ -23,11 +23,11 @@ struct StoreClientOptions {
   uint64_t max_put_message_size = mebibyte;
   uint64_t max_put_bytes_per_node = 8 * mebibyte;  // In flight; enough to fill a commit.
   // In flight and not late, over all nodes. Log batches queue behind these bytes in the network.
-  uint64_t max_bytes_per_put = 4 * mebibyte;
+  uint64_t max_bytes_per_put = 5 * mebibyte;
   uint64_t max_get_count_per_node = 1024;  // Objects in flight.
   // Fewer new blocks are replicated, since they would not repay a stripe's round trips and records.
   size_t min_stripe_block_count = 64;
-  // How long a put waits for another that is about to store the same blocks.
+  // How long a small put waits for another that is about to store the same blocks.
   Duration max_claim_wait = 500ms;
   // Puts probe first while at least this share of the probed objects is present.
   double min_duplicate_ratio_for_probing = 0.25;

@@ -10,7 +10,7 @@ namespace varve::store {
 class ExtentBuilder {
  public:
   // Bounds the time for which publishing an extent occupies the event loop.
-  static constexpr size_t max_object_count = 2048;
+  static constexpr size_t max_object_count = 4096;
 
   // Has room for record_capacity bytes of records. Uses spare_buffer if that is large enough.
   ExtentBuilder(uint64_t record_capacity, Buffer spare_buffer);

@@ -11,6 +11,7 @@ namespace {
 constexpr size_t max_unconfirmed_attempt_count = 2;
 constexpr size_t max_probed_locator_count = 3;
 constexpr Duration min_claim_poll_interval = 2ms;
+constexpr size_t blocks_per_claim_wait = 4096;
 
 }  // namespace
 
@@ -23,15 +24,17 @@ BlockPutter::BlockPutter(meta::NodeContext context, PlacementView& placement, St
       options_(options),
       replicate_(std::move(replicate)),
       fragments_(context, placement, peers),
-      writer_(context, placement, peers) {}
+      writer_(context, placement, peers, options) {}
 
 Task<Status> BlockPutter::put_blocks(Request request, std::vector<EncodedObject> blocks) {
   const MonotonicTime start_time = runtime_.get_monotonic_time();
+  // A concurrent put of the same blocks probably has a similar size.
+  const Duration max_claim_wait =
+      options_.max_claim_wait * (1 + blocks.size() / blocks_per_claim_wait);
   for (size_t unconfirmed_count = 0; unconfirmed_count < max_unconfirmed_attempt_count;) {
     const Duration elapsed = runtime_.get_monotonic_time() - start_time;
-    VARVE_CO_ASSIGN_OR_RETURN(
-        const bool is_unconfirmed,
-        co_await try_put_blocks(request, blocks, elapsed < options_.max_claim_wait));
+    VARVE_CO_ASSIGN_OR_RETURN(const bool is_unconfirmed,
+                              co_await try_put_blocks(request, blocks, elapsed < max_claim_wait));
     if (blocks.empty()) co_return Status();
     unconfirmed_count += is_unconfirmed ? 1 : 0;
     co_await sleep_for(min_claim_poll_interval + std::min(elapsed, options_.max_claim_wait) / 4);

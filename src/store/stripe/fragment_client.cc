@@ -1,7 +1,6 @@
 #include "store/stripe/fragment_client.h"
 
 #include "base/safety_rule.h"
-#include "base/slices.h"
 #include "runtime/combinators.h"
 #include "runtime/cross_thread.h"
 #include "store/stripe/erasure_code.h"
@@ -57,20 +56,24 @@ Task<FragmentClient::ResponsesByNode> FragmentClient::send_keys(
 Task<std::vector<FragmentClient::KnownCopies>> FragmentClient::find_copies(
     Request request, rpc::Method method, std::span<const Hash> hashes) {
   std::vector<KnownCopies> copies(hashes.size());
-  for (const std::span<const Hash> slice : split_into_slices(hashes, max_list_length)) {
+  for (size_t next_index = 0; next_index < hashes.size();) {
     const PartitionTable& table = *placement_.get_table();
     request.table_version = table.version;
     const absl::flat_hash_set<NodeId> writable_ids = peers_.list_writable_nodes();
     KeysByNode hashes_by_node;
     std::map<NodeId, std::vector<KnownCopies*>> results_by_node;
-    for (const Hash& hash : slice) {
+    for (bool has_full_request = false; next_index < hashes.size() && !has_full_request;
+         ++next_index) {
+      const Hash& hash = hashes[next_index];
       // All writers ask the same owner, so that they see each other's claims.
       const auto& owners = table.get_entry(hash).owners;
       const auto* owner =
           std::ranges::find_if(owners, [&](NodeId id) { return writable_ids.contains(id); });
       if (owner == owners.end()) continue;
-      hashes_by_node[*owner].push_back(hash);
-      results_by_node[*owner].push_back(&copies[&hash - hashes.data()]);
+      std::vector<Hash>& node_hashes = hashes_by_node[*owner];
+      node_hashes.push_back(hash);
+      results_by_node[*owner].push_back(&copies[next_index]);
+      has_full_request = node_hashes.size() == max_list_length;
     }
     const auto responses = co_await send_keys(request, method, hashes_by_node);
     for (const auto& [id, response] : responses) {

@@ -9,7 +9,7 @@ namespace varve::store {
 namespace {
 
 // A claim lasts between one and two of these.
-constexpr Duration claim_rotation_interval = 500ms;
+constexpr Duration claim_rotation_interval = 2s;
 constexpr size_t max_batch_manifest_count = 24;
 
 Result<std::vector<Hash>> parse_fragment_keys(ByteSpan payload) {

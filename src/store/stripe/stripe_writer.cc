@@ -2,6 +2,7 @@
 
 #include "base/metrics.h"
 #include "base/safety_rule.h"
+#include "runtime/combinators.h"
 #include "runtime/cross_thread.h"
 #include "store/stripe/stripe_protocol.h"
 
@@ -11,6 +12,8 @@ namespace {
 
 // Two nodes can fail one attempt each, and a new table another.
 constexpr size_t max_attempt_count = 4;
+// One stripe is coded while the previous one is sent.
+constexpr size_t max_concurrent_stripe_count = 2;
 
 StripeId create_stripe_id(const meta::NodeContext& context, GroupIndex group_index) {
   // A holder acknowledges a put of a key that it already has, whatever the bytes.
@@ -23,7 +26,10 @@ StripeId create_stripe_id(const meta::NodeContext& context, GroupIndex group_ind
 
 Task<StripeWriter::Locators> StripeWriter::write_blocks(StorePeers::Request request,
                                                         std::span<const EncodedObject> blocks) {
-  Write write{.request = std::move(request), .blocks = blocks, .locators = Locators(blocks.size())};
+  Write write{.request = std::move(request),
+              .blocks = blocks,
+              .locators = Locators(blocks.size()),
+              .send_window = Semaphore(options_.max_bytes_per_put)};
   co_await write_part(write, blocks, 0);
   co_return std::move(write.locators);
 }
@@ -40,9 +46,13 @@ Task<> StripeWriter::write_part(Write& write, std::span<const EncodedObject> blo
     if (!group_index) co_return;
     const StripeGroup& group = table->groups[*group_index];
     if (const auto parts = split_into_stripes(blocks, group.code); parts.size() > 1) {
-      TaskGroup writes;
-      for (const auto part : parts) writes.spawn(write_part(write, part, attempt_count));
-      co_return co_await writes.wait_until_empty();
+      const auto write_stripe = [&](size_t index) -> Task<Status> {
+        co_await write_part(write, parts[index], attempt_count);
+        co_return Status();
+      };
+      (co_await for_each_concurrently(parts.size(), max_concurrent_stripe_count, write_stripe))
+          .IgnoreError();
+      co_return;
     }
     const EncodedStripe stripe =
         co_await run_in_worker([id = create_stripe_id(context_, *group_index), code = group.code,
@@ -96,6 +106,7 @@ Task<Status> StripeWriter::put_fragments(Write& write, TableVersion version,
     has_changed.notify_all();
   };
   const auto put_fragment = [&](NodeId id, const EncodedObject& fragment) -> Task<> {
+    const Semaphore::Permit permit = co_await write.send_window.acquire(fragment.size);
     StorePeers::Request request = write.request;
     request.node_id = id;
     request.table_version = version;

@@ -14,8 +14,9 @@ class StripeWriter {
  public:
   using Locators = std::vector<std::optional<FragmentRange>>;
 
-  StripeWriter(meta::NodeContext context, PlacementView& placement, StorePeers& peers)
-      : context_(context), placement_(placement), peers_(peers) {}
+  StripeWriter(meta::NodeContext context, PlacementView& placement, StorePeers& peers,
+               const StoreClientOptions& options)
+      : context_(context), placement_(placement), peers_(peers), options_(options) {}
 
   // Returns a locator for each block all of whose stripe's fragments were acknowledged. Fragments
   // are put with copies of request.
@@ -27,6 +28,7 @@ class StripeWriter {
     std::span<const EncodedObject> blocks;
     Locators locators;
     std::set<NodeId> failed_ids;
+    Semaphore send_window;
   };
 
   Task<> write_part(Write& write, std::span<const EncodedObject> blocks, size_t attempt_count);
@@ -37,6 +39,7 @@ class StripeWriter {
   meta::NodeContext context_;
   PlacementView& placement_;
   StorePeers& peers_;
+  const StoreClientOptions& options_;
 };
 
 }  // namespace varve::store

@@ -5,14 +5,28 @@
 namespace varve::disk {
 namespace {
 
+void record_puts(UploadWindow& window, size_t node_count, Duration duration) {
+  for (int count = 0; count < 10; ++count) {
+    window.record_put(window.get_slice_block_count(false, node_count), node_count, duration);
+  }
+}
+
 TEST(UploadWindowTest, GrowsWithFastPutsAndShrinksWithSlowOnes) {
   UploadWindow window;
-  for (int count = 0; count < 20; ++count) window.record_put(window.get_slice_block_count(), 50ms);
-  EXPECT_EQ(window.get_slice_block_count(), 2048);
-  EXPECT_EQ(window.get_slice_count(), 4);
-  for (int count = 0; count < 5; ++count) window.record_put(window.get_slice_block_count(), 1s);
-  EXPECT_EQ(window.get_slice_block_count(), 256);
-  EXPECT_EQ(window.get_slice_count(), 2);
+  record_puts(window, 5, 50ms);
+  EXPECT_EQ(window.get_slice_block_count(false, 5), 20 * 1024);
+  EXPECT_EQ(window.get_slice_count(false), 1);
+  EXPECT_EQ(window.get_slice_block_count(true, 5), 2048);
+  EXPECT_EQ(window.get_slice_count(true), 4);
+  record_puts(window, 5, 3s);
+  EXPECT_EQ(window.get_slice_block_count(false, 5), 256);
+  EXPECT_EQ(window.get_slice_count(true), 2);
+}
+
+TEST(UploadWindowTest, LargeClusterKeepsLargeSlicesDespiteItsLatency) {
+  UploadWindow window;
+  record_puts(window, 250, 2s);
+  EXPECT_EQ(window.get_slice_block_count(true, 250), 16'000);
 }
 
 }  // namespace
