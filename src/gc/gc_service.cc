@@ -84,6 +84,7 @@ Task<Result<GcSubscription>> GcService::subscribe_to_marks(GcSubscribeRequest re
   *response.mutable_partitions() = to_partition_list(subscription->partitions);
   for (const auto id : subscription->finished_task_ids)
     response.add_finished_task_ids(get_value(id));
+  if (last_task_.epoch() == request.epoch()) *response.mutable_last_task() = last_task_;
   co_return response;
 }
 
@@ -95,6 +96,7 @@ Task<Result<GcTaskResponse>> GcService::poll_task(GcTaskRequest request) {
   }
   takeover_revision_ = request.takeover_revision();
   const uint64_t job_id = request.attempt_id();
+  if (job_id != last_task_.attempt_id()) last_task_ = request;
   co_return co_await task_job_.poll(
       job_id, run_mark_task(context_, cluster_store_, options_, std::move(request)));
 }

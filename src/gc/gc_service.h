@@ -40,6 +40,7 @@ class GcService {
   store::LocalStore& local_store_;
   GcOptions options_;
   int64_t takeover_revision_ = 0;  // Of the newest coordinator that has assigned a task.
+  GcTaskRequest last_task_;
   PolledJob<GcTaskResponse> task_job_;
   PolledJob<GcSweepResponse> sweep_job_;
   PolledJob<GcStripeResponse> stripe_job_;

@@ -38,7 +38,9 @@ Task<Result<WalkErrors>> TaskDispatcher::run_tasks(std::vector<MarkTask> tasks) 
   while (!std::ranges::all_of(members_, has_answered)) {
     if (!co_await has_changed_.wait_until(start_time + options_.poll_duration)) break;
   }
-  for (Member& member : members_) group.spawn(run_worker(member));
+  std::map<NodeId, Entry*> adopted_entries;
+  for (Member& member : members_) adopted_entries[member.id] = adopt_task(member);
+  for (Member& member : members_) group.spawn(run_worker(member, adopted_entries[member.id]));
 
   const auto awaits_any_member = [this] {
     return std::ranges::any_of(members_, std::bind_front(&TaskDispatcher::is_awaited, this));
@@ -98,6 +100,8 @@ void TaskDispatcher::accept_subscription(Member& member, GcSubscription subscrip
   const std::set<uint64_t> finished_task_ids(subscription.finished_task_ids().begin(),
                                              subscription.finished_task_ids().end());
   subscription.clear_finished_task_ids();
+  member.last_task = subscription.last_task();
+  subscription.clear_last_task();
   subscription.set_address(member.address);
   member.subscription = std::move(subscription);
   member.missing_task_ids.clear();
@@ -149,27 +153,42 @@ GcTaskRequest TaskDispatcher::create_request(const Entry& entry) const {
   return request;
 }
 
-Task<> TaskDispatcher::run_worker(Member& worker) {
+TaskDispatcher::Entry* TaskDispatcher::adopt_task(Member& worker) {
+  const auto position = std::ranges::find(queue_, worker.last_task.task_id(),
+                                          [](const Entry* entry) { return entry->task.id; });
+  if (worker.last_task.epoch() != common_request_.epoch() || position == queue_.end())
+    return nullptr;
+  Entry* const entry = *position;
+  queue_.erase(position);
+  worker.last_task.set_takeover_revision(common_request_.takeover_revision());
+  return entry;
+}
+
+Task<> TaskDispatcher::run_worker(Member& worker, Entry* adopted_entry) {
+  if (adopted_entry != nullptr) co_await run_attempt(worker, *adopted_entry, worker.last_task);
   while (true) {
     while (queue_.empty() || !worker.subscription) co_await has_changed_.wait();
     Entry& entry = *queue_.front();
     queue_.pop_front();
     entry.state = TaskState::idle;
-    const GcTaskRequest request = create_request(entry);
-    if (request.subscriptions().empty()) continue;
-    entry.state = TaskState::running;
-    const Result<GcTaskResponse> response = co_await poll_task(worker, request);
-    entry.state = TaskState::idle;
-    if (response.ok()) {
-      record_response(entry, request, *response);
-    } else {
-      record_failure(worker, response.status());
-    }
-    queue_if_needed(entry);
-    has_changed_.notify_all();
-    // The cause may be this worker's own network, so another one gets the next attempt.
-    if (entry.state == TaskState::queued) co_await sleep_for(options_.retry_delay);
+    GcTaskRequest request = create_request(entry);
+    if (!request.subscriptions().empty()) co_await run_attempt(worker, entry, std::move(request));
   }
+}
+
+Task<> TaskDispatcher::run_attempt(Member& worker, Entry& entry, GcTaskRequest request) {
+  entry.state = TaskState::running;
+  const Result<GcTaskResponse> response = co_await poll_task(worker, request);
+  entry.state = TaskState::idle;
+  if (response.ok()) {
+    record_response(entry, request, *response);
+  } else {
+    record_failure(worker, response.status());
+  }
+  queue_if_needed(entry);
+  has_changed_.notify_all();
+  // The cause may be this worker's own network, so another one gets the next attempt.
+  if (entry.state == TaskState::queued) co_await sleep_for(options_.retry_delay);
 }
 
 Task<Result<GcTaskResponse>> TaskDispatcher::poll_task(const Member& worker,
@@ -199,6 +218,8 @@ void TaskDispatcher::record_response(Entry& entry, const GcTaskRequest& request,
   auto member = members_.begin();
   for (const GcSubscription& subscription : request.subscriptions()) {
     member = std::ranges::find(member, members_.end(), subscription.address(), &Member::address);
+    // An adopted task can name a node that has left the cycle. It is then repeated for the rest.
+    if (member == members_.end()) return;
     // Otherwise the node has restarted, or its next subscription tells what it has.
     if (!member->subscription || member->subscription->id() != subscription.id()) continue;
     if (std::ranges::count(response.failed_addresses(), subscription.address()) > 0) {

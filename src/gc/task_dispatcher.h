@@ -37,6 +37,7 @@ class TaskDispatcher {
     // Set from a failure until the node next receives an end marker.
     std::optional<MonotonicTime> failure_time;
     Status last_error;
+    GcTaskRequest last_task;  // As of the subscription.
   };
 
   Task<> keep_subscribed(Member& member);
@@ -46,7 +47,11 @@ class TaskDispatcher {
   // Queues entry if it is idle and a subscribed node lacks it.
   void queue_if_needed(Entry& entry);
   GcTaskRequest create_request(const Entry& entry) const;
-  Task<> run_worker(Member& worker);
+  // Dequeues the entry of worker.last_task, which an earlier coordinator has started. Returns null
+  // if there is none to continue.
+  Entry* adopt_task(Member& worker);
+  Task<> run_worker(Member& worker, Entry* adopted_entry);
+  Task<> run_attempt(Member& worker, Entry& entry, GcTaskRequest request);
   Task<Result<GcTaskResponse>> poll_task(const Member& worker, const GcTaskRequest& request);
   void record_response(Entry& entry, const GcTaskRequest& request, const GcTaskResponse& response);
   bool is_awaited(const Member& member) const;
