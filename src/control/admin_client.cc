@@ -76,12 +76,12 @@ Task<Result<AdminClient::Peer>> AdminClient::select_peer() {
 Task<AdminClient::Attempt> AdminClient::call_while_responsive(std::string address,
                                                               rpc::Method method, Buffer body) {
   std::optional<Result<Buffer>> response;
-  Status unresponsive_duration;
+  Status hello_status;
   Condition is_done;
   const auto watch_liveness = [&]() -> Task<> {
-    while (unresponsive_duration.ok()) {
+    while (hello_status.ok()) {
       co_await sleep_for(liveness_interval);
-      unresponsive_duration = (co_await send_hello(address, options_.response_timeout)).status();
+      hello_status = (co_await send_hello(address, options_.response_timeout)).status();
     }
     is_done.notify_all();
   };
@@ -89,21 +89,21 @@ Task<AdminClient::Attempt> AdminClient::call_while_responsive(std::string addres
   tasks.spawn(watch_liveness());
   tasks.spawn(store_result(rpc_.call(address, method, {std::move(body)}, unlimited_timeout),
                            response, is_done));
-  while (!response && unresponsive_duration.ok()) co_await is_done.wait();
-  if (!response) co_return Attempt{.is_node_failure = true, .response = unresponsive_duration};
-  co_return Attempt{.is_node_failure = absl::IsUnavailable(response->status()),
-                    .response = *std::move(response)};
+  while (!response && hello_status.ok()) co_await is_done.wait();
+  if (!response) co_return Attempt{.was_node_unresponsive = true, .response = hello_status};
+  co_return Attempt{.response = *std::move(response)};
 }
 
 Task<Result<Buffer>> AdminClient::call_with_failover(Peer peer, rpc::Method method, Buffer body) {
   const MonotonicTime deadline = runtime_.get_monotonic_time() + options_.connect_timeout;
   for (int attempt_count = 1;; ++attempt_count) {
     Attempt attempt = co_await call_while_responsive(peer.address, method, body);
-    if (!attempt.is_node_failure) co_return std::move(attempt.response);
+    if (!attempt.was_node_unresponsive && !absl::IsUnavailable(attempt.response.status()))
+      co_return std::move(attempt.response);
     // kUnavailable from a node that still answers is the cluster's state, which will not differ
     // elsewhere; it is retried only until the deadline.
     if (attempt_count == max_attempt_count ||
-        (runtime_.get_monotonic_time() > deadline &&
+        (!attempt.was_node_unresponsive && runtime_.get_monotonic_time() > deadline &&
          (co_await send_hello(peer.address, options_.response_timeout)).ok())) {
       co_return make_error(StatusCode::kUnavailable, "the cluster is unavailable: {}",
                            attempt.response.status());

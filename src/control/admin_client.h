@@ -48,7 +48,7 @@ class AdminClient {
     int64_t cluster_time_ns = 0;
   };
   struct Attempt {
-    bool is_node_failure = false;
+    bool was_node_unresponsive = false;
     Result<Buffer> response;
   };
 

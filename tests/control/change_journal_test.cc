@@ -10,7 +10,6 @@ namespace varve::control {
 namespace {
 
 constexpr size_t node_count = 3;
-constexpr Duration apply_duration = 1s;
 
 // Nodes that serve changes through a ChangeJournal. Applying one increments a counter.
 class JournalCluster : public SimulatedCluster {
@@ -30,6 +29,7 @@ class JournalCluster : public SimulatedCluster {
   Result<admin::ChangeResponse> apply_change() { return run(client->apply_change({})); }
 
   uint64_t apply_count = 0;
+  Duration apply_duration = 1s;
   Status apply_status;
   // Each is called once, on the node that answers the next hello, or starts to apply a change.
   std::function<void(simulator::Host&)> after_hello;
@@ -155,6 +155,22 @@ TEST(AdminClientTest, FailsWithoutAmbiguityWhenNoNodeAnswers) {
   cluster.get_host(1).pause();
   cluster.get_host(2).cut_power();
   EXPECT_EQ(cluster.apply_change().status().code(), StatusCode::kUnavailable);
+}
+
+TEST(AdminClientTest, LongRequestSurvivesAPauseThatEndsJustAfterTheResponseTimeout) {
+  JournalCluster cluster;
+  cluster.apply_duration = 20s;
+  const auto pause_host = [](simulator::Host& host) -> Task<> {
+    co_await sleep_for(AdminClientOptions().connect_timeout);
+    host.pause();
+    co_await sleep_for(AdminClientOptions().response_timeout + 400ms);
+    host.resume();
+  };
+  cluster.during_apply = [&](simulator::Host& host) {
+    cluster.get_driver().spawn(pause_host(host));
+  };
+  EXPECT_OK(cluster.apply_change());
+  EXPECT_EQ(cluster.apply_count, 1);
 }
 
 TEST(AdminClientTest, RefusesANodeOfAnotherCluster) {
