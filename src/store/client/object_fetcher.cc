@@ -57,6 +57,7 @@ void ObjectFetcher::start_fetch(const Hash& hash, CachePolicy cache_policy,
   std::shared_ptr<Fetch>& fetch = fetches_[hash];
   if (!fetch) {
     fetch = std::make_shared<Fetch>(Fetch{.hash = hash});
+    fetch->is_first_of_read = receiver->missing_count == 0;
     fetch->has_claim = should_cache && cache_.try_claim(hash, claim_listener_);
     if (fetch->has_claim || !should_cache) enqueue_fetch(fetch);
   }
@@ -259,10 +260,8 @@ void ObjectFetcher::count_fetched_objects(size_t object_count) {
 
 Task<Status> ObjectFetcher::accept_records(NodeId id, const FetchList& fetches,
                                            std::vector<EncodedObject> records) {
-  count_fetched_objects(records.size());
   const auto record_absence = [id](Fetch& fetch) {
-    if (id != NodeId{} && !fetch.is_finished && !fetch.is_searching)
-      fetch.lacking_nodes.push_back(id);
+    if (!fetch.is_finished && !fetch.is_searching) fetch.lacking_nodes.push_back(id);
   };
   std::vector<Fetch*> object_fetches;  // One for each object that is moved to the front of records.
   std::vector<LocatedFetch> located_fetches;
@@ -280,9 +279,15 @@ Task<Status> ObjectFetcher::accept_records(NodeId id, const FetchList& fetches,
     }
     if (record == first_record) record_absence(*fetch);
     std::ranges::sort(located.locators, std::greater());
-    if (!located.locators.empty()) located_fetches.push_back(std::move(located));
+    if (located.locators.empty()) continue;
+    const FragmentId& fragment_id = located.locators.front().fragment_id;
+    if (fetch->is_first_of_read && cache_.get_locators().record_miss(fragment_id)) {
+      tasks_.spawn(cache_manifest(fragment_id));
+    }
+    located_fetches.push_back(std::move(located));
   }
   records.resize(object_fetches.size());
+  count_fetched_objects(records.size());
   ObjectVerifier::Contents contents;
   if (!records.empty()) contents = co_await verifier_.verify_objects(records);
   for (size_t index = 0; index < contents.size(); ++index) {
@@ -292,7 +297,7 @@ Task<Status> ObjectFetcher::accept_records(NodeId id, const FetchList& fetches,
       record_absence(fetch);
     } else if (!fetch.is_finished) {
       finish_fetch(fetch, *contents[index]);
-      if (id != NodeId{}) repair_lacking_owners(fetch, records[index]);
+      repair_lacking_owners(fetch, records[index]);
     }
   }
   release_ended_claims();

@@ -34,16 +34,20 @@ class ObjectFetcher {
   // Counts the object as missing until it is stored in receiver->contents[index].
   void start_fetch(const Hash& hash, CachePolicy cache_policy, std::shared_ptr<Receiver> receiver,
                    size_t index);
-  // Asks one owner for each block, and shares no fetch. Returns an empty Buffer for each hash that
-  // is zero, or whose owner is late or has no valid copy.
-  Task<std::vector<Buffer>> try_fetch_in_bulk(std::vector<Hash> hashes);
+  // Makes one attempt for each block, and shares no fetch. Returns an empty Buffer for each hash
+  // that is zero, or whose owner is late or knows no valid copy.
+  Task<std::vector<Buffer>> try_fetch_in_bulk(std::span<const Hash> hashes);
 
  private:
+  // With fewer blocks, a look-up of each is faster than a search of manifests.
+  static constexpr size_t min_run_length = 32;
+
   struct Fetch {
     Hash hash;
     absl::InlinedVector<std::pair<std::shared_ptr<Receiver>, size_t>, 1> receivers;
     bool should_cache = false;
     bool is_used = false;  // Not only prefetched.
+    bool is_first_of_read = false;
     bool has_claim = false;
     bool is_finished = false;
     bool is_searching = false;
@@ -81,15 +85,24 @@ class ObjectFetcher {
     Condition has_changed;
   };
   struct BulkFetch {
-    std::vector<Hash> hashes;
-    std::vector<Buffer> contents;  // The caller takes them when awaited_count is zero.
-    size_t awaited_count = 0;      // Requests that are neither complete nor late.
-    Condition is_done;
+    std::vector<size_t> list_unlocated_indexes() const;
+    // Stores the intact elements of blocks at these indexes of contents.
+    Task<> verify_blocks(std::span<const size_t> indexes, std::span<const EncodedObject> blocks);
+
+    std::span<const Hash> hashes;
+    std::vector<Buffer> contents{hashes.size()};
+    std::vector<std::optional<FragmentRange>> locators{hashes.size()};
+    size_t awaited_count = 0;  // Requests that are neither complete nor late.
+    Condition is_done{};
   };
 
   static void count_fetched_objects(size_t object_count);
-  Task<> ask_in_bulk(std::optional<NodeId> owner_id, std::shared_ptr<BulkFetch> bulk,
-                     std::vector<size_t> indexes);
+  // Fills the locators that are cached, and those that a few look-ups and manifests reveal.
+  Task<> locate_by_manifests(BulkFetch& bulk, bool should_cache);
+  Task<> search_manifests(BulkFetch& bulk, std::set<FragmentId> fragment_ids, bool should_cache);
+  // Fills contents or locators at indexes, as far as the first owners respond in time.
+  Task<> ask_owners_in_bulk(BulkFetch& bulk, std::vector<size_t> indexes);
+  Task<> ask_owner_in_bulk(NodeId id, BulkFetch& bulk, std::span<const size_t> indexes);
   void resume_fetches(std::span<const Hash> released_hashes);
   void enqueue_fetch(std::shared_ptr<Fetch> fetch);
   Task<> dispatch_fetches();
@@ -108,10 +121,7 @@ class ObjectFetcher {
   // A run is many fetches of one caller, whose blocks are likely to be adjacent in a stripe.
   bool try_start_run();
   Task<> fetch_run(FetchList fetches);
-  // Returns the blocks in the order of hashes, unverified, or none.
-  Task<std::vector<EncodedObject>> get_neighbors(std::vector<Hash> hashes,
-                                                 std::function<void()> handle_hedge_timeout);
-  static bool is_run_worthwhile(size_t remaining_count, size_t found_count, bool is_first_request);
+  Task<> cache_manifest(FragmentId id);
   // Returns a locator at most once per fetch.
   std::optional<FragmentRange> take_cached_locator(Fetch& fetch);
   Task<> read_by_cached_locators(FetchList fetches, std::vector<LocatedFetch> located_fetches);
@@ -138,7 +148,7 @@ class ObjectFetcher {
   uint64_t slice_number_ = 0;
   Condition has_queued_fetches_;
   ObjectVerifier verifier_;
-  StripeReader stripes_{context_, placement_, peers_, verifier_};
+  StripeReader stripes_{context_, placement_, peers_};
   TaskGroup read_repairs_;
   TaskGroup tasks_;
 };

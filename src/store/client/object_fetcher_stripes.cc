@@ -6,10 +6,7 @@ namespace varve::store {
 
 namespace {
 
-constexpr size_t min_run_length = 32;
-constexpr size_t max_run_length = max_neighbor_count;
-// With fewer blocks per request, a look-up of each block is faster.
-constexpr size_t min_neighbor_count = 8;
+constexpr size_t max_run_length = 512;
 
 }  // namespace
 
@@ -36,48 +33,30 @@ bool ObjectFetcher::try_start_run() {
   return true;
 }
 
-// Looks up the first block, and asks its holder for all that are in the same fragment.
-Task<std::vector<EncodedObject>> ObjectFetcher::get_neighbors(
-    std::vector<Hash> hashes, std::function<void()> handle_hedge_timeout) {
-  StorePeers::Request request{.handle_hedge_timeout = std::move(handle_hedge_timeout)};
-  const std::vector<Hash> first_hash{hashes.front()};
-  request.node_id = select_owner({.hash = hashes.front()});
-  const auto records = co_await peers_.get(request, first_hash);
-  if (!records.ok() || records->empty() || records->front().hash == hashes.front())
-    co_return std::vector<EncodedObject>();
-  const FragmentId id = decode_locator_key(records->front().hash).fragment_id;
-  const Result<const StripeGroup*> group = placement_.get_table()->find_group(id);
-  request.node_id = group.ok() ? (*group)->members[id.index] : NodeId{};
-  if (!peers_.is_readable(request.node_id)) co_return std::vector<EncodedObject>();
-  hashes.push_back(encode_fragment_key(id));
-  BufferChain payload{encode_array(hashes)};
-  auto blocks =
-      co_await peers_.read(request, get_neighbors_method, std::move(payload), max_get_count);
-  co_return std::move(blocks).value_or(std::vector<EncodedObject>());
-}
-
-// The first request finds few blocks if the run begins at the end of a fragment.
-bool ObjectFetcher::is_run_worthwhile(size_t remaining_count, size_t found_count,
-                                      bool is_first_request) {
-  return remaining_count >= min_neighbor_count &&
-         found_count >= (is_first_request ? 1 : min_neighbor_count);
-}
-
 Task<> ObjectFetcher::fetch_run(FetchList fetches) {
-  bool is_dissolved = false;
-  const auto dissolve_run = [&] {
-    if (std::exchange(is_dissolved, true)) return;
-    for (const std::shared_ptr<Fetch>& fetch : fetches) enqueue_fetch(fetch);
-  };
-  for (bool is_first = true; !is_dissolved; is_first = false) {
-    std::vector<Hash> hashes(fetches.size());
-    std::ranges::transform(fetches, hashes.begin(), &Fetch::hash);
-    std::vector<EncodedObject> blocks = co_await get_neighbors(std::move(hashes), dissolve_run);
-    (co_await accept_records(NodeId{}, fetches, std::move(blocks))).IgnoreError();
-    const size_t found_count = std::erase_if(fetches, std::mem_fn(&Fetch::is_finished));
-    if (!is_run_worthwhile(fetches.size(), found_count, is_first)) break;
+  std::vector<Hash> hashes(fetches.size());
+  std::ranges::transform(fetches, hashes.begin(), &Fetch::hash);
+  BulkFetch bulk{hashes};
+  co_await locate_by_manifests(bulk, true);
+  FetchList read_fetches;
+  std::vector<LocatedFetch> located_fetches;
+  for (size_t index = 0; index < fetches.size(); ++index) {
+    if (const std::optional<FragmentRange>& locator = bulk.locators[index]) {
+      fetches[index]->may_use_cached_locator = false;
+      located_fetches.push_back({fetches[index].get(), {*locator}});
+      read_fetches.push_back(std::move(fetches[index]));
+    } else if (!bulk.contents[index].empty()) {
+      finish_fetch(*fetches[index], Buffer::copy_from(bulk.contents[index]));
+    } else {
+      enqueue_fetch(std::move(fetches[index]));
+    }
   }
-  dissolve_run();
+  release_ended_claims();
+  co_await read_by_cached_locators(std::move(read_fetches), std::move(located_fetches));
+}
+
+Task<> ObjectFetcher::cache_manifest(FragmentId id) {
+  cache_.get_locators().insert_neighbors(co_await stripes_.try_read_manifest(id));
 }
 
 std::optional<FragmentRange> ObjectFetcher::take_cached_locator(Fetch& fetch) {
@@ -108,11 +87,13 @@ Task<Status> ObjectFetcher::read_located_blocks(std::vector<LocatedFetch> locate
         blocks.push_back({fetch->hash, locators[rank]});
       }
       if (blocks.empty()) break;
-      auto read = is_recovery ? stripes_.recover_blocks(blocks) : stripes_.read_blocks(blocks);
-      const ObjectVerifier::Contents contents = co_await read;
+      const StripeReader::LoadedBlocks loaded = co_await stripes_.load_blocks(blocks, is_recovery);
+      count_fetched_objects(blocks.size());
+      const ObjectVerifier::Contents contents = co_await verifier_.verify_objects(loaded.blocks);
       for (size_t index = 0; index < blocks.size(); ++index) {
         Fetch& fetch = *fetches[index];
-        const Status& error = contents[index].status();
+        Status error = loaded.statuses[index];
+        error.Update(contents[index].status());
         if (error.ok()) cache_.get_locators().insert(fetch.hash, blocks[index].locator);
         if (error.ok() && !fetch.is_finished) finish_fetch(fetch, *contents[index]);
         if (absl::IsNotFound(error)) fetch.dead_locators.push_back(blocks[index].locator);

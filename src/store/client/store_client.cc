@@ -247,7 +247,10 @@ Task<Result<ScannedBlocks>> StoreClient::run_scan(std::vector<Hash> hashes) {
     VARVE_CO_RETURN_IF_ERROR(co_await run_prefetch(std::move(hashes)));
     co_return blocks;
   }
-  blocks.contents = co_await fetcher_.try_fetch_in_bulk(hashes);
+  {
+    const Semaphore::Permit permit = co_await scan_window_.acquire(hashes.size() * block_size);
+    blocks.contents = co_await fetcher_.try_fetch_in_bulk(hashes);
+  }
   VARVE_CO_RETURN_IF_ERROR(co_await get_missing(hashes, blocks.contents, CachePolicy::scan));
   co_return blocks;
 }

@@ -71,6 +71,7 @@ class StoreClient : public ObjectStore {
   PlacementView placement_;
   StorePeers peers_;
   ObjectFetcher fetcher_;
+  Semaphore scan_window_{options_.max_scan_bytes};
   BlockPutter block_putter_{context_, placement_,
                             peers_,   cache_.get_locators(),
                             options_, std::bind_front(&StoreClient::replicate_records, this)};

@@ -25,6 +25,8 @@ struct StoreClientOptions {
   // In flight and not late, over all nodes. Log batches queue behind these bytes in the network.
   uint64_t max_bytes_per_put = 5 * mebibyte;
   uint64_t max_get_count_per_node = 1024;  // Objects in flight.
+  // In flight for all sequential readers of a loop. More would only take memory and fill queues.
+  uint64_t max_scan_bytes = 8 * mebibyte;
   // Fewer new blocks are replicated, since they would not repay a stripe's round trips and records.
   size_t min_stripe_block_count = 64;
   // How long a small put waits for another that is about to store the same blocks.

@@ -2,6 +2,8 @@
 
 #include "base/metrics.h"
 #include "base/safety_rule.h"
+#include "runtime/combinators.h"
+#include "store/stripe/stripe_protocol.h"
 
 namespace varve::store {
 
@@ -10,6 +12,12 @@ namespace {
 // Per event loop. More reads gain from the batches of the store's loop, which also keeps them from
 // filling the device's queue.
 constexpr size_t max_direct_read_count = 8;
+// A range counts as one more object in flight for each multiple of this size.
+constexpr uint64_t range_unit_size = 256 * kibibyte;
+
+bool is_large_read(const StorePeers::Request& request) {
+  return request.response_size >= min_large_read_size && request.priority == Priority::client;
+}
 
 }  // namespace
 
@@ -36,48 +44,63 @@ Task<Result<std::vector<bool>>> StorePeers::probe(Request request, std::vector<H
   co_return parse_presence_list(response, hashes.size());
 }
 
-Task<Result<std::vector<EncodedObject>>> StorePeers::get(Request request,
-                                                         std::vector<Hash> hashes) {
-  // A direct read has no timeout and reveals no table version, so it cannot be the last resort.
-  if (request.node_id == context_.node_id && plan_direct_reads_ && request.handle_hedge_timeout &&
-      get_peer(request.node_id).reads.window.get_used_count() + hashes.size() <=
-          max_direct_read_count) {
-    if (std::vector<DirectRead> reads = plan_direct_reads_(hashes); !reads.empty()) {
-      return get_directly(std::move(request), std::move(hashes), std::move(reads));
-    }
-  }
-  BufferChain payload{encode_hash_list(hashes)};
-  return read(std::move(request), get_objects_method, std::move(payload), hashes.size());
+// A direct read has no timeout and reveals no table version, so it cannot be the last resort.
+bool StorePeers::may_read_directly(const Request& request, uint64_t unit_count) {
+  return request.node_id == context_.node_id && plan_direct_reads_ &&
+         request.handle_hedge_timeout &&
+         get_peer(request.node_id).reads.window.get_used_count() + unit_count <=
+             max_direct_read_count;
 }
 
-Task<Result<std::vector<EncodedObject>>> StorePeers::get_directly(Request request,
-                                                                  std::vector<Hash> hashes,
-                                                                  std::vector<DirectRead> reads) {
-  const auto read_or_ask_store = [&]() -> Task<Result<std::vector<EncodedObject>>> {
-    if (auto records = co_await perform_direct_reads(std::move(reads)))
-      co_return *std::move(records);
-    BufferChain payload{encode_hash_list(hashes)};
-    VARVE_CO_ASSIGN_OR_RETURN(
-        const Buffer response,
-        co_await exchange_messages(request, get_objects_method, std::move(payload)));
-    co_return parse_object_list(response);
-  };
-  co_return co_await track_exchange(request, get_peer(request.node_id).reads, hashes.size(),
-                                    read_or_ask_store());
+Task<Result<std::vector<EncodedObject>>> StorePeers::get(Request request,
+                                                         std::vector<Hash> hashes) {
+  request.response_size = hashes.size() * block_size;
+  std::vector<DirectRead> direct_reads;
+  if (may_read_directly(request, hashes.size())) direct_reads = plan_direct_reads_(hashes);
+  return read(std::move(request), get_objects_method, encode_hash_list(hashes), hashes.size(),
+              std::move(direct_reads));
+}
+
+Task<Result<std::vector<EncodedObject>>> StorePeers::read_ranges(Request request,
+                                                                 std::vector<RecordRange> ranges) {
+  for (const RecordRange& range : ranges) request.response_size += range.size;
+  const uint64_t unit_count = ranges.size() + request.response_size / range_unit_size;
+  std::vector<DirectRead> direct_reads;
+  if (may_read_directly(request, unit_count)) {
+    std::vector<Hash> keys(ranges.size());
+    std::ranges::transform(ranges, keys.begin(), &RecordRange::key);
+    direct_reads = plan_direct_reads_(keys);
+    if (direct_reads.size() != ranges.size()) direct_reads.clear();
+    for (size_t index = 0; index < direct_reads.size(); ++index) {
+      direct_reads[index].range = ranges[index];
+    }
+  }
+  return read(std::move(request), read_ranges_method, encode_array(ranges), unit_count,
+              std::move(direct_reads));
 }
 
 Task<Result<std::vector<EncodedObject>>> StorePeers::read(Request request, rpc::Method method,
-                                                          BufferChain payload,
-                                                          uint64_t object_count) {
+                                                          Buffer payload, uint64_t unit_count,
+                                                          std::vector<DirectRead> direct_reads) {
   request.priority = std::max(request.priority, options_.read_priority);
+  const auto read_or_ask_store = [&]() -> Task<Result<std::vector<EncodedObject>>> {
+    if (!direct_reads.empty()) {
+      if (auto records = co_await perform_direct_reads(std::move(direct_reads)))
+        co_return *std::move(records);
+    }
+    BufferChain chain;
+    chain.reserve(2);  // For the message header.
+    chain.push_back(std::move(payload));
+    VARVE_CO_ASSIGN_OR_RETURN(const Buffer response,
+                              co_await exchange_messages(request, method, std::move(chain)));
+    co_return parse_object_list(response);
+  };
   // A read that yields to clients takes as long as a put, which says nothing about their reads.
   const bool is_awaited = request.priority == Priority::client;
   Peer& peer = get_peer(request.node_id);
-  VARVE_CO_ASSIGN_OR_RETURN(
-      const Buffer response,
-      co_await call(request, is_awaited ? peer.reads : peer.writes,
-                    object_count * (is_awaited ? 1 : block_size), method, std::move(payload)));
-  co_return parse_object_list(response);
+  co_return co_await track_exchange(request, is_awaited ? peer.reads : peer.writes,
+                                    unit_count * (is_awaited ? 1 : block_size),
+                                    read_or_ask_store());
 }
 
 Task<Status> StorePeers::publish_write_mark(Request request) {
@@ -124,7 +147,10 @@ Task<Result<T>> StorePeers::track_exchange(const Request& request, Channel& chan
   if (response.ok()) {
     channel.last_response_time = context_.runtime.get_monotonic_time();
     channel.last_acknowledged_send_time = *send_time;
-    context_.health.record_response(request.node_id, channel.kind, *send_time);
+    // Scans would otherwise raise the hedge delay of every read.
+    if (!is_large_read(request)) {
+      context_.health.record_response(request.node_id, channel.kind, *send_time);
+    }
   } else if (!absl::IsFailedPrecondition(response.status()) &&
              !absl::IsResourceExhausted(response.status())) {
     suspect_node(request.node_id, channel.kind, *send_time);
@@ -143,6 +169,9 @@ Task<> StorePeers::detect_hedge_timeout(const Request& request, Channel& channel
   // A request that waits for the window is late only if the requests ahead of it are.
   co_await sleep_for(delay);
   while (!send_time && is_healthy()) co_await sleep_for(channel.min_hedge_delay);
+  if (send_time && is_large_read(request)) {
+    co_await wait_for_transfer(request, channel, *send_time, delay);
+  }
   // A request is not late while the node works through earlier ones: all nodes have a queue during
   // a burst or on slow devices, and hedging would only lengthen it.
   for (std::optional<MonotonicTime> start_time = send_time; start_time;) {
@@ -166,6 +195,23 @@ Task<> StorePeers::detect_hedge_timeout(const Request& request, Channel& channel
   timed_out_requests.Increment();
   if (send_time) suspect_node(request.node_id, channel.kind, *send_time);
   request.handle_hedge_timeout();
+}
+
+// Smaller requests overtake a large read, and hedging it multiplies the load that has delayed it.
+// So it has time in proportion to its size, for as long as the node responds to anything.
+Task<> StorePeers::wait_for_transfer(const Request& request, const Channel& channel,
+                                     MonotonicTime send_time, Duration hedge_delay) {
+  const MonotonicTime deadline =
+      send_time + hedge_delay +
+      request.response_size / min_large_read_size * channel.min_hedge_delay;
+  while (context_.runtime.get_monotonic_time() < deadline) {
+    if (channel.last_response_time + hedge_delay <= context_.runtime.get_monotonic_time()) {
+      const Request ping{.node_id = request.node_id, .priority = Priority::repair};
+      auto exchange = exchange_messages(ping, probe_objects_method, {});
+      if (!(co_await run_with_timeout(hedge_delay, std::move(exchange))).ok()) break;
+    }
+    co_await sleep_for(channel.min_hedge_delay);
+  }
 }
 
 Task<Result<Buffer>> StorePeers::exchange_messages(const Request& request, rpc::Method method,

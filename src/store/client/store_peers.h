@@ -12,6 +12,9 @@ namespace varve::store {
 // A busy node delays such requests on purpose, so they are never hedged.
 inline bool is_background(Priority priority) { return priority > Priority::fold; }
 
+// A read of this size takes much longer than a round trip.
+inline constexpr uint64_t min_large_read_size = 64 * kibibyte;
+
 // Sends single requests to store nodes, bounds those in flight, and reports their outcomes to
 // PeerHealth. Thread: owned by one event loop.
 class StorePeers {
@@ -25,7 +28,8 @@ class StorePeers {
     std::function<void()> handle_hedge_timeout{};
     ObjectClass object_class = ObjectClass::block;
     bool awaits_published_mark = false;
-    PutTimestamp timestamp{};  // An old one makes a client's put or probe wait for etcd.
+    PutTimestamp timestamp{};    // An old one makes a client's put or probe wait for etcd.
+    uint64_t response_size = 0;  // An estimate, which get and read_ranges set.
   };
 
   StorePeers(meta::NodeContext context, PlacementView& placement,
@@ -38,9 +42,10 @@ class StorePeers {
   Task<Result<std::vector<bool>>> probe(Request request, std::vector<Hash> hashes);
   // Returns the objects that the node has, in order and unverified.
   Task<Result<std::vector<EncodedObject>>> get(Request request, std::vector<Hash> hashes);
-  // Like get and put, for any method. The request counts as this many objects or bytes in flight.
-  Task<Result<std::vector<EncodedObject>>> read(Request request, rpc::Method method,
-                                                BufferChain payload, uint64_t object_count);
+  // Returns an element per range, whose bytes are unverified, and empty if the record is absent.
+  Task<Result<std::vector<EncodedObject>>> read_ranges(Request request,
+                                                       std::vector<RecordRange> ranges);
+  // Like put, for any method. The request counts as byte_count bytes in flight.
   Task<Result<Buffer>> write(Request request, rpc::Method method, BufferChain payload,
                              uint64_t byte_count);
 
@@ -104,8 +109,13 @@ class StorePeers {
   template <typename T>
   Task<Result<T>> track_exchange(const Request& request, Channel& channel, uint64_t unit_count,
                                  Task<Result<T>> exchange);
-  Task<Result<std::vector<EncodedObject>>> get_directly(Request request, std::vector<Hash> hashes,
-                                                        std::vector<DirectRead> reads);
+  bool may_read_directly(const Request& request, uint64_t unit_count);
+  // Sends the request only if direct_reads is empty or fails. It takes unit_count of the window.
+  Task<Result<std::vector<EncodedObject>>> read(Request request, rpc::Method method, Buffer payload,
+                                                uint64_t unit_count,
+                                                std::vector<DirectRead> direct_reads);
+  Task<> wait_for_transfer(const Request& request, const Channel& channel, MonotonicTime send_time,
+                           Duration hedge_delay);
   Task<> detect_hedge_timeout(const Request& request, Channel& channel,
                               const std::optional<MonotonicTime>& send_time);
   void record_headroom(uint64_t sample_bytes);

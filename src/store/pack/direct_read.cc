@@ -11,6 +11,14 @@ Task<Status> read_record(const DirectRead& read, EncodedObject& record) {
   const auto& [hash, location] = read.entry;
   record.hash = hash;
   if (read.file == nullptr) co_return Status();
+  if (const std::optional<RecordRange>& range = read.range) {
+    const uint64_t size =
+        std::min<uint64_t>(range->size, subtract_saturating(location.stored_size, range->offset));
+    VARVE_CO_ASSIGN_OR_RETURN(
+        record.bytes,
+        co_await read.file->read(location.offset + sizeof(RecordHeader) + range->offset, size));
+    co_return Status();
+  }
   VARVE_CO_ASSIGN_OR_RETURN(
       const Buffer bytes,
       co_await read.file->read(location.offset, get_record_size(location.stored_size)));

@@ -5,6 +5,7 @@
 #include "runtime/file_system.h"
 #include "store/index/index_format.h"
 #include "store/object_store.h"
+#include "store/placement/record_key.h"
 
 namespace varve::store {
 
@@ -12,7 +13,8 @@ namespace varve::store {
 // wake-ups. Packs are append-only, so the bytes stay in place while file is open.
 struct DirectRead {
   IndexEntry entry;
-  std::shared_ptr<File> file;  // Null for a locator, which is all in its key.
+  std::shared_ptr<File> file;          // Null for a locator, which is all in its key.
+  std::optional<RecordRange> range{};  // If set, only these bytes are read, and not verified.
 };
 
 // Returns the records that a get of hashes would, or none if the store's loop must serve that get.

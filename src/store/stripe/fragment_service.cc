@@ -45,7 +45,6 @@ void FragmentService::register_handlers(StoreService& service, rpc::RpcServer& s
   add_handler(put_fragment_method, &FragmentService::put_fragment);
   add_handler(probe_fragments_method, &FragmentService::probe_fragments);
   add_handler(read_ranges_method, &FragmentService::read_ranges);
-  add_handler(get_neighbors_method, &FragmentService::get_neighbors);
   add_handler(list_fragments_method, &FragmentService::list_fragments);
   add_handler(retire_fragments_method, &FragmentService::retire_fragments);
   add_handler(drop_records_method, &FragmentService::drop_records);
@@ -195,38 +194,6 @@ FragmentService::Response FragmentService::read_ranges(Request& request) {
     records.push_back({.bytes = bytes, .size = static_cast<uint32_t>(bytes.size())});
   }
   co_return encode_object_list(std::move(records));
-}
-
-FragmentService::Response FragmentService::get_neighbors(Request& request) {
-  VARVE_CO_ASSIGN_OR_RETURN(auto hashes,
-                            parse_array<Hash>(request.payload, max_neighbor_count + 1));
-  if (hashes.empty() || !is_fragment_key(hashes.back())) {
-    co_return absl::InvalidArgumentError("the request does not end with a fragment key");
-  }
-  const Priority priority = request.header.get_priority();
-  const FragmentId id = decode_fragment_key(hashes.back());
-  // The sender reads the omitted blocks by their locators, which deals with absence and damage.
-  VARVE_CO_ASSIGN_OR_RETURN(const auto manifests,
-                            co_await read_manifests(std::span(&id, 1), priority));
-  hashes.pop_back();
-
-  absl::flat_hash_map<Hash, size_t> hash_indexes(hashes.size());
-  for (size_t index = 0; index < hashes.size(); ++index) hash_indexes[hashes[index]] = index;
-  std::vector<const ManifestEntry*> entries;
-  std::vector<FragmentRange> ranges;
-  for (const ManifestEntry& entry : manifests.front()) {
-    if (!hash_indexes.contains(entry.hash)) continue;
-    entries.push_back(&entry);
-    ranges.push_back(entry.locator);
-  }
-  VARVE_CO_ASSIGN_OR_RETURN(auto buffers, co_await read_local_ranges(ranges, priority));
-  std::vector<std::optional<EncodedObject>> blocks(hashes.size());
-  for (size_t index = 0; index < entries.size(); ++index) {
-    const Hash& hash = entries[index]->hash;
-    if (buffers[index].empty()) continue;
-    blocks[hash_indexes[hash]] = EncodedObject{hash, std::move(buffers[index]), block_size};
-  }
-  co_return encode_object_list(collect_present_objects(std::move(blocks)));
 }
 
 FragmentService::Response FragmentService::list_fragments(Request& request) {

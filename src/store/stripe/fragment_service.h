@@ -43,8 +43,6 @@ class FragmentService {
   Response probe_fragments(Request& request);
   // Returns unverified bytes, or none for an absent fragment.
   Response read_ranges(Request& request);
-  // Returns the unverified blocks of a data fragment that have any of the hashes.
-  Response get_neighbors(Request& request);
   // Waits for the sender's table, so that no probe under an older one succeeds afterwards.
   Response list_fragments(Request& request);
   // Retires the fragments, present or not, through the next cycle. Returns which are unused.

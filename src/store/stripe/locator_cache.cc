@@ -12,10 +12,10 @@ uint32_t compute_tag(const Hash& key) {
 
 }  // namespace
 
-LocatorCache::Bucket& LocatorCache::get_bucket(const Hash& hash) {
-  std::call_once(is_allocated_, [this] { buckets_ = std::vector<Bucket>(bucket_count_); });
-  return buckets_[hash.get_word(1) % bucket_count_];
-}
+LocatorCache::LocatorCache(uint64_t capacity_bytes)
+    : buckets_(capacity_bytes / sizeof(Bucket) + 1),
+      missed_fragment_tags_(buckets_.size() * entries_per_bucket * block_size / max_object_size +
+                            1) {}
 
 std::optional<Hash> LocatorCache::load_key(const Bucket& bucket, size_t entry_index,
                                            const Hash& hash) {
@@ -37,12 +37,31 @@ std::optional<FragmentRange> LocatorCache::find(const Hash& hash) {
   return std::nullopt;
 }
 
-void LocatorCache::insert(const Hash& hash, const FragmentRange& locator) {
+void LocatorCache::insert_neighbors(std::span<const ManifestEntry> manifest) {
+  for (const ManifestEntry& entry : manifest) prefetch(entry.hash);
+  for (const ManifestEntry& entry : manifest) insert_entry(entry.hash, entry.locator, 1);
+}
+
+bool LocatorCache::record_miss(const FragmentId& id) {
+  const uint64_t bits = mix_bits(encode_fragment_key(id).get_word(1));
+  const uint32_t tag = bits >> 32 | 1;
+  std::atomic<uint32_t>& slot = missed_fragment_tags_[bits % missed_fragment_tags_.size()];
+  const bool is_repeated = slot.load(std::memory_order_relaxed) == tag;
+  slot.store(is_repeated ? 0 : tag, std::memory_order_relaxed);
+  return is_repeated;
+}
+
+void LocatorCache::insert_entry(const Hash& hash, const FragmentRange& locator,
+                                size_t first_evictable_index) {
   Bucket& bucket = get_bucket(hash);
   size_t index = 0;
-  while (index < entries_per_bucket && !load_key(bucket, index, hash)) ++index;
+  while (index < entries_per_bucket && bucket.tags[index].load(std::memory_order_relaxed) != 0 &&
+         !load_key(bucket, index, hash)) {
+    ++index;
+  }
   if (index == entries_per_bucket) {
-    index = bucket.insertion_count.fetch_add(1, std::memory_order_relaxed) % entries_per_bucket;
+    index = first_evictable_index + bucket.eviction_count.fetch_add(1, std::memory_order_relaxed) %
+                                        (entries_per_bucket - first_evictable_index);
   }
   const Hash key = encode_locator_key(hash, locator);
   bucket.words[index][0].store(key.get_word(2), std::memory_order_relaxed);

@@ -12,29 +12,42 @@ class RangeReader {
   RangeReader(Runtime& runtime, PlacementView& placement, StorePeers& peers, Priority priority)
       : runtime_(runtime), placement_(placement), peers_(peers), priority_(priority) {}
 
-  // If the holder is late, fails or lacks the fragment, decodes the same range of other fragments.
+  using Results = std::vector<Result<Buffer>>;
+
+  // If a holder is late, fails or lacks the fragment, decodes the same range of other fragments.
   // A range that exceeds the fragment is truncated.
-  Task<Result<Buffer>> read_range(FragmentRange range) { return run_read(range, true); }
+  Task<Results> read_ranges(std::span<const FragmentRange> ranges) {
+    return run_reads(ranges, true);
+  }
+  Task<Result<Buffer>> read_range(FragmentRange range);
   // Like read_range, but never asks the holder.
-  Task<Result<Buffer>> decode_range(FragmentRange range) { return run_read(range, false); }
+  Task<Result<Buffer>> decode_range(FragmentRange range);
 
  private:
+  enum class RequestState : uint8_t { unsent, pending, late, received, failed };
   struct Read;
+  struct Call;
+  // One request of call->reads[read_index].
   struct QueuedRange {
-    std::shared_ptr<Read> read;
-    FragmentIndex index;
+    NodeId node_id;
+    RecordRange range;
+    std::shared_ptr<Call> call;
+    size_t read_index;
+    FragmentIndex fragment_index;
   };
 
-  Task<Result<Buffer>> run_read(FragmentRange range, bool may_ask_holder);
-  void request_fragments(const std::shared_ptr<Read>& read, const StripeGroup& group);
+  Task<Results> run_reads(std::span<const FragmentRange> ranges, bool may_ask_holder);
+  void advance_read(const std::shared_ptr<Call>& call, size_t read_index);
+  void request_fragments(const std::shared_ptr<Call>& call, size_t read_index);
   Task<> send_queued_ranges();
-  Task<> send_batch(NodeId id, std::vector<QueuedRange> batch);
+  Task<> send_batch(std::vector<QueuedRange> batch);
+  void update_request(const QueuedRange& queued, RequestState state, Buffer bytes);
 
   Runtime& runtime_;
   PlacementView& placement_;
   StorePeers& peers_;
   Priority priority_;
-  std::map<NodeId, std::vector<QueuedRange>> queues_;
+  std::vector<QueuedRange> queue_;
   TaskGroup tasks_;
 };
 

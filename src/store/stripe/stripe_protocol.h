@@ -12,14 +12,10 @@ inline constexpr rpc::Method find_or_claim_copies_method{0x0321};
 inline constexpr rpc::Method put_fragment_method{0x0322};
 inline constexpr rpc::Method probe_fragments_method{0x0323};
 inline constexpr rpc::Method read_ranges_method{0x0324};
-inline constexpr rpc::Method get_neighbors_method{0x0325};
 inline constexpr rpc::Method list_fragments_method{0x0326};
 inline constexpr rpc::Method retire_fragments_method{0x0327};
 inline constexpr rpc::Method drop_records_method{0x0328};
 inline constexpr rpc::Method check_locators_method{0x032a};
-
-// The most hashes in a request of get_neighbors_method.
-inline constexpr size_t max_neighbor_count = 256;
 
 // Its key is the hash for an object, a locator key, or zero if another writer has claimed the hash.
 using FoundCopy = PrefixMatch;

@@ -7,31 +7,23 @@
 
 namespace varve::store {
 
-StripeReader::StripeReader(meta::NodeContext context, PlacementView& placement, StorePeers& peers,
-                           ObjectVerifier& verifier)
+StripeReader::StripeReader(meta::NodeContext context, PlacementView& placement, StorePeers& peers)
     : placement_(placement),
-      verifier_(verifier),
       fragments_(context, placement, peers),
       ranges_(context.runtime, placement, peers, Priority::client) {}
 
-Task<ObjectVerifier::Contents> StripeReader::read_blocks(std::span<const ManifestEntry> blocks) {
-  return read_runs(blocks, 0, std::bind_front(&RangeReader::read_range, &ranges_));
-}
-
-Task<ObjectVerifier::Contents> StripeReader::recover_blocks(std::span<const ManifestEntry> blocks) {
-  return read_runs(blocks, max_object_size, std::bind_front(&StripeReader::recover_range, this));
-}
-
-Task<ObjectVerifier::Contents> StripeReader::read_runs(std::span<const ManifestEntry> blocks,
-                                                       uint32_t max_gap_size,
-                                                       RangeLoader load_range) {
-  std::vector<size_t> order(blocks.size());
+Task<StripeReader::LoadedBlocks> StripeReader::load_blocks(std::span<const ManifestEntry> entries,
+                                                           bool is_recovery) {
+  const uint32_t max_gap_size = is_recovery ? max_object_size : 0;
+  absl::InlinedVector<size_t, 8> order(entries.size()), run_indexes(entries.size());
   std::iota(order.begin(), order.end(), 0);
-  std::ranges::sort(order, {}, [&](size_t index) { return blocks[index].locator; });
-  std::vector<FragmentRange> runs;
-  std::vector<size_t> run_indexes(blocks.size());
+  const auto get_locator = [&](size_t index) -> auto& { return entries[index].locator; };
+  if (!std::ranges::is_sorted(order, {}, get_locator)) {
+    std::ranges::sort(order, {}, get_locator);
+  }
+  absl::InlinedVector<FragmentRange, 4> runs;
   for (const size_t index : order) {
-    const FragmentRange& locator = blocks[index].locator;
+    const FragmentRange& locator = entries[index].locator;
     if (runs.empty() || runs.back().fragment_id != locator.fragment_id ||
         locator.offset > runs.back().offset + runs.back().size + max_gap_size) {
       runs.push_back(locator);
@@ -40,27 +32,34 @@ Task<ObjectVerifier::Contents> StripeReader::read_runs(std::span<const ManifestE
     run_indexes[index] = runs.size() - 1;
   }
 
-  std::vector<Task<Result<Buffer>>> loads;
-  loads.reserve(runs.size());
-  for (const FragmentRange& run : runs) loads.push_back(load_range(run));
-  const std::vector<Result<Buffer>> run_bytes = co_await wait_for_all(std::move(loads));
+  auto load = is_recovery ? recover_ranges(runs) : ranges_.read_ranges(runs);
+  const RangeReader::Results run_bytes = co_await load;
 
-  std::vector<EncodedObject> objects;
-  objects.reserve(blocks.size());
-  for (const auto& [hash, locator] : blocks) {
-    const size_t run_index = run_indexes[objects.size()];
+  LoadedBlocks loaded;
+  loaded.blocks.reserve(entries.size());
+  loaded.statuses.reserve(entries.size());
+  for (const auto& [hash, locator] : entries) {
+    const size_t run_index = run_indexes[loaded.blocks.size()];
     const Result<Buffer>& bytes = run_bytes[run_index];
     const size_t offset = locator.offset - runs[run_index].offset;
     const bool is_loaded = bytes.ok() && offset + locator.size <= bytes->size();
-    objects.push_back(
+    loaded.blocks.push_back(
         {hash, is_loaded ? bytes->slice(offset, locator.size) : Buffer(), block_size});
+    loaded.statuses.push_back(bytes.status());
   }
-  ObjectVerifier::Contents contents = co_await verifier_.verify_objects(objects);
-  for (size_t index = 0; index < blocks.size(); ++index) {
-    const Status& status = run_bytes[run_indexes[index]].status();
-    if (!status.ok()) contents[index] = status;
-  }
-  co_return contents;
+  co_return loaded;
+}
+
+Task<std::vector<ManifestEntry>> StripeReader::try_read_manifest(FragmentId id) {
+  auto manifest = co_await read_manifest(id, std::bind_front(&RangeReader::read_range, &ranges_));
+  co_return std::move(manifest).value_or(std::vector<ManifestEntry>());
+}
+
+Task<RangeReader::Results> StripeReader::recover_ranges(std::span<const FragmentRange> ranges) {
+  std::vector<Task<Result<Buffer>>> loads;
+  loads.reserve(ranges.size());
+  for (const FragmentRange& range : ranges) loads.push_back(recover_range(range));
+  return wait_for_all(std::move(loads));
 }
 
 Task<Result<Buffer>> StripeReader::recover_range(FragmentRange range) {

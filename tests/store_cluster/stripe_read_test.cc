@@ -1,0 +1,120 @@
+// How reads locate striped blocks, and when they decode them.
+
+#include "base/metrics.h"
+#include "runtime/combinators.h"
+#include "store_cluster/stripe_cluster.h"
+#include "support/status_matchers.h"
+
+namespace varve::store {
+namespace {
+
+constexpr Duration stall_limit = 30ms;  // Of virtual time.
+
+double get_decoded_bytes() { return get_counter("varve_store_decoded_bytes_total", "").Value(); }
+
+// One stripe, and a client with empty caches on the holder of its first fragment.
+class StripeReadTest : public testing::Test {
+ protected:
+  StripeReadTest() {
+    EXPECT_OK(cluster_.put(blocks_));
+    members_ = cluster_.get_members(blocks_.front());
+    server_ = &cluster_.get_store_node(members_[0]);
+    client_ = &server_->create_object<StoreClient>(
+        server_->get_context(), server_->create_object<ObjectCache>(64 * mebibyte));
+    cluster_.run(server_->call(client_->wait_for_table()));
+  }
+
+  uint64_t count_lookups() {
+    uint64_t count = 0;
+    for (const auto& [id, node] : cluster_.read_status().nodes)
+      count += node.report.requested_object_count();
+    return count;
+  }
+  void read_blocks(size_t first_index, size_t count, Duration timeout) {
+    for (const EncodedObject& block : std::span(blocks_).subspan(first_index, count)) {
+      const auto contents =
+          cluster_.run(server_->call(run_with_timeout(timeout, client_->get(block.hash))));
+      ASSERT_OK(contents.status());
+      ASSERT_EQ(compute_hash(*contents), block.hash);
+    }
+  }
+  void scan_blocks(Duration timeout) {
+    const std::vector<Hash> hashes = collect_hashes(blocks_);
+    const auto scan = cluster_.run(server_->call(run_with_timeout(timeout, client_->scan(hashes))));
+    ASSERT_OK(scan.status());
+    EXPECT_EQ(collect_hashes(encode_objects(scan->contents)), hashes);
+  }
+  void set_device_latency(NodeId id, Duration latency) {
+    cluster_.get_store_host(id).get_disk().get_options().latency = {latency, latency};
+  }
+
+  std::map<NodeId, DirectReadPlanner> planners_;
+  StripeCluster cluster_{{.add_services = [this](SimulatedNode& node, StoreNode& store) {
+    planners_[node.get_context().node_id] = store.get_direct_read_planner();
+  }}};
+  StoreCluster::Objects blocks_ = cluster_.create_objects(600);
+  std::vector<NodeId> members_;
+  SimulatedNode* server_ = nullptr;
+  StoreClient* client_ = nullptr;
+};
+
+TEST_F(StripeReadTest, SecondLookupOfAFragmentLocatesItsOtherBlocks) {
+  read_blocks(0, blocks_.size(), 1s);
+  EXPECT_LE(count_lookups(), 12);
+}
+
+TEST_F(StripeReadTest, ScanOfPartlyOverwrittenRangeLooksUpOnlySamplesAndNewBlocks) {
+  for (size_t index = 0; index < blocks_.size(); index += 30) {
+    blocks_[index] = cluster_.create_objects(1).front();
+    ASSERT_OK(cluster_.put({blocks_[index]}));
+  }
+  scan_blocks(1s);
+  EXPECT_LT(count_lookups(), 40);
+}
+
+TEST_F(StripeReadTest, HolderReadsItsFragmentDirectlyAndDecodesItIfItsDeviceStalls) {
+  size_t direct_read_count = 0;
+  client_->enable_direct_reads([&](std::span<const Hash> keys) {
+    std::vector<DirectRead> reads = planners_[members_[0]](keys);
+    if (is_fragment_key(keys.front())) direct_read_count += reads.size();
+    return reads;
+  });
+  read_blocks(0, 100, 1s);
+  EXPECT_GE(direct_read_count, 99);
+  set_device_latency(members_[0], 1h);
+  read_blocks(100, 50, stall_limit);
+}
+
+TEST_F(StripeReadTest, ReadsStayWithinTheStallLimitWhileAHolderIsPaused) {
+  cluster_.get_store_host(members_[1]).pause();
+  read_blocks(0, blocks_.size(), stall_limit);
+}
+
+TEST_F(StripeReadTest, ScanDecodesManifestsAndRangesOfKilledHolders) {
+  for (const size_t index : {1, 2}) cluster_.get_store_host(members_[index]).kill();
+  scan_blocks(stall_limit);
+}
+
+// The reads before each scan cache all locators, so that it makes only large reads.
+TEST_F(StripeReadTest, LargeReadOfAPausedHolderStaysWithinTheStallLimit) {
+  for (const size_t index : {0, 300, 590}) read_blocks(index, 3, 1s);
+  cluster_.get_store_host(members_[1]).pause();
+  scan_blocks(stall_limit);
+}
+
+TEST_F(StripeReadTest, LargeReadOfAResponsiveHolderIsNotDecoded) {
+  for (const size_t index : {0, 300, 590}) read_blocks(index, 3, 1s);
+  set_device_latency(members_[1], 50ms);
+  const double initial_bytes = get_decoded_bytes();
+  scan_blocks(1s);
+  EXPECT_EQ(get_decoded_bytes(), initial_bytes);
+}
+
+TEST_F(StripeReadTest, LargeReadOfAStalledDeviceIsDecoded) {
+  for (const size_t index : {0, 300, 590}) read_blocks(index, 3, 1s);
+  set_device_latency(members_[1], 1h);
+  scan_blocks(250ms);
+}
+
+}  // namespace
+}  // namespace varve::store
