@@ -150,7 +150,8 @@ def check_copy_counts(cluster: Cluster) -> bool:
 def check_history(cluster: Cluster, path: Path, description: str, is_valid: bool) -> bool:
     result = cluster.try_varve("bench", "check", path, "--restores", 300)
     # The message of a violation ends with its disk, unlike that of a check that could not run.
-    is_expected = result.returncode == 0 if is_valid else "(disk=" in result.stderr
+    is_violation = "(disk=" in result.stderr and "undecided" not in result.stderr
+    is_expected = result.returncode == 0 if is_valid else is_violation
     print(f"{'pass' if is_expected else 'FAIL'}  {description}: "
           f"{(result.stdout + result.stderr).strip()[:300]}", flush=True)
     return is_expected

@@ -33,6 +33,8 @@ struct ReconnectArguments {
 
 // A bare name is a Unix socket in the current directory.
 Result<std::string> parse_gateway_address(std::string_view option_name, const std::string& text) {
+  if (text.empty())
+    return make_error(StatusCode::kInvalidArgument, "{}: the address is empty", option_name);
   if (text.find_first_of(":/") != std::string::npos) return text;
   if (!parse_unsigned(text).ok()) return "./" + text;
   return make_error(StatusCode::kInvalidArgument,

@@ -64,6 +64,7 @@ def test_every_command_has_an_example_and_takes_json():
     ("cluster init --node a b", "at least 3 nodes"),
     ("cluster init --node a b c,colour=red", "colour=red"),
     ("cluster init --node a:1 a:2 b", "two nodes use a:2"),
+    ("disk reconnect a --gateway ''", "the address is empty"),
     ("disk list", "no cluster configuration"),
 ])
 def test_invalid_arguments_name_the_cause_and_change_nothing(command, expected_message, tmp_path):
