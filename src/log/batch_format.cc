@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/safety_rule.h"
+
 namespace varve::log {
 namespace {
 
@@ -13,12 +15,15 @@ uint32_t compute_prefix_checksum(ByteSpan prefix) {
 bool has_valid_payloads(ByteSpan batch, size_t prefix_size) {
   ByteReader payloads(batch.subspan(prefix_size));
   const ChecksumKey key = get_checksum_key(batch);
+  const auto header = ByteReader(batch).read<BatchHeader>();
   bool is_valid = true;
-  for_each_entry_record(batch, [&](const EntryRecord& record, uint32_t /*payload_offset*/) {
-    const ByteSpan payload = payloads.read_bytes(record.get_payload_size());
+  for_each_entry_record(batch, [&](const EntryRecord& record, PayloadOffsets /*offsets*/) {
+    const uint32_t size = record.get_payload_size();
+    const ByteSpan bytes =
+        payloads.read_bytes(header.is_fragment() ? get_stored_piece_size(size) : size);
     is_valid = is_valid && record.operation >= Operation::write &&
                record.operation <= Operation::write_zeroes &&
-               compute_batch_checksum(key, payload) == record.payload_checksum;
+               is_stored_payload_valid(header, key, bytes, record.payload_checksum);
   });
   return is_valid && payloads.is_valid() && payloads.get_remaining_size() == 0;
 }
@@ -29,9 +34,27 @@ uint32_t compute_batch_checksum(ChecksumKey key, ByteSpan bytes) {
   return key == no_checksum_key ? compute_crc32c(bytes) : compute_keyed_checksum(key, bytes);
 }
 
+uint32_t compute_piece_checksum(ChecksumKey key, ByteSpan piece, uint32_t payload_checksum,
+                                uint32_t fragment_index) {
+  // Under a torn frame, a stale piece and its stale checksum must not pass for the new entry's.
+  const uint32_t identity =
+      is_rule_enforced("log.piece_checksum_names_entry") ? payload_checksum ^ fragment_index : 0;
+  return compute_batch_checksum(key, piece) ^ identity;
+}
+
+bool is_stored_payload_valid(const BatchHeader& header, ChecksumKey key, ByteSpan bytes,
+                             uint32_t payload_checksum) {
+  if (!header.is_fragment() || bytes.empty())
+    return compute_batch_checksum(key, bytes) == payload_checksum;
+  ByteReader reader(bytes);
+  const ByteSpan piece = reader.read_bytes(bytes.size() - sizeof(uint32_t));
+  return compute_piece_checksum(key, piece, payload_checksum, header.fragment_index) ==
+         reader.read<uint32_t>();
+}
+
 ChecksumKey get_checksum_key(ByteSpan bytes) {
   const auto header = ByteReader(bytes).read<BatchHeader>();
-  if (header.version != keyed_batch_version) return no_checksum_key;
+  if (header.version < keyed_batch_version) return no_checksum_key;
   return ByteReader(bytes.subspan(header.get_prefix_size() - sizeof(ChecksumKey)))
       .read<ChecksumKey>();
 }
@@ -73,6 +96,12 @@ EntryHeader decode_entry(const EntryRecord& record) {
           .has_reference = (record.flags & EntryRecord::reference_flag) != 0};
 }
 
+void write_batch_header(BatchHeader header, const Buffer& bytes) {
+  copy_bytes(get_object_bytes(header), bytes.data());
+  header.checksum = compute_prefix_checksum(ByteSpan(bytes).first(header.get_prefix_size()));
+  copy_bytes(get_object_bytes(header.checksum), bytes.data());
+}
+
 Buffer encode_batch_prefix(BatchHeader header, std::span<const EntryRecord> records,
                            ChecksumKey key) {
   header.version = key == no_checksum_key ? unkeyed_batch_version : keyed_batch_version;
@@ -80,11 +109,9 @@ Buffer encode_batch_prefix(BatchHeader header, std::span<const EntryRecord> reco
   header.payload_size = 0;
   for (const EntryRecord& record : records) header.payload_size += record.get_payload_size();
   Buffer prefix = Buffer::allocate(header.get_prefix_size());
-  std::byte* const records_end =
-      copy_bytes(std::as_bytes(records), copy_bytes(get_object_bytes(header), prefix.data()));
+  std::byte* const records_end = copy_bytes(std::as_bytes(records), prefix.data() + sizeof(header));
   if (key != no_checksum_key) copy_bytes(get_object_bytes(key), records_end);
-  const uint32_t checksum = compute_prefix_checksum(prefix);
-  copy_bytes(get_object_bytes(checksum), prefix.data());
+  write_batch_header(header, prefix);
   return prefix;
 }
 
@@ -96,7 +123,7 @@ Result<BatchHeader> verify_batch(ByteSpan bytes) {
                       "batch with entry_count={} payload_size={} exceeds a limit or size={}",
                       header.entry_count, header.payload_size, bytes.size());
   }
-  if (header.version != unkeyed_batch_version && header.version != keyed_batch_version) {
+  if (header.version < unkeyed_batch_version || header.version > fragment_version) {
     return make_error(StatusCode::kDataLoss, "batch has unsupported version={}", header.version);
   }
   if (header.checksum != compute_prefix_checksum(bytes.first(header.get_prefix_size())) ||

@@ -12,21 +12,24 @@
 
 namespace varve::log {
 
-inline constexpr uint32_t unkeyed_batch_version = 1;
-inline constexpr uint32_t keyed_batch_version = 2;
+inline constexpr uint16_t unkeyed_batch_version = 1;
+inline constexpr uint16_t keyed_batch_version = 2;
+inline constexpr uint16_t fragment_version = 3;  // See batch_coding.h.
 // Stands for the key of a batch of version 1, whose checksums are CRC32C.
 inline constexpr ChecksumKey no_checksum_key{};
 inline constexpr uint32_t max_batch_entry_count = 4096;
 
 struct BatchHeader {
   uint32_t checksum = 0;  // Of the rest of the prefix, which is all but the payloads.
-  uint32_t version = unkeyed_batch_version;
+  uint16_t version = unkeyed_batch_version;
+  uint16_t fragment_index = 0;
   StreamId stream_id{};
   BatchNumber batch_number{};
   BatchNumber acknowledged_through{};  // The writer's durable batch number at the first send.
   uint32_t entry_count = 0;
   uint32_t payload_size = 0;
 
+  bool is_fragment() const { return version == fragment_version; }
   size_t get_prefix_size() const;
   size_t get_batch_size() const { return get_prefix_size() + payload_size; }
 };
@@ -60,10 +63,21 @@ static_assert(sizeof(EntryRecord) == 64 && PlainData<EntryRecord>);
 
 inline size_t BatchHeader::get_prefix_size() const {
   return sizeof(BatchHeader) + size_t{entry_count} * sizeof(EntryRecord) +
-         (version == keyed_batch_version ? sizeof(ChecksumKey) : 0);
+         (version >= keyed_batch_version ? sizeof(ChecksumKey) : 0);
+}
+
+inline uint32_t get_piece_size(uint32_t payload_size) { return payload_size - payload_size / 2; }
+// Includes the checksum that follows a piece in its fragment.
+inline uint32_t get_stored_piece_size(uint32_t payload_size) {
+  return payload_size == 0 ? 0 : get_piece_size(payload_size) + sizeof(uint32_t);
 }
 
 uint32_t compute_batch_checksum(ChecksumKey key, ByteSpan bytes);
+uint32_t compute_piece_checksum(ChecksumKey key, ByteSpan piece, uint32_t payload_checksum,
+                                uint32_t fragment_index);
+// bytes are what the batch or fragment with that header stores of one payload.
+bool is_stored_payload_valid(const BatchHeader& header, ChecksumKey key, ByteSpan bytes,
+                             uint32_t payload_checksum);
 // bytes start with the whole prefix of a batch.
 ChecksumKey get_checksum_key(ByteSpan bytes);
 
@@ -71,24 +85,34 @@ ChecksumKey get_checksum_key(ByteSpan bytes);
 EntryRecord encode_entry(const EntryHeader& header, ByteSpan payload, ChecksumKey key);
 EntryHeader decode_entry(const EntryRecord& record);
 
+// Writes header, with its checksum, before the rest of the prefix that bytes already has.
+void write_batch_header(BatchHeader header, const Buffer& bytes);
+
 // Returns the prefix of a batch. Sets the version, the counts and the checksum.
 Buffer encode_batch_prefix(BatchHeader header, std::span<const EntryRecord> records,
                            ChecksumKey key);
 
-// Verifies the batch at the start of bytes, payloads included. Errors are kDataLoss.
+// Verifies the batch or fragment at the start of bytes, payloads included. Errors are kDataLoss.
 Result<BatchHeader> verify_batch(ByteSpan bytes);
 
-// Calls visit(record, payload_offset) for each entry of a verified prefix. payload_offset counts
-// from the start of the batch.
+// From the start of the prefix.
+struct PayloadOffsets {
+  uint32_t in_batch = 0;
+  uint32_t in_fragment = 0;
+};
+
+// Calls visit(record, offsets) for each entry of a verified prefix.
 template <typename Visitor>
 void for_each_entry_record(ByteSpan prefix, Visitor visit) {
   ByteReader reader(prefix);
   const auto header = reader.read<BatchHeader>();
-  uint32_t payload_offset = header.get_prefix_size();
+  const uint32_t prefix_size = header.get_prefix_size();
+  PayloadOffsets offsets{prefix_size, prefix_size};
   for (uint32_t entry_index = 0; entry_index < header.entry_count; ++entry_index) {
     const auto record = reader.read<EntryRecord>();
-    visit(record, payload_offset);
-    payload_offset += record.get_payload_size();
+    visit(record, offsets);
+    offsets.in_batch += record.get_payload_size();
+    offsets.in_fragment += get_stored_piece_size(record.get_payload_size());
   }
 }
 

@@ -47,6 +47,28 @@ std::vector<size_t> find_run_boundaries(std::span<const PayloadLocation> locatio
   return boundaries;
 }
 
+struct StoredRange {
+  uint32_t offset = 0;
+  uint32_t size = 0;
+};
+
+// Returns where batch has the payload or piece of each location, up to the first that is not an
+// entry's. locations are in ascending order.
+std::vector<StoredRange> find_stored_ranges(const StoredBatch& batch,
+                                            std::span<const PayloadLocation> locations) {
+  const bool is_fragment = batch.get_header().is_fragment();
+  std::vector<StoredRange> ranges;
+  for_each_entry_record(batch.prefix, [&](const EntryRecord& record, PayloadOffsets offsets) {
+    if (ranges.size() == locations.size()) return;
+    const PayloadLocation& location = locations[ranges.size()];
+    if (location.offset != offsets.in_batch || location.size != record.get_payload_size()) return;
+    ranges.push_back(is_fragment
+                         ? StoredRange{offsets.in_fragment, get_stored_piece_size(location.size)}
+                         : StoredRange{location.offset, location.size});
+  });
+  return ranges;
+}
+
 }  // namespace
 
 BatchReader::BatchReader(LogIndex& streams, LogNodeRegistration& registration)
@@ -66,13 +88,14 @@ Task<ReadEntriesResponse> BatchReader::read_entries(std::shared_ptr<IndexedStrea
       response.set_next_batch(get_value(batch_number));
       break;
     }
-    response.add_batch_numbers(get_value(batch_number));
+    batch->second.add_to_response(response);
     uint32_t entry_index = 0;
-    for_each_entry_record(batch->second.prefix, [&](const EntryRecord& record, uint32_t offset) {
-      const IndexedEntry entry{batch_number, entry_index++, offset, record};
-      if (!disk_ids.contains(get_value(record.disk_id))) return;
-      entries.append(to_string_view(get_object_bytes(entry)));
-    });
+    for_each_entry_record(
+        batch->second.prefix, [&](const EntryRecord& record, PayloadOffsets offsets) {
+          const IndexedEntry entry{batch_number, entry_index++, offsets.in_batch, record};
+          if (!disk_ids.contains(get_value(record.disk_id))) return;
+          entries.append(to_string_view(get_object_bytes(entry)));
+        });
     co_await yield_if_due(Priority::client);
     batch = stream->batches.upper_bound(batch_number);
   }
@@ -83,7 +106,7 @@ Task<Result<BufferChain>> BatchReader::read_payloads(std::shared_ptr<IndexedStre
                                                      ReadPayloadsRequest request) {
   VARVE_CO_ASSIGN_OR_RETURN(const auto locations, parse_locations(request.locations()));
   const std::vector<size_t> boundaries = find_run_boundaries(locations);
-  std::vector<std::optional<Buffer>> payloads(locations.size());
+  std::vector<StoredPayload> payloads(locations.size());
   VARVE_CO_RETURN_IF_ERROR(co_await for_each_concurrently(
       boundaries.size() - 1, max_concurrent_read_count, [&](size_t run_index) -> Task<Status> {
         const size_t first_index = boundaries[run_index];
@@ -94,32 +117,36 @@ Task<Result<BufferChain>> BatchReader::read_payloads(std::shared_ptr<IndexedStre
       }));
   BufferChain response{Buffer::allocate_zeroed(locations.size())};
   for (size_t index = 0; index < payloads.size(); ++index) {
-    if (!payloads[index]) continue;
-    response.front().data()[index] = std::byte{1};
-    response.push_back(std::move(*payloads[index]));
+    if (payloads[index].presence == PayloadPresence::absent) continue;
+    response.front().data()[index] = std::byte{get_value(payloads[index].presence)};
+    response.push_back(std::move(payloads[index].bytes));
   }
   co_return response;
 }
 
 Task<> BatchReader::read_nearby_payloads(std::shared_ptr<IndexedStream> stream,
                                          std::span<const PayloadLocation> locations,
-                                         std::span<std::optional<Buffer>> payloads) {
+                                         std::span<StoredPayload> payloads) {
   const BatchNumber batch_number = locations.front().batch_number;
   const auto found = stream->batches.find(batch_number);
-  if (found == stream->batches.end() ||
-      get_end_offset(locations.back()) > found->second.get_header().get_batch_size()) {
-    co_return;
-  }
+  if (found == stream->batches.end()) co_return;
+  const std::vector<StoredRange> ranges = find_stored_ranges(found->second, locations);
+  if (ranges.empty()) co_return;
   const BatchLocation pin = found->second.location;
+  const BatchHeader header = found->second.get_header();
   const ChecksumKey key = get_checksum_key(found->second.prefix);
-  const uint64_t first_offset = locations.front().offset;
-  const uint64_t size = get_end_offset(locations.back()) - first_offset;
+  const PayloadPresence presence =
+      header.is_fragment()
+          ? PayloadPresence(get_value(PayloadPresence::first_piece) + header.fragment_index)
+          : PayloadPresence::whole;
+  const uint64_t first_offset = ranges.front().offset;
+  const uint64_t size = ranges.back().offset + ranges.back().size - first_offset;
   const Result<Buffer> bytes = co_await pin.file->file->read(pin.offset + first_offset, size);
   bool is_intact = bytes.ok() && bytes->size() == size;
-  for (size_t index = 0; is_intact && index < locations.size(); ++index) {
-    Buffer payload = bytes->slice(locations[index].offset - first_offset, locations[index].size);
-    is_intact = compute_batch_checksum(key, payload) == locations[index].checksum;
-    if (is_intact) payloads[index] = std::move(payload);
+  for (size_t index = 0; is_intact && index < ranges.size(); ++index) {
+    Buffer payload = bytes->slice(ranges[index].offset - first_offset, ranges[index].size);
+    is_intact = is_stored_payload_valid(header, key, payload, locations[index].checksum);
+    if (is_intact) payloads[index] = {presence, std::move(payload)};
   }
   // The request may be at fault, so only the checksums of the batch itself prove damage.
   if (!is_intact) (co_await read_batch(stream, batch_number)).IgnoreError();

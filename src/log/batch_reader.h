@@ -20,11 +20,16 @@ class BatchReader {
   Task<Result<Buffer>> read_batch(std::shared_ptr<IndexedStream> stream, BatchNumber batch_number);
 
  private:
+  struct StoredPayload {
+    PayloadPresence presence = PayloadPresence::absent;
+    Buffer bytes;
+  };
+
   // Sets the element of payloads for each of locations, which are nearby ranges of one batch, that
   // can be read and matches its checksum.
   Task<> read_nearby_payloads(std::shared_ptr<IndexedStream> stream,
                               std::span<const PayloadLocation> locations,
-                              std::span<std::optional<Buffer>> payloads);
+                              std::span<StoredPayload> payloads);
   Task<> discard_damaged_batches();
 
   LogIndex& streams_;

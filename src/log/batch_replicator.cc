@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/safety_rule.h"
+#include "log/batch_holders.h"
 #include "log/log_node_client.h"
 
 namespace varve::log {
@@ -27,6 +28,14 @@ AppendOutcome parse_outcome(const Result<Buffer>& response) {
 
 size_t BatchReplicator::InFlightBatch::count_durable_copies() const {
   return std::ranges::count(copies, CopyState::durable, &Copy::state);
+}
+
+size_t BatchReplicator::InFlightBatch::get_quorum() const {
+  return is_coded && is_rule_enforced("log.four_fragments") ? coded_write_quorum : write_quorum;
+}
+
+void BatchReplicator::InFlightBatch::fall_back_to_copies() {
+  if (std::exchange(is_coded, false) && is_rule_enforced("log.fragment_is_no_copy")) copies = {};
 }
 
 BatchReplicator::BatchReplicator(meta::NodeContext context, StreamId stream_id,
@@ -75,6 +84,8 @@ void BatchReplicator::switch_segment(const SegmentRecord& segment) {
   update_demotions();
   lease_expiry_time_ = MonotonicTime::min();
   for (InFlightBatch& batch : window_) {
+    // Members of two segments can have the same index, and recovery counts nodes as fragments.
+    batch.fall_back_to_copies();
     for (Copy& copy : batch.copies) {
       // Recovery consults one segment's quorum at a time, which can miss copies split over two.
       if (copy.state == CopyState::pending || is_rule_enforced("log.copies_in_one_segment")) {
@@ -180,9 +191,20 @@ void BatchReplicator::admit_batches() {
                        .is_periodic = is_tick_due_ && immediate_count == 0 && is_cluster_upgraded(),
                        .bytes = builder_.take_batch(durable_through_)});
     in_flight_bytes_ += get_total_size(window_.back().bytes);
+    window_.back().is_coded = should_code_newest_batch();
     batch_metric_.Increment();
   }
   if (builder_.is_empty()) is_tick_due_ = false;
+}
+
+bool BatchReplicator::should_code_newest_batch() const {
+  const BufferChain& bytes = window_.back().bytes;
+  // Recovery may hear of the batch after an idle mark from only one member.
+  const bool follows_idle_mark =
+      get_next(durable_through_, window_.size()) == batch_after_idle_mark_ &&
+      is_rule_enforced("log.batch_after_idle_mark_is_whole");
+  return get_total_size(bytes) >= options_.min_coded_batch_size && !follows_idle_mark &&
+         get_checksum_key(bytes.front()) != no_checksum_key;
 }
 
 void BatchReplicator::mark_timed_out_members(MonotonicTime now) {
@@ -200,8 +222,9 @@ void BatchReplicator::mark_timed_out_members(MonotonicTime now) {
 
 void BatchReplicator::send_missing_copies(MonotonicTime now) {
   for (size_t batch_index = 0; batch_index < window_.size(); ++batch_index) {
-    const InFlightBatch& batch = window_[batch_index];
+    InFlightBatch& batch = window_[batch_index];
     const SegmentMembers::Indexes usable_members = members_.list_usable_members();
+    if (usable_members.size() < coded_write_quorum) batch.fall_back_to_copies();
     size_t expected_count = batch.count_durable_copies();
     const size_t required_count = get_required_copy_count(batch_index);
     has_batch_after_idle_mark_.notify_all();
@@ -223,7 +246,7 @@ MonotonicTime BatchReplicator::get_hedge_time(const InFlightBatch& batch, size_t
     return MonotonicTime::max();
   }
   const size_t durable_count = batch.count_durable_copies();
-  if (durable_count == 0 || durable_count >= write_quorum) return MonotonicTime::max();
+  if (durable_count == 0 || durable_count >= batch.get_quorum()) return MonotonicTime::max();
   return std::max(copy.send_time, batch.first_reply_time) +
          std::max({options_.min_hedge_delay, hedge_latency_multiple * smoothed_latency_,
                    batch.first_latency});
@@ -246,6 +269,7 @@ Task<> BatchReplicator::send_copy(size_t member_index, BatchNumber batch_number,
   };
   get_batch().copies[member_index] = {CopyState::pending, now};
   ++members_[member_index].pending_append_count;
+  const bool is_fragment = get_batch().is_coded;
   const Result<Buffer> response = co_await send_batch(member_index, get_batch());
   // The sender must be waiting again in order to see a failure that was immediate.
   if (!response.ok()) co_await context_.runtime.wait_for_next_iteration();
@@ -257,7 +281,8 @@ Task<> BatchReplicator::send_copy(size_t member_index, BatchNumber batch_number,
                                     now);
   }
   has_work_.notify_all();
-  if (is_fenced_ || batch_number <= durable_through_) co_return;
+  if (is_fenced_ || batch_number <= durable_through_ || is_fragment != get_batch().is_coded)
+    co_return;
   get_batch().copies[member_index].state = is_accepted ? CopyState::durable : CopyState::absent;
   if (is_accepted) record_durable_copy(get_batch(), member_index);
 }
@@ -282,7 +307,7 @@ size_t BatchReplicator::get_required_copy_count(size_t batch_index) const {
       is_rule_enforced("log.batch_after_idle_mark_needs_all_members")) {
     return members_.size();
   }
-  return is_rule_enforced("log.three_copies") ? write_quorum : 2;
+  return is_rule_enforced("log.three_copies") ? window_[batch_index].get_quorum() : 2;
 }
 
 void BatchReplicator::advance_durable_batch(MonotonicTime now) {
@@ -361,8 +386,10 @@ Task<> BatchReplicator::send_heartbeat(size_t member_index, MonotonicTime now) {
 
 Task<Result<Buffer>> BatchReplicator::send_batch(size_t member_index, const InFlightBatch& batch) {
   const Duration timeout = options_.long_request_timeout;
-  return send_request(member_index, batch.is_periodic ? periodic_append_method : append_method,
-                      batch.bytes, timeout);
+  return send_request(
+      member_index, batch.is_periodic ? periodic_append_method : append_method,
+      batch.is_coded ? BufferChain{encode_fragment(batch.bytes, member_index)} : batch.bytes,
+      timeout);
 }
 
 Task<Result<Buffer>> BatchReplicator::send_request(size_t member_index, rpc::Method method,

@@ -14,7 +14,9 @@ namespace varve::log {
 // Sends a stream's batches and heartbeats to the members of its current segment. It never calls
 // etcd. A batch goes to the three best members; a copy that fails, or is late after another copy
 // has been stored, goes to the next best. When all members are slow, none is late.
-// Invariant: the durable batch number covers only batches with three copies in one segment.
+// A large batch goes to four members as fragments instead, while four are usable.
+// Invariant: the durable batch number covers only batches with three copies, or four fragments, in
+// one segment.
 // Thread: one event loop.
 class BatchReplicator {
  public:
@@ -61,6 +63,7 @@ class BatchReplicator {
   struct InFlightBatch {
     size_t immediate_entry_count = 0;
     bool is_periodic = false;
+    bool is_coded = false;  // copies then describes fragments. Once cleared, it is never set.
     BufferChain bytes;
     std::array<Copy, max_member_count> copies;
     // Of the first copy that became durable.
@@ -68,6 +71,8 @@ class BatchReplicator {
     Duration first_latency{};
 
     size_t count_durable_copies() const;
+    size_t get_quorum() const;
+    void fall_back_to_copies();
   };
 
   Task<> run_ticks();
@@ -75,6 +80,7 @@ class BatchReplicator {
   // True if the oldest unsent batch leaves now.
   bool can_admit_batch() const;
   void admit_batches();
+  bool should_code_newest_batch() const;
   void mark_timed_out_members(MonotonicTime now);
   void send_missing_copies(MonotonicTime now);
   // Returns when the copy is late, or MonotonicTime::max() if it cannot become late yet.

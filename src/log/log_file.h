@@ -40,6 +40,12 @@ struct StoredBatch {
     return {Buffer::copy_from(batch.first(header.get_prefix_size())), std::move(location)};
   }
   BatchHeader get_header() const { return ByteReader(prefix).read<BatchHeader>(); }
+  // response is a SealResponse or a ReadEntriesResponse.
+  void add_to_response(auto& response) const {
+    const BatchHeader header = get_header();
+    response.add_batch_numbers(get_value(header.batch_number));
+    if (header.is_fragment()) response.add_fragment_batch_numbers(get_value(header.batch_number));
+  }
 };
 
 }  // namespace varve::log

@@ -36,6 +36,11 @@ void LogIndex::insert_batch(IndexedStream& stream, StoredBatch batch) {
   const BatchHeader header = batch.get_header();
   stream.acknowledged_through = std::max(stream.acknowledged_through, header.acknowledged_through);
   if (header.batch_number <= stream.folded_through) return;
+  // A delayed fragment can follow the copy to which the writer has fallen back.
+  if (header.is_fragment() && stream.has_whole_batch(header.batch_number) &&
+      is_rule_enforced("log.fragment_replaces_no_copy")) {
+    return;
+  }
   erase_batch(stream, header.batch_number);
   index_bytes_ += header.get_prefix_size();
   batch_bytes_ += header.get_batch_size();

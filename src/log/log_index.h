@@ -24,6 +24,11 @@ struct IndexedStream {
   std::shared_ptr<CommitBarrier::Group> commit_group;
   size_t pending_write_count = 0;
   Condition is_write_finished;
+
+  bool has_whole_batch(BatchNumber batch_number) const {
+    const auto batch = batches.find(batch_number);
+    return batch != batches.end() && !batch->second.get_header().is_fragment();
+  }
 };
 
 // The in-memory index of a log node. It drops the batches that are folded or whose stream is

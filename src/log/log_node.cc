@@ -221,7 +221,7 @@ Task<Result<SealResponse>> LogNode::handle_seal(SealRequest request) {
   response.set_acknowledged_through(get_value(stream->acknowledged_through));
   for (auto batch = stream->batches.upper_bound(stream->acknowledged_through);
        batch != stream->batches.end(); ++batch) {
-    response.add_batch_numbers(get_value(batch->first));
+    batch->second.add_to_response(response);
   }
   co_return response;
 }
@@ -250,7 +250,7 @@ Task<Result<CopyBatchResponse>> LogNode::handle_copy_batch(CopyBatchRequest requ
   CopyBatchResponse response;
   response.set_start_count(registration_.get_record().start_count());
   const auto header = ByteReader(to_bytes(request.batch())).read<BatchHeader>();
-  if (stream->batches.contains(header.batch_number)) co_return response;
+  if (stream->has_whole_batch(header.batch_number)) co_return response;
   // Only recovery frees a fenced stream's space, so its copies ignore capacity_bytes. They amount
   // to the batches that the writer had in flight.
   if (frames_->is_queue_full()) {

@@ -49,6 +49,9 @@ struct IndexedEntry {
 };
 static_assert(sizeof(IndexedEntry) == 80 && PlainData<IndexedEntry>);
 
+// The piece of a fragment is first_piece plus its fragment_index.
+enum class PayloadPresence : uint8_t { absent = 0, whole = 1, first_piece = 2 };
+
 // Limits of one ReadPayloadsRequest; the payloads total at most max_payload_size.
 inline constexpr size_t max_payload_location_count = 4096;
 

@@ -95,15 +95,14 @@ StreamTail find_stream_tail(const StreamRecord& record, const SealReplies& repli
     acknowledged_through =
         std::max({acknowledged_through, segment.first_batch() - 1, segment.last_batch()});
   }
-  std::map<uint64_t, std::vector<NodeId>> holders;
+  HoldersByBatch holders;
   for (const auto& [node_id, reply] : replies) {
     acknowledged_through = std::max(acknowledged_through, reply.response.acknowledged_through());
-    for (const uint64_t batch_number : reply.response.batch_numbers()) {
-      holders[batch_number].push_back(node_id);
-    }
+    add_holder(node_id, reply.response, holders);
   }
   StreamTail tail{.acknowledged_through = BatchNumber{acknowledged_through}};
   while (const auto batch = holders.extract(get_value(tail.get_last_batch()) + 1)) {
+    if (!batch.mapped().can_decode()) break;
     tail.holders.push_back(batch.mapped());
   }
   return tail;

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/units.h"
+#include "log/batch_holders.h"
 #include "log/log_protocol.h"
 #include "log/stream_record.h"
 
@@ -37,11 +38,11 @@ bool can_prove_end(const StreamRecord& record, std::span<const SegmentRecord> op
 // The time by which the writer's lease has expired, if replies seal every open segment.
 MonotonicTime get_lease_expiry_time(const StreamRecord& record, const SealReplies& replies);
 
-// The batches that may have fewer than three copies.
+// The batches that may lack full redundancy.
 struct StreamTail {
   BatchNumber acknowledged_through{};
-  // For each batch of the gapless run that follows, the nodes that hold it.
-  std::vector<std::vector<NodeId>> holders;
+  // For each batch of the gapless, decodable run that follows, the nodes that hold it.
+  std::vector<BatchHolders> holders;
 
   BatchNumber get_last_batch() const { return get_next(acknowledged_through, holders.size()); }
 };

@@ -2,8 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include <set>
-
+#include "log/batch_holders.h"
 #include "log/log_node_client.h"
 #include "log/stream_redundancy.h"
 #include "log/stream_sealer.h"
@@ -32,14 +31,14 @@ bool has_lost_segment(const StreamRecord& record, const meta::Membership& member
 
 // Also seals the stream on that node.
 Task<Status> add_stored_batches(meta::NodeContext context, NodeId node_id, StreamId id,
-                                Duration timeout, std::set<uint64_t>& batch_numbers) {
+                                Duration timeout, HoldersByBatch& holders) {
   ReadEntriesRequest request;
   request.set_last_batch(UINT64_MAX);
   while (true) {
     VARVE_CO_ASSIGN_OR_RETURN(
         const auto page, co_await parse_log_response<ReadEntriesResponse>(send_recovery_request(
                              context, node_id, id, read_entries_method, request, timeout)));
-    batch_numbers.insert(page.batch_numbers().begin(), page.batch_numbers().end());
+    add_holder(node_id, page, holders);
     if (page.next_batch() <= request.first_batch()) co_return Status();
     request.set_first_batch(page.next_batch());
   }
@@ -48,18 +47,18 @@ Task<Status> add_stored_batches(meta::NodeContext context, NodeId node_id, Strea
 Task<Result<std::optional<StreamLoss>>> survey_holders(meta::NodeContext context, StreamId id,
                                                        Duration timeout,
                                                        meta::Versioned<StreamRecord> record) {
-  std::set<uint64_t> batch_numbers;
+  HoldersByBatch holders;
   Status unresponsive_duration;
   for (const NodeId node_id : list_distinct_nodes(list_batch_holders(record.value))) {
     if (is_node_removed(context.membership, node_id)) continue;
-    const Status status = co_await add_stored_batches(context, node_id, id, timeout, batch_numbers);
+    const Status status = co_await add_stored_batches(context, node_id, id, timeout, holders);
     if (status.ok()) continue;
     unresponsive_duration.Update(make_error(
         StatusCode::kUnavailable,
         "node {} may hold writes of stream_id={}; start it or remove it: {}", node_id, id, status));
   }
   uint64_t last_batch = record.value.folded_through();
-  while (batch_numbers.contains(last_batch + 1)) ++last_batch;
+  while (holders[last_batch + 1].can_decode()) ++last_batch;
   if (record.value.is_recovered() && last_batch >= record.value.last_batch()) {
     co_return std::nullopt;
   }

@@ -74,6 +74,20 @@ RecoveredEntry decode_indexed_entry(const IndexedEntry& entry) {
                                .compressed_block_count = compressed_block_count}};
 }
 
+// Verifies the stored form of a payload, and decompresses it.
+Result<Buffer> unpack_payload(Buffer payload, const PayloadLocation& location,
+                              ChecksumKey stream_key) {
+  const bool is_keyed = (location.entry_flags & EntryRecord::keyed_checksum_flag) != 0;
+  if (compute_batch_checksum(is_keyed ? stream_key : no_checksum_key, payload) !=
+      location.checksum) {
+    return make_error(StatusCode::kDataLoss,
+                      "the payload at offset={} of batch_number={} fails its checksum",
+                      location.offset, location.batch_number);
+  }
+  if (location.compressed_block_count == 0) return payload;
+  return decompress_payload(payload, location.compressed_block_count);
+}
+
 // The locations that one request reads.
 struct ReadGroup {
   std::vector<size_t> indexes;
@@ -200,11 +214,12 @@ Task<Result<std::vector<Buffer>>> RecoveredStream::read_payloads(
     std::vector<PayloadLocation> locations) {
   const std::vector<ReadGroup> groups = group_locations(locations, options_.max_read_size);
   std::vector<Buffer> payloads(locations.size());
+  std::vector<PayloadPiece> pieces(locations.size());
   const auto read_group = [&](size_t group_index) {
     const ReadGroup& group = groups[group_index];
     const Duration hedge_delay = options_.min_hedge_delay * (2 + 4 * group.size / mebibyte);
     return call_nodes_with_hedging(holders_, 1, hedge_delay, [&](NodeId node_id) {
-      return fetch_payloads(node_id, group.indexes, locations, payloads);
+      return fetch_payloads(node_id, group.indexes, locations, pieces, payloads);
     });
   };
   VARVE_CO_RETURN_IF_ERROR(
@@ -214,6 +229,7 @@ Task<Result<std::vector<Buffer>>> RecoveredStream::read_payloads(
 
 Task<Status> RecoveredStream::fetch_payloads(NodeId node_id, std::span<const size_t> indexes,
                                              std::span<const PayloadLocation> locations,
+                                             std::span<PayloadPiece> pieces,
                                              std::span<Buffer> payloads) {
   const auto is_missing = [&](size_t index) { return payloads[index].empty(); };
   std::vector<size_t> requested_indexes;
@@ -227,21 +243,25 @@ Task<Status> RecoveredStream::fetch_payloads(NodeId node_id, std::span<const siz
                                                        context_, node_id, id_, read_payloads_method,
                                                        request, options_.long_request_timeout));
   ByteReader reader(response);
-  const ByteSpan presence = reader.read_bytes(requested_indexes.size());
-  for (size_t request_index = 0; request_index < presence.size(); ++request_index) {
-    if (presence[request_index] == std::byte{0}) continue;
-    const PayloadLocation& location = locations[requested_indexes[request_index]];
-    const ByteSpan payload = reader.read_bytes(location.size);
-    const bool is_keyed = (location.entry_flags & EntryRecord::keyed_checksum_flag) != 0;
-    const ChecksumKey key = is_keyed ? checksum_key_ : no_checksum_key;
-    if (!reader.is_valid() || compute_batch_checksum(key, payload) != location.checksum) break;
-    Buffer& result = payloads[requested_indexes[request_index]];
-    if (location.compressed_block_count == 0) {
-      result = response.slice(payload.data() - response.data(), payload.size());
-    } else {
-      VARVE_CO_ASSIGN_OR_RETURN(result,
-                                decompress_payload(payload, location.compressed_block_count));
+  const ByteSpan presences = reader.read_bytes(requested_indexes.size());
+  for (size_t request_index = 0; request_index < presences.size(); ++request_index) {
+    const auto presence = PayloadPresence(presences[request_index]);
+    if (presence == PayloadPresence::absent) continue;
+    const size_t index = requested_indexes[request_index];
+    const uint32_t size = locations[index].size;
+    const bool is_piece = presence != PayloadPresence::whole;
+    const ByteSpan bytes = reader.read_bytes(is_piece ? get_stored_piece_size(size) : size);
+    if (!reader.is_valid()) break;
+    Buffer payload = response.slice(bytes.data() - response.data(), bytes.size());
+    if (is_piece) {
+      const uint32_t fragment_index = get_value(presence) - get_value(PayloadPresence::first_piece);
+      const PayloadPiece piece{fragment_index, payload.slice(0, get_piece_size(size))};
+      const PayloadPiece earlier_piece = std::exchange(pieces[index], piece);
+      if (earlier_piece.bytes.empty()) continue;
+      VARVE_CO_ASSIGN_OR_RETURN(payload, decode_payload(earlier_piece, piece, size));
     }
+    VARVE_CO_ASSIGN_OR_RETURN(payloads[index],
+                              unpack_payload(std::move(payload), locations[index], checksum_key_));
   }
   if (std::ranges::any_of(indexes, is_missing)) {
     co_return make_error(StatusCode::kNotFound, "payloads of stream_id={} are missing", id_);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/hash.h"
+#include "log/batch_coding.h"
 #include "log/log_protocol.h"
 #include "log/stream_options.h"
 #include "log/stream_record.h"
@@ -46,9 +47,10 @@ class RecoveredStream {
   // Returns the entries of the disks in request, in order.
   Task<Result<std::vector<IndexedEntry>>> collect_entries(ReadEntriesRequest request);
   // Reads those of locations[index], for each of indexes, whose element of payloads is empty.
+  // pieces keeps what one fragment has of a payload, until another call reads a second.
   Task<Status> fetch_payloads(NodeId node_id, std::span<const size_t> indexes,
                               std::span<const PayloadLocation> locations,
-                              std::span<Buffer> payloads);
+                              std::span<PayloadPiece> pieces, std::span<Buffer> payloads);
   void prefer_holder(NodeId node_id);
 
   meta::NodeContext context_;

@@ -179,28 +179,39 @@ class StreamSealer {
     return targets;
   }
 
-  Task<Status> replicate_batch(BatchNumber batch_number, std::vector<NodeId> holders) {
-    if (holders.size() >= write_quorum) co_return Status();
+  Task<Status> replicate_batch(BatchNumber batch_number, BatchHolders holders) {
+    if (holders.has_full_redundancy()) co_return Status();
     const Duration hedge_delay = 2 * options_.min_hedge_delay;
     CopyBatchRequest request;
+    Buffer fragment;
     VARVE_CO_RETURN_IF_ERROR(co_await call_nodes_with_hedging(
-        holders, 1, hedge_delay,
-        [&](NodeId node_id) { return read_batch(node_id, batch_number, request); }));
+        holders.nodes, 1, hedge_delay,
+        [&](NodeId node_id) { return read_batch(node_id, batch_number, fragment, request); }));
     co_return co_await call_nodes_with_hedging(
-        list_copy_targets(holders), write_quorum - holders.size(), hedge_delay,
-        [&](NodeId node_id) { return copy_batch(node_id, request); });
+        list_copy_targets(holders.copy_nodes), write_quorum - holders.copy_nodes.size(),
+        hedge_delay, [&](NodeId node_id) { return copy_batch(node_id, request); });
   }
 
-  Task<Status> read_batch(NodeId node_id, BatchNumber batch_number, CopyBatchRequest& result) {
+  // The first call that receives a fragment fails, and leaves it in first_fragment for the second.
+  Task<Status> read_batch(NodeId node_id, BatchNumber batch_number, Buffer& first_fragment,
+                          CopyBatchRequest& result) {
     ReadBatchRequest request;
     request.set_batch_number(get_value(batch_number));
-    VARVE_CO_ASSIGN_OR_RETURN(const Buffer batch, co_await send_recovery_request(
-                                                      context_, node_id, id_, read_batch_method,
-                                                      request, options_.long_request_timeout));
+    VARVE_CO_ASSIGN_OR_RETURN(
+        Buffer batch, co_await send_recovery_request(context_, node_id, id_, read_batch_method,
+                                                     request, options_.long_request_timeout));
     VARVE_CO_ASSIGN_OR_RETURN(const BatchHeader header, verify_batch(batch));
     if (header.batch_number != batch_number) {
       co_return make_error(StatusCode::kDataLoss, "received batch_number={} instead of {}",
                            header.batch_number, batch_number);
+    }
+    if (header.is_fragment()) {
+      if (first_fragment.empty()) {
+        first_fragment = batch;
+        co_return make_error(StatusCode::kNotFound, "batch_number={} needs a second fragment",
+                             batch_number);
+      }
+      VARVE_CO_ASSIGN_OR_RETURN(batch, decode_batch(first_fragment, batch));
     }
     result.set_batch(batch.data(), batch.size());
     co_return Status();

@@ -14,11 +14,14 @@ void check_file(ByteSpan file) {
     for (const BatchExtent& extent : frame.batches) {
       const ByteSpan batch = file.subspan(extent.offset, extent.header.get_batch_size());
       VARVE_CHECK(verify_batch(batch).ok(), "the batch at offset={} is invalid", extent.offset);
-      for_each_entry_record(batch, [&](const EntryRecord& record, uint32_t payload_offset) {
-        const ByteSpan payload = batch.subspan(payload_offset, record.get_payload_size());
-        VARVE_CHECK(
-            compute_batch_checksum(get_checksum_key(batch), payload) == record.payload_checksum,
-            "the payload at payload_offset={} is invalid", payload_offset);
+      for_each_entry_record(batch, [&](const EntryRecord& record, PayloadOffsets offsets) {
+        const uint32_t size = record.get_payload_size();
+        const ByteSpan bytes = extent.header.is_fragment()
+                                   ? batch.subspan(offsets.in_fragment, get_stored_piece_size(size))
+                                   : batch.subspan(offsets.in_batch, size);
+        VARVE_CHECK(is_stored_payload_valid(extent.header, get_checksum_key(batch), bytes,
+                                            record.payload_checksum),
+                    "the payload at offset={} is invalid", offsets.in_batch);
       });
     }
   }

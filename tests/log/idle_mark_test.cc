@@ -33,27 +33,37 @@ TEST(IdleMarkTest, NextWriteNeedsEitherEtcdOrAllMembers) {
   }
 }
 
+Status recover_after_two_rollbacks(const StreamOptions& options, size_t entry_count,
+                                   std::initializer_list<size_t> paused_members) {
+  TestStream stream(5, options);
+  VARVE_RETURN_IF_ERROR(wait_for_idle_mark(stream));
+  const std::array snapshots{stream.get_member_host(0).get_disk().take_snapshot(),
+                             stream.get_member_host(1).get_disk().take_snapshot()};
+  stream.block_writer_from_etcd();
+  VARVE_RETURN_IF_ERROR(stream.write_entries(entry_count));
+  stream.kill_writer();
+  for (size_t index = 0; index < snapshots.size(); ++index) {
+    stream.get_member_host(index).kill();
+    stream.get_member_host(index).get_disk().roll_back(snapshots[index]);
+  }
+  stream.get_cluster().restart_log_nodes();
+  for (const size_t index : paused_members) stream.get_member_host(index).pause();
+  stream.recover().IgnoreError();
+  for (const size_t index : paused_members) stream.get_member_host(index).resume();
+  stream.get_cluster().run_for(1s);
+  return stream.recover_and_check();
+}
+
 TEST(IdleMarkTest, WriteAfterTheMarkSurvivesTwoUndetectedRollbacks) {
-  expect_rule_is_necessary(
-      "log.batch_after_idle_mark_needs_all_members", "is below acknowledged_count", [] {
-        TestStream stream;
-        VARVE_RETURN_IF_ERROR(wait_for_idle_mark(stream));
-        const std::array snapshots{stream.get_member_host(0).get_disk().take_snapshot(),
-                                   stream.get_member_host(1).get_disk().take_snapshot()};
-        stream.block_writer_from_etcd();
-        VARVE_RETURN_IF_ERROR(stream.write_entries(3));
-        stream.kill_writer();
-        for (size_t index = 0; index < snapshots.size(); ++index) {
-          stream.get_member_host(index).kill();
-          stream.get_member_host(index).get_disk().roll_back(snapshots[index]);
-        }
-        stream.get_cluster().restart_log_nodes();
-        stream.get_member_host(2).pause();
-        stream.recover().IgnoreError();
-        stream.get_member_host(2).resume();
-        stream.get_cluster().run_for(1s);
-        return stream.recover_and_check();
-      });
+  expect_rule_is_necessary("log.batch_after_idle_mark_needs_all_members",
+                           "is below acknowledged_count",
+                           [] { return recover_after_two_rollbacks({}, 3, {2}); });
+}
+
+TEST(IdleMarkTest, LargeWriteAfterTheMarkSurvivesTwoUndetectedRollbacks) {
+  expect_rule_is_necessary("log.batch_after_idle_mark_is_whole", "is below acknowledged_count", [] {
+    return recover_after_two_rollbacks({.min_coded_batch_size = 0}, 1, {2, 3});
+  });
 }
 
 }  // namespace

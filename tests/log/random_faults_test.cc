@@ -27,8 +27,10 @@ struct StreamModel {
 
 class RandomFaultRun {
  public:
-  explicit RandomFaultRun(uint64_t seed)
-      : cluster_(5 + seed % 3, seed, create_log_options(seed)), random_(cluster_.get_random()) {
+  explicit RandomFaultRun(uint64_t seed, const StreamOptions& options = {})
+      : cluster_(5 + seed % 3, seed, create_log_options(seed)),
+        random_(cluster_.get_random()),
+        options_(options) {
     options_.max_batch_size = random_.draw_one_of({4 * kibibyte, 64 * kibibyte});
     options_.pipeline_depth = random_.draw_between(1, 4);
     options_.max_in_flight_bytes = 64 * kibibyte;
@@ -333,6 +335,14 @@ TEST(LogRandomFaultsTest, KeepsEveryAcknowledgedEntry) {
   const uint64_t seed_count = get_seed_count(60);
   for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
     EXPECT_OK(RandomFaultRun(seed).run()) << "seed=" << seed;
+  }
+}
+
+TEST(LogRandomFaultsTest, KeepsEveryAcknowledgedEntryOfCodedBatches) {
+  const uint64_t first_seed = get_first_seed();
+  const uint64_t seed_count = get_seed_count(60);
+  for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+    EXPECT_OK(RandomFaultRun(seed, {.min_coded_batch_size = 0}).run()) << "seed=" << seed;
   }
 }
 

@@ -52,6 +52,7 @@ void draw_disk_options(simulator::Random& random, disk::DiskServerOptions& disk)
   disk.stream.arena_chunk_size = 64 * kibibyte;
   disk.stream.min_hedge_delay = random.draw_one_of<Duration>({1ms, 10ms});
   disk.stream.idle_mark_delay = random.draw_one_of<Duration>({50ms, 1s});
+  disk.stream.min_coded_batch_size = draw_kibibytes(random, {0, 4, 32});
   disk.stream.max_read_size = draw_kibibytes(random, {8, 1024});
 }
 
