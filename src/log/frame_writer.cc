@@ -28,6 +28,7 @@ Task<Status> FrameWriter::start() {
   VARVE_CO_RETURN_IF_ERROR(co_await switch_file());
   tasks_.spawn(run_commit_loop());
   tasks_.spawn(run_file_preparer());
+  tasks_.spawn(run_file_deleter());
   co_return Status();
 }
 
@@ -176,6 +177,13 @@ Task<> FrameWriter::run_file_preparer() {
       record_error(status);
       co_await is_file_switched_.wait();
     }
+  }
+}
+
+Task<> FrameWriter::run_file_deleter() {
+  while (device_status_.ok()) {
+    record_error(co_await pool_.delete_unused_files());
+    co_await sleep_for(options_.idle_timeout);
   }
 }
 

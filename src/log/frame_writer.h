@@ -51,6 +51,7 @@ class FrameWriter {
   Task<Status> write_frame(LogFrameKind kind, std::span<const ByteSpan> parts, Buffer frame);
   Task<> release_idle_files();
   Task<> run_file_preparer();
+  Task<> run_file_deleter();
   // Any error but a lack of space is permanent.
   void record_error(const Status& status);
 

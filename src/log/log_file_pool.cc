@@ -35,6 +35,7 @@ Task<Result<LogFile*>> LogFilePool::take_free_file(const LogFile* current_file) 
                                                                   : find_free_file();
   if (file == nullptr) co_return status;
   file->is_listed = true;
+  min_surplus_count_ = std::min(min_surplus_count_, count_surplus_files());
   co_return file;
 }
 
@@ -45,10 +46,20 @@ LogFile* LogFilePool::find_unpinned_file(const LogFile* current_file) const {
   return nullptr;
 }
 
-Task<Status> LogFilePool::delete_surplus_files() {
-  while (true) {
+Task<Status> LogFilePool::delete_unused_files() {
+  const Status status = co_await delete_free_files(min_surplus_count_);
+  min_surplus_count_ = count_surplus_files();
+  co_return status;
+}
+
+size_t LogFilePool::count_surplus_files() const {
+  return std::max<size_t>(std::ranges::count(files_, false, &LogFile::is_listed), 1) - 1;
+}
+
+Task<Status> LogFilePool::delete_free_files(size_t max_count) {
+  for (size_t deleted_count = 0;; ++deleted_count) {
     const Semaphore::Permit lock = co_await mutex_.acquire();
-    if (std::ranges::count(files_, false, &LogFile::is_listed) <= 1) co_return Status();
+    if (deleted_count == max_count || count_surplus_files() == 0) co_return Status();
     const LogFile* file = find_free_file();
     const std::string path = get_log_file_path(options_.directory, file->contents.file_index);
     total_bytes_ -= file->size;

@@ -22,7 +22,9 @@ class LogFilePool {
   // Returns a file other than current_file that holds no needed batch, or null.
   LogFile* find_unpinned_file(const LogFile* current_file) const;
   // Deletes all free files but one.
-  Task<Status> delete_surplus_files();
+  Task<Status> delete_surplus_files() { return delete_free_files(SIZE_MAX); }
+  // Deletes as many files as have not been needed since the previous call.
+  Task<Status> delete_unused_files();
 
   // Describes the pinned files.
   std::vector<LogManifestEntry> create_manifest() const;
@@ -39,6 +41,8 @@ class LogFilePool {
   Task<Status> extend_file(LogFile& file, uint64_t size);
 
  private:
+  size_t count_surplus_files() const;
+  Task<Status> delete_free_files(size_t max_count);
   LogFile* find_free_file() const;
   uint32_t find_unused_index() const;
   Task<Status> create_file();
@@ -49,6 +53,7 @@ class LogFilePool {
   const uint64_t max_file_size_;
   std::vector<std::shared_ptr<LogFile>> files_;
   uint64_t total_bytes_ = 0;
+  size_t min_surplus_count_ = 0;  // Since the last call of delete_unused_files.
   bool is_file_awaited_ = false;
   Semaphore mutex_{1};  // Held while a file is created, taken or deleted.
 };

@@ -11,7 +11,7 @@ struct LogNodeOptions {
   // Holds only log files. It is created if it is missing.
   std::string directory;
   // Bounds the total size of the files, apart from batches larger than a file and the copies that
-  // recovery needs. Space is taken on demand and returned when the node is idle.
+  // recovery needs. Space is taken on demand and returned when it is not used.
   uint64_t capacity_bytes = 8 * gibibyte;
   // Bounds the entry headers that are kept in memory.
   uint64_t max_index_bytes = 512 * mebibyte;
@@ -26,7 +26,7 @@ struct LogNodeOptions {
   Duration device_stall_timeout = 1s;
   // The period of publishing the high-water mark and of looking up silent streams in etcd.
   Duration maintenance_interval = 2s;
-  // Unused files are deleted after this long without an append.
+  // Files are deleted once they have not been needed for this long.
   Duration idle_timeout = 30s;
   // Called with the arrival time of each batch, so that other users of the device can yield.
   std::function<void(MonotonicTime)> report_append = [](MonotonicTime /*time*/) {};

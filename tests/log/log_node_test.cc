@@ -124,6 +124,18 @@ TEST_F(LogNodeTest, RecyclesFilesAndShrinksWhenIdle) {
   EXPECT_FALSE(has_loss_after_restart());
 }
 
+TEST_F(LogNodeTest, ReturnsTheSpaceOfAPastBacklogUnderLoad) {
+  ASSERT_OK(stream_.write_entries(70, 16000));
+  const uint64_t peak_bytes = get_node_status().file_bytes;
+  for (int round = 0; round < 100; ++round) {
+    ASSERT_OK(stream_.write_entries(1, 16000));
+    ASSERT_OK(stream_.commit_fold());
+    cluster_.run_for(1s);
+  }
+  EXPECT_LT(get_node_status().file_bytes, peak_bytes / 2);
+  EXPECT_FALSE(has_loss_after_restart());
+}
+
 TEST_F(LogNodeTest, RefusesAppendsWhenFullUntilFold) {
   EXPECT_EQ(stream_.write_entries(1000, 16000).code(), StatusCode::kDeadlineExceeded);
   EXPECT_TRUE(get_node_status().is_full);
