@@ -34,6 +34,12 @@ build/sanitize/bin/varve_simulate 1 --count 20 --without-rule GUARD        # ran
 | Takeover seals every open segment, on all but two members. | `log.seal_every_open_segment` | `log`: `SealsEveryOpenSegment` | [log](log.md) |
 | | `log.seal_quorum` | `log`: `SealsAllButTwoMembers` | [log](log.md) |
 | The batch after an idle mark is acknowledged only on all members, until etcd has cleared the mark. | `log.batch_after_idle_mark_needs_all_members` | `log`: `WriteAfterTheMarkSurvivesTwoUndetectedRollbacks` | [takeover](takeover.md) |
+| The batch after an idle mark is not coded. | `log.batch_after_idle_mark_is_whole` | `log`: `LargeWriteAfterTheMarkSurvivesTwoUndetectedRollbacks` | [coded log](coded-log.md) |
+| A coded batch is acknowledged only with four fragments. | `log.four_fragments` | `log`: `SurvivesTheLossOfAnyTwoMembers` | [coded log](coded-log.md) |
+| After a fallback to copies, no fragment counts as one. | `log.fragment_is_no_copy` | `log`: `FallsBackToThreeCopiesWithoutTwoMembers` | [coded log](coded-log.md) |
+| Recovery ends before a batch that has only one fragment. | `log.one_fragment_is_no_batch` | `log`: `RecoveryDropsABatchWithOneFragment` | [coded log](coded-log.md) |
+| A fragment never replaces a whole copy. | `log.fragment_replaces_no_copy` | `log`: `ADelayedFragmentDoesNotReplaceACopy` | [coded log](coded-log.md) |
+| A piece's checksum depends on its entry and its fragment index. | `log.piece_checksum_names_entry` | `log`: `StalePiecesUnderANewPrefixAreDetected` | [coded log](coded-log.md) |
 | A writer records a longer lease before it uses it. | `log.record_lease_before_use` | `log`: `RecordsALongerLeaseBeforeUsingIt` | [takeover](takeover.md) |
 | Recovery waits one lease period from the latest renewal or restart. | `log.wait_for_lease` | `log`: `WaitsForLease` | [log](log.md) |
 | | `log.restart_counts_as_renewal` | `log`: `CountsRestartAsRenewal` | [log](log.md) |

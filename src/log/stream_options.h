@@ -15,7 +15,7 @@ struct StreamOptions {
   uint64_t max_batch_size = 1 * mebibyte;
   // A batch of this size or more goes to four members as fragments of half its size. For a smaller
   // one, the fourth message costs more than the saved bytes (journal/coded-log.md).
-  uint64_t min_coded_batch_size = 32 * kibibyte;
+  uint64_t min_coded_batch_size = 64 * kibibyte;
   // The longest period of TickSchedule. Nodes are in phase only if it is equal on all of them.
   Duration max_batch_delay = 2800us;
   // A batch that is not full leaves only while fewer batches than this are in flight.
