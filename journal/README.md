@@ -25,6 +25,7 @@ record their time; [docs](../README.md#documentation) describe the present, and 
 - [The disk server](disk-server.md)
 - [Peer health and failed devices](peer-health.md)
 - [Cheap changes of owner](takeover.md)
+- [Coding the log's large batches](coded-log.md)
 - [Garbage collection](garbage-collection.md)
 - [Resumable collection](resumable-collection.md)
 - [When a collection cycle starts](collection-schedule.md)
