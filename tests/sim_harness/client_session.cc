@@ -134,6 +134,7 @@ void ClientSession::complete_request(const Status& status) {
   if (absl::IsInvalidArgument(status) && disk_.observations.admin_changes.empty()) {
     state_.report_failure(status, "a request to disk=" + disk_.get_name());
   }
+  if (absl::IsResourceExhausted(status)) ++state_.no_space_reply_count;
   --pending_count_;
   progress_time_ = state_.get_time();
   status_.Update(status);

@@ -19,6 +19,7 @@ FaultInjector::FaultInjector(NodeCluster& cluster)
       {"slow_down_disk", &FaultInjector::slow_down_disk},
       {"slow_down_network", &FaultInjector::slow_down_network},
       {"fill_disk", &FaultInjector::fill_disk},
+      {"fill_all_disks", &FaultInjector::fill_all_disks},
       {"step_clock", &FaultInjector::step_clock},
       {"stop_etcd", &FaultInjector::stop_etcd},
       {"drain_node", &FaultInjector::drain_node},
@@ -232,6 +233,21 @@ Task<> FaultInjector::fill_disk(simulator::Host& host) {
   host.get_disk().get_options().capacity_bytes = host.get_disk().get_used_bytes();
   co_await wait_for_fault_duration();
   host.get_disk().get_options() = {};
+}
+
+// Only a part of the stores' reserves is left, for long enough that collection runs meanwhile.
+Task<> FaultInjector::fill_all_disks(simulator::Host& /*host*/) {
+  for (size_t index = 0; index < cluster_.get_node_count(); ++index) {
+    simulator::SimulatedDisk& disk = cluster_.get_host(index).get_disk();
+    disk.get_options().capacity_bytes =
+        disk.get_used_bytes() * random_.draw_between(102, 118) / 100;
+  }
+  co_await sleep_for(3s);
+  co_await wait_for_fault_duration();
+  for (size_t index = 0; index < cluster_.get_node_count(); ++index) {
+    cluster_.get_host(index).get_disk().get_options().capacity_bytes =
+        simulator::SimulatedDiskOptions().capacity_bytes;
+  }
 }
 
 Task<> FaultInjector::step_clock(simulator::Host& host) {

@@ -51,6 +51,7 @@ class FaultInjector {
   Task<> reset_connections(simulator::Host& host);
   Task<> slow_down_disk(simulator::Host& host);
   Task<> fill_disk(simulator::Host& host);
+  Task<> fill_all_disks(simulator::Host& host);
   Task<> step_clock(simulator::Host& host);
   Task<> stop_etcd(simulator::Host& host);
   Task<> drain_node(simulator::Host& host);

@@ -31,9 +31,12 @@ Task<> restart_after_failure(NodeCluster& cluster, simulator::Host& host, node::
 
 }  // namespace
 
-NodeCluster::NodeCluster(uint64_t seed)
+NodeCluster::NodeCluster(uint64_t seed, std::optional<store::BlockLayout> layout)
     : simulator::Simulator(seed), options_(draw_node_options(get_random())) {
-  const size_t node_count = get_random().draw_one_of({5, 5, 6, 7});
+  if (layout) options_.control.controller.block_layout = *layout;
+  // The larger clusters have the codes 4+2 and 8+3.
+  const size_t node_count = get_random().draw_bool(0.06) ? get_random().draw_one_of({8, 13})
+                                                         : get_random().draw_one_of({5, 5, 6, 7});
   start_cluster(node_count, get_random().draw_bool(0.2));
 }
 

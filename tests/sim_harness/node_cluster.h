@@ -6,12 +6,12 @@
 
 namespace varve {
 
-// Five to seven hosts that each run a real Node with all roles, and a driver with a gateway and an
+// Five to 13 hosts that each run a real Node with all roles, and a driver with a gateway and an
 // admin client. Sizes, timeouts and thread counts are small and drawn from the seed. A Node that
 // fails is restarted, as by a service manager.
 class NodeCluster : public simulator::Simulator {
  public:
-  explicit NodeCluster(uint64_t seed);
+  explicit NodeCluster(uint64_t seed, std::optional<store::BlockLayout> layout = {});
   // node_count nodes with the default timeouts, at the current cluster version.
   NodeCluster(uint64_t seed, size_t node_count);
   ~NodeCluster();

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/metrics.h"
 #include "runtime/combinators.h"
 #include "sim_harness/admin_workload.h"
 #include "sim_harness/disk_audit.h"
@@ -16,11 +17,30 @@ namespace {
 constexpr Duration liveness_timeout = 90s;
 constexpr size_t max_restored_entry_count = 40;
 
+// The counters belong to the process, so they include earlier runs.
+std::map<std::string, uint64_t> read_stripe_counters() {
+  std::map<std::string, uint64_t> counts;
+  for (const prometheus::MetricFamily& family : get_metrics_registry().Collect()) {
+    std::string_view name = family.name;
+    if (!name.starts_with("varve_store_") || !name.ends_with("_total")) continue;
+    name.remove_prefix(std::strlen("varve_store_"));
+    name.remove_suffix(std::strlen("_total"));
+    if (name.find("stripe") == name.npos && name.find("fragment") == name.npos) continue;
+    for (const prometheus::ClientMetric& metric : family.metric) {
+      const std::string label = metric.label.empty() ? "" : "." + metric.label.front().value;
+      counts[std::string(name) + label] = static_cast<uint64_t>(metric.counter.value);
+    }
+  }
+  return counts;
+}
+
 class Simulation {
  public:
-  explicit Simulation(uint64_t seed) : cluster_(seed), state_(cluster_) {}
+  Simulation(uint64_t seed, std::optional<store::BlockLayout> layout)
+      : cluster_(seed, layout), state_(cluster_) {}
 
   Result<SimulationReport> run() {
+    std::map<std::string, uint64_t> initial_counts = read_stripe_counters();
     std::optional<Status> status;
     Condition is_done;
     TaskGroup main_task;
@@ -31,6 +51,9 @@ class Simulation {
     VARVE_ASSIGN_OR_RETURN(report_.checked, check_observations(state_));
     report_.has_stripes =
         cluster_.get_options().control.controller.block_layout == store::BlockLayout::stripes;
+    report_.stripe_counts = read_stripe_counters();
+    for (auto& [name, count] : report_.stripe_counts) count -= initial_counts[name];
+    report_.no_space_reply_count = state_.no_space_reply_count;
     report_.event_count = cluster_.get_event_count();
     report_.trace_digest = cluster_.get_trace_digest();
     return report_;
@@ -176,6 +199,8 @@ class Simulation {
 
 }  // namespace
 
-Result<SimulationReport> run_simulation(uint64_t seed) { return Simulation(seed).run(); }
+Result<SimulationReport> run_simulation(uint64_t seed, std::optional<store::BlockLayout> layout) {
+  return Simulation(seed, layout).run();
+}
 
 }  // namespace varve

@@ -62,6 +62,7 @@ struct WorkloadState {
   checker::PayloadCodec codec;
   uint64_t next_write_id = 1;
   uint64_t next_disk_number = 1;
+  uint64_t no_space_reply_count = 0;
   Status failure;
   std::deque<TrackedDisk> disks;  // In order of creation.
 };

@@ -195,6 +195,9 @@ Task<Status> StripeCollector::collect_stripe(const PartitionTable& table, Stripe
   }
   batch.result.garbage_bytes += garbage_bytes * group.code.get_width() / group.code.data_count;
   batch.block_count += manifest.size();
+  const char* reason = survivors.empty() ? "dead" : "garbage";
+  if (!survivors.empty() && table.needs_narrowing(group)) reason = "narrowing";
+  ++batch.stripe_counts_by_reason[is_decodable(table, id, inventory) ? reason : "undecodable"];
   // A full cluster has little space for copies, so it frees each stripe before copying the next.
   if (batch.survivors.size() < batch_survivor_count && batch.block_count < max_batch_block_count &&
       !placement_.has_full_nodes()) {
@@ -297,6 +300,11 @@ Task<Status> StripeCollector::finish_batch(Batch batch) {
   result_.garbage_bytes += batch.result.garbage_bytes;
   result_.copied_bytes += batch.result.copied_bytes;
   copied_bytes.Increment(static_cast<double>(batch.result.copied_bytes));
+  for (const auto& [reason, stripe_count] : batch.stripe_counts_by_reason) {
+    get_counter("varve_store_collected_stripes_total", "Stripes that collection dropped.",
+                {{"reason", reason}})
+        .Increment(static_cast<double>(stripe_count));
+  }
   co_return Status();
 }
 

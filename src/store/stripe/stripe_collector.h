@@ -48,6 +48,7 @@ class StripeCollector {
     std::vector<EncodedObject> survivors;
     FragmentClient::KeysByNode dropped_keys;
     size_t block_count = 0;
+    std::map<std::string, size_t> stripe_counts_by_reason;
     StripeCollectionResult result;
   };
 
