@@ -1,13 +1,12 @@
 // Deduplication against stripes, and their compaction. One hash, and STRIPE_COUNT stripes with one
 // fragment on each of two nodes. A stripe that lacks a fragment counts as unreadable, so the model
 // also finds a silent loss of redundancy. A third node holds the locators. Nodes restart, which ends
-// retirements and can undo a drop; one at a time is rolled back, which loses its marks. Only
-// the last two restarts can be rollbacks; journal/stripes-review.md says what a third one does.
+// retirements and can undo a drop; one at a time is rolled back, which loses its marks.
 // Invariant: while a root refers to the hash, some stripe has a locator and all its fragments.
 // Left out: replicated objects, clones and references in the log (gc_epoch.pml), lost fragments and
 // changes of members (stripe_repair.pml), and liveness.
 //
-// check: pass -DMAX_EPOCH=1 -DMAX_RESTART_COUNT=2
+// check: pass -DMAX_EPOCH=1 -DMAX_RESTART_COUNT=4
 // check: pass -DMAX_RESTART_COUNT=1
 // check: pass -DCOMPACTOR_COUNT=2 -DWRITER_COUNT=0
 // check: pass -DCOMPACTOR_COUNT=2 -DWRITER_COUNT=0 -DMAX_EPOCH=1 -DMAX_RESTART_COUNT=3
@@ -22,6 +21,8 @@
 // check: fail -DMAX_EPOCH=1 -DMAX_RESTART_COUNT=2 -DWITHOUT_SECOND_PROBE
 // check: fail -DMAX_EPOCH=1 -DMAX_RESTART_COUNT=2 -DWITHOUT_MARK_MERGE
 // check: fail -DMAX_EPOCH=1 -DMAX_RESTART_COUNT=2 -DRETIRE_ONLY_LISTED
+// check: fail -DMAX_EPOCH=1 -DMAX_RESTART_COUNT=4 -DPUT_SPANS_RESTARTS
+// check: fail -DMAX_EPOCH=1 -DMAX_RESTART_COUNT=4 -DRETIREMENT_SPANS_RESTARTS
 #ifndef STRIPE_COUNT
 #define STRIPE_COUNT 2
 #endif
@@ -55,6 +56,11 @@ inline observe_epoch(n, e) {
 #define select_stripe(variable, stripes) \
   if :: stripes & 1 -> variable = 1 :: stripes & 2 -> variable = 2 :: stripes & 4 -> variable = 4 fi
 
+// A process notices the restarts of a node between any two of that node's responses.
+bool has_restarted[8] = true;
+#define watch_node(n) has_restarted[4 * n + _pid] = false
+#define is_restart_noticed(n) has_restarted[4 * n + _pid]
+
 inline put_record(n) {
   d_step { observe_epoch(n, epoch); stored[n] = stored[n] | target; used[n] = used[n] | target }
 }
@@ -69,20 +75,32 @@ inline probe_fragment(n) {
   }
 }
 
+inline confirm_fragment(n) {
+  atomic {
+    probe_fragment(n);
+#ifndef PUT_SPANS_RESTARTS
+    target = (is_restart_noticed(n) -> 0 : target);
+#endif
+    has_restarted[4 * n + _pid] = true
+  }
+}
+
 // Leaves target zero if it fails. The look-up may miss any locator.
 inline put_block() {
   if
   :: atomic { select_stripe(target, stored[OWNER]) }
 #ifndef WITHOUT_PROBES
-     probe_fragment(0); probe_fragment(1)
+     atomic { probe_fragment(0); watch_node(0) }
+     atomic { probe_fragment(1); watch_node(1) }
 #endif
   :: d_step { next_stripe < STRIPE_COUNT -> target = 1 << next_stripe; next_stripe++ }
-     put_record(0); put_record(1)
+     atomic { put_record(0); watch_node(0) }
+     atomic { put_record(1); watch_node(1) }
   fi;
 #if !defined(WITHOUT_PROBES) && !defined(WITHOUT_SECOND_PROBE)
   if
-  :: put_record(OWNER); probe_fragment(0); probe_fragment(1)
-  :: probe_fragment(1); probe_fragment(0); put_record(OWNER)
+  :: put_record(OWNER); confirm_fragment(0); confirm_fragment(1)
+  :: confirm_fragment(1); confirm_fragment(0); put_record(OWNER)
   fi
 #else
   put_record(OWNER)
@@ -134,6 +152,16 @@ inline retire_fragment(n) {
   }
 }
 
+inline confirm_retirement(n) {
+  atomic {
+    retire_fragment(n);
+#ifndef RETIREMENT_SPANS_RESTARTS
+    source = (is_retired_at(n) && is_restart_noticed(n) -> 0 : source);
+#endif
+    has_restarted[4 * n + _pid] = true
+  }
+}
+
 inline drop_fragment(n) {
   d_step {
     target = (is_listed[n] && is_epoch_current(n) -> source & stored[n] : 0);
@@ -155,9 +183,10 @@ active [COMPACTOR_COUNT] proctype run_compactor() {
   bool is_listed[2];
   atomic { gc_epoch > 0; epoch = gc_epoch; select_stripe(source, (stored[0] | stored[1])) }
   list_fragment(1); list_fragment(0);
-  retire_fragment(1); retire_fragment(0);
+  atomic { retire_fragment(1); watch_node(1) }
+  atomic { retire_fragment(0); watch_node(0) }
 #ifndef WITHOUT_SECOND_RETIREMENT
-  retire_fragment(1); retire_fragment(0);
+  confirm_retirement(1); confirm_retirement(0);
 #endif
   if
   :: source && is_marked[epoch] && is_listed[0] && is_listed[1] ->
@@ -185,10 +214,10 @@ inline change_node(n) {
   :: node_epoch[n] < gc_epoch -> observe_epoch(n, gc_epoch)
   :: restart_count < MAX_RESTART_COUNT ->
      restart_count++; retired[n] = 0; droppable[n] = 0; observe_epoch(n, gc_epoch);
+     has_restarted[4 * n] = true; has_restarted[4 * n + 1] = true; has_restarted[4 * n + 2] = true;
      if :: stored[n] = stored[n] | dropped[n] :: true fi;
      if
-     :: !is_rolled_back[1 - n] && restart_count + 2 > MAX_RESTART_COUNT ->
-        is_rolled_back[n] = true; used[n] = 0
+     :: !is_rolled_back[1 - n] -> is_rolled_back[n] = true; used[n] = 0
      :: true
      fi
   :: is_rolled_back[n] ->

@@ -103,6 +103,12 @@ Task<Status> GcCycle::sweep_nodes() {
                       "await the marks of its peers",
                       id, response.deferred_partition_count()));
     }
+    // The warning also repeats the cycle, which reports the loss once those nodes are removed.
+    if (response.undecodable_block_count() > 0) {
+      summary_.add_warnings(
+          fmt::format("node {} found block_count={} whose stripes need lost nodes", id,
+                      response.undecodable_block_count()));
+    }
     summary_.set_retained_object_count(summary_.retained_object_count() +
                                        response.retained_count());
     summary_.set_deleted_object_count(summary_.deleted_object_count() + response.deleted_count());

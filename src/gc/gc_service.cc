@@ -174,10 +174,11 @@ Task<Result<GcSweepResponse>> GcService::sweep_store(GcJobRequest request) {
   }
   VARVE_CO_ASSIGN_OR_RETURN(const store::PartitionSet deferred_partitions,
                             co_await store_node_.list_unmerged_partitions(epoch));
-  VARVE_CO_ASSIGN_OR_RETURN(const store::SweepResult result,
+  VARVE_CO_ASSIGN_OR_RETURN(store::SweepResult result,
                             co_await local_store_.sweep(epoch, deferred_partitions));
   local_store_.request_cleanup();
   GcSweepResponse response;
+  response.set_undecodable_block_count(co_await store_node_.check_swept_locators(result));
   response.set_retained_count(result.retained_count);
   response.set_deleted_count(result.deleted_count);
   response.set_deleted_bytes(result.deleted_bytes);

@@ -54,6 +54,13 @@ StoreClient& StoreCluster::create_client() {
   return node.create_object<StoreClient>(node.get_context(), cache, options_.client);
 }
 
+SimulatedNode& StoreCluster::add_client_node() {
+  SimulatedNode& node = add_node();
+  node.update_record([](meta::NodeRecord& record) { record.clear_store_address(); });
+  EXPECT_OK(restart_node(node.get_id()));
+  return node;
+}
+
 LocalStore* StoreCluster::find_store(NodeId id) {
   const std::shared_ptr<StoreNode> store_node = store_nodes_[id].lock();
   return store_node ? &store_node->get_local_store() : nullptr;

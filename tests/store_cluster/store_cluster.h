@@ -32,6 +32,8 @@ class StoreCluster : public SimulatedCluster {
   StoreClient& get_client() { return *client_; }
   // Returns another client on the client node, with an empty cache.
   StoreClient& create_client();
+  // Starts another node without the store role.
+  SimulatedNode& add_client_node();
   SimulatedNode& get_store_node(NodeId id) { return get_node(get_value(id) - 1); }
   simulator::Host& get_store_host(NodeId id) { return get_store_node(id).get_host(); }
   // Null unless the node's process has finished starting.
@@ -44,14 +46,16 @@ class StoreCluster : public SimulatedCluster {
     return run(get_client_node().call(std::move(task)));
   }
 
-  // Starts task on the client node, and returns its eventual result.
+  // Starts task on node, by default the client node, and returns its eventual result.
   template <typename T>
-  Future<T> start_call(Task<T> task) {
+  Future<T> start_call(Task<T> task, SimulatedNode* node = nullptr) {
     Future<T> result;
     const auto run_task = [](Task<T> inner_task, Future<T> future) -> Task<> {
       future.set_value(co_await inner_task);
     };
-    get_client_node().get_runtime().spawn(run_task(std::move(task), result));
+    (node != nullptr ? *node : get_client_node())
+        .get_runtime()
+        .spawn(run_task(std::move(task), result));
     return result;
   }
   // Returns new blocks, about half of them compressible.

@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "support/status_matchers.h"
+
 namespace varve::store {
 
 namespace {
@@ -15,12 +17,16 @@ StoreClusterOptions enable_stripes(StoreClusterOptions options) {
 
 }  // namespace
 
-StripeCluster::StripeCluster(StoreClusterOptions options)
-    : StoreCluster(enable_stripes(std::move(options))),
-      placement_(
-          get_client_node().create_object<PlacementView>(get_client_node().get_context().meta)),
-      peers_(get_client_node().create_object<StorePeers>(get_client_node().get_context(),
-                                                         placement_, StoreClientOptions())) {
+StripeCluster::StripeCluster(const StoreClusterOptions& options)
+    : StoreCluster(enable_stripes(options)),
+      collector_options_{.request_timeout = options.client.request_timeout} {
+  set_collector_node(get_client_node());
+}
+
+void StripeCluster::set_collector_node(SimulatedNode& node) {
+  collector_node_ = &node;
+  placement_ = &node.create_object<PlacementView>(node.get_context().meta);
+  peers_ = &node.create_object<StorePeers>(node.get_context(), *placement_, collector_options_);
   run_for(100ms);
 }
 
@@ -51,6 +57,13 @@ FragmentRange StripeCluster::get_locator(const EncodedObject& block) {
 
 std::vector<NodeId> StripeCluster::get_members(const EncodedObject& block) {
   return read_table().groups[get_locator(block).fragment_id.stripe_id.group_index].members;
+}
+
+void StripeCluster::drop_fragment(FragmentId id) {
+  const NodeId node_id = read_table().groups[id.stripe_id.group_index].members[id.index];
+  LocalStore& store = *find_store(node_id);
+  EXPECT_OK(
+      run(get_store_node(node_id).call(store.drop({encode_fragment_key(id)}, store.get_epoch()))));
 }
 
 bool StripeCluster::is_stripe_complete(const PartitionTable& table, StripeId id) {
@@ -107,10 +120,10 @@ Task<Status> StripeCluster::collect_stripes(GcEpoch epoch, std::vector<Hash> liv
     co_return is_live;
   };
   Status status;
-  meta::NodeContext context = get_client_node().get_context();
+  meta::NodeContext context = collector_node_->get_context();
   for (const NodeId id : get_store_ids()) {
     context.node_id = id;
-    StripeCollector collector(context, placement_, peers_, destination,
+    StripeCollector collector(context, *placement_, *peers_, destination,
                               {epoch, find_live_blocks, 0.2});
     status.Update(co_await collector.collect_stripes());
   }
@@ -122,7 +135,8 @@ Future<Status> StripeCluster::start_collection(GcEpoch epoch, const Objects& liv
                                                ObjectStore* destination) {
   Future<Status> result =
       start_call(collect_stripes(epoch, collect_hashes(live_blocks), breakpoint,
-                                 destination != nullptr ? *destination : get_client()));
+                                 destination != nullptr ? *destination : get_client()),
+                 collector_node_);
   if (breakpoint) run(breakpoint->is_reached.wait_for_value());
   return result;
 }

@@ -17,18 +17,23 @@ class StripeCluster : public StoreCluster {
     Future<bool> is_reached{}, may_continue{};
   };
 
-  explicit StripeCluster(StoreClusterOptions options = {});
+  explicit StripeCluster(const StoreClusterOptions& options = {});
 
   // The running nodes that have each record with the prefix of hash.
   std::map<Hash, std::set<NodeId>> find_records(const Hash& hash);
   // The newest locator of block on any running node, and the members of its group.
   FragmentRange get_locator(const EncodedObject& block);
   std::vector<NodeId> get_members(const EncodedObject& block);
+  // Its member does not notice the loss.
+  void drop_fragment(FragmentId id);
   // Fails unless each block has three copies, or three locators and a complete stripe.
   Status check_redundancy(const Objects& blocks);
   Status wait_and_check_redundancy(const Objects& blocks);
 
-  // Runs every leader's part of a cycle on the client node, which survives faults of the leaders.
+  // By default it is the client node.
+  void set_collector_node(SimulatedNode& node);
+  // Runs every leader's part of a cycle on the collector node, which survives faults of the
+  // leaders.
   Future<Status> start_collection(GcEpoch epoch, const Objects& live_blocks,
                                   std::optional<Breakpoint> breakpoint = {},
                                   ObjectStore* destination = nullptr);
@@ -37,16 +42,18 @@ class StripeCluster : public StoreCluster {
   // Makes every running node observe a new epoch.
   GcEpoch begin_epoch();
 
-  PlacementView& get_placement() { return placement_; }
-  StorePeers& get_peers() { return peers_; }
+  PlacementView& get_placement() { return *placement_; }
+  StorePeers& get_peers() { return *peers_; }
 
  private:
   Task<Status> collect_stripes(GcEpoch epoch, std::vector<Hash> live_hashes,
                                std::optional<Breakpoint> breakpoint, ObjectStore& destination);
   bool is_stripe_complete(const PartitionTable& table, StripeId id);
 
-  PlacementView& placement_;
-  StorePeers& peers_;
+  StoreClientOptions collector_options_;
+  SimulatedNode* collector_node_ = nullptr;
+  PlacementView* placement_ = nullptr;
+  StorePeers* peers_ = nullptr;
 };
 
 }  // namespace varve::store

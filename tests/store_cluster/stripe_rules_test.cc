@@ -59,6 +59,86 @@ TEST(StripeRulesTest, DuplicateKeepsItsStripeThroughTheCycle) {
   }
 }
 
+TEST(StripeRulesTest, PutDoesNotRelyOnARetiredStripe) {
+  expect_rule_is_necessary("stripe.retired_fragment_fails_probe", "lacks redundancy", [] {
+    return collect_during_revival(Breakpoint::Position::after_retirement,
+                                  std::mem_fn(&StripeCluster::put));
+  });
+}
+
+TEST(StripeRulesTest, RetainedBlockKeepsThreeLocatorsThroughTheSweep) {
+  expect_rule_is_necessary("stripe.found_locator_is_replicated", "lacks redundancy", [] {
+    StripeCluster cluster;
+    const auto blocks = cluster.create_objects(3);
+    VARVE_RETURN_IF_ERROR(cluster.put(blocks));
+    const GcEpoch epoch = cluster.begin_epoch();
+    VARVE_RETURN_IF_ERROR(cluster.call(cluster.get_client().retain(collect_hashes(blocks), epoch)));
+    cluster.collect_garbage(epoch, {});
+    return cluster.check_redundancy(blocks);
+  });
+}
+
+TEST(StripeRulesTest, HandoffKeepsANewerLocatorBesideAnOlderOne) {
+  expect_rule_is_necessary("stripe.locators_form_a_set", "lacks redundancy", [] {
+    StripeCluster cluster;
+    const auto blocks = cluster.create_objects(1);
+    VARVE_RETURN_IF_ERROR(cluster.put(blocks));
+    const StripeId old_id = cluster.get_locator(blocks[0]).fragment_id.stripe_id;
+    for (FragmentIndex index = 0; index < 5; ++index) cluster.drop_fragment({old_id, index});
+    const NodeId owner_id = cluster.get_owners(blocks[0])[2];
+    cluster.get_store_host(owner_id).kill();
+    VARVE_RETURN_IF_ERROR(cluster.put(blocks));
+    VARVE_RETURN_IF_ERROR(cluster.restart_node(owner_id));
+    return cluster.wait_and_check_redundancy(blocks);
+  });
+}
+
+TEST(StripeRulesTest, CollectionCopiesSurvivorsWhoseOwnersLackTheirLocators) {
+  expect_rule_is_necessary("stripe.survivors_come_from_manifest", "lacks redundancy", [] {
+    StripeCluster cluster;
+    const auto blocks = cluster.create_objects(10);
+    VARVE_RETURN_IF_ERROR(cluster.put(blocks));
+    const GcEpoch epoch = cluster.begin_epoch();
+    cluster.collect_garbage(epoch, {});
+    VARVE_RETURN_IF_ERROR(
+        cluster.run(cluster.start_collection(epoch, {blocks[0]}).wait_for_value()));
+    return cluster.wait_and_check_redundancy({blocks[0]});
+  });
+}
+
+// Only the first block, which is in fragment 0, is live.
+Status collect_without_fragments(std::initializer_list<FragmentIndex> indexes) {
+  StripeCluster cluster;
+  const auto blocks = cluster.create_objects(9);
+  VARVE_RETURN_IF_ERROR(cluster.put(blocks));
+  const StripeId id = cluster.get_locator(blocks[0]).fragment_id.stripe_id;
+  for (const FragmentIndex index : indexes) cluster.drop_fragment({id, index});
+  cluster.run_cycle({blocks[0]}).IgnoreError();
+  return cluster.wait_and_check_redundancy({blocks[0]});
+}
+
+TEST(StripeRulesTest, ManifestSurvivesTheLossOfTwoDataFragments) {
+  expect_rule_is_necessary("stripe.missing_manifest_is_decoded", "lacks redundancy",
+                           [] { return collect_without_fragments({0, 1}); });
+}
+
+TEST(StripeRulesTest, LostBlocksDoNotPreventCopyingTheRestOfTheirStripe) {
+  expect_rule_is_necessary("stripe.lost_blocks_are_not_copied", "lacks redundancy",
+                           [] { return collect_without_fragments({1, 2, 3}); });
+}
+
+TEST(StripeRulesTest, PutDoesNotRelyOnAnUndecodableStripe) {
+  expect_rule_is_necessary("stripe.put_probes_every_fragment", "lacks redundancy", [] {
+    StripeCluster cluster;
+    const auto blocks = cluster.create_objects(9);
+    VARVE_RETURN_IF_ERROR(cluster.put(blocks));
+    const StripeId id = cluster.get_locator(blocks[0]).fragment_id.stripe_id;
+    for (const FragmentIndex index : {1, 2, 3}) cluster.drop_fragment({id, index});
+    VARVE_RETURN_IF_ERROR(cluster.put(blocks));
+    return cluster.wait_and_check_redundancy(blocks);
+  });
+}
+
 TEST(StripeRulesTest, MarksOfAnEarlierCycleDropNothing) {
   expect_rule_is_necessary("stripe.marks_are_of_current_epoch", "lacks redundancy", [] {
     return collect_during_revival(Breakpoint::Position::before_retirement,
@@ -189,7 +269,7 @@ TEST(StripeRulesTest, StripeIsKeptIfItsSurvivorsCannotBePut) {
 }
 
 TEST(StripeRulesTest, FragmentsAreKeptAndReadsWaitForThreeLostMembers) {
-  expect_rule_is_necessary("stripe.absence_needs_every_node", "lacks redundancy", [] {
+  const auto scenario = [] {
     StripeCluster cluster({.store_node_count = 7});
     const auto blocks = cluster.create_objects(1);
     VARVE_RETURN_IF_ERROR(cluster.put(blocks));
@@ -207,7 +287,11 @@ TEST(StripeRulesTest, FragmentsAreKeptAndReadsWaitForThreeLostMembers) {
     VARVE_RETURN_IF_ERROR(cluster.check_redundancy(blocks));
     EXPECT_EQ(read_status.code(), StatusCode::kUnavailable);
     return cluster.read_and_compare(blocks);
-  });
+  };
+  for (const char* rule :
+       {"stripe.absence_needs_every_node", "stripe.unrecoverable_stripe_is_kept"}) {
+    expect_rule_is_necessary(rule, "lacks redundancy", scenario);
+  }
 }
 
 TEST(StripeRulesTest, RolledBackMemberDecodesItsFragments) {
@@ -360,6 +444,32 @@ TEST(StripeRulesTest, FormerHolderKeepsFragmentWhileTheStripeIsIncomplete) {
       VARVE_RETURN_IF_ERROR(cluster.wipe_and_restart_node(id));
     return cluster.read_and_compare(blocks);
   });
+}
+
+// The successors would report a complete group, whose stripe only the former members have.
+TEST(StripeRulesTest, SuccessorsAwaitFormerMembersThatAreDown) {
+  expect_rule_is_necessary(
+      "stripe.partial_listing_needs_synchronized_members", "counts as complete", [] {
+        StripeCluster cluster;
+        const auto blocks = cluster.create_objects(1);
+        VARVE_RETURN_IF_ERROR(cluster.put(blocks));
+        const GroupIndex group_index =
+            cluster.get_locator(blocks[0]).fragment_id.stripe_id.group_index;
+        for (const NodeId id : cluster.get_store_ids()) {
+          cluster.get_store_host(id).kill();
+          cluster.get_store_node(id).update_record(
+              [](meta::NodeRecord& record) { record.set_is_draining(true); });
+          VARVE_RETURN_IF_ERROR(cluster.restart_node(cluster.add_node().get_id()));
+        }
+        cluster.run_for(10s);
+        const NodeId successor_id = cluster.read_table().groups[group_index].members[0];
+        const StripeReport report = cluster.read_status().nodes.at(successor_id).report.stripes();
+        if (std::ranges::count(report.incomplete_groups(), group_index) == 0) {
+          return absl::DataLossError("the group counts as complete");
+        }
+        VARVE_RETURN_IF_ERROR(cluster.run(cluster.start_stopped_nodes()));
+        return cluster.wait_and_check_redundancy(blocks);
+      });
 }
 
 TEST(StripeRulesTest, InventoryHasFragmentThatMovesDuringTheListing) {

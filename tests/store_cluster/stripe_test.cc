@@ -32,12 +32,6 @@ uint64_t count_lookups(StripeCluster& cluster) {
   return count;
 }
 
-void drop_fragment(StripeCluster& cluster, FragmentId id) {
-  const NodeId node_id = cluster.read_table().groups[id.stripe_id.group_index].members[id.index];
-  EXPECT_OK(cluster.run(cluster.get_store_node(node_id).call(
-      cluster.find_store(node_id)->drop({encode_fragment_key(id)}, {}))));
-}
-
 void start_draining(StripeCluster& cluster, NodeId id) {
   cluster.get_store_node(id).update_record(
       [](meta::NodeRecord& record) { record.set_is_draining(true); });
@@ -56,6 +50,29 @@ TEST(StripeTest, AnyTwoOfFiveNodesCanBeDestroyedInTurn) {
       ASSERT_OK(cluster.wait_and_check_redundancy(blocks));
     }
   }
+}
+
+// Every pair is tried for reading, and eight disjoint ones are destroyed in turn.
+TEST(StripeTest, AnyTwoOfSixteenNodesCanBeDestroyed) {
+  StripeCluster cluster({.store_node_count = 16});
+  const auto blocks = put_stripes(cluster, 4, 8);
+  const std::vector<NodeId> ids = cluster.get_store_ids();
+  for (size_t first = 0; first < ids.size(); ++first) {
+    for (size_t second = first + 1; second < ids.size(); ++second) {
+      for (const size_t index : {first, second})
+        cluster.get_network().isolate(cluster.get_store_host(ids[index]));
+      ASSERT_OK(cluster.read_and_compare(blocks));
+      cluster.get_network().unblock_all();
+      cluster.run_for(200ms);
+    }
+  }
+  for (size_t first = 0; first < ids.size(); first += 2) {
+    for (const size_t index : {first, first + 1}) cluster.get_store_host(ids[index]).kill();
+    for (const size_t index : {first, first + 1})
+      ASSERT_OK(cluster.wipe_and_restart_node(ids[index]));
+    ASSERT_OK(cluster.wait_until_repaired());
+  }
+  EXPECT_OK(cluster.wait_and_check_redundancy(blocks));
 }
 
 TEST(StripeTest, RepairEstimatesTheBytesAndTimeLeft) {
@@ -155,9 +172,9 @@ TEST(StripeTest, ScrubDropsOnlyTheLocatorsOfLostBlocks) {
   const StripeId stripe_id = cluster.get_locator(blocks[0]).fragment_id.stripe_id;
   for (const FragmentIndex index : {2, 3, 4}) {
     EXPECT_EQ(cluster.find_records(blocks.back().hash).size(), 1);
-    drop_fragment(cluster, {stripe_id, index});
+    cluster.drop_fragment({stripe_id, index});
     for (FragmentIndex repaired = 2; repaired < index; ++repaired)
-      drop_fragment(cluster, {stripe_id, repaired});
+      cluster.drop_fragment({stripe_id, repaired});
     ASSERT_OK(cluster.call(scrub_store(cluster.get_client_node().get_context())));
   }
   EXPECT_TRUE(cluster.find_records(blocks.back().hash).empty());
@@ -262,15 +279,6 @@ TEST(StripeTest, CollectionEstimatesStripesInBatchesAndContinuesAtACursor) {
   }
 }
 
-TEST(StripeTest, CollectionCopiesSurvivorsWhoseOwnersLackTheirLocators) {
-  StripeCluster cluster;
-  const auto blocks = put_stripes(cluster, 1, 10);
-  const GcEpoch epoch = cluster.begin_epoch();
-  cluster.collect_garbage(epoch, {});
-  ASSERT_OK(cluster.run(cluster.start_collection(epoch, {blocks[0]}).wait_for_value()));
-  EXPECT_OK(cluster.wait_and_check_redundancy({blocks[0]}));
-}
-
 TEST(StripeTest, CollectionRemovesDuplicatesAndAbandonedStripes) {
   StripeCluster cluster;
   const auto blocks = put_stripes(cluster, 1, 200);
@@ -297,20 +305,57 @@ TEST(StripeTest, CollectionRemovesDuplicatesAndAbandonedStripes) {
   EXPECT_LT(measure_expansion(cluster, blocks), 2.2);
 }
 
-TEST(StripeTest, AbandonedFragmentIsCollectedOnceALostNodeIsRemoved) {
+TEST(StripeTest, AbandonedAndPartlyDroppedStripesAreCollectedWhileANodeIsLost) {
   StripeCluster cluster({.store_node_count = 6});
+  const StripeId dropped_id =
+      cluster.get_locator(put_stripes(cluster, 1, 3)[0]).fragment_id.stripe_id;
   cluster.get_store_host(NodeId{2}).kill();
   cluster.set_node_state(NodeId{2}, meta::NODE_STATE_LOST);
   cluster.run_for(5s);
+  for (const FragmentIndex index : {0, 1, 2}) cluster.drop_fragment({dropped_id, index});
   const auto fragments = encode_stripe({1, 1, 0}, {3, 2}, cluster.create_objects(3)).fragments;
-  const NodeId id = cluster.read_table().groups[0].members[0];
-  ASSERT_OK(cluster.run(cluster.get_store_node(id).call(
-      cluster.find_store(id)->put({fragments[0]}, ObjectClass::block, {}))));
+  const std::vector<NodeId> members = cluster.read_table().groups[0].members;
+  ASSERT_OK(cluster.run(
+      cluster.get_store_node(members[0])
+          .call(cluster.find_store(members[0])->put({fragments[0]}, ObjectClass::block, {}))));
+  // A restarted member learns from the others that it has lost nothing.
+  for (const NodeId id : members) {
+    ASSERT_OK(cluster.restart_node(id));
+    cluster.run_for(2s);
+  }
   ASSERT_OK(cluster.run_cycle({}));
-  EXPECT_EQ(cluster.count_all_copies(), 1);
-  cluster.remove_node(NodeId{2});
-  cluster.run_for(1s);
-  ASSERT_OK(cluster.run_cycle({}));
+  EXPECT_EQ(cluster.count_all_copies(), 0);
+}
+
+TEST(StripeTest, StripeIsCompactedWhileANodeOutsideItsGroupIsDown) {
+  StripeCluster cluster({.store_node_count = 7});
+  const StoreCluster::Objects survivors{put_stripes(cluster, 1, 10).front()};
+  const FragmentId old_id = cluster.get_locator(survivors[0]).fragment_id;
+  std::vector<NodeId> spare_ids = cluster.get_store_ids();
+  for (const NodeId id : cluster.get_members(survivors[0])) std::erase(spare_ids, id);
+  cluster.get_store_host(spare_ids[0]).kill();
+  // The groups of that node are skipped.
+  EXPECT_EQ(cluster.run_cycle(survivors).code(), StatusCode::kUnavailable);
+  EXPECT_TRUE(cluster.find_records(encode_fragment_key(old_id)).empty());
+  ASSERT_OK(cluster.restart_node(spare_ids[0]));
+  EXPECT_OK(cluster.wait_and_check_redundancy(survivors));
+}
+
+TEST(StripeTest, CollectionRetriesStripesWhileMembersFailInTurn) {
+  StripeCluster cluster;
+  put_stripes(cluster, 30, 3);
+  const GcEpoch epoch = cluster.begin_epoch();
+  const StripeCluster::Breakpoint breakpoint{
+      StripeCluster::Breakpoint::Position::before_retirement};
+  const Future<Status> collection = cluster.start_collection(epoch, {}, breakpoint);
+  breakpoint.may_continue.set_value(true);
+  for (const NodeId id : {NodeId{2}, NodeId{3}}) {
+    cluster.get_store_host(id).kill();
+    cluster.run_for(4s);
+    ASSERT_OK(cluster.restart_node(id));
+  }
+  ASSERT_OK(cluster.run(collection.wait_for_value()));
+  cluster.collect_garbage(epoch, {});
   EXPECT_EQ(cluster.count_all_copies(), 0);
 }
 
@@ -370,7 +415,7 @@ TEST(StripeTest, LossOfThreeMembersLosesOnlyTheirOwnBlocks) {
   StripeCluster cluster({.store_node_count = 7});
   const auto blocks = put_stripes(cluster, 1, 9);
   const StripeId stripe_id = cluster.get_locator(blocks[0]).fragment_id.stripe_id;
-  for (const FragmentIndex index : {1, 2, 3}) drop_fragment(cluster, {stripe_id, index});
+  for (const FragmentIndex index : {1, 2, 3}) cluster.drop_fragment({stripe_id, index});
   EXPECT_EQ(cluster.read_and_compare({blocks.back()}).code(), StatusCode::kNotFound);
   ASSERT_OK(cluster.run_cycle(blocks));
   EXPECT_OK(cluster.wait_and_check_redundancy({blocks.front()}));
@@ -406,7 +451,7 @@ TEST(StripeTest, ScrubReplacesWrongFragmentsWithValidChecksums) {
       return cluster.run(node.call(store.get(keys)))->front().value_or(EncodedObject()).bytes;
     };
     const Buffer original = read_fragment();
-    drop_fragment(cluster, id);
+    cluster.drop_fragment(id);
     const EncodedObject wrong =
         create_fragment_record(id, Buffer::allocate_zeroed(original.size()));
     ASSERT_OK(cluster.run(node.call(store.put({wrong}, ObjectClass::block, {}))));

@@ -123,6 +123,12 @@ struct LossReport {
   uint64_t loss_count = 0;
 };
 
+// Samples of the locators that a walk has marked.
+struct SweptLocators {
+  std::vector<Hash> sole_keys;       // The node has no other record of their blocks.
+  std::vector<Hash> duplicate_keys;  // It has the object or another locator too.
+};
+
 struct SweepResult {
   uint64_t retained_count = 0;
   uint64_t deleted_count = 0;
@@ -130,6 +136,7 @@ struct SweepResult {
   PartitionSet swept_partitions;
   // Those of swept_partitions in which every mark seems to have its object.
   PartitionSet intact_partitions;
+  SweptLocators locators{};  // Of the last call only.
 };
 
 // economical tolerates max_garbage_ratio while the free space allows it.

@@ -56,6 +56,7 @@ Task<Result<SweepResult>> Sweeper::sweep(GcEpoch epoch, PartitionSet deferred_pa
     VARVE_CO_RETURN_IF_ERROR(co_await save_progress());
   }
   VARVE_CO_RETURN_IF_ERROR(co_await save_progress());
+  result.locators = {sole_locators_.take_keys(), duplicate_locators_.take_keys()};
   co_return result;
 }
 
@@ -116,7 +117,7 @@ Task<Status> Sweeper::sweep_keys(const Subscription& subscription, KeyRange rang
 std::vector<Location> Sweeper::select_garbage(const Subscription& subscription,
                                               std::span<const IndexEntry> entries,
                                               PartitionIndex first_partition,
-                                              MarkFilters& found_marks) const {
+                                              MarkFilters& found_marks) {
   std::vector<Location> garbage;
   const auto get_mark = [&](size_t index) {
     return get_value(compute_mark(entries[index].hash, subscription.epoch));
@@ -133,12 +134,21 @@ std::vector<Location> Sweeper::select_garbage(const Subscription& subscription,
       }
       if (const uint64_t mark = get_mark(index); filter.may_contain(mark)) {
         found.insert(mark);
+        if (entries[index].location.stored_size == 0) sample_locator(entries, index, Mark{mark});
       } else if (!put_marks_.is_marked(entries[index].location)) {
         garbage.push_back(entries[index].location);
       }
     }
   }
   return garbage;
+}
+
+void Sweeper::sample_locator(std::span<const IndexEntry> entries, size_t index, Mark mark) {
+  const Hash& key = entries[index].hash;
+  const bool is_duplicate =
+      (index > 0 && have_same_prefix(key, entries[index - 1].hash)) ||
+      (index + 1 < entries.size() && have_same_prefix(key, entries[index + 1].hash));
+  (is_duplicate ? duplicate_locators_ : sole_locators_).add_key(key, mark);
 }
 
 // A crash during compaction leaves two copies.

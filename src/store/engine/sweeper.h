@@ -1,5 +1,6 @@
 #pragma once
 
+#include "store/engine/key_sample.h"
 #include "store/engine/put_marks.h"
 #include "store/engine/saved_marks.h"
 
@@ -23,8 +24,8 @@ class Sweeper {
   // found_marks, which starts at first_partition.
   std::vector<Location> select_garbage(const Subscription& subscription,
                                        std::span<const IndexEntry> entries,
-                                       PartitionIndex first_partition,
-                                       MarkFilters& found_marks) const;
+                                       PartitionIndex first_partition, MarkFilters& found_marks);
+  void sample_locator(std::span<const IndexEntry> entries, size_t index, Mark mark);
   // Deletes all but the newest copy of each object.
   void supersede_older_copies(std::vector<IndexEntry>& entries);
 
@@ -32,6 +33,7 @@ class Sweeper {
   IndexReader& index_;
   const PutMarks& put_marks_;
   SavedMarks& saved_marks_;
+  KeySample sole_locators_{16 * 1024}, duplicate_locators_{256 * 1024};
 };
 
 }  // namespace varve::store

@@ -17,6 +17,8 @@ class StoreScrubber {
 
   // Registers the handler and schedules the periodic scrub.
   void start(rpc::RpcServer& server);
+  // StoreNode::check_swept_locators documents it.
+  Task<uint64_t> check_swept_locators(SweepResult& sweep);
 
  private:
   struct RequestedScrub {

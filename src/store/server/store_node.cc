@@ -101,6 +101,10 @@ std::vector<PartitionIndex> StoreNode::get_held_partitions() const {
   return components_->publisher.get_held_partitions();
 }
 
+Task<uint64_t> StoreNode::check_swept_locators(SweepResult& sweep) {
+  return components_->scrubber.check_swept_locators(sweep);
+}
+
 Task<Result<PartitionSet>> StoreNode::list_unmerged_partitions(GcEpoch epoch) {
   PartitionSet partitions;
   if (epoch > components_->start_epoch || !is_rule_enforced("store.sweep_follows_comparison")) {

@@ -99,7 +99,13 @@ Task<Result<BufferChain>> StoreService::probe_objects(Request& request) {
   auto lookup = header.get_priority() == Priority::repair && header.gc_epoch == GcEpoch{}
                     ? store_.contains(std::move(hashes))
                     : store_.probe(std::move(hashes), header.gc_epoch, header.timestamp);
-  VARVE_CO_ASSIGN_OR_RETURN(const std::vector<bool> is_present, co_await lookup);
+  VARVE_CO_ASSIGN_OR_RETURN(std::vector<bool> is_present, co_await lookup);
+  // Without this rule, an older locator of a block passes for a newer one, which is then dropped.
+  if (!is_rule_enforced("stripe.locators_form_a_set")) {
+    VARVE_CO_ASSIGN_OR_RETURN(hashes, parse_hash_list(request.payload, max_list_length));
+    VARVE_CO_ASSIGN_OR_RETURN(const auto matches, co_await store_.find_by_prefix(hashes));
+    for (const PrefixMatch& match : matches) is_present[match.hash_index] = true;
+  }
   VARVE_CO_RETURN_IF_ERROR(co_await make_rollback_detectable(request.header));
   co_return BufferChain{encode_presence_list(is_present)};
 }

@@ -20,6 +20,7 @@ BlockPutter::BlockPutter(meta::NodeContext context, PlacementView& placement, St
                          Replicator replicate)
     : runtime_(context.runtime),
       placement_(placement),
+      peers_(peers),
       cache_(cache),
       options_(options),
       replicate_(std::move(replicate)),
@@ -49,6 +50,7 @@ Task<Result<bool>> BlockPutter::try_put_blocks(const Request& request,
   const std::vector<Hash> hashes = collect_hashes(blocks);
   auto copies = co_await fragments_.find_copies(
       request, respects_claims ? find_or_claim_copies_method : find_copies_method, hashes);
+  const RestartDetector restarts(peers_, *placement_.get_table());
   Locators locators = co_await select_locators(request, hashes, copies);
 
   std::vector<size_t> new_indexes;
@@ -73,7 +75,8 @@ Task<Result<bool>> BlockPutter::try_put_blocks(const Request& request,
     is_replicated[index] = !locators[index] && !copies[index].is_claimed;
     if (is_replicated[index]) objects.push_back(std::move(blocks[index]));
   }
-  VARVE_CO_RETURN_IF_ERROR(co_await commit_locators(request, hashes, locators, std::move(objects)));
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await commit_locators(request, hashes, locators, std::move(objects), restarts));
 
   std::vector<EncodedObject> remaining_blocks;
   bool is_unconfirmed = false;
@@ -89,8 +92,11 @@ Task<Result<bool>> BlockPutter::try_put_blocks(const Request& request,
 Task<Result<std::vector<Hash>>> BlockPutter::retain_blocks(Request request,
                                                            std::vector<Hash> hashes) {
   auto copies = co_await fragments_.find_copies(request, find_copies_method, hashes);
+  const RestartDetector restarts(peers_, *placement_.get_table());
   Locators locators = co_await select_locators(request, hashes, copies);
-  VARVE_CO_RETURN_IF_ERROR(co_await commit_locators(request, hashes, locators, {}));
+  if (is_rule_enforced("stripe.found_locator_is_replicated")) {
+    VARVE_CO_RETURN_IF_ERROR(co_await commit_locators(request, hashes, locators, {}, restarts));
+  }
   std::vector<Hash> unconfirmed_hashes;
   for (size_t index = 0; index < hashes.size(); ++index) {
     if (!locators[index]) unconfirmed_hashes.push_back(hashes[index]);
@@ -129,7 +135,8 @@ Task<BlockPutter::Locators> BlockPutter::select_locators(const Request& request,
 // and whose repair found too few of the others. For an old one it is the second, and reveals a
 // retirement that has overtaken the first.
 Task<Status> BlockPutter::commit_locators(const Request& request, std::span<const Hash> hashes,
-                                          Locators& locators, std::vector<EncodedObject> objects) {
+                                          Locators& locators, std::vector<EncodedObject> objects,
+                                          const RestartDetector& restarts) {
   std::set<StripeId> ids;
   objects.reserve(hashes.size());
   for (size_t index = 0; index < hashes.size(); ++index) {
@@ -150,6 +157,12 @@ Task<Status> BlockPutter::commit_locators(const Request& request, std::span<cons
   }
   VARVE_CO_RETURN_IF_ERROR(co_await replicate_(request, std::move(objects)));
   while (!confirmed_ids) co_await is_probed.wait();
+  // All members must have had the mark at one moment. Otherwise each can lose it in a rollback,
+  // and compare its marks, before the next one has it.
+  std::erase_if(*confirmed_ids, [&](const StripeId& id) {
+    return restarts.has_any_restarted(placement_.get_table()->groups[id.group_index].members) &&
+           is_rule_enforced("stripe.put_spans_no_restart");
+  });
   for (std::optional<FragmentRange>& locator : locators) {
     if (locator && !confirmed_ids->contains(locator->fragment_id.stripe_id)) locator.reset();
   }

@@ -2,6 +2,7 @@
 
 #include "store/stripe/fragment_client.h"
 #include "store/stripe/locator_cache.h"
+#include "store/stripe/restart_detector.h"
 #include "store/stripe/stripe_writer.h"
 
 namespace varve::store {
@@ -34,12 +35,15 @@ class BlockPutter {
                                     bool respects_claims);
   Task<Locators> select_locators(const Request& request, std::span<const Hash> hashes,
                                  std::span<KnownCopies> copies);
-  // Replicates objects and the locators, and clears those whose stripe is not confirmed.
+  // Replicates objects and the locators, and clears those whose stripe is not confirmed. restarts
+  // precedes the put or the first probe of each fragment.
   Task<Status> commit_locators(const Request& request, std::span<const Hash> hashes,
-                               Locators& locators, std::vector<EncodedObject> objects);
+                               Locators& locators, std::vector<EncodedObject> objects,
+                               const RestartDetector& restarts);
 
   Runtime& runtime_;
   PlacementView& placement_;
+  StorePeers& peers_;
   LocatorCache& cache_;
   const StoreClientOptions& options_;
   Replicator replicate_;

@@ -14,6 +14,18 @@ constexpr uint64_t window_bytes_per_key = 512;
 // Per request. Each locator can cost the node the read of a manifest.
 constexpr size_t max_checked_locator_count = 1024;
 
+void find_partial_stripes(const StripeGroup& group, InventoryPage& page) {
+  for (FragmentIndex index = 0; index < group.members.size(); ++index) {
+    const FragmentCopy copy{index, group.members[index]};
+    if (!page.synchronized_ids.contains(copy.node_id)) continue;
+    for (auto& [id, stripe] : page.stripes) {
+      const bool is_lost = stripe.unrecoverable_copies.contains(copy) &&
+                           is_rule_enforced("stripe.unrecoverable_stripe_is_kept");
+      stripe.is_partial |= !stripe.copies.contains(copy) && !is_lost;
+    }
+  }
+}
+
 }  // namespace
 
 size_t StripeInventory::count_fragments() const {
@@ -179,16 +191,23 @@ Task<InventoryPage> FragmentClient::list_stripes(Request request, const Partitio
   page.status = co_await attempt_each_concurrently(ids.size(), ids.size(), ask_node);
   // One round can miss a fragment that moves: the member answers before it has the fragment, and
   // the former holder after dropping it. The member then keeps it until the table changes.
+  const StripeGroup& group = table.groups[range.first_key / get_fragment_sort_key(1, 0)];
   if (is_rule_enforced("stripe.inventory_needs_two_rounds")) {
-    ids = table.groups[range.first_key / get_fragment_sort_key(1, 0)].members;
+    ids = group.members;
     page.status.Update(co_await attempt_each_concurrently(ids.size(), ids.size(), ask_node));
   }
+  const bool has_synchronized_quorum =
+      page.synchronized_ids.size() >= std::max<size_t>(group.code.data_count, copy_count) ||
+      !is_rule_enforced("stripe.partial_listing_needs_synchronized_members");
+  const auto has_failed = [&](NodeId id) { return failed_ids.contains(id); };
+  if (has_synchronized_quorum && std::ranges::none_of(group.members, has_failed)) page.status = {};
+  find_partial_stripes(group, page);
   if (table.version < placement_.get_newest_version()) {
     page.status.Update(
         make_error(StatusCode::kUnavailable, "table_version={} is stale", table.version));
   }
   page.proves_absence =
-      page.status.ok() &&
+      page.status.ok() && failed_ids.empty() &&
       (list_possible_holders(table, context_.membership).size() == table.members.size() ||
        !is_rule_enforced("stripe.absence_needs_every_node"));
   if (listed_range.last_key < range.last_key) {
@@ -208,8 +227,7 @@ Task<Result<StripeInventory>> FragmentClient::locate_fragment(Request request,
   const uint64_t key = get_fragment_sort_key(id.stripe_id.group_index, id.stripe_id.unix_time);
   InventoryPage page = co_await list_stripes(request, table, InventoryRange{key, key});
   StripeInventory& inventory = page.stripes[id.stripe_id];
-  if (!page.proves_absence || inventory.has_fragment(id.index) ||
-      inventory.count_fragments() >= group->code.data_count) {
+  if (!page.proves_absence || inventory.can_yield_fragment(id.index, group->code)) {
     co_return std::move(inventory);
   }
   co_return make_error(StatusCode::kNotFound, "no store node has fragment_key={}",
@@ -243,9 +261,11 @@ Task<Status> FragmentClient::add_inventory(Request request, InventoryRange& rang
   for (const ListedFragment& entry : entries) {
     const FragmentId id = decode_fragment_key(entry.fragment_key);
     StripeInventory& stripe = page.stripes[id.stripe_id];
-    stripe.copies.insert({id.index, request.node_id});
-    stripe.is_used |= entry.is_used != 0 && header.gc_epoch == page.gc_epoch;
+    (entry.state == ListedState::unrecoverable ? stripe.unrecoverable_copies : stripe.copies)
+        .insert({id.index, request.node_id});
+    stripe.is_used |= entry.state == ListedState::used && header.gc_epoch == page.gc_epoch;
   }
+  if (header.is_synchronized != 0) page.synchronized_ids.insert(request.node_id);
   co_return Status();
 }
 

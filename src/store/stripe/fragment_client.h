@@ -20,18 +20,28 @@ struct StripeInventory {
     return std::ranges::count(copies, index, &FragmentCopy::index) > 0;
   }
   size_t count_fragments() const;
+  bool can_yield_fragment(FragmentIndex index, StripeCode code) const {
+    return has_fragment(index) || count_fragments() >= code.data_count;
+  }
 
   std::set<FragmentCopy> copies;
+  std::set<FragmentCopy> unrecoverable_copies;  // Their members could not decode them.
+  // A synchronized member lacks its fragment and has not lost it. So the stripe is unfinished or
+  // partly dropped, and no put relied on it when the listing began.
+  bool is_partial = false;
   bool is_used = false;  // A fragment was put or probed during InventoryPage::gc_epoch.
 };
 
 struct InventoryPage {
   std::map<StripeId, StripeInventory> stripes;
   std::optional<InventoryRange> remaining_range;
-  GcEpoch gc_epoch{};  // The newest that any node has observed.
-  // Ok if the page has every fragment that the table's members had throughout the listing.
+  GcEpoch gc_epoch{};                 // The newest that any node has observed.
+  std::set<NodeId> synchronized_ids;  // See InventoryHeader::is_synchronized.
+  // Ok if the page has every fragment that the table's members had throughout the listing. Nodes
+  // outside the group may be missing if so many members are synchronized that they can decode
+  // every stripe, and have every mark, on which a put has relied.
   Status status;
-  // Moreover, every other store node is removed, so that no fragment can return.
+  // Every store node has answered or is removed, so that no fragment can return.
   bool proves_absence = false;
 };
 

@@ -29,11 +29,8 @@ Result<CollectorId> take_collector_id(Buffer& payload) {
 }  // namespace
 
 FragmentService::FragmentService(Runtime& runtime, LocalStore& store, PlacementView& placement,
-                                 std::function<void(GroupIndex)> handle_misplaced_fragment)
-    : runtime_(runtime),
-      store_(store),
-      placement_(placement),
-      handle_misplaced_fragment_(std::move(handle_misplaced_fragment)) {}
+                                 StripeRepairer& repairer)
+    : runtime_(runtime), store_(store), placement_(placement), repairer_(repairer) {}
 
 void FragmentService::register_handlers(StoreService& service, rpc::RpcServer& server) {
   const auto add_handler = [&](rpc::Method method, auto handler, auto... arguments) {
@@ -132,23 +129,26 @@ FragmentService::Response FragmentService::put_fragment(Request& request) {
   VARVE_CO_RETURN_IF_ERROR(co_await store_.put(std::move(records), header.get_object_class(),
                                                header.gc_epoch, header.get_priority()));
   if (!check_routing(request, keys).ok()) {
-    handle_misplaced_fragment_(decode_fragment_key(keys.front()).stripe_id.group_index);
+    repairer_.invalidate_group(decode_fragment_key(keys.front()).stripe_id.group_index);
   }
   co_return BufferChain();
 }
 
 FragmentService::Response FragmentService::probe_fragments(Request& request) {
   VARVE_CO_ASSIGN_OR_RETURN(const auto keys, parse_fragment_keys(request.payload));
+  const auto is_retired = [this](const Hash& key) {
+    return retirements_.contains(key) && is_rule_enforced("stripe.retired_fragment_fails_probe");
+  };
   // A mark on a retired fragment would keep the next cycle from dropping it too.
   std::vector<Hash> unretired_keys = keys;
-  for (Hash& key : unretired_keys) key = retirements_.contains(key) ? Hash{} : key;
+  for (Hash& key : unretired_keys) key = is_retired(key) ? Hash{} : key;
   VARVE_CO_ASSIGN_OR_RETURN(
       std::vector<bool> is_present,
       co_await store_.probe(std::move(unretired_keys), request.header.gc_epoch));
   // Both checks follow the marking, so a later listing or retirement sees the marks.
   VARVE_CO_RETURN_IF_ERROR(check_routing(request, keys));
   for (size_t index = 0; index < keys.size(); ++index) {
-    if (retirements_.contains(keys[index])) is_present[index] = false;
+    if (is_retired(keys[index])) is_present[index] = false;
   }
   co_return BufferChain{encode_presence_list(is_present)};
 }
@@ -209,15 +209,26 @@ FragmentService::Response FragmentService::list_fragments(Request& request) {
   }
   store_.observe_epoch(request.header.gc_epoch);
   InventoryHeader header{.gc_epoch = store_.get_epoch()};
+  const GroupIndex group_index = range.first_key / get_fragment_sort_key(1, 0);
+  const auto unrecoverable_ids = repairer_.find_unrecoverable_fragments(group_index);
   VARVE_CO_ASSIGN_OR_RETURN(const HashPage page,
                             co_await store_.list_fragments(range.first_key, range.last_key));
   header.last_key = page.next_cursor ? *page.next_cursor - 1 : range.last_key;
   VARVE_CO_ASSIGN_OR_RETURN(const auto is_used,
                             co_await store_.find_used(page.hashes, header.gc_epoch));
+  header.is_synchronized = unrecoverable_ids != nullptr &&
+                           unrecoverable_ids == repairer_.find_unrecoverable_fragments(group_index);
   ByteWriter writer;
   writer.write(header);
   for (size_t index = 0; index < page.hashes.size(); ++index) {
-    writer.write(ListedFragment{page.hashes[index], is_used[index]});
+    writer.write(ListedFragment{page.hashes[index],
+                                is_used[index] ? ListedState::used : ListedState::unused});
+  }
+  for (size_t index = 0; unrecoverable_ids && index < unrecoverable_ids->size(); ++index) {
+    const FragmentId& id = (*unrecoverable_ids)[index];
+    const uint64_t key = get_fragment_sort_key(group_index, id.stripe_id.unix_time);
+    if (key < range.first_key || key > header.last_key) continue;
+    writer.write(ListedFragment{encode_fragment_key(id), ListedState::unrecoverable});
   }
   co_return BufferChain{writer.to_buffer()};
 }

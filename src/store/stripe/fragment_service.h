@@ -5,6 +5,7 @@
 #include "store/server/store_service.h"
 #include "store/stripe/stripe_format.h"
 #include "store/stripe/stripe_protocol.h"
+#include "store/stripe/stripe_repairer.h"
 
 namespace varve::store {
 
@@ -15,9 +16,8 @@ namespace varve::store {
 // Thread: owned by one event loop.
 class FragmentService {
  public:
-  // handle_misplaced_fragment is called when a put has stored a fragment under a stale table.
   FragmentService(Runtime& runtime, LocalStore& store, PlacementView& placement,
-                  std::function<void(GroupIndex)> handle_misplaced_fragment);
+                  StripeRepairer& repairer);
 
   void register_handlers(StoreService& service, rpc::RpcServer& server);
 
@@ -66,7 +66,7 @@ class FragmentService {
   Runtime& runtime_;
   LocalStore& store_;
   PlacementView& placement_;
-  std::function<void(GroupIndex)> handle_misplaced_fragment_;
+  StripeRepairer& repairer_;
   absl::flat_hash_map<Hash, Retirement> retirements_;
   GcEpoch last_retirement_epoch_{};
   absl::flat_hash_set<uint64_t> recent_claims_, older_claims_;

@@ -1,46 +1,117 @@
 #include "store/stripe/locator_scrubber.h"
 
+#include "runtime/combinators.h"
+
 namespace varve::store {
+
+namespace {
+
+constexpr size_t keys_per_check = 64 * 1024;
+constexpr size_t max_concurrent_group_count = 16;
+
+uint64_t get_sort_key(const FragmentId& id) {
+  return get_fragment_sort_key(id.stripe_id.group_index, id.stripe_id.unix_time);
+}
+
+}  // namespace
 
 Task<Status> LocatorScrubber::scrub_locators() {
   if (placement_.get_table()->groups.empty()) co_return Status();
-  KeysByFragment batch;
-  size_t key_count = 0;
+  std::vector<Hash> keys;
   for (std::optional<uint64_t> cursor = 0; cursor;) {
     co_await yield_if_due(Priority::scrub);
     VARVE_CO_ASSIGN_OR_RETURN(const HashPage page, co_await store_.list_locators(*cursor));
     cursor = page.next_cursor;
-    for (const Hash& key : page.hashes) {
-      batch[decode_locator_key(key).fragment_id].push_back(key);
-      if (++key_count % max_list_length != 0) continue;
-      VARVE_CO_RETURN_IF_ERROR(co_await scrub_batch(std::exchange(batch, {})));
-    }
+    keys.insert(keys.end(), page.hashes.begin(), page.hashes.end());
+    if (cursor && keys.size() < keys_per_check) continue;
+    VARVE_CO_RETURN_IF_ERROR(co_await check_locators(std::exchange(keys, {})));
   }
-  co_return co_await scrub_batch(std::move(batch));
+  co_return Status();
 }
 
-Task<Status> LocatorScrubber::scrub_batch(KeysByFragment locator_keys) {
-  const std::shared_ptr<const PartitionTable> table = placement_.get_table();
-  const absl::flat_hash_set<NodeId> writable_ids = peers_.list_writable_nodes();
-  FragmentClient::KeysByNode fragment_keys;
-  for (const auto& [id, keys] : locator_keys) {
-    const Result<const StripeGroup*> group = table->find_group(id);
-    if (!group.ok() || !writable_ids.contains((*group)->members[id.index])) continue;
-    fragment_keys[(*group)->members[id.index]].push_back(encode_fragment_key(id));
+Task<Result<LocatorCheck>> LocatorScrubber::check_locators(std::vector<Hash> keys) {
+  FragmentStates states;
+  for (size_t index = 0; index < keys.size(); ++index) {
+    if (index % 256 == 0) co_await yield_if_due(Priority::scrub);
+    states[decode_locator_key(keys[index]).fragment_id] = FragmentState::unknown;
   }
+  const std::shared_ptr<const PartitionTable> table = placement_.get_table();
+  co_await ask_members(*table, states);
+  std::vector<std::vector<FragmentId>> absent_ids(table->groups.size());
+  for (const auto& [id, state] : states) {
+    if (state == FragmentState::absent_from_member)
+      absent_ids[id.stripe_id.group_index].push_back(id);
+  }
+  (co_await attempt_each_concurrently(
+       absent_ids.size(), max_concurrent_group_count,
+       [&](size_t index) { return search_group(*table, absent_ids[index], states); }))
+      .IgnoreError();
+
+  LocatorCheck check;
+  for (size_t index = 0; index < keys.size(); ++index) {
+    if (index % 256 == 0) co_await yield_if_due(Priority::scrub);
+    const FragmentState state = states.at(decode_locator_key(keys[index]).fragment_id);
+    if (state == FragmentState::readable) check.readable_keys.push_back(keys[index]);
+    if (state == FragmentState::lost) check.dropped_keys.push_back(keys[index]);
+    if (state == FragmentState::undecodable) ++check.undecodable_count;
+  }
+  VARVE_CO_RETURN_IF_ERROR(co_await store_.drop(check.dropped_keys, store_.get_epoch()));
+  co_return check;
+}
+
+Task<> LocatorScrubber::ask_members(const PartitionTable& table, FragmentStates& states) {
+  absl::flat_hash_set<NodeId> responsive_ids = peers_.list_writable_nodes();
+  for (auto next = states.begin(); next != states.end();) {
+    FragmentClient::KeysByNode keys_by_node;
+    for (size_t count = 0; count < max_list_length && next != states.end(); ++count, ++next) {
+      const Result<const StripeGroup*> group = table.find_group(next->first);
+      if (!group.ok()) continue;
+      const NodeId member_id = (*group)->members[next->first.index];
+      if (!table.members.contains(member_id)) {
+        next->second = FragmentState::absent_from_member;
+      } else if (responsive_ids.contains(member_id)) {
+        keys_by_node[member_id].push_back(encode_fragment_key(next->first));
+      }
+    }
+    const FragmentClient::Request request{.priority = Priority::scrub};
+    const auto responses = co_await fragments_.send_keys(request, find_copies_method, keys_by_node);
+    for (const auto& [node_id, keys] : keys_by_node) {
+      const Result<Buffer>& response = responses.at(node_id);
+      const auto copies = parse_array<FoundCopy>(response.value_or(Buffer()));
+      if (!response.ok() || !copies.ok()) {
+        responsive_ids.erase(node_id);
+        continue;
+      }
+      absl::flat_hash_set<Hash> present_keys;
+      for (const FoundCopy& copy : *copies) present_keys.insert(copy.key);
+      for (const Hash& key : keys) {
+        states[decode_fragment_key(key)] = present_keys.contains(key)
+                                               ? FragmentState::readable
+                                               : FragmentState::absent_from_member;
+      }
+    }
+  }
+}
+
+Task<Status> LocatorScrubber::search_group(const PartitionTable& table,
+                                           std::span<const FragmentId> ids,
+                                           FragmentStates& states) {
   const FragmentClient::Request request{.priority = Priority::scrub};
-  const auto responses = co_await fragments_.send_keys(request, find_copies_method, fragment_keys);
-  for (const auto& [node_id, response] : responses) {
-    if (!response.ok()) continue;
-    VARVE_CO_ASSIGN_OR_RETURN(const auto copies, parse_array<FoundCopy>(*response));
-    std::set<Hash> missing_keys(fragment_keys[node_id].begin(), fragment_keys[node_id].end());
-    for (const FoundCopy& copy : copies) missing_keys.erase(copy.key);
-    for (const Hash& key : missing_keys) {
-      const FragmentId id = decode_fragment_key(key);
-      const auto inventory = co_await fragments_.locate_fragment(request, *table, id);
-      if (!absl::IsNotFound(inventory.status())) continue;
-      VARVE_CO_RETURN_IF_ERROR(
-          co_await store_.drop(std::move(locator_keys[id]), store_.get_epoch()));
+  while (!ids.empty()) {
+    const InventoryRange range{get_sort_key(ids.front()), get_sort_key(ids.back())};
+    InventoryPage page = co_await fragments_.list_stripes(request, table, range);
+    VARVE_CO_RETURN_IF_ERROR(page.status);
+    const uint64_t last_key =
+        page.remaining_range ? page.remaining_range->first_key - 1 : range.last_key;
+    for (; !ids.empty() && get_sort_key(ids.front()) <= last_key; ids = ids.subspan(1)) {
+      const auto& [stripe_id, index] = ids.front();
+      FragmentState& state = states[ids.front()];
+      if (page.stripes[stripe_id].can_yield_fragment(index,
+                                                     table.groups[stripe_id.group_index].code)) {
+        state = FragmentState::readable;
+      } else {
+        state = page.proves_absence ? FragmentState::lost : FragmentState::undecodable;
+      }
     }
   }
   co_return Status();

@@ -5,6 +5,13 @@
 
 namespace varve::store {
 
+// A locator is in none of these if a node that could tell is down.
+struct LocatorCheck {
+  std::vector<Hash> readable_keys;
+  std::vector<Hash> dropped_keys;
+  uint64_t undecodable_count = 0;  // Their stripes need a lost node.
+};
+
 // Drops the local locators whose stripes can never yield their blocks. An owner that was down
 // during a compaction keeps such locators. So does the loss of too many fragments, which they would
 // hide from the check of references. Thread: owned by one event loop.
@@ -17,12 +24,18 @@ class LocatorScrubber {
         peers_(peers),
         fragments_(context, placement, peers) {}
 
+  // Checks all local locators.
   Task<Status> scrub_locators();
+  Task<Result<LocatorCheck>> check_locators(std::vector<Hash> keys);
 
  private:
-  using KeysByFragment = std::map<FragmentId, std::vector<Hash>>;
+  enum class FragmentState : uint8_t { unknown, absent_from_member, readable, undecodable, lost };
+  using FragmentStates = std::map<FragmentId, FragmentState>;
 
-  Task<Status> scrub_batch(KeysByFragment locator_keys);
+  Task<> ask_members(const PartitionTable& table, FragmentStates& states);
+  // Asks all nodes for ids, which are ascending and of one group.
+  Task<Status> search_group(const PartitionTable& table, std::span<const FragmentId> ids,
+                            FragmentStates& states);
 
   LocalStore& store_;
   PlacementView& placement_;

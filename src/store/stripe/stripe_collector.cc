@@ -5,6 +5,7 @@
 #include "base/slices.h"
 #include "runtime/combinators.h"
 #include "runtime/cross_thread.h"
+#include "store/stripe/restart_detector.h"
 
 namespace varve::store {
 
@@ -15,9 +16,7 @@ constexpr size_t max_concurrent_stripe_count = 4;
 constexpr size_t stripes_per_estimate = 64;
 constexpr size_t batch_survivor_count = 4096;
 constexpr size_t max_batch_block_count = 32 * 1024;
-// Enough for a node to restart.
-constexpr size_t max_listing_attempt_count = 10;
-constexpr Duration listing_retry_delay = 500ms;
+constexpr Duration retry_delay = 500ms;
 // A younger stripe may still be waiting for its locators, which makes it look like garbage.
 constexpr Duration min_age_of_used_stripe = 1min;
 
@@ -63,6 +62,7 @@ StripeCollector::StripeCollector(meta::NodeContext context, PlacementView& place
                                  StorePeers& peers, ObjectStore& store, StripeCollection collection)
     : context_(context),
       placement_(placement),
+      peers_(peers),
       store_(store),
       collection_(std::move(collection)),
       id_{context.runtime.get_random()},
@@ -71,55 +71,85 @@ StripeCollector::StripeCollector(meta::NodeContext context, PlacementView& place
       ranges_(context.runtime, placement, peers, Priority::compaction) {}
 
 Task<Status> StripeCollector::collect_stripes() {
-  Status status;
+  std::vector<Selection> selections;
   for (GroupIndex index = 0; index < placement_.get_table()->groups.size(); ++index) {
     if (select_leader(*placement_.get_table(), index) != context_.node_id) continue;
-    status.Update(co_await collect_group(index));
+    InventoryRange range = get_group_range(index);
+    range.first_key = std::max(range.first_key, collection_.cursor);
+    if (range.first_key <= range.last_key) selections.push_back({range});
   }
-  status.Update(co_await finish_batches());
-  co_return status;
+  progress_time_ = context_.runtime.get_monotonic_time();
+  for (bool is_first_pass = true;; is_first_pass = false) {
+    transient_error_ = {};
+    for (Selection& selection : selections) {
+      VARVE_CO_RETURN_IF_ERROR(co_await collect_selection(std::move(selection), is_first_pass));
+    }
+    co_await finish_batches();
+    selections = take_failed_selections();
+    const Duration stall_duration = context_.runtime.get_monotonic_time() - progress_time_;
+    if (selections.empty() || stall_duration >= collection_.retry_timeout) break;
+    co_await sleep_for(retry_delay);
+  }
+  co_return permanent_error_.ok() ? transient_error_ : permanent_error_;
 }
 
-Task<Status> StripeCollector::finish_batches() {
-  Status status = co_await finish_batch(std::exchange(dead_batch_, {}));
-  status.Update(co_await finish_batch(std::exchange(copy_batch_, {})));
-  co_return status;
+std::vector<StripeCollector::Selection> StripeCollector::take_failed_selections() {
+  std::vector<Selection> selections = std::exchange(unlisted_selections_, {});
+  for (auto& [group_index, ids] : std::exchange(failed_ids_, {})) {
+    const InventoryRange range{get_fragment_sort_key(group_index, ids.begin()->unix_time),
+                               get_fragment_sort_key(group_index, ids.rbegin()->unix_time)};
+    selections.push_back({range, std::move(ids)});
+  }
+  return selections;
 }
 
-Task<Status> StripeCollector::collect_group(GroupIndex group_index) {
-  Status status;
-  std::optional<InventoryRange> range = get_group_range(group_index);
-  range->first_key = std::max(range->first_key, collection_.cursor);
-  while (range && range->first_key <= range->last_key) {
+void StripeCollector::record_error(StripeId id, const Status& status) {
+  if (is_transient_error(status) || absl::IsFailedPrecondition(status)) {
+    transient_error_.Update(status);
+    failed_ids_[id.group_index].insert(id);
+  } else {
+    permanent_error_.Update(status);
+  }
+}
+
+Task<> StripeCollector::finish_batches() {
+  co_await finish_batch(std::exchange(dead_batch_, {}));
+  co_await finish_batch(std::exchange(copy_batch_, {}));
+}
+
+Task<Status> StripeCollector::collect_selection(Selection selection, bool is_first_pass) {
+  for (std::optional<InventoryRange> range = selection.range; range;) {
     co_await placement_.wait_for_newest_table();
     const std::shared_ptr<const PartitionTable> table = placement_.get_table();
     const InventoryPage page = co_await fragments_.list_stripes(request_, *table, *range);
-    if (!page.status.ok() && ++failed_listing_count_ < max_listing_attempt_count) {
-      co_await sleep_for(listing_retry_delay);
-      continue;
-    }
-    // The nodes that have not answered may be the only ones that know of a stripe's use.
-    VARVE_CO_RETURN_IF_ERROR(page.status);
-    failed_listing_count_ = 0;
-    if (page.gc_epoch != collection_.epoch &&
+    if (page.gc_epoch > collection_.epoch &&
         is_rule_enforced("stripe.marks_are_of_current_epoch")) {
       co_return make_error(StatusCode::kAborted, "gc_epoch={} has been followed by gc_epoch={}",
                            collection_.epoch, page.gc_epoch);
     }
-    const std::vector<StripeId> ids = list_candidates(*table, page);
-    for (const auto slice : split_into_slices(std::span(ids), stripes_per_estimate)) {
-      status.Update(co_await collect_candidates(*table, page, slice));
+    // The nodes that have not answered may be the only ones that know of a stripe's use.
+    if (!page.status.ok()) {
+      transient_error_.Update(page.status);
+      unlisted_selections_.push_back({*range, std::move(selection.ids)});
+      break;
     }
+    std::vector<StripeId> ids = list_candidates(*table, page);
+    if (!selection.ids.empty())
+      std::erase_if(ids, [&](StripeId id) { return !selection.ids.contains(id); });
+    for (const auto slice : split_into_slices(std::span(ids), stripes_per_estimate)) {
+      co_await collect_candidates(*table, page, slice);
+    }
+    if (selection.ids.empty()) progress_time_ = context_.runtime.get_monotonic_time();
     stripes_since_cursor_ += ids.size();
-    if (stripes_since_cursor_ >= collection_.min_stripes_per_cursor) {
+    if (is_first_pass && stripes_since_cursor_ >= collection_.min_stripes_per_cursor) {
       stripes_since_cursor_ = 0;
-      status.Update(co_await finish_batches());
+      co_await finish_batches();
       collection_.handle_cursor(page.remaining_range ? page.remaining_range->first_key
                                                      : range->last_key + 1);
     }
     range = page.remaining_range;
   }
-  co_return status;
+  co_return Status();
 }
 
 std::vector<StripeId> StripeCollector::list_candidates(const PartitionTable& table,
@@ -129,55 +159,63 @@ std::vector<StripeId> StripeCollector::list_candidates(const PartitionTable& tab
     const Duration age = context_.runtime.get_wall_time().time_since_epoch() - id.unix_time * 1s;
     if (inventory.is_used && age < min_age_of_used_stripe) continue;
     // The fragments that are left may be needed when a lost node returns.
-    if (is_decodable(table, id, inventory) || page.proves_absence) ids.push_back(id);
+    const bool may_be_dropped =
+        is_decodable(table, id, inventory) || inventory.is_partial || page.proves_absence;
+    if (may_be_dropped && !inventory.copies.empty()) ids.push_back(id);
   }
   return ids;
 }
 
-Task<Status> StripeCollector::collect_candidates(const PartitionTable& table,
-                                                 const InventoryPage& page,
-                                                 std::span<const StripeId> ids) {
+Task<> StripeCollector::collect_candidates(const PartitionTable& table, const InventoryPage& page,
+                                           std::span<const StripeId> ids) {
   std::vector<StripeSample> samples;
   const auto add_sample = [&](size_t index) -> Task<Status> {
     const StripeId id = ids[index];
     const StripeInventory& inventory = page.stripes.at(id);
-    VARVE_CO_ASSIGN_OR_RETURN(
-        const Manifest manifest,
-        co_await read_manifests(id, table.groups[id.group_index].code, inventory));
-    samples.push_back({id, inventory.is_used, sample_manifest(manifest, context_.runtime)});
+    const Result<Manifest> manifest =
+        co_await read_manifests(id, table.groups[id.group_index].code, inventory);
+    record_error(id, manifest.status());
+    if (manifest.ok())
+      samples.push_back({id, inventory.is_used, sample_manifest(*manifest, context_.runtime)});
     co_return Status();
   };
-  Status status = co_await attempt_each_concurrently(ids.size(), ids.size(), add_sample);
+  (co_await attempt_each_concurrently(ids.size(), ids.size(), add_sample)).IgnoreError();
   const std::vector<double> garbage_ratios =
       co_await estimate_garbage_ratios(samples, collection_.find_live_blocks, fragments_, request_);
+  Status group_error;
   const auto collect_if_due = [&](size_t index) -> Task<Status> {
     const StripeId id = samples[index].id;
     const StripeInventory& inventory = page.stripes.at(id);
     if (is_decodable(table, id, inventory)) {
       if (garbage_ratios[index] <= collection_.max_garbage_ratio &&
-          !table.needs_narrowing(table.groups[id.group_index])) {
+          !(has_space_for_narrowing_ && table.needs_narrowing(table.groups[id.group_index]))) {
         co_return Status();
       }
-      if (garbage_ratios[index] < 1) VARVE_CO_RETURN_IF_ERROR(copy_status_);
+      if (garbage_ratios[index] < 1 && !has_space_for_compaction_) co_return Status();
     }
-    co_return co_await collect_stripe(table, id, inventory);
+    // Each further stripe would wait for the same node.
+    Status status = group_error;
+    if (status.ok()) status = co_await collect_stripe(table, id, inventory);
+    if (absl::IsDeadlineExceeded(status)) group_error = status;
+    record_error(id, status);
+    co_return Status();
   };
-  status.Update(co_await attempt_each_concurrently(samples.size(), max_concurrent_stripe_count,
-                                                   collect_if_due));
-  co_return status;
+  (co_await attempt_each_concurrently(samples.size(), max_concurrent_stripe_count, collect_if_due))
+      .IgnoreError();
 }
 
 Task<Status> StripeCollector::collect_stripe(const PartitionTable& table, StripeId id,
                                              const StripeInventory& inventory) {
   const StripeGroup& group = table.groups[id.group_index];
-  VARVE_CO_ASSIGN_OR_RETURN(const Manifest manifest,
-                            co_await read_manifests(id, group.code, inventory));
   VARVE_CO_ASSIGN_OR_RETURN(const bool is_unused, co_await retire_stripe(table, id, inventory));
   if (!is_unused) co_return Status();
+  VARVE_CO_ASSIGN_OR_RETURN(const Manifest manifest,
+                            co_await read_manifests(id, group.code, inventory));
   VARVE_CO_ASSIGN_OR_RETURN(auto survivors,
                             co_await load_survivors(manifest, group.code, inventory));
 
   Batch& batch = survivors.empty() ? dead_batch_ : copy_batch_;
+  batch.ids.push_back(id);
   add_fragment_keys(id, inventory, batch.dropped_keys);
   uint64_t garbage_bytes = 0;
   for (const auto& [hash, locator] : manifest) garbage_bytes += locator.size;
@@ -186,7 +224,8 @@ Task<Status> StripeCollector::collect_stripe(const PartitionTable& table, Stripe
   for (EncodedObject& block : survivors) {
     entry = std::ranges::find(entry, manifest.end(), block.hash, &ManifestEntry::hash);
     for (const NodeId owner : table.get_entry(block.hash).owners) {
-      if (owner != NodeId{})
+      // The next sweep of an owner that is down finds the locator obsolete.
+      if (peers_.is_writable(owner))
         batch.dropped_keys[owner].push_back(encode_locator_key(block.hash, entry->locator));
     }
     garbage_bytes -= block.bytes.size();
@@ -203,7 +242,8 @@ Task<Status> StripeCollector::collect_stripe(const PartitionTable& table, Stripe
       !placement_.has_full_nodes()) {
     co_return Status();
   }
-  co_return co_await finish_batch(std::exchange(batch, {}));
+  co_await finish_batch(std::exchange(batch, {}));
+  co_return Status();
 }
 
 // Of a stripe that cannot be decoded, the blocks of the missing data fragments are lost for good.
@@ -212,9 +252,10 @@ Task<Result<StripeCollector::Manifest>> StripeCollector::read_manifests(
   std::vector<Manifest> parts(code.data_count);
   const auto read_part = [&](size_t index) -> Task<Status> {
     const FragmentId fragment_id{id, static_cast<FragmentIndex>(index)};
-    if (!inventory.has_fragment(index) && inventory.count_fragments() < code.data_count) {
-      co_return Status();
-    }
+    const bool is_decoded = inventory.count_fragments() >= code.data_count
+                                ? is_rule_enforced("stripe.missing_manifest_is_decoded")
+                                : !is_rule_enforced("stripe.lost_blocks_are_not_copied");
+    if (!inventory.has_fragment(index) && !is_decoded) co_return Status();
     auto part =
         co_await read_manifest(fragment_id, std::bind_front(&RangeReader::read_range, &ranges_));
     if (!part.ok()) {
@@ -236,15 +277,19 @@ Task<Result<bool>> StripeCollector::retire_stripe(const PartitionTable& table, S
                                                   StripeInventory inventory) {
   const std::vector<NodeId>& members = table.groups[id.group_index].members;
   for (FragmentIndex index = 0; index < members.size(); ++index) {
-    if (table.members.contains(members[index])) inventory.copies.insert({index, members[index]});
+    if (table.members.contains(members[index]) &&
+        is_rule_enforced("stripe.retire_at_every_member")) {
+      inventory.copies.insert({index, members[index]});
+    }
   }
   FragmentClient::KeysByNode keys_by_node;
   add_fragment_keys(id, inventory, keys_by_node);
   FragmentClient::Request request = request_;
   request.table_version = table.version;
+  const RestartDetector restarts(peers_, table);
   // One round misses a put that follows the restart of an early node and precedes the rollback of a
   // late one. It can also miss a mark that moves in a handoff.
-  for (int round = 0; round < 2; ++round) {
+  for (int round = is_rule_enforced("stripe.retire_in_two_rounds") ? 0 : 1; round < 2; ++round) {
     const auto responses =
         co_await fragments_.send_keys(request, retire_fragments_method, keys_by_node, id_);
     for (const auto& [node_id, keys] : keys_by_node) {
@@ -253,6 +298,14 @@ Task<Result<bool>> StripeCollector::retire_stripe(const PartitionTable& table, S
       if (std::ranges::count(is_unused, false) > 0) co_return false;
     }
   }
+  // All nodes must have lacked the mark at one moment. Otherwise each can answer between a rollback
+  // and the comparison that restores its marks.
+  std::vector<NodeId> node_ids;
+  for (const auto& [node_id, keys] : keys_by_node) node_ids.push_back(node_id);
+  if (restarts.has_any_restarted(node_ids) &&
+      is_rule_enforced("stripe.retirement_spans_no_restart")) {
+    co_return absl::UnavailableError("a store node has restarted during a retirement");
+  }
   co_return true;
 }
 
@@ -260,7 +313,14 @@ Task<Result<bool>> StripeCollector::retire_stripe(const PartitionTable& table, S
 // live, since an owner may lack some.
 Task<Result<std::vector<EncodedObject>>> StripeCollector::load_survivors(
     Manifest manifest, StripeCode code, const StripeInventory& inventory) {
-  const auto is_live = co_await collection_.find_live_blocks(collect_entry_hashes(manifest));
+  const std::vector<Hash> hashes = collect_entry_hashes(manifest);
+  std::vector<bool> is_live = co_await collection_.find_live_blocks(hashes);
+  if (!is_rule_enforced("stripe.survivors_come_from_manifest")) {
+    const auto copies = co_await fragments_.find_copies(request_, find_copies_method, hashes);
+    for (size_t index = 0; index < hashes.size(); ++index) {
+      if (copies[index].locators.empty()) is_live[index] = false;
+    }
+  }
   std::map<FragmentId, Manifest> live_entries;
   for (size_t index = 0; index < manifest.size(); ++index) {
     if (is_live[index])
@@ -279,7 +339,14 @@ Task<Result<std::vector<EncodedObject>>> StripeCollector::load_survivors(
   co_return survivors;
 }
 
-Task<Status> StripeCollector::finish_batch(Batch batch) {
+Task<> StripeCollector::finish_batch(Batch batch) {
+  if (batch.ids.empty()) co_return;
+  const Status status = co_await copy_and_drop(batch);
+  if (status.ok()) progress_time_ = context_.runtime.get_monotonic_time();
+  for (const StripeId id : batch.ids) record_error(id, status);
+}
+
+Task<Status> StripeCollector::copy_and_drop(Batch& batch) {
   static prometheus::Counter& copied_bytes = get_counter(
       "varve_store_stripe_copied_bytes_total", "Bytes that compaction copied out of stripes.");
   if (!batch.survivors.empty()) {
@@ -291,7 +358,10 @@ Task<Status> StripeCollector::finish_batch(Batch batch) {
           co_await store_.put(std::move(batch.survivors), ObjectClass::block, collection_.epoch,
                               frees_space ? Priority::compaction : Priority::fold);
     }
-    if (absl::IsResourceExhausted(status)) copy_status_ = status;
+    if (absl::IsResourceExhausted(status)) {
+      has_space_for_narrowing_ = false;
+      has_space_for_compaction_ &= !frees_space;
+    }
     if (is_rule_enforced("stripe.drop_follows_copies")) VARVE_CO_RETURN_IF_ERROR(status);
   }
   const auto responses =

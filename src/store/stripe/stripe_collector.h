@@ -13,6 +13,8 @@ struct StripeCollection {
   LiveBlockFinder find_live_blocks;
   // A stripe is compacted if more than this share of its bytes is garbage.
   double max_garbage_ratio = 0;
+  // Failed groups and stripes are tried again until none has succeeded for this long.
+  Duration retry_timeout = 12s;
   // The stripes below this value of get_fragment_sort_key are skipped.
   uint64_t cursor = 0;
   // Receives the cursor at which another collector could continue, after this many stripes.
@@ -37,7 +39,7 @@ class StripeCollector {
   StripeCollector(meta::NodeContext context, PlacementView& placement, StorePeers& peers,
                   ObjectStore& store, StripeCollection collection);
 
-  // Continues after an error, and returns the first. Call it once.
+  // Continues after errors, and returns one that no retry has overcome. Call it once.
   Task<Status> collect_stripes();
   const StripeCollectionResult& get_result() const { return result_; }
 
@@ -45,18 +47,28 @@ class StripeCollector {
   using Manifest = std::vector<ManifestEntry>;
   // Retired stripes.
   struct Batch {
+    std::vector<StripeId> ids;
     std::vector<EncodedObject> survivors;
     FragmentClient::KeysByNode dropped_keys;
     size_t block_count = 0;
     std::map<std::string, size_t> stripe_counts_by_reason;
     StripeCollectionResult result;
   };
+  // Stripes of one group: those of ids in range, or all in range if ids is empty.
+  struct Selection {
+    InventoryRange range;
+    std::set<StripeId> ids{};
+  };
 
-  Task<Status> collect_group(GroupIndex group_index);
+  // Fails only if the epoch has ended.
+  Task<Status> collect_selection(Selection selection, bool is_first_pass);
+  // Ignores an ok status. After a transient error, the next pass tries the stripe again.
+  void record_error(StripeId id, const Status& status);
+  std::vector<Selection> take_failed_selections();
   std::vector<StripeId> list_candidates(const PartitionTable& table,
                                         const InventoryPage& page) const;
-  Task<Status> collect_candidates(const PartitionTable& table, const InventoryPage& page,
-                                  std::span<const StripeId> ids);
+  Task<> collect_candidates(const PartitionTable& table, const InventoryPage& page,
+                            std::span<const StripeId> ids);
   Task<Status> collect_stripe(const PartitionTable& table, StripeId id,
                               const StripeInventory& inventory);
   Task<Result<Manifest>> read_manifests(StripeId id, StripeCode code,
@@ -66,11 +78,13 @@ class StripeCollector {
                                    StripeInventory inventory);
   Task<Result<std::vector<EncodedObject>>> load_survivors(Manifest manifest, StripeCode code,
                                                           const StripeInventory& inventory);
-  Task<Status> finish_batch(Batch batch);
-  Task<Status> finish_batches();
+  Task<Status> copy_and_drop(Batch& batch);
+  Task<> finish_batch(Batch batch);
+  Task<> finish_batches();
 
   meta::NodeContext context_;
   PlacementView& placement_;
+  StorePeers& peers_;
   ObjectStore& store_;
   const StripeCollection collection_;
   const CollectorId id_;
@@ -79,8 +93,13 @@ class StripeCollector {
   RangeReader ranges_;
   // Stripes without survivors are deleted apart from the others, since that takes no space.
   Batch dead_batch_, copy_batch_;
-  Status copy_status_;
-  size_t failed_listing_count_ = 0;  // Since the last that succeeded.
+  bool has_space_for_compaction_ = true, has_space_for_narrowing_ = true;
+  Status permanent_error_;
+  // Of the current pass.
+  Status transient_error_;
+  std::vector<Selection> unlisted_selections_;
+  std::map<GroupIndex, std::set<StripeId>> failed_ids_;
+  MonotonicTime progress_time_;
   size_t stripes_since_cursor_ = 0;
   StripeCollectionResult result_;
 };

@@ -14,8 +14,7 @@ struct StripeNode {
       : placement(view),
         peers(context, placement, options.peers),
         repairer(context, store, placement, peers, options),
-        service(context.runtime, store, placement,
-                std::bind_front(&StripeRepairer::invalidate_group, &repairer)),
+        service(context.runtime, store, placement, repairer),
         scrubber(context, store, placement, peers, repairer),
         locator_scrubber(context, store, placement, peers),
         unique_bytes(store, placement) {}

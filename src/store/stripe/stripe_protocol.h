@@ -37,11 +37,18 @@ struct InventoryRange {
 struct InventoryHeader {
   uint64_t last_key = 0;  // The entries that follow are complete through this sort key.
   GcEpoch gc_epoch{};
+  // The node is a member, and has compared the group since its start, its last loss and the
+  // group's last change. It has all its marks, and all its fragments but the unrecoverable ones.
+  uint64_t is_synchronized = 0;
 };
+
+// A used fragment was put or probed during gc_epoch. The node lacks an unrecoverable one, and may
+// have lost it.
+enum class ListedState : uint8_t { unused, used, unrecoverable };
 
 struct ListedFragment {
   Hash fragment_key;
-  uint8_t is_used = 0;  // Put or probed during gc_epoch.
+  ListedState state = ListedState::unused;
 };
 
 template <PlainData T>

@@ -16,6 +16,15 @@ namespace {
 constexpr size_t max_concurrent_group_count = 8;
 constexpr size_t max_concurrent_fragment_count = 8;
 
+void add_unrecoverable_fragments(const StripeGroup& group, const InventoryPage& page,
+                                 NodeId member_id, std::vector<FragmentId>& ids) {
+  const FragmentIndex index = std::ranges::find(group.members, member_id) - group.members.begin();
+  for (const auto& [id, inventory] : page.stripes) {
+    if (inventory.copies.contains({index, member_id}) || inventory.is_partial) continue;
+    if (inventory.count_fragments() < group.code.data_count) ids.push_back({id, index});
+  }
+}
+
 }  // namespace
 
 StripeRepairer::StripeRepairer(meta::NodeContext context, LocalStore& store,
@@ -54,6 +63,16 @@ bool StripeRepairer::needs_handoff(const PartitionTable& table, GroupIndex group
   return states_[group_index].handed_off_version < table.groups[group_index].change_version;
 }
 
+std::shared_ptr<const std::vector<FragmentId>> StripeRepairer::find_unrecoverable_fragments(
+    GroupIndex group_index) {
+  observe_losses();
+  const PartitionTable& table = *placement_.get_table();
+  const bool is_synchronized = group_index < table.groups.size() &&
+                               table.groups[group_index].has_member(context_.node_id) &&
+                               get_redundancy(table, group_index) == Redundancy::complete;
+  return is_synchronized ? states_[group_index].unrecoverable_ids : nullptr;
+}
+
 StripeReport StripeRepairer::create_report() {
   observe_losses();
   const PartitionTable& table = *placement_.get_table();
@@ -86,7 +105,9 @@ RepairProgress StripeRepairer::estimate_progress() const {
 Task<Status> StripeRepairer::check_group(GroupIndex group_index) {
   const std::shared_ptr<const PartitionTable> table = placement_.get_table();
   if (!table->groups[group_index].has_member(context_.node_id)) co_return Status();
-  co_return (co_await synchronize_group(*table, group_index, Scope::all_stripes)).status();
+  std::vector<FragmentId> unrecoverable_ids;
+  co_return (co_await synchronize_group(*table, group_index, Scope::all_stripes, unrecoverable_ids))
+      .status();
 }
 
 Task<> StripeRepairer::repair_continuously() {
@@ -113,9 +134,12 @@ Task<Status> StripeRepairer::repair_group(const PartitionTable& table, GroupInde
   Status status;
   if (get_redundancy(table, group_index) != Redundancy::complete) {
     if (scope == Scope::endangered_stripes) state.missing_fragment_count = 0;
-    const Result<Redundancy> redundancy = co_await synchronize_group(table, group_index, scope);
+    const auto unrecoverable_ids = std::make_shared<std::vector<FragmentId>>();
+    const Result<Redundancy> redundancy =
+        co_await synchronize_group(table, group_index, scope, *unrecoverable_ids);
     if (state.invalidation_count != invalidation_count) co_return Status();
     state.compared_version = table.version;
+    state.unrecoverable_ids = unrecoverable_ids;
     state.redundancy = redundancy.value_or(Redundancy::incomplete);
     if (state.redundancy != Redundancy::incomplete) state.missing_fragment_count = 0;
     status = redundancy.status();
@@ -129,7 +153,8 @@ Task<Status> StripeRepairer::repair_group(const PartitionTable& table, GroupInde
 }
 
 Task<Result<StripeRepairer::Redundancy>> StripeRepairer::synchronize_group(
-    const PartitionTable& table, GroupIndex group_index, Scope scope) {
+    const PartitionTable& table, GroupIndex group_index, Scope scope,
+    std::vector<FragmentId>& unrecoverable_ids) {
   Redundancy redundancy = Redundancy::complete;
   if (!is_rule_enforced("stripe.members_compare_inventories")) co_return redundancy;
   Status listing_status;
@@ -138,6 +163,8 @@ Task<Result<StripeRepairer::Redundancy>> StripeRepairer::synchronize_group(
     const InventoryPage page = co_await fragments_.list_stripes(request, table, *range);
     // While another node is down, what can be restored is needed all the more.
     listing_status.Update(page.status);
+    add_unrecoverable_fragments(table.groups[group_index], page, context_.node_id,
+                                unrecoverable_ids);
     VARVE_CO_ASSIGN_OR_RETURN(
         const Redundancy page_redundancy,
         co_await synchronize_page(table, table.groups[group_index], page, scope));

@@ -20,6 +20,10 @@ class StripeRepairer {
   void start() { tasks_.spawn(repair_continuously()); }
   // Makes the group count as unrepaired until it has been compared again.
   void invalidate_group(GroupIndex group_index);
+  // Returns null unless InventoryHeader::is_synchronized holds, and another pointer after each
+  // comparison.
+  std::shared_ptr<const std::vector<FragmentId>> find_unrecoverable_fragments(
+      GroupIndex group_index);
   StripeReport create_report();
   RepairProgress estimate_progress() const;
   // Compares a group that counts as complete, in case a loss has gone unnoticed.
@@ -42,6 +46,7 @@ class StripeRepairer {
     Redundancy redundancy = Redundancy::incomplete;
     TableVersion handed_off_version{};
     uint64_t missing_fragment_count = 0;
+    std::shared_ptr<const std::vector<FragmentId>> unrecoverable_ids{};
   };
 
   void observe_losses();
@@ -51,7 +56,8 @@ class StripeRepairer {
   Task<Status> repair_group(const PartitionTable& table, GroupIndex group_index, Scope scope);
   // Compares the group, of which this node is a member, and decodes the missing fragments.
   Task<Result<Redundancy>> synchronize_group(const PartitionTable& table, GroupIndex group_index,
-                                             Scope scope);
+                                             Scope scope,
+                                             std::vector<FragmentId>& unrecoverable_ids);
   Task<Result<Redundancy>> synchronize_page(const PartitionTable& table, const StripeGroup& group,
                                             const InventoryPage& page, Scope scope);
   Task<Status> restore_fragment(const PartitionTable& table, FragmentId id,
