@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/safety_rule.h"
+#include "store/placement/pair_counts.h"
 
 namespace varve::store {
 
@@ -34,7 +35,8 @@ class GroupAssigner {
           domain_indexes.try_emplace(member.failure_domain, domain_indexes.size()).first->second;
       domain_sizes_.resize(domain_indexes.size());
       ++domain_sizes_[domain_index];
-      candidates_[id] = {domain_index, std::max(static_cast<double>(member.capacity_bytes), 1.0)};
+      const double weight = std::max(static_cast<double>(member.capacity_bytes), 1.0);
+ candidates_.emplace(id, Candidate{candidates_.size(), domain_index, weight});
     }
     are_domains_limited_ = fits_domains(fallback_code);
   }
@@ -52,12 +54,14 @@ class GroupAssigner {
   // Writers use one code at a time, so each code is balanced by itself.
   void assign_members(StripeCode code) {
     for (auto& [id, candidate] : candidates_) candidate.group_count = 0;
+    pair_counts_ = PairCounts(candidates_.size());
     std::vector<GroupIndex> group_indexes;
     for (GroupIndex group_index = 0; group_index < groups_.size(); ++group_index) {
       if (groups_[group_index].code != code) continue;
       group_indexes.push_back(group_index);
-      for (const NodeId id : groups_[group_index].members) {
-        if (candidates_.contains(id)) ++candidates_[id].group_count;
+      const std::span<const NodeId> members = groups_[group_index].members;
+      for (size_t index = 0; index < members.size(); ++index) {
+        update_counts(members[index], members.first(index), 1);
       }
     }
     // A member that has left is replaced before one that is draining.
@@ -86,6 +90,7 @@ class GroupAssigner {
 
  private:
   struct Candidate {
+    size_t index = 0;
     size_t domain_index = 0;
     double weight = 0;
     size_t group_count = 0;
@@ -133,15 +138,33 @@ class GroupAssigner {
     }
   }
 
-  // Gives member to the candidate with the fewest others of its domain in the group, and among
-  // those with the lowest load. Returns whether that is another node.
+  // Records that id joins or leaves a group with members, as delta is 1 or -1.
+  void update_counts(NodeId id, std::span<const NodeId> members, int delta) {
+    if (!candidates_.contains(id)) return;
+    candidates_[id].group_count += delta;
+    for (const NodeId other_id : members) {
+      if (other_id == id || !candidates_.contains(other_id)) continue;
+      pair_counts_.add_count(candidates_[id].index, candidates_[other_id].index, delta);
+    }
+  }
+
+  // Gives member to the candidate with the fewest others of its domain in the group, then with the
+  // lowest load, and then with the fewest groups in common with the other members. Returns whether
+  // that is another node.
   bool try_replace_member(GroupIndex group_index, NodeId& member) {
     const StripeGroup& group = groups_[group_index];
     std::vector<size_t> domain_counts(domain_sizes_.size());
+    std::vector<int> sharing_costs(candidates_.size());
     for (const NodeId id : group.members) {
-      if (id != member && candidates_.contains(id)) ++domain_counts[candidates_[id].domain_index];
+      if (id == member || !candidates_.contains(id)) continue;
+      const Candidate& other = candidates_[id];
+      ++domain_counts[other.domain_index];
+      for (size_t index = 0; index < sharing_costs.size(); ++index) {
+        const int shared_count = pair_counts_.get_count(other.index, index);
+        sharing_costs[index] += shared_count * shared_count;
+      }
     }
-    std::optional<std::tuple<size_t, double, bool, uint64_t, NodeId>> best_key;
+    std::optional<std::tuple<size_t, double, bool, int, uint64_t, NodeId>> best_key;
     for (const auto& [id, candidate] : candidates_) {
       const bool is_new = id != member;
       const size_t domain_count = domain_counts[candidate.domain_index];
@@ -149,19 +172,20 @@ class GroupAssigner {
       if (is_new && are_domains_limited_ && domain_count >= group.code.parity_count) continue;
       const std::tuple key(domain_count,
                            static_cast<double>(candidate.group_count + is_new) / candidate.weight,
-                           is_new, compute_rendezvous_score(group_index, id), id);
+                           is_new, sharing_costs[candidate.index], compute_rendezvous_score(group_index, id), id);
       if (!best_key || key < *best_key) best_key = key;
     }
     if (!best_key || std::get<NodeId>(*best_key) == member) return false;
-    if (candidates_.contains(member)) --candidates_[member].group_count;
+    update_counts(member, group.members, -1);
     member = std::get<NodeId>(*best_key);
-    ++candidates_[member].group_count;
+    update_counts(member, group.members, 1);
     return true;
   }
 
   std::vector<StripeGroup>& groups_;
   const std::map<NodeId, TableMember>& table_members_;
   std::map<NodeId, Candidate> candidates_;
+  PairCounts pair_counts_;
   std::vector<size_t> domain_sizes_;
   // False if there are so few failure domains that no code survives the loss of each.
   bool are_domains_limited_ = false;

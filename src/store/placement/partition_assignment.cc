@@ -1,5 +1,7 @@
 #include "store/placement/partition_assignment.h"
 
+#include "store/placement/pair_counts.h"
+
 namespace varve::store {
 
 namespace {
@@ -8,6 +10,7 @@ class PartitionAssigner {
  public:
   explicit PartitionAssigner(const PartitionTable& table) {
     select_candidates(table);
+    pair_counts_ = PairCounts(candidates_.size());
     for (PartitionIndex partition = 0; partition < partition_count; ++partition) {
       keep_valid_owners(partition, table.entries[partition]);
     }
@@ -50,6 +53,7 @@ class PartitionAssigner {
     double get_next_load() const { return static_cast<double>(partitions.size() + 1) / weight; }
 
     NodeId id{};
+    size_t index = 0;
     size_t domain_index = 0;
     double weight = 0;
     std::vector<PartitionIndex> partitions;
@@ -63,7 +67,7 @@ class PartitionAssigner {
       if (member.is_draining && active_count >= copy_count) continue;
       const auto domain = domain_indexes.try_emplace(member.failure_domain, domain_indexes.size());
       const auto weight = static_cast<double>(std::max<uint64_t>(member.capacity_bytes, 1));
-      candidates_[id] = {.id = id, .domain_index = domain.first->second, .weight = weight};
+      candidates_.emplace(id, Candidate{.id = id, .index = candidates_.size(), .domain_index = domain.first->second, .weight = weight});
     }
     max_copies_per_domain_ =
         divide_rounding_up(copy_count, std::max<size_t>(domain_indexes.size(), 1));
@@ -89,12 +93,24 @@ class PartitionAssigner {
     return same_domain_count < max_copies_per_domain_;
   }
 
-  // Pseudo-random tie-breaking gives each node many partners, which then share its repair.
+  // Counts the partitions that candidate shares with the other owners of partition.
+  int count_shared_partitions(PartitionIndex partition, const Candidate& candidate,
+                              const Candidate* replaced_owner) const {
+    int count = 0;
+    for (const Candidate* owner : slots_[partition]) {
+      if (owner == nullptr || owner == replaced_owner) continue;
+      count += pair_counts_.get_count(owner->index, candidate.index);
+    }
+    return count;
+  }
+
   Candidate* find_emptiest_candidate(PartitionIndex partition) {
     Candidate* best_candidate = nullptr;
-    std::pair<double, uint64_t> best_key;
+    std::tuple<double, int, uint64_t> best_key;
     for (auto& [id, candidate] : candidates_) {
-      const std::pair key(candidate.get_next_load(), compute_rendezvous_score(partition, id));
+      const std::tuple key(candidate.get_next_load(),
+                           count_shared_partitions(partition, candidate, nullptr),
+                           compute_rendezvous_score(partition, id));
       if ((best_candidate == nullptr || key < best_key) && can_own(partition, candidate, nullptr)) {
         best_candidate = &candidate;
         best_key = key;
@@ -104,27 +120,39 @@ class PartitionAssigner {
   }
 
   bool move_partition(Candidate& source, Candidate& target) {
+    constexpr size_t max_choice_count = 64;
     if (target.get_next_load() >= source.get_load()) return false;
     const size_t count = source.partitions.size();
     const size_t first_index = compute_rendezvous_score(count, source.id) % count;
-    for (size_t step = 0; step < count; ++step) {
+    std::vector<PartitionIndex*> choices;
+    for (size_t step = 0; step < count && choices.size() < max_choice_count; ++step) {
       PartitionIndex& element = source.partitions[(first_index + step) % count];
-      const PartitionIndex partition = element;
-      if (!can_own(partition, target, &source)) continue;
-      element = source.partitions.back();
-      source.partitions.pop_back();
-      assign_slot(partition, *std::ranges::find(slots_[partition], &source), &target);
-      return true;
+      if (can_own(element, target, &source)) choices.push_back(&element);
     }
-    return false;
+    if (choices.empty()) return false;
+    PartitionIndex& element = *std::ranges::min(choices, {}, [&](const PartitionIndex* choice) {
+      return count_shared_partitions(*choice, target, &source) -
+             count_shared_partitions(*choice, source, &source);
+    });
+    const PartitionIndex partition = std::exchange(element, source.partitions.back());
+    source.partitions.pop_back();
+    assign_slot(partition, *std::ranges::find(slots_[partition], &source), &target);
+    return true;
   }
 
-  static void assign_slot(PartitionIndex partition, Candidate*& slot, Candidate* owner) {
+  void assign_slot(PartitionIndex partition, Candidate*& slot, Candidate* owner) {
+    if (owner == nullptr) return;
+    for (const Candidate* other : slots_[partition]) {
+      if (other == nullptr || other == slot) continue;
+      if (slot != nullptr) pair_counts_.add_count(other->index, slot->index, -1);
+      pair_counts_.add_count(other->index, owner->index, 1);
+    }
     slot = owner;
-    if (owner != nullptr) owner->partitions.push_back(partition);
+    owner->partitions.push_back(partition);
   }
 
   std::map<NodeId, Candidate> candidates_;
+  PairCounts pair_counts_;
   size_t max_copies_per_domain_ = 1;
   std::vector<std::array<Candidate*, copy_count>> slots_{partition_count};
 };
