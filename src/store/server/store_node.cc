@@ -81,7 +81,7 @@ Task<Result<std::unique_ptr<StoreNode>>> StoreNode::open(meta::NodeContext conte
   components->scrubber.start(server);
   components->repairer.start();
   components->stripes.service.register_handlers(components->service, server);
-  components->stripes.repairer.start();
+  components->stripes.repairer.start(components->service, server);
   co_return std::unique_ptr<StoreNode>(new StoreNode(std::move(components)));
 }
 

@@ -22,6 +22,8 @@ struct StoreNodeOptions {
   size_t repair_step_hash_count = 64 * 1024;
   size_t repair_batch_hash_count = 256;
   size_t repair_concurrency = 16;  // Batches in flight.
+  // What the average node sends, under load, to repair stripes that lack one fragment.
+  uint64_t busy_stripe_repair_bytes_per_second = 120'000'000;
   // A busy stand-in keeps an emptied partition in its inventory for this long after its last write.
   // A slow owner is usually late again soon, and each admission costs a write to etcd.
   Duration stand_in_release_delay = 30s;

@@ -288,10 +288,19 @@ Task<Result<Buffer>> FragmentClient::load_fragment(Request request, FragmentId i
   Result<Buffer> fragment = co_await get_fragment(request, id, inventory);
   if (fragment.ok()) co_return fragment;
   FragmentMap sources;
-  FragmentIndex next_index = 0;
+  // A random order spreads the reads over all members. This node's own fragment comes first.
+  std::vector<FragmentIndex> indexes(code.get_width());
+  const uint64_t first_index = context_.runtime.get_random() % indexes.size();
+  for (size_t step = 0; step < indexes.size(); ++step) {
+    indexes[step] = (first_index + step) % indexes.size();
+    if (inventory.copies.contains({indexes[step], context_.node_id})) {
+      std::swap(indexes[step], indexes.front());
+    }
+  }
+  auto next_index = indexes.begin();
   const auto add_source = [&](size_t /*source_index*/) -> Task<Status> {
-    while (next_index < code.get_width()) {
-      const FragmentId source_id{id.stripe_id, next_index++};
+    while (next_index != indexes.end()) {
+      const FragmentId source_id{id.stripe_id, *next_index++};
       if (source_id == id) continue;
       Result<Buffer> source = co_await get_fragment(request, source_id, inventory);
       if (!source.ok()) continue;

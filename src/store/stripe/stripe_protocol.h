@@ -7,6 +7,7 @@ namespace varve::store {
 
 // The messages for stripes, which have the headers of store_protocol.h. FragmentService describes
 // each method, and docs/formats/stripes.md its payloads.
+inline constexpr rpc::Method decode_fragment_method{0x031f};
 inline constexpr rpc::Method find_copies_method{0x0320};
 inline constexpr rpc::Method find_or_claim_copies_method{0x0321};
 inline constexpr rpc::Method put_fragment_method{0x0322};

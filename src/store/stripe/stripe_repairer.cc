@@ -5,7 +5,6 @@
 #include "base/metrics.h"
 #include "base/safety_rule.h"
 #include "runtime/combinators.h"
-#include "runtime/cross_thread.h"
 #include "store/server/store_service.h"
 #include "store/stripe/stripe_format.h"
 
@@ -35,7 +34,13 @@ StripeRepairer::StripeRepairer(meta::NodeContext context, LocalStore& store,
       placement_(placement),
       peers_(peers),
       options_(options),
-      fragments_(context, placement, peers) {}
+      fragments_(context, placement, peers),
+      decoder_(context, placement, peers) {}
+
+void StripeRepairer::start(StoreService& service, rpc::RpcServer& server) {
+  decoder_.register_handlers(service, server);
+  tasks_.spawn(repair_continuously());
+}
 
 void StripeRepairer::invalidate_group(GroupIndex group_index) {
   GroupState& state = states_[group_index];
@@ -225,21 +230,22 @@ Task<Status> StripeRepairer::restore_fragment(const PartitionTable& table, Fragm
                                               const StripeInventory& inventory) {
   static prometheus::Counter& restored_bytes = get_counter(
       "varve_store_restored_fragment_bytes_total", "Bytes of the fragments that repair decoded.");
-  const Semaphore::Permit slot = co_await transfer_slots_.acquire();
+  Semaphore::Permit slot = co_await transfer_slots_.acquire();
   // After another loss, other stripes may come first.
   if (placement_.get_table()->members.size() < table.members.size()) {
     co_return make_error(StatusCode::kAborted, "table_version={} is stale", table.version);
   }
   VARVE_CO_RETURN_IF_ERROR(check_space_for_repair(store_, Priority::repair));
   const StripeCode code = table.groups[id.stripe_id.group_index].code;
-  const FragmentClient::Request request{.priority = Priority::repair};
-  VARVE_CO_ASSIGN_OR_RETURN(const Buffer fragment,
-                            co_await fragments_.load_fragment(request, id, code, inventory));
-  if (id.index < code.data_count) {
-    auto verify = [id, fragment] { return verify_data_fragment(id, fragment); };
-    VARVE_CO_RETURN_IF_ERROR(co_await run_in_worker(std::move(verify)));
+  VARVE_CO_ASSIGN_OR_RETURN(const EncodedObject record,
+                            co_await decoder_.decode_fragment(id, inventory));
+  const Buffer& fragment = record.bytes;
+  if (store_.is_busy() && inventory.count_fragments() + 1 >= code.get_width()) {
+    co_await limit_source_rate(table, fragment.size() * code.data_count);
   }
-  std::vector<EncodedObject> records{create_fragment_record(id, fragment)};
+  // The put waits for a deferred commit, which takes longer than the transfer.
+  slot = {};
+  std::vector<EncodedObject> records{record};
   VARVE_CO_RETURN_IF_ERROR(co_await store_.put(std::move(records), ObjectClass::block,
                                                store_.get_epoch(), Priority::repair));
   const GroupIndex group_index = id.stripe_id.group_index;
@@ -255,6 +261,17 @@ Task<Status> StripeRepairer::restore_fragment(const PartitionTable& table, Fragm
                     now - std::exchange(last_progress_time_, now));
   restored_bytes.Increment(static_cast<double>(fragment.size()));
   co_return Status();
+}
+
+// A lost node is replaced by one node in each of its groups, and all nodes send to those.
+Task<> StripeRepairer::limit_source_rate(const PartitionTable& table, uint64_t source_bytes) {
+  const size_t group_count = std::ranges::count_if(
+      table.groups, [&](const StripeGroup& group) { return group.has_member(context_.node_id); });
+  const uint64_t bytes_per_second = options_.busy_stripe_repair_bytes_per_second *
+                                    std::max(table.members.size(), group_count) / group_count;
+  next_transfer_time_ = std::max(next_transfer_time_ + Duration(1s) * static_cast<int64_t>(source_bytes) / static_cast<int64_t>(bytes_per_second),
+                                 context_.runtime.get_monotonic_time());
+  co_await sleep_until(next_transfer_time_);
 }
 
 Task<Status> StripeRepairer::hand_off_group(const PartitionTable& table, GroupIndex group_index) {

@@ -4,7 +4,7 @@
 #include "store/repair/repair_progress.h"
 #include "store/server/store_node_options.h"
 #include "store/store_records.pb.h"
-#include "store/stripe/fragment_client.h"
+#include "store/stripe/fragment_decoder.h"
 
 namespace varve::store {
 
@@ -17,7 +17,7 @@ class StripeRepairer {
   StripeRepairer(meta::NodeContext context, LocalStore& store, PlacementView& placement,
                  StorePeers& peers, const StoreNodeOptions& options);
 
-  void start() { tasks_.spawn(repair_continuously()); }
+  void start(StoreService& service, rpc::RpcServer& server);
   // Makes the group count as unrepaired until it has been compared again.
   void invalidate_group(GroupIndex group_index);
   // Returns null unless InventoryHeader::is_synchronized holds, and another pointer after each
@@ -62,6 +62,7 @@ class StripeRepairer {
                                             const InventoryPage& page, Scope scope);
   Task<Status> restore_fragment(const PartitionTable& table, FragmentId id,
                                 const StripeInventory& inventory);
+  Task<> limit_source_rate(const PartitionTable& table, uint64_t source_bytes);
   Task<Status> hand_off_group(const PartitionTable& table, GroupIndex group_index);
   Task<Status> hand_off_fragment(const PartitionTable& table, FragmentId id,
                                  StripeInventory inventory, bool is_inventory_complete);
@@ -72,12 +73,14 @@ class StripeRepairer {
   StorePeers& peers_;
   const StoreNodeOptions& options_;
   FragmentClient fragments_;
+  FragmentDecoder decoder_;
   std::map<GroupIndex, GroupState> states_;
   uint64_t observed_loss_count_ = 0;
   uint64_t restored_fragment_count_ = 0;
   uint64_t restored_bytes_ = 0;
   RepairRate rate_;
   MonotonicTime last_progress_time_;
+  MonotonicTime next_transfer_time_;
   // Each transfer holds up to one stripe in memory.
   Semaphore transfer_slots_{8};
   TaskGroup tasks_;
