@@ -30,8 +30,8 @@ gc::GcDiskCallbacks make_gc_callbacks(meta::MetaStore& meta,
   return {.expire_history =
               [disks = services.disks] { return disks.call(&disk::DiskAdmin::expire_history); },
           .mark_unfolded_blocks =
-              [disks = services.disks](GcEpoch epoch, meta::Revision revision) {
-                return disks.call(&disk::DiskAdmin::mark_log, epoch, revision);
+              [disks = services.disks](GcEpoch epoch, StreamId stream_id) {
+                return disks.call(&disk::DiskAdmin::mark_log, epoch, stream_id);
               },
           .list_roots =
               std::bind_front(disk::list_disk_roots, std::ref(meta), std::ref(services.store))};

@@ -26,6 +26,7 @@ Task<Status> CycleRecordWriter::take_over() {
 }
 
 Task<Status> CycleRecordWriter::save(meta::Transaction transaction) {
+  const Semaphore::Permit lock = co_await save_mutex_.acquire();
   record_.set_write_id(Runtime::get_current().get_random());
   transaction.put(cycle_key, saved_revision_, record_.SerializeAsString());
   const meta::CommitResult result = co_await commit_until_settled(meta_, std::move(transaction));

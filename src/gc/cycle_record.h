@@ -2,6 +2,7 @@
 
 #include "gc/gc_records.pb.h"
 #include "meta/transactions.h"
+#include "runtime/semaphore.h"
 
 namespace varve::gc {
 
@@ -33,6 +34,7 @@ class CycleRecordWriter {
   meta::Versioned<GcEpochRecord> epoch_;
   meta::Revision takeover_revision_{};
   meta::Revision saved_revision_{};
+  Semaphore save_mutex_{1};
 };
 
 }  // namespace varve::gc

@@ -19,6 +19,18 @@ prometheus::Counter& get_cycle_counter(bool is_successful) {
                      {{"result", is_successful ? "ok" : "error"}});
 }
 
+GcWorkRecord create_work_record(const disk::DiskRoots& roots) {
+  GcWorkRecord work;
+  for (const Hash& hash : roots.table_hashes) work.add_roots()->set_hash(serialize_hash(hash));
+  for (const auto& [hash, disk_name] : roots.heads) {
+    GcRoot& root = *work.add_roots();
+    root.set_hash(serialize_hash(hash));
+    root.set_is_head(true);
+    root.set_disk_name(disk_name);
+  }
+  return work;
+}
+
 void report_summary(const GcSummary& summary, const GcStatus& status) {
   const Duration end_time(summary.end_time_ns());
   const Duration duration = end_time - Duration(summary.start_time_ns());
@@ -109,30 +121,40 @@ Task<Status> GcCoordinator::begin_cycle(CycleRecordWriter& writer, const GcReque
   summary.set_epoch(get_value(epoch));
   // From now on the nodes mark what running folds and merges put. The streams mark the rest.
   summary.set_initial_object_count(count_objects(co_await read_usage(epoch, GcEpoch{})));
-  VARVE_CO_ASSIGN_OR_RETURN(GcWorkRecord roots,
-                            co_await list_roots(static_cast<meta::Revision>(epoch)));
-  VARVE_CO_RETURN_IF_ERROR(co_await save_work(context_.meta, epoch, std::move(roots)));
+  VARVE_CO_ASSIGN_OR_RETURN(const disk::DiskRoots roots,
+                            co_await callbacks_.list_roots(static_cast<meta::Revision>(epoch)));
+  // A stream that is created later reads an epoch that is at least this one.
+  for (const StreamId id : roots.stream_ids) cycle.add_unmarked_stream_ids(get_value(id));
+  VARVE_CO_RETURN_IF_ERROR(co_await save_work(context_.meta, epoch, create_work_record(roots)));
   *writer.get_record().mutable_open_cycle() = std::move(cycle);
   co_return co_await writer.save();
 }
 
 Task<Status> GcCoordinator::finish_cycle(CycleRecordWriter& writer) {
   GcCycleRecord& record = writer.get_record();
-  GcCycle cycle(context_, store_, options_, writer, status_);
-  // A failed server delays the first of these, and a failed store node the second.
-  std::vector<Task<Status>> steps;
-  if (!record.open_cycle().are_logs_marked()) steps.push_back(mark_logs(writer));
-  steps.push_back(cycle.mark_objects());
-  for (const Status& status : co_await wait_for_all(std::move(steps)))
-    VARVE_CO_RETURN_IF_ERROR(status);
-  VARVE_CO_RETURN_IF_ERROR(co_await cycle.complete_marks());
-  if (record.open_cycle().is_sweeping()) {
-    VARVE_CO_RETURN_IF_ERROR(co_await cycle.sweep_nodes());
-    VARVE_CO_ASSIGN_OR_RETURN(const auto table, co_await read_partition_table(context_.meta));
-    if (!table.groups.empty()) VARVE_CO_RETURN_IF_ERROR(co_await cycle.collect_stripes());
+  if (!record.open_cycle().has_sweep_summary()) {
+    VARVE_CO_RETURN_IF_ERROR(co_await mark_and_sweep(writer, status_));
+  }
+  GcSummary summary = record.open_cycle().sweep_summary();
+  VARVE_CO_ASSIGN_OR_RETURN(const auto table, co_await read_partition_table(context_.meta));
+  if (record.open_cycle().is_sweeping() && !table.groups.empty()) {
+    status_.set_phase(GcPhase::sweeping, context_.runtime.get_monotonic_time());
+    GcCycle cycle(context_, store_, options_, writer, status_);
+    bool is_cycle_over = false;
+    Condition has_changed;
+    TaskGroup late_sweeps;
+    late_sweeps.spawn(sweep_late_nodes(writer, is_cycle_over, has_changed));
+    VARVE_CO_RETURN_IF_ERROR(co_await cycle.collect_stripes());
+    is_cycle_over = true;
+    has_changed.notify_all();
+    co_await late_sweeps.wait_until_empty();
+    summary = record.open_cycle().sweep_summary();
+    summary.set_deleted_bytes(summary.deleted_bytes() + cycle.get_summary().deleted_bytes());
+    for (const std::string& warning : cycle.get_summary().warnings()) {
+      if (std::ranges::count(summary.warnings(), warning) == 0) summary.add_warnings(warning);
+    }
   }
 
-  GcSummary summary = cycle.get_summary();
   const GcEpoch epoch{summary.epoch()};
   *summary.mutable_final_usage() = co_await read_usage(epoch, GcEpoch{});
   summary.set_end_time_ns(get_time_ns());
@@ -148,30 +170,68 @@ Task<Status> GcCoordinator::finish_cycle(CycleRecordWriter& writer) {
   co_return Status();
 }
 
-Task<Status> GcCoordinator::mark_logs(CycleRecordWriter& writer) {
-  GcOpenCycle& cycle = *writer.get_record().mutable_open_cycle();
-  VARVE_CO_RETURN_IF_ERROR(co_await callbacks_.mark_unfolded_blocks(
-      GcEpoch{cycle.summary().epoch()}, writer.get_saved_revision()));
-  cycle.set_are_logs_marked(true);
-  co_return Status();
+Task<Status> GcCoordinator::mark_and_sweep(CycleRecordWriter& writer, GcStatus& status) {
+  GcOpenCycle& record = *writer.get_record().mutable_open_cycle();
+  GcCycle cycle(context_, store_, options_, writer, status);
+  // A failed server delays the first of these, and a failed store node the second.
+  std::vector<Task<Status>> steps;
+  steps.push_back(mark_logs(writer));
+  steps.push_back(cycle.mark_objects());
+  for (const Status& result : co_await wait_for_all(std::move(steps)))
+    VARVE_CO_RETURN_IF_ERROR(result);
+  VARVE_CO_RETURN_IF_ERROR(co_await cycle.complete_marks());
+  if (record.is_sweeping()) VARVE_CO_RETURN_IF_ERROR(co_await cycle.sweep_nodes());
+  const GcSummary& summary = cycle.get_summary();
+  // A node that had swept may be down now.
+  if (summary.swept_node_count() < record.sweep_summary().swept_node_count()) co_return Status();
+  *record.mutable_sweep_summary() = summary;
+  record.mutable_summary()->set_reference_count(summary.reference_count());
+  co_return co_await writer.save();
 }
 
-Task<Result<GcWorkRecord>> GcCoordinator::list_roots(meta::Revision revision) {
-  VARVE_CO_ASSIGN_OR_RETURN(const disk::DiskRoots roots, co_await callbacks_.list_roots(revision));
-  GcWorkRecord work;
-  for (const Hash& hash : roots.table_hashes) work.add_roots()->set_hash(serialize_hash(hash));
-  for (const auto& [hash, disk_name] : roots.heads) {
-    GcRoot& root = *work.add_roots();
-    root.set_hash(serialize_hash(hash));
-    root.set_is_head(true);
-    root.set_disk_name(disk_name);
+Task<> GcCoordinator::sweep_late_nodes(CycleRecordWriter& writer, const bool& is_cycle_over,
+                                       Condition& has_changed) {
+  // A node that has lost the marks of its puts refuses every attempt.
+  for (size_t attempt_count = 0; attempt_count < options_.max_attempt_count && !is_cycle_over;) {
+    const auto swept_ids = writer.get_record().open_cycle().sweep_summary().swept_node_ids();
+    if (swept_ids.size() == std::ssize(list_store_addresses(context_.membership))) break;
+    const auto has_swept = [&](const GcUsage& node) {
+      return std::ranges::count(swept_ids, node.node_id()) > 0;
+    };
+    if (std::ranges::all_of(co_await read_usage(GcEpoch{}, GcEpoch{}), has_swept)) {
+      if (!is_cycle_over) co_await has_changed.wait_for(options_.poll_duration);
+      continue;
+    }
+    ++attempt_count;
+    GcStatus status;
+    // The summary already warns of these nodes.
+    (co_await mark_and_sweep(writer, status)).IgnoreError();
   }
-  co_return work;
+}
+
+// Saves its progress, since under frequent faults all streams may never respond at once.
+Task<Status> GcCoordinator::mark_logs(CycleRecordWriter& writer) {
+  constexpr size_t max_concurrent_stream_count = 256;
+  GcOpenCycle& cycle = *writer.get_record().mutable_open_cycle();
+  auto& unmarked_ids = *cycle.mutable_unmarked_stream_ids();
+  const std::vector ids(unmarked_ids.begin(), unmarked_ids.end());
+  Semaphore save_mutex(1);
+  int saved_count = unmarked_ids.size();
+  const auto mark_stream = [&](size_t index) -> Task<Status> {
+    VARVE_CO_RETURN_IF_ERROR(co_await callbacks_.mark_unfolded_blocks(
+        GcEpoch{cycle.summary().epoch()}, StreamId{ids[index]}));
+    unmarked_ids.erase(std::ranges::find(unmarked_ids, ids[index]));
+    const Semaphore::Permit lock = co_await save_mutex.acquire();
+    if (std::exchange(saved_count, unmarked_ids.size()) == unmarked_ids.size()) co_return Status();
+    co_return co_await writer.save();
+  };
+  co_return co_await for_each_concurrently(ids.size(), max_concurrent_stream_count, mark_stream);
 }
 
 Task<Result<GcEstimate>> GcCoordinator::estimate_cycle() {
   (co_await callbacks_.expire_history()).IgnoreError();  // A cycle would report it.
-  VARVE_CO_ASSIGN_OR_RETURN(const GcWorkRecord work, co_await list_roots(meta::Revision{}));
+  VARVE_CO_ASSIGN_OR_RETURN(const auto roots, co_await callbacks_.list_roots(meta::Revision{}));
+  const GcWorkRecord work = create_work_record(roots);
   const uint64_t object_count = count_objects(co_await read_usage(GcEpoch{}, GcEpoch{}));
   MarkPlanner planner(store_, options_, /*worker_count=*/1);
   const WalkErrors errors = co_await planner.read_roots(work.roots());

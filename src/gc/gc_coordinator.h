@@ -13,7 +13,7 @@ namespace varve::gc {
 // What a cycle needs from the disk layer. All are called on the coordinator's event loop.
 struct GcDiskCallbacks {
   std::function<Task<Status>()> expire_history;
-  std::function<Task<Status>(GcEpoch, meta::Revision)> mark_unfolded_blocks;
+  std::function<Task<Status>(GcEpoch, StreamId)> mark_unfolded_blocks;
   // At a revision, or the latest if that is zero.
   std::function<Task<Result<disk::DiskRoots>>(meta::Revision)> list_roots;
 };
@@ -40,8 +40,12 @@ class GcCoordinator {
  private:
   Task<Status> begin_cycle(CycleRecordWriter& writer, const GcRequests& requests);
   Task<Status> finish_cycle(CycleRecordWriter& writer);
+  // Marks and sweeps on the nodes that have not done so, and saves the cycle's sweep_summary.
+  Task<Status> mark_and_sweep(CycleRecordWriter& writer, GcStatus& status);
+  // Repeats that for the nodes that have returned, until is_cycle_over.
+  Task<> sweep_late_nodes(CycleRecordWriter& writer, const bool& is_cycle_over,
+                          Condition& has_changed);
   Task<Status> mark_logs(CycleRecordWriter& writer);
-  Task<Result<GcWorkRecord>> list_roots(meta::Revision revision);
   // Counts a node that is absent from usage as an average one.
   uint64_t count_objects(const UsageList& usage) const;
   int64_t get_time_ns() const;

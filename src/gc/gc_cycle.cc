@@ -96,6 +96,7 @@ Task<Status> GcCycle::sweep_nodes() {
   store::PartitionSet intact_partitions = to_partition_set(cycle_.checked_partitions());
   for (const auto& [id, response] : responses) {
     if (response.deferred_partition_count() == 0) {
+      summary_.add_swept_node_ids(get_value(id));
       summary_.set_swept_node_count(summary_.swept_node_count() + 1);
     } else {
       summary_.add_warnings(

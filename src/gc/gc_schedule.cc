@@ -12,6 +12,8 @@ namespace {
 constexpr int estimates_per_retention = 16;
 // A cycle that is not expected to free much waits this many times as long as the last one took.
 constexpr int pause_per_cycle_duration = 10;
+// Faults can make the next cycle this many times as long as the last.
+constexpr double min_cycles_until_full = 3;
 constexpr Duration min_repeat_interval = 1min;
 
 std::string_view find_space_reason(const GcScheduleOptions& options, const GcBaseline& baseline,
@@ -19,7 +21,7 @@ std::string_view find_space_reason(const GcScheduleOptions& options, const GcBas
   const UsageList& previous_usage = baseline.summary.final_usage();
   uint64_t previous_bytes = 0;
   uint64_t live_bytes = 0;
-  bool has_free_space_halved = false;
+  bool is_space_short = false;
   for (const GcUsage& current : usage) {
     const auto previous = std::ranges::find(previous_usage, current.node_id(), &GcUsage::node_id);
     const bool was_full = previous != previous_usage.end() && previous->is_full();
@@ -28,9 +30,15 @@ std::string_view find_space_reason(const GcScheduleOptions& options, const GcBas
     if (previous == previous_usage.end()) continue;
     previous_bytes += previous->live_bytes();
     live_bytes += current.live_bytes();
-    has_free_space_halved |= current.free_bytes() < previous->free_bytes() / 2;
+    // The free space has halved, or at this rate it lasts for only a few cycles.
+    const double age_multiple = std::max<double>(
+        1.0, min_cycles_until_full * (baseline.get_duration() / 1.0s) /
+                 (std::max<Duration>({baseline.age, baseline.get_duration() / 8, 1s}) / 1.0s));
+    const uint64_t used_bytes = subtract_saturating(previous->free_bytes(), current.free_bytes());
+    is_space_short |=
+        age_multiple * static_cast<double>(used_bytes) > static_cast<double>(current.free_bytes());
   }
-  if (has_free_space_halved) return "free_space";
+  if (is_space_short) return "free_space";
   // References to shared blocks can hide garbage from the estimate.
   const auto min_growth_bytes =
       std::max(options.min_growth_bytes,

@@ -9,6 +9,7 @@
 namespace varve::gc {
 
 namespace {
+constexpr Duration transient_retry_delay = 1s;
 constexpr Duration damage_retry_delay = 1min;
 // Estimates take at most a fifth of the time.
 constexpr int pause_per_estimate_duration = 4;
@@ -29,12 +30,14 @@ GcScheduler::GcScheduler(meta::NodeContext context, GcCoordinator& coordinator)
 Task<> GcScheduler::run_schedule() {
   while (true) {
     const std::string known_requests = requests_.SerializeAsString();
+    Duration delay = options_.usage_poll_interval;
     // The coordinator logs and records its errors, and the next iteration tries again.
     if (context_.membership.get_cluster_version() >= meta::ClusterVersion::v2) {
-      (co_await run_due_cycles()).IgnoreError();
+      if (is_transient_error(co_await run_due_cycles()))
+        delay = std::min(delay, transient_retry_delay);
     }
     if (requests_.SerializeAsString() == known_requests) {
-      co_await request_watcher_.wait_for_change(options_.usage_poll_interval);
+      co_await request_watcher_.wait_for_change(delay);
     }
   }
 }

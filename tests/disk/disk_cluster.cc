@@ -51,9 +51,9 @@ Task<Status> DiskCluster::start_roles(SimulatedNode& node) {
   const gc::GcDiskCallbacks callbacks{
       .expire_history = []() -> Task<Status> { co_return Status(); },
       .mark_unfolded_blocks = [this, node_index](GcEpoch epoch,
-                                                 meta::Revision revision) -> Task<Status> {
+                                                 StreamId stream_id) -> Task<Status> {
         if (before_marking_) co_await before_marking_();
-        co_return co_await get_admin(node_index).mark_log(epoch, revision);
+        co_return co_await get_admin(node_index).mark_log(epoch, stream_id);
       },
       .list_roots = std::bind_front(list_disk_roots, std::ref(context.meta), std::ref(store))};
   coordinators_[node_index] = &node.create_object<gc::GcCoordinator>(context, store, callbacks);

@@ -41,7 +41,7 @@ GcCluster::GcCluster(uint64_t seed, GcOptions options)
 GcCoordinator& GcCluster::create_coordinator() {
   const GcDiskCallbacks callbacks{
       []() -> Task<Status> { co_return Status(); },
-      [](GcEpoch /*epoch*/, meta::Revision /*revision*/) -> Task<Status> { co_return Status(); },
+      [this](GcEpoch /*epoch*/, StreamId id) { return stream_markers.at(id)(); },
       std::bind_front(&GcCluster::list_roots, this)};
   return get_client_node().create_object<GcCoordinator>(context_, create_client(), callbacks,
                                                         gc_options_);
@@ -87,6 +87,7 @@ Task<Result<disk::DiskRoots>> GcCluster::list_roots(meta::Revision revision) {
   for (const meta::KeyValue& head : heads.entries) {
     roots.heads.emplace_back(parse_hash(head.value).value(), head.key);
   }
+  for (const auto& [id, marker] : stream_markers) roots.stream_ids.push_back(id);
   co_return roots;
 }
 

@@ -1,4 +1,5 @@
 #include "gc/gc_cluster.h"
+#include "runtime/combinators.h"
 #include "support/status_matchers.h"
 
 namespace varve::gc {
@@ -92,6 +93,29 @@ TEST_P(GcRestartTest, FourRestartsPerCycleAtMostDoubleItAndStoredBytesStayLevel)
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, GcRestartTest, testing::Range<uint64_t>(1, 3));
+
+TEST(GcResumptionTest, CycleEndsAlthoughNoControllerReachesAllStreams) {
+  GcCluster cluster;
+  cluster.add_full_disk(100);
+  StreamId reachable_id{1};
+  const auto mark_stream = [&](StreamId id) -> Task<Status> {
+    while (id != reachable_id) co_await sleep_for(100ms);
+    co_return Status();
+  };
+  for (const StreamId id : {StreamId{1}, StreamId{2}}) {
+    cluster.stream_markers[id] = std::bind_front(std::cref(mark_stream), id);
+  }
+  EXPECT_FALSE(
+      cluster.call(run_with_timeout(10s, cluster.get_coordinator().run_cycles({}, true))).ok());
+  EXPECT_FALSE(cluster.read_record().open_cycle().has_sweep_summary());
+  const uint64_t epoch = cluster.read_record().open_cycle().summary().epoch();
+
+  reachable_id = StreamId{2};
+  ASSERT_OK(
+      cluster.call(run_with_timeout(10s, cluster.create_coordinator().run_cycles({}, false))));
+  EXPECT_EQ(cluster.read_record().last_summary().epoch(), epoch);
+  EXPECT_EQ(cluster.read_record().last_summary().swept_node_count(), 5);
+}
 
 }  // namespace
 }  // namespace varve::gc

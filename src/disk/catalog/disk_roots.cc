@@ -40,6 +40,7 @@ Task<Result<DiskRoots>> list_disk_roots(meta::MetaStore& meta, store::ObjectStor
   for (const auto& [stream_id, stream] : catalog.streams) {
     VARVE_CO_ASSIGN_OR_RETURN(const Hash root, parse_hash(stream.value.root()));
     tables.try_emplace(stream_id);
+    roots.stream_ids.push_back(stream_id);
     if (root.is_zero()) continue;
     roots.table_hashes.push_back(root);
     unloaded_stream_ids.push_back(stream_id);

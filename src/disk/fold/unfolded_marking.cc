@@ -10,8 +10,6 @@ namespace varve::disk {
 
 namespace {
 
-constexpr size_t max_concurrent_stream_count = 256;
-
 // An entry of a disk that no longer names the stream has been folded, and the fold marked it.
 Task<Status> mark_fenced_stream(ServerContext& context, StreamId stream_id, GcEpoch gc_epoch) {
   if (!is_rule_enforced("disk.mark_references_of_fenced_streams")) co_return Status();
@@ -33,15 +31,11 @@ Task<Status> mark_fenced_stream(ServerContext& context, StreamId stream_id, GcEp
   co_return co_await context.store.retain(std::move(hashes), gc_epoch);
 }
 
-Task<Status> try_mark_stream(ServerContext& context, StreamId stream_id,
-                             meta::Versioned<log::StreamRecord> stream, GcEpoch gc_epoch,
-                             bool is_retry) {
-  if (is_retry) {
-    VARVE_CO_ASSIGN_OR_RETURN(stream,
-                              co_await read_record<log::StreamRecord>(
-                                  context.meta, log::get_stream_key(stream_id), ReadMode::current));
-    if (!stream.exists()) co_return Status();
-  }
+Task<Status> try_mark_stream(ServerContext& context, StreamId stream_id, GcEpoch gc_epoch) {
+  VARVE_CO_ASSIGN_OR_RETURN(const auto stream,
+                            co_await read_record<log::StreamRecord>(
+                                context.meta, log::get_stream_key(stream_id), ReadMode::current));
+  if (!stream.exists()) co_return Status();
   Status status;
   if (stream.value.is_fenced()) {
     status = co_await mark_fenced_stream(context, stream_id, gc_epoch);
@@ -80,20 +74,10 @@ Task<> retain_unpublished_objects(StreamState& stream, GcEpoch gc_epoch) {
 
 }  // namespace
 
-Task<Status> mark_unfolded_blocks(ServerContext& context, GcEpoch gc_epoch,
-                                  meta::Revision revision) {
-  // A stream that is created later reads an epoch that is at least this one.
-  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult listing,
-                            co_await context.meta.list(log::stream_key_prefix, revision));
-  VARVE_CO_ASSIGN_OR_RETURN(const StreamRecords records, parse_stream_records(listing));
-  const std::vector streams(records.begin(), records.end());
-  co_return co_await for_each_concurrently(
-      streams.size(), max_concurrent_stream_count, [&](size_t index) {
-        return retry_with_backoff(context.options.operation_timeout, [&, index](bool is_retry) {
-          return try_mark_stream(context, streams[index].first, streams[index].second, gc_epoch,
-                                 is_retry);
-        });
-      });
+Task<Status> mark_unfolded_blocks(ServerContext& context, GcEpoch gc_epoch, StreamId stream_id) {
+  co_return co_await retry_with_backoff(context.options.operation_timeout, [&](bool /*is_retry*/) {
+    return try_mark_stream(context, stream_id, gc_epoch);
+  });
 }
 
 Task<Status> mark_own_unfolded_blocks(StreamState& stream, GcEpoch gc_epoch) {

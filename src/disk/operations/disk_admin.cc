@@ -395,8 +395,8 @@ Task<Status> DiskAdmin::recover_orphans() { return orphan_recovery_.run_pass(); 
 
 Task<Status> DiskAdmin::balance_load() { return balance_disk_load(server_, isolation_planner_); }
 
-Task<Status> DiskAdmin::mark_log(GcEpoch gc_epoch, meta::Revision revision) {
-  return mark_unfolded_blocks(context_, gc_epoch, revision);
+Task<Status> DiskAdmin::mark_log(GcEpoch gc_epoch, StreamId stream_id) {
+  return mark_unfolded_blocks(context_, gc_epoch, stream_id);
 }
 
 Task<Status> DiskAdmin::expire_history() { return expire_all_history(context_); }

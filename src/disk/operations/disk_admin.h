@@ -100,8 +100,8 @@ class DiskAdmin {
   // For the controller, before a collection cycle. Flushes and expires every disk for which that is
   // due, and drops deleted disks whose retention has ended.
   Task<Status> expire_history();
-  // Marks, for the cycle of gc_epoch, the blocks that only the log refers to.
-  Task<Status> mark_log(GcEpoch gc_epoch, meta::Revision revision);
+  // Marks, for the cycle of gc_epoch, the blocks that only a stream's log refers to.
+  Task<Status> mark_log(GcEpoch gc_epoch, StreamId stream_id);
 
  private:
   Task<Result<DiskRecord>> find_writable_disk(std::string name);

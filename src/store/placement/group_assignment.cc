@@ -36,7 +36,7 @@ class GroupAssigner {
       domain_sizes_.resize(domain_indexes.size());
       ++domain_sizes_[domain_index];
       const double weight = std::max(static_cast<double>(member.capacity_bytes), 1.0);
- candidates_.emplace(id, Candidate{candidates_.size(), domain_index, weight});
+      candidates_.emplace(id, Candidate{candidates_.size(), domain_index, weight});
     }
     are_domains_limited_ = fits_domains(fallback_code);
   }
@@ -170,9 +170,9 @@ class GroupAssigner {
       const size_t domain_count = domain_counts[candidate.domain_index];
       if (is_new && std::ranges::count(group.members, id) > 0) continue;
       if (is_new && are_domains_limited_ && domain_count >= group.code.parity_count) continue;
-      const std::tuple key(domain_count,
-                           static_cast<double>(candidate.group_count + is_new) / candidate.weight,
-                           is_new, sharing_costs[candidate.index], compute_rendezvous_score(group_index, id), id);
+      const std::tuple key(
+          domain_count, static_cast<double>(candidate.group_count + is_new) / candidate.weight,
+          is_new, sharing_costs[candidate.index], compute_rendezvous_score(group_index, id), id);
       if (!best_key || key < *best_key) best_key = key;
     }
     if (!best_key || std::get<NodeId>(*best_key) == member) return false;

@@ -67,7 +67,10 @@ class PartitionAssigner {
       if (member.is_draining && active_count >= copy_count) continue;
       const auto domain = domain_indexes.try_emplace(member.failure_domain, domain_indexes.size());
       const auto weight = static_cast<double>(std::max<uint64_t>(member.capacity_bytes, 1));
-      candidates_.emplace(id, Candidate{.id = id, .index = candidates_.size(), .domain_index = domain.first->second, .weight = weight});
+      candidates_.emplace(id, Candidate{.id = id,
+                                        .index = candidates_.size(),
+                                        .domain_index = domain.first->second,
+                                        .weight = weight});
     }
     max_copies_per_domain_ =
         divide_rounding_up(copy_count, std::max<size_t>(domain_indexes.size(), 1));

@@ -11,7 +11,10 @@ namespace varve::store {
 class FragmentDecoder {
  public:
   FragmentDecoder(meta::NodeContext context, PlacementView& placement, StorePeers& peers)
-      : context_(context), placement_(placement), peers_(peers), fragments_(context, placement, peers) {}
+      : context_(context),
+        placement_(placement),
+        peers_(peers),
+        fragments_(context, placement, peers) {}
 
   void register_handlers(StoreService& service, rpc::RpcServer& server);
   // Returns the record of id. The blocks of a data fragment are verified.

@@ -269,8 +269,10 @@ Task<> StripeRepairer::limit_source_rate(const PartitionTable& table, uint64_t s
       table.groups, [&](const StripeGroup& group) { return group.has_member(context_.node_id); });
   const uint64_t bytes_per_second = options_.busy_stripe_repair_bytes_per_second *
                                     std::max(table.members.size(), group_count) / group_count;
-  next_transfer_time_ = std::max(next_transfer_time_ + Duration(1s) * static_cast<int64_t>(source_bytes) / static_cast<int64_t>(bytes_per_second),
-                                 context_.runtime.get_monotonic_time());
+  next_transfer_time_ =
+      std::max(next_transfer_time_ + Duration(1s) * static_cast<int64_t>(source_bytes) /
+                                         static_cast<int64_t>(bytes_per_second),
+               context_.runtime.get_monotonic_time());
   co_await sleep_until(next_transfer_time_);
 }
 
