@@ -59,6 +59,30 @@ TEST(GroupAssignmentTest, CodeFollowsNodesAndFailureDomains) {
   EXPECT_TRUE(update_table({}, create_group_members(3, 3)).groups.empty());
 }
 
+TEST(GroupAssignmentTest, TwoNodesOfALargeClusterShareFewPartitionsAndGroups) {
+  const PartitionTable table = update_table({}, create_group_members(200, 200));
+  // Returns how many pairs of nodes have each number of common sets.
+  const auto count_pairs = [](const std::vector<std::span<const NodeId>>& sets) {
+    std::map<std::pair<NodeId, NodeId>, int> shared_counts;
+    for (const auto ids : sets) {
+      for (size_t index = 0; index < ids.size(); ++index) {
+        for (const NodeId id : ids.first(index)) ++shared_counts[std::minmax(id, ids[index])];
+      }
+    }
+    std::map<int, int> pair_counts;
+    for (const auto& [pair, count] : shared_counts) ++pair_counts[count];
+    return pair_counts;
+  };
+  std::vector<std::span<const NodeId>> owners, members;
+  for (const PartitionEntry& entry : table.entries) owners.emplace_back(entry.owners);
+  for (const StripeGroup& group : table.groups) {
+    if (group.code == table.groups.front().code) members.emplace_back(group.members);
+  }
+  const auto partition_pairs = count_pairs(owners), group_pairs = count_pairs(members);
+  EXPECT_LE(partition_pairs.rbegin()->first, 2) << testing::PrintToString(partition_pairs);
+  EXPECT_LE(group_pairs.rbegin()->first, 5) << testing::PrintToString(group_pairs);
+}
+
 TEST(GroupAssignmentTest, JoinMovesOneFragmentPerGroupInProportionToCapacity) {
   const PartitionTable table = update_table({}, create_group_members(30, 99));
   Members members = create_group_members(31, 99);
