@@ -89,7 +89,7 @@ TEST_F(FullStoreTest, ADiskThatIsDeletedBeforeItsFoldKeepsEveryWrite) {
 
 TEST_F(FullStoreTest, AcceptsTrimsWithABoundedBacklogAndReclaimsTheirBlocks) {
   create_disks(10s);
-  fill_devices(2 * mebibyte);
+  fill_devices(1536 * kibibyte);
   EXPECT_EQ(write_text(kept, "refused").code(), StatusCode::kResourceExhausted);
   ASSERT_OK(trim_range(0, 512));
   for (uint64_t offset = block_size; offset < large_size; offset += block_size) {
