@@ -10,8 +10,8 @@
 namespace varve {
 
 std::byte* Buffer::Storage::get_data() {
-  return detached_data != nullptr ? static_cast<std::byte*>(detached_data)
-                                  : reinterpret_cast<std::byte*>(this + 1);
+  return is_detached ? static_cast<std::byte*>(detached_data)
+                     : reinterpret_cast<std::byte*>(this + 1);
 }
 
 void Buffer::cover_storage(size_t size) {
@@ -24,14 +24,19 @@ Buffer Buffer::allocate(size_t size) {
   const bool is_detached = size == block_size;
   Buffer buffer;
   buffer.storage_ = new (::operator new(sizeof(Storage) + (is_detached ? 0 : size))) Storage;
-  if (is_detached) buffer.storage_->detached_data = ::operator new(size);
+  buffer.storage_->is_detached = is_detached;
+  if (is_detached) {
+    buffer.storage_->detached_data = ::operator new(size);
+  } else {
+    buffer.storage_->attached_size = size;
+  }
   buffer.cover_storage(size);
   return buffer;
 }
 
 Buffer Buffer::allocate_aligned(size_t size) {
   Buffer buffer = allocate(0);
-  buffer.storage_->is_aligned = true;
+  buffer.storage_->is_detached = buffer.storage_->is_aligned = true;
   buffer.storage_->detached_data = ::operator new(size, std::align_val_t{direct_io_alignment});
   buffer.cover_storage(size);
   return buffer;
@@ -53,10 +58,11 @@ void Buffer::release_storage() {
   if (storage_->reference_count.fetch_sub(1, std::memory_order_acq_rel) != 1) return;
   if (storage_->is_aligned) {
     ::operator delete(storage_->detached_data, std::align_val_t{direct_io_alignment});
-  } else if (storage_->detached_data != nullptr) {
-    ::operator delete(storage_->detached_data);
+  } else if (storage_->is_detached) {
+    ::operator delete(storage_->detached_data, block_size);
   }
-  ::operator delete(storage_);
+  ::operator delete(storage_,
+                    sizeof(Storage) + (storage_->is_detached ? 0 : storage_->attached_size));
 }
 
 size_t get_total_size(std::span<const Buffer> chain) {

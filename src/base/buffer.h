@@ -80,8 +80,12 @@ class Buffer {
     std::byte* get_data();
 
     std::atomic<uint32_t> reference_count = 1;
+    bool is_detached = false;  // Otherwise the data follows this struct.
     bool is_aligned = false;
-    void* detached_data = nullptr;  // Null if the data follows this struct.
+    union {
+      size_t attached_size = 0;
+      void* detached_data;
+    };
   };
 
   void swap(Buffer& other) noexcept {

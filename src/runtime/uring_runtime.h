@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "base/checksum.h"
+#include "runtime/allocation_cache.h"
 #include "runtime/combinators.h"
 #include "runtime/cross_thread.h"
 #include "runtime/epoll_deferred_input.h"
@@ -79,6 +80,7 @@ class UringRuntime final : public Runtime {
   bool has_posted_callbacks();
   Task<> consume_wake_ups();
 
+  AllocationCache allocation_cache_;
   Scope scope_{*this};
   UringQueue queue_;
   EpollDeferredInput deferred_input_;
