@@ -3,6 +3,11 @@
 #include <algorithm>
 
 namespace varve::log {
+namespace {
+
+constexpr size_t cache_line_size = 64;
+
+}  // namespace
 
 BatchBuilder::BatchBuilder(StreamId stream_id, const StreamOptions& options)
     : stream_id_(stream_id),
@@ -52,6 +57,12 @@ Buffer BatchBuilder::copy_payload(ByteSpan payload) {
   Buffer copy = chunk_.slice(used_size_, payload.size());
   copy_bytes(payload, copy.data());
   used_size_ += payload.size();
+  // The next payload's lines then load while it is decrypted and compressed.
+  const size_t prefetch_end =
+      std::min(used_size_ + std::min(payload.size(), block_size), chunk_.size());
+  for (size_t offset = used_size_; offset < prefetch_end; offset += cache_line_size) {
+    __builtin_prefetch(chunk_.data() + offset, /*is_write=*/1);
+  }
   return copy;
 }
 
