@@ -32,17 +32,20 @@ Task<Status> FrameWriter::start() {
   co_return Status();
 }
 
-Future<Result<BatchLocation>> FrameWriter::append_batch(ByteSpan batch, MonotonicTime commit_time) {
+Future<Result<BatchLocation>> FrameWriter::append_batch(const BufferChain& batch,
+                                                        MonotonicTime commit_time) {
+  const size_t size = get_total_size(batch);
   if (queue_.empty() || !queue_.back().accepts_batches ||
-      queue_.back().body_size + batch.size() > options_.max_frame_size) {
-    queue_.push_back({.buffer = take_frame_buffer(batch.size())});
+      queue_.back().body_size + size > options_.max_frame_size) {
+    queue_.push_back({.buffer = take_frame_buffer(size)});
   }
   QueuedFrame& frame = queue_.back();
-  std::byte* const position = frame.buffer.data() + sizeof(LogFrameHeader) + frame.body_size;
-  frame.parts.emplace_back(position, copy_bytes_for_device(batch, position));
-  frame.body_size += batch.size();
+  std::byte* position = frame.buffer.data() + sizeof(LogFrameHeader) + frame.body_size;
+  frame.parts.emplace_back(position, size);
+  for (const Buffer& piece : batch) position = copy_bytes_for_device(piece, position);
+  frame.body_size += size;
   frame.commit_time = std::min(frame.commit_time, commit_time);
-  queued_bytes_ += batch.size();
+  queued_bytes_ += size;
   is_batch_queued_.notify_all();
   return frame.locations.emplace_back();
 }

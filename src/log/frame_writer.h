@@ -21,7 +21,7 @@ class FrameWriter {
   Task<Status> start();
   // Copies batch, which is verified, and resolves when it is durable. A full device is
   // kResourceExhausted. A frame waits for the earliest commit_time of its batches.
-  Future<Result<BatchLocation>> append_batch(ByteSpan batch, MonotonicTime commit_time);
+  Future<Result<BatchLocation>> append_batch(const BufferChain& batch, MonotonicTime commit_time);
 
   // True if a writer's batch must be refused. The remaining space is for recoverers' copies.
   bool is_full() const;

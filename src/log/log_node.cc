@@ -14,6 +14,14 @@ BufferChain encode_outcome(AppendOutcome outcome) {
   return {Buffer::copy_from(get_object_bytes(outcome))};
 }
 
+Status verify_received_batch(ByteSpan batch, StreamId stream_id) {
+  VARVE_ASSIGN_OR_RETURN(const BatchHeader header, verify_batch(batch));
+  if (header.stream_id == stream_id && header.get_batch_size() == batch.size()) return {};
+  return make_error(StatusCode::kInvalidArgument,
+                    "batch of stream_id={} size={} is in a request for stream_id={} size={}",
+                    header.stream_id, header.get_batch_size(), stream_id, batch.size());
+}
+
 }  // namespace
 
 Task<Result<std::unique_ptr<LogNode>>> LogNode::open(meta::NodeContext context,
@@ -68,8 +76,13 @@ void LogNode::register_handlers(rpc::RpcServer& server) {
       return (this->*handler)(std::move(request.body), arguments...);
     });
   };
-  register_raw(append_method, &LogNode::handle_append, false);
-  register_raw(periodic_append_method, &LogNode::handle_append, true);
+  for (const rpc::Method method : {append_method, periodic_append_method}) {
+    const bool is_periodic = method == periodic_append_method;
+    register_raw(method, &LogNode::handle_remote_append, is_periodic);
+    server.register_local_handler(method, [this, is_periodic](BufferChain body) {
+      return handle_local_append(std::move(body), is_periodic);
+    });
+  }
   register_raw(read_payloads_method, &LogNode::handle_read_payloads);
   register_raw(read_batch_method, &LogNode::handle_read_batch);
   server.register_message_handler<LogProbeRequest>(probe_log_node_method,
@@ -137,14 +150,8 @@ AppendOutcome LogNode::admit_append(const AppendHeader& header, IndexedStream& s
   return is_full() ? AppendOutcome::full : AppendOutcome::accepted;
 }
 
-Task<Status> LogNode::store_batch(IndexedStream& stream, StreamId stream_id, Buffer batch,
-                                  bool is_periodic) {
-  VARVE_CO_ASSIGN_OR_RETURN(const BatchHeader header, verify_batch(batch));
-  if (header.stream_id != stream_id || header.get_batch_size() != batch.size()) {
-    co_return make_error(StatusCode::kInvalidArgument,
-                         "batch of stream_id={} size={} is in a request for stream_id={} size={}",
-                         header.stream_id, header.get_batch_size(), stream_id, batch.size());
-  }
+Task<Status> LogNode::store_batch(IndexedStream& stream, BufferChain batch, bool is_periodic) {
+  const auto header = ByteReader(batch.front()).read<BatchHeader>();
   ++stream.pending_write_count;
   const MonotonicTime now = context_.runtime.get_monotonic_time();
   options_.report_append(now);
@@ -154,11 +161,11 @@ Task<Status> LogNode::store_batch(IndexedStream& stream, StreamId stream_id, Buf
     --stream.pending_write_count;
     stream.is_write_finished.notify_all();
   };
-  StoredBatch stored = StoredBatch::create(header, batch, {});
+  StoredBatch stored = StoredBatch::create(header, batch.front(), {});
   const MonotonicTime commit_time =
       is_periodic ? commit_barrier_.record_arrival(stream.commit_group, now) : now;
   const Future<Result<BatchLocation>> location = frames_->append_batch(batch, commit_time);
-  batch = {};  // The connection can receive the next batch into the same memory.
+  batch.clear();  // The connection can receive the next batch into the same memory.
   VARVE_CO_ASSIGN_OR_RETURN(stored.location, co_await location.wait_for_value());
   streams_.insert_batch(stream, std::move(stored));
   co_return Status();
@@ -177,7 +184,7 @@ Task<Result<std::shared_ptr<IndexedStream>>> LogNode::seal_stream(RecoveryTarget
   co_return stream;
 }
 
-Task<Result<BufferChain>> LogNode::handle_append(Buffer body, bool is_periodic) {
+Task<Result<BufferChain>> LogNode::handle_remote_append(Buffer body, bool is_periodic) {
   ByteReader reader(body);
   const auto header = reader.read<AppendHeader>();
   if (!reader.is_valid() || header.version != append_protocol_version) {
@@ -185,13 +192,30 @@ Task<Result<BufferChain>> LogNode::handle_append(Buffer body, bool is_periodic) 
                          "append request of size={} is truncated or has unsupported version={}",
                          body.size(), header.version);
   }
+  BufferChain batch;
+  if (reader.get_remaining_size() > 0) {
+    batch.push_back(std::exchange(body, {}).slice(sizeof(AppendHeader)));
+    VARVE_CO_RETURN_IF_ERROR(verify_received_batch(batch.front(), header.stream_id));
+  }
+  co_return co_await handle_append(header, std::move(batch), is_periodic);
+}
+
+// The writer has just computed the checksums from these same buffers, so they are not verified.
+Task<Result<BufferChain>> LogNode::handle_local_append(BufferChain body, bool is_periodic) {
+  VARVE_CHECK(body.front().size() == sizeof(AppendHeader),
+              "a local append starts with a buffer of size={}", body.front().size());
+  const auto header = ByteReader(body.front()).read<AppendHeader>();
+  body.erase(body.begin());
+  return handle_append(header, std::move(body), is_periodic);
+}
+
+Task<Result<BufferChain>> LogNode::handle_append(AppendHeader header, BufferChain batch,
+                                                 bool is_periodic) {
   VARVE_CO_RETURN_IF_ERROR(check_request(header.node_id));
   const std::shared_ptr<IndexedStream> stream = streams_.get_stream(header.stream_id);
   const AppendOutcome outcome = admit_append(header, *stream);
-  if (outcome == AppendOutcome::accepted && reader.get_remaining_size() > 0) {
-    Buffer batch = std::exchange(body, {}).slice(sizeof(AppendHeader));
-    VARVE_CO_RETURN_IF_ERROR(
-        co_await store_batch(*stream, header.stream_id, std::move(batch), is_periodic));
+  if (outcome == AppendOutcome::accepted && !batch.empty()) {
+    VARVE_CO_RETURN_IF_ERROR(co_await store_batch(*stream, std::move(batch), is_periodic));
   }
   co_return encode_outcome(outcome);
 }
@@ -257,9 +281,10 @@ Task<Result<CopyBatchResponse>> LogNode::handle_copy_batch(CopyBatchRequest requ
     co_return make_error(StatusCode::kResourceExhausted, "the log queue of node_id={} is full",
                          context_.node_id);
   }
-  VARVE_CO_RETURN_IF_ERROR(co_await store_batch(*stream, StreamId{request.target().stream_id()},
-                                                Buffer::copy_from(to_bytes(request.batch())),
-                                                false));
+  BufferChain batch{Buffer::copy_from(to_bytes(request.batch()))};
+  VARVE_CO_RETURN_IF_ERROR(
+      verify_received_batch(batch.front(), StreamId{request.target().stream_id()}));
+  VARVE_CO_RETURN_IF_ERROR(co_await store_batch(*stream, std::move(batch), false));
   co_return response;
 }
 

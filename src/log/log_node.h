@@ -45,11 +45,14 @@ class LogNode {
   Status check_request(NodeId node_id) const;
   bool is_full() const;
   AppendOutcome admit_append(const AppendHeader& header, IndexedStream& stream);
-  Task<Status> store_batch(IndexedStream& stream, StreamId stream_id, Buffer batch,
-                           bool is_periodic);
+  // batch is verified, and its first buffer has its whole prefix.
+  Task<Status> store_batch(IndexedStream& stream, BufferChain batch, bool is_periodic);
   Task<Result<std::shared_ptr<IndexedStream>>> seal_stream(RecoveryTarget target);
 
-  Task<Result<BufferChain>> handle_append(Buffer body, bool is_periodic);
+  Task<Result<BufferChain>> handle_remote_append(Buffer body, bool is_periodic);
+  Task<Result<BufferChain>> handle_local_append(BufferChain body, bool is_periodic);
+  // batch is empty in a heartbeat.
+  Task<Result<BufferChain>> handle_append(AppendHeader header, BufferChain batch, bool is_periodic);
   Task<Result<LogProbeResponse>> handle_probe(LogProbeRequest request);
   Task<Result<SealResponse>> handle_seal(SealRequest request);
   Task<Result<ReadEntriesResponse>> handle_read_entries(ReadEntriesRequest request);

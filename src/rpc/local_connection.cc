@@ -8,25 +8,25 @@ constexpr size_t request_overhead_size = kibibyte;
 
 }  // namespace
 
-Task<Result<Buffer>> LocalConnection::call(Method method, BufferChain body) {
-  const Future<Result<Buffer>> response;
-  if (pending_size_ < max_pending_size_) {
-    requests_.spawn(deliver_request(method, std::move(body), response));
-  } else {
-    response.set_value(make_error(StatusCode::kUnavailable,
-                                  "queue to the local server is full: pending_size={}",
-                                  pending_size_));
+std::shared_ptr<LocalConnection::Call> LocalConnection::send_request(Method method,
+                                                                     BufferChain body) {
+  auto call = std::make_shared<Call>();
+  if (*pending_size_ >= max_pending_size_) {
+    call->result = make_error(StatusCode::kUnavailable,
+                              "queue to the local server is full: pending_size={}", *pending_size_);
+    return call;
   }
-  return response.wait_for_value();
-}
-
-Task<> LocalConnection::deliver_request(Method method, BufferChain body,
-                                        Future<Result<Buffer>> response) {
   const size_t size = get_total_size(body) + request_overhead_size;
-  pending_size_ += size;
-  const Result<BufferChain> chain = co_await server_.call_from_any_loop(method, std::move(body));
-  pending_size_ -= size;
-  response.set_value(chain.ok() ? Result<Buffer>(concatenate_buffers(*chain)) : chain.status());
+  *pending_size_ += size;
+  server_.deliver_local_request(
+      method, std::move(body),
+      [call, size, pending_size = pending_size_](const Result<BufferChain>& response) {
+        *pending_size -= size;
+        call->result =
+            response.ok() ? Result<Buffer>(concatenate_buffers(*response)) : response.status();
+        call->has_result.notify_all();
+      });
+  return call;
 }
 
 }  // namespace varve::rpc

@@ -5,7 +5,6 @@
 #include "base/ids.h"
 #include "base/metrics.h"
 #include "runtime/combinators.h"
-#include "runtime/cross_thread.h"
 
 namespace varve::rpc {
 namespace {
@@ -14,6 +13,7 @@ constexpr Duration accept_retry_delay = 100ms;
 constexpr size_t max_error_message_size = 16 * kibibyte;
 
 Task<Result<BufferChain>> handle_ping(RpcRequest /*request*/) { co_return BufferChain(); }
+Task<Result<BufferChain>> refuse_request(Status status) { co_return status; }
 
 void count_rejected_connection(const std::string& reason) {
   get_counter("varve_rpc_rejected_connections_total", "RPC connections that the server closed",
@@ -134,31 +134,44 @@ Task<> RpcServer::handle_request(Connection& connection, Frame request,
   if (connection.writer) write_response(*connection.writer, request.header, std::move(response));
 }
 
-Task<Result<BufferChain>> RpcServer::call_from_any_loop(Method method, BufferChain body) {
-  return run_on(runtime_, local_handlers_, [this, method, body = std::move(body)]() mutable {
-    return run_handler(method, concatenate_buffers(std::exchange(body, {})), local_peer_);
-  });
+void RpcServer::deliver_local_request(Method method, BufferChain body,
+                                      ResponseHandler handle_response) {
+  Runtime& caller = Runtime::get_current();
+  Task<> task = handle_local_request(method, std::move(body), caller, std::move(handle_response));
+  if (&caller == &runtime_) return local_handlers_.spawn(std::move(task));
+  runtime_.post(
+      [this, task = std::move(task)]() mutable { local_handlers_.spawn(std::move(task)); });
+}
+
+Task<> RpcServer::handle_local_request(Method method, BufferChain body, Runtime& caller,
+                                       ResponseHandler handle_response) {
+  // No handler runs inside its caller, and the requests to other nodes leave first.
+  if (&caller == &runtime_) co_await runtime_.wait_for_next_iteration();
+  const auto entry = registrations_.find(method);
+  Task<Result<BufferChain>> handler =
+      entry != registrations_.end() && entry->second.local_handler
+          ? entry->second.local_handler(std::move(body))
+          : run_handler(method, concatenate_buffers(std::exchange(body, {})), local_peer_);
+  Result<BufferChain> response = co_await handler;
+  if (&caller == &runtime_) co_return handle_response(response);
+  caller.post([handle_response = std::move(handle_response),
+               response = std::move(response)]() mutable { handle_response(response); });
 }
 
 Task<Result<BufferChain>> RpcServer::run_handler(Method method, Buffer body,
                                                  const PeerIdentity& peer) {
-  VARVE_CO_ASSIGN_OR_RETURN(const Handler* const handler, find_handler(method, peer));
-  co_return co_await (*handler)(RpcRequest{std::move(body), peer});
-}
-
-Result<const RpcServer::Handler*> RpcServer::find_handler(Method method,
-                                                          const PeerIdentity& peer) const {
   const auto entry = registrations_.find(method);
   if (entry == registrations_.end()) {
-    return make_error(StatusCode::kUnimplemented, "unknown method={:#06x}", get_value(method));
+    return refuse_request(
+        make_error(StatusCode::kUnimplemented, "unknown method={:#06x}", get_value(method)));
   }
   // PeerRole is ordered from the most to the least privileged.
   if (peer.role > entry->second.least_role) {
-    return make_error(StatusCode::kPermissionDenied,
-                      "credential name={} with role={} may not call method={:#06x}", peer.name,
-                      get_role_name(peer.role), get_value(method));
+    return refuse_request(make_error(StatusCode::kPermissionDenied,
+                                     "credential name={} with role={} may not call method={:#06x}",
+                                     peer.name, get_role_name(peer.role), get_value(method)));
   }
-  return &entry->second.handler;
+  return entry->second.handler(RpcRequest{std::move(body), peer});
 }
 
 }  // namespace varve::rpc

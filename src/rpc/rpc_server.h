@@ -39,11 +39,18 @@ struct RpcServerOptions {
 class RpcServer {
  public:
   using Handler = std::function<Task<Result<BufferChain>>(RpcRequest)>;
+  using LocalHandler = std::function<Task<Result<BufferChain>>(BufferChain)>;
+  using ResponseHandler = absl::AnyInvocable<void(const Result<BufferChain>&)>;
 
   RpcServer(Runtime& runtime, const TlsContext* tls, RpcServerOptions options = {});
 
   // A node may call every method; an admin those with least_role admin or client.
   void register_handler(Method method, Handler handler, PeerRole least_role = PeerRole::node);
+  // Serves this process's own requests for a registered method, with the caller's buffers, which it
+  // must not change. Without it they are copied into one.
+  void register_local_handler(Method method, LocalHandler handler) {
+    registrations_.at(method).local_handler = std::move(handler);
+  }
 
   // handler is called as Task<Result<Response>>(Request), with protobuf messages.
   template <typename Request, typename Function>
@@ -61,14 +68,15 @@ class RpcServer {
   Status listen(const std::string& address);
   // The bound address, with the assigned port. Precondition: listen succeeded.
   std::string get_address() const { return listener_->get_address(); }
-  // Runs the handler of method on this server's loop, with the privileges of a node.
-  // Thread: any event loop of this process.
-  Task<Result<BufferChain>> call_from_any_loop(Method method, BufferChain body);
+  // Runs the handler of method on this server's loop, with the privileges of a node, and then
+  // handle_response on the calling loop. Thread: any event loop of this process.
+  void deliver_local_request(Method method, BufferChain body, ResponseHandler handle_response);
 
  private:
   struct Registration {
     Handler handler;
     PeerRole least_role;
+    LocalHandler local_handler = {};
   };
   struct Connection;
 
@@ -78,8 +86,9 @@ class RpcServer {
   Task<Status> receive_requests(Connection& connection);
   Task<> handle_request(Connection& connection, Frame request, Semaphore::Permit connection_permit,
                         Semaphore::Permit server_permit);
+  Task<> handle_local_request(Method method, BufferChain body, Runtime& caller,
+                              ResponseHandler handle_response);
   Task<Result<BufferChain>> run_handler(Method method, Buffer body, const PeerIdentity& peer);
-  Result<const Handler*> find_handler(Method method, const PeerIdentity& peer) const;
 
   Runtime& runtime_;
   const TlsContext* tls_;

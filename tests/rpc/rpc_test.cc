@@ -82,6 +82,18 @@ TEST_F(RpcTest, CallsALocalServerInOrderWithoutTheNetwork) {
   EXPECT_EQ(get_call_status(Method{0x0fff}).code(), StatusCode::kUnimplemented);
 }
 
+TEST_F(RpcTest, PassesTheCallersBuffersToALocalHandlerOnTheSameLoop) {
+  RpcServer server(simulator_.get_driver(), nullptr);
+  server.register_local_handler(ping_method, [](BufferChain body) -> Task<Result<BufferChain>> {
+    co_return BufferChain{body.back()};
+  });
+  client_.add_local_server(address, server);
+  const BufferChain body{Buffer::copy_from(to_bytes("a")), Buffer::copy_from(to_bytes("b"))};
+  const Result<Buffer> response = simulator_.run(client_.call(address, ping_method, body, 1s));
+  ASSERT_OK(response.status());
+  EXPECT_EQ(response->data(), body.back().data());
+}
+
 TEST_F(RpcTest, BoundsThePendingRequestsOfALocalServer) {
   start_server();
   client_.add_local_server(address, *server_);
