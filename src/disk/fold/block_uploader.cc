@@ -16,8 +16,14 @@ struct EncodedSlice {
   std::vector<size_t> block_indexes;  // Of each object; all-zero blocks have no object.
 };
 
+void prefetch_bytes(ByteSpan bytes) {
+  constexpr size_t cache_line_size = 64;
+  for (size_t offset = 0; offset < bytes.size(); offset += cache_line_size)
+    __builtin_prefetch(&bytes[offset]);
+}
+
 // A group fills the lanes of the hash function, and is still in the processor's cache by then.
-EncodedSlice encode_slice(const std::vector<Buffer>& blocks,
+EncodedSlice encode_slice(std::vector<Buffer> blocks,
                           const std::vector<BlockUploader::BlockPosition>& positions) {
   std::vector<size_t> order(blocks.size());
   std::iota(order.begin(), order.end(), 0);
@@ -30,7 +36,8 @@ EncodedSlice encode_slice(const std::vector<Buffer>& blocks,
   std::vector<Buffer> encodings;
   for (size_t index = 0; index < blocks.size(); contents.clear(), encodings.clear()) {
     for (; index < blocks.size() && contents.size() < group_block_count; ++index) {
-      Buffer block = blocks[order[index]];
+      if (index + 1 < blocks.size()) prefetch_bytes(blocks[order[index + 1]]);
+      Buffer block = std::move(blocks[order[index]]);
       Buffer encoding;
       if (block.size() < block_size) {
         encoding =
@@ -88,8 +95,8 @@ Task<Status> BlockUploader::finish() {
 
 Task<> BlockUploader::upload_slice(Slice slice) {
   EncodedSlice encoded = co_await run_in_worker(
-      [blocks = std::move(slice.blocks), positions = std::move(slice.positions)] {
-        return encode_slice(blocks, positions);
+      [blocks = std::move(slice.blocks), positions = std::move(slice.positions)]() mutable {
+        return encode_slice(std::move(blocks), positions);
       });
   std::vector<Hash> hashes;
   hashes.reserve(encoded.objects.size());

@@ -9,6 +9,7 @@ namespace {
 
 constexpr size_t max_loaded_block_count = 512;  // Per request.
 constexpr size_t blocks_per_step = 32;
+constexpr size_t payload_prefetch_distance = 8;
 
 bool is_zeroing(Operation operation) {
   return operation == Operation::trim || operation == Operation::write_zeroes;
@@ -76,7 +77,12 @@ Task<Status> EntryConverter::convert_changes(store::ObjectStore& store,
     co_await yield_if_due(Priority::fold);
     co_return co_await uploader.start_slice();
   };
-  for (Change& change : changes_) {
+  for (size_t index = 0; index < changes_.size(); ++index) {
+    // The payloads have left the processor's cache since they were logged.
+    const Buffer* later_payload =
+        changes_[std::min(index + payload_prefetch_distance, changes_.size() - 1)].payload;
+    if (later_payload != nullptr) __builtin_prefetch(later_payload->data());
+    Change& change = changes_[index];
     const ByteRange range = change.get_range();
     if (is_zeroing(change.entry.operation)) {
       for (const uint64_t block : range.get_partial_blocks()) {

@@ -11,6 +11,7 @@ namespace {
 constexpr size_t max_unconfirmed_attempt_count = 2;
 constexpr size_t max_probed_locator_count = 3;
 constexpr Duration min_claim_poll_interval = 2ms;
+constexpr size_t cache_prefetch_distance = 16;
 constexpr size_t blocks_per_claim_wait = 4096;
 
 }  // namespace
@@ -140,6 +141,8 @@ Task<Status> BlockPutter::commit_locators(const Request& request, std::span<cons
   std::set<StripeId> ids;
   objects.reserve(hashes.size());
   for (size_t index = 0; index < hashes.size(); ++index) {
+    if (index + cache_prefetch_distance < hashes.size())
+      cache_.prefetch(hashes[index + cache_prefetch_distance]);
     const std::optional<FragmentRange>& locator = locators[index];
     if (!locator) continue;
     ids.insert(locator->fragment_id.stripe_id);
