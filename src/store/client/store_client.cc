@@ -60,11 +60,8 @@ Task<Status> StoreClient::put(std::vector<EncodedObject> objects, ObjectClass ob
       delegate_->context_.runtime, *delegate_tasks_,
       [delegate = delegate_, objects = std::move(objects), object_class, gc_epoch,
        priority]() mutable -> Task<std::pair<Status, std::optional<uint64_t>>> {
-        Task<Status> task =
-            object_class == ObjectClass::block && priority == Priority::client
-                ? delegate->awaited_puts_.put_blocks(std::move(objects), gc_epoch)
-                : delegate->run_put(std::move(objects), object_class, gc_epoch, priority);
-        Status status = co_await task;
+        Status status =
+            co_await delegate->run_put(std::move(objects), object_class, gc_epoch, priority);
         co_return std::pair(std::move(status), delegate->peers_.get_headroom_bytes());
       });
   // Polling alone would notice too late that a fast writer fills the store.

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "store/client/object_fetcher.h"
-#include "store/client/put_batcher.h"
 #include "store/client/put_operation.h"
 #include "store/stripe/block_putter.h"
 
@@ -76,9 +75,6 @@ class StoreClient : public ObjectStore {
   BlockPutter block_putter_{context_, placement_,
                             peers_,   cache_.get_locators(),
                             options_, std::bind_front(&StoreClient::replicate_records, this)};
-  PutBatcher awaited_puts_{[this](std::vector<EncodedObject> blocks, GcEpoch gc_epoch) {
-    return run_put(std::move(blocks), ObjectClass::block, gc_epoch, Priority::client);
-  }};
   StoreClient* delegate_ = nullptr;
   TaskGroup* delegate_tasks_ = nullptr;
   std::vector<StoreClient*> siblings_;
