@@ -79,7 +79,8 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
 - A write costs about half of what it did in af1c1a6, not a third; `database` costs four fifths, not half; and one hot disk has not
   reached 80,000 writes/s. [The profile](acknowledgement-path.md#the-distance-to-the-floor) is flat.
 - Sixteen disks at queue depth 32, in plaintext on tmpfs, are slower than in af1c1a6. Alternating runs of 6 s with incompressible data took 17,600, 18,200 and
-  18,800 writes per CPU second against 22,900, 22,800 and 24,000, at 173,000 against 235,000 writes/s. The cause has not been profiled.
+  18,800 writes per CPU second against 22,900, 22,800 and 24,000, at 173,000 against 235,000 writes/s. About 3 µs of that is [on the server thread](work-per-tick.md#the-remaining-distance); the rest is unexplained.
+- With five nodes on one virtual disk, the p99 at 37,500 writes/s is [7 to 9 ms](work-per-tick.md#what-makes-the-p99), not 5.
 - The production benchmark's p50 is about 1 ms [higher than in af1c1a6](figures-of-aa17c5d.md). The p99.9 of `database` writes and the p99 of `mixed` reads
   are higher too, for an unknown reason.
 - `WriteClassifier` ignores flush and FUA. A client that waits for random writes, with pauses or a varying depth, waits for ticks.

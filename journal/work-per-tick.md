@@ -5,7 +5,7 @@
 
 **Method.** The production benchmark's load on d7a9d40, before the coded log, with CPU time per thread from `/proc`. Variants were switched in running nodes
 through a mapped file, in shuffled phases of 0.1 s for CPU time and of 1 s for latency. The 32-core VM also ran builds on other processors. Its speed varied:
-at 37,500 writes/s the servers took 55 µs per write before these changes, and an hour later, with them and with tracing, 68.
+at 37,500 writes/s the servers took 55 µs per write before these changes, and later, with them and with tracing, 68.
 
 ## Why 37,500 writes/s cost as much per write as 20,000
 
