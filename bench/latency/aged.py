@@ -39,13 +39,17 @@ def compute_disk_count(rate: int, retention_seconds: int) -> int:
 
 def take_sample(cluster: Cluster) -> Sample:
     status = cluster.get_status()
+
+    def sum_counter(name: str) -> float:
+        return sum(cluster.read_counter(name, status))
+
     return Sample(
         time.time(), status["stored_bytes"],
         sum(member["cpu_seconds"] or 0 for member in status["nodes"]),
         sum(node["device_bytes_written"] or 0 for node in status["nodes"]),
-        *(sum(cluster.read_counter(name, status))
-          for name in ("varve_writes_total", "varve_gc_marks_total",
-                       "varve_store_compaction_copied_bytes_total")))
+        sum_counter("varve_writes_total"), sum_counter("varve_gc_marks_total"),
+        sum_counter("varve_store_compaction_copied_bytes_total")
+        + sum_counter("varve_store_stripe_copied_bytes_total"))
 
 
 def compute_mean_p99(report: Any, warmup_seconds: int, start_time: float, end_time: float) -> float:
