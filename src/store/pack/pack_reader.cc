@@ -4,6 +4,7 @@
 
 #include "runtime/combinators.h"
 #include "store/object_encoding.h"
+#include "store/placement/record_key.h"
 
 namespace varve::store {
 
@@ -145,7 +146,10 @@ Task<Result<PackReader::Objects>> PackReader::read_objects(std::span<const Index
   std::span<const RangeRead> rest = ranges;
   // A walk asks for a few small pages at a time, and one step per request would allow only tens of
   // requests per second. So its reads are bounded in number instead.
-  if (priority == Priority::marking) {
+  // So are those of fragments for repair, whose rate the node that restores them limits.
+  const bool is_fragment_repair =
+      priority == Priority::repair && entries.size() == 1 && is_fragment_key(entries.front().hash);
+  if (priority == Priority::marking || is_fragment_repair) {
     const auto read_in_slot = [&](size_t index) -> Task<Status> {
       const Semaphore::Permit slot = co_await marking_read_slots_.acquire();
       co_return co_await read_range(ranges[index], entries, verification, objects);
