@@ -101,8 +101,10 @@ std::string get_workload_name(Workload workload) {
 }
 
 Result<BenchOptions> resolve_options(BenchOptions options, uint64_t default_seed) {
-  if (options.shard_count > 1 && !(options.seed && options.start_time)) {
-    return absl::InvalidArgumentError("all shards need the same --seed and --start-time");
+  const bool has_common_start = options.start_time || !options.barrier_address.empty();
+  if (options.shard_count > 1 && !(options.seed && has_common_start)) {
+    return absl::InvalidArgumentError(
+        "all shards need the same --seed, and --barrier or --start-time");
   }
   const WorkloadDefaults defaults = get_defaults(options.workload);
   if (!options.request_size) options.request_size = defaults.request_size;

@@ -46,6 +46,7 @@ struct BenchOptions {
   uint32_t shard_index = 0;
   uint32_t shard_count = 1;
   std::optional<WallTime> start_time;  // Of the warm-up.
+  std::string barrier_address;         // Of shard 0. Excludes start_time.
   std::string history_path;
   bool should_keep_disks = false;
 };

@@ -4,6 +4,7 @@
 
 #include "bench/bench_disks.h"
 #include "bench/cost_meter.h"
+#include "bench/start_barrier.h"
 
 namespace varve::bench {
 namespace {
@@ -35,6 +36,9 @@ class BenchRun {
   }
 
   Task<Result<bench::BenchResult>> run_phases() {
+    if (is_first_shard() && !options_.barrier_address.empty()) {
+      VARVE_CO_ASSIGN_OR_RETURN(barrier_, StartBarrier::create(context_.runtime, options_));
+    }
     VARVE_CO_RETURN_IF_ERROR(co_await resolve_nbd_endpoints());
     if (is_first_shard() && *options_.image_count > 0)
       VARVE_CO_RETURN_IF_ERROR(co_await prepare_images());
@@ -133,6 +137,12 @@ class BenchRun {
                            "the disks were ready {} ms after --start-time",
                            (get_time() - *start_time) / 1ms);
     }
+    if (!options_.barrier_address.empty()) {
+      begin_phase_("Waiting for the other shards");
+      Task<Status> wait = barrier_ ? barrier_->wait_for_shards()
+                                   : wait_at_start_barrier(context_.runtime, options_);
+      VARVE_CO_RETURN_IF_ERROR(co_await wait);
+    }
     // The fold of earlier writes must not count as a cost of the workload.
     if (is_first_shard()) {
       begin_phase_("Waiting for earlier writes to be folded");
@@ -143,6 +153,7 @@ class BenchRun {
     begin_phase_("Waiting for the start time");
     if (start_time) co_await sleep_until(*start_time - start_delay);
     if (is_first_shard()) co_await meter_.take_first_sample();
+    if (barrier_) barrier_->release_shards();
     co_return start_time.value_or(get_time() + start_delay);
   }
 
@@ -178,6 +189,7 @@ class BenchRun {
   checker::ClientHistory history_{*options_.seed};
   CostMeter meter_;
   std::unique_ptr<DriverPool> pool_;
+  std::unique_ptr<StartBarrier> barrier_;  // Only in shard 0.
   TaskGroup folds_;
 };
 

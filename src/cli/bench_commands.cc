@@ -169,6 +169,10 @@ void add_process_options(CLI::App& app, BenchArguments& arguments) {
   };
   add_parsed_option(app, "--start-time", "TIME", options.start_time, parse_start_time,
                     "When all shards start the load, as RFC 3339");
+  app.add_option("--barrier", options.barrier_address,
+                 "Start the load when all shards are ready; shard 0 listens there")
+      ->type_name("HOST:PORT")
+      ->excludes("--start-time");
   app.add_option("--history", options.history_path,
                  "Record every request for `bench check`; implies --keep")
       ->type_name("FILE");

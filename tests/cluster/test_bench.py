@@ -47,13 +47,14 @@ def test_checker_rejects_a_write_that_the_history_lacks(cluster):
 @pytest.mark.parametrize("uses_gateway", [False, True])
 def test_shards_survive_a_killed_owner_and_merge(cluster, uses_gateway):
     start_time = datetime.now(timezone.utc) + timedelta(seconds=10)
+    start = (["--barrier", cluster.scratch_directory / "barrier"] if uses_gateway
+             else ["--start-time", start_time.isoformat()])
     route = ["--connect", cluster.start_gateway()] if uses_gateway else []
     stems = [cluster.scratch_directory / f"shard-{index}" for index in range(2)]
     processes = [
         cluster.spawn(stem.name, *SMALL_RUN, *route, "--duration", "5s", "--rate", 1000,
                       "--read-percent", 50, "--seed", 7, "--shard-count", 2, "--shard-index", index,
-                      "--start-time", start_time.isoformat(), "--history", f"{stem}.history",
-                      "--output", f"{stem}.json")
+                      *start, "--history", f"{stem}.history", "--output", f"{stem}.json")
         for index, stem in enumerate(stems)]
 
     def has_writes():
