@@ -100,6 +100,22 @@ TEST(StoreClientTest, PutFailsWithoutThreeNodesAndSucceedsWhenTheyReturn) {
   EXPECT_OK(cluster.check_copy_counts(objects, 3, 3));
 }
 
+TEST(StoreClientTest, ShortPauseInLargeClusterCausesStandInOnlyForClientWrites) {
+  for (const Priority priority : {Priority::fold, Priority::client}) {
+    StoreCluster cluster({.store_node_count = 40});
+    const auto objects = cluster.create_objects(1);
+    simulator::Host& owner = cluster.get_store_host(cluster.get_owners(objects[0]).front());
+    owner.pause();
+    const Future<Status> put =
+        cluster.start_call(cluster.get_client().put(objects, ObjectClass::block, {}, priority));
+    cluster.run_for(2 * StoreClientOptions().min_put_hedge_delay);
+    EXPECT_EQ(put.is_ready(), priority == Priority::client);
+    cluster.run_for(1s);
+    ASSERT_TRUE(put.is_ready());
+    EXPECT_OK(cluster.call(put.wait_for_value()));
+  }
+}
+
 TEST(StoreClientTest, FindsObjectWhoseOnlyReachableCopyIsOnStandIn) {
   StoreCluster cluster;
   const auto objects = cluster.create_objects(1);

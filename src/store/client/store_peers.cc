@@ -19,6 +19,16 @@ bool is_large_read(const StorePeers::Request& request) {
   return request.response_size >= min_large_read_size && request.priority == Priority::client;
 }
 
+// A put has a request for every node, so in a large cluster some request is nearly always late, and
+// each of its stand-ins then writes to etcd. Only a put that may delay a client's write is worth
+// that after a short delay (journal/fleet-with-stripes.md).
+Duration compute_min_stand_in_delay(const StorePeers::Request& request, size_t node_count) {
+  constexpr Duration delay_per_node = 15ms;
+  constexpr Duration max_delay = 1500ms;
+  if (request.priority == Priority::client && request.object_class == ObjectClass::block) return {};
+  return std::min<Duration>(delay_per_node * node_count, max_delay);
+}
+
 }  // namespace
 
 StorePeers::StorePeers(meta::NodeContext context, PlacementView& placement,
@@ -160,11 +170,15 @@ Task<Result<T>> StorePeers::track_exchange(const Request& request, Channel& chan
 
 Task<> StorePeers::detect_hedge_timeout(const Request& request, Channel& channel,
                                         const std::optional<MonotonicTime>& send_time) {
-  const Duration delay =
-      context_.runtime.should_inject_fault("store.early_hedge")
-          ? 1us
-          : context_.health.get_hedge_delay(request.node_id, channel.kind, channel.min_hedge_delay,
-                                            channel.latency_multiple);
+  Duration min_delay = channel.min_hedge_delay;
+  if (channel.kind == health::RequestKind::put) {
+    min_delay = std::max(
+        min_delay, compute_min_stand_in_delay(request, placement_.get_table()->members.size()));
+  }
+  const Duration delay = context_.runtime.should_inject_fault("store.early_hedge")
+                             ? 1us
+                             : context_.health.get_hedge_delay(request.node_id, channel.kind,
+                                                               min_delay, channel.latency_multiple);
   const auto is_healthy = [&] { return context_.health.is_healthy(request.node_id, channel.kind); };
   // A request that waits for the window is late only if the requests ahead of it are.
   co_await sleep_for(delay);
