@@ -44,6 +44,7 @@ struct NodeLoad {
   double cost = 0;
   double utilization = 0;
   bool is_congested = false;
+  bool was_recently_slow = false;
   std::multimap<double, DiskLoad, std::greater<>> movable_disks;
   std::set<uint64_t> gateway_ids;
 };
@@ -57,6 +58,7 @@ std::vector<NodeLoad> sum_node_loads(const std::map<NodeId, LoadResponse>& loads
       node.cost += thread.total_cost();
       node.utilization += thread.utilization();
       node.is_congested |= thread.is_congested();
+      node.was_recently_slow |= thread.was_recently_slow();
       for (const DiskLoad& disk : thread.movable_disks())
         node.movable_disks.emplace(disk.cost(), disk);
       node.gateway_ids.insert(thread.gateway_ids().begin(), thread.gateway_ids().end());
@@ -71,7 +73,7 @@ std::vector<NodeLoad> sum_node_loads(const std::map<NodeId, LoadResponse>& loads
 struct Destination {
   NodeId node_id{};
   double utilization = 0;
-  bool has_busy_thread = false;
+  bool may_be_slow = false;
 };
 
 bool is_busy(const ThreadLoad& thread) { return thread.utilization() > high_utilization; }
@@ -82,7 +84,8 @@ std::vector<Destination> list_destinations(const std::map<NodeId, LoadResponse>&
   for (const auto& [node_id, load] : loads) {
     const auto thread = std::ranges::find_if_not(load.threads(), is_busy);
     if (thread == load.threads().end()) continue;
-    destinations.push_back({node_id, thread->utilization(), thread != load.threads().begin()});
+    destinations.push_back({node_id, thread->utilization(),
+                            thread != load.threads().begin() || thread->was_recently_slow()});
   }
   return destinations;
 }
@@ -109,7 +112,7 @@ std::vector<DiskMove> plan_disk_moves(const std::map<NodeId, LoadResponse>& load
     const auto rank_destination = [&](const Destination& destination) {
       const bool is_local =
           destination.node_id == source_node_id && destination.utilization < high_utilization / 2;
-      return std::tuple(!is_local, destination.has_busy_thread, destination.utilization);
+      return std::tuple(!is_local, destination.may_be_slow, destination.utilization);
     };
     double utilization = initial_utilization;
     for (const DiskLoad& disk : source->movable_disks()) {
@@ -141,8 +144,9 @@ std::vector<DiskMove> plan_node_moves(const std::map<NodeId, LoadResponse>& load
     mean_utilization += node.utilization / static_cast<double>(nodes.size());
   }
   // A slow machine has a low cost once it has shed disks, but its threads are still busy.
+  // After an evacuation, only its past distinguishes it from a fast, idle one.
   const auto rank_destination = [&](const NodeLoad& node) {
-    return std::tuple(node.is_congested,
+    return std::tuple(node.is_congested, node.was_recently_slow,
                       std::max(node.cost * mean_utilization, node.utilization * mean_cost),
                       node.cost);
   };
@@ -157,7 +161,8 @@ std::vector<DiskMove> plan_node_moves(const std::map<NodeId, LoadResponse>& load
       }
       // The requests of one gateway share messages only if they go to the same node.
       NodeLoad& destination = *std::ranges::min_element(nodes, {}, [&](const NodeLoad& node) {
-        const bool is_preferred = !node.is_congested && node.cost + cost <= mean_cost &&
+        const bool is_preferred = !node.is_congested && !node.was_recently_slow &&
+                                  node.cost + cost <= mean_cost &&
                                   node.gateway_ids.contains(disk.gateway_id());
         return std::pair(!is_preferred, rank_destination(node));
       });

@@ -7,6 +7,10 @@
 
 namespace varve::disk {
 
+namespace {
+constexpr double min_congested_share = 0.5;
+}  // namespace
+
 void StreamSupervisor::start() {
   if (!tasks_.empty()) return;
   get_write_latency_histogram();  // An alert needs its series before the first stream exists.
@@ -44,6 +48,7 @@ Task<> StreamSupervisor::supervise_stream() {
 
 Task<> StreamSupervisor::sample_load() {
   constexpr Duration interval = 1s;
+  constexpr Duration recently_slow_period = 5min;
   while (true) {
     const Duration initial_busy_time = context_.runtime.get_busy_time();
     co_await sleep_for(interval);
@@ -54,6 +59,8 @@ Task<> StreamSupervisor::sample_load() {
     const bool is_congested = stream_ != nullptr && stream_->get_state().admission.is_congested();
     congested_share_ = std::lerp(congested_share_, is_congested ? 1.0 : 0.0, 0.2);
     if (is_congested) context_.health.record_congestion();
+    if (congested_share_ > min_congested_share || context_.health.is_slow(context_.node_id))
+      recently_slow_until_ = context_.get_deadline(recently_slow_period);
     if (stream_ != nullptr) {
       for (const auto& [disk_id, disk] : stream_->get_state().disks) {
         const auto cost = static_cast<double>(std::exchange(disk->unsampled_cost, 0));
@@ -69,7 +76,8 @@ ThreadLoad StreamSupervisor::get_load() const {
   constexpr size_t max_listed_disk_count = 64;
   ThreadLoad load;
   load.set_utilization(utilization_);
-  load.set_is_congested(congested_share_ > 0.5);
+  load.set_is_congested(congested_share_ > min_congested_share);
+  load.set_was_recently_slow(context_.runtime.get_monotonic_time() < recently_slow_until_);
   if (stream_ == nullptr) return load;
   std::vector<std::pair<double, DiskId>> movable_disks;
   std::set<uint64_t> gateway_ids;

@@ -28,6 +28,7 @@ class StreamSupervisor {
   ServerContext& context_;
   std::shared_ptr<OwnedStream> stream_;
   double utilization_ = 0;
+  MonotonicTime recently_slow_until_ = MonotonicTime::min();
   double congested_share_ = 0;  // Of the recent samples.
   Condition changed_;
   TaskGroup tasks_;

@@ -68,6 +68,19 @@ TEST(BalancePlanTest, RelievesASlowNodeBelowTheMeanAndAvoidsAnotherSlowOne) {
               ElementsAre(DiskMove{DiskId{1}, NodeId{3}}, DiskMove{DiskId{2}, NodeId{4}}));
 }
 
+TEST(BalancePlanTest, AvoidsAnIdleNodeThatWasRecentlySlow) {
+  for (const bool was_recently_slow : {false, true}) {
+    std::map<NodeId, LoadResponse> loads;
+    add_thread(loads[NodeId{1}], 0.9, std::vector<double>(10, 1));
+    add_thread(loads[NodeId{2}], 0.0);
+    add_thread(loads[NodeId{3}], 0.3, {4});
+    loads[NodeId{2}].mutable_threads(0)->set_was_recently_slow(was_recently_slow);
+    const DiskMove expected{DiskId{1}, was_recently_slow ? NodeId{3} : NodeId{2}};
+    EXPECT_THAT(plan_node_moves(loads, 1), ElementsAre(expected));
+    EXPECT_THAT(plan_disk_moves(loads, 1), ElementsAre(expected));
+  }
+}
+
 TEST(BalancePlanTest, MovesNothingWhileManyNodesAreCongested) {
   std::map<NodeId, LoadResponse> loads;
   for (const NodeId node_id : {NodeId{1}, NodeId{2}, NodeId{3}}) {
