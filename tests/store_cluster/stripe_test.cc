@@ -439,21 +439,6 @@ TEST(StripeTest, ReadsSurviveAndRepairBitRot) {
   EXPECT_EQ(scrub().damaged_copy_count, 0);
 }
 
-TEST(StripeTest, OnlyFoldLimitsItsFragmentsInFlight) {
-  constexpr Duration round_trip = 100ms;
-  StripeCluster cluster({.client = {.max_fold_fragment_bytes = 1}});
-  put_stripes(cluster, 1, 30);
-  cluster.get_network().set_send_delay(cluster.get_client_host(), {round_trip, round_trip});
-  const auto count_round_trips = [&](Priority priority) {
-    const Duration start_time = cluster.get_time();
-    EXPECT_OK(cluster.call(
-        cluster.get_client().put(cluster.create_objects(30), ObjectClass::block, {}, priority)));
-    return (cluster.get_time() - start_time) / round_trip;
-  };
-  // The five fragments take one round trip each instead of one together.
-  EXPECT_EQ(count_round_trips(Priority::fold), count_round_trips(Priority::client) + 4);
-}
-
 TEST(StripeTest, ScrubReplacesWrongFragmentsWithValidChecksums) {
   for (const FragmentIndex index : {0, 4}) {
     StripeCluster cluster;

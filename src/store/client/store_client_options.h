@@ -24,8 +24,6 @@ struct StoreClientOptions {
   uint64_t max_put_bytes_per_node = 8 * mebibyte;  // In flight; enough to fill a commit.
   // In flight and not late, over all nodes. Log batches queue behind these bytes in the network.
   uint64_t max_bytes_per_put = 5 * mebibyte;
-  // The same for the fragments of a fold that no client awaits (journal/fleet-with-stripes.md).
-  uint64_t max_fold_fragment_bytes = mebibyte;
   uint64_t max_get_count_per_node = 1024;  // Objects in flight.
   // In flight for all sequential readers of a loop. More would only take memory and fill queues.
   uint64_t max_scan_bytes = 8 * mebibyte;

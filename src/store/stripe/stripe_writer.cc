@@ -26,12 +26,10 @@ StripeId create_stripe_id(const meta::NodeContext& context, GroupIndex group_ind
 
 Task<StripeWriter::Locators> StripeWriter::write_blocks(StorePeers::Request request,
                                                         std::span<const EncodedObject> blocks) {
-  const uint64_t window_size = request.priority == Priority::fold ? options_.max_fold_fragment_bytes
-                                                                  : options_.max_bytes_per_put;
   Write write{.request = std::move(request),
               .blocks = blocks,
               .locators = Locators(blocks.size()),
-              .send_window = Semaphore(window_size)};
+              .send_window = Semaphore(options_.max_bytes_per_put)};
   co_await write_part(write, blocks, 0);
   co_return std::move(write.locators);
 }
