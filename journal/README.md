@@ -60,6 +60,7 @@ record their time; [docs](../README.md#documentation) describe the present, and 
 - [The cost of TLS](tls-cost.md)
 - [Multi-buffer SHA-256](multi-buffer-hashing.md)
 - [From 10 to 249 machines](fleet.md)
+- [249 machines again, with ticks, peer health and stripes](fleet-with-stripes.md)
 - [Rewinding at scale, command timing, and the deployment page](rewind-and-deployment.md)
 
 ## Checks

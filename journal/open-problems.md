@@ -34,7 +34,7 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
 ## Failures
 
 - On [16 machines](takeover.md#on-16-machines), two failed nodes stall for 0.5 to 1.0 s, not 0.6, and a power loss for 8.2 to 8.6 s, not 8.
-  Peer health has not run on more machines, and no failed node there held an etcd member.
+  No failed node there held an etcd member.
 - While one of its log nodes is down, the first write of an idle stream needs an etcd commit, so it waits through an outage of etcd.
   In af1c1a6 it did not. That is the cost of [the idle mark](takeover.md#idle-streams).
 - After an owner's failure on one machine, the load had not caught up at the end of [three of six runs](figures-of-aa17c5d.md), with latencies
@@ -43,16 +43,24 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
 - After a crash of all nodes, an idle disk on a busy stream still waits for a log node that stays down.
 - The failure of a node's first device stops its whole store. A stalled device is not excluded; its node is lost after `lost_after`.
 - A disk with unfolded large writes is folded before it moves. Clients without a gateway stay on a slow node.
-- A node that was slow or restarted gets disks back only when another has 1.4 times the mean load.
+- A node that was slow or restarted gets disks back only when another has 1.4 times the mean load, and a slow one is the last choice for 5 minutes.
 - If three log nodes lose entries that a live stream has just handed over, `cluster accept-loss` lists the disk only after that
   stream's node has been restarted. That path has no test.
 - The controller's election and the etcd client do not use `PeerHealth`. `OwnedDisk` still has public fields besides its state.
+
+## Many machines
+
+- On [249 machines](fleet-with-stripes.md#what-run-10-showed) the p99 was 13.6 s and the longest stall 10 s. A dead owner was fenced only after up to 6.4 s,
+  a collection cycle doubled the packet rate, and the start of the load caused four false takeovers.
+- Throughput per node at 150 nodes was 74% of that at 10, with a growing backlog. The current window of a fold's fragments has run on only 40 nodes.
+- A boot storm that reads only a megabyte per clone loads one store node 2.3 times the mean, since those blocks are in few fragments.
+- On 16 machines a write takes 12.8 ms and 160 µs, not 7 and 70.
 
 ## Stripes
 
 - `erasure_coding` is off by default until 5,000 fresh simulator seeds with stripes all pass; about 1,600
   have run since [the last fixes](stripes-review.md), and passed. To turn it on, change `has_erasure_coding` in `cluster_config.h`; the cluster tests pass either way.
-- Stripes have not run on more than 16 nodes. A put sends look-ups and locators to every node, and a restart lists each of its groups on every node.
+- A put sends look-ups and locators to every node, and a restart lists each of its groups on every node.
 - Locators take 456 bytes per block, so data that compresses 2× is stored 1.92 times on five nodes and 1.62 times at 8+3 (computed), not 1.85 and 1.55.
   Every owner keeps filters for them.
 - Cold random reads cost more than from copies, and a block whose locator is not cached takes two round trips.
@@ -69,7 +77,7 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
 ## Gateway
 
 - Its CPU time per write is about half that of af1c1a6, not a third, and large reads in plaintext cost more than before ([multiplexing](multiplexing.md)).
-  Its ticks have been measured only over loopback. A burst of 64 KiB on one disk [ends its deferral of input](remaining-cpu-cost.md#attempts) for a second.
+  A burst of 64 KiB on one disk [ends its deferral of input](remaining-cpu-cost.md#attempts) for a second.
 - On a shared disk, a client that abandons a write and continues on a connection that was already open is not protected.
 - Without `reconnect-delay`, a running VM sees a new disk size only by migration or through QMP.
 - The simulator does not restart gateways; only unit tests and real processes do.
