@@ -24,7 +24,7 @@ References to shared blocks can hide garbage from the estimate, and space can be
 |---|---|
 | `interval` | there are fewer than 100,000 references, so it costs little more than the estimate |
 | `growth` | the live bytes have grown by half and by 4 GiB |
-| `free_space` | a node's free space has halved. With a fixed threshold, a cluster that stays below it would never pause. |
+| `free_space` | a node's free space has halved, or would last for fewer than three cycles at its present rate. With a fixed threshold, a cluster that stays below it would never pause. |
 | `full` | a node is full; if the last cycle did not help, after a pause as long as that took |
 | `age` | a retention has passed, and ten times the last cycle's duration |
 | `loss`, `check`, `retry` | a node has restarted or lost a copy, an object may be missing, or a node kept its garbage; after ten times the last cycle's duration, except for a new suspicion |

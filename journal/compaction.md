@@ -61,3 +61,15 @@ time before the first write expires, and aged the second half of the run.
 The young period follows the prefill, whose remaining work raises its p99 and device bytes, so 0.72 is the better figure for
 the extra bytes. The data compresses by half; incompressible data would double it. The 50 µs were not profiled. They pay for
 7.2 marks, each swept on three nodes, and for 1.3 copies.
+
+With stripes, 10 s of retention and ten retentions, three clusters ran side by side on one disk of that kind of VM:
+
+| | young | aged |
+|---|---|---|
+| growth, MiB/s | 55, 33, 33 | 4.6, 4.6, 8.2; the third is not level |
+| node µs per write | 169, 186, 179 | 200, 204, 207: 1.10 to 1.18 times |
+| p99, ms | 10.3, 9.2, 10.8 | 15.9, 15.9, 17.1: missed |
+| compacted bytes per client byte, before parity | 0 | 0.19, 0.19, 0.20 |
+| marks per write | 7.9, 4.6, 4.4 | 4.3, 4.2, 4.3 |
+
+Cycles ran in the young period too, so the ratio of CPU time is understated. The cause of the p99 was not examined.

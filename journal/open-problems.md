@@ -17,16 +17,17 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
 ## Collection and repair
 
 - [The run that filled its cluster](resumable-collection.md#the-run-that-filled-its-cluster) has passed once, with little space left.
-- A restarted node can keep most of its garbage for that cycle, since its peers' comparison can outlast the wait.
-  On real machines only one cycle with restarts has been timed.
+- A restarted node can keep most of its garbage for that cycle, if its peers' comparison outlasts the wait and the compaction of stripes.
+  On real machines only one cycle with restarts has been timed, with three copies. The sweep of a node that returns late has no test of its own.
+- With stripes, [a cycle computes to 22 h](resumable-collection.md#with-stripes) from the only run on 100 M blocks, not 12. The rate of copying survivors is unmeasured.
 - An unreadable map page or head suspends all collection until its disk is purged.
 - Without a scrub, a missing object is reported only two cycles after its partition's repair has ended.
 - `cluster scrub` looks up every reference inside a cycle, which delays collection by about 14 h at full scale.
 - If other files have taken the store's reserve, trims fail and history cannot expire. Deleting and purging a disk works.
-- [Repair](repair-rate.md) sends 19 to 34 MB/s per node, not 75, and has not been measured between machines. Placement lets two nodes
-  share several partitions, so the last partitions of a lost node take about twice the mean time, which exceeds five hours.
-- The repair of stripes has been measured only on an overloaded machine, at about 20 MB/s per sender and with p99 at 3 and 14 times.
-- An [aged cluster](compaction.md#the-aged-benchmark) costs 1.30 times the CPU of a young one, not 1.25. With stripes, no aged run has become level.
+- [Repair](repair-rate.md#stripes-and-real-machines) between machines sends 24 MB/s per node with three copies, and sent 41 with stripes before the last changes, with p99 at
+  about 1.5 times. Those changes were timed only on tmpfs. The busiest sender of stripes has 1.45 to 1.8 times the mean bytes.
+- An [aged cluster](compaction.md#the-aged-benchmark) with three copies costs 1.30 times the CPU of a young one, not 1.25. With stripes its p99 was 1.5 to 1.7 times,
+  and one of three runs was not level.
 - A restarted node compares the keys of all its fragments, not only the recent ones, so with stripes that cost follows its size.
 - A sender that restarts probes its partitions again from their start. The time left omits the narrowing and the handoff of stripes.
 - A locator takes 152 bytes per copy, of which 80 are its two pack entries.

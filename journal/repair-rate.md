@@ -32,7 +32,7 @@ bytes sent, per sender, from the removal until full redundancy or the end of the
 | now | the same | 18.6 | 14.5, 19.1 |
 | now | quiet VM, tmpfs, 37,500, 2.1 GiB | 34 | 16.2, 12.7 |
 
-**The target is missed.** On loopback, where the old code did not wait for round trips, the gain is small; repair has not been
+**The target is missed.** On loopback, where the old code did not wait for round trips, the gain is small; repair had not yet been
 measured between machines. The p99 before the repair is that of a cluster with a dead node, and why it is higher than with the
 earlier code is not known.
 
@@ -42,6 +42,37 @@ each node also received as much as it sent, and handed off 18 s of stand-in copi
 
 On a store of 100 M objects of 16 bytes, on tmpfs and a loaded VM, `local_store_benchmark` listed, read and verified 147,000 objects a
 second at 8.1 µs each, and listed and probed 1.0 M a second at 0.9 µs. So the size of the index is not the limit.
+
+## Stripes and real machines
+
+Later runs had six rented 4-core nodes and three clients, with TLS, 37,500 writes/s and a network of 130 to 230 MB/s.
+
+| layout, bytes lost | MB/s per sender | while locators are repaired too; afterwards |
+|---|---|---|
+| three copies, 5.4 GB | 24, steadily | |
+| 3+2 at d7a9d40, 3.3 GB | 38 | 28; 66 |
+| 3+2 with locators as keys, 3.2 GB | 41, 41 | 33; 60 to 70 |
+
+A typical second's p99 was 20 to 30 ms before the repair and 28 to 45 ms during it; at d7a9d40 some seconds reached 2.6 s. Three limits showed:
+
+- **Fragments ran at half their rate beside the locators.** Each fragment's read was a device step, which is charged the event loop's latency,
+  and each of eight transfers also waited for its deferred commit. A transfer now ends before its put, and the reads are bounded in number.
+  Under load, a limit of 120 MB/s replaces the steps.
+- **The last groups ran on few receivers,** at about 28 MB/s per sender for a fifth of the time. At 200 nodes only 55 replace the lost one, and each would have to
+  receive 258 MB/s. So any holder of a stripe now decodes, from sources in random order, and returns only the fragment.
+- **Placement ignored what two nodes share.** Ties now go to the node that shares the least with the other members. In a new table of 200 nodes,
+  49 of 19,900 pairs share two partitions and none more. They share 2.8 groups on average, 1,801 pairs four, and 20 five.
+
+On tmpfs of a quiet 32-core VM, at 37,500 writes/s and with 1.2 GiB lost, two variants ran side by side three times:
+
+| | MB/s per sender | p99 before, during; ms |
+|---|---|---|
+| shared decoding, reads in steps | 59, 84, 82 | 19, 27; 17, 11; 17, 11 |
+| and reads bounded in number | 66, 96, 94 | 16, 27; 24, 12; 16, 11 |
+
+The host withheld 17 CPU seconds in the first run. Shared decoding alone shows no gain on one machine: single runs at 20,000 writes/s gave 76 before it on
+an idle VM, and 59 and 65 after it on a loaded one. Neither change was timed between machines or on a real device. The high p99 before the repair is still unexplained.
+Between machines it was no higher after the kill than before.
 
 ## Wrong guesses
 

@@ -90,6 +90,26 @@ filters had kept; that was not confirmed.
 Release 0.1.0 ran beside attempt 3 and was only half full when it was stopped at 400 s. So the rebuilt run is not shown to reproduce
 the original failure.
 
+## With stripes
+
+At d7a9d40 with stripes, that run got `ENOSPC` at 500 s. Cycles took up to 151 s, although marking took 2.5. The controller changed every 20 s, and each
+successor marked all logs again, which needs every server. Now the record lists the streams that are left and says when the sweep has ended. A transient
+error is retried after 1 s instead of 5, a node that returns is swept while stripes are compacted, and free space starts a cycle earlier.
+With all of these, the same faults on one machine, at an eighth of the load and space, gave no `ENOSPC`, 64 cycles of at most 58 s, and no node much over half full.
+That is one run, without a baseline at that size, and the changes were not measured singly.
+
+| `cluster gc` under load | undisturbed | with four restarts | marking; sweep and stripes, undisturbed |
+|---|---|---|---|
+| `bench/collection`, 8 M blocks on tmpfs, 10,000 writes/s | 14.7, 14.3, 8.9 s | 24.0 and 18.9 s; the run's timeout ended the third | 1.0 to 1.2 s; 3.7 to 8.4 s |
+| five rented 6-core machines, 102 M small blocks, before these changes | 240 s | not run | 36 s; 196 s |
+
+The command takes 1.6 and 1.3 times as long with restarts. It includes the compaction of packs; the cycles alone took 4.1 and 1.7 times as long.
+The large run saturated the nodes' main threads, and the nodes filled up halfway, so it only bounds the rate. What limits it is not established. Sampling reads
+every data fragment's manifest, 64 stripes at a time, with several round trips in series. Merging the runs of an index scan instead of sorting them
+shortened a sweep of 10 M objects by 2, 6 and 27%, and was dropped.
+
+Sweeping past an unreadable page was rejected. Later checkpoints, and an owner's memory, can still refer to the blocks that only this page would have marked.
+
 ## Soak
 
 `bench/soak` passed in 24 minutes, before the changes that followed attempt 3. It now uses small caches, and memory grew by 5.7% in
