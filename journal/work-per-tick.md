@@ -79,4 +79,18 @@ A write already has no task, future or timer; only each disk with writes in a ti
 The kernel's share follows from two batches and two acknowledgements per tick in each direction, and from one commit.
 
 **Sixteen disks at depth 32 in plaintext.** On an 8-core VM with tmpfs, the quietest of three pairs of runs gave 22.1 µs on the server thread against 18.9 on the server and log threads of af1c1a6.
-The profile attributes the difference to copying into sockets and clearing their pages, which [sends by reference](zero-copy-sends.md) had avoided. The log also ran in parallel there. This is not fixed.
+The profile attributes the difference to copying into sockets and clearing their pages, which [sends by reference](zero-copy-sends.md) had avoided. The log also ran in parallel there.
+
+## Commit 8f554ca against af1c1a6
+
+That commit also has the coded log. These are single pairs on 12 processors of a busy VM, except for three pairs at depth 1. The pair at 10,000 writes/s ran side by side.
+
+| load, seconds measured | server µs per write | writes/s | p50, ms | p99, ms | processors of steal time |
+|---|---|---|---|---|---|
+| 10,000 writes/s, 12 | 197; 316 | | 5.4; 4.6 | 16; 15 | 0.1 |
+| 37,500 writes/s, 10 | 77; 125 | | 4.4; 8.1 | 10.5; 42 | 0; 0.7 |
+| `database`, 4 | 272; 372 | 13,400; 9,800 | 3.8; 5.6 | 15.5; 15.5 | 1.2; 1.8 |
+| 16 × QD32 in plaintext on tmpfs, 2 | 80; 102 | 74,000; 60,000 | 5.4; 6.4 | 22; 27 | 1.3; 2.9 |
+| depth 1 in plaintext on tmpfs, 2 | | | 0.16, 0.17, 0.19; 0.20, 0.22, 0.20 | | up to 0.2 |
+
+The pair at depth 32 is too short and too unequal in steal time to show that its regression is gone.
