@@ -30,7 +30,6 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
   and one of three runs was not level.
 - A restarted node compares the keys of all its fragments, not only the recent ones, so with stripes that cost follows its size.
 - A sender that restarts probes its partitions again from their start. The time left omits the narrowing and the handoff of stripes.
-- A locator takes 152 bytes per copy, of which 80 are its two pack entries.
 
 ## Failures
 
@@ -62,8 +61,10 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
 - `erasure_coding` is off by default until 5,000 fresh simulator seeds with stripes all pass; about 1,600
   have run since [the last fixes](stripes-review.md), and passed. To turn it on, change `has_erasure_coding` in `cluster_config.h`; the cluster tests pass either way.
 - A put sends look-ups and locators to every node, and a restart lists each of its groups on every node.
-- Locators take 456 bytes per block, so data that compresses 2× is stored 1.92 times on five nodes and 1.62 times at 8+3 (computed), not 1.85 and 1.55.
-  Every owner keeps filters for them.
+- With history, data that compresses 2× is [stored](small-locators.md) about 4% above the targets of 1.85 and 1.55, and device bytes miss theirs by 5 to 7%.
+  Every owner keeps filters for locators.
+- The fold, the store and etcd [still cost](fold-cost.md) about 30 µs per write, not half of that. An upgrade of 64 disks stores 2.6 times that of one, not 1.2.
+- The layouts have been [compared](default-layout.md) in an aged cluster only on one machine.
 - Cold random reads cost more than from copies, and a block whose locator is not cached takes two round trips.
 - Nothing widens a code. Blocks that were written as 2+2 or as copies while a node was down stay so until their stripe is compacted, and copies for ever.
 - While a member of a stripe is down, its blocks are stored again instead of deduplicated, and no stripe is compacted while any node is down but not lost.
