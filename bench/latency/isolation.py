@@ -1,5 +1,6 @@
-"""Measures a disk with 500 writes/s, alone and beside a tenant that writes as fast as it can. The
-two have gateways of their own, and share a server thread. Each run has a new cluster."""
+"""Measures a disk with 500 writes/s, alone and beside a tenant that writes as fast as it can, and
+likewise with cold reads. The two have gateways of their own, and share a server thread. Each run
+has a new cluster."""
 
 import argparse
 import time
@@ -20,18 +21,31 @@ TENANT_OPTIONS = {
     "unaligned": "--workload unaligned --prefill",
     "large": "--workload sequential --queue-depth 16",
     "limited": "--workload sequential --request-size 8M --queue-depth 8",
+    "no-reads": "--rate 1",
+    "small-reads": "--queue-depth 128",
+    "large-reads": "--request-size 1M --queue-depth 16",
+    "sequential-reads": "--workload sequential --queue-depth 16",
 }
-SETUP_SECONDS = 3
+READ_OPTIONS = "--disk-size 512M --prefill --read-percent 100"
+READ_CACHE_SIZE = "64MiB"
+SETUP_SECONDS = {"writes": 3, "reads": 6}
 WARMUP_SECONDS = 2
+
+
+def get_request_kind(tenant: str) -> str:
+    return "reads" if tenant.endswith("reads") else "writes"
 
 
 def measure_tenant(cluster: Cluster, tenant: str, seconds: int) -> Metrics:
     loads: list[Future[Any]] = []
+    kind = get_request_kind(tenant)
+    quiet_options = f"{QUIET_OPTIONS} {READ_OPTIONS}" if kind == "reads" else QUIET_OPTIONS
+    disk_options = READ_OPTIONS if kind == "reads" else "--disk-size 128M"
     with ExitStack() as stack:
         log_file = stack.enter_context((cluster.directory / "logs/gateways.log").open("wb"))
         pool = stack.enter_context(ThreadPoolExecutor())
-        start_time = time.time() + SETUP_SECONDS
-        for options in (QUIET_OPTIONS, f"--disks 1 --disk-size 128M {TENANT_OPTIONS[tenant]}"):
+        start_time = time.time() + SETUP_SECONDS[kind]
+        for options in (quiet_options, f"--disks 1 {disk_options} {TENANT_OPTIONS[tenant]}"):
             socket_path = cluster.directory / f"{len(loads)}.sock"
             stack.enter_context(run_gateway(cluster, log_file, socket_path, "--prefer-node", 1))
             loads.append(pool.submit(
@@ -43,9 +57,9 @@ def measure_tenant(cluster: Cluster, tenant: str, seconds: int) -> Metrics:
             disk = min(cluster.run_varve("disk", "list"), key=lambda disk: int(disk["size_bytes"]))
             cluster.run_varve("disk", "set", disk["name"], "--max-bandwidth", "32M")
         quiet_report, tenant_report = (load.result() for load in loads)
-    latencies = summarize_latency(quiet_report["writes"])
+    latencies = summarize_latency(quiet_report[kind])
     return {"p50_ms": latencies["p50_ms"], "p99_ms": latencies["p99_ms"],
-            "tenant_mebibytes_per_second": tenant_report["writes"]["bytes_per_second"] / MEBIBYTE}
+            "tenant_mebibytes_per_second": tenant_report[kind]["bytes_per_second"] / MEBIBYTE}
 
 
 def main() -> None:
@@ -59,7 +73,10 @@ def main() -> None:
     with Results(arguments.output) as results:
         for _, tenant, (system_name, binary) in product(
                 range(arguments.rounds), arguments.tenants, get_binaries(arguments).items()):
+            up_arguments = ["--threads", "1"]
+            if get_request_kind(tenant) == "reads":
+                up_arguments += ["--cache-size", READ_CACHE_SIZE]
             with (results.tolerate_failure(tenant, system_name),
-                  create_cluster(arguments, "--threads", 1, binary=binary) as cluster):
+                  create_cluster(arguments, *up_arguments, binary=binary) as cluster):
                 results.add_run(tenant, system_name,
                                 measure_tenant(cluster, tenant, arguments.seconds))
