@@ -56,6 +56,7 @@ record their time; [docs](../README.md#documentation) describe the present, and 
 - [Large writes](large-writes.md)
 - [The read path](read-path.md)
 - [Direct reads, and scans that bypass the cache](direct-reads-and-scans.md)
+- [Reading stripes](reading-stripes.md)
 - [Partial writes](partial-writes.md)
 - [Commands that grew faster than their work](command-timing.md)
 - [The cost of TLS](tls-cost.md)

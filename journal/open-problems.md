@@ -10,9 +10,9 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
 
 ## Reads
 
-- Cold reads, sequential reads and the boot storm miss their targets; see [direct reads and scans](direct-reads-and-scans.md).
-  At 1 M reads/s the storm's p99 was 6.6, 13 and 23 ms, against 20, 43 and 28 for af1c1a6 and a target of 10.
-  On [another host](figures-of-aa17c5d.md) it was 24 to 655 ms, and worse than af1c1a6.
+- Cold reads, sequential reads and the boot storm [miss their targets](reading-stripes.md). At 1 M reads/s the storm's p99 is 19 to 31 ms, as in af1c1a6, not 10.
+- A large read waits up to 170 ms for a node that responds while its device stalls.
+- Beside a tenant that reads as fast as it can, a quiet disk's read p99 was about three times its p99 alone, on a busy machine.
 
 ## Collection and repair
 
