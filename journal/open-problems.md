@@ -74,7 +74,9 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
 - A superseded locator of a live block can stay on one owner, and a scrub then counts its copies as restored. `bench/fault_run --erasure-coding`
   failed its scrub in [2 of 7 runs](independent-check-version-2.md#findings); the one that was examined had this cause.
 - After more than m fragments are lost, only a scrub makes the health report the missing blocks.
-- The log is not erasure-coded; that was not tried.
+- `bench/production --erasure-coding --scenarios mixed` once had a write p99 of 9.6 s, on overloaded cores where af1c1a6 made no progress at all. It has not been repeated on a quiet machine.
+- On a full cluster, one batch that frees no space stops all copies out of stripes for that cycle.
+- The stalls of [the coded log](coded-log.md) have been checked only in the simulator.
 
 ## Gateway
 
@@ -86,6 +88,7 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
 
 ## The acknowledgement path
 
+- The README's headline and most of `docs/performance.md` precede the coded log, the allocation cache and the new reads and repair of stripes.
 - A write costs about half of what it did in af1c1a6, not a third; `database` costs four fifths, not half; and one hot disk has not
   reached 80,000 writes/s. [The profile](acknowledgement-path.md#the-distance-to-the-floor) is flat.
 - Sixteen disks at queue depth 32, in plaintext on tmpfs, are slower than in af1c1a6. Alternating runs of 6 s with incompressible data took 17,600, 18,200 and
