@@ -96,7 +96,7 @@ Status put_during_rollbacks() {
     for (FragmentIndex index = 0; index < cluster.members.size(); ++index) {
       const Snapshot snapshot = cluster.take_snapshot(cluster.members[index]);
       cluster.get_network().unblock(block_ids[index]);
-      cluster.run_for(50ms);
+      cluster.run_for(200ms);
       block_ids[index] = hold_requests(cluster.members[index]);
       if (!cluster.has_mark(index)) continue;
       VARVE_RETURN_IF_ERROR(
@@ -157,7 +157,7 @@ TEST(StripeMarkRulesTest, DuplicateSurvivesRollbacksOfAllMembersDuringTheRetirem
 Status begin_blocked_handoff(DeadStripeCluster& cluster) {
   for (const NodeId id : std::span(cluster.members).subspan(1)) {
     const simulator::Host& successor = cluster.add_node().get_host();
-    for (const NodeId member_id : cluster.members)
+    for (const NodeId member_id : std::span(cluster.members).subspan(1))
       cluster.get_network().partition(successor, cluster.get_store_host(member_id));
     cluster.get_store_node(id).update_record(
         [](meta::NodeRecord& record) { record.set_is_draining(true); });

@@ -308,23 +308,31 @@ TEST(StripeRulesTest, RolledBackMemberDecodesItsFragments) {
   });
 }
 
+Status put_during_wipe(bool wipes_owner) {
+  StripeCluster cluster({.client = {.min_put_hedge_delay = 5s}});
+  const auto blocks = cluster.create_objects(1);
+  const auto owners = cluster.get_owners(blocks[0]);
+  // An owner also reveals its restart when it stores the locator.
+  const NodeId wiped_id =
+      wipes_owner ? owners[0] : find_spare_node(cluster, {owners.begin(), owners.end()});
+  for (const NodeId id : cluster.get_store_ids()) {
+    if (id == wiped_id || id == owners[0]) continue;
+    cluster.get_network().block_one_way(cluster.get_client_host(), cluster.get_store_host(id));
+  }
+  const auto put =
+      cluster.start_call(cluster.get_client().put(blocks, ObjectClass::block, {}, Priority::fold));
+  cluster.run_for(200ms);
+  VARVE_RETURN_IF_ERROR(cluster.wipe_and_restart_node(wiped_id));
+  cluster.run_for(1s);
+  cluster.get_network().unblock_all();
+  VARVE_RETURN_IF_ERROR(cluster.run(put.wait_for_value()));
+  return cluster.wait_and_check_redundancy(blocks);
+}
+
 TEST(StripeRulesTest, PutNoticesMemberThatIsWipedBeforeTheOthersHaveFragments) {
   expect_rule_is_necessary("stripe.probe_follows_all_acknowledgements", "lacks redundancy", [] {
-    StripeCluster cluster({.client = {.min_put_hedge_delay = 5s}});
-    const auto blocks = cluster.create_objects(1);
-    const NodeId wiped_id = cluster.get_owners(blocks[0])[0];
-    for (const NodeId id : cluster.get_store_ids()) {
-      if (id == wiped_id) continue;
-      cluster.get_network().block_one_way(cluster.get_client_host(), cluster.get_store_host(id));
-    }
-    const auto put = cluster.start_call(
-        cluster.get_client().put(blocks, ObjectClass::block, {}, Priority::fold));
-    cluster.run_for(200ms);
-    VARVE_RETURN_IF_ERROR(cluster.wipe_and_restart_node(wiped_id));
-    cluster.run_for(1s);
-    cluster.get_network().unblock_all();
-    VARVE_RETURN_IF_ERROR(cluster.run(put.wait_for_value()));
-    return cluster.wait_and_check_redundancy(blocks);
+    VARVE_RETURN_IF_ERROR(put_during_wipe(/*wipes_owner=*/true));
+    return put_during_wipe(/*wipes_owner=*/false);
   });
 }
 
@@ -406,19 +414,33 @@ struct BlockedHandoff {
   simulator::SimulatedNetwork::BlockId block_id = 0;
 };
 
+Status drain_to_failing_successor(bool is_reachable) {
+  StripeCluster cluster({.store_node_count = 6});
+  const auto blocks = cluster.create_objects(1);
+  VARVE_RETURN_IF_ERROR(cluster.put(blocks));
+  const std::vector<NodeId> members = cluster.get_members(blocks[0]);
+  simulator::Host& successor = cluster.get_store_host(find_spare_node(cluster, members));
+  if (is_reachable) {
+    successor.get_disk().get_options().capacity_bytes = 0;
+  } else {
+    cluster.get_network().block({{nullptr, &successor}});
+  }
+  cluster.get_store_node(members[0]).update_record([](meta::NodeRecord& record) {
+    record.set_is_draining(true);
+  });
+  // Repair can soon restore a dropped fragment.
+  for (int step = 0; is_reachable && step < 100; ++step) {
+    cluster.run_for(50ms);
+    VARVE_RETURN_IF_ERROR(cluster.check_redundancy(blocks));
+  }
+  cluster.run_for(20s);
+  return cluster.check_redundancy(blocks);
+}
+
 TEST(StripeRulesTest, FormerHolderKeepsFragmentThatItsSuccessorRefuses) {
   expect_rule_is_necessary("stripe.drop_follows_handoff", "lacks redundancy", [] {
-    StripeCluster cluster({.store_node_count = 6});
-    const auto blocks = cluster.create_objects(1);
-    VARVE_RETURN_IF_ERROR(cluster.put(blocks));
-    const std::vector<NodeId> members = cluster.get_members(blocks[0]);
-    cluster.get_network().block(
-        {{nullptr, &cluster.get_store_host(find_spare_node(cluster, members))}});
-    cluster.get_store_node(members[0]).update_record([](meta::NodeRecord& record) {
-      record.set_is_draining(true);
-    });
-    cluster.run_for(20s);
-    return cluster.check_redundancy(blocks);
+    VARVE_RETURN_IF_ERROR(drain_to_failing_successor(/*is_reachable=*/false));
+    return drain_to_failing_successor(/*is_reachable=*/true);
   });
 }
 
