@@ -20,13 +20,14 @@ record their time; [docs](../README.md#documentation) describe the present, and 
 - [Every restart of a store node may be a rollback](store-rollback.md)
 - [Repair with a guaranteed rate](repair-rate.md)
 - [Compaction by cost and benefit](compaction.md)
-- [Erasure-coded stripes](stripes.md), [what they gain and cost](stripes-measurements.md), and [their review](stripes-review.md)
+- [Erasure-coded stripes](stripes.md), [what they gain and cost](stripes-measurements.md), [their review](stripes-review.md), and [their last loss and leaks](stripe-losses-and-leaks.md)
 - [Small locators](small-locators.md), [stripes or copies by default](default-layout.md), and [what a write costs after its acknowledgement](fold-cost.md)
 - [The block map and history](map.md)
 - [The disk server](disk-server.md)
 - [Peer health and failed devices](peer-health.md)
 - [Cheap changes of owner](takeover.md)
 - [Coding the log's large batches](coded-log.md)
+- [The fault run on separate machines, rebuilt](separate-machine-fault-run.md)
 - [Garbage collection](garbage-collection.md)
 - [Resumable collection](resumable-collection.md)
 - [When a collection cycle starts](collection-schedule.md)

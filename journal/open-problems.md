@@ -16,7 +16,7 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
 
 ## Collection and repair
 
-- [The run that filled its cluster](resumable-collection.md#the-run-that-filled-its-cluster) has passed once, with little space left.
+- [The run that filled its cluster](separate-machine-fault-run.md#runs) passes with three copies, but **still gets `ENOSPC` with stripes**.
 - A restarted node can keep most of its garbage for that cycle, if its peers' comparison outlasts the wait and the compaction of stripes.
   On real machines only one cycle with restarts has been timed, with three copies. The sweep of a node that returns late has no test of its own.
 - With stripes, [a cycle computes to 22 h](resumable-collection.md#with-stripes) from the only run on 100 M blocks, not 12. The rate of copying survivors is unmeasured.
@@ -58,8 +58,14 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
 
 ## Stripes
 
-- `erasure_coding` is off by default until 5,000 fresh simulator seeds with stripes all pass; about 1,600
-  have run since [the last fixes](stripes-review.md), and passed. To turn it on, change `has_erasure_coding` in `cluster_config.h`; the cluster tests pass either way.
+- `erasure_coding` is off by default until these failures of `bench/fault_run --tls --erasure-coding`, and the `ENOSPC` above, are fixed:
+  - With seeds 1001320368 and 3213471716, two of nine, the scrub restored 4 and 3 copies. Probably an interrupted put left replicas beside striped
+    copies, but **real under-replication is not excluded**.
+  - With seed 2069775819, a node exited just after its streams were fenced. Neither its log nor the kernel's has a message.
+  - With seed 2559007625, one gateway's clients stalled for 83 s, at a load average of 140.
+- [The last fixes](stripe-losses-and-leaks.md) have had no independent review. Nor have the replacement of `AbandonedFragmentIsCollectedOnceALostNodeIsRemoved`,
+  and two changes of setup in `StripeMarkRulesTest`: a wait of 200 instead of 50 ms, and one member that reaches the successors.
+- That an unknown mark is live, and that stripes need cluster version 2, have no test that fails without the rule.
 - A put sends look-ups and locators to every node, and a restart lists each of its groups on every node.
 - With history, data that compresses 2× is [stored](small-locators.md) about 4% above the targets of 1.85 and 1.55, and device bytes miss theirs by 5 to 7%.
   Every owner keeps filters for locators.
@@ -67,13 +73,9 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
 - The layouts have been [compared](default-layout.md) in an aged cluster only on one machine.
 - Cold random reads cost more than from copies, and a block whose locator is not cached takes two round trips.
 - Nothing widens a code. Blocks that were written as 2+2 or as copies while a node was down stay so until their stripe is compacted, and copies for ever.
-- While a member of a stripe is down, its blocks are stored again instead of deduplicated, and no stripe is compacted while any node is down but not lost.
-- Retiring twice and at every member, and the second probe of a duplicate, are checked only by `spec/stripe_collection.pml`, not by a simulator test.
-- The fragments of abandoned and partly dropped stripes are not collected while a lost node has not been removed.
-- A put loses its marks if every member of its stripe is rolled back and compared during its probes ([review](stripes-review.md)).
-- A superseded locator of a live block can stay on one owner, and a scrub then counts its copies as restored. `bench/fault_run --erasure-coding`
-  failed its scrub in [2 of 7 runs](independent-check-version-2.md#findings); the one that was examined had this cause.
-- After more than m fragments are lost, only a scrub makes the health report the missing blocks.
+- While a member of a stripe is down, its blocks are stored again instead of deduplicated, and the stripe is not compacted.
+- A partial stripe that exists when its group changes, or when all its members restart, stays until every lost node is removed.
+- Without a scrub, a node with over 16,384 locators finds lost stripes only by a sample.
 - `bench/production --erasure-coding --scenarios mixed` once had a write p99 of 9.6 s, on overloaded cores where af1c1a6 made no progress at all. It has not been repeated on a quiet machine.
 - On a full cluster, one batch that frees no space stops all copies out of stripes for that cycle.
 - The stalls of [the coded log](coded-log.md) have been checked only in the simulator.

@@ -14,13 +14,13 @@ All concern stripes only. The first three tests fail without their rules.
 | A retirement does not follow a fragment that moves. While a collector was paused, a fragment moved away, a put relied on it, it moved back, and the old flag permitted the drop. The health stayed `ok`. If all members are drained and return, this drops every fragment without any failure. Neither model has both collection and moves. | A holder refuses the drop if the group has changed since the retirement. | `FragmentThatMovesAwayAndBackIsNotDropped` |
 | A drop was accepted under another collector's retirement. All holders restart, a put relies on the stripe, one holder is rolled back, and a second collector retires it there before the others refuse. The first collector's drop then removed that fragment, with the health `ok`. The model had never run with two compactors and restarts; it needs three. | A retirement and a drop carry the collector's random id. | `RetirementByAnotherCollectorPermitsNoDrop` |
 | A comparison that spanned the start of an epoch merged the old epoch's marks into the new one, which delayed compaction and narrowing by a cycle. | It merges only marks of the current epoch. | The first test met this by its timing. |
-| While a lost node is not removed, no undecodable stripe is collected, so the fragments of abandoned writes accumulate. | None: they look like the rest of a stripe that the node's return would make decodable. | `AbandonedFragmentIsCollectedOnceALostNodeIsRemoved` |
+| While a lost node is not removed, no undecodable stripe is collected, so the fragments of abandoned writes accumulate. | None: they look like the rest of a stripe that the node's return would make decodable. | `AbandonedAndPartlyDroppedStripesAreCollectedWhileANodeIsLost` |
 
 Keeping every marked fragment at the drop, as for locators, would fix the second but not the third, where the mark is lost.
 
 The model also fails with three rollbacks: each holder is rolled back and merges while the other has no mark, twice within one put. It
-has two holders. With four or more, every member must be rolled back and compared during the probes of that put. That is not fixed,
-and the model now allows two rollbacks.
+has two holders. With four or more, every member must be rolled back and compared during the probes of that put. That and the last
+finding [were fixed later](stripe-losses-and-leaks.md).
 
 ## Saved marks
 
