@@ -91,7 +91,6 @@ Result<std::unique_ptr<TlsContext>> TlsContext::load(const TlsFiles& files,
   SSL_CTX_set_options(context, SSL_OP_CIPHER_SERVER_PREFERENCE | SSL_OP_NO_RENEGOTIATION);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   SSL_CTX_set_cert_verify_callback(context, verify_peer, &tls->revoked_names_);
-  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
   disable_session_resumption(context);
   if (SSL_CTX_load_verify_file(context, files.ca_certificate_path.c_str()) != 1) {
     return make_load_error("CA certificate", files.ca_certificate_path);

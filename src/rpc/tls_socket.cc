@@ -9,7 +9,16 @@ namespace {
 
 constexpr size_t max_record_size = SSL3_RT_MAX_PLAIN_LENGTH;
 // Bounds the time for which one send occupies the event loop.
-constexpr size_t max_records_per_send = 32;
+constexpr size_t max_records_per_iteration = 32;
+
+// The connections of a thread share these buffers, which therefore stay in the processor's cache.
+struct SendBuffers {
+  // Gathers short pieces, so that every record but the last is full.
+  Buffer record = Buffer::allocate(max_record_size);
+  Buffer ciphertext = Buffer::allocate(16 * size_t{SSL3_RT_MAX_PACKET_SIZE});
+  size_t ciphertext_size = 0;
+};
+thread_local SendBuffers send_buffers;
 
 // Under TLS 1.3 a client learns only at its first receive that its certificate was refused.
 bool is_certificate_alert(unsigned long error) {
@@ -62,7 +71,17 @@ int TlsSocket::read_ciphertext(BIO* bio, char* data, int size) {
 
 int TlsSocket::write_ciphertext(BIO* bio, const char* data, int size) {
   auto* socket = static_cast<TlsSocket*>(BIO_get_data(bio));
-  socket->ciphertext_.push_back(Buffer::copy_from(std::as_bytes(std::span(data, size))));
+  const ByteSpan bytes = std::as_bytes(std::span(data, size));
+  // A receive can produce an alert while a send is pending.
+  if (!socket->is_encrypting_) {
+    socket->unsent_ciphertext_.push_back(Buffer::copy_from(bytes));
+    return size;
+  }
+  SendBuffers& buffers = send_buffers;
+  if (buffers.ciphertext_size + bytes.size() > buffers.ciphertext.size())
+    socket->flush_staged_ciphertext();
+  copy_bytes(bytes, buffers.ciphertext.data() + buffers.ciphertext_size);
+  buffers.ciphertext_size += bytes.size();
   return size;
 }
 
@@ -88,14 +107,13 @@ Task<Status> TlsSocket::perform_handshake() {
 Task<Result<size_t>> TlsSocket::receive(Buffer destination) {
   size_t total_size = 0;
   while (total_size < destination.size()) {
-    // Without input, SSL_read_ex would only allocate and free its record buffer.
     if (!has_input_ended_ && reader_.get_buffered_bytes().empty() &&
         SSL_pending(session_.get()) == 0) {
       if (total_size > 0) break;
       VARVE_CO_RETURN_IF_ERROR(co_await reader_.fill(1));
     }
     size_t size = 0;
-    ERR_clear_error();
+    if (ERR_peek_error() != 0) ERR_clear_error();  // Clearing visits every slot of the queue.
     const int result = SSL_read_ex(session_.get(), destination.data() + total_size,
                                    destination.size() - total_size, &size);
     total_size += size;
@@ -114,11 +132,9 @@ Task<Result<size_t>> TlsSocket::receive(Buffer destination) {
 }
 
 Task<Status> TlsSocket::send(BufferChain chain) {
-  // Gathers short pieces, so that every record but the last is full. It is empty at each
-  // suspension.
-  thread_local std::array<std::byte, max_record_size> record_storage;
   const MutableByteSpan record =
-      std::span(record_storage).first(std::min(get_total_size(chain), max_record_size));
+      send_buffers.record.get_span().first(std::min(get_total_size(chain), max_record_size));
+  size_t record_count = 0;
   size_t record_size = 0;
   for (ByteSpan piece : chain) {
     while (!piece.empty()) {
@@ -129,12 +145,15 @@ Task<Status> TlsSocket::send(BufferChain chain) {
       record_size = (record_size + part.size()) % record.size();
       if (record_size > 0) continue;
       VARVE_CO_RETURN_IF_ERROR(encrypt_record(is_whole_record ? part : ByteSpan(record)));
-      if (ciphertext_.size() >= max_records_per_send) {
-        VARVE_CO_RETURN_IF_ERROR(co_await send_ciphertext());
-      }
+      if (++record_count % max_records_per_iteration != 0) continue;
+      flush_staged_ciphertext();
+      if (unsent_ciphertext_.empty()) co_await Scheduler::get_current().wait_for_next_iteration();
+      VARVE_CO_RETURN_IF_ERROR(co_await send_ciphertext());
     }
   }
   if (record_size > 0) VARVE_CO_RETURN_IF_ERROR(encrypt_record(record.first(record_size)));
+  flush_staged_ciphertext();
+  if (unsent_ciphertext_.empty()) co_return Status();
   co_return co_await send_ciphertext();
 }
 
@@ -150,13 +169,25 @@ Status TlsSocket::encrypt_record(ByteSpan plaintext) {
     SSL_key_update(session_.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
   }
   size_t size = 0;
-  if (SSL_write_ex(session_.get(), plaintext.data(), plaintext.size(), &size) == 1) return {};
+  is_encrypting_ = true;
+  const int result = SSL_write_ex(session_.get(), plaintext.data(), plaintext.size(), &size);
+  is_encrypting_ = false;
+  if (result == 1) return {};
+  send_buffers.ciphertext_size = 0;
   return make_error(StatusCode::kUnavailable, "TLS send failed: {}", take_openssl_error());
 }
 
+void TlsSocket::flush_staged_ciphertext() {
+  SendBuffers& buffers = send_buffers;
+  ByteSpan bytes(buffers.ciphertext.data(), std::exchange(buffers.ciphertext_size, 0));
+  if (!bytes.empty() && unsent_ciphertext_.empty() && nonblocking_sender_ != nullptr)
+    bytes = bytes.subspan(nonblocking_sender_->send_without_blocking(bytes));
+  if (!bytes.empty()) unsent_ciphertext_.push_back(Buffer::copy_from(bytes));
+}
+
 Task<Status> TlsSocket::send_ciphertext() {
-  if (ciphertext_.empty()) co_return Status();
-  co_return co_await transport_->send(std::exchange(ciphertext_, {}));
+  if (unsent_ciphertext_.empty()) co_return Status();
+  co_return co_await transport_->send(std::exchange(unsent_ciphertext_, {}));
 }
 
 }  // namespace varve::rpc

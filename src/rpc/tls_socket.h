@@ -3,12 +3,14 @@
 #include <openssl/ssl.h>
 
 #include "rpc/openssl.h"
+#include "runtime/nonblocking_sender.h"
 #include "runtime/socket_reader.h"
 
 namespace varve::rpc {
 
 // A TLS session over any Socket. OpenSSL performs no I/O: its BIO reads from reader_ and appends to
-// ciphertext_, so the session has no affinity to an event loop.
+// a buffer of the thread, which is empty at each suspension, so the session has no affinity to an
+// event loop.
 class TlsSocket final : public Socket {
  public:
   enum class Side { client, server };
@@ -37,14 +39,18 @@ class TlsSocket final : public Socket {
   static int write_ciphertext(BIO* bio, const char* data, int size);
 
   Status encrypt_record(ByteSpan plaintext);
+  // Empties the thread's buffer into the transport, or else into unsent_ciphertext_.
+  void flush_staged_ciphertext();
   Task<Status> send_ciphertext();
 
   uint64_t records_per_key_;
   uint64_t sent_record_count_ = 0;
   bool has_input_ended_ = false;  // By close_notify or an error.
+  bool is_encrypting_ = false;
   std::unique_ptr<Socket> transport_;
+  NonblockingSender* nonblocking_sender_ = dynamic_cast<NonblockingSender*>(transport_.get());
   SocketReader reader_;
-  BufferChain ciphertext_;
+  BufferChain unsent_ciphertext_;
   OpenSslPointer<SSL, SSL_free> session_;
 };
 

@@ -7,6 +7,7 @@ namespace {
 
 // Up to this size a copy costs less than an iovec and a reference.
 constexpr size_t max_copied_size = 512;
+constexpr size_t initial_chain_capacity = 16;
 constexpr size_t min_staging_size = 1000;
 constexpr size_t max_staging_size = 32 * kibibyte;
 
@@ -47,6 +48,7 @@ void SocketWriter::write_message(ByteSpan header, const Buffer& payload) {
 }
 
 void SocketWriter::move_staged_bytes_to_chain() {
+  if (chain_.empty()) chain_.reserve(initial_chain_capacity);
   if (staged_begin_ == staged_end_) return;
   chain_.push_back(staging_buffer_.slice(staged_begin_, staged_end_ - staged_begin_));
   staged_begin_ = staged_end_;

@@ -11,6 +11,7 @@
 #include <filesystem>
 
 #include "runtime/chain_cursor.h"
+#include "runtime/nonblocking_sender.h"
 #include "runtime/uring_runtime.h"
 
 namespace varve {
@@ -102,7 +103,7 @@ struct AcceptRequest : ConnectRequest {
   }
 };
 
-class UringSocket final : public Socket {
+class UringSocket final : public Socket, public NonblockingSender {
  public:
   UringSocket(UringRuntime& runtime, SharedDescriptor descriptor, std::string peer_address)
       : runtime_(&runtime),
@@ -181,6 +182,11 @@ class UringSocket final : public Socket {
       }
     }
     co_return Status();
+  }
+
+  size_t send_without_blocking(ByteSpan bytes) override {
+    return std::max<ssize_t>(0, ::send(descriptor_->get_number(), bytes.data(), bytes.size(),
+                                       MSG_DONTWAIT | MSG_NOSIGNAL));
   }
 
   void shutdown() override { ::shutdown(descriptor_->get_number(), SHUT_RDWR); }
