@@ -29,10 +29,6 @@ constexpr std::byte pending_mark{nbd::nbd_request_magic >> 24};
 constexpr std::byte completed_mark{0xfe};
 constexpr std::byte gap_mark{0xff};  // No request; the cookie is the number of the next one.
 
-uint32_t get_payload_size(const nbd::NbdRequestHeader& header) {
-  return header.command == get_value(nbd::NbdCommand::write) ? header.length.value() : 0;
-}
-
 Status make_memory_error() {
   return make_error(StatusCode::kUnavailable, "cannot create shared memory for a connection: {}",
                     format_errno(errno));
@@ -231,6 +227,30 @@ void ReplayBuffer::compact_input() {
   commit_state();
 }
 
+nbd::NbdRequestHeader ReplayBuffer::make_numbered_header(const Request& request) const {
+  nbd::NbdRequestHeader header = get_request_header(request.offset);
+  header.cookie = request.number;
+  if (request.is_refused) header.magic = nbd::nbd_request_magic;
+  return header;
+}
+
+bool ReplayBuffer::offer_requests(RequestHandler start_request) {
+  while (taken_offset_ < get_input_end()) {
+    if (taken_offset_ == next_request_offset_) {
+      if (!try_parse_request()) break;
+      continue;
+    }
+    const Request& request = requests_.back();
+    if (taken_offset_ != request.offset || next_request_offset_ > get_input_end() ||
+        !start_request(make_numbered_header(request),
+                       ByteSpan(input_ + request.offset, request.size).subspan(request_header_size))) {
+      return true;
+    }
+    taken_offset_ = next_request_offset_;
+  }
+  return false;
+}
+
 size_t ReplayBuffer::take_input(MutableByteSpan destination) {
   size_t size = 0;
   while (size < destination.size() && taken_offset_ < get_input_end()) {
@@ -239,12 +259,10 @@ size_t ReplayBuffer::take_input(MutableByteSpan destination) {
       continue;
     }
     const Request& request = requests_.back();
-    nbd::NbdRequestHeader header = get_request_header(request.offset);
+    const nbd::NbdRequestHeader header = make_numbered_header(request);
     ByteSpan bytes(input_ + taken_offset_,
                    std::min(next_request_offset_, get_input_end()) - taken_offset_);
     if (const uint64_t taken_size = taken_offset_ - request.offset; taken_size < sizeof(header)) {
-      header.cookie = request.number;
-      if (request.is_refused) header.magic = nbd::nbd_request_magic;
       bytes = get_object_bytes(header).subspan(taken_size);
     }
     bytes = bytes.first(std::min(bytes.size(), destination.size() - size));

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <deque>
 
 #include "nbd/client_handshake.h"
@@ -34,10 +36,15 @@ class ReplayBuffer {
   // blocked.
   bool may_have_more_input() const;
   // These do not block, and return false with errno, which is zero at the end of the stream.
-  // Precondition of receive_input: has_input_space(), and take_input has returned zero.
+  // Precondition of receive_input: has_input_space(), and take_input has returned zero or
+  // offer_requests false.
   bool receive_input(int socket);
   bool send_output(int socket);
 
+  // Offers start_request the next requests in place, until it declines. Returns true if take_input
+  // must take the next one, and false if more input is needed.
+  using RequestHandler = absl::FunctionRef<bool(const nbd::NbdRequestHeader&, ByteSpan payload)>;
+  bool offer_requests(RequestHandler start_request);
   // Copies the next bytes for the session, and returns their number.
   size_t take_input(MutableByteSpan destination);
   bool has_output() const;
@@ -57,7 +64,7 @@ class ReplayBuffer {
  private:
   struct State;
   struct Header;
-  // A request that take_input has begun to copy.
+  // A request whose header is parsed.
   struct Request {
     uint64_t number = 0;
     uint64_t offset = 0;  // In the input area.
@@ -76,6 +83,7 @@ class ReplayBuffer {
   uint64_t get_input_end() const;
   nbd::NbdRequestHeader& get_request_header(uint64_t offset) const;
   Request& get_request(uint64_t number);
+  nbd::NbdRequestHeader make_numbered_header(const Request& request) const;
 
   // These return false if they need more input.
   bool try_parse_request();

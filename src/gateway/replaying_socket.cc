@@ -28,8 +28,12 @@ ReplayingSocket::ReplayingSocket(UringRuntime& runtime, std::unique_ptr<Socket> 
 }
 
 Task<Result<size_t>> ReplayingSocket::receive(Buffer destination) {
+  const auto start_request = [this](const nbd::NbdRequestHeader& header, ByteSpan payload) {
+    return session_->try_start_request(header, payload);
+  };
   while (true) {
-    if (const size_t size = buffer_->take_input(destination.get_span()); size > 0) co_return size;
+    if (buffer_->offer_requests(start_request))
+      co_return buffer_->take_input(destination.get_span());
     while (!buffer_->has_input_space() && !is_shut_down_) co_await has_input_space_.wait();
     if (is_shut_down_) co_return 0;
     EpollDeferredInput& deferred_input = runtime_.get_deferred_input();

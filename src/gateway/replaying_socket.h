@@ -1,6 +1,7 @@
 #pragma once
 
 #include "gateway/replay_buffer.h"
+#include "nbd/nbd_session.h"
 #include "runtime/uring_runtime.h"
 
 namespace varve::gateway {
@@ -24,6 +25,8 @@ class ReplayingSocket final : public Socket, public ListHook {
   void move_to(Runtime& runtime) override;
   std::string get_peer_address() const override { return transport_->get_peer_address(); }
 
+  // session makes every receive, and gets whole requests directly from the buffer.
+  void set_session(nbd::NbdSession& session) { session_ = &session; }
   ReplayBuffer& get_buffer() const { return *buffer_; }
   const SharedDescriptor& get_descriptor() const { return descriptor_; }
 
@@ -35,6 +38,7 @@ class ReplayingSocket final : public Socket, public ListHook {
   const std::unique_ptr<Socket> transport_;
   const SharedDescriptor descriptor_;
   const std::unique_ptr<ReplayBuffer> buffer_;
+  nbd::NbdSession* session_ = nullptr;
   bool allows_deferred_input_ = false;
   bool is_shut_down_ = false;
   Condition has_input_space_;

@@ -66,6 +66,12 @@ Status Channel::handle_data(ByteSpan bytes) {
                       id_, bytes.size(), peer_credit_);
   }
   peer_credit_ -= bytes.size();
+  if (consume_input_ && is_reader_waiting()) {
+    const size_t consumed_size = consume_input_(bytes);
+    return_credit(consumed_size);
+    bytes = bytes.subspan(consumed_size);
+    if (bytes.empty()) return {};
+  }
   const size_t direct_size = std::min(bytes.size(), destination_.size() - received_size_);
   copy_bytes(bytes.first(direct_size), destination_.data() + received_size_);
   received_size_ += direct_size;

@@ -30,6 +30,11 @@ class Channel final : public Socket, public ListHook {
   void move_to(Runtime& runtime) override;
   std::string get_peer_address() const override { return peer_address_; }
 
+  // While a receive is pending and has got no bytes, handler is offered arriving data first, without
+  // a copy or a task switch. It returns the size of the prefix that it has consumed.
+  void set_input_handler(std::function<size_t(ByteSpan)> handler) {
+    consume_input_ = std::move(handler);
+  }
   // The server tells whether this channel's writes wait for its tick, so that the client can as
   // well.
   void set_writes_wait(bool do_writes_wait) {
@@ -64,6 +69,7 @@ class Channel final : public Socket, public ListHook {
   bool has_carried_writes_ = false;
   bool do_writes_wait_ = false;
 
+  std::function<size_t(ByteSpan)> consume_input_;
   Buffer destination_;  // Of the pending receive, which has been given received_size_ bytes.
   size_t received_size_ = 0;
   absl::Cord input_;                             // Follows those bytes.

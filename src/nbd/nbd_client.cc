@@ -24,6 +24,8 @@ NbdClient::NbdClient(OpenedExport opened)
     : connection_(std::move(opened.connection)),
       writer_(connection_.get_socket()),
       info_(std::move(opened.info)) {
+  if (opened.channel != nullptr)
+    opened.channel->set_input_handler([this](ByteSpan bytes) { return apply_whole_replies(bytes); });
   tasks_.spawn(run_connection());
 }
 
@@ -81,7 +83,7 @@ Task<> NbdClient::disconnect() {
 }
 
 Task<> NbdClient::run_connection() {
-  status_ = co_await receive_replies();
+  status_.Update(co_await receive_replies());
   connection_.get_socket().shutdown();
   is_closed_.notify_all();
   while (true) {
@@ -94,32 +96,49 @@ Task<> NbdClient::run_connection() {
 
 Task<Status> NbdClient::receive_replies() {
   SocketReader& reader = connection_.get_reader();
-  // The size tests keep coroutine calls off the path of replies that are already buffered.
-  const auto lacks_bytes = [&](size_t size) { return reader.get_buffered_bytes().size() < size; };
   while (true) {
-    if (lacks_bytes(sizeof(NbdSimpleReply))) {
-      VARVE_CO_RETURN_IF_ERROR(co_await reader.fill(sizeof(NbdSimpleReply)));
+    // The size tests keep coroutine calls off the path of replies that are already buffered.
+    if (reader.get_buffered_bytes().empty()) {
+      is_awaiting_header_ = true;
+      const Status status = co_await reader.fill(1);
+      is_awaiting_header_ = false;
+      VARVE_CO_RETURN_IF_ERROR(status);
     }
-    if (lacks_bytes(sizeof(NbdChunkHeader)) &&
-        ByteReader(reader.get_buffered_bytes()).read<Big32>() == nbd_chunk_magic) {
-      VARVE_CO_RETURN_IF_ERROR(co_await reader.fill(sizeof(NbdChunkHeader)));
+    VARVE_CO_ASSIGN_OR_RETURN(const ReplyHeader header,
+                              parse_reply_header(reader.get_buffered_bytes()));
+    if (reader.get_buffered_bytes().size() < header.get_reply_size()) {
+      VARVE_CO_RETURN_IF_ERROR(co_await reader.fill(header.get_reply_size()));
+      continue;
     }
-    VARVE_CO_ASSIGN_OR_RETURN(const ReplyHeader header, take_reply_header());
-    if (lacks_bytes(header.payload_size)) {
-      VARVE_CO_RETURN_IF_ERROR(co_await reader.fill(header.payload_size));
-    }
+    reader.skip(header.header_size);
     VARVE_CO_RETURN_IF_ERROR(apply_reply(header, reader.take(header.payload_size)));
   }
 }
 
-Result<NbdClient::ReplyHeader> NbdClient::take_reply_header() {
-  const uint32_t magic = ByteReader(connection_.get_reader().get_buffered_bytes()).read<Big32>();
+size_t NbdClient::apply_whole_replies(ByteSpan bytes) {
+  size_t consumed_size = 0;
+  while (is_awaiting_header_ && status_.ok() && consumed_size < bytes.size()) {
+    const ByteSpan reply = bytes.subspan(consumed_size);
+    const Result<ReplyHeader> header = parse_reply_header(reply);
+    if (!header.ok() || reply.size() < header->get_reply_size()) break;
+    consumed_size += header->get_reply_size();
+    const ByteSpan payload = reply.subspan(header->header_size, header->payload_size);
+    status_ = apply_reply(*header, payload.empty() ? Buffer() : Buffer::copy_from(payload));
+    if (!status_.ok()) connection_.get_socket().shutdown();
+  }
+  return consumed_size;
+}
+
+Result<NbdClient::ReplyHeader> NbdClient::parse_reply_header(ByteSpan bytes) const {
+  if (bytes.size() < sizeof(NbdSimpleReply)) return ReplyHeader{};
+  const uint32_t magic = ByteReader(bytes).read<Big32>();
   if (magic == nbd_chunk_magic) {
-    const auto chunk = connection_.take_value<NbdChunkHeader>();
+    if (bytes.size() < sizeof(NbdChunkHeader)) return ReplyHeader{.header_size = sizeof(NbdChunkHeader)};
+    const auto chunk = ByteReader(bytes).read<NbdChunkHeader>();
     if (chunk.length > max_payload_size + sizeof(Big64)) {
       return make_protocol_error(fmt::format("a chunk of length={}", chunk.length.value()));
     }
-    return ReplyHeader{.cookie = chunk.cookie,
+    return ReplyHeader{.header_size = sizeof(chunk), .cookie = chunk.cookie,
                        .type = NbdChunk{chunk.type.value()},
                        .payload_size = chunk.length,
                        .is_final = (chunk.flags & nbd_chunk_flag_done) != 0};
@@ -127,7 +146,7 @@ Result<NbdClient::ReplyHeader> NbdClient::take_reply_header() {
   if (magic != nbd_simple_reply_magic) {
     return make_protocol_error(fmt::format("a reply with magic={:#x}", magic));
   }
-  const auto reply = connection_.take_value<NbdSimpleReply>();
+  const auto reply = ByteReader(bytes).read<NbdSimpleReply>();
   ReplyHeader header{.cookie = reply.cookie, .error = reply.error};
   const auto pending = pending_requests_.find(header.cookie);
   if (pending != pending_requests_.end() && pending->second.command == NbdCommand::read &&

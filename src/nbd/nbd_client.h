@@ -78,8 +78,11 @@ class NbdClient {
     uint64_t received_size = 0;
     Status status;
   };
-  // A reply whose header is consumed. A simple reply is a final chunk without a type.
+  // A simple reply is a final chunk without a type.
   struct ReplyHeader {
+    size_t get_reply_size() const { return header_size + payload_size; }
+
+    size_t header_size = sizeof(NbdSimpleReply);
     uint64_t cookie = 0;
     std::optional<NbdChunk> type;
     uint32_t error = 0;
@@ -89,7 +92,9 @@ class NbdClient {
 
   Task<> run_connection();
   Task<Status> receive_replies();
-  Result<ReplyHeader> take_reply_header();
+  size_t apply_whole_replies(ByteSpan bytes);
+  // If bytes has only a part of a header, the result has only a lower bound of header_size.
+  Result<ReplyHeader> parse_reply_header(ByteSpan bytes) const;
   Status apply_reply(const ReplyHeader& header, Buffer payload);
   static Status apply_chunk(PendingRequest& request, NbdChunk type, const Buffer& payload);
   static Status apply_read_chunk(PendingRequest& request, NbdChunk type, const Buffer& payload);
@@ -99,6 +104,7 @@ class NbdClient {
   exports::ExportInfo info_;
   absl::btree_map<uint64_t, PendingRequest> pending_requests_;  // By cookie.
   uint64_t last_cookie_ = 0;
+  bool is_awaiting_header_ = false;
   Status status_;
   // Notified when status_ is set, and for each request that is submitted afterwards.
   Condition is_closed_;

@@ -53,6 +53,12 @@ NbdSession::NbdSession(NbdConnection& connection, ExportChoice choice,
       output_(connection.get_socket()),
       replies_(output_, choice_.has_structured_replies, is_shared_disk(attachment.get_info())) {
   attachment.set_client_probe([this] { return probe_client(); });
+  if (channel_ != nullptr)
+    channel_->set_input_handler([this](ByteSpan bytes) { return start_whole_requests(bytes); });
+}
+
+NbdSession::~NbdSession() {
+  if (channel_ != nullptr) channel_->set_input_handler({});
 }
 
 Task<Status> NbdSession::run() {
@@ -77,6 +83,11 @@ Task<Status> NbdSession::receive_requests() {
     while (has_too_many_requests()) co_await has_finished_request_.wait();
     if (has_too_much_output()) VARVE_CO_RETURN_IF_ERROR(co_await output_.flush());
     if (reader.get_buffered_bytes().size() < sizeof(NbdRequestHeader)) {
+      // A fill of one byte is a single receive, during which the reader stays empty.
+      is_awaiting_header_ = true;
+      const Status status = co_await reader.fill(1);
+      is_awaiting_header_ = false;
+      VARVE_CO_RETURN_IF_ERROR(status);
       VARVE_CO_RETURN_IF_ERROR(co_await reader.fill(sizeof(NbdRequestHeader)));
     }
     const auto request = connection_.take_value<NbdRequestHeader>();
@@ -86,7 +97,7 @@ Task<Status> NbdSession::receive_requests() {
     }
     const NbdCommand command = get_command(request);
     if (command == NbdCommand::disconnect) co_return co_await disconnect();
-    const uint32_t payload_size = command == NbdCommand::write ? request.length.value() : 0;
+    const uint32_t payload_size = get_payload_size(request);
 
     const Status status = validate_request(request, attachment_.get_info(), choice_);
     if (!status.ok()) {
@@ -107,7 +118,8 @@ Task<Status> NbdSession::receive_requests() {
           reader.get_buffered_bytes().size() < payload_size) {
         VARVE_CO_ASSIGN_OR_RETURN(permit, co_await receive_payload(payload_size));
       }
-      if (!ignores_requests_) start_write(request, std::move(permit));
+      const Buffer payload = reader.take(payload_size);
+      if (!ignores_requests_) start_write(request, payload, payload, std::move(permit));
       continue;
     }
     if (!attachment_.try_admit(false, get_transfer_size(request))) {
@@ -121,6 +133,38 @@ Task<Status> NbdSession::receive_requests() {
   }
   // Closing with unread input would reset the connection, which could drop the refusal.
   co_return co_await connection_.discard_input(std::numeric_limits<uint64_t>::max());
+}
+
+size_t NbdSession::start_whole_requests(ByteSpan bytes) {
+  size_t consumed_size = 0;
+  for (ByteReader reader(bytes); reader.get_remaining_size() >= sizeof(NbdRequestHeader);) {
+    const auto request = reader.read<NbdRequestHeader>();
+    const ByteSpan payload = reader.read_bytes(get_payload_size(request));
+    if (!reader.is_valid() || !try_start_request(request, payload)) break;
+    consumed_size += sizeof(request) + payload.size();
+  }
+  return consumed_size;
+}
+
+// Declines every request for which receive_requests would wait or fail.
+bool NbdSession::try_start_request(const NbdRequestHeader& request, ByteSpan payload) {
+  const NbdCommand command = get_command(request);
+  if (!is_awaiting_header_ || ignores_requests_ || has_too_many_requests() ||
+      has_too_much_output() || request.magic != nbd_request_magic ||
+      command == NbdCommand::disconnect || attachment_.has_rate_limit() ||
+      !validate_request(request, attachment_.get_info(), choice_).ok()) {
+    return false;
+  }
+  if (try_serve_without_disk(request)) return true;
+  if (is_write_command(command)) {
+    if (!queued_writes_.empty() || !fits_private_space(payload.size())) return false;
+    start_write(request, payload, {}, std::nullopt);
+    return true;
+  }
+  std::optional<ReplySpace> space = try_reserve_private_space(get_reply_space_size(request));
+  if (!space || !attachment_.try_admit(false, get_transfer_size(request))) return false;
+  if (!try_serve_from_cache(request)) queries_.spawn(run_query(request, std::move(*space)));
+  return true;
 }
 
 // Acknowledged writes are durable, so a flush has nothing to do; nor has an empty range.
@@ -200,9 +244,8 @@ Task<Result<std::optional<SharedBufferPool::Permit>>> NbdSession::receive_payloa
   co_return permit;
 }
 
-void NbdSession::start_write(const NbdRequestHeader& request,
-                             std::optional<SharedBufferPool::Permit> permit) {
-  SocketReader& reader = connection_.get_reader();
+void NbdSession::start_write(const NbdRequestHeader& request, ByteSpan payload,
+                             Buffer payload_buffer, std::optional<SharedBufferPool::Permit> permit) {
   const uint32_t size = get_transfer_size(request);
   bool is_stored = size > 0 && attachment_.should_store_payload(request.offset, size);
   // Such payloads queue up, so even a small one needs shared space, but never waits for it.
@@ -210,17 +253,16 @@ void NbdSession::start_write(const NbdRequestHeader& request,
   is_stored &= permit.has_value();
   const bool tries_admission = !is_stored && queued_writes_.empty();
   if (tries_admission && attachment_.try_admit(true, size)) {
-    const Status status = submit_write(request, reader.get_buffered_bytes().first(size));
+    const Status status = submit_write(request, payload);
     if (!status.ok()) refuse_request(request, status);
-    return reader.skip(size);
+    return;
   }
-  Buffer payload = reader.take(size);
   // A small slice would keep the whole receive buffer allocated.
-  if (size < options_.private_buffer_bytes) payload = Buffer::copy_from(payload);
+  if (payload_buffer.size() < options_.private_buffer_bytes) payload_buffer = Buffer::copy_from(payload);
   queued_bytes_ += size;
   if (!permit) private_queued_bytes_ += size;
   queued_writes_.push_back(
-      {request, std::move(payload), std::move(permit), Buffer(), tries_admission});
+      {request, std::move(payload_buffer), std::move(permit), Buffer(), tries_admission});
   if (is_stored) payload_puts_.spawn(store_payload(queued_writes_.back()));
   has_queued_write_.notify_all();
 }

@@ -21,11 +21,15 @@ class NbdSession {
  public:
   NbdSession(NbdConnection& connection, ExportChoice choice, exports::Attachment& attachment,
              SharedBufferPool& buffer_pool, const NbdServerOptions& options);
+  ~NbdSession();
 
   // Returns why the connection must close: OK after NBD_CMD_DISC.
   Task<Status> run();
   // Ends the session once the requests that it has started are answered. It starts no further one.
   void close_when_idle();
+  // For a socket that buffers its input, and whose pending receive has got no bytes. Starts the
+  // next request without a copy or a task switch. If it declines, the receive must return it.
+  bool try_start_request(const NbdRequestHeader& request, ByteSpan payload);
 
  private:
   struct PendingWrite {
@@ -46,6 +50,7 @@ class NbdSession {
   };
 
   Task<Status> receive_requests();
+  size_t start_whole_requests(ByteSpan bytes);
   bool try_serve_without_disk(const NbdRequestHeader& request);
 
   bool has_too_many_requests() const;
@@ -58,8 +63,9 @@ class NbdSession {
   bool fits_private_space(uint32_t payload_size) const;
   // Returns the permit for a payload that does not fit the private space.
   Task<Result<std::optional<SharedBufferPool::Permit>>> receive_payload(uint32_t size);
-  // Consumes the buffered payload.
-  void start_write(const NbdRequestHeader& request, std::optional<SharedBufferPool::Permit> permit);
+  // payload_buffer is empty, or holds payload.
+  void start_write(const NbdRequestHeader& request, ByteSpan payload, Buffer payload_buffer,
+                   std::optional<SharedBufferPool::Permit> permit);
   Status submit_write(const NbdRequestHeader& request, ByteSpan payload, ByteSpan reference = {});
   Task<> store_payload(QueuedWrite& write);
   Task<Status> submit_queued_writes();
@@ -91,6 +97,7 @@ class NbdSession {
   uint64_t private_query_bytes_ = 0;  // Reserved until the reply is queued.
   uint64_t shared_query_bytes_ = 0;   // Reserved until the reply is sent.
   bool ignores_requests_ = false;
+  bool is_awaiting_header_ = false;
   Condition has_pending_write_;
   Condition has_finished_request_;
   TaskGroup queries_;

@@ -228,6 +228,10 @@ constexpr bool is_write_command(NbdCommand command) {
          command == NbdCommand::write_zeroes;
 }
 
+inline uint32_t get_payload_size(const NbdRequestHeader& header) {
+  return header.command == get_value(NbdCommand::write) ? header.length.value() : 0;
+}
+
 // Conversions between a Status and the error of a transmission reply or of an option reply.
 uint32_t encode_nbd_error(const Status& status);
 Status decode_nbd_error(uint32_t error, std::string_view message);

@@ -112,6 +112,29 @@ TEST_F(ReplayBufferTest, RemembersARefusalAndWhichRequestsAreReplayed) {
   EXPECT_FALSE(buffer_->is_replayed(3));
 }
 
+TEST_F(ReplayBufferTest, OffersOnlyWholeRequestsAndReplaysThemToo) {
+  const std::string input =
+      encode_write(7, 1, 'a') + encode_write(8, 2, 'b') + encode_write(9, 3, 'c');
+  buffer_ = ReplayBuffer::create({}, {}, to_bytes(input).first(input.size() - 1)).value();
+  std::string started_requests;
+  size_t max_size = 1;
+  const auto start_request = [&](const nbd::NbdRequestHeader& header, ByteSpan payload) {
+    if (payload.size() > max_size) return false;
+    started_requests += to_string_view(get_object_bytes(header));
+    started_requests += to_string_view(payload);
+    return true;
+  };
+  EXPECT_TRUE(buffer_->offer_requests(start_request));
+  EXPECT_EQ(started_requests, encode_write(1, 1, 'a'));
+  max_size = 3;
+  EXPECT_TRUE(buffer_->offer_requests(start_request));
+  EXPECT_EQ(started_requests, encode_write(1, 1, 'a') + encode_write(2, 2, 'b'));
+  EXPECT_EQ(transfer_input("c"), encode_write(3, 3, 'c'));
+  EXPECT_FALSE(buffer_->offer_requests(start_request));
+  restart();
+  EXPECT_EQ(transfer_input(""), started_requests + encode_write(3, 3, 'c'));
+}
+
 TEST_F(ReplayBufferTest, DoesNotRepeatBytesThatWereSentAhead) {
   const std::string reply = encode_reply(1);
   transfer_input(encode_write(7, 1, 'a'));
