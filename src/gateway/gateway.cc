@@ -42,7 +42,6 @@ Task<> Gateway::resume_session(std::unique_ptr<ReplayingSocket> socket) {
 Task<Status> Gateway::run_session(nbd::NbdConnection& connection, nbd::ExportChoice choice,
                                   exports::Attachment& attachment) {
   choice.extension.reset();
-  connection.get_socket().allow_deferred_input();
   nbd::NbdSession session(connection, std::move(choice), attachment, buffer_pool_,
                           router_.get_options().front_end);
   if (keeper_) static_cast<ReplayingSocket&>(connection.get_socket()).set_session(session);

@@ -10,6 +10,7 @@ namespace {
 
 // More would not be sent in the moment before the tick, and amortizes a send of its own.
 constexpr uint64_t max_held_size = 64 * kibibyte;
+constexpr Duration burst_duration = 20ms;
 
 nbd::NbdCommand get_command(Operation operation) {
   if (operation == Operation::write) return nbd::NbdCommand::write;
@@ -71,11 +72,12 @@ Result<SequenceNumber> GatewayAttachment::submit_write(const exports::WriteReque
   runtime_.poll_until(router_.get_serial_writer().record_arrival(1, writes_.back().start_time));
   ++held_write_count_;
   held_size_ += request.payload.size();
-  // The socket of so busy a client would fill up within a period.
-  if (held_size_ > max_held_size) runtime_.get_deferred_input().suspend();
+  if (held_size_ > max_held_size) burst_end_time_ = writes_.back().start_time + burst_duration;
   TickFollower& ticks = router_.get_ticks();
   const bool may_wait = is_connection_usable_ && channel_ != nullptr &&
                         channel_->do_writes_wait() && held_size_ <= max_held_size;
+  // The socket of so busy a client could fill up within a period.
+  do_writes_wait_ = may_wait && writes_.back().start_time >= burst_end_time_;
   if (may_wait) ticks.record_write();
   may_wait&& ticks.is_ticking() ? ticks.add_holder(holder_) : send_writes();
   return SequenceNumber{last_write_number_};

@@ -33,6 +33,7 @@ class GatewayAttachment : public exports::Attachment {
   bool try_admit(bool is_write, uint64_t payload_size) override;
   Task<Status> admit(bool is_write, uint64_t payload_size) override;
   Result<SequenceNumber> submit_write(const exports::WriteRequest& request) override;
+  bool do_writes_wait() const override { return do_writes_wait_; }
   SequenceNumber get_durable_sequence() const override;
   // Returns the error of a refused write once; the durable sequence passes it only afterwards.
   Task<Status> wait_until_durable(SequenceNumber sequence) override;
@@ -86,6 +87,8 @@ class GatewayAttachment : public exports::Attachment {
   std::deque<PendingWrite> writes_;  // All above the durable sequence.
   size_t held_write_count_ = 0;      // At the end of writes_, and not sent on this connection.
   uint64_t held_size_ = 0;
+  MonotonicTime burst_end_time_ = MonotonicTime::min();
+  bool do_writes_wait_ = false;
   TickFollower::Holder holder_;
   uint64_t pending_payload_size_ = 0;
   Condition has_completed_write_;

@@ -242,8 +242,9 @@ bool ReplayBuffer::offer_requests(RequestHandler start_request) {
     }
     const Request& request = requests_.back();
     if (taken_offset_ != request.offset || next_request_offset_ > get_input_end() ||
-        !start_request(make_numbered_header(request),
-                       ByteSpan(input_ + request.offset, request.size).subspan(request_header_size))) {
+        !start_request(
+            make_numbered_header(request),
+            ByteSpan(input_ + request.offset, request.size).subspan(request_header_size))) {
       return true;
     }
     taken_offset_ = next_request_offset_;

@@ -38,7 +38,8 @@ Task<Result<size_t>> ReplayingSocket::receive(Buffer destination) {
     if (is_shut_down_) co_return 0;
     EpollDeferredInput& deferred_input = runtime_.get_deferred_input();
     // A large request would otherwise take one period per socket buffer.
-    if (allows_deferred_input_ && deferred_input.is_active() && !buffer_->may_have_more_input()) {
+    if (allows_deferred_input_ && deferred_input.is_active() && session_->do_writes_wait() &&
+        !buffer_->may_have_more_input()) {
       co_await deferred_input.wait_until_reaped(*descriptor_);
     } else {
       co_await poll_descriptor(runtime_, descriptor_, POLLIN);

@@ -15,9 +15,6 @@ class ReplayingSocket final : public Socket, public ListHook {
                   std::unique_ptr<ReplayBuffer> buffer);
 
   Task<Result<size_t>> receive(Buffer destination) override;
-  void allow_deferred_input() override {
-    allows_deferred_input_ = runtime_.get_deferred_input().register_socket(*descriptor_);
-  }
   Task<Status> send(BufferChain chain) override;
   Task<Status> confirm_peer() override { return transport_->confirm_peer(); }
   void shutdown() override;
@@ -39,7 +36,7 @@ class ReplayingSocket final : public Socket, public ListHook {
   const SharedDescriptor descriptor_;
   const std::unique_ptr<ReplayBuffer> buffer_;
   nbd::NbdSession* session_ = nullptr;
-  bool allows_deferred_input_ = false;
+  const bool allows_deferred_input_ = runtime_.get_deferred_input().register_socket(*descriptor_);
   bool is_shut_down_ = false;
   Condition has_input_space_;
   TaskGroup earlier_output_;

@@ -9,16 +9,23 @@ constexpr double min_writes_per_period = 1.5;
 // An announcement is delayed and never early, so the phase follows the earliest fifth of them.
 constexpr Duration max_phase_advance = 20us;
 constexpr Duration max_phase_delay = 5us;
-// A late send costs its writes a period. The margin settles where one tick in 250 is late.
-constexpr Duration margin_increase = 50us;
-constexpr Duration margin_decrease = margin_increase / 250;
+// A late send costs its writes a period, but the margin delays every write. It settles where a
+// further margin_probe would save only one tick in 100, so that long stalls do not raise it.
+constexpr Duration margin_probe = 100us;
+constexpr Duration margin_increase = 20us;
+constexpr Duration margin_decrease = margin_increase / 100;
 // Encrypting and sending, and the delay of the earliest announcements.
 constexpr Duration send_duration = 120us;
+
+// The margin also grows if a fifth of the sends are late, by however much.
+Duration get_margin_change(Duration lateness) {
+  if (lateness <= Duration::zero()) return -margin_decrease;
+  return lateness <= margin_probe ? margin_increase : 4 * margin_decrease;
+}
 
 }  // namespace
 
 void TickFollower::handle_server_tick(const nbd::ServerTick& tick) {
-  if (!tick.defers_input) runtime_.get_deferred_input().suspend();
   if (tick.period == Duration::zero()) return;
   last_announcement_time_ = runtime_.get_monotonic_time();
   // Each period divides the longer ones, so the shortest serves all servers.
@@ -61,8 +68,8 @@ Task<> TickFollower::run_ticks() {
     input.reap(now, send_deadline_ - margin_);
     co_await runtime_.wait_for_end_of_iteration();
     if (deadline && !holders_.empty()) {
-      const bool is_late = runtime_.get_monotonic_time() + send_duration > *deadline;
-      margin_ = std::min(margin_ + (is_late ? margin_increase : -margin_decrease), period_ / 4);
+      const Duration lateness = runtime_.get_monotonic_time() + send_duration - *deadline;
+      margin_ = std::min(margin_ + get_margin_change(lateness), period_ / 4);
     }
     send_held_writes();
     deadline = send_deadline_;

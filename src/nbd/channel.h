@@ -30,8 +30,8 @@ class Channel final : public Socket, public ListHook {
   void move_to(Runtime& runtime) override;
   std::string get_peer_address() const override { return peer_address_; }
 
-  // While a receive is pending and has got no bytes, handler is offered arriving data first, without
-  // a copy or a task switch. It returns the size of the prefix that it has consumed.
+  // While a receive is pending and has got no bytes, handler is offered arriving data first,
+  // without a copy or a task switch. It returns the size of the prefix that it has consumed.
   void set_input_handler(std::function<size_t(ByteSpan)> handler) {
     consume_input_ = std::move(handler);
   }

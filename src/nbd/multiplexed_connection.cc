@@ -54,7 +54,7 @@ void MultiplexedConnection::announce_tick() {
   const DeferredInput& input = runtime.get_deferred_input();
   const Duration period = input.get_period();
   const Duration delay = input.get_next_reaping_time() - runtime.get_monotonic_time();
-  FrameHeader frame{.type = input.is_active() ? FrameType::reaping_tick : FrameType::tick};
+  FrameHeader frame{.type = FrameType::tick};
   if (period <= max_tick_period && std::chrono::abs(delay) < period) {
     frame.channel_id = period / 1us;
     frame.value = (delay + period) % period / 1us;
@@ -70,8 +70,7 @@ void MultiplexedConnection::handle_tick_frame(const FrameHeader& frame) {
     round_trip_time_ = connection_.get_socket().get_round_trip_time();
   const MonotonicTime now = Scheduler::get_current().get_monotonic_time();
   handle_tick_({.period = frame.channel_id.value() * 1us,
-                .send_deadline = now + frame.value.value() * 1us - round_trip_time_,
-                .defers_input = frame.type == FrameType::reaping_tick});
+                .send_deadline = now + frame.value.value() * 1us - round_trip_time_});
 }
 
 bool MultiplexedConnection::can_write_data(size_t size) const {
@@ -121,7 +120,7 @@ Task<Status> MultiplexedConnection::receive_frames() {
 }
 
 Status MultiplexedConnection::handle_control_frame(const FrameHeader& frame) {
-  if (frame.type == FrameType::tick || frame.type == FrameType::reaping_tick) {
+  if (frame.type == FrameType::tick) {
     handle_tick_frame(frame);
     return {};
   }

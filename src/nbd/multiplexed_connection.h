@@ -15,8 +15,6 @@ struct ServerTick {
   Duration period{};  // Zero if the server sends each write at once.
   // What is sent later than this arrives after the tick.
   MonotonicTime send_deadline;
-  // The server does not even read requests before the tick.
-  bool defers_input = false;
 };
 
 // Carries any number of Channels over one connection (docs/formats/nbd-extension.md), so that the

@@ -25,7 +25,8 @@ NbdClient::NbdClient(OpenedExport opened)
       writer_(connection_.get_socket()),
       info_(std::move(opened.info)) {
   if (opened.channel != nullptr)
-    opened.channel->set_input_handler([this](ByteSpan bytes) { return apply_whole_replies(bytes); });
+    opened.channel->set_input_handler(
+        [this](ByteSpan bytes) { return apply_whole_replies(bytes); });
   tasks_.spawn(run_connection());
 }
 
@@ -133,12 +134,14 @@ Result<NbdClient::ReplyHeader> NbdClient::parse_reply_header(ByteSpan bytes) con
   if (bytes.size() < sizeof(NbdSimpleReply)) return ReplyHeader{};
   const uint32_t magic = ByteReader(bytes).read<Big32>();
   if (magic == nbd_chunk_magic) {
-    if (bytes.size() < sizeof(NbdChunkHeader)) return ReplyHeader{.header_size = sizeof(NbdChunkHeader)};
+    if (bytes.size() < sizeof(NbdChunkHeader))
+      return ReplyHeader{.header_size = sizeof(NbdChunkHeader)};
     const auto chunk = ByteReader(bytes).read<NbdChunkHeader>();
     if (chunk.length > max_payload_size + sizeof(Big64)) {
       return make_protocol_error(fmt::format("a chunk of length={}", chunk.length.value()));
     }
-    return ReplyHeader{.header_size = sizeof(chunk), .cookie = chunk.cookie,
+    return ReplyHeader{.header_size = sizeof(chunk),
+                       .cookie = chunk.cookie,
                        .type = NbdChunk{chunk.type.value()},
                        .payload_size = chunk.length,
                        .is_final = (chunk.flags & nbd_chunk_flag_done) != 0};

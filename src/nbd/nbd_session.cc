@@ -245,7 +245,8 @@ Task<Result<std::optional<SharedBufferPool::Permit>>> NbdSession::receive_payloa
 }
 
 void NbdSession::start_write(const NbdRequestHeader& request, ByteSpan payload,
-                             Buffer payload_buffer, std::optional<SharedBufferPool::Permit> permit) {
+                             Buffer payload_buffer,
+                             std::optional<SharedBufferPool::Permit> permit) {
   const uint32_t size = get_transfer_size(request);
   bool is_stored = size > 0 && attachment_.should_store_payload(request.offset, size);
   // Such payloads queue up, so even a small one needs shared space, but never waits for it.
@@ -258,7 +259,8 @@ void NbdSession::start_write(const NbdRequestHeader& request, ByteSpan payload,
     return;
   }
   // A small slice would keep the whole receive buffer allocated.
-  if (payload_buffer.size() < options_.private_buffer_bytes) payload_buffer = Buffer::copy_from(payload);
+  if (payload_buffer.size() < options_.private_buffer_bytes)
+    payload_buffer = Buffer::copy_from(payload);
   queued_bytes_ += size;
   if (!permit) private_queued_bytes_ += size;
   queued_writes_.push_back(

@@ -30,6 +30,7 @@ class NbdSession {
   // For a socket that buffers its input, and whose pending receive has got no bytes. Starts the
   // next request without a copy or a task switch. If it declines, the receive must return it.
   bool try_start_request(const NbdRequestHeader& request, ByteSpan payload);
+  bool do_writes_wait() const { return attachment_.do_writes_wait(); }
 
  private:
   struct PendingWrite {

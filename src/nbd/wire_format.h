@@ -179,7 +179,6 @@ enum class FrameType : uint8_t {
   confirmation_request = 5,
   confirmation = 6,
   tick = 7,
-  reaping_tick = 8,
   write_class = 9,
 };
 
