@@ -33,6 +33,7 @@ record their time; [docs](../README.md#documentation) describe the present, and 
 - [When a collection cycle starts](collection-schedule.md)
 - [The NBD server and the gateway](nbd-and-gateway.md)
 - [Multiplexing](multiplexing.md)
+- [The gateway's cost per write, and its floor](gateway-cost.md)
 - [Restarting a gateway without closing its connections](gateway-restart.md)
 - [Attachments that outlive their connection, and grants](attachments-and-grants.md)
 - [The control plane and the command line](control-plane.md)

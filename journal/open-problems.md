@@ -83,7 +83,7 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
 ## Gateway
 
 - Its CPU time per write is about half that of af1c1a6, not a third, and large reads in plaintext cost more than before ([multiplexing](multiplexing.md)).
-  A burst of 64 KiB on one disk [ends its deferral of input](remaining-cpu-cost.md#attempts) for a second.
+  One read per second [ends its deferral of input](gateway-cost.md), and `mixed` and `database` cost 0.8 to 0.9 of af1c1a6, not half.
 - On a shared disk, a client that abandons a write and continues on a connection that was already open is not protected.
 - Without `reconnect-delay`, a running VM sees a new disk size only by migration or through QMP.
 - The simulator does not restart gateways; only unit tests and real processes do.
