@@ -44,7 +44,8 @@ Task<Status> Gateway::run_session(nbd::NbdConnection& connection, nbd::ExportCho
   choice.extension.reset();
   nbd::NbdSession session(connection, std::move(choice), attachment, buffer_pool_,
                           router_.get_options().front_end);
-  if (keeper_) static_cast<ReplayingSocket&>(connection.get_socket()).set_session(session);
+  if (auto* socket = dynamic_cast<ReplayingSocket*>(&connection.get_socket()))
+    socket->set_session(session);
   OpenSession entry;
   entry.session = &session;
   entry.export_name = attachment.get_info().canonical_name;
