@@ -1,5 +1,6 @@
 #include "gc/gc_service.h"
 
+#include "base/safety_rule.h"
 #include "gc/mark_task.h"
 #include "gc/owner_lookup.h"
 #include "store/engine/saved_marks.h"
@@ -162,7 +163,8 @@ Task<Result<GcLookupResponse>> GcService::find_unmarked(GcLookup lookup) {
   const store::SavedMarks& marks = local_store_.get_saved_marks();
   GcLookupResponse response;
   for (const Hash& hash : parse_hashes(lookup)) {
-    response.add_is_match(!marks.find_mark(epoch, store::compute_mark(hash, epoch)).value_or(true));
+    response.add_is_match(!marks.find_mark(epoch, store::compute_mark(hash, epoch))
+                               .value_or(is_rule_enforced("gc.unknown_mark_is_live")));
   }
   co_return response;
 }

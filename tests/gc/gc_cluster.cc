@@ -14,8 +14,11 @@ constexpr const char* head_key_prefix = "heads/";
 
 std::string get_head_key(size_t disk_id) { return fmt::format("{}{}", head_key_prefix, disk_id); }
 
-store::StoreClusterOptions get_store_options(uint64_t seed, const GcOptions& gc_options) {
+store::StoreClusterOptions get_store_options(uint64_t seed, const GcOptions& gc_options,
+                                             store::BlockLayout layout) {
   return {.seed = seed,
+          .layout = layout,
+          .client = {.min_stripe_block_count = 1},
           .add_services = [gc_options](SimulatedNode& node, store::StoreNode& store_node) {
             auto& cache = node.create_object<store::ObjectCache>(mebibyte);
             auto& client = node.create_object<store::StoreClient>(node.get_context(), cache);
@@ -35,8 +38,8 @@ GcOptions GcCluster::get_test_options() {
           .schedule = {.retention = 16min}};
 }
 
-GcCluster::GcCluster(uint64_t seed, GcOptions options)
-    : store::StoreCluster(get_store_options(seed, options)), gc_options_(options) {}
+GcCluster::GcCluster(uint64_t seed, GcOptions options, store::BlockLayout layout)
+    : store::StoreCluster(get_store_options(seed, options, layout)), gc_options_(options) {}
 
 GcCoordinator& GcCluster::create_coordinator() {
   const GcDiskCallbacks callbacks{

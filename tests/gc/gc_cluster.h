@@ -11,7 +11,8 @@ namespace varve::gc {
 // it publishes in etcd as roots under the epoch rule, and runs coordinators.
 class GcCluster : public store::StoreCluster {
  public:
-  explicit GcCluster(uint64_t seed = 1, GcOptions options = get_test_options());
+  explicit GcCluster(uint64_t seed = 1, GcOptions options = get_test_options(),
+                     store::BlockLayout layout = store::BlockLayout::replicas);
 
   static GcOptions get_test_options();
 

@@ -24,6 +24,8 @@ StoreCluster::StoreCluster(StoreClusterOptions options)
                        std::bind_front(&StoreCluster::open_store_node, this)),
       options_(std::move(options)) {
   spdlog::set_level(spdlog::level::critical);
+  if (options_.cluster_version != meta::supported_cluster_version)
+    set_cluster_version(options_.cluster_version);
   options_.node.local_store.directories = {"/data/store"};
   options_.node.local_store.min_pack_size = 256 * kibibyte;
   options_.node.local_store.memtable_entry_count = 512;

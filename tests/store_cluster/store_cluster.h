@@ -11,6 +11,7 @@ struct StoreClusterOptions {
   uint64_t seed = 1;
   size_t store_node_count = 5;
   BlockLayout layout = BlockLayout::replicas;
+  meta::ClusterVersion cluster_version = meta::supported_cluster_version;
   std::optional<uint64_t> cache_bytes;
   StoreNodeOptions node;
   StoreClientOptions client;

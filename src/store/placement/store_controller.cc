@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/safety_rule.h"
 #include "meta/transactions.h"
 #include "runtime/combinators.h"
 #include "runtime/cross_thread.h"
@@ -113,7 +114,10 @@ Task<Status> update_partition_table(meta::NodeContext context, BlockLayout layou
     VARVE_CO_ASSIGN_OR_RETURN(inventory[id], parse_inventory(record.value));
   }
   // A stale version must not turn stripes off again.
-  if (context.membership.get_cluster_version() < meta::ClusterVersion::v2) layout = table.layout;
+  if (context.membership.get_cluster_version() < meta::ClusterVersion::v2 &&
+      is_rule_enforced("stripe.layout_needs_version_2")) {
+    layout = table.layout;
+  }
   const std::optional<PartitionTable> next =
       co_await run_in_worker([layout, table = std::move(table), members = std::move(members),
                               inventory = std::move(inventory)] {

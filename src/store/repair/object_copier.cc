@@ -110,7 +110,9 @@ Task<Status> ObjectCopier::send_batch(NodeId id, TableVersion table_version,
   uint64_t size = 0;
   for (size_t index = 0; index < hashes.size(); ++index) {
     if (found_objects[index]) {
-      size += found_objects[index]->bytes.size();
+      outcome.example_key = hashes[index];
+      outcome.example_size = found_objects[index]->bytes.size();
+      size += outcome.example_size;
     } else {
       outcome.skipped_hashes.insert(hashes[index]);
     }

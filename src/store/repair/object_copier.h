@@ -9,6 +9,9 @@ namespace varve::store {
 
 struct CopyOutcome {
   uint64_t sent_object_count = 0;
+  // Of one sent record, for the log. A locator has the size zero.
+  Hash example_key;
+  size_t example_size = 0;
   std::set<Hash> skipped_hashes;  // On neither node.
 };
 using HashesByNode = std::map<NodeId, std::vector<Hash>>;

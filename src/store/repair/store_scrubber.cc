@@ -162,7 +162,10 @@ Task<Status> StoreScrubber::copy_to_owners(std::vector<Hash> hashes, StoreScrubR
     Status status;
     for (const auto& [id, outcome] : outcomes) {
       status.Update(outcome.status());
-      if (!outcome.ok()) continue;
+      if (!outcome.ok() || outcome->sent_object_count == 0) continue;
+      spdlog::info("restored missing copies: node_id={} count={} example_key={} stored_size={}", id,
+                   outcome->sent_object_count, format_hash(outcome->example_key),
+                   outcome->example_size);
       response.set_restored_copy_count(response.restored_copy_count() + outcome->sent_object_count);
     }
     if (status.ok() || placement_.get_newest_version() == table->version) co_return status;

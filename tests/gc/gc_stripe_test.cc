@@ -1,0 +1,103 @@
+// Whole cycles on a cluster with stripes.
+
+#include "gc/gc_cluster.h"
+#include "gc/owner_lookup.h"
+#include "store/object_encoding.h"
+#include "store/stripe/stripe_format.h"
+#include "support/status_matchers.h"
+
+namespace varve::gc {
+namespace {
+
+// Has two disks, whose blocks are in separate stripes.
+class StripedGcCluster : public GcCluster {
+ public:
+  StripedGcCluster() : GcCluster(1, get_test_options(), store::BlockLayout::stripes) {
+    for (int count = 0; count < 2; ++count) {
+      const auto state = disks.at(add_full_disk(40))->get_state(SequenceNumber{1});
+      std::vector<Hash> hashes(40);
+      for (size_t index = 0; index < hashes.size(); ++index) hashes[index] = state.blocks.at(index);
+      // A ModelDisk replicates its blocks.
+      const auto contents = call(get_client().get_many(hashes, store::CachePolicy::bypass));
+      for (const Hash& block_hash : hashes) drop_all_copies(block_hash);
+      EXPECT_OK(put(store::encode_objects(contents.value())));
+      hash = hashes.front();
+    }
+    owners = read_table().get_entry(hash).owners;
+    locator = store::decode_locator_key(list_keys(owners[0]).at(0));
+  }
+
+  std::vector<Hash> list_keys(NodeId id) {
+    const auto matches = run(get_store_node(id).call(find_store(id)->find_by_prefix({hash})));
+    std::vector<Hash> keys(matches.value().size());
+    std::ranges::transform(*matches, keys.begin(), &store::PrefixMatch::key);
+    return keys;
+  }
+
+  Status put_record(NodeId id, const store::EncodedObject& record) {
+    return run(
+        get_store_node(id).call(find_store(id)->put({record}, store::ObjectClass::block, {})));
+  }
+
+  // Of one block of the second disk.
+  Hash hash;
+  Owners owners{};
+  store::FragmentRange locator;
+};
+
+TEST(GcStripeTest, CyclesReportAStripeThatHasLostThreeOrAllFragments) {
+  for (const store::FragmentIndex lost_count : {3, 5}) {
+    StripedGcCluster cluster;
+    const auto& [id, first_index] = cluster.locator.fragment_id;
+    const std::vector<NodeId> members = cluster.read_table().groups[id.group_index].members;
+    for (store::FragmentIndex step = 0; step < lost_count; ++step) {
+      const store::FragmentIndex index = (first_index + step) % members.size();
+      store::LocalStore& store = *cluster.find_store(members[index]);
+      ASSERT_OK(cluster.run(
+          cluster.get_store_node(members[index])
+              .call(store.drop({store::encode_fragment_key({id, index})}, store.get_epoch()))));
+    }
+    for (int count = 0; count < 2; ++count) ASSERT_OK(cluster.run_cycle());
+    ASSERT_EQ(cluster.read_record().damage().disks_size(), 1);
+    EXPECT_EQ(cluster.read_record().damage().disks(0).name(), "heads/1");
+  }
+}
+
+TEST(GcStripeTest, CycleDropsAnObsoleteLocatorAndCompletesASupersededOne) {
+  StripedGcCluster cluster;
+  store::FragmentRange obsolete = cluster.locator;
+  --obsolete.fragment_id.stripe_id.unix_time;
+  const Hash obsolete_key = store::encode_locator_key(cluster.hash, obsolete);
+  ASSERT_OK(cluster.put_record(cluster.owners[0], store::create_record(obsolete_key)));
+  ASSERT_OK(cluster.run_cycle());
+  const std::vector<Hash> old_keys = cluster.list_keys(cluster.owners[0]);
+  ASSERT_EQ(old_keys, std::vector{store::encode_locator_key(cluster.hash, cluster.locator)});
+
+  // An interrupted compaction has copied the block, and dropped its locator on two owners.
+  const auto contents =
+      cluster.call(cluster.get_client().get_many({cluster.hash}, store::CachePolicy::bypass));
+  for (const NodeId id : cluster.owners) {
+    ASSERT_OK(cluster.put_record(id, store::encode_objects(contents.value()).front()));
+    if (id == cluster.owners[0]) continue;
+    store::LocalStore& store = *cluster.find_store(id);
+    ASSERT_OK(
+        cluster.run(cluster.get_store_node(id).call(store.drop(old_keys, store.get_epoch()))));
+  }
+  ASSERT_OK(cluster.run_cycle());
+  const auto scrub = cluster.call(store::scrub_store(cluster.get_client_node().get_context()));
+  EXPECT_EQ(scrub.value().restored_copy_count, 0);
+}
+
+TEST(GcStripeTest, BlockIsLiveIfNoOwnerHasTheMarks) {
+  expect_rule_is_necessary("gc.unknown_mark_is_live", "counts as garbage", [] {
+    StripedGcCluster cluster;
+    const store::PartitionTable table = cluster.read_table();
+    const std::vector<bool> is_live =
+        cluster.call(find_live_objects(cluster.get_client_node().get_context(), table,
+                                       cluster.increment_gc_epoch(), {cluster.hash}));
+    return is_live.front() ? Status() : absl::DataLossError("a live block counts as garbage");
+  });
+}
+
+}  // namespace
+}  // namespace varve::gc
