@@ -13,8 +13,12 @@ namespace {
 class StripedGcCluster : public GcCluster {
  public:
   StripedGcCluster() : GcCluster(1, get_test_options(), store::BlockLayout::stripes) {
-    for (int count = 0; count < 2; ++count) {
-      const auto state = disks.at(add_full_disk(40))->get_state(SequenceNumber{1});
+    for (size_t disk_id = 0; disk_id < 2; ++disk_id) {
+      EXPECT_OK(call(add_empty_disk(40)));
+      disks.at(disk_id)->add_write(get_timestamp(), 0, 40 * block_size,
+                                   history::first_whole_block_content_id + 40 * disk_id);
+      EXPECT_OK(call(fold_disk(disk_id)));
+      const auto state = disks.at(disk_id)->get_state(SequenceNumber{1});
       std::vector<Hash> hashes(40);
       for (size_t index = 0; index < hashes.size(); ++index) hashes[index] = state.blocks.at(index);
       // A ModelDisk replicates its blocks.

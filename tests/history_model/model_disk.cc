@@ -8,6 +8,13 @@ namespace varve::history {
 
 namespace {
 
+Buffer create_model_contents(uint64_t content_id) {
+  const bool is_whole_block = content_id >= first_whole_block_content_id;
+  Buffer contents = Buffer::allocate_zeroed(is_whole_block ? block_size : sizeof(content_id));
+  copy_bytes(get_object_bytes(content_id), contents.data());
+  return contents;
+}
+
 Status make_mismatch_error(SequenceNumber sequence, std::string_view subject) {
   return make_error(StatusCode::kInternal, "{} differs from the model at sequence={}", subject,
                     sequence);
@@ -39,12 +46,10 @@ bool are_equal(const HistoryEntry& left, const HistoryEntry& right) {
 
 }  // namespace
 
-Buffer create_model_block(uint64_t content_id) {
-  return Buffer::copy_from(get_object_bytes(content_id));
-}
+Buffer create_model_block(uint64_t content_id) { return create_model_contents(content_id); }
 
 Hash get_model_hash(uint64_t content_id) {
-  return content_id == 0 ? Hash{} : compute_hash(get_object_bytes(content_id));
+  return content_id == 0 ? Hash{} : compute_hash(create_model_contents(content_id));
 }
 
 Task<Result<std::unique_ptr<ModelDisk>>> ModelDisk::open_new_head(std::unique_ptr<ModelDisk> disk,

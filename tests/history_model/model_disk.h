@@ -5,6 +5,9 @@
 
 namespace varve::history {
 
+// Lower ids have contents of eight bytes, which cannot be in a stripe.
+inline constexpr uint64_t first_whole_block_content_id = uint64_t{1} << 63;
+
 // The contents of a disk: the hash of every block that is not all zero.
 struct ModelState {
   uint64_t size_bytes = 0;
