@@ -65,7 +65,6 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
   - With seed 2559007625, one gateway's clients stalled for 83 s, at a load average of 140.
 - [The last fixes](stripe-losses-and-leaks.md) have had no independent review. Nor have the replacement of `AbandonedFragmentIsCollectedOnceALostNodeIsRemoved`,
   and two changes of setup in `StripeMarkRulesTest`: a wait of 200 instead of 50 ms, and one member that reaches the successors.
-- That an unknown mark is live, and that stripes need cluster version 2, have no test that fails without the rule.
 - A put sends look-ups and locators to every node, and a restart lists each of its groups on every node.
 - With history, data that compresses 2× is [stored](small-locators.md) about 4% above the targets of 1.85 and 1.55, and device bytes miss theirs by 5 to 7%.
   Every owner keeps filters for locators.

@@ -107,6 +107,7 @@ build/sanitize/bin/varve_simulate 1 --count 20 --without-rule GUARD        # ran
 | | `stripe.members_merge_marks` | `store_cluster`: `RolledBackMemberRegainsItsMark` | [stripes](stripes.md) |
 | | `stripe.drop_follows_copies` | `store_cluster`: `StripeIsKeptIfItsSurvivorsCannotBePut` | [stripes](stripes.md) |
 | | `stripe.absence_needs_every_node` | `store_cluster`: `FragmentsAreKeptAndReadsWaitForThreeLostMembers` | [stripes](stripes.md) |
+| Stripes begin at cluster version 2. | `stripe.layout_needs_version_2` | `store_cluster`: `StripesBeginOnlyOnceEveryNodeCanReadThem` | [stripe-losses-and-leaks](stripe-losses-and-leaks.md) |
 | A put's mark on a stripe survives rollbacks and handoffs. | `stripe.put_spans_no_restart` | `store_cluster`: `DuplicateSurvivesRollbacksOfAllMembersDuringItsProbes` | [stripe-losses-and-leaks](stripe-losses-and-leaks.md) |
 | | `stripe.retirement_spans_no_restart` | `store_cluster`: `DuplicateSurvivesRollbacksOfAllMembersDuringTheRetirement` | [stripe-losses-and-leaks](stripe-losses-and-leaks.md) |
 | | `stripe.retire_at_every_member` | `store_cluster`: `RetirementFindsMarksOfMembersThatLackedTheirFragments` | [stripe-losses-and-leaks](stripe-losses-and-leaks.md) |
@@ -119,6 +120,7 @@ build/sanitize/bin/varve_simulate 1 --count 20 --without-rule GUARD        # ran
 | | `stripe.missing_manifest_is_decoded` | `store_cluster`: `ManifestSurvivesTheLossOfTwoDataFragments` | [stripe-losses-and-leaks](stripe-losses-and-leaks.md) |
 | | `stripe.lost_blocks_are_not_copied` | `store_cluster`: `LostBlocksDoNotPreventCopyingTheRestOfTheirStripe` | [stripe-losses-and-leaks](stripe-losses-and-leaks.md) |
 | | `stripe.unrecoverable_stripe_is_kept` | `store_cluster`: `FragmentsAreKeptAndReadsWaitForThreeLostMembers` | [stripe-losses-and-leaks](stripe-losses-and-leaks.md) |
+| | `gc.unknown_mark_is_live` | `gc`: `BlockIsLiveIfNoOwnerHasTheMarks` | [stripe-losses-and-leaks](stripe-losses-and-leaks.md) |
 | A stripe regains and keeps all its fragments. | `stripe.members_compare_inventories` | `store_cluster`: `RolledBackMemberDecodesItsFragments` | [stripes](stripes.md) |
 | | `stripe.inventory_needs_two_rounds` | `store_cluster`: `InventoryHasFragmentThatMovesDuringTheListing` | [stripes](stripes.md) |
 | | `stripe.old_groups_obey_domain_limit` | `store_cluster`: `SecondFailureDomainNarrowsStripesUntilTheFirstCanBeLost` | [stripes-review](stripes-review.md) |

@@ -41,7 +41,7 @@ Each guard has a test in [safety rules](safety-rules.md) that fails without it.
 | Retirement | `retire_at_every_member`, `retire_in_two_rounds`, `retirement_spans_no_restart`, `drop_requires_retirement` |
 | Marks apply only to retired stripes | `marks_are_of_current_epoch`, `used_stripe_is_kept` |
 | Streams retain their hashes first | `disk.mark_references_of_live_streams`, `disk.mark_references_of_fenced_streams` |
-| Enumerate the manifest; unknown is live (no guard yet); keep unreadable stripes | `survivors_come_from_manifest`, `absence_needs_every_node`, `unrecoverable_stripe_is_kept` |
+| Enumerate the manifest; unknown is live; keep unreadable stripes | `survivors_come_from_manifest`, `gc.unknown_mark_is_live`, `absence_needs_every_node`, `unrecoverable_stripe_is_kept` |
 | Survivors precede the deletion | `drop_follows_copies` |
 | Ids below a watermark are deleted | There is no such set: `put_probes_every_fragment` finds a stripe gone. |
 | Repair compares all inventories | `members_compare_inventories`, `inventory_needs_two_rounds`, `partial_listing_needs_synchronized_members` |
