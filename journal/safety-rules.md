@@ -20,7 +20,7 @@ build/sanitize/bin/varve_simulate 1 --count 20 --without-rule GUARD        # ran
 | | `disk.create_precedes_removals` | `disk`: `DelayedCreationDoesNotRecreateAPurgedDisk` | [disk-server](disk-server.md) |
 | A plain read is only a hint. | `log.confirm_deletion` | `log`: `ConfirmsDeletionWithExactRead` | [log](log.md) |
 | An administrative change is applied at most once. | `control.claim_change_once` | `control`: `DoesNotApplyARequestThatWaitedInAPausedNode` | [control-plane](control-plane.md) |
-| Only a controller that reaches a majority declares nodes lost. | `control.count_silence_with_majority` | `control`: `DeclaresNoNodeLostFromAMinority` | [control-plane](control-plane.md) |
+| Only a controller that reaches a majority declares nodes lost. | `control.count_unresponsiveness_with_majority` | `control`: `DeclaresNoNodeLostFromAMinority` | [control-plane](control-plane.md) |
 
 ## Log
 
@@ -43,12 +43,12 @@ build/sanitize/bin/varve_simulate 1 --count 20 --without-rule GUARD        # ran
 | A writer records a longer lease before it uses it. | `log.record_lease_before_use` | `log`: `RecordsALongerLeaseBeforeUsingIt` | [takeover](takeover.md) |
 | Recovery waits one lease period from the latest renewal or restart. | `log.wait_for_lease` | `log`: `WaitsForLease` | [log](log.md) |
 | | `log.restart_counts_as_renewal` | `log`: `CountsRestartAsRenewal` | [log](log.md) |
-| A member answers a seal only after syncing what it accepted. | `log.sync_before_seal_reply` | `log`: `SyncsBeforeAnsweringSeal` | [log](log.md) |
+| A member answers a seal only after syncing what it accepted. | `log.sync_before_seal_reply` | `log`: `SyncsBeforeRespondingToSeal` | [log](log.md) |
 | The unacknowledged tail gets three copies before it is served. | `log.replicate_tail` | `log`: `ReplicatesTailBeforeServing` | [log](log.md) |
 | The first recorded end is final. | `log.first_end_is_final` | `log`: `KeepsFirstRecordedEnd` | [log](log.md) |
 | Seals outlive segments and restarts. | `log.seals_outlive_streams` | `log`: `SealsOutliveStreams` | [log](log.md) |
 | | `log.restart_seals_segments` | `log`: `RestartSealsSegments` | [log](log.md) |
-| Absence counts only from a node that cannot have forgotten. | `log.absence_needs_start_count` | `log`: `TakesNoEvidenceFromRestartedNode` | [log](log.md) |
+| Absence counts only from a node that cannot have forgotten. | `log.absence_needs_start_count` | `log`: `InfersNoAbsenceFromRestartedNode` | [log](log.md) |
 | | `log.record_loss` | `log`: `RecordsLoss` | [log](log.md) |
 | | `log.later_frame_proves_damage` | `log`: `TreatsBadFrameBeforeValidOneAsDamage` | [log](log.md) |
 
@@ -85,11 +85,11 @@ build/sanitize/bin/varve_simulate 1 --count 20 --without-rule GUARD        # ran
 | A misplaced copy is dropped only after three marking probes, under the same table and epoch. | `store.drop_follows_marking_probes` | `store_cluster`: `DropFollowsMarkingProbes` | [store-placement-and-repair](store-placement-and-repair.md) |
 | | `store.drop_checks_table_version` | `store_cluster`: `DropChecksTableVersion` | [store-placement-and-repair](store-placement-and-repair.md) |
 | | `store.drop_checks_epoch` | `store`: `DropsOnlyInTheExpectedEpoch` | [store-placement-and-repair](store-placement-and-repair.md) |
-| Every lost copy is repaired. | `store.holdings_precede_copies` | `store_cluster`: `InventoryPrecedesCopies` | [store-placement-and-repair](store-placement-and-repair.md) |
+| Every lost copy is repaired. | `store.inventory_precedes_copies` | `store_cluster`: `InventoryPrecedesCopies` | [store-placement-and-repair](store-placement-and-repair.md) |
 | | `store.stale_table_is_refused` | `store_cluster`: `StaleTableIsRefused` | [store-placement-and-repair](store-placement-and-repair.md) |
 | | `store.restart_detects_loss` | `store_cluster`: `RestartDetectsLoss` | [store-placement-and-repair](store-placement-and-repair.md) |
 | | `store.loss_outlives_process` | `store`: `ReportsALossAfterEachRestartUntilItIsConfirmed` | [simulator](simulator.md) |
-| | `store.release_follows_loss_report` | `store_cluster`: `StandInReportsDamageThatItsHandoffFinds` | [simulator](simulator.md) |
+| | `store.release_follows_loss_report` | `store_cluster`: `FallbackNodeReportsDamageThatItsHandoffFinds` | [simulator](simulator.md) |
 | | `store.save_loss_before_publishing` | `store_cluster`: `RestartDoesNotReviveAPublishedLoss` | [simulator](simulator.md) |
 | A restart counts as a rollback until the peers have compared their recent puts. | `store.restart_is_compared` | `store_cluster`: `ShortRollbackOfTwoNodesIsRepaired` | [store-rollback](store-rollback.md) |
 | | `store.journal_duplicates` | `store_cluster`: `RollbackOfObjectsThatWereOldOnThePeersIsRepaired` | [store-rollback](store-rollback.md) |
@@ -173,8 +173,8 @@ build/sanitize/bin/varve_simulate 1 --count 20 --without-rule GUARD        # ran
 | | `store.failed_write_ends_marks` | `store`: `SavesNoEndMarkerAfterAFailedWrite` | [stripes-measurements](stripes-measurements.md) |
 | A coordinator knows every restored layer that a finished task has found. | `gc.findings_precede_end_markers` | `gc`: `AreSavedBeforeTheEndMarkers` | [resumable-collection](resumable-collection.md) |
 | | `gc.read_work_at_own_revision` | `gc`: `AreNotLostByAStaleRead` | [resumable-collection](resumable-collection.md) |
-| Condemning is atomic with checking the mark, and the object is then absent. | `store.condemn_atomically` | `store`: `ChecksMarksAtomicallyWithCondemning` | [store-packs-and-index](store-packs-and-index.md) |
-| | `store.condemned_is_absent` | `store`: `TreatsCondemnedObjectsAsAbsent` | [store-packs-and-index](store-packs-and-index.md) |
+| Condemning is atomic with checking the mark, and the object is then absent. | `store.mark_deleted_atomically` | `store`: `ChecksMarksAtomicallyWithDeletion` | [store-packs-and-index](store-packs-and-index.md) |
+| | `store.deleted_is_absent` | `store`: `TreatsObjectsMarkedDeletedAsAbsent` | [store-packs-and-index](store-packs-and-index.md) |
 | A fragment with a hole never counts as present. | `store.hole_follows_saved_deletion` | `store`: `SavesADeletionBeforePunchingItsHole` | [compaction](compaction.md) |
 | | `store.recovery_excludes_holes` | `store`: `FindsHolesInAPackWhoseSavedStateIsLost` | [compaction](compaction.md) |
 | A pack is deleted only after its survivors are durable. | `store.delete_pack_after_copies_are_durable` | `store`: `DeletesAPackOnlyAfterItsSurvivorsAreDurable` | [store-packs-and-index](store-packs-and-index.md) |

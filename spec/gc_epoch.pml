@@ -1,9 +1,10 @@
 // The epoch rule of garbage collection, for one object on one store node.
 //
-// A fold publishes a root to the object, which may be garbage already. A clone copies that root, and
-// either root may be deleted. Two coordinators begin cycles or resume each other's. The node may
-// restart, and a full device may cost it its saved put marks. Every message can be delayed without
-// limit. Safety: while a root exists, the object is stored. gc_rollback.pml covers rollbacks.
+// A fold publishes a root to the object, which may be garbage already. A clone copies that root,
+// and either root may be deleted. Two coordinators begin cycles or resume each other's. The node
+// may restart, and a full device may cost it its saved put marks. Every message can be delayed
+// without limit. Safety: while a root exists, the object is stored. gc_rollback.pml covers
+// rollbacks.
 //
 // check: pass
 // check: fail -DPUBLISH_WITHOUT_EPOCH
@@ -214,7 +215,7 @@ end:
        knows_subscription_id[_pid % 2] = false
      }
      if
-#ifdef CONDEMN_IN_TWO_STEPS
+#ifdef DELETE_IN_TWO_STEPS
      :: is_garbage(epoch) -> is_stored = false
 #elif defined(ASSERT_NEVER_RESUMED)
      :: is_garbage(epoch) && is_successor && has_loaded_end_marker -> assert(false)

@@ -1,9 +1,10 @@
 // The put marks of one object on its three owners, through rollbacks during one cycle.
 //
-// The object is garbage when the cycle begins, so only the marks of a later put protect it. Any node
-// may be rolled back to before that put, any number of times, but at most two are lost at once: a
-// node is lost from its rollback until the end of its comparison. The model leaves out stand-ins and
-// the timestamps that select the recent puts. Safety: once the put has succeeded, no copy is swept.
+// The object is garbage when the cycle begins, so only the marks of a later put protect it. Any
+// node may be rolled back to before that put, any number of times, but at most two are lost at
+// once: a node is lost from its rollback until the end of its comparison. The model leaves out
+// fallback nodes and the timestamps that select the recent puts. Safety: once the put has
+// succeeded, no copy is swept.
 //
 // check: pass
 // check: fail -DSWEEP_BEFORE_MERGING

@@ -266,15 +266,15 @@ end:
 #else
 #define IS_OPEN(segment) (segment < segment_count && (segment == 1 || !is_first_closed))
 #endif
-#define SILENT(segment) (MEMBERS(segment) & ~replied)
-// Members that are silent count as lost only if etcd has their loss mark.
+#define UNRESPONSIVE(segment) (MEMBERS(segment) & ~replied)
+// Members that are unresponsive count as lost only if etcd has their loss mark.
 #define PROVES_ABSENCE(segment) \
   (!IS_OPEN(segment) || \
    (is_idle && recorded_acknowledged_count == 0 && seen[0] == 0 && \
     COUNT(MEMBERS(segment) & replied) >= 3 && lost_count[segment] <= 2) || \
    unrestarted_count[segment] + MAX_UNSEALED_COUNT >= COUNT(MEMBERS(segment)) || \
-   ((SILENT(segment) & ~marked[segment]) == 0 && \
-    lost_count[segment] + COUNT(SILENT(segment)) <= 2))
+   ((UNRESPONSIVE(segment) & ~marked[segment]) == 0 && \
+    lost_count[segment] + COUNT(UNRESPONSIVE(segment)) <= 2))
 #define OPEN_MEMBERS ((IS_OPEN(0) -> FIRST_MEMBERS : 0) | (IS_OPEN(1) -> SECOND_MEMBERS : 0))
 
 inline seal_node() {
@@ -285,7 +285,7 @@ inline seal_node() {
     if
     :: !(MEMBERS(segment) & node)
     :: marked[segment] & node -> lost_count[segment]++
-#ifndef WITHOUT_START_COUNT_EVIDENCE
+#ifndef WITHOUT_START_COUNT_CHECK
     :: restarted[segment] & ~marked[segment] & node
 #endif
     :: else -> unrestarted_count[segment]++

@@ -1,5 +1,5 @@
 // The put of one 2+2 stripe, while members are wiped, rolled back or replaced, and repaired. A
-// former member keeps answering the writer, whose table is the first.
+// former member keeps responding to the writer, whose table is the first.
 // Invariant: a committed stripe is decodable, and has four fragments while the health is ok.
 // Left out: collection (stripe_collection.pml), handoff by former members, and liveness.
 //

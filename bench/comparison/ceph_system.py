@@ -14,7 +14,7 @@ from comparison.system import DISK_COUNT, Deployment, System, run_command
 OSD_COUNT = 5
 OSD_SIZE_MIB = 4608
 PLACEMENT_GROUP_COUNT = 128
-QUIET_SUBSYSTEMS = (
+UNLOGGED_SUBSYSTEMS = (
     "asok auth bdev bluefs bluestore buffer context crush filer finisher heartbeatmap lockdep mgr "
     "mgrc mon monc ms objclass objecter optracker osd paxos perfcounter rados rbd rocksdb throttle "
     "timer tp"
@@ -45,7 +45,7 @@ class CephSystem(System):
                 "ms_bind_port_min": self._base_port + 1,
                 "ms_bind_port_max": self._base_port + 499,
                 **{f"auth_{role}_required": "none" for role in ("cluster", "service", "client")},
-                **{f"debug_{subsystem}": "0/0" for subsystem in QUIET_SUBSYSTEMS},
+                **{f"debug_{subsystem}": "0/0" for subsystem in UNLOGGED_SUBSYSTEMS},
                 "keyring": directory / "keyring",
                 "run_dir": directory,
                 "crash_dir": directory,

@@ -83,7 +83,7 @@ class HistoryBenchmark {
       return to_microseconds(
           iteration_durations_.at((iteration_durations_.size() - 1) * per_mille / 1000));
     };
-    fmt::print("turn_us p50={:.0f} p99={:.0f} p99.9={:.0f}\n", get_percentile(500),
+    fmt::print("iteration_us p50={:.0f} p99={:.0f} p99.9={:.0f}\n", get_percentile(500),
                get_percentile(990), get_percentile(999));
     fmt::print("retained_bytes_per_write={} marks_per_write={:.2f} layer_count={}\n",
                (sink.marked_bytes - initial_bytes) / write_count,

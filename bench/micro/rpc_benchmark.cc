@@ -47,7 +47,7 @@ void measure_rpc_calls(benchmark::State& state) {
   }
 }
 BENCHMARK(measure_rpc_calls)
-    ->ArgNames({"body_size", "calls_per_turn", "tls"})
+    ->ArgNames({"body_size", "calls_per_iteration", "tls"})
     ->ArgsProduct({{0, 4096, 262144}, {1, 16}, {0, 1}})
     ->MeasureProcessCPUTime()
     ->UseRealTime()

@@ -33,7 +33,7 @@ def compute_crc32c(data: bytes) -> int:
     return ~checksum & 0xffffffff
 
 
-def find_late_write(records: list[Record]) -> int:
+def find_recent_write(records: list[Record]) -> int:
     """Returns the index of a write that is within the retention and that other writes follow."""
     indexes = (index for index in reversed(range(len(records))) if records[index].kind == WRITE)
     return next(index for count, index in enumerate(indexes)
@@ -41,22 +41,22 @@ def find_late_write(records: list[Record]) -> int:
 
 
 def plant_lost_write(records: list[Record]) -> None:
-    index = find_late_write(records)
+    index = find_recent_write(records)
     records.insert(index, records[index])
 
 
 def plant_extra_entry(records: list[Record]) -> None:
-    del records[find_late_write(records)]
+    del records[find_recent_write(records)]
 
 
 def plant_applied_refused_write(records: list[Record]) -> None:
-    index = find_late_write(records)
+    index = find_recent_write(records)
     records[index] = records[index]._replace(outcome=REFUSED)
 
 
 def plant_fenced_write(records: list[Record]) -> None:
     """Moves one write to a newer attachment, which should have fenced the original one."""
-    write = records.pop(find_late_write(records))._replace(
+    write = records.pop(find_recent_write(records))._replace(
         attachment_index=sum(record.kind == ATTACH for record in records))
     records += [write._replace(kind=ATTACH, complete_time=write.invoke_time, offset=0, content=0,
                                length=0), write]

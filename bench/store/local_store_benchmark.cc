@@ -1,5 +1,5 @@
 // Measures one LocalStore on the real runtime: put, restart, get, repair, sweep and compaction.
-// Every answer is checked. CPU time is that of all threads, less the generation of the objects.
+// Every result is checked. CPU time is that of all threads, less the generation of the objects.
 
 #include <sys/resource.h>
 #include <unistd.h>

@@ -9,7 +9,7 @@
 namespace varve {
 namespace {
 
-// Compression pays if it saves at least this fraction of the input.
+// Compression is used if it saves at least this fraction of the input.
 constexpr size_t min_saving_divisor = 8;
 
 // Counts the distinct values among 256 sampled bytes. Random data has 162, with a standard
@@ -34,7 +34,7 @@ bool is_probably_incompressible(ByteSpan bytes) {
 ByteSpan try_compress_bytes(ByteSpan contents, std::string& scratch) {
   if (contents.size() < min_saving_divisor || is_probably_incompressible(contents)) return {};
   const size_t max_size = contents.size() - contents.size() / min_saving_divisor;
-  // With room for the worst case, LZ4 omits its output bound checks.
+  // With space for the worst case, LZ4 omits its output bound checks.
   scratch.resize(std::max<size_t>(scratch.size(), LZ4_COMPRESSBOUND(contents.size())));
   const size_t size =
       LZ4_compress_default(reinterpret_cast<const char*>(contents.data()), scratch.data(),

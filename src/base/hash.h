@@ -10,7 +10,7 @@
 
 namespace varve {
 
-// The SHA-256 of an object. The default value, all zero bits, stands for the all-zero block and
+// The SHA-256 of an object. The default value, all zero bits, represents the all-zero block and
 // for "no object"; nothing is stored under it.
 struct Hash {
   std::array<uint8_t, 32> bytes{};

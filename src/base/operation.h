@@ -4,7 +4,7 @@
 
 namespace varve {
 
-// The kind of change that one sequence number stands for. The values are persistent.
+// The kind of change that one sequence number represents. The values are persistent.
 enum class Operation : uint8_t { write = 1, trim = 2, write_zeroes = 3, restore = 4, resize = 5 };
 
 }  // namespace varve

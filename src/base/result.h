@@ -21,7 +21,7 @@ Status get_status(const Result<T>& result) {
   return result.status();
 }
 
-// True if a peer could not be reached or did not answer, so that a retry may succeed.
+// True if a peer could not be reached or did not respond, so that a retry may succeed.
 inline bool is_transient_error(const Status& status) {
   return absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status);
 }

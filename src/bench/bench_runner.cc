@@ -16,7 +16,7 @@ constexpr size_t unlimited_concurrency = SIZE_MAX;
 // For the first sample of the cost, and for starting the task of every disk.
 constexpr Duration start_delay = 300ms;
 // A shard that starts later than this would distort the merged result.
-constexpr Duration max_start_lateness = 1s;
+constexpr Duration max_start_delay = 1s;
 constexpr Duration other_shard_poll_interval = 5s;
 
 class BenchRun {
@@ -51,7 +51,7 @@ class BenchRun {
     VARVE_CO_RETURN_IF_ERROR(pool_->collect_records(result_, history_));
     if (!options_.history_path.empty())
       VARVE_CO_RETURN_IF_ERROR(history_.write_to_file(options_.history_path));
-    // The disks of a failed run are evidence.
+    // The disks of a failed run are kept for diagnosis.
     if (!options_.should_keep_disks && result_.failed_disk_count() == 0) {
       begin_phase_("Deleting the disks");
       const Status status = co_await delete_disks(context_, options_);
@@ -132,7 +132,7 @@ class BenchRun {
     std::optional<MonotonicTime> start_time;
     if (options_.start_time)
       start_time = get_time() + (*options_.start_time - context_.runtime.get_wall_time());
-    if (start_time && get_time() > *start_time + max_start_lateness) {
+    if (start_time && get_time() > *start_time + max_start_delay) {
       co_return make_error(StatusCode::kDeadlineExceeded,
                            "the disks were ready {} ms after --start-time",
                            (get_time() - *start_time) / 1ms);

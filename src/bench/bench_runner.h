@@ -8,7 +8,7 @@
 
 namespace varve::bench {
 
-// Is told the name of each phase as it begins.
+// Called with the name of each phase as it begins.
 using PhaseObserver = std::function<void(std::string)>;
 
 // Creates the shard's disks, runs the workload, and writes the history. A disk that fails once the

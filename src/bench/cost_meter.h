@@ -9,7 +9,7 @@
 namespace varve::bench {
 
 // Adds up what the processes of a cluster use between take_first_sample and finish. A process
-// that dies counts up to its last sample. Thread: that of the context.
+// that terminates counts up to its last sample. Thread: that of the context.
 class CostMeter {
  public:
   explicit CostMeter(BenchContext& context) : context_(context), http_(context.etcd_tls) {}

@@ -19,8 +19,8 @@ struct DriverContext {
   bench::BenchResult result;
 };
 
-// Plays the guest of one disk. It verifies every read. When its connection fails or stalls, it
-// connects to the next address and resends the unanswered requests in order, as QEMU does. An NBD
+// Emulates the guest of one disk. It verifies every read. When its connection fails or stalls, it
+// connects to the next address and resends the pending requests in order, as QEMU does. An NBD
 // error or wrong data fails the disk for good. Thread: that of the context.
 class DiskDriver {
  public:

@@ -22,7 +22,7 @@ class ReadVerifier {
 
   // Call it in the order of sending, and again for a resend.
   WriteTicket begin_write(checker::ByteRange range, checker::ContentId content);
-  // The acknowledgement of a resend also stands for the earlier attempts.
+  // The acknowledgement of a resend also represents the earlier attempts.
   void acknowledge_write(WriteTicket ticket);
   ReadTicket begin_read();
   // runs is the result of PayloadCodec::describe. A mismatch is kDataLoss.

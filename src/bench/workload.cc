@@ -16,12 +16,12 @@ constexpr uint64_t unaligned_shift = 63 * checker::sector_size % block_size;
 // The fleet: one disk in 50 is hot, and the hot disks carry 60% of the requests. One in 5 runs at
 // 100 times its mean for 0.5% of the time, and one in 10 is unaligned.
 constexpr uint32_t disks_per_hot_disk = 50;
-constexpr double hot_request_share = 0.6;
+constexpr double hot_request_fraction = 0.6;
 constexpr uint32_t disks_per_bursty_disk = 5;
 constexpr double burst_factor = 100;
 constexpr double burst_seconds = 0.25;
 constexpr double burst_period_seconds = 50;
-constexpr double quiet_factor =
+constexpr double off_burst_factor =
     (burst_period_seconds - burst_factor * burst_seconds) / (burst_period_seconds - burst_seconds);
 constexpr uint32_t disks_per_unaligned_disk = 10;
 
@@ -57,12 +57,12 @@ checker::ContentId make_fill_content(const BenchOptions& options, uint64_t write
       write_id);
 }
 
-double compute_fleet_share(uint32_t disk_count, uint32_t disk_index) {
+double compute_fleet_fraction(uint32_t disk_count, uint32_t disk_index) {
   if (disk_count == 1) return 1;
   const auto hot_count = static_cast<double>(divide_rounding_up(disk_count, disks_per_hot_disk));
   // The hot disks are consecutive, so that they spread over the shards, threads and nodes.
-  return disk_index < hot_count ? hot_request_share / hot_count
-                                : (1 - hot_request_share) / (disk_count - hot_count);
+  return disk_index < hot_count ? hot_request_fraction / hot_count
+                                : (1 - hot_request_fraction) / (disk_count - hot_count);
 }
 
 }  // namespace
@@ -82,7 +82,7 @@ RequestGenerator::RequestGenerator(const BenchOptions& options, uint32_t disk_in
       is_unaligned_(options.workload == Workload::unaligned),
       mean_rate_(*options.rate / options.disk_count) {
   if (options.workload != Workload::fleet) return;
-  mean_rate_ = *options.rate * compute_fleet_share(options.disk_count, disk_index);
+  mean_rate_ = *options.rate * compute_fleet_fraction(options.disk_count, disk_index);
   is_unaligned_ = draw_below(disks_per_unaligned_disk) == 0 && !options.request_size;
   const bool is_hot = uint64_t{disk_index} * disks_per_hot_disk < options.disk_count;
   if (!is_hot && draw_below(disks_per_bursty_disk) == 0)
@@ -191,7 +191,7 @@ Duration RequestGenerator::generate_due_time() {
       std::chrono::duration<double>(options_.warmup + options_.duration).count();
   while (burst_start_seconds_ && due_seconds_ < end_seconds) {
     const bool is_in_burst = due_seconds_ >= *burst_start_seconds_;
-    const double factor = is_in_burst ? burst_factor : quiet_factor;
+    const double factor = is_in_burst ? burst_factor : off_burst_factor;
     const double segment_end = *burst_start_seconds_ + (is_in_burst ? burst_seconds : 0);
     if (due_seconds_ + remaining_seconds / factor < segment_end) {
       remaining_seconds /= factor;

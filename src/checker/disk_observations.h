@@ -45,7 +45,7 @@ struct AdminChange {
 struct DiskObservations {
   std::string name;
   bool is_shared = false;
-  // Of a clone. Every other disk that an evidence refers to precedes it in the list.
+  // Of a clone. Every other disk that the observations refer to precedes it in the list.
   std::optional<DiskState> origin;
   // If not zero, the history begins after this entry, with unknown contents.
   SequenceNumber initial_sequence{};

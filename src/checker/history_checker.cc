@@ -80,14 +80,14 @@ class HistoryChecker {
       if (!matcher.advance_decisions(*violation)) return {StatusCode::kDataLoss, reported->message};
     }
     return make_error(StatusCode::kDataLoss,
-                      "undecided: none of the first attempt_count={} orders of the unanswered "
+                      "undecided: none of the first attempt_count={} orders of the unacknowledged "
                       "writes fits, but an untried one may; the closest has: {}",
                       max_attempt_count, reported->message);
   }
 
   Result<CheckSummary> finish() const {
     if (unchecked_records_.empty()) return summary_;
-    return make_error(StatusCode::kInvalidArgument, "there is no evidence for disk={}",
+    return make_error(StatusCode::kInvalidArgument, "there are no observations for disk={}",
                       unchecked_records_.begin()->first);
   }
 

@@ -117,8 +117,8 @@ void LogMatcher::find_candidates(const LoggedEntry* entry, Duration deadline) {
     for (size_t index = cursor->next_index;
          index < changes.size() && changes[index].invoke_time <= deadline; ++index) {
       if (fits_entry(changes[index], entry)) candidates_.push_back({cursor, index});
-      // An unanswered change may have been refused while a later one was applied. Expired entries
-      // are not searched for that case, which would be exponential.
+      // A change without a reply may have been refused while a later one was applied. Expired
+      // entries are not searched for that case, which would be exponential.
       if (changes[index].outcome == Outcome::acknowledged || entry == nullptr) break;
     }
   }

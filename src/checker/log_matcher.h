@@ -5,7 +5,7 @@
 namespace varve::checker {
 
 // Attributes each log entry to a request. The log has no payloads, so an entry can fit several
-// requests that are concurrent or unanswered. Each such entry is a decision; after a violation,
+// requests that are concurrent or unacknowledged. Each such entry is a decision; after a violation,
 // advance_decisions backtracks to the latest one that can be its cause.
 class LogMatcher {
  public:

@@ -12,7 +12,7 @@ inline constexpr size_t sector_size = 512;
 // top two bits select the kind of content. The default value is all zeros.
 enum class ContentId : uint64_t {};
 
-// Stands for bytes that were written before a history began. It matches every observation.
+// Represents bytes that were written before a history began. It matches every observation.
 inline constexpr ContentId unknown_content{~uint64_t{0}};
 
 enum class PayloadMode {
@@ -25,7 +25,7 @@ enum class PayloadMode {
 ContentId make_content_id(PayloadMode mode, uint64_t write_id);
 // Returns one of the contents that repeat every 64 KiB of a disk.
 ContentId make_repeating_content_id(uint64_t pool_index);
-// Stands for at most one sector of bytes that no single content explains, by their checksum.
+// Represents at most one sector of bytes that no single content explains, by their checksum.
 ContentId make_checksum_content_id(ByteSpan bytes);
 bool is_checksum_content(ContentId content);
 

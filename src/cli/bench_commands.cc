@@ -77,7 +77,7 @@ Task<Status> run_check(Session& session, const CheckArguments& arguments) {
        {"reads", summary.read_count},
        {"restored_ranges", summary.restored_range_count}},
       fmt::format(
-          "The history of {} disks is correct: {} acknowledged writes, {} unanswered writes "
+          "The history of {} disks is correct: {} acknowledged writes, {} unacknowledged writes "
           "({} applied), {} reads, {} restored ranges",
           history.get_disk_names().size(), summary.acknowledged_write_count,
           summary.unknown_write_count, summary.applied_unknown_write_count, summary.read_count,

@@ -4,8 +4,8 @@
 
 namespace varve::cli {
 
-// Like AdminClient::get_status, but a cluster that does not answer yields the health "unavailable",
-// and every configured node is listed.
+// Like AdminClient::get_status, but a cluster that does not respond yields the health
+// "unavailable", and every configured node is listed.
 Task<Result<admin::ClusterStatus>> read_cluster_status(Session& session);
 // Sets referenced_bytes, unless that takes more than a moment.
 Task<> add_usage_estimate(Session& session, admin::ClusterStatus& status);

@@ -67,7 +67,7 @@ struct CopyEndpoints {
   std::function<Task<Result<ExtentList>>(nbd::NbdClient&, uint64_t offset)> get_allocation;
   std::function<Task<Result<Buffer>>(nbd::NbdClient&, uint64_t offset, uint32_t length)> read;
   std::function<Task<Status>(nbd::NbdClient&, uint64_t offset, Buffer data)> write;
-  // Is told that every write below end_offset is complete.
+  // Called when every write below end_offset is complete.
   std::function<Status(uint64_t end_offset)> complete_prefix = [](uint64_t) { return Status(); };
   // Above one only for a read-only export, which any server can serve.
   size_t max_connection_count = 1;

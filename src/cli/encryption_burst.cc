@@ -11,7 +11,7 @@ constexpr double max_burst_compressibility = 0.15;
 constexpr int64_t max_burst_gap_ns = 1s / 1ns;
 // A burst has at least this many bytes, or this share of the bytes of the largest one.
 constexpr uint64_t min_burst_bytes = 64 * kibibyte;
-constexpr double min_burst_share = 0.1;
+constexpr double min_burst_fraction = 0.1;
 
 // A row of the chart can span hours, in which other writes would hide a burst.
 constexpr int64_t scan_resolution_ns = 250ms / 1ns;
@@ -108,7 +108,8 @@ Task<Result<std::vector<Burst>>> find_bursts(Timeline overview, TimelineReader r
   });
   for (auto& [first_bucket_index, burst] : candidates) {
     if (burst.incompressible_bytes < min_burst_bytes &&
-        burst.incompressible_bytes < min_burst_share * candidates[0].burst.incompressible_bytes) {
+        burst.incompressible_bytes <
+            min_burst_fraction * candidates[0].burst.incompressible_bytes) {
       break;
     }
     if (bursts.size() < max_zoomed_burst_count) {

@@ -21,8 +21,8 @@ Task<Status> fill_and_publish_image(Session& session, ImageSource& source, std::
   co_return co_await create_and_print_disk(session, std::move(image));
 }
 
-// The image appears atomically, as a snapshot of a hidden staging disk. If this process dies, the
-// cluster purges the abandoned staging disk.
+// The image appears atomically, as a snapshot of a hidden staging disk. If this process terminates,
+// the cluster purges the abandoned staging disk.
 Task<Status> run_import(Session& session, const ImportArguments& arguments) {
   VARVE_CO_RETURN_IF_ERROR(co_await session.admin.check_name_is_free(arguments.name));
   VARVE_CO_ASSIGN_OR_RETURN(

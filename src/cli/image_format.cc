@@ -76,15 +76,14 @@ Result<const FileFormat*> detect_format(const ImageFile& image, const FileFormat
   return detected;
 }
 
-std::string suggest_remedy(const FileFormat& detected) {
-  const std::string raw_remedy = "pass --format raw if its bytes are those of a disk";
-  if (detected.kind == Kind::raw) return "it is truncated or misnamed; " + raw_remedy;
+std::string suggest_fix(const FileFormat& detected) {
+  const std::string raw_fix = "pass --format raw if its bytes are those of a disk";
+  if (detected.kind == Kind::raw) return "it is truncated or misnamed; " + raw_fix;
   if (detected.kind == Kind::unsupported)
-    return fmt::format("varve reads no disk image from {}; {}", detected.name, raw_remedy);
+    return fmt::format("varve reads no disk image from {}; {}", detected.name, raw_fix);
   if (detected.is_container())
-    return fmt::format("name it *{} to have it unpacked, or {}", detected.extensions[0],
-                       raw_remedy);
-  return fmt::format("pass --format {} to convert it, or {}", detected.name, raw_remedy);
+    return fmt::format("name it *{} to have it unpacked, or {}", detected.extensions[0], raw_fix);
+  return fmt::format("pass --format {} to convert it, or {}", detected.name, raw_fix);
 }
 
 }  // namespace
@@ -150,11 +149,11 @@ Result<FormatChoice> choose_format(const ImageFile& image, const FileFormat* dec
   if (named != nullptr && named != detected) {
     return make_error(StatusCode::kInvalidArgument,
                       "{} is named as {}, but its contents are {}; {}", image.description,
-                      named->name, detected->name, suggest_remedy(*detected));
+                      named->name, detected->name, suggest_fix(*detected));
   }
   if (detected->is_container() || detected->kind == Kind::unsupported) {
     return make_error(StatusCode::kInvalidArgument, "the contents of {} are {}; {}",
-                      image.description, detected->name, suggest_remedy(*detected));
+                      image.description, detected->name, suggest_fix(*detected));
   }
   return FormatChoice{*detected, named != nullptr ? Basis::extension : Basis::contents};
 }

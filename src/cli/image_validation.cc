@@ -20,11 +20,12 @@ Status make_reference_error(const ImageFile& image, std::string_view reference) 
                     image.description, reference);
 }
 
-Status check_size(const ImageFile& image, uint64_t required_bytes, std::string_view remedy = "") {
+Status check_size(const ImageFile& image, uint64_t required_bytes,
+                  std::string_view suggested_fix = "") {
   if (required_bytes <= image.size_bytes) return {};
   return make_error(StatusCode::kInvalidArgument,
                     "{} is truncated: it has {} bytes, and its metadata describes {}{}",
-                    image.description, image.size_bytes, required_bytes, remedy);
+                    image.description, image.size_bytes, required_bytes, suggested_fix);
 }
 
 // QEMU opens a VMDK's extents together with their descriptor, which is a text file, or is embedded
@@ -63,7 +64,7 @@ uint64_t find_mapped_end(const Json& map, uint64_t range_start, uint64_t range_e
   return end;
 }
 
-// Runs qemu-img on one image, and judges its reports.
+// Runs qemu-img on one image, and validates its reports.
 class QemuImageValidator {
  public:
   QemuImageValidator(const ImageFile& image, const FormatChoice& choice, bool follows_references)

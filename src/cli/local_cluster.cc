@@ -160,7 +160,7 @@ class ClusterStarter {
         return false;
       if (node.is_removed() || node.report().is_ready()) continue;
       if (Status exit_status = nodes_[index].check_running(); !exit_status.ok()) {
-        // A removed node exits too, which only a cluster that answers can tell apart.
+        // A removed node exits too, which only a cluster that responds can tell apart.
         if (count_running(nodes_) < min_local_node_count || status.health() != "unavailable") {
           return exit_status;
         }

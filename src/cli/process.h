@@ -25,7 +25,7 @@ Status stream_program_output(const ProgramArguments& arguments, const node::Path
                              const std::function<Status(ByteSpan)>& consume,
                              const std::set<int>& success_exit_codes = {0});
 
-// A child process that is killed when this object is destroyed or this process dies.
+// A child process that is killed when this object is destroyed or this process terminates.
 class ChildProcess {
  public:
   static Result<ChildProcess> start(const ProgramArguments& arguments);
@@ -45,7 +45,7 @@ struct DaemonOptions {
   ProgramArguments arguments;
   node::Path working_directory;
   node::Path log_path;     // Receives standard output and standard error.
-  node::Path lock_path;    // The daemon holds this lock while it lives; see find_lock_holder.
+  node::Path lock_path;    // The daemon holds this lock while it runs; see find_lock_holder.
   Duration timer_slack{};  // How late its timers may fire; zero keeps the default.
 };
 

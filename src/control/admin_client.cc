@@ -69,7 +69,7 @@ Task<Result<AdminClient::Peer>> AdminClient::select_peer() {
   }
   if (!is_transient_error(error)) co_return error;
   co_return make_error(StatusCode::kUnavailable,
-                       "the cluster is unavailable: none of its {} nodes answered ({})",
+                       "the cluster is unavailable: none of its {} nodes responded ({})",
                        address_count, error);
 }
 
@@ -100,7 +100,7 @@ Task<Result<Buffer>> AdminClient::call_with_failover(Peer peer, rpc::Method meth
     Attempt attempt = co_await call_while_responsive(peer.address, method, body);
     if (!attempt.was_node_unresponsive && !absl::IsUnavailable(attempt.response.status()))
       co_return std::move(attempt.response);
-    // kUnavailable from a node that still answers is the cluster's state, which will not differ
+    // kUnavailable from a node that still responds is the cluster's state, which will not differ
     // elsewhere; it is retried only until the deadline.
     if (attempt_count == max_attempt_count ||
         (!attempt.was_node_unresponsive && runtime_.get_monotonic_time() > deadline &&

@@ -17,14 +17,14 @@ struct AdminClientOptions {
   std::vector<std::string> control_addresses;
   // The node that is tried first; a random one if absent.
   std::optional<size_t> first_address_index;
-  // A request fails with kUnavailable after no node has answered for this long.
+  // A request fails with kUnavailable after no node has responded for this long.
   Duration connect_timeout = 5s;
-  // A request that runs has no time limit, but moves to another node if its own is silent this
-  // long.
+  // A request that runs has no time limit, but moves to another node if its own is unresponsive
+  // this long.
   Duration response_timeout = 2s;
 };
 
-// Calls the admin API on whichever node answers first, and fails over to another node. Calls may
+// Calls the admin API on whichever node responds first, and fails over to another node. Calls may
 // run concurrently. Thread: one event loop.
 class AdminClient {
  public:

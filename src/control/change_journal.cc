@@ -51,7 +51,7 @@ Task<Result<admin::ChangeResponse>> ChangeJournal::apply_once(admin::AuditRecord
   const Result<meta::CommitResult> claim = co_await run_with_timeout(
       commit_timeout, commit_record(context_.meta, record, meta::Revision{}));
   if (!claim.ok())
-    co_return make_error(StatusCode::kUnavailable, "etcd does not answer: {}", claim.status());
+    co_return make_error(StatusCode::kUnavailable, "etcd does not respond: {}", claim.status());
   // Without this, a request that waited in a paused node would run again after its retry.
   if (!claim->is_applied && is_rule_enforced("control.claim_change_once")) {
     std::move(end_run).Invoke();

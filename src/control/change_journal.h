@@ -15,7 +15,8 @@ struct ChangeJournalOptions {
   // Records are trimmed, oldest first, only beyond both of these.
   Duration min_record_age = 1h;
   size_t retained_record_count = 10000;
-  // A retry reports an unknown outcome once the node that claimed the change is silent this long.
+  // A retry reports an unknown outcome once the node that claimed the change is unresponsive this
+  // long.
   Duration outcome_timeout = 2s;
 };
 

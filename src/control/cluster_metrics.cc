@@ -33,7 +33,7 @@ void ClusterMetrics::export_status(const admin::ClusterStatus& status) {
     set_gauge("nodes", "Nodes that are not removed, by state",
               std::ranges::count_if(status.nodes(), has_state), {{"state", state}});
   }
-  set_gauge("etcd_members_down", "etcd members that do not answer",
+  set_gauge("etcd_members_down", "etcd members that do not respond",
             std::ranges::count(status.etcd_members(), false, &admin::EtcdMemberStatus::is_up));
   set_gauge("disks", "Disks that are not deleted", status.disk_count());
   set_gauge("logical_bytes", "The sizes of all disks and images", status.logical_bytes());

@@ -73,7 +73,7 @@ Task<> FailureDetector::detect_failures() {
                                              options_.ping_interval + options_.ping_timeout);
     // Without this, a controller that is cut off from the nodes would declare all of them lost.
     const bool counts_unresponsiveness =
-        is_majority(responses) || !is_rule_enforced("control.count_silence_with_majority");
+        is_majority(responses) || !is_rule_enforced("control.count_unresponsiveness_with_majority");
     for (const auto& [id, has_responded] : responses) {
       if (!has_responded && !counts_unresponsiveness) continue;
       unresponsive_durations[id] =

@@ -15,9 +15,9 @@ struct FailureDetectorOptions {
 };
 
 // Exchanges health reports with all nodes, and records them as up, down or lost. A node is also
-// lost once one of its devices has been stalled for lost_after. Invariants: silence counts only
-// while this node runs and hears a majority of the nodes that are not lost, so neither its own
-// pause nor its own isolation makes another node lost. Thread: the control loop.
+// lost once one of its devices has been stalled for lost_after. Invariants: unresponsiveness counts
+// only while this node runs and reaches a majority of the nodes that are not lost, so neither its
+// own pause nor its own isolation makes another node lost. Thread: the control loop.
 class FailureDetector {
  public:
   FailureDetector(meta::NodeContext context, FailureDetectorOptions options)
@@ -25,7 +25,7 @@ class FailureDetector {
 
   // Pings once, and records nothing.
   Task<bool> can_reach_majority();
-  // Never returns. Each call starts with no silence counted.
+  // Never returns. Each call starts with every unresponsive duration at zero.
   Task<> detect_failures();
 
  private:

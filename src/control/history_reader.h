@@ -7,7 +7,7 @@
 
 namespace varve::control {
 
-// Answers the admin API's questions about history from the store, so that they cost the server
+// Serves the admin API's queries about history from the store, so that they cost the server
 // threads nothing but a fold. Thread: the control loop.
 class HistoryReader {
  public:

@@ -52,7 +52,7 @@ Status check_remaining_nodes(const meta::Membership& membership,
   return {};
 }
 
-// The old node would seem to answer pings, so that its copies would never be replaced.
+// The old node would seem to respond to pings, so that its copies would never be replaced.
 Task<Status> check_address_is_free(meta::MetaStore& meta, const meta::NodeRecord& record) {
   VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult nodes,
                             co_await meta.list(meta::node_key_prefix));

@@ -17,7 +17,7 @@ Task<Status> remove_node(meta::NodeContext context, NodeId id);
 
 Status make_removed_node_error(NodeId id);
 
-// False if the node's control loop does not answer within timeout.
+// False if the node's control loop does not respond within timeout.
 Task<bool> ping_node(meta::NodeContext context, NodeId id, Duration timeout);
 
 template <typename Response, typename Request>

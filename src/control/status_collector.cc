@@ -66,7 +66,7 @@ Duration StatusCollector::get_probe_timeout() const {
 Task<> StatusCollector::probe_node(meta::NodeRecord node, ClusterObservation& observation) {
   auto report = co_await context_.rpc.call_with_message<admin::NodeReport>(
       node.control_address(), node_report_method, admin::Empty(), get_probe_timeout());
-  // A replacement may answer at the address of a node that is not removed yet.
+  // A replacement may respond at the address of a node that is not removed yet.
   if (report.ok() && report->node_id() == node.id()) {
     observation.reports[NodeId{node.id()}] = *std::move(report);
   }

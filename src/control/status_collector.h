@@ -27,7 +27,7 @@ struct CatalogTotals {
 // What one round of probes found.
 struct ClusterObservation {
   std::map<NodeId, meta::NodeRecord> nodes;
-  std::map<NodeId, admin::NodeReport> reports;  // Of the nodes that answered.
+  std::map<NodeId, admin::NodeReport> reports;  // Of the nodes that responded.
   std::map<std::string, bool> is_etcd_member_up;
   std::map<NodeId, std::string> start_errors;
   Result<store::StoreStatus> store;

@@ -128,7 +128,7 @@ class StatusBuilder {
       member.set_endpoint(endpoint);
       member.set_is_up(is_up);
       up_count += is_up ? 1 : 0;
-      if (!is_up) add_reason(Health::degraded, "etcd member {} does not answer", endpoint);
+      if (!is_up) add_reason(Health::degraded, "etcd member {} does not respond", endpoint);
     }
     if (up_count == observation_.is_etcd_member_up.size() && up_count > 0 &&
         up_count < fault_tolerant_count) {

@@ -38,7 +38,7 @@ class DiskServer final : public exports::ExportProvider {
   Task<Result<std::vector<std::string>>> list_exports() override;
 
   // Sends request to the disk's owner, wherever that is or comes to be. kUnknown means that the
-  // owner did not answer a request that is not safe to repeat.
+  // owner did not respond to a request that is not safe to repeat.
   Task<Result<OwnerResponse>> call_owner(OwnerRequest request);
   // Resolves point against a head that was a root of garbage collection during the call, having
   // the owner fold if the point is not folded yet.

@@ -23,7 +23,7 @@ struct DiskServerOptions {
   // A gateway's disk is taken over from an owner that has been unresponsive for its lease period.
   // Any other request waits at least this long, since a takeover disconnects the owner's clients.
   Duration owner_timeout = 400ms;
-  // The controller takes over the disks of an owner that has been silent for this long.
+  // The controller takes over the disks of an owner that has been unresponsive for this long.
   Duration orphan_timeout = 5s;
   // A disk without attachments is released after this long.
   Duration idle_release_delay = 10s;

@@ -45,7 +45,7 @@ struct AllocationExtent {
 //   kPermissionDenied   the export is read-only, or a newer attachment has fenced this one
 //   kDataLoss           no node has an intact copy of a block
 //   kUnavailable        this server no longer serves the disk: close the connection without a
-//                       reply, since the outcome of unanswered writes is unknown
+//                       reply, since the outcome of unacknowledged writes is unknown
 // Every other failure is a delay. Cancel all of its tasks before destroying it.
 // Thread: created, used and destroyed on the event loop of its ExportProvider.
 class Attachment {
@@ -69,7 +69,7 @@ class Attachment {
 
   // A connection asks this once for each write with a payload, in order. If it is true, the
   // connection calls store_payload before admission. Several such calls may overlap; one that fails
-  // returns an empty Buffer, and the write then takes the usual path.
+  // returns an empty Buffer, and the write then takes the buffered path.
   virtual bool should_store_payload(uint64_t /*offset*/, uint32_t /*length*/) { return false; }
   virtual Task<Buffer> store_payload(Buffer /*payload*/) { co_return Buffer(); }
 
@@ -93,7 +93,7 @@ class Attachment {
   // Loads a bounded prefix of the range into the cache.
   virtual Task<Status> prefetch(uint64_t offset, uint64_t length) = 0;
 
-  // Says that every request is answered, and that the client will not resume the attachment.
+  // Says that every request has a reply, and that the client will not resume the attachment.
   virtual void detach() {}
   // Returns when the connection must close, with the reason.
   virtual Task<Status> wait_until_closed() = 0;

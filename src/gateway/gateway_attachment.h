@@ -10,7 +10,7 @@ namespace varve::gateway {
 
 // One attachment of the cluster, kept across any number of connections to its changing owner.
 //
-// Every request is kept until it is answered, and every write gets the next number. A new
+// Every request is kept until it has a reply, and every write gets the next number. A new
 // connection resumes the same attachment and resends those requests in order; the owner skips the
 // writes that it has applied. The numbers also serve as this Attachment's sequence numbers. Once
 // the attachment is fenced or the disk is gone, every request fails. The client's connection stays

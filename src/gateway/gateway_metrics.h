@@ -6,7 +6,7 @@
 
 namespace varve::gateway {
 
-// The requests of one kind that the cluster has answered.
+// The requests of one kind that the cluster has completed.
 class RequestMetrics {
  public:
   explicit RequestMetrics(const std::string& operation)

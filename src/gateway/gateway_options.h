@@ -23,7 +23,7 @@ struct GatewayOptions {
   const rpc::TlsContext* tls = nullptr;
   // The time that one node gets to complete a handshake, including a takeover.
   Duration attempt_timeout = 5s;
-  // An owner that is silent for this long, but healthy according to another node, is reached
+  // An owner that is unresponsive for this long, but healthy according to another node, is reached
   // through that node.
   Duration relay_delay = 1s;
   Duration server_list_refresh_interval = 30s;

@@ -50,7 +50,7 @@ bool GatewayRouter::is_responsive(const std::string& address) {
 // The cluster does not list a draining node.
 bool GatewayRouter::can_take_disks(const std::string& address) {
   return is_responsive(address) &&
-         (learned_addresses_.empty() || std::ranges::count(learned_addresses_, address) > 0);
+         (discovered_addresses_.empty() || std::ranges::count(discovered_addresses_, address) > 0);
 }
 
 // Seeds that the cluster does not list follow, then the servers that are unresponsive.
@@ -70,7 +70,7 @@ std::vector<std::string> GatewayRouter::order_candidates(
 
 std::vector<std::string> GatewayRouter::list_random_candidates() {
   std::vector<std::string> addresses =
-      learned_addresses_.empty() ? options_.seed_addresses : learned_addresses_;
+      discovered_addresses_.empty() ? options_.seed_addresses : discovered_addresses_;
   for (size_t count = addresses.size(); count > 1; --count) {
     std::swap(addresses[count - 1], addresses[runtime_.get_random() % count]);
   }
@@ -80,7 +80,8 @@ std::vector<std::string> GatewayRouter::list_random_candidates() {
 // Gateways start at different successors, so that a failed node's load spreads. The last element is
 // failed_address.
 std::vector<std::string> GatewayRouter::list_successors(const std::string& failed_address) {
-  std::vector<std::string> addresses = health::rank_successors(failed_address, learned_addresses_);
+  std::vector<std::string> addresses =
+      health::rank_successors(failed_address, discovered_addresses_);
   const auto successors =
       std::span(addresses).first(std::min(addresses.size(), health::successor_count));
   if (!successors.empty()) {
@@ -320,9 +321,9 @@ Task<> GatewayRouter::refresh_server_list() {
       spdlog::error("the cluster refuses this gateway's credential: {}", addresses.status());
     metrics_.is_credential_refused.Set(is_refused ? 1 : 0);
     const bool has_addresses = addresses.ok() && !addresses->empty();
-    if (has_addresses && *addresses != learned_addresses_) {
-      learned_addresses_ = *std::move(addresses);
-      if (options_.save_server_list) options_.save_server_list(learned_addresses_);
+    if (has_addresses && *addresses != discovered_addresses_) {
+      discovered_addresses_ = *std::move(addresses);
+      if (options_.save_server_list) options_.save_server_list(discovered_addresses_);
     }
     is_server_list_suspect_ = !has_addresses && !is_refused;
     const MonotonicTime refresh_time =

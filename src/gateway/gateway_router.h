@@ -41,7 +41,7 @@ class GatewayRouter {
   void add_route(AttachmentRoute& route) { routes_.push_back(route); }
   // Tells the server of client that its attachment will not be resumed.
   void detach(std::unique_ptr<nbd::NbdClient> client);
-  // Bounds the checks of owners that answer pings. Those of all disks at once would prolong the
+  // Bounds the checks of owners that respond to pings. Those of all disks at once would prolong the
   // overload that has made the owners slow.
   std::optional<Semaphore::Permit> try_acquire_check_slot() { return check_slots_.try_acquire(); }
 
@@ -85,7 +85,7 @@ class GatewayRouter {
   SerialWriterDetector serial_writer_;
   TickFollower ticks_;
   nbd::RemoteServers servers_;
-  std::vector<std::string> learned_addresses_;
+  std::vector<std::string> discovered_addresses_;
   IntrusiveList<AttachmentRoute> routes_;
   bool is_server_list_suspect_ = false;
   GatewayMetrics metrics_;

@@ -69,7 +69,8 @@ Result<SharedDescriptor> KeeperClient::connect_to_keeper() {
   return keeper;
 }
 
-// The keeper gets a session of its own, and none of the files on whose end somebody may wait.
+// The keeper gets a session of its own, and none of the files on whose end another process may
+// wait.
 Status KeeperClient::start_keeper(const FileDescriptor& listener) {
   std::erase_if(started_pids_, [](pid_t pid) { return ::waitpid(pid, nullptr, WNOHANG) != 0; });
   posix_spawn_file_actions_t actions;
@@ -123,7 +124,8 @@ Task<Status> KeeperClient::resume_kept_connections(SharedDescriptor keeper) {
   co_return Status();
 }
 
-// Never gives up on a running keeper, which would offer this gateway's connections to it again.
+// Never stops waiting for a running keeper, which would offer this gateway's connections to it
+// again.
 Task<> KeeperClient::send_connections(SharedDescriptor keeper) {
   while (true) {
     while (unsent_sockets_.empty()) co_await has_unsent_socket_.wait();

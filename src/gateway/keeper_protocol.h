@@ -14,7 +14,7 @@ struct KeptConnection {
 // These return false with errno. The end of the stream is EPIPE.
 bool send_kept_connection(const FileDescriptor& peer, const KeptConnection& connection);
 bool receive_kept_connection(const FileDescriptor& peer, KeptConnection& connection);
-// Anybody can bind or connect to an abstract socket, so both sides check this first.
+// Any process can bind or connect to an abstract socket, so both sides check this first.
 bool has_same_user(const FileDescriptor& peer);
 
 }  // namespace varve::gateway

@@ -142,12 +142,12 @@ Task<Status> GcCoordinator::finish_cycle(CycleRecordWriter& writer) {
     GcCycle cycle(context_, store_, options_, writer, status_);
     bool is_cycle_over = false;
     Condition has_changed;
-    TaskGroup late_sweeps;
-    late_sweeps.spawn(sweep_late_nodes(writer, is_cycle_over, has_changed));
+    TaskGroup deferred_sweeps;
+    deferred_sweeps.spawn(sweep_deferred_nodes(writer, is_cycle_over, has_changed));
     VARVE_CO_RETURN_IF_ERROR(co_await cycle.collect_stripes());
     is_cycle_over = true;
     has_changed.notify_all();
-    co_await late_sweeps.wait_until_empty();
+    co_await deferred_sweeps.wait_until_empty();
     summary = record.open_cycle().sweep_summary();
     summary.set_deleted_bytes(summary.deleted_bytes() + cycle.get_summary().deleted_bytes());
     for (const std::string& warning : cycle.get_summary().warnings()) {
@@ -189,8 +189,8 @@ Task<Status> GcCoordinator::mark_and_sweep(CycleRecordWriter& writer, GcStatus& 
   co_return co_await writer.save();
 }
 
-Task<> GcCoordinator::sweep_late_nodes(CycleRecordWriter& writer, const bool& is_cycle_over,
-                                       Condition& has_changed) {
+Task<> GcCoordinator::sweep_deferred_nodes(CycleRecordWriter& writer, const bool& is_cycle_over,
+                                           Condition& has_changed) {
   // A node that has lost the marks of its puts refuses every attempt.
   for (size_t attempt_count = 0; attempt_count < options_.max_attempt_count && !is_cycle_over;) {
     const auto swept_ids = writer.get_record().open_cycle().sweep_summary().swept_node_ids();

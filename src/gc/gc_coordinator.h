@@ -32,7 +32,7 @@ class GcCoordinator {
   Task<Result<GcCycleRecord>> run_cycles(GcRequests requests, bool is_cycle_due);
   // Expires history, and reads the heads.
   Task<Result<GcEstimate>> estimate_cycle();
-  // Returns the usage of the nodes that answer.
+  // Returns the usage of the nodes that respond.
   Task<UsageList> read_usage(GcEpoch epoch, GcEpoch ended_epoch);
   const GcOptions& get_options() const { return options_; }
   const GcStatus& get_status() const { return status_; }
@@ -43,8 +43,8 @@ class GcCoordinator {
   // Marks and sweeps on the nodes that have not done so, and saves the cycle's sweep_summary.
   Task<Status> mark_and_sweep(CycleRecordWriter& writer, GcStatus& status);
   // Repeats that for the nodes that have returned, until is_cycle_over.
-  Task<> sweep_late_nodes(CycleRecordWriter& writer, const bool& is_cycle_over,
-                          Condition& has_changed);
+  Task<> sweep_deferred_nodes(CycleRecordWriter& writer, const bool& is_cycle_over,
+                              Condition& has_changed);
   Task<Status> mark_logs(CycleRecordWriter& writer);
   // Counts a node that is absent from usage as an average one.
   uint64_t count_objects(const UsageList& usage) const;

@@ -32,7 +32,7 @@ struct GcOptions {
   // Of a task whose walk fails, before the cycle is suspended.
   size_t max_attempt_count = 3;
   Duration retry_delay = 200ms;
-  // A node answers a request for a long job after this long; it is below request_timeout.
+  // A node responds to a request for a long job after this long; it is below request_timeout.
   Duration poll_duration = 1s;
   // A node stops a task for which no coordinator has asked in this long.
   Duration abandon_timeout = 30s;

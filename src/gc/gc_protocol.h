@@ -4,7 +4,7 @@
 #include "rpc/method.h"
 #include "store/placement/partition.h"
 
-// The methods that a GcService answers on its node's store address. All are idempotent.
+// The methods that a GcService serves on its node's store address. All are idempotent.
 // 0x0501 to 0x0506 belong to cluster version 1, whose cycles this release does not join.
 namespace varve::gc {
 

@@ -22,7 +22,7 @@ class GcScheduler {
   GcCoordinator& coordinator_;
   GcScheduleOptions options_;
   GcRequests requests_;
-  // Stands for the last cycle if there has been none.
+  // Represents the last cycle if there has been none.
   GcSummary initial_summary_;
   MonotonicTime next_estimate_time_ = MonotonicTime::min();
   store::PlacementView placement_{context_.meta};

@@ -75,7 +75,7 @@ Task<Result<GcUsage>> GcService::get_usage(GcUsageRequest request) {
 Task<Result<GcSubscription>> GcService::subscribe_to_marks(GcSubscribeRequest request) {
   const GcEpoch epoch{request.epoch()};
   local_store_.observe_epoch(epoch);
-  // These include the partitions of misplaced and stand-in copies. No other partition is swept.
+  // These include the partitions of misplaced and fallback copies. No other partition is swept.
   store::PartitionSet partitions;
   for (const auto partition : store_node_.get_held_partitions()) partitions.set(partition);
   VARVE_CO_ASSIGN_OR_RETURN(const auto subscription,

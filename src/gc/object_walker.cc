@@ -23,7 +23,7 @@ namespace {
 constexpr size_t objects_per_read = 16;
 // Of one generation. Forgetting a visit only repeats work.
 constexpr size_t max_visited_count = 14'000;
-// Stands in a VisitKey for a whole layer, whose root page is a TreePage or a LayerLeaf.
+// In a VisitKey, represents a whole layer, whose root page is a TreePage or a LayerLeaf.
 constexpr ObjectKind whole_layer_kind{0};
 
 }  // namespace

@@ -13,7 +13,7 @@ namespace {
 constexpr size_t max_lookup_hash_count = 4096;
 constexpr Duration lookup_timeout = 5s;
 
-// Asks the owners of each hash in turn, until one reports a match.
+// Asks the owners of each hash in order, until one reports a match.
 Task<std::vector<bool>> find_matches(meta::NodeContext context, const store::PartitionTable& table,
                                      rpc::Method method, GcEpoch epoch, std::vector<Hash> hashes) {
   std::vector<bool> is_match(hashes.size());

@@ -3,7 +3,7 @@
 #include "meta/node_context.h"
 #include "store/placement/partition_table.h"
 
-// Questions about objects that the owners of their partitions answer. Neither marks an object.
+// Queries about objects, served by the owners of their partitions. Neither marks an object.
 namespace varve::gc {
 
 // An element of the result is false only if a node that has every mark of the cycle of epoch lacks
@@ -13,7 +13,7 @@ Task<std::vector<bool>> find_live_objects(meta::NodeContext context,
                                           const store::PartitionTable& table, GcEpoch epoch,
                                           std::vector<Hash> hashes);
 
-// An element of the result is true if an owner has answered that it has the object.
+// An element of the result is true if an owner has reported that it has the object.
 Task<std::vector<bool>> find_stored_objects(meta::NodeContext context,
                                             const store::PartitionTable& table,
                                             std::vector<Hash> hashes);

@@ -38,7 +38,8 @@ Task<> ReferenceChecker::check_objects() {
       [&](size_t index) { return search_all_nodes(unlocated_hashes[index]); }));
 }
 
-// A get finds the copies of stand-ins and of objects that move, and proves absence as for a client.
+// A get finds the copies of fallback nodes and of objects that move, and proves absence as for a
+// client.
 Task<Status> ReferenceChecker::search_all_nodes(Hash hash) {
   std::vector<Hash> hashes{hash};
   const Status status =

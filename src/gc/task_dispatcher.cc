@@ -32,10 +32,10 @@ Task<Result<WalkErrors>> TaskDispatcher::run_tasks(std::vector<MarkTask> tasks) 
   TaskGroup group;
   for (Member& member : members_) group.spawn(keep_subscribed(member));
   // A node that subscribes after the first tasks have started needs them again.
-  const auto has_answered = [](const Member& member) {
+  const auto has_responded = [](const Member& member) {
     return member.subscription || !member.last_error.ok();
   };
-  while (!std::ranges::all_of(members_, has_answered)) {
+  while (!std::ranges::all_of(members_, has_responded)) {
     if (!co_await has_changed_.wait_until(start_time + options_.poll_duration)) break;
   }
   std::map<NodeId, Entry*> adopted_entries;

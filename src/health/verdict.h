@@ -11,7 +11,7 @@ using NodeReports = std::map<NodeId, ExchangeResponse>;
 
 // True if writes queue on so many nodes that the load is the cause, and no single node.
 bool is_cluster_overloaded(const NodeReports& reports);
-// The number of slow nodes beyond which they have a common cause, and none is blamed.
+// The number of slow nodes beyond which they have a common cause, and none is reported as slow.
 size_t get_max_slow_node_count(size_t node_count);
 // slow_nodes are those that several observers have found slow.
 ExchangeRequest compute_verdict(const NodeReports& reports, const std::set<NodeId>& slow_nodes);

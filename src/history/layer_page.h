@@ -4,7 +4,7 @@
 #include "history/page_cache.h"
 
 // The two lowest levels of a layer. Addresses are kept apart from hashes, so that a look-up which
-// misses a layer, and any question about allocation, reads a sixteenth of its bytes.
+// misses a layer, and any query about allocation, reads a sixteenth of its bytes.
 namespace varve::history {
 
 // A leaf of a layer's PageTree: which blocks the layer defines, and where their hashes are.

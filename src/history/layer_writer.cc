@@ -19,9 +19,11 @@ class LayerBuilder {
   Task<Status> add_extents(std::span<const Extent> extents) {
     for (Extent extent : extents) {
       while (extent.get_block_count() > 0) {
-        const uint64_t room = std::min(geometry_.hashes_per_page - page_hashes_.size(),
-                                       leaf_capacity_ - extent.first_block % leaf_capacity_);
-        const Extent part = extent.is_zero ? extent : extent.clip(0, extent.first_block + room);
+        const uint64_t free_slot_count =
+            std::min(geometry_.hashes_per_page - page_hashes_.size(),
+                     leaf_capacity_ - extent.first_block % leaf_capacity_);
+        const Extent part =
+            extent.is_zero ? extent : extent.clip(0, extent.first_block + free_slot_count);
         extent = extent.clip(part.end_block, extent.end_block);
         add_part(part);
         if (page_hashes_.size() == geometry_.hashes_per_page) {

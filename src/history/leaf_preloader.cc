@@ -10,13 +10,13 @@ namespace {
 // Look-ups queue behind a batch at the store nodes.
 constexpr size_t max_batch_leaf_count = 32;
 // The leaves of one map take at most this fraction of the page cache.
-constexpr uint64_t cache_share_divisor = 4;
+constexpr uint64_t cache_capacity_divisor = 4;
 
 Task<Status> load_leaves(HistoryContext& context, const std::vector<LayerReference>& layers) {
   uint64_t loaded_bytes = 0;
   for (const LayerReference& layer : layers) {
     for (uint64_t address = 0; address < layer.tree.root.end_key;) {
-      if (loaded_bytes >= context.get_cache_capacity() / cache_share_divisor) co_return Status();
+      if (loaded_bytes >= context.get_cache_capacity() / cache_capacity_divisor) co_return Status();
       co_await yield_if_due(Priority::fold);
       VARVE_CO_ASSIGN_OR_RETURN(
           const PageReferences leaves,

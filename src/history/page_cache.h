@@ -24,7 +24,7 @@ struct Page {
 
 using PageKey = std::pair<ObjectKind, Hash>;
 
-// Parsed pages, evicted by the CLOCK algorithm. A page to which someone else holds a shared_ptr is
+// Parsed pages, evicted by the CLOCK algorithm. A page to which another owner holds a shared_ptr is
 // not evicted. A hit says nothing about whether the store still has, or ever had, the object.
 // Thread: one event loop.
 class PageCache {

@@ -15,7 +15,7 @@ namespace varve::log {
 inline constexpr uint16_t unkeyed_batch_version = 1;
 inline constexpr uint16_t keyed_batch_version = 2;
 inline constexpr uint16_t fragment_version = 3;  // See batch_coding.h.
-// Stands for the key of a batch of version 1, whose checksums are CRC32C.
+// Represents the key of a batch of version 1, whose checksums are CRC32C.
 inline constexpr ChecksumKey no_checksum_key{};
 inline constexpr uint32_t max_batch_entry_count = 4096;
 

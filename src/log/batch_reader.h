@@ -6,8 +6,8 @@
 
 namespace varve::log {
 
-// Serves a log node's reads of sealed streams. A batch that turns out to be damaged leaves the
-// index only after a loss mark is recorded, so its absence is never evidence.
+// Serves a log node's reads of sealed streams. A batch that is found to be damaged leaves the
+// index only after a loss mark is recorded, so its absence proves nothing.
 // Thread: one event loop.
 class BatchReader {
  public:

@@ -199,7 +199,7 @@ void BatchReplicator::admit_batches() {
 
 bool BatchReplicator::should_code_newest_batch() const {
   const BufferChain& bytes = window_.back().bytes;
-  // Recovery may hear of the batch after an idle mark from only one member.
+  // Recovery may receive the batch after an idle mark from only one member.
   const bool follows_idle_mark =
       get_next(durable_through_, window_.size()) == batch_after_idle_mark_ &&
       is_rule_enforced("log.batch_after_idle_mark_is_whole");
@@ -294,7 +294,7 @@ void BatchReplicator::record_durable_copy(InFlightBatch& batch, size_t member_in
     batch.first_reply_time = now;
     batch.first_latency = latency;
   } else if (batch.count_durable_copies() == 2) {
-    // A pause of this process or of the network is not the members' usual latency.
+    // A pause of this process or of the network is not the members' smoothed latency.
     const Duration sample = std::min(latency, options_.min_hedge_delay + 2 * smoothed_latency_);
     smoothed_latency_ += (sample - smoothed_latency_) / latency_smoothing_divisor;
   }

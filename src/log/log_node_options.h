@@ -24,7 +24,7 @@ struct LogNodeOptions {
   uint64_t max_queued_bytes = 256 * mebibyte;
   // Appends are refused while a device write has been pending for this long.
   Duration device_stall_timeout = 1s;
-  // The period of publishing the high-water mark and of looking up silent streams in etcd.
+  // The period of publishing the high-water mark and of looking up inactive streams in etcd.
   Duration maintenance_interval = 2s;
   // Files are deleted once they have not been needed for this long.
   Duration idle_timeout = 30s;

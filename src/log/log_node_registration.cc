@@ -40,7 +40,7 @@ Task<Status> LogNodeRegistration::register_start(FramePosition newest_position, 
   while (true) {
     const bool is_behind = newest_position < get_high_water_mark(record_.value);
     LogNodeRecord value = record_.value;
-    // Without the mark, a node that has forgotten a batch would testify to its absence.
+    // Without the mark, a node that has forgotten a batch would falsely report its absence.
     advance_start_count(value, (has_damage || is_behind) && is_rule_enforced("log.record_loss"));
     VARVE_CO_ASSIGN_OR_RETURN(const bool is_written, co_await replace_record(std::move(value)));
     if (!is_written) continue;

@@ -40,7 +40,7 @@ class LogScanner {
     }
     if (!listed_files.empty()) log_.has_damage = true;
     // A frame is written only after its predecessor is synced, so a gap is not a torn write.
-    // Without this rule, a node that lost an acknowledged frame would testify to its absence.
+    // Without this rule, a node that lost an acknowledged frame would falsely report its absence.
     if (has_gap_after_manifest() && is_rule_enforced("log.later_frame_proves_damage")) {
       log_.has_damage = true;
     }

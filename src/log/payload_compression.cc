@@ -13,8 +13,8 @@ using EncodedSize = uint16_t;
 constexpr uint64_t max_compressed_length = 512 * kibibyte;
 static_assert(2 * max_compressed_length / compressed_size_unit <= UINT16_MAX + 1);
 // Compression takes at most one part in this many of a thread's time, averaged over the window.
-constexpr int time_share_divisor = 5;
-constexpr Duration time_share_window = 5ms;
+constexpr int time_budget_divisor = 5;
+constexpr Duration time_budget_window = 5ms;
 
 // Yields the encoded blocks of a compressed payload; past its end they are empty.
 class EncodedBlockReader {
@@ -71,8 +71,8 @@ ByteSpan PayloadCompressor::try_compress(const EntryHeader& header, ByteSpan pay
 
 void PayloadCompressor::record_duration(MonotonicTime start_time, MonotonicTime end_time) {
   next_compression_time_ =
-      std::max(next_compression_time_, start_time - time_share_window) +
-      std::min(time_share_divisor * (end_time - start_time), 2 * time_share_window);
+      std::max(next_compression_time_, start_time - time_budget_window) +
+      std::min(time_budget_divisor * (end_time - start_time), 2 * time_budget_window);
 }
 
 Buffer get_encoded_block(const Buffer& payload, size_t length, size_t offset) {

@@ -16,7 +16,8 @@ struct StreamLoss {
 };
 
 // Fences the stream. Returns nullopt if it can be recovered in full, or has been deleted.
-// kUnavailable means that a node which may have the missing batches is silent but not removed.
+// kUnavailable means that a node which may have the missing batches is unresponsive but not
+// removed.
 Task<Result<std::optional<StreamLoss>>> find_stream_loss(meta::NodeContext context, StreamId id,
                                                          StreamOptions options);
 

@@ -32,7 +32,7 @@ class RecoveredStream {
   uint32_t get_accepted_loss_count() const { return accepted_loss_count_; }
   // Returns the entries of one disk that follow the fold point, in order, without payloads. Calls
   // for many disks share their requests to the log nodes. Both reads return kUnavailable if no
-  // holder of a batch answers, or the stream has been deleted.
+  // holder of a batch responds, or the stream has been deleted.
   Task<Result<std::vector<RecoveredEntry>>> read_entries(DiskId disk_id);
   // Returns the verified payloads, in order, coalescing the reads.
   Task<Result<std::vector<Buffer>>> read_payloads(std::vector<PayloadLocation> locations);
@@ -62,7 +62,7 @@ class RecoveredStream {
   const BatchNumber last_batch_;
   const uint32_t accepted_loss_count_;
   const bool is_handover_;
-  std::vector<NodeId> holders_;  // The one that answered most recently is first.
+  std::vector<NodeId> holders_;  // The one that responded most recently is first.
   std::map<DiskId, Future<EntryList>> entry_requests_;
   TaskGroup tasks_;
 };

@@ -146,7 +146,7 @@ class StreamSealer {
     has_observations_.notify_all();
   }
 
-  // A silent node can return from NODE_STATE_LOST, so a cached record is not enough.
+  // An unresponsive node can return from NODE_STATE_LOST, so a cached record is not enough.
   Task<> read_loss_marks(std::vector<NodeId> nodes) {
     std::vector<std::string> keys;
     for (const NodeId node_id : nodes) {
@@ -227,7 +227,8 @@ class StreamSealer {
   }
 
   Task<Status> commit_end(BatchNumber last_batch) {
-    // Recoverers that hear from different nodes find different ends, and one may be serving.
+    // Recoverers that get responses from different nodes find different ends, and one may be
+    // serving.
     do {
       StreamRecord ended_record = record_.value;
       ended_record.set_is_recovered(true);

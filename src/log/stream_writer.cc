@@ -119,7 +119,7 @@ Task<Result<meta::Revision>> StreamWriter::update_record(
 }
 
 Task<> StreamWriter::watch_for_fence() {
-  // Every fold commit ends the watch. While the log nodes answer, they report a takeover anyway.
+  // Every fold commit ends the watch. While the log nodes respond, they report a takeover anyway.
   co_await record_writer_.wait_until_fenced([this]() -> Task<> {
     const MonotonicTime deadline = context_.runtime.get_monotonic_time() + max_watch_pause;
     do {

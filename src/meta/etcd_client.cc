@@ -34,12 +34,12 @@ struct EtcdClient::Outcome {
   }
   Result<EtcdResponse> take_result() {
     if (result) return std::move(*result);
-    return make_error(StatusCode::kUnavailable, "no etcd member answered: {}", last_error);
+    return make_error(StatusCode::kUnavailable, "no etcd member responded: {}", last_error);
   }
 
   std::optional<Result<EtcdResponse>> result;
   Status last_error = absl::UnavailableError("timed out");
-  size_t member_index = 0;  // That was sent a commit, or that answered a read first.
+  size_t member_index = 0;  // That was sent a commit, or that responded to a read first.
   Condition has_changed;
 };
 
@@ -144,7 +144,7 @@ Task<Result<EtcdResponse>> EtcdClient::send_read(std::string body, MonotonicTime
     }
     if (outcome.result || !is_end_of_round) continue;
     delay = std::min(2 * delay, max_delay);
-    // After an election, a member whose read index request was dropped answers no plain read for
+    // After an election, a member whose read index request was dropped completes no plain read for
     // 7 s. Its proposals are not affected.
     if (!is_logged && get_current_time() >= logged_read_time) {
       body = convert_to_logged_read(body);
@@ -217,7 +217,7 @@ Task<> EtcdClient::abandon_stalled_commit(Outcome& outcome) {
                                 member_urls_[outcome.member_index]));
 }
 
-// A watch stays on its member for as long as that answers, whichever member is preferred: under
+// A watch stays on its member for as long as that responds, whichever member is preferred: under
 // load the preference changes often, and each new watch costs etcd a read and a TLS handshake.
 Task<> EtcdClient::wait_for_watch(std::string body) {
   const size_t member_index = preferred_index_;
@@ -247,7 +247,8 @@ Task<> EtcdClient::probe_member_if_due(size_t member_index) {
 
 Task<> EtcdClient::watch_on_member(size_t member_index, std::string body, Outcome& outcome) {
   count_request("watch");
-  // Without this header, a member that is cut off from the leader keeps the watch open and silent.
+  // Without this header, a member that is cut off from the leader keeps the watch open without
+  // events.
   const HttpResponse response =
       co_await http_.post_request({.url = member_urls_[member_index] + "/v3/watch",
                                    .body = std::move(body),

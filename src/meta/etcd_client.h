@@ -13,7 +13,7 @@ struct EtcdOptions {
   std::string key_prefix = "/varve/";
   std::optional<rpc::TlsFiles> tls;
   Duration request_timeout = 5s;
-  // A read that is unanswered for this long is also sent to the next member. The delay grows with
+  // A read that is pending for this long is also sent to the next member. The delay grows with
   // etcd's latency, so that hedges do not add to an overload.
   Duration hedge_delay = 150ms;
   // While any watch is open, the process probes its member after this long without a response.
@@ -21,8 +21,9 @@ struct EtcdOptions {
   size_t list_page_size = 1000;
 };
 
-// Sends requests to the members of an etcd cluster, preferring the one that last answered a read.
-// Protocol code uses it through an EtcdStore. Thread: one per process, shared by all event loops.
+// Sends requests to the members of an etcd cluster, preferring the one that last responded to a
+// read. Protocol code uses it through an EtcdStore. Thread: one per process, shared by all event
+// loops.
 class EtcdClient {
  public:
   static Result<std::unique_ptr<EtcdClient>> create(EtcdOptions options);
@@ -34,7 +35,7 @@ class EtcdClient {
   // Sends a transaction to at most one member, once. Fails before deadline if that member turns out
   // to be unresponsive, or if a change of leader has probably dropped the proposal.
   Task<Result<EtcdResponse>> send_commit(std::string body, MonotonicTime deadline);
-  // Returns when the watch has fired or failed, or when its member has not answered a probe.
+  // Returns when the watch has fired or failed, or when its member has not responded to a probe.
   Task<> wait_for_watch(std::string body);
 
  private:
@@ -55,7 +56,7 @@ class EtcdClient {
   Task<> abandon_stalled_commit(Outcome& outcome);
   Task<> watch_on_member(size_t member_index, std::string body, Outcome& outcome);
   Task<> probe_member_if_due(size_t member_index);
-  // Moves the preference to a member that answers a linearizable read.
+  // Moves the preference to a member that completes a linearizable read.
   Task<Status> probe_members();
 
   const EtcdOptions options_;
@@ -65,7 +66,7 @@ class EtcdClient {
   std::atomic<int64_t> raft_term_ = 0;
   std::atomic<MonotonicTime> last_probe_time_;
   std::atomic<MonotonicTime> last_early_hedge_time_;
-  std::atomic<Duration> mean_latency_;  // Of answered requests; a lost update does no harm.
+  std::atomic<Duration> mean_latency_;  // Of completed requests; a lost update does no harm.
   HttpClient http_;
 };
 

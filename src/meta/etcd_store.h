@@ -40,7 +40,7 @@ class EtcdStore final : public MetaStore {
   // Reads keys in one request.
   Task<Result<std::vector<KeyValue>>> get_in_batch(GetQueue& queue, std::span<std::string> keys);
   Task<> send_batch(GetQueue& queue, std::shared_ptr<GetBatch> batch);
-  // Time spent waiting for a slot counts toward the timeout only while etcd answers nothing.
+  // Time spent waiting for a slot counts toward the timeout only while etcd sends no response.
   MonotonicTime compute_deadline(MonotonicTime start_time) const;
   const std::string& get_key_prefix() const { return client_.get_options().key_prefix; }
 

@@ -151,7 +151,7 @@ void HttpClient::start_transfer(const std::shared_ptr<Transfer>& transfer) {
   curl_easy_setopt(handle, CURLOPT_PREREQDATA, transfer.get());
   if (tls_) {
     curl_easy_setopt(handle, CURLOPT_CAINFO, tls_->ca_certificate_path.c_str());
-    curl_easy_setopt(handle, CURLOPT_CAPATH, nullptr);  // Distrusts the host's public authorities.
+    curl_easy_setopt(handle, CURLOPT_CAPATH, nullptr);  // Excludes the host's public authorities.
     curl_easy_setopt(handle, CURLOPT_SSLCERT, tls_->certificate_path.c_str());
     curl_easy_setopt(handle, CURLOPT_SSLKEY, tls_->private_key_path.c_str());
   }

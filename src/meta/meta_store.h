@@ -78,7 +78,7 @@ struct ChangeList {
 class WatchHub;
 
 // The cluster's etcd. Every call ends within a few seconds, with kUnavailable if no member
-// answered. Reads and watches are hints: they may be stale. Thread: owned by one event loop.
+// responded. Reads and watches are hints: they may be stale. Thread: owned by one event loop.
 class MetaStore {
  public:
   virtual ~MetaStore() = default;

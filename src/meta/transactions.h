@@ -8,8 +8,8 @@
 
 namespace varve::meta {
 
-// Resends transaction, which has at least one mutation, until etcd answers. Afterwards no copy of
-// it can be applied any more. If an attempt was ambiguous and the answer is a failed comparison,
+// Resends transaction, which has at least one mutation, until etcd responds. Afterwards no copy of
+// it can be applied any more. If an attempt was ambiguous and the response is a failed comparison,
 // the result is is_applied when every key that it compares and mutates holds exactly the
 // transaction's value. If another writer has replaced those values since, is_applied is false
 // although the transaction was applied: a caller for which that matters decides from

@@ -152,9 +152,9 @@ Task<Status> Channel::confirm_peer() {
 
 Task<Status> Channel::forward_confirmations(std::function<Task<Status>()> confirm_client) {
   while (true) {
-    while (owed_confirmation_count_ == 0) co_await has_confirmation_changed_.wait();
+    while (pending_confirmation_count_ == 0) co_await has_confirmation_changed_.wait();
     VARVE_CO_RETURN_IF_ERROR(co_await confirm_client());
-    --owed_confirmation_count_;
+    --pending_confirmation_count_;
     write_frame(FrameType::confirmation);
   }
 }
@@ -177,7 +177,7 @@ Status Channel::handle_control_frame(const FrameHeader& frame) {
     case FrameType::confirmation_request:
     case FrameType::confirmation:
       ++(frame.type == FrameType::confirmation ? received_confirmation_count_
-                                               : owed_confirmation_count_);
+                                               : pending_confirmation_count_);
       has_confirmation_changed_.notify_all();
       return {};
     default:

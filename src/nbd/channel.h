@@ -45,7 +45,7 @@ class Channel final : public Socket, public ListHook {
   bool do_writes_wait() const { return do_writes_wait_; }
   // True if the reader has consumed all input and awaits more.
   bool is_reader_waiting() const { return is_readable_.has_waiters(); }
-  // The other side of confirm_peer: answers each request after confirm_client has succeeded.
+  // The other side of confirm_peer: responds to each request after confirm_client has succeeded.
   // Returns its first error.
   Task<Status> forward_confirmations(std::function<Task<Status>()> confirm_client);
 
@@ -88,7 +88,7 @@ class Channel final : public Socket, public ListHook {
   std::vector<Semaphore::Permit> window_permits_;
   uint32_t requested_confirmation_count_ = 0;
   uint32_t received_confirmation_count_ = 0;
-  uint32_t owed_confirmation_count_ = 0;
+  uint32_t pending_confirmation_count_ = 0;
   Condition has_confirmation_changed_;
   Status status_;
   const std::string peer_address_;

@@ -45,7 +45,7 @@ using OpenResult = std::variant<OpenedExport, Redirect>;
 //   kNotFound          the export does not exist
 //   kPermissionDenied  the credential does not grant it, or the resumed attachment is fenced
 //   kUnauthenticated   the two sides disagree about TLS, or a certificate was rejected
-//   kUnavailable       the connection failed, or the server cannot answer now
+//   kUnavailable       the connection failed, or the server cannot respond now
 class ClientHandshake {
  public:
   static Task<Result<ClientHandshake>> connect(Runtime& runtime, std::string address,

@@ -12,9 +12,9 @@ struct OwnerWatchOptions {
   Duration response_timeout = 100ms;
   // or after this long without a reply for that disk.
   Duration stall_timeout = 250ms;
-  // While the owner answers pings, the interval between such questions doubles up to this.
+  // While the owner responds to pings, the interval between such queries doubles up to this.
   Duration max_check_interval = 4s;
-  // An unanswered ping is abandoned, with its connection, after this long.
+  // A pending ping is abandoned, with its connection, after this long.
   Duration ping_timeout = 2s;
 };
 
@@ -26,7 +26,7 @@ struct NbdServerOptions {
   // The time that one option may wait for the cluster, for example through a takeover.
   Duration attach_timeout = 60s;
 
-  // A connection is not read while it has this many unanswered requests or bytes of reads.
+  // A connection is not read while it has this many pending requests or bytes of reads.
   size_t max_connection_requests = 1024;
   uint64_t max_connection_bytes = 32 * mebibyte;
   // Each connection may buffer private_buffer_bytes of payloads and of replies. Anything more comes

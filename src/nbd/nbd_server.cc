@@ -171,7 +171,7 @@ class NbdServer::Worker {
       request.gateway_id = origin->gateway_id;
     request.client_name = handshake.get_peer().name;
     request.client_address = handshake.get_connection().get_socket().get_peer_address();
-    Status last_error = absl::UnavailableError("the cluster did not answer");
+    Status last_error = absl::UnavailableError("the cluster did not respond");
     for (MonotonicTime now; (now = thread_.runtime.get_monotonic_time()) < deadline;) {
       Result<Route> route =
           co_await run_with_timeout(deadline - now, find_route(handshake, request));
@@ -211,7 +211,7 @@ class NbdServer::Worker {
     co_return *std::move(opened);
   }
 
-  // The owner is asked to redirect, never to relay in turn, so relays cannot form a loop.
+  // The owner is asked to redirect, never to relay again, so relays cannot form a loop.
   Task<Result<OpenedExport>> connect_to_owner(std::string address, ExportChoice choice) {
     if (!choice.extension) choice.extension.emplace();
     choice.extension->flags &= ~nbd_attach_flag_relay;

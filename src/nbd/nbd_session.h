@@ -25,7 +25,7 @@ class NbdSession {
 
   // Returns why the connection must close: OK after NBD_CMD_DISC.
   Task<Status> run();
-  // Ends the session once the requests that it has started are answered. It starts no further one.
+  // Ends the session once the requests that it has started are complete. It starts no further one.
   void close_when_idle();
   // For a socket that buffers its input, and whose pending receive has got no bytes. Starts the
   // next request without a copy or a task switch. If it declines, the receive must return it.

@@ -44,8 +44,8 @@ Task<Status> Relay::confirm_client() {
 }
 
 bool Relay::is_idle() const {
-  const Duration quiet_time = server_.get_runtime().get_monotonic_time() - last_reply_time_;
-  return !is_reply_expected() && quiet_time > 2 * server_.get_options().stall_timeout &&
+  const Duration idle_duration = server_.get_runtime().get_monotonic_time() - last_reply_time_;
+  return !is_reply_expected() && idle_duration > 2 * server_.get_options().stall_timeout &&
          server_.get_unresponsive_duration() == Duration::zero();
 }
 

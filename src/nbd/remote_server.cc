@@ -69,7 +69,7 @@ std::optional<Duration> OwnerCheckSchedule::poll_owner(RemoteServer& owner, Dura
   // The first ping left at least one interval after the last response.
   const Duration unresponsive_duration = owner.get_unresponsive_duration() + options.ping_interval;
   const bool is_unresponsive = unresponsive_duration >= options.response_timeout;
-  // An owner that answers other disks is probably overloaded, and a check would add to that.
+  // An owner that serves other disks is probably overloaded, and a check would add to that.
   const int timeout_factor =
       owner.has_recent_reply(options.stall_timeout) ? busy_owner_timeout_factor : 1;
   if (!is_unresponsive && (!is_reply_expected || stall < timeout_factor * options.stall_timeout)) {

@@ -106,7 +106,7 @@ class RemoteServers {
 };
 
 // Decides when the user of one connection asks another node who owns the disk. An unresponsive
-// owner is checked often; one that answers pings less and less often, since it is probably just
+// owner is checked often; one that responds to pings less and less often, since it is probably just
 // slow.
 class OwnerCheckSchedule {
  public:

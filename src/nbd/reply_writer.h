@@ -17,7 +17,7 @@ class ReplyWriter {
         has_only_chunks_(has_structured_replies && can_send_ahead) {}
 
   // Sends one more byte of the next reply's magic number, if any is left. NBD has no other message
-  // that a server may send unasked.
+  // that a server may send unsolicited.
   void send_byte_ahead();
   // For any command except read and block status.
   void write_success(uint64_t cookie) {

@@ -27,11 +27,11 @@ class ServerHandshake {
   ServerHandshake(std::unique_ptr<Channel> channel, std::shared_ptr<ChannelOrigin> origin,
                   const NbdServerOptions& options);
 
-  // Answers options until the client asks for an export, with NBD_OPT_GO or NBD_OPT_EXPORT_NAME, or
+  // Handles options until the client asks for an export, with NBD_OPT_GO or NBD_OPT_EXPORT_NAME, or
   // for multiplexing. Returns at once while such a request is pending.
   Task<Status> receive_choice(const NbdThread& thread, SharedBufferPool& buffer_pool);
 
-  // Each of these answers the request. Transmission follows accept_choice.
+  // Each of these replies to the request. Transmission follows accept_choice.
   Task<Status> accept_choice(exports::ExportInfo info);
   Task<Status> refuse_choice(Status reason);
   Task<Status> redirect_choice(Redirect redirect);
@@ -86,7 +86,7 @@ class ServerHandshake {
   bool is_secured_ = false;
   rpc::PeerIdentity peer_;
   std::shared_ptr<ChannelOrigin> origin_;
-  NbdOption option_{};  // The one that is being answered.
+  NbdOption option_{};  // The one that is being handled.
   bool is_name_requested_ = false;
   std::optional<std::string> allocation_export_name_;
   bool has_choice_ = false;

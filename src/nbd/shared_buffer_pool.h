@@ -35,7 +35,7 @@ class SharedBufferPool {
         payload_bytes_(options.shared_buffer_bytes),
         total_bytes_(options.shared_buffer_bytes / 4 * 5) {}
 
-  // The id zero stands for all handshakes.
+  // The id zero represents all handshakes.
   std::shared_ptr<DiskQuota> get_quota(DiskId disk_id);
   Task<Permit> acquire_for_reply(DiskQuota& quota, uint64_t size);
   Task<Permit> acquire_for_payload(DiskQuota& quota, uint64_t size);

@@ -62,7 +62,7 @@ struct ClusterConfig {
   // see journal/stripes-measurements.md.
   bool has_erasure_coding = false;
   Duration lost_after = 5min;
-  Duration gc_interval = 6h;  // An upper bound. Zero turns automatic collection off.
+  Duration gc_interval = 6h;  // An upper bound. Zero disables automatic collection.
   Duration max_fold_delay = 10s;
   uint64_t cache_bytes = gibibyte;
   uint64_t max_nbd_connection_count = 16384;

@@ -53,7 +53,7 @@ bool is_existing_path(const Path& path);
 
 // Takes a POSIX record lock, which this process holds until it closes any descriptor of path.
 Result<HostFile> acquire_file_lock(const Path& path);
-// Returns the other process that holds the lock. Unlike a recorded pid, the answer is never stale.
+// Returns the other process that holds the lock. Unlike a recorded pid, the result is never stale.
 std::optional<int> find_lock_holder(const Path& path);
 
 }  // namespace varve::node

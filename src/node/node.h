@@ -14,8 +14,8 @@ namespace varve::node {
 
 // One node with all its roles: the same wiring in production and in the simulator. It starts in
 // the background, and waits through an etcd outage and for two other nodes' clocks.
-// Thread: create and use it on the control loop. It may be destroyed at any point of its life, but
-// only when no loop runs and no callback that was posted to them will run.
+// Thread: create and use it on the control loop. It may be destroyed at any point of its lifetime,
+// but only when no loop runs and no callback that was posted to them will run.
 class Node {
  public:
   Node(NodeOptions options, NodeEnvironment environment);
@@ -27,7 +27,7 @@ class Node {
   // asks for a restart, after an I/O error.
   Task<Status> wait_for_failure();
   bool is_ready() const { return is_ready_; }
-  // Fails if the loop of a role does not answer.
+  // Fails if the loop of a role does not respond.
   Task<Result<admin::NodeReport>> collect_report();
 
  private:

@@ -88,12 +88,12 @@ Task<Status> ClientConnection::detect_unresponsiveness() {
     if (received_frame_count_ == frame_count) {
       co_await has_received_.wait_for(options_.response_timeout);
     }
-    // If this process was paused, the answer may be waiting in the socket.
+    // If this process was paused, the response may be waiting in the socket.
     if (received_frame_count_ == frame_count) {
       co_await has_received_.wait_for(100ms);
     }
     if (received_frame_count_ == frame_count) {
-      co_return make_error(StatusCode::kUnavailable, "peer was silent for {} ms",
+      co_return make_error(StatusCode::kUnavailable, "peer was unresponsive for {} ms",
                            options_.response_timeout / 1ms);
     }
     while (!needs_probe_) co_await is_probe_requested_.wait();

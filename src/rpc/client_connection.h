@@ -18,8 +18,8 @@ struct RpcClientOptions {
 };
 
 // One connection of an RpcClient, from the connection attempt until it fails; it is never reopened.
-// A call that ends without a response triggers a ping, which tells a slow handler from a silent
-// peer. An idle connection has no timer. Thread: owned by one event loop.
+// A call that ends without a response triggers a ping, which tells a slow handler from an
+// unresponsive peer. An idle connection has no timer. Thread: owned by one event loop.
 class ClientConnection {
  public:
   // Receives the outcome of one request. Destroying it earlier abandons the request.

@@ -13,7 +13,7 @@ class LocalConnection {
     Condition has_result;
   };
 
-  // server outlives every request. Requests fail while max_pending_size bytes are unanswered.
+  // server outlives every request. Requests fail while max_pending_size bytes are pending.
   LocalConnection(RpcServer& server, size_t max_pending_size)
       : server_(server), max_pending_size_(max_pending_size) {}
 

@@ -8,7 +8,7 @@ namespace varve::rpc {
 // rpc 0x00xx, meta 0x01xx, log 0x02xx, store 0x03xx, disk 0x04xx, gc 0x05xx, control 0x06xx.
 enum class Method : uint16_t {};
 
-// Every RpcServer answers this with an empty body.
+// Every RpcServer responds to this with an empty body.
 inline constexpr Method ping_method{0x0001};
 
 }  // namespace varve::rpc

@@ -13,7 +13,7 @@
 namespace varve::rpc {
 
 // Sends requests over one lazily opened connection per address. Requests that are issued in one
-// turn of the loop leave in one send. Requests arrive at most once, and in order unless the
+// iteration of the loop leave in one send. Requests arrive at most once, and in order unless the
 // connection is replaced in between. Cancelling a call does not withdraw its request.
 // Thread: owned by one event loop.
 class RpcClient {

@@ -7,7 +7,7 @@ namespace varve::simulator {
 namespace {
 
 Status make_unavailable_error() {
-  return make_error(StatusCode::kUnavailable, "no member of the simulated etcd answered");
+  return make_error(StatusCode::kUnavailable, "no member of the simulated etcd responded");
 }
 
 }  // namespace
@@ -50,11 +50,12 @@ class SimulatedEtcd::Client final : public meta::MetaStore {
     } else if (fault != CommitFault::lose_request) {
       // An event applies it, so that it lands even if this task is cancelled or paused.
       etcd_.simulator_.schedule_after(
-          fault == CommitFault::apply_late ? options_.late_commit_delay : options_.latency,
+          fault == CommitFault::apply_after_delay ? options_.deferred_commit_delay
+                                                  : options_.latency,
           [&etcd = etcd_, commit] { etcd.apply_pending_commit(*commit); });
     }
     const bool is_request_lost =
-        fault == CommitFault::lose_request || fault == CommitFault::apply_late;
+        fault == CommitFault::lose_request || fault == CommitFault::apply_after_delay;
     co_await commit->is_applied.wait_for(is_request_lost ? options_.latency.min
                                                          : options_.request_timeout);
     if (!commit->result || fault == CommitFault::lose_reply) co_return make_unavailable_error();
@@ -142,7 +143,7 @@ CommitFault SimulatedEtcd::choose_commit_fault(const Host& client,
     if (fault != CommitFault::none) return fault;
   }
   for (const CommitFault fault :
-       {CommitFault::lose_request, CommitFault::lose_reply, CommitFault::apply_late}) {
+       {CommitFault::lose_request, CommitFault::lose_reply, CommitFault::apply_after_delay}) {
     if (simulator_.get_random().draw_bool(options_.commit_fault_probability)) return fault;
   }
   return CommitFault::none;

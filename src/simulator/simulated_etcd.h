@@ -19,17 +19,17 @@ struct SimulatedEtcdOptions {
   // A stale read sees the state of at most max_stale_revision_count revisions ago.
   double stale_read_probability = 0;
   uint64_t max_stale_revision_count = 20;
-  // The probability of each of CommitFault's lose_request, lose_reply and apply_late.
+  // The probability of each of CommitFault's lose_request, lose_reply and apply_after_delay.
   double commit_fault_probability = 0;
-  DurationRange late_commit_delay{10ms, 4s};
+  DurationRange deferred_commit_delay{10ms, 4s};
 };
 
 enum class CommitFault {
   none,
-  lose_request,  // An error at once; never applied.
-  lose_reply,    // Applied, then an error.
-  apply_late,    // An error at once; applied after late_commit_delay.
-  hold,          // Applied by release_held_commits; an error if that is after request_timeout.
+  lose_request,       // An error at once; never applied.
+  lose_reply,         // Applied, then an error.
+  apply_after_delay,  // An error at once; applied after deferred_commit_delay.
+  hold,               // Applied by release_held_commits; an error if that is after request_timeout.
 };
 
 // The cluster's etcd, on a host of its own, so that network partitions affect its clients.

@@ -5,7 +5,7 @@
 namespace varve::simulator {
 namespace {
 
-// A turn takes virtual time, so that a task that yields in a loop cannot stop the clock.
+// A loop iteration takes virtual time, so that a task that yields in a loop cannot stop the clock.
 constexpr DurationRange iteration_latency{1us, 20us};
 constexpr Duration busy_time_per_iteration = 10us;
 

@@ -38,7 +38,7 @@ void Simulator::run_for(Duration duration) {
 
 bool Simulator::run_until(absl::FunctionRef<bool()> predicate, Duration time_limit) {
   const Duration deadline = get_time() + time_limit;
-  // The test may have started tasks on the driver since its last turn.
+  // The test may have started tasks on the driver since its last loop iteration.
   driver_.resume();
   while (!predicate()) {
     if (!run_next_event(deadline)) return predicate();

@@ -25,7 +25,7 @@ struct EncodedObject {
   uint32_t checksum = 0;  // CRC32C of hash followed by bytes.
 };
 
-// Hashes objects and compresses those for which it pays. Thread: any; it is pure computation.
+// Hashes objects and compresses those that are compressible. Thread: any; it is pure computation.
 // encodings is empty, or has for each object its EncodedObject::bytes if they are already known.
 std::vector<EncodedObject> encode_objects(std::span<const Buffer> objects,
                                           std::span<const Buffer> encodings = {});

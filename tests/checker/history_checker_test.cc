@@ -75,7 +75,7 @@ TEST_F(HistoryCheckerTest, FailsAsUndecidedOnlyIfItsSearchIsCutShort) {
   expect_violation("stale or wrong read");
   EXPECT_THAT(std::string(check().message()), testing::Not(testing::HasSubstr("undecided")));
 
-  // Any 20 of 40 unanswered writes may be the logged ones, and none explains the last read.
+  // Any 20 of 40 unacknowledged writes may be the logged ones, and none explains the last read.
   history_ = ClientHistory(1);
   const RecordedAttachment attachment = attach({0, 1});
   for (int index = 0; index < 40; ++index) write_without_reply(attachment, 1 + index, 10 + index);

@@ -55,7 +55,7 @@ TEST(PayloadTest, RejectsAnotherOffsetOrRunSeed) {
   EXPECT_TRUE(is_checksum_content(PayloadCodec(2).describe(0, sector)[0].content));
 }
 
-TEST(PayloadTest, CompressesAsItsModeSays) {
+TEST(PayloadTest, CompressesAccordingToItsMode) {
   EXPECT_GE(get_compressed_size(PayloadMode::incompressible), block_size);
   EXPECT_NEAR(get_compressed_size(PayloadMode::compressible), block_size / 2.0, 200);
 }

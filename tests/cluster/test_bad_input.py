@@ -75,7 +75,7 @@ def test_invalid_requests_get_specific_errors(cluster, uses_gateway):
 
 
 @pytest.mark.parametrize("route", ["owner", "relay", "gateway"])
-def test_requests_before_disconnect_are_answered_after_half_close(cluster, route):
+def test_requests_before_disconnect_get_replies_after_half_close(cluster, route):
     cluster.create_disk("disk", DISK_SIZE)
     addresses = {"owner": cluster.nodes[1].address, "relay": cluster.nodes[2].address,
                  "gateway": cluster.start_gateway()}
@@ -87,7 +87,7 @@ def test_requests_before_disconnect_are_answered_after_half_close(cluster, route
         wait_until_closed(client.socket)
 
 
-def test_silent_connections_are_closed(cluster):
+def test_connections_that_send_nothing_are_closed(cluster):
     with contextlib.ExitStack() as stack:
         address = cluster.nodes[1].address
         connections = [stack.enter_context(connect_socket(address)) for _ in range(500)]

@@ -1,4 +1,4 @@
-"""The life of a `cluster init` deployment: its start, renewal, and the return of a host."""
+"""The lifecycle of a `cluster init` deployment: its start, renewal, and the return of a host."""
 
 import json
 import shutil

@@ -102,7 +102,7 @@ def test_rpc_ports_refuse_missing_and_foreign_credentials(cluster, foreign_direc
     mixed_directory = shutil.copytree(foreign_directory / "credentials", tmp_path / "mixed")
     shutil.copy(cluster.directory / "credentials/ca-cert.pem", mixed_directory)
     for settings in ("plaintext = true", 'credentials_directory = "mixed"'):
-        assert "none of its 1 nodes answered" in get_error(settings)
+        assert "none of its 1 nodes responded" in get_error(settings)
     with pytest.raises(OSError):
         fetch_over_tls(cluster.get_node_address(1, port_offset), None)
 

@@ -31,7 +31,7 @@ class JournalCluster : public SimulatedCluster {
   uint64_t apply_count = 0;
   Duration apply_duration = 1s;
   Status apply_status;
-  // Each is called once, on the node that answers the next hello, or starts to apply a change.
+  // Each is called once, on the node that responds to the next hello, or starts to apply a change.
   std::function<void(simulator::Host&)> after_hello;
   std::function<void(simulator::Host&)> during_apply;
   std::map<NodeId, ChangeJournal*> journals;
@@ -149,7 +149,7 @@ TEST(ChangeJournalTest, RefusesARequestWhoseRecordHasBeenTrimmed) {
   EXPECT_EQ(cluster.apply_count, 1);
 }
 
-TEST(AdminClientTest, FailsWithoutAmbiguityWhenNoNodeAnswers) {
+TEST(AdminClientTest, FailsWithoutAmbiguityWhenNoNodeResponds) {
   JournalCluster cluster;
   cluster.get_host(0).kill();
   cluster.get_host(1).pause();

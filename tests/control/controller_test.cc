@@ -111,7 +111,7 @@ TEST(ControllerTest, ResignsWhenCutOffFromEtcd) {
 
 TEST(ControllerTest, DeclaresNoNodeLostFromAMinority) {
   expect_rule_is_necessary(
-      "control.count_silence_with_majority", "three nodes were declared lost", [] {
+      "control.count_unresponsiveness_with_majority", "three nodes were declared lost", [] {
         ElectionCluster cluster;
         const size_t index = cluster.get_controller_index();
         for (const size_t distance : {1, 2, 3}) {

@@ -244,7 +244,7 @@ TEST(DiskSafetyRulesTest, DelayedCreationDoesNotRecreateAPurgedDisk) {
       });
 }
 
-TEST(DiskSafetyRulesTest, UnansweredResizeIsReportedAsUnknownAndNotRepeated) {
+TEST(DiskSafetyRulesTest, ResizeWithoutResponseIsReportedAsUnknownAndNotRepeated) {
   DiskCluster cluster;
   ASSERT_OK(create_written_disk(cluster));
   hold_commits(cluster, cluster.get_host(0), disk_key_prefix);
@@ -269,7 +269,7 @@ TEST(DiskSafetyRulesTest, TakeoverDoesNotNeedAStreamWhoseEntriesAreFolded) {
         const std::string disk_key = get_disk_key(client.get_attachment().get_info().disk_id);
         cluster.get_host(0).kill();
         VARVE_RETURN_IF_ERROR(cluster.attach(1, "a").status());
-        // The new owner folds, and dies before it has removed the first stream from the record.
+        // The new owner folds, and crashes before it has removed the first stream from the record.
         hold_commits(cluster, cluster.get_host(1), disk_key_prefix);
         VARVE_RETURN_IF_ERROR(wait_for_held_commit(cluster));
         cluster.get_host(1).kill();

@@ -50,7 +50,7 @@ class GcCluster : public store::StoreCluster {
   std::map<size_t, std::unique_ptr<history::ModelDisk>> disks;
   // Runs between the puts of a fold and its commit.
   std::function<Task<>()> delay_commit;
-  // Each stands for the marking of one stream's log.
+  // Each represents the marking of one stream's log.
   std::map<StreamId, std::function<Task<Status>()>> stream_markers;
 
  private:

@@ -199,7 +199,7 @@ TEST_F(GcCoordinatorTest, BackToBackCyclesAreSpaced) {
   EXPECT_GE(get_time() - start_time, 3 * get_test_options().min_epoch_interval);
 }
 
-TEST_F(GcCoordinatorTest, MarksAnswerQueriesOnlyFromTheEndOfTheWalkToThatOfTheCycle) {
+TEST_F(GcCoordinatorTest, MarksServeQueriesOnlyFromTheEndOfTheWalkToThatOfTheCycle) {
   const store::PartitionTable table = read_table();
   const std::vector hashes{disks.at(0)->get_history().get_head_hash(), history::get_model_hash(1)};
   start_marking();
@@ -214,12 +214,12 @@ TEST_F(GcCoordinatorTest, MarksAnswerQueriesOnlyFromTheEndOfTheWalkToThatOfTheCy
   EXPECT_THAT(find_live(), ElementsAre(true, true));
 }
 
-TEST_F(GcCoordinatorTest, KeepsStandInCopiesThatAreTheOnlyOnes) {
+TEST_F(GcCoordinatorTest, KeepsFallbackNodeCopiesThatAreTheOnlyOnes) {
   get_store_host(NodeId{2}).kill();
   get_store_host(NodeId{3}).kill();
   add_full_disk(200);
   EXPECT_EQ(run_cycle().value().swept_node_count(), 3);
-  // Node 6 holds every object of the new disk, many of them only as a stand-in.
+  // Node 6 holds every object of the new disk, many of them only as a fallback node.
   get_store_host(NodeId{4}).kill();
   get_store_host(NodeId{5}).kill();
   EXPECT_OK(call(disks.rbegin()->second->verify_history(create_client())));
@@ -307,7 +307,7 @@ TEST(GcEpochTest, AFoldThatAWholeCycleOvertakesPutsItsObjectsAgain) {
   });
 }
 
-// A count of restored copies is therefore no evidence of a lost one.
+// A count of restored copies therefore does not indicate a lost one.
 TEST(GcScrubTest, RestoresGarbageThatOneNodeHasNotSwept) {
   GcCluster cluster;
   cluster.add_full_disk(100);

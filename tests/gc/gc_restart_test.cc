@@ -75,14 +75,14 @@ TEST_P(GcRestartTest, FourRestartsPerCycleAtMostDoubleItAndStoredBytesStayLevel)
   run_for(2min);
   start_controller();
   measure_cycle(0, {});
-  const Duration quiet_duration = measure_cycle(0, {});
-  const uint64_t quiet_bytes = read_status().stored_bytes;
+  const Duration baseline_duration = measure_cycle(0, {});
+  const uint64_t baseline_bytes = read_status().stored_bytes;
   std::array<uint64_t, 2> min_bytes{UINT64_MAX, UINT64_MAX};  // Of each half of the cycles.
   for (int cycle_index = 0; cycle_index < 8; ++cycle_index) {
-    EXPECT_LT(measure_cycle(4, quiet_duration / 5) / 1ms, 2 * quiet_duration / 1ms);
+    EXPECT_LT(measure_cycle(4, baseline_duration / 5) / 1ms, 2 * baseline_duration / 1ms);
     EXPECT_GE(read_record().last_summary().swept_node_count(), 4);
     const uint64_t stored_bytes = read_status().stored_bytes;
-    EXPECT_LT(stored_bytes, 2 * quiet_bytes) << "cycle_index=" << cycle_index;
+    EXPECT_LT(stored_bytes, 2 * baseline_bytes) << "cycle_index=" << cycle_index;
     min_bytes[cycle_index / 4] = std::min(min_bytes[cycle_index / 4], stored_bytes);
   }
   EXPECT_LT(min_bytes[1], min_bytes[0] * 5 / 4);

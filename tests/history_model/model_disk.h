@@ -14,7 +14,7 @@ struct ModelState {
   std::map<uint64_t, Hash> blocks;
 };
 
-// A tiny object that stands for a data block. Content zero is the all-zero block.
+// A tiny object that represents a data block. Content zero is the all-zero block.
 Buffer create_model_block(uint64_t content_id);
 Hash get_model_hash(uint64_t content_id);
 

@@ -162,7 +162,7 @@ TEST(LogSafetyRuleTest, SealsAllButTwoMembers) {
   });
 }
 
-TEST(LogSafetyRuleTest, SyncsBeforeAnsweringSeal) {
+TEST(LogSafetyRuleTest, SyncsBeforeRespondingToSeal) {
   expect_rule_is_necessary("log.sync_before_seal_reply", "is below acknowledged_count", [] {
     TestStream stream;
     for (size_t index = 0; index < 3; ++index) {
@@ -244,7 +244,7 @@ TEST(LogSafetyRuleTest, SealsOutliveStreams) {
   });
 }
 
-TEST(LogSafetyRuleTest, TakesNoEvidenceFromRestartedNode) {
+TEST(LogSafetyRuleTest, InfersNoAbsenceFromRestartedNode) {
   expect_rule_is_necessary("log.absence_needs_start_count",
                            "is below acknowledged_count|recovery ended without the last copy", [] {
                              TestStream stream;

@@ -72,7 +72,7 @@ TEST(StreamRecoveryTest, SurvivesPowerLossWithTwoEmptyDisks) {
   EXPECT_EQ(stream.recover().value().entry_count, 20);
 }
 
-TEST(StreamRecoveryTest, AfterRestartsWaitsForSilentMemberUntilItIsLost) {
+TEST(StreamRecoveryTest, AfterRestartsWaitsForUnresponsiveMemberUntilItIsLost) {
   TestStream stream;
   ASSERT_OK(stream.write_entries(2));
   stream.kill_writer();
@@ -90,7 +90,7 @@ TEST(StreamRecoveryTest, CopiesTailToExtraHolders) {
   TestStream stream(7);
   ASSERT_OK(stream.write_entries(1));
   stream.kill_writer();
-  // Members 3 and 4 answer seals, but cannot store copies.
+  // Members 3 and 4 respond to seals, but cannot store copies.
   for (const size_t index : {3, 4}) {
     stream.get_member_host(index).get_disk().get_options().latency = {1min, 1min};
   }

@@ -282,7 +282,7 @@ TEST_F(EtcdStoreTest, MutualTlsAdmitsOnlyCredentialsOfTheEtcdAuthority) {
   EXPECT_EQ(run(store_->get("started")).status().code(), StatusCode::kUnavailable);
 }
 
-// Answers the first request of each connection, and closes it on the second.
+// Responds to the first request of each connection, and closes it on the second.
 Task<> serve_then_close(Listener& listener, size_t& request_count) {
   const std::string body = R"({"header": {"revision": "5"}, "succeeded": true})";
   const std::string response =

@@ -28,7 +28,7 @@ class TransactionsTest : public testing::Test {
 TEST_F(TransactionsTest, SettlesEveryAmbiguousCommitAsApplied) {
   for (const simulator::CommitFault fault :
        {simulator::CommitFault::lose_request, simulator::CommitFault::lose_reply,
-        simulator::CommitFault::apply_late}) {
+        simulator::CommitFault::apply_after_delay}) {
     etcd_.put("removed", "value");
     Transaction transaction;
     transaction.put("key", get_entry("key").revision, "value");
@@ -43,7 +43,7 @@ TEST_F(TransactionsTest, SettlesEveryAmbiguousCommitAsApplied) {
   }
 }
 
-TEST_F(TransactionsTest, UnchangedValueIsNoEvidenceOfApplication) {
+TEST_F(TransactionsTest, UnchangedValueDoesNotProveApplication) {
   etcd_.put("key", "value");
   etcd_.put("fence", "set");
   Transaction transaction;

@@ -105,7 +105,7 @@ TEST(GatewayTest, HidesPausedOwnerWhileSecondNodeIsPaused) {
       1s);
 }
 
-TEST(GatewayTest, HidesOwnerThatAnswersPingsWithoutProgress) {
+TEST(GatewayTest, HidesOwnerThatRespondsToPingsWithoutProgress) {
   expect_fault_is_hidden(
       [](GatewayCluster& cluster) {
         cluster.get_exports().stalled_nodes = {cluster.get_owner_index()};

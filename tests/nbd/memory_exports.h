@@ -55,7 +55,7 @@ struct MemoryExports {
 
   std::map<std::string, MemoryDisk> disks;
   std::function<bool(size_t node_index)> is_node_running = [](size_t) { return true; };
-  // These nodes answer pings, but complete no request and do not learn of a takeover.
+  // These nodes respond to pings, but complete no request and do not learn of a takeover.
   std::set<size_t> stalled_nodes;
   Duration io_delay = 300us;
   Duration owner_timeout = 400ms;

@@ -5,7 +5,7 @@
 namespace varve::nbd {
 namespace {
 
-// Answers a read of offset 16 and length 4 with the given bytes, and closes.
+// Replies to a read of offset 16 and length 4 with the given bytes, and closes.
 Result<Buffer> read_with_reply(const std::string& reply_hex) {
   simulator::Simulator simulator;
   Runtime& runtime = simulator.get_driver();

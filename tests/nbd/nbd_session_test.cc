@@ -91,7 +91,7 @@ TEST_P(NbdSessionTest, ReportsAllocation) {
   EXPECT_THAT(call(request)->extents, ElementsAre(FieldsAre(8192, true)));
 }
 
-TEST_P(NbdSessionTest, AnswersEmptyRangesWithoutSequenceNumber) {
+TEST_P(NbdSessionTest, RepliesToEmptyRangesWithoutSequenceNumber) {
   for (const NbdCommand command : {NbdCommand::read, NbdCommand::write, NbdCommand::trim,
                                    NbdCommand::write_zeroes, NbdCommand::cache}) {
     EXPECT_OK(call({.command = command, .offset = disk_size}));
@@ -141,7 +141,7 @@ TEST_P(NbdSessionTest, RefusesWritesToPastState) {
   EXPECT_OK(call({.length = 1}));
 }
 
-TEST_P(NbdSessionTest, AnswersOutstandingRequestsBeforeDisconnecting) {
+TEST_P(NbdSessionTest, CompletesOutstandingRequestsBeforeDisconnecting) {
   cluster_.get_exports().io_delay = 100ms;
   size_t success_count = 0;
   const auto count_success = [&](Result<NbdReply> reply) { success_count += reply.ok(); };
@@ -165,7 +165,7 @@ TEST_P(NbdSessionTest, ReadPassesWritesThatAwaitAdmission) {
   EXPECT_TRUE(cluster_.run_until([&] { return success_count == 4; }));
 }
 
-// The pool of the disks' thread has room for four large writes.
+// The pool of the disks' thread has space for four large writes.
 class NeighbourTest : public testing::TestWithParam<std::string> {
  protected:
   NeighbourTest()
@@ -271,13 +271,13 @@ class SlowClientTest : public testing::Test {
   std::vector<NbdConnection> slow_clients_;
 };
 
-TEST_F(SlowClientTest, StalledPayloadDisturbsNobody) {
+TEST_F(SlowClientTest, StalledPayloadDelaysNoOtherClient) {
   add_slow_clients(get_object_bytes(
       NbdRequestHeader{.command = get_value(NbdCommand::write), .length = disk_size}));
   expect_other_client_is_served();
 }
 
-TEST_F(SlowClientTest, UnreadRepliesDisturbNobody) {
+TEST_F(SlowClientTest, UnreadRepliesDelayNoOtherClient) {
   ByteWriter requests;
   for (int index = 0; index < 1000; ++index) requests.write(NbdRequestHeader{.length = disk_size});
   add_slow_clients(requests.get_bytes());

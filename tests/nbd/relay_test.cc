@@ -33,14 +33,14 @@ TEST_F(RelayTest, ReplacesPausedOwnerAndNeverResends) {
   EXPECT_TRUE(cluster_.get_disk().applied_offsets.empty());
 }
 
-TEST_F(RelayTest, ClosesIdleConnectionToSilentOwnerThatWasReplaced) {
+TEST_F(RelayTest, ClosesIdleConnectionToUnresponsiveOwnerThatWasReplaced) {
   cluster_.run_for(1min);
   cluster_.get_host(0).pause();
   cluster_.connect(NbdCluster::get_address(2));
   EXPECT_EQ(cluster_.run(client_->wait_until_closed(), 6s).code(), StatusCode::kUnavailable);
 }
 
-TEST_F(RelayTest, ClosesWhenOwnerAnswersPingsWithoutProgress) {
+TEST_F(RelayTest, ClosesWhenOwnerRespondsToPingsWithoutProgress) {
   cluster_.get_exports().stalled_nodes = {0};
   EXPECT_EQ(write_block(1s).code(), StatusCode::kUnavailable);
 }

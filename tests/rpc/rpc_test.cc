@@ -161,12 +161,12 @@ TEST_F(RpcTest, CancelledCallStillReachesAPausedPeer) {
   EXPECT_EQ(received_sizes_.size(), 1);
 }
 
-TEST_F(RpcTest, ReplacesASilentConnection) {
+TEST_F(RpcTest, ReplacesAnUnresponsiveConnection) {
   start_server();
   ASSERT_OK(get_call_status(ping_method));
   host_.pause();
   EXPECT_EQ(get_call_status(ping_method, 0, 10ms).code(), StatusCode::kDeadlineExceeded);
-  EXPECT_THAT(get_call_status(ping_method).ToString(), HasSubstr("silent"));
+  EXPECT_THAT(get_call_status(ping_method).ToString(), HasSubstr("unresponsive"));
   host_.resume();
   EXPECT_OK(get_call_status(ping_method));
 }

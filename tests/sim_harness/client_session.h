@@ -28,7 +28,7 @@ class ClientSession {
   // Sends request_count requests and waits for the replies. It stops at the first error.
   Task<Status> send_requests(TrafficProfile profile, size_t request_count);
   Task<Status> read_whole_disk();
-  // How long the oldest unanswered request has gone without any reply.
+  // How long the oldest pending request has gone without any reply.
   Duration get_stall_duration() const;
 
  private:

@@ -6,7 +6,7 @@ namespace varve {
 
 // Reads the log of every disk before its entries expire. While it cannot, it fails the etcd
 // transactions that advance the cluster's uptime, which is a legal fault that delays expiry.
-// Otherwise an outage would leave the checker too little to identify unanswered writes.
+// Otherwise an outage would leave the checker too little to identify unacknowledged writes.
 class LogAuditor {
  public:
   // retention is the shortest of all disks.

@@ -22,7 +22,7 @@ class NodeCluster : public simulator::Simulator {
   const node::NodeOptions& get_options() const { return options_; }
   control::AdminClient& get_admin() { return *admin_; }
   std::string draw_nbd_address(bool uses_gateway);
-  // Whether lost_after is so short that a node can count as lost because it was silent.
+  // Whether lost_after is so short that a node can count as lost because it was unresponsive.
   bool is_unresponsive_node_lost() const;
 
   uint32_t get_node_id(const simulator::Host& host) const { return node_ids_.at(&host); }

@@ -25,7 +25,7 @@ struct TrackedDisk {
   bool is_changing = false;  // An administrative change is in progress.
   // When each request that could take a sequence number was sent.
   std::vector<Duration> request_times;
-  std::vector<int64_t> log_timestamps;  // Parallel to evidence.log.
+  std::vector<int64_t> log_timestamps;  // Parallel to observations.log.
   // Grows with every event that may legitimately end an open connection through the gateway.
   uint64_t fence_count = 0;
   bool may_have_pending_fence = false;
@@ -33,7 +33,7 @@ struct TrackedDisk {
   TaskGroup clients;
 
   const std::string& get_name() const { return observations.name; }
-  // The last sequence number that evidence.log accounts for.
+  // The last sequence number that observations.log accounts for.
   uint64_t get_audited_sequence() const {
     return get_value(
         std::max(observations.last_expired_sequence,

@@ -57,7 +57,7 @@ TEST_F(SimulatedEtcdTest, AmbiguousCommitsLandNeverBeforeOrAfterTheError) {
   EXPECT_FALSE(create_key("lost", CommitFault::lose_request).ok());
   EXPECT_FALSE(create_key("held", CommitFault::hold).ok());
   EXPECT_FALSE(create_key("applied", CommitFault::lose_reply).ok());
-  EXPECT_FALSE(create_key("late", CommitFault::apply_late).ok());
+  EXPECT_FALSE(create_key("late", CommitFault::apply_after_delay).ok());
   EXPECT_TRUE(has_key("applied"));
   EXPECT_FALSE(has_key("late"));
   simulator_.run_for(10s);

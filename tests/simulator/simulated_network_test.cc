@@ -16,7 +16,7 @@ class SimulatedNetworkTest : public testing::Test {
   Result<std::unique_ptr<Socket>> connect(std::string address = "server:80") {
     return simulator_.run(client_host_.get_runtime().connect(std::move(address)));
   }
-  void hand_socket_to_server_process() {
+  void pass_socket_to_server_process() {
     server_host_.adopt_object(server_host_.get_runtime(), std::move(server_));
   }
 
@@ -59,13 +59,13 @@ TEST_F(SimulatedNetworkTest, SenderWaitsForFullBuffer) {
 }
 
 TEST_F(SimulatedNetworkTest, KillEndsTheStream) {
-  hand_socket_to_server_process();
+  pass_socket_to_server_process();
   server_host_.kill();
   EXPECT_EQ(*receive_some(*client_), 0);
 }
 
-TEST_F(SimulatedNetworkTest, PowerLossIsSilentUntilTheHostBoots) {
-  hand_socket_to_server_process();
+TEST_F(SimulatedNetworkTest, PowerLossResetsNoConnectionUntilTheHostBoots) {
+  pass_socket_to_server_process();
   server_host_.cut_power();
   ASSERT_OK(send_text(*client_, "a"));
   EXPECT_EQ(receive_some(*client_).status().code(), StatusCode::kDeadlineExceeded);

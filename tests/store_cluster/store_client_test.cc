@@ -25,7 +25,7 @@ TEST(StoreClientTest, StoresThreeCopiesOfDuplicatesAndReadsThemBack) {
   EXPECT_TRUE(is_all_zero(cluster.call(cluster.get_client().get(Hash{})).value()));
 }
 
-TEST(StoreClientTest, MissingObjectIsNotFoundOnlyIfEveryNodeAnswers) {
+TEST(StoreClientTest, MissingObjectIsNotFoundOnlyIfEveryNodeResponds) {
   StoreCluster cluster;
   const auto objects = cluster.create_objects(1);
   EXPECT_EQ(cluster.read_and_compare(objects).code(), StatusCode::kNotFound);
@@ -100,7 +100,7 @@ TEST(StoreClientTest, PutFailsWithoutThreeNodesAndSucceedsWhenTheyReturn) {
   EXPECT_OK(cluster.check_copy_counts(objects, 3, 3));
 }
 
-TEST(StoreClientTest, ShortPauseInLargeClusterCausesStandInOnlyForClientWrites) {
+TEST(StoreClientTest, ShortPauseInLargeClusterCausesFallbackNodeOnlyForClientWrites) {
   for (const Priority priority : {Priority::fold, Priority::client}) {
     StoreCluster cluster({.store_node_count = 40});
     const auto objects = cluster.create_objects(1);
@@ -116,7 +116,7 @@ TEST(StoreClientTest, ShortPauseInLargeClusterCausesStandInOnlyForClientWrites) 
   }
 }
 
-TEST(StoreClientTest, FindsObjectWhoseOnlyReachableCopyIsOnStandIn) {
+TEST(StoreClientTest, FindsObjectWhoseOnlyReachableCopyIsOnFallbackNode) {
   StoreCluster cluster;
   const auto objects = cluster.create_objects(1);
   const auto [first, second, third] = cluster.get_owners(objects[0]);

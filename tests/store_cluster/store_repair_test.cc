@@ -24,7 +24,7 @@ class StoreRepairTest : public testing::Test {
   simulator::Host& host_ = cluster_.get_store_host(id_);
 };
 
-TEST_F(StoreRepairTest, StandInsHandOffAfterTheirRestart) {
+TEST_F(StoreRepairTest, FallbackNodesHandOffAfterTheirRestart) {
   host_.kill();
   const auto new_objects = cluster_.create_objects(400);
   ASSERT_OK(cluster_.put(new_objects));

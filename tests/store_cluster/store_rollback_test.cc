@@ -114,20 +114,20 @@ TEST(StoreRollbackTest, RestartedNodeServesAndStaysUnderReplicatedUntilItsPeersH
   EXPECT_OK(cluster.read_and_compare(objects));
 }
 
-TEST(StoreRollbackTest, RollbackOfAStandInIsRepairedAlsoAfterAnotherRestart) {
+TEST(StoreRollbackTest, RollbackOfAFallbackNodeIsRepairedAlsoAfterAnotherRestart) {
   for (const int restart_count : {1, 2}) {
     StoreCluster cluster({.store_node_count = 4, .node = {.publish_interval = 1h}});
     const auto objects = cluster.create_objects(1);
     const NodeId owner = cluster.get_owners(objects[0])[0];
-    const NodeId stand_in = cluster.get_non_owners(objects[0])[0];
-    simulator::Host& host = cluster.get_store_host(stand_in);
+    const NodeId fallback = cluster.get_non_owners(objects[0])[0];
+    simulator::Host& host = cluster.get_store_host(fallback);
     const simulator::SimulatedDisk::Snapshot snapshot = host.get_disk().take_snapshot();
     cluster.get_store_host(owner).kill();
     ASSERT_OK(cluster.put(objects));
     host.kill();
     host.get_disk().roll_back(snapshot);
     for (int count = 0; count < restart_count; ++count) {
-      ASSERT_OK(cluster.restart_node(stand_in));
+      ASSERT_OK(cluster.restart_node(fallback));
       cluster.run_for(2s);
     }
     ASSERT_OK(cluster.restart_node(owner));

@@ -8,8 +8,8 @@
 namespace varve::store {
 namespace {
 
-// Moves one object from old_owner to new_owner, and holds back the last answer that old_owner needs
-// before it can drop its copy.
+// Moves one object from old_owner to new_owner, and holds back the last response that old_owner
+// needs before it can drop its copy.
 struct SuspendedHandoff {
   SuspendedHandoff() {
     EXPECT_OK(cluster.put(objects));
@@ -67,7 +67,7 @@ void damage_packs(StoreCluster& cluster, NodeId id, int bit_count) {
   for (int count = 0; count < bit_count; ++count) ASSERT_TRUE(disk.flip_random_bit("pack"));
 }
 
-TEST(StoreRulesTest, StandInReportsDamageThatItsHandoffFinds) {
+TEST(StoreRulesTest, FallbackNodeReportsDamageThatItsHandoffFinds) {
   expect_rule_is_necessary("store.release_follows_loss_report", "copy_count=[0-2]", []() -> Status {
     StoreCluster cluster;
     const auto objects = cluster.create_objects(1);
@@ -132,7 +132,7 @@ TEST(StoreRulesTest, DropChecksEpoch) {
   expect_rule_is_necessary("store.drop_checks_epoch", "copy_count=[0-2]", []() -> Status {
     SuspendedHandoff handoff;
     StoreCluster& cluster = handoff.cluster;
-    // The old owner stands in for the new one, whose copy therefore stays unmarked.
+    // The old owner is a fallback for the new one, whose copy therefore stays unmarked.
     cluster.get_network().partition(cluster.get_client_host(),
                                     cluster.get_store_host(handoff.new_owner));
     const GcEpoch epoch = cluster.increment_gc_epoch();
@@ -157,15 +157,15 @@ TEST(StoreRulesTest, RestartDetectsLoss) {
 }
 
 TEST(StoreRulesTest, InventoryPrecedesCopies) {
-  expect_rule_is_necessary("store.holdings_precede_copies", "copy_count=[0-2]", []() -> Status {
+  expect_rule_is_necessary("store.inventory_precedes_copies", "copy_count=[0-2]", []() -> Status {
     StoreCluster cluster({.store_node_count = 4});
     const auto objects = cluster.create_objects(1);
     const NodeId owner = cluster.get_owners(objects[0])[0];
-    const NodeId stand_in = cluster.get_non_owners(objects[0])[0];
+    const NodeId fallback = cluster.get_non_owners(objects[0])[0];
     cluster.get_network().isolate(cluster.get_store_host(owner));
     VARVE_RETURN_IF_ERROR(cluster.put(objects));
-    cluster.get_store_host(stand_in).kill();
-    cluster.set_node_state(stand_in, meta::NODE_STATE_LOST);
+    cluster.get_store_host(fallback).kill();
+    cluster.set_node_state(fallback, meta::NODE_STATE_LOST);
     end_isolation(cluster, owner);
     return cluster.check_repair(objects);
   });
@@ -209,7 +209,7 @@ TEST(StoreRulesTest, AbsenceNeedsTwoRounds) {
     const simulator::SimulatedNetwork::BlockId handoff_block = network.block(handoff_links);
     cluster.set_owners(objects[0], {new_owners[0], new_owners[1], new_owners[2]});
     cluster.run_for(200ms);
-    // The new owners answer before the handoff, and the old ones after it.
+    // The new owners respond before the handoff, and the old ones after it.
     const auto result = cluster.start_call(cluster.get_client().get(objects[0].hash));
     cluster.run_for(200ms);
     network.unblock(handoff_block);

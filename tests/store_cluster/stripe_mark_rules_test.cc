@@ -189,8 +189,8 @@ TEST(StripeMarkRulesTest, RetirementFindsMarksOfMembersThatLackedTheirFragments)
   });
 }
 
-// The first member is rolled back. The others hand their marks to successors that have answered the
-// first round, before they answer it themselves.
+// The first member is rolled back. The others hand their marks to successors that have responded to
+// the first round, before they respond to it themselves.
 Status collect_during_handoff() {
   DeadStripeCluster cluster(/*has_separate_owners=*/false);
   simulator::SimulatedNetwork& network = cluster.get_network();

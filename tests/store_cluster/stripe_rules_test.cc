@@ -237,7 +237,7 @@ TEST(StripeRulesTest, RetirementByAnotherCollectorPermitsNoDrop) {
   });
 }
 
-// If each member in turn lost its mark, none would be left to refuse the retirement.
+// If the members lost their marks in sequence, none would be left to refuse the retirement.
 TEST(StripeRulesTest, RolledBackMemberRegainsItsMark) {
   expect_rule_is_necessary("stripe.members_merge_marks", "has forgotten the put", [] {
     StripeCluster cluster;

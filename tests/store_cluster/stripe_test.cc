@@ -52,7 +52,7 @@ TEST(StripeTest, AnyTwoOfFiveNodesCanBeDestroyedInTurn) {
   }
 }
 
-// Every pair is tried for reading, and eight disjoint ones are destroyed in turn.
+// Every pair is tried for reading, and eight disjoint ones are destroyed in sequence.
 TEST(StripeTest, AnyTwoOfSixteenNodesCanBeDestroyed) {
   StripeCluster cluster({.store_node_count = 16});
   const auto blocks = put_stripes(cluster, 4, 8);

@@ -14,7 +14,7 @@ inline prometheus::Histogram& get_write_latency_histogram() {
 }
 
 // The entries that one fold takes: all entries of the batches through last_batch, and entries that
-// the disks have inherited.
+// the disks have recovered.
 struct FoldCut {
   struct DiskCut {
     OwnedDisk* disk = nullptr;

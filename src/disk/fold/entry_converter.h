@@ -11,7 +11,7 @@
 
 namespace varve::disk {
 
-// Turns consecutive changes to one disk into history entries: it gives each block that a change
+// Converts consecutive changes to one disk into history entries: it gives each block that a change
 // touches a whole new version, merging a partial write with the version before it.
 // Call add_change for each, convert_changes, BlockUploader::finish and
 // take_entries, in that order.

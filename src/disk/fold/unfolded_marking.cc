@@ -85,7 +85,7 @@ Task<Status> mark_own_unfolded_blocks(StreamState& stream, GcEpoch gc_epoch) {
   co_await retain_unpublished_objects(stream, gc_epoch);
   std::vector<Hash> hashes;
   for (const auto& [disk_id, disk] : stream.disks) {
-    // Inherited entries are marked with the fenced stream that holds them.
+    // Recovered entries are marked with the fenced stream that holds them.
     for (const UnfoldedEntry& entry : disk->unfolded.get_entries()) {
       if (entry.header.has_reference && entry.header.disk_epoch == disk->get_epoch()) {
         append_unmarked_hashes(entry.payload, gc_epoch, hashes);

@@ -104,7 +104,7 @@ bool AdmissionController::must_trims_wait() const {
   return context_.store.is_full() && has_space_for(Operation::trim) && !has_backlog_capacity();
 }
 
-// A write that will be refused needs no room.
+// A write that will be refused needs no backlog space.
 bool AdmissionController::has_capacity() const {
   return has_backlog_capacity() || context_.store.is_full();
 }

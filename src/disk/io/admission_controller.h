@@ -28,8 +28,8 @@ class AdmissionController {
 
   // Call it when bytes have become durable, or the stream has been fenced.
   void notify_capacity();
-  // The running fold's progress makes room at once, so admission follows its pace smoothly and does
-  // not stop and start with each commit.
+  // The running fold's progress frees backlog space at once, so admission follows its pace smoothly
+  // and does not stop and start with each commit.
   void add_fold_progress(uint64_t bytes);
   void reset_fold_progress();
 

@@ -12,7 +12,7 @@ class RecoveredPayloads {
   void add_entry(const std::shared_ptr<log::RecoveredStream>& stream,
                  const log::RecoveredEntry& entry);
 
-  // Zero if nothing is inherited.
+  // Zero if nothing was recovered.
   SequenceNumber get_last_sequence() const { return last_sequence_; }
   uint64_t get_total_bytes() const { return total_bytes_; }
 

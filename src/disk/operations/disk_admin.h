@@ -69,7 +69,7 @@ class DiskAdmin {
 
   Task<Result<DiskRecord>> create_disk(NewDisk disk);
   Task<Result<DiskDescription>> describe_disk(std::string name);
-  // Has the owner fold, so that history/history_queries.h can answer for the whole range.
+  // Has the owner fold, so that history/history_queries.h can serve the whole range.
   Task<Result<ResolvedRange>> resolve_range(std::string name, EntryRange range);
 
   // Fails as a restore in place, a replay or a deletion does without is_forced.
@@ -93,7 +93,7 @@ class DiskAdmin {
   Task<Status> discard_disk(std::string name);
 
   // For the controller. Folds and releases the disks of fenced streams and of streams whose writer
-  // has been silent for seconds, then deletes the streams and pins that nothing needs.
+  // has been unresponsive for seconds, then deletes the streams and pins that nothing needs.
   Task<Status> recover_orphans();
   // For the controller. Moves disks off busy server threads.
   Task<Status> balance_load();

@@ -17,8 +17,8 @@ Task<Status> fence_stream(ServerContext& context, StreamId id) {
   co_return (co_await log::find_stream_loss(context, id, context.options.stream)).status();
 }
 
-// An owner that has inherited the lost entries can never fold them. Once it is fenced, nobody
-// acquires those disks until the stream has its new end.
+// An owner that has recovered a stream with the lost entries can never fold them. Once it is
+// fenced, nobody acquires those disks until the stream has its new end.
 Task<Status> fence_successors(ServerContext& context, StreamId id) {
   VARVE_CO_ASSIGN_OR_RETURN(const CatalogSnapshot catalog, co_await read_catalog(context.meta));
   std::set<StreamId> successor_ids;

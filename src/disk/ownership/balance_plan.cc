@@ -21,7 +21,7 @@ constexpr double target_node_cost = 1.1;
 constexpr double min_moved_cost = 0.005;
 constexpr double congestion_cost_factor = 1.5;
 // A congested node sheds at least this share of its own cost.
-constexpr double min_shed_share = 0.25;
+constexpr double min_moved_cost_fraction = 0.25;
 // Below this sum over its threads, an uncongested node is left alone however uneven the load is.
 constexpr double min_loaded_utilization = 0.3;
 
@@ -33,7 +33,7 @@ struct NodeLoad {
   double get_target_cost(double mean_cost) const {
     if (!is_congested) return target_node_cost * mean_cost;
     return std::min(target_node_cost * mean_cost / congestion_cost_factor,
-                    (1 - min_shed_share) * cost);
+                    (1 - min_moved_cost_fraction) * cost);
   }
   bool is_overloaded(double mean_cost) const {
     if (is_congested) return cost > max_congested_node_cost * mean_cost;

@@ -64,7 +64,7 @@ Task<Result<std::optional<DiskLocation>>> DiskLocator::check_owner(LocateRequest
   const OwnerState state = co_await check;
   if (state == OwnerState::stream_ended) co_return std::nullopt;
   if (state == OwnerState::unreachable || state == OwnerState::unresponsive) {
-    // A node that cannot reach the log itself would fence the owner in vain.
+    // A node that cannot reach the log itself would fence the owner needlessly.
     const std::shared_ptr<OwnedStream> own_stream = streams_.find_stream();
     if (own_stream && own_stream->has_lease() && own_stream->get_id() != stream_id) {
       if (state == OwnerState::unresponsive) context_.health.record_takeover(node_id);

@@ -43,7 +43,7 @@ class DiskLocator {
   Task<std::optional<DiskLocation>> find_other_acquirer(const LocateRequest& request,
                                                         const DiskRecord& record);
   Task<Result<DiskLocation>> describe_remote_owner(NodeId node_id);
-  // Returns whether the node that a disk is being moved to answers.
+  // Returns whether the node that a disk is being moved to responds.
   Task<bool> is_node_reachable(NodeId node_id);
 
   ServerContext& context_;

@@ -16,7 +16,7 @@ namespace {
 constexpr size_t max_concurrent_request_count = 64;
 constexpr size_t max_move_count = 256;
 constexpr Duration max_move_wait = 3s;
-// The overloaded nodes, which matter most, are the last to answer.
+// The overloaded nodes, which matter most, are the last to respond.
 constexpr Duration load_timeout = 2s;
 
 OwnerRequest make_release_request(DiskMove move, OwnerRequest::Release::Condition condition) {

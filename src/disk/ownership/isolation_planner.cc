@@ -10,7 +10,7 @@ namespace varve::disk {
 namespace {
 
 constexpr double min_source_utilization = 0.15;
-constexpr double min_dominant_cost_share = 2.0 / 3;
+constexpr double min_dominant_cost_fraction = 2.0 / 3;
 // The cost of an idle disk decays, but never reaches zero.
 constexpr double min_neighbor_cost = 1;
 
@@ -58,7 +58,7 @@ std::vector<DiskMove> IsolationPlanner::plan_moves(const std::map<NodeId, LoadRe
       const DiskLoad& disk = *std::ranges::max_element(thread.movable_disks(), {}, &DiskLoad::cost);
       const DiskId disk_id{disk.disk_id()};
       const double neighbor_cost = thread.total_cost() - disk.cost();
-      if (disk.cost() < min_dominant_cost_share * thread.total_cost() ||
+      if (disk.cost() < min_dominant_cost_fraction * thread.total_cost() ||
           neighbor_cost < min_neighbor_cost || move_times_.contains(disk_id)) {
         continue;
       }

@@ -13,7 +13,7 @@ constexpr size_t max_concurrent_request_count = 128;
 
 Task<Status> OrphanRecovery::run_pass() {
   ServerContext& context = server_.get_context();
-  // A controller that cannot reach the log is more likely cut off than everyone else is.
+  // A controller that cannot reach the log is more likely cut off than all other nodes are.
   const auto own_stream =
       co_await server_.get_streams().wait_for_stream(context.options.owner_timeout);
   if (!own_stream.ok()) {

@@ -24,7 +24,7 @@ class OrphanRecovery {
   Task<Status> assign_disk(DiskId disk_id, NodeId node_id);
 
   DiskServer& server_;
-  // When each stream's writer first failed to answer.
+  // When each stream's writer first failed to respond.
   std::map<StreamId, MonotonicTime> unresponsive_start_times_;
   size_t next_node_index_ = 0;
 };

@@ -37,7 +37,7 @@ Task<Result<meta::CommitResult>> commit_unless_fenced(StreamState& stream,
 OwnedStream::OwnedStream(ServerContext& context, std::unique_ptr<log::StreamWriter> writer)
     : state_(context, std::move(writer)),
       committer_(std::bind_front(commit_unless_fenced, std::ref(state_))) {
-  tasks_.spawn(learn_gc_epoch());
+  tasks_.spawn(fetch_gc_epoch());
   tasks_.spawn(follow_log_progress());
   tasks_.spawn(maintain_records());
 }
@@ -146,7 +146,7 @@ Task<> OwnedStream::wait_until_fenced() {
 }
 
 // A cycle that began before the stream existed does not ask it to mark, so this read is not stale.
-Task<> OwnedStream::learn_gc_epoch() {
+Task<> OwnedStream::fetch_gc_epoch() {
   while (true) {
     const auto values =
         co_await meta::read_current_values(state_.context.meta, {meta::gc_epoch_key});

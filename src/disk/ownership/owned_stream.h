@@ -42,7 +42,7 @@ class OwnedStream {
   Task<> wait_until_fenced();
 
  private:
-  Task<> learn_gc_epoch();
+  Task<> fetch_gc_epoch();
   Task<> follow_log_progress();
   Task<> maintain_records();
   Task<> release_or_update_disk(std::shared_ptr<OwnedDisk> disk, Semaphore::Permit operation_lock);

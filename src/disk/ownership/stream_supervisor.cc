@@ -8,7 +8,7 @@
 namespace varve::disk {
 
 namespace {
-constexpr double min_congested_share = 0.5;
+constexpr double min_congested_fraction = 0.5;
 }  // namespace
 
 void StreamSupervisor::start() {
@@ -57,9 +57,9 @@ Task<> StreamSupervisor::sample_load() {
     utilization_ = std::midpoint(utilization_, std::min(interval_utilization, 1.0));
     size_t disk_count = 0;
     const bool is_congested = stream_ != nullptr && stream_->get_state().admission.is_congested();
-    congested_share_ = std::lerp(congested_share_, is_congested ? 1.0 : 0.0, 0.2);
+    congested_fraction_ = std::lerp(congested_fraction_, is_congested ? 1.0 : 0.0, 0.2);
     if (is_congested) context_.health.record_congestion();
-    if (congested_share_ > min_congested_share || context_.health.is_slow(context_.node_id))
+    if (congested_fraction_ > min_congested_fraction || context_.health.is_slow(context_.node_id))
       recently_slow_until_ = context_.get_deadline(recently_slow_period);
     if (stream_ != nullptr) {
       for (const auto& [disk_id, disk] : stream_->get_state().disks) {
@@ -76,7 +76,7 @@ ThreadLoad StreamSupervisor::get_load() const {
   constexpr size_t max_listed_disk_count = 64;
   ThreadLoad load;
   load.set_utilization(utilization_);
-  load.set_is_congested(congested_share_ > min_congested_share);
+  load.set_is_congested(congested_fraction_ > min_congested_fraction);
   load.set_was_recently_slow(context_.runtime.get_monotonic_time() < recently_slow_until_);
   if (stream_ == nullptr) return load;
   std::vector<std::pair<double, DiskId>> movable_disks;

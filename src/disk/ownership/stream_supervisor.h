@@ -29,7 +29,7 @@ class StreamSupervisor {
   std::shared_ptr<OwnedStream> stream_;
   double utilization_ = 0;
   MonotonicTime recently_slow_until_ = MonotonicTime::min();
-  double congested_share_ = 0;  // Of the recent samples.
+  double congested_fraction_ = 0;  // Of the recent samples.
   Condition changed_;
   TaskGroup tasks_;
 };

@@ -192,7 +192,7 @@ Task<> ObjectFetcher::search_all_nodes(FetchList fetches) {
     status = co_await run_search_round(fetches);
     std::erase_if(fetches, [](const std::shared_ptr<Fetch>& fetch) { return fetch->is_finished; });
     if (fetches.empty()) co_return;
-    // One round can miss an object that moves: the new holders answer before they have it, the old
+    // One round can miss an object that moves: the new holders respond before they have it, the old
     // ones after dropping it. The new holders keep it until the table changes, so a second round
     // under the same version finds it.
     const TableVersion version = placement_.get_newest_version();
@@ -331,7 +331,7 @@ void ObjectFetcher::fail_fetch(Fetch& fetch, const Status& error) {
   size_t receiver_count = 0;
   for (const auto& [receiver, index] : std::exchange(fetch.receivers, {})) {
     --receiver->missing_count;
-    // The object may have been put after the nodes answered, but before a later receiver joined.
+    // The object may have been put after the nodes responded, but before a later receiver joined.
     if (++receiver_count > fetch.early_receiver_count) {
       start_fetch(fetch.hash, fetch.should_cache ? CachePolicy::retain : CachePolicy::bypass,
                   receiver, index);

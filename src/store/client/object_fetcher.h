@@ -13,7 +13,7 @@
 namespace varve::store {
 
 // Fetches and verifies objects. An object is requested from one owner, then from the next whenever
-// one is late or lacks it, and finally from every node. A node may answer with locators instead.
+// one is late or lacks it, and finally from every node. A node may respond with locators instead.
 // The requests of one loop iteration are batched. Invariant: at most one fetch per hash is in
 // flight; it continues if its callers are cancelled. A fetch that will be cached waits for another
 // event loop that has claimed the same hash. Thread: owned by one event loop.
@@ -55,7 +55,7 @@ class ObjectFetcher {
     bool may_use_cached_locator = true;
     size_t early_receiver_count = 0;  // Those that joined before the search began.
     absl::InlinedVector<NodeId, copy_count> asked_owners;
-    absl::InlinedVector<NodeId, copy_count> lacking_nodes;  // They answered without a valid copy.
+    absl::InlinedVector<NodeId, copy_count> lacking_nodes;  // They responded without a valid copy.
     std::vector<FragmentRange> dead_locators;               // Their stripes are deleted or lost.
   };
   using FetchList = std::vector<std::shared_ptr<Fetch>>;

@@ -112,11 +112,11 @@ NodeId PutOperation::select_fallback_node(uint32_t object_index) {
   std::tuple<Preference, bool, bool, uint64_t> best_key;
   for (const auto& [id, member] : table_->members) {
     if (std::ranges::count(targets, id, &Target::node_id) > 0) continue;
-    const bool is_stand_in = !table_->entries[partition].has_owner(id);
+    const bool is_fallback = !table_->entries[partition].has_owner(id);
     Preference preference = get_destination(id).preference;
-    if (is_stand_in && member.is_draining) preference = std::max(preference, Preference::draining);
+    if (is_fallback && member.is_draining) preference = std::max(preference, Preference::draining);
     const bool shares_domain = std::ranges::count(used_domains, member.failure_domain) > 0;
-    const std::tuple key(preference, is_stand_in, shares_domain,
+    const std::tuple key(preference, is_fallback, shares_domain,
                          compute_rendezvous_score(partition, id));
     if (best_id == NodeId{} || key < best_key) std::tie(best_id, best_key) = std::tie(id, key);
   }

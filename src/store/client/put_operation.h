@@ -23,7 +23,7 @@ class ProbePolicy {
 };
 
 // One attempt to bring objects to three nodes each, under one version of the partition table. An
-// object goes to its owners, and to a stand-in for each node that is avoided, late or failing.
+// object goes to its owners, and to a fallback node for each node that is avoided, late or failing.
 // Thread: owned by one event loop.
 class PutOperation {
  public:

@@ -11,7 +11,7 @@ namespace varve::store {
 class ObjectCache;
 
 // Decides which blocks of sequential readers bypass the cache: those that nobody has read within
-// about the cache's capacity, judging by a sample of their hashes. A second reader caches them.
+// about the cache's capacity, according to a sample of their hashes. A second reader caches them.
 // Thread: shared by the event loops of a node.
 class ScanFilter {
  public:

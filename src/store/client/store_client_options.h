@@ -10,8 +10,8 @@ struct StoreClientOptions {
   // A request is late after the node's smoothed latency plus four deviations, but at least this.
   Duration min_get_hedge_delay = 10ms;
   Duration min_put_hedge_delay = 250ms;
-  // For puts the smoothed latency counts this many times. A stand-in's copies are written twice and
-  // recorded in etcd, which prolongs an overload.
+  // For puts the smoothed latency counts this many times. A fallback node's copies are written
+  // twice and recorded in etcd, which prolongs an overload.
   int put_latency_multiple = 4;
   Duration request_timeout = 5s;
   // A client that receives no response for this long pings a node for its free space.

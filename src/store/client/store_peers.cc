@@ -20,9 +20,9 @@ bool is_large_read(const StorePeers::Request& request) {
 }
 
 // A put has a request for every node, so in a large cluster some request is nearly always late, and
-// each of its stand-ins then writes to etcd. Only a put that may delay a client's write is worth
-// that after a short delay (journal/fleet-with-stripes.md).
-Duration compute_min_stand_in_delay(const StorePeers::Request& request, size_t node_count) {
+// each of its fallback nodes then writes to etcd. Only a put that may delay a client's write is
+// worth that after a short delay (journal/fleet-with-stripes.md).
+Duration compute_min_fallback_delay(const StorePeers::Request& request, size_t node_count) {
   constexpr Duration delay_per_node = 15ms;
   constexpr Duration max_delay = 1500ms;
   if (request.priority == Priority::client && request.object_class == ObjectClass::block) return {};
@@ -173,7 +173,7 @@ Task<> StorePeers::detect_hedge_timeout(const Request& request, Channel& channel
   Duration min_delay = channel.min_hedge_delay;
   if (channel.kind == health::RequestKind::put) {
     min_delay = std::max(
-        min_delay, compute_min_stand_in_delay(request, placement_.get_table()->members.size()));
+        min_delay, compute_min_fallback_delay(request, placement_.get_table()->members.size()));
   }
   const Duration delay = context_.runtime.should_inject_fault("store.early_hedge")
                              ? 1us
@@ -195,8 +195,9 @@ Task<> StorePeers::detect_hedge_timeout(const Request& request, Channel& channel
                                     channel.last_acknowledged_send_time <= *send_time + delay;
     start_time = is_queue_advancing ? std::optional(channel.last_response_time) : std::nullopt;
   }
-  // A late put becomes one message per stand-in, which is dozens in a large cluster. If many nodes
-  // are late at once, the cause is this node or the network, and those messages would prolong it.
+  // A late put becomes one message per fallback node, which is dozens in a large cluster. If many
+  // nodes are late at once, the cause is this node or the network, and those messages would prolong
+  // it.
   const MonotonicTime deadline =
       context_.runtime.get_monotonic_time() + health::PeerHealth::max_hedge_delay;
   while (channel.kind == health::RequestKind::put && is_healthy() &&
@@ -235,7 +236,7 @@ Task<Result<Buffer>> StorePeers::exchange_messages(const Request& request, rpc::
     co_return make_error(StatusCode::kUnavailable, "store node_id={} is unknown", request.node_id);
   }
   Peer& peer = get_peer(request.node_id);
-  // Without the epoch, a node that has not heard of a cycle yet would sweep the request's objects.
+  // Without the epoch, a node that has not observed a cycle yet would sweep the request's objects.
   StoreRequestHeader header{
       .awaits_published_mark = request.awaits_published_mark,
       .table_version = request.table_version,

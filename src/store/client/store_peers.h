@@ -57,7 +57,8 @@ class StorePeers {
   Task<Result<Buffer>> exchange_messages(const Request& request, rpc::Method method,
                                          BufferChain payload);
 
-  // Hints. Slow gets do not divert puts, because a stand-in costs far more than another replica.
+  // Hints. Slow gets do not divert puts, because a fallback node costs far more than another
+  // replica.
   bool is_writable(NodeId id) const;
   absl::flat_hash_set<NodeId> list_writable_nodes() const;  // Among the members of the table.
   bool is_readable(NodeId id) const {

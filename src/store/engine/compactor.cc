@@ -206,7 +206,7 @@ Task<Status> Compactor::delete_packs(std::vector<PackId> pack_ids, CompactionRes
   // A restart reports a loss if a pack is missing whose saved state has live objects.
   const Status save_status = co_await table_.save();
   VARVE_CO_RETURN_IF_ERROR(ignore_full_device(save_status));
-  // The packs are the only evidence of the loss, so a later compaction deletes them.
+  // The packs are the only record of the loss, so a later compaction deletes them.
   if (!save_status.ok() && table_.has_volatile_loss()) co_return Status();
   for (const PackId pack_id : pack_ids) {
     if (pack_id == writer_.get_newest_pack()) {

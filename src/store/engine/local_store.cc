@@ -489,7 +489,7 @@ Task<Result<LossReport>> LocalStore::scrub(uint64_t bytes_per_second) {
 }
 
 LossReport LocalStore::take_loss_report() {
-  // The cleanup saves the condemnations, so that a restart does not revive the damaged copies.
+  // The cleanup saves the deletion marks, so that a restart does not revive the damaged copies.
   components_->is_cleanup_due |= components_->table.has_losses();
   return components_->table.take_loss_report();
 }

@@ -6,7 +6,7 @@ namespace varve::store {
 
 namespace {
 
-// The index is about 1/80 of the capacity, and a merge needs room for one more shard.
+// The index is about 1/80 of the capacity, and a merge needs space for one more shard.
 constexpr uint64_t capacity_per_index_byte = 64;
 
 uint64_t compute_reserve_size(const SpaceReserve& reserve, uint64_t capacity_bytes) {

@@ -130,7 +130,7 @@ Task<> PutJournal::run_commits() {
     const MonotonicTime start_time = Scheduler::get_current().get_monotonic_time();
     const Future<Status> commit = *std::exchange(next_commit_, std::nullopt);
     Status status = co_await commit_hashes(std::exchange(queued_hashes_, {}));
-    // A full device must still answer probes. Without files, a comparison covers all objects.
+    // A full device must still respond to probes. Without files, a comparison covers all objects.
     if (absl::IsResourceExhausted(status)) status = co_await discard_files();
     is_writable_ = status.ok();
     commit.set_value(status);

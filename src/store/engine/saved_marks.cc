@@ -138,7 +138,7 @@ Status SavedMarks::check_epoch(GcEpoch epoch) const {
 }
 
 Status SavedMarks::check_id(SubscriptionId id) const {
-  // The end marker of a task that began before a restart would vouch for marks that are lost.
+  // The end marker of a task that began before a restart would confirm marks that are lost.
   if (subscription_ && loader_.empty() &&
       (subscription_->id == id || !is_rule_enforced("store.restart_ends_running_tasks"))) {
     return {};

@@ -7,7 +7,7 @@
 
 namespace varve::store {
 
-// A digest of what a mark task walks, so equal ids in one epoch stand for equal marks.
+// A digest of what a mark task walks, so equal ids in one epoch represent equal marks.
 enum class MarkTaskId : uint64_t {};
 // Random, and replaced by each restart, which loses the marks that no end marker follows.
 enum class SubscriptionId : uint64_t {};

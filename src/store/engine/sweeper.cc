@@ -102,7 +102,7 @@ Task<Status> Sweeper::sweep_keys(const Subscription& subscription, KeyRange rang
     const std::vector<Location> garbage =
         select_garbage(subscription, scan.entries, first_partition, found_marks);
     // After a suspension here, a probe could have found an object present whose mark was checked.
-    if (!is_rule_enforced("store.condemn_atomically")) co_await sleep_for(1ms);
+    if (!is_rule_enforced("store.mark_deleted_atomically")) co_await sleep_for(1ms);
     for (const Location& location : garbage) {
       table_.mark_deleted(location);
       result.deleted_bytes += location.stored_size;

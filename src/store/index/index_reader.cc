@@ -198,7 +198,7 @@ IndexReader::Locations IndexReader::select_locations(const Search& search) const
   for (const auto& [hash_index, entry] : search.matches) {
     const Location& location = entry.location;
     // A sender that finds a deleted object present omits its bytes, which compaction then drops.
-    if (!table_.is_live(location) && is_rule_enforced("store.condemned_is_absent")) continue;
+    if (!table_.is_live(location) && is_rule_enforced("store.deleted_is_absent")) continue;
     locations[hash_index] = std::max(locations[hash_index], std::optional(location));
   }
   return locations;

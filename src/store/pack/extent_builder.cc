@@ -22,7 +22,7 @@ ExtentBuilder::ExtentBuilder(uint64_t record_capacity, Buffer spare_buffer)
   entries_.reserve(max_object_count);
 }
 
-bool ExtentBuilder::has_room(const EncodedObject& object) const {
+bool ExtentBuilder::has_space_for(const EncodedObject& object) const {
   return entries_.size() < max_object_count &&
          records_size_ + get_record_size(object.bytes.size()) <= record_capacity_;
 }

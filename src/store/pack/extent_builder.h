@@ -12,11 +12,11 @@ class ExtentBuilder {
   // Bounds the time for which publishing an extent occupies the event loop.
   static constexpr size_t max_object_count = 4096;
 
-  // Has room for record_capacity bytes of records. Uses spare_buffer if that is large enough.
+  // Has space for record_capacity bytes of records. Uses spare_buffer if that is large enough.
   ExtentBuilder(uint64_t record_capacity, Buffer spare_buffer);
 
-  bool has_room(const EncodedObject& object) const;
-  // Requires has_room(object). The address of the result does not change.
+  bool has_space_for(const EncodedObject& object) const;
+  // Requires has_space_for(object). The address of the result does not change.
   const PackEntry& add_object(const EncodedObject& object);
   // Completes header with the size, and returns the extent. Call it once, after the last object.
   Buffer finish(ExtentHeader& header);

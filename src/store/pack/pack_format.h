@@ -50,7 +50,7 @@ struct PackEntry {
   uint32_t offset = 0;
   uint32_t stored_size = 0;
 
-  // No record is at offset zero, so that value stands for a torn or damaged one.
+  // No record is at offset zero, so that value represents a torn or damaged one.
   bool is_readable() const { return offset != 0; }
   bool operator==(const PackEntry&) const = default;
 };

@@ -88,7 +88,7 @@ Task<Result<Buffer>> PackReader::reread_record(File& file, Location location) {
   if (pack == nullptr) co_return Buffer();
   const size_t directory_index = pack->directory_index;
   // An outage that all replicas share must not mark as deleted their copies, so a failed read is
-  // evidence only between two reads of the same device that succeed.
+  // conclusive only between two reads of the same device that succeed.
   VARVE_CO_RETURN_IF_ERROR(co_await files_.check_readable(directory_index));
   Result<Buffer> record =
       co_await read_with_retries(file, location.offset, get_record_size(location.stored_size));

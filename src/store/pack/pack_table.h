@@ -98,7 +98,7 @@ class PackTable {
   }
   // Returns whether the next save can remove the loss marker.
   bool confirm_losses(uint64_t loss_count);
-  // True if only this process knows of some loss, so that the evidence must stay on disk.
+  // True if only this process knows of some loss, so that its record must stay on disk.
   bool has_volatile_loss() const {
     return confirmed_loss_count_ < losses_.loss_count && !has_loss_marker_;
   }

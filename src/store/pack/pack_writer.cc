@@ -96,7 +96,7 @@ PackWriter::Commit& PackWriter::enqueue(const EncodedObject& object, bool is_rel
   auto last = std::find_if(commits_.rbegin(), commits_.rend(), [&](const Commit& commit) {
     return !commit.accepts_objects || commit.is_relocation == is_relocation;
   });
-  if (last == commits_.rend() || !last->accepts_objects || !last->extent->has_room(object)) {
+  if (last == commits_.rend() || !last->accepts_objects || !last->extent->has_space_for(object)) {
     Buffer buffer;
     if (!spare_buffers_.empty()) {
       buffer = std::move(spare_buffers_.back());

@@ -16,7 +16,7 @@ class PartitionAssigner {
     }
   }
 
-  void fill_vacancies() {
+  void fill_unassigned_slots() {
     for (PartitionIndex partition = 0; partition < partition_count; ++partition) {
       for (Candidate*& slot : slots_[partition]) {
         if (slot == nullptr) assign_slot(partition, slot, find_emptiest_candidate(partition));
@@ -164,7 +164,7 @@ class PartitionAssigner {
 
 void assign_partitions(PartitionTable& table) {
   PartitionAssigner assigner(table);
-  assigner.fill_vacancies();
+  assigner.fill_unassigned_slots();
   assigner.balance_load();
   assigner.write_owners(table);
 }

@@ -11,7 +11,7 @@ Result<PartitionInventory> parse_inventory(const InventoryRecord& record) {
   if (record.synchronized_versions_size() != count || record.loss_versions_size() != count ||
       (record.restart_versions_size() != count && record.restart_versions_size() != 0) ||
       (count > 0 && std::ranges::max(record.partitions()) >= partition_count)) {
-    return make_error(StatusCode::kDataLoss, "the holdings of node_id={} are malformed",
+    return make_error(StatusCode::kDataLoss, "the partition inventory of node_id={} are malformed",
                       record.node_id());
   }
   PartitionInventory inventory;

@@ -32,7 +32,7 @@ struct TableMember {
 
 struct PartitionEntry {
   bool has_owner(NodeId id) const { return std::ranges::find(owners, id) != owners.end(); }
-  bool has_vacancy() const { return has_owner(NodeId{}); }
+  bool has_unassigned_slot() const { return has_owner(NodeId{}); }
 
   // Nodes refuse writes that were routed by an older table.
   TableVersion get_required_version() const { return std::max(change_version, restart_version); }
@@ -107,7 +107,7 @@ struct PartitionTable {
   std::vector<StripeGroup> groups;
 };
 
-// A pseudo-random rank that every node computes alike. It orders the stand-ins of a partition.
+// A pseudo-random rank that every node computes alike. It orders the fallback nodes of a partition.
 uint64_t compute_rendezvous_score(PartitionIndex partition, NodeId id);
 
 }  // namespace varve::store

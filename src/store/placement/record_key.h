@@ -12,7 +12,7 @@ namespace varve::store {
 //   object    The key is its SHA-256.
 //   locator   The key is the prefix of a block's hash, followed by the block's position in a
 //             stripe. It is therefore placed, marked, swept and repaired like an object of that
-//             hash. It has no contents, so the index answers every request for it.
+//             hash. It has no contents, so the index serves every request for it.
 //   fragment  The key names a stripe and an index. Partitions and sweeps do not apply to it.
 
 inline constexpr size_t key_prefix_size = 16;

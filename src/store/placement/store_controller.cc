@@ -113,7 +113,7 @@ Task<Status> update_partition_table(meta::NodeContext context, BlockLayout layou
   for (const auto& [id, record] : records) {
     VARVE_CO_ASSIGN_OR_RETURN(inventory[id], parse_inventory(record.value));
   }
-  // A stale version must not turn stripes off again.
+  // A stale version must not disable stripes again.
   if (context.membership.get_cluster_version() < meta::ClusterVersion::v2 &&
       is_rule_enforced("stripe.layout_needs_version_2")) {
     layout = table.layout;

@@ -6,7 +6,7 @@
 namespace varve::store {
 
 struct StoreNodeStatus {
-  // False if the node did not answer; report then has only its inventory, from etcd.
+  // False if the node did not respond; report then has only its inventory, from etcd.
   bool is_responsive = false;
   StoreReport report;
   uint32_t owned_partition_count = 0;

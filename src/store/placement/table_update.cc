@@ -67,7 +67,8 @@ std::optional<PartitionTable> compute_next_table(
     const PartitionEntry& previous_entry = table.entries[partition];
     PartitionEntry& entry = next.entries[partition];
     HolderSummary holders = summaries[partition];
-    if (previous_entry.has_vacancy() && previous_entry.owners != entry.owners && !is_first_table) {
+    if (previous_entry.has_unassigned_slot() && previous_entry.owners != entry.owners &&
+        !is_first_table) {
       holders.loss_count = std::max(holders.loss_count, 1U);
     }
     if (holders.loss_count > 0) {

@@ -8,7 +8,7 @@ namespace {
 constexpr std::array<std::array<uint32_t, copy_count>, 6> passes_by_slot{
     {{0, 1, 2}, {0, 2, 1}, {1, 0, 2}, {1, 2, 0}, {2, 0, 1}, {2, 1, 0}}};
 // How much of a range an owner is expected to send in each pass, if one other owner lacks it.
-constexpr std::array<double, copy_count> sent_share_by_pass{0.9, 0.5, 0.1};
+constexpr std::array<double, copy_count> sent_fraction_by_pass{0.9, 0.5, 0.1};
 // Listing a range reads a page of every index run, so a smaller partition is a single range.
 constexpr uint64_t min_split_object_count = 16 * 1024;
 
@@ -39,17 +39,18 @@ bool PartitionRepair::is_done(size_t target) const {
   return std::ranges::all_of(ranges, [&](const auto& range) { return range.is_done(target); });
 }
 
-double PartitionRepair::estimate_remaining_share() const {
+double PartitionRepair::estimate_remaining_fraction() const {
   double share = 0;
   for (const RepairRange& range : ranges) {
     uint64_t cursor = range.keys.last_key;
     for (const auto& target_cursor : range.cursors) {
       cursor = std::min(cursor, target_cursor.value_or(cursor));
     }
-    const double unchecked_share = static_cast<double>(range.keys.last_key - cursor) /
-                                   static_cast<double>(range.keys.last_key - range.keys.first_key);
+    const double unchecked_fraction =
+        static_cast<double>(range.keys.last_key - cursor) /
+        static_cast<double>(range.keys.last_key - range.keys.first_key);
     // The last holder sends everything, to two nodes.
-    share += unchecked_share * (lost_copy_count > 1 ? 2 : sent_share_by_pass[range.pass]);
+    share += unchecked_fraction * (lost_copy_count > 1 ? 2 : sent_fraction_by_pass[range.pass]);
   }
   return share / static_cast<double>(ranges.size());
 }

@@ -30,7 +30,7 @@ struct PartitionRepair {
                    uint64_t object_count);
   bool is_done(size_t target) const;
   // Estimates the share of the partition's bytes that this node has yet to send.
-  double estimate_remaining_share() const;
+  double estimate_remaining_fraction() const;
 
   TableVersion table_version{};    // The node is synchronized with it once the work is done.
   uint64_t last_write_number = 0;  // The work includes the writes through this one.
@@ -50,7 +50,7 @@ struct RangeReference {
   size_t range_index = 0;
 };
 
-// Returns all ranges in groups of equal urgency and pass, the partitions with the fewest copies
+// Returns all ranges in groups of equal priority and pass, the partitions with the fewest copies
 // first. Within a group, each node id has an order of its own.
 std::vector<std::vector<RangeReference>> order_ranges(const PartitionRepairs& repairs, NodeId id);
 

@@ -53,7 +53,7 @@ void Repairer::start() {
 uint64_t Repairer::estimate_remaining_bytes() const {
   double byte_count = 0;
   for (const auto& [partition, repair] : repairs_) {
-    byte_count += repair.byte_count * repair.estimate_remaining_share();
+    byte_count += repair.byte_count * repair.estimate_remaining_fraction();
   }
   return static_cast<uint64_t>(byte_count);
 }
@@ -259,7 +259,7 @@ Task<std::vector<Repairer::Transfer>> Repairer::run_transfers(const PartitionTab
       }
     }
   }
-  // Without this rule, a stand-in drops the third copy of an object that an owner lacks.
+  // Without this rule, a fallback node drops the third copy of an object that an owner lacks.
   if (!is_rule_enforced("store.drop_follows_marking_probes")) {
     for (auto& [id, node_hashes] : hashes) node_hashes.clear();
   }
@@ -329,7 +329,7 @@ void Repairer::finish_partition_if_done(PartitionIndex partition) {
 bool Repairer::is_release_deferred(PartitionIndex partition) const {
   return store_.is_busy() &&
          service_.get_last_write_time(partition) >
-             context_.runtime.get_monotonic_time() - options_.stand_in_release_delay;
+             context_.runtime.get_monotonic_time() - options_.fallback_release_delay;
 }
 
 }  // namespace varve::store

@@ -9,7 +9,7 @@
 namespace varve::store {
 
 // Copies a store node's partitions to their owners, or hands them off. Repair, rebalancing, the
-// return of stand-in copies and the comparison after a restart are all this one process.
+// return of fallback copies and the comparison after a restart are all this one process.
 // Invariant: it does not probe for work that cannot finish, since probes keep garbage alive.
 // Thread: owned by one event loop.
 class Repairer {

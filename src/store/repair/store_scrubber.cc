@@ -9,7 +9,7 @@ namespace varve::store {
 
 namespace {
 
-// How long a request waits for its scrub before answering that it is unfinished.
+// How long a request waits for its scrub before responding that it is unfinished.
 constexpr Duration max_poll_duration = 1s;
 constexpr Duration result_retention = 1min;
 constexpr size_t max_running_scrub_count = 4;

@@ -144,7 +144,7 @@ void InventoryPublisher::adopt_partition(PartitionIndex partition) {
 
 void InventoryPublisher::release_partition(PartitionIndex partition) {
   // The handoff itself may have found a copy damaged. A loss in a released partition is not
-  // recorded, so the owner that this node stood in for would never get the object.
+  // recorded, so the owner that this node was a fallback for would never get the object.
   if (is_rule_enforced("store.release_follows_loss_report")) observe_store();
   const InventoryEntry& inventory_entry = inventory_.at(partition);
   const PartitionEntry& entry = placement_.get_table()->entries[partition];
@@ -312,7 +312,7 @@ meta::Transaction InventoryPublisher::create_transaction(const PartitionTable& t
 }
 
 Task<std::optional<meta::Revision>> InventoryPublisher::publish_records() {
-  // A restart would revive a damaged copy whose condemnation is not saved, and repair's probes
+  // A restart would revive a damaged copy whose deletion mark is not saved, and repair's probes
   // would then find it present. If saving fails, publishing the loss is still better than hiding
   // it.
   while (saved_loss_count_ < reported_loss_count_ &&

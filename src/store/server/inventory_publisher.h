@@ -14,7 +14,7 @@ namespace varve::store {
 // Keeps etcd informed of which partitions a store node holds, of its losses and restarts, of its
 // write mark and of whether it is full.
 // Invariant: a node acknowledges a copy only in a partition that its record in etcd lists, so the
-// record tells what must be repaired when the node is lost, even if it was only a stand-in.
+// record tells what must be repaired when the node is lost, even if it was only a fallback node.
 // Thread: owned by one event loop.
 class InventoryPublisher {
  public:

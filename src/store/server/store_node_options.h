@@ -24,9 +24,9 @@ struct StoreNodeOptions {
   size_t repair_concurrency = 16;  // Batches in flight.
   // What the average node sends, under load, to repair stripes that lack one fragment.
   uint64_t busy_stripe_repair_bytes_per_second = 120'000'000;
-  // A busy stand-in keeps an emptied partition in its inventory for this long after its last write.
-  // A slow owner is usually late again soon, and each admission costs a write to etcd.
-  Duration stand_in_release_delay = 30s;
+  // A busy fallback node keeps an emptied partition in its inventory for this long after its last
+  // write. A slow owner is usually late again soon, and each admission costs a write to etcd.
+  Duration fallback_release_delay = 30s;
 
   Duration scrub_interval = 7 * 24h;
   // A periodic scrub reads faster only if it would otherwise take over half the interval.

@@ -161,8 +161,9 @@ Task<Result<StoreService::WriteNumber>> StoreService::begin_write(const Request&
                                                                   std::span<const Hash> hashes) {
   PartitionSet partitions;
   for (const Hash& hash : hashes) partitions.set(get_partition(hash));
-  // Without this rule, nobody repairs the objects of a stand-in that is lost before its handoff.
-  if (!publisher_.are_admitted(partitions) && is_rule_enforced("store.holdings_precede_copies")) {
+  // Without this rule, nobody repairs the objects of a fallback node that is lost before its
+  // handoff.
+  if (!publisher_.are_admitted(partitions) && is_rule_enforced("store.inventory_precedes_copies")) {
     VARVE_CO_RETURN_IF_ERROR(check_routing(request, hashes));
     VARVE_CO_RETURN_IF_ERROR(co_await publisher_.admit_partitions(partitions));
   }

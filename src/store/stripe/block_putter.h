@@ -8,9 +8,9 @@
 namespace varve::store {
 
 // Puts and retains blocks in a cluster that has stripe groups. A block is stored when three nodes
-// hold its locator, and all members of its stripe have answered a marking probe that was sent after
-// every fragment was durable. That holds for new stripes and for duplicates alike, so a locator is
-// only a hint, and may outlive its stripe. Thread: owned by one event loop.
+// hold its locator, and all members of its stripe have responded to a marking probe that was sent
+// after every fragment was durable. That holds for new stripes and for duplicates alike, so a
+// locator is only a hint, and may outlive its stripe. Thread: owned by one event loop.
 class BlockPutter {
  public:
   using Request = StorePeers::Request;

@@ -189,7 +189,7 @@ Task<InventoryPage> FragmentClient::list_stripes(Request request, const Partitio
   };
   for (const auto& [id, member] : table.members) ids.push_back(id);
   page.status = co_await attempt_each_concurrently(ids.size(), ids.size(), ask_node);
-  // One round can miss a fragment that moves: the member answers before it has the fragment, and
+  // One round can miss a fragment that moves: the member responds before it has the fragment, and
   // the former holder after dropping it. The member then keeps it until the table changes.
   const StripeGroup& group = table.groups[range.first_key / get_fragment_sort_key(1, 0)];
   if (is_rule_enforced("stripe.inventory_needs_two_rounds")) {

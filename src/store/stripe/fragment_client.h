@@ -41,7 +41,7 @@ struct InventoryPage {
   // outside the group may be missing if so many members are synchronized that they can decode
   // every stripe, and have every mark, on which a put has relied.
   Status status;
-  // Every store node has answered or is removed, so that no fragment can return.
+  // Every store node has responded or is removed, so that no fragment can return.
   bool proves_absence = false;
 };
 

@@ -49,7 +49,7 @@ void add_fragment_keys(StripeId id, const StripeInventory& inventory,
 }  // namespace
 
 // Stripes are compacted at half garbage, so that they average about 30%, and a block is copied
-// about once in its life.
+// about once in its lifetime.
 double select_max_garbage_ratio(const StoreUsage& usage, bool is_thorough) {
   constexpr double min_ratio = 0.1, max_ratio = 0.5;
   if (is_thorough || usage.is_full) return min_ratio;
@@ -127,7 +127,7 @@ Task<Status> StripeCollector::collect_selection(Selection selection, bool is_fir
       co_return make_error(StatusCode::kAborted, "gc_epoch={} has been followed by gc_epoch={}",
                            collection_.epoch, page.gc_epoch);
     }
-    // The nodes that have not answered may be the only ones that know of a stripe's use.
+    // The nodes that have not responded may be the only ones that know of a stripe's use.
     if (!page.status.ok()) {
       transient_error_.Update(page.status);
       unlisted_selections_.push_back({*range, std::move(selection.ids)});
@@ -298,8 +298,8 @@ Task<Result<bool>> StripeCollector::retire_stripe(const PartitionTable& table, S
       if (std::ranges::count(is_unused, false) > 0) co_return false;
     }
   }
-  // All nodes must have lacked the mark at one moment. Otherwise each can answer between a rollback
-  // and the comparison that restores its marks.
+  // All nodes must have lacked the mark at one moment. Otherwise each can respond between a
+  // rollback and the comparison that restores its marks.
   std::vector<NodeId> node_ids;
   for (const auto& [node_id, keys] : keys_by_node) node_ids.push_back(node_id);
   if (restarts.has_any_restarted(node_ids) &&

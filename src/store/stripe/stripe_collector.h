@@ -39,7 +39,7 @@ class StripeCollector {
   StripeCollector(meta::NodeContext context, PlacementView& placement, StorePeers& peers,
                   ObjectStore& store, StripeCollection collection);
 
-  // Continues after errors, and returns one that no retry has overcome. Call it once.
+  // Continues after errors, and returns one that no retry has resolved. Call it once.
   Task<Status> collect_stripes();
   const StripeCollectionResult& get_result() const { return result_; }
 

@@ -120,7 +120,7 @@ Task<> StripeRepairer::repair_continuously() {
     observe_losses();
     const std::shared_ptr<const PartitionTable> table = placement_.get_table();
     last_progress_time_ = context_.runtime.get_monotonic_time();
-    for (const Scope scope : {Scope::endangered_stripes, Scope::all_stripes}) {
+    for (const Scope scope : {Scope::critical_stripes, Scope::all_stripes}) {
       const Status status = co_await attempt_each_concurrently(
           table->groups.size(), max_concurrent_group_count,
           [&](size_t index) { return repair_group(*table, index, scope); });
@@ -138,7 +138,7 @@ Task<Status> StripeRepairer::repair_group(const PartitionTable& table, GroupInde
   const uint64_t invalidation_count = state.invalidation_count;
   Status status;
   if (get_redundancy(table, group_index) != Redundancy::complete) {
-    if (scope == Scope::endangered_stripes) state.missing_fragment_count = 0;
+    if (scope == Scope::critical_stripes) state.missing_fragment_count = 0;
     const auto unrecoverable_ids = std::make_shared<std::vector<FragmentId>>();
     const Result<Redundancy> redundancy =
         co_await synchronize_group(table, group_index, scope, *unrecoverable_ids);
@@ -194,20 +194,20 @@ Task<Result<StripeRepairer::Redundancy>> StripeRepairer::synchronize_page(
     if (table.needs_narrowing(group))
       redundancy = std::max(redundancy, Redundancy::needs_narrowing);
     const std::set<FragmentCopy>& copies = inventory.copies;
-    const auto stands_in = [&](const FragmentCopy& copy) {
+    const auto is_fallback_node = [&](const FragmentCopy& copy) {
       return copy.index == own_index &&
              std::ranges::count(copies, copy.node_id, &FragmentCopy::node_id) == 1;
     };
     if (copies.contains({own_index, context_.node_id})) {
       if (inventory.is_used) used_keys.push_back(encode_fragment_key({id, own_index}));
-    } else if (std::ranges::any_of(copies, stands_in)) {
+    } else if (std::ranges::any_of(copies, is_fallback_node)) {
       redundancy = std::max(redundancy, Redundancy::awaits_handoff);
-    } else if (scope == Scope::endangered_stripes &&
+    } else if (scope == Scope::critical_stripes &&
                inventory.count_fragments() + 1 >= group.code.get_width()) {
       redundancy = Redundancy::incomplete;
       ++states_[id.group_index].missing_fragment_count;
     } else {
-      if (scope == Scope::endangered_stripes) ++states_[id.group_index].missing_fragment_count;
+      if (scope == Scope::critical_stripes) ++states_[id.group_index].missing_fragment_count;
       incomplete_stripes.emplace_back(inventory.count_fragments(), id);
     }
   }

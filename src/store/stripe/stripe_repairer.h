@@ -38,8 +38,8 @@ class StripeRepairer {
     needs_narrowing,  // The group has stripes, and a member for which there is no replacement.
     incomplete,
   };
-  // An endangered stripe lacks several fragments.
-  enum class Scope : uint8_t { endangered_stripes, all_stripes };
+  // A critical stripe lacks several fragments.
+  enum class Scope : uint8_t { critical_stripes, all_stripes };
   struct GroupState {
     uint64_t invalidation_count = 0;
     TableVersion compared_version{};

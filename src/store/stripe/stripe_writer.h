@@ -7,8 +7,9 @@
 
 namespace varve::store {
 
-// Codes blocks into stripes and puts their fragments. A fragment has no stand-in: if a member is
-// late or fails, the blocks go into another group under a new id, and collection removes the rest.
+// Codes blocks into stripes and puts their fragments. A fragment has no fallback node: if a member
+// is late or fails, the blocks go into another group under a new id, and collection removes the
+// rest.
 // Thread: owned by one event loop.
 class StripeWriter {
  public:

@@ -93,22 +93,22 @@ TEST(AdmissionTest, ChargesPartialBlocksTheirRealCost) {
   EXPECT_NEAR(static_cast<double>(written_bytes[0]) / written_bytes[1], 4.8, 0.5);
 }
 
-TEST(AdmissionTest, QuietDiskPassesAFullBacklogWithinTheReserve) {
+TEST(AdmissionTest, LowRateDiskPassesAFullBacklogWithinTheReserve) {
   const DiskServerOptions options{.fold_threshold_bytes = mebibyte,
                                   .max_unfolded_bytes = 4 * mebibyte};
   DiskCluster cluster(1, options);
   ASSERT_OK(cluster.create_disk("loaded"));
-  ASSERT_OK(cluster.create_disk("quiet"));
+  ASSERT_OK(cluster.create_disk("low_rate"));
   const TestClient loaded = cluster.attach(0, "loaded").value();
-  const TestClient quiet = cluster.attach(0, "quiet").value();
+  const TestClient low_rate = cluster.attach(0, "low_rate").value();
   cluster.get_etcd().get_options().is_available = false;
-  uint64_t loaded_bytes = 0, quiet_bytes = 0;
+  uint64_t loaded_bytes = 0, low_rate_bytes = 0;
   TaskGroup writers;
   writers.spawn(write_repeatedly(cluster, loaded, std::string(8 * block_size, 'a'), loaded_bytes));
   cluster.run_for(2s);
-  writers.spawn(write_repeatedly(cluster, quiet, std::string(block_size, 'b'), quiet_bytes));
+  writers.spawn(write_repeatedly(cluster, low_rate, std::string(block_size, 'b'), low_rate_bytes));
   cluster.run_for(2s);
-  EXPECT_GT(quiet_bytes, options.max_unfolded_bytes / 20);
+  EXPECT_GT(low_rate_bytes, options.max_unfolded_bytes / 20);
   EXPECT_LE(get_unfolded_bytes(cluster), options.max_unfolded_bytes);
 }
 
@@ -150,7 +150,7 @@ TEST(AdmissionTest, ConcurrentAttachesStayWithinTheDiskLimitOfAStream) {
             max_disk_count);
 }
 
-TEST(AdmissionTest, FoldsInheritedEntriesInBoundedPieces) {
+TEST(AdmissionTest, FoldsRecoveredEntriesInBoundedPieces) {
   DiskServerOptions options = DiskCluster::get_small_options();
   DiskCluster cluster(1, options);
   ASSERT_OK(cluster.create_disk("a"));

@@ -346,9 +346,9 @@ TEST_F(DiskAdminTest, BalancingMovesTheDominantDiskAndNotItsNeighbor) {
   ASSERT_OK(cluster_.create_disk("hot"));
   ASSERT_OK(cluster_.create_disk("quiet"));
   const auto hot_client = cluster_.attach(0, {.export_name = "hot", .is_resumable = true});
-  const auto quiet_client = cluster_.attach(0, {.export_name = "quiet", .is_resumable = true});
+  const auto low_rate_client = cluster_.attach(0, {.export_name = "quiet", .is_resumable = true});
   for (int step = 0; step < 400; ++step) {
-    ASSERT_OK(cluster_.write_text((step % 10 == 0 ? quiet_client : hot_client).value(), "load"));
+    ASSERT_OK(cluster_.write_text((step % 10 == 0 ? low_rate_client : hot_client).value(), "load"));
     cluster_.get_node(0).get_runtime().add_busy_time(10ms);
     cluster_.run_for(10ms);
   }
@@ -359,7 +359,7 @@ TEST_F(DiskAdminTest, BalancingMovesTheDominantDiskAndNotItsNeighbor) {
     if (record.next_node_id() == 0) continue;
     EXPECT_OK(cluster_.check_contents(record.next_node_id() - 1, "hot", "load"));
   }
-  EXPECT_OK(cluster_.write_text(quiet_client.value(), "load"));
+  EXPECT_OK(cluster_.write_text(low_rate_client.value(), "load"));
 }
 
 TEST_F(DiskAdminTest, IopsLimitPacesRequests) {

@@ -122,7 +122,7 @@ TEST_F(LossAcceptanceTest, RewindsToTheLastIntactWriteAndFencesItsClients) {
   expect_cluster_to_work_again();
 }
 
-TEST_F(LossAcceptanceTest, WaitsForASilentNodeUnlessItIsRemoved) {
+TEST_F(LossAcceptanceTest, WaitsForAnUnresponsiveNodeUnlessItIsRemoved) {
   wipe_logs({0, 1, 2, 3, 4});
   recover_orphans();
   cluster_.get_node(0).update_record(

@@ -121,20 +121,18 @@ TEST(LocalStoreRulesTest, EndsACycleAtANewerEpoch) {
                     });
 }
 
-TEST(LocalStoreRulesTest, TreatsCondemnedObjectsAsAbsent) {
-  expect_store_rule(
-      "store.condemned_is_absent", "object 1 is lost", [](LocalStoreHarness& harness) {
-        VARVE_RETURN_IF_ERROR(harness.sweep({}).status());
-        VARVE_RETURN_IF_ERROR(harness.put({1}));
-        VARVE_RETURN_IF_ERROR(harness.compact());
-        VARVE_RETURN_IF_ERROR(harness.restart_after_power_loss());
-        VARVE_ASSIGN_OR_RETURN(const auto hashes, harness.list_hashes());
-        return hashes == get_numbered_hashes({1}) ? Status()
-                                                  : absl::DataLossError("object 1 is lost");
-      });
+TEST(LocalStoreRulesTest, TreatsObjectsMarkedDeletedAsAbsent) {
+  expect_store_rule("store.deleted_is_absent", "object 1 is lost", [](LocalStoreHarness& harness) {
+    VARVE_RETURN_IF_ERROR(harness.sweep({}).status());
+    VARVE_RETURN_IF_ERROR(harness.put({1}));
+    VARVE_RETURN_IF_ERROR(harness.compact());
+    VARVE_RETURN_IF_ERROR(harness.restart_after_power_loss());
+    VARVE_ASSIGN_OR_RETURN(const auto hashes, harness.list_hashes());
+    return hashes == get_numbered_hashes({1}) ? Status() : absl::DataLossError("object 1 is lost");
+  });
 }
 
-TEST(LocalStoreRulesTest, ChecksMarksAtomicallyWithCondemning) {
+TEST(LocalStoreRulesTest, ChecksMarksAtomicallyWithDeletion) {
   const auto scenario = [](LocalStoreHarness& harness) {
     harness.epoch = GcEpoch{2};
     VARVE_RETURN_IF_ERROR(harness.mark_roots({}));
@@ -148,7 +146,7 @@ TEST(LocalStoreRulesTest, ChecksMarksAtomicallyWithCondemning) {
     harness.simulator.run_for(1s);
     return harness.verify_present(present_numbers);
   };
-  expect_store_rule("store.condemn_atomically", "is absent or wrong", scenario, seed_count);
+  expect_store_rule("store.mark_deleted_atomically", "is absent or wrong", scenario, seed_count);
 }
 
 TEST(LocalStoreRulesTest, DropsOnlyInTheExpectedEpoch) {

@@ -328,7 +328,7 @@ TEST_F(LocalStoreTest, StopsAfterAFailedSync) {
   EXPECT_OK(verify_present({1}));
 }
 
-TEST_F(LocalStoreTest, CondemnsNothingWhileTheDeviceIsUnreadable) {
+TEST_F(LocalStoreTest, DeletesNothingWhileTheDeviceIsUnreadable) {
   ASSERT_OK(start());
   ASSERT_OK(put({1, 2, 3}));
   disk.get_options().read_error_probability = 1;

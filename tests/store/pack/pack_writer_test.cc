@@ -43,7 +43,7 @@ TEST_F(PackWriterTest, DefersACommitUntilAnIntervalAfterThePreviousOne) {
   EXPECT_OK(verify_present({2, 3}));
 }
 
-TEST_F(PackWriterTest, UrgentPutOfAQueuedObjectEndsTheDeferral) {
+TEST_F(PackWriterTest, HighPriorityPutOfAQueuedObjectEndsTheDeferral) {
   spawn_deferrable_put({1});
   spawn_deferrable_put({2, 3});
   spawn(store->put({get_numbered_object(3)}, ObjectClass::block, epoch, Priority::client));

@@ -132,7 +132,7 @@ TEST(PartitionTableTest, NeedsThreeNodesAndCountsFilledVacancyAsLoss) {
   EXPECT_FALSE(compute_next_table({}, create_members(2, 2), {}).has_value());
   const PartitionTable shrunk =
       compute_next_table(create_table(create_members(3, 3)), create_members(2, 3), {}).value();
-  EXPECT_TRUE(std::ranges::all_of(shrunk.entries, &PartitionEntry::has_vacancy));
+  EXPECT_TRUE(std::ranges::all_of(shrunk.entries, &PartitionEntry::has_unassigned_slot));
   EXPECT_EQ(compute_store_status(shrunk, {})->under_replicated_partition_count, partition_count);
   const PartitionTable regrown = compute_next_table(shrunk, create_members(3, 3), {}).value();
   EXPECT_EQ(regrown.entries[0].loss_version, regrown.version);
