@@ -269,9 +269,10 @@ ProbeResponse DiskServer::handle_probe(const ProbeRequest& request) {
   // A disk that was never attached here was just moved here, and its client is on the way.
   const std::shared_ptr<OwnedDisk> disk = stream->find_disk(DiskId{request.disk_id()});
   response.set_is_disk_idle(
-      disk && disk->open_attachments.empty() &&
-      (disk->attachment_count > 0 || context_.runtime.get_monotonic_time() - disk->last_use_time >
-                                         5 * context_.options.owner_timeout));
+      disk && disk->attachments.empty() &&
+      (disk->attachments.has_allocated_id() ||
+       disk->attachments.get_idle_duration(context_.runtime.get_monotonic_time()) >
+           5 * context_.options.owner_timeout));
   return response;
 }
 
@@ -306,7 +307,7 @@ Task<Status> DiskServer::fold_and_maintain(MaintenanceRequest request) {
   const auto live_image_ids = std::make_shared<std::set<uint64_t>>(request.live_image_ids().begin(),
                                                                    request.live_image_ids().end());
   for (const auto& [disk_id, disk] : stream->get_state().disks) {
-    disk->live_image_ids = live_image_ids;
+    disk->set_live_image_ids(live_image_ids);
   }
   FoldPipeline& pipeline = stream->get_fold_pipeline();
   const MonotonicTime deadline = context_.get_deadline(context_.options.operation_timeout);

@@ -127,7 +127,7 @@ std::vector<FoldPipeline::DiskFold> FoldPipeline::select_disks(const FoldCut& cu
     const auto disk_cut = cut.disks.find(disk_id);
     const SequenceNumber last_sequence =
         disk_cut != cut.disks.end() ? disk_cut->second.last_sequence : folded_sequence;
-    if (last_sequence > folded_sequence || disk->finished_merge ||
+    if (last_sequence > folded_sequence || disk->merge.get_finished() ||
         disk->history->is_maintenance_due(now, get_retention_policy(disk->record.value, now))) {
       folds.push_back({disk.get(), last_sequence, disk->history->get_head().attachments, {}});
     }
@@ -219,13 +219,13 @@ Task<Status> FoldPipeline::convert_entries(DiskFold& fold, store::ObjectWriter& 
       co_await disk.recovered.load_payloads_through(disk.unfolded, fold.last_sequence));
   const bool is_shared = disk.get_settings().is_shared();
   std::erase_if(fold.attachments.last_request_numbers, [&](const auto& entry) {
-    return has_detached(disk.attachment_state, entry.first);
+    return has_detached(disk.attachments.get_state(), entry.first);
   });
   std::vector<Hash> unmarked_hashes;
   for (auto sequence = get_next(disk.unfolded.get_folded_sequence());
        sequence <= fold.last_sequence; sequence = get_next(sequence)) {
     const auto& [header, payload] = disk.unfolded.get_entry(sequence);
-    if (!is_shared || !has_detached(disk.attachment_state, header.attachment_id)) {
+    if (!is_shared || !has_detached(disk.attachments.get_state(), header.attachment_id)) {
       record_entry(fold.attachments, header, is_shared);
     }
     history::HistoryEntry entry{.sequence = sequence,

@@ -8,20 +8,17 @@
 namespace varve::disk {
 
 HeadPublication::~HeadPublication() {
-  for (const auto& [disk_id, head] : heads_) {
-    head.disk->is_head_changing = false;
-    head.disk->changed.notify_all();
-  }
+  for (const auto& [disk_id, head] : heads_) head.disk->end_head_change();
 }
 
 void HeadPublication::add_disk(OwnedDisk& disk) {
-  disk.is_head_changing = true;
+  disk.begin_head_change();
   heads_[disk.get_id()].disk = stream_.disks.at(disk.get_id());
 }
 
 Task<std::optional<history::MergeResult>> HeadPublication::take_finished_merge(OwnedDisk& disk) {
-  if (!disk.finished_merge) co_return std::nullopt;
-  FinishedMerge& merge = *disk.finished_merge;
+  if (!disk.merge.get_finished()) co_return std::nullopt;
+  const FinishedMerge& merge = *disk.merge.get_finished();
   heads_.at(disk.get_id()).installs_merge = true;
   // A merge whose layers have been collected is dropped, and planned again.
   if (!(co_await merge.writer->renew(writer_.get_gc_epoch())).ok()) co_return std::nullopt;
@@ -80,10 +77,7 @@ Task<Result<meta::Revision>> HeadPublication::commit(BatchNumber folded_through,
 Task<> HeadPublication::install_heads() {
   for (auto& [disk_id, head] : heads_) {
     head.disk->apply_update(std::move(*head.update));
-    if (head.installs_merge) {
-      head.disk->finished_merge.reset();
-      head.disk->is_merge_started = false;
-    }
+    if (head.installs_merge) head.disk->merge.clear_finished();
     co_await yield_if_due(Priority::fold);
   }
 }

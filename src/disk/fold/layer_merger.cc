@@ -5,8 +5,8 @@
 namespace varve::disk {
 
 void LayerMerger::start_merge_if_due(const std::shared_ptr<OwnedDisk>& disk) {
-  if (disk->is_merge_started || !disk->plan_merge()) return;
-  disk->is_merge_started = true;
+  if (!disk->merge.is_idle() || !disk->plan_merge()) return;
+  disk->merge.start();
   merges_.spawn(run_merge(disk));
 }
 
@@ -15,7 +15,7 @@ Task<> LayerMerger::run_merge(std::shared_ptr<OwnedDisk> disk) {
   const Status status = co_await merge_disk(*disk);
   if (!status.ok())
     spdlog::info("merge failed disk={} error={}", disk->record.value.name(), status);
-  disk->is_merge_started = disk->finished_merge.has_value();
+  disk->merge.abandon();
   has_merge_ended_.notify_all();
 }
 
@@ -24,8 +24,8 @@ Task<bool> LayerMerger::wait_for_idle_disks(MonotonicTime deadline) {
     bool is_any_running = false;
     bool is_any_finished = false;
     for (const auto& [disk_id, disk] : stream_.disks) {
-      if (!disk->is_merge_started || !disk->unfolded.empty()) continue;
-      (disk->finished_merge ? is_any_finished : is_any_running) = true;
+      if (disk->merge.is_idle() || !disk->unfolded.empty()) continue;
+      (disk->merge.is_running() ? is_any_running : is_any_finished) = true;
     }
     if (!is_any_running) co_return is_any_finished;
     if (!co_await has_merge_ended_.wait_until(deadline)) co_return is_any_finished;
@@ -41,7 +41,7 @@ Task<Status> LayerMerger::merge_disk(OwnedDisk& disk) {
       history::MergeResult result,
       co_await history::merge_layers(stream_.context.history, std::move(*plan), *writer));
   VARVE_CO_RETURN_IF_ERROR(co_await writer->flush());
-  disk.finished_merge.emplace(FinishedMerge{std::move(result), std::move(writer)});
+  disk.merge.finish({std::move(result), std::move(writer)});
   co_return Status();
 }
 

@@ -6,7 +6,7 @@
 namespace varve::disk {
 
 // Merges the layers of a stream's disks in the background, one merge per disk at a time. It leaves
-// each result in OwnedDisk::finished_merge for the next fold to install.
+// each result in OwnedDisk::merge for the next fold to install.
 class LayerMerger {
  public:
   explicit LayerMerger(StreamState& stream) : stream_(stream) {}

@@ -11,8 +11,6 @@ namespace varve::disk {
 namespace {
 
 constexpr size_t max_allocation_patch_count = 4096;
-// A server sends a written block six times, and a block that is read once.
-constexpr uint64_t write_cost_factor = 3;
 
 Status make_fenced_error(const OwnedDisk& disk) {
   return make_error(StatusCode::kPermissionDenied,
@@ -25,15 +23,7 @@ class DiskAttachment final : public ReadingAttachment {
   DiskAttachment(LocalDisk local, exports::ExportInfo info, const exports::AttachRequest& request)
       : ReadingAttachment(local.stream->get_state().context.store, std::move(info)),
         local_(std::move(local)) {
-    OpenAttachment*& slot = disk_.open_attachments[get_info().attachment_id];
-    // A resumed attachment may have written under an earlier owner.
-    state_.has_written =
-        disk_.attachment_state.last_request_numbers.contains(get_info().attachment_id);
-    if (slot != nullptr) {
-      state_.has_written |= slot->has_written;
-      disk_.close_attachment(*slot, absl::UnavailableError("another connection resumed this one"));
-    }
-    slot = &state_;
+    disk_.attachments.add(get_info().attachment_id, state_);
     state_.is_resumable = request.is_resumable;
     state_.client_name = request.client_name;
     state_.client_address = request.client_address;
@@ -41,14 +31,8 @@ class DiskAttachment final : public ReadingAttachment {
   }
 
   ~DiskAttachment() override {
-    const auto slot = disk_.open_attachments.find(get_info().attachment_id);
-    if (slot != disk_.open_attachments.end() && slot->second == &state_) {
-      disk_.open_attachments.erase(slot);
-    }
-    disk_.last_use_time = stream_.context.runtime.get_monotonic_time();
-    if (disk_.attachment_state.last_request_numbers.contains(get_info().attachment_id)) {
-      disk_.resumption_deadline = disk_.last_use_time + resumption_timeout;
-    }
+    disk_.attachments.remove(get_info().attachment_id, state_,
+                             stream_.context.runtime.get_monotonic_time());
   }
 
   void set_client_probe(ClientProbe probe) override { probe_client_ = std::move(probe); }
@@ -71,9 +55,7 @@ class DiskAttachment final : public ReadingAttachment {
   }
 
   bool try_admit(bool is_write, uint64_t payload_size) override {
-    (is_write ? disk_.write_meter : disk_.read_meter)
-        .record_request(stream_.context.runtime.get_monotonic_time(), payload_size);
-    disk_.unsampled_cost += (1 + payload_size / block_size) * (is_write ? write_cost_factor : 1);
+    disk_.load.record_request(stream_.context.runtime.get_monotonic_time(), is_write, payload_size);
     return !is_write || (disk_.accepts_writes() && !may_be_replaced() &&
                          stream_.admission.try_admit_write(disk_.admission, payload_size));
   }
@@ -96,8 +78,7 @@ class DiskAttachment final : public ReadingAttachment {
     // In the log, so large a write would delay every other disk of the stream.
     const bool is_oversized = length >= options.max_disk_in_flight_bytes;
     return (is_oversized || streamed_bytes_ >= options.min_streamed_bytes) && stream_.gc_epoch &&
-           !get_store().is_full() &&
-           !is_attachment_fenced(disk_.attachment_state, get_info().attachment_id);
+           !get_store().is_full() && !disk_.attachments.is_fenced(get_info().attachment_id);
   }
 
   Task<Buffer> store_payload(Buffer payload) override {
@@ -111,10 +92,10 @@ class DiskAttachment final : public ReadingAttachment {
     const AttachmentId id = get_info().attachment_id;
     VARVE_RETURN_IF_ERROR(state_.close_reason);
     VARVE_CHECK(disk_.accepts_writes(), "disk_id={} got a write without admission", disk_.get_id());
-    if (is_attachment_fenced(disk_.attachment_state, id)) return make_fenced_error(disk_);
+    if (disk_.attachments.is_fenced(id)) return make_fenced_error(disk_);
     // After the fence: a resent write may have been applied before a restore shrank the disk.
     VARVE_RETURN_IF_ERROR(check_range(request.offset, request.length));
-    if (is_request_applied(disk_.attachment_state, id, request.request_number)) {
+    if (is_request_applied(disk_.attachments.get_state(), id, request.request_number)) {
       return disk_.unfolded.get_last_sequence();
     }
     if (!stream_.admission.has_space_for(request.operation)) {
@@ -123,7 +104,7 @@ class DiskAttachment final : public ReadingAttachment {
     state_.has_written = true;
     stream_.admission.charge_partial_blocks(disk_.admission,
                                             ByteRange::from_length(request.offset, request.length));
-    disk_.newest_writer = std::max(disk_.newest_writer, id);
+    disk_.attachments.record_writer(id);
     // A cycle that began during the put has neither seen its blocks nor had this entry marked.
     const bool has_reference =
         !request.reference.empty() &&
@@ -157,9 +138,7 @@ class DiskAttachment final : public ReadingAttachment {
   }
 
   void detach() override {
-    if (state_.close_reason.ok()) {
-      disk_.attachment_state.last_request_numbers.erase(get_info().attachment_id);
-    }
+    if (state_.close_reason.ok()) disk_.attachments.detach(get_info().attachment_id);
   }
 
   Task<Status> wait_until_closed() override {
@@ -174,8 +153,9 @@ class DiskAttachment final : public ReadingAttachment {
   // A newer writer of a shared disk fences nobody. But it may be this client, which has closed its
   // connection and reconnected, and whose pending writes here would then replace newer data.
   bool may_be_replaced() const {
-    return disk_.newest_writer > newest_concurrent_id_ && disk_.get_settings().is_shared() &&
-           probe_client_ && is_rule_enforced("disk.shared_write_needs_connected_client");
+    return disk_.attachments.get_newest_writer() > newest_concurrent_id_ &&
+           disk_.get_settings().is_shared() && probe_client_ &&
+           is_rule_enforced("disk.shared_write_needs_connected_client");
   }
 
   Task<Status> wait_until_writable() {
@@ -183,8 +163,7 @@ class DiskAttachment final : public ReadingAttachment {
       if (!disk_.accepts_writes()) {
         co_await disk_.changed.wait();
       } else if (may_be_replaced()) {
-        const AttachmentId newest_id =
-            make_attachment_id(disk_.get_epoch(), disk_.attachment_count);
+        const AttachmentId newest_id = disk_.attachments.get_newest_id();
         VARVE_CO_RETURN_IF_ERROR(co_await probe_client_());
         newest_concurrent_id_ = newest_id;
       } else {
@@ -269,11 +248,11 @@ Result<std::unique_ptr<exports::Attachment>> open_disk_attachment(
   OwnedDisk& disk = *local.disk;
   exports::ExportInfo info = make_export_info(disk.record.value);
   if (resumed_id == AttachmentId{}) {
-    info.attachment_id = disk.allocate_attachment_id();
-  } else if (resumed_id > make_attachment_id(disk.get_epoch(), disk.attachment_count)) {
+    info.attachment_id = disk.attachments.allocate_id();
+  } else if (resumed_id > disk.attachments.get_newest_id()) {
     return make_error(StatusCode::kPermissionDenied, "'{}' never had attachment_id={:#x}",
                       info.canonical_name, resumed_id);
-  } else if (is_attachment_fenced(disk.attachment_state, resumed_id)) {
+  } else if (disk.attachments.is_fenced(resumed_id)) {
     return make_fenced_error(disk);
   } else {
     info.attachment_id = resumed_id;

@@ -9,19 +9,19 @@ namespace {
 DiskActivity summarize_disk(OwnedDisk& disk, MonotonicTime now) {
   DiskActivity activity = summarize_head(disk.history->get_head());
   activity.set_disk_id(get_value(disk.get_id()));
-  const RequestMeter::Totals reads = disk.read_meter.get_totals_per_second(now);
-  const RequestMeter::Totals writes = disk.write_meter.get_totals_per_second(now);
+  const RequestMeter::Totals reads = disk.load.get_reads_per_second(now);
+  const RequestMeter::Totals writes = disk.load.get_writes_per_second(now);
   activity.set_read_iops(reads.request_count);
   activity.set_read_bytes_per_second(reads.byte_count);
   activity.set_write_iops(writes.request_count);
   activity.set_write_bytes_per_second(writes.byte_count);
-  for (const auto& [id, attachment] : disk.open_attachments) {
+  for (const auto& [id, attachment] : disk.attachments.get_open()) {
     AttachedClient& client = *activity.add_clients();
     client.set_name(attachment->client_name);
     client.set_address(attachment->client_address);
     client.set_is_gateway(attachment->is_resumable);
     client.set_has_written(attachment->has_written);
-    client.set_is_fenced(is_attachment_fenced(disk.attachment_state, id));
+    client.set_is_fenced(disk.attachments.is_fenced(id));
   }
   return activity;
 }

@@ -37,9 +37,9 @@ Task<Status> publish_entries(OwnedStream& stream, OwnedDisk& disk, Function make
     entry.sequence = sequence = get_next(sequence);
     entry.timestamp = timestamp;
   }
-  history::AttachmentState attachments = disk.attachment_state;
+  history::AttachmentState attachments = disk.attachments.get_state();
   if (change.fences_attachments)
-    fence_attachments_below(attachments, disk.allocate_attachment_id());
+    fence_attachments_below(attachments, disk.attachments.allocate_id());
   VARVE_CO_RETURN_IF_ERROR(
       co_await publication.prepare_head(disk, std::move(change.entries), std::move(attachments)));
 

@@ -55,18 +55,8 @@ class OwnerOperation {
     co_return co_await fold_entries(stream_, disk_);
   }
 
-  bool has_writer() const {
-    return std::ranges::any_of(disk_.open_attachments, [&](const auto& entry) {
-      return entry.second->has_written &&
-             !is_attachment_fenced(disk_.attachment_state, entry.first);
-    });
-  }
-
   bool may_writer_resume() const {
-    return context_.runtime.get_monotonic_time() < disk_.resumption_deadline &&
-           std::ranges::any_of(
-               disk_.attachment_state.last_request_numbers,
-               [&](const auto& entry) { return !disk_.open_attachments.contains(entry.first); }) &&
+    return disk_.attachments.may_writer_resume(context_.runtime.get_monotonic_time()) &&
            is_rule_enforced("disk.wait_for_resuming_writer");
   }
 
@@ -74,9 +64,9 @@ class OwnerOperation {
   Task<Status> check_no_writer() {
     while (may_writer_resume()) co_await sleep_for(disconnect_timeout / 25);
     const MonotonicTime deadline = context_.get_deadline(disconnect_timeout);
-    while (has_writer() && context_.runtime.get_monotonic_time() < deadline)
+    while (disk_.attachments.has_writer() && context_.runtime.get_monotonic_time() < deadline)
       co_await sleep_for(disconnect_timeout / 25);
-    if (!has_writer()) co_return Status();
+    if (!disk_.attachments.has_writer()) co_return Status();
     co_return make_error(StatusCode::kFailedPrecondition,
                          "'{}' is attached to a client that has written to it; stop that client, "
                          "or use --force to fence it",
@@ -101,7 +91,7 @@ class OwnerOperation {
     DiskRecord record = disk_.record.value;
     DiskSettings& settings = *record.mutable_settings();
     if (request.has_retention_ns()) {
-      change_retention(record, Duration(request.retention_ns()), disk_.last_timestamp,
+      change_retention(record, Duration(request.retention_ns()), disk_.get_last_timestamp(),
                        context_.get_cluster_time());
     }
     if (request.has_max_iops()) settings.set_max_iops(request.max_iops());
@@ -118,9 +108,9 @@ class OwnerOperation {
     const bool is_handover = stream_.get_handover().can_hand_over(disk_);
     if (!is_handover) VARVE_CO_RETURN_IF_ERROR(co_await quiesce_writes());
     if ((request.condition() == OwnerRequest::Release::NOTHING_ATTACHED &&
-         !disk_.open_attachments.empty()) ||
+         !disk_.attachments.empty()) ||
         (request.condition() == OwnerRequest::Release::ONLY_GATEWAYS_ATTACHED &&
-         !disk_.is_movable())) {
+         !disk_.attachments.are_all_resumable())) {
       co_return absl::FailedPreconditionError(
           "the disk has clients that would lose their connection");
     }
@@ -175,9 +165,7 @@ class OwnerOperation {
     // The disk stays owned until its entries are folded, or until a purge frees the space.
     VARVE_CO_RETURN_IF_ERROR(
         co_await stream_.update_record(disk_, std::move(record), std::move(transaction)));
-    for (const auto& [id, attachment] : disk_.open_attachments) {
-      disk_.close_attachment(*attachment, absl::UnavailableError("the disk has been deleted"));
-    }
+    disk_.attachments.close_all(absl::UnavailableError("the disk has been deleted"));
     co_return Status();
   }
 

@@ -51,7 +51,7 @@ Task<> DiskAcquirer::run_acquisition(std::shared_ptr<OwnedStream> stream, Versio
   const Result<std::shared_ptr<OwnedDisk>> disk = co_await load_disk(std::move(record));
   Status status = disk.status();
   if (disk.ok()) {
-    if (had_owner) (*disk)->resumption_deadline = context_.get_deadline(resumption_timeout);
+    if (had_owner) (*disk)->attachments.expect_resumption(context_.runtime.get_monotonic_time());
     (*disk)->record.value.set_owner_stream_id(get_value(stream->get_id()));
     status = co_await stream->acquire_disk(*disk);
   } else if (absl::IsNotFound(status)) {
@@ -112,8 +112,7 @@ Task<Result<std::shared_ptr<OwnedDisk>>> DiskAcquirer::load_disk(VersionedDisk r
     if (has_entries) *disk->record.value.add_fenced_streams() = fenced_stream;
   }
   // A client that resumed would find its acknowledged writes gone, without any error.
-  fence_attachments_below(disk->attachment_state,
-                          make_attachment_id(DiskEpoch{disk->record.value.loss_epoch()}, 0));
+  disk->attachments.fence_below(make_attachment_id(DiskEpoch{disk->record.value.loss_epoch()}, 0));
   co_return disk;
 }
 

@@ -141,7 +141,7 @@ Task<> DiskHandover::request_acquisition(DiskId disk_id, NodeId next_node_id) {
 // The backlog and the running fold refer to a disk until a fold has passed its last entry.
 Task<> DiskHandover::remove_disks(Group group) {
   const auto is_head_changing = [](const Request& request) {
-    return request.disk->is_head_changing;
+    return request.disk->is_head_changing();
   };
   while (stream_.backlog.get_folded_batch() < group.back().last_batch ||
          std::ranges::any_of(group, is_head_changing)) {

@@ -77,12 +77,12 @@ Task<> evacuate_while_slow(DiskServer& server) {
     const std::vector<NodeId> successors = list_successors(context, context.node_id);
     if (successors.empty()) continue;
     for (const auto& [disk_id, disk] : std::map(stream->get_state().disks)) {
-      if (disk->is_closed() || disk->open_attachments.empty() || !disk->is_movable() ||
-          disk->operation_mutex.get_used_count() > 0) {
+      if (disk->is_closed() || disk->attachments.empty() ||
+          !disk->attachments.are_all_resumable() || disk->operation_mutex.get_used_count() > 0) {
         continue;
       }
-      moves.spawn(release_local_disk({stream, disk},
-                                     successors[disk->get_gateway_id() % successors.size()]));
+      moves.spawn(release_local_disk(
+          {stream, disk}, successors[disk->attachments.get_gateway_id() % successors.size()]));
     }
   }
 }

@@ -1,7 +1,6 @@
 #include "disk/ownership/owned_disk.h"
 
 #include "base/safety_rule.h"
-#include "disk/io/attachment_rules.h"
 
 namespace varve::disk {
 
@@ -10,18 +9,12 @@ OwnedDisk::OwnedDisk(VersionedDisk initial_record,
     : record(std::move(initial_record)),
       history(std::move(initial_history)),
       unfolded(history->get_head().last_sequence),
-      attachment_state(history->get_head().attachments),
-      last_timestamp(history->get_head().last_timestamp),
-      newest_writer(make_attachment_id(get_epoch(), 0)) {}
-
-bool OwnedDisk::is_movable() const {
-  return std::ranges::all_of(open_attachments,
-                             [](const auto& entry) { return entry.second->is_resumable; });
-}
+      attachments(get_epoch(), history->get_head().attachments, changed),
+      last_timestamp_(history->get_head().last_timestamp) {}
 
 void OwnedDisk::append_entry(UnfoldedEntry entry) {
-  record_entry(attachment_state, entry.header, get_settings().is_shared());
-  last_timestamp = entry.header.timestamp;
+  attachments.record_entry(entry.header, get_settings().is_shared());
+  last_timestamp_ = entry.header.timestamp;
   unfolded.append(std::move(entry));
 }
 
@@ -30,35 +23,30 @@ void OwnedDisk::apply_update(history::HistoryUpdate update) {
   const history::DiskHead& head = history->get_head();
   unfolded.drop_folded(head.last_sequence);
   if (head.last_sequence >= recovered.get_last_sequence()) recovered = {};
-  last_timestamp = std::max(last_timestamp, head.last_timestamp);
-  fence_attachments_below(attachment_state, head.attachments.oldest_writable);
+  last_timestamp_ = std::max(last_timestamp_, head.last_timestamp);
+  attachments.fence_below(head.attachments.oldest_writable);
+  changed.notify_all();
+}
+
+void OwnedDisk::end_head_change() {
+  is_head_changing_ = false;
   changed.notify_all();
 }
 
 std::optional<history::MergePlan> OwnedDisk::plan_merge() const {
   return history->plan_merge([this](DiskId image_id) {
-    return live_image_ids == nullptr || live_image_ids->contains(get_value(image_id));
+    return live_image_ids_ == nullptr || live_image_ids_->contains(get_value(image_id));
   });
 }
 
 bool OwnedDisk::is_merge_lagging() const {
-  return is_merge_started && !finished_merge &&
+  return merge.is_running() &&
          history->get_block_map().get_stack().layers.size() >= 2 * history::max_layer_count;
-}
-
-AttachmentId OwnedDisk::allocate_attachment_id() {
-  return make_attachment_id(get_epoch(), ++attachment_count);
-}
-
-void OwnedDisk::close_attachment(OpenAttachment& attachment, Status reason) {
-  attachment.close_reason.Update(std::move(reason));
-  attachment.is_closed.notify_all();
-  changed.notify_all();
 }
 
 void OwnedDisk::close(const Status& reason) {
   change_state(DiskState::closed);
-  for (const auto& [id, attachment] : open_attachments) close_attachment(*attachment, reason);
+  attachments.close_all(reason);
 }
 
 void OwnedDisk::close_for_release() {

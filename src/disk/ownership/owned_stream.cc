@@ -47,7 +47,7 @@ void OwnedStream::add_to_status(DiskServerStatus& status) const {
   for (const auto& [disk_id, disk] : state_.disks) {
     if (disk->is_closed()) continue;
     recovered_bytes += disk->recovered.get_total_bytes();
-    status.attachment_count += disk->open_attachments.size();
+    status.attachment_count += disk->attachments.get_open().size();
     ++status.owned_disk_count;
   }
   status.unfolded_bytes += state_.backlog.get_total_bytes() + recovered_bytes;
@@ -92,7 +92,7 @@ Task<Status> OwnedStream::acquire_disk(std::shared_ptr<OwnedDisk> disk) {
   const absl::Cleanup end_acquisition = [this] { --acquiring_disk_count_; };
   VARVE_CO_RETURN_IF_ERROR(co_await update_record(*disk, disk->record.value));
   if (is_fenced()) co_return absl::AbortedError("the owner has been fenced");
-  disk->last_use_time = state_.context.runtime.get_monotonic_time();
+  disk->attachments.reset_idle_duration(state_.context.runtime.get_monotonic_time());
   state_.disks[disk->get_id()] = disk;
   if (!disk->unfolded.empty()) fold_pipeline_.request_fold();
   co_return Status();
@@ -102,7 +102,7 @@ Task<Status> OwnedStream::release_disk(OwnedDisk& disk, DiskRecord record,
                                        meta::Transaction transaction) {
   VARVE_CHECK(disk.unfolded.empty(), "disk_id={} has unfolded entries", disk.get_id());
   disk.close_for_release();
-  while (disk.is_head_changing) co_await disk.changed.wait();
+  while (disk.is_head_changing()) co_await disk.changed.wait();
   record.set_head(serialize_hash(disk.history->get_head_hash()));
   record.clear_owner_stream_id();
   record.clear_fenced_streams();
@@ -173,8 +173,8 @@ Task<> OwnedStream::follow_log_progress() {
 }
 
 bool OwnedStream::is_release_due(const OwnedDisk& disk) const {
-  return disk.open_attachments.empty() && disk.unfolded.empty() &&
-         state_.context.runtime.get_monotonic_time() - disk.last_use_time >=
+  return disk.attachments.empty() && disk.unfolded.empty() &&
+         disk.attachments.get_idle_duration(state_.context.runtime.get_monotonic_time()) >=
              state_.context.options.idle_release_delay;
 }
 

@@ -63,8 +63,7 @@ Task<> StreamSupervisor::sample_load() {
       recently_slow_until_ = context_.get_deadline(recently_slow_period);
     if (stream_ != nullptr) {
       for (const auto& [disk_id, disk] : stream_->get_state().disks) {
-        const auto cost = static_cast<double>(std::exchange(disk->unsampled_cost, 0));
-        disk->cost_per_second = std::midpoint(disk->cost_per_second, cost);
+        disk->load.sample_cost();
         ++disk_count;
       }
     }
@@ -83,10 +82,11 @@ ThreadLoad StreamSupervisor::get_load() const {
   std::set<uint64_t> gateway_ids;
   for (const auto& [disk_id, disk] : stream_->get_state().disks) {
     if (disk->is_closed()) continue;
-    if (disk->get_gateway_id() != 0) gateway_ids.insert(disk->get_gateway_id());
-    load.set_total_cost(load.total_cost() + disk->cost_per_second);
-    if (disk->is_movable() && disk->operation_mutex.get_used_count() == 0)
-      movable_disks.emplace_back(disk->cost_per_second, disk_id);
+    if (disk->attachments.get_gateway_id() != 0)
+      gateway_ids.insert(disk->attachments.get_gateway_id());
+    load.set_total_cost(load.total_cost() + disk->load.get_cost_per_second());
+    if (disk->attachments.are_all_resumable() && disk->operation_mutex.get_used_count() == 0)
+      movable_disks.emplace_back(disk->load.get_cost_per_second(), disk_id);
   }
   load.mutable_gateway_ids()->Add(gateway_ids.begin(), gateway_ids.end());
   std::ranges::sort(movable_disks, std::greater());
@@ -95,7 +95,7 @@ ThreadLoad StreamSupervisor::get_load() const {
     DiskLoad& disk = *load.add_movable_disks();
     disk.set_disk_id(get_value(disk_id));
     disk.set_cost(cost);
-    disk.set_gateway_id(stream_->get_state().disks.at(disk_id)->get_gateway_id());
+    disk.set_gateway_id(stream_->get_state().disks.at(disk_id)->attachments.get_gateway_id());
   }
   return load;
 }
