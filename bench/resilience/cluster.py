@@ -2,6 +2,7 @@
 
 import json
 import re
+import signal
 import ssl
 import subprocess
 import tempfile
@@ -87,6 +88,13 @@ class Cluster:
         return self.run_varve("bench", "--start-time", start_text, *arguments)
 
 
+def describe_exit(return_code: int) -> str:
+    """return_code is that of a Popen."""
+    if return_code < 0:
+        return f"was terminated by {signal.Signals(-return_code).name}"
+    return f"exited with status={return_code}"
+
+
 def sleep_until(unix_time: float) -> None:
     time.sleep(max(0, unix_time - time.time()))
 
@@ -101,7 +109,7 @@ def run_gateway(cluster: Cluster, log_file: IO[bytes] | None = None,
         try:
             while not socket_path.exists():
                 if gateway.poll() is not None:
-                    raise RuntimeError(f"the gateway exited with {gateway.returncode}")
+                    raise RuntimeError(f"the gateway {describe_exit(gateway.returncode)}")
                 time.sleep(0.05)
             yield gateway.pid
         finally:

@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import Any
 
 from comparison.system import run_command
-from resilience.cluster import Cluster
+from resilience.cluster import Cluster, describe_exit
 
 HEALTH_TIMEOUT_SECONDS = 240
 MAX_OUTAGE_SECONDS = 3
@@ -31,13 +31,26 @@ def are_threads_in_state(pid: int, state: str) -> bool:
     return True
 
 
+def check_member_is_running(member: Any) -> None:
+    if not are_threads_in_state(member["pid"], "Z"):
+        return
+    description = "has ended and been reaped"
+    with suppress(FileNotFoundError, ProcessLookupError):
+        # The last field of a zombie's stat is its wait status.
+        wait_status = int(Path(f"/proc/{member['pid']}/stat").read_text().split()[-1])
+        description = describe_exit(os.waitstatus_to_exitcode(wait_status))
+    name = f"node_id={member['id']}" if "id" in member else f"etcd member {member['endpoint']}"
+    raise RuntimeError(f"{name} with pid={member['pid']} unexpectedly {description}")
+
+
 def signal_members(members: list[Any], signal_number: int, expected_state: str) -> None:
     for member in members:
+        check_member_is_running(member)
         os.kill(member["pid"], signal_number)
     while not all(are_threads_in_state(member["pid"], expected_state) for member in members):
         for member in members:
-            if expected_state != "Z" and are_threads_in_state(member["pid"], "Z"):
-                raise RuntimeError(f"pid={member['pid']} exited by itself")
+            if expected_state != "Z":
+                check_member_is_running(member)
         time.sleep(0.01)
 
 
@@ -48,7 +61,7 @@ def resume_members(members: list[Any]) -> None:
 
 def kill_running_process(process: "subprocess.Popen[bytes]") -> None:
     if process.poll() is not None:
-        raise RuntimeError(f"pid={process.pid} exited by itself")
+        raise RuntimeError(f"pid={process.pid} unexpectedly {describe_exit(process.returncode)}")
     process.kill()
 
 
@@ -93,8 +106,9 @@ class FaultInjector:
         self._restart_nodes()
         self.wait_until_healthy()
         self.fault_counts[inject_fault.__name__] += 1
-        print(f"{inject_fault.__name__}: health is ok after {time.monotonic() - start_time:.1f} s",
-              flush=True)
+        # The logs of the nodes are in UTC too.
+        print(f"{time.strftime('%T', time.gmtime())} {inject_fault.__name__}: health is ok after "
+              f"{time.monotonic() - start_time:.1f} s", flush=True)
 
     def wait_until_healthy(self) -> Any:
         """Returns the status."""
@@ -200,8 +214,8 @@ class FaultInjector:
     def _restart_nodes(self) -> None:
         """Fails if a node has exited by itself, which the restart would hide."""
         for node in self._nodes:
-            if node["id"] not in self._killed_ids and are_threads_in_state(node["pid"], "Z"):
-                raise RuntimeError(f"node_id={node['id']} exited by itself")
+            if node["id"] not in self._killed_ids:
+                check_member_is_running(node)
         self._cluster.start_members()
 
     def _sleep_for_outage(self) -> None:

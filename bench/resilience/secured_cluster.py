@@ -1,12 +1,13 @@
 """A `varve cluster init` cluster with TLS, whose members all run on loopback."""
 
 import json
+import signal
 import subprocess
 import time
 from pathlib import Path
 from typing import Any
 
-from resilience.cluster import Cluster
+from resilience.cluster import Cluster, describe_exit
 
 ETCD_MEMBER_COUNT = 5
 # The timer slack is that of packaging/systemd/varve-etcd.service.
@@ -60,7 +61,15 @@ class SecuredCluster(Cluster):
         return [str(self.node_binaries[node_id].resolve()), "node", "run",
                 "--cluster", str(self.directory / f"nodes/{node_id}")]
 
+    def _check_exits(self, allowed_return_codes: tuple[int, ...]) -> None:
+        for name, process in self._processes.items():
+            if process.poll() not in (None, *allowed_return_codes):
+                log_text = (self.directory / f"logs/{name}.log").read_text()[-2000:]
+                raise RuntimeError(f"{name} with pid={process.pid} unexpectedly "
+                                   f"{describe_exit(process.returncode)}; it logged: {log_text}")
+
     def start_members(self) -> None:
+        self._check_exits((-signal.SIGKILL,))
         for number in range(1, ETCD_MEMBER_COUNT + 1):
             self._start_process(f"etcd-{number}", ETCD_COMMAND, self.directory / f"etcd/{number}")
         for node_id in self.node_binaries:
@@ -69,10 +78,9 @@ class SecuredCluster(Cluster):
                                 self.directory / f"nodes/{node_id}")
         deadline = time.monotonic() + START_TIMEOUT_SECONDS
         while not self._is_serving():
-            for name, process in self._processes.items():
-                if process.poll() is not None or time.monotonic() > deadline:
-                    log_text = (self.directory / f"logs/{name}.log").read_text()[-2000:]
-                    raise RuntimeError(f"the cluster did not start; {name} logged: {log_text}")
+            self._check_exits(())
+            if time.monotonic() > deadline:
+                raise RuntimeError(f"the cluster did not start within {START_TIMEOUT_SECONDS} s")
             time.sleep(0.1)
 
     def _is_serving(self) -> bool:
@@ -91,6 +99,7 @@ class SecuredCluster(Cluster):
             process.wait()
 
     def get_status(self) -> Any:
+        self._check_exits((-signal.SIGKILL,))
         status = super().get_status()
         for member in status["etcd_members"]:
             ports = sorted(other["endpoint"] for other in status["etcd_members"])
