@@ -92,6 +92,21 @@ TEST(GcStripeTest, CycleDropsAnObsoleteLocatorAndCompletesASupersededOne) {
   EXPECT_EQ(scrub.value().restored_copy_count, 0);
 }
 
+// An interrupted put has replicated the block to one owner. Its repetition asked another owner, and
+// wrote a stripe.
+TEST(GcStripeTest, CycleCompletesAPartlyReplicatedCopyOfAStripedBlock) {
+  for (size_t slot_index = 0; slot_index < store::copy_count; ++slot_index) {
+    StripedGcCluster cluster;
+    const auto contents =
+        cluster.call(cluster.get_client().get_many({cluster.hash}, store::CachePolicy::bypass));
+    ASSERT_OK(cluster.put_record(cluster.owners[slot_index],
+                                 store::encode_objects(contents.value()).front()));
+    ASSERT_OK(cluster.run_cycle());
+    const auto scrub = cluster.call(store::scrub_store(cluster.get_client_node().get_context()));
+    EXPECT_EQ(scrub.value().restored_copy_count, 0) << "slot_index=" << slot_index;
+  }
+}
+
 TEST(GcStripeTest, BlockIsLiveIfNoOwnerHasTheMarks) {
   expect_rule_is_necessary("gc.unknown_mark_is_live", "counts as garbage", [] {
     StripedGcCluster cluster;

@@ -127,6 +127,7 @@ struct LossReport {
 struct SweptLocators {
   std::vector<Hash> sole_keys;       // The node has no other record of their blocks.
   std::vector<Hash> duplicate_keys;  // It has the object or another locator too.
+  std::vector<Hash> object_hashes;   // The objects that it has beside a locator.
 };
 
 struct SweepResult {

@@ -56,7 +56,8 @@ Task<Result<SweepResult>> Sweeper::sweep(GcEpoch epoch, PartitionSet deferred_pa
     VARVE_CO_RETURN_IF_ERROR(co_await save_progress());
   }
   VARVE_CO_RETURN_IF_ERROR(co_await save_progress());
-  result.locators = {sole_locators_.take_keys(), duplicate_locators_.take_keys()};
+  result.locators = {sole_locators_.take_keys(), duplicate_locators_.take_keys(),
+                     duplicate_objects_.take_keys()};
   co_return result;
 }
 
@@ -134,7 +135,7 @@ std::vector<Location> Sweeper::select_garbage(const Subscription& subscription,
       }
       if (const uint64_t mark = get_mark(index); filter.may_contain(mark)) {
         found.insert(mark);
-        if (entries[index].location.stored_size == 0) sample_locator(entries, index, Mark{mark});
+        sample_record(entries, index, Mark{mark});
       } else if (!put_marks_.is_marked(entries[index].location)) {
         garbage.push_back(entries[index].location);
       }
@@ -143,12 +144,16 @@ std::vector<Location> Sweeper::select_garbage(const Subscription& subscription,
   return garbage;
 }
 
-void Sweeper::sample_locator(std::span<const IndexEntry> entries, size_t index, Mark mark) {
+void Sweeper::sample_record(std::span<const IndexEntry> entries, size_t index, Mark mark) {
   const Hash& key = entries[index].hash;
   const bool is_duplicate =
       (index > 0 && have_same_prefix(key, entries[index - 1].hash)) ||
       (index + 1 < entries.size() && have_same_prefix(key, entries[index + 1].hash));
-  (is_duplicate ? duplicate_locators_ : sole_locators_).add_key(key, mark);
+  if (entries[index].location.stored_size == 0) {
+    (is_duplicate ? duplicate_locators_ : sole_locators_).add_key(key, mark);
+  } else if (is_duplicate) {
+    duplicate_objects_.add_key(key, mark);
+  }
 }
 
 // A crash during compaction leaves two copies.

@@ -25,7 +25,7 @@ class Sweeper {
   std::vector<Location> select_garbage(const Subscription& subscription,
                                        std::span<const IndexEntry> entries,
                                        PartitionIndex first_partition, MarkFilters& found_marks);
-  void sample_locator(std::span<const IndexEntry> entries, size_t index, Mark mark);
+  void sample_record(std::span<const IndexEntry> entries, size_t index, Mark mark);
   // Deletes all but the newest copy of each object.
   void supersede_older_copies(std::vector<IndexEntry>& entries);
 
@@ -33,7 +33,8 @@ class Sweeper {
   IndexReader& index_;
   const PutMarks& put_marks_;
   SavedMarks& saved_marks_;
-  KeySample sole_locators_{16 * 1024}, duplicate_locators_{256 * 1024};
+  KeySample sole_locators_{16 * 1024}, duplicate_locators_{256 * 1024},
+      duplicate_objects_{64 * 1024};
 };
 
 }  // namespace varve::store

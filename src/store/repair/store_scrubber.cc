@@ -135,13 +135,15 @@ Task<Result<StoreScrubResponse>> StoreScrubber::check_copies() {
 
 Task<uint64_t> StoreScrubber::check_swept_locators(SweepResult& sweep) {
   LocatorScrubber& scrubber = stripes_.locator_scrubber;
-  // An interrupted put or compaction leaves a locator on only some owners, and no later put
-  // completes it if that uses another copy of the block. The next sweep repeats what fails here.
-  auto duplicates = co_await scrubber.check_locators(std::move(sweep.locators.duplicate_keys));
-  if (duplicates.ok()) {
-    StoreScrubResponse response;
-    (co_await copy_to_owners(std::move(duplicates->readable_keys), response)).IgnoreError();
-  }
+  // An interrupted put or compaction leaves a locator or an object on only some owners, and no
+  // later put completes it if that uses another copy of the block. The next sweep repeats what
+  // fails here.
+  std::vector<Hash> keys = std::move(sweep.locators.object_hashes);
+  const auto duplicates =
+      co_await scrubber.check_locators(std::move(sweep.locators.duplicate_keys));
+  if (duplicates.ok()) std::ranges::copy(duplicates->readable_keys, std::back_inserter(keys));
+  StoreScrubResponse response;
+  (co_await copy_to_owners(std::move(keys), response)).IgnoreError();
   const auto check = co_await scrubber.check_locators(std::move(sweep.locators.sole_keys));
   if (!check.ok()) co_return 0;
   for (const Hash& key : check->dropped_keys) sweep.intact_partitions.reset(get_partition(key));

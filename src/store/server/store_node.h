@@ -29,7 +29,7 @@ class StoreNode {
   // Returns the partitions in which a rollback could have erased marks of epoch, and whose other
   // holders have yet to repeat their recent puts and probes.
   Task<Result<PartitionSet>> list_unmerged_partitions(GcEpoch epoch);
-  // Drops those of sweep.locators whose stripes are gone, and copies the duplicates to all owners.
+  // Drops the sampled locators whose stripes are gone, and copies the duplicates to all owners.
   // A partition in which a block loses its only locator leaves sweep.intact_partitions. Returns
   // how many sampled blocks cannot be decoded without lost nodes.
   Task<uint64_t> check_swept_locators(SweepResult& sweep);
