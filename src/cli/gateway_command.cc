@@ -9,6 +9,7 @@
 #include "gateway/gateway.h"
 #include "gateway/keeper.h"
 #include "node/allocator.h"
+#include "node/crash_report.h"
 #include "node/metrics_server.h"
 
 namespace varve::cli {
@@ -142,6 +143,7 @@ Task<Status> run_gateway(Session& session, const GatewayArguments& arguments) {
 
 // The heap of the main thread already has small pages.
 Status run_gateway_thread(const GlobalOptions& options, const GatewayArguments& arguments) {
+  node::install_crash_handler();
   node::reserve_huge_page_heap();
   const auto run_loop = [&] {
     return run_session(options, [&](Session& session) { return run_gateway(session, arguments); });

@@ -10,6 +10,7 @@
 
 #include "meta/etcd_store.h"
 #include "node/allocator.h"
+#include "node/crash_report.h"
 #include "node/credential_expiry.h"
 #include "node/data_directory.h"
 #include "node/metrics_server.h"
@@ -282,6 +283,7 @@ Status run_node_process(const ClusterConfig& config, NodeId id) {
                       "run a node from the directory that `cluster init` wrote for it: nodes/{}",
                       id);
   }
+  install_crash_handler();
   configure_node_allocator();
   umask(0077);
   std::signal(SIGPIPE, SIG_IGN);
