@@ -231,8 +231,7 @@ Task<Result<ResolvedVersion>> DiskServer::try_resolve_version(DiskRecord record,
                                     co_await resolve_point(context_, version, point, start_time)));
       co_return version;
     }
-    OwnerRequest request;
-    request.set_disk_id(record.id());
+    OwnerRequest request = make_owner_request(DiskId{record.id()});
     request.mutable_fold();
     // A disk that was deleted meanwhile has been folded.
     const Status status = (co_await call_owner(std::move(request))).status();

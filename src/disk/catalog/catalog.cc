@@ -80,6 +80,13 @@ Task<Result<VersionedDisk>> find_live_disk_hint(meta::MetaStore& meta, std::stri
   co_return needs_current_read ? co_await find_live_disk(meta, name) : disk;
 }
 
+Task<Result<DiskRecord>> find_writable_disk(meta::MetaStore& meta, std::string name) {
+  VARVE_CO_ASSIGN_OR_RETURN(VersionedDisk disk, co_await find_live_disk(meta, name));
+  if (!disk.value.is_image()) co_return std::move(disk.value);
+  co_return make_error(StatusCode::kFailedPrecondition, "'{}' is a read-only image, not a disk",
+                       name);
+}
+
 Task<Result<VersionedDisk>> find_deleted_disk(meta::MetaStore& meta, std::string name) {
   VARVE_CO_ASSIGN_OR_RETURN(const DiskName parsed, parse_disk_name(name));
   VARVE_CO_ASSIGN_OR_RETURN(const meta::Revision revision, co_await read_current_revision(meta));
@@ -121,6 +128,10 @@ Task<Result<StreamRecords>> read_stream_records(meta::MetaStore& meta, meta::Rev
   VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult streams,
                             co_await meta.list(log::stream_key_prefix, revision));
   co_return parse_stream_records(streams);
+}
+
+Status make_name_conflict(std::string_view name) {
+  return make_error(StatusCode::kAlreadyExists, "a disk or image named '{}' already exists", name);
 }
 
 Task<Result<CatalogSnapshot>> read_catalog(meta::MetaStore& meta, meta::Revision revision) {

@@ -51,9 +51,13 @@ Task<Result<VersionedDisk>> find_live_disk(meta::MetaStore& meta, std::string na
 // Costs etcd no write if it finds a disk, but that may be a deleted one that had name. An image and
 // kNotFound are never stale.
 Task<Result<VersionedDisk>> find_live_disk_hint(meta::MetaStore& meta, std::string name);
+// Like find_live_disk, but refuses an image.
+Task<Result<DiskRecord>> find_writable_disk(meta::MetaStore& meta, std::string name);
 // Returns the most recently deleted disk that had name.
 Task<Result<VersionedDisk>> find_deleted_disk(meta::MetaStore& meta, std::string name);
 Task<Result<VersionedDisk>> find_live_or_deleted_disk(meta::MetaStore& meta, std::string name);
+
+Status make_name_conflict(std::string_view name);
 
 // The records of all disks and streams at one revision.
 struct CatalogSnapshot {

@@ -4,7 +4,7 @@
 #include "log/entry.h"
 
 // How entries change a disk's AttachmentState. The owner applies the rules when it sequences an
-// entry, the fold when it writes a head, and a new owner to the entries that it inherits.
+// entry, the fold when it writes a head, and a new owner to the entries that it recovers.
 namespace varve::disk {
 
 // A shared disk remembers this many writers that number their requests and have not detached, and

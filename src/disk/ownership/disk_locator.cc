@@ -82,8 +82,7 @@ Task<Result<std::optional<DiskLocation>>> DiskLocator::check_owner(LocateRequest
     co_return exports::LocalOwner{stream.value.thread_index()};
   }
   if (state == OwnerState::alive_with_idle_disk && std::exchange(request.takes_idle_disk, false)) {
-    OwnerRequest release;
-    release.set_disk_id(get_value(request.disk_id));
+    OwnerRequest release = make_owner_request(request.disk_id);
     release.mutable_release()->set_condition(OwnerRequest::Release::NOTHING_ATTACHED);
     const Result<OwnerResponse> response = co_await call_server_node<OwnerResponse>(
         context_, node_id, owner_request_method, release, 2 * owner_timeout);

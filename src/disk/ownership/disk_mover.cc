@@ -20,8 +20,7 @@ constexpr Duration max_move_wait = 3s;
 constexpr Duration load_timeout = 2s;
 
 OwnerRequest make_release_request(DiskMove move, OwnerRequest::Release::Condition condition) {
-  OwnerRequest request;
-  request.set_disk_id(get_value(move.disk_id));
+  OwnerRequest request = make_owner_request(move.disk_id);
   request.mutable_release()->set_next_node_id(get_value(move.destination));
   request.mutable_release()->set_condition(condition);
   return request;

@@ -4,6 +4,12 @@
 
 namespace varve::disk {
 
+OwnerRequest make_owner_request(DiskId disk_id) {
+  OwnerRequest request;
+  request.set_disk_id(get_value(disk_id));
+  return request;
+}
+
 Task<Result<meta::NodeRecord>> find_server_node(meta::NodeContext context, NodeId node_id) {
   if (context.membership.find_node(node_id) == nullptr) {
     VARVE_CO_RETURN_IF_ERROR(co_await context.membership.refresh());
@@ -18,8 +24,7 @@ Task<Result<meta::NodeRecord>> find_server_node(meta::NodeContext context, NodeI
 
 Task<Status> acquire_disk_on_node(meta::NodeContext context, DiskId disk_id, NodeId node_id,
                                   Duration timeout) {
-  OwnerRequest request;
-  request.set_disk_id(get_value(disk_id));
+  OwnerRequest request = make_owner_request(disk_id);
   request.mutable_describe();
   co_return get_status(co_await call_server_node<OwnerResponse>(
       context, node_id, owner_request_method, request, timeout));

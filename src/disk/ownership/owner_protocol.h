@@ -12,6 +12,8 @@ inline constexpr rpc::Method maintenance_method{0x0403};
 inline constexpr rpc::Method load_method{0x0404};
 inline constexpr rpc::Method mark_method{0x0405};
 
+OwnerRequest make_owner_request(DiskId disk_id);
+
 // Returns the record of a node that has the server role.
 Task<Result<meta::NodeRecord>> find_server_node(meta::NodeContext context, NodeId node_id);
 

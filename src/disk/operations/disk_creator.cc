@@ -1,0 +1,92 @@
+#include "disk/operations/disk_creator.h"
+
+#include "base/parse.h"
+#include "base/safety_rule.h"
+#include "disk/retry.h"
+#include "history/history_queries.h"
+#include "meta/gc_epoch.h"
+
+namespace varve::disk {
+namespace {
+
+constexpr uint64_t max_disk_size = uint64_t{1} << 50;
+
+}  // namespace
+
+Status check_disk_size(uint64_t size_bytes) {
+  if (size_bytes > 0 && size_bytes <= max_disk_size) return {};
+  return make_error(StatusCode::kInvalidArgument, "a disk's size is 1 byte to {}, not {} bytes",
+                    format_size(max_disk_size), size_bytes);
+}
+
+Task<Result<DiskRecord>> DiskCreator::create_disk(NewDisk disk) {
+  VARVE_CO_RETURN_IF_ERROR(validate_name(disk.name));
+  DiskRecord record;
+  record.set_id(std::max<uint64_t>(context_.runtime.get_random(), 1));
+  record.set_name(disk.name);
+  record.set_is_image(disk.is_image);
+  record.set_is_temporary(disk.is_temporary);
+  *record.mutable_settings() = disk.settings;
+  VARVE_CO_RETURN_IF_ERROR(co_await retry_with_backoff(
+      context_.options.operation_timeout, [&](bool) { return try_create_disk(disk, record); }));
+  co_return record;
+}
+
+Task<Result<history::Checkpoint>> DiskCreator::write_initial_checkpoint(
+    NewDisk& disk, store::ObjectWriter& writer) {
+  auto* source = std::get_if<DiskVersion>(&disk.source);
+  if (source == nullptr) {
+    VARVE_CO_RETURN_IF_ERROR(check_disk_size(std::get<uint64_t>(disk.source)));
+    co_return history::Checkpoint{.size_bytes = std::get<uint64_t>(disk.source)};
+  }
+  VARVE_CO_ASSIGN_OR_RETURN(const DiskName source_name, parse_disk_name(source->name));
+  const auto find_disk = std::holds_alternative<LatestPoint>(source->point) && !source_name.id
+                             ? find_live_disk
+                             : find_live_or_deleted_disk;
+  VARVE_CO_ASSIGN_OR_RETURN(const VersionedDisk origin,
+                            co_await find_disk(context_.meta, source->name));
+  VARVE_CO_ASSIGN_OR_RETURN(const ResolvedVersion version,
+                            co_await server_.resolve_version(origin.value, source->point));
+  // A retry then needs no fold, so it is quick enough to fit between two collection cycles.
+  source->point = version.sequence;
+  co_return convert_missing_to_conflict(co_await history::write_checkpoint_at(
+      context_.history, version.head, version.sequence, writer));
+}
+
+Task<Status> DiskCreator::try_create_disk(NewDisk& disk, DiskRecord& record) {
+  VARVE_CO_ASSIGN_OR_RETURN(const GcEpoch gc_epoch, co_await meta::read_gc_epoch(context_.meta));
+  store::ObjectWriter writer(context_.store, gc_epoch);
+  VARVE_CO_ASSIGN_OR_RETURN(history::Checkpoint checkpoint,
+                            co_await write_initial_checkpoint(disk, writer));
+  const meta::ClusterTime now = context_.get_cluster_time();
+  record.set_size_bytes(checkpoint.size_bytes);
+  record.set_created_at_ns(now.wall_time.time_since_epoch().count());
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const Hash head_hash,
+      co_await history::create_disk_head(context_.history, std::move(checkpoint), now, writer,
+                                         DiskId{record.is_image() ? record.id() : 0}));
+  VARVE_CO_RETURN_IF_ERROR(co_await writer.flush());
+  record.set_head(serialize_hash(head_hash));
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::KeyValue last_removal,
+                            co_await context_.meta.get(last_removal_key));
+
+  NameRecord name_record;
+  name_record.set_disk_id(record.id());
+  meta::Transaction transaction;
+  transaction.put(get_name_key(record.name()), meta::Revision{}, name_record.SerializeAsString());
+  transaction.put(get_disk_key(DiskId{record.id()}), meta::Revision{}, record.SerializeAsString());
+  if (record.is_image()) add_image_key(transaction, record);
+  if (is_rule_enforced("disk.create_precedes_removals"))
+    transaction.require_revision(last_removal_key, last_removal.revision);
+  // The source may have stopped being a root, and a later cycle has not seen the new head.
+  if (is_rule_enforced("disk.create_requires_gc_epoch"))
+    meta::require_gc_epoch(transaction, gc_epoch);
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::CommitResult result,
+                            co_await creations_.commit(std::move(transaction)));
+  // The record exists if an earlier copy of the transaction was applied.
+  if (result.is_applied || result.current_values[1].exists()) co_return Status();
+  if (result.current_values[0].exists()) co_return make_name_conflict(record.name());
+  co_return absl::AbortedError("a collection cycle or a purge intervened");
+}
+
+}  // namespace varve::disk

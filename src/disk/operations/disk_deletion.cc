@@ -1,0 +1,95 @@
+#include "disk/operations/disk_deletion.h"
+
+#include "disk/operations/loss_acceptance.h"
+#include "disk/retry.h"
+
+namespace varve::disk {
+namespace {
+
+Task<Status> try_delete_disk(DiskServer& server, DiskId disk_id, bool is_forced) {
+  ServerContext& context = server.get_context();
+  const std::string key = get_disk_key(disk_id);
+  VARVE_CO_ASSIGN_OR_RETURN(VersionedDisk disk,
+                            co_await read_record<DiskRecord>(context.meta, key, ReadMode::current));
+  DiskRecord& record = disk.value;
+  const bool keeps_history = !record.is_temporary();
+  if (!disk.exists() || (record.is_deleted() && keeps_history)) co_return Status();
+  if (record.is_deleted()) co_return co_await discard_disk_record(context, disk_id);
+  if (record.owner_stream_id() != 0) {
+    OwnerRequest request = make_owner_request(DiskId{record.id()});
+    request.mutable_delete_disk()->set_is_forced(is_forced);
+    VARVE_CO_RETURN_IF_ERROR(
+        convert_missing_to_conflict(co_await server.call_owner(request)).status());
+    co_return keeps_history ? Status() : absl::AbortedError("the record is still to be removed");
+  }
+  VARVE_CO_ASSIGN_OR_RETURN(
+      meta::Transaction transaction,
+      co_await prepare_deletion(context.meta, record, context.get_cluster_time()));
+  if (keeps_history) {
+    transaction.put(key, disk.revision, record.SerializeAsString());
+  } else {
+    remove_disk_record(transaction, disk);
+  }
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::CommitResult result,
+                            co_await context.meta.commit(transaction));
+  co_return result.is_applied ? Status() : absl::AbortedError("the disk has changed meanwhile");
+}
+
+}  // namespace
+
+Task<Status> delete_disk(DiskServer& server, std::string name, bool is_forced) {
+  ServerContext& context = server.get_context();
+  VARVE_CO_ASSIGN_OR_RETURN(const VersionedDisk disk, co_await find_live_disk(context.meta, name));
+  co_return co_await retry_with_backoff(context.options.operation_timeout, [&](bool) {
+    return try_delete_disk(server, DiskId{disk.value.id()}, is_forced);
+  });
+}
+
+Task<Status> undelete_disk(ServerContext& context, std::string name) {
+  VARVE_CO_ASSIGN_OR_RETURN(VersionedDisk disk, co_await find_deleted_disk(context.meta, name));
+  NameRecord name_record;
+  name_record.set_disk_id(disk.value.id());
+  while (disk.value.is_deleted()) {
+    VARVE_CO_RETURN_IF_ERROR(co_await fence_owner(context, disk.value));
+    disk.value.clear_is_deleted();
+    disk.value.clear_deleted_at_ns();
+    disk.value.clear_deleted_at_uptime_ns();
+    meta::Transaction transaction;
+    transaction.put(get_disk_key(DiskId{disk.value.id()}), disk.revision,
+                    disk.value.SerializeAsString());
+    transaction.put(get_name_key(disk.value.name()), meta::Revision{},
+                    name_record.SerializeAsString());
+    transaction.mutations.push_back({get_deleted_name_key(disk.value), std::nullopt});
+    const meta::CommitResult result =
+        co_await meta::commit_until_settled(context.meta, std::move(transaction));
+    if (result.is_applied) break;
+    VARVE_CO_ASSIGN_OR_RETURN(disk, meta::parse_versioned<DiskRecord>(result.current_values[0]));
+    if (!disk.exists()) co_return make_error(StatusCode::kNotFound, "'{}' has been purged", name);
+    if (disk.value.is_deleted() && result.current_values[1].exists())
+      co_return make_name_conflict(disk.value.name());
+  }
+  co_return Status();
+}
+
+Task<Status> purge_disk(ServerContext& context, std::string name) {
+  Result<VersionedDisk> disk = co_await find_deleted_disk(context.meta, name);
+  if (absl::IsNotFound(disk.status()) && (co_await find_live_disk(context.meta, name)).ok()) {
+    co_return make_error(StatusCode::kFailedPrecondition, "'{}' is not deleted; delete it first",
+                         name);
+  }
+  while (disk.ok() && disk->exists()) {
+    if (!disk->value.is_deleted()) {
+      co_return make_error(StatusCode::kFailedPrecondition, "'{}' has been undeleted", name);
+    }
+    VARVE_CO_RETURN_IF_ERROR(co_await fence_owner(context, disk->value));
+    meta::Transaction transaction;
+    remove_disk_record(transaction, *disk);
+    const Result<meta::CommitResult> result = co_await context.meta.commit(std::move(transaction));
+    if (result.ok() && result->is_applied) break;
+    disk = co_await read_record<DiskRecord>(context.meta, get_disk_key(DiskId{disk->value.id()}),
+                                            ReadMode::current);
+  }
+  co_return disk.status();
+}
+
+}  // namespace varve::disk
