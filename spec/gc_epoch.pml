@@ -17,7 +17,7 @@
 // check: fail -DRESUME_WITH_CURRENT_ROOTS
 // check: fail -DSWEEP_WITHOUT_END_MARKER
 // check: fail -DOLDER_CYCLE_SWEEPS
-// check: fail -DCONDEMN_IN_TWO_STEPS
+// check: fail -DDELETE_IN_TWO_STEPS
 // A run that must fail, to show that a successor sweeps with the marks of an earlier process:
 // check: fail -DASSERT_NEVER_RESUMED
 

@@ -1,6 +1,6 @@
 // Deduplication against stripes, and their compaction. One hash, and STRIPE_COUNT stripes with one
 // fragment on each of two nodes. A stripe that lacks a fragment counts as unreadable, so the model
-// also finds a silent loss of redundancy. A third node holds the locators. Nodes restart, which ends
+// also finds an undetected loss of redundancy. A third node holds the locators. Nodes restart, which ends
 // retirements and can undo a drop; one at a time is rolled back, which loses its marks.
 // Invariant: while a root refers to the hash, some stripe has a locator and all its fragments.
 // Left out: replicated objects, clones and references in the log (gc_epoch.pml), lost fragments and
