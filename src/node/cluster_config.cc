@@ -19,6 +19,10 @@ Status validate_node_config(const NodeConfig& node) {
     return make_node_error(
         fmt::format("host='{}' must be a name or IP address that other nodes reach", node.host));
   }
+  // An IPv6 address has at least two colons.
+  if (std::ranges::count(node.host, ':') == 1) {
+    return make_node_error(fmt::format("host='{}' must not contain a port; set 'port'", node.host));
+  }
   if (node.port == 0 || node.port > UINT16_MAX - node_port_count) {
     return make_node_error(fmt::format("port={} must be from 1 to 65529", node.port));
   }
@@ -28,11 +32,13 @@ Status validate_node_config(const NodeConfig& node) {
       return make_node_error(fmt::format("unknown role '{}': expected server, log or store", role));
     }
   }
-  const std::set<Path> directories(node.data_directories.begin(), node.data_directories.end());
+  // Appending an empty element makes paths with and without a trailing slash equal.
+  std::set<Path> directories;
+  for (const Path& directory : node.data_directories) directories.insert(directory / "");
   if (directories.empty() || directories.size() != node.data_directories.size()) {
     return make_node_error("'data_directories' must list one or more distinct directories");
   }
-  if (directories.contains(node.log_device_directory)) {
+  if (directories.contains(node.log_device_directory / "")) {
     return make_node_error("'log_directory' must not be one of 'data_directories'");
   }
   if (node.server_thread_count > max_server_thread_count) {
@@ -104,6 +110,8 @@ std::vector<std::string> ClusterConfig::list_server_addresses(Service service) c
 }
 
 Status validate_cluster_config(const ClusterConfig& config) {
+  if (config.cluster_id.empty())
+    return absl::InvalidArgumentError("the key 'cluster_id' is required");
   if (const Status status = validate_name(config.cluster_id); !status.ok()) {
     return make_error(StatusCode::kInvalidArgument, "'cluster_id': {}", status);
   }

@@ -19,6 +19,10 @@ struct SizeField {
   uint64_t& bytes;
 };
 
+bool has_shell_prefix(std::string_view path) {
+  return path.starts_with('~') || path.starts_with('$');
+}
+
 void visit_cluster_keys(ClusterConfig& config, auto& visitor) {
   visitor.visit_key("cluster_id", config.cluster_id);
   visitor.visit_key("local_base_port", config.local_base_port);
@@ -97,6 +101,7 @@ class TableReader {
   }
   template <std::unsigned_integral Integer>
   static Status read_value(const toml::node& value, Integer& field) {
+    if (value.is_string()) return absl::InvalidArgumentError("expected an integer without quotes");
     if (!value.is_integer() || !std::in_range<Integer>(value.as_integer()->get())) {
       return make_error(StatusCode::kInvalidArgument, "expected an integer from 0 to {}",
                         std::numeric_limits<Integer>::max());
@@ -125,6 +130,12 @@ class TableReader {
     std::string text;
     VARVE_RETURN_IF_ERROR(read_value(value, text));
     if (text.empty()) return absl::InvalidArgumentError("the path is empty");
+    if (has_shell_prefix(text)) {
+      return make_error(
+          StatusCode::kInvalidArgument,
+          "'~' and variables are not expanded in path '{0}'; write an absolute path, or './{0}'",
+          text);
+    }
     field = (file_path_.parent_path() / text).lexically_normal();
     return {};
   }
@@ -186,7 +197,8 @@ class TableWriter {
   }
   std::string format_value(const Path& path) const {
     const Path relative_path = path.lexically_relative(directory_);
-    const bool is_inside = !relative_path.empty() && *relative_path.begin() != "..";
+    const bool is_inside = !relative_path.empty() && *relative_path.begin() != ".." &&
+                           !has_shell_prefix(relative_path.string());
     return format_value((is_inside ? relative_path : path).string());
   }
   template <typename Element>

@@ -44,6 +44,7 @@ TEST(ClusterConfigTest, ResolvesPathsAgainstTheFile) {
 TEST(ClusterConfigTest, ReadsWhatItWrites) {
   ClusterConfig config = *parse_cluster_config(sample_text, file_path);
   config.gc_interval = 0s;
+  config.nodes[0].log_device_directory = "/etc/varve/~log";
   config.nodes[0].failure_domain = "rack \"1\"\\\n";
   const std::string text = format_cluster_config(config);
   EXPECT_THAT(text, HasSubstr("credentials_directory = \"credentials\""));
@@ -73,6 +74,13 @@ TEST(ClusterConfigTest, NamesTheCauseOfEachError) {
       {"id = 1", "id = 1\nport = 70000", "key 'port': expected an integer from 0 to 65535"},
       {"id = 1", "id = 1\nroles = [\"stroe\"]", "unknown role 'stroe'"},
       {"id = 1", "id = 1\nroles = [\"log\"]", "no node has the role 'server'"},
+      {"id = 1", "id = \"1\"", "key 'id': expected an integer without quotes"},
+      {"cluster_id = \"c1\"", "", "the key 'cluster_id' is required"},
+      {"fd00::1", "store1:10809", "host='store1:10809' must not contain a port"},
+      {"/mnt/nvme0", "~/data", "not expanded in path '~/data'"},
+      {"/mnt/nvme0", "$HOME/data", "not expanded in path '$HOME/data'"},
+      {"../data é", "/mnt/nvme0/", "distinct directories"},
+      {"capacity = 1000", "log_directory = \"/mnt/nvme0/\"", "must not be one of"},
       {"fd00::1", "0.0.0.0", "host='0.0.0.0'"},
       {"credentials_directory = \"credentials\"", "", "'plaintext = true'"},
       {"https:", "http:", "must start with https://"},
