@@ -265,7 +265,7 @@ In the first run the health was `ok`, the scrub reported nothing, and every read
 what it sends, and a scrub verifies CRC32C, not SHA-256. That last gap stays. The two benchmark histories passed the checker,
 with 4.9 M writes each. The same hazard in the log, where a successor could have read wrong payloads, was not reproduced.
 
-### Recorded runs
+### Recorded runs with sends by reference
 
 [Failures](figures-of-af1c1a6/failures.md#random-faults-on-separate-machines) describes the load and counts the faults.
 
