@@ -71,11 +71,6 @@ size_t get_total_size(std::span<const Buffer> chain) {
   return total_size;
 }
 
-void append_buffers(BufferChain source, BufferChain& destination) {
-  destination.insert(destination.end(), std::make_move_iterator(source.begin()),
-                     std::make_move_iterator(source.end()));
-}
-
 Buffer concatenate_buffers(const BufferChain& chain) {
   if (chain.size() == 1) return chain.front();
   Buffer result = Buffer::allocate(get_total_size(chain));

@@ -106,7 +106,6 @@ class Buffer {
 using BufferChain = std::vector<Buffer>;
 
 size_t get_total_size(std::span<const Buffer> chain);
-void append_buffers(BufferChain source, BufferChain& destination);
 // Copies only if chain has more than one element.
 Buffer concatenate_buffers(const BufferChain& chain);
 bool is_all_zero(ByteSpan bytes);

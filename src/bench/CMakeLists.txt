@@ -1,1 +1,1 @@
-varve_add_layer(bench varve_checker varve_control varve_gateway)
+varve_add_layer(bench varve_checker varve_control varve_nbd)

@@ -8,10 +8,6 @@ constexpr uint64_t WriteTotals::* total_counters[] = {
     &WriteTotals::write_count, &WriteTotals::written_bytes, &WriteTotals::compressed_bytes,
     &WriteTotals::zeroed_bytes, &WriteTotals::stored_block_count};
 
-bool is_zeroing(Operation operation) {
-  return operation == Operation::trim || operation == Operation::write_zeroes;
-}
-
 // The blocks that an entry touches: those with hashes, around a range that it zeroes whole.
 struct BlockLayout {
   uint64_t first_block = 0;

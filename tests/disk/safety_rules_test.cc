@@ -1,6 +1,7 @@
 #include "disk/catalog/catalog.h"
 #include "disk/disk_cluster.h"
 #include "log/stream_recovery.h"
+#include "support/discard_result.h"
 
 namespace varve::disk {
 namespace {
@@ -34,11 +35,6 @@ void release_commits(DiskCluster& cluster) {
   cluster.get_etcd().set_commit_hook({});
   cluster.get_etcd().release_held_commits();
   cluster.run_for(10s);
-}
-
-template <typename T>
-Task<> discard_result(Task<T> task) {
-  (void)co_await task;
 }
 
 // Creates disk "a", and writes old_text to it through node 0.

@@ -4,6 +4,7 @@
 #include "rpc/rpc_server.h"
 #include "runtime/combinators.h"
 #include "simulator/simulator.h"
+#include "support/discard_result.h"
 #include "support/status_matchers.h"
 
 namespace varve::rpc {
@@ -52,7 +53,6 @@ class RpcTest : public testing::Test {
   Status get_call_status(Method method, size_t body_size = 0, Duration timeout = 1min) {
     return simulator_.run(call(method, body_size, timeout)).status();
   }
-  static Task<> discard_result(Task<Result<Buffer>> task) { (co_await task).IgnoreError(); }
   MonotonicTime get_time() { return simulator_.get_driver().get_monotonic_time(); }
 
   RpcServer* server_ = nullptr;

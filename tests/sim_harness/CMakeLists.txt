@@ -1,4 +1,4 @@
-varve_add_layer(sim_harness varve_checker varve_node varve_simulator)
+varve_add_layer(sim_harness varve_checker varve_gateway varve_node varve_simulator)
 target_include_directories(varve_sim_harness PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 
 add_executable(varve_simulate main.cc)

@@ -2,6 +2,7 @@
 
 #include "simulator/simulator.h"
 #include "store/engine/local_store.h"
+#include "support/discard_result.h"
 #include "support/walk_marks.h"
 
 namespace varve::store {
@@ -55,12 +56,6 @@ class LocalStoreHarness {
   LocalStoreOptions options = make_small_store_options();
   GcEpoch epoch{1};
   LocalStore* store = nullptr;
-
- private:
-  template <typename T>
-  static Task<> discard_result(Task<T> task) {
-    std::ignore = co_await task;
-  }
 };
 
 }  // namespace varve::store

@@ -11,10 +11,6 @@ constexpr size_t max_loaded_block_count = 512;  // Per request.
 constexpr size_t blocks_per_step = 32;
 constexpr size_t payload_prefetch_distance = 8;
 
-bool is_zeroing(Operation operation) {
-  return operation == Operation::trim || operation == Operation::write_zeroes;
-}
-
 }  // namespace
 
 void EntryConverter::add_change(history::HistoryEntry entry, const Buffer* payload) {

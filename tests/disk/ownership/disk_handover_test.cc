@@ -1,5 +1,6 @@
 #include "disk/catalog/catalog.h"
 #include "disk/disk_cluster.h"
+#include "support/discard_result.h"
 
 namespace varve::disk {
 namespace {
@@ -35,11 +36,6 @@ class HandoverCluster : public DiskCluster {
   TestClient client;
   TestClient other_client;
 };
-
-template <typename T>
-Task<> discard_result(Task<T> task) {
-  (void)co_await task;
-}
 
 TEST(DiskHandoverTest, MoveNeedsNoFoldAndDisturbsNoOtherDisk) {
   HandoverCluster cluster;
