@@ -57,40 +57,39 @@ TEST(AdmissionTest, DrainsABacklogThatTakesLongerToFoldThanACollectionCycle) {
   EXPECT_EQ(get_unfolded_bytes(cluster), 0);
 }
 
-TEST(AdmissionTest, SharesBytesEquallyAmongOverloadingDisks) {
+struct WritePattern {
+  size_t size = block_size;
+  uint64_t offset = 0;
+};
+
+// Overloads two disks until the one at limited_index has written min_bytes. Returns the ratio of
+// the first's bytes to the second's.
+double measure_byte_ratio(std::array<WritePattern, 2> patterns, size_t limited_index,
+                          uint64_t min_bytes) {
   DiskCluster cluster(1, DiskCluster::get_small_options());
   std::array<uint64_t, 2> written_bytes{};
   TaskGroup writers;
   for (size_t disk_index = 0; disk_index < 2; ++disk_index) {
     const std::string name = fmt::format("disk{}", disk_index);
-    ASSERT_OK(cluster.create_disk(name));
+    EXPECT_OK(cluster.create_disk(name));
     const TestClient client = cluster.attach(0, name).value();
+    const auto [size, offset] = patterns[disk_index];
     for (int request_index = 0; request_index < 32; ++request_index) {
-      const std::string payload(disk_index == 0 ? block_size : 8 * block_size, 'a');
-      writers.spawn(write_repeatedly(cluster, client, payload, written_bytes[disk_index]));
+      writers.spawn(write_repeatedly(cluster, client, std::string(size, 'a'),
+                                     written_bytes[disk_index], offset));
     }
   }
   written_bytes = {};
-  ASSERT_TRUE(cluster.run_until([&] { return written_bytes[1] > 8 * mebibyte; }));
-  EXPECT_NEAR(static_cast<double>(written_bytes[0]) / written_bytes[1], 1, 0.15);
+  EXPECT_TRUE(cluster.run_until([&] { return written_bytes[limited_index] > min_bytes; }));
+  return static_cast<double>(written_bytes[0]) / written_bytes[1];
+}
+
+TEST(AdmissionTest, SharesBytesEquallyAmongOverloadingDisks) {
+  EXPECT_NEAR(measure_byte_ratio({{{}, {.size = 8 * block_size}}}, 1, 8 * mebibyte), 1, 0.15);
 }
 
 TEST(AdmissionTest, ChargesPartialBlocksTheirRealCost) {
-  DiskCluster cluster(1, DiskCluster::get_small_options());
-  std::array<uint64_t, 2> written_bytes{};
-  TaskGroup writers;
-  for (size_t disk_index = 0; disk_index < 2; ++disk_index) {
-    const std::string name = fmt::format("disk{}", disk_index);
-    ASSERT_OK(cluster.create_disk(name));
-    const TestClient client = cluster.attach(0, name).value();
-    for (int request_index = 0; request_index < 32; ++request_index) {
-      writers.spawn(write_repeatedly(cluster, client, std::string(block_size, 'a'),
-                                     written_bytes[disk_index], 512 * disk_index));
-    }
-  }
-  written_bytes = {};
-  ASSERT_TRUE(cluster.run_until([&] { return written_bytes[0] > 16 * mebibyte; }));
-  EXPECT_NEAR(static_cast<double>(written_bytes[0]) / written_bytes[1], 4.8, 0.5);
+  EXPECT_NEAR(measure_byte_ratio({{{}, {.offset = 512}}}, 0, 16 * mebibyte), 4.8, 0.5);
 }
 
 TEST(AdmissionTest, LowRateDiskPassesAFullBacklogWithinTheReserve) {
