@@ -1,0 +1,69 @@
+#include "node/configured_options.h"
+
+#include "node/data_directory.h"
+#include "node/process_restart.h"
+
+namespace varve::node {
+namespace {
+
+constexpr uint64_t min_log_capacity_bytes = 256 * mebibyte;
+
+meta::NodeRecord make_node_record(const NodeConfig& node, uint64_t capacity_bytes) {
+  meta::NodeRecord record;
+  record.set_id(get_value(node.id));
+  record.set_failure_domain(node.failure_domain.empty() ? get_node_name(node.id)
+                                                        : node.failure_domain);
+  record.set_capacity_bytes(capacity_bytes);
+  record.set_control_address(node.get_address(Service::control));
+  if (node.has_role("log")) record.set_log_address(node.get_address(Service::log));
+  if (node.has_role("store")) record.set_store_address(node.get_address(Service::store));
+  if (node.has_role("server")) {
+    record.set_server_address(node.get_address(Service::server));
+    record.set_nbd_address(node.get_address(Service::nbd));
+  }
+  return record;
+}
+
+}  // namespace
+
+Result<NodeOptions> make_node_options(const ClusterConfig& config, const NodeConfig& node) {
+  VARVE_ASSIGN_OR_RETURN(const uint64_t capacity_bytes, measure_capacity(node));
+  NodeOptions options{.cluster_id = config.cluster_id,
+                      .record = make_node_record(node, capacity_bytes),
+                      .object_cache_bytes = config.cache_bytes};
+  // The caches of pages follow a small cache_size.
+  uint64_t& index_cache_bytes = options.store.local_store.index_cache_bytes;
+  index_cache_bytes = 2 * std::min(index_cache_bytes / 2, config.cache_bytes);
+  options.disk.history_cache_bytes =
+      std::min(options.disk.history_cache_bytes, config.cache_bytes / 2);
+  options.control.history_cache_bytes =
+      std::min(options.control.history_cache_bytes, config.cache_bytes / 2);
+  options.log.directory = node.get_log_directory();
+  options.log.capacity_bytes =
+      std::clamp(capacity_bytes / 2, min_log_capacity_bytes, options.log.capacity_bytes);
+  options.store.local_store.directories = node.get_store_directories();
+  options.store.local_store.capacity_limit_bytes = node.capacity_bytes;
+  for (const Path& directory : node.list_device_directories()) {
+    options.devices.push_back(
+        {.directory = directory,
+         .has_log = node.has_role("log") && directory / "log" == node.get_log_directory(),
+         .has_store = node.has_role("store") && directory != node.log_device_directory});
+  }
+  options.min_restart_uptime = get_min_restart_uptime();
+  options.disk.max_fold_delay = config.max_fold_delay;
+  options.nbd.max_connections = config.max_nbd_connection_count;
+  options.control.policy = {.default_retention = config.retention,
+                            .allow_purge = config.allow_purge};
+  options.control.controller.failure_detector.lost_after = config.lost_after;
+  options.control.gc.schedule.is_automatic = config.gc_interval != 0s;
+  options.control.controller.block_layout =
+      config.has_erasure_coding ? store::BlockLayout::stripes : store::BlockLayout::replicas;
+  gc::GcScheduleOptions& schedule = options.control.gc.schedule;
+  schedule.retention = config.retention;
+  schedule.max_interval = std::max(config.gc_interval, schedule.min_interval);
+  // A cycle starts at a poll, and with a short retention a late cycle leaves much garbage.
+  schedule.usage_poll_interval = std::clamp<Duration>(config.retention / 256, 1s, 5s);
+  return options;
+}
+
+}  // namespace varve::node

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "node/cluster_config.h"
+#include "node/node_options.h"
+
+namespace varve::node {
+
+// Derives the options of every layer from cluster.toml and the size of the node's file systems.
+Result<NodeOptions> make_node_options(const ClusterConfig& config, const NodeConfig& node);
+
+}  // namespace varve::node
