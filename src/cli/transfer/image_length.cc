@@ -1,0 +1,109 @@
+#include "cli/transfer/image_length.h"
+
+#include <boost/endian/conversion.hpp>
+
+namespace varve::cli {
+namespace {
+
+using boost::endian::order;
+
+constexpr uint64_t sector_bytes = 512;
+
+template <order byte_order, size_t size>
+uint64_t load_integer(const std::string& bytes, size_t offset) {
+  return boost::endian::endian_load<uint64_t, size, byte_order>(
+      reinterpret_cast<const unsigned char*>(bytes.data() + offset));
+}
+
+uint64_t get_mbr_end(const std::string& header) {
+  if (header.substr(510, 2) != "\x55\xaa") return 0;
+  uint64_t end_sector = 0;
+  for (size_t offset = 446; offset < 510; offset += 16) {
+    // The boot sector of a file system has the same signature, and code in place of the status.
+    if ((header[offset] & 0x7f) != 0) return 0;
+    const char type = header[offset + 4];
+    if (type == 0 || type == '\xee') continue;  // Unused, or protective of a GPT.
+    end_sector = std::max(end_sector, load_integer<order::little, 4>(header, offset + 8) +
+                                          load_integer<order::little, 4>(header, offset + 12));
+  }
+  return end_sector * sector_bytes;
+}
+
+Result<uint64_t> read_raw_size(const ImageFile& image) {
+  VARVE_ASSIGN_OR_RETURN(const std::string header, image.read_bytes(0, 4 * sector_bytes));
+  // A GPT header names the sector of its backup, which is the last.
+  if (header.substr(sector_bytes, 8) == "EFI PART")
+    return (load_integer<order::little, 8>(header, sector_bytes + 32) + 1) * sector_bytes;
+  const std::string ext4_superblock = header.substr(2 * sector_bytes);
+  const uint64_t block_shift = load_integer<order::little, 4>(ext4_superblock, 24);
+  if (ext4_superblock.substr(56, 2) == "\x53\xef" && block_shift <= 6)
+    return load_integer<order::little, 4>(ext4_superblock, 4) * (kibibyte << block_shift);
+  return get_mbr_end(header);
+}
+
+// The two-level cluster table of qcow and qcow2, whose header QEMU has validated.
+struct QcowLayout {
+  explicit QcowLayout(const std::string& header) : is_version_1(header[7] == 1) {
+    l1_offset = load_integer<order::big, 8>(header, 40);
+    if (is_version_1) {
+      cluster_bits = load_integer<order::big, 1>(header, 32);
+      l2_bytes = uint64_t{8} << header[33];
+      l1_bytes = 8 * divide_rounding_up(load_integer<order::big, 8>(header, 24),
+                                        l2_bytes / 8 << cluster_bits);
+      return;
+    }
+    cluster_bits = load_integer<order::big, 4>(header, 20);
+    l2_bytes = uint64_t{1} << cluster_bits;
+    l1_bytes = 8 * load_integer<order::big, 4>(header, 36);
+    const bool has_subclusters = header[7] == 3 && (header[79] & 0x10) != 0;
+    if (has_subclusters) l2_entry_bytes = 16;
+  }
+
+  // Returns zero unless l2_entry is that of a compressed cluster.
+  uint64_t get_compressed_end(uint64_t l2_entry) const {
+    const uint64_t flag_index = is_version_1 ? 63 : 62;
+    if ((l2_entry >> flag_index & 1) == 0) return 0;
+    const uint64_t offset_limit = uint64_t{1} << ((is_version_1 ? 63 : 70) - cluster_bits);
+    const uint64_t offset = l2_entry % offset_limit;
+    const uint64_t length = l2_entry % (uint64_t{1} << flag_index) / offset_limit;
+    return is_version_1 ? offset + length : (offset / sector_bytes + length + 1) * sector_bytes;
+  }
+
+  bool is_version_1;
+  uint64_t cluster_bits = 0;
+  uint64_t l1_offset = 0;
+  uint64_t l1_bytes = 0;
+  uint64_t l2_bytes = 0;
+  uint64_t l2_entry_bytes = 8;
+};
+
+// A missing table reads as unallocated clusters, and the zeros that replace the missing end of a
+// compressed cluster inflate without an error.
+Result<uint64_t> read_qcow_size(const ImageFile& image) {
+  VARVE_ASSIGN_OR_RETURN(const std::string header, image.read_bytes(0, sector_bytes));
+  const QcowLayout layout(header);
+  uint64_t end = layout.l1_offset + layout.l1_bytes;
+  if (end > image.size_bytes) return end;
+  VARVE_ASSIGN_OR_RETURN(const std::string l1, image.read_bytes(layout.l1_offset, layout.l1_bytes));
+  for (size_t l1_position = 0; l1_position < l1.size(); l1_position += 8) {
+    // The first byte of an entry holds flags.
+    const uint64_t l2_offset = load_integer<order::big, 7>(l1, l1_position + 1);
+    if (l2_offset == 0) continue;
+    end = std::max(end, l2_offset + layout.l2_bytes);
+    VARVE_ASSIGN_OR_RETURN(const std::string l2, image.read_bytes(l2_offset, layout.l2_bytes));
+    for (size_t position = 0; position < l2.size(); position += layout.l2_entry_bytes)
+      end = std::max(end, layout.get_compressed_end(load_integer<order::big, 8>(l2, position)));
+  }
+  return end;
+}
+
+}  // namespace
+
+Result<uint64_t> read_required_size(const ImageFile& image, const FileFormat& format) {
+  if (format.name == "raw") return read_raw_size(image);
+  if (format.name.starts_with("qcow")) return read_qcow_size(image);
+  // Every structure of a VHDX is a multiple of 1 MiB.
+  return format.name == "vhdx" ? align_up(image.size_bytes, mebibyte) : 0;
+}
+
+}  // namespace varve::cli

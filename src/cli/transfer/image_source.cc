@@ -1,0 +1,158 @@
+#include "cli/transfer/image_source.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <unistd.h>
+
+#include "cli/transfer/image_unpacking.h"
+#include "cli/transfer/image_validation.h"
+#include "nbd/nbd_client.h"
+#include "runtime/combinators.h"
+#include "runtime/cross_thread.h"
+
+namespace varve::cli {
+namespace {
+
+// The length of an NBD request has 32 bits.
+constexpr uint64_t max_block_status_length = 4 * gibibyte - mebibyte;
+constexpr uint64_t max_concurrent_block_status_count = 256;
+
+class RawImageSource final : public ImageSource {
+ public:
+  RawImageSource(node::HostFile file, uint64_t size) : file_(std::move(file)), size_(size) {}
+
+  uint64_t get_size() const override { return size_; }
+
+  Task<Result<std::vector<exports::AllocationExtent>>> get_allocation(uint64_t offset) override {
+    // ENXIO means that a hole extends to the end. A block device fails both seeks with EINVAL.
+    const off_t data_offset = lseek(file_.get_descriptor(), offset, SEEK_DATA);
+    const bool is_zero = data_offset < 0 ? errno == ENXIO : std::cmp_greater(data_offset, offset);
+    const off_t end = is_zero ? data_offset : lseek(file_.get_descriptor(), offset, SEEK_HOLE);
+    const uint64_t extent_end = std::cmp_greater(end, offset) ? end : size_;
+    co_return std::vector<exports::AllocationExtent>{{extent_end - offset, is_zero}};
+  }
+
+  Task<Result<Buffer>> read(uint64_t offset, uint32_t length) override {
+    Buffer buffer = Buffer::allocate(length);
+    VARVE_CO_RETURN_IF_ERROR(file_.read_at(offset, buffer.get_span()));
+    co_return buffer;
+  }
+
+ private:
+  node::HostFile file_;
+  uint64_t size_;
+};
+
+class QemuImageSource final : public ImageSource {
+ public:
+  QemuImageSource(ChildProcess server, std::unique_ptr<nbd::NbdClient> client,
+                  std::string description)
+      : server_(std::move(server)),
+        client_(std::move(client)),
+        description_(std::move(description)) {}
+
+  uint64_t get_size() const override { return client_->get_info().size_bytes; }
+  Task<Result<std::vector<exports::AllocationExtent>>> get_allocation(uint64_t offset) override {
+    co_return attribute_error(co_await read_nbd_allocation(*client_, offset));
+  }
+  Task<Result<Buffer>> read(uint64_t offset, uint32_t length) override {
+    co_return attribute_error(co_await client_->read(offset, length));
+  }
+
+ private:
+  template <typename T>
+  Result<T> attribute_error(Result<T> result) const {
+    if (result.ok()) return result;
+    return make_error(StatusCode::kDataLoss,
+                      "{} is truncated or damaged: qemu-nbd cannot read it: {}", description_,
+                      result.status());
+  }
+
+  ChildProcess server_;
+  std::unique_ptr<nbd::NbdClient> client_;
+  std::string description_;
+};
+
+struct ValidatedImage {
+  ImageFile image;
+  const FileFormat* format;
+};
+
+Result<ValidatedImage> unpack_and_validate(ImageFile image, const ImportOptions& options) {
+  if (image.size_bytes == 0)
+    return make_error(StatusCode::kInvalidArgument, "{} is empty", image.description);
+  VARVE_ASSIGN_OR_RETURN(const FormatChoice choice, choose_format(image, options.format));
+  if (choice.format.is_container()) {
+    VARVE_ASSIGN_OR_RETURN(ImageFile contents, unpack_image(image, choice.format));
+    return unpack_and_validate(std::move(contents), options);
+  }
+  VARVE_RETURN_IF_ERROR(validate_image(image, choice, options.follows_references));
+  return ValidatedImage{std::move(image), &choice.format};
+}
+
+Task<Result<std::unique_ptr<ImageSource>>> open_with_qemu(Runtime& runtime, std::string file_name,
+                                                          std::string description) {
+  // Not under TMPDIR, because the path of a Unix socket is limited to 107 bytes.
+  std::string socket_directory = "/tmp/varve-import-XXXXXX";
+  if (mkdtemp(socket_directory.data()) == nullptr) {
+    co_return node::make_errno_error("create directory", socket_directory);
+  }
+  const absl::Cleanup remove_socket = [&] { std::filesystem::remove_all(socket_directory); };
+  const std::string socket_path = socket_directory + "/nbd.sock";
+  VARVE_CO_ASSIGN_OR_RETURN(
+      ChildProcess server,
+      ChildProcess::start({"qemu-nbd", "--read-only", "--socket", socket_path, file_name}));
+  while (!server.has_exited()) {
+    auto client = co_await nbd::NbdClient::connect(runtime, socket_path, "");
+    if (client.ok()) {
+      co_return std::make_unique<QemuImageSource>(std::move(server), *std::move(client),
+                                                  description);
+    }
+    if (!absl::IsUnavailable(client.status())) co_return client.status();
+    co_await sleep_for(5ms);
+  }
+  co_return make_error(StatusCode::kInvalidArgument, "qemu-nbd cannot open {}", description);
+}
+
+}  // namespace
+
+Task<Result<std::vector<exports::AllocationExtent>>> read_nbd_allocation(nbd::NbdClient& client,
+                                                                         uint64_t offset) {
+  const uint64_t size = client.get_info().size_bytes;
+  std::vector<exports::AllocationExtent> extents;
+  // While the replies describe nothing but one hole, each round trip asks for twice as much.
+  for (uint64_t count = 1; count <= max_concurrent_block_status_count; count *= 2) {
+    std::vector<Task<Result<nbd::NbdReply>>> requests;
+    for (uint64_t start = offset; start < size && requests.size() < count;
+         start += max_block_status_length) {
+      const auto length = static_cast<uint32_t>(std::min(max_block_status_length, size - start));
+      requests.push_back(client.call(
+          {.command = nbd::NbdCommand::block_status, .offset = start, .length = length}));
+    }
+    for (const Result<nbd::NbdReply>& reply : co_await wait_for_all(std::move(requests))) {
+      if (!reply.ok()) co_return reply.status();
+      extents.insert(extents.end(), reply->extents.begin(), reply->extents.end());
+      if (reply->extents.size() > 1 || !extents.back().is_zero ||
+          extents.back().length != max_block_status_length) {
+        co_return extents;
+      }
+      offset += max_block_status_length;
+    }
+  }
+  co_return extents;
+}
+
+Task<Result<std::unique_ptr<ImageSource>>> open_image_source(Runtime& runtime, node::Path path,
+                                                             ImportOptions options) {
+  const auto open_image = [path, options]() -> Result<ValidatedImage> {
+    VARVE_ASSIGN_OR_RETURN(ImageFile image, ImageFile::open(path));
+    return unpack_and_validate(std::move(image), options);
+  };
+  VARVE_CO_ASSIGN_OR_RETURN(ValidatedImage validated, co_await run_in_worker(open_image));
+  auto& [image, format] = validated;
+  if (format->kind == FileFormat::Kind::raw)
+    co_return std::make_unique<RawImageSource>(std::move(image.file), image.size_bytes);
+  co_return co_await open_with_qemu(
+      runtime, get_qemu_file_name(image, *format, options.follows_references), image.description);
+}
+
+}  // namespace varve::cli

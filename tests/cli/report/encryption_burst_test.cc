@@ -1,0 +1,90 @@
+#include "cli/report/encryption_burst.h"
+
+#include <gmock/gmock.h>
+
+#include "simulator/simulator.h"
+#include "support/status_matchers.h"
+
+namespace varve::cli {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr int64_t millisecond_ns = 1'000'000;
+
+// Entry N writes one block in millisecond N - 1.
+struct History {
+  Timeline make_timeline(int64_t first_ms, int64_t last_ms, int64_t bucket_count) const {
+    const int64_t bucket_ms = (last_ms - first_ms) / bucket_count + 1;
+    Timeline timeline;
+    for (int64_t start_ms = first_ms; start_ms <= last_ms; start_ms += bucket_ms) {
+      int64_t good_count = bucket_ms;
+      for (const auto& [first, last] : incompressible_sequences) {
+        good_count -= std::max<int64_t>(
+            0, std::min(last, start_ms + bucket_ms) - std::max(first - 1, start_ms));
+      }
+      admin::TimelineBucket& bucket = timeline.emplace_back();
+      bucket.set_start_time_ns(start_ms * millisecond_ns);
+      bucket.set_end_time_ns((start_ms + bucket_ms) * millisecond_ns);
+      bucket.set_first_sequence(start_ms + 1);
+      bucket.set_entry_count(bucket_ms);
+      bucket.set_written_bytes(bucket_ms * block_size);
+      bucket.set_compressed_bytes(bucket.written_bytes() - good_count * block_size / 2);
+    }
+    return timeline;
+  }
+
+  std::vector<int64_t> find_burst_sequences() const {
+    const auto read_timeline = [&](int64_t from_ns, int64_t to_ns,
+                                   uint32_t bucket_count) -> Task<Result<Timeline>> {
+      co_return make_timeline(from_ns / millisecond_ns, to_ns / millisecond_ns, bucket_count);
+    };
+    simulator::Simulator simulator;
+    const auto bursts =
+        simulator.run(find_bursts(make_timeline(0, entry_count - 1, 24), read_timeline));
+    std::vector<int64_t> sequences;
+    for (const Burst& burst : bursts.value()) sequences.push_back(burst.first_sequence);
+    return sequences;
+  }
+
+  int64_t entry_count = 100'000;
+  std::map<int64_t, int64_t> incompressible_sequences;  // Inclusive ranges.
+};
+
+TEST(EncryptionBurstTest, FindsTheExactStartWhereverItFallsInABucket) {
+  for (int64_t burst_sequence = 1; burst_sequence < 90'000; burst_sequence += 997) {
+    const History history{.incompressible_sequences = {{burst_sequence, 200'000}}};
+    EXPECT_THAT(history.find_burst_sequences(), ElementsAre(burst_sequence));
+  }
+}
+
+TEST(EncryptionBurstTest, FindsEachBurstOfMinutesInThreeDaysBesideAMuchLargerOne) {
+  const History history{
+      72h / 1ms, {{1'000'003, 40'000'000}, {90'000'007, 90'300'000}, {91'000'001, 91'300'000}}};
+  EXPECT_THAT(history.find_burst_sequences(), ElementsAre(1'000'003, 90'000'007, 91'000'001));
+}
+
+TEST(EncryptionBurstTest, ListsManyBurstsAndStartsNoneLate) {
+  History history{.entry_count = 500'000};
+  for (int64_t first = 1234; first < 495'000; first += 5003)
+    history.incompressible_sequences[first] = first + 600;
+  const std::vector<int64_t> sequences = history.find_burst_sequences();
+  ASSERT_EQ(sequences.size(), history.incompressible_sequences.size());
+  for (int64_t index = 0; index < std::ssize(sequences); ++index) {
+    EXPECT_LE(sequences[index], 1234 + 5003 * index);
+    EXPECT_GE(sequences[index], 1234 + 5003 * index - 502);
+  }
+}
+
+TEST(EncryptionBurstTest, FlagsNeitherCompressibleNorEmptyBuckets) {
+  Timeline timeline = History().make_timeline(0, 99'999, 24);
+  timeline.emplace_back();
+  const auto read_timeline = [&](int64_t, int64_t, uint32_t) -> Task<Result<Timeline>> {
+    co_return timeline;
+  };
+  simulator::Simulator simulator;
+  EXPECT_TRUE(simulator.run(find_bursts(timeline, read_timeline)).value().empty());
+}
+
+}  // namespace
+}  // namespace varve::cli
