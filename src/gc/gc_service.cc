@@ -1,5 +1,7 @@
 #include "gc/gc_service.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/safety_rule.h"
 #include "gc/mark_task.h"
 #include "gc/owner_lookup.h"
@@ -176,6 +178,7 @@ Task<Result<GcSweepResponse>> GcService::sweep_store(GcJobRequest request) {
   }
   VARVE_CO_ASSIGN_OR_RETURN(const store::PartitionSet deferred_partitions,
                             co_await store_node_.list_unmerged_partitions(epoch));
+  const MonotonicTime start_time = context_.runtime.get_monotonic_time();
   VARVE_CO_ASSIGN_OR_RETURN(store::SweepResult result,
                             co_await local_store_.sweep(epoch, deferred_partitions));
   local_store_.request_cleanup();
@@ -187,6 +190,9 @@ Task<Result<GcSweepResponse>> GcService::sweep_store(GcJobRequest request) {
   *response.mutable_swept_partitions() = to_partition_list(result.swept_partitions);
   *response.mutable_intact_partitions() = to_partition_list(result.intact_partitions);
   response.set_deferred_partition_count((deferred_partitions & ~result.swept_partitions).count());
+  spdlog::info("gc sweep ended gc_epoch={} retained={} deleted={} deferred_partitions={} duration_ms={}",
+               epoch, result.retained_count, result.deleted_count, response.deferred_partition_count(),
+               (context_.runtime.get_monotonic_time() - start_time) / 1ms);
   co_return response;
 }
 
@@ -206,9 +212,14 @@ Task<Result<GcStripeResponse>> GcService::collect_stripes(GcJobRequest request) 
        .max_garbage_ratio = max_garbage_ratio,
        .cursor = request.stripe_cursor(),
        .handle_cursor = [&](uint64_t cursor) { stripe_progress_ = {epoch, cursor}; }});
+  const MonotonicTime start_time = context_.runtime.get_monotonic_time();
   const Status status = co_await collector.collect_stripes();
+  const store::StripeCollectionResult& result = collector.get_result();
+  spdlog::info("gc stripe collection ended gc_epoch={} sampled_stripes={} garbage_bytes={} copied_bytes={} duration_ms={}",
+               epoch, result.sampled_stripe_count, result.garbage_bytes, result.copied_bytes,
+               (context_.runtime.get_monotonic_time() - start_time) / 1ms);
   GcStripeResponse response;
-  response.set_deleted_bytes(collector.get_result().garbage_bytes);
+  response.set_deleted_bytes(result.garbage_bytes);
   response.set_error(std::string(status.message()));
   co_return response;
 }

@@ -182,6 +182,7 @@ Task<> StripeCollector::collect_candidates(const PartitionTable& table, const In
   (co_await attempt_each_concurrently(ids.size(), ids.size(), add_sample)).IgnoreError();
   const std::vector<double> garbage_ratios =
       co_await estimate_garbage_ratios(samples, collection_.find_live_blocks, fragments_, request_);
+  result_.sampled_stripe_count += samples.size();
   Status group_error;
   const auto collect_if_due = [&](size_t index) -> Task<Status> {
     const StripeId id = samples[index].id;

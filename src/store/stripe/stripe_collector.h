@@ -26,6 +26,7 @@ struct StripeCollection {
 double select_max_garbage_ratio(const StoreUsage& usage, bool is_thorough);
 
 struct StripeCollectionResult {
+  uint64_t sampled_stripe_count = 0;
   uint64_t garbage_bytes = 0;  // With their share of the parity.
   uint64_t copied_bytes = 0;
 };
