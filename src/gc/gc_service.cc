@@ -190,9 +190,11 @@ Task<Result<GcSweepResponse>> GcService::sweep_store(GcJobRequest request) {
   *response.mutable_swept_partitions() = to_partition_list(result.swept_partitions);
   *response.mutable_intact_partitions() = to_partition_list(result.intact_partitions);
   response.set_deferred_partition_count((deferred_partitions & ~result.swept_partitions).count());
-  spdlog::info("gc sweep ended gc_epoch={} retained={} deleted={} deferred_partitions={} duration_ms={}",
-               epoch, result.retained_count, result.deleted_count, response.deferred_partition_count(),
-               (context_.runtime.get_monotonic_time() - start_time) / 1ms);
+  if (response.deferred_partition_count() == 0) {
+    spdlog::info("gc sweep ended gc_epoch={} retained={} deleted={} duration_ms={}", epoch,
+                 result.retained_count, result.deleted_count,
+                 (context_.runtime.get_monotonic_time() - start_time) / 1ms);
+  }
   co_return response;
 }
 
@@ -215,9 +217,11 @@ Task<Result<GcStripeResponse>> GcService::collect_stripes(GcJobRequest request) 
   const MonotonicTime start_time = context_.runtime.get_monotonic_time();
   const Status status = co_await collector.collect_stripes();
   const store::StripeCollectionResult& result = collector.get_result();
-  spdlog::info("gc stripe collection ended gc_epoch={} sampled_stripes={} garbage_bytes={} copied_bytes={} duration_ms={}",
-               epoch, result.sampled_stripe_count, result.garbage_bytes, result.copied_bytes,
-               (context_.runtime.get_monotonic_time() - start_time) / 1ms);
+  spdlog::info(
+      "gc stripe collection ended gc_epoch={} sampled_stripes={} garbage_bytes={} copied_bytes={} "
+      "duration_ms={}",
+      epoch, result.sampled_stripe_count, result.garbage_bytes, result.copied_bytes,
+      (context_.runtime.get_monotonic_time() - start_time) / 1ms);
   GcStripeResponse response;
   response.set_deleted_bytes(result.garbage_bytes);
   response.set_error(std::string(status.message()));

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/container/flat_set.hpp>
+#include <boost/container/small_vector.hpp>
 #include <set>
 
 #include "store/client/store_peers.h"
@@ -14,6 +16,9 @@ struct FragmentCopy {
   auto operator<=>(const FragmentCopy&) const = default;
 };
 
+// A comparison lists every fragment of a group, so a set must not allocate for each.
+using FragmentCopies = boost::container::small_flat_set<FragmentCopy, max_stripe_width>;
+
 // Where the fragments of one stripe are.
 struct StripeInventory {
   bool has_fragment(FragmentIndex index) const {
@@ -24,8 +29,8 @@ struct StripeInventory {
     return has_fragment(index) || count_fragments() >= code.data_count;
   }
 
-  std::set<FragmentCopy> copies;
-  std::set<FragmentCopy> unrecoverable_copies;  // Their members could not decode them.
+  FragmentCopies copies;
+  FragmentCopies unrecoverable_copies;  // Their members could not decode them.
   // A synchronized member lacks its fragment and has not lost it. So the stripe is unfinished or
   // partly dropped, and no put relied on it when the listing began.
   bool is_partial = false;

@@ -14,6 +14,8 @@ namespace {
 constexpr size_t max_concurrent_stripe_count = 4;
 // An estimate sends requests to nearly every node, however few stripes it covers.
 constexpr size_t stripes_per_estimate = 64;
+// An estimate takes six round trips in series.
+constexpr size_t max_concurrent_estimate_count = 4;
 constexpr size_t batch_survivor_count = 4096;
 constexpr size_t max_batch_block_count = 32 * 1024;
 constexpr Duration retry_delay = 500ms;
@@ -68,7 +70,7 @@ StripeCollector::StripeCollector(meta::NodeContext context, PlacementView& place
       id_{context.runtime.get_random()},
       request_{.priority = Priority::compaction, .gc_epoch = collection_.epoch},
       fragments_(context, placement, peers),
-      ranges_(context.runtime, placement, peers, Priority::compaction) {}
+      ranges_(context.runtime, placement, peers, Priority::marking) {}
 
 Task<Status> StripeCollector::collect_stripes() {
   std::vector<Selection> selections;
@@ -136,9 +138,7 @@ Task<Status> StripeCollector::collect_selection(Selection selection, bool is_fir
     std::vector<StripeId> ids = list_candidates(*table, page);
     if (!selection.ids.empty())
       std::erase_if(ids, [&](StripeId id) { return !selection.ids.contains(id); });
-    for (const auto slice : split_into_slices(std::span(ids), stripes_per_estimate)) {
-      co_await collect_candidates(*table, page, slice);
-    }
+    co_await collect_candidates(*table, page, ids);
     if (selection.ids.empty()) progress_time_ = context_.runtime.get_monotonic_time();
     stripes_since_cursor_ += ids.size();
     if (is_first_pass && stripes_since_cursor_ >= collection_.min_stripes_per_cursor) {
@@ -166,33 +166,52 @@ std::vector<StripeId> StripeCollector::list_candidates(const PartitionTable& tab
   return ids;
 }
 
-Task<> StripeCollector::collect_candidates(const PartitionTable& table, const InventoryPage& page,
-                                           std::span<const StripeId> ids) {
-  std::vector<StripeSample> samples;
-  const auto add_sample = [&](size_t index) -> Task<Status> {
-    const StripeId id = ids[index];
-    const StripeInventory& inventory = page.stripes.at(id);
-    const Result<Manifest> manifest =
-        co_await read_manifests(id, table.groups[id.group_index].code, inventory);
-    record_error(id, manifest.status());
-    if (manifest.ok())
-      samples.push_back({id, inventory.is_used, sample_manifest(*manifest, context_.runtime)});
+Task<std::vector<StripeCollector::Estimate>> StripeCollector::estimate_stripes(
+    const PartitionTable& table, const InventoryPage& page, std::span<const StripeId> ids) {
+  std::vector<Estimate> estimates;
+  const auto slices = split_into_slices(ids, stripes_per_estimate);
+  const auto estimate_slice = [&](size_t slice_index) -> Task<Status> {
+    const std::span<const StripeId> slice = slices[slice_index];
+    std::vector<StripeSample> samples;
+    const auto add_sample = [&](size_t index) -> Task<Status> {
+      const StripeId id = slice[index];
+      const StripeInventory& inventory = page.stripes.at(id);
+      const Result<Manifest> manifest =
+          co_await read_manifests(id, table.groups[id.group_index].code, inventory);
+      record_error(id, manifest.status());
+      if (manifest.ok())
+        samples.push_back({id, inventory.is_used, sample_manifest(*manifest, context_.runtime)});
+      co_await yield_if_due(Priority::marking);
+      co_return Status();
+    };
+    (co_await attempt_each_concurrently(slice.size(), slice.size(), add_sample)).IgnoreError();
+    const std::vector<double> garbage_ratios = co_await estimate_garbage_ratios(
+        samples, collection_.find_live_blocks, fragments_, request_);
+    for (size_t index = 0; index < samples.size(); ++index) {
+      estimates.push_back({samples[index].id, garbage_ratios[index]});
+    }
     co_return Status();
   };
-  (co_await attempt_each_concurrently(ids.size(), ids.size(), add_sample)).IgnoreError();
-  const std::vector<double> garbage_ratios =
-      co_await estimate_garbage_ratios(samples, collection_.find_live_blocks, fragments_, request_);
-  result_.sampled_stripe_count += samples.size();
+  (co_await for_each_concurrently(slices.size(), max_concurrent_estimate_count, estimate_slice))
+      .IgnoreError();
+  result_.sampled_stripe_count += estimates.size();
+  std::ranges::sort(estimates, {}, &Estimate::id);
+  co_return estimates;
+}
+
+Task<> StripeCollector::collect_candidates(const PartitionTable& table, const InventoryPage& page,
+                                           std::span<const StripeId> ids) {
+  const std::vector<Estimate> estimates = co_await estimate_stripes(table, page, ids);
   Status group_error;
   const auto collect_if_due = [&](size_t index) -> Task<Status> {
-    const StripeId id = samples[index].id;
+    const auto [id, garbage_ratio] = estimates[index];
     const StripeInventory& inventory = page.stripes.at(id);
     if (is_decodable(table, id, inventory)) {
-      if (garbage_ratios[index] <= collection_.max_garbage_ratio &&
+      if (garbage_ratio <= collection_.max_garbage_ratio &&
           !(has_space_for_narrowing_ && table.needs_narrowing(table.groups[id.group_index]))) {
         co_return Status();
       }
-      if (garbage_ratios[index] < 1 && !has_space_for_compaction_) co_return Status();
+      if (garbage_ratio < 1 && !has_space_for_compaction_) co_return Status();
     }
     // Each further stripe would wait for the same node.
     Status status = group_error;
@@ -201,7 +220,8 @@ Task<> StripeCollector::collect_candidates(const PartitionTable& table, const In
     record_error(id, status);
     co_return Status();
   };
-  (co_await attempt_each_concurrently(samples.size(), max_concurrent_stripe_count, collect_if_due))
+  (co_await attempt_each_concurrently(estimates.size(), max_concurrent_stripe_count,
+                                      collect_if_due))
       .IgnoreError();
 }
 

@@ -55,6 +55,10 @@ class StripeCollector {
     std::map<std::string, size_t> stripe_counts_by_reason;
     StripeCollectionResult result;
   };
+  struct Estimate {
+    StripeId id;
+    double garbage_ratio = 0;
+  };
   // Stripes of one group: those of ids in range, or all in range if ids is empty.
   struct Selection {
     InventoryRange range;
@@ -68,6 +72,10 @@ class StripeCollector {
   std::vector<Selection> take_failed_selections();
   std::vector<StripeId> list_candidates(const PartitionTable& table,
                                         const InventoryPage& page) const;
+  // Omits the stripes whose manifests are unreadable, and records their errors.
+  Task<std::vector<Estimate>> estimate_stripes(const PartitionTable& table,
+                                               const InventoryPage& page,
+                                               std::span<const StripeId> ids);
   Task<> collect_candidates(const PartitionTable& table, const InventoryPage& page,
                             std::span<const StripeId> ids);
   Task<Status> collect_stripe(const PartitionTable& table, StripeId id,
@@ -91,6 +99,7 @@ class StripeCollector {
   const CollectorId id_;
   const FragmentClient::Request request_;
   FragmentClient fragments_;
+  // Reads manifests. Like the pages of a walk, they are too small for a device step each.
   RangeReader ranges_;
   // Stripes without survivors are deleted apart from the others, since that takes no space.
   Batch dead_batch_, copy_batch_;

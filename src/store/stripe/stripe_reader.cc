@@ -74,8 +74,8 @@ Task<Result<Buffer>> StripeReader::recover_range(FragmentRange range) {
                             co_await fragments_.load_fragment(request, id, group->code, inventory));
   auto verify = [id, fragment] { return verify_data_fragment(id, fragment); };
   if (const Status status = co_await run_in_worker(std::move(verify)); !status.ok()) {
-    std::erase_if(inventory.copies,
-                  [&](const FragmentCopy& copy) { return copy.index == id.index; });
+    inventory.copies.erase(inventory.copies.lower_bound({id.index}),
+                           inventory.copies.lower_bound({id.index + 1}));
     fragment =
         (co_await fragments_.load_fragment(request, id, group->code, inventory)).value_or(fragment);
   }

@@ -193,7 +193,7 @@ Task<Result<StripeRepairer::Redundancy>> StripeRepairer::synchronize_page(
     if (inventory.count_fragments() < group.code.data_count) continue;
     if (table.needs_narrowing(group))
       redundancy = std::max(redundancy, Redundancy::needs_narrowing);
-    const std::set<FragmentCopy>& copies = inventory.copies;
+    const FragmentCopies& copies = inventory.copies;
     const auto is_fallback_node = [&](const FragmentCopy& copy) {
       return copy.index == own_index &&
              std::ranges::count(copies, copy.node_id, &FragmentCopy::node_id) == 1;
