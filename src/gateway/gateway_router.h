@@ -14,7 +14,8 @@ struct AttachmentRoute : ListHook {
   nbd::RemoteServer* server = nullptr;  // Null until the first connection after a restart.
   bool has_pending_requests = false;
   MonotonicTime last_progress_time;
-  // Notified every ping_interval while a reply is late, or the server has long been unresponsive.
+  // Notified every ping_interval while a reply is overdue, or the server has long been
+  // unresponsive.
   Condition needs_check;
 };
 

@@ -376,7 +376,7 @@ Task<> BatchReplicator::send_heartbeat(size_t member_index, MonotonicTime now) {
     context_.health.record_response(members_.get_node_id(member_index), health::RequestKind::ping,
                                     now);
   }
-  // A heartbeat touches no disk, so it does not clear a member whose append is late.
+  // A heartbeat touches no disk, so it does not clear a member whose append has timed out.
   if (handle_response(member_index, response, now) && member.suspect_since &&
       member.pending_append_count == 0) {
     member.suspect_since.reset();

@@ -12,8 +12,8 @@
 namespace varve::log {
 
 // Sends a stream's batches and heartbeats to the members of its current segment. It never calls
-// etcd. A batch goes to the three best members; a copy that fails, or is late after another copy
-// has been stored, goes to the next best. When all members are slow, none is late.
+// etcd. A batch goes to the three best members; a copy that fails, or times out after another copy
+// has been stored, goes to the next best. When all members are slow, none times out.
 // A large batch goes to four members as fragments instead, while four are usable.
 // Invariant: the durable batch number covers only batches with three copies, or four fragments, in
 // one segment.
@@ -83,7 +83,7 @@ class BatchReplicator {
   bool should_code_newest_batch() const;
   void mark_timed_out_members(MonotonicTime now);
   void send_missing_copies(MonotonicTime now);
-  // Returns when the copy is late, or MonotonicTime::max() if it cannot become late yet.
+  // Returns when the copy times out, or MonotonicTime::max() if its timeout has not started.
   MonotonicTime get_hedge_time(const InFlightBatch& batch, size_t member_index);
   MonotonicTime get_next_hedge_time();
   Task<> send_copy(size_t member_index, BatchNumber batch_number, MonotonicTime now);
@@ -140,7 +140,7 @@ class BatchReplicator {
   prometheus::Counter& batch_metric_ =
       get_counter("varve_log_batches_total", "Batches sent by stream writers.");
   prometheus::Counter& hedge_metric_ =
-      get_counter("varve_log_hedges_total", "Times that a log node was late with a batch.");
+      get_counter("varve_log_hedges_total", "Appends that exceeded their hedge timeout.");
   TaskGroup requests_;  // To the current segment.
   TaskGroup tick_task_;
   TaskGroup tasks_;

@@ -10,7 +10,7 @@ namespace varve::log {
 // The writer's view of one member of its current segment.
 struct MemberState {
   SegmentMember identity;
-  // Set while the member is late or failing. It then gets heartbeats, but no batches.
+  // Set after a timeout or failure. It then gets heartbeats, but no batches.
   std::optional<MonotonicTime> suspect_since;
   bool has_restarted = false;
   bool is_demoted = false;  // PeerHealth advises against it, so it is a last resort.

@@ -25,9 +25,9 @@ struct StreamOptions {
   // The unit in which memory for payloads is allocated.
   uint64_t arena_chunk_size = 1 * mebibyte;
 
-  // A member is late no sooner than this after another member has stored the same batch.
+  // An append times out no sooner than this after another member has stored the same batch.
   Duration min_hedge_delay = 10ms;
-  // A member that has been late or failing for this long is left out of the next segment.
+  // A member that has been suspect for this long is left out of the next segment.
   Duration member_failure_timeout = 1s;
   Duration roll_check_interval = 500ms;
 

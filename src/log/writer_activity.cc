@@ -16,7 +16,7 @@ Task<bool> is_writer_active(meta::NodeContext context, StreamId id, StreamRecord
     request.set_stream_id(get_value(id));
     const auto response = co_await parse_log_response<LogProbeResponse>(call_log_node(
         context, node_id, probe_log_node_method, {serialize_message(request)}, max_age));
-    // If two members are late as well as the writer, the cause is an overload or this node.
+    // If two members time out as well as the writer, the cause is an overload or this node.
     if (absl::IsDeadlineExceeded(response.status()) ||
         (response.ok() && response->has_renewal_age_ns() &&
          Duration(response->renewal_age_ns()) < max_age)) {
