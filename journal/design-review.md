@@ -26,6 +26,36 @@ Left as they are:
   tie two formats together.
 - **`receive_requests`** suspends at each step, and a part split off would be a coroutine frame per request.
 
+## Second review, after cluster version 2
+
+By a model that had written none of the code, at about 100,000 lines.
+
+| looked for | method | found |
+|---|---|---|
+| everyday words | a frequency list of every word in the sources | About 400 lines with `answer`, `silent`, `stand-in`, `condemn`, `share` and others. |
+| state without an owner | the uses of each field of `OwnedDisk` | Fourteen public fields, now `AttachmentTable`, `MergeState`, `LoadMeter` and private members. |
+| files with several jobs | the largest files of `disk`, `log`, `gateway` and `node` | `DiskAdmin` also held creation, deletion and entry ranges, and `node_process.cc` the derivation of options. Both are split, and `cli` has directories. |
+| repeated logic | runs of three or more lines; functions with one name in several files | `is_zeroing` twice, an `OwnerRequest` built in five places, `discard_result` in four tests, and the setup of two admission tests. |
+| dead code | symbols without a relocation; fields that are never read | One function, `append_buffers`. |
+| dependencies | includes against each library's declaration | `node` and `bench` linked `gateway` without using it. |
+| `cluster.toml` | 27 generated variants, and the parser read for what people type | No variant was misread, and two messages were unclear. Reading found three silent misreads: `~/data`, `host:port`, and one directory with and without a trailing slash. |
+
+The changes of `OwnedDisk` and `DiskAdmin` left the digests of 40 simulator seeds unchanged, which is a cheap proof for any refactoring
+that sends no other message.
+
+The renaming broke two model checks: it replaced whole words, so it renamed a macro but not `-DMACRO` in the line that selects it.
+A later search for the old words found that. Of 147 pairs of six or more similar lines, 145 had only their shape in common, such as
+lists of constants. Comparing function names again found more.
+
+Left as they are:
+
+- **Persistent and public names:** the file `ballast`, the key `store/holdings/`, `varve_gc_condemned_bytes_total`, and `unanswered_writes` in JSON.
+- **`OwnedDisk`'s components** stay public, since each keeps its own invariants. The exception is `record`, which its stream assigns after a commit.
+- **`BatchReplicator`** (450 lines) also sends heartbeats, but every append renews the lease and changes the same members' state.
+  **`ReplayBuffer`** commits input and output by one store. Splitting either would spread one invariant over two classes.
+- **`log` and `history`** have about 60 files each in one directory, and about 140 duration constants remain.
+- **A size without a unit** in `cluster.toml` is bytes, as documented, so `capacity = 500` is accepted.
+
 ## The time of a CI run
 
 Each source file costs about 7 CPU seconds to compile, 11 with sanitizers and 15 in clang-tidy, on a loaded machine.

@@ -46,7 +46,7 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
 - A node that was slow or restarted gets disks back only when another has 1.4 times the mean load, and a slow one is the last choice for 5 minutes.
 - If three log nodes lose entries that a live stream has just handed over, `cluster accept-loss` lists the disk only after that
   stream's node has been restarted. That path has no test.
-- The controller's election and the etcd client do not use `PeerHealth`. `OwnedDisk` still has public fields besides its state.
+- The controller's election and the etcd client do not use `PeerHealth`.
 
 ## Many machines
 
