@@ -1,4 +1,4 @@
-// The rules that keep the mark of a put on its stripe through rollbacks and handoffs. At most one
+// The rules that keep a stripe and the mark of its put through rollbacks and handoffs. At most one
 // node is lost at a time.
 
 #include "store_cluster/stripe_cluster.h"
@@ -77,7 +77,7 @@ class DeadStripeCluster : public StripeCluster {
 
 // Delivers the put's requests to one member at a time, and rolls back each as soon as it has a
 // mark.
-Status put_during_rollbacks() {
+Status put_during_rollbacks(Duration delivery_duration) {
   DeadStripeCluster cluster(/*has_separate_owners=*/true);
   SimulatedNode& writer = cluster.add_client_node();
   auto& client = writer.create_object<StoreClient>(
@@ -96,7 +96,7 @@ Status put_during_rollbacks() {
     for (FragmentIndex index = 0; index < cluster.members.size(); ++index) {
       const Snapshot snapshot = cluster.take_snapshot(cluster.members[index]);
       cluster.get_network().unblock(block_ids[index]);
-      cluster.run_for(200ms);
+      cluster.run_for(delivery_duration);
       block_ids[index] = hold_requests(cluster.members[index]);
       if (!cluster.has_mark(index)) continue;
       VARVE_RETURN_IF_ERROR(
@@ -111,8 +111,9 @@ Status put_during_rollbacks() {
 TEST(StripeMarkRulesTest, DuplicateSurvivesRollbacksOfAllMembersDuringItsProbes) {
   for (const char* rule :
        {"stripe.put_spans_no_restart", "stripe.probe_follows_all_acknowledgements"}) {
-    expect_rule_is_necessary(rule, "lacks redundancy", put_during_rollbacks);
+    expect_rule_is_necessary(rule, "lacks redundancy", [] { return put_during_rollbacks(200ms); });
   }
+  EXPECT_OK(put_during_rollbacks(50ms));
 }
 
 TEST(StripeMarkRulesTest, DuplicateSurvivesRollbacksOfAllMembersDuringTheRetirement) {
@@ -153,11 +154,51 @@ TEST(StripeMarkRulesTest, DuplicateSurvivesRollbacksOfAllMembersDuringTheRetirem
   });
 }
 
-// Gives all members but the first a successor, which they cannot reach.
-Status begin_blocked_handoff(DeadStripeCluster& cluster) {
+// Three members respond to each round between a rollback and the repair of their fragment.
+TEST(StripeMarkRulesTest, ListingProvesNoAbsenceAcrossRollbacks) {
+  expect_rule_is_necessary("stripe.listing_needs_newest_table", "no store node has", [] {
+    DeadStripeCluster cluster(/*has_separate_owners=*/false);
+    simulator::SimulatedNetwork& network = cluster.get_network();
+    std::map<NodeId, Snapshot> snapshots;
+    for (const NodeId id : cluster.members) snapshots.emplace(id, cluster.take_snapshot(id));
+    const auto blocks = cluster.create_objects(9);
+    network.get_options().retransmission_delay = {10ms, 10ms};
+    VARVE_RETURN_IF_ERROR(cluster.put(blocks, cluster.epoch));
+    const FragmentId fragment_id = cluster.get_locator(blocks[0]).fragment_id;
+    const std::vector<NodeId> members = cluster.get_members(blocks[0]);
+    SimulatedNode& lister = cluster.add_client_node();
+    cluster.set_collector_node(lister);
+
+    std::map<NodeId, simulator::SimulatedNetwork::BlockId> request_block_ids;
+    const auto hold_requests = [&](NodeId id) {
+      network.reset_connections({&lister.get_host(), &cluster.get_store_host(id)});
+      request_block_ids[id] = network.block_one_way(lister.get_host(), cluster.get_store_host(id));
+    };
+    for (const size_t index : {0, 1, 2}) hold_requests(members[index]);
+    cluster.run_for(1s);
+    FragmentClient client(lister.get_context(), cluster.get_placement(), cluster.get_peers());
+    const PartitionTable table = cluster.read_table();
+    const auto inventory = cluster.start_call(
+        client.locate_fragment({.priority = Priority::scrub}, table, fragment_id), &lister);
+    // The last member of the first round is the first of the second.
+    for (size_t step = 0; step < 5; ++step) {
+      const NodeId id = members[step % 3];
+      const auto block_id = cluster.roll_back_node(id, snapshots.at(id));
+      network.unblock(request_block_ids[id]);
+      cluster.run_for(100ms);
+      if (step < 2) hold_requests(id);
+      VARVE_RETURN_IF_ERROR(cluster.finish_comparison(block_id));
+    }
+    VARVE_RETURN_IF_ERROR(cluster.run(inventory.wait_for_value()));
+    return cluster.wait_and_check_redundancy(blocks);
+  });
+}
+
+// Gives all members but the first a successor. The last blocked_count members cannot reach those.
+Status begin_blocked_handoff(DeadStripeCluster& cluster, size_t blocked_count) {
   for (const NodeId id : std::span(cluster.members).subspan(1)) {
     const simulator::Host& successor = cluster.add_node().get_host();
-    for (const NodeId member_id : std::span(cluster.members).subspan(1))
+    for (const NodeId member_id : std::span(cluster.members).last(blocked_count))
       cluster.get_network().partition(successor, cluster.get_store_host(member_id));
     cluster.get_store_node(id).update_record(
         [](meta::NodeRecord& record) { record.set_is_draining(true); });
@@ -168,37 +209,41 @@ Status begin_blocked_handoff(DeadStripeCluster& cluster) {
 }
 
 // The listing precedes the handoff, and the put follows it. The first member is then rolled back.
+Status collect_after_handoff(size_t blocked_count) {
+  DeadStripeCluster cluster(/*has_separate_owners=*/false);
+  VARVE_RETURN_IF_ERROR(begin_blocked_handoff(cluster, blocked_count));
+  const Breakpoint breakpoint{Breakpoint::Position::before_retirement};
+  const Future<Status> collection = cluster.start_collection(cluster.epoch, {}, breakpoint);
+  cluster.get_network().unblock_all();
+  VARVE_RETURN_IF_ERROR(cluster.wait_until_repaired());
+  const Snapshot snapshot = cluster.take_snapshot(cluster.members[0]);
+  VARVE_RETURN_IF_ERROR(cluster.put(cluster.blocks, cluster.epoch));
+  const auto block_id = cluster.roll_back_node(cluster.members[0], snapshot);
+  // The collector learns of the restart before the retirement begins.
+  VARVE_RETURN_IF_ERROR(cluster.call(cluster.get_peers().exchange_messages(
+      {.node_id = cluster.members[0], .priority = Priority::repair}, probe_objects_method, {})));
+  breakpoint.may_continue.set_value(true);
+  VARVE_RETURN_IF_ERROR(cluster.run(collection.wait_for_value()));
+  VARVE_RETURN_IF_ERROR(cluster.check_redundancy(cluster.blocks));
+  return cluster.finish_comparison(block_id);
+}
+
 TEST(StripeMarkRulesTest, RetirementFindsMarksOfMembersThatLackedTheirFragments) {
-  expect_rule_is_necessary("stripe.retire_at_every_member", "lacks redundancy", [] {
-    DeadStripeCluster cluster(/*has_separate_owners=*/false);
-    VARVE_RETURN_IF_ERROR(begin_blocked_handoff(cluster));
-    const Breakpoint breakpoint{Breakpoint::Position::before_retirement};
-    const Future<Status> collection = cluster.start_collection(cluster.epoch, {}, breakpoint);
-    cluster.get_network().unblock_all();
-    VARVE_RETURN_IF_ERROR(cluster.wait_until_repaired());
-    const Snapshot snapshot = cluster.take_snapshot(cluster.members[0]);
-    VARVE_RETURN_IF_ERROR(cluster.put(cluster.blocks, cluster.epoch));
-    const auto block_id = cluster.roll_back_node(cluster.members[0], snapshot);
-    // The collector learns of the restart before the retirement begins.
-    VARVE_RETURN_IF_ERROR(cluster.call(cluster.get_peers().exchange_messages(
-        {.node_id = cluster.members[0], .priority = Priority::repair}, probe_objects_method, {})));
-    breakpoint.may_continue.set_value(true);
-    VARVE_RETURN_IF_ERROR(cluster.run(collection.wait_for_value()));
-    VARVE_RETURN_IF_ERROR(cluster.check_redundancy(cluster.blocks));
-    return cluster.finish_comparison(block_id);
-  });
+  expect_rule_is_necessary("stripe.retire_at_every_member", "lacks redundancy",
+                           [] { return collect_after_handoff(/*blocked_count=*/4); });
+  EXPECT_OK(collect_after_handoff(/*blocked_count=*/5));
 }
 
 // The first member is rolled back. The others hand their marks to successors that have responded to
 // the first round, before they respond to it themselves.
-Status collect_during_handoff() {
+Status collect_during_handoff(size_t blocked_count) {
   DeadStripeCluster cluster(/*has_separate_owners=*/false);
   simulator::SimulatedNetwork& network = cluster.get_network();
   const Snapshot snapshot = cluster.take_snapshot(cluster.members[0]);
   VARVE_RETURN_IF_ERROR(cluster.put(cluster.blocks, cluster.epoch));
   const auto former_ids = std::span(cluster.members).subspan(1);
   cluster.roll_back_node(cluster.members[0], snapshot);
-  VARVE_RETURN_IF_ERROR(begin_blocked_handoff(cluster));
+  VARVE_RETURN_IF_ERROR(begin_blocked_handoff(cluster, blocked_count));
   const Breakpoint breakpoint{Breakpoint::Position::before_retirement};
   const Future<Status> collection = cluster.start_collection(cluster.epoch, {}, breakpoint);
   const auto hold_requests = [&] {
@@ -218,7 +263,8 @@ Status collect_during_handoff() {
 
 TEST(StripeMarkRulesTest, RetirementFindsMarksThatMoveInAHandoff) {
   expect_rule_is_necessary("stripe.retire_in_two_rounds", "lacks redundancy",
-                           collect_during_handoff);
+                           [] { return collect_during_handoff(/*blocked_count=*/4); });
+  EXPECT_OK(collect_during_handoff(/*blocked_count=*/5));
 }
 
 }  // namespace

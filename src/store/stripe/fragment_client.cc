@@ -202,7 +202,10 @@ Task<InventoryPage> FragmentClient::list_stripes(Request request, const Partitio
   const auto has_failed = [&](NodeId id) { return failed_ids.contains(id); };
   if (has_synchronized_quorum && std::ranges::none_of(group.members, has_failed)) page.status = {};
   find_partial_stripes(group, page);
-  if (table.version < placement_.get_newest_version()) {
+  // The recovery of a member also changes the table. Otherwise each could respond to both rounds
+  // between a rollback and its repair, and an intact stripe would look lost.
+  if (table.version < placement_.get_newest_version() &&
+      is_rule_enforced("stripe.listing_needs_newest_table")) {
     page.status.Update(
         make_error(StatusCode::kUnavailable, "table_version={} is stale", table.version));
   }
