@@ -327,6 +327,25 @@ TEST(StripeTest, AbandonedAndPartlyDroppedStripesAreCollectedWhileANodeIsLost) {
   EXPECT_EQ(cluster.count_all_copies(), 0);
 }
 
+// All members compare the group after the fragment was put, so none can tell that it lost nothing.
+TEST(StripeTest, FragmentOfUnknownOriginIsCollectedOnceALostNodeIsRemoved) {
+  StripeCluster cluster({.store_node_count = 6});
+  const auto fragments = encode_stripe({1, 1, 0}, {3, 2}, cluster.create_objects(3)).fragments;
+  const std::vector<NodeId> members = cluster.read_table().groups[0].members;
+  ASSERT_OK(cluster.run(
+      cluster.get_store_node(members[0])
+          .call(cluster.find_store(members[0])->put({fragments[0]}, ObjectClass::block, {}))));
+  cluster.get_store_host(members[1]).kill();
+  cluster.set_node_state(members[1], meta::NODE_STATE_LOST);
+  cluster.run_for(5s);
+  ASSERT_OK(cluster.run_cycle({}));
+  EXPECT_EQ(cluster.count_all_copies(), 1);
+  cluster.remove_node(members[1]);
+  cluster.run_for(1s);
+  ASSERT_OK(cluster.run_cycle({}));
+  EXPECT_EQ(cluster.count_all_copies(), 0);
+}
+
 TEST(StripeTest, StripeIsCompactedWhileANodeOutsideItsGroupIsDown) {
   StripeCluster cluster({.store_node_count = 7});
   const StoreCluster::Objects survivors{put_stripes(cluster, 1, 10).front()};
