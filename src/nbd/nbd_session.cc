@@ -82,12 +82,15 @@ Task<Status> NbdSession::receive_requests() {
     reader.shrink_buffer();
     while (has_too_many_requests()) co_await has_finished_request_.wait();
     if (has_too_much_output()) VARVE_CO_RETURN_IF_ERROR(co_await output_.flush());
-    if (reader.get_buffered_bytes().size() < sizeof(NbdRequestHeader)) {
+    if (reader.get_buffered_bytes().empty()) {
       // A fill of one byte is a single receive, during which the reader stays empty.
       is_awaiting_header_ = true;
       const Status status = co_await reader.fill(1);
       is_awaiting_header_ = false;
       VARVE_CO_RETURN_IF_ERROR(status);
+      continue;  // The requests that try_start_request took meanwhile count against the limits.
+    }
+    if (reader.get_buffered_bytes().size() < sizeof(NbdRequestHeader)) {
       VARVE_CO_RETURN_IF_ERROR(co_await reader.fill(sizeof(NbdRequestHeader)));
     }
     const auto request = connection_.take_value<NbdRequestHeader>();

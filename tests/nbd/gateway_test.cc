@@ -172,6 +172,22 @@ TEST(GatewayTest, AppliesEachWriteOnceUnderRandomFaults) {
   expect_fault_is_hidden(inject_random_faults, 20s);
 }
 
+// The node starts these requests in its receive buffer, until one has to take the reader's path.
+TEST(GatewayTest, NodeStartsNoMoreThanMaxConnectionRequests) {
+  NbdCluster cluster(1, {.max_connection_requests = 4});
+  cluster.start_gateway();
+  cluster.get_exports().io_delay = 100ms;
+  const auto client = cluster.connect(NbdCluster::gateway_address);
+  for (uint64_t offset = 0; offset < 6; ++offset) {
+    client->submit({NbdCommand::write, 0, offset, 1, make_filled_buffer(1, 1)},
+                   [](const Result<NbdReply>& reply) { EXPECT_OK(reply); });
+    cluster.run_for(10ms);
+  }
+  EXPECT_EQ(cluster.get_disk().applied_offsets.size(), 4);
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.get_disk().applied_offsets.size(), 6);
+}
+
 TEST(GatewayTest, KeepsConnectionToSlowOwner) {
   GatewayCluster cluster;
   Workload workload(cluster);
