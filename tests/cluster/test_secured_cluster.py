@@ -139,6 +139,8 @@ def test_client_opens_only_the_disks_granted_to_it(cluster):
         disk.pwrite(b"x" * 512, 0)
         assert can_open("granted") and can_open("granted@1")
     assert not can_open("other") and not can_open("other@0")
+    cluster.run("disk", "create", "granted-clone", "--from", "granted")
+    assert not can_open("granted-clone")
     with cluster.open_nbd(bundle) as handshake:
         names = []
         handshake.opt_list(lambda name, description: names.append(name))

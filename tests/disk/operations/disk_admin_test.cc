@@ -369,6 +369,14 @@ TEST_F(DiskAdminTest, IopsLimitPacesRequests) {
   EXPECT_NEAR((cluster_.get_wall_time() - start_time) / 1.0s, 1.9, 0.05);
 }
 
+TEST_F(DiskAdminTest, BandwidthLimitPacesRequests) {
+  ASSERT_OK(cluster_.run_admin(admin_.change_settings("a", {.max_bytes_per_second = 5000})));
+  const WallTime start_time = cluster_.get_wall_time();
+  for (int index = 0; index < 100; ++index)
+    ASSERT_OK(cluster_.write_text(client_, std::string(100, 'x')));
+  EXPECT_NEAR((cluster_.get_wall_time() - start_time) / 1.0s, 1.9, 0.05);
+}
+
 // An image takes more mutations than comparisons, and etcd limits both.
 TEST(ImageCreationTest, ManyConcurrentCreationsFitEtcdTransactions) {
   DiskCluster cluster;
