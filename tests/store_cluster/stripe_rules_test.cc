@@ -1,5 +1,6 @@
 // One scenario for each safety rule of stripes. Each fails without its rule.
 
+#include "store/stripe/locator_scrubber.h"
 #include "store_cluster/stripe_cluster.h"
 #include "support/status_matchers.h"
 
@@ -307,6 +308,53 @@ TEST(StripeRulesTest, FragmentsAreKeptAndReadsWaitForThreeLostMembers) {
        {"stripe.absence_needs_every_node", "stripe.unrecoverable_stripe_is_kept"}) {
     expect_rule_is_necessary(rule, "lacks redundancy", scenario);
   }
+}
+
+// From hold_delay on, an owner that checks the locator of a dropped stripe gets no responses. The
+// fragments then return, as they do if their holders restart before saving the drop.
+Status revive_stripe_during_locator_check(Duration hold_delay) {
+  StripeCluster cluster;
+  const auto blocks = cluster.create_objects(1);
+  VARVE_RETURN_IF_ERROR(cluster.put(blocks));
+  const FragmentRange locator = cluster.get_locator(blocks[0]);
+  const std::vector<NodeId> members = cluster.get_members(blocks[0]);
+  std::map<NodeId, EncodedObject> fragments;
+  for (FragmentId id{locator.fragment_id.stripe_id, 0}; id.index < members.size(); ++id.index) {
+    const NodeId node_id = members[id.index];
+    auto get = cluster.find_store(node_id)->get({encode_fragment_key(id)});
+    VARVE_ASSIGN_OR_RETURN(const auto records,
+                           cluster.run(cluster.get_store_node(node_id).call(std::move(get))));
+    fragments[node_id] = records.front().value_or(EncodedObject());
+    cluster.drop_fragment(id);
+  }
+  SimulatedNode& owner = cluster.get_store_node(cluster.get_owners(blocks[0])[0]);
+  cluster.set_collector_node(owner);
+  LocatorScrubber scrubber(owner.get_context(), *cluster.find_store(owner.get_id()),
+                           cluster.get_placement(), cluster.get_peers());
+  cluster.get_network().get_options().latency = {1ms, 1ms};
+  const auto check = cluster.start_call(
+      scrubber.check_locators({encode_locator_key(blocks[0].hash, locator)}), &owner);
+  cluster.run_for(hold_delay);
+  for (const auto& [id, fragment] : fragments) {
+    if (id != owner.get_id())
+      cluster.get_network().block_one_way(cluster.get_store_host(id), owner.get_host());
+  }
+  for (const auto& [id, fragment] : fragments) {
+    VARVE_RETURN_IF_ERROR(cluster.run(cluster.get_store_node(id).call(
+        cluster.find_store(id)->put({fragment}, ObjectClass::block, {}))));
+  }
+  VARVE_RETURN_IF_ERROR(cluster.put(blocks));
+  cluster.get_network().unblock_all();
+  VARVE_RETURN_IF_ERROR(cluster.run(check.wait_for_value()));
+  return cluster.wait_and_check_redundancy(blocks);
+}
+
+TEST(StripeRulesTest, LocatorThatIsPutDuringItsCheckIsKept) {
+  expect_rule_is_necessary("stripe.locator_put_during_check_is_kept", "lacks redundancy", [] {
+    for (Duration delay = 2ms; delay < 12ms; delay += 800us)
+      VARVE_RETURN_IF_ERROR(revive_stripe_during_locator_check(delay));
+    return Status();
+  });
 }
 
 TEST(StripeRulesTest, RolledBackMemberDecodesItsFragments) {

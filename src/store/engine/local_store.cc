@@ -76,6 +76,12 @@ Task<> set_future(Task<T> task, Future<T> future) {
   future.set_value(co_await task);
 }
 
+// Both are optional, and are evaluated atomically with the drop.
+struct DropFilter {
+  std::function<bool()> is_allowed{};
+  std::function<bool(const IndexEntry&)> is_kept{};
+};
+
 }  // namespace
 
 // The parts of the store, each of which uses only earlier ones, and the operations that span them.
@@ -102,8 +108,8 @@ struct LocalStore::Components {
   // Returns which objects are present at a location that satisfies predicate.
   Task<Result<std::vector<bool>>> test_locations(std::vector<Hash> hashes,
                                                  std::function<bool(const Location&)> predicate);
-  Task<Status> drop_slice(std::span<const Hash> hashes, GcEpoch epoch,
-                          const std::function<bool()>& is_allowed, bool keeps_used);
+  Task<Status> drop_objects(std::vector<Hash> hashes, GcEpoch epoch, DropFilter filter);
+  Task<Status> drop_slice(std::span<const Hash> hashes, GcEpoch epoch, const DropFilter& filter);
   Task<Status> scrub_pack(PackId pack_id, uint64_t bytes_per_second);
   Task<> run_space_polls();
   Task<> run_cleanups();
@@ -126,6 +132,7 @@ struct LocalStore::Components {
   SavedMarks saved_marks{files, index_reader, space};
   Sweeper sweeper{table, index_reader, put_marks, saved_marks};
   Compactor compactor{options, files, table, index_writer, reader, writer, space, device};
+  IntrusiveList<DropCandidates> drop_candidates;
   bool is_cleanup_due = false;
   bool is_cleanup_requested = false;
   Condition has_cleanup_request;
@@ -205,9 +212,14 @@ Task<Result<std::vector<bool>>> LocalStore::Components::test_locations(
   co_return results;
 }
 
+Task<Status> LocalStore::Components::drop_objects(std::vector<Hash> hashes, GcEpoch epoch,
+                                                  DropFilter filter) {
+  co_return co_await for_each_slice(
+      hashes, [&](auto slice, size_t /*first*/) { return drop_slice(slice, epoch, filter); });
+}
+
 Task<Status> LocalStore::Components::drop_slice(std::span<const Hash> hashes, GcEpoch epoch,
-                                                const std::function<bool()>& is_allowed,
-                                                bool keeps_used) {
+                                                const DropFilter& filter) {
   // Each round marks as deleted the newest copy of each object.
   for (bool has_copies = true; has_copies;) {
     VARVE_CO_ASSIGN_OR_RETURN(const auto locations, co_await index_reader.find(hashes));
@@ -217,11 +229,12 @@ Task<Status> LocalStore::Components::drop_slice(std::span<const Hash> hashes, Gc
       co_return make_error(StatusCode::kAborted, "epoch={} was ended by epoch={}", epoch,
                            table.get_epoch());
     }
-    if (is_allowed && !is_allowed()) co_return absl::AbortedError("is_allowed returned false");
+    if (filter.is_allowed && !filter.is_allowed())
+      co_return absl::AbortedError("is_allowed returned false");
     has_copies = false;
     for (size_t index = 0; index < hashes.size(); ++index) {
       const std::optional<Location>& location = locations[index];
-      if (!location || (keeps_used && put_marks.is_marked(*location))) continue;
+      if (!location || (filter.is_kept && filter.is_kept({hashes[index], *location}))) continue;
       table.mark_deleted(*location);
       compactor.add_dropped_record({hashes[index], *location});
       has_copies = is_cleanup_due = true;
@@ -299,6 +312,9 @@ Task<Status> LocalStore::put(std::vector<EncodedObject> objects, ObjectClass obj
                              GcEpoch epoch, Priority priority, PutTimestamp timestamp) {
   observe_epoch(epoch);
   observe_timestamp(timestamp);
+  for (DropCandidates& candidates : components_->drop_candidates) {
+    for (const EncodedObject& object : objects) candidates.keys.erase(object.hash);
+  }
   CommitSet commits;
   std::vector<Hash> duplicates;
   VARVE_CO_RETURN_IF_ERROR(co_await for_each_slice(objects, [&](auto slice, size_t /*first*/) {
@@ -316,6 +332,9 @@ Task<Result<std::vector<bool>>> LocalStore::probe(std::vector<Hash> hashes, GcEp
                                                   PutTimestamp timestamp) {
   observe_epoch(epoch);
   observe_timestamp(timestamp);
+  for (DropCandidates& candidates : components_->drop_candidates) {
+    for (const Hash& hash : hashes) candidates.keys.erase(hash);
+  }
   std::vector<bool> is_present;
   std::vector<Hash> duplicates;
   VARVE_CO_RETURN_IF_ERROR(
@@ -459,18 +478,29 @@ std::vector<PartitionSize> LocalStore::estimate_partition_sizes() const {
 Task<Status> LocalStore::drop(std::vector<Hash> hashes, GcEpoch epoch,
                               std::function<bool()> is_allowed) {
   observe_epoch(epoch);
-  co_return co_await for_each_slice(hashes, [&](auto slice, size_t /*first*/) {
-    return components_->drop_slice(slice, epoch, is_allowed, false);
-  });
+  DropFilter filter{.is_allowed = std::move(is_allowed)};
+  co_return co_await components_->drop_objects(std::move(hashes), epoch, std::move(filter));
 }
 
 Task<Status> LocalStore::drop_unused(std::vector<Hash> hashes, GcEpoch epoch) {
   observe_epoch(epoch);
-  const std::function<bool()> no_condition;
-  co_return co_await for_each_slice(hashes, [&](auto slice, size_t /*first*/) {
-    return components_->drop_slice(slice, epoch, no_condition,
-                                   is_rule_enforced("stripe.used_locator_is_kept"));
-  });
+  DropFilter filter{.is_kept = [this](const IndexEntry& entry) {
+    return components_->put_marks.is_marked(entry.location) &&
+           is_rule_enforced("stripe.used_locator_is_kept");
+  }};
+  co_return co_await components_->drop_objects(std::move(hashes), epoch, std::move(filter));
+}
+
+void LocalStore::track_candidates(DropCandidates& candidates) {
+  components_->drop_candidates.push_back(candidates);
+}
+
+Task<Status> LocalStore::drop_candidates(std::vector<Hash> hashes,
+                                         const DropCandidates& candidates) {
+  const auto is_kept = [&candidates](const IndexEntry& entry) {
+    return !candidates.keys.contains(entry.hash);
+  };
+  return components_->drop_objects(std::move(hashes), get_epoch(), {.is_kept = is_kept});
 }
 
 DeviceScheduler& LocalStore::get_device_scheduler() { return components_->device; }

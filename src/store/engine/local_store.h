@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <functional>
 #include <memory>
 
@@ -14,6 +16,10 @@
 namespace varve::store {
 
 class SavedMarks;
+
+struct DropCandidates : ListHook {
+  absl::flat_hash_set<Hash> keys;
+};
 
 // The objects of one store node: append-only packs, and an index that is derived from them.
 //
@@ -81,6 +87,10 @@ class LocalStore {
   Task<Status> drop(std::vector<Hash> hashes, GcEpoch epoch, std::function<bool()> is_allowed = {});
   // Like drop, but keeps the objects that find_used would return.
   Task<Status> drop_unused(std::vector<Hash> hashes, GcEpoch epoch);
+  // Until candidates is destroyed, each put and probe removes its keys from it.
+  void track_candidates(DropCandidates& candidates);
+  // Like drop, but keeps the objects that are not in candidates.
+  Task<Status> drop_candidates(std::vector<Hash> hashes, const DropCandidates& candidates);
 
   // Puts, gets, scrubs and compaction acquire the device themselves.
   DeviceScheduler& get_device_scheduler();

@@ -1,5 +1,6 @@
 #include "store/stripe/locator_scrubber.h"
 
+#include "base/safety_rule.h"
 #include "runtime/combinators.h"
 
 namespace varve::store {
@@ -30,10 +31,15 @@ Task<Status> LocatorScrubber::scrub_locators() {
 }
 
 Task<Result<LocatorCheck>> LocatorScrubber::check_locators(std::vector<Hash> keys) {
+  // Restarts can revive a dropped stripe after its listing, and a put can then rely on it.
+  DropCandidates candidates;
+  if (is_rule_enforced("stripe.locator_put_during_check_is_kept"))
+    store_.track_candidates(candidates);
   FragmentStates states;
   for (size_t index = 0; index < keys.size(); ++index) {
     if (index % 256 == 0) co_await yield_if_due(Priority::scrub);
     states[decode_locator_key(keys[index]).fragment_id] = FragmentState::unknown;
+    candidates.keys.insert(keys[index]);
   }
   const std::shared_ptr<const PartitionTable> table = placement_.get_table();
   co_await ask_members(*table, states);
@@ -55,7 +61,7 @@ Task<Result<LocatorCheck>> LocatorScrubber::check_locators(std::vector<Hash> key
     if (state == FragmentState::lost) check.dropped_keys.push_back(keys[index]);
     if (state == FragmentState::undecodable) ++check.undecodable_count;
   }
-  VARVE_CO_RETURN_IF_ERROR(co_await store_.drop(check.dropped_keys, store_.get_epoch()));
+  VARVE_CO_RETURN_IF_ERROR(co_await store_.drop_candidates(check.dropped_keys, candidates));
   co_return check;
 }
 
