@@ -11,6 +11,8 @@ import socket
 import subprocess
 import tempfile
 import time
+import urllib.error
+import urllib.request
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[2]
@@ -25,6 +27,7 @@ BASE_PORTS = [*range(2000, 10000, PORT_COUNT), *range(12000, 19000, PORT_COUNT)]
 # The etcd members of the format fixture have stored their ports.
 FIXTURE_BASE_PORT = 19000
 RESERVATION_PORT_OFFSET = 500
+METRICS_PORT_OFFSET = 5
 
 
 def wait_until(predicate, description, timeout=TIMEOUT):
@@ -106,6 +109,18 @@ class Node:
         poller = select.poll()
         poller.register(self._pidfd, select.POLLIN)
         return bool(poller.poll(1000 * timeout))
+
+    def fetch_page(self, path):
+        """Returns the HTTP status and the body."""
+        host, port = self.address.split(":")
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        try:
+            response = opener.open(f"http://{host}:{int(port) + METRICS_PORT_OFFSET}{path}",
+                                   timeout=TIMEOUT)
+        except urllib.error.HTTPError as error:
+            response = error
+        with response:
+            return response.status, response.read().decode()
 
     def send_signal(self, signal_number):
         self.is_killed |= signal_number == signal.SIGKILL
@@ -208,6 +223,11 @@ class LocalCluster:
 
     def get_status(self):
         return json.loads(self.run("cluster", "status", "--json", check=False).stdout)
+
+    def sum_metric(self, name):
+        return sum(float(line.split()[1]) for node in self.nodes.values()
+                   for line in node.fetch_page("/metrics")[1].splitlines()
+                   if line.startswith(f"{name} "))
 
     def wait_until_healthy(self):
         wait_until(lambda: self.get_status()["health"] == "ok", "health was ok")

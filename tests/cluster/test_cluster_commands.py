@@ -7,10 +7,9 @@ import socket
 import time
 import urllib.request
 
-from local_cluster import MEBIBYTE, TIMEOUT, LocalCluster, run_program, wait_until
+from local_cluster import (MEBIBYTE, METRICS_PORT_OFFSET, TIMEOUT, LocalCluster, run_program,
+                           wait_until)
 from nbd_client import NbdClient, read_export
-
-METRICS_PORT_OFFSET = 5
 
 
 def write_random_disk(cluster, name="disk", size_bytes=8 * MEBIBYTE):

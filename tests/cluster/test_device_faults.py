@@ -11,7 +11,6 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from local_cluster import MEBIBYTE, run_program, wait_until
 from nbd_client import NbdClient, read_export
-from test_monitoring import fetch
 
 # From linux/ext4.h. Afterwards every operation on the file system fails with EIO.
 EXT4_IOC_SHUTDOWN = 0x8004587D
@@ -83,7 +82,7 @@ def test_frozen_device_is_named_and_avoided(cluster):
         run_program("fsfreeze", "--freeze", device.mount_point)
         reason = f"the device of '{device.mount_point}/varve' is stalled"
         wait_for_reason(cluster, f"node 1: {reason}")
-        code, body = fetch(cluster.nodes[1], "/health")
+        code, body = cluster.nodes[1].fetch_page("/health")
         assert code == 503 and reason in body
         contents = write_new_disk(cluster, "a")
         run_program("fsfreeze", "--unfreeze", device.mount_point)
@@ -151,6 +150,6 @@ def test_roles_work_again_after_descriptors_have_run_out(cluster):
         resource.prlimit(node.pid, resource.RLIMIT_NOFILE, limits)
         writes.result()
     cluster.wait_until_healthy()
-    assert fetch(node, "/health")[0] == 200
+    assert node.fetch_page("/health")[0] == 200
     assert log_path.read_text().count("event=node_starting") == 1
     assert read_export(node.address, "a") == contents

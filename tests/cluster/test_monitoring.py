@@ -2,27 +2,11 @@
 
 import json
 import re
-import urllib.error
-import urllib.request
 
-from local_cluster import MEBIBYTE, REPOSITORY, TIMEOUT, run_program, wait_until
+from local_cluster import MEBIBYTE, REPOSITORY, run_program, wait_until
 from nbd_client import NbdClient
 
 MONITORING_DIRECTORY = REPOSITORY / "packaging/monitoring"
-METRICS_PORT_OFFSET = 5
-
-
-def fetch(node, path):
-    """Returns the HTTP status and the body."""
-    host, port = node.address.split(":")
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    try:
-        response = opener.open(f"http://{host}:{int(port) + METRICS_PORT_OFFSET}{path}",
-                               timeout=TIMEOUT)
-    except urllib.error.HTTPError as error:
-        response = error
-    with response:
-        return response.status, response.read().decode()
 
 
 def test_nodes_export_valid_metrics_health_and_logs(cluster):
@@ -30,12 +14,12 @@ def test_nodes_export_valid_metrics_health_and_logs(cluster):
     with NbdClient(cluster.nodes[1].address, "a") as client:
         for _ in range(7):
             client.write(0, b"x" * 4096)
-    assert "\nvarve_writes_total 7" in fetch(cluster.nodes[1], "/metrics")[1]
-    wait_until(lambda: any('varve_cluster_health{health="ok"} 1' in fetch(node, "/metrics")[1]
+    assert "\nvarve_writes_total 7" in cluster.nodes[1].fetch_page("/metrics")[1]
+    wait_until(lambda: any('varve_cluster_health{health="ok"} 1' in node.fetch_page("/metrics")[1]
                            for node in cluster.nodes.values()), "the controller exported health")
     for node in cluster.nodes.values():
-        run_program("promtool", "check", "metrics", input=fetch(node, "/metrics")[1])
-        assert fetch(node, "/health")[0] == 200
+        run_program("promtool", "check", "metrics", input=node.fetch_page("/metrics")[1])
+        assert node.fetch_page("/health")[0] == 200
 
     lines = (cluster.directory / "logs/node-1.log").read_text().splitlines()
     assert lines and all(re.match(r"time=\S+Z level=\w+ ", line) for line in lines)
@@ -47,7 +31,7 @@ def test_every_counter_of_an_alert_exists_before_its_first_event(cluster):
                            (MONITORING_DIRECTORY / "alerts.yml").read_text())
     assert "varve_store_damaged_objects_total" in selectors
     for node in cluster.nodes.values():
-        metrics = fetch(node, "/metrics")[1]
+        metrics = node.fetch_page("/metrics")[1]
         assert [selector for selector in selectors if f"\n{selector}" not in metrics] == []
 
 

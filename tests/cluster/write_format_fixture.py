@@ -14,6 +14,7 @@ from nbd_client import TRIM, WRITE_ZEROES, NbdClient
 
 IMAGE_SIZE = MEBIBYTE + 100
 BLOCK_SIZE = 4096
+EXTENT_SIZE = 64 * BLOCK_SIZE
 
 
 class DiskModel:
@@ -47,6 +48,13 @@ class DiskModel:
             client.write(0, data)
         self._record_write(0, data)
 
+    def write_extents(self, extents):
+        """Writes each pair of offset and data in one request."""
+        with NbdClient(self._cluster.nodes[4].address, self._name) as client:
+            for offset, data in extents:
+                client.write(offset, data)
+                self._record_write(offset, data)
+
     def restore(self, sequence):
         self._cluster.run("disk", "restore", self._name, "--sequence", sequence, "--in-place",
                           "--force")
@@ -59,6 +67,39 @@ class DiskModel:
     def _record_write(self, offset, data):
         state = self.states[-1]
         self.states.append(state[:offset] + data + state[offset + len(data):])
+
+
+def create_extents(label, count):
+    """Returns extents of unique blocks that xz compresses and LZ4 does not. They are in descending
+    order, so that no write bypasses the log."""
+    filler = random.Random(1).randbytes(BLOCK_SIZE)
+    return [(index * EXTENT_SIZE, b"".join(
+        (label + b" %d %d" % (index, offset) + filler)[:BLOCK_SIZE]
+        for offset in range(0, EXTENT_SIZE, BLOCK_SIZE))) for index in reversed(range(count))]
+
+
+def write_striped_disk(cluster, name):
+    cluster.create_disk(name, 2 * MEBIBYTE)
+    model = DiskModel(cluster, name, bytes(2 * MEBIBYTE))
+    model.write_extents(create_extents(b"folded", 4))
+    cluster.read_log(name)  # Forces a fold.
+    return model
+
+
+def count_nodes_with_bytes(cluster, file_pattern, data):
+    return sum(any(data in path.read_bytes() for path in node.directory.glob(file_pattern))
+               for node in cluster.nodes.values())
+
+
+def check_formats(cluster):
+    """A whole copy is on three nodes, and a range of a stripe or of a coded batch on one."""
+    def list_copy_counts(file_pattern, label, count):
+        return [count_nodes_with_bytes(cluster, file_pattern, data[:BLOCK_SIZE])
+                for _, data in create_extents(label, count)]
+
+    assert 1 in list_copy_counts("store/pack-*", b"folded", 4), "no block is in a stripe"
+    assert 1 in list_copy_counts("log/log-*", b"logged", 3), "no batch is coded"
+    assert not any(list_copy_counts("store/pack-*", b"logged", 3)), "the last writes are folded"
 
 
 def write_disks(cluster):
@@ -79,15 +120,18 @@ def write_disks(cluster):
     cluster.run("disk", "delete", "deleted")
     cluster.create_disk("stream", 16 * MEBIBYTE)
     stream = DiskModel(cluster, "stream", bytes(16 * MEBIBYTE))
+    striped = write_striped_disk(cluster, "striped")
+    duplicate = write_striped_disk(cluster, "duplicate")
     cluster.run("cluster", "gc")
     clone.apply_random_requests(10)
     stream.write_stream()
+    striped.write_extents(create_extents(b"logged", 3))
     return {"image": DiskModel(cluster, "image", image), "clone": clone, "deleted": deleted,
-            "stream": stream}
+            "stream": stream, "striped": striped, "duplicate": duplicate}
 
 
 def write_fixture(archive_path):
-    with LocalCluster("--threads", 1, "--retention", "36500d",
+    with LocalCluster("--threads", 1, "--retention", "36500d", "--erasure-coding",
                       base_ports=[FIXTURE_BASE_PORT]) as cluster:
         cluster.start()
         models = write_disks(cluster)
@@ -96,6 +140,7 @@ def write_fixture(archive_path):
         for node in cluster.nodes.values():
             node.kill()
         cluster.run("cluster", "down")
+        check_formats(cluster)
         digests = {name: [hashlib.sha256(state).hexdigest() for state in model.states]
                    for name, model in models.items()}
         (cluster.directory / "digests.json").write_text(json.dumps(digests, indent=1))
