@@ -7,6 +7,8 @@
 #include <sys/un.h>
 #include <sys/wait.h>
 
+#include <set>
+
 #include "base/hash.h"
 #include "gateway/keeper.h"
 #include "runtime/uring_socket.h"
@@ -20,6 +22,15 @@ constexpr Duration memory_release_interval = 10s;
 Status make_keeper_error(std::string_view action, int error_number = errno) {
   return make_error(StatusCode::kUnavailable, "cannot {} the keeper: {}", action,
                     format_errno(error_number));
+}
+
+// The same for every descriptor of a socket, and never reused.
+uint64_t get_socket_cookie(const FileDescriptor& socket) {
+  uint64_t cookie = 0;
+  socklen_t size = sizeof(cookie);
+  VARVE_CHECK(::getsockopt(socket.get_number(), SOL_SOCKET, SO_COOKIE, &cookie, &size) == 0,
+              "cannot read SO_COOKIE: {}", format_errno(errno));
+  return cookie;
 }
 
 }  // namespace
@@ -109,7 +120,14 @@ Task<Status> KeeperClient::resume_kept_connections(SharedDescriptor keeper) {
       co_return make_keeper_error("receive from");
     }
   }
+  // Each failed attempt may have given the keeper this gateway's own connections.
+  std::set<uint64_t> served_cookies;
+  for (const auto* sockets : {&kept_sockets_, &unsent_sockets_}) {
+    for (const ReplayingSocket& socket : *sockets)
+      served_cookies.insert(get_socket_cookie(*socket.get_descriptor()));
+  }
   for (KeptConnection& connection : connections) {
+    if (!served_cookies.insert(get_socket_cookie(*connection.socket)).second) continue;
     std::unique_ptr<Socket> transport = adopt_socket(runtime_, std::move(connection.socket));
     auto buffer = ReplayBuffer::reopen(std::move(connection.memory_file));
     if (!buffer.ok()) {
@@ -124,8 +142,7 @@ Task<Status> KeeperClient::resume_kept_connections(SharedDescriptor keeper) {
   co_return Status();
 }
 
-// Never stops waiting for a running keeper, which would offer this gateway's connections to it
-// again.
+// Never stops waiting for a running keeper.
 Task<> KeeperClient::send_connections(SharedDescriptor keeper) {
   while (true) {
     while (unsent_sockets_.empty()) co_await has_unsent_socket_.wait();

@@ -3,6 +3,7 @@
 import os
 import random
 import re
+import resource
 import select
 import signal
 import threading
@@ -23,9 +24,12 @@ def restart_gateway(cluster, address, *arguments, signal_number=signal.SIGKILL):
     cluster.start_gateway(*arguments, address=address)
 
 
+def read_gateway_logs(cluster):
+    return "".join(path.read_text() for path in cluster.scratch_directory.glob("gateway-*.log"))
+
+
 def list_keeper_pids(cluster):
-    logs = "".join(path.read_text() for path in cluster.scratch_directory.glob("gateway-*.log"))
-    return [int(pid) for pid in re.findall(r"started a keeper pid=(\d+)", logs)]
+    return list(map(int, re.findall(r"started a keeper pid=(\d+)", read_gateway_logs(cluster))))
 
 
 def count_descriptors(pid):
@@ -115,6 +119,43 @@ def test_keeper_is_replaced_when_killed_and_ends_with_the_last_connection(cluste
         assert client.read(0, 4) == b"data"
         cluster.gateways[address].kill()
     wait_until(lambda: count_descriptors(keeper_pid) == 0, "the keeper ended")
+
+
+def test_gateway_that_ran_out_of_descriptors_resumes_each_connection_once(cluster):
+    for name in ("old", "new"):
+        cluster.create_disk(name, MEBIBYTE)
+    address = cluster.start_gateway()
+    with NbdClient(address, "old") as old_client:
+        keeper_pid = list_keeper_pids(cluster)[0]
+        wait_until(lambda: count_descriptors(keeper_pid) >= 6, "the keeper held the client")
+        os.kill(keeper_pid, signal.SIGSTOP)
+        try:
+            restart_gateway(cluster, address)
+            gateway = cluster.gateways[address]
+            wait_until(lambda: read_gateway_logs(cluster).count("Listening") == 2, "it listened")
+            new_client = NbdClient(address, "new")
+            new_client.write(0, b"data")
+            limits = resource.prlimit(gateway.pid, resource.RLIMIT_NOFILE)
+            resource.prlimit(gateway.pid, resource.RLIMIT_NOFILE, (1, limits[1]))
+            gateway.send_signal(signal.SIGSTOP)
+        finally:
+            os.kill(keeper_pid, signal.SIGCONT)
+        with new_client:
+            wait_until(lambda: count_descriptors(keeper_pid) >= 8, "the keeper held both clients")
+            gateway.send_signal(signal.SIGCONT)
+            wait_until(lambda: "cannot receive from the keeper" in read_gateway_logs(cluster),
+                       "the gateway ran out of descriptors")
+            resource.prlimit(gateway.pid, resource.RLIMIT_NOFILE, limits)
+            old_client.write(0, b"data")
+            for index in range(100):
+                new_client.write(0, bytes([index]))
+                assert new_client.read(0, 1) == bytes([index])
+            # The keeper now has the new connection twice.
+            restart_gateway(cluster, address)
+            for index in range(100):
+                new_client.write(0, bytes([index]))
+                assert new_client.read(0, 1) == bytes([index])
+    assert cluster.get_disk_info("new")["last_sequence"] == 201
 
 
 def test_restarted_gateway_remembers_nodes_that_its_file_lacks(cluster, tmp_path):
