@@ -124,6 +124,7 @@ build/sanitize/bin/varve_simulate 1 --count 20 --without-rule GUARD        # ran
 | A stripe regains and keeps all its fragments. | `stripe.members_compare_inventories` | `store_cluster`: `RolledBackMemberDecodesItsFragments` | [stripes](stripes.md) |
 | | `stripe.inventory_needs_two_rounds` | `store_cluster`: `InventoryHasFragmentThatMovesDuringTheListing` | [stripes](stripes.md) |
 | | `stripe.locator_put_during_check_is_kept` | `store_cluster`: `LocatorThatIsPutDuringItsCheckIsKept` | [independent-check-version-2](independent-check-version-2.md) |
+| | `stripe.new_node_changes_every_group` | `store`: `NodeThatReturnsMakesEveryGroupCompareAgain` | [independent-check-version-2](independent-check-version-2.md) |
 | | `stripe.listing_needs_newest_table` | `store_cluster`: `ListingProvesNoAbsenceAcrossRollbacks` | [independent-check-version-2](independent-check-version-2.md) |
 | | `stripe.old_groups_obey_domain_limit` | `store_cluster`: `SecondFailureDomainNarrowsStripesUntilTheFirstCanBeLost` | [stripes-review](stripes-review.md) |
 | | `stripe.drop_follows_handoff` | `store_cluster`: `FormerHolderKeepsFragmentThatItsSuccessorRefuses` | [stripes](stripes.md) |

@@ -203,7 +203,8 @@ void assign_stripe_groups(const PartitionTable& previous, PartitionTable& table)
       table.members, [&](const auto& member) { return !previous.members.contains(member.first); });
   for (GroupIndex index = 0; index < table.groups.size(); ++index) {
     StripeGroup& group = table.groups[index];
-    if (has_new_member || index >= previous.groups.size() || group != previous.groups[index] ||
+    if ((has_new_member && is_rule_enforced("stripe.new_node_changes_every_group")) ||
+        index >= previous.groups.size() || group != previous.groups[index] ||
         table.needs_narrowing(group) || previous.needs_narrowing(group)) {
       group.change_version = table.version;
     }

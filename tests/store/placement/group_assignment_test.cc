@@ -3,6 +3,7 @@
 #include <set>
 
 #include "store/placement/table_update.h"
+#include "support/status_matchers.h"
 
 namespace varve::store {
 namespace {
@@ -113,6 +114,20 @@ TEST(GroupAssignmentTest, GroupsSpreadOverFailureDomainsThatJoinAtOnce) {
       ASSERT_LE(++domain_counts[members.at(id).failure_domain], group.code.parity_count);
     }
   }
+}
+
+// It may have fragments of any group, and spec/stripe_listing.pml loses them without a comparison.
+TEST(GroupAssignmentTest, NodeThatReturnsMakesEveryGroupCompareAgain) {
+  expect_rule_is_necessary("stripe.new_node_changes_every_group", "is unchanged", [] {
+    const PartitionTable table = update_table({}, create_group_members(20, 20));
+    const PartitionTable shrunk = update_table(table, create_group_members(19, 20));
+    const PartitionTable regrown = update_table(shrunk, table.members);
+    for (const StripeGroup& group : regrown.groups) {
+      if (group.change_version != regrown.version)
+        return absl::InternalError("a group is unchanged");
+    }
+    return Status();
+  });
 }
 
 TEST(GroupAssignmentTest, MemberWithoutReplacementKeepsItsIndexUntilItReturns) {
