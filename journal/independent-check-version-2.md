@@ -55,3 +55,26 @@ gateway's error after a replay of unknown outcome, as it did after a restore, si
 
 Power loss, torn log frames and partitions outside the simulator; a real guest's timeline; the rule tests in a `sanitize` build; data races;
 and most of the code of stripes.
+
+## Second check: stripes and the specifications
+
+A model that wrote none of this code checked [the last design changes of stripes](stripe-losses-and-leaks.md), and read `nbd`, `gateway`, `meta` and `runtime`
+against NBD's `proto.md`, etcd's `rpc.proto` and liburing's pages on receives, cancellation and waiting. The restart detector, synchronized members, partial listings
+and partial stripes hold while at most two nodes are lost. It found no mismatch with etcd or io_uring, and none with NBD beyond those that [the manual](../docs/nbd.md) states.
+
+| finding | outcome | test |
+|---|---|---|
+| A scrub lists a dropped stripe as absent, restarts revive its fragments, and a put relies on them. The scrub then dropped the locator that it had just acknowledged. | A put or probe during the check keeps the locator. | `LocatorThatIsPutDuringItsCheckIsKept` |
+| A gateway that ran out of descriptors while it received the keeper's list asked again, and resumed connections that it was already serving. | It skips sockets that it has. | `test_gateway_that_ran_out_of_descriptors_resumes_each_connection_once` |
+| After requests that started in the receive buffer, a session started one beyond its limit. | It checks the limits after each wait. | `NodeStartsNoMoreThanMaxConnectionRequests` |
+| Two rules had no guard and no test: a listing needs the newest table, and a returning node makes every group compare again. | Both have them. `spec/stripe_listing.pml` now has nodes that leave and return. | [safety rules](safety-rules.md) |
+| The replacement of `AbandonedFragmentIsCollectedOnceALostNodeIsRemoved` was weaker: nothing tested that a removal lets an undecodable stripe be collected. | Restored. | `FragmentOfUnknownOriginIsCollectedOnceALostNodeIsRemoved` |
+| Nothing tested the bandwidth limit, or that a clone inherits no grant. | Both hold. | `BandwidthLimitPacesRequests` |
+
+The changes of 62e2095 are as strict as what they replaced. The earlier wait of 50 ms and the fully blocked handoff still pass, and run beside the new schedules.
+
+One guess was wrong. Members that each respond to both rounds of a listing between a rollback and their repair seemed to prove an intact stripe absent, and I wrote a
+restart check for it. The scenario passed without it, because every recovery changes the table. The scenario now tests that rule instead.
+
+Beyond two lost nodes, one case remains. If a member's lost fragments reappear without a change of the table's members, the others do not retry the stripes that they
+had found undecodable, and the health is `ok`. The next scrub repairs them. This was found by reading only.

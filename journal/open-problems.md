@@ -63,8 +63,7 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
     copies, but **real under-replication is not excluded**.
   - With seed 2069775819, a node exited just after its streams were fenced. Neither its log nor the kernel's has a message.
   - With seed 2559007625, one gateway's clients stalled for 83 s, at a load average of 140.
-- [The last fixes](stripe-losses-and-leaks.md) have had no independent review. Nor have the replacement of `AbandonedFragmentIsCollectedOnceALostNodeIsRemoved`,
-  and two changes of setup in `StripeMarkRulesTest`: a wait of 200 instead of 50 ms, and one member that reaches the successors.
+- After more than two losses, a stripe that becomes decodable again without a change of members [waits for a scrub](independent-check-version-2.md#second-check-stripes-and-the-specifications).
 - A put sends look-ups and locators to every node, and a restart lists each of its groups on every node.
 - With history, data that compresses 2× is [stored](small-locators.md) about 4% above the targets of 1.85 and 1.55, and device bytes miss theirs by 5 to 7%.
   Every owner keeps filters for locators.
