@@ -3,7 +3,6 @@
 import argparse
 import json
 import random
-import signal
 import time
 from array import array
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -11,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from resilience.cluster import MEBIBYTE, Cluster
 from resilience.cluster_setup import add_cluster_arguments, create_cluster
 from resilience.disk_writer import BLOCK_SIZE, connect_disk
-from resilience.fault_injector import signal_members
+from resilience.fault_injector import kill_members
 
 FILLED_DISK_COUNT = 10
 BLOCKS_PER_WRITE = 1024
@@ -48,7 +47,7 @@ def fill_disk(cluster: Cluster, disk_index: int, write_count: int) -> None:
 def restart_node(cluster: Cluster, is_controller: bool) -> None:
     nodes = [node for node in cluster.get_status()["nodes"] if node["pid"]]
     candidates = [node for node in nodes if node["controller"] or not is_controller]
-    signal_members([random.choice(candidates or nodes)], signal.SIGKILL, "Z")
+    kill_members([random.choice(candidates or nodes)])
     cluster.start_members()
 
 

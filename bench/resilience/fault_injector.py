@@ -3,6 +3,7 @@
 import glob
 import os
 import random
+import select
 import shutil
 import signal
 import subprocess
@@ -22,17 +23,28 @@ MAX_OUTAGE_SECONDS = 3
 LEASE_SECONDS = 0.2
 
 
-def are_threads_in_state(pid: int, state: str) -> bool:
-    """state is a letter of proc(5). A thread that is gone is in every state."""
+def are_threads_stopped(pid: int) -> bool:
     for path in glob.glob(f"/proc/{pid}/task/*/stat"):
         with suppress(FileNotFoundError, ProcessLookupError):
-            if Path(path).read_text().rpartition(") ")[2][0] != state:
+            if Path(path).read_text().rpartition(") ")[2][0] != "T":
                 return False
     return True
 
 
+def has_exited(pid: int, timeout_seconds: float | None = 0) -> bool:
+    """/proc/PID/task cannot tell, since its listing skips threads while others exit."""
+    try:
+        descriptor = os.pidfd_open(pid)
+    except ProcessLookupError:
+        return True
+    try:
+        return bool(select.select([descriptor], [], [], timeout_seconds)[0])
+    finally:
+        os.close(descriptor)
+
+
 def check_member_is_running(member: Any) -> None:
-    if not are_threads_in_state(member["pid"], "Z"):
+    if not has_exited(member["pid"]):
         return
     description = "has ended and been reaped"
     with suppress(FileNotFoundError, ProcessLookupError):
@@ -43,20 +55,28 @@ def check_member_is_running(member: Any) -> None:
     raise RuntimeError(f"{name} with pid={member['pid']} unexpectedly {description}")
 
 
-def signal_members(members: list[Any], signal_number: int, expected_state: str) -> None:
+def signal_members(members: list[Any], signal_number: int) -> None:
     for member in members:
         check_member_is_running(member)
         os.kill(member["pid"], signal_number)
-    while not all(are_threads_in_state(member["pid"], expected_state) for member in members):
-        for member in members:
-            if expected_state != "Z":
-                check_member_is_running(member)
-        time.sleep(0.01)
+
+
+def kill_members(members: list[Any]) -> None:
+    signal_members(members, signal.SIGKILL)
+    for member in members:
+        has_exited(member["pid"], timeout_seconds=None)
+
+
+def pause_members(members: list[Any]) -> None:
+    signal_members(members, signal.SIGSTOP)
+    for member in members:
+        while not are_threads_stopped(member["pid"]):
+            check_member_is_running(member)
+            time.sleep(0.01)
 
 
 def resume_members(members: list[Any]) -> None:
-    for member in members:
-        os.kill(member["pid"], signal.SIGCONT)
+    signal_members(members, signal.SIGCONT)
 
 
 def kill_running_process(process: "subprocess.Popen[bytes]") -> None:
@@ -66,7 +86,7 @@ def kill_running_process(process: "subprocess.Popen[bytes]") -> None:
 
 
 def save_directories(nodes: list[Any]) -> None:
-    signal_members(nodes, signal.SIGSTOP, "T")
+    pause_members(nodes)
     for node in nodes:
         run_command("cp", "-a", node["data_directory"], node["data_directory"] + ".old")
     resume_members(nodes)
@@ -124,7 +144,7 @@ class FaultInjector:
         self._sleep_for_outage()
 
     def pause_nodes(self, nodes: list[Any]) -> None:
-        signal_members(nodes, signal.SIGSTOP, "T")
+        pause_members(nodes)
         self._sleep_for_outage()
         resume_members(nodes)
 
@@ -138,7 +158,7 @@ class FaultInjector:
         """The owner resumes just before, during or just after its takeover."""
         for _ in range(12):
             paused_nodes = self._random.sample(nodes, self._random.randint(1, 2))
-            signal_members(paused_nodes, signal.SIGSTOP, "T")
+            pause_members(paused_nodes)
             time.sleep(LEASE_SECONDS * self._random.uniform(0.5, 2))
             resume_members(paused_nodes)
             time.sleep(LEASE_SECONDS * self._random.uniform(0, 2))
@@ -208,7 +228,7 @@ class FaultInjector:
             [nodes[0], *self._random.sample(self._cluster.get_status()["etcd_members"], 2)])
 
     def _kill_nodes(self, nodes: list[Any]) -> None:
-        signal_members(nodes, signal.SIGKILL, "Z")
+        kill_members(nodes)
         self._killed_ids.update(node["id"] for node in nodes)
 
     def _restart_nodes(self) -> None:
