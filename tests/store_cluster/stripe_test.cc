@@ -75,6 +75,25 @@ TEST(StripeTest, AnyTwoOfSixteenNodesCanBeDestroyed) {
   EXPECT_OK(cluster.wait_and_check_redundancy(blocks));
 }
 
+TEST(StripeTest, RepairUnderLoadIsLimitedPerDecodingNode) {
+  constexpr uint64_t bytes_per_second = 250 * kibibyte;
+  StoreClusterOptions options;
+  options.node.busy_stripe_repair_bytes_per_second = bytes_per_second;
+  // Every store counts as busy.
+  options.node.local_store.scheduler.get_last_append_time = [] {
+    return Scheduler::get_current().get_monotonic_time();
+  };
+  StripeCluster cluster(options);
+  const auto blocks = put_stripes(cluster, 500, 10);
+  // Each of the four other nodes reads a quarter of the sources, which are as large as the blocks.
+  const double expected_seconds = sum_stored_sizes(blocks) / 4 / bytes_per_second;
+  ASSERT_OK(cluster.wipe_and_restart_node(NodeId{2}));
+  int seconds = 0;
+  for (; !cluster.check_redundancy(blocks).ok() && seconds < 100; ++seconds) cluster.run_for(1s);
+  EXPECT_GT(seconds, 0.9 * expected_seconds);
+  EXPECT_LT(seconds, 1.4 * expected_seconds);
+}
+
 TEST(StripeTest, RepairEstimatesTheBytesAndTimeLeft) {
   StripeCluster cluster;
   const auto blocks = put_stripes(cluster, 60, 10);

@@ -146,7 +146,7 @@ Task<Result<PackReader::Objects>> PackReader::read_objects(std::span<const Index
   std::span<const RangeRead> rest = ranges;
   // A walk asks for a few small pages at a time, and one step per request would allow only tens of
   // requests per second. So its reads are bounded in number instead.
-  // So are those of fragments for repair, whose rate the node that restores them limits.
+  // So are those of fragments for repair, whose rate the node that decodes them limits.
   const bool is_fragment_repair =
       priority == Priority::repair && entries.size() == 1 && is_fragment_key(entries.front().hash);
   if (priority == Priority::marking || is_fragment_repair) {

@@ -94,6 +94,7 @@ Task<Status> ObjectCopier::probe_batch(NodeId id, TableVersion table_version,
   if (!peers_.is_writable(id)) {
     co_return make_error(StatusCode::kUnavailable, "store node_id={} is unresponsive", id);
   }
+  const Semaphore::Permit permit = co_await batch_slots_.acquire();
   probed_object_count_ += hashes.size();
   VARVE_CO_ASSIGN_OR_RETURN(
       const std::vector<Hash> found_hashes,
@@ -123,6 +124,7 @@ Task<Status> ObjectCopier::send_batch(NodeId id, TableVersion table_version,
       co_await peers_.put(create_request(id, table_version), std::move(objects)));
   outcome.sent_object_count += object_count;
   sent_bytes_ += size;
+  repaired_records_.Increment(static_cast<double>(object_count));
   repaired_bytes_.Increment(static_cast<double>(size));
   co_return Status();
 }

@@ -54,6 +54,9 @@ class ObjectCopier {
   uint64_t sent_bytes_ = 0;
   uint64_t probed_object_count_ = 0;
   prometheus::Counter& repaired_bytes_ = get_repaired_bytes_counter();
+  prometheus::Counter& repaired_records_ =
+      get_counter("varve_store_repaired_records_total",
+                  "Objects and locators sent for repair, handoff and rebalancing.");
 };
 
 }  // namespace varve::store

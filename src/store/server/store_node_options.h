@@ -20,9 +20,9 @@ struct StoreNodeOptions {
   Duration repair_retry_interval = 500ms;
   // Repair confirms its progress after each step, which costs every receiver a write to etcd.
   size_t repair_step_hash_count = 64 * 1024;
-  size_t repair_batch_hash_count = 256;
-  size_t repair_concurrency = 16;  // Batches in flight.
-  // What the average node sends, under load, to repair stripes that lack one fragment.
+  size_t repair_batch_hash_count = 1024;
+  size_t repair_concurrency = 16;  // Batches of probes and puts in flight, over all receivers.
+  // What a node reads from all sources, under load, to decode stripes that lack one fragment.
   uint64_t busy_stripe_repair_bytes_per_second = 120'000'000;
   // A busy fallback node keeps an emptied partition in its inventory for this long after its last
   // write. A slow owner is usually late again soon, and each admission costs a write to etcd.

@@ -14,6 +14,11 @@ constexpr uint64_t window_bytes_per_key = 512;
 // Per request. Each locator can cost the node the read of a manifest.
 constexpr size_t max_checked_locator_count = 1024;
 
+Status create_unavailable_error(const FragmentId& id) {
+  return make_error(StatusCode::kUnavailable, "no responsive store node has fragment_key={}",
+                    format_hash(encode_fragment_key(id)));
+}
+
 void find_partial_stripes(const StripeGroup& group, InventoryPage& page) {
   for (FragmentIndex index = 0; index < group.members.size(); ++index) {
     const FragmentCopy copy{index, group.members[index]};
@@ -282,15 +287,13 @@ Task<Result<Buffer>> FragmentClient::get_fragment(Request request, FragmentId id
     if (!records.ok() || records->empty()) continue;
     if (is_fragment_intact(keys.front(), records->front().bytes)) co_return records->front().bytes;
   }
-  co_return make_error(StatusCode::kUnavailable, "no responsive store node has fragment_key={}",
-                       format_hash(keys.front()));
+  co_return create_unavailable_error(id);
 }
 
 Task<Result<Buffer>> FragmentClient::load_fragment(Request request, FragmentId id, StripeCode code,
                                                    const StripeInventory& inventory) {
   Result<Buffer> fragment = co_await get_fragment(request, id, inventory);
   if (fragment.ok()) co_return fragment;
-  FragmentMap sources;
   // A random order spreads the reads over all members. This node's own fragment comes first.
   std::vector<FragmentIndex> indexes(code.get_width());
   const uint64_t first_index = context_.runtime.get_random() % indexes.size();
@@ -300,17 +303,27 @@ Task<Result<Buffer>> FragmentClient::load_fragment(Request request, FragmentId i
       std::swap(indexes[step], indexes.front());
     }
   }
-  auto next_index = indexes.begin();
+  const FragmentGetter get_source = [&](FragmentId source_id) {
+    return get_fragment(request, source_id, inventory);
+  };
+  co_return co_await decode_from_sources(id, code, std::move(indexes), get_source);
+}
+
+Task<Result<Buffer>> decode_from_sources(FragmentId id, StripeCode code,
+                                         std::vector<FragmentIndex> source_indexes,
+                                         FragmentGetter get_source) {
+  FragmentMap sources;
+  std::set<FragmentIndex> tried_indexes{id.index};
   const auto add_source = [&](size_t /*source_index*/) -> Task<Status> {
-    while (next_index != indexes.end()) {
-      const FragmentId source_id{id.stripe_id, *next_index++};
-      if (source_id == id) continue;
-      Result<Buffer> source = co_await get_fragment(request, source_id, inventory);
+    for (const FragmentIndex index : source_indexes) {
+      if (!tried_indexes.insert(index).second) continue;
+      const FragmentId source_id{id.stripe_id, index};
+      Result<Buffer> source = co_await get_source(source_id);
       if (!source.ok()) continue;
-      sources[source_id.index] = *std::move(source);
+      sources[index] = *std::move(source);
       co_return Status();
     }
-    co_return fragment.status();
+    co_return create_unavailable_error(id);
   };
   VARVE_CO_RETURN_IF_ERROR(
       co_await for_each_concurrently(code.data_count, code.data_count, add_source));

@@ -54,6 +54,12 @@ inline InventoryRange get_group_range(GroupIndex group_index) {
   return {get_fragment_sort_key(group_index, 0), get_fragment_sort_key(group_index, UINT32_MAX)};
 }
 
+using FragmentGetter = std::function<Task<Result<Buffer>>(FragmentId)>;
+// Decodes id from the first code.data_count of source_indexes for which get_source succeeds.
+Task<Result<Buffer>> decode_from_sources(FragmentId id, StripeCode code,
+                                         std::vector<FragmentIndex> source_indexes,
+                                         FragmentGetter get_source);
+
 // The requests about stripes that go to several nodes. Each is sent as a copy of request, with the
 // node and the table version filled in. Thread: owned by one event loop.
 class FragmentClient {
@@ -86,7 +92,10 @@ class FragmentClient {
   // Returns the inventory of id's stripe, or kNotFound if that can never yield the fragment.
   Task<Result<StripeInventory>> locate_fragment(Request request, const PartitionTable& table,
                                                 FragmentId id);
-  // Returns a whole fragment, from a holder or decoded. Each holder checks the record's checksum.
+  // Returns a whole fragment from a holder, which checks the record's checksum.
+  Task<Result<Buffer>> get_fragment(Request request, FragmentId id,
+                                    const StripeInventory& inventory);
+  // Like get_fragment, but decodes the fragment if that fails.
   Task<Result<Buffer>> load_fragment(Request request, FragmentId id, StripeCode code,
                                      const StripeInventory& inventory);
 
@@ -99,8 +108,6 @@ class FragmentClient {
 
  private:
   Task<Status> add_inventory(Request request, InventoryRange& range, InventoryPage& page);
-  Task<Result<Buffer>> get_fragment(Request request, FragmentId id,
-                                    const StripeInventory& inventory);
 
   meta::NodeContext context_;
   PlacementView& placement_;

@@ -13,7 +13,8 @@ namespace varve::store {
 namespace {
 
 constexpr size_t max_concurrent_group_count = 8;
-constexpr size_t max_concurrent_fragment_count = 8;
+// In a large cluster a node repairs one group, whose fragments may be small.
+constexpr size_t max_concurrent_fragment_count = 128;
 
 void add_unrecoverable_fragments(const StripeGroup& group, const InventoryPage& page,
                                  NodeId member_id, std::vector<FragmentId>& ids) {
@@ -35,7 +36,7 @@ StripeRepairer::StripeRepairer(meta::NodeContext context, LocalStore& store,
       peers_(peers),
       options_(options),
       fragments_(context, placement, peers),
-      decoder_(context, placement, peers) {}
+      decoder_(context, store, placement, peers, options) {}
 
 void StripeRepairer::start(StoreService& service, rpc::RpcServer& server) {
   decoder_.register_handlers(service, server);
@@ -230,7 +231,7 @@ Task<Status> StripeRepairer::restore_fragment(const PartitionTable& table, Fragm
                                               const StripeInventory& inventory) {
   static prometheus::Counter& restored_bytes = get_counter(
       "varve_store_restored_fragment_bytes_total", "Bytes of the fragments that repair decoded.");
-  Semaphore::Permit slot = co_await transfer_slots_.acquire();
+  Semaphore::Permit slot = co_await transfer_window_.acquire();
   // After another loss, other stripes may come first.
   if (placement_.get_table()->members.size() < table.members.size()) {
     co_return make_error(StatusCode::kAborted, "table_version={} is stale", table.version);
@@ -240,11 +241,9 @@ Task<Status> StripeRepairer::restore_fragment(const PartitionTable& table, Fragm
   VARVE_CO_ASSIGN_OR_RETURN(const EncodedObject record,
                             co_await decoder_.decode_fragment(id, inventory));
   const Buffer& fragment = record.bytes;
-  if (store_.is_busy() && inventory.count_fragments() + 1 >= code.get_width()) {
-    co_await limit_source_rate(table, fragment.size() * code.data_count);
-  }
+  transfer_window_.record_size(fragment.size());
   // The put waits for a deferred commit, which takes longer than the transfer.
-  slot = {};
+  slot = co_await unwritten_bytes_.acquire(fragment.size());
   std::vector<EncodedObject> records{record};
   VARVE_CO_RETURN_IF_ERROR(co_await store_.put(std::move(records), ObjectClass::block,
                                                store_.get_epoch(), Priority::repair));
@@ -261,19 +260,6 @@ Task<Status> StripeRepairer::restore_fragment(const PartitionTable& table, Fragm
                     now - std::exchange(last_progress_time_, now));
   restored_bytes.Increment(static_cast<double>(fragment.size()));
   co_return Status();
-}
-
-// A lost node is replaced by one node in each of its groups, and all nodes send to those.
-Task<> StripeRepairer::limit_source_rate(const PartitionTable& table, uint64_t source_bytes) {
-  const size_t group_count = std::ranges::count_if(
-      table.groups, [&](const StripeGroup& group) { return group.has_member(context_.node_id); });
-  const uint64_t bytes_per_second = options_.busy_stripe_repair_bytes_per_second *
-                                    std::max(table.members.size(), group_count) / group_count;
-  next_transfer_time_ =
-      std::max(next_transfer_time_ + Duration(1s) * static_cast<int64_t>(source_bytes) /
-                                         static_cast<int64_t>(bytes_per_second),
-               context_.runtime.get_monotonic_time());
-  co_await sleep_until(next_transfer_time_);
 }
 
 Task<Status> StripeRepairer::hand_off_group(const PartitionTable& table, GroupIndex group_index) {
@@ -325,7 +311,7 @@ Task<Status> StripeRepairer::hand_off_fragment(const PartitionTable& table, Frag
   const Status drop_status =
       may_drop ? Status() : absl::UnavailableError("a member lacks its fragment");
   if (is_copied) VARVE_CO_RETURN_IF_ERROR(drop_status);
-  const Semaphore::Permit slot = co_await transfer_slots_.acquire();
+  const Semaphore::Permit slot = co_await transfer_window_.acquire();
   // Without this check at the drop, two nodes with different tables each drop their copy because
   // the other has acknowledged it.
   const auto is_table_current = [&] {
@@ -345,6 +331,7 @@ Task<Status> StripeRepairer::hand_off_fragment(const PartitionTable& table, Frag
                             co_await store_.get(keys, Verification::hash, Priority::repair));
   const std::optional<EncodedObject>& record = records.front();
   if (!record) co_return Status();
+  transfer_window_.record_size(record->size);
   // Even if the successor has the fragment, the put passes on its mark.
   BufferChain payload = encode_object_list({*record});
   const Result<Buffer> response =

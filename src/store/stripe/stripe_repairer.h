@@ -62,7 +62,6 @@ class StripeRepairer {
                                             const InventoryPage& page, Scope scope);
   Task<Status> restore_fragment(const PartitionTable& table, FragmentId id,
                                 const StripeInventory& inventory);
-  Task<> limit_source_rate(const PartitionTable& table, uint64_t source_bytes);
   Task<Status> hand_off_group(const PartitionTable& table, GroupIndex group_index);
   Task<Status> hand_off_fragment(const PartitionTable& table, FragmentId id,
                                  StripeInventory inventory, bool is_inventory_complete);
@@ -80,9 +79,9 @@ class StripeRepairer {
   uint64_t restored_bytes_ = 0;
   RepairRate rate_;
   MonotonicTime last_progress_time_;
-  MonotonicTime next_transfer_time_;
-  // Each transfer holds up to one stripe in memory.
-  Semaphore transfer_slots_{8};
+  // A transfer can hold a whole stripe in memory.
+  TransferWindow transfer_window_{8 * mebibyte};
+  Semaphore unwritten_bytes_{16 * mebibyte};
   TaskGroup tasks_;
 };
 
