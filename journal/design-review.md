@@ -33,7 +33,7 @@ By a model that had written none of the code, at about 100,000 lines.
 | looked for | method | found |
 |---|---|---|
 | everyday words | a frequency list of every word in the sources | About 400 lines with `answer`, `silent`, `stand-in`, `condemn`, `share` and others. |
-| state without an owner | the uses of each field of `OwnedDisk` | Fourteen public fields, now `AttachmentTable`, `MergeState`, `LoadMeter` and private members. |
+| state without an owner | the uses of each field of `OwnedDisk` | Fifteen public fields, now `AttachmentTable`, `MergeState`, `LoadMeter` and private members. |
 | files with several jobs | the largest files of `disk`, `log`, `gateway` and `node` | `DiskAdmin` also held creation, deletion and entry ranges, and `node_process.cc` the derivation of options. Both are split, and `cli` has directories. |
 | repeated logic | runs of three or more lines; functions with one name in several files | `is_zeroing` twice, an `OwnerRequest` built in five places, `discard_result` in four tests, and the setup of two admission tests. |
 | dead code | symbols without a relocation; fields that are never read | One function, `append_buffers`. |
