@@ -125,7 +125,7 @@ Duration PeerHealth::get_takeover_timeout(NodeId owner_id, Duration min_timeout)
   fenced_nodes.erase(owner_id);
   // Two nodes may fail at once. A third is more likely slowed by the takeovers of the first two.
   if (fenced_nodes.size() >= 2) return max_timeout_factor * min_timeout;
-  return verdict.is_overloaded ? max_timeout_factor / 2 * min_timeout : min_timeout;
+  return verdict.is_overloaded ? max_timeout_factor / 4 * min_timeout : min_timeout;
 }
 
 void PeerHealth::record_takeover(NodeId owner_id) {

@@ -65,7 +65,7 @@ TEST_F(PeerHealthTest, TakeoverTimeoutGrowsForAThirdNodeAndDuringOverload) {
   EXPECT_EQ(health_.get_takeover_timeout(NodeId{3}, 1s), 1s);
   now_ += 11s;
   health_.set_verdict({.is_overloaded = true});
-  EXPECT_EQ(health_.get_takeover_timeout(peer_id, 1s), 8s);
+  EXPECT_EQ(health_.get_takeover_timeout(peer_id, 1s), 4s);
 }
 
 TEST(VerdictTest, BlamesOneSlowDeviceButNoneIfAllAreSlow) {

@@ -30,6 +30,8 @@ Task<OwnerState> OwnerChecker::run_check(StreamId stream_id, log::StreamRecord s
                                          Duration unresponsive_duration) {
   const NodeId node_id{stream.node_id()};
   // A writer lengthens its lease where the log is slow. Until it expires, no successor can serve.
+  // An overload is then already part of the lease, so its factor applies to base_timeout.
+  const Duration base_timeout = std::max(min_timeout, context_.options.stream.lease_period);
   min_timeout = std::max(min_timeout, Duration(stream.lease_period_ns()));
   const Duration max_timeout = health::PeerHealth::max_timeout_factor * min_timeout;
   const Duration step = min_timeout / 4;
@@ -48,7 +50,8 @@ Task<OwnerState> OwnerChecker::run_check(StreamId stream_id, log::StreamRecord s
     }
     while (!(probe && probe->ok()) && co_await is_probe_finished.wait_until(check_time)) {
     }
-    const Duration timeout = context_.health.get_takeover_timeout(node_id, min_timeout);
+    const Duration timeout =
+        std::max(min_timeout, context_.health.get_takeover_timeout(node_id, base_timeout));
     // The early queries open the connections that a recovery needs.
     const bool is_active = (probe && probe->ok()) ||
                            co_await log::is_writer_active(context_, stream_id, stream, 2 * step);
@@ -63,7 +66,12 @@ Task<OwnerState> OwnerChecker::run_check(StreamId stream_id, log::StreamRecord s
     is_refusing = probe && absl::IsUnavailable(probe->status());
     probe.reset();
     const MonotonicTime now = context_.runtime.get_monotonic_time();
-    const MonotonicTime deadline = start_time + (is_refusing ? 2 * step : timeout);
+    // The controller, which reaches a majority, has had no response for seconds either.
+    const meta::NodeRecord* node = context_.membership.find_node(node_id);
+    const bool is_down = node != nullptr && node->state() != meta::NODE_STATE_UP;
+    const MonotonicTime deadline = start_time + (is_refusing ? 2 * step
+                                                 : is_down   ? min_timeout
+                                                             : timeout);
     if (now >= (is_active ? start_time + max_timeout : deadline)) break;
     check_time = now < deadline ? std::min(now + step, deadline) : now + step;
   }

@@ -10,6 +10,7 @@ class OwnerCheckerTest : public testing::Test {
     ASSERT_OK(cluster_.create_disk("a"));
     const Result<TestClient> client = cluster_.attach(0, "a");
     ASSERT_OK(client.status());
+    client_ = *client;
     ASSERT_OK(cluster_.write_text(*client, "text"));
     const exports::ExportInfo& info = client->get_attachment().get_info();
     resumption_.resumed_disk_id = info.disk_id;
@@ -29,6 +30,7 @@ class OwnerCheckerTest : public testing::Test {
   }
 
   DiskCluster cluster_;
+  TestClient client_;
   exports::AttachRequest resumption_{.is_resumable = true};
 };
 
@@ -41,6 +43,24 @@ TEST_F(OwnerCheckerTest, DelaysTheTakeoverOfAThirdPausedOwner) {
   record_two_takeovers();
   cluster_.get_host(0).pause();
   EXPECT_GT(measure_takeover(), 3s);
+}
+
+TEST_F(OwnerCheckerTest, DoesNotDelayTheTakeoverOfAThirdOwnerThatIsDown) {
+  record_two_takeovers();
+  cluster_.get_host(0).pause();
+  cluster_.get_node(0).update_record(
+      [](meta::NodeRecord& record) { record.set_state(meta::NODE_STATE_DOWN); });
+  EXPECT_LT(measure_takeover(), 300ms);
+}
+
+TEST_F(OwnerCheckerTest, OverloadDoesNotMultiplyALengthenedLease) {
+  cluster_.get_network().set_send_delay(cluster_.get_host(0), {50ms, 50ms});
+  for (int count = 0; count < 100; ++count) ASSERT_OK(cluster_.write_text(client_, "text"));
+  cluster_.get_node(1).get_context().health.set_verdict({.is_overloaded = true});
+  cluster_.get_host(0).pause();
+  const Duration duration = measure_takeover();
+  EXPECT_GT(duration, 800ms);
+  EXPECT_LT(duration, 1s);
 }
 
 TEST_F(OwnerCheckerTest, NeverDelaysTheTakeoverOfAKilledOwner) {
