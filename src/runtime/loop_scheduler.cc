@@ -20,11 +20,12 @@ Task<> LoopScheduler::yield_if_due(Priority priority) {
     co_await runtime.wait_for_next_iteration();
   } while (!queue_.is_next(priority) || (has_slice_begun() && is_slice_used_up()));
 
-  if (!has_slice_begun()) slice_end_ = runtime.get_monotonic_time() + slice_duration;
+  const Duration duration = slice_duration * (long_slice_request_count_ > 0 ? 16 : 1);
+  if (!has_slice_begun()) slice_end_ = runtime.get_monotonic_time() + duration;
   slice_iteration_number_ = runtime.get_iteration_number();
   slice_priority_ = priority;
   slice_virtual_time_ = queue_.get_virtual_time(priority);
-  queue_.charge_duration(priority, slice_duration);
+  queue_.charge_duration(priority, duration);
 }
 
 }  // namespace varve

@@ -37,5 +37,16 @@ TEST_F(LoopSchedulerTest, GrantsOneSlicePerIterationInProportionToTheWeights) {
   EXPECT_NEAR(std::ranges::count(step_priorities_, Priority::scrub), 20, 2);
 }
 
+TEST_F(LoopSchedulerTest, LongSliceHoldsSeveralSteps) {
+  const auto run_with_long_slices = [&]() -> Task<> {
+    const auto long_slices = Runtime::get_current().get_loop_scheduler().lengthen_slices();
+    co_await run_steps(Priority::fold);
+  };
+  run(run_with_long_slices());
+  const size_t iteration_count = iteration_numbers_.back() - iteration_numbers_.front();
+  EXPECT_GT(iteration_count, step_count / 16);
+  EXPECT_LT(iteration_count, step_count * 3 / 4);
+}
+
 }  // namespace
 }  // namespace varve

@@ -29,18 +29,38 @@ Task<Status> DiskAcquirer::recover_stream(StreamId stream_id) {
 }
 
 void DiskAcquirer::prefetch_history(const DiskRecord& record, const log::StreamRecord& owner) {
-  if (!prefetched_disk_ids_.insert(DiskId{record.id()}).second) return;
-  tasks_.spawn(run_prefetch(record, parse_hash(owner.root()).value_or(Hash{})));
+  const auto [entry, is_new] = prefetches_.try_emplace(DiskId{record.id()});
+  if (!is_new) return;
+  entry->second = std::make_shared<Prefetch>();
+  tasks_.spawn(run_prefetch(record, parse_hash(owner.root()).value_or(Hash{}), entry->second));
 }
 
-Task<> DiskAcquirer::run_prefetch(DiskRecord record, Hash root) {
+Task<> DiskAcquirer::run_prefetch(DiskRecord record, Hash root,
+                                  std::shared_ptr<Prefetch> prefetch) {
+  constexpr Duration reuse_period = 4s;
   const Result<StreamTable> table = co_await StreamTable::load(context_.store, root);
   const Result<Hash> head_hash = table.ok() ? table->resolve_head(record) : table.status();
   if (head_hash.ok()) {
-    (co_await history::DiskHistory::open(context_.history, *head_hash, context_.options.history))
-        .IgnoreError();
+    prefetch->head_hash = *head_hash;
+    auto history =
+        co_await history::DiskHistory::open(context_.history, *head_hash, context_.options.history);
+    if (history.ok()) prefetch->history = *std::move(history);
+    prefetch->is_finished.set_value(true);
+    co_await sleep_for(reuse_period);
   }
-  prefetched_disk_ids_.erase(DiskId{record.id()});
+  prefetches_.erase(DiskId{record.id()});
+}
+
+Task<Result<std::unique_ptr<history::DiskHistory>>> DiskAcquirer::open_history(DiskId disk_id,
+                                                                               Hash head_hash) {
+  if (const auto entry = prefetches_.find(disk_id);
+      entry != prefetches_.end() && entry->second->head_hash == head_hash) {
+    const std::shared_ptr<Prefetch> prefetch = entry->second;
+    co_await prefetch->is_finished.wait_for_value();
+    if (prefetch->history != nullptr) co_return std::move(prefetch->history);
+  }
+  co_return co_await history::DiskHistory::open(context_.history, head_hash,
+                                                context_.options.history);
 }
 
 Task<> DiskAcquirer::run_acquisition(std::shared_ptr<OwnedStream> stream, VersionedDisk record,
@@ -78,6 +98,8 @@ Task<Result<std::shared_ptr<OwnedDisk>>> DiskAcquirer::load_disk(VersionedDisk r
   record.value.clear_fenced_streams();
   record.value.clear_is_handed_over();
 
+  // Not before the recovery, which can wait for log nodes indefinitely.
+  const auto long_slices = context_.runtime.get_loop_scheduler().lengthen_slices();
   // The entries are read while the history loads, and in one request for all disks.
   std::vector<Future<Result<StreamEntries>>> entry_lists(fenced_streams.size());
   TaskGroup reads;
@@ -85,9 +107,8 @@ Task<Result<std::shared_ptr<OwnedDisk>>> DiskAcquirer::load_disk(VersionedDisk r
     reads.spawn(
         read_stream_entries(fenced_stream, DiskId{record.value.id()}, entry_lists[index++]));
   }
-  VARVE_CO_ASSIGN_OR_RETURN(
-      auto history,
-      co_await history::DiskHistory::open(context_.history, head_hash, context_.options.history));
+  VARVE_CO_ASSIGN_OR_RETURN(auto history,
+                            co_await open_history(DiskId{record.value.id()}, head_hash));
   auto disk = std::make_shared<OwnedDisk>(std::move(record), std::move(history));
   for (size_t index = 0; FencedStream & fenced_stream : fenced_streams) {
     const auto& entry_list = entry_lists[index++];

@@ -13,7 +13,7 @@ class DiskAcquirer {
 
   // Joins the acquisition of the same disk if one is running. kAborted means that record is stale.
   Task<Status> acquire_disk(std::shared_ptr<OwnedStream> stream, VersionedDisk record);
-  // Fills the caches with the history that a takeover will need, unless the owner folds again.
+  // Loads the history that a takeover will need, unless the owner folds again.
   void prefetch_history(const DiskRecord& record, const log::StreamRecord& owner);
   bool is_recovering(StreamId stream_id) const { return recoveries_.contains({stream_id}); }
   // Recovers a stream that owns disks. After a failure the status reports them as unavailable.
@@ -52,7 +52,16 @@ class DiskAcquirer {
                                              const StreamEntries& stream);
   Task<> read_stream_entries(FencedStream fenced_stream, DiskId disk_id,
                              Future<Result<StreamEntries>> result);
-  Task<> run_prefetch(DiskRecord record, Hash root);
+  // The history of a disk whose owner is being checked. Its head is immutable, so the acquisition
+  // can use it if the owner has published no other.
+  struct Prefetch {
+    std::optional<Hash> head_hash;
+    std::unique_ptr<history::DiskHistory> history;
+    Future<bool> is_finished;
+  };
+
+  Task<> run_prefetch(DiskRecord record, Hash root, std::shared_ptr<Prefetch> prefetch);
+  Task<Result<std::unique_ptr<history::DiskHistory>>> open_history(DiskId disk_id, Hash head_hash);
 
   // The disks of one stream share its recovery.
   Task<Result<std::shared_ptr<const FencedOwner>>> recover_owner(EntrySource source);
@@ -61,7 +70,7 @@ class DiskAcquirer {
 
   ServerContext& context_;
   std::map<DiskId, Future<Status>> acquisitions_;
-  std::set<DiskId> prefetched_disk_ids_;  // While their prefetch runs.
+  std::map<DiskId, std::shared_ptr<Prefetch>> prefetches_;
   std::map<EntrySource, Recovery> recoveries_;
   std::map<StreamId, FailedRecovery> failures_;
   TaskGroup tasks_;
