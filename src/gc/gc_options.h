@@ -20,7 +20,7 @@ struct GcScheduleOptions {
   // A cycle also starts when the live bytes have grown by both of these since the last one, when a
   // node's free space has halved, and when a node is full.
   double growth_ratio = 0.5;
-  uint64_t min_growth_bytes = 4 * gibibyte;
+  uint64_t min_growth_bytes_per_node = gibibyte;
   Duration usage_poll_interval = 5s;
 };
 
@@ -43,7 +43,7 @@ struct GcOptions {
 
   // A fault costs the running tasks, so each is a small part of a worker's marks.
   uint64_t tasks_per_worker = 32;
-  uint64_t min_marks_per_task = 16 * 1024;
+  uint64_t min_marks_per_task = 16 * 1024;  // For each eight workers.
   uint64_t max_marks_per_task = 64 * 1024 * 1024;
   size_t marks_per_batch = 4096;
   // Of one worker. It bounds the work that subscribers receive.

@@ -41,7 +41,7 @@ std::string_view find_space_reason(const GcScheduleOptions& options, const GcBas
   if (is_space_short) return "free_space";
   // References to shared blocks can hide garbage from the estimate.
   const auto min_growth_bytes =
-      std::max(options.min_growth_bytes,
+      std::max(options.min_growth_bytes_per_node * std::max(usage.size(), 4),
                static_cast<uint64_t>(static_cast<double>(previous_bytes) * options.growth_ratio));
   return live_bytes >= previous_bytes + min_growth_bytes ? "growth" : "";
 }

@@ -108,9 +108,12 @@ std::vector<MarkTask> MarkPlanner::plan_restored_layers(
 std::vector<MarkTask> MarkPlanner::create_tasks(const std::vector<Source>& sources) const {
   uint64_t total_mark_count = 0;
   for (const Source& source : sources) total_mark_count += source.mark_count + marks_per_walk;
+  // Each task ends with two messages to every worker, however few marks it has.
+  const uint64_t min_marks_per_task = std::min(
+      options_.min_marks_per_task * std::max(worker_count_ / 8, 1U), options_.max_marks_per_task);
   const uint64_t marks_per_task =
       std::clamp(total_mark_count / options_.tasks_per_worker / std::max(worker_count_, 1U),
-                 options_.min_marks_per_task, options_.max_marks_per_task);
+                 min_marks_per_task, options_.max_marks_per_task);
   std::vector<MarkTask> tasks;
   uint64_t task_mark_count = 0;
   for (const auto& [walk, mark_count] : sources) {

@@ -21,6 +21,21 @@ GcBaseline create_baseline(Duration age, Duration duration, const UsageList& usa
   return baseline;
 }
 
+TEST(GcScheduleTest, MinimumGrowthFollowsTheNodeCount) {
+  const auto create_cluster_usage = [](uint64_t live_mebibytes) {
+    UsageList list;
+    for (uint32_t id = 1; id <= 250; ++id) {
+      GcUsage& usage = *list.Add() = create_usage(0, 1000)[0];
+      usage.set_node_id(id);
+      usage.set_live_bytes(live_mebibytes * mebibyte);
+    }
+    return list;
+  };
+  const GcBaseline baseline = create_baseline(1min, 0s, create_cluster_usage(0));
+  EXPECT_EQ(find_immediate_reason({}, baseline, create_cluster_usage(100), false), "");
+  EXPECT_EQ(find_immediate_reason({}, baseline, create_cluster_usage(1024), false), "growth");
+}
+
 TEST(GcScheduleTest, FollowsGrowthAndFreeSpace) {
   const UsageList before = create_usage(100, 1000);
   const UsageList full = create_usage(1100, 0);

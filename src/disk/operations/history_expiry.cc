@@ -14,7 +14,9 @@ namespace varve::disk {
 
 namespace {
 
-constexpr size_t max_concurrent_stream_count = 256;
+// Folds of all streams at once would saturate the network of a large cluster.
+constexpr size_t min_concurrent_stream_count = 32;
+constexpr size_t concurrent_stream_divisor = 8;
 constexpr size_t max_concurrent_disk_count = 16;
 constexpr Duration temporary_disk_lifetime = 1h;
 
@@ -134,7 +136,8 @@ Task<Status> expire_all_history(ServerContext& context) {
   for (const auto& [stream_id, stream] : catalog.streams) streams.push_back(&stream.value);
 
   Status status = co_await attempt_each_concurrently(
-      streams.size(), max_concurrent_stream_count,
+      streams.size(),
+      std::max(min_concurrent_stream_count, streams.size() / concurrent_stream_divisor),
       [&](size_t index) { return maintain_stream(context, *streams[index], pass); });
   status.Update(co_await attempt_each_concurrently(
       catalog.disks.size(), max_concurrent_disk_count,
