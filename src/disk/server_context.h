@@ -9,7 +9,8 @@ namespace varve::disk {
 
 struct DiskServerOptions {
   // Per server thread. A fold starts at fold_threshold_bytes or after max_fold_delay. Admission
-  // follows the pace of the fold as the unfolded bytes approach max_unfolded_bytes.
+  // follows the pace of the fold as the unfolded bytes approach max_unfolded_bytes. Both are up to
+  // twice as large in a large cluster; see ServerContext::scale_fold_size.
   uint64_t fold_threshold_bytes = 64 * mebibyte;
   uint64_t max_unfolded_bytes = 512 * mebibyte;
   Duration max_fold_delay = 10s;
@@ -45,6 +46,13 @@ struct ServerContext : meta::NodeContext {
 
   MonotonicTime get_deadline(Duration timeout) const {
     return runtime.get_monotonic_time() + timeout;
+  }
+  // A fold sends three messages to every store node and waits for the slowest each time. So the
+  // result grows from size at 32 nodes to twice that at 64.
+  uint64_t scale_fold_size(uint64_t size) const {
+    constexpr size_t base_node_count = 32;
+    return size * std::clamp(store.get_node_count(), base_node_count, 2 * base_node_count) /
+           base_node_count;
   }
 };
 

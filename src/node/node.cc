@@ -158,6 +158,7 @@ Task<Status> Node::start_store_role() {
   client_options.read_priority = Priority::marking;
   store::StoreClient& store =
       store_loop_->create_store_client(context, object_cache_, client_options);
+  store.open_connections();
   gc_service_.emplace(context, server, store, *store_node_, options_.control.gc);
   co_return server.listen(options_.record.store_address());
 }
@@ -174,6 +175,7 @@ Task<disk::DiskService::Thread> Node::open_store_client(NodeLoop& loop, NodeLoop
   store::StoreClientOptions options = options_.store_client;
   if (upload_loop == nullptr) options.read_priority = Priority::fold;
   store::StoreClient& store = loop.create_store_client(context, object_cache_, options);
+  if (upload_loop == nullptr) store.open_connections();
   if (store_loop_ && upload_loop != nullptr)
     store.enable_direct_reads(store_node_->get_direct_read_planner());
   if (upload_loop != nullptr)

@@ -48,6 +48,8 @@ class SimulatedNetwork {
 
   // May be changed at any time.
   SimulatedNetworkOptions& get_options() { return options_; }
+  // The sends from one host to another so far.
+  uint64_t get_send_count() const { return send_count_; }
 
   // Holds matching traffic, bytes already in flight included, and delivers it after unblock or
   // heal. Traffic within one host is held only by a filter that names it twice or names a port.
@@ -83,6 +85,7 @@ class SimulatedNetwork {
   Simulator& simulator_;
   SimulatedNetworkOptions options_;
   BlockId next_block_id_ = 1;
+  uint64_t send_count_ = 0;
   std::map<const Host*, DurationRange> send_delays_;
   int next_ephemeral_port_ = 32768;
   std::map<BlockId, std::vector<LinkFilter>> blocks_;

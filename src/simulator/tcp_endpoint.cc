@@ -159,6 +159,7 @@ void TcpEndpoint::transmit(PacketKind kind, Buffer bytes) {
   if (peer == nullptr) return;
   const Duration now = network_.simulator_.get_time();
   Duration arrival_time = now + network_.draw_latency();
+  if (&peer->host_ != &host_ && kind == PacketKind::data) ++network_.send_count_;
   if (&peer->host_ != &host_ && network_.send_delays_.contains(&host_)) {
     arrival_time +=
         network_.simulator_.get_random().draw_duration(network_.send_delays_.at(&host_));

@@ -164,7 +164,8 @@ Task<Status> FoldPipeline::fold_once() {
 // Streams whose load begins together, or that fold together for a collection cycle, would keep
 // folding at the same times. One fold of a random size gives each a phase of its own.
 void FoldPipeline::select_threshold(uint64_t folded_bytes) {
-  const uint64_t max_bytes = stream_.context.options.fold_threshold_bytes;
+  const uint64_t max_bytes =
+      stream_.context.scale_fold_size(stream_.context.options.fold_threshold_bytes);
   const uint64_t min_bytes = max_bytes / 8;
   threshold_bytes_ = folded_bytes >= min_bytes ? max_bytes
                                                : max_bytes - stream_.context.runtime.get_random() %

@@ -91,7 +91,8 @@ uint64_t AdmissionController::get_max_unfolded_bytes() const {
   constexpr uint64_t min_bytes = 64 * kibibyte;
   const uint64_t thread_headroom_bytes = context_.store.estimate_headroom_per_node() / 2 /
                                          context_.thread_assignment.get_thread_count();
-  return std::min(context_.options.max_unfolded_bytes, std::max(thread_headroom_bytes, min_bytes));
+  return std::min(context_.scale_fold_size(context_.options.max_unfolded_bytes),
+                  std::max(thread_headroom_bytes, min_bytes));
 }
 
 // A trim lets a guest free space, so it may use the reserve of folds, but not that of expiry.

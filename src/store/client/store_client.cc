@@ -15,6 +15,7 @@ constexpr size_t max_slice_hash_count = 1024;
 // The objects of one put, apart from locators, that are replicated at a time. Log batches queue
 // behind them in the network and on the devices.
 constexpr size_t max_replicated_payload_count = 2560;
+constexpr size_t retained_hashes_per_node = 128;
 constexpr size_t max_retain_concurrency = 4;
 constexpr size_t max_rewrite_count = 128;
 // A smaller prefetch costs less than waking another event loop.
@@ -49,6 +50,7 @@ StoreClient::StoreClient(meta::NodeContext context, ObjectCache& cache, StoreCli
 // The polls of an idle loop would open a connection to every store node.
 Task<> StoreClient::poll_headroom_once_needed() {
   co_await is_headroom_needed_.wait_for_value();
+  open_connections();
   co_await peers_.poll_headroom();
 }
 
@@ -120,7 +122,17 @@ Task<Status> StoreClient::replicate_part(StorePeers::Request request,
 
 Task<Status> StoreClient::retain(std::vector<Hash> hashes, GcEpoch gc_epoch) {
   std::erase(hashes, Hash{});
-  const auto slices = split_into_slices(std::span(hashes), max_slice_hash_count);
+  if (delegate_ != nullptr && hashes.size() > max_slice_hash_count) {
+    co_return co_await run_on(
+        delegate_->context_.runtime, *delegate_tasks_,
+        [delegate = delegate_, hashes = std::move(hashes), gc_epoch]() mutable {
+          return delegate->retain(std::move(hashes), gc_epoch);
+        });
+  }
+  // Each slice sends up to three messages to every node.
+  const auto slices = split_into_slices(
+      std::span(hashes),
+      std::max(max_slice_hash_count, retained_hashes_per_node * get_node_count()));
   co_return co_await for_each_concurrently(
       slices.size(), max_retain_concurrency,
       [&](size_t index) { return retain_slice(slices[index], gc_epoch); });

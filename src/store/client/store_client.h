@@ -26,8 +26,9 @@ class StoreClient : public ObjectStore {
   uint64_t estimate_headroom_per_node() const override;
   size_t get_node_count() const override { return placement_.get_table()->members.size(); }
 
-  // From now on, puts and gets that bypass the cache run on the loop of delegate as members of
-  // delegate_tasks, so that they do not delay this loop. Cancelling one does not stop it.
+  // From now on, puts, large retains and gets that bypass the cache run on the loop of delegate as
+  // members of delegate_tasks, so that they do not delay this loop. Cancelling one does not stop
+  // it.
   void delegate_puts(StoreClient& delegate, TaskGroup& delegate_tasks) {
     delegate_ = &delegate;
     delegate_tasks_ = &delegate_tasks;
@@ -38,6 +39,9 @@ class StoreClient : public ObjectStore {
     peers_.enable_direct_reads(std::move(planner));
   }
 
+  // Connects to the nodes of a large cluster in the background. A client that is asked for the
+  // headroom, as that of a stream is, does so by itself.
+  void open_connections() { tasks_.spawn(peers_.open_connections()); }
   // Returns once there is a partition table, without which every put fails.
   Task<> wait_for_table();
   // Lets sibling, which shares the cache from another event loop, perform large prefetches, so that

@@ -290,6 +290,30 @@ Task<> StorePeers::poll_headroom() {
   }
 }
 
+Task<> StorePeers::open_connections() {
+  constexpr size_t min_node_count = 17;
+  constexpr Duration connect_interval = 10ms;
+  std::set<NodeId> attempted_ids;
+  while (true) {
+    std::vector<NodeId> ids;
+    if (placement_.get_table()->members.size() >= min_node_count) {
+      for (const NodeId id : list_writable_nodes()) {
+        if (attempted_ids.insert(id).second) ids.push_back(id);
+      }
+    }
+    // Each node begins with its neighbour, so that no node accepts all connections at once.
+    std::ranges::sort(ids);
+    std::ranges::rotate(ids, std::ranges::upper_bound(ids, context_.node_id));
+    for (const NodeId id : ids) {
+      ping_tasks_.spawn(open_connection(id));
+      co_await sleep_for(connect_interval);
+    }
+    if (ids.empty()) co_await placement_.wait_for_change();
+  }
+}
+
+Task<> StorePeers::open_connection(NodeId id) { co_await ping_node(id); }
+
 void StorePeers::suspect_node(NodeId id, health::RequestKind kind, MonotonicTime send_time) {
   context_.health.record_failure(id, kind, send_time);
   ping_tasks_.spawn(context_.health.probe_until_responsive(

@@ -73,6 +73,10 @@ class StorePeers {
   void set_headroom_bytes(uint64_t headroom_bytes) { headroom_bytes_ = headroom_bytes; }
   // Keeps get_headroom_bytes current while no other request is sent. It never returns.
   Task<> poll_headroom();
+  // In a large cluster, connects to one node after another. Otherwise the first put or the first
+  // reads would start hundreds of TLS handshakes at once, which can outlast a lease. It never
+  // returns.
+  Task<> open_connections();
 
  private:
   // The reads or the writes of one node.
@@ -119,6 +123,7 @@ class StorePeers {
                            Duration hedge_delay);
   Task<> detect_hedge_timeout(const Request& request, Channel& channel,
                               const std::optional<MonotonicTime>& send_time);
+  Task<> open_connection(NodeId id);
   void record_headroom(uint64_t sample_bytes);
   void suspect_node(NodeId id, health::RequestKind kind, MonotonicTime send_time);
   // Returns false while the node should be probed again.

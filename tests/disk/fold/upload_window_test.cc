@@ -26,7 +26,14 @@ TEST(UploadWindowTest, GrowsWithFastPutsAndShrinksWithSlowOnes) {
 TEST(UploadWindowTest, LargeClusterKeepsLargeSlicesDespiteItsLatency) {
   UploadWindow window;
   record_puts(window, 250, 2s);
-  EXPECT_EQ(window.get_slice_block_count(true, 250), 16'000);
+  EXPECT_EQ(window.get_slice_block_count(true, 250), 32'000);
+}
+
+TEST(UploadWindowTest, SlowPutsOfALargeClusterKeepManyBlocksPerMessage) {
+  UploadWindow window;
+  EXPECT_GT(window.get_slice_block_count(true, 250), 60 * 250);
+  record_puts(window, 250, 20s);
+  EXPECT_GT(window.get_slice_block_count(true, 250), 60 * 250);
 }
 
 }  // namespace
