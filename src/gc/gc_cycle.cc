@@ -9,6 +9,11 @@
 
 namespace varve::gc {
 
+namespace {
+// Saves of the stripe cursors are at least the cycle's age divided by this apart.
+constexpr int cursor_saves_per_age = 100;
+}  // namespace
+
 GcCycle::GcCycle(meta::NodeContext context, store::ObjectStore& store, const GcOptions& options,
                  CycleRecordWriter& writer, GcStatus& status)
     : context_(context),
@@ -77,7 +82,8 @@ Task<Status> GcCycle::sweep_nodes() {
   VARVE_CO_ASSIGN_OR_RETURN(const store::PartitionSet pending_partitions,
                             co_await list_pending_partitions(context_.meta));
   std::map<NodeId, GcSweepResponse> responses;
-  std::map<NodeId, MonotonicTime> deferral_times;
+  // The fewest partitions that each node has deferred, and when it first reported that count.
+  std::map<NodeId, std::pair<uint32_t, MonotonicTime>> deferrals;
   const auto sweep_node = [&](NodeId id, std::string address) -> Task<Result<bool>> {
     VARVE_CO_ASSIGN_OR_RETURN(
         const auto response,
@@ -85,8 +91,11 @@ Task<Status> GcCycle::sweep_nodes() {
             std::move(address), sweep_method, request, options_.request_timeout));
     if (response.is_finished()) responses[id] = response;
     if (response.deferred_partition_count() == 0) co_return response.is_finished();
-    const auto deferral = deferral_times.try_emplace(id, context_.runtime.get_monotonic_time());
-    if (nodes_.has_timed_out(id, deferral.first->second)) co_return true;
+    const std::pair report(response.deferred_partition_count(),
+                           context_.runtime.get_monotonic_time());
+    auto& deferral = deferrals.try_emplace(id, report).first->second;
+    deferral = std::min(deferral, report);
+    if (nodes_.has_timed_out(id, deferral.second)) co_return true;
     co_await sleep_for(options_.retry_delay);
     co_return false;
   };
@@ -129,9 +138,24 @@ Task<Status> GcCycle::sweep_nodes() {
 }
 
 Task<Status> GcCycle::collect_stripes() {
-  std::map<NodeId, GcJobRequest> requests;
+  // The controller is a store node too, so its restart would lose both copies of its own cursor.
+  auto& cursors = *writer_.get_record().mutable_open_cycle()->mutable_stripe_cursors();
+  bool has_unsaved_cursor = false;
+  MonotonicTime next_save_time;
   const auto collect_on_node = [&](NodeId id, std::string address) -> Task<Result<bool>> {
-    GcJobRequest& request = requests[id];
+    const MonotonicTime now = context_.runtime.get_monotonic_time();
+    if (now >= next_save_time && std::exchange(has_unsaved_cursor, false)) {
+      next_save_time =
+          now + std::max(options_.poll_duration,
+                         get_age(context_, summary_.start_time_ns()) / cursor_saves_per_age);
+      VARVE_CO_RETURN_IF_ERROR(co_await writer_.save());
+    }
+    const auto position =
+        std::ranges::find(cursors, get_value(id), &GcOpenCycle::StripeCursor::node_id);
+    GcOpenCycle::StripeCursor& entry = position == cursors.end() ? *cursors.Add() : *position;
+    entry.set_node_id(get_value(id));
+    GcJobRequest request;
+    request.set_stripe_cursor(entry.cursor());
     request.set_epoch(summary_.epoch());
     request.set_is_thorough(cycle_.is_thorough());
     VARVE_CO_ASSIGN_OR_RETURN(
@@ -139,10 +163,12 @@ Task<Status> GcCycle::collect_stripes() {
         co_await context_.rpc.call_with_message<GcStripeResponse>(
             std::move(address), collect_stripes_method, request, options_.request_timeout));
     summary_.set_deleted_bytes(summary_.deleted_bytes() + response.deleted_bytes());
-    request.set_stripe_cursor(std::max(request.stripe_cursor(), response.cursor()));
+    entry.set_cursor(response.is_finished() ? UINT64_MAX
+                                            : std::max(entry.cursor(), response.cursor()));
     if (!response.error().empty())
       summary_.add_warnings(
           fmt::format("node {} kept stripes with garbage: {}", id, response.error()));
+    has_unsaved_cursor |= entry.cursor() != request.stripe_cursor();
     co_return response.is_finished();
   };
   co_return co_await nodes_.run_on_nodes(collect_on_node);

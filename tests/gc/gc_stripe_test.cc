@@ -2,6 +2,7 @@
 
 #include "gc/gc_cluster.h"
 #include "gc/owner_lookup.h"
+#include "runtime/combinators.h"
 #include "store/object_encoding.h"
 #include "store/stripe/stripe_format.h"
 #include "support/status_matchers.h"
@@ -12,7 +13,8 @@ namespace {
 // Has two disks, whose blocks are in separate stripes.
 class StripedGcCluster : public GcCluster {
  public:
-  StripedGcCluster() : GcCluster(1, get_test_options(), store::BlockLayout::stripes) {
+  explicit StripedGcCluster(GcOptions options = get_test_options())
+      : GcCluster(1, options, store::BlockLayout::stripes) {
     for (size_t disk_id = 0; disk_id < 2; ++disk_id) {
       EXPECT_OK(call(add_empty_disk(40)));
       disks.at(disk_id)->add_write(get_timestamp(), 0, 40 * block_size,
@@ -41,6 +43,13 @@ class StripedGcCluster : public GcCluster {
   Status put_record(NodeId id, const store::EncodedObject& record) {
     return run(
         get_store_node(id).call(find_store(id)->put({record}, store::ObjectClass::block, {})));
+  }
+
+  // Returns when the record says that the sweep has ended.
+  void run_cycle_until_swept() {
+    EXPECT_FALSE(call(run_with_timeout(100ms, request(RequestKind::collection))).ok());
+    start_controller();
+    while (!read_record().open_cycle().has_sweep_summary()) run_for(100us);
   }
 
   // Of one block of the second disk.
@@ -105,6 +114,44 @@ TEST(GcStripeTest, CycleCompletesAPartlyReplicatedCopyOfAStripedBlock) {
     const auto scrub = cluster.call(store::scrub_store(cluster.get_client_node().get_context()));
     EXPECT_EQ(scrub.value().restored_copy_count, 0) << "slot_index=" << slot_index;
   }
+}
+
+TEST(GcStripeTest, NodeThatReturnsDuringTheCollectionOfStripesIsSwept) {
+  // The coordinator must notice the node before the collectors retry their few stripes.
+  GcOptions options = GcCluster::get_test_options();
+  options.poll_duration = 20ms;
+  StripedGcCluster cluster(options);
+  ASSERT_OK(cluster.call(cluster.delete_disk(1)));
+  const NodeId id = cluster.owners[0];
+  cluster.get_store_host(id).cut_power();
+  cluster.run_cycle_until_swept();
+  ASSERT_EQ(cluster.read_record().open_cycle().sweep_summary().swept_node_count(), 4);
+  ASSERT_OK(cluster.restart_node(id));
+  ASSERT_TRUE(cluster.wait_for_cycle_after(0));
+  EXPECT_EQ(cluster.read_record().last_summary().swept_node_count(), 5);
+  EXPECT_THAT(cluster.list_keys(id), testing::IsEmpty());
+}
+
+TEST(GcStripeTest, NodeThatRestartsWithTheControllerDoesNotCollectItsStripesAgain) {
+  GcOptions options = GcCluster::get_test_options();
+  options.min_node_timeout = 1min;
+  StripedGcCluster cluster(options);
+  cluster.run_cycle_until_swept();
+  // The cycle waits for this node, and every collector that lists a group fails with a warning.
+  cluster.get_store_host(cluster.owners[0]).cut_power();
+  cluster.run_for(40s);
+  cluster.stop_controller();
+  const NodeId id = cluster.owners[1];
+  cluster.get_store_host(id).cut_power();
+  ASSERT_OK(cluster.restart_node(id));
+  cluster.start_controller();
+  ASSERT_TRUE(cluster.wait_for_cycle_after(0));
+  const auto warnings = cluster.read_record().last_summary().warnings();
+  const auto has_warning_of = [](NodeId node_id) {
+    return testing::Contains(testing::StartsWith(fmt::format("node {} kept stripes", node_id)));
+  };
+  EXPECT_THAT(warnings, has_warning_of(cluster.owners[2]));
+  EXPECT_THAT(warnings, testing::Not(has_warning_of(id)));
 }
 
 TEST(GcStripeTest, BlockIsLiveIfNoOwnerHasTheMarks) {

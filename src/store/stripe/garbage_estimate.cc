@@ -7,9 +7,13 @@ namespace varve::store {
 namespace {
 
 constexpr size_t sample_block_count = 128;
+
 // Finding a block's copies reads an index page, and few stripes have duplicates. So the rest of a
 // sample is looked up only if there is a duplicate among this many of its blocks.
-constexpr size_t initial_lookup_count = 16;
+size_t get_initial_lookup_count(const StripeSample& sample) {
+  constexpr size_t blocks_per_lookup = 256, min_count = 4, max_count = 16;
+  return std::clamp(sample.block_count / blocks_per_lookup, min_count, max_count);
+}
 
 struct SampledBlock {
   size_t sample_index = 0;
@@ -65,8 +69,9 @@ Task<std::vector<double>> estimate_garbage_ratios(std::span<const StripeSample> 
   };
   const auto deferred =
       std::partition(blocks.begin(), blocks.end(), [&](const SampledBlock& block) {
-        return block.entry_index < initial_lookup_count ||
-               (!block.is_live && samples[block.sample_index].is_used);
+        const StripeSample& sample = samples[block.sample_index];
+        return block.entry_index < get_initial_lookup_count(sample) ||
+               (!block.is_live && sample.is_used);
       });
   co_await look_up_copies({blocks.begin(), deferred});
   const auto skipped = std::partition(deferred, blocks.end(), [&](const SampledBlock& block) {

@@ -11,7 +11,8 @@ using LiveBlockFinder = std::function<Task<std::vector<bool>>(std::vector<Hash>)
 
 struct StripeSample {
   StripeId id;
-  bool is_used = false;  // A put has used the stripe in this epoch.
+  bool is_used = false;    // A put has used the stripe in this epoch.
+  size_t block_count = 0;  // Of the whole stripe.
   std::vector<ManifestEntry> entries;
 };
 

@@ -81,10 +81,10 @@ Task<Status> StripeCollector::collect_stripes() {
     if (range.first_key <= range.last_key) selections.push_back({range});
   }
   progress_time_ = context_.runtime.get_monotonic_time();
-  for (bool is_first_pass = true;; is_first_pass = false) {
+  while (true) {
     transient_error_ = {};
     for (Selection& selection : selections) {
-      VARVE_CO_RETURN_IF_ERROR(co_await collect_selection(std::move(selection), is_first_pass));
+      VARVE_CO_RETURN_IF_ERROR(co_await collect_selection(std::move(selection)));
     }
     co_await finish_batches();
     selections = take_failed_selections();
@@ -119,7 +119,7 @@ Task<> StripeCollector::finish_batches() {
   co_await finish_batch(std::exchange(copy_batch_, {}));
 }
 
-Task<Status> StripeCollector::collect_selection(Selection selection, bool is_first_pass) {
+Task<Status> StripeCollector::collect_selection(Selection selection) {
   for (std::optional<InventoryRange> range = selection.range; range;) {
     co_await placement_.wait_for_newest_table();
     const std::shared_ptr<const PartitionTable> table = placement_.get_table();
@@ -141,7 +141,7 @@ Task<Status> StripeCollector::collect_selection(Selection selection, bool is_fir
     co_await collect_candidates(*table, page, ids);
     if (selection.ids.empty()) progress_time_ = context_.runtime.get_monotonic_time();
     stripes_since_cursor_ += ids.size();
-    if (is_first_pass && stripes_since_cursor_ >= collection_.min_stripes_per_cursor) {
+    if (selection.ids.empty() && stripes_since_cursor_ >= collection_.min_stripes_per_cursor) {
       stripes_since_cursor_ = 0;
       co_await finish_batches();
       collection_.handle_cursor(page.remaining_range ? page.remaining_range->first_key
@@ -180,7 +180,8 @@ Task<std::vector<StripeCollector::Estimate>> StripeCollector::estimate_stripes(
           co_await read_manifests(id, table.groups[id.group_index].code, inventory);
       record_error(id, manifest.status());
       if (manifest.ok())
-        samples.push_back({id, inventory.is_used, sample_manifest(*manifest, context_.runtime)});
+        samples.push_back({id, inventory.is_used, manifest->size(),
+                           sample_manifest(*manifest, context_.runtime)});
       co_await yield_if_due(Priority::marking);
       co_return Status();
     };

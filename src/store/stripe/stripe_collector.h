@@ -66,7 +66,7 @@ class StripeCollector {
   };
 
   // Fails only if the epoch has ended.
-  Task<Status> collect_selection(Selection selection, bool is_first_pass);
+  Task<Status> collect_selection(Selection selection);
   // Ignores an ok status. After a transient error, the next pass tries the stripe again.
   void record_error(StripeId id, const Status& status);
   std::vector<Selection> take_failed_selections();
