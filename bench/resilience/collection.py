@@ -3,6 +3,7 @@
 import argparse
 import json
 import random
+import re
 import time
 from array import array
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -14,17 +15,22 @@ from resilience.fault_injector import kill_members
 
 FILLED_DISK_COUNT = 10
 BLOCKS_PER_WRITE = 1024
+BLOCKS_PER_TRIM = 16
 RESTARTS_PER_CYCLE = 4
+RETENTION_SECONDS = 10
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         description="Fills five nodes with distinct blocks, and times `cluster gc` under load: "
-        "alternately undisturbed, and with four restarts of the controller or of a random node.",
+        "alternately undisturbed, and with four restarts of the controller or of a random node. "
+        "A last cycle copies the survivors of half-trimmed stripes.",
         formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     add_cluster_arguments(parser)
     parser.add_argument("--block-count", type=int, default=50_000_000,
                         help="each takes about 750 bytes over all nodes")
+    parser.add_argument("--survivor-count", type=int, default=500_000,
+                        help="each takes about 11 KB over all nodes")
     parser.add_argument("--rate", type=int, default=37_500, help="4 KiB writes per second")
     parser.add_argument("--rounds", type=int, default=3)
     return parser.parse_args()
@@ -44,6 +50,34 @@ def fill_disk(cluster: Cluster, disk_index: int, write_count: int) -> None:
     handle.shutdown()
 
 
+def write_half_trimmed_disk(cluster: Cluster, survivor_count: int) -> None:
+    """Its blocks compress to half their size."""
+    size = 2 * survivor_count // BLOCKS_PER_WRITE * BLOCKS_PER_WRITE * BLOCK_SIZE
+    cluster.run_varve("disk", "create", "half-trimmed", "--size", size)
+    handle = connect_disk(cluster, "half-trimmed")
+    for offset in range(0, size, BLOCKS_PER_WRITE * BLOCK_SIZE):
+        handle.pwrite(b"".join(random.randbytes(BLOCK_SIZE // 2).ljust(BLOCK_SIZE, b"\0")
+                               for _ in range(BLOCKS_PER_WRITE)), offset)
+    for offset in range(0, size, 2 * BLOCKS_PER_TRIM * BLOCK_SIZE):
+        handle.trim(BLOCKS_PER_TRIM * BLOCK_SIZE, offset)
+    handle.shutdown()
+
+
+def read_last_cycle(cluster: Cluster) -> dict[str, int]:
+    """Returns the fields of the last cycle's log line, and the bytes that its nodes copied."""
+    log_text = "".join(path.read_text() for path in cluster.directory.glob("logs/node-*.log"))
+
+    def parse_lines(message: str) -> list[dict[str, int]]:
+        return [{key: int(value) for key, value in re.findall(r"(\w+)=(\d+)", line)}
+                for line in re.findall(f"{message} (.*)", log_text)]
+
+    cycle = max(parse_lines("gc cycle ended"), key=lambda fields: fields["gc_epoch"])
+    cycle["copied_bytes"] = sum(
+        fields["copied_bytes"] for fields in parse_lines("gc stripe collection ended")
+        if fields["gc_epoch"] == cycle["gc_epoch"])
+    return cycle
+
+
 def restart_node(cluster: Cluster, is_controller: bool) -> None:
     nodes = [node for node in cluster.get_status()["nodes"] if node["pid"]]
     candidates = [node for node in nodes if node["controller"] or not is_controller]
@@ -60,7 +94,11 @@ def measure_cycle(cluster: Cluster, restart_times: list[float]) -> dict[str, flo
             if wait([cycle], max(0, start_time + restart_time - time.monotonic())).not_done:
                 restart_node(cluster, is_controller=restart_count % 2 == 0)
                 restart_count += 1
-    result = {"restarts": restart_count, "seconds": round(time.monotonic() - start_time, 1),
+    # The command also waits for the compaction of packs, which is no part of the cycle.
+    last_cycle = read_last_cycle(cluster)
+    result = {"restarts": restart_count, "seconds": round(last_cycle["duration_ms"] / 1000, 1),
+              "command_seconds": round(time.monotonic() - start_time, 1),
+              "copied_mebibytes": last_cycle["copied_bytes"] // MEBIBYTE,
               "warnings": len(cycle.result()["warnings"]),
               "stored_mebibytes": cluster.get_status()["stored_bytes"] // MEBIBYTE}
     print(result, flush=True)
@@ -70,7 +108,7 @@ def measure_cycle(cluster: Cluster, restart_times: list[float]) -> dict[str, flo
 def main() -> None:
     arguments = parse_arguments()
     results = []
-    with create_cluster(arguments, "--retention", "10s") as cluster:
+    with create_cluster(arguments, "--retention", f"{RETENTION_SECONDS}s") as cluster:
         cluster.restart_with_setting("gc_interval", "0")
         write_count = arguments.block_count // FILLED_DISK_COUNT // BLOCKS_PER_WRITE
         with ThreadPoolExecutor(FILLED_DISK_COUNT) as pool:
@@ -86,6 +124,9 @@ def main() -> None:
                     interval = results[-1]["seconds"] / (RESTARTS_PER_CYCLE + 1)
                     results.append(measure_cycle(
                         cluster, [interval * (index + 1) for index in range(RESTARTS_PER_CYCLE)]))
+                write_half_trimmed_disk(cluster, arguments.survivor_count)
+                time.sleep(3 * RETENTION_SECONDS)
+                results.append(measure_cycle(cluster, []))
                 if load.poll() is not None:
                     raise RuntimeError(f"the load exited with {load.returncode}")
             finally:
