@@ -21,7 +21,7 @@ record their time; [docs](../README.md#documentation) describe the present, and 
 - [Repair with a guaranteed rate](repair-rate.md)
 - [Compaction by cost and benefit](compaction.md)
 - [Erasure-coded stripes](stripes.md), [what they gain and cost](stripes-measurements.md), [their review](stripes-review.md), and [their last loss and leaks](stripe-losses-and-leaks.md)
-- [Small locators](small-locators.md), [stripes or copies by default](default-layout.md), and [what a write costs after its acknowledgement](fold-cost.md)
+- [Small locators](small-locators.md), [the same upgrade on many disks](shared-hash-pages.md), [stripes or copies by default](default-layout.md), and [what a write costs after its acknowledgement](fold-cost.md)
 - [The block map and history](map.md)
 - [The disk server](disk-server.md)
 - [Peer health and failed devices](peer-health.md)

@@ -50,4 +50,4 @@ With `unaligned`, the fold must read the previous version of each block, and the
 With 64 MiB written to each disk in 128 KiB requests over 32 s, one disk stored 62 MiB and 64 disks 163, in one run. Blocks meet the target of 1.2 times:
 17,664 were striped against 17,120. **The total, at 2.6 times, misses it.** Each disk's history has 32 bytes per block, in three copies, which is 95 of the other 101 MiB.
 The hashes of a write are inside chunks that also have its time, so no two chunks are equal. Sharing them needs hash lists as objects of their own,
-cut by content since guests order and split their writes differently, and a collector that walks those. That was not built, and no real package upgrade was measured.
+cut by content since guests order and split their writes differently, and a collector that walks those. [That was built later](shared-hash-pages.md).

@@ -65,9 +65,11 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
   - With seed 2559007625, one gateway's clients stalled for 83 s, at a load average of 140.
 - After more than two losses, a stripe that becomes decodable again without a change of members [waits for a scrub](independent-check-version-2.md#second-check-stripes-and-the-specifications).
 - A put sends look-ups and locators to every node, and a restart lists each of its groups on every node.
-- With history, data that compresses 2× is [stored](small-locators.md) about 4% above the targets of 1.85 and 1.55, and device bytes miss theirs by 5 to 7%.
+- On five nodes, data that compresses 2× is [stored](small-locators.md#with-the-coded-log) 1.87 to 1.88 times, not 1.85. Device bytes miss their targets by 2% at 20,000 writes/s,
+  and for unique data are 4.6, not 4, where some batches are coded.
   Every owner keeps filters for locators.
-- The fold, the store and etcd [still cost](fold-cost.md) about 30 µs per write, not half of that. An upgrade of 64 disks stores 2.6 times that of one, not 1.2.
+- The fold, the store and etcd [still cost](fold-cost.md) about 30 µs per write, not half of that.
+- Disks that hold the same data at different addresses [do not share their maps](shared-hash-pages.md#limits), so such an upgrade of 64 disks computes to 2.4 times that of one, not 1.2.
 - The layouts have been [compared](default-layout.md) in an aged cluster only on one machine.
 - Cold random reads cost more than from copies, and a block whose locator is not cached takes two round trips.
 - Nothing widens a code. Blocks that were written as 2+2 or as copies while a node was down stay so until their stripe is compacted, and copies for ever.

@@ -137,6 +137,7 @@ build/sanitize/bin/varve_simulate 1 --count 20 --without-rule GUARD        # ran
 | rule | guard | test, by directory in `tests/` | entry |
 |---|---|---|---|
 | Every block of a checkpoint is in the previous one, a chunk or a restore entry. | `gc.mark_restore_entries` | `gc`: `MarksTheBlocksOfARestoreWhoseSourceHasExpired` | [garbage-collection](garbage-collection.md) |
+| The walk of a chunk marks its hash pages. | `gc.mark_chunk_pages` | `gc`: `MarksTheHashPagesOfAChunk` | [shared-hash-pages](shared-hash-pages.md) |
 | A merge is installed only if its inputs are still in the stack. | `history.merge_inputs_in_stack` | `history`: `AMergeThatARestoreOvertakesIsNotInstalled` | [map](map.md) |
 | A clone or a restore first has the owner fold. | `disk.restore_folds_first` | `disk`: `CloneHasTheWritesThatAreOnlyInTheLog` | [independent-check](independent-check.md) |
 | Cluster time only slews. | `meta.clock_only_slews` | `meta`: `OnlySlewsAfterAllClocksJump` | [cluster-time](cluster-time.md) |

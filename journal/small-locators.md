@@ -33,3 +33,18 @@ in memory, which add up to 0.03 on five nodes and 0.07 on thirteen.
 So by computation blocks and locators meet the targets, but **with three copies of history the total is about 4% above them.**
 The same runs wrote 3.27 device bytes per compressible client byte before and 3.15 after, and 5.35 per unique byte.
 **Both miss their targets, of 3 and 5.** The store accounts for 1.0 and 1.8 of those, and the log, with the zeroing of its new files, for the rest.
+
+## With the coded log
+
+Uniform 4 KiB writes on 16 disks on ext4, one run each, at a load average of over 100, which enlarges batches. Device bytes follow a warm-up of
+8 to 12 s, which leaves out the zeroing of log files. The manifests show that a compressible block takes 2,115 bytes.
+
+| | stored per compressed byte | device bytes per client byte |
+|---|---|---|
+| 3+2, compressible: 20,000 writes/s; 37,500 | 1.88; 1.87 (target 1.85) | 3.06; 2.81 (target 3) |
+| 3+2, unique | 1.81; 1.78 | 5.09; 4.65 (target 5, or 4 with the coded log) |
+| 8+3 on 13 nodes, compressible, 20,000 writes/s | 1.53 (target 1.55) | not measured after a warm-up |
+
+At 3+2 the payload is 3,525 of 3,955 bytes per block. By computation the manifest adds 57, history 120, and the locators 126 in packs and up to 144 in the index.
+The target leaves 388 for those 447, and random writes have no hashes to share. For unique data the store alone writes 1.8 bytes per byte, so 4
+needs nearly every batch coded, and a stream's batches reach 64 KiB only from 5,700 writes/s.

@@ -9,6 +9,7 @@
 namespace varve::gc {
 
 using history::Chunk;
+using history::ChunkHeader;
 using history::DiskHead;
 using history::HashPage;
 using history::Interval;
@@ -126,6 +127,24 @@ Task<Status> ObjectWalker::mark_layer_blocks(PageTree layer) {
                                              visit_leaf);
 }
 
+Task<Status> ObjectWalker::walk_chunk(const ChunkHeader& header) {
+  std::vector<Buffer> pages;
+  if (std::vector<Hash> page_hashes = header.list_page_hashes(); !page_hashes.empty()) {
+    if (is_rule_enforced("gc.mark_chunk_pages")) mark_hashes(page_hashes);
+    VARVE_CO_ASSIGN_OR_RETURN(
+        pages, co_await store_.get_many(std::move(page_hashes), store::CachePolicy::bypass));
+  }
+  VARVE_CO_ASSIGN_OR_RETURN(const Chunk chunk, Chunk::decode(header, pages));
+  for (const history::HistoryEntry& entry : chunk.entries) {
+    mark_hashes(entry.block_hashes);
+    // A restore brings back blocks whose chunks and checkpoints may have expired.
+    if (entry.restored_checkpoint != nullptr && is_rule_enforced("gc.mark_restore_entries")) {
+      add_layers(*entry.restored_checkpoint, restored_layers_);
+    }
+  }
+  co_return Status();
+}
+
 Task<Status> ObjectWalker::walk_interval(const Interval& interval) {
   const Semaphore::Permit permit = co_await leaf_slots_.acquire();
   for (const history::LayerReference& layer : interval.checkpoint.layers) {
@@ -135,17 +154,8 @@ Task<Status> ObjectWalker::walk_interval(const Interval& interval) {
   std::vector<Hash> chunk_hashes;
   chunk_hashes.reserve(interval.chunks.size());
   for (const history::ChunkReference& chunk : interval.chunks) chunk_hashes.push_back(chunk.hash);
-  const auto visit_chunk = [this](const Chunk& chunk) -> Task<Status> {
-    for (const history::HistoryEntry& entry : chunk.entries) {
-      mark_hashes(entry.block_hashes);
-      // A restore brings back blocks whose chunks and checkpoints may have expired.
-      if (entry.restored_checkpoint != nullptr && is_rule_enforced("gc.mark_restore_entries")) {
-        add_layers(*entry.restored_checkpoint, restored_layers_);
-      }
-    }
-    co_return Status();
-  };
-  co_return co_await visit_objects<Chunk>(std::move(chunk_hashes), visit_chunk);
+  co_return co_await visit_objects<ChunkHeader>(std::move(chunk_hashes),
+                                                std::bind_front(&ObjectWalker::walk_chunk, this));
 }
 
 Task<Status> ObjectWalker::walk_head(const DiskHead& head) {

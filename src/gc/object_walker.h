@@ -65,6 +65,7 @@ class ObjectWalker {
                             const Predicate& is_selected, const Visitor& visit);
   Task<Status> walk_head(const history::DiskHead& head);
   Task<Status> walk_interval(const history::Interval& interval);
+  Task<Status> walk_chunk(const history::ChunkHeader& header);
   Task<Status> mark_layer_pages(history::PageTree layer);
   Task<Status> mark_layer_blocks(history::PageTree layer);
 

@@ -1,5 +1,6 @@
 #include "history/disk_history.h"
 
+#include "history/chunk_pages.h"
 #include "history/expiry.h"
 #include "history/history_index.h"
 #include "history/history_queries.h"
@@ -121,6 +122,12 @@ class UpdateBuilder {
     ChunkEncoder encoder(head_.get_last_position());
     VARVE_CO_ASSIGN_OR_RETURN(const size_t count, encode_entries(entries, encoder));
     co_await yield_if_due(Priority::fold);
+    if (auto ranges = write_chunk_pages(context_, entries.first(count),
+                                        options_.min_hashes_per_chunk_page, writer_);
+        !ranges.empty()) {
+      encoder = ChunkEncoder(head_.get_last_position(), std::move(ranges));
+      for (const HistoryEntry& entry : entries.first(count)) encoder.add_entry(entry);
+    }
     head_.set_last_position(encoder.get_position());
     Interval& interval = head_.open_interval;
     interval.last_uptime = std::max(interval.last_uptime, change_.now.uptime);

@@ -12,6 +12,8 @@ struct HistoryOptions {
   // The overlay is flushed as a layer at this many block updates or chunks, with jitter.
   uint64_t max_overlay_update_count = 64 * kibibyte;
   uint64_t max_overlay_chunk_count = 128;
+  // The mean is twice this. Shorter pages share more, and take more reads.
+  size_t min_hashes_per_chunk_page = 16;
 };
 
 // Everything that one fold changes in one disk.

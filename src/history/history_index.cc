@@ -15,9 +15,35 @@ Task<Result<std::shared_ptr<const Interval>>> load_interval(HistoryContext& cont
   co_return co_await context.load_page<Interval>(leaves.front().hash);
 }
 
-Task<Result<Chunk>> decode_chunk(Buffer object) {
+// It takes at most two round trips.
+Task<Result<std::vector<StoredChunk>>> load_chunks(HistoryContext& context,
+                                                   std::vector<Hash> hashes) {
+  std::vector<StoredChunk> chunks;
+  if (hashes.empty()) co_return chunks;
+  store::ObjectStore& store = context.get_store();
+  VARVE_CO_ASSIGN_OR_RETURN(std::vector<Buffer> objects,
+                            co_await store.get_many(std::move(hashes), store::CachePolicy::retain));
+  std::vector<Hash> page_hashes;
+  for (Buffer& object : objects) {
+    StoredChunk& chunk = chunks.emplace_back(StoredChunk{.object = std::move(object)});
+    VARVE_CO_ASSIGN_OR_RETURN(chunk.header, ChunkHeader::decode(chunk.object));
+    std::ranges::copy(chunk.header.list_page_hashes(), std::back_inserter(page_hashes));
+  }
+  if (page_hashes.empty()) co_return chunks;
+  VARVE_CO_ASSIGN_OR_RETURN(
+      std::vector<Buffer> pages,
+      co_await store.get_many(std::move(page_hashes), store::CachePolicy::retain));
+  auto next_page = pages.begin();
+  for (StoredChunk& chunk : chunks) {
+    chunk.pages.resize(chunk.header.paged_ranges.size());
+    for (Buffer& page : chunk.pages) page = std::move(*next_page++);
+  }
+  co_return chunks;
+}
+
+Task<Result<Chunk>> decode_chunk(StoredChunk stored) {
   co_await yield_if_due(Priority::fold);
-  co_return Chunk::decode(object);
+  co_return Chunk::decode(stored.header, stored.pages);
 }
 
 }  // namespace
@@ -50,8 +76,10 @@ Task<Result<HistoryPosition>> find_position_at_time(HistoryContext& context, con
   if (reference == interval->chunks.end()) {
     co_return make_format_error(Interval::kind, "it ends before its reference");
   }
-  VARVE_CO_ASSIGN_OR_RETURN(Buffer object, co_await context.get_store().get(reference->hash));
-  VARVE_CO_ASSIGN_OR_RETURN(const Chunk chunk, co_await decode_chunk(std::move(object)));
+  std::vector<Hash> hashes{reference->hash};
+  VARVE_CO_ASSIGN_OR_RETURN(std::vector<StoredChunk> stored,
+                            co_await load_chunks(context, std::move(hashes)));
+  VARVE_CO_ASSIGN_OR_RETURN(const Chunk chunk, co_await decode_chunk(std::move(stored.front())));
   HistoryPosition position = chunk.start;
   for (const HistoryEntry& entry : chunk.entries) {
     if (entry.timestamp > time) break;
@@ -60,9 +88,10 @@ Task<Result<HistoryPosition>> find_position_at_time(HistoryContext& context, con
   co_return position;
 }
 
-Task<Result<std::vector<Buffer>>> read_chunks(HistoryContext& context, const Interval& interval,
-                                              SequenceNumber after_sequence,
-                                              SequenceNumber last_sequence) {
+Task<Result<std::vector<StoredChunk>>> read_chunks(HistoryContext& context,
+                                                   const Interval& interval,
+                                                   SequenceNumber after_sequence,
+                                                   SequenceNumber last_sequence) {
   std::vector<Hash> hashes;
   SequenceNumber position = after_sequence;
   for (const ChunkReference& chunk : interval.chunks) {
@@ -70,13 +99,13 @@ Task<Result<std::vector<Buffer>>> read_chunks(HistoryContext& context, const Int
     hashes.push_back(chunk.hash);
     position = chunk.last_sequence;
   }
-  if (hashes.empty()) co_return std::vector<Buffer>();
-  co_return co_await context.get_store().get_many(std::move(hashes), store::CachePolicy::retain);
+  co_return co_await load_chunks(context, std::move(hashes));
 }
 
-Task<Result<std::vector<HistoryEntry>>> decode_entries(Buffer object, SequenceNumber after_sequence,
+Task<Result<std::vector<HistoryEntry>>> decode_entries(StoredChunk stored,
+                                                       SequenceNumber after_sequence,
                                                        SequenceNumber last_sequence) {
-  VARVE_CO_ASSIGN_OR_RETURN(Chunk chunk, co_await decode_chunk(std::move(object)));
+  VARVE_CO_ASSIGN_OR_RETURN(Chunk chunk, co_await decode_chunk(std::move(stored)));
   std::erase_if(chunk.entries, [&](const HistoryEntry& entry) {
     return entry.sequence <= after_sequence || entry.sequence > last_sequence;
   });
@@ -87,12 +116,12 @@ Task<Result<MapStack>> load_stack_at(HistoryContext& context, const DiskHead& he
                                      SequenceNumber sequence) {
   VARVE_CO_ASSIGN_OR_RETURN(const auto interval, co_await find_interval(context, head, sequence));
   const SequenceNumber start_sequence = interval->start.sequence;
-  VARVE_CO_ASSIGN_OR_RETURN(std::vector<Buffer> objects,
+  VARVE_CO_ASSIGN_OR_RETURN(std::vector<StoredChunk> chunks,
                             co_await read_chunks(context, *interval, start_sequence, sequence));
   MapStack stack = MapStack::from_checkpoint(interval->checkpoint);
-  for (Buffer& object : objects) {
+  for (StoredChunk& chunk : chunks) {
     VARVE_CO_ASSIGN_OR_RETURN(const std::vector<HistoryEntry> entries,
-                              co_await decode_entries(std::move(object), start_sequence, sequence));
+                              co_await decode_entries(std::move(chunk), start_sequence, sequence));
     VARVE_CO_RETURN_IF_ERROR(co_await apply_entries(context, entries, stack));
   }
   co_return stack;

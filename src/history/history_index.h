@@ -21,12 +21,20 @@ Task<Result<std::shared_ptr<const Interval>>> find_interval(HistoryContext& cont
 Task<Result<HistoryPosition>> find_position_at_time(HistoryContext& context, const DiskHead& head,
                                                     WallTime time);
 
+struct StoredChunk {
+  Buffer object;
+  ChunkHeader header;  // Points into object.
+  std::vector<Buffer> pages;
+};
+
 // Returns the stored chunks of interval that hold any entry in (after_sequence, last_sequence].
-Task<Result<std::vector<Buffer>>> read_chunks(HistoryContext& context, const Interval& interval,
-                                              SequenceNumber after_sequence,
-                                              SequenceNumber last_sequence);
+Task<Result<std::vector<StoredChunk>>> read_chunks(HistoryContext& context,
+                                                   const Interval& interval,
+                                                   SequenceNumber after_sequence,
+                                                   SequenceNumber last_sequence);
 // Returns the entries of a stored chunk in (after_sequence, last_sequence].
-Task<Result<std::vector<HistoryEntry>>> decode_entries(Buffer object, SequenceNumber after_sequence,
+Task<Result<std::vector<HistoryEntry>>> decode_entries(StoredChunk stored,
+                                                       SequenceNumber after_sequence,
                                                        SequenceNumber last_sequence);
 
 // Returns the block map at sequence: one checkpoint, and an overlay from at most one interval.

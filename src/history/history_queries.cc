@@ -48,13 +48,13 @@ Task<Result<std::vector<HistoryEntry>>> read_history_entries(HistoryContext& con
   VARVE_CO_ASSIGN_OR_RETURN(const auto interval,
                             co_await find_interval(context, head, after_sequence));
   VARVE_CO_ASSIGN_OR_RETURN(
-      std::vector<Buffer> objects,
+      std::vector<StoredChunk> chunks,
       co_await read_chunks(context, *interval, after_sequence, last_sequence));
   std::vector<HistoryEntry> entries;
-  for (Buffer& object : objects) {
+  for (StoredChunk& chunk : chunks) {
     VARVE_CO_ASSIGN_OR_RETURN(
         std::vector<HistoryEntry> chunk_entries,
-        co_await decode_entries(std::move(object), after_sequence, last_sequence));
+        co_await decode_entries(std::move(chunk), after_sequence, last_sequence));
     std::ranges::move(chunk_entries, std::back_inserter(entries));
   }
   co_return entries;

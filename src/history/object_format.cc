@@ -8,8 +8,8 @@ constexpr uint16_t object_magic = 0x4856;  // "VH".
 constexpr uint8_t format_version = 1;
 
 std::string_view get_kind_name(ObjectKind kind) {
-  constexpr std::string_view names[] = {"disk head", "interval",   "chunk",
-                                        "tree page", "layer leaf", "hash page"};
+  constexpr std::string_view names[] = {"disk head",  "interval",  "chunk", "tree page",
+                                        "layer leaf", "hash page", "",      "paged chunk"};
   return names[static_cast<size_t>(kind) - 1];
 }
 
@@ -25,6 +25,11 @@ ByteWriter start_object(ObjectKind kind) {
   writer.write(kind);
   writer.write(format_version);
   return writer;
+}
+
+bool has_kind(ObjectKind kind, ByteSpan bytes) {
+  return bytes.size() > sizeof(object_magic) &&
+         bytes[sizeof(object_magic)] == static_cast<std::byte>(kind);
 }
 
 Result<ByteReader> open_object(ObjectKind kind, ByteSpan bytes) {

@@ -16,6 +16,7 @@ enum class ObjectKind : uint8_t {
   tree_page = 4,
   layer_leaf = 5,
   hash_page = 6,
+  paged_chunk = 8,  // Not 7, which differs from chunk in one bit.
 };
 
 // Bounds disk sizes and byte ranges, so that sums of two never overflow.
@@ -24,6 +25,8 @@ inline constexpr uint64_t max_block_count = max_disk_size / block_size;
 
 // Returns a writer that holds the header of an object of kind.
 ByteWriter start_object(ObjectKind kind);
+// Returns whether the header has that kind.
+bool has_kind(ObjectKind kind, ByteSpan bytes);
 // Checks the header and returns a reader of the rest.
 Result<ByteReader> open_object(ObjectKind kind, ByteSpan bytes);
 // Checks that reader is valid and has consumed its input.

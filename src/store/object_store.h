@@ -69,6 +69,9 @@ class ObjectStore {
   }
   // Returns the contents if that takes no I/O.
   virtual std::optional<Buffer> find_cached(const Hash& hash) = 0;
+  // A hint that a recent put of this node had a block that was already stored. It is false in a
+  // cluster without stripe groups, and therefore below cluster version 2.
+  virtual bool is_recent_duplicate(const Hash& hash) const = 0;
   // True while servers must refuse new writes, so that the reserve remains for folding the
   // acknowledged ones. It follows the nodes' free space even while nothing is put.
   virtual bool is_full() const = 0;

@@ -99,6 +99,7 @@ def check_formats(cluster):
 
     assert 1 in list_copy_counts("store/pack-*", b"folded", 4), "no block is in a stripe"
     assert 1 in list_copy_counts("log/log-*", b"logged", 3), "no batch is coded"
+    assert count_nodes_with_bytes(cluster, "store/pack-*", b"VH\x08\x01"), "no chunk is paged"
     assert not any(list_copy_counts("store/pack-*", b"logged", 3)), "the last writes are folded"
 
 

@@ -18,8 +18,19 @@ void check_round_trip(ByteSpan bytes) {
               "an object of kind={} changed: {}", get_value(T::kind), copy.status());
 }
 
+// Every hash page is all zeros.
+Result<history::Chunk> decode_chunk(ByteSpan bytes) {
+  VARVE_ASSIGN_OR_RETURN(const history::ChunkHeader header, history::ChunkHeader::decode(bytes));
+  std::vector<Buffer> pages;
+  pages.reserve(header.paged_ranges.size());
+  for (const history::PagedRange& range : header.paged_ranges) {
+    pages.push_back(Buffer::allocate_zeroed(std::min(range.hash_count * sizeof(Hash), block_size)));
+  }
+  return history::Chunk::decode(header, pages);
+}
+
 void check_chunk(ByteSpan bytes) {
-  const Result<history::Chunk> chunk = history::Chunk::decode(bytes);
+  const Result<history::Chunk> chunk = decode_chunk(bytes);
   if (!chunk.ok()) return;
   history::ChunkEncoder encoder(chunk->start);
   std::vector<history::Extent> extents;
@@ -27,7 +38,7 @@ void check_chunk(ByteSpan bytes) {
     encoder.add_entry(entry);
     history::append_extents(entry, 0, extents);
   }
-  const Result<history::Chunk> copy = history::Chunk::decode(encoder.to_buffer());
+  const Result<history::Chunk> copy = decode_chunk(encoder.to_buffer());
   VARVE_CHECK(copy.ok() && copy->entries.size() == chunk->entries.size(), "a chunk changed: {}",
               copy.status());
 }

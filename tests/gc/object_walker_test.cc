@@ -125,6 +125,17 @@ TEST(ObjectWalkerTest, OverlapsTheReadsOfALongHistory) {
   EXPECT_OK(harness.verify_all_disks());
 }
 
+TEST(ObjectWalkerTest, MarksTheHashPagesOfAChunk) {
+  expect_rule_is_necessary("gc.mark_chunk_pages", "no object has", [] {
+    history::HistoryHarness harness;
+    harness.store.reports_duplicates = true;
+    history::ModelDisk& disk = harness.create_disk(64);
+    harness.write_blocks(disk, 0, 20);
+    VARVE_RETURN_IF_ERROR(harness.fold_entries(disk));
+    return collect_and_verify(harness);
+  });
+}
+
 TEST(ObjectWalkerTest, MarksTheBlocksOfARestoreWhoseSourceHasExpired) {
   expect_rule_is_necessary("gc.mark_restore_entries", "no object has", [] {
     history::HistoryHarness harness;

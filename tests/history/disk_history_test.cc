@@ -56,6 +56,33 @@ class DiskHistoryTest : public testing::Test, public HistoryHarness {
   HistoryChange change;
 };
 
+TEST_F(DiskHistoryTest, DuplicatesShareHashPagesAtAnyAddressAndRequestSize) {
+  constexpr uint64_t block_count = 6000;
+  const uint64_t first_content_id = next_content_id;
+  const auto write_contents = [&](uint64_t first_block, uint64_t blocks_per_write) {
+    next_content_id = first_content_id;
+    store.counters = {};
+    for (uint64_t block = 0; block < block_count; block += blocks_per_write) {
+      add_entry(Operation::write, (first_block + block) * block_size,
+                blocks_per_write * block_size);
+    }
+    EXPECT_OK(fold_change());
+  };
+  write_contents(0, 30);
+  EXPECT_LE(store.counters.put_object_count, 4) << "new blocks got hash pages";
+  store.reports_duplicates = true;
+  write_contents(10'000, 30);
+  write_contents(20'001, 125);
+  EXPECT_LT(store.counters.put_bytes, 3 * block_count);
+
+  store.counters = {};
+  const std::unique_ptr<DiskHistory> reopened = open_cold();
+  EXPECT_EQ(store.counters.get_call_count, 3);  // The head, the chunks and their pages.
+  const BlockMap& map = reopened->get_block_map();
+  EXPECT_EQ(run(map.get_hashes(20'001, block_count)).value(),
+            run(map.get_hashes(0, block_count)).value());
+}
+
 TEST_F(DiskHistoryTest, ATrimOfATerabyteIsOneExtent) {
   add_entry(Operation::write, 5 * gibibyte, block_size);
   ASSERT_OK(fold_change());

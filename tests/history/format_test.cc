@@ -89,6 +89,23 @@ Status decode_object(ByteSpan bytes) {
   return T::decode(bytes).status();
 }
 
+// Of five hashes in two writes, the middle three are in a page.
+Buffer encode_paged_chunk() {
+  ChunkEncoder encoder(sample_position, {{1, 3, create_hash(0xee)}});
+  for (const uint64_t block_count : {2, 3}) {
+    HistoryEntry entry{.timestamp = WallTime(1001ns), .length = block_count * block_size};
+    entry.block_hashes.assign(block_count, create_hash(0xdd));
+    encoder.add_entry(entry);
+  }
+  return encoder.to_buffer();
+}
+
+Status decode_chunk(ByteSpan bytes) {
+  VARVE_ASSIGN_OR_RETURN(const ChunkHeader header, ChunkHeader::decode(bytes));
+  const std::vector pages(header.paged_ranges.size(), Buffer::allocate_zeroed(3 * sizeof(Hash)));
+  return Chunk::decode(header, pages).status();
+}
+
 struct FormatCase {
   const char* name;
   Buffer (*encode)();
@@ -106,11 +123,15 @@ const FormatCase format_cases[] = {
      "5648020105e807010203040580808080040102aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa"
      "aaaaaaaaaaaaaa03a90200c801090201074d01bbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbb"
      "bbbbbbbbbbbbbb0464"},
-    {"chunk", encode_chunk, decode_object<Chunk>,
+    {"chunk", encode_chunk, decode_chunk,
      "5648030105e807010203040519010232dddddddddddddddddddddddddddddddddddddddddddddddddddddddd"
      "dddddddd02018004805cdddddddddddddddddddddddddddddddddddddddddddddddddddddddddddddddd0b01"
      "008080100d01008080200c010080801080808080040102aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa"
      "aaaaaaaaaaaaaaaaaaaaaa03a90200c80109020107"},
+    {"paged_chunk", encode_paged_chunk, decode_chunk,
+     "56480801010103eeeeeeeeeeeeeeeeeeeeeeeeeeeeeeeeeeeeeeeeeeeeeeeeeeeeeeeeeeeeeeee05e807010203040"
+     "50901000200dddddddddddddddddddddddddddddddddddddddddddddddddddddddddddddddd0900000300dddddddd"
+     "dddddddddddddddddddddddddddddddddddddddddddddddddddddddd"},
     {"tree_page", encode_tree_page, decode_object<TreePage>,
      "5648040102111111111111111111111111111111111111111111111111111111111111111101040922222222"
      "22222222222222222222222222222222222222222222222222222222030101"},

@@ -21,8 +21,8 @@ Hash get_model_hash(uint64_t content_id);
 // Pages and intervals of a few elements, so that small tests build deep trees and stacks.
 inline constexpr PageGeometry tiny_page_geometry{
     .hashes_per_page = 4, .hash_pages_per_leaf = 2, .tree_fanout = 3, .chunk_bytes = 400};
-inline constexpr HistoryOptions tiny_history_options{.max_overlay_update_count = 40,
-                                                     .max_overlay_chunk_count = 8};
+inline constexpr HistoryOptions tiny_history_options{
+    .max_overlay_update_count = 40, .max_overlay_chunk_count = 8, .min_hashes_per_chunk_page = 2};
 
 // A DiskHistory beside a plain model of every state that it has had. Entries are queued by the
 // add functions, and take effect in the DiskHistory with prepare_fold and apply_fold.

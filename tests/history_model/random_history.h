@@ -11,6 +11,7 @@ class RandomHistory : public HistoryHarness {
       : HistoryHarness(seed, tiny_page_geometry, seed % 2 == 0 ? 0 : mebibyte), random(seed) {
     retention = random.draw_one_of<Duration>({20s, 100s, 72h});
     store.latency = random.draw_one_of<Duration>({0ms, 1ms});
+    store.reports_duplicates = seed % 3 == 0;
     simulator.enable_random_fault_points();
     create_disk(random.draw_one_of<uint64_t>({3, 40, 150}));
   }

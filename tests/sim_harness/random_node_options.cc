@@ -46,6 +46,7 @@ void draw_disk_options(simulator::Random& random, disk::DiskServerOptions& disk)
   disk.history_cache_bytes = draw_kibibytes(random, {32, 4096});
   disk.history.max_overlay_update_count = random.draw_one_of({8, 64, 1024});
   disk.history.max_overlay_chunk_count = random.draw_one_of({2, 8});
+  disk.history.min_hashes_per_chunk_page = 2;
   disk.stream.max_batch_size = draw_kibibytes(random, {8, 1024});
   disk.stream.max_batch_delay = random.draw_one_of<Duration>({0ms, 1ms, 5ms});
   disk.stream.pipeline_depth = random.draw_one_of({1, 2, 8});

@@ -46,6 +46,10 @@ class MemoryObjectStore : public store::ObjectStore {
     co_return Status();
   }
 
+  bool is_recent_duplicate(const Hash& hash) const override {
+    return reports_duplicates && !hash.is_zero();
+  }
+
   Task<Status> retain(std::vector<Hash> hashes, GcEpoch gc_epoch) override {
     VARVE_CO_RETURN_IF_ERROR(co_await begin_call(CallKind::retain));
     counters.retain_object_count += hashes.size();
@@ -90,6 +94,7 @@ class MemoryObjectStore : public store::ObjectStore {
   std::function<Status(CallKind)> inject_error;  // Called after the latency; an error is returned.
   bool caches_all_objects = false;
   bool reports_full = false;
+  bool reports_duplicates = false;  // For every block.
   bool rejects_blocks = false;
 
  private:

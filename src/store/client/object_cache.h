@@ -7,6 +7,7 @@
 
 #include "base/hash.h"
 #include "store/client/scan_filter.h"
+#include "store/stripe/duplicate_filter.h"
 #include "store/stripe/locator_cache.h"
 
 namespace varve::store {
@@ -39,6 +40,7 @@ class ObjectCache {
 
   // It takes a sixteenth of capacity_bytes in addition.
   LocatorCache& get_locators() { return locators_; }
+  DuplicateFilter& get_duplicates() { return duplicates_; }
   ScanFilter& get_scan_filter() { return scan_filter_; }
 
  private:
@@ -48,6 +50,7 @@ class ObjectCache {
 
   std::vector<std::unique_ptr<Shard>> shards_;
   LocatorCache locators_;
+  DuplicateFilter duplicates_;
   ScanFilter scan_filter_;
 };
 

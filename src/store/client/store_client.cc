@@ -21,7 +21,9 @@ constexpr size_t max_rewrite_count = 128;
 // A smaller prefetch costs less than waking another event loop.
 constexpr size_t min_delegated_hash_count = 64;
 
-Task<> remove_duplicates(Runtime& runtime, std::vector<EncodedObject>& objects) {
+// Records the removed objects in duplicates, unless that is null.
+Task<> remove_duplicates(Runtime& runtime, std::vector<EncodedObject>& objects,
+                         DuplicateFilter* duplicates) {
   absl::flat_hash_set<Hash> hashes(objects.size());
   size_t unique_count = 0;
   for (size_t index = 0; index < objects.size(); ++index) {
@@ -29,6 +31,8 @@ Task<> remove_duplicates(Runtime& runtime, std::vector<EncodedObject>& objects) 
       co_await runtime.wait_for_next_iteration();
     if (hashes.insert(objects[index].hash).second) {
       objects[unique_count++] = std::move(objects[index]);
+    } else if (duplicates != nullptr) {
+      duplicates->insert(objects[index].hash);
     }
   }
   objects.resize(unique_count);
@@ -73,13 +77,14 @@ Task<Status> StoreClient::put(std::vector<EncodedObject> objects, ObjectClass ob
 
 Task<Status> StoreClient::run_put(std::vector<EncodedObject> objects, ObjectClass object_class,
                                   GcEpoch gc_epoch, Priority priority) {
-  co_await remove_duplicates(context_.runtime, objects);
+  const bool may_use_stripes =
+      object_class == ObjectClass::block && !placement_.get_table()->groups.empty();
+  co_await remove_duplicates(context_.runtime, objects,
+                             may_use_stripes ? &cache_.get_duplicates() : nullptr);
   StorePeers::Request request{.priority = priority, .gc_epoch = gc_epoch};
   // Compaction may use the reserve too, since it frees more than it takes.
   request.object_class = priority == Priority::compaction ? ObjectClass::metadata : object_class;
-  if (object_class == ObjectClass::metadata || placement_.get_table()->groups.empty()) {
-    co_return co_await replicate_records(request, std::move(objects));
-  }
+  if (!may_use_stripes) co_return co_await replicate_records(request, std::move(objects));
   co_return co_await block_putter_.put_blocks(request, std::move(objects));
 }
 

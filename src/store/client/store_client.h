@@ -22,6 +22,9 @@ class StoreClient : public ObjectStore {
   Task<Status> prefetch(std::vector<Hash> hashes) override;
   Task<Result<ScannedBlocks>> scan(std::vector<Hash> hashes) override;
   std::optional<Buffer> find_cached(const Hash& hash) override;
+  bool is_recent_duplicate(const Hash& hash) const override {
+    return cache_.get_duplicates().contains(hash);
+  }
   bool is_full() const override;
   uint64_t estimate_headroom_per_node() const override;
   size_t get_node_count() const override { return placement_.get_table()->members.size(); }
@@ -76,9 +79,13 @@ class StoreClient : public ObjectStore {
   StorePeers peers_;
   ObjectFetcher fetcher_;
   Semaphore scan_window_{options_.max_scan_bytes};
-  BlockPutter block_putter_{context_, placement_,
-                            peers_,   cache_.get_locators(),
-                            options_, std::bind_front(&StoreClient::replicate_records, this)};
+  BlockPutter block_putter_{context_,
+                            placement_,
+                            peers_,
+                            cache_.get_locators(),
+                            cache_.get_duplicates(),
+                            options_,
+                            std::bind_front(&StoreClient::replicate_records, this)};
   StoreClient* delegate_ = nullptr;
   TaskGroup* delegate_tasks_ = nullptr;
   std::vector<StoreClient*> siblings_;

@@ -17,12 +17,13 @@ constexpr size_t blocks_per_claim_wait = 4096;
 }  // namespace
 
 BlockPutter::BlockPutter(meta::NodeContext context, PlacementView& placement, StorePeers& peers,
-                         LocatorCache& cache, const StoreClientOptions& options,
-                         Replicator replicate)
+                         LocatorCache& cache, DuplicateFilter& duplicates,
+                         const StoreClientOptions& options, Replicator replicate)
     : runtime_(context.runtime),
       placement_(placement),
       peers_(peers),
       cache_(cache),
+      duplicates_(duplicates),
       options_(options),
       replicate_(std::move(replicate)),
       fragments_(context, placement, peers),
@@ -57,7 +58,10 @@ Task<Result<bool>> BlockPutter::try_put_blocks(const Request& request,
   std::vector<size_t> new_indexes;
   std::vector<EncodedObject> new_blocks;
   for (size_t index = 0; index < blocks.size(); ++index) {
-    if (locators[index] || copies[index].has_object || copies[index].is_claimed) continue;
+    if (locators[index] || copies[index].has_object || copies[index].is_claimed) {
+      duplicates_.insert(hashes[index]);
+      continue;
+    }
     if (blocks[index].size != block_size) continue;
     new_indexes.push_back(index);
     new_blocks.push_back(blocks[index]);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "store/stripe/duplicate_filter.h"
 #include "store/stripe/fragment_client.h"
 #include "store/stripe/locator_cache.h"
 #include "store/stripe/restart_detector.h"
@@ -18,7 +19,8 @@ class BlockPutter {
   using Replicator = std::function<Task<Status>(Request, std::vector<EncodedObject>)>;
 
   BlockPutter(meta::NodeContext context, PlacementView& placement, StorePeers& peers,
-              LocatorCache& cache, const StoreClientOptions& options, Replicator replicate);
+              LocatorCache& cache, DuplicateFilter& duplicates, const StoreClientOptions& options,
+              Replicator replicate);
 
   // Writes the new blocks into stripes, in order. Replicates them if they are few, or if no group
   // responds. blocks has no duplicates.
@@ -45,6 +47,7 @@ class BlockPutter {
   PlacementView& placement_;
   StorePeers& peers_;
   LocatorCache& cache_;
+  DuplicateFilter& duplicates_;
   const StoreClientOptions& options_;
   Replicator replicate_;
   FragmentClient fragments_;
