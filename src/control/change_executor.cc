@@ -168,8 +168,12 @@ Task<Status> ChangeExecutor::purge_disk(std::string name, bool is_image) {
   co_return co_await disks_.call(&disk::DiskAdmin::purge_disk, std::move(name));
 }
 
-// A running node may hold the last copy of data that two missing nodes held too.
 Task<Status> ChangeExecutor::remove_node_safely(NodeId id) {
+  return remove_node(context_, id, std::bind_front(&ChangeExecutor::check_removal, this, id));
+}
+
+// A running node may hold the last copy of data that two missing nodes held too.
+Task<Status> ChangeExecutor::check_removal(NodeId id) {
   const admin::ClusterStatus status = co_await status_collector_.collect_status();
   int missing_count = 0;
   bool may_hold_data = false;
@@ -185,7 +189,7 @@ Task<Status> ChangeExecutor::remove_node_safely(NodeId id) {
                          "or wait for the repair of {} partitions",
                          id, status.under_replicated_partitions());
   }
-  co_return co_await remove_node(context_, id);
+  co_return Status();
 }
 
 }  // namespace varve::control

@@ -29,6 +29,7 @@ class ChangeExecutor {
   Task<Status> purge_disk(std::string name, bool is_image);
   Status check_purge_is_allowed(std::string_view name) const;
   Task<Status> remove_node_safely(NodeId id);
+  Task<Status> check_removal(NodeId id);
 
   meta::NodeContext context_;
   DiskAdminProxy disks_;

@@ -2,13 +2,15 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/safety_rule.h"
 #include "control/version_upgrade.h"
 #include "meta/transactions.h"
 
 namespace varve::control {
 namespace {
 
-constexpr Duration registration_retry_delay = 100ms;
+constexpr Duration retry_delay = 100ms;
+constexpr const char* last_departure_key = "last_node_departure";
 
 struct RoleMinimum {
   const char* name;
@@ -19,15 +21,30 @@ constexpr RoleMinimum role_minimums[] = {{"log", &meta::NodeRecord::log_address,
                                          {"store", &meta::NodeRecord::store_address, 3},
                                          {"server", &meta::NodeRecord::server_address, 1}};
 
-Task<Status> update_node(meta::MetaStore& meta, NodeId id,
-                         std::function<Status(meta::NodeRecord&)> mutate) {
-  const auto mutate_existing = [&](meta::Versioned<meta::NodeRecord>& node) {
-    if (!node.exists()) return make_error(StatusCode::kNotFound, "there is no node with id={}", id);
-    return mutate(node.value);
-  };
-  co_return (co_await meta::update_versioned<meta::NodeRecord>(meta, meta::get_node_key(id),
-                                                               mutate_existing))
-      .status();
+Status make_unknown_node_error(NodeId id) {
+  return make_error(StatusCode::kNotFound, "there is no node with id={}", id);
+}
+
+// While mutate runs, context.membership has every earlier drain and removal. Otherwise concurrent
+// removals each pass their checks, and together remove every copy of some data.
+Task<Status> update_node_serially(meta::NodeContext context, NodeId id,
+                                  std::function<Task<Status>(meta::NodeRecord&)> mutate) {
+  const std::vector<std::string> keys{meta::get_node_key(id), last_departure_key};
+  for (;; co_await sleep_for(retry_delay)) {
+    VARVE_CO_ASSIGN_OR_RETURN(const auto entries, co_await context.meta.get_current(keys));
+    VARVE_CO_ASSIGN_OR_RETURN(auto node, meta::parse_versioned<meta::NodeRecord>(entries[0]));
+    if (!node.exists()) co_return make_unknown_node_error(id);
+    VARVE_CO_RETURN_IF_ERROR(co_await context.membership.refresh());
+    if (context.membership.get_revision() < entries[1].revision) continue;
+    VARVE_CO_RETURN_IF_ERROR(co_await mutate(node.value));
+    meta::Transaction transaction;
+    transaction.put(keys[0], node.revision, node.value.SerializeAsString());
+    if (is_rule_enforced("control.departures_are_serial"))
+      transaction.put(keys[1], entries[1].revision, keys[0]);
+    const meta::CommitResult result =
+        co_await commit_until_settled(context.meta, std::move(transaction));
+    if (result.is_applied) co_return Status();
+  }
 }
 
 Status check_remaining_nodes(const meta::Membership& membership,
@@ -96,32 +113,35 @@ Task<Status> register_node(meta::MetaStore& meta, meta::NodeRecord record) {
     if (status.ok() || absl::IsFailedPrecondition(status)) co_return status;
     if (std::has_single_bit(attempt_count))
       spdlog::warn("event=waiting_for_etcd error=\"{}\"", status);
-    co_await sleep_for(registration_retry_delay);
+    co_await sleep_for(retry_delay);
   }
 }
 
 Task<Status> set_node_state(meta::MetaStore& meta, NodeId id, meta::NodeState state) {
-  return update_node(meta, id, [state](meta::NodeRecord& node) {
-    if (!node.is_removed()) node.set_state(state);
-    return Status();
-  });
+  const auto set_state = [&](meta::Versioned<meta::NodeRecord>& node) {
+    if (!node.value.is_removed()) node.value.set_state(state);
+    return node.exists() ? Status() : make_unknown_node_error(id);
+  };
+  co_return (
+      co_await meta::update_versioned<meta::NodeRecord>(meta, meta::get_node_key(id), set_state))
+      .status();
 }
 
 Task<Status> set_node_draining(meta::NodeContext context, NodeId id, bool is_draining) {
-  VARVE_CO_RETURN_IF_ERROR(co_await context.membership.refresh());
-  co_return co_await update_node(context.meta, id, [&](meta::NodeRecord& node) {
-    if (node.is_removed()) return make_removed_node_error(id);
+  co_return co_await update_node_serially(context, id, [&](meta::NodeRecord& node) -> Task<Status> {
+    if (node.is_removed()) co_return make_removed_node_error(id);
     node.set_is_draining(is_draining);
-    return is_draining ? check_remaining_nodes(context.membership, node) : Status();
+    co_return is_draining ? check_remaining_nodes(context.membership, node) : Status();
   });
 }
 
-Task<Status> remove_node(meta::NodeContext context, NodeId id) {
-  VARVE_CO_RETURN_IF_ERROR(co_await context.membership.refresh());
-  co_return co_await update_node(context.meta, id, [&](meta::NodeRecord& node) {
+Task<Status> remove_node(meta::NodeContext context, NodeId id,
+                         std::function<Task<Status>()> check_redundancy) {
+  co_return co_await update_node_serially(context, id, [&](meta::NodeRecord& node) -> Task<Status> {
+    if (check_redundancy) VARVE_CO_RETURN_IF_ERROR(co_await check_redundancy());
     node.set_is_removed(true);
     node.set_state(meta::NODE_STATE_LOST);
-    return check_remaining_nodes(context.membership, node);
+    co_return check_remaining_nodes(context.membership, node);
   });
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "meta/node_context.h"
 
 // The changes to a node's record. Each is a compare-and-swap, so any node may make them.
@@ -11,9 +13,11 @@ namespace varve::control {
 Task<Status> register_node(meta::MetaStore& meta, meta::NodeRecord record);
 // Has no effect on a removed node.
 Task<Status> set_node_state(meta::MetaStore& meta, NodeId id, meta::NodeState state);
-// These two refuse to leave fewer than three log or store nodes, or no server, in service.
+// These two refuse to leave fewer than three log or store nodes, or no server, in service. They
+// are serialized, and check_redundancy, if set, sees the earlier ones in context.membership.
 Task<Status> set_node_draining(meta::NodeContext context, NodeId id, bool is_draining);
-Task<Status> remove_node(meta::NodeContext context, NodeId id);
+Task<Status> remove_node(meta::NodeContext context, NodeId id,
+                         std::function<Task<Status>()> check_redundancy = {});
 
 Status make_removed_node_error(NodeId id);
 

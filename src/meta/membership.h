@@ -24,6 +24,7 @@ class Membership {
 
   // Rereads the records now.
   Task<Status> refresh() { return watcher_.refresh(); }
+  Revision get_revision() const { return watcher_.get_revision(); }
   // References and pointers into the view are valid until the next suspension.
   const std::map<NodeId, NodeRecord>& get_nodes() const { return nodes_; }
   const NodeRecord* find_node(NodeId id) const;

@@ -21,6 +21,7 @@ class PrefixWatcher {
   // Reads a snapshot now.
   Task<Status> refresh();
   bool has_snapshot() const { return has_snapshot_; }
+  Revision get_revision() const { return snapshot_revision_; }
   // Resumes after the next call of the callback.
   Waiter wait_for_change() { return has_changed_.wait(); }
   Waiter wait_for_change(Duration timeout) { return has_changed_.wait_for(timeout); }

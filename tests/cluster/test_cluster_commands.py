@@ -6,6 +6,7 @@ import signal
 import socket
 import time
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 
 from local_cluster import (MEBIBYTE, METRICS_PORT_OFFSET, TIMEOUT, LocalCluster, run_program,
                            wait_until)
@@ -144,6 +145,19 @@ def test_node_is_added_then_another_drained_and_removed(cluster):
         cluster.nodes[node_id].destroy()
     assert read_export(cluster.nodes[6].address, "disk") == contents
     assert "last copy" in cluster.run("node", "remove", 4, check=False).stderr
+
+
+def test_concurrent_removals_leave_a_copy_of_everything(start_cluster):
+    cluster = start_cluster("--nodes", 7)
+    contents = write_random_disk(cluster)
+    node_ids = (4, 5, 6, 7)
+    for node_id in node_ids:
+        cluster.nodes[node_id].is_killed = True  # A removed node exits.
+    with ThreadPoolExecutor(len(node_ids)) as pool:
+        for node_id in node_ids:
+            pool.submit(cluster.run, "node", "remove", node_id, check=False)
+    assert get_states(cluster).count("lost") >= 2
+    assert read_export(cluster.nodes[1].address, "disk") == contents
 
 
 def test_scrub_verifies_and_gc_reclaims_a_purged_disk(start_cluster):

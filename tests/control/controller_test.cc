@@ -4,6 +4,7 @@
 #include "control/controller_election.h"
 #include "control/failure_detector.h"
 #include "control/node_lifecycle.h"
+#include "runtime/combinators.h"
 #include "support/simulated_cluster.h"
 #include "support/status_matchers.h"
 
@@ -147,6 +148,22 @@ TEST(NodeLifecycleTest, KeepsThreeNodesAndNeverReadmitsARemovedOne) {
     replacement.set_id(9);
     EXPECT_EQ(run(register_node(context.meta, replacement)), expected);
   }
+}
+
+TEST(NodeLifecycleTest, ConcurrentRemovalsSeeEachOther) {
+  expect_rule_is_necessary("control.departures_are_serial", "removed_count=[345]", [] {
+    ElectionCluster cluster;
+    const auto remove_own_node = [&](size_t index) {
+      SimulatedNode& node = cluster.get_node(index);
+      return node.call(remove_node(node.get_context(), node.get_id()));
+    };
+    cluster.run(attempt_each_concurrently(5, 5, remove_own_node)).IgnoreError();
+    size_t removed_count = 0;
+    for (size_t index = 0; index < 5; ++index)
+      removed_count += cluster.get_state(index) == meta::NODE_STATE_LOST ? 1 : 0;
+    if (removed_count == 2) return Status();
+    return make_error(StatusCode::kInternal, "removed_count={}", removed_count);
+  });
 }
 
 }  // namespace
