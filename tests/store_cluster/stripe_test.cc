@@ -114,6 +114,25 @@ TEST(StripeTest, RepairEstimatesTheBytesAndTimeLeft) {
   EXPECT_EQ(cluster.read_status().remaining_repair_bytes, 0);
 }
 
+TEST(StripeTest, DrainEstimatesTheBytesOfItsFragments) {
+  StripeCluster cluster({.store_node_count = 6});
+  const auto blocks = put_stripes(cluster, 200, 10);
+  const uint64_t live_bytes = cluster.find_store(NodeId{2})->get_usage().live_bytes;
+  cluster.get_store_host(NodeId{2}).get_disk().get_options().latency = {100ms, 100ms};
+  cluster.get_store_node(NodeId{2}).update_record(
+      [](meta::NodeRecord& record) { record.set_is_draining(true); });
+  uint64_t max_remaining_bytes = 0;
+  for (int poll_count = 0; poll_count < 100; ++poll_count) {
+    const StoreReport report = cluster.read_status().nodes.at(NodeId{2}).report;
+    max_remaining_bytes = std::max(max_remaining_bytes, report.remaining_repair_bytes());
+    cluster.run_for(20ms);
+  }
+  EXPECT_GT(max_remaining_bytes, live_bytes * 3 / 4);
+  EXPECT_LT(max_remaining_bytes, live_bytes * 3 / 2);
+  ASSERT_OK(cluster.wait_and_check_redundancy(blocks));
+  EXPECT_EQ(cluster.read_status().remaining_repair_bytes, 0);
+}
+
 TEST(StripeTest, SixteenNodesDecodeAndRepairAfterLosingThreeMembers) {
   StripeCluster cluster({.store_node_count = 16});
   auto blocks = put_stripes(cluster, 2, 400);

@@ -97,15 +97,16 @@ StripeReport StripeRepairer::create_report() {
 
 RepairProgress StripeRepairer::estimate_progress() const {
   const std::vector<StripeGroup>& groups = placement_.get_table()->groups;
-  uint64_t source_count = 0;
+  uint64_t source_count = 0, handoff_bytes = 0;
   for (const auto& [index, state] : states_) {
+    handoff_bytes += state.handoff_bytes;
     if (state.missing_fragment_count == 0 || !groups[index].has_member(context_.node_id)) continue;
     source_count += state.missing_fragment_count * groups[index].code.data_count;
   }
   const uint64_t mean_size = restored_fragment_count_ == 0
                                  ? max_object_size / 2
                                  : restored_bytes_ / restored_fragment_count_;
-  return rate_.estimate_progress(source_count * mean_size);
+  return rate_.estimate_progress(source_count * mean_size + handoff_bytes);
 }
 
 Task<Status> StripeRepairer::check_group(GroupIndex group_index) {
@@ -150,9 +151,15 @@ Task<Status> StripeRepairer::repair_group(const PartitionTable& table, GroupInde
     if (state.redundancy != Redundancy::incomplete) state.missing_fragment_count = 0;
     status = redundancy.status();
   }
+  if (scope == Scope::critical_stripes && needs_handoff(table, group_index) &&
+      !table.groups[group_index].has_member(context_.node_id)) {
+    const auto [first_key, last_key] = get_group_range(group_index);
+    state.handoff_bytes = (co_await store_.sum_fragment_sizes(first_key, last_key)).value_or(0);
+  }
   if (scope == Scope::all_stripes && needs_handoff(table, group_index)) {
     co_await context_.runtime.wait_for_next_iteration();
     VARVE_CO_RETURN_IF_ERROR(co_await hand_off_group(table, group_index));
+    state.handoff_bytes = 0;
     if (state.invalidation_count == invalidation_count) state.handed_off_version = table.version;
   }
   co_return status;
@@ -255,11 +262,14 @@ Task<Status> StripeRepairer::restore_fragment(const PartitionTable& table, Fragm
   restored_bytes_ += fragment.size();
   uint64_t& missing_count = states_[group_index].missing_fragment_count;
   missing_count = subtract_saturating(missing_count, 1);
-  const MonotonicTime now = context_.runtime.get_monotonic_time();
-  rate_.record_work(fragment.size() * code.data_count,
-                    now - std::exchange(last_progress_time_, now));
+  record_progress(fragment.size() * code.data_count);
   restored_bytes.Increment(static_cast<double>(fragment.size()));
   co_return Status();
+}
+
+void StripeRepairer::record_progress(uint64_t sent_bytes) {
+  const MonotonicTime now = context_.runtime.get_monotonic_time();
+  rate_.record_work(sent_bytes, now - std::exchange(last_progress_time_, now));
 }
 
 Task<Status> StripeRepairer::hand_off_group(const PartitionTable& table, GroupIndex group_index) {
@@ -337,6 +347,10 @@ Task<Status> StripeRepairer::hand_off_fragment(const PartitionTable& table, Frag
   const Result<Buffer> response =
       co_await peers_.write(request, put_fragment_method, std::move(payload), record->size);
   if (is_rule_enforced("stripe.drop_follows_handoff")) VARVE_CO_RETURN_IF_ERROR(response);
+  uint64_t& handoff_bytes = states_[id.stripe_id.group_index].handoff_bytes;
+  handoff_bytes = subtract_saturating(handoff_bytes, record->size);
+  record_progress(record->size);
+  get_repaired_bytes_counter().Increment(record->size);
   VARVE_CO_RETURN_IF_ERROR(drop_status);
   co_return co_await store_.drop(keys, request.gc_epoch, is_table_current);
 }

@@ -46,6 +46,7 @@ class StripeRepairer {
     Redundancy redundancy = Redundancy::incomplete;
     TableVersion handed_off_version{};
     uint64_t missing_fragment_count = 0;
+    uint64_t handoff_bytes = 0;  // An estimate of what this node has yet to hand off.
     std::shared_ptr<const std::vector<FragmentId>> unrecoverable_ids{};
   };
 
@@ -62,6 +63,7 @@ class StripeRepairer {
                                             const InventoryPage& page, Scope scope);
   Task<Status> restore_fragment(const PartitionTable& table, FragmentId id,
                                 const StripeInventory& inventory);
+  void record_progress(uint64_t sent_bytes);
   Task<Status> hand_off_group(const PartitionTable& table, GroupIndex group_index);
   Task<Status> hand_off_fragment(const PartitionTable& table, FragmentId id,
                                  StripeInventory inventory, bool is_inventory_complete);
