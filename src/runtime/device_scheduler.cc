@@ -24,13 +24,17 @@ Task<DeviceScheduler::Permit> DeviceScheduler::acquire(Priority priority, uint64
 }
 
 Duration DeviceScheduler::compute_charge(const StepFinisher& step, Duration duration) const {
-  if (step.priority != Priority::repair || step.byte_count == 0) return duration;
+  if (step.byte_count == 0) return duration;
   const Duration max_pause =
       Duration(Duration(1s).count() * step.byte_count / options_.min_repair_bytes_per_second) -
       duration;
-  const Duration max_charge = max_pause * priority_weights[static_cast<size_t>(Priority::repair)] /
-                              priority_weights[static_cast<size_t>(Priority::client)];
-  return std::clamp(max_charge, duration / max_repair_boost, duration);
+  const auto get_weight = [](Priority priority) {
+    return int64_t{priority_weights[static_cast<size_t>(priority)]};
+  };
+  const int64_t weight = get_weight(step.priority);
+  return std::clamp(max_pause * weight / get_weight(Priority::client),
+                    duration * weight / (get_weight(Priority::repair) * max_repair_boost),
+                    duration);
 }
 
 void DeviceScheduler::finish_step(const StepFinisher& step) {

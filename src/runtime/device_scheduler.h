@@ -45,7 +45,8 @@ class DeviceScheduler {
   DeviceScheduler(Scheduler& loop, DeviceSchedulerOptions options)
       : loop_(loop), options_(std::move(options)) {}
 
-  // Hold the result during local I/O of at most get_step_size bytes. Only repair needs byte_count.
+  // Hold the result during local I/O of at most get_step_size bytes. byte_count is zero unless
+  // repair waits for the step, which then has its minimum rate, whatever the priority.
   Task<Permit> acquire(Priority priority, uint64_t byte_count = 0);
   uint64_t get_step_size(Priority priority, uint64_t uncontended_size) const {
     return is_contended(priority) ? std::min(uncontended_size, options_.step_size)

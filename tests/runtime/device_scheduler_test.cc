@@ -76,6 +76,17 @@ TEST_F(DeviceSchedulerTest, RaisesTheShareOfRepairToItsMinimumRateWithinABound) 
   }
 }
 
+TEST_F(DeviceSchedulerTest, AFoldThatRepairWaitsForGetsTheMinimumRateOfRepair) {
+  const std::pair<uint64_t, double> cases[] = {
+      {0, 50.0 / 150}, {600'000, 0.5}, {4000, 240.0 / 340}};
+  for (const auto& [byte_count, expected_share] : cases) {
+    tasks_.spawn(run_steps(Priority::fold, 1ms, byte_count));
+    measure_shares();
+    EXPECT_NEAR(get_share(Priority::fold), expected_share, 0.01) << "byte_count=" << byte_count;
+    tasks_.cancel_all();
+  }
+}
+
 TEST_F(DeviceSchedulerTest, AStallBlocksNoOtherClassAndCausesNoLongerPause) {
   tasks_.spawn(run_steps(Priority::scrub, 4500ms));
   tasks_.spawn(run_steps(Priority::fold, 1ms));

@@ -168,7 +168,8 @@ Task<Result<PackReader::Objects>> PackReader::read_objects(std::span<const Index
         record_bytes += get_record_size(entries[index].location.stored_size);
       }
     }
-    const DeviceScheduler::Permit permit = co_await device_.acquire(priority, record_bytes);
+    const DeviceScheduler::Permit permit =
+        co_await device_.acquire(priority, priority == Priority::repair ? record_bytes : 0);
     VARVE_CO_RETURN_IF_ERROR(co_await for_each_concurrently(
         count, permit ? max_yielding_read_count : max_concurrent_read_count,
         [&](size_t index) { return read_range(rest[index], entries, verification, objects); }));

@@ -50,6 +50,7 @@ void PackWriter::relocate(const EncodedObject& object, const Location& source, P
 
 void PackWriter::join_commit(Commit& commit, Priority priority, CommitSet& commits) {
   commit.priority = std::min(commit.priority, priority);
+  commit.has_repair_data |= priority == Priority::repair;
   commits.add(commit.number, commit.outcome);
   if (is_commit_due()) has_due_commit_.notify_all();
 }
@@ -138,7 +139,10 @@ Task<Status> PackWriter::write_extent(File& file, uint64_t offset, Buffer extent
     const Buffer piece =
         extent.slice(position, std::min(device_.get_step_size(priority, options_.max_write_size),
                                         extent.size() - position));
-    const DeviceScheduler::Permit permit = co_await device_.acquire(priority, piece.size());
+    // Otherwise folds and repair, which share commits, would together get only the time of folds.
+    const bool delays_repair = std::ranges::any_of(commits_, &Commit::has_repair_data);
+    const DeviceScheduler::Permit permit =
+        co_await device_.acquire(priority, delays_repair ? piece.size() : 0);
     // The sender deletes its log once the put is acknowledged.
     const bool is_synced = position + piece.size() == extent.size() &&
                            is_rule_enforced("store.sync_before_acknowledging");

@@ -74,6 +74,7 @@ class PackWriter {
     std::vector<Location> sources;  // By entry, if is_relocation.
     uint64_t byte_count = 0;
     Priority priority = Priority::scrub;  // The highest of its objects.
+    bool has_repair_data = false;
     bool is_relocation = false;
     bool accepts_objects = true;
     Future<Status> outcome;
