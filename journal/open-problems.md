@@ -58,11 +58,7 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
 
 ## Stripes
 
-- `erasure_coding` is off by default until these failures of `bench/fault_run --tls --erasure-coding`, and the `ENOSPC` above, are fixed:
-  - With seeds 1001320368 and 3213471716, two of nine, the scrub restored 4 and 3 copies. Probably an interrupted put left replicas beside striped
-    copies, but **real under-replication is not excluded**.
-  - With seed 2069775819, a node exited just after its streams were fenced. Neither its log nor the kernel's has a message.
-  - With seed 2559007625, one gateway's clients stalled for 83 s, at a load average of 140.
+- `erasure_coding` is off by default until the `ENOSPC` above is fixed.
 - After more than two losses, a stripe that becomes decodable again without a change of members [waits for a scrub](independent-check-version-2.md#second-check-stripes-and-the-specifications).
 - A put sends look-ups and locators to every node, and a restart lists each of its groups on every node.
 - On five nodes, data that compresses 2× is [stored](small-locators.md#with-the-coded-log) 1.87 to 1.88 times, not 1.85. Device bytes miss their targets by 2% at 20,000 writes/s,
@@ -86,6 +82,7 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
   One read per second [ends its deferral of input](gateway-cost.md), and `mixed` and `database` cost 0.8 to 0.9 of af1c1a6, not half.
 - On a shared disk, a client that abandons a write and continues on a connection that was already open is not protected.
 - Without `reconnect-delay`, a running VM sees a new disk size only by migration or through QMP.
+- A gateway that restarts more often than a request takes [never completes it](fault-runs-with-stripes.md#a-gateway-that-stalls). With a sixth of a core, 1 MiB took up to 8 s.
 - The simulator does not restart gateways; only unit tests and real processes do.
 
 ## The acknowledgement path

@@ -101,8 +101,8 @@ TEST(GcStripeTest, CycleDropsAnObsoleteLocatorAndCompletesASupersededOne) {
   EXPECT_EQ(scrub.value().restored_copy_count, 0);
 }
 
-// An interrupted put has replicated the block to one owner. Its repetition asked another owner, and
-// wrote a stripe.
+// One owner has kept a dead object that the others have swept. The next put of that block asked
+// another owner, and wrote a stripe.
 TEST(GcStripeTest, CycleCompletesAPartlyReplicatedCopyOfAStripedBlock) {
   for (size_t slot_index = 0; slot_index < store::copy_count; ++slot_index) {
     StripedGcCluster cluster;

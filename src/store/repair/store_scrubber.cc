@@ -135,9 +135,9 @@ Task<Result<StoreScrubResponse>> StoreScrubber::check_copies() {
 
 Task<uint64_t> StoreScrubber::check_swept_locators(SweepResult& sweep) {
   LocatorScrubber& scrubber = stripes_.locator_scrubber;
-  // An interrupted put or compaction leaves a locator or an object on only some owners, and no
-  // later put completes it if that uses another copy of the block. The next sweep repeats what
-  // fails here.
+  // An interrupted put or compaction leaves a record on only some owners, and so does garbage that
+  // one owner keeps for longer. No later put completes it if that uses another copy of the block.
+  // The next sweep repeats what fails here.
   std::vector<Hash> keys = std::move(sweep.locators.object_hashes);
   const auto duplicates =
       co_await scrubber.check_locators(std::move(sweep.locators.duplicate_keys));
