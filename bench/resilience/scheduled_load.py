@@ -1,0 +1,190 @@
+"""The client of bench/scheduled_fault_run: eight loads, maintenance, and the verdict."""
+
+import json
+import math
+import random
+import signal
+import threading
+import time
+from collections import Counter
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from datetime import datetime, timezone
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from resilience.cluster import Cluster
+from resilience.fault_run import check_copy_counts, check_histories
+from resilience.fault_schedule import DURATION_SECONDS, NODE_COUNT, Fault
+from resilience.gateway_restarts import RestartedGateway
+from resilience.log_archive import LogArchive
+from resilience.planted_violations import rewrite_history
+
+RETENTION_SECONDS = 40
+ARCHIVE_INTERVAL_SECONDS = 12
+DRAIN_INTERVAL_SECONDS = 90
+SAMPLE_INTERVAL_SECONDS = 5
+
+
+class Load(NamedTuple):
+    disk_count: int
+    rate: int
+    uses_gateway: bool
+    keeps_history: bool
+    options: str
+
+
+LOADS = {
+    "fleet": Load(100, 2000, True, True, "--workload fleet --request-size 4K --disk-size 32M"),
+    "direct-fleet": Load(44, 1000, False, True,
+                         "--workload fleet --request-size 4K --disk-size 32M"),
+    "database": Load(8, 200, True, True, "--workload database --disk-size 32M"),
+    "unaligned": Load(4, 300, False, True,
+                      "--workload unaligned --data compressible --read-percent 30 --disk-size 16M"),
+    "mixed": Load(100, 600, True, False, "--workload fleet --disk-size 8M"),
+    "duplicate": Load(8, 7400, True, False, "--data duplicate --read-percent 40 --disk-size 16M"),
+    "sequential": Load(2, 5, True, False,
+                       "--workload sequential --read-percent 30 --disk-size 32M"),
+    "uniform": Load(16, 3200, False, False, "--read-percent 35 --disk-size 16M"),
+}
+
+
+class ScheduledLoad:
+    """scale multiplies the rates and the numbers of disks."""
+
+    def __init__(self, cluster: Cluster, seed: int, scale: float, faults: list[Fault],
+                 log_directory: Path, delay_seconds: float) -> None:
+        self._cluster, self._seed, self._scale, self._faults = cluster, seed, scale, faults
+        self._log_directory = log_directory
+        self._start_time = time.time() + delay_seconds
+        self._stop_event = threading.Event()
+        self._counts: Counter[str] = Counter()
+        self._samples: list[dict[str, Any]] = []
+        self._generator = random.Random(seed)
+        self._disk_names = {
+            name: [f"bench-{seed + index}-{'image0-' * ('fleet' in load.options)}{disk_index}"
+                   for disk_index in range(math.ceil(load.disk_count * scale))]
+            for index, (name, load) in enumerate(LOADS.items())}
+        self._archive = LogArchive(cluster, self._disk_names["uniform"])
+
+    def run_and_check(self) -> bool:
+        while json.loads(self._cluster.try_varve("cluster", "status").stdout)["health"] != "ok":
+            if time.time() > self._start_time:
+                raise RuntimeError("the health was not ok at the start time")
+            time.sleep(0.5)
+        reports = self._run_loads()
+        print(dict(self._counts))
+        for key in ("stored_bytes", "max_node_bytes"):
+            peak = max(self._samples, key=lambda sample: int(sample[key]))
+            print(f"peak {key}={peak[key]} at seconds={peak['seconds']}")
+        verdicts = []
+        for name, report in reports.items():
+            # A gateway hides every fault from its clients.
+            verdicts.append(not report["failed_disks"]
+                            and not (LOADS[name].uses_gateway and report["reconnects"]))
+            print(f"{'pass' if verdicts[-1] else 'FAIL'}  load {name}: " + " ".join(
+                f"{key}={report[key]}" for key in ("longest_stall_ms", "reconnects",
+                                                   "failed_disks")), flush=True)
+        self._archive.read_logs()
+        path = self._cluster.directory / "uniform.history"
+        rewrite_history(path, path, self._archive.refuse_unapplied_writes)
+        with ThreadPoolExecutor(1) as pool:
+            histories = pool.submit(check_histories, self._cluster, list(LOADS))
+            return all([check_copy_counts(self._cluster), histories.result(), *verdicts])
+
+    def _run_loads(self) -> dict[str, Any]:
+        start_text = datetime.fromtimestamp(self._start_time, timezone.utc).isoformat()
+        with ExitStack() as stack:
+            gateway = stack.enter_context(RestartedGateway(self._cluster))
+            log_file = stack.enter_context((self._log_directory / "loads.log").open("ab"))
+            processes = {}
+            for index, (name, load) in enumerate(LOADS.items()):
+                processes[name] = stack.enter_context(self._cluster.spawn_varve(
+                    "bench", *load.options.split(), "--disks", len(self._disk_names[name]),
+                    "--rate", load.rate * self._scale, "--seed", self._seed + index, "--threads", 1,
+                    *(["--connect", gateway.socket_path, "--request-timeout", "2m"]
+                      if load.uses_gateway else []),
+                    "--start-time", start_text, "--duration", f"{DURATION_SECONDS}s",
+                    "--drain-timeout", "0s", "--interval", "1m",
+                    "--history", self._cluster.directory / f"{name}.history", stderr=log_file))
+                stack.callback(processes[name].kill)
+            pool = stack.enter_context(ThreadPoolExecutor(8))
+            stack.callback(self._stop_event.set)
+            self._wait_until(-2)
+            self._stop_expiry(keeps_history=True)
+            futures = [pool.submit(self._repeat, interval, action) for interval, action in [
+                (1, self._collect_garbage), (2, self._move_disk),
+                (DRAIN_INTERVAL_SECONDS, self._drain_node),
+                (ARCHIVE_INTERVAL_SECONDS, self._archive.read_logs),
+                (SAMPLE_INTERVAL_SECONDS, self._sample_status)]]
+            futures.append(pool.submit(self._kill_gateway, gateway))
+            self._wait_until(DURATION_SECONDS - RETENTION_SECONDS)
+            self._stop_expiry(keeps_history=False)
+            reports = {name: json.loads(process.communicate()[0])
+                       for name, process in processes.items()}
+            self._stop_event.set()
+            for future in futures:
+                future.result()
+        (self._log_directory / "reports.json").write_text(json.dumps(reports))
+        return reports
+
+    def _wait_until(self, seconds: float) -> bool:
+        """Returns whether the loads are still running."""
+        return not self._stop_event.wait(max(0, self._start_time + seconds - time.time()))
+
+    def _repeat(self, interval_seconds: float, action: Callable[[], None]) -> None:
+        while not self._stop_event.wait(interval_seconds):
+            action()
+
+    def _try_command(self, *arguments: object) -> bool:
+        """A fault may make any command fail, so outcomes are counted."""
+        is_completed = self._cluster.try_varve(*arguments).returncode == 0
+        outcome = "completed" if is_completed else "failed"
+        self._counts[f"{outcome} {arguments[0]} {arguments[1]}"] += 1
+        return is_completed
+
+    def _retry_command(self, *arguments: object) -> None:
+        deadline = time.monotonic() + 120
+        while not self._try_command(*arguments):
+            if time.monotonic() > deadline:
+                raise RuntimeError(f"arguments={arguments} failed for 120 s")
+            time.sleep(0.5)
+
+    def _stop_expiry(self, keeps_history: bool) -> None:
+        names = [disk_name for name, load in LOADS.items() if load.keeps_history == keeps_history
+                 for disk_name in self._disk_names[name]]
+        with ThreadPoolExecutor(16) as pool:
+            list(pool.map(
+                lambda name: self._retry_command("disk", "set", name, "--retention", "72h"), names))
+
+    def _collect_garbage(self) -> None:
+        self._try_command("cluster", "gc")
+
+    def _move_disk(self) -> None:
+        name = self._generator.choice(sum(self._disk_names.values(), []))
+        self._try_command("disk", "move", name, "--to", self._generator.randint(1, NODE_COUNT))
+
+    def _drain_node(self) -> None:
+        node_id = self._generator.randint(1, NODE_COUNT)
+        self._try_command("node", "drain", node_id)
+        time.sleep(self._generator.uniform(1, 9))
+        self._retry_command("node", "drain", node_id, "--cancel")
+
+    def _kill_gateway(self, gateway: RestartedGateway) -> None:
+        for fault in self._faults:
+            if fault.target == "gateway" and self._wait_until(fault.start_seconds):
+                gateway.restart_process(signal.SIGKILL)
+
+    def _sample_status(self) -> None:
+        status = json.loads(self._cluster.try_varve("cluster", "status").stdout)
+        if status["health"] == "unavailable":
+            return
+        node_bytes = [node["stored_bytes"] for node in status["nodes"]]
+        self._samples.append({
+            "seconds": round(time.time() - self._start_time), "node_bytes": node_bytes,
+            "max_node_bytes": max(node_bytes),
+            **{key: status[key] for key in ("health", "stored_bytes", "unique_bytes",
+                                            "unfolded_bytes", "remaining_repair_bytes")}})
+        with (self._log_directory / "samples.jsonl").open("a") as sample_file:
+            print(json.dumps(self._samples[-1]), file=sample_file)

@@ -1,0 +1,137 @@
+"""The commands of bench/scheduled_fault_run. docs/testing.md describes their use."""
+
+import argparse
+import json
+import random
+import shutil
+import signal
+import sys
+import tempfile
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+from resilience.cluster import DEFAULT_BINARY, Cluster
+from resilience.fault_schedule import (ETCD_MEMBER_COUNT, NODE_COUNT, Fault, create_schedule,
+                                       emulate_machine_faults)
+from resilience.host_supervisor import HostSupervisor
+from resilience.scheduled_load import RETENTION_SECONDS, ScheduledLoad
+from resilience.secured_cluster import ETCD_PORT_OFFSET, PORTS_PER_MEMBER
+
+# What the log and etcd leave to the store on a device of 8 GiB.
+STORE_CAPACITY_MEBIBYTES = 7 * 1024
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        description="Runs eight recorded loads for 720 s on seven small nodes, under a seeded "
+        "schedule of overlapping faults. No write may fail, and every history must be right.")
+    commands = parser.add_subparsers(required=True)
+    parsers = {}
+    for name, function, description in [
+            ("local", run_locally, "do everything on this host"),
+            ("prepare", prepare_run, "write the cluster's configuration and the schedule"),
+            ("serve", serve_node, "run one server's processes and faults, until SIGTERM"),
+            ("load", run_client, "run the loads, and check the results")]:
+        command = parsers[name] = commands.add_parser(
+            name, help=description, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+        command.set_defaults(function=function)
+        command.add_argument("directory", type=Path)
+        command.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
+    for name in ("local", "prepare"):
+        parsers[name].add_argument("--seed", type=int, default=random.randrange(1 << 32))
+        parsers[name].add_argument("--scale", type=float, default=0.125 if name == "local" else 1,
+                                   help="multiplies the rates, the disks and the local capacity")
+        parsers[name].add_argument("--base-port", type=int, default=11000)
+        parsers[name].add_argument("--erasure-coding", action=argparse.BooleanOptionalAction,
+                                   default=True, help="store blocks in stripes")
+    parsers["prepare"].add_argument("--hosts", nargs=NODE_COUNT, required=True)
+    parsers["serve"].add_argument("--node-id", type=int, required=True)
+    parsers["serve"].add_argument("--data-directory", type=Path, required=True,
+                                  help="on a device of 8 GiB")
+    for name in ("serve", "load"):
+        parsers[name].add_argument("--work-directory", type=Path, required=True,
+                                   help="for histories and snapshots, on another device")
+        parsers[name].add_argument("--log-directory", type=Path, required=True)
+    for name in ("local", "serve", "load"):
+        parsers[name].add_argument("--delay-seconds", type=float, default=40,
+                                   help="until the loads and the schedule start")
+    return parser.parse_args()
+
+
+def write_run(arguments: argparse.Namespace, directory: Path, hosts: list[str], node_options: str,
+              faults: list[Fault]) -> None:
+    ports = [arguments.base_port + PORTS_PER_MEMBER * index for index in range(NODE_COUNT)]
+    Cluster(arguments.binary, directory, []).run_varve(
+        "cluster", "init", "--retention", f"{RETENTION_SECONDS}s",
+        "--erasure-coding" if arguments.erasure_coding else "--no-erasure-coding",
+        "--node", *(f"{host}:{port},domain=host-{port},data=/replaced/{port}{node_options}"
+                    for host, port in zip(hosts, ports)),
+        "--etcd", *(f"{host}:{port + ETCD_PORT_OFFSET}"
+                    for host, port in zip(hosts[:ETCD_MEMBER_COUNT], ports)))
+    for path in directory.rglob("cluster.toml"):
+        path.write_text(path.read_text().replace('lost_after = "5m"', 'lost_after = "30s"'))
+    (directory / "run.json").write_text(json.dumps({
+        "seed": arguments.seed, "scale": arguments.scale,
+        "faults": [fault._asdict() for fault in faults]}, indent=1))
+    print(f"seed={arguments.seed}", flush=True)
+
+
+def read_run(directory: Path) -> dict[str, Any]:
+    run = json.loads((directory / "run.json").read_text())
+    return {**run, "faults": [Fault(**fields) for fields in run["faults"]]}
+
+
+def prepare_run(arguments: argparse.Namespace) -> bool:
+    write_run(arguments, arguments.directory, arguments.hosts, "", create_schedule(arguments.seed))
+    return True
+
+
+def serve_node(arguments: argparse.Namespace) -> bool:
+    stop_event = threading.Event()
+    signal.signal(signal.SIGTERM, lambda *_: stop_event.set())
+    return HostSupervisor(
+        arguments.binary, arguments.directory, arguments.node_id,
+        arguments.data_directory.resolve(), arguments.work_directory, arguments.log_directory,
+        read_run(arguments.directory)["faults"], arguments.delay_seconds).run_until(stop_event)
+
+
+def run_client(arguments: argparse.Namespace) -> bool:
+    shutil.copytree(arguments.directory, arguments.work_directory)
+    arguments.log_directory.mkdir(parents=True, exist_ok=True)
+    (arguments.work_directory / "logs").symlink_to(arguments.log_directory.resolve())
+    return ScheduledLoad(Cluster(arguments.binary, arguments.work_directory, []),
+                         **read_run(arguments.directory), log_directory=arguments.log_directory,
+                         delay_seconds=arguments.delay_seconds).run_and_check()
+
+
+def run_locally(arguments: argparse.Namespace) -> bool:
+    arguments.log_directory = arguments.directory / f"logs-{arguments.seed}"
+    arguments.log_directory.mkdir(parents=True)
+    stop_event = threading.Event()
+    with (tempfile.TemporaryDirectory(dir=arguments.directory.resolve()) as directory_name,
+          ThreadPoolExecutor(NODE_COUNT) as pool):
+        directory = Path(directory_name)
+        arguments.directory, arguments.work_directory = directory / "run", directory / "client"
+        faults = emulate_machine_faults(create_schedule(arguments.seed))
+        capacity_mebibytes = round(STORE_CAPACITY_MEBIBYTES * arguments.scale)
+        write_run(arguments, arguments.directory, ["127.0.0.1"] * NODE_COUNT,
+                  f",threads=2,capacity={capacity_mebibytes}M", faults)
+        try:
+            supervisors = [pool.submit(HostSupervisor(
+                arguments.binary, arguments.directory, node_id, directory / f"data-{node_id}",
+                directory / f"work-{node_id}", arguments.log_directory, faults,
+                arguments.delay_seconds).run_until, stop_event)
+                for node_id in range(1, NODE_COUNT + 1)]
+            has_passed = run_client(arguments)
+        finally:
+            stop_event.set()
+        return all([has_passed, *(supervisor.result() for supervisor in supervisors)])
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    has_passed = arguments.function(arguments)
+    print("pass" if has_passed else "FAIL")
+    sys.exit(not has_passed)
