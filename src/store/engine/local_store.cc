@@ -11,6 +11,7 @@
 #include "store/engine/put_journal.h"
 #include "store/engine/record_finder.h"
 #include "store/engine/sweeper.h"
+#include "store/engine/unused_keys.h"
 #include "store/object_encoding.h"
 
 namespace varve::store {
@@ -100,7 +101,7 @@ struct LocalStore::Components {
   }
 
   Task<Status> put_slice(std::span<EncodedObject> objects, ObjectClass object_class,
-                         Priority priority, CommitSet& commits, std::vector<Hash>& duplicates);
+                         Priority priority, bool is_used, CommitSet& commits, std::vector<Hash>& duplicates);
   void acknowledge_duplicate(const IndexEntry& entry, std::vector<Hash>& duplicates);
   Task<Status> get_slice(std::span<const Hash> hashes,
                          std::span<std::optional<EncodedObject>> objects, Verification verification,
@@ -129,6 +130,7 @@ struct LocalStore::Components {
   SpaceManager space{options, files, table, index_writer, writer};
   StoreRecovery recovery{files, table, index_writer, reader};
   PutMarks put_marks{files, table, space};
+  UnusedKeys unused_keys;
   SavedMarks saved_marks{files, index_reader, space};
   Sweeper sweeper{table, index_reader, put_marks, saved_marks};
   Compactor compactor{options, files, table, index_writer, reader, writer, space, device};
@@ -140,7 +142,7 @@ struct LocalStore::Components {
 };
 
 Task<Status> LocalStore::Components::put_slice(std::span<EncodedObject> objects,
-                                               ObjectClass object_class, Priority priority,
+                                               ObjectClass object_class, Priority priority, bool is_used,
                                                CommitSet& commits, std::vector<Hash>& duplicates) {
   co_await writer.wait_for_capacity();
   const Status index_status = co_await index_writer.wait_for_capacity();
@@ -159,10 +161,11 @@ Task<Status> LocalStore::Components::put_slice(std::span<EncodedObject> objects,
   for (size_t index = 0; index < objects.size(); ++index) {
     // The checksum brings the bytes into the first-level cache, from which append copies them.
     VARVE_CO_RETURN_IF_ERROR(validate_object(objects[index]));
-    if (locations[index]) {
-      acknowledge_duplicate({hashes[index], *locations[index]}, duplicates);
-    } else {
+    if (!locations[index]) {
+      if (is_used) unused_keys.remove_key(hashes[index]);
       writer.append(objects[index], priority, commits);
+    } else if (is_used) {
+      acknowledge_duplicate({hashes[index], *locations[index]}, duplicates);
     }
   }
   co_return Status();
@@ -171,6 +174,7 @@ Task<Status> LocalStore::Components::put_slice(std::span<EncodedObject> objects,
 void LocalStore::Components::acknowledge_duplicate(const IndexEntry& entry,
                                                    std::vector<Hash>& duplicates) {
   put_marks.mark(entry.location);
+  if (is_rule_enforced("store.probe_makes_key_used")) unused_keys.remove_key(entry.hash);
   // The object may be new to another node of the same put, which then loses it in a rollback.
   if (journal.needs_record(entry.location) && is_rule_enforced("store.journal_duplicates")) {
     duplicates.push_back(entry.hash);
@@ -318,13 +322,30 @@ Task<Status> LocalStore::put(std::vector<EncodedObject> objects, ObjectClass obj
   CommitSet commits;
   std::vector<Hash> duplicates;
   VARVE_CO_RETURN_IF_ERROR(co_await for_each_slice(objects, [&](auto slice, size_t /*first*/) {
-    return components_->put_slice(slice, object_class, priority, commits, duplicates);
+    return components_->put_slice(slice, object_class, priority, /*is_used=*/true, commits, duplicates);
   }));
   // The connection can now receive into the same buffer again, which is still in the cache.
   objects.clear();
   VARVE_CO_RETURN_IF_ERROR(
       co_await components_->journal.record_duplicates(timestamp, std::move(duplicates)));
   VARVE_CO_RETURN_IF_ERROR(co_await components_->put_marks.wait_until_durable());
+  co_return co_await commits.wait_until_durable();
+}
+
+Task<Status> LocalStore::put_unused(EncodedObject object, ObjectClass object_class, GcEpoch epoch,
+                                    Priority priority) {
+  observe_epoch(epoch);
+  if (!components_->writer.is_queued(object.hash)) {
+    const UnusedKeys::WatchId watch_id = components_->unused_keys.begin_watch(object.hash);
+    const Result<std::vector<bool>> is_present = co_await contains(std::vector(1, object.hash));
+    components_->unused_keys.end_watch(object.hash, watch_id,
+                                       is_present.ok() && !is_present->front());
+  }
+  CommitSet commits;
+  std::vector<Hash> duplicates;
+  VARVE_CO_RETURN_IF_ERROR(get_device_status());
+  VARVE_CO_RETURN_IF_ERROR(co_await components_->put_slice(
+      std::span(&object, 1), object_class, priority, /*is_used=*/false, commits, duplicates));
   co_return co_await commits.wait_until_durable();
 }
 
@@ -364,7 +385,10 @@ Task<Result<std::vector<bool>>> LocalStore::contains(std::vector<Hash> hashes) {
 Task<Result<std::vector<bool>>> LocalStore::find_used(std::vector<Hash> hashes, GcEpoch epoch) {
   observe_epoch(epoch);
   auto is_used = co_await components_->test_locations(
-      std::move(hashes), std::bind_front(&PutMarks::is_marked, &components_->put_marks));
+      hashes, std::bind_front(&PutMarks::is_marked, &components_->put_marks));
+  for (size_t index = 0; is_used.ok() && index < hashes.size(); ++index) {
+    if (components_->unused_keys.contains(hashes[index])) (*is_used)[index] = false;
+  }
   if (get_epoch() == epoch) co_return is_used;
   co_return make_error(StatusCode::kAborted, "epoch={} was ended by epoch={}", epoch, get_epoch());
 }
@@ -556,6 +580,7 @@ void LocalStore::enable_collection(GcEpoch start_revision) {
 }
 
 void LocalStore::observe_epoch(GcEpoch epoch) {
+  if (epoch > get_epoch()) components_->unused_keys.clear();
   components_->put_marks.observe_epoch(epoch);
   // A newer epoch clears the marks of puts and probes, so the older cycle would delete the objects
   // of roots that were published during it.

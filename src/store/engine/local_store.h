@@ -39,6 +39,10 @@ class LocalStore {
   // checksum, and kResourceExhausted if an absent object does not fit the space for object_class.
   Task<Status> put(std::vector<EncodedObject> objects, ObjectClass object_class, GcEpoch epoch,
                    Priority priority = Priority::client, PutTimestamp timestamp = {});
+  // Like put, for a copy whose source no put relies on. find_used omits it until a put or probe
+  // names it, or the process restarts.
+  Task<Status> put_unused(EncodedObject object, ObjectClass object_class, GcEpoch epoch,
+                          Priority priority);
   // Returns which objects are present, and marks those.
   Task<Result<std::vector<bool>>> probe(std::vector<Hash> hashes, GcEpoch epoch,
                                         PutTimestamp timestamp = {});

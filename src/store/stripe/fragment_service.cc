@@ -39,7 +39,8 @@ void FragmentService::register_handlers(StoreService& service, rpc::RpcServer& s
   add_handler(find_copies_method, &FragmentService::find_copies, false);
   add_handler(find_or_claim_copies_method, &FragmentService::find_copies, true);
   add_handler(check_locators_method, &FragmentService::check_locators);
-  add_handler(put_fragment_method, &FragmentService::put_fragment);
+  add_handler(put_fragment_method, &FragmentService::put_fragment, true);
+  add_handler(put_unused_fragment_method, &FragmentService::put_fragment, false);
   add_handler(probe_fragments_method, &FragmentService::probe_fragments);
   add_handler(read_ranges_method, &FragmentService::read_ranges);
   add_handler(list_fragments_method, &FragmentService::list_fragments);
@@ -116,7 +117,7 @@ Status FragmentService::check_routing(const Request& request, std::span<const Ha
   return {};
 }
 
-FragmentService::Response FragmentService::put_fragment(Request& request) {
+FragmentService::Response FragmentService::put_fragment(bool is_used, Request& request) {
   VARVE_CO_ASSIGN_OR_RETURN(auto records, parse_object_list(std::exchange(request.payload, {})));
   const std::vector<Hash> keys = collect_hashes(records);
   if (keys.size() != 1 || !is_fragment_key(keys.front()) ||
@@ -126,8 +127,11 @@ FragmentService::Response FragmentService::put_fragment(Request& request) {
   VARVE_CO_RETURN_IF_ERROR(check_routing(request, keys));
   const StoreRequestHeader& header = request.header;
   VARVE_CO_RETURN_IF_ERROR(check_space_for_repair(store_, header.get_priority()));
-  VARVE_CO_RETURN_IF_ERROR(co_await store_.put(std::move(records), header.get_object_class(),
-                                               header.gc_epoch, header.get_priority()));
+  Task<Status> put = is_used ? store_.put(std::move(records), header.get_object_class(),
+                                          header.gc_epoch, header.get_priority())
+                             : store_.put_unused(std::move(records.front()), header.get_object_class(),
+                                          header.gc_epoch, header.get_priority());
+  VARVE_CO_RETURN_IF_ERROR(co_await put);
   if (!check_routing(request, keys).ok()) {
     repairer_.invalidate_group(decode_fragment_key(keys.front()).stripe_id.group_index);
   }

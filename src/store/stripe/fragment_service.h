@@ -38,7 +38,7 @@ class FragmentService {
   Response find_copies(bool should_claim, Request& request);
   // Returns which locators the manifests list with all 256 bits of their hashes.
   Response check_locators(Request& request);
-  Response put_fragment(Request& request);
+  Response put_fragment(bool is_used, Request& request);
   // Marks the fragments, and returns which are present and not retired.
   Response probe_fragments(Request& request);
   // Returns unverified bytes, or none for an absent fragment.

@@ -22,13 +22,20 @@ constexpr Duration retry_delay = 500ms;
 // A younger stripe may still be waiting for its locators, which makes it look like garbage.
 constexpr Duration min_age_of_used_stripe = 1min;
 
-NodeId select_leader(const PartitionTable& table, GroupIndex group_index) {
-  const std::vector<NodeId>& members = table.groups[group_index].members;
-  for (size_t step = 0; step < members.size(); ++step) {
-    const NodeId id = members[(group_index + step) % members.size()];
-    if (table.members.contains(id)) return id;
+// Gives each group to the member that leads the fewest groups of its code so far.
+std::vector<GroupIndex> list_led_groups(const PartitionTable& table, NodeId node_id) {
+  std::map<std::pair<size_t, NodeId>, size_t> group_counts;
+  std::vector<GroupIndex> indexes;
+  for (GroupIndex index = 0; index < table.groups.size(); ++index) {
+    const StripeGroup& group = table.groups[index];
+    const auto get_rank = [&](NodeId id) {
+      return std::pair(!table.members.contains(id), group_counts[{group.code.get_width(), id}]);
+    };
+    const NodeId leader_id = std::ranges::min(group.members, {}, get_rank);
+    ++group_counts[{group.code.get_width(), leader_id}];
+    if (leader_id == node_id) indexes.push_back(index);
   }
-  return {};
+  return indexes;
 }
 
 bool is_decodable(const PartitionTable& table, StripeId id, const StripeInventory& inventory) {
@@ -74,8 +81,7 @@ StripeCollector::StripeCollector(meta::NodeContext context, PlacementView& place
 
 Task<Status> StripeCollector::collect_stripes() {
   std::vector<Selection> selections;
-  for (GroupIndex index = 0; index < placement_.get_table()->groups.size(); ++index) {
-    if (select_leader(*placement_.get_table(), index) != context_.node_id) continue;
+  for (const GroupIndex index : list_led_groups(*placement_.get_table(), context_.node_id)) {
     InventoryRange range = get_group_range(index);
     range.first_key = std::max(range.first_key, collection_.cursor);
     if (range.first_key <= range.last_key) selections.push_back({range});

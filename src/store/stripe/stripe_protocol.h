@@ -13,6 +13,7 @@ inline constexpr rpc::Method find_or_claim_copies_method{0x0321};
 inline constexpr rpc::Method put_fragment_method{0x0322};
 inline constexpr rpc::Method probe_fragments_method{0x0323};
 inline constexpr rpc::Method read_ranges_method{0x0324};
+inline constexpr rpc::Method put_unused_fragment_method{0x0325};
 inline constexpr rpc::Method list_fragments_method{0x0326};
 inline constexpr rpc::Method retire_fragments_method{0x0327};
 inline constexpr rpc::Method drop_records_method{0x0328};

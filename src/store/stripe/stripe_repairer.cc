@@ -251,9 +251,12 @@ Task<Status> StripeRepairer::restore_fragment(const PartitionTable& table, Fragm
   transfer_window_.record_size(fragment.size());
   // The put waits for a deferred commit, which takes longer than the transfer.
   slot = co_await unwritten_bytes_.acquire(fragment.size());
-  std::vector<EncodedObject> records{record};
-  VARVE_CO_RETURN_IF_ERROR(co_await store_.put(std::move(records), ObjectClass::block,
-                                               store_.get_epoch(), Priority::repair));
+  // No put has come to rely on the stripe since the listing, because its probe would fail here.
+  Task<Status> put =
+      inventory.is_used && is_rule_enforced("stripe.transfer_passes_on_mark")
+          ? store_.put({record}, ObjectClass::block, store_.get_epoch(), Priority::repair)
+          : store_.put_unused(record, ObjectClass::block, store_.get_epoch(), Priority::repair);
+  VARVE_CO_RETURN_IF_ERROR(co_await put);
   const GroupIndex group_index = id.stripe_id.group_index;
   if (placement_.get_table()->groups[group_index].members[id.index] != context_.node_id) {
     invalidate_group(group_index);
@@ -342,10 +345,15 @@ Task<Status> StripeRepairer::hand_off_fragment(const PartitionTable& table, Frag
   const std::optional<EncodedObject>& record = records.front();
   if (!record) co_return Status();
   transfer_window_.record_size(record->size);
-  // Even if the successor has the fragment, the put passes on its mark.
+  // Even if the successor has the fragment, the put passes on its mark. This node is no member, so
+  // no later probe marks it.
+  VARVE_CO_ASSIGN_OR_RETURN(const auto is_used, co_await store_.find_used(keys, request.gc_epoch));
+  const rpc::Method method = is_used.front() && is_rule_enforced("stripe.transfer_passes_on_mark")
+                                 ? put_fragment_method
+                                 : put_unused_fragment_method;
   BufferChain payload = encode_object_list({*record});
   const Result<Buffer> response =
-      co_await peers_.write(request, put_fragment_method, std::move(payload), record->size);
+      co_await peers_.write(request, method, std::move(payload), record->size);
   if (is_rule_enforced("stripe.drop_follows_handoff")) VARVE_CO_RETURN_IF_ERROR(response);
   uint64_t& handoff_bytes = states_[id.stripe_id.group_index].handoff_bytes;
   handoff_bytes = subtract_saturating(handoff_bytes, record->size);
