@@ -4,7 +4,7 @@ Without the log, the checker's bounded search can end undecided.
 """
 
 import json
-from collections import Counter
+from collections import Counter, deque
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
@@ -36,15 +36,29 @@ class LogArchive:
                 raise RuntimeError(f"entry={entry} of disk={name} has changed")
 
     def refuse_unapplied_writes(self, records: list[Record]) -> None:
-        """Marks the unanswered writes as refused whose range has no entry left for them."""
-        remaining_counts = Counter((disk_index, offset, length)
-                                   for disk_index, entries in enumerate(self._entries)
-                                   for _, offset, length in entries.values())
-        remaining_counts.subtract((record.disk_index, record.offset, record.length)
-                                  for record in records
-                                  if record.kind == WRITE and record.outcome == ACKNOWLEDGED)
-        is_gapless = [len(entries) == max(entries, default=0) for entries in self._entries]
+        """Marks the unanswered writes as refused that the log lacks."""
+        writes: list[list[int]] = [[] for _ in self._disk_names]
         for index, record in enumerate(records):
-            if (record.kind == WRITE and record.outcome == UNKNOWN and is_gapless[record.disk_index]
-                    and remaining_counts[record.disk_index, record.offset, record.length] <= 0):
-                records[index] = record._replace(outcome=REFUSED)
+            if record.kind == WRITE and record.outcome != REFUSED:
+                writes[record.disk_index].append(index)
+        for name, entries, indexes in zip(self._disk_names, self._entries, writes):
+            if len(entries) != max(entries, default=0):
+                print(f"the archive of disk={name} has a gap")
+                continue
+            ranges = deque(fields[1:] for _, fields in sorted(entries.items()))
+            # The entries that no acknowledged write accounts for.
+            spare_counts = Counter(ranges)
+            spare_counts.subtract((records[index].offset, records[index].length)
+                                  for index in indexes if records[index].outcome == ACKNOWLEDGED)
+            # The log has the writes of one attachment after another, in the order of sending.
+            for index in sorted(indexes, key=lambda index: records[index].attachment_index):
+                write_range = (records[index].offset, records[index].length)
+                is_next = bool(ranges) and ranges[0] == write_range
+                if records[index].outcome == UNKNOWN:
+                    if not is_next or spare_counts[write_range] <= 0:
+                        records[index] = records[index]._replace(outcome=REFUSED)
+                        continue
+                    spare_counts[write_range] -= 1
+                if not is_next:
+                    raise RuntimeError(f"the log of disk={name} lacks write={records[index]}")
+                ranges.popleft()
