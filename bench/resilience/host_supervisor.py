@@ -11,7 +11,7 @@ import time
 from pathlib import Path
 
 from comparison.system import run_command
-from resilience.fault_injector import are_threads_in_state
+from resilience.fault_injector import are_threads_stopped
 from resilience.fault_schedule import ETCD_MEMBER_COUNT, Fault
 from resilience.secured_cluster import ETCD_COMMAND
 
@@ -70,8 +70,8 @@ class Member:
     def set_paused(self, is_paused: bool) -> None:
         if self._process and is_paused != self._is_paused:
             self._process.send_signal(signal.SIGSTOP if is_paused else signal.SIGCONT)
-            while is_paused and self._process.poll() is None and not are_threads_in_state(
-                    self._process.pid, "T"):
+            while (is_paused and self._process.poll() is None
+                   and not are_threads_stopped(self._process.pid)):
                 time.sleep(0.001)
         self._is_paused = is_paused
 

@@ -216,12 +216,13 @@ Task<Result<GcStripeResponse>> GcService::collect_stripes(GcJobRequest request) 
        .handle_cursor = [&](uint64_t cursor) { stripe_progress_ = {epoch, cursor}; }});
   const MonotonicTime start_time = context_.runtime.get_monotonic_time();
   const Status status = co_await collector.collect_stripes();
-  const store::StripeCollectionResult& result = collector.get_result();
+  const store::StripeCompactionResult& result = collector.get_result();
   spdlog::info(
-      "gc stripe collection ended gc_epoch={} sampled_stripes={} garbage_bytes={} copied_bytes={} "
-      "duration_ms={}",
-      epoch, result.sampled_stripe_count, result.garbage_bytes, result.copied_bytes,
-      (context_.runtime.get_monotonic_time() - start_time) / 1ms);
+      "gc stripe collection ended gc_epoch={} sampled_stripes={} dropped_stripes={} "
+      "used_stripes={} garbage_bytes={} copied_bytes={} duration_ms={} error={}",
+      epoch, collector.get_sampled_stripe_count(), result.dropped_stripe_count,
+      result.used_stripe_count, result.garbage_bytes, result.copied_bytes,
+      (context_.runtime.get_monotonic_time() - start_time) / 1ms, status);
   GcStripeResponse response;
   response.set_deleted_bytes(result.garbage_bytes);
   response.set_error(std::string(status.message()));

@@ -101,7 +101,8 @@ struct LocalStore::Components {
   }
 
   Task<Status> put_slice(std::span<EncodedObject> objects, ObjectClass object_class,
-                         Priority priority, bool is_used, CommitSet& commits, std::vector<Hash>& duplicates);
+                         Priority priority, bool is_used, CommitSet& commits,
+                         std::vector<Hash>& duplicates);
   void acknowledge_duplicate(const IndexEntry& entry, std::vector<Hash>& duplicates);
   Task<Status> get_slice(std::span<const Hash> hashes,
                          std::span<std::optional<EncodedObject>> objects, Verification verification,
@@ -142,8 +143,9 @@ struct LocalStore::Components {
 };
 
 Task<Status> LocalStore::Components::put_slice(std::span<EncodedObject> objects,
-                                               ObjectClass object_class, Priority priority, bool is_used,
-                                               CommitSet& commits, std::vector<Hash>& duplicates) {
+                                               ObjectClass object_class, Priority priority,
+                                               bool is_used, CommitSet& commits,
+                                               std::vector<Hash>& duplicates) {
   co_await writer.wait_for_capacity();
   const Status index_status = co_await index_writer.wait_for_capacity();
   std::vector<Hash> hashes;
@@ -322,7 +324,8 @@ Task<Status> LocalStore::put(std::vector<EncodedObject> objects, ObjectClass obj
   CommitSet commits;
   std::vector<Hash> duplicates;
   VARVE_CO_RETURN_IF_ERROR(co_await for_each_slice(objects, [&](auto slice, size_t /*first*/) {
-    return components_->put_slice(slice, object_class, priority, /*is_used=*/true, commits, duplicates);
+    return components_->put_slice(slice, object_class, priority, /*is_used=*/true, commits,
+                                  duplicates);
   }));
   // The connection can now receive into the same buffer again, which is still in the cache.
   objects.clear();

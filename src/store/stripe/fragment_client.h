@@ -25,8 +25,9 @@ struct StripeInventory {
     return std::ranges::count(copies, index, &FragmentCopy::index) > 0;
   }
   size_t count_fragments() const;
+  bool is_decodable(StripeCode code) const { return count_fragments() >= code.data_count; }
   bool can_yield_fragment(FragmentIndex index, StripeCode code) const {
-    return has_fragment(index) || count_fragments() >= code.data_count;
+    return has_fragment(index) || is_decodable(code);
   }
 
   FragmentCopies copies;

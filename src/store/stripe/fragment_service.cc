@@ -127,10 +127,11 @@ FragmentService::Response FragmentService::put_fragment(bool is_used, Request& r
   VARVE_CO_RETURN_IF_ERROR(check_routing(request, keys));
   const StoreRequestHeader& header = request.header;
   VARVE_CO_RETURN_IF_ERROR(check_space_for_repair(store_, header.get_priority()));
-  Task<Status> put = is_used ? store_.put(std::move(records), header.get_object_class(),
-                                          header.gc_epoch, header.get_priority())
-                             : store_.put_unused(std::move(records.front()), header.get_object_class(),
-                                          header.gc_epoch, header.get_priority());
+  Task<Status> put = is_used
+                         ? store_.put(std::move(records), header.get_object_class(),
+                                      header.gc_epoch, header.get_priority())
+                         : store_.put_unused(std::move(records.front()), header.get_object_class(),
+                                             header.gc_epoch, header.get_priority());
   VARVE_CO_RETURN_IF_ERROR(co_await put);
   if (!check_routing(request, keys).ok()) {
     repairer_.invalidate_group(decode_fragment_key(keys.front()).stripe_id.group_index);

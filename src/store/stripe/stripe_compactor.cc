@@ -1,0 +1,253 @@
+#include "store/stripe/stripe_compactor.h"
+
+#include "base/metrics.h"
+#include "base/safety_rule.h"
+#include "runtime/combinators.h"
+#include "runtime/cross_thread.h"
+#include "store/stripe/restart_detector.h"
+
+namespace varve::store {
+
+namespace {
+
+// A stripe takes at least five round trips in series, and a batch four.
+constexpr size_t max_worker_count = 8;
+constexpr size_t max_concurrent_batch_count = 3;
+// Copying a stripe with less garbage only narrows it.
+constexpr double min_freeing_ratio = 1.0 / 16;
+constexpr size_t batch_survivor_count = 4096;
+constexpr size_t max_batch_block_count = 32 * 1024;
+
+std::vector<Hash> collect_entry_hashes(std::span<const ManifestEntry> entries) {
+  std::vector<Hash> hashes(entries.size());
+  std::ranges::transform(entries, hashes.begin(), &ManifestEntry::hash);
+  return hashes;
+}
+
+void add_fragment_keys(StripeId id, const StripeInventory& inventory,
+                       FragmentClient::KeysByNode& keys_by_node) {
+  for (const auto& [index, node_id] : inventory.copies) {
+    keys_by_node[node_id].push_back(encode_fragment_key({id, index}));
+  }
+}
+
+}  // namespace
+
+StripeCompactor::StripeCompactor(meta::NodeContext context, PlacementView& placement,
+                                 StorePeers& peers, ObjectStore& store, ManifestReader& manifests,
+                                 GcEpoch epoch, LiveBlockFinder find_live_blocks,
+                                 OutcomeHandler handle_outcome)
+    : placement_(placement),
+      peers_(peers),
+      store_(store),
+      manifests_(manifests),
+      find_live_blocks_(std::move(find_live_blocks)),
+      handle_outcome_(std::move(handle_outcome)),
+      id_{context.runtime.get_random()},
+      request_{.priority = Priority::compaction, .gc_epoch = epoch},
+      fragments_(context, placement, peers),
+      batch_slots_(max_concurrent_batch_count) {}
+
+void StripeCompactor::add_victims(std::vector<Victim> victims) {
+  std::ranges::move(victims, std::back_inserter(victims_));
+  std::ranges::sort(victims_, {}, &Victim::garbage_ratio);
+  while (!victims_.empty() && workers_.size() < max_worker_count) workers_.spawn(run_worker());
+}
+
+Task<> StripeCompactor::finish_victims() {
+  co_await workers_.wait_until_empty();
+  co_await finish_batch(std::exchange(dead_batch_, {}));
+  co_await finish_batch(std::exchange(copy_batch_, {}));
+  group_timeouts_.clear();
+  space_error_ = narrowing_error_ = {};
+}
+
+Task<> StripeCompactor::run_worker() {
+  while (!victims_.empty()) {
+    const Victim victim = std::move(victims_.back());
+    victims_.pop_back();
+    const GroupIndex group_index = victim.id.group_index;
+    Status status = group_timeouts_[group_index];
+    if (victim.inventory.is_decodable(victim.table->groups[group_index].code)) {
+      if (victim.garbage_ratio < 1) status.Update(space_error_);
+      if (victim.garbage_ratio < min_freeing_ratio) status.Update(narrowing_error_);
+    }
+    if (status.ok()) status = co_await compact_stripe(victim);
+    if (absl::IsDeadlineExceeded(status)) group_timeouts_[group_index] = status;
+    if (!status.ok()) handle_outcome_(victim.id, status);
+  }
+}
+
+Task<Status> StripeCompactor::compact_stripe(const Victim& victim) {
+  const auto& [table, id, inventory, garbage_ratio] = victim;
+  const StripeCode code = table->groups[id.group_index].code;
+  VARVE_CO_ASSIGN_OR_RETURN(const bool is_unused, co_await retire_stripe(*table, id, inventory));
+  if (!is_unused) {
+    ++result_.used_stripe_count;
+    co_return Status();
+  }
+  VARVE_CO_ASSIGN_OR_RETURN(const StripeManifest manifest,
+                            co_await manifests_.read_manifests(id, code, inventory));
+  VARVE_CO_ASSIGN_OR_RETURN(auto survivors, co_await load_survivors(manifest, code, inventory));
+  // A full cluster has little space for copies, so it frees each stripe before copying the next.
+  const bool is_full = placement_.has_full_nodes();
+  const Semaphore::Permit slot =
+      co_await batch_slots_.acquire(is_full ? max_concurrent_batch_count : 1);
+  Batch& batch = survivors.empty() ? dead_batch_ : copy_batch_;
+  add_to_batch(batch, victim, manifest, std::move(survivors));
+  if (is_full || batch.survivors.size() >= batch_survivor_count ||
+      batch.block_count >= max_batch_block_count) {
+    co_await finish_batch(std::exchange(batch, {}));
+  }
+  co_return Status();
+}
+
+// A member that lacked its fragment may receive it from a writer or a former holder at any time.
+Task<Result<bool>> StripeCompactor::retire_stripe(const PartitionTable& table, StripeId id,
+                                                  StripeInventory inventory) {
+  const std::vector<NodeId>& members = table.groups[id.group_index].members;
+  for (FragmentIndex index = 0; index < members.size(); ++index) {
+    if (table.members.contains(members[index]) &&
+        is_rule_enforced("stripe.retire_at_every_member")) {
+      inventory.copies.insert({index, members[index]});
+    }
+  }
+  FragmentClient::KeysByNode keys_by_node;
+  add_fragment_keys(id, inventory, keys_by_node);
+  FragmentClient::Request request = request_;
+  request.table_version = table.version;
+  const RestartDetector restarts(peers_, table);
+  // One round misses a put that follows the restart of an early node and precedes the rollback of a
+  // late one. It can also miss a mark that moves in a handoff.
+  for (int round = is_rule_enforced("stripe.retire_in_two_rounds") ? 0 : 1; round < 2; ++round) {
+    const auto responses =
+        co_await fragments_.send_keys(request, retire_fragments_method, keys_by_node, id_);
+    for (const auto& [node_id, keys] : keys_by_node) {
+      VARVE_CO_ASSIGN_OR_RETURN(const Buffer response, responses.at(node_id));
+      VARVE_CO_ASSIGN_OR_RETURN(const auto is_unused, parse_presence_list(response, keys.size()));
+      if (std::ranges::count(is_unused, false) > 0) co_return false;
+    }
+  }
+  // All nodes must have lacked the mark at one moment. Otherwise each can respond between a
+  // rollback and the comparison that restores its marks.
+  std::vector<NodeId> node_ids;
+  for (const auto& [node_id, keys] : keys_by_node) node_ids.push_back(node_id);
+  if (restarts.has_any_restarted(node_ids) &&
+      is_rule_enforced("stripe.retirement_spans_no_restart")) {
+    co_return absl::UnavailableError("a store node has restarted during a retirement");
+  }
+  co_return true;
+}
+
+// Returns the marked blocks, in the order of manifest. The locators could not tell which blocks are
+// live, since an owner may lack some.
+Task<Result<std::vector<EncodedObject>>> StripeCompactor::load_survivors(
+    const StripeManifest& manifest, StripeCode code, const StripeInventory& inventory) {
+  const std::vector<Hash> hashes = collect_entry_hashes(manifest);
+  std::vector<bool> is_live = co_await find_live_blocks_(hashes);
+  if (!is_rule_enforced("stripe.survivors_come_from_manifest")) {
+    const auto copies = co_await fragments_.find_copies(request_, find_copies_method, hashes);
+    for (size_t index = 0; index < hashes.size(); ++index) {
+      if (copies[index].locators.empty()) is_live[index] = false;
+    }
+  }
+  std::vector<StripeManifest> live_entries(code.data_count);
+  for (size_t index = 0; index < manifest.size(); ++index) {
+    if (is_live[index])
+      live_entries[manifest[index].locator.fragment_id.index].push_back(manifest[index]);
+  }
+  std::erase_if(live_entries, [](const StripeManifest& entries) { return entries.empty(); });
+  std::vector<std::vector<EncodedObject>> parts(live_entries.size());
+  const auto load_part = [&](size_t index) -> Task<Status> {
+    const FragmentId id = live_entries[index].front().locator.fragment_id;
+    VARVE_CO_ASSIGN_OR_RETURN(Buffer fragment,
+                              co_await fragments_.load_fragment(request_, id, code, inventory));
+    auto extract = [fragment = std::move(fragment), entries = std::move(live_entries[index])] {
+      return extract_blocks(fragment, entries);
+    };
+    VARVE_CO_ASSIGN_OR_RETURN(parts[index], co_await run_in_worker(std::move(extract)));
+    co_return Status();
+  };
+  VARVE_CO_RETURN_IF_ERROR(co_await for_each_concurrently(parts.size(), parts.size(), load_part));
+  std::vector<EncodedObject> survivors;
+  for (auto& blocks : parts) std::ranges::move(blocks, std::back_inserter(survivors));
+  co_return survivors;
+}
+
+void StripeCompactor::add_to_batch(Batch& batch, const Victim& victim,
+                                   const StripeManifest& manifest,
+                                   std::vector<EncodedObject> survivors) {
+  const StripeGroup& group = victim.table->groups[victim.id.group_index];
+  RetiredStripe& stripe = batch.stripes.emplace_back();
+  stripe.id = victim.id;
+  for (const FragmentCopy& copy : victim.inventory.copies)
+    stripe.holder_ids.push_back(copy.node_id);
+  stripe.reason = survivors.empty() ? "dead" : "garbage";
+  if (!survivors.empty() && victim.table->needs_narrowing(group)) stripe.reason = "narrowing";
+  if (!victim.inventory.is_decodable(group.code)) stripe.reason = "undecodable";
+  add_fragment_keys(victim.id, victim.inventory, batch.dropped_keys);
+  // The sweep has removed the locators of the other blocks.
+  auto entry = manifest.begin();
+  for (EncodedObject& block : survivors) {
+    entry = std::ranges::find(entry, manifest.end(), block.hash, &ManifestEntry::hash);
+    for (const NodeId owner : victim.table->get_entry(block.hash).owners) {
+      // The next sweep of an owner that is down finds the locator obsolete.
+      if (peers_.is_writable(owner))
+        batch.dropped_keys[owner].push_back(encode_locator_key(block.hash, entry->locator));
+    }
+    stripe.copied_bytes += block.bytes.size();
+    batch.survivors.push_back(std::move(block));
+  }
+  uint64_t byte_count = 0;
+  for (const auto& [hash, locator] : manifest) byte_count += locator.size;
+  stripe.garbage_bytes =
+      (byte_count - stripe.copied_bytes) * group.code.get_width() / group.code.data_count;
+  batch.block_count += manifest.size();
+}
+
+Task<Status> StripeCompactor::put_survivors(Batch& batch) {
+  if (batch.survivors.empty()) co_return Status();
+  uint64_t garbage_bytes = 0, copied_bytes = 0;
+  for (const RetiredStripe& stripe : batch.stripes) {
+    garbage_bytes += stripe.garbage_bytes;
+    copied_bytes += stripe.copied_bytes;
+  }
+  // Compaction may use the reserves of a full node. Narrowing takes space, so it may not.
+  const bool frees_space =
+      static_cast<double>(garbage_bytes) > min_freeing_ratio * static_cast<double>(copied_bytes);
+  Status status = absl::ResourceExhaustedError("a store node is too full for narrowing");
+  if (frees_space || !placement_.has_full_nodes()) {
+    status = co_await store_.put(std::move(batch.survivors), ObjectClass::block, request_.gc_epoch,
+                                 frees_space ? Priority::compaction : Priority::fold);
+  }
+  if (absl::IsResourceExhausted(status)) (frees_space ? space_error_ : narrowing_error_) = status;
+  co_return is_rule_enforced("stripe.drop_follows_copies") ? status : Status();
+}
+
+Task<> StripeCompactor::finish_batch(Batch batch) {
+  static prometheus::Counter& copied_bytes = get_counter(
+      "varve_store_stripe_copied_bytes_total", "Bytes that compaction copied out of stripes.");
+  const Status put_status = co_await put_survivors(batch);
+  FragmentClient::ResponsesByNode responses;
+  if (put_status.ok()) {
+    responses =
+        co_await fragments_.send_keys(request_, drop_records_method, batch.dropped_keys, id_);
+  }
+  for (const RetiredStripe& stripe : batch.stripes) {
+    Status status = put_status;
+    for (const NodeId id : stripe.holder_ids) {
+      if (status.ok()) status = responses.at(id).status();
+    }
+    handle_outcome_(stripe.id, status);
+    if (!status.ok()) continue;
+    ++result_.dropped_stripe_count;
+    result_.garbage_bytes += stripe.garbage_bytes;
+    result_.copied_bytes += stripe.copied_bytes;
+    copied_bytes.Increment(static_cast<double>(stripe.copied_bytes));
+    get_counter("varve_store_collected_stripes_total", "Stripes that collection dropped.",
+                {{"reason", stripe.reason}})
+        .Increment();
+  }
+}
+
+}  // namespace varve::store

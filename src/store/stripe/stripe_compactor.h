@@ -1,0 +1,88 @@
+#pragma once
+
+#include "runtime/semaphore.h"
+#include "store/stripe/garbage_estimate.h"
+#include "store/stripe/manifest_reader.h"
+
+namespace varve::store {
+
+struct StripeCompactionResult {
+  uint64_t dropped_stripe_count = 0;
+  uint64_t used_stripe_count = 0;  // Those that were kept because a put relies on them.
+  uint64_t garbage_bytes = 0;      // With their fraction of the parity.
+  uint64_t copied_bytes = 0;
+};
+
+// Compacts stripes in the background, those with the most garbage first. Each is retired at its
+// holders, its marked blocks are put again, and its fragments are dropped.
+// Thread: owned by one event loop.
+class StripeCompactor {
+ public:
+  struct Victim {
+    std::shared_ptr<const PartitionTable> table;  // Of the listing.
+    StripeId id;
+    StripeInventory inventory;
+    double garbage_ratio = 0;
+  };
+  // Receives ok for a dropped stripe, and nothing for a used one.
+  using OutcomeHandler = std::function<void(StripeId, const Status&)>;
+
+  // The marking of epoch must be complete.
+  StripeCompactor(meta::NodeContext context, PlacementView& placement, StorePeers& peers,
+                  ObjectStore& store, ManifestReader& manifests, GcEpoch epoch,
+                  LiveBlockFinder find_live_blocks, OutcomeHandler handle_outcome);
+
+  void add_victims(std::vector<Victim> victims);
+  // Returns when every victim has had its outcome.
+  Task<> finish_victims();
+  const StripeCompactionResult& get_result() const { return result_; }
+
+ private:
+  struct RetiredStripe {
+    StripeId id;
+    std::vector<NodeId> holder_ids;
+    const char* reason = nullptr;
+    uint64_t garbage_bytes = 0;
+    uint64_t copied_bytes = 0;
+  };
+  struct Batch {
+    std::vector<RetiredStripe> stripes;
+    std::vector<EncodedObject> survivors;
+    FragmentClient::KeysByNode dropped_keys;
+    size_t block_count = 0;
+  };
+
+  Task<> run_worker();
+  Task<Status> compact_stripe(const Victim& victim);
+  // Returns whether no holder has used the stripe in this epoch.
+  Task<Result<bool>> retire_stripe(const PartitionTable& table, StripeId id,
+                                   StripeInventory inventory);
+  Task<Result<std::vector<EncodedObject>>> load_survivors(const StripeManifest& manifest,
+                                                          StripeCode code,
+                                                          const StripeInventory& inventory);
+  void add_to_batch(Batch& batch, const Victim& victim, const StripeManifest& manifest,
+                    std::vector<EncodedObject> survivors);
+  Task<Status> put_survivors(Batch& batch);
+  Task<> finish_batch(Batch batch);
+
+  PlacementView& placement_;
+  StorePeers& peers_;
+  ObjectStore& store_;
+  ManifestReader& manifests_;
+  const LiveBlockFinder find_live_blocks_;
+  const OutcomeHandler handle_outcome_;
+  const CollectorId id_;
+  const FragmentClient::Request request_;
+  FragmentClient fragments_;
+  std::vector<Victim> victims_;  // By ascending garbage_ratio.
+  // Stripes without survivors are deleted apart from the others, since that takes no space.
+  Batch dead_batch_, copy_batch_;
+  Semaphore batch_slots_;
+  // Until finish_victims returns, these spare further victims the same failure.
+  std::map<GroupIndex, Status> group_timeouts_;
+  Status space_error_, narrowing_error_;
+  StripeCompactionResult result_;
+  TaskGroup workers_;
+};
+
+}  // namespace varve::store
