@@ -4,14 +4,20 @@ Without the log, the checker's bounded search can end undecided.
 """
 
 import json
+import subprocess
+import threading
 from collections import Counter, deque
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from typing import Any
 
 from resilience.cluster import Cluster
 from resilience.planted_violations import ACKNOWLEDGED, REFUSED, WRITE, Record
 
 UNKNOWN = 0
+READ_INTERVAL_SECONDS = 4
+READ_TIMEOUT_SECONDS = 5
+REPEATED_ENTRY_COUNT = 200
 
 
 class LogArchive:
@@ -21,14 +27,28 @@ class LogArchive:
         # By disk index, then by sequence number: the entry's time, offset and length.
         self._entries: list[dict[int, tuple[Any, ...]]] = [{} for _ in disk_names]
 
-    def read_logs(self) -> None:
-        """A disk that is unavailable is skipped."""
-        with ThreadPoolExecutor(len(self._disk_names)) as pool:
-            list(pool.map(self._read_log, self._disk_names, self._entries))
+    def follow_logs(self, stop_event: threading.Event) -> None:
+        """Reads each log once more after stop_event is set."""
+        def follow_log(name: str, entries: dict[int, tuple[Any, ...]]) -> None:
+            while not stop_event.wait(READ_INTERVAL_SECONDS):
+                with suppress(subprocess.TimeoutExpired):
+                    self._read_log(name, entries, READ_TIMEOUT_SECONDS)
+            self._read_log(name, entries, None)
 
-    def _read_log(self, name: str, entries: dict[int, tuple[Any, ...]]) -> None:
-        output = self._cluster.try_varve("disk", "log", name).stdout
-        for entry in map(json.loads, output.splitlines()):
+        with ThreadPoolExecutor(len(self._disk_names)) as pool:
+            list(pool.map(follow_log, self._disk_names, self._entries))
+
+    def _read_log(self, name: str, entries: dict[int, tuple[Any, ...]],
+                  timeout_seconds: float | None) -> None:
+        """Repeats some entries, which must not have changed. An error is left to the next read."""
+        command = self._cluster.get_command("disk", "log", name)
+        first_sequence = max(entries, default=0) - REPEATED_ENTRY_COUNT
+        for arguments in ([*command, "--from-sequence", str(max(first_sequence, 1))], command):
+            result = subprocess.run(arguments, capture_output=True, text=True,
+                                    timeout=timeout_seconds)
+            if "out_of_range" not in result.stderr:
+                break
+        for entry in map(json.loads, result.stdout.splitlines()):
             if "sequence" not in entry:
                 continue
             fields = (entry["time"], entry["offset"], entry["length"])
@@ -43,7 +63,8 @@ class LogArchive:
                 writes[record.disk_index].append(index)
         for name, entries, indexes in zip(self._disk_names, self._entries, writes):
             if len(entries) != max(entries, default=0):
-                print(f"the archive of disk={name} has a gap")
+                print(f"the archive of disk={name} lacks sequence="
+                      f"{min(set(range(1, max(entries))) - set(entries), default=0)}")
                 continue
             ranges = deque(fields[1:] for _, fields in sorted(entries.items()))
             # The entries that no acknowledged write accounts for.

@@ -22,7 +22,6 @@ from resilience.log_archive import LogArchive
 from resilience.planted_violations import rewrite_history
 
 RETENTION_SECONDS = 40
-ARCHIVE_INTERVAL_SECONDS = 12
 DRAIN_INTERVAL_SECONDS = 90
 SAMPLE_INTERVAL_SECONDS = 5
 
@@ -86,7 +85,6 @@ class ScheduledLoad:
             print(f"{'pass' if verdicts[-1] else 'FAIL'}  load {name}: " + " ".join(
                 f"{key}={report[key]}" for key in ("longest_stall_ms", "reconnects",
                                                    "failed_disks")), flush=True)
-        self._archive.read_logs()
         path = self._cluster.directory / "uniform.history"
         rewrite_history(path, path, self._archive.refuse_unapplied_writes)
         with ThreadPoolExecutor(1) as pool:
@@ -116,9 +114,9 @@ class ScheduledLoad:
             futures = [pool.submit(self._repeat, interval, action) for interval, action in [
                 (1, self._collect_garbage), (2, self._move_disk),
                 (DRAIN_INTERVAL_SECONDS, self._drain_node),
-                (ARCHIVE_INTERVAL_SECONDS, self._archive.read_logs),
                 (SAMPLE_INTERVAL_SECONDS, self._sample_status)]]
             futures.append(pool.submit(self._kill_gateway, gateway))
+            futures.append(pool.submit(self._archive.follow_logs, self._stop_event))
             self._wait_until(DURATION_SECONDS - RETENTION_SECONDS)
             self._stop_expiry(keeps_history=False)
             reports = {name: json.loads(process.communicate()[0])

@@ -57,16 +57,23 @@ Task<Status> CycleNodes::run_on_node(const Step& step, NodeId id) {
   MonotonicTime progress_time = context_.runtime.get_monotonic_time();
   while (true) {
     const Result<bool> is_done = co_await step(id, address);
+    if (!is_done.ok() || *is_done) unfailed_ids_.erase(id);
     if (is_done.value_or(false) || absl::IsAborted(is_done.status())) co_return is_done.status();
     if (is_done.ok()) {
       progress_time = context_.runtime.get_monotonic_time();
-    } else if (is_transient_error(is_done.status()) && !has_timed_out(id, progress_time)) {
+    } else if (is_transient_error(is_done.status()) &&
+               (!unfailed_ids_.empty() || !has_timed_out(id, progress_time))) {
       co_await sleep_for(options_.retry_delay);
     } else {
       exclude_node(id, is_done.status());
       co_return Status();
     }
   }
+}
+
+Task<Status> CycleNodes::run_on_returning_nodes(Step step) {
+  for (const auto& [id, address] : addresses_) unfailed_ids_.insert(id);
+  return run_on_nodes(std::move(step));
 }
 
 Task<Status> CycleNodes::run_on_nodes(Step step) {

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "gc/gc_options.h"
 #include "gc/gc_records.pb.h"
@@ -34,6 +35,8 @@ class CycleNodes {
   // Repeats step on all nodes at once, also through transient errors, until each is done or
   // excluded. Returns kAborted if the cycle has ended.
   Task<Status> run_on_nodes(Step step);
+  // Like run_on_nodes, but waits for a failed node for as long as one that has not failed works.
+  Task<Status> run_on_returning_nodes(Step step);
 
  private:
   Task<Status> run_on_node(const Step& step, NodeId id);
@@ -43,6 +46,8 @@ class CycleNodes {
   GcSummary& summary_;
   StoreAddresses addresses_;
   MonotonicTime start_time_;
+  // While one of these works, no node is excluded for a timeout.
+  std::set<NodeId> unfailed_ids_;
 };
 
 }  // namespace varve::gc

@@ -171,7 +171,7 @@ Task<Status> GcCycle::collect_stripes() {
     has_unsaved_cursor |= entry.cursor() != request.stripe_cursor();
     co_return response.is_finished();
   };
-  co_return co_await nodes_.run_on_nodes(collect_on_node);
+  co_return co_await nodes_.run_on_returning_nodes(collect_on_node);
 }
 
 }  // namespace varve::gc

@@ -50,18 +50,27 @@ TEST(StripeTransferTest, RepairDoesNotPreventCollection) {
   EXPECT_FALSE(cluster.has_stripe());
 }
 
-// The successor compares the group before the handoff, and not again, so it merges no mark.
+// The successor reaches only the former holder, so it merges no mark from the other members.
 TEST(StripeTransferTest, HandoffPassesOnTheMark) {
   expect_rule_is_necessary("stripe.transfer_passes_on_mark", "lacks the mark", [] {
-    StripeCluster cluster({.store_node_count = 6, .node = {.repair_retry_interval = 1h}});
+    StripeCluster cluster({.store_node_count = 6});
     const auto blocks = cluster.create_objects(9);
     const GcEpoch epoch = cluster.begin_epoch();
     VARVE_RETURN_IF_ERROR(cluster.put(blocks, epoch));
     const FragmentId id = cluster.get_locator(blocks[0]).fragment_id;
-    cluster.get_store_node(cluster.get_members(blocks[0])[id.index])
-        .update_record([](meta::NodeRecord& record) { record.set_is_draining(true); });
+    const std::vector<NodeId> members = cluster.get_members(blocks[0]);
+    const NodeId successor_id = std::ranges::max(cluster.get_store_ids(), {}, [&](NodeId node_id) {
+      return std::ranges::count(members, node_id) == 0;
+    });
+    for (const NodeId member_id : members) {
+      if (member_id == members[id.index]) continue;
+      cluster.get_network().partition(cluster.get_store_host(successor_id),
+                                      cluster.get_store_host(member_id));
+    }
+    cluster.get_store_node(members[id.index]).update_record([](meta::NodeRecord& record) {
+      record.set_is_draining(true);
+    });
     cluster.run_for(5s);
-    const NodeId successor_id = cluster.get_members(blocks[0])[id.index];
     const auto is_used = cluster.run(
         cluster.get_store_node(successor_id)
             .call(cluster.find_store(successor_id)->find_used({encode_fragment_key(id)}, epoch)));
