@@ -26,15 +26,7 @@ StripeCluster::StripeCluster(const StoreClusterOptions& options)
 void StripeCluster::set_collector_node(SimulatedNode& node) {
   collector_node_ = &node;
   placement_ = &node.create_object<PlacementView>(node.get_context().meta);
-  // A scenario may hold the collector's requests for as long as request_timeout.
-  const meta::NodeContext context = node.get_context();
-  auto& rpc = node.create_object<rpc::RpcClient>(
-      context.runtime, nullptr,
-      rpc::RpcClientOptions{.response_timeout = collector_options_.request_timeout});
-  peers_ = &node.create_object<StorePeers>(
-      meta::NodeContext{context.node_id, context.runtime, context.meta, rpc, context.membership,
-                        context.clock, context.health},
-      *placement_, collector_options_);
+  peers_ = &node.create_object<StorePeers>(node.get_context(), *placement_, collector_options_);
   run_for(100ms);
 }
 

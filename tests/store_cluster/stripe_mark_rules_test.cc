@@ -128,7 +128,8 @@ TEST(StripeMarkRulesTest, DuplicateSurvivesRollbacksOfAllMembersDuringTheRetirem
     const Future<Status> collection = cluster.start_collection(cluster.epoch, {}, breakpoint);
     VARVE_RETURN_IF_ERROR(cluster.put(cluster.blocks, cluster.epoch));
 
-    // A request that waits for its connection reaches the member's next process.
+    // A request that waits for its connection reaches the member's next process, within each step.
+    network.get_options().retransmission_delay = {5ms, 50ms};
     std::map<NodeId, simulator::SimulatedNetwork::BlockId> request_block_ids;
     const auto hold_requests = [&](NodeId id) {
       network.reset_connections({&collector.get_host(), &cluster.get_store_host(id)});
