@@ -6,7 +6,6 @@ Without the log, the checker's bounded search can end undecided.
 import json
 import subprocess
 import threading
-from collections import Counter, deque
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from typing import Any
@@ -16,7 +15,7 @@ from resilience.planted_violations import ACKNOWLEDGED, REFUSED, WRITE, Record
 
 UNKNOWN = 0
 READ_INTERVAL_SECONDS = 4
-READ_TIMEOUT_SECONDS = 5
+READ_TIMEOUT_SECONDS = 20
 REPEATED_ENTRY_COUNT = 200
 
 
@@ -55,31 +54,52 @@ class LogArchive:
             if entries.setdefault(entry["sequence"], fields) != fields:
                 raise RuntimeError(f"entry={entry} of disk={name} has changed")
 
-    def refuse_unapplied_writes(self, records: list[Record]) -> None:
-        """Marks the unanswered writes as refused that the log lacks."""
+    def decide_writes(self, records: list[Record]) -> None:
+        """Gives each unanswered write the outcome that the archive proves, if any."""
         writes: list[list[int]] = [[] for _ in self._disk_names]
         for index, record in enumerate(records):
             if record.kind == WRITE and record.outcome != REFUSED:
                 writes[record.disk_index].append(index)
         for name, entries, indexes in zip(self._disk_names, self._entries, writes):
-            if len(entries) != max(entries, default=0):
-                print(f"the archive of disk={name} lacks sequence="
-                      f"{min(set(range(1, max(entries))) - set(entries), default=0)}")
-                continue
-            ranges = deque(fields[1:] for _, fields in sorted(entries.items()))
-            # The entries that no acknowledged write accounts for.
-            spare_counts = Counter(ranges)
-            spare_counts.subtract((records[index].offset, records[index].length)
-                                  for index in indexes if records[index].outcome == ACKNOWLEDGED)
             # The log has the writes of one attachment after another, in the order of sending.
-            for index in sorted(indexes, key=lambda index: records[index].attachment_index):
-                write_range = (records[index].offset, records[index].length)
-                is_next = bool(ranges) and ranges[0] == write_range
-                if records[index].outcome == UNKNOWN:
-                    if not is_next or spare_counts[write_range] <= 0:
-                        records[index] = records[index]._replace(outcome=REFUSED)
-                        continue
-                    spare_counts[write_range] -= 1
-                if not is_next:
-                    raise RuntimeError(f"the log of disk={name} lacks write={records[index]}")
-                ranges.popleft()
+            indexes.sort(key=lambda index: records[index].attachment_index)
+            # An entry can expire during an outage, before it has been read.
+            ranges = [entries[sequence][1:] if sequence in entries else None
+                      for sequence in range(1, max(entries, default=0) + 1)]
+            outcomes = find_outcomes([records[index] for index in indexes], ranges)
+            print(f"disk={name} unread_entries={ranges.count(None)} "
+                  f"undecided_writes={outcomes.count(UNKNOWN)}")
+            # A write is visible once a later one has been acknowledged.
+            complete_time = None
+            for index, outcome in zip(reversed(indexes), reversed(outcomes)):
+                record = records[index]
+                if record.outcome == ACKNOWLEDGED:
+                    complete_time = record.complete_time
+                elif outcome == REFUSED:
+                    records[index] = record._replace(outcome=REFUSED)
+                elif outcome == ACKNOWLEDGED and complete_time is not None:
+                    records[index] = record._replace(outcome=outcome, complete_time=complete_time)
+
+
+def find_outcomes(writes: list[Record], ranges: list[tuple[Any, ...] | None]) -> list[int]:
+    """Returns for each write whether it has an entry in all, none or some of the ways in which
+    writes can yield the log. ranges has the offset and length of each entry that was read."""
+    def is_match(write: Record, position: int) -> bool:
+        return position < len(ranges) and ranges[position] in (None, (write.offset, write.length))
+
+    # Before each write, the numbers of entries that the earlier ones may have.
+    prefix_counts = [{0}]
+    for write in writes:
+        counts = {count + 1 for count in prefix_counts[-1] if is_match(write, count)}
+        prefix_counts.append(counts | prefix_counts[-1] if write.outcome == UNKNOWN else counts)
+    counts = prefix_counts.pop() & {len(ranges)}
+    if not counts:
+        raise RuntimeError(f"the writes of disk_index={writes[0].disk_index} cannot yield its log")
+    outcomes = []
+    for write, earlier_counts in zip(reversed(writes), reversed(prefix_counts)):
+        if_applied = {count for count in earlier_counts
+                      if count + 1 in counts and is_match(write, count)}
+        if_lost = earlier_counts & counts if write.outcome == UNKNOWN else set()
+        outcomes.append(REFUSED if not if_applied else UNKNOWN if if_lost else ACKNOWLEDGED)
+        counts = if_applied | if_lost
+    return outcomes[::-1]

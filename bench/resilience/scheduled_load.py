@@ -86,7 +86,7 @@ class ScheduledLoad:
                 f"{key}={report[key]}" for key in ("longest_stall_ms", "reconnects",
                                                    "failed_disks")), flush=True)
         path = self._cluster.directory / "uniform.history"
-        rewrite_history(path, path, self._archive.refuse_unapplied_writes)
+        rewrite_history(path, path, self._archive.decide_writes)
         with ThreadPoolExecutor(1) as pool:
             histories = pool.submit(check_histories, self._cluster, list(LOADS))
             return all([check_copy_counts(self._cluster), histories.result(), *verdicts])
