@@ -66,6 +66,7 @@ and partial stripes hold while at most two nodes are lost. It found no mismatch 
 |---|---|---|
 | Concurrent `node remove` commands each passed their checks. Four at once removed three or four of six running nodes, which loses data. | Drains and removals compare one etcd key, so each is checked against the earlier ones. | `ConcurrentRemovalsSeeEachOther`, `test_concurrent_removals_leave_a_copy_of_everything` |
 | A scrub lists a dropped stripe as absent, restarts revive its fragments, and a put relies on them. The scrub then dropped the locator that it had just acknowledged. | A put or probe during the check keeps the locator. | `LocatorThatIsPutDuringItsCheckIsKept` |
+| Once transfers no longer marked fragments, a put missed the rollbacks of members that were replaced before it ended, and collection dropped its stripe. | After a change of its group, any restart makes the put start over. | `DuplicateSurvivesRollbacksOfMembersThatAreThenReplaced` |
 | A gateway that ran out of descriptors while it received the keeper's list asked again, and resumed connections that it was already serving. | It skips sockets that it has. | `test_gateway_that_ran_out_of_descriptors_resumes_each_connection_once` |
 | After requests that started in the receive buffer, a session started one beyond its limit. | It checks the limits after each wait. | `NodeStartsNoMoreThanMaxConnectionRequests` |
 | Two rules had no guard and no test: a listing needs the newest table, and a returning node makes every group compare again. | Both have them. `spec/stripe_listing.pml` now has nodes that leave and return. | [safety rules](safety-rules.md) |

@@ -126,6 +126,7 @@ build/sanitize/bin/varve_simulate 1 --count 20 --without-rule GUARD        # ran
 | | `stripe.inventory_needs_two_rounds` | `store_cluster`: `InventoryHasFragmentThatMovesDuringTheListing` | [stripes](stripes.md) |
 | | `stripe.locator_put_during_check_is_kept` | `store_cluster`: `LocatorThatIsPutDuringItsCheckIsKept` | [independent-check-version-2](independent-check-version-2.md) |
 | | `stripe.new_node_changes_every_group` | `store`: `NodeThatReturnsMakesEveryGroupCompareAgain` | [independent-check-version-2](independent-check-version-2.md) |
+| | `stripe.restart_of_former_member_counts` | `store_cluster`: `DuplicateSurvivesRollbacksOfMembersThatAreThenReplaced` | [independent-check-version-2](independent-check-version-2.md) |
 | | `stripe.listing_needs_newest_table` | `store_cluster`: `ListingProvesNoAbsenceAcrossRollbacks` | [independent-check-version-2](independent-check-version-2.md) |
 | | `stripe.old_groups_obey_domain_limit` | `store_cluster`: `SecondFailureDomainNarrowsStripesUntilTheFirstCanBeLost` | [stripes-review](stripes-review.md) |
 | | `stripe.transfer_passes_on_mark` | `store_cluster`: `HandoffPassesOnTheMark`, `RepairRestoresTheMark` | [space under faults](space-under-faults.md) |

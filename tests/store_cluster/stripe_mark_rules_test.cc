@@ -75,9 +75,19 @@ class DeadStripeCluster : public StripeCluster {
   FragmentId fragment_id_;
 };
 
+Status replace_all_members(DeadStripeCluster& cluster) {
+  for (const NodeId id : cluster.members) {
+    cluster.add_node();
+    cluster.get_store_node(id).update_record(
+        [](meta::NodeRecord& record) { record.set_is_draining(true); });
+  }
+  VARVE_RETURN_IF_ERROR(cluster.run(cluster.start_stopped_nodes()));
+  return cluster.wait_and_check_redundancy(cluster.blocks);
+}
+
 // Delivers the put's requests to one member at a time, and rolls back each as soon as it has a
-// mark.
-Status put_during_rollbacks(Duration delivery_duration) {
+// mark. With replaces_members, the put of the locator waits until all members have been replaced.
+Status put_during_rollbacks(Duration delivery_duration, bool replaces_members = false) {
   DeadStripeCluster cluster(/*has_separate_owners=*/true);
   SimulatedNode& writer = cluster.add_client_node();
   auto& client = writer.create_object<StoreClient>(
@@ -92,17 +102,23 @@ Status put_during_rollbacks(Duration delivery_duration) {
   };
   std::vector<simulator::SimulatedNetwork::BlockId> block_ids(cluster.members.size());
   std::ranges::transform(cluster.members, block_ids.begin(), hold_requests);
-  while (!put.is_ready()) {
+  // The last member of the first round of probes is the first of the second.
+  const size_t max_rollback_count = replaces_members ? 2 * cluster.members.size() - 1 : SIZE_MAX;
+  for (size_t rollback_count = 0; !put.is_ready() && rollback_count < max_rollback_count;) {
     for (FragmentIndex index = 0; index < cluster.members.size(); ++index) {
       const Snapshot snapshot = cluster.take_snapshot(cluster.members[index]);
       cluster.get_network().unblock(block_ids[index]);
       cluster.run_for(delivery_duration);
       block_ids[index] = hold_requests(cluster.members[index]);
       if (!cluster.has_mark(index)) continue;
+      if (++rollback_count == 1 && replaces_members)
+        std::ranges::for_each(cluster.get_owners(cluster.blocks[0]), hold_requests);
       VARVE_RETURN_IF_ERROR(
           cluster.finish_comparison(cluster.roll_back_node(cluster.members[index], snapshot)));
     }
   }
+  if (replaces_members) VARVE_RETURN_IF_ERROR(replace_all_members(cluster));
+  cluster.get_network().unblock_all();
   VARVE_RETURN_IF_ERROR(cluster.run(put.wait_for_value()));
   VARVE_RETURN_IF_ERROR(cluster.run(cluster.start_collection(cluster.epoch, {}).wait_for_value()));
   return cluster.wait_and_check_redundancy(cluster.blocks);
@@ -114,6 +130,11 @@ TEST(StripeMarkRulesTest, DuplicateSurvivesRollbacksOfAllMembersDuringItsProbes)
     expect_rule_is_necessary(rule, "lacks redundancy", [] { return put_during_rollbacks(200ms); });
   }
   EXPECT_OK(put_during_rollbacks(50ms));
+}
+
+TEST(StripeMarkRulesTest, DuplicateSurvivesRollbacksOfMembersThatAreThenReplaced) {
+  expect_rule_is_necessary("stripe.restart_of_former_member_counts", "lacks redundancy",
+                           [] { return put_during_rollbacks(200ms, /*replaces_members=*/true); });
 }
 
 TEST(StripeMarkRulesTest, DuplicateSurvivesRollbacksOfAllMembersDuringTheRetirement) {

@@ -250,7 +250,10 @@ Task<Result<Buffer>> StorePeers::exchange_messages(const Request& request, rpc::
                                                    options_.request_timeout));
   VARVE_CO_ASSIGN_OR_RETURN(auto response, parse_store_message<StoreResponseHeader>(body));
   if (const uint64_t process_id = response.header.process_id; process_id != 0) {
-    if (peer.process_id != 0 && peer.process_id != process_id) ++peer.restart_count;
+    if (peer.process_id != 0 && peer.process_id != process_id) {
+      ++peer.restart_count;
+      ++total_restart_count_;
+    }
     peer.process_id = process_id;
   }
   if (response.header.has_timestamp != 0) placement_.observe_timestamp(response.header.timestamp);

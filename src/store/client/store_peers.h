@@ -53,6 +53,7 @@ class StorePeers {
   Task<Status> publish_write_mark(Request request);
   // Grows whenever a response comes from another process than the previous one did.
   uint64_t get_restart_count(NodeId id) { return get_peer(id).restart_count; }
+  uint64_t get_total_restart_count() const { return total_restart_count_; }
   // Bypasses the windows, and its failure does not make puts avoid the node.
   Task<Result<Buffer>> exchange_messages(const Request& request, rpc::Method method,
                                          BufferChain payload);
@@ -133,6 +134,7 @@ class StorePeers {
   PlacementView& placement_;
   StoreClientOptions options_;
   std::map<NodeId, Peer> peers_;
+  uint64_t total_restart_count_ = 0;
   DirectReadPlanner plan_direct_reads_;
   std::optional<uint64_t> headroom_bytes_;
   MonotonicTime headroom_time_;

@@ -167,7 +167,7 @@ Task<Status> BlockPutter::commit_locators(const Request& request, std::span<cons
   // All members must have had the mark at one moment. Otherwise each can lose it in a rollback,
   // and compare its marks, before the next one has it.
   std::erase_if(*confirmed_ids, [&](const StripeId& id) {
-    return restarts.has_any_restarted(placement_.get_table()->groups[id.group_index].members) &&
+    return restarts.has_member_restarted(placement_.get_table()->groups[id.group_index]) &&
            is_rule_enforced("stripe.put_spans_no_restart");
   });
   for (std::optional<FragmentRange>& locator : locators) {

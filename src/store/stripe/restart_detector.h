@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/safety_rule.h"
 #include "store/client/store_peers.h"
 
 namespace varve::store {
@@ -8,11 +9,22 @@ namespace varve::store {
 // report an earlier restart, if that followed the node's previous response.
 class RestartDetector {
  public:
-  RestartDetector(StorePeers& peers, const PartitionTable& table) : peers_(peers) {
+  RestartDetector(StorePeers& peers, const PartitionTable& table)
+      : peers_(peers), initial_version_(table.version) {
     for (const auto& [id, member] : table.members) {
       if (const uint64_t count = peers.get_restart_count(id); count > 0)
         initial_counts_[id] = count;
     }
+  }
+
+  // Covers every node that was a member of group since the construction. After a change, that may
+  // be any node.
+  bool has_member_restarted(const StripeGroup& group) const {
+    if (group.change_version <= initial_version_ ||
+        !is_rule_enforced("stripe.restart_of_former_member_counts")) {
+      return has_any_restarted(group.members);
+    }
+    return peers_.get_total_restart_count() != initial_total_count_;
   }
 
   bool has_any_restarted(std::span<const NodeId> ids) const {
@@ -24,6 +36,8 @@ class RestartDetector {
 
  private:
   StorePeers& peers_;
+  const TableVersion initial_version_;
+  const uint64_t initial_total_count_ = peers_.get_total_restart_count();
   std::map<NodeId, uint64_t> initial_counts_;
 };
 
