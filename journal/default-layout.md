@@ -19,3 +19,14 @@ Both layouts of commit d672190 ran side by side on 12 processors and one device 
 They had not become level, so the aged figure understates their garbage. Copies remain a cluster setting, for small clusters that mostly read cold data.
 
 [On 16 machines](stripes-measurements.md#sixteen-machines), young stripes cost the same CPU time as copies and stored half. **An aged cluster with reads has not been compared there.**
+
+`bench/soak` keeps its limit of 1.9, now relative to 5/3 instead of three copies. Seven minutes of stripes with a retention of 90 s reached 1.72.
+
+## What an upgraded cluster gets
+
+| option | verdict |
+|---|---|
+| A missing key means stripes, from cluster version 2 | Rejected. Reads would slow down without anyone's choice, and opting out needs a key that the nodes not yet upgraded refuse. |
+| **A missing key means copies, and a new cluster's file has `erasure_coding = true`** | Chosen. An upgrade changes one thing at a time, and its file stays valid for 0.1.0 until the operator adds the key. |
+
+The cost is that a file written by hand needs the key. Below four store nodes the setting has no effect, and stripes begin when the fourth joins.

@@ -21,6 +21,7 @@ from resilience.disk_writer import DiskWriter, purge_disk
 DISK_COUNT = 8
 DISK_SIZE = 64 * MEBIBYTE
 COPY_COUNT = 3
+STRIPE_REDUNDANCY = 5 / 3  # Of 3+2, on five nodes.
 SAMPLE_INTERVAL_SECONDS = 10
 SAMPLES_PER_KILL = 6
 # A restart resets a node's memory and would hide a leak, so this many nodes are never killed.
@@ -43,10 +44,11 @@ class Sample:
     file_bytes: int
     resident_bytes: list[int]
     is_restore_exact: bool
+    redundancy: float
 
     @property
     def storage_ratio(self) -> float:
-        return self.stored_bytes / (COPY_COUNT * self.retained_bytes)
+        return self.stored_bytes / (self.redundancy * self.retained_bytes)
 
     def format_row(self) -> str:
         sizes = [self.retained_bytes, self.stored_bytes, self.file_bytes]
@@ -82,7 +84,8 @@ def measure_store_files(cluster: Cluster) -> int:
 
 
 def take_sample(cluster: Cluster, writers: list[DiskWriter], earlier_samples: list[Sample],
-                seconds: float, retention_seconds: int) -> Sample:
+                seconds: float, arguments: argparse.Namespace) -> Sample:
+    retention_seconds = arguments.retention_seconds
     status = cluster.get_status()
     if any(node["state"] != "up" for node in status["nodes"]):
         raise RuntimeError(f"a node failed by itself: {status}")
@@ -95,7 +98,8 @@ def take_sample(cluster: Cluster, writers: list[DiskWriter], earlier_samples: li
         seconds, written_bytes, DISK_COUNT * DISK_SIZE + written_bytes - expired_bytes,
         status["stored_bytes"], measure_store_files(cluster),
         [node["resident_bytes"] for node in status["nodes"]],
-        random.choice(writers).is_restore_exact(retention_seconds - SAMPLE_INTERVAL_SECONDS))
+        random.choice(writers).is_restore_exact(retention_seconds - SAMPLE_INTERVAL_SECONDS),
+        COPY_COUNT if arguments.erasure_coding is False else STRIPE_REDUNDANCY)
 
 
 def kill_and_restart_nodes(cluster: Cluster) -> None:
@@ -122,7 +126,7 @@ def run_load(cluster: Cluster, writers: list[DiskWriter],
                 for future in wait(futures, max(0, delay), FIRST_EXCEPTION).done:
                     future.result()
                 samples.append(take_sample(cluster, writers, samples, time.monotonic() - start_time,
-                                           arguments.retention_seconds))
+                                           arguments))
                 print(samples[-1].format_row(), flush=True)
                 if index % SAMPLES_PER_KILL == 0:
                     kill_and_restart_nodes(cluster)
@@ -141,7 +145,7 @@ def evaluate_run(samples: list[Sample], residual_bytes: int) -> list[tuple[str, 
         / max(sample.resident_bytes[index] for sample in samples[:2 * third])
         for index in range(SPARED_NODE_COUNT))
     return [
-        ("highest stored bytes per retained byte and copy, after the first third",
+        ("highest stored bytes per retained byte and redundancy, after the first third",
          max(sample.storage_ratio for sample in samples[third:]), MAX_STORAGE_RATIO),
         ("peak memory in the last third, relative to before it", memory_growth, MAX_MEMORY_GROWTH),
         (f"wrong restores among {len(samples)}",

@@ -150,7 +150,8 @@ def time_failover(cluster: Cluster, history: History, is_local: bool) -> None:
 
 
 def measure_space(cluster: Cluster, history: History) -> None:
-    """Attributes everything but the content pool to this history, so it must be the only one."""
+    """Attributes everything but the content pool to this history, so it must be the only one.
+    The cluster must store three copies."""
     start_time = time.monotonic()
     cluster.run_varve("cluster", "gc")
     gc_seconds = time.monotonic() - start_time

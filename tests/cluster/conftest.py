@@ -23,3 +23,9 @@ def start_cluster():
 def cluster(start_cluster):
     """A fresh cluster of five nodes."""
     return start_cluster()
+
+
+@pytest.fixture(params=["--erasure-coding", "--no-erasure-coding"], ids=["stripes", "copies"])
+def layout_flag(request):
+    """Runs a test with each layout. Other tests use the default, stripes."""
+    return request.param

@@ -13,6 +13,11 @@ from nbd_client import NbdClient, read_export
 from workload import Workload, stop_and_verify, wait_for_progress
 
 
+@pytest.fixture
+def cluster(start_cluster, layout_flag):
+    return start_cluster(layout_flag)
+
+
 def start_direct_workloads(cluster):
     """Each node owns one disk."""
     return [Workload(cluster, f"disk{node.id}", node.address) for node in cluster.nodes.values()]
