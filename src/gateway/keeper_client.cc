@@ -180,12 +180,26 @@ Task<> KeeperClient::maintain_keeper() {
   }
 }
 
+// Returns true if memory remains to be released.
+bool KeeperClient::release_memory_until(MonotonicTime deadline) {
+  for (const auto* sockets : {&kept_sockets_, &unsent_sockets_}) {
+    for (const ReplayingSocket& socket : *sockets) {
+      while (socket.get_buffer().release_unused_memory()) {
+        if (runtime_.get_monotonic_time() >= deadline) return true;
+      }
+    }
+  }
+  return false;
+}
+
+// Freeing the buffers of a burst on 100 disks takes 100 ms, for which no client may wait.
 Task<> KeeperClient::release_unused_memory() {
   while (true) {
     co_await sleep_for(memory_release_interval);
     for (const auto* sockets : {&kept_sockets_, &unsent_sockets_}) {
-      for (const ReplayingSocket& socket : *sockets) socket.get_buffer().release_unused_memory();
+      for (const ReplayingSocket& socket : *sockets) socket.get_buffer().end_usage_period();
     }
+    while (release_memory_until(runtime_.get_monotonic_time() + 200us)) co_await sleep_for(2ms);
   }
 }
 

@@ -28,6 +28,7 @@ class KeeperClient {
   Task<Status> wait_until_ended(SharedDescriptor keeper);
   Task<Status> use_keeper();
   Task<> maintain_keeper();
+  bool release_memory_until(MonotonicTime deadline);
   Task<> release_unused_memory();
 
   UringRuntime& runtime_;

@@ -390,17 +390,33 @@ Status ReplayBuffer::get_refusal(uint64_t number) {
                                "the write was refused before the gateway restarted");
 }
 
-void ReplayBuffer::release_unused_memory() {
-  if (pending_size_ == 0 && taken_offset_ == get_input_end()) compact_input();
-  const std::array areas{input_, output_};
+uint64_t ReplayBuffer::get_used_size(size_t area_index) const {
   const std::array current_sizes{get_input_end(), has_output() ? 2 * get_state().output_end : 0};
-  for (size_t index = 0; index < areas.size(); ++index) {
-    const uint64_t size = align_up(
-        std::max(std::exchange(used_sizes_[index], 0), current_sizes[index]), header_capacity);
-    if (size < allocated_sizes_[index])
-      ::madvise(areas[index] + size, allocated_sizes_[index] - size, MADV_REMOVE);
-    allocated_sizes_[index] = size;
+  return align_up(std::max(used_sizes_[area_index], current_sizes[area_index]), header_capacity);
+}
+
+void ReplayBuffer::end_usage_period() {
+  if (pending_size_ == 0 && taken_offset_ == get_input_end()) compact_input();
+  for (size_t index = 0; index < used_sizes_.size(); ++index) {
+    retained_sizes_[index] = get_used_size(index);
+    allocated_sizes_[index] = std::max(allocated_sizes_[index], retained_sizes_[index]);
+    used_sizes_[index] = 0;
   }
+}
+
+bool ReplayBuffer::release_unused_memory() {
+  constexpr uint64_t max_released_size = 256 * kibibyte;
+  const std::array areas{input_, output_};
+  for (size_t index = 0; index < areas.size(); ++index) {
+    const uint64_t end = allocated_sizes_[index];
+    const uint64_t begin = std::max({retained_sizes_[index], get_used_size(index),
+                                     subtract_saturating(end, max_released_size)});
+    if (begin >= end) continue;
+    ::madvise(areas[index] + begin, end - begin, MADV_REMOVE);
+    allocated_sizes_[index] = begin;
+    return true;
+  }
+  return false;
 }
 
 }  // namespace varve::gateway

@@ -58,8 +58,10 @@ class ReplayBuffer {
   void record_refusal(uint64_t number, const Status& status);
   Status get_refusal(uint64_t number);
 
-  // Frees the memory that has not been used since the previous call.
-  void release_unused_memory();
+  void end_usage_period();
+  // Frees a small part of the memory that neither this usage period nor the previous one has used.
+  // Returns false if there is none.
+  bool release_unused_memory();
 
  private:
   struct State;
@@ -89,6 +91,7 @@ class ReplayBuffer {
   bool try_parse_request();
   bool discard_oversized_payload();
   void compact_input();
+  uint64_t get_used_size(size_t area_index) const;
   void mark_completed_requests();
 
   const SharedDescriptor memory_file_;
@@ -106,8 +109,9 @@ class ReplayBuffer {
   uint64_t discarded_size_ = 0;
   // The start of the next reply, as far as this process's session has sent it ahead.
   std::string reply_prefix_;
-  // How far each area has been used since release_unused_memory, and before.
+  // How far each area has been used in this usage period, in the previous one, and before.
   std::array<uint64_t, 2> used_sizes_{};
+  std::array<uint64_t, 2> retained_sizes_{};
   std::array<uint64_t, 2> allocated_sizes_{};
 };
 

@@ -1,6 +1,7 @@
 #include "gateway/replay_buffer.h"
 
 #include <sys/socket.h>
+#include <sys/stat.h>
 
 #include <random>
 
@@ -85,7 +86,10 @@ TEST_F(ReplayBufferTest, ReplaysExactlyThePendingRequestsAfterEveryRestart) {
       return true;
     });
     add_output(replies);
-    if (random() % 50 == 0) buffer_->release_unused_memory();
+    if (random() % 50 == 0) {
+      buffer_->end_usage_period();
+      while (buffer_->release_unused_memory()) continue;
+    }
     if (random() % 5 == 0) {
       restart();
       std::string expected_input;
@@ -147,6 +151,30 @@ TEST_F(ReplayBufferTest, DoesNotRepeatBytesThatWereSentAhead) {
     output += transfer_output();
   }
   EXPECT_EQ(output, encode_reply(7));
+}
+
+TEST_F(ReplayBufferTest, ReleasesTheMemoryOfABurstInSmallSteps) {
+  const auto get_allocated_bytes = [&] {
+    struct stat status{};
+    EXPECT_EQ(::fstat(buffer_->get_memory_file()->get_number(), &status), 0);
+    return static_cast<uint64_t>(status.st_blocks) * 512;
+  };
+  transfer_input(encode_write(7, 4 * mebibyte, 'a'));
+  add_output(encode_reply(1));
+  EXPECT_EQ(transfer_output(), encode_reply(7));
+  buffer_->end_usage_period();
+  EXPECT_FALSE(buffer_->release_unused_memory());
+
+  buffer_->end_usage_period();
+  buffer_->end_usage_period();
+  uint64_t allocated_bytes = get_allocated_bytes();
+  EXPECT_GE(allocated_bytes, 4 * mebibyte);
+  while (buffer_->release_unused_memory()) {
+    EXPECT_LE(allocated_bytes - get_allocated_bytes(), 256 * kibibyte);
+    allocated_bytes = get_allocated_bytes();
+  }
+  EXPECT_LT(allocated_bytes, 256 * kibibyte);
+  EXPECT_EQ(transfer_input(encode_write(8, 1, 'b')), encode_write(2, 1, 'b'));
 }
 
 TEST_F(ReplayBufferTest, StoresNoOversizedPayload) {
