@@ -6,11 +6,6 @@ namespace varve::node {
 // returns each to the kernel, which costs a page fault per write; see journal/write-path.md.
 void configure_node_allocator();
 
-// Starts a thread that faults in the heap's next segments before they are allocated. In a VM the
-// first use of a huge page takes about 5 ms, which on an event loop sets the p99 of all its disks;
-// see journal/heap-growth.md. Call it after the loops have started, so that idle ones stay small.
-void start_heap_prefaulter();
-
 // Gives huge pages to the first 32 MiB of heap of the next thread that starts. Unlike
 // configure_node_allocator, it lets the rest return to the kernel, and leaves the host's reserved
 // huge pages to its guests. See journal/remaining-cpu-cost.md.

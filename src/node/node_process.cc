@@ -190,7 +190,6 @@ class NodeProcess {
       VARVE_ASSIGN_OR_RETURN(environment.upload_runtimes.emplace_back(),
                              start_loop(fmt::format("varve-upload-{}", index)));
     }
-    start_heap_prefaulter();
     return environment;
   }
 
