@@ -56,6 +56,7 @@ record their time; [docs](../README.md#documentation) describe the present, and 
 - [What etcd cost per write](etcd-cost.md)
 - [The remaining CPU cost of a write, and the gateway's huge pages](remaining-cpu-cost.md)
 - [The work of a tick, and what makes the p99](work-per-tick.md)
+- [Two causes of latency outliers](latency-outliers.md)
 - [Large writes](large-writes.md)
 - [The read path](read-path.md)
 - [Direct reads, and scans that bypass the cache](direct-reads-and-scans.md)
