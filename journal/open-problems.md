@@ -24,12 +24,13 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
 - Without a scrub, a missing object is reported only two cycles after its partition's repair has ended.
 - `cluster scrub` looks up every reference inside a cycle, which delays collection by about 14 h at full scale.
 - If other files have taken the store's reserve, trims fail and history cannot expire. Deleting and purging a disk works.
-- [Repair](repair-rate.md#stripes-and-real-machines) between machines sends 24 MB/s per node with three copies, and sent 41 with stripes before the last changes, with p99 at
-  about 1.5 times. Those changes were timed only on tmpfs. The busiest sender of stripes has 1.45 to 1.8 times the mean bytes.
+- [Repair](repair-rate.md#balanced-sources-and-a-window) computes to 4.9 h, without margin, from one run in which fragments of realistic size took only 18 s. On 15 and 16 rented machines
+  it sent 51 and 59 MB/s per node, not 75, with p99 at 2.0 and 1.6 times, not 1.25. With three copies it sends 24.
+- A node that restarts with empty devices computes to 120 h, since it alone receives its locators. A join during a repair makes the choice of sources uniform again.
 - An [aged cluster](compaction.md#the-aged-benchmark) with three copies costs 1.30 times the CPU of a young one, not 1.25. With stripes its p99 was 1.5 to 1.7 times,
   and one of three runs was not level.
 - A restarted node compares the keys of all its fragments, not only the recent ones, so with stripes that cost follows its size.
-- A sender that restarts probes its partitions again from their start. The time left omits the narrowing and the handoff of stripes.
+- A sender that restarts probes its partitions again from their start. The time left omits the narrowing of stripes, and overestimates fragments until the first is restored.
 
 ## Failures
 
