@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 
 #include "runtime/uring_queue.h"
 
@@ -99,7 +100,12 @@ Result<std::unique_ptr<ReplayBuffer>> ReplayBuffer::reopen(SharedDescriptor memo
   buffer->next_number_ = state.first_number;
   buffer->taken_offset_ = buffer->next_request_offset_ = state.input_begin;
   buffer->replayed_end_ = buffer->get_input_end();
-  buffer->allocated_sizes_ = {input_capacity, output_capacity};
+  // The pages of each area are a prefix of it. Releasing its whole capacity takes 5,000 steps.
+  struct stat attributes{};
+  ::fstat(buffer->memory_file_->get_number(), &attributes);
+  const uint64_t file_bytes = align_up(uint64_t{512} * attributes.st_blocks, header_capacity);
+  buffer->allocated_sizes_ = {std::min(file_bytes, input_capacity),
+                              std::min(file_bytes, output_capacity)};
   return buffer;
 }
 

@@ -177,6 +177,21 @@ TEST_F(ReplayBufferTest, ReleasesTheMemoryOfABurstInSmallSteps) {
   EXPECT_EQ(transfer_input(encode_write(8, 1, 'b')), encode_write(2, 1, 'b'));
 }
 
+TEST_F(ReplayBufferTest, ReleasesTheMemoryOfAnEarlierProcessInFewSteps) {
+  transfer_input(encode_write(7, 4 * mebibyte, 'a'));
+  add_output(encode_reply(1));
+  EXPECT_EQ(transfer_output(), encode_reply(7));
+  restart();
+  EXPECT_EQ(transfer_input(""), "");
+  for (int count = 0; count < 3; ++count) buffer_->end_usage_period();
+  size_t step_count = 0;
+  while (buffer_->release_unused_memory()) ++step_count;
+  EXPECT_LT(step_count, 40);
+  struct stat status{};
+  ASSERT_EQ(::fstat(buffer_->get_memory_file()->get_number(), &status), 0);
+  EXPECT_LT(status.st_blocks * 512, 256 * kibibyte);
+}
+
 TEST_F(ReplayBufferTest, StoresNoOversizedPayload) {
   const std::string input =
       transfer_input(encode_write(7, max_payload_size + 1, 'a') + encode_write(8, 1, 'b'));
