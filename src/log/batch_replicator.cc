@@ -173,7 +173,10 @@ Task<> BatchReplicator::run_sender() {
 bool BatchReplicator::can_admit_batch() const {
   if (builder_.is_empty() || in_flight_bytes_ >= options_.max_in_flight_bytes) return false;
   if (builder_.has_full_batch()) return true;
-  if (window_.size() >= options_.pipeline_depth) return false;
+  // On a congested network, fewer batches cost fewer packets, and are large enough to be coded.
+  const size_t half_depth = divide_rounding_up(options_.pipeline_depth, 2);
+  const bool is_congested = smoothed_latency_ > half_depth * options_.max_batch_delay;
+  if (window_.size() >= (is_congested ? half_depth : options_.pipeline_depth)) return false;
   if (is_tick_due_) return true;
   if (immediate_entry_count_ == 0) return false;
   const auto has_immediate_entries = [](const InFlightBatch& batch) {
@@ -293,7 +296,7 @@ void BatchReplicator::record_durable_copy(InFlightBatch& batch, size_t member_in
   if (batch.count_durable_copies() == 1) {
     batch.first_reply_time = now;
     batch.first_latency = latency;
-  } else if (batch.count_durable_copies() == 2) {
+  } else if (batch.count_durable_copies() + 1 == batch.get_quorum()) {
     // A pause of this process or of the network is not the members' smoothed latency.
     const Duration sample = std::min(latency, options_.min_hedge_delay + 2 * smoothed_latency_);
     smoothed_latency_ += (sample - smoothed_latency_) / latency_smoothing_divisor;
