@@ -138,6 +138,7 @@ def test_gateway_that_ran_out_of_descriptors_resumes_each_connection_once(cluste
             limits = resource.prlimit(gateway.pid, resource.RLIMIT_NOFILE)
             resource.prlimit(gateway.pid, resource.RLIMIT_NOFILE, (1, limits[1]))
             gateway.send_signal(signal.SIGSTOP)
+            os.waitid(os.P_PID, gateway.pid, os.WSTOPPED)  # A signal takes effect later.
         finally:
             os.kill(keeper_pid, signal.SIGCONT)
         with new_client:
