@@ -164,8 +164,11 @@ Task<Result<GcLookupResponse>> GcService::find_unmarked(GcLookup lookup) {
   const GcEpoch epoch{lookup.epoch()};
   const store::SavedMarks& marks = local_store_.get_saved_marks();
   GcLookupResponse response;
-  for (const Hash& hash : parse_hashes(lookup)) {
-    response.add_is_match(!marks.find_mark(epoch, store::compute_mark(hash, epoch))
+  const std::vector<Hash> hashes = parse_hashes(lookup);
+  for (size_t index = 0; index < hashes.size(); ++index) {
+    const size_t later_index = std::min(index + 2 * store::prefetch_distance, hashes.size() - 1);
+    marks.prefetch_mark(store::compute_mark(hashes[later_index], epoch));
+    response.add_is_match(!marks.find_mark(epoch, store::compute_mark(hashes[index], epoch))
                                .value_or(is_rule_enforced("gc.unknown_mark_is_live")));
   }
   co_return response;

@@ -113,9 +113,7 @@ void SavedMarks::insert_marks(MarkFile::Words marks) {
   Subscription& subscription = *subscription_;
   for (size_t index = 0; index < marks.size(); ++index) {
     const uint64_t later_mark = marks[std::min(index + 2 * prefetch_distance, marks.size() - 1)];
-    if (const auto& later_filter = subscription.filters[get_partition(Mark{later_mark})]) {
-      later_filter->prefetch(later_mark);
-    }
+    prefetch_mark(Mark{later_mark});
     if (auto& filter = subscription.filters[get_partition(Mark{marks[index]})])
       filter->insert(marks[index]);
   }
@@ -186,6 +184,12 @@ Task<Status> SavedMarks::complete_marks(GcEpoch epoch, std::vector<MarkTaskId> t
   }
   apply_and_append(MarkRecordKind::completion, std::array{get_value(epoch)});
   co_return co_await file_.wait_until_durable();
+}
+
+void SavedMarks::prefetch_mark(Mark mark) const {
+  if (!subscription_) return;
+  if (const auto& filter = subscription_->filters[get_partition(mark)])
+    filter->prefetch(get_value(mark));
 }
 
 std::optional<bool> SavedMarks::find_mark(GcEpoch epoch, Mark mark) const {

@@ -57,6 +57,7 @@ class SavedMarks {
 
   // Returns whether the walk of epoch has reached mark, or nullopt if this node does not know.
   std::optional<bool> find_mark(GcEpoch epoch, Mark mark) const;
+  void prefetch_mark(Mark mark) const;
   Result<std::shared_ptr<const Subscription>> get_complete_subscription(GcEpoch epoch) const;
   Task<Status> save_sweep_progress(GcEpoch epoch, SweepResult progress);
   uint64_t get_memory_bytes() const { return subscription_ ? subscription_->filter_bytes : 0; }

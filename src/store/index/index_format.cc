@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "base/units.h"
 
 namespace varve::store {
 
@@ -30,6 +31,29 @@ void sort_entries(std::span<IndexEntry> entries) {
     }
     return std::tie(left.hash, right.location) < std::tie(right.hash, left.location);
   });
+}
+
+size_t find_lower_bound(std::span<const uint64_t> sorted_keys, uint64_t key) {
+  if (sorted_keys.empty() || key <= sorted_keys.front()) return 0;
+  if (key > sorted_keys.back()) return sorted_keys.size();
+  const auto last_index = static_cast<double>(sorted_keys.size() - 1);
+  const double indexes_per_key =
+      last_index / static_cast<double>(sorted_keys.back() - sorted_keys.front());
+  size_t index = 0;
+  for (int step = 0; step < 2; ++step) {
+    const double distance = static_cast<double>(key) - static_cast<double>(sorted_keys[index]);
+    index = static_cast<size_t>(
+        std::clamp(static_cast<double>(index) + distance * indexes_per_key, 0.0, last_index));
+  }
+  // The keys of fragments are not uniform, so the estimate can be far off.
+  size_t first = index, last = index;
+  for (size_t width = 1; sorted_keys[first] >= key; width *= 2) {
+    last = std::exchange(first, subtract_saturating(first, width));
+  }
+  for (size_t width = 1; sorted_keys[last] < key; width *= 2) {
+    first = std::exchange(last, std::min(last + width, sorted_keys.size() - 1));
+  }
+  return std::lower_bound(&sorted_keys[first], &sorted_keys[last], key) - sorted_keys.data();
 }
 
 uint32_t compute_run_checksum(ChecksumKey key, ByteSpan bytes, uint32_t preceding_checksum) {

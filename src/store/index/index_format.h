@@ -27,6 +27,10 @@ inline uint64_t get_filter_key(const Hash& hash) { return hash.get_word(1); }
 // Orders by hash, and the copies of one object from the newest to the oldest.
 void sort_entries(std::span<IndexEntry> entries);
 
+// Returns the index of the first of sorted_keys that is at least key. If they are uniform, it reads
+// about three cache lines, where a binary search of a large run reads twenty.
+size_t find_lower_bound(std::span<const uint64_t> sorted_keys, uint64_t key);
+
 // An inclusive range of sort keys.
 struct KeyRange {
   static constexpr uint32_t partition_shift = 64 - partition_bit_count;

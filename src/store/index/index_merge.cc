@@ -9,10 +9,10 @@ namespace {
 constexpr size_t min_merge_run_count = 4;
 constexpr size_t sort_slice_entry_count = 2048;
 
-// Reads one run from start to end.
+// Reads the live entries of one run from start to end.
 class RunCursor {
  public:
-  explicit RunCursor(IndexRun& run) : run_(&run) {}
+  RunCursor(IndexRun& run, const PackTable& table) : run_(&run), table_(&table) {}
 
   bool is_buffer_empty() const { return position_ == entries_.size(); }
   uint64_t get_key() const { return get_sort_key(entries_[position_].hash); }
@@ -20,24 +20,27 @@ class RunCursor {
 
   // Leaves the buffer empty only at the end of the run.
   Task<Status> fill_buffer() {
-    const uint32_t end =
-        std::min(run_->get_info().page_count, next_page_ + index_transfer_page_count);
-    VARVE_CO_ASSIGN_OR_RETURN(entries_, co_await run_->read_pages({next_page_, end}));
-    next_page_ = end;
-    position_ = 0;
+    while (is_buffer_empty() && next_page_ < run_->get_info().page_count) {
+      const uint32_t end =
+          std::min(run_->get_info().page_count, next_page_ + index_transfer_page_count);
+      VARVE_CO_ASSIGN_OR_RETURN(entries_, co_await run_->read_pages({next_page_, end}));
+      table_->erase_deleted(entries_);
+      next_page_ = end;
+      position_ = 0;
+    }
     co_return Status();
   }
 
  private:
   IndexRun* run_;
+  const PackTable* table_;
   uint32_t next_page_ = 0;
   std::vector<IndexEntry> entries_;
   size_t position_ = 0;
 };
 
 // Moves entries to writer until its buffer is full or that of a cursor is empty.
-void merge_buffers(std::vector<RunCursor>& cursors, const PackTable& table,
-                   IndexRunWriter& writer) {
+void merge_buffers(std::vector<RunCursor>& cursors, IndexRunWriter& writer) {
   while (!writer.is_buffer_full()) {
     RunCursor* lowest = &cursors.front();
     uint64_t lowest_key = UINT64_MAX;
@@ -46,8 +49,7 @@ void merge_buffers(std::vector<RunCursor>& cursors, const PackTable& table,
       lowest = key < lowest_key ? &cursor : lowest;
       lowest_key = std::min(key, lowest_key);
     }
-    const IndexEntry& entry = lowest->take_entry();
-    if (table.is_live(entry.location)) writer.add_entry(entry);
+    writer.add_entry(lowest->take_entry());
     if (lowest->is_buffer_empty()) return;
   }
 }
@@ -72,11 +74,11 @@ IndexRuns select_merge_inputs(IndexRuns runs) {
 Task<Result<uint64_t>> count_live_entries(const IndexRuns& runs, const PackTable& table) {
   uint64_t live_count = 0;
   for (const auto& run : runs) {
-    RunCursor cursor(*run);
+    RunCursor cursor(*run, table);
     while (true) {
       VARVE_CO_RETURN_IF_ERROR(co_await cursor.fill_buffer());
       if (cursor.is_buffer_empty()) break;
-      while (!cursor.is_buffer_empty()) live_count += table.is_live(cursor.take_entry().location);
+      for (; !cursor.is_buffer_empty(); cursor.take_entry()) ++live_count;
     }
   }
   co_return live_count;
@@ -84,14 +86,14 @@ Task<Result<uint64_t>> count_live_entries(const IndexRuns& runs, const PackTable
 
 Task<Status> merge_runs(const IndexRuns& runs, const PackTable& table, IndexRunWriter& writer) {
   std::vector<RunCursor> cursors;
-  for (const auto& run : runs) cursors.emplace_back(*run);
+  for (const auto& run : runs) cursors.emplace_back(*run, table);
   while (true) {
     for (RunCursor& cursor : cursors) {
       if (cursor.is_buffer_empty()) VARVE_CO_RETURN_IF_ERROR(co_await cursor.fill_buffer());
     }
     std::erase_if(cursors, std::mem_fn(&RunCursor::is_buffer_empty));
     if (cursors.empty()) co_return Status();
-    merge_buffers(cursors, table, writer);
+    merge_buffers(cursors, writer);
     if (writer.is_buffer_full()) VARVE_CO_RETURN_IF_ERROR(co_await writer.write_full_pages());
   }
 }

@@ -272,7 +272,7 @@ Task<Result<IndexScan>> IndexReader::scan(KeyRange range) {
 
     state_.active_memtable->append_entries(prefix, scan.entries);
     if (state_.frozen_memtable) state_.frozen_memtable->append_entries(prefix, scan.entries);
-    std::erase_if(scan.entries, [&](const auto& entry) { return !table_.is_live(entry.location); });
+    table_.erase_deleted(scan.entries);
     sort_entries(scan.entries);
     if (prefix.last_key < range.last_key) scan.next_key = prefix.last_key + 1;
     co_return scan;

@@ -74,7 +74,7 @@ uint64_t IndexRun::get_file_size() const {
 }
 
 PageRange IndexRun::find_pages(KeyRange range) const {
-  const auto first = std::ranges::lower_bound(fence_keys_, range.first_key);
+  const auto first = fence_keys_.begin() + find_lower_bound(fence_keys_, range.first_key);
   const auto end = first == fence_keys_.end() || *first > range.last_key
                        ? first
                        : std::upper_bound(first, fence_keys_.end(), range.last_key);

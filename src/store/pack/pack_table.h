@@ -5,16 +5,23 @@
 #include <set>
 
 #include "base/metrics.h"
+#include "base/slices.h"
 #include "runtime/semaphore.h"
 #include "store/engine/local_store_files.h"
 
 namespace varve::store {
 
+inline bool has_ordinal(uint64_t word, uint32_t ordinal) {
+  return (word >> (ordinal % 64) & 1) != 0;
+}
+
 // One bit per ordinal; it takes no memory until a bit is set.
 struct OrdinalSet {
-  bool contains(uint32_t ordinal) const {
-    return ordinal / 64 < words.size() && (words[ordinal / 64] >> (ordinal % 64) & 1) != 0;
+  const uint64_t& get_word(uint32_t ordinal) const {
+    static constexpr uint64_t empty_word = 0;
+    return ordinal / 64 < words.size() ? words[ordinal / 64] : empty_word;
   }
+  bool contains(uint32_t ordinal) const { return has_ordinal(get_word(ordinal), ordinal); }
   void insert(uint32_t ordinal, uint32_t object_count) {
     if (ordinal / 64 >= words.size()) words.resize(divide_rounding_up(object_count, 64));
     words[ordinal / 64] |= uint64_t{1} << (ordinal % 64);
@@ -69,9 +76,26 @@ class PackTable {
   std::vector<PackId> list_packs() const;
 
   bool is_live(const Location& location) const {
-    const PackState* pack = find_pack(location.pack_id);
-    return pack != nullptr && location.ordinal < pack->object_count &&
-           !pack->deleted.contains(location.ordinal);
+    return !has_ordinal(get_deletion_word(location), location.ordinal);
+  }
+  // Erases the entries whose location is not live. Unlike those of is_live, its cache misses
+  // overlap.
+  template <typename Entry>
+  void erase_deleted(std::vector<Entry>& entries) const {
+    std::array<const uint64_t*, 32> words{};
+    size_t live_count = 0;
+    for (const std::span<Entry> slice : split_into_slices(std::span(entries), words.size())) {
+      for (size_t index = 0; index < slice.size(); ++index) {
+        words[index] = &get_deletion_word(slice[index].location);
+        __builtin_prefetch(words[index]);
+      }
+      for (size_t index = 0; index < slice.size(); ++index) {
+        const bool is_deleted = has_ordinal(*words[index], slice[index].location.ordinal);
+        entries[live_count] = slice[index];
+        live_count += is_deleted ? 0 : 1;
+      }
+    }
+    entries.resize(live_count);
   }
   // These ignore a location that is not live.
   void mark_deleted(const Location& location);
@@ -112,6 +136,13 @@ class PackTable {
   }
 
  private:
+  // Returns a word in which the bit of location's ordinal is set unless it is live.
+  const uint64_t& get_deletion_word(const Location& location) const {
+    static constexpr uint64_t full_word = UINT64_MAX;
+    const PackState* pack = find_pack(location.pack_id);
+    if (pack == nullptr || location.ordinal >= pack->object_count) return full_word;
+    return pack->deleted.get_word(location.ordinal);
+  }
   Task<Status> update_loss_marker();
   Task<Status> save_group(uint32_t group_number);
   void set_dirty(PackId pack_id);

@@ -27,6 +27,23 @@ TEST(BloomFilterTest, HasNoFalseNegativesAndFewFalsePositives) {
   EXPECT_LT(false_positive_count, key_count * 3 / 1000);
 }
 
+TEST(FindLowerBoundTest, AgreesWithABinarySearchOnUniformAndClusteredKeys) {
+  for (const int cluster_shift : {0, 40, 62}) {
+    std::vector<uint64_t> keys;
+    for (uint64_t number = 1; number <= 300; ++number) {
+      for (const uint64_t key : keys) {
+        for (const uint64_t target : {key - 1, key, key + 1, mix_bits(key)}) {
+          ASSERT_EQ(find_lower_bound(keys, target),
+                    std::ranges::lower_bound(keys, target) - keys.begin())
+              << "target=" << target << " key_count=" << keys.size();
+        }
+      }
+      keys.push_back(mix_bits(number) >> (number % 3 == 0 ? 0 : cluster_shift));
+      std::ranges::sort(keys);
+    }
+  }
+}
+
 TEST(MemtableTest, AgreesWithAnOrderedMapWhileItGrows) {
   Memtable memtable(1, 1);
   std::map<Hash, Location> expected;
