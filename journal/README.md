@@ -31,6 +31,7 @@ record their time; [docs](../README.md#documentation) describe the present, and 
 - [Three failures of the fault run with stripes](fault-runs-with-stripes.md)
 - [Garbage collection](garbage-collection.md)
 - [Resumable collection](resumable-collection.md)
+- [The duration of a cycle with stripes](collection-with-stripes.md)
 - [When a collection cycle starts](collection-schedule.md)
 - [The NBD server and the gateway](nbd-and-gateway.md)
 - [Multiplexing](multiplexing.md)

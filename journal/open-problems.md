@@ -17,9 +17,9 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
 ## Collection and repair
 
 - [The run that filled its cluster](separate-machine-fault-run.md#runs) passes with three copies, but **still gets `ENOSPC` with stripes**.
-- A restarted node can keep most of its garbage for that cycle, if its peers' comparison outlasts the wait and the compaction of stripes.
-  On real machines only one cycle with restarts has been timed, with three copies. The sweep of a node that returns late has no test of its own.
-- With stripes, [a cycle computes to 22 h](resumable-collection.md#with-stripes) from the only run on 100 M blocks, not 12. The rate of copying survivors is unmeasured.
+- With stripes, a cycle [computes](collection-with-stripes.md) to 6.4 to 9.9 h, but **to about 26 h, not 12, if every write causes one copy** of a survivor.
+- Four restarts make a cycle of 90 s 1.4 times as long, but [one of 10 s](collection-with-stripes.md#restarts) up to 4.1 times.
+- A restarted node keeps its locators and history for a cycle if its peers' comparison makes no progress, or if it returns just as the stripes are finished.
 - An unreadable map page or head suspends all collection until its disk is purged.
 - Without a scrub, a missing object is reported only two cycles after its partition's repair has ended.
 - `cluster scrub` looks up every reference inside a cycle, which delays collection by about 14 h at full scale.
@@ -29,7 +29,7 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
 - A node that restarts with empty devices computes to 120 h, since it alone receives its locators. A join during a repair makes the choice of sources uniform again.
 - An [aged cluster](compaction.md#the-aged-benchmark) with three copies costs 1.30 times the CPU of a young one, not 1.25. With stripes its p99 was 1.5 to 1.7 times,
   and one of three runs was not level.
-- A restarted node compares the keys of all its fragments, not only the recent ones, so with stripes that cost follows its size.
+- A restarted node compares the keys of all its fragments, not only the recent ones, so with stripes that cost follows its size. No cycle waits for it.
 - A sender that restarts probes its partitions again from their start. The time left omits the narrowing of stripes, and overestimates fragments until the first is restored.
 
 ## Failures

@@ -104,8 +104,8 @@ That is one run, without a baseline at that size, and the changes were not measu
 | five rented 6-core machines, 102 M small blocks, before these changes | 240 s | not run | 36 s; 196 s |
 
 The command takes 1.6 and 1.3 times as long with restarts. It includes the compaction of packs; the cycles alone took 4.1 and 1.7 times as long.
-The large run saturated the nodes' main threads, and the nodes filled up halfway, so it only bounds the rate. What limits it is not established. Sampling reads
-every data fragment's manifest, 64 stripes at a time, with several round trips in series. Merging the runs of an index scan instead of sorting them
+The large run saturated the nodes' main threads, and the nodes filled up halfway. [Later runs](collection-with-stripes.md) found the limits.
+Merging the runs of an index scan instead of sorting them
 shortened a sweep of 10 M objects by 2, 6 and 27%, and was dropped.
 
 Sweeping past an unreadable page was rejected. Later checkpoints, and an owner's memory, can still refer to the blocks that only this page would have marked.
