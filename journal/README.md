@@ -68,6 +68,7 @@ record their time; [docs](../README.md#documentation) describe the present, and 
 - [Multi-buffer SHA-256](multi-buffer-hashing.md)
 - [From 10 to 249 machines](fleet.md)
 - [249 machines again, with ticks, peer health and stripes](fleet-with-stripes.md)
+- [Packets and takeovers at 249 machines](fleet-packets.md)
 - [Rewinding at scale, command timing, and the deployment page](rewind-and-deployment.md)
 
 ## Checks

@@ -2,7 +2,7 @@
 
 None of the new design had run on more than 16 nodes. It reaches the rate of [af1c1a6](figures-of-af1c1a6/fleet.md) with a quarter fewer bytes,
 but **its tail was worse**: a p99 of 13.6 s against 3.2, and a stall of 10 s against 6.8. The hosts withheld 0.39 cores per machine against 0.15 then,
-and the old binary did not run on these machines, so a regression is neither shown nor excluded. [The results](../docs/fleet.md) have the setup.
+and the old binary did not run on these machines, so a regression is neither shown nor excluded. [The next run](fleet-packets.md) has the fixes, and [the results](../docs/fleet.md) the setup.
 
 ## Runs
 

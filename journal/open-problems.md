@@ -51,9 +51,9 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
 
 ## Many machines
 
-- On [249 machines](fleet-with-stripes.md#what-run-10-showed) the p99 was 13.6 s and the longest stall 10 s. A dead owner was fenced only after up to 6.4 s,
-  a collection cycle doubled the packet rate, and the start of the load caused four false takeovers.
-- Throughput per node at 150 nodes was 74% of that at 10, with a growing backlog. The current window of a fold's fragments has run on only 40 nodes.
+- On [249 machines](fleet-packets.md#what-remains) the p99 was 109 ms, not 105, and the longest stall 1.2 s, not 1. One healthy node was fenced. That is one run, in which a cycle reached its marking only as the load ended.
+- At 150 saturated nodes, a cycle slows folds by up to half while it marks, and two nodes once stalled for 4 s. A fold still sends three requests to every node.
+- A sweep twice restored a few locators on a node that had not failed. The cause is unknown.
 - A boot storm that reads only a megabyte per clone loads one store node 2.3 times the mean, since those blocks are in few fragments.
 - On 16 machines a write takes 12.8 ms and 160 µs, not 7 and 70.
 
