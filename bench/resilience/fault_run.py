@@ -18,7 +18,7 @@ from resilience.cluster_setup import add_cluster_arguments, create_cluster
 from resilience.fault_injector import FaultInjector
 from resilience.gateway_restarts import RestartedGateway
 from resilience.planted_violations import VIOLATIONS, keep_records, rewrite_history
-from resilience.rolling_upgrade import upgrade_nodes
+from resilience.rolling_upgrade import enable_erasure_coding, upgrade_nodes
 from resilience.secured_cluster import SecuredCluster
 
 NODE_COUNT = 6
@@ -115,6 +115,8 @@ def run_load(cluster: Cluster, arguments: argparse.Namespace) -> dict[str, objec
         if arguments.upgrade_from:
             assert isinstance(cluster, SecuredCluster)
             upgrade_nodes(cluster, injector, arguments.binary)
+            if arguments.erasure_coding:
+                enable_erasure_coding(cluster, injector)
         # The last writes must still be within the retention when expiry stops.
         while time.monotonic() < end_time - arguments.retention_seconds:
             injector.inject_next_fault()

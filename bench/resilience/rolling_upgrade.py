@@ -29,6 +29,14 @@ def upgrade_nodes(cluster: SecuredCluster, injector: FaultInjector, binary: Path
     check_binary_is_refused(cluster, old_binary)
 
 
+def enable_erasure_coding(cluster: SecuredCluster, injector: FaultInjector) -> None:
+    """An upgraded cluster keeps three copies until its configuration asks for stripes."""
+    for node_id in cluster.node_binaries:
+        path = cluster.directory / f"nodes/{node_id}/cluster.toml"
+        path.write_text("erasure_coding = true\n" + path.read_text())
+    injector.inject_fault(injector.kill_all_nodes)
+
+
 def check_binary_is_refused(cluster: SecuredCluster, binary: Path) -> None:
     cluster.stop_node(1)
     with suppress(subprocess.TimeoutExpired):
