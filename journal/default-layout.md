@@ -20,7 +20,13 @@ They had not become level, so the aged figure understates their garbage. Copies 
 
 [On 16 machines](stripes-measurements.md#sixteen-machines), young stripes cost the same CPU time as copies and stored half. **An aged cluster with reads has not been compared there.**
 
-`bench/soak` keeps its limit of 1.9, now relative to 5/3 instead of three copies. Seven minutes of stripes with a retention of 90 s reached 1.72.
+`bench/soak` keeps its limit of 1.9, now relative to 5/3 instead of three copies. One run each, on a loaded machine:
+
+| duration, retention | layout | space (limit 1.9) | memory growth (limit 1.1) |
+|---|---|---|---|
+| 20 min, 180 s | stripes | 1.74 | 1.06 |
+| 7 min, 90 s | stripes | 1.72 | 1.06 |
+| 2 min, 30 s, the shortest that it accepts | stripes; copies | **2.06**; 1.86 | **1.34**; 1.02 |
 
 ## What an upgraded cluster gets
 
