@@ -28,6 +28,7 @@ record their time; [docs](../README.md#documentation) describe the present, and 
 - [Cheap changes of owner](takeover.md)
 - [Coding the log's large batches](coded-log.md)
 - [The fault run on separate machines, rebuilt](separate-machine-fault-run.md)
+- [What held the space under faults](space-under-faults.md)
 - [Three failures of the fault run with stripes](fault-runs-with-stripes.md)
 - [Garbage collection](garbage-collection.md)
 - [Resumable collection](resumable-collection.md)

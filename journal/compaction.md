@@ -73,3 +73,23 @@ With stripes, 10 s of retention and ten retentions, three clusters ran side by s
 | marks per write | 7.9, 4.6, 4.4 | 4.3, 4.2, 4.3 |
 
 Cycles ran in the young period too, so the ratio of CPU time is understated. The cause of the p99 was not examined.
+
+### Where the aged cost is
+
+Later runs had 20 s of retention, nine retentions and 10,000 writes/s, each alone on a rented 8-core VM with one disk. Those machines differ by up to a third, and one
+machine by a quarter from minute to minute. The copies of survivors were [pipelined](space-under-faults.md) by then.
+
+| variant | runs | node µs per write: young; aged | p99, ms: young; aged | level |
+|---|---|---|---|---|
+| no cycle in the young period | 6 | 152; 239, 144; 226, 179; 227, 158; 240, 117; 222, 163; 224 | 9.1; 15.9, 8.5; 12.1, 23.4; 20.1, 11.3; 19.6, 6.7; 11.6, 9.8; 15.0 | all |
+| later code, one copying worker instead of eight | 2 | 187; 162, 182; 221 | 8.7; 9.3, 12.2; 14.1 | both |
+| later code, 3 marks per freed object instead of 10 | 2 | 190; 193, 209; 194 | 11.7; 11.0, 19.8; 11.6 | one |
+| later code, no stripe compacted | 2 | 137; 209, 118; 156 | 8.2; 17.5, 7.8; not recorded | no |
+
+Five of the last six runs had a cycle in their young period, so their ratios are too low. The first six are the fair comparison: the CPU time is 1.27 to 1.9 times, with a median of 1.55,
+and the p99 0.9 to 1.75 times, with a median of 1.6. **Both miss 1.25.** The extra device bytes are 0.2 to 0.75 per client byte, within the target of 1.
+
+Copying survivors is not the main cause, since the cost stays without it. It follows the cycles: an interval of 3.5 s with one costs about 300 µs per write, and one without about 180.
+In a profile the store's thread gained 40 µs per write, half of it in the kernel, and no function of Varve more than 2.3. A cycle reads every manifest and sweeps three locators
+per block, whatever it frees. Fewer cycles lower that: with a third of them the aged cost was 193 µs, against 221 to 240 on the same two machines, and 9% more bytes were stored.
+The schedule was not changed, because at full scale that garbage would cost more than the processor time.

@@ -2,7 +2,7 @@
 
 Seed 1824245820 [filled its cluster](independent-check.md#recorded-runs-with-sends-by-reference), its scripts were lost, and a
 [first rebuild](resumable-collection.md#the-run-that-filled-its-cluster) was never shown to reproduce that. A model that wrote none of
-the product's code rebuilt the run again from the recorded counts. Its scripts depend on the rented machines and are not in the repository.
+the product's code rebuilt the run again from the recorded counts. Those scripts were lost too; [the third version](space-under-faults.md) is `bench/scheduled_fault_run`.
 
 ## What is the same
 

@@ -239,6 +239,37 @@ TEST(StripeTest, PutsNarrowAndThenReplicateWhileNodesAreDown) {
   EXPECT_OK(cluster.check_copy_counts(put_stripes(cluster, 1, 10), 3, 3));
 }
 
+TEST(StripeTest, CollectionWidensANarrowStripeOnceNodesHaveReturned) {
+  StripeCluster cluster({.store_node_count = 8});
+  const StripeGroup narrow_group = cluster.read_table().groups.back();
+  for (const NodeId id : cluster.get_store_ids()) {
+    if (!narrow_group.has_member(id)) cluster.get_store_host(id).kill();
+  }
+  StoreCluster::Objects blocks;
+  // A put gives up on stripes after it has found four nodes down.
+  for (int step = 0; step < 2; ++step) blocks = put_stripes(cluster, 1, 10);
+  ASSERT_EQ(cluster.get_members(blocks[0]).size(), 4);
+  ASSERT_OK(cluster.run(cluster.start_stopped_nodes()));
+  ASSERT_OK(cluster.wait_and_check_redundancy(blocks));
+  cluster.run_for(5s);
+  ASSERT_OK(cluster.run_cycle(blocks));
+  for (const EncodedObject& block : blocks) EXPECT_EQ(cluster.get_members(block).size(), 6);
+  EXPECT_OK(cluster.check_redundancy(blocks));
+}
+
+TEST(StripeTest, NodesLeadSimilarNumbersOfGroupsAfterDrains) {
+  StripeCluster cluster({.store_node_count = 7});
+  for (const NodeId id : cluster.get_store_ids()) {
+    start_draining(cluster, id);
+    cluster.get_store_node(id).update_record(
+        [](meta::NodeRecord& record) { record.set_is_draining(false); });
+    cluster.run_for(1s);
+  }
+  for (const NodeId id : cluster.get_store_ids()) {
+    EXPECT_NEAR(list_led_groups(cluster.read_table(), id).size(), 6, 2);
+  }
+}
+
 TEST(StripeTest, DeduplicatesAgainstReplicasStripesAndConcurrentPuts) {
   StripeCluster cluster;
   const auto blocks = cluster.create_objects(300);

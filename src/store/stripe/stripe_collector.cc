@@ -3,6 +3,7 @@
 #include "base/safety_rule.h"
 #include "base/slices.h"
 #include "runtime/combinators.h"
+#include "store/stripe/stripe_writer.h"
 
 namespace varve::store {
 
@@ -15,6 +16,21 @@ constexpr size_t max_concurrent_estimate_count = 4;
 constexpr Duration retry_delay = 500ms;
 // A younger stripe may still be waiting for its locators, which makes it look like garbage.
 constexpr Duration min_age_of_used_stripe = 1min;
+
+double get_data_ratio(StripeCode code) {
+  return static_cast<double>(code.data_count) / static_cast<double>(code.get_width());
+}
+
+// Of the groups that a put could use now.
+double find_best_data_ratio(const PartitionTable& table, const StorePeers& peers) {
+  double ratio = 0;
+  for (const GroupIndex index : list_usable_groups(table, peers.list_writable_nodes())) {
+    ratio = std::max(ratio, get_data_ratio(table.groups[index].code));
+  }
+  return ratio;
+}
+
+}  // namespace
 
 // Gives each group to the member that leads the fewest groups of its code so far.
 std::vector<GroupIndex> list_led_groups(const PartitionTable& table, NodeId node_id) {
@@ -32,8 +48,6 @@ std::vector<GroupIndex> list_led_groups(const PartitionTable& table, NodeId node
   return indexes;
 }
 
-}  // namespace
-
 // Stripes are compacted at half garbage, so that they average about 30%, and a block is copied
 // about once in its lifetime.
 double select_max_garbage_ratio(const StoreUsage& usage, bool is_thorough) {
@@ -48,6 +62,7 @@ StripeCollector::StripeCollector(meta::NodeContext context, PlacementView& place
                                  StorePeers& peers, ObjectStore& store, StripeCollection collection)
     : context_(context),
       placement_(placement),
+      peers_(peers),
       collection_(std::move(collection)),
       request_{.priority = Priority::compaction, .gc_epoch = collection_.epoch},
       fragments_(context, placement, peers),
@@ -197,8 +212,14 @@ Task<> StripeCollector::select_victims(std::shared_ptr<const PartitionTable> tab
                                        const InventoryPage& page, std::span<const StripeId> ids) {
   std::vector<StripeCompactor::Victim> victims;
   const std::vector<Estimate> estimates = co_await estimate_stripes(*table, page, ids);
-  for (const auto& [id, garbage_ratio] : estimates) {
+  const bool may_widen = table->layout == BlockLayout::stripes && !placement_.has_full_nodes();
+  const double best_data_ratio = may_widen ? find_best_data_ratio(*table, peers_) : 0;
+  for (auto [id, garbage_ratio] : estimates) {
     const StripeGroup& group = table->groups[id.group_index];
+    // The parity that a wider code would save counts as garbage.
+    if (const double data_ratio = get_data_ratio(group.code); data_ratio < best_data_ratio) {
+      garbage_ratio = 1 - (1 - garbage_ratio) * data_ratio / best_data_ratio;
+    }
     const StripeInventory& inventory = page.stripes.at(id);
     if (!inventory.is_decodable(group.code) || garbage_ratio > collection_.max_garbage_ratio ||
         table->needs_narrowing(group)) {

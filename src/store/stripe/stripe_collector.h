@@ -20,6 +20,9 @@ struct StripeCollection {
   std::function<void(uint64_t)> handle_cursor = [](uint64_t /*cursor*/) {};
 };
 
+// Returns the groups whose stripes node_id collects.
+std::vector<GroupIndex> list_led_groups(const PartitionTable& table, NodeId node_id);
+
 // Returns the max_garbage_ratio for nodes with this usage, which falls with their free space.
 double select_max_garbage_ratio(const StoreUsage& usage, bool is_thorough);
 
@@ -64,6 +67,7 @@ class StripeCollector {
 
   meta::NodeContext context_;
   PlacementView& placement_;
+  StorePeers& peers_;
   const StripeCollection collection_;
   const FragmentClient::Request request_;
   FragmentClient fragments_;

@@ -24,6 +24,19 @@ StripeId create_stripe_id(const meta::NodeContext& context, GroupIndex group_ind
 
 }  // namespace
 
+std::vector<GroupIndex> list_usable_groups(const PartitionTable& table,
+                                           absl::flat_hash_set<NodeId> writable_ids) {
+  absl::erase_if(writable_ids, [&](NodeId id) {
+    return !table.members.contains(id) || table.members.at(id).is_draining;
+  });
+  std::vector<GroupIndex> indexes;
+  for (GroupIndex index = 0; index < table.groups.size(); ++index) {
+    const StripeGroup& group = table.groups[index];
+    if (!group.exceeds_domain_limit && group.is_within(writable_ids)) indexes.push_back(index);
+  }
+  return indexes;
+}
+
 Task<StripeWriter::Locators> StripeWriter::write_blocks(StorePeers::Request request,
                                                         std::span<const EncodedObject> blocks) {
   Write write{.request = std::move(request),
@@ -74,15 +87,12 @@ Task<> StripeWriter::write_part(Write& write, std::span<const EncodedObject> blo
 std::optional<GroupIndex> StripeWriter::select_group(const PartitionTable& table,
                                                      const Write& write) {
   absl::flat_hash_set<NodeId> usable_ids = peers_.list_writable_nodes();
-  absl::erase_if(usable_ids, [&](NodeId id) {
-    return write.failed_ids.contains(id) || table.members.at(id).is_draining;
-  });
+  for (const NodeId id : write.failed_ids) usable_ids.erase(id);
   const auto is_full = [&](NodeId id) { return placement_.is_node_full(id); };
   std::vector<GroupIndex> best_indexes;
   std::pair<bool, size_t> best_rank;
-  for (GroupIndex index = 0; index < table.groups.size(); ++index) {
+  for (const GroupIndex index : list_usable_groups(table, std::move(usable_ids))) {
     const StripeGroup& group = table.groups[index];
-    if (group.exceeds_domain_limit || !group.is_within(usable_ids)) continue;
     const std::pair<bool, size_t> rank(std::ranges::none_of(group.members, is_full),
                                        group.code.get_width());
     if (rank > best_rank) best_indexes.clear();

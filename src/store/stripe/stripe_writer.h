@@ -7,6 +7,10 @@
 
 namespace varve::store {
 
+// Returns the groups that can take a new stripe.
+std::vector<GroupIndex> list_usable_groups(const PartitionTable& table,
+                                           absl::flat_hash_set<NodeId> writable_ids);
+
 // Codes blocks into stripes and puts their fragments. A fragment has no fallback node: if a member
 // is late or fails, the blocks go into another group under a new id, and collection removes the
 // rest.

@@ -1,0 +1,51 @@
+# What held the space under faults
+
+## Problem
+
+With stripes, [the run of seed 1824245820](separate-machine-fault-run.md) got `ENOSPC` after 684 of 720 s. The guess was that compaction copied
+too slowly. The run's scripts had been lost twice, so it was rebuilt as `bench/scheduled_fault_run`, with the same space, loads and counts of faults.
+
+These are new guesses: the disk sizes, which give 14.5 GB live at three copies after 500 s instead of 13.7; a drain of 1 to 9 s every 90 s; and outages that are
+uniform from 0.2 to 9 s. The second client, which compared exports and clones, was not rebuilt.
+
+## Causes
+
+Counters in each collector showed that it mostly had nothing that it was allowed to copy.
+
+| finding | evidence | fix |
+|---|---|---|
+| The leader of a group was the member at the group's index modulo its width. A drain and its cancellation rewrite exactly those members. | After one drain a node led 28 of 42 groups, and later four nodes led none. A cycle without that node freed almost nothing. | Each group goes to its member with the fewest groups so far. |
+| Every put marks its fragment as used for the epoch, also a put by repair or handoff, and the members then merge those marks. | 3,305 of one leader's 3,797 stripes were used, and 2,112 of 2,647 retirements were refused. | A transfer marks its copy only if the source was marked. |
+| A collector copied four stripes at a time, in the order of their groups, and sampled nothing meanwhile. | Outages left windows of a few seconds. | Eight workers take the victims with the most garbage first, while sampling goes on. |
+| A node that failed for 2 s was excluded from the phase, which went on for another half minute. | Two or three of seven leaders were missing from most cycles. | It rejoins for as long as a node that has not failed is working. |
+
+The exemption of a transferred fragment is a set of keys in memory. A restart forgets it, which only keeps those stripes for one more cycle. A record in the
+file of marks was rejected on paper, since removing it would cost a sync before a probe's reply. So was requiring marks on several members, which weakens the protection against rollbacks.
+A review found that the old marks had hidden a gap, in which all members are rolled back and replaced during one put; it has its own rule now.
+
+Smaller changes, not measured singly: a nearly full node frees dropped fragments at once instead of after 10 s; a failed drop of locators no longer repeats a batch;
+and stripes that lacked space are tried again after a pass that dropped others. The parity that a wider code would save counts as garbage, so `cluster gc` widens 2+2 stripes.
+
+## Runs
+
+Seven rented 4-core servers with 8 GiB and one client, with TLS. A node is full at about 6.0 GB in its store. About 13.5 GB remain after the run and four collections.
+Each row is **one run**, and includes the changes above it.
+
+| code | highest stored GB in each 120 s | fullest node, GB | result |
+|---|---|---|---|
+| before | 6, 14, 22, 27, 33, 39 | 6.0 | **`ENOSPC`** at about 675 s, on 44 disks |
+| leaders and marks, by mistake without partitions and power losses | 12.7 at 314 s, where it was stopped | | |
+| the pipeline | 7, 11, 17, 18, 21, 32 | 5.7 | no `ENOSPC`; a cycle of 111 s came last |
+| returning nodes, and the earlier freeing | 7, 14, 23, 25, 23, 25 | 4.3 | no `ENOSPC` |
+
+In the last run the machine faults started two minutes late, and were therefore 33 s apart instead of 40. Widening came after it.
+All three complete runs had clean scrubs, and seven of their eight histories passed, with 5.8 M acknowledged writes in the last.
+**The eighth was undecided each time.** Its entries expire after 40 s, and the script that archives them missed some during a long outage, and then decided no write.
+It now treats an entry that it missed as any write. That has run only on one machine.
+
+On one machine at an eighth of the size, the old code used at most 55% of a node. Cycles are short there, so that form tests correctness, not space.
+
+## What remains
+
+Cycles still take up to 100 s under these faults, against 5 s without, and the garbage of that time is the margin that a cluster needs. Retirement needs every member,
+and some node is down for most of the run. Retiring at three members might be enough, since a put needs all of them, but was not modelled.
