@@ -87,7 +87,7 @@ machine by a quarter from minute to minute. The copies of survivors were [pipeli
 | later code, no stripe compacted | 2 | 137; 209, 118; 156 | 8.2; 17.5, 7.8; not recorded | no |
 
 Five of the last six runs had a cycle in their young period, so their ratios are too low. The first six are the fair comparison: the CPU time is 1.27 to 1.9 times, with a median of 1.55,
-and the p99 0.9 to 1.75 times, with a median of 1.6. **Both miss 1.25.** The extra device bytes are 0.2 to 0.75 per client byte, within the target of 1.
+and the p99 0.9 to 1.75 times, with a median of 1.6. **Both miss 1.25.** The extra device bytes were 0.2 to 0.94 per client byte in all runs, within the target of 1.
 
 Copying survivors is not the main cause, since the cost stays without it. It follows the cycles: an interval of 3.5 s with one costs about 300 µs per write, and one without about 180.
 In a profile the store's thread gained 40 µs per write, half of it in the kernel, and no function of Varve more than 2.3. A cycle reads every manifest and sweeps three locators

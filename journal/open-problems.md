@@ -70,12 +70,11 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
 - Disks that hold the same data at different addresses [do not share their maps](shared-hash-pages.md#limits), so such an upgrade of 64 disks computes to 2.4 times that of one, not 1.2.
 - The layouts have been [compared](default-layout.md) in an aged cluster only on one machine.
 - Cold random reads cost more than from copies, and a block whose locator is not cached takes two round trips.
-- Nothing widens a code. Blocks that were written as 2+2 or as copies while a node was down stay so until their stripe is compacted, and copies for ever.
+- Blocks that were written as copies while nodes were down stay copies. A 2+2 stripe without garbage is widened only by `cluster gc` or when space is short.
 - While a member of a stripe is down, its blocks are stored again instead of deduplicated, and the stripe is not compacted.
 - A partial stripe that exists when its group changes, or when all its members restart, stays until every lost node is removed.
 - Without a scrub, a node with over 16,384 locators finds lost stripes only by a sample.
 - `bench/production --erasure-coding --scenarios mixed` once had a write p99 of 9.6 s, on overloaded cores where af1c1a6 made no progress at all. It has not been repeated on a quiet machine.
-- On a full cluster, one batch that frees no space stops all copies out of stripes for that cycle.
 - The stalls of [the coded log](coded-log.md) have been checked only in the simulator.
 
 ## Gateway

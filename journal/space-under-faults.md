@@ -14,7 +14,7 @@ Counters in each collector showed that it mostly had nothing that it was allowed
 
 | finding | evidence | fix |
 |---|---|---|
-| The leader of a group was the member at the group's index modulo its width. A drain and its cancellation rewrite exactly those members. | After one drain a node led 28 of 42 groups, and later four nodes led none. A cycle without that node freed almost nothing. | Each group goes to its member with the fewest groups so far. |
+| The leader of a group was the member at the group's index modulo its width. A drain and its cancellation rewrite exactly those members. | After one drain a node led 28 of 42 groups, and later several led none. A cycle without that node freed almost nothing. | Each group goes to its member with the fewest groups so far. |
 | Every put marks its fragment as used for the epoch, also a put by repair or handoff, and the members then merge those marks. | 3,305 of one leader's 3,797 stripes were used, and 2,112 of 2,647 retirements were refused. | A transfer marks its copy only if the source was marked. |
 | A collector copied four stripes at a time, in the order of their groups, and sampled nothing meanwhile. | Outages left windows of a few seconds. | Eight workers take the victims with the most garbage first, while sampling goes on. |
 | A node that failed for 2 s was excluded from the phase, which went on for another half minute. | Two or three of seven leaders were missing from most cycles. | It rejoins for as long as a node that has not failed is working. |
@@ -39,7 +39,7 @@ Each row is **one run**, and includes the changes above it.
 | returning nodes, and the earlier freeing | 7, 14, 23, 25, 23, 25 | 4.3 | no `ENOSPC` |
 
 In the last run the machine faults started two minutes late, and were therefore 33 s apart instead of 40. Widening came after it.
-All three complete runs had clean scrubs, and seven of their eight histories passed, with 5.8 M acknowledged writes in the last.
+All three complete runs had clean scrubs, and seven of their eight histories passed. The last had 6.8 M acknowledged writes.
 **The eighth was undecided each time.** Its entries expire after 40 s, and the script that archives them missed some during a long outage, and then decided no write.
 It now treats an entry that it missed as any write. That has run only on one machine.
 
