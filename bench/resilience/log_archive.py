@@ -8,23 +8,26 @@ import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from functools import partial
+from pathlib import Path
 from typing import Any
 
 from resilience.cluster import Cluster
-from resilience.planted_violations import ACKNOWLEDGED, REFUSED, WRITE, Record
+from resilience.planted_violations import (ACKNOWLEDGED, REFUSED, WRITE, Record, read_disk_names,
+                                           rewrite_history)
 
 UNKNOWN = 0
 READ_INTERVAL_SECONDS = 4
 READ_TIMEOUT_SECONDS = 20
 REPEATED_ENTRY_COUNT = 200
+MAX_FINAL_READ_COUNT = 10
 
 
 class LogArchive:
     def __init__(self, cluster: Cluster, disk_names: list[str]) -> None:
         self._cluster = cluster
-        self._disk_names = disk_names
-        # By disk index, then by sequence number: the entry's time, offset and length.
-        self._entries: list[dict[int, tuple[Any, ...]]] = [{} for _ in disk_names]
+        # By disk name, then by sequence number: the entry's time, offset and length.
+        self._entries: dict[str, dict[int, tuple[Any, ...]]] = {name: {} for name in disk_names}
 
     def follow_logs(self, stop_event: threading.Event) -> None:
         """Reads each log once more after stop_event is set."""
@@ -32,14 +35,16 @@ class LogArchive:
             while not stop_event.wait(READ_INTERVAL_SECONDS):
                 with suppress(subprocess.TimeoutExpired):
                     self._read_log(name, entries, READ_TIMEOUT_SECONDS)
-            self._read_log(name, entries, None)
+            for _ in range(MAX_FINAL_READ_COUNT):
+                if self._read_log(name, entries, None):
+                    break
 
-        with ThreadPoolExecutor(len(self._disk_names)) as pool:
-            list(pool.map(follow_log, self._disk_names, self._entries))
+        with ThreadPoolExecutor(len(self._entries)) as pool:
+            list(pool.map(follow_log, self._entries, self._entries.values()))
 
     def _read_log(self, name: str, entries: dict[int, tuple[Any, ...]],
-                  timeout_seconds: float | None) -> None:
-        """Repeats some entries, which must not have changed. An error is left to the next read."""
+                  timeout_seconds: float | None) -> bool:
+        """Repeats some entries, which must not have changed. Returns whether it read to the end."""
         command = self._cluster.get_command("disk", "log", name)
         first_sequence = max(entries, default=0) - REPEATED_ENTRY_COUNT
         for arguments in ([*command, "--from-sequence", str(max(first_sequence, 1))], command):
@@ -53,14 +58,20 @@ class LogArchive:
             fields = (entry["time"], entry["offset"], entry["length"])
             if entries.setdefault(entry["sequence"], fields) != fields:
                 raise RuntimeError(f"entry={entry} of disk={name} has changed")
+        return result.returncode == 0
 
-    def decide_writes(self, records: list[Record]) -> None:
+    def decide_writes(self, history_path: Path) -> None:
         """Gives each unanswered write the outcome that the archive proves, if any."""
-        writes: list[list[int]] = [[] for _ in self._disk_names]
+        rewrite_history(history_path, history_path,
+                        partial(self._decide_records, read_disk_names(history_path)))
+
+    def _decide_records(self, disk_names: list[str], records: list[Record]) -> None:
+        writes: list[list[int]] = [[] for _ in disk_names]
         for index, record in enumerate(records):
             if record.kind == WRITE and record.outcome != REFUSED:
                 writes[record.disk_index].append(index)
-        for name, entries, indexes in zip(self._disk_names, self._entries, writes):
+        for name, indexes in zip(disk_names, writes):
+            entries = self._entries[name]
             # The log has the writes of one attachment after another, in the order of sending.
             indexes.sort(key=lambda index: records[index].attachment_index)
             # An entry can expire during an outage, before it has been read.

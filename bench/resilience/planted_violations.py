@@ -92,6 +92,13 @@ VIOLATIONS = [plant_lost_write, plant_extra_entry, plant_applied_refused_write, 
               plant_stale_read, plant_wrong_restore]
 
 
+def read_disk_names(path: Path) -> list[str]:
+    """Returns them by disk index."""
+    with path.open("rb") as history_file:
+        names_size = HEADER.unpack(history_file.read(HEADER.size))[4]
+        return history_file.read(names_size).decode().split()
+
+
 def rewrite_history(source: Path, destination: Path,
                     change_records: Callable[[list[Record]], None]) -> None:
     data = source.read_bytes()

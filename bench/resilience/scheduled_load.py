@@ -19,7 +19,6 @@ from resilience.fault_run import check_copy_counts, check_histories
 from resilience.fault_schedule import DURATION_SECONDS, NODE_COUNT, Fault
 from resilience.gateway_restarts import RestartedGateway
 from resilience.log_archive import LogArchive
-from resilience.planted_violations import rewrite_history
 
 RETENTION_SECONDS = 40
 DRAIN_INTERVAL_SECONDS = 90
@@ -85,8 +84,7 @@ class ScheduledLoad:
             print(f"{'pass' if verdicts[-1] else 'FAIL'}  load {name}: " + " ".join(
                 f"{key}={report[key]}" for key in ("longest_stall_ms", "reconnects",
                                                    "failed_disks")), flush=True)
-        path = self._cluster.directory / "uniform.history"
-        rewrite_history(path, path, self._archive.decide_writes)
+        self._archive.decide_writes(self._cluster.directory / "uniform.history")
         with ThreadPoolExecutor(1) as pool:
             histories = pool.submit(check_histories, self._cluster, list(LOADS))
             return all([check_copy_counts(self._cluster), histories.result(), *verdicts])
