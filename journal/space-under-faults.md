@@ -41,9 +41,10 @@ Each row is **one run**, and includes the changes above it.
 In the last run the machine faults started two minutes late, and were therefore 33 s apart instead of 40. Widening came after it.
 All three complete runs had clean scrubs, and seven of their eight histories passed. The last had 6.8 M acknowledged writes.
 **The eighth was undecided each time.** Its entries expire after 40 s, and the script that archives them missed some during a long outage, and then decided no write.
-It now treats an entry that it missed as any write. That has run only on one machine.
+It now treats an entry that it missed as any write. It had also matched disks by the wrong index, which the gaps had hidden. Both fixes have run only on one machine.
 
-On one machine at an eighth of the size, the old code used at most 55% of a node. Cycles are short there, so that form tests correctness, not space.
+On one machine at an eighth of the size, the old code used at most 55% of a node. So that form does not reproduce the failure. It also depends on the machine: at 0.16 of the size
+and a load average above 100, the new code had cycles of up to 98 s, and one node came within 1% of full.
 
 ## What remains
 
