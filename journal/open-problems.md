@@ -16,7 +16,8 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
 
 ## Collection and repair
 
-- [The run that filled its cluster](separate-machine-fault-run.md#runs) passes with three copies, but **still gets `ENOSPC` with stripes**.
+- Under [frequent faults](space-under-faults.md#what-remains) a cycle with stripes takes up to 20 times as long, and stored bytes reach 1.8 times the live ones.
+  One of that run's eight histories was undecided at full size; the fix of its script has run only on one machine.
 - With stripes, a cycle [computes](collection-with-stripes.md) to 6.4 to 9.9 h, but **to about 26 h, not 12, if every write causes one copy** of a survivor.
 - Four restarts make a cycle of 90 s 1.4 times as long, but [one of 10 s](collection-with-stripes.md#restarts) up to 4.1 times.
 - A restarted node keeps its locators and history for a cycle if its peers' comparison makes no progress, or if it returns just as the stripes are finished.
@@ -27,8 +28,7 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
 - [Repair](repair-rate.md#balanced-sources-and-a-window) computes to 4.9 h, without margin, from one run in which fragments of realistic size took only 18 s. On 15 and 16 rented machines
   it sent 51 and 59 MB/s per node, not 75, with p99 at 2.0 and 1.6 times, not 1.25. With three copies it sends 24.
 - A node that restarts with empty devices computes to 120 h, since it alone receives its locators. A join during a repair makes the choice of sources uniform again.
-- An [aged cluster](compaction.md#the-aged-benchmark) with three copies costs 1.30 times the CPU of a young one, not 1.25. With stripes its p99 was 1.5 to 1.7 times,
-  and one of three runs was not level.
+- An [aged cluster](compaction.md#where-the-aged-cost-is) costs 1.30 times the CPU of a young one with three copies, and about 1.55 with stripes, not 1.25. With stripes its p99 is about 1.6 times.
 - A restarted node compares the keys of all its fragments, not only the recent ones, so with stripes that cost follows its size. No cycle waits for it.
 - A sender that restarts probes its partitions again from their start. The time left omits the narrowing of stripes, and overestimates fragments until the first is restored.
 
