@@ -7,7 +7,7 @@ only the order of the faults. All runs below shared 24 processors with other wor
 
 With seeds 1001320368 and 3213471716 the final scrub restored 4 and 3 copies, which could have been real under-replication.
 
-A sanitizer run (349439434) restored 93. All were 4 KiB objects, the next cycle deleted none of them, and the two nodes that had been wiped last held 79 and lacked none. That explains it:
+A sanitizer run (349439434) restored 93. All were 4 KiB objects, the next cycle deleted none of them, and the two nodes that had been wiped last sent 81 and lacked none. That explains it:
 
 1. A replicated block dies. Two owners sweep it, and the third keeps it: a wiped node skips a sweep, and its tighter filters have more false positives.
 2. The `duplicate` workload writes the block again. The put asks one owner, finds nothing, and writes a stripe.
@@ -21,7 +21,7 @@ A node had about 25 such objects among 200,000 records. Dropping them would save
 
 | wrong guess | what refuted it |
 |---|---|
-| An interrupted put leaves the object. | It can, and the fix covers it. But five runs of the old code with only pauses, kills and moves passed. |
+| An interrupted put leaves the object. | It can, and the fix covers it. But five release runs without the fix and without wipes passed. |
 | Compaction revives dead blocks that are false positives, and the owners then disagree about them. | It revived up to 5,128 in a cycle under faults, and none in the last three cycles of two runs. Without faults, 12 scrubs restored nothing. |
 
 ## A node that exits without a message
@@ -31,7 +31,7 @@ The run waited for each to end by reading the states in `/proc/PID/task`, a list
 restart it, and then reported it as one that had ended. Node 1 is checked first.
 
 With a process of 41 threads and 200 MiB, that wait ended early in 1 of 400 kills, and a wait on a pidfd in none of 2,000. This fits all that is known of the failure, but the log cannot confirm it any more.
-Five sanitizer runs, four of them with only the faults that fence, found no memory error.
+No sanitizer run found a memory error, including those with only the faults that fence.
 
 The search also found a real silent exit: mimalloc calls `abort` when an allocation fails, and the kernel logs no `SIGABRT`. Nodes and gateways now log the signal and the stack, and the run reports how a process ended.
 It also no longer restarts a node or an etcd member that has crashed.
@@ -53,3 +53,58 @@ Sending whole requests in order of arrival would survive this, but would let one
 
 ## Runs
 
+Unless noted, a run has TLS, stripes and every kind of fault. Many had extra logging. Every history check passed. Three more runs are omitted, which ended because two had been given one directory;
+one of them is the gateway above that was never restarted. `--erasure-coding` had no effect after an upgrade, which it now has.
+
+| fix of the sweep | seed | `--rate` | `--seconds` | variant | longest stall, s | result |
+|---|---|---|---|---|---|---|
+| without | 2069775819 | 900 | 150 |  | 22 | pass |
+| without | 1001320368 | 3000 | 300 |  | 15 | pass |
+| without | 3213471716 | 900 | 120 |  | 11 | pass |
+| without | 978138996 | 200 | 200 | sanitizers | 11 | pass |
+| without | 1588754813 | 900 | 100 |  | 12 | pass |
+| without | 3739544515 | 900 | 100 |  | 12 | pass |
+| without | 1016875306 | 600 | 150 | pauses | 2 | pass |
+| without | 3936275895 | 200 | 200 | sanitizers, pauses and moves | 7 | pass |
+| without | 92249753 | 600 | 150 | pauses | 3 | pass |
+| without | 3832966936 | 200 | 200 | sanitizers, pauses and moves | 22 | pass |
+| without | 349439434 | 200 | 200 | sanitizers, pauses and moves | 5 | **scrub restored 93** |
+| without | 3781812159 | 300 | 150 | kills | 9 | pass |
+| without | 2570787635 | 200 | 200 | sanitizers, pauses and moves | 8 | pass |
+| without | 2133179411 | 200 | 120 | pauses and moves | 2 | pass |
+| without | 2722692388 | 200 | 120 | pauses and moves | 2 | pass |
+| without | 3497879124 | 200 | 120 | wipes | 2 | **scrub restored 26** |
+| without | 349439434 | 200 | 200 | sanitizers, pauses and moves | 21 | pass |
+| without | 349439436 | 200 | 200 | sanitizers, pauses and moves | 12 | pass |
+| with | 1021249393 | 900 | 150 | upgrade, copies | 17 | pass |
+| with | 399035198 | 900 | 150 | upgrade, copies | 11 | pass |
+| with | 1690789763 | 900 | 150 | upgrade, copies | 8 | pass |
+| with | 4217828515 | 900 | 150 | upgrade, copies | 11 | pass |
+| with | 2265017320 | 900 | 200 |  | 16 | pass |
+| with | 169826453 | 3000 | 200 |  | 108 | pass |
+| with | 3172645063 | 900 | 200 |  | 14 | pass |
+| with | 3232420757 | 3000 | 200 |  | 61 | pass |
+| with | 169826453 | 3000 | 70 | no node faults | 75 | pass |
+| with | 2123173927 | 1500 | 300 |  | 14 | pass |
+| with | 2028494483 | 200 | 200 | sanitizers, pauses and moves | 10 | pass |
+| with | 2376913743 | 1500 | 300 |  | 21 | pass |
+| with | 2414491820 | 200 | 200 | sanitizers, pauses and moves | 20 | pass |
+| with | 3497879124 | 200 | 120 | wipes | 3 | pass |
+| with | 2859301461 | 1500 | 300 |  | 15 | pass |
+| with | 286542380 | 900 | 200 | upgrade, copies | 8 | pass |
+| with | 748345624 | 200 | 200 | sanitizers | 16 | pass |
+| with | 3305342869 | 3000 | 300 |  | 26 | pass |
+| with | 3088465322 | 900 | 200 | upgrade, copies | 8 | pass |
+| with | 1436599707 | 200 | 200 | sanitizers | 48 | pass |
+| with | 3124466806 | 3000 | 300 |  | 53 | pass |
+| with | 791976552 | 900 | 200 | upgrade, copies | 13 | pass |
+| with | 945545409 | 200 | 200 | sanitizers, upgrade, copies | 14 | pass |
+| with | 2278961648 | 600 | 150 | plaintext | 10 | pass |
+| with | 3161276739 | 900 | 200 | upgrade, copies | 12 | pass |
+| with | 2775052132 | 900 | 200 | upgrade, copies | 8 | pass |
+| with | 1001935471 | 3000 | 300 |  | 30 | pass |
+| with | 2432132004 | 200 | 150 | wipes | 1 | pass |
+| with | 4032059635 | 900 | 240 | upgrade, then stripes | 5 | pass |
+| with | 3923950424 | 3000 | 300 |  | 8 | pass |
+
+Stalls of up to about 20 s follow the crash of all nodes. The 53 s of 3124466806 were on the gateway that is not restarted, while a draining node held 102 of its disks and another run stalled too. Their cause was not isolated.

@@ -84,6 +84,7 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
 - On a shared disk, a client that abandons a write and continues on a connection that was already open is not protected.
 - Without `reconnect-delay`, a running VM sees a new disk size only by migration or through QMP.
 - A gateway that restarts more often than a request takes [never completes it](fault-runs-with-stripes.md#a-gateway-that-stalls). With a sixth of a core, 1 MiB took up to 8 s.
+- At a load average of over 100, three disks of a fault run [stalled for 51 to 53 s](fault-runs-with-stripes.md#runs) behind a gateway that was not restarted. The cause was not isolated.
 - The simulator does not restart gateways; only unit tests and real processes do.
 
 ## The acknowledgement path
