@@ -19,6 +19,9 @@ all three owners**. So the blocks were fully redundant, and the objects were sur
 The sweep already completed locators that share their block with another record. It now does the same for a sample of 64 K objects (`CycleCompletesAPartlyReplicatedCopyOfAStripedBlock`).
 A node had about 25 such objects among 200,000 records. Dropping them would save two copies each, but would need its own proof that the stripe outlives the drop.
 
+So a sweep can log `restored missing copies` without any failure. It sends only records of blocks that the node holds twice, and another owner lacks one of those if its put is in flight, if its third copy
+is still on a fallback node, or if that owner has swept it first. The line shows a missing copy only when a scrub of an idle cluster logs it.
+
 | wrong guess | what refuted it |
 |---|---|
 | An interrupted put leaves the object. | It can, and the fix covers it. But five release runs without the fix and without wipes passed. |

@@ -59,4 +59,4 @@ The hedge delay alone gained nothing beyond fewer hedges. The balancer moved dis
 - **The p99** of a second was 60 to 230 ms before the fault. Seven of the ten worst shards were on machines that lost half a core or more.
 - **A cycle still slows folds.** In run 6 they fell by a quarter and by half while it marked. At the end of run 7, the packet rate rose from 3,300 to over 4,300 a second, probably as the marking began.
 - **Stalls under saturation** were longest on machines that lost no CPU time. Probably those reach the bound on unfolded bytes, and are admitted only as each large put ends.
-- Runs 3 and 7 each logged that a sweep restored 2 to 4 locators on a node that had not failed. I did not find out whether those were puts in flight.
+- Runs 3 and 7 each logged that a sweep restored 2 to 4 locators on a node that had not failed. A sweep [does that by design](fault-runs-with-stripes.md#a-scrub-that-restores-copies); which case it was is unknown.
