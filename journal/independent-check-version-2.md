@@ -78,5 +78,8 @@ The changes of 62e2095 are as strict as what they replaced. The earlier wait of 
 One guess was wrong. Members that each respond to both rounds of a listing between a rollback and their repair seemed to prove an intact stripe absent, and I wrote a
 restart check for it. The scenario passed without it, because every recovery changes the table. The scenario now tests that rule instead.
 
+The same model read the later changes to collection, repair, puts, takeovers and the fault runs, through 47890d6. Apart from the table's findings, it found no unsafe change
+and no weakened test.
+
 Beyond two lost nodes, one case remains. If a member's lost fragments reappear without a change of the table's members, the others do not retry the stripes that they
 had found undecodable, and the health is `ok`. The next scrub repairs them. This was found by reading only.
