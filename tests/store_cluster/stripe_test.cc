@@ -239,6 +239,30 @@ TEST(StripeTest, PutsNarrowAndThenReplicateWhileNodesAreDown) {
   EXPECT_OK(cluster.check_copy_counts(put_stripes(cluster, 1, 10), 3, 3));
 }
 
+// The groups of 6+2 remain usable, and have less parity than the 6+3 that puts take.
+TEST(StripeTest, CollectionKeepsAStripeOfTheWidestCode) {
+  StripeCluster cluster({.store_node_count = 10});
+  const auto set_domain = [](SimulatedNode& node, size_t index) {
+    node.update_record(
+        [=](meta::NodeRecord& record) { record.set_failure_domain(std::to_string(index)); });
+  };
+  const std::vector<NodeId> ids = cluster.get_store_ids();
+  for (size_t index = 0; index < ids.size(); ++index) {
+    set_domain(cluster.get_store_node(ids[index]), index / 2 % 4);
+  }
+  cluster.run_for(5s);
+  for (int count = 0; count < 3; ++count) set_domain(cluster.add_node(), 0);
+  ASSERT_OK(cluster.run(cluster.start_stopped_nodes()));
+  cluster.run_for(10s);
+  StoreCluster::Objects blocks = put_stripes(cluster, 1, 20);
+  ASSERT_EQ(cluster.get_members(blocks[0]).size(), 9);
+  blocks.resize(17);  // This garbage exceeds the limit of 20% only together with that parity.
+  const FragmentId fragment_id = cluster.get_locator(blocks[0]).fragment_id;
+  ASSERT_OK(cluster.run_cycle(blocks));
+  EXPECT_TRUE(cluster.get_locator(blocks[0]).fragment_id == fragment_id);
+  EXPECT_OK(cluster.check_redundancy(blocks));
+}
+
 TEST(StripeTest, CollectionWidensANarrowStripeOnceNodesHaveReturned) {
   StripeCluster cluster({.store_node_count = 8});
   const StripeGroup narrow_group = cluster.read_table().groups.back();

@@ -21,13 +21,14 @@ double get_data_ratio(StripeCode code) {
   return static_cast<double>(code.data_count) / static_cast<double>(code.get_width());
 }
 
-// Of the groups that a put could use now.
-double find_best_data_ratio(const PartitionTable& table, const StorePeers& peers) {
-  double ratio = 0;
+// A put takes one of the widest usable groups, even if a narrower one has less parity.
+double find_data_ratio_of_puts(const PartitionTable& table, const StorePeers& peers) {
+  std::pair<size_t, double> best_rank;
   for (const GroupIndex index : list_usable_groups(table, peers.list_writable_nodes())) {
-    ratio = std::max(ratio, get_data_ratio(table.groups[index].code));
+    const StripeCode code = table.groups[index].code;
+    best_rank = std::max(best_rank, {code.get_width(), -get_data_ratio(code)});
   }
-  return ratio;
+  return -best_rank.second;
 }
 
 }  // namespace
@@ -213,7 +214,7 @@ Task<> StripeCollector::select_victims(std::shared_ptr<const PartitionTable> tab
   std::vector<StripeCompactor::Victim> victims;
   const std::vector<Estimate> estimates = co_await estimate_stripes(*table, page, ids);
   const bool may_widen = table->layout == BlockLayout::stripes && !placement_.has_full_nodes();
-  const double best_data_ratio = may_widen ? find_best_data_ratio(*table, peers_) : 0;
+  const double best_data_ratio = may_widen ? find_data_ratio_of_puts(*table, peers_) : 0;
   for (auto [id, garbage_ratio] : estimates) {
     const StripeGroup& group = table->groups[id.group_index];
     // The parity that a wider code would save counts as garbage.
