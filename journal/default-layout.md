@@ -28,6 +28,11 @@ They had not become level, so the aged figure understates their garbage. Copies 
 | 7 min, 90 s | stripes | 1.72 | 1.06 |
 | 2 min, 30 s, the shortest that it accepts | stripes; copies | **2.06**; 1.86 | **1.34**; 1.02 |
 
+In the longest run the two nodes that are never killed still grew by about 4 MiB per minute. To look for a leak, one run of 8 minutes at 30 MiB/s, with 30 s of retention,
+had jemalloc's heap profiler in place of mimalloc. In twelve profiles of the busiest such node the live heap was 119 to 372 MB, with a median of 187 in the first half and 180 in the
+second, and between an early and a late one no caller had gained 2 MB. So the growth is probably the peak that a node's allocator keeps. That run also failed both limits, at 1.99 and 1.53;
+a build shared the machine in its last third.
+
 ## What an upgraded cluster gets
 
 | option | verdict |

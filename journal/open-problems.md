@@ -59,7 +59,7 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
 ## Stripes
 
 - With stripes, `bench/soak` [fails its space and memory limits](default-layout.md) at its shortest settings, where copies pass. In 20 minutes it passes,
-  but the two nodes that are never killed reach 565 and 762 MiB with caches of 8 MiB, and still grow by about 4 MiB per minute.
+  but the two nodes that are never killed reach 565 and 762 MiB with caches of 8 MiB, and still grow by about 4 MiB per minute. A heap profile showed no leak.
 - After more than two losses, a stripe that becomes decodable again without a change of members [waits for a scrub](independent-check-version-2.md#second-check-stripes-and-the-specifications).
 - A put sends look-ups and locators to every node, and a restart lists each of its groups on every node.
 - On five nodes, data that compresses 2× is [stored](small-locators.md#with-the-coded-log) 1.87 to 1.88 times, not 1.85. Device bytes miss their targets by 2% at 20,000 writes/s,
