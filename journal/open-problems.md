@@ -67,7 +67,7 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
   Every owner keeps filters for locators.
 - The fold, the store and etcd [still cost](fold-cost.md) about 30 µs per write, not half of that.
 - Disks that hold the same data at different addresses [do not share their maps](shared-hash-pages.md#limits), so such an upgrade of 64 disks computes to 2.4 times that of one, not 1.2.
-- The layouts have been [compared](default-layout.md) in an aged cluster only on one machine.
+- [Aged, on 16 machines](default-layout.md#aged-on-sixteen-machines), stripes cost 12 to 18% more CPU time than copies. With copies, the write p99 exceeds 90 ms about every eighth second, for an unknown reason.
 - Cold random reads cost more than from copies, and a block whose locator is not cached takes two round trips.
 - Blocks that were written as copies while nodes were down stay copies. A 2+2 stripe without garbage is widened only by `cluster gc` or when space is short.
 - While a member of a stripe is down, its blocks are stored again instead of deduplicated, and the stripe is not compacted.
