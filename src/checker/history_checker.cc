@@ -11,6 +11,11 @@ namespace {
 // Bounds the search for an attribution, in log entries visited per disk.
 constexpr size_t max_search_entry_count = 50'000'000;
 constexpr size_t min_attempt_count = 16;
+constexpr size_t max_pass_count = 32;
+
+// An order that fits a disk can be contradicted by a replay of its entries on another. By the name
+// of that source, each element stands for one such order, in the order of the search.
+using ReplayViolations = std::map<std::string, std::vector<Violation>>;
 
 // Returns an element for each sequence number after initial_sequence, null if it has expired.
 Result<std::vector<const LoggedEntry*>> index_log(const DiskObservations& disk) {
@@ -34,8 +39,11 @@ Result<std::vector<const LoggedEntry*>> index_log(const DiskObservations& disk) 
 
 class HistoryChecker {
  public:
-  HistoryChecker(const ClientHistory& history, const std::vector<DiskObservations>& disks)
-      : records_(history.get_records()), codec_(history.get_run_seed()) {
+  HistoryChecker(const ClientHistory& history, const std::vector<DiskObservations>& disks,
+                 ReplayViolations& replay_violations)
+      : records_(history.get_records()),
+        codec_(history.get_run_seed()),
+        replay_violations_(replay_violations) {
     std::vector<std::vector<size_t>> record_indexes(history.get_disk_names().size());
     for (size_t index = 0; index < records_.size(); ++index) {
       if (records_[index].kind == RecordKind::read_continuation) continue;
@@ -68,22 +76,32 @@ class HistoryChecker {
     ChangeOrder order;
     std::optional<Violation> reported;
     std::pair<size_t, bool> best_progress;
+    std::span<const Violation> replay_violations = replay_violations_[disk.name];
     for (size_t attempt_count = 0; attempt_count < max_attempt_count; ++attempt_count) {
       std::optional<Violation> violation = matcher.match_log(order);
       const std::pair progress(order.size(), !violation);
       if (!violation) violation = check_contents(disk, order, reads);
-      if (!violation) return accept_order(disk, order);
+      if (!violation) {
+        if (replay_violations.empty()) return accept_order(disk, order);
+        violation = replay_violations.front();
+        replay_violations = replay_violations.subspan(1);
+      }
       if (!reported || progress > best_progress) {
         reported = violation;
         best_progress = progress;
       }
-      if (!matcher.advance_decisions(*violation)) return {StatusCode::kDataLoss, reported->message};
+      if (matcher.advance_decisions(*violation)) continue;
+      add_replay_violation(disk, *reported);
+      return {StatusCode::kDataLoss, reported->message};
     }
     return make_error(StatusCode::kDataLoss,
                       "undecided: none of the first attempt_count={} orders of the unacknowledged "
                       "writes fits, but an untried one may; the closest has: {}",
                       max_attempt_count, reported->message);
   }
+
+  // True if another order of a replay's source might avoid the last error.
+  bool has_new_replay_violation() const { return has_new_replay_violation_; }
 
   Result<CheckSummary> finish() const {
     if (unchecked_records_.empty()) return summary_;
@@ -147,6 +165,23 @@ class HistoryChecker {
     return source;
   }
 
+  // Attributes violation to the last replayed entry that overlaps its range, if there is one.
+  void add_replay_violation(const DiskObservations& disk, Violation violation) {
+    const std::string* source_name = nullptr;
+    for (const AdminChange& admin : disk.admin_changes) {
+      if (admin.kind != AdminChange::Kind::replay || admin.outcome == Outcome::refused) continue;
+      for (size_t index = 0; index < admin.entry_count; ++index) {
+        const SequenceNumber sequence = get_next(admin.source.sequence, index);
+        const Change& change = replay_sources_.at(admin.source.disk_name).at(sequence);
+        if (!change.range.overlaps(violation.range)) continue;
+        source_name = &admin.source.disk_name;
+        violation.entry_count = get_value(sequence);
+      }
+    }
+    has_new_replay_violation_ = source_name != nullptr;
+    if (source_name != nullptr) replay_violations_[*source_name].push_back(std::move(violation));
+  }
+
   std::optional<Violation> check_contents(const DiskObservations& disk, const ChangeOrder& order,
                                           const std::vector<ReadRecords>& reads) {
     ContentChecker checker(disk, order, codec_, saved_states_);
@@ -168,6 +203,8 @@ class HistoryChecker {
 
   const std::vector<OperationRecord>& records_;
   PayloadCodec codec_;
+  ReplayViolations& replay_violations_;
+  bool has_new_replay_violation_ = false;
   std::map<std::string, std::vector<size_t>> unchecked_records_;
   SavedStates saved_states_;
   std::map<std::string, std::map<SequenceNumber, Change>> replay_sources_;
@@ -178,12 +215,24 @@ class HistoryChecker {
 
 Result<CheckSummary> check_history(const ClientHistory& history,
                                    const std::vector<DiskObservations>& disks) {
-  HistoryChecker checker(history, disks);
-  for (const DiskObservations& disk : disks) {
-    const Status status = checker.check_disk(disk);
-    if (!status.ok()) return make_error(status.code(), "{} (disk={})", status, disk.name);
+  ReplayViolations replay_violations;
+  Status error;  // Of the pass that has accepted the most disks.
+  size_t error_index = 0;
+  for (size_t pass_count = 0; pass_count < max_pass_count; ++pass_count) {
+    HistoryChecker checker(history, disks, replay_violations);
+    for (size_t index = 0;; ++index) {
+      if (index == disks.size()) return checker.finish();
+      const Status status = checker.check_disk(disks[index]);
+      if (status.ok()) continue;
+      if (error.ok() || index > error_index) {
+        error = make_error(status.code(), "{} (disk={})", status, disks[index].name);
+        error_index = index;
+      }
+      break;
+    }
+    if (!checker.has_new_replay_violation()) break;
   }
-  return checker.finish();
+  return error;
 }
 
 }  // namespace varve::checker

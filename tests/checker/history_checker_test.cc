@@ -238,6 +238,27 @@ TEST_F(HistoryCheckerTest, FollowsClonesAndReplays) {
   expect_violation("wrong restore");
 }
 
+// As in simulator seed 720033001, only the replay reveals the order of two concurrent writes.
+TEST_F(HistoryCheckerTest, ReplayDecidesTheOrderOfConcurrentWrites) {
+  disk_.is_shared = true;
+  const RecordedAttachment second = attach({2, 3});
+  write(first_, 1, {10, 14});
+  write(second, 2, {11, 15});
+  append_log(disk_, {0, 0});
+  clone_.admin_changes.push_back(
+      {AdminChange::Kind::replay, Outcome::acknowledged, 20ns, 21ns, {"disk", SequenceNumber{2}}});
+  append_log(clone_, {0});
+  for (const uint64_t content : {1, 2, 3}) {
+    clone_.restored_ranges.clear();
+    add_restore(clone_, 1, content);
+    EXPECT_EQ(check().ok(), content != 3) << "content=" << content;
+  }
+  clone_.restored_ranges.clear();
+  add_restore(clone_, 1, 1);
+  add_restore(disk_, 2, 2);
+  expect_violation("wrong restore");
+}
+
 TEST_F(HistoryCheckerTest, ChecksEveryByteOfUnalignedWrites) {
   const PayloadCodec codec(1);
   history_.complete_write(history_.begin_write(first_, Operation::write, 100, 3, ContentId{1}, 5ns),
