@@ -239,6 +239,25 @@ TEST(StripeTest, PutsNarrowAndThenReplicateWhileNodesAreDown) {
   EXPECT_OK(cluster.check_copy_counts(put_stripes(cluster, 1, 10), 3, 3));
 }
 
+// Replicas would stay live, and keep the reserve that the next compaction needs.
+TEST(StripeTest, CompactionOnAFullClusterLeavesNoReplicas) {
+  StoreClusterOptions options;
+  options.node.local_store.capacity_limit_bytes = 8 * mebibyte;
+  StripeCluster cluster(options);
+  StoreCluster::Objects blocks;
+  Status status;
+  for (int count = 0; count < 1000 && status.ok(); ++count) {
+    blocks = cluster.create_objects(60);
+    status = cluster.call(
+        cluster.get_client().put(blocks, ObjectClass::block, GcEpoch{}, Priority::compaction));
+    cluster.run_for(1s);
+    for (const EncodedObject& block : blocks) {
+      ASSERT_FALSE(cluster.find_records(block.hash).contains(block.hash)) << "count=" << count;
+    }
+  }
+  EXPECT_EQ(status.code(), StatusCode::kResourceExhausted);
+}
+
 // The groups of 6+2 remain usable, and have less parity than the 6+3 that puts take.
 TEST(StripeTest, CollectionKeepsAStripeOfTheWidestCode) {
   StripeCluster cluster({.store_node_count = 10});

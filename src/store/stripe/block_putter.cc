@@ -46,6 +46,13 @@ Task<Status> BlockPutter::put_blocks(Request request, std::vector<EncodedObject>
   co_return co_await replicate_(request, std::move(blocks));
 }
 
+// Three copies of its survivors can take more space than a stripe frees, and they stay live. They
+// would use up the reserves of a full cluster, after which no stripe could ever be compacted.
+bool BlockPutter::needs_stripes(const Request& request) const {
+  return request.priority == Priority::compaction && placement_.has_full_nodes() &&
+         !list_usable_groups(*placement_.get_table(), peers_.list_writable_nodes()).empty();
+}
+
 Task<Result<bool>> BlockPutter::try_put_blocks(const Request& request,
                                                std::vector<EncodedObject>& blocks,
                                                bool respects_claims) {
@@ -66,9 +73,14 @@ Task<Result<bool>> BlockPutter::try_put_blocks(const Request& request,
     new_indexes.push_back(index);
     new_blocks.push_back(blocks[index]);
   }
-  if (new_blocks.size() >= options_.min_stripe_block_count &&
+  const size_t min_block_count = needs_stripes(request) ? 1 : options_.min_stripe_block_count;
+  if (new_blocks.size() >= min_block_count &&
       placement_.get_table()->layout == BlockLayout::stripes) {
     const Locators new_locators = co_await writer_.write_blocks(request, new_blocks);
+    if (!std::ranges::all_of(new_locators, &std::optional<FragmentRange>::has_value) &&
+        needs_stripes(request)) {
+      co_return absl::ResourceExhaustedError("the store is full, and no group accepts a stripe");
+    }
     for (size_t position = 0; position < new_indexes.size(); ++position) {
       locators[new_indexes[position]] = new_locators[position];
     }

@@ -32,6 +32,7 @@ class BlockPutter {
   using Locators = StripeWriter::Locators;
   using KnownCopies = FragmentClient::KnownCopies;
 
+  bool needs_stripes(const Request& request) const;
   // Leaves in blocks those that need another attempt. Returns whether a stripe was unconfirmed.
   Task<Result<bool>> try_put_blocks(const Request& request, std::vector<EncodedObject>& blocks,
                                     bool respects_claims);
