@@ -258,6 +258,28 @@ TEST(StripeTest, CompactionOnAFullClusterLeavesNoReplicas) {
   EXPECT_EQ(status.code(), StatusCode::kResourceExhausted);
 }
 
+TEST(StripeTest, FullClusterDropsTheStripeOfAFailedPut) {
+  StoreClusterOptions options;
+  options.node.local_store.capacity_limit_bytes = 8 * mebibyte;
+  StripeCluster cluster(options);
+  StoreCluster::Objects blocks = put_stripes(cluster, 1, 60);
+  const StoreClientOptions writer_options;
+  StripeWriter writer(cluster.get_client_node().get_context(), cluster.get_placement(),
+                      cluster.get_peers(), writer_options);
+  const auto locators = cluster.call(writer.write_blocks({}, blocks));
+  ASSERT_TRUE(locators.front().has_value());
+  const Hash fragment_key =
+      encode_fragment_key(locators.front().value_or(FragmentRange{}).fragment_id);
+  while (!cluster.get_placement().has_full_nodes()) {
+    std::ranges::copy(put_stripes(cluster, 1, 60), std::back_inserter(blocks));
+    cluster.run_for(1s);
+  }
+  ASSERT_TRUE(cluster.find_records(fragment_key).contains(fragment_key));
+  EXPECT_OK(cluster.run_cycle(blocks));
+  EXPECT_FALSE(cluster.find_records(fragment_key).contains(fragment_key));
+  EXPECT_OK(cluster.read_and_compare(blocks));
+}
+
 // The groups of 6+2 remain usable, and have less parity than the 6+3 that puts take.
 TEST(StripeTest, CollectionKeepsAStripeOfTheWidestCode) {
   StripeCluster cluster({.store_node_count = 10});

@@ -49,8 +49,11 @@ Task<Status> BlockPutter::put_blocks(Request request, std::vector<EncodedObject>
 // Three copies of its survivors can take more space than a stripe frees, and they stay live. They
 // would use up the reserves of a full cluster, after which no stripe could ever be compacted.
 bool BlockPutter::needs_stripes(const Request& request) const {
-  return request.priority == Priority::compaction && placement_.has_full_nodes() &&
-         !list_usable_groups(*placement_.get_table(), peers_.list_writable_nodes()).empty();
+  if (request.priority != Priority::compaction || !placement_.has_full_nodes()) return false;
+  const absl::flat_hash_set<NodeId> ids = peers_.list_writable_nodes();
+  const auto has_space = [&](NodeId id) { return !placement_.is_node_full(id); };
+  return std::cmp_less(std::ranges::count_if(ids, has_space), copy_count) &&
+         !list_usable_groups(*placement_.get_table(), ids).empty();
 }
 
 Task<Result<bool>> BlockPutter::try_put_blocks(const Request& request,

@@ -203,6 +203,8 @@ void StripeCompactor::add_to_batch(Batch& batch, const Victim& victim,
   stripe.garbage_bytes =
       (byte_count - stripe.copied_bytes) * group.code.get_width() / group.code.data_count;
   batch.block_count += manifest.size();
+  // The estimate counts duplicates as garbage. A put that has failed leaves a stripe of them.
+  batch.has_duplicates |= victim.garbage_ratio >= 1 && stripe.copied_bytes > 0;
 }
 
 Task<Status> StripeCompactor::put_survivors(Batch& batch) {
@@ -214,6 +216,7 @@ Task<Status> StripeCompactor::put_survivors(Batch& batch) {
   }
   // Compaction may use the reserves of a full node. Narrowing takes space, so it may not.
   const bool frees_space =
+      batch.has_duplicates ||
       static_cast<double>(garbage_bytes) > min_freeing_ratio * static_cast<double>(copied_bytes);
   Status status = absl::ResourceExhaustedError("a store node is too full for narrowing");
   if (frees_space || !placement_.has_full_nodes()) {
