@@ -48,6 +48,7 @@ record their time; [docs](../README.md#documentation) describe the present, and 
 - [The baseline](baseline.md)
 - [The figures of commit af1c1a6 and earlier](figures-of-af1c1a6/README.md)
 - [The figures of commit aa17c5d](figures-of-aa17c5d.md)
+- [The figures of commit ef09c84](figures-of-ef09c84.md)
 - [The load generator](load-generator.md)
 - [The cost of a small write](write-path.md)
 - [Batches, wake-ups and polling](batches-and-wake-ups.md)

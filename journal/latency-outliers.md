@@ -24,7 +24,16 @@ It costs 64 MiB per node and keeps up to 4 GiB from the kernel, so it was revert
 I next blamed a collection cycle, which began at the same moment in one run. But the stall also came without a cycle, always 20 s after the start, and all nodes were
 *less* busy during it. Every 10 s a gateway frees the buffer memory that its connections have not used, and it did so for all of them at once. After the prefill that was
 up to 400 MB, and a customer would see it after each boot storm or backup. It now frees 256 KiB at a time, for 200 µs in every 2 ms.
-[Performance](../docs/performance.md#production-benchmark) has the result.
+
+| writes, ms | before | [after](figures-of-ef09c84.md) | af1c1a6, alternating with "after" |
+|---|---|---|---|
+| `reads`: p99 | 20, 14, 16 | 6.5, 7.4, 6.2 | 19, 6.5, 6.5 |
+| ... p99.9 | 14, 99, 99, in the runs above | 12, 26, 8.3 | 27, 10, 9.5 |
+| `mixed`: p99 | 30, 19, 19 | 27, 9.1, 7.7 | 119, 9.1, 9.7 |
+| ... p99.9 | not kept | 53, 22, 21 | 160, 67, 15 |
+
+The first `mixed` run of both binaries, and af1c1a6's first of `reads`, had high steal time. The p99 is now that of af1c1a6. Before and after did not alternate, and the later runs
+had 8 s of warm-up instead of 5, which may have excluded the first release after the prefill. So they do not prove that this change is the cause.
 
 ## Before that change
 

@@ -54,7 +54,7 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
 - On [249 machines](fleet-packets.md#what-remains) the p99 was 109 ms, not 105, and the longest stall 1.2 s, not 1. One healthy node was fenced. That is one run, in which a cycle reached its marking only as the load ended.
 - At 150 saturated nodes, a cycle slows folds by up to half while it marks, and two nodes once stalled for 4 s. A fold still sends three requests to every node.
 - A boot storm that reads only a megabyte per clone loads one store node 2.3 times the mean, since those blocks are in few fragments.
-- On 16 machines a write takes 12.8 ms and 160 µs, not 7 and 70.
+- On 16 machines a write takes [10.1 ms and 124 µs](default-layout.md#aged-on-sixteen-machines), not 7 and 70.
 
 ## Stripes
 
@@ -78,8 +78,8 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
 
 ## Gateway
 
-- Its CPU time per write is about half that of af1c1a6, not a third, and large reads in plaintext cost more than before ([multiplexing](multiplexing.md)).
-  One read per second [ends its deferral of input](gateway-cost.md), and `mixed` and `database` cost 0.8 to 0.9 of af1c1a6, not half.
+- Its CPU time per write is [0.36 to 0.48](figures-of-ef09c84.md) times that of af1c1a6, not a third, and large reads in plaintext cost more than before ([multiplexing](multiplexing.md)).
+  One read per second [ends its deferral of input](gateway-cost.md), and `mixed` and `database` cost about 0.9 of af1c1a6, not half.
 - On a shared disk, a client that abandons a write and continues on a connection that was already open is not protected.
 - Without `reconnect-delay`, a running VM sees a new disk size only by migration or through QMP.
 - A gateway that restarts more often than a request takes [never completes it](fault-runs-with-stripes.md#a-gateway-that-stalls). With a sixth of a core, 1 MiB took up to 8 s.
@@ -88,14 +88,14 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
 
 ## The acknowledgement path
 
-- The README's headline and most of `docs/performance.md` precede the coded log, the allocation cache and the new reads and repair of stripes.
-- A write costs about half of what it did in af1c1a6, not a third; `database` costs four fifths, not half; and one hot disk has not
+- The comparison of writes with Vitastor, isolation, the hot disk, the boot storm and the stalls on one machine were measured only with three copies, on earlier builds.
+- A write costs [0.36 to 0.48](figures-of-ef09c84.md) times what it did in af1c1a6, not a third; `mixed` costs 0.7 and `database` 0.8, not half; and one hot disk has not
   reached 80,000 writes/s. [The profile](acknowledgement-path.md#the-distance-to-the-floor) is flat.
 - Sixteen disks at queue depth 32, in plaintext on tmpfs, are slower than in af1c1a6. Alternating runs of 6 s with incompressible data took 17,600, 18,200 and
   18,800 writes per CPU second against 22,900, 22,800 and 24,000, at 173,000 against 235,000 writes/s. About 3 µs of that is [on the server thread](work-per-tick.md#the-remaining-distance); the rest is unexplained.
 - With five nodes on one virtual disk, the p99 at 37,500 writes/s is [7 to 9 ms](work-per-tick.md#what-makes-the-p99), not 5.
-- The production benchmark's p50 is about 1 ms [higher than in af1c1a6](figures-of-aa17c5d.md). The p99.9 of `database` writes and the p99 of `mixed` reads
-  are higher too, for an unknown reason.
+- The production benchmark's p50 is 0.4 to 0.9 ms [higher than in af1c1a6](figures-of-ef09c84.md). The p99.9 of `database` writes was [higher too](figures-of-aa17c5d.md),
+  and has not been compared since [the gateway's pauses](latency-outliers.md) were shortened.
 - `WriteClassifier` ignores flush and FUA. A client that waits for random writes, with pauses or a varying depth, waits for ticks.
 - The first read after a second without reads can wait for one period.
 - Ticks were measured only on one host. Clocks that differ by over 0.5 ms should cost shared syncs, and nothing else.
