@@ -115,3 +115,7 @@ Seeds 125394 and 127291 of commit 4890130 reported a stale read. Read-ahead was 
 a violation the checker revised only decisions about the same range, although a decision about another range constrains the later
 writes of its connection. A second search now includes every decision; it runs only after the pruned one fails, because it has many
 more combinations. Both seeds pass on that commit with only this change, and every accepted order is still checked in full.
+
+Seed 720033001 with stripes, one of 5,040, was a third. Two concurrent writes to one block of a shared disk fitted its log in either order, and only their replay on another disk
+showed which was right. The checker had kept the first order that fitted. It now tries others when a replayed range is contradicted, for up to 32 passes over all disks
+(`ReplayDecidesTheOrderOfConcurrentWrites`). A second model confirmed the cause from the trace, and that a pass still needs one consistent order on every disk.
