@@ -84,3 +84,13 @@ ef09c84's run at 37,500/s. Those runs have the highest p99 of their cells. Cells
 | write p50 | 1.37 | 1.26 | 1.10 | 1.21 | 0.81 |
 | write p99 | 0.93 | 1.11 | 1.00 | 0.99 | 0.93 |
 | device bytes per client byte | 0.49 | 0.57 | 0.52 | 0.76 | 0.59 |
+
+## Commit 343d239
+
+It differs only in the checker and in compaction on a full cluster. The two alternated at 37,500 writes/s on another VM, without steal time.
+
+| | 343d239 | ef09c84 |
+|---|---|---|
+| writes per server CPU second | 13,529, 13,581, 12,942 | 12,846, 12,599, 12,876 |
+| write p99, ms | 8.7, 8.8, 8.8 | 9.2, 8.6, 8.6 |
+| device bytes per client byte | 2.9, 2.9, 2.9 | 2.9, 3.3, 3.3 |

@@ -119,3 +119,5 @@ more combinations. Both seeds pass on that commit with only this change, and eve
 Seed 720033001 with stripes, one of 5,040, was a third. Two concurrent writes to one block of a shared disk fitted its log in either order, and only their replay on another disk
 showed which was right. The checker had kept the first order that fitted. It now tries others when a replayed range is contradicted, for up to 32 passes over all disks
 (`ReplayDecidesTheOrderOfConcurrentWrites`). A second model confirmed the cause from the trace, and that a pass still needs one consistent order on every disk.
+
+On commit 343d239, 5,020 fresh seeds with stripes then passed. Of those, 4,609 reached compaction, 3,516 the repair of a fragment, 1,541 `ENOSPC` and 226 narrowing.

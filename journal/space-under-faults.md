@@ -46,6 +46,22 @@ It now treats an entry that it missed as any write. It had also matched disks by
 On one machine at an eighth of the size, the old code used at most 55% of a node. So that form does not reproduce the failure. It also depends on the machine: at 0.16 of the size
 and a load average above 100, the new code had cycles of up to 98 s, and one node came within 1% of full.
 
+With the corrected script, commit ef09c84 **passed** this seed at full size: all eight histories, with 6.8 M acknowledged writes, a clean scrub, and six planted violations rejected. Stored bytes peaked at 28 GB.
+One node reached 6.1 GB, so it was briefly full, though no client got `ENOSPC`.
+
+## A full cluster without a way out
+
+After these changes, `test_full_cluster_compacts_stripes_that_are_half_trimmed` timed out once in CI, and then stalled in three of six runs on an overloaded machine. In CI the nodes had used their reserves,
+and each cycle dropped nothing. Compaction can outrun the release of dropped fragments, so its puts can fail. Two things then kept that space for ever:
+
+| cause | fix | test | runs that stalled afterwards |
+|---|---|---|---|
+| Survivors whose stripe lacked space were replicated. Those copies are live. | The put fails instead, unless three nodes have space. | `CompactionOnAFullClusterLeavesNoReplicas` | 1 of 42 |
+| A failed put leaves a stripe whose blocks are all live elsewhere. Having no dead block, it was refused like a narrowing. | Duplicates count as freed space. | `FullClusterDropsTheStripeOfAFailedPut` | 0 of 27 |
+
+I found both by reading, and each test fails without its fix. I lost the log of the one stall, so **that the second cause explains it is not established**. A review found that the first version of
+the first fix would have stopped compaction while only two of five nodes were full; that case has no test.
+
 ## What remains
 
 Cycles still take up to 100 s under these faults, against 5 s without, and the garbage of that time is the margin that a cluster needs. Retirement needs every member,
