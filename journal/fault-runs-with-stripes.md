@@ -25,7 +25,7 @@ is still on a fallback node, or if that owner has swept it first. The line shows
 | wrong guess | what refuted it |
 |---|---|
 | An interrupted put leaves the object. | It can, and the fix covers it. But five release runs without the fix and without wipes passed. |
-| Compaction revives dead blocks that are false positives, and the owners then disagree about them. | It revived up to 5,128 in a cycle under faults, and none in the last three cycles of two runs. Without faults, 12 scrubs restored nothing. |
+| Compaction revives dead blocks that are false positives, and the owners then disagree about them. | Those 93 and 26 copies were of live blocks. But this [did happen later](#the-final-code). |
 
 ## A node that exits without a message
 
@@ -33,7 +33,7 @@ With seed 2069775819, the last line of `node-1` was `stream fenced`. That seed's
 The run waited for each to end by reading the states in `/proc/PID/task`, a listing that skips threads while others exit. After an early return, the supervisor saw a running process and did not
 restart it, and then reported it as one that had ended. Node 1 is checked first.
 
-With a process of 41 threads and 200 MiB, that wait ended early in 1 of 400 kills, and a wait on a pidfd in none of 2,000. This fits all that is known of the failure, but the log cannot confirm it any more.
+With a process of 41 threads and 200 MiB, that wait ended early in 1 of 400 kills, and a wait on a pidfd in none of 2,000. This fits all that is known of the failure, but so does [a `SIGHUP`](#the-final-code), and the log cannot decide it any more.
 No sanitizer run found a memory error, including those with only the faults that fence.
 
 The search also found a real silent exit: mimalloc calls `abort` when an allocation fails, and the kernel logs no `SIGABRT`. Nodes and gateways now log the signal and the stack, and the run reports how a process ended.
@@ -111,3 +111,32 @@ one of them is the gateway above that was never restarted. `--erasure-coding` ha
 | with | 3923950424 | 3000 | 300 |  | 8 | pass |
 
 Stalls of up to about 20 s follow the crash of all nodes. The 53 s of 3124466806 were on the gateway that is not restarted, while a draining node held 102 of its disks and another run stalled too. Their cause was not isolated.
+
+## The final code
+
+Three runs at a time, with TLS, the default rate and duration, and load averages of 50 to 75.
+
+| commit | seed | layout | longest stall, s | result |
+|---|---|---|---|---|
+| ef09c84 | 1382095718 | copies | 14 | pass |
+| ef09c84 | 2934963829 | upgrade, then stripes | 20 | pass |
+| ef09c84 | 1061890338 | stripes | 12 | pass |
+| ef09c84 | 1425112528 | upgrade, copies |  | **ended by `SIGHUP`** |
+| ef09c84 | 27206944 | copies | 14 | pass |
+| ef09c84 | 54398918 | stripes | 9 | pass |
+| ef09c84 | 2401273665 | upgrade, then stripes | 8 | pass |
+| ef09c84 | 4003062934 | copies | 12 | pass |
+| ef09c84 | 1390879979 | stripes | 40 | pass |
+| b4fe6ce | 3271508094 | upgrade, then stripes | 55 | pass |
+| b4fe6ce | 151255616 | copies | 23 | pass |
+| b4fe6ce | 1957585116 | stripes | 31 | **scrub restored 2** |
+| 343d239 | 2681311617 | copies | 54 | pass |
+| 343d239 | 317398057 | stripes | 37 | pass |
+| 343d239 | 3658771969 | upgrade, then stripes | 69 | pass |
+
+- **1957585116** is a second cause of restored copies, and is not fixed. Both were of one locator, whose stripe was written by compaction in the third of the four cycles before the scrub.
+  The fourth swept it on two owners, and the cycle after the scrub on all three, so its block was dead: a false positive on all owners in one cycle, and on one in the next. The histories passed.
+  Filters of equal size on all owners would give all the same false positives.
+- **1425112528** ended when a paused node got `SIGHUP`. The shell that had started the run ended during that pause, and on this machine that sends the signal to stopped processes only, as a stopped `sleep` confirmed.
+  Start a run in the background with `setsid`.
+- The stalls of over 30 s were not examined. Only that of 3271508094 was on the gateway that is not restarted.

@@ -59,6 +59,7 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
 
 ## Stripes
 
+- Compaction can revive a dead block that only one owner then keeps, which a scrub counts as restored copies. That [failed one fault run](fault-runs-with-stripes.md#the-final-code), of about 30 with stripes.
 - With stripes, `bench/soak` [fails its space and memory limits](default-layout.md) at its shortest settings, where copies pass. In 20 minutes it passes,
   but the two nodes that are never killed reach 565 and 762 MiB with caches of 8 MiB, and still grow by about 4 MiB per minute. A heap profile showed no leak.
 - After more than two losses, a stripe that becomes decodable again without a change of members [waits for a scrub](independent-check-version-2.md#second-check-stripes-and-the-specifications).
@@ -84,7 +85,7 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
 - On a shared disk, a client that abandons a write and continues on a connection that was already open is not protected.
 - Without `reconnect-delay`, a running VM sees a new disk size only by migration or through QMP.
 - A gateway that restarts more often than a request takes [never completes it](fault-runs-with-stripes.md#a-gateway-that-stalls). With a sixth of a core, 1 MiB took up to 8 s.
-- At a load average of over 100, three disks of a fault run [stalled for 51 to 53 s](fault-runs-with-stripes.md#runs) behind a gateway that was not restarted. The cause was not isolated.
+- At a load average of over 100, three disks of a fault run [stalled for 51 to 53 s](fault-runs-with-stripes.md#runs) behind a gateway that was not restarted, and at 60 one for 55 s. The cause was not isolated.
 - The simulator does not restart gateways; only unit tests and real processes do.
 
 ## The acknowledgement path
