@@ -57,6 +57,7 @@ void DeviceScheduler::record_request(Priority priority) {
 
 bool DeviceScheduler::is_contended(Priority priority) const {
   if (priority == Priority::client) return false;
+  if (priority == Priority::compaction && is_compaction_urgent_) return false;
   MonotonicTime last_time = std::max(last_client_time_, options_.get_last_append_time());
   if (priority > Priority::fold) last_time = std::max(last_time, last_fold_time_);
   return last_time + options_.contention_period > loop_.get_monotonic_time();

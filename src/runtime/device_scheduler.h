@@ -54,6 +54,8 @@ class DeviceScheduler {
   }
   // Multiplies the weight of a class that falls behind by boost, which is positive.
   void set_boost(Priority priority, uint32_t boost) { queue_.set_boost(priority, boost); }
+  // While is_urgent, compaction does not yield.
+  void set_compaction_urgency(bool is_urgent) { is_compaction_urgent_ = is_urgent; }
 
   void record_request(Priority priority);
   // True if work of priority has to yield now.
@@ -68,6 +70,7 @@ class DeviceScheduler {
   DeviceSchedulerOptions options_;
   MonotonicTime last_client_time_ = MonotonicTime::min();
   MonotonicTime last_fold_time_ = MonotonicTime::min();
+  bool is_compaction_urgent_ = false;
   ShareQueue queue_;
   // The client's virtual time advances from pause_start_time_, which is in the future during a
   // step.

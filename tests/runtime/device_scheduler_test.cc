@@ -65,6 +65,18 @@ TEST_F(DeviceSchedulerTest, YieldsOnlyToClientsAndLessWithABoost) {
   EXPECT_NEAR(get_share(Priority::compaction), 1, 0.01);
 }
 
+TEST_F(DeviceSchedulerTest, UrgentCompactionAloneStopsYielding) {
+  tasks_.spawn(run_steps(Priority::compaction, 1ms));
+  tasks_.spawn(run_steps(Priority::scrub, 1ms));
+  device_.set_compaction_urgency(true);
+  measure_shares();
+  EXPECT_NEAR(get_share(Priority::compaction), 1, 0.01);
+  EXPECT_NEAR(get_share(Priority::scrub), 10.0 / 110, 0.01);
+  device_.set_compaction_urgency(false);
+  measure_shares();
+  EXPECT_NEAR(get_share(Priority::compaction), 20.0 / 130, 0.01);
+}
+
 TEST_F(DeviceSchedulerTest, RaisesTheShareOfRepairToItsMinimumRateWithinABound) {
   const std::pair<uint64_t, double> cases[] = {
       {4'000'000, 30.0 / 130}, {600'000, 0.5}, {4000, 240.0 / 340}};

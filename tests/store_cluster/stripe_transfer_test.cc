@@ -25,6 +25,18 @@ struct TransferCluster : StripeCluster {
     return wait_and_check_redundancy(blocks);
   }
 
+  Status restart_all_nodes() {
+    for (const NodeId id : get_running_store_ids()) {
+      // Any put or probe also saves the records that nothing awaits.
+      VARVE_RETURN_IF_ERROR(run(get_store_node(id).call(find_store(id)->probe({}, epoch))));
+      get_store_host(id).kill();
+      VARVE_RETURN_IF_ERROR(restart_node(id));
+      run_for(1s);
+      VARVE_RETURN_IF_ERROR(wait_until_repaired());
+    }
+    return {};
+  }
+
   Status collect_stripe() { return run(start_collection(epoch, {}).wait_for_value()); }
 
   bool has_stripe() {
@@ -48,6 +60,37 @@ TEST(StripeTransferTest, RepairDoesNotPreventCollection) {
   ASSERT_OK(cluster.wait_and_check_redundancy(cluster.blocks));
   ASSERT_OK(cluster.collect_stripe());
   EXPECT_FALSE(cluster.has_stripe());
+}
+
+TEST(StripeTransferTest, RestartAfterATransferDoesNotPreventCollection) {
+  for (const bool is_repair : {false, true}) {
+    TransferCluster cluster;
+    ASSERT_OK(is_repair ? cluster.wipe_and_restart_node(cluster.get_members(cluster.blocks[0])[0])
+                        : cluster.replace_all_nodes());
+    ASSERT_OK(cluster.wait_and_check_redundancy(cluster.blocks));
+    ASSERT_OK(cluster.restart_all_nodes());
+    ASSERT_OK(cluster.collect_stripe());
+    EXPECT_FALSE(cluster.has_stripe()) << "is_repair=" << is_repair;
+  }
+}
+
+TEST(StripeTransferTest, RollbackKeepsOnlyTheUsedStripes) {
+  TransferCluster cluster;
+  const auto used_blocks = cluster.create_objects(9);
+  ASSERT_OK(cluster.put(used_blocks, cluster.epoch));
+  const NodeId id = cluster.get_members(used_blocks[0])[0];
+  simulator::Host& host = cluster.get_store_host(id);
+  const auto snapshot = host.get_disk().take_snapshot();
+  cluster.epoch = cluster.begin_epoch();
+  ASSERT_OK(cluster.put(used_blocks, cluster.epoch));
+  cluster.run_for(61s);
+  host.kill();
+  host.get_disk().roll_back(snapshot);
+  ASSERT_OK(cluster.restart_node(id));
+  ASSERT_OK(cluster.wait_and_check_redundancy(used_blocks));
+  ASSERT_OK(cluster.collect_stripe());
+  EXPECT_FALSE(cluster.has_stripe());
+  EXPECT_OK(cluster.check_redundancy(used_blocks));
 }
 
 // The successor reaches only the former holder, so it merges no mark from the other members.
@@ -96,6 +139,19 @@ TEST(StripeTransferTest, DuplicateKeepsAStripeWhoseFragmentsHaveAllMoved) {
     TransferCluster cluster;
     VARVE_RETURN_IF_ERROR(cluster.replace_all_nodes());
     VARVE_RETURN_IF_ERROR(cluster.put(cluster.blocks, cluster.epoch));
+    VARVE_RETURN_IF_ERROR(cluster.collect_stripe());
+    return cluster.check_redundancy(cluster.blocks);
+  });
+}
+
+TEST(StripeTransferTest, DuplicateKeepsAMovedStripeThroughRestarts) {
+  expect_rule_is_necessary("store.use_of_key_is_saved", "lacks redundancy", [] {
+    TransferCluster cluster;
+    VARVE_RETURN_IF_ERROR(cluster.replace_all_nodes());
+    VARVE_RETURN_IF_ERROR(cluster.put(cluster.blocks, cluster.epoch));
+    for (const NodeId id : cluster.get_running_store_ids()) cluster.get_store_host(id).kill();
+    VARVE_RETURN_IF_ERROR(cluster.run(cluster.start_stopped_nodes()));
+    VARVE_RETURN_IF_ERROR(cluster.wait_and_check_redundancy(cluster.blocks));
     VARVE_RETURN_IF_ERROR(cluster.collect_stripe());
     return cluster.check_redundancy(cluster.blocks);
   });

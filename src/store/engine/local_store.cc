@@ -11,7 +11,6 @@
 #include "store/engine/put_journal.h"
 #include "store/engine/record_finder.h"
 #include "store/engine/sweeper.h"
-#include "store/engine/unused_keys.h"
 #include "store/object_encoding.h"
 
 namespace varve::store {
@@ -131,7 +130,7 @@ struct LocalStore::Components {
   SpaceManager space{options, files, table, index_writer, writer};
   StoreRecovery recovery{files, table, index_writer, reader};
   PutMarks put_marks{files, table, space};
-  UnusedKeys unused_keys;
+  UnusedKeys& unused_keys = put_marks.get_unused_keys();
   SavedMarks saved_marks{files, index_reader, space};
   Sweeper sweeper{table, index_reader, put_marks, saved_marks};
   Compactor compactor{options, files, table, index_writer, reader, writer, space, device};
@@ -263,6 +262,8 @@ Task<Status> LocalStore::Components::scrub_pack(PackId pack_id, uint64_t bytes_p
 
 Task<> LocalStore::Components::run_space_polls() {
   while (files.get_device_status().ok()) {
+    // A full store refuses writes, which costs its clients more than a fast compaction does.
+    device.set_compaction_urgency(space.get_usage().is_nearly_full);
     co_await sleep_for(options.space_poll_interval);
     const Status status = co_await space.refresh();
     if (!status.ok()) spdlog::warn("cannot read the store's free space: error={}", status);
@@ -387,8 +388,10 @@ Task<Result<std::vector<bool>>> LocalStore::contains(std::vector<Hash> hashes) {
 
 Task<Result<std::vector<bool>>> LocalStore::find_used(std::vector<Hash> hashes, GcEpoch epoch) {
   observe_epoch(epoch);
+  const auto is_marked =
+      std::ranges::all_of(hashes, is_fragment_key) ? &PutMarks::has_mark : &PutMarks::is_marked;
   auto is_used = co_await components_->test_locations(
-      hashes, std::bind_front(&PutMarks::is_marked, &components_->put_marks));
+      hashes, std::bind_front(is_marked, &components_->put_marks));
   for (size_t index = 0; is_used.ok() && index < hashes.size(); ++index) {
     if (components_->unused_keys.contains(hashes[index])) (*is_used)[index] = false;
   }
@@ -583,7 +586,6 @@ void LocalStore::enable_collection(GcEpoch start_revision) {
 }
 
 void LocalStore::observe_epoch(GcEpoch epoch) {
-  if (epoch > get_epoch()) components_->unused_keys.clear();
   components_->put_marks.observe_epoch(epoch);
   // A newer epoch clears the marks of puts and probes, so the older cycle would delete the objects
   // of roots that were published during it.
@@ -607,7 +609,7 @@ void LocalStore::check_put_marks(PutMarkPosition published_position) {
   // After a restart, the peers repeat only the puts and probes that followed that position.
   if (get_put_mark_position() < published_position &&
       is_rule_enforced("store.restart_detects_lost_marks")) {
-    components_->put_marks.mark_all(published_position.epoch);
+    components_->put_marks.record_rollback(published_position.epoch);
   }
 }
 

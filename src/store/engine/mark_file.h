@@ -18,6 +18,9 @@ enum class MarkRecordKind : uint32_t {
   end_marker = 6,
   completion = 7,
   sweep_progress = 8,
+  unused_key = 9,
+  used_key = 10,
+  rollback_epoch = 11,
 };
 
 // An append-only file of records, written by group commit. It never takes the space that puts need:

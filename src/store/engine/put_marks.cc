@@ -25,6 +25,7 @@ Task<> PutMarks::load() {
   if (!status.ok()) {
     if (!absl::IsNotFound(status)) spdlog::warn("the marks of puts are lost: error={}", status);
     all_marked_epoch_ = every_epoch;
+    unused_keys_.clear();
     file_.discard();
   }
   file_.start_writing();
@@ -35,6 +36,13 @@ Task<bool> PutMarks::load_record(MarkRecordKind kind, MarkFile::Words words) {
     table_.observe_epoch(GcEpoch{words.front()});
     all_marked_epoch_ = GcEpoch{words.back()};
     co_return true;
+  }
+  if (kind == MarkRecordKind::rollback_epoch) {
+    rollback_epoch_ = GcEpoch{words.front()};
+    co_return true;
+  }
+  if (kind == MarkRecordKind::unused_key || kind == MarkRecordKind::used_key) {
+    co_return unused_keys_.load_record(kind, words);
   }
   for (const uint64_t word : words) {
     const Location location = decode_position(word);
@@ -64,7 +72,12 @@ void PutMarks::observe_epoch(GcEpoch epoch) {
 void PutMarks::mark_all(GcEpoch epoch) {
   if (epoch <= all_marked_epoch_) return;
   all_marked_epoch_ = epoch;
-  if (are_all_marked()) file_.restart();
+  if (table_.get_epoch() <= epoch) file_.restart();
+  append_epoch_record();
+}
+
+void PutMarks::record_rollback(GcEpoch epoch) {
+  rollback_epoch_ = std::max(rollback_epoch_, epoch);
   append_epoch_record();
 }
 
@@ -73,6 +86,7 @@ void PutMarks::restart_file() {
   marked_count_ = confirmed_count_ = 0;
   unsaved_locations_.clear();
   old_object_counts_.clear();
+  unused_keys_.clear();
   std::vector<uint64_t> words;
   for (const PackId pack_id : table_.list_packs()) {
     const uint32_t object_count = table_.find_pack(pack_id)->object_count;
@@ -87,6 +101,9 @@ void PutMarks::restart_file() {
 void PutMarks::append_epoch_record() {
   const std::array words{get_value(table_.get_epoch()), get_value(all_marked_epoch_)};
   file_.append(MarkRecordKind::epoch, words);
+  if (rollback_epoch_ != GcEpoch{}) {
+    file_.append(MarkRecordKind::rollback_epoch, std::array{get_value(rollback_epoch_)});
+  }
 }
 
 bool PutMarks::is_old(const Location& location) const {
@@ -95,7 +112,7 @@ bool PutMarks::is_old(const Location& location) const {
 }
 
 void PutMarks::mark(const Location& location) {
-  if (!is_marked(location) && is_old(location)) {
+  if (!has_mark(location) && is_old(location)) {
     unsaved_locations_.push_back(encode_position(location.pack_id, location.ordinal));
     ++marked_count_;
   }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "store/engine/mark_file.h"
+#include "store/engine/unused_keys.h"
 
 namespace varve::store {
 
@@ -22,14 +22,23 @@ class PutMarks {
   void observe_epoch(GcEpoch epoch);
   // Counts every object as marked until an epoch after this one, which saves the records.
   void mark_all(GcEpoch epoch);
+  // A rollback has lost marks of epoch. Like mark_all, but has_mark is not affected.
+  void record_rollback(GcEpoch epoch);
+  UnusedKeys& get_unused_keys() { return unused_keys_; }
 
   void mark(const Location& location);
   // A put or probe awaits this before it is confirmed.
   Task<Status> wait_until_durable();
-  bool is_marked(const Location& location) const {
-    return are_all_marked() || table_.is_marked(location) || (is_loaded_ && !is_old(location));
+  bool is_marked(const Location& location) const { return are_all_marked() || has_mark(location); }
+  // Omits the marks that a rollback has lost. The members of a stripe restore those for each other,
+  // and would otherwise spread a mark to every stripe of this node's groups.
+  bool has_mark(const Location& location) const {
+    return table_.get_epoch() <= all_marked_epoch_ || table_.is_marked(location) ||
+           (is_loaded_ && !is_old(location));
   }
-  bool are_all_marked() const { return table_.get_epoch() <= all_marked_epoch_; }
+  bool are_all_marked() const {
+    return table_.get_epoch() <= std::max(all_marked_epoch_, rollback_epoch_);
+  }
   PutMarkPosition get_position() const {
     return {table_.get_epoch(), are_all_marked() ? UINT64_MAX : confirmed_count_};
   }
@@ -45,6 +54,7 @@ class PutMarks {
   PackTable& table_;
   // In this and earlier epochs, every object counts as marked.
   GcEpoch all_marked_epoch_ = every_epoch;
+  GcEpoch rollback_epoch_{};
   absl::flat_hash_map<PackId, uint32_t> old_object_counts_;
   bool is_loaded_ = false;  // An earlier process observed the current epoch.
   std::vector<uint64_t> unsaved_locations_;
@@ -52,6 +62,7 @@ class PutMarks {
   uint64_t marked_count_ = 0;
   uint64_t confirmed_count_ = 0;
   MarkFile file_;
+  UnusedKeys unused_keys_{file_};
 };
 
 }  // namespace varve::store

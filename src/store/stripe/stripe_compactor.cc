@@ -17,6 +17,9 @@ constexpr size_t max_concurrent_batch_count = 3;
 constexpr double min_freeing_ratio = 1.0 / 16;
 constexpr size_t batch_survivor_count = 4096;
 constexpr size_t max_batch_block_count = 32 * 1024;
+// The batches in flight and their parity, and as much again for space that is not yet freed.
+constexpr uint64_t min_headroom_for_batches =
+    4 * max_concurrent_batch_count * batch_survivor_count * block_size;
 
 std::vector<Hash> collect_entry_hashes(std::span<const ManifestEntry> entries) {
   std::vector<Hash> hashes(entries.size());
@@ -74,7 +77,8 @@ Task<> StripeCompactor::run_worker() {
     }
     if (status.ok()) status = co_await compact_stripe(victim);
     if (absl::IsDeadlineExceeded(status)) group_timeouts_[group_index] = status;
-    if (!status.ok()) handle_outcome_(victim.id, status);
+    // A used stripe cannot be dropped in this cycle, so retrying it would only delay the next.
+    if (!status.ok() && !victim.inventory.is_used) handle_outcome_(victim.id, status);
   }
 }
 
@@ -89,8 +93,9 @@ Task<Status> StripeCompactor::compact_stripe(const Victim& victim) {
   VARVE_CO_ASSIGN_OR_RETURN(const StripeManifest manifest,
                             co_await manifests_.read_manifests(id, code, inventory));
   VARVE_CO_ASSIGN_OR_RETURN(auto survivors, co_await load_survivors(manifest, code, inventory));
-  // A full cluster has little space for copies, so it frees each stripe before copying the next.
-  const bool is_full = placement_.has_full_nodes();
+  // Without space for whole batches, each stripe is freed before the next is copied.
+  const bool is_full = placement_.has_full_nodes() &&
+                       peers_.get_headroom_bytes().value_or(0) < min_headroom_for_batches;
   const Semaphore::Permit slot =
       co_await batch_slots_.acquire(is_full ? max_concurrent_batch_count : 1);
   Batch& batch = survivors.empty() ? dead_batch_ : copy_batch_;

@@ -229,13 +229,14 @@ Task<Result<StripeRepairer::Redundancy>> StripeRepairer::synchronize_page(
   VARVE_CO_RETURN_IF_ERROR(co_await attempt_each_concurrently(
       incomplete_stripes.size(), max_concurrent_fragment_count, [&](size_t index) {
         const StripeId& id = incomplete_stripes[index].second;
-        return restore_fragment(table, {id, own_index}, page.stripes.at(id));
+        return restore_fragment(table, {id, own_index}, page);
       }));
   co_return redundancy;
 }
 
 Task<Status> StripeRepairer::restore_fragment(const PartitionTable& table, FragmentId id,
-                                              const StripeInventory& inventory) {
+                                              const InventoryPage& page) {
+  const StripeInventory& inventory = page.stripes.at(id.stripe_id);
   static prometheus::Counter& restored_bytes = get_counter(
       "varve_store_restored_fragment_bytes_total", "Bytes of the fragments that repair decoded.");
   Semaphore::Permit slot = co_await transfer_window_.acquire();
@@ -252,8 +253,10 @@ Task<Status> StripeRepairer::restore_fragment(const PartitionTable& table, Fragm
   // The put waits for a deferred commit, which takes longer than the transfer.
   slot = co_await unwritten_bytes_.acquire(fragment.size());
   // No put has come to rely on the stripe since the listing, because its probe would fail here.
+  // The marks of an ended epoch would keep it through the next.
+  const bool is_used = inventory.is_used && page.gc_epoch >= store_.get_epoch();
   Task<Status> put =
-      inventory.is_used && is_rule_enforced("stripe.transfer_passes_on_mark")
+      is_used && is_rule_enforced("stripe.transfer_passes_on_mark")
           ? store_.put({record}, ObjectClass::block, store_.get_epoch(), Priority::repair)
           : store_.put_unused(record, ObjectClass::block, store_.get_epoch(), Priority::repair);
   VARVE_CO_RETURN_IF_ERROR(co_await put);

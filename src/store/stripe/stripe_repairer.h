@@ -62,7 +62,7 @@ class StripeRepairer {
   Task<Result<Redundancy>> synchronize_page(const PartitionTable& table, const StripeGroup& group,
                                             const InventoryPage& page, Scope scope);
   Task<Status> restore_fragment(const PartitionTable& table, FragmentId id,
-                                const StripeInventory& inventory);
+                                const InventoryPage& page);
   void record_progress(uint64_t sent_bytes);
   Task<Status> hand_off_group(const PartitionTable& table, GroupIndex group_index);
   Task<Status> hand_off_fragment(const PartitionTable& table, FragmentId id,
