@@ -2,6 +2,7 @@
 // fragment on each of two nodes. A stripe that lacks a fragment counts as unreadable, so the model
 // also finds an undetected loss of redundancy. A third node holds the locators. Nodes restart, which ends
 // retirements and can undo a drop; one at a time is rolled back, which loses its marks.
+// No rollback is detected, so every holder must merge marks, even one that is no longer a member.
 // Invariant: while a root refers to the hash, some stripe has a locator and all its fragments.
 // Left out: replicated objects, clones and references in the log (gc_epoch.pml), lost fragments and
 // changes of members (stripe_repair.pml), and liveness.

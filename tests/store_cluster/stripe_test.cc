@@ -280,6 +280,42 @@ TEST(StripeTest, FullClusterDropsTheStripeOfAFailedPut) {
   EXPECT_OK(cluster.read_and_compare(blocks));
 }
 
+// Returns the size of the largest put that compacts stripes with one survivor each.
+size_t measure_max_batch_size(size_t full_node_count, uint64_t capacity_limit_bytes) {
+  struct RecordingStore : StoreClient {
+    using StoreClient::StoreClient;
+    Task<Status> put(std::vector<EncodedObject> objects, ObjectClass /*object_class*/,
+                     GcEpoch /*gc_epoch*/, Priority /*priority*/) override {
+      max_object_count = std::max(max_object_count, objects.size());
+      co_return Status();
+    }
+
+    size_t max_object_count = 0;
+  };
+  StoreClusterOptions options;
+  options.node.local_store.capacity_limit_bytes = capacity_limit_bytes;
+  StripeCluster cluster(options);
+  StoreCluster::Objects survivors;
+  while (survivors.size() < 20) survivors.push_back(put_stripes(cluster, 1, 9).front());
+  const std::vector<NodeId> ids = cluster.get_store_ids();
+  for (const NodeId id : std::span(ids).first(full_node_count))
+    cluster.get_store_host(id).get_disk().get_options().capacity_bytes = 0;
+  cluster.run_for(5s);
+  EXPECT_TRUE(cluster.get_placement().has_full_nodes());
+  SimulatedNode& node = cluster.get_client_node();
+  auto& store = node.create_object<RecordingStore>(node.get_context(),
+                                                   node.create_object<ObjectCache>(mebibyte));
+  EXPECT_OK(cluster.run(
+      cluster.start_collection(cluster.begin_epoch(), survivors, {}, &store).wait_for_value()));
+  return store.max_object_count;
+}
+
+TEST(StripeTest, CompactionUsesBatchesWhileThreeNodesHaveSpaceForThem) {
+  EXPECT_GT(measure_max_batch_size(/*full_node_count=*/2, 64 * gibibyte), 1);
+  EXPECT_EQ(measure_max_batch_size(/*full_node_count=*/3, 64 * gibibyte), 1);
+  EXPECT_EQ(measure_max_batch_size(/*full_node_count=*/1, 64 * mebibyte), 1);
+}
+
 // The groups of 6+2 remain usable, and have less parity than the 6+3 that puts take.
 TEST(StripeTest, CollectionKeepsAStripeOfTheWidestCode) {
   StripeCluster cluster({.store_node_count = 10});

@@ -157,5 +157,98 @@ TEST(StripeTransferTest, DuplicateKeepsAMovedStripeThroughRestarts) {
   });
 }
 
+// The rate limit delays most restorations from a listing in one epoch into the next.
+TEST(StripeTransferTest, RepairPassesOnNoMarkOfAnEndedEpoch) {
+  StoreClusterOptions options;
+  options.node.busy_stripe_repair_bytes_per_second = 50'000;
+  options.node.local_store.scheduler.get_last_append_time = [] {
+    return Scheduler::get_current().get_monotonic_time();
+  };
+  StripeCluster cluster(options);
+  const GcEpoch old_epoch = cluster.begin_epoch();
+  std::vector<Hash> keys;
+  while (keys.size() < 20) {
+    const auto blocks = cluster.create_objects(9);
+    ASSERT_OK(cluster.put(blocks, old_epoch));
+    keys.push_back(encode_fragment_key(cluster.get_locator(blocks[0]).fragment_id));
+  }
+  ASSERT_OK(cluster.wipe_and_restart_node(cluster.get_store_ids()[0]));
+  cluster.run_for(300ms);
+  ASSERT_GT(cluster.read_status().degraded_group_count, 0);
+  const GcEpoch epoch = cluster.begin_epoch();
+  ASSERT_OK(cluster.wait_until_repaired());
+  ASSERT_OK(cluster.run(cluster.start_collection(epoch, {}).wait_for_value()));
+  for (const Hash& key : keys) ASSERT_TRUE(cluster.find_records(key).empty());
+}
+
+TEST(StripeTransferTest, OnlyAnUnusedVictimIsRetried) {
+  TransferCluster cluster;
+  const StripeId id = cluster.get_locator(cluster.blocks[0]).fragment_id.stripe_id;
+  cluster.get_store_host(cluster.get_members(cluster.blocks[0])[0]).kill();
+  const auto count_failures = [&](bool is_used) -> Task<int> {
+    int failure_count = 0;
+    StripeCompactor::Victim victim{cluster.get_placement().get_table(), id, {}, 1};
+    victim.inventory.is_used = is_used;
+    const meta::NodeContext context = cluster.get_client_node().get_context();
+    const FragmentClient::Request request{.priority = Priority::compaction};
+    ManifestReader manifests(context, cluster.get_placement(), cluster.get_peers(), request);
+    StripeCompactor compactor(
+        context, cluster.get_placement(), cluster.get_peers(), cluster.get_client(), manifests,
+        cluster.epoch, {},
+        [&](StripeId, const Status& status) { failure_count += status.ok() ? 0 : 1; });
+    compactor.add_victims({victim});
+    co_await compactor.finish_victims();
+    co_return failure_count;
+  };
+  EXPECT_EQ(cluster.call(count_failures(/*is_used=*/false)), 1);
+  EXPECT_EQ(cluster.call(count_failures(/*is_used=*/true)), 0);
+}
+
+// Two holders of a 2+2 stripe are draining, and their successors are full. They are rolled back,
+// and once the cluster is healthy again, so are the other two.
+TEST(StripeTransferTest, DuplicateSurvivesRollbacksDuringAStalledHandoff) {
+  expect_rule_is_necessary("stripe.former_holder_merges_marks", "lacks redundancy", [] {
+    StripeCluster cluster({.store_node_count = 4});
+    const auto blocks = cluster.create_objects(1);
+    VARVE_RETURN_IF_ERROR(cluster.put(blocks));
+    for (int count = 0; count < 2; ++count) cluster.add_node();
+    VARVE_RETURN_IF_ERROR(cluster.run(cluster.start_stopped_nodes()));
+    VARVE_RETURN_IF_ERROR(cluster.wait_and_check_redundancy(blocks));
+    const std::vector<NodeId> members = cluster.get_members(blocks[0]);
+    // The locator needs no handoff, which would keep the cluster degraded.
+    std::vector<NodeId> successor_ids = cluster.get_store_ids();
+    for (const NodeId id : members) std::erase(successor_ids, id);
+    cluster.set_owners(blocks[0], {successor_ids[0], successor_ids[1], members.back()});
+    VARVE_RETURN_IF_ERROR(cluster.wait_and_check_redundancy(blocks));
+    std::map<NodeId, simulator::SimulatedDisk::Snapshot> snapshots;
+    for (const NodeId id : members)
+      snapshots.emplace(id, cluster.get_store_host(id).get_disk().take_snapshot());
+    const GcEpoch epoch = cluster.begin_epoch();
+    VARVE_RETURN_IF_ERROR(cluster.put(blocks, epoch));
+    for (const NodeId id : successor_ids) {
+      cluster.get_store_host(id).get_disk().get_options().capacity_bytes = 0;
+    }
+    cluster.run_for(61s);
+    for (const NodeId id : std::span(members).first(2)) {
+      cluster.get_store_node(id).update_record(
+          [](meta::NodeRecord& record) { record.set_is_draining(true); });
+    }
+    cluster.run_for(5s);
+    EXPECT_NE(cluster.get_members(blocks[0]), members);
+    for (const auto ids : {std::span(members).first(2), std::span(members).last(2)}) {
+      for (const NodeId id : ids) {
+        cluster.get_store_host(id).kill();
+        cluster.get_store_host(id).get_disk().roll_back(snapshots.at(id));
+      }
+      VARVE_RETURN_IF_ERROR(cluster.run(cluster.start_stopped_nodes()));
+      cluster.run_for(20s);
+      EXPECT_EQ(cluster.read_status().degraded_group_count, 0);
+      EXPECT_EQ(cluster.read_status().under_replicated_partition_count, 0);
+    }
+    VARVE_RETURN_IF_ERROR(cluster.run(cluster.start_collection(epoch, {}).wait_for_value()));
+    return cluster.check_redundancy(blocks);
+  });
+}
+
 }  // namespace
 }  // namespace varve::store

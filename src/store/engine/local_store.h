@@ -40,7 +40,7 @@ class LocalStore {
   Task<Status> put(std::vector<EncodedObject> objects, ObjectClass object_class, GcEpoch epoch,
                    Priority priority = Priority::client, PutTimestamp timestamp = {});
   // Like put, for a copy whose source no put relies on. find_used omits it until a put or probe
-  // names it, or the process restarts.
+  // names it. A restart can end that earlier.
   Task<Status> put_unused(EncodedObject object, ObjectClass object_class, GcEpoch epoch,
                           Priority priority);
   // Returns which objects are present, and marks those.
@@ -49,7 +49,8 @@ class LocalStore {
   // Returns which objects are present, without marking them.
   Task<Result<std::vector<bool>>> contains(std::vector<Hash> hashes);
   // Returns which objects are present and may have been put or probed since epoch was observed, in
-  // any process. Returns kAborted after a newer epoch.
+  // any process. If all hashes are fragment keys, it omits the marks that a rollback has lost.
+  // Returns kAborted after a newer epoch.
   Task<Result<std::vector<bool>>> find_used(std::vector<Hash> hashes, GcEpoch epoch);
   // Returns the verified stored forms, in order, and nullopt for each absent object. A
   // damaged copy becomes absent and enters the loss report. Objects may share an allocation.
@@ -129,8 +130,8 @@ class LocalStore {
   GcEpoch get_epoch() const;
   // Says that the cycle of epoch sweeps no more, so that its marks need not be kept.
   void end_cycle(GcEpoch epoch);
-  // If the store is behind a position that it has published, every object counts as marked in that
-  // epoch. Call it before observe_epoch.
+  // If the store is behind a position that it has published, every object but a fragment counts as
+  // marked in that epoch. Call it before observe_epoch.
   void check_put_marks(PutMarkPosition published_position);
   SavedMarks& get_saved_marks();
   // Deletes the objects of the subscribed partitions that the walk has not marked, and that were

@@ -30,7 +30,7 @@ class PutMarks {
   // A put or probe awaits this before it is confirmed.
   Task<Status> wait_until_durable();
   bool is_marked(const Location& location) const { return are_all_marked() || has_mark(location); }
-  // Omits the marks that a rollback has lost. The members of a stripe restore those for each other,
+  // Omits the marks that a rollback has lost. The holders of a stripe restore those for each other,
   // and would otherwise spread a mark to every stripe of this node's groups.
   bool has_mark(const Location& location) const {
     return table_.get_epoch() <= all_marked_epoch_ || table_.is_marked(location) ||

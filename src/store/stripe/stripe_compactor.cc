@@ -21,6 +21,15 @@ constexpr size_t max_batch_block_count = 32 * 1024;
 constexpr uint64_t min_headroom_for_batches =
     4 * max_concurrent_batch_count * batch_survivor_count * block_size;
 
+// The headroom is a mean, which one large node can dominate, and a put needs copy_count nodes.
+bool has_space_for_batches(const PlacementView& placement, const StorePeers& peers) {
+  if (!placement.has_full_nodes()) return true;
+  const auto has_space = [&](NodeId id) { return !placement.is_node_full(id); };
+  const auto node_count = std::ranges::count_if(peers.list_writable_nodes(), has_space);
+  return std::cmp_greater_equal(node_count, copy_count) &&
+         peers.get_headroom_bytes().value_or(0) >= min_headroom_for_batches;
+}
+
 std::vector<Hash> collect_entry_hashes(std::span<const ManifestEntry> entries) {
   std::vector<Hash> hashes(entries.size());
   std::ranges::transform(entries, hashes.begin(), &ManifestEntry::hash);
@@ -94,8 +103,7 @@ Task<Status> StripeCompactor::compact_stripe(const Victim& victim) {
                             co_await manifests_.read_manifests(id, code, inventory));
   VARVE_CO_ASSIGN_OR_RETURN(auto survivors, co_await load_survivors(manifest, code, inventory));
   // Without space for whole batches, each stripe is freed before the next is copied.
-  const bool is_full = placement_.has_full_nodes() &&
-                       peers_.get_headroom_bytes().value_or(0) < min_headroom_for_batches;
+  const bool is_full = !has_space_for_batches(placement_, peers_);
   const Semaphore::Permit slot =
       co_await batch_slots_.acquire(is_full ? max_concurrent_batch_count : 1);
   Batch& batch = survivors.empty() ? dead_batch_ : copy_batch_;

@@ -57,8 +57,13 @@ void StripeRepairer::observe_losses() {
 StripeRepairer::Redundancy StripeRepairer::get_redundancy(const PartitionTable& table,
                                                           GroupIndex group_index) {
   const StripeGroup& group = table.groups[group_index];
-  if (!group.has_member(context_.node_id)) return Redundancy::complete;
   const GroupState& state = states_[group_index];
+  if (!group.has_member(context_.node_id)) {
+    // A handoff can stall while a rollback has left this node's fragments without their marks.
+    return state.has_merged_marks || !is_rule_enforced("stripe.former_holder_merges_marks")
+               ? Redundancy::complete
+               : Redundancy::incomplete;
+  }
   // The loss of a former holder changes the table, but not the group.
   const TableVersion required_version =
       state.redundancy == Redundancy::complete ? group.change_version : table.version;
@@ -146,6 +151,7 @@ Task<Status> StripeRepairer::repair_group(const PartitionTable& table, GroupInde
         co_await synchronize_group(table, group_index, scope, *unrecoverable_ids);
     if (state.invalidation_count != invalidation_count) co_return Status();
     state.compared_version = table.version;
+    state.has_merged_marks |= redundancy.ok();
     state.unrecoverable_ids = unrecoverable_ids;
     state.redundancy = redundancy.value_or(Redundancy::incomplete);
     if (state.redundancy != Redundancy::incomplete) state.missing_fragment_count = 0;
@@ -170,31 +176,55 @@ Task<Result<StripeRepairer::Redundancy>> StripeRepairer::synchronize_group(
     std::vector<FragmentId>& unrecoverable_ids) {
   Redundancy redundancy = Redundancy::complete;
   if (!is_rule_enforced("stripe.members_compare_inventories")) co_return redundancy;
+  const StripeGroup& group = table.groups[group_index];
+  const bool is_member = group.has_member(context_.node_id);
+  if (!is_member) {
+    const auto [first_key, last_key] = get_group_range(group_index);
+    VARVE_CO_ASSIGN_OR_RETURN(const uint64_t stored_bytes,
+                              co_await store_.sum_fragment_sizes(first_key, last_key));
+    if (stored_bytes == 0) co_return redundancy;
+  }
   Status listing_status;
   for (std::optional<InventoryRange> range = get_group_range(group_index); range;) {
     const FragmentClient::Request request{.priority = Priority::repair};
     const InventoryPage page = co_await fragments_.list_stripes(request, table, *range);
     // While another node is down, what can be restored is needed all the more.
     listing_status.Update(page.status);
-    add_unrecoverable_fragments(table.groups[group_index], page, context_.node_id,
-                                unrecoverable_ids);
-    VARVE_CO_ASSIGN_OR_RETURN(
-        const Redundancy page_redundancy,
-        co_await synchronize_page(table, table.groups[group_index], page, scope));
-    redundancy = std::max(redundancy, page_redundancy);
+    VARVE_CO_RETURN_IF_ERROR(co_await merge_marks(group, page));
     range = page.remaining_range;
+    if (!is_member) continue;
+    add_unrecoverable_fragments(group, page, context_.node_id, unrecoverable_ids);
+    VARVE_CO_ASSIGN_OR_RETURN(const Redundancy page_redundancy,
+                              co_await synchronize_page(table, group, page, scope));
+    redundancy = std::max(redundancy, page_redundancy);
   }
   VARVE_CO_RETURN_IF_ERROR(listing_status);
   co_return redundancy;
+}
+
+Task<Status> StripeRepairer::merge_marks(const StripeGroup& group, const InventoryPage& page) {
+  store_.observe_epoch(page.gc_epoch);
+  std::vector<Hash> used_keys;
+  for (const auto& [id, inventory] : page.stripes) {
+    if (!inventory.is_used || inventory.count_fragments() < group.code.data_count) continue;
+    for (const auto& [index, node_id] : inventory.copies) {
+      if (node_id == context_.node_id) used_keys.push_back(encode_fragment_key({id, index}));
+    }
+  }
+  // The probe would carry the marks of an ended epoch into this one, and so keep the stripes.
+  if (page.gc_epoch < store_.get_epoch()) used_keys.clear();
+  // A rollback loses marks too. Rollbacks of one member after another would leave none.
+  if (!used_keys.empty() && is_rule_enforced("stripe.members_merge_marks")) {
+    VARVE_CO_RETURN_IF_ERROR(co_await store_.probe(std::move(used_keys), page.gc_epoch));
+  }
+  co_return Status();
 }
 
 Task<Result<StripeRepairer::Redundancy>> StripeRepairer::synchronize_page(
     const PartitionTable& table, const StripeGroup& group, const InventoryPage& page, Scope scope) {
   const FragmentIndex own_index =
       std::ranges::find(group.members, context_.node_id) - group.members.begin();
-  store_.observe_epoch(page.gc_epoch);
   Redundancy redundancy = Redundancy::complete;
-  std::vector<Hash> used_keys;
   std::vector<std::pair<size_t, StripeId>> incomplete_stripes;  // With their fragment counts.
   for (const auto& [id, inventory] : page.stripes) {
     // Such a stripe is unfinished, partly deleted or lost. No put relies on it without a probe.
@@ -206,9 +236,8 @@ Task<Result<StripeRepairer::Redundancy>> StripeRepairer::synchronize_page(
       return copy.index == own_index &&
              std::ranges::count(copies, copy.node_id, &FragmentCopy::node_id) == 1;
     };
-    if (copies.contains({own_index, context_.node_id})) {
-      if (inventory.is_used) used_keys.push_back(encode_fragment_key({id, own_index}));
-    } else if (std::ranges::any_of(copies, is_fallback_node)) {
+    if (copies.contains({own_index, context_.node_id})) continue;
+    if (std::ranges::any_of(copies, is_fallback_node)) {
       redundancy = std::max(redundancy, Redundancy::awaits_handoff);
     } else if (scope == Scope::critical_stripes &&
                inventory.count_fragments() + 1 >= group.code.get_width()) {
@@ -218,12 +247,6 @@ Task<Result<StripeRepairer::Redundancy>> StripeRepairer::synchronize_page(
       if (scope == Scope::critical_stripes) ++states_[id.group_index].missing_fragment_count;
       incomplete_stripes.emplace_back(inventory.count_fragments(), id);
     }
-  }
-  // The probe would carry the marks of an ended epoch into this one, and so keep the stripes.
-  if (page.gc_epoch < store_.get_epoch()) used_keys.clear();
-  // A rollback loses marks too. Rollbacks of one member after another would leave none.
-  if (!used_keys.empty() && is_rule_enforced("stripe.members_merge_marks")) {
-    VARVE_CO_RETURN_IF_ERROR(co_await store_.probe(std::move(used_keys), page.gc_epoch));
   }
   std::ranges::sort(incomplete_stripes);
   VARVE_CO_RETURN_IF_ERROR(co_await attempt_each_concurrently(

@@ -44,6 +44,7 @@ class StripeRepairer {
     uint64_t invalidation_count = 0;
     TableVersion compared_version{};
     Redundancy redundancy = Redundancy::incomplete;
+    bool has_merged_marks = false;
     TableVersion handed_off_version{};
     uint64_t missing_fragment_count = 0;
     uint64_t handoff_bytes = 0;  // An estimate of what this node has yet to hand off.
@@ -55,10 +56,11 @@ class StripeRepairer {
   bool needs_handoff(const PartitionTable& table, GroupIndex group_index);
   Task<> repair_continuously();
   Task<Status> repair_group(const PartitionTable& table, GroupIndex group_index, Scope scope);
-  // Compares the group, of which this node is a member, and decodes the missing fragments.
+  // Compares the group and merges its marks. A member also decodes its missing fragments.
   Task<Result<Redundancy>> synchronize_group(const PartitionTable& table, GroupIndex group_index,
                                              Scope scope,
                                              std::vector<FragmentId>& unrecoverable_ids);
+  Task<Status> merge_marks(const StripeGroup& group, const InventoryPage& page);
   Task<Result<Redundancy>> synchronize_page(const PartitionTable& table, const StripeGroup& group,
                                             const InventoryPage& page, Scope scope);
   Task<Status> restore_fragment(const PartitionTable& table, FragmentId id,

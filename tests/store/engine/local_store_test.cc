@@ -423,5 +423,23 @@ TEST_F(LocalStoreTest, RestartsSweepsAndCompactsOnADeviceWithoutFreeSpace) {
   EXPECT_OK(put(make_number_range(1000, 1100)));
 }
 
+TEST(LocalStoreUrgencyTest, CompactionStopsYieldingWhileTheStoreIsNearlyFull) {
+  LocalStoreHarness harness;
+  harness.options.scheduler.contention_period = 1h;
+  ASSERT_OK(harness.start());
+  ASSERT_OK(harness.put(make_number_range(0, 2000)));
+  const uint64_t stored_bytes = harness.store->get_usage().stored_bytes;
+  DeviceScheduler& device = harness.store->get_device_scheduler();
+  device.record_request(Priority::client);
+  for (const bool is_nearly_full : {false, true, false}) {
+    harness.disk.get_options().capacity_bytes = is_nearly_full ? stored_bytes * 3 / 2 : gibibyte;
+    harness.simulator.run_for(3 * harness.options.space_poll_interval);
+    ASSERT_EQ(harness.store->get_usage().is_nearly_full, is_nearly_full);
+    ASSERT_FALSE(harness.store->get_usage().is_full);
+    EXPECT_EQ(device.is_contended(Priority::compaction), !is_nearly_full);
+    EXPECT_TRUE(device.is_contended(Priority::scrub));
+  }
+}
+
 }  // namespace
 }  // namespace varve::store

@@ -116,6 +116,43 @@ TEST(SavedMarksTest, SweepsNothingInAnEpochWhosePutMarksAreDamaged) {
   });
 }
 
+TEST(SavedMarksTest, SweepsNothingAfterARollbackAndAnotherRestart) {
+  for (const bool is_epoch_lost : {false, true}) {
+    MarkScenario scenario;
+    if (is_epoch_lost) scenario.epoch = get_next(scenario.epoch);
+    scenario.host.get_runtime().run_in_scope(
+        [&] { scenario.store->check_put_marks({scenario.epoch, 1}); });
+    ASSERT_OK(scenario.count_present({}));
+    ASSERT_OK(scenario.restart_after_power_loss());
+    EXPECT_EQ(scenario.complete_and_sweep().code(), StatusCode::kFailedPrecondition);
+    EXPECT_OK(scenario.verify_present({1}));
+    ASSERT_OK(scenario.sweep({}));
+    EXPECT_OK(scenario.verify_absent({1}));
+  }
+}
+
+TEST(SavedMarksTest, ForgetsTheUnusedKeysOfADamagedFile) {
+  MarkScenario scenario;
+  const auto is_used = [&]() -> bool {
+    return scenario.run(scenario.store->find_used(get_numbered_hashes({200}), scenario.epoch))
+        .value()
+        .front();
+  };
+  ASSERT_OK(scenario.run(scenario.store->put_unused(get_numbered_object(200), ObjectClass::block,
+                                                    scenario.epoch, Priority::repair)));
+  ASSERT_OK(scenario.count_present({}));
+  ASSERT_OK(scenario.restart_after_power_loss());
+  ASSERT_FALSE(is_used());
+  // The second frame has the unused_key record, and the third the used_key record.
+  ASSERT_OK(scenario.count_present({200}));
+  scenario.damage_frame(put_marks_name, 2);
+  for (int count = 0; count < 2; ++count) {
+    ASSERT_OK(scenario.restart_after_power_loss());
+    EXPECT_TRUE(is_used());
+    scenario.simulator.run_for(1s);
+  }
+}
+
 TEST(SavedMarksTest, RemovesTheFileIfAFullDeviceCannotSaveAMark) {
   expect_mark_rule("store.unsaved_marks_remove_file", [](MarkScenario& scenario) {
     const uint64_t capacity_bytes = std::exchange(scenario.disk.get_options().capacity_bytes, 0);
