@@ -258,6 +258,27 @@ TEST(StripeTest, CompactionOnAFullClusterLeavesNoReplicas) {
   EXPECT_EQ(status.code(), StatusCode::kResourceExhausted);
 }
 
+// No group accepts a stripe, but three nodes have space for replicas.
+TEST(StripeTest, CompactionProceedsWhileTwoOfFiveNodesAreFull) {
+  StripeCluster cluster;
+  StoreCluster::Objects blocks = put_stripes(cluster, 1, 60);
+  const Hash fragment_key = encode_fragment_key(cluster.get_locator(blocks[0]).fragment_id);
+  const std::set full_ids{NodeId{2}, NodeId{3}};
+  for (const NodeId id : full_ids) {
+    simulator::SimulatedDisk& disk = cluster.get_store_host(id).get_disk();
+    disk.get_options().capacity_bytes = disk.get_used_bytes();
+  }
+  cluster.run_for(5s);
+  for (const NodeId id : cluster.get_store_ids()) {
+    ASSERT_EQ(cluster.get_placement().is_node_full(id), full_ids.contains(id));
+  }
+  blocks.resize(10);
+  ASSERT_OK(cluster.run(cluster.start_collection(cluster.begin_epoch(), blocks).wait_for_value()));
+  EXPECT_FALSE(cluster.find_records(fragment_key).contains(fragment_key));
+  EXPECT_OK(cluster.check_copy_counts(blocks, 3, 5));
+  EXPECT_OK(cluster.read_and_compare(blocks));
+}
+
 TEST(StripeTest, FullClusterDropsTheStripeOfAFailedPut) {
   StoreClusterOptions options;
   options.node.local_store.capacity_limit_bytes = 8 * mebibyte;
