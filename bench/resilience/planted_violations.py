@@ -76,12 +76,17 @@ def plant_stale_read(records: list[Record]) -> None:
 
 
 def plant_wrong_restore(records: list[Record]) -> None:
-    """Changes the content of each disk's last write, and removes the reads, which could see it."""
+    """Changes the content of each disk's last acknowledged write and of all later writes.
+
+    Those may or may not have been applied, so any of them can be the last entry of the log, which
+    the checker restores. The reads, which could see the change, are removed.
+    """
     records[:] = [record for record in records if record.kind < READ]
     last_indexes = {record.disk_index: index for index, record in enumerate(records)
-                    if record.kind == WRITE}
-    for index in last_indexes.values():
-        records[index] = records[index]._replace(content=records[index].content ^ 1)
+                    if record.kind == WRITE and record.outcome == ACKNOWLEDGED}
+    for index, record in enumerate(records):
+        if record.kind == WRITE and index >= last_indexes.get(record.disk_index, 0):
+            records[index] = record._replace(content=record.content ^ 1)
 
 
 def keep_records(records: list[Record]) -> None:
