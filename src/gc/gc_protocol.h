@@ -20,6 +20,7 @@ inline constexpr rpc::Method find_stored_method{0x0517};     // GcLookup -> GcLo
 inline constexpr rpc::Method find_unmarked_method{0x0518};   // GcLookup -> GcLookupResponse
 // GcJobRequest -> GcStripeResponse
 inline constexpr rpc::Method collect_stripes_method{0x0530};
+inline constexpr rpc::Method read_filters_method{0x0531};  // GcFilterRequest -> GcFilterPage
 
 using PartitionList = google::protobuf::RepeatedField<uint32_t>;
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/safety_rule.h"
+#include "gc/filter_exchange.h"
 #include "gc/mark_task.h"
 #include "gc/owner_lookup.h"
 #include "store/engine/saved_marks.h"
@@ -54,6 +55,7 @@ GcService::GcService(meta::NodeContext context, rpc::RpcServer& server,
   register_method(server, compact_method, *this, &GcService::poll_compaction);
   register_method(server, find_stored_method, *this, &GcService::find_stored);
   register_method(server, find_unmarked_method, *this, &GcService::find_unmarked);
+  register_method(server, read_filters_method, *this, &GcService::read_filters);
   // The previous process may have ended between a sweep and the end of its compaction.
   local_store_.request_cleanup();
 }
@@ -174,6 +176,13 @@ Task<Result<GcLookupResponse>> GcService::find_unmarked(GcLookup lookup) {
   co_return response;
 }
 
+Task<Result<GcFilterPage>> GcService::read_filters(GcFilterRequest request) {
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const auto subscription,
+      local_store_.get_saved_marks().get_complete_subscription(GcEpoch{request.epoch()}));
+  co_return read_filter_page(*subscription, request);
+}
+
 Task<Result<GcSweepResponse>> GcService::sweep_store(GcJobRequest request) {
   const GcEpoch epoch{request.epoch()};
   if (request.is_thorough() && thorough_sweep_.epoch < epoch) {
@@ -182,8 +191,11 @@ Task<Result<GcSweepResponse>> GcService::sweep_store(GcJobRequest request) {
   VARVE_CO_ASSIGN_OR_RETURN(const store::PartitionSet deferred_partitions,
                             co_await store_node_.list_unmerged_partitions(epoch));
   const MonotonicTime start_time = context_.runtime.get_monotonic_time();
-  VARVE_CO_ASSIGN_OR_RETURN(store::SweepResult result,
-                            co_await local_store_.sweep(epoch, deferred_partitions));
+  FilterFetcher fetcher(context_, store_node_.get_stripe_node().placement.get_table(), epoch);
+  const auto fetch_peer_filters = std::bind_front(&FilterFetcher::fetch_peer_filters, &fetcher);
+  VARVE_CO_ASSIGN_OR_RETURN(
+      store::SweepResult result,
+      co_await local_store_.sweep(epoch, deferred_partitions, fetch_peer_filters));
   local_store_.request_cleanup();
   GcSweepResponse response;
   response.set_undecodable_block_count(co_await store_node_.check_swept_locators(result));

@@ -29,6 +29,7 @@ class GcService {
   Task<Result<GcCompactResponse>> poll_compaction(GcJobRequest request);
   Task<Result<GcLookupResponse>> find_stored(GcLookup lookup);
   Task<Result<GcLookupResponse>> find_unmarked(GcLookup lookup);
+  Task<Result<GcFilterPage>> read_filters(GcFilterRequest request);
 
   Task<Result<GcSweepResponse>> sweep_store(GcJobRequest request);
   Task<Result<GcStripeResponse>> collect_stripes(GcJobRequest request);

@@ -133,6 +133,7 @@ struct LocalStore::Components {
   UnusedKeys& unused_keys = put_marks.get_unused_keys();
   SavedMarks saved_marks{files, index_reader, space};
   Sweeper sweeper{table, index_reader, put_marks, saved_marks};
+  Semaphore sweep_mutex{1};
   Compactor compactor{options, files, table, index_writer, reader, writer, space, device};
   IntrusiveList<DropCandidates> drop_candidates;
   bool is_cleanup_due = false;
@@ -615,10 +616,17 @@ void LocalStore::check_put_marks(PutMarkPosition published_position) {
 
 SavedMarks& LocalStore::get_saved_marks() { return components_->saved_marks; }
 
-Task<Result<SweepResult>> LocalStore::sweep(GcEpoch epoch, PartitionSet deferred_partitions) {
-  Result<SweepResult> result = co_await components_->sweeper.sweep(epoch, deferred_partitions);
+Task<Result<SweepResult>> LocalStore::sweep(GcEpoch epoch, PartitionSet deferred_partitions,
+                                            PeerFilterFetcher fetch_peer_filters) {
+  const Semaphore::Permit lock = co_await components_->sweep_mutex.acquire();
+  Result<SweepResult> result = co_await components_->sweeper.sweep(epoch, deferred_partitions,
+                                                                   std::move(fetch_peer_filters));
   components_->is_cleanup_due |= result.ok() && result->deleted_count > 0;
   co_return result;
+}
+
+Task<> LocalStore::wait_for_sweep() {
+  const Semaphore::Permit lock = co_await components_->sweep_mutex.acquire();
 }
 
 void LocalStore::request_cleanup() {

@@ -7,6 +7,7 @@
 
 #include "runtime/runtime.h"
 #include "store/engine/local_store_types.h"
+#include "store/engine/mark_filter.h"
 #include "store/mark.h"
 #include "store/object_store.h"
 #include "store/pack/direct_read.h"
@@ -137,8 +138,11 @@ class LocalStore {
   // Deletes the objects of the subscribed partitions that the walk has not marked, and that were
   // neither put nor probed since epoch was observed. Requires SavedMarks::complete_marks. It skips
   // deferred_partitions and those that earlier calls have swept, and returns the sum of all calls.
-  // One call at a time.
-  Task<Result<SweepResult>> sweep(GcEpoch epoch, PartitionSet deferred_partitions = {});
+  // Where fetch_peer_filters yields two filters, the majority of the three decides what is marked.
+  Task<Result<SweepResult>> sweep(GcEpoch epoch, PartitionSet deferred_partitions = {},
+                                  PeerFilterFetcher fetch_peer_filters = {});
+  // Returns when the running sweep, if any, has ended.
+  Task<> wait_for_sweep();
   // Starts a compaction in the background, without waiting for cleanup_delay.
   void request_cleanup();
   // The net bytes that the finished compactions of this process have freed.

@@ -34,11 +34,11 @@ Task<> release_subscription(std::shared_ptr<Subscription> subscription) {
 
 }  // namespace
 
-Task<MarkFilters> allocate_filters(std::vector<uint64_t> block_counts) {
-  return run_in_worker([block_counts = std::move(block_counts)] {
+Task<MarkFilters> allocate_filters(std::vector<uint64_t> block_counts, uint64_t salt) {
+  return run_in_worker([block_counts = std::move(block_counts), salt] {
     MarkFilters filters(block_counts.size());
     for (size_t index = 0; index < filters.size(); ++index) {
-      if (block_counts[index] > 0) filters[index].emplace(block_counts[index]);
+      if (block_counts[index] > 0) filters[index].emplace(block_counts[index], salt);
     }
     return filters;
   });
@@ -75,7 +75,8 @@ Task<bool> SavedMarks::create_subscription(GcEpoch epoch, PartitionSet partition
         index_.estimate_entry_count(partition), filter_bits_per_object);
     subscription->filter_bytes += block_counts[partition] * sizeof(BloomFilter::Block);
   }
-  subscription->filters = co_await allocate_filters(std::move(block_counts));
+  subscription->filters =
+      co_await allocate_filters(std::move(block_counts), subscription->get_salt());
   if (epoch <= ended_epoch_) co_return false;
   subscription_ = std::move(subscription);
   co_return true;
@@ -115,7 +116,7 @@ void SavedMarks::insert_marks(MarkFile::Words marks) {
     const uint64_t later_mark = marks[std::min(index + 2 * prefetch_distance, marks.size() - 1)];
     prefetch_mark(Mark{later_mark});
     if (auto& filter = subscription.filters[get_partition(Mark{marks[index]})])
-      filter->insert(marks[index]);
+      filter->insert(Mark{marks[index]});
   }
 }
 
@@ -188,8 +189,7 @@ Task<Status> SavedMarks::complete_marks(GcEpoch epoch, std::vector<MarkTaskId> t
 
 void SavedMarks::prefetch_mark(Mark mark) const {
   if (!subscription_) return;
-  if (const auto& filter = subscription_->filters[get_partition(mark)])
-    filter->prefetch(get_value(mark));
+  if (const auto& filter = subscription_->filters[get_partition(mark)]) filter->prefetch(mark);
 }
 
 std::optional<bool> SavedMarks::find_mark(GcEpoch epoch, Mark mark) const {
@@ -197,7 +197,7 @@ std::optional<bool> SavedMarks::find_mark(GcEpoch epoch, Mark mark) const {
       !subscription_->partitions[get_partition(mark)]) {
     return std::nullopt;
   }
-  return subscription_->filters[get_partition(mark)]->may_contain(get_value(mark));
+  return subscription_->filters[get_partition(mark)]->may_contain(mark);
 }
 
 Result<std::shared_ptr<const Subscription>> SavedMarks::get_complete_subscription(

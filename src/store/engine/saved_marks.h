@@ -3,6 +3,7 @@
 #include <set>
 
 #include "store/engine/mark_file.h"
+#include "store/engine/mark_filter.h"
 #include "store/index/index_reader.h"
 
 namespace varve::store {
@@ -12,13 +13,13 @@ enum class MarkTaskId : uint64_t {};
 // Random, and replaced by each restart, which loses the marks that no end marker follows.
 enum class SubscriptionId : uint64_t {};
 
-using MarkFilters = std::vector<std::optional<BloomFilter>>;
-
 // Clears the filters in a worker thread. A block count of zero yields no filter.
-Task<MarkFilters> allocate_filters(std::vector<uint64_t> block_counts);
+Task<MarkFilters> allocate_filters(std::vector<uint64_t> block_counts, uint64_t salt);
 
 // What a node has of the walk of one cycle.
 struct Subscription {
+  uint64_t get_salt() const { return get_value(id); }
+
   GcEpoch epoch{};
   SubscriptionId id{};
   PartitionSet partitions;

@@ -13,15 +13,48 @@ namespace {
 
 // A range of partitions is swept with a second set of filters. It ends once they have this size.
 constexpr uint64_t range_filter_bytes = mebibyte;
+// The peers' filters are fetched for several ranges at once, until the local ones have this size.
+constexpr uint64_t batch_filter_bytes = 4 * mebibyte;
 // A step of a scan reads few pages, so one scan alone would follow the latency of the device.
 constexpr size_t concurrent_scan_count = 8;
 // A checkpoint rewrites the pack table. It bounds what a restart repeats.
 constexpr uint64_t checkpoints_per_sweep = 16;
 constexpr uint64_t min_objects_per_checkpoint = 1'000'000;
 
+// Returns the partitions, from first, whose peer filters are fetched together.
+PartitionSet select_batch(const Subscription& subscription, const PartitionSet& partitions,
+                          PartitionIndex first) {
+  PartitionSet batch;
+  uint64_t filter_bytes = 0;
+  for (PartitionIndex partition = first;
+       partition < partition_count && filter_bytes < batch_filter_bytes; ++partition) {
+    if (!partitions[partition]) continue;
+    batch.set(partition);
+    filter_bytes += subscription.filters[partition]->get_size();
+  }
+  return batch;
+}
+
+// By its own filter, each owner would keep different garbage, which scrubs and repairs would copy
+// to the others. Requiring all three filters would let one faulty filter delete every copy.
+bool is_marked_by_majority(Mark mark, bool is_marked_locally,
+                           std::span<const MarkFilter> peer_filters) {
+  if (peer_filters.size() != 2 || peer_filters[0].may_contain(mark) == is_marked_locally) {
+    return is_marked_locally;
+  }
+  return peer_filters[1].may_contain(mark);
+}
+
+// Unmapping the filters of a large partition would occupy the event loop.
+Task<> release_filters(PeerFilters filters) {
+  co_await run_in_worker(
+      [owned = std::move(filters)]() mutable { return std::exchange(owned, {}).size(); });
+}
+
 }  // namespace
 
-Task<Result<SweepResult>> Sweeper::sweep(GcEpoch epoch, PartitionSet deferred_partitions) {
+Task<Result<SweepResult>> Sweeper::sweep(GcEpoch epoch, PartitionSet deferred_partitions,
+                                         PeerFilterFetcher fetch_peer_filters) {
   co_await saved_marks_.wait_until_loaded();
   VARVE_CO_ASSIGN_OR_RETURN(const auto subscription, saved_marks_.get_complete_subscription(epoch));
   if (put_marks_.are_all_marked()) {
@@ -39,29 +72,37 @@ Task<Result<SweepResult>> Sweeper::sweep(GcEpoch epoch, PartitionSet deferred_pa
   const uint64_t objects_per_checkpoint =
       std::max(table_.get_live_count() / checkpoints_per_sweep, min_objects_per_checkpoint);
   uint64_t saved_object_count = result.retained_count + result.deleted_count;
+  PartitionSet batch = fetch_peer_filters ? PartitionSet() : partitions;
+  PeerFilters peer_filters(partition_count);
   for (PartitionIndex first = 0; first < partition_count; ++first) {
     if (!partitions[first]) continue;
+    if (!batch[first]) {
+      batch = select_batch(*subscription, partitions, first);
+      co_await release_filters(std::move(peer_filters));
+      peer_filters = co_await fetch_peer_filters(batch);
+    }
     PartitionIndex last = first;
     uint64_t filter_bytes = subscription->filters[first]->get_size();
-    while (filter_bytes < range_filter_bytes && last + 1 < partition_count &&
-           partitions[last + 1]) {
+    while (filter_bytes < range_filter_bytes && last + 1 < partition_count && batch[last + 1]) {
       filter_bytes += subscription->filters[++last]->get_size();
     }
-    VARVE_CO_RETURN_IF_ERROR(
-        co_await sweep_range(subscription, KeyRange::from_partitions(first, last), result));
+    VARVE_CO_RETURN_IF_ERROR(co_await sweep_range(subscription, peer_filters,
+                                                  KeyRange::from_partitions(first, last), result));
     first = last;
     const uint64_t object_count = result.retained_count + result.deleted_count;
     if (object_count < saved_object_count + objects_per_checkpoint) continue;
     saved_object_count = object_count;
     VARVE_CO_RETURN_IF_ERROR(co_await save_progress());
   }
+  co_await release_filters(std::move(peer_filters));
   VARVE_CO_RETURN_IF_ERROR(co_await save_progress());
   result.locators = {sole_locators_.take_keys(), duplicate_locators_.take_keys(),
                      duplicate_objects_.take_keys()};
   co_return result;
 }
 
-Task<Status> Sweeper::sweep_range(std::shared_ptr<const Subscription> subscription, KeyRange range,
+Task<Status> Sweeper::sweep_range(std::shared_ptr<const Subscription> subscription,
+                                  const PeerFilters& peer_filters, KeyRange range,
                                   SweepResult& result) {
   const PartitionIndex first = range.get_first_partition();
   std::vector<uint64_t> block_counts;
@@ -69,13 +110,14 @@ Task<Status> Sweeper::sweep_range(std::shared_ptr<const Subscription> subscripti
     block_counts.push_back(subscription->filters[partition]->get_block_count());
     result.swept_partitions.set(partition);
   }
-  MarkFilters found_marks = co_await allocate_filters(std::move(block_counts));
+  MarkFilters found_marks =
+      co_await allocate_filters(std::move(block_counts), subscription->get_salt());
   // The key count is a multiple of 2^52, but may be 2^64.
   const uint64_t part_size = (range.last_key - range.first_key) / concurrent_scan_count + 1;
   const auto sweep_part = [&](size_t index) {
     const uint64_t first_key = range.first_key + index * part_size;
-    return sweep_keys(*subscription, {first_key, first_key + part_size - 1}, first, found_marks,
-                      result);
+    return sweep_keys(*subscription, peer_filters, {first_key, first_key + part_size - 1}, first,
+                      found_marks, result);
   };
   VARVE_CO_RETURN_IF_ERROR(
       co_await for_each_concurrently(concurrent_scan_count, concurrent_scan_count, sweep_part));
@@ -91,9 +133,9 @@ Task<Status> Sweeper::sweep_range(std::shared_ptr<const Subscription> subscripti
   co_return Status();
 }
 
-Task<Status> Sweeper::sweep_keys(const Subscription& subscription, KeyRange range,
-                                 PartitionIndex first_partition, MarkFilters& found_marks,
-                                 SweepResult& result) {
+Task<Status> Sweeper::sweep_keys(const Subscription& subscription, const PeerFilters& peer_filters,
+                                 KeyRange range, PartitionIndex first_partition,
+                                 MarkFilters& found_marks, SweepResult& result) {
   for (std::optional<uint64_t> key = range.first_key; key;) {
     co_await yield_if_due(Priority::marking);
     VARVE_CO_ASSIGN_OR_RETURN(IndexScan scan, co_await index_.scan({*key, range.last_key}));
@@ -101,7 +143,7 @@ Task<Status> Sweeper::sweep_keys(const Subscription& subscription, KeyRange rang
     supersede_older_copies(scan.entries);
     std::erase_if(scan.entries, [](const auto& entry) { return is_fragment_key(entry.hash); });
     const std::vector<Location> garbage =
-        select_garbage(subscription, scan.entries, first_partition, found_marks);
+        select_garbage(subscription, peer_filters, scan.entries, first_partition, found_marks);
     // After a suspension here, a probe could have found an object present whose mark was checked.
     if (!is_rule_enforced("store.mark_deleted_atomically")) co_await sleep_for(1ms);
     for (const Location& location : garbage) {
@@ -116,26 +158,31 @@ Task<Status> Sweeper::sweep_keys(const Subscription& subscription, KeyRange rang
 }
 
 std::vector<Location> Sweeper::select_garbage(const Subscription& subscription,
+                                              const PeerFilters& peer_filters,
                                               std::span<const IndexEntry> entries,
                                               PartitionIndex first_partition,
                                               MarkFilters& found_marks) {
   std::vector<Location> garbage;
   const auto get_mark = [&](size_t index) {
-    return get_value(compute_mark(entries[index].hash, subscription.epoch));
+    return compute_mark(entries[index].hash, subscription.epoch);
   };
   for (size_t index = 0; index < entries.size();) {
     const PartitionIndex partition = get_partition(entries[index].hash);
-    const BloomFilter& filter = *subscription.filters[partition];
-    BloomFilter& found = *found_marks[partition - first_partition];
+    const MarkFilter& filter = *subscription.filters[partition];
+    const std::span<const MarkFilter> other_filters = peer_filters[partition];
+    MarkFilter& found = *found_marks[partition - first_partition];
     for (; index < entries.size() && get_partition(entries[index].hash) == partition; ++index) {
       if (index + prefetch_distance < entries.size()) {
-        const uint64_t later_mark = get_mark(index + prefetch_distance);
+        const Mark later_mark = get_mark(index + prefetch_distance);
         filter.prefetch(later_mark);
         found.prefetch(later_mark);
+        if (!other_filters.empty()) other_filters.front().prefetch(later_mark);
       }
-      if (const uint64_t mark = get_mark(index); filter.may_contain(mark)) {
-        found.insert(mark);
-        sample_record(entries, index, Mark{mark});
+      const Mark mark = get_mark(index);
+      const bool is_marked_locally = filter.may_contain(mark);
+      if (is_marked_locally) found.insert(mark);
+      if (is_marked_by_majority(mark, is_marked_locally, other_filters)) {
+        sample_record(entries, index, mark);
       } else if (!put_marks_.is_marked(entries[index].location)) {
         garbage.push_back(entries[index].location);
       }

@@ -12,17 +12,19 @@ class Sweeper {
   Sweeper(PackTable& table, IndexReader& index, const PutMarks& put_marks, SavedMarks& saved_marks)
       : table_(table), index_(index), put_marks_(put_marks), saved_marks_(saved_marks) {}
 
-  Task<Result<SweepResult>> sweep(GcEpoch epoch, PartitionSet deferred_partitions);
+  Task<Result<SweepResult>> sweep(GcEpoch epoch, PartitionSet deferred_partitions,
+                                  PeerFilterFetcher fetch_peer_filters);
 
  private:
-  Task<Status> sweep_range(std::shared_ptr<const Subscription> subscription, KeyRange range,
-                           SweepResult& result);
-  Task<Status> sweep_keys(const Subscription& subscription, KeyRange range,
-                          PartitionIndex first_partition, MarkFilters& found_marks,
+  Task<Status> sweep_range(std::shared_ptr<const Subscription> subscription,
+                           const PeerFilters& peer_filters, KeyRange range, SweepResult& result);
+  Task<Status> sweep_keys(const Subscription& subscription, const PeerFilters& peer_filters,
+                          KeyRange range, PartitionIndex first_partition, MarkFilters& found_marks,
                           SweepResult& result);
-  // Returns the locations of entries that are garbage, and adds the marks of the others to
-  // found_marks, which starts at first_partition.
+  // Returns the locations of entries that are garbage, and adds those that the local filter
+  // contains to found_marks, which starts at first_partition.
   std::vector<Location> select_garbage(const Subscription& subscription,
+                                       const PeerFilters& peer_filters,
                                        std::span<const IndexEntry> entries,
                                        PartitionIndex first_partition, MarkFilters& found_marks);
   void sample_record(std::span<const IndexEntry> entries, size_t index, Mark mark);

@@ -46,6 +46,7 @@ class BloomFilter {
   bool operator==(const BloomFilter&) const = default;
   size_t get_block_count() const { return blocks_.size(); }
   size_t get_size() const { return blocks_.size() * sizeof(Block); }
+  ByteSpan get_bytes() const { return std::as_bytes(std::span(blocks_)); }
   MutableByteSpan get_bytes() { return std::as_writable_bytes(std::span(blocks_)); }
 
  private:

@@ -20,11 +20,12 @@ StorePeers::Request ObjectCopier::create_request(NodeId id, TableVersion table_v
   return {id, Priority::repair, table_version, store_.get_epoch()};
 }
 
-Task<CopyOutcomes> ObjectCopier::copy_objects(TableVersion table_version, HashesByNode hashes) {
+Task<CopyOutcomes> ObjectCopier::copy_objects(TableVersion table_version, HashesByNode hashes,
+                                              SweepPolicy sweep_policy) {
   std::vector<Task<Result<CopyOutcome>>> copies;
   copies.reserve(hashes.size());
   for (const auto& [id, node_hashes] : hashes) {
-    copies.push_back(copy_to_node(id, table_version, node_hashes));
+    copies.push_back(copy_to_node(id, table_version, node_hashes, sweep_policy));
   }
   std::vector<Result<CopyOutcome>> results = co_await wait_for_all(std::move(copies));
   CopyOutcomes outcomes;
@@ -35,7 +36,8 @@ Task<CopyOutcomes> ObjectCopier::copy_objects(TableVersion table_version, Hashes
 }
 
 Task<Result<CopyOutcome>> ObjectCopier::copy_to_node(NodeId id, TableVersion table_version,
-                                                     std::span<const Hash> hashes) {
+                                                     std::span<const Hash> hashes,
+                                                     SweepPolicy sweep_policy) {
   CopyOutcome outcome;
   if (hashes.empty()) co_return outcome;
   const auto batches = split_into_slices(hashes, options_.repair_batch_hash_count);
@@ -47,6 +49,8 @@ Task<Result<CopyOutcome>> ObjectCopier::copy_to_node(NodeId id, TableVersion tab
         batches.size(), options_.repair_concurrency, [&](size_t index) {
           return probe_batch(id, table_version, batches[index], missing_hashes);
         }));
+    if (sweep_policy == SweepPolicy::wait && !missing_hashes.empty())
+      co_await store_.wait_for_sweep();
     VARVE_CO_ASSIGN_OR_RETURN(
         const auto groups, co_await store_.group_by_location(std::move(missing_hashes),
                                                              options_.peers.max_put_message_size));

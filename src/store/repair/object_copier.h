@@ -17,6 +17,9 @@ struct CopyOutcome {
 using HashesByNode = std::map<NodeId, std::vector<Hash>>;
 using CopyOutcomes = std::map<NodeId, Result<CopyOutcome>>;
 
+// Whether missing objects are sent only after the running sweep, which may delete them here too.
+enum class SweepPolicy : uint8_t { ignore, wait };
+
 // Copies objects between this node and others, by marking probes and puts.
 // Thread: owned by one event loop.
 class ObjectCopier {
@@ -26,7 +29,8 @@ class ObjectCopier {
 
   // Sends each node those of its hashes that it lacks, to all nodes at once. An outcome is ok once
   // the node has the objects, and would report a loss if a rollback took them.
-  Task<CopyOutcomes> copy_objects(TableVersion table_version, HashesByNode hashes);
+  Task<CopyOutcomes> copy_objects(TableVersion table_version, HashesByNode hashes,
+                                  SweepPolicy sweep_policy = SweepPolicy::ignore);
   // Fetches objects of one partition from its owners into this node, and returns their count.
   Task<uint64_t> restore_objects(std::vector<Hash> hashes);
 
@@ -37,7 +41,7 @@ class ObjectCopier {
  private:
   StorePeers::Request create_request(NodeId id, TableVersion table_version) const;
   Task<Result<CopyOutcome>> copy_to_node(NodeId id, TableVersion table_version,
-                                         std::span<const Hash> hashes);
+                                         std::span<const Hash> hashes, SweepPolicy sweep_policy);
   Task<Result<std::vector<Hash>>> find_missing_hashes(StorePeers::Request request,
                                                       std::span<const Hash> hashes);
   Task<Status> probe_batch(NodeId id, TableVersion table_version, std::span<const Hash> hashes,

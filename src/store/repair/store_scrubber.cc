@@ -159,8 +159,8 @@ Task<Status> StoreScrubber::copy_to_owners(std::vector<Hash> hashes, StoreScrubR
         if (id != context_.node_id && id != NodeId{}) hashes_by_owner[id].push_back(hash);
       }
     }
-    const CopyOutcomes outcomes =
-        co_await copier_.copy_objects(table->version, std::move(hashes_by_owner));
+    const CopyOutcomes outcomes = co_await copier_.copy_objects(
+        table->version, std::move(hashes_by_owner), SweepPolicy::wait);
     Status status;
     for (const auto& [id, outcome] : outcomes) {
       status.Update(outcome.status());

@@ -1,0 +1,110 @@
+#include "gc/filter_exchange.h"
+
+#include <spdlog/spdlog.h>
+
+#include "gc/gc_protocol.h"
+
+namespace varve::gc {
+
+namespace {
+
+constexpr Duration page_timeout = 2s;
+
+}  // namespace
+
+GcFilterPage read_filter_page(const store::Subscription& subscription,
+                              const GcFilterRequest& request) {
+  GcFilterPage page;
+  page.set_salt(subscription.get_salt());
+  const size_t page_size = std::min(request.page_size(), max_filter_page_size);
+  uint64_t offset = request.offset();
+  for (const uint32_t partition : request.partitions()) {
+    if (partition >= store::partition_count || !subscription.partitions[partition]) {
+      page.add_block_counts(0);
+      continue;
+    }
+    const store::MarkFilter& filter = *subscription.filters[partition];
+    page.add_block_counts(filter.get_block_count());
+    const ByteSpan bytes = filter.get_bytes().subspan(std::min(offset, filter.get_size()));
+    page.mutable_data()->append(to_string_view(bytes), 0, page_size - page.data().size());
+    offset = subtract_saturating(offset, filter.get_size());
+  }
+  return page;
+}
+
+Task<store::PeerFilters> FilterFetcher::fetch_peer_filters(store::PartitionSet partitions) {
+  std::map<NodeId, store::PartitionSet> partitions_by_peer;
+  for (const store::PartitionIndex partition : to_partition_list(partitions)) {
+    const store::PartitionEntry& entry = table_->entries[partition];
+    if (!entry.has_owner(context_.node_id)) continue;
+    for (const NodeId id : entry.owners) {
+      if (id != context_.node_id && id != NodeId{} && !failed_ids_.contains(id))
+        partitions_by_peer[id].set(partition);
+    }
+  }
+  store::PeerFilters peer_filters(store::partition_count);
+  const auto add_filters = [&](NodeId id) -> Task<> {
+    Result<store::MarkFilters> filters = co_await fetch_node_filters(id, partitions_by_peer.at(id));
+    if (!filters.ok()) {
+      spdlog::info("gc sweep lacks the mark filters of node_id={}: error={}", id, filters.status());
+      failed_ids_.insert(id);
+      co_return;
+    }
+    for (size_t partition = 0; partition < filters->size(); ++partition) {
+      if (auto& filter = (*filters)[partition])
+        peer_filters[partition].push_back(std::move(*filter));
+    }
+  };
+  TaskGroup requests;
+  for (const auto& [id, peer_partitions] : partitions_by_peer) requests.spawn(add_filters(id));
+  co_await requests.wait_until_empty();
+  co_return peer_filters;
+}
+
+Task<Result<store::MarkFilters>> FilterFetcher::fetch_node_filters(NodeId id,
+                                                                   store::PartitionSet partitions) {
+  const meta::NodeRecord* node = context_.membership.find_node(id);
+  if (node == nullptr) co_return absl::NotFoundError("the node is not a member");
+  const std::string address = node->store_address();
+  GcFilterRequest request;
+  request.set_epoch(get_value(epoch_));
+  request.set_page_size(page_size_);
+  *request.mutable_partitions() = to_partition_list(partitions);
+  const auto fetch_page = [&] {
+    return context_.rpc.call_with_message<GcFilterPage>(address, read_filters_method, request,
+                                                        page_timeout);
+  };
+  VARVE_CO_ASSIGN_OR_RETURN(GcFilterPage page, co_await fetch_page());
+  if (page.block_counts_size() != request.partitions_size()) {
+    co_return absl::InternalError("block_counts and partitions differ in size");
+  }
+  std::vector<uint64_t> block_counts(store::partition_count);
+  for (int index = 0; index < request.partitions_size(); ++index) {
+    block_counts[request.partitions(index)] = page.block_counts(index);
+  }
+  const uint64_t salt = page.salt();
+  store::MarkFilters filters = co_await store::allocate_filters(std::move(block_counts), salt);
+  ByteSpan source = to_bytes(page.data());
+  for (std::optional<store::MarkFilter>& filter : filters) {
+    if (!filter) continue;
+    for (MutableByteSpan destination = filter->get_bytes(); !destination.empty();) {
+      if (source.empty()) {
+        request.set_offset(request.offset() + page.data().size());
+        VARVE_CO_ASSIGN_OR_RETURN(page, co_await fetch_page());
+        source = to_bytes(page.data());
+        // A filter with pages of two processes would lack marks.
+        if (page.salt() != salt || source.empty()) {
+          co_return make_error(StatusCode::kAborted, "the filters were replaced at offset={}",
+                               request.offset());
+        }
+      }
+      const size_t size = std::min(source.size(), destination.size());
+      copy_bytes(source.first(size), destination.data());
+      source = source.subspan(size);
+      destination = destination.subspan(size);
+    }
+  }
+  co_return filters;
+}
+
+}  // namespace varve::gc
