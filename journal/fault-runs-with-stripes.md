@@ -134,9 +134,50 @@ Three runs at a time, with TLS, the default rate and duration, and load averages
 | 343d239 | 317398057 | stripes | 37 | pass |
 | 343d239 | 3658771969 | upgrade, then stripes | 69 | pass |
 
-- **1957585116** is a second cause of restored copies, and is not fixed. Both were of one locator, whose stripe was written by compaction in the third of the four cycles before the scrub.
+- **1957585116** is a second cause of restored copies, [since fixed](#owners-that-keep-different-garbage). Both were of one locator, whose stripe was written by compaction in the third of the four cycles before the scrub.
   The fourth swept it on two owners, and the cycle after the scrub on all three, so its block was dead: a false positive on all owners in one cycle, and on one in the next. The histories passed.
-  Filters of equal size on all owners would give all the same false positives.
 - **1425112528** ended when a paused node got `SIGHUP`. The shell that had started the run ended during that pause, and on this machine that sends the signal to stopped processes only, as a stopped `sleep` confirmed.
   Start a run in the background with `setsid`.
 - The stalls of over 30 s were not examined. Only that of 3271508094 was on the gateway that is not restarted.
+
+## Owners that keep different garbage
+
+Each owner swept by its own Bloom filter, whose size follows its index, and whose false positive rate *p* is up to 1%. So any cycle could leave a dead record on one or two owners, which a scrub copied to the others.
+The four cycles before the final scrub hide that, unless compaction renews the record, as with seed 1957585116.
+
+Only the last of these options was built. The rates are computed.
+
+| option | owners agree | dead blocks that compaction copies | drawback |
+|---|---|---|---|
+| Filters of equal size | yes | *p* | Most dead stripes would have survivors, and dropping them would need reads and free space. The size must be agreed, and saved. |
+| Independent filters alone | no | *p*³ | 3*p* of the garbage stays on some owners. |
+| The scrub restores only what the next walk reaches | no | as before | A missing live copy waits for a cycle, and the candidates take unbounded memory. |
+| Independent filters, and a sweep keeps what all three contain | yes | *p*³ | One faulty filter deletes all copies of a map page. |
+| **Independent filters, and a sweep keeps what two of three contain** | yes | *p*³ | Each node fetches twice the size of its filters, and tests each record twice. |
+
+A sweep now keeps 3*p*² of the garbage instead of *p*. It fetches filters for 4 MiB of its own or one partition at a time, and uses only its own where another owner has none or does not respond within 2 s.
+A second cause was a scrub during a sweep, which copied what another owner had just deleted. It now waits for the local sweep before it sends.
+
+| test, with overloaded filters in the first three | restored before | with independent filters alone | now |
+|---|---|---|---|
+| `ScrubAfterAnyCycleRestoresNothing`: copies, one cycle | 130 | 152 | 0 |
+| copies, two cycles | 251 | 270 | 0 |
+| stripes, two cycles, as in the failed run | 4 | 2 | 0 |
+| `ScrubDuringASweepRestoresNothing` | | 134 | 0 |
+
+Seed 1957585116 passed at `--rate 1500`. At the default rate it was stopped after 230 s, without a verdict, because its data exceeded the 20 GB allowed for it. A seed fixes only the order of the faults, so the unit tests are the evidence.
+
+The cost was not resolved at a load average of 56. These are the median milliseconds of 15 sweeps of about 780,000 records per node, with the binaries alternating on the same data:
+
+| before | 417 | 289 | 507 | 300 | 259 | 529 | 439 | 453 | 437 |
+|---|---|---|---|---|---|---|---|---|---|
+| after | 729 | 695 | 389 | 347 | 294 | 817 | 498 | 414 | 325 |
+
+The median ratio is 1.14, with a range of 0.74 to 2.4.
+
+A scrub still copies the garbage of an owner that has missed a sweep, of which each further cycle leaves 3*p*². It can also copy records that a put or a compaction is writing or dropping at that moment.
+
+## A planted violation that violated nothing
+
+The checker once accepted `plant_wrong_restore`, which changed the content of each disk's last write. Filling five nodes of 256 MiB reproduced that twice: all four last writes had been refused with `ENOSPC`, so the checker was right.
+The plant now changes the last acknowledged write and all later ones, and the checker rejected that on the second of those histories. Where every last write is acknowledged, the plant is the same as before.

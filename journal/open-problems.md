@@ -59,7 +59,8 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
 
 ## Stripes
 
-- Compaction can revive a dead block that only one owner then keeps, which a scrub counts as restored copies. That [failed one fault run](fault-runs-with-stripes.md#the-final-code), of about 30 with stripes.
+- A scrub [restores garbage](fault-runs-with-stripes.md#owners-that-keep-different-garbage) that compaction is just dropping, or that an owner has kept by missing the last sweep.
+  The rate of a sweep has not been measured on quiet machines since owners exchange their filters.
 - With stripes, `bench/soak` [fails its space and memory limits](default-layout.md) at its shortest settings, where copies pass. In 20 minutes it passes,
   but the two nodes that are never killed reach 565 and 762 MiB with caches of 8 MiB, and still grow by about 4 MiB per minute. A heap profile showed no leak.
 - After more than two losses, a stripe that becomes decodable again without a change of members [waits for a scrub](independent-check-version-2.md#second-check-stripes-and-the-specifications).
