@@ -226,25 +226,22 @@ Task<Status> LocalStore::Components::drop_objects(std::vector<Hash> hashes, GcEp
 
 Task<Status> LocalStore::Components::drop_slice(std::span<const Hash> hashes, GcEpoch epoch,
                                                 const DropFilter& filter) {
-  // Each round marks as deleted the newest copy of each object.
-  for (bool has_copies = true; has_copies;) {
-    VARVE_CO_ASSIGN_OR_RETURN(const auto locations, co_await index_reader.find(hashes));
-    // The other holders marked the objects only for epoch, and a newer cycle may count on this
-    // copy.
-    if (table.get_epoch() != epoch && is_rule_enforced("store.drop_checks_epoch")) {
-      co_return make_error(StatusCode::kAborted, "epoch={} was ended by epoch={}", epoch,
-                           table.get_epoch());
-    }
-    if (filter.is_allowed && !filter.is_allowed())
-      co_return absl::AbortedError("is_allowed returned false");
-    has_copies = false;
-    for (size_t index = 0; index < hashes.size(); ++index) {
-      const std::optional<Location>& location = locations[index];
-      if (!location || (filter.is_kept && filter.is_kept({hashes[index], *location}))) continue;
-      table.mark_deleted(*location);
-      compactor.add_dropped_record({hashes[index], *location});
-      has_copies = is_cleanup_due = true;
-    }
+  VARVE_CO_ASSIGN_OR_RETURN(const auto copies, co_await index_reader.find_all_copies(hashes));
+  // The other holders marked the objects only for epoch, and a newer cycle may count on this copy.
+  if (table.get_epoch() != epoch && is_rule_enforced("store.drop_checks_epoch")) {
+    co_return make_error(StatusCode::kAborted, "epoch={} was ended by epoch={}", epoch,
+                         table.get_epoch());
+  }
+  if (filter.is_allowed && !filter.is_allowed())
+    co_return absl::AbortedError("is_allowed returned false");
+  // The copies that are older than a kept one are kept too.
+  std::optional<size_t> kept_hash_index;
+  for (const auto& [hash_index, entry] : copies) {
+    if (filter.is_kept && filter.is_kept(entry)) kept_hash_index = hash_index;
+    if (hash_index == kept_hash_index) continue;
+    table.mark_deleted(entry.location);
+    compactor.add_dropped_record(entry);
+    is_cleanup_due = true;
   }
   co_return Status();
 }

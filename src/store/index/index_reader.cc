@@ -17,20 +17,34 @@ constexpr size_t prefetch_radius = 8;
 }  // namespace
 
 Task<Result<IndexReader::Locations>> IndexReader::find(std::span<const Hash> hashes) {
-  VARVE_CO_ASSIGN_OR_RETURN(const Search search, co_await run_search(hashes, false));
+  VARVE_CO_ASSIGN_OR_RETURN(const Search search,
+                            co_await run_search(hashes, SearchKind::newest_copy));
   co_return select_locations(search);
+}
+
+Task<Result<std::vector<IndexReader::Match>>> IndexReader::find_all_copies(
+    std::span<const Hash> hashes) {
+  VARVE_CO_ASSIGN_OR_RETURN(Search search, co_await run_search(hashes, SearchKind::all_copies));
+  std::vector<Match>& matches = search.matches;
+  std::erase_if(matches, [&](const Match& match) { return !table_.is_live(match.entry.location); });
+  std::ranges::sort(matches, [](const Match& left, const Match& right) {
+    return std::tie(left.hash_index, right.entry.location) <
+           std::tie(right.hash_index, left.entry.location);
+  });
+  matches.erase(std::ranges::unique(matches, {}, &Match::entry).begin(), matches.end());
+  co_return std::move(matches);
 }
 
 Task<Result<std::vector<IndexReader::Match>>> IndexReader::find_by_prefix(
     std::span<const Hash> hashes) {
-  VARVE_CO_ASSIGN_OR_RETURN(Search search, co_await run_search(hashes, true));
+  VARVE_CO_ASSIGN_OR_RETURN(Search search, co_await run_search(hashes, SearchKind::prefix));
   co_return select_prefix_matches(std::move(search));
 }
 
 std::vector<IndexReader::Match> IndexReader::find_cached_by_prefix(
     std::span<const Hash> hashes) const {
   if (state_.is_damaged || !files_.get_device_status().ok()) return {};
-  Search search = search_memory(hashes, true);
+  Search search = search_memory(hashes, SearchKind::prefix);
   return search.page_reads.empty() ? select_prefix_matches(std::move(search))
                                    : std::vector<Match>();
 }
@@ -59,8 +73,8 @@ std::vector<IndexReader::Match> IndexReader::select_prefix_matches(Search search
 }
 
 IndexReader::Search IndexReader::search_memory(std::span<const Hash> hashes,
-                                               bool matches_prefix) const {
-  Search search{.hashes = hashes, .matches_prefix = matches_prefix};
+                                               SearchKind kind) const {
+  Search search{.hashes = hashes, .kind = kind};
   search.matches.reserve(hashes.size());
   Candidates candidates;
   for (const Hash& hash : hashes.first(std::min(prefetch_distance, hashes.size()))) prefetch(hash);
@@ -74,11 +88,11 @@ IndexReader::Search IndexReader::search_memory(std::span<const Hash> hashes,
 }
 
 Task<Result<IndexReader::Search>> IndexReader::run_search(std::span<const Hash> hashes,
-                                                          bool matches_prefix) {
+                                                          SearchKind kind) {
   while (true) {
     VARVE_CO_RETURN_IF_ERROR(co_await wait_until_intact());
     const uint64_t generation = state_.generation;
-    Search search = search_memory(hashes, matches_prefix);
+    Search search = search_memory(hashes, kind);
     if (search.page_reads.empty()) co_return search;
 
     auto next_read = search.page_reads.begin();
@@ -118,7 +132,8 @@ bool IndexReader::search_memtables(size_t hash_index, Search& search) const {
     if (memtable == nullptr || is_found) continue;
     memtable->visit_prefix(hash, [&](const IndexEntry& entry) {
       search.add_if_matching(hash_index, entry);
-      is_found |= entry.hash == hash && table_.is_live(entry.location);
+      is_found |= search.kind != SearchKind::all_copies && entry.hash == hash &&
+                  table_.is_live(entry.location);
     });
   }
   return is_found;

@@ -28,6 +28,8 @@ class IndexReader {
 
   // Returns the newest live location of each hash. A few hundred hashes take 100 microseconds.
   Task<Result<Locations>> find(std::span<const Hash> hashes);
+  // Returns, for each hash in order, all its live entries from the newest to the oldest.
+  Task<Result<std::vector<Match>>> find_all_copies(std::span<const Hash> hashes);
   // Returns, for each hash in order, its newest live entry, or else that of each key with its
   // prefix.
   Task<Result<std::vector<Match>>> find_by_prefix(std::span<const Hash> hashes);
@@ -41,6 +43,7 @@ class IndexReader {
   std::vector<PartitionSize> estimate_partition_sizes() const;
 
  private:
+  enum class SearchKind : uint8_t { newest_copy, all_copies, prefix };
   struct PageRead {
     std::shared_ptr<IndexRun> run;
     uint32_t page_index;
@@ -49,12 +52,12 @@ class IndexReader {
   struct Search {
     void add_if_matching(size_t hash_index, const IndexEntry& entry) {
       const Hash& hash = hashes[hash_index];
-      if (matches_prefix ? have_same_prefix(entry.hash, hash) : entry.hash == hash)
+      if (kind == SearchKind::prefix ? have_same_prefix(entry.hash, hash) : entry.hash == hash)
         matches.push_back({hash_index, entry});
     }
 
     std::span<const Hash> hashes;
-    bool matches_prefix = false;
+    SearchKind kind = SearchKind::newest_copy;
     std::vector<Match> matches;
     std::map<std::pair<RunId, uint32_t>, PageRead> page_reads;
   };
@@ -73,17 +76,17 @@ class IndexReader {
   static Task<Status> read_and_search_page(const PageRead& page_read, Search& search);
 
   // Includes the entries that are not live.
-  Task<Result<Search>> run_search(std::span<const Hash> hashes, bool matches_prefix);
+  Task<Result<Search>> run_search(std::span<const Hash> hashes, SearchKind kind);
   Task<Status> wait_until_intact();
   // Returns false if the search that began at generation must be repeated.
   bool accept_reads(uint64_t generation, const Status& read_status);
   void prefetch(const Hash& hash) const;
-  // Returns true if the hash itself has a live entry.
+  // Returns true if the hash itself has a live entry, and search needs no older one.
   bool search_memtables(size_t hash_index, Search& search) const;
   void list_candidates(const Hash& hash, size_t hash_index, Candidates& candidates) const;
   static void search_candidates(Candidates& candidates, Search& search);
   // Leaves the pages that are not cached in page_reads.
-  Search search_memory(std::span<const Hash> hashes, bool matches_prefix) const;
+  Search search_memory(std::span<const Hash> hashes, SearchKind kind) const;
   std::vector<Match> select_prefix_matches(Search search) const;
   Locations select_locations(const Search& search) const;
   uint64_t count_memtable_entries(PartitionIndex partition) const;
