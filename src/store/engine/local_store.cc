@@ -150,8 +150,14 @@ Task<Status> LocalStore::Components::put_slice(std::span<EncodedObject> objects,
   const Status index_status = co_await index_writer.wait_for_capacity();
   std::vector<Hash> hashes;
   hashes.reserve(objects.size());
-  for (const EncodedObject& object : objects) hashes.push_back(object.hash);
-  VARVE_CO_ASSIGN_OR_RETURN(const auto locations, co_await index_reader.find(hashes));
+  uint32_t min_locator_time = UINT32_MAX;
+  for (const EncodedObject& object : objects) {
+    hashes.push_back(object.hash);
+    min_locator_time =
+        std::min(min_locator_time, object.bytes.empty() ? get_locator_time(object.hash) : 0);
+  }
+  VARVE_CO_ASSIGN_OR_RETURN(const auto locations,
+                            co_await index_reader.find(hashes, min_locator_time));
   uint64_t new_bytes = 0;
   for (size_t index = 0; index < objects.size(); ++index) {
     if (!locations[index]) new_bytes += get_packed_size(objects[index].bytes.size());

@@ -16,9 +16,10 @@ constexpr size_t prefetch_radius = 8;
 
 }  // namespace
 
-Task<Result<IndexReader::Locations>> IndexReader::find(std::span<const Hash> hashes) {
+Task<Result<IndexReader::Locations>> IndexReader::find(std::span<const Hash> hashes,
+                                                       uint32_t min_locator_time) {
   VARVE_CO_ASSIGN_OR_RETURN(const Search search,
-                            co_await run_search(hashes, SearchKind::newest_copy));
+                            co_await run_search(hashes, SearchKind::newest_copy, min_locator_time));
   co_return select_locations(search);
 }
 
@@ -72,15 +73,17 @@ std::vector<IndexReader::Match> IndexReader::select_prefix_matches(Search search
   return std::move(matches);
 }
 
-IndexReader::Search IndexReader::search_memory(std::span<const Hash> hashes,
-                                               SearchKind kind) const {
-  Search search{.hashes = hashes, .kind = kind};
+IndexReader::Search IndexReader::search_memory(std::span<const Hash> hashes, SearchKind kind,
+                                               uint32_t min_locator_time) const {
+  Search search{.hashes = hashes, .kind = kind, .min_locator_time = min_locator_time};
   search.matches.reserve(hashes.size());
   Candidates candidates;
-  for (const Hash& hash : hashes.first(std::min(prefetch_distance, hashes.size()))) prefetch(hash);
+  for (const Hash& hash : hashes.first(std::min(prefetch_distance, hashes.size())))
+    prefetch(hash, min_locator_time);
   for (size_t index = 0; index < hashes.size(); ++index) {
-    if (index + prefetch_distance < hashes.size()) prefetch(hashes[index + prefetch_distance]);
-    if (!search_memtables(index, search)) list_candidates(hashes[index], index, candidates);
+    if (index + prefetch_distance < hashes.size())
+      prefetch(hashes[index + prefetch_distance], min_locator_time);
+    if (!search_memtables(index, search)) list_candidates(search, index, candidates);
     if (candidates.size() >= candidates_per_pass) search_candidates(candidates, search);
   }
   search_candidates(candidates, search);
@@ -88,11 +91,12 @@ IndexReader::Search IndexReader::search_memory(std::span<const Hash> hashes,
 }
 
 Task<Result<IndexReader::Search>> IndexReader::run_search(std::span<const Hash> hashes,
-                                                          SearchKind kind) {
+                                                          SearchKind kind,
+                                                          uint32_t min_locator_time) {
   while (true) {
     VARVE_CO_RETURN_IF_ERROR(co_await wait_until_intact());
     const uint64_t generation = state_.generation;
-    Search search = search_memory(hashes, kind);
+    Search search = search_memory(hashes, kind, min_locator_time);
     if (search.page_reads.empty()) co_return search;
 
     auto next_read = search.page_reads.begin();
@@ -117,11 +121,12 @@ bool IndexReader::accept_reads(uint64_t generation, const Status& read_status) {
   return !state_.is_damaged && files_.get_device_status().ok();
 }
 
-void IndexReader::prefetch(const Hash& hash) const {
+void IndexReader::prefetch(const Hash& hash, uint32_t min_locator_time) const {
   state_.active_memtable->prefetch(hash);
   if (state_.frozen_memtable) state_.frozen_memtable->prefetch(hash);
   for (const auto& run : state_.get_runs(get_partition(hash))) {
-    run->get_filter().prefetch(get_filter_key(hash));
+    if (run->may_have_locators_since(min_locator_time))
+      run->get_filter().prefetch(get_filter_key(hash));
   }
 }
 
@@ -139,13 +144,16 @@ bool IndexReader::search_memtables(size_t hash_index, Search& search) const {
   return is_found;
 }
 
-void IndexReader::list_candidates(const Hash& hash, size_t hash_index,
+void IndexReader::list_candidates(const Search& search, size_t hash_index,
                                   Candidates& candidates) const {
+  const Hash& hash = search.hashes[hash_index];
   for (const auto& run : state_.get_runs(get_partition(hash))) {
+    if (!run->may_have_locators_since(search.min_locator_time)) continue;
     if (!run->get_filter().may_contain(get_filter_key(hash))) continue;
     const PageRange pages = run->find_pages({get_sort_key(hash), get_sort_key(hash)});
     for (uint32_t page_index = pages.first; page_index < pages.end; ++page_index) {
-      candidates.push_back({&run, page_index, hash_index});
+      if (run->may_have_locators_since(search.min_locator_time, page_index))
+        candidates.push_back({&run, page_index, hash_index});
     }
   }
 }

@@ -27,7 +27,9 @@ class IndexReader {
       : options_(options), files_(files), table_(table), state_(state) {}
 
   // Returns the newest live location of each hash. A few hundred hashes take 100 microseconds.
-  Task<Result<Locations>> find(std::span<const Hash> hashes);
+  // If min_locator_time is not zero, all hashes are locator keys whose stripes have at least that
+  // unix_time.
+  Task<Result<Locations>> find(std::span<const Hash> hashes, uint32_t min_locator_time = 0);
   // Returns, for each hash in order, all its live entries from the newest to the oldest.
   Task<Result<std::vector<Match>>> find_all_copies(std::span<const Hash> hashes);
   // Returns, for each hash in order, its newest live entry, or else that of each key with its
@@ -58,6 +60,7 @@ class IndexReader {
 
     std::span<const Hash> hashes;
     SearchKind kind = SearchKind::newest_copy;
+    uint32_t min_locator_time = 0;
     std::vector<Match> matches;
     std::map<std::pair<RunId, uint32_t>, PageRead> page_reads;
   };
@@ -76,17 +79,19 @@ class IndexReader {
   static Task<Status> read_and_search_page(const PageRead& page_read, Search& search);
 
   // Includes the entries that are not live.
-  Task<Result<Search>> run_search(std::span<const Hash> hashes, SearchKind kind);
+  Task<Result<Search>> run_search(std::span<const Hash> hashes, SearchKind kind,
+                                  uint32_t min_locator_time = 0);
   Task<Status> wait_until_intact();
   // Returns false if the search that began at generation must be repeated.
   bool accept_reads(uint64_t generation, const Status& read_status);
-  void prefetch(const Hash& hash) const;
+  void prefetch(const Hash& hash, uint32_t min_locator_time) const;
   // Returns true if the hash itself has a live entry, and search needs no older one.
   bool search_memtables(size_t hash_index, Search& search) const;
-  void list_candidates(const Hash& hash, size_t hash_index, Candidates& candidates) const;
+  void list_candidates(const Search& search, size_t hash_index, Candidates& candidates) const;
   static void search_candidates(Candidates& candidates, Search& search);
   // Leaves the pages that are not cached in page_reads.
-  Search search_memory(std::span<const Hash> hashes, SearchKind kind) const;
+  Search search_memory(std::span<const Hash> hashes, SearchKind kind,
+                       uint32_t min_locator_time = 0) const;
   std::vector<Match> select_prefix_matches(Search search) const;
   Locations select_locations(const Search& search) const;
   uint64_t count_memtable_entries(PartitionIndex partition) const;

@@ -4,6 +4,7 @@
 
 #include "base/checksum.h"
 #include "runtime/cross_thread.h"
+#include "store/placement/record_key.h"
 
 namespace varve::store {
 
@@ -47,6 +48,7 @@ Task<Result<std::shared_ptr<IndexRun>>> IndexRun::load(StoreFiles& files, IndexP
   auto run = std::make_shared<IndexRun>(cache, info, files.get_store_id(), std::move(file),
                                         std::move(filter));
   run->fence_keys_.resize(info.page_count);
+  run->is_page_observed_.resize(info.page_count);
   VARVE_CO_RETURN_IF_ERROR(
       co_await read_summary_part(*run->file_, run->get_fences_offset(), run->get_fence_bytes()));
   VARVE_CO_RETURN_IF_ERROR(
@@ -98,10 +100,22 @@ Task<Result<std::vector<IndexEntry>>> IndexRun::read_pages(PageRange pages) {
   entries.reserve(page_count * entries_per_index_page);
   ByteReader reader(*bytes);
   for (uint32_t page_index = pages.first; page_index < pages.end; ++page_index) {
+    const size_t first_entry_index = entries.size();
     VARVE_CO_RETURN_IF_ERROR(decode_index_page(info_.run_id, key_, page_index,
                                                reader.read_bytes(index_page_size), entries));
+    observe_page(page_index, std::span(entries).subspan(first_entry_index));
   }
   co_return entries;
+}
+
+void IndexRun::observe_page(uint32_t page_index, std::span<const IndexEntry> entries) {
+  if (is_page_observed_[page_index]) return;
+  is_page_observed_[page_index] = true;
+  ++observed_page_count_;
+  for (const auto& [key, location] : entries) {
+    if (location.stored_size == 0)
+      max_locator_time_ = std::max(max_locator_time_, get_locator_time(key));
+  }
 }
 
 const std::vector<IndexEntry>* IndexRun::find_cached_page(uint32_t page_index) {
@@ -169,6 +183,8 @@ void IndexRunWriter::add_page(std::span<const IndexEntry> entries, MutableByteSp
   const uint64_t first_key = get_sort_key(entries.front().hash);
   run_->fence_keys_.push_back(first_key > last_key_ ? last_key_ + 1 : first_key);
   last_key_ = get_sort_key(entries.back().hash);
+  run_->is_page_observed_.push_back(false);
+  run_->observe_page(run_->info_.page_count, entries);
   encode_index_page(run_->info_.run_id, run_->key_, run_->info_.page_count++, entries, page);
 }
 

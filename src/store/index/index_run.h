@@ -56,6 +56,15 @@ class IndexRun {
   uint64_t get_file_size() const;
   uint64_t get_memory_bytes() const { return filter_.get_size() + get_fences_size(); }
 
+  // Return false only if no locator of the run, or of one page, names a stripe of unix_time or
+  // later. The filter cannot exclude the new locator of a copied block, which has the prefix of the
+  // old one.
+  bool may_have_locators_since(uint32_t unix_time) const {
+    return unix_time <= max_locator_time_ || observed_page_count_ < info_.page_count;
+  }
+  bool may_have_locators_since(uint32_t unix_time, uint32_t page_index) const {
+    return unix_time <= max_locator_time_ || !is_page_observed_[page_index];
+  }
   // Returns the pages that may hold keys of range.
   PageRange find_pages(KeyRange range) const;
   // Interpolates the index of hash within a full page between the fences, since keys are uniform.
@@ -79,6 +88,7 @@ class IndexRun {
   }
   MutableByteSpan get_fence_bytes() { return std::as_writable_bytes(std::span(fence_keys_)); }
   Task<uint32_t> compute_summary_checksum();
+  void observe_page(uint32_t page_index, std::span<const IndexEntry> entries);
 
   IndexPageCache& cache_;
   RunInfo info_;
@@ -86,6 +96,11 @@ class IndexRun {
   std::unique_ptr<File> file_;
   BloomFilter filter_;
   std::vector<uint64_t> fence_keys_;
+  // max_locator_time_ covers the observed pages: those that this process has written, or read with
+  // read_pages. A sweep reads them all before its cycle copies any block.
+  uint32_t max_locator_time_ = 0;
+  uint32_t observed_page_count_ = 0;
+  std::vector<bool> is_page_observed_;
   absl::node_hash_map<uint32_t, IndexPageCache::Page> cached_pages_;
   absl::flat_hash_set<uint32_t> read_group_indexes_;
 };

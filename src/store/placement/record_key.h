@@ -129,4 +129,8 @@ inline FragmentRange decode_locator_key(const Hash& key) {
           get_bits(3, 52, 12) + 1};
 }
 
+inline uint32_t get_locator_time(const Hash& key) {
+  return decode_locator_key(key).fragment_id.stripe_id.unix_time;
+}
+
 }  // namespace varve::store
