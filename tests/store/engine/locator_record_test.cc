@@ -33,6 +33,23 @@ class LocatorRecordTest : public testing::Test, public LocalStoreHarness {
     }
   }
 
+  // Returns other locators of the same blocks.
+  std::vector<EncodedObject> create_locators(uint32_t unix_time) const {
+    std::vector<EncodedObject> records;
+    for (const EncodedObject& record : locators_) {
+      FragmentRange locator = decode_locator_key(record.hash);
+      locator.fragment_id.stripe_id.unix_time = unix_time;
+      records.push_back(create_record(encode_locator_key(record.hash, locator)));
+    }
+    return records;
+  }
+
+  // Fills the open pack, so that the memtable is written out.
+  void write_index_runs() {
+    ASSERT_OK(put(make_number_range(locator_count, locator_count + 1000)));
+    simulator.run_for(1s);
+  }
+
  private:
   std::vector<EncodedObject> locators_;
 };
@@ -49,6 +66,45 @@ TEST_F(LocatorRecordTest, SurvivesAPowerLossAScrubAndACompaction) {
       run(store->find_by_prefix(get_numbered_hashes(make_number_range(0, locator_count, 10))));
   EXPECT_EQ(matches.value().size(), locator_count / 10);
   EXPECT_LT(store->get_usage().object_count, locator_count / 8);
+}
+
+TEST_F(LocatorRecordTest, PutOfNewerLocatorsReadsNoIndexPage) {
+  write_index_runs();
+  ASSERT_OK(restart_after_power_loss());
+  ASSERT_OK(sweep(make_number_range(0, locator_count)));
+  simulator.run_for(1s);
+  disk.get_options().read_error_probability = 1;
+  EXPECT_OK(run(store->put(create_locators(2), ObjectClass::block, epoch)));
+}
+
+TEST_F(LocatorRecordTest, PutFindsDuplicateLocatorsInWrittenLoadedAndScannedRuns) {
+  write_index_runs();
+  // Only the first locator of each put is new.
+  const auto count_added_locators = [&](uint32_t unix_time) {
+    std::vector<EncodedObject> records = create_locators(1);
+    records.front() = create_locators(unix_time).front();
+    const uint64_t object_count = store->get_usage().object_count;
+    EXPECT_OK(run(store->put(records, ObjectClass::block, epoch)));
+    return store->get_usage().object_count - object_count;
+  };
+  EXPECT_EQ(count_added_locators(2), 1);
+  ASSERT_OK(restart_after_power_loss());
+  EXPECT_EQ(count_added_locators(3), 1);
+  ASSERT_OK(list_hashes());
+  EXPECT_EQ(count_added_locators(4), 1);
+}
+
+TEST_F(LocatorRecordTest, DropRemovesCopiesInBothARunAndTheMemtable) {
+  write_index_runs();
+  const EncodedObject record = create_locators(1).front();
+  const uint64_t object_count = store->get_usage().object_count;
+  ASSERT_OK(run(store->drop({record.hash}, epoch)));
+  ASSERT_OK(run(store->put({record}, ObjectClass::block, epoch)));
+  options.memtable_entry_count = locator_count;
+  ASSERT_OK(restart_after_power_loss());  // Undoes the drop.
+  ASSERT_EQ(store->get_usage().object_count, object_count + 1);
+  ASSERT_OK(run(store->drop({record.hash}, epoch)));
+  EXPECT_EQ(store->get_usage().object_count, object_count - 1);
 }
 
 }  // namespace
