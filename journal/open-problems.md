@@ -19,7 +19,7 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
 - Under [frequent faults](space-under-faults.md#what-remains) a cycle with stripes takes up to 20 times as long, and stored bytes reach 1.8 times the live ones.
 - Compaction can still exhaust a full cluster's reserves for a while. One run in 42 [stalled there](space-under-faults.md#a-full-cluster-without-a-way-out). None has since a second fix, but that fix is not shown to address its cause.
   While fewer than three nodes have space, a timeout of compaction's put is reported as a lack of space.
-- With stripes, a cycle [computes](collection-with-stripes.md) to 6.4 to 9.9 h, but **to about 26 h, not 12, if every write causes one copy** of a survivor.
+- With stripes, a cycle [computes](collection-with-stripes.md) to 6.4 to 9.9 h, but **to 21 to 25 h, not 12, if every write causes one copy** of a survivor.
 - Four restarts make a cycle of 90 s 1.4 times as long, but [one of 10 s](collection-with-stripes.md#restarts) up to 4.1 times.
 - A restarted node keeps its locators and history for a cycle if its peers' comparison makes no progress, or if it returns just as the stripes are finished.
 - An unreadable map page or head suspends all collection until its disk is purged.
