@@ -74,7 +74,7 @@ Task<Status> GcCycle::complete_marks() {
   co_return co_await nodes_.run_on_nodes(complete_on_node);
 }
 
-Task<Status> GcCycle::sweep_nodes() {
+Task<Status> GcCycle::sweep_nodes(std::function<bool()> awaits_deferred_nodes) {
   status_.set_phase(GcPhase::sweeping, context_.runtime.get_monotonic_time());
   GcJobRequest request;
   request.set_epoch(summary_.epoch());
@@ -95,7 +95,7 @@ Task<Status> GcCycle::sweep_nodes() {
                            context_.runtime.get_monotonic_time());
     auto& deferral = deferrals.try_emplace(id, report).first->second;
     deferral = std::min(deferral, report);
-    if (nodes_.has_timed_out(id, deferral.second)) co_return true;
+    if (!awaits_deferred_nodes() || nodes_.has_timed_out(id, deferral.second)) co_return true;
     co_await sleep_for(options_.retry_delay);
     co_return false;
   };
