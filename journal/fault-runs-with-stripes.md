@@ -155,7 +155,7 @@ Only the last of these options was built. The rates are computed.
 | Independent filters, and a sweep keeps what all three contain | yes | *p*³ | One faulty filter deletes all copies of a map page. |
 | **Independent filters, and a sweep keeps what two of three contain** | yes | *p*³ | Each node fetches twice the size of its filters, and tests each record twice. |
 
-A sweep now keeps 3*p*² of the garbage instead of *p*. It fetches filters for 4 MiB of its own or one partition at a time, and uses only its own where another owner has none or does not respond within 2 s.
+A sweep now keeps 3*p*² of the garbage instead of *p*. It fetches filters for 4 MiB of its own or one partition at a time, and uses only its own where another owner has none or falls 1 s behind a rate of 10 MiB/s.
 A second cause was a scrub during a sweep, which copied what another owner had just deleted. It now waits for the local sweep before it sends.
 
 | test, with overloaded filters in the first three | restored before | with independent filters alone | now |

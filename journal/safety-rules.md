@@ -131,6 +131,8 @@ build/sanitize/bin/varve_simulate 1 --count 20 --without-rule GUARD        # ran
 | | `stripe.old_groups_obey_domain_limit` | `store_cluster`: `SecondFailureDomainNarrowsStripesUntilTheFirstCanBeLost` | [stripes-review](stripes-review.md) |
 | | `stripe.transfer_passes_on_mark` | `store_cluster`: `HandoffPassesOnTheMark`, `RepairRestoresTheMark` | [space under faults](space-under-faults.md) |
 | | `store.probe_makes_key_used` | `store_cluster`: `DuplicateKeepsAStripeWhoseFragmentsHaveAllMoved` | [space under faults](space-under-faults.md) |
+| | `store.use_of_key_is_saved` | `store_cluster`: `DuplicateKeepsAMovedStripeThroughRestarts` | [space under faults](space-under-faults.md) |
+| | `stripe.former_holder_merges_marks` | `store_cluster`: `DuplicateSurvivesRollbacksDuringAStalledHandoff` | [space under faults](space-under-faults.md) |
 | | `stripe.drop_follows_handoff` | `store_cluster`: `FormerHolderKeepsFragmentThatItsSuccessorRefuses` | [stripes](stripes.md) |
 | | `stripe.drop_needs_complete_stripe` | `store_cluster`: `FormerHolderKeepsFragmentWhileTheStripeIsIncomplete` | [stripes](stripes.md) |
 | An object on lost nodes is not reported as missing. | `store.absence_needs_every_node` | `store_cluster`: `GetWaitsForThreeLostOwners` | |

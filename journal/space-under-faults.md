@@ -62,6 +62,13 @@ and each cycle dropped nothing. Compaction can outrun the release of dropped fra
 I found both by reading, and each test fails without its fix. I lost the log of the one stall, so **that the second cause explains it is not established**. A review found that the first version of
 the first fix would have stopped compaction while only two of five nodes were full; that case has no test.
 
+## Sweeps that overlap the collection of stripes
+
+Stripes are collected while restarted nodes sweep. A review found that such a sweep then checks locators whose stripes have just been dropped, and took them for losses.
+It now ignores a locator whose block is dead or has another record (`LocatorsOfACollectedStripeAreNoLoss`).
+
+The same review found that the exchange of mark filters had a timeout of 2 s per page, so a slow peer could delay a sweep by that for every 256 KiB. Its lag is now bounded in total.
+
 ## What remains
 
 Cycles still take up to 100 s under these faults, against 5 s without, and the garbage of that time is the margin that a cluster needs. Retirement needs every member,

@@ -8,7 +8,10 @@ namespace varve::gc {
 
 namespace {
 
-constexpr Duration page_timeout = 2s;
+// A peer has failed once it is max_peer_lag behind a rate of one page per max_mean_page_duration.
+// With a timeout per page, a slow peer could delay a sweep by that for each of 100,000 pages.
+constexpr Duration max_peer_lag = 1s;
+constexpr Duration max_mean_page_duration = 25ms;
 
 }  // namespace
 
@@ -34,12 +37,14 @@ GcFilterPage read_filter_page(const store::Subscription& subscription,
 
 Task<store::PeerFilters> FilterFetcher::fetch_peer_filters(store::PartitionSet partitions) {
   std::map<NodeId, store::PartitionSet> partitions_by_peer;
+  const auto has_failed = [this](NodeId id) { return failed_ids_.contains(id); };
   for (const store::PartitionIndex partition : to_partition_list(partitions)) {
     const store::PartitionEntry& entry = table_->entries[partition];
-    if (!entry.has_owner(context_.node_id)) continue;
+    // A majority needs the filters of both other owners.
+    if (!entry.has_owner(context_.node_id) || std::ranges::any_of(entry.owners, has_failed))
+      continue;
     for (const NodeId id : entry.owners) {
-      if (id != context_.node_id && id != NodeId{} && !failed_ids_.contains(id))
-        partitions_by_peer[id].set(partition);
+      if (id != context_.node_id && id != NodeId{}) partitions_by_peer[id].set(partition);
     }
   }
   store::PeerFilters peer_filters(store::partition_count);
@@ -70,9 +75,15 @@ Task<Result<store::MarkFilters>> FilterFetcher::fetch_node_filters(NodeId id,
   request.set_epoch(get_value(epoch_));
   request.set_page_size(page_size_);
   *request.mutable_partitions() = to_partition_list(partitions);
-  const auto fetch_page = [&] {
-    return context_.rpc.call_with_message<GcFilterPage>(address, read_filters_method, request,
-                                                        page_timeout);
+  const auto fetch_page = [&]() -> Task<Result<GcFilterPage>> {
+    Duration& lag = lags_[id];
+    const MonotonicTime send_time = context_.runtime.get_monotonic_time();
+    Result<GcFilterPage> response = co_await context_.rpc.call_with_message<GcFilterPage>(
+        address, read_filters_method, request,
+        std::max(max_peer_lag - lag, max_mean_page_duration));
+    const Duration latency = context_.runtime.get_monotonic_time() - send_time;
+    lag = std::max(lag + latency - max_mean_page_duration, Duration());
+    co_return response;
   };
   VARVE_CO_ASSIGN_OR_RETURN(GcFilterPage page, co_await fetch_page());
   if (page.block_counts_size() != request.partitions_size()) {

@@ -33,6 +33,7 @@ class FilterFetcher {
   const GcEpoch epoch_;
   const size_t page_size_;
   std::set<NodeId> failed_ids_;
+  std::map<NodeId, Duration> lags_;
 };
 
 }  // namespace varve::gc

@@ -183,6 +183,11 @@ Task<Result<GcFilterPage>> GcService::read_filters(GcFilterRequest request) {
   co_return read_filter_page(*subscription, request);
 }
 
+Task<std::vector<bool>> GcService::find_live_blocks(GcEpoch epoch, std::vector<Hash> hashes) {
+  const auto table = store_node_.get_stripe_node().placement.get_table();
+  co_return co_await find_live_objects(context_, *table, epoch, std::move(hashes));
+}
+
 Task<Result<GcSweepResponse>> GcService::sweep_store(GcJobRequest request) {
   const GcEpoch epoch{request.epoch()};
   if (request.is_thorough() && thorough_sweep_.epoch < epoch) {
@@ -198,7 +203,8 @@ Task<Result<GcSweepResponse>> GcService::sweep_store(GcJobRequest request) {
       co_await local_store_.sweep(epoch, deferred_partitions, fetch_peer_filters));
   local_store_.request_cleanup();
   GcSweepResponse response;
-  response.set_undecodable_block_count(co_await store_node_.check_swept_locators(result));
+  response.set_undecodable_block_count(co_await store_node_.check_swept_locators(
+      result, std::bind_front(&GcService::find_live_blocks, this, epoch)));
   response.set_retained_count(result.retained_count);
   response.set_deleted_count(result.deleted_count);
   response.set_deleted_bytes(result.deleted_bytes);
@@ -216,16 +222,12 @@ Task<Result<GcSweepResponse>> GcService::sweep_store(GcJobRequest request) {
 Task<Result<GcStripeResponse>> GcService::collect_stripes(GcJobRequest request) {
   store::StripeNode& node = store_node_.get_stripe_node();
   const GcEpoch epoch{request.epoch()};
-  const auto find_live_blocks = [&](std::vector<Hash> hashes) -> Task<std::vector<bool>> {
-    const auto table = node.placement.get_table();
-    co_return co_await find_live_objects(context_, *table, epoch, std::move(hashes));
-  };
   const double max_garbage_ratio =
       store::select_max_garbage_ratio(local_store_.get_usage(), request.is_thorough());
   store::StripeCollector collector(
       context_, node.placement, node.peers, cluster_store_,
       {.epoch = epoch,
-       .find_live_blocks = find_live_blocks,
+       .find_live_blocks = std::bind_front(&GcService::find_live_blocks, this, epoch),
        .max_garbage_ratio = max_garbage_ratio,
        .cursor = request.stripe_cursor(),
        .handle_cursor = [&](uint64_t cursor) { stripe_progress_ = {epoch, cursor}; }});

@@ -31,6 +31,7 @@ class GcService {
   Task<Result<GcLookupResponse>> find_unmarked(GcLookup lookup);
   Task<Result<GcFilterPage>> read_filters(GcFilterRequest request);
 
+  Task<std::vector<bool>> find_live_blocks(GcEpoch epoch, std::vector<Hash> hashes);
   Task<Result<GcSweepResponse>> sweep_store(GcJobRequest request);
   Task<Result<GcStripeResponse>> collect_stripes(GcJobRequest request);
   Task<Result<GcCompactResponse>> compact_store();

@@ -3,6 +3,7 @@
 #include "gc/filter_exchange.h"
 #include "gc/gc_cluster.h"
 #include "gc/gc_protocol.h"
+#include "gc/owner_lookup.h"
 #include "store/object_encoding.h"
 #include "store/stripe/stripe_format.h"
 #include "support/status_matchers.h"
@@ -117,6 +118,31 @@ TEST(GcFalsePositiveTest, ScrubDuringASweepRestoresNothing) {
   EXPECT_EQ(cluster.count_all_copies(), 0);
 }
 
+// A deferred sweep checks its sample of locators after the collection has dropped their stripe.
+TEST(GcFalsePositiveTest, LocatorsOfACollectedStripeAreNoLoss) {
+  for (const bool is_live : {false, true}) {
+    GcCluster cluster(1, GcCluster::get_test_options(), store::BlockLayout::stripes);
+    const GcCluster::Objects blocks = cluster.create_objects(40);
+    ASSERT_OK(cluster.put(blocks));
+    const GcEpoch epoch = cluster.increment_gc_epoch();
+    const NodeId owner_id = cluster.get_owners(blocks[0])[0];
+    for (const NodeId id : cluster.get_store_ids()) {
+      complete_marks(cluster, id, epoch,
+                     is_live || id == owner_id ? std::vector{blocks[0].hash} : std::vector<Hash>());
+    }
+    SimulatedNode& owner = cluster.get_store_node(owner_id);
+    store::SweepResult sweep =
+        cluster.run(owner.call(cluster.find_store(owner_id)->sweep(epoch))).value();
+    ASSERT_EQ(sweep.locators.sole_keys.size(), 1);
+    run_jobs<GcStripeResponse>(cluster, collect_stripes_method, epoch, cluster.get_store_ids());
+    const store::PartitionTable table = cluster.read_table();
+    cluster.run(owner.call(cluster.find_store_role(owner_id)->check_swept_locators(
+        sweep, std::bind_front(find_live_objects, owner.get_context(), std::cref(table), epoch))));
+    EXPECT_TRUE(sweep.intact_partitions[store::get_partition(blocks[0].hash)])
+        << "is_live=" << is_live;
+  }
+}
+
 TEST(GcFilterExchangeTest, OneFilterThatLacksMarksDeletesNothing) {
   GcCluster cluster;
   const GcCluster::Objects objects = cluster.create_objects(100);
@@ -145,6 +171,29 @@ TEST(GcFilterExchangeTest, SweepIgnoresIncompleteFilters) {
   run_jobs<GcSweepResponse>(cluster, sweep_method, epoch, {NodeId{2}});
   EXPECT_OK(cluster.check_copy_counts(objects, 3, 3));
   EXPECT_LT(cluster.count_all_copies(), 600);
+}
+
+TEST(GcFilterExchangeTest, PausedOrSlowPeerDelaysAllBatchesByAboutOneSecond) {
+  for (const bool is_paused : {false, true}) {
+    GcCluster cluster;
+    const GcEpoch epoch = cluster.increment_gc_epoch();
+    for (const NodeId id : cluster.get_store_ids()) complete_marks(cluster, id, epoch, {});
+    SimulatedNode& node = cluster.get_store_node(NodeId{2});
+    FilterFetcher fetcher(node.get_context(),
+                          std::make_shared<store::PartitionTable>(cluster.read_table()), epoch);
+    const auto measure_batches = [&] {
+      const Duration start_time = cluster.get_time();
+      for (int count = 0; count < 20; ++count) {
+        cluster.run(node.call(fetcher.fetch_peer_filters(~store::PartitionSet())));
+      }
+      return cluster.get_time() - start_time;
+    };
+    const Duration healthy_duration = measure_batches();
+    simulator::Host& peer = cluster.get_store_host(NodeId{3});
+    cluster.get_network().set_send_delay(peer, {300ms, 300ms});
+    if (is_paused) peer.pause();
+    EXPECT_LT((measure_batches() - healthy_duration) / 1ms, 1200) << "is_paused=" << is_paused;
+  }
 }
 
 TEST(GcFilterExchangeTest, FetchedFiltersEqualTheOriginalsAcrossPages) {

@@ -132,6 +132,43 @@ TEST(GcStripeTest, NodeThatReturnsDuringTheCollectionOfStripesIsSwept) {
   EXPECT_THAT(cluster.list_keys(id), testing::IsEmpty());
 }
 
+TEST(GcStripeTest, StripesAreCollectedBeforeARestartedNodeSweepsInTheSameCycle) {
+  GcOptions options = GcCluster::get_test_options();
+  options.min_node_timeout = 1min;
+  StripedGcCluster cluster(options);
+  // This saves the drops of the fixture, which the restart would revert.
+  const uint64_t first_epoch = cluster.run_cycle().value().epoch();
+  ASSERT_OK(cluster.call(cluster.delete_disk(1)));
+  bool has_restarted = false;
+  cluster.stream_markers[StreamId{1}] = [&]() -> Task<Status> {
+    while (!has_restarted) co_await sleep_for(1ms);
+    co_return Status();
+  };
+  cluster.start_call(cluster.get_coordinator().run_cycles({}, true));
+  cluster.run_for(5s);
+  const NodeId id = cluster.owners[0];
+  cluster.get_store_host(id).kill();
+  ASSERT_OK(cluster.restart_node(id));
+  has_restarted = true;
+  // The collection of stripes begins when this summary is saved.
+  while (!cluster.read_record().open_cycle().has_sweep_summary()) cluster.run_for(100us);
+  EXPECT_EQ(cluster.read_record().open_cycle().sweep_summary().swept_node_count(), 4);
+  EXPECT_THAT(cluster.list_keys(id), testing::SizeIs(1));
+
+  ASSERT_TRUE(cluster.wait_for_cycle_after(first_epoch));
+  const GcCycleRecord record = cluster.read_record();
+  EXPECT_EQ(record.last_summary().swept_node_count(), 5);
+  EXPECT_THAT(record.last_summary().warnings(), testing::IsEmpty());
+  EXPECT_THAT(record.damage().suspect_partitions(), testing::IsEmpty());
+  EXPECT_THAT(record.damage().disks(), testing::IsEmpty());
+  EXPECT_THAT(cluster.list_keys(id), testing::IsEmpty());
+  cluster.hash = store::encode_fragment_key(cluster.locator.fragment_id);
+  for (const NodeId holder_id : cluster.get_store_ids()) {
+    EXPECT_THAT(cluster.list_keys(holder_id), testing::IsEmpty());
+  }
+  EXPECT_OK(cluster.verify_all_disks());
+}
+
 TEST(GcStripeTest, NodeThatRestartsWithTheControllerDoesNotCollectItsStripesAgain) {
   GcOptions options = GcCluster::get_test_options();
   options.min_node_timeout = 1min;

@@ -39,6 +39,7 @@ class StoreCluster : public SimulatedCluster {
   simulator::Host& get_store_host(NodeId id) { return get_store_node(id).get_host(); }
   // Null unless the node's process has finished starting.
   LocalStore* find_store(NodeId id);
+  StoreNode* find_store_role(NodeId id) { return store_nodes_[id].lock().get(); }
   std::vector<NodeId> get_store_ids();
   std::vector<NodeId> get_running_store_ids();
   // Runs task on the client node.

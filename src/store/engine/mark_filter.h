@@ -37,4 +37,7 @@ using PeerFilters = std::vector<std::vector<MarkFilter>>;
 // Omits the filters that it cannot get.
 using PeerFilterFetcher = std::function<Task<PeerFilters>(PartitionSet)>;
 
+// Returns false only for the hashes that the cycle has certainly not marked.
+using LiveBlockFinder = std::function<Task<std::vector<bool>>(std::vector<Hash>)>;
+
 }  // namespace varve::store

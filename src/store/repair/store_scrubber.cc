@@ -133,7 +133,8 @@ Task<Result<StoreScrubResponse>> StoreScrubber::check_copies() {
   co_return response;
 }
 
-Task<uint64_t> StoreScrubber::check_swept_locators(SweepResult& sweep) {
+Task<uint64_t> StoreScrubber::check_swept_locators(SweepResult& sweep,
+                                                   LiveBlockFinder find_live_blocks) {
   LocatorScrubber& scrubber = stripes_.locator_scrubber;
   // An interrupted put or compaction leaves a record on only some owners, and so does garbage that
   // one owner keeps for longer. No later put completes it if that uses another copy of the block.
@@ -146,8 +147,30 @@ Task<uint64_t> StoreScrubber::check_swept_locators(SweepResult& sweep) {
   (co_await copy_to_owners(std::move(keys), response)).IgnoreError();
   const auto check = co_await scrubber.check_locators(std::move(sweep.locators.sole_keys));
   if (!check.ok()) co_return 0;
-  for (const Hash& key : check->dropped_keys) sweep.intact_partitions.reset(get_partition(key));
-  co_return check->undecodable_count;
+  const auto lost_keys = co_await select_required_locators(check->dropped_keys, find_live_blocks);
+  for (const Hash& key : lost_keys) sweep.intact_partitions.reset(get_partition(key));
+  co_return (co_await select_required_locators(check->undecodable_keys, find_live_blocks)).size();
+}
+
+// A deferred sweep overlaps the collection of stripes, which may have dropped the stripe of a
+// sampled locator: after copying its block, or because that was a false positive of the sweep.
+Task<std::vector<Hash>> StoreScrubber::select_required_locators(
+    std::vector<Hash> keys, const LiveBlockFinder& find_live_blocks) {
+  if (keys.empty()) co_return keys;
+  std::vector<Hash> prefixes = keys;
+  for (Hash& prefix : prefixes)
+    std::ranges::fill(std::span(prefix.bytes).subspan(key_prefix_size), 0);
+  std::vector<bool> is_required = co_await find_live_blocks(prefixes);
+  if (const auto matches = co_await store_.find_by_prefix(std::move(prefixes)); matches.ok()) {
+    for (const auto& [index, key] : *matches) {
+      if (key != keys[index]) is_required[index] = false;
+    }
+  }
+  std::vector<Hash> required_keys;
+  for (size_t index = 0; index < keys.size(); ++index) {
+    if (is_required[index]) required_keys.push_back(keys[index]);
+  }
+  co_return required_keys;
 }
 
 Task<Status> StoreScrubber::copy_to_owners(std::vector<Hash> hashes, StoreScrubResponse& response) {

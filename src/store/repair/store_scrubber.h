@@ -18,7 +18,7 @@ class StoreScrubber {
   // Registers the handler and schedules the periodic scrub.
   void start(rpc::RpcServer& server);
   // StoreNode::check_swept_locators documents it.
-  Task<uint64_t> check_swept_locators(SweepResult& sweep);
+  Task<uint64_t> check_swept_locators(SweepResult& sweep, LiveBlockFinder find_live_blocks);
 
  private:
   struct RequestedScrub {
@@ -31,6 +31,9 @@ class StoreScrubber {
   Task<> scrub_periodically();
   Task<Result<StoreScrubResponse>> verify_packs(uint64_t bytes_per_second);
   Task<Result<StoreScrubResponse>> check_copies();
+  // Returns the locator keys whose blocks are live and have no other local record.
+  Task<std::vector<Hash>> select_required_locators(std::vector<Hash> keys,
+                                                   const LiveBlockFinder& find_live_blocks);
   // These add the copies that they have restored to response.
   Task<> restore_damaged_copies(StoreScrubResponse& response);
   Task<Status> copy_to_owners(std::vector<Hash> hashes, StoreScrubResponse& response);

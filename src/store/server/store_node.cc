@@ -101,8 +101,9 @@ std::vector<PartitionIndex> StoreNode::get_held_partitions() const {
   return components_->publisher.get_held_partitions();
 }
 
-Task<uint64_t> StoreNode::check_swept_locators(SweepResult& sweep) {
-  return components_->scrubber.check_swept_locators(sweep);
+Task<uint64_t> StoreNode::check_swept_locators(SweepResult& sweep,
+                                               LiveBlockFinder find_live_blocks) {
+  return components_->scrubber.check_swept_locators(sweep, std::move(find_live_blocks));
 }
 
 Task<Result<PartitionSet>> StoreNode::list_unmerged_partitions(GcEpoch epoch) {

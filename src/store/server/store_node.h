@@ -30,9 +30,9 @@ class StoreNode {
   // holders have yet to repeat their recent puts and probes.
   Task<Result<PartitionSet>> list_unmerged_partitions(GcEpoch epoch);
   // Drops the sampled locators whose stripes are gone, and copies the duplicates to all owners.
-  // A partition in which a block loses its only locator leaves sweep.intact_partitions. Returns
-  // how many sampled blocks cannot be decoded without lost nodes.
-  Task<uint64_t> check_swept_locators(SweepResult& sweep);
+  // A partition in which a live block loses its only locator leaves sweep.intact_partitions.
+  // Returns how many sampled live blocks cannot be decoded without lost nodes.
+  Task<uint64_t> check_swept_locators(SweepResult& sweep, LiveBlockFinder find_live_blocks);
 
  private:
   struct Components;

@@ -1,13 +1,11 @@
 #pragma once
 
+#include "store/engine/mark_filter.h"
 #include "store/stripe/fragment_client.h"
 #include "store/stripe/stripe_format.h"
 
 // Estimates the garbage of stripes from samples of their blocks. Safety does not depend on it.
 namespace varve::store {
-
-// Returns false only for the hashes that the cycle has certainly not marked.
-using LiveBlockFinder = std::function<Task<std::vector<bool>>(std::vector<Hash>)>;
 
 struct StripeSample {
   StripeId id;

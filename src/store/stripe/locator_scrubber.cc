@@ -59,7 +59,7 @@ Task<Result<LocatorCheck>> LocatorScrubber::check_locators(std::vector<Hash> key
     const FragmentState state = states.at(decode_locator_key(keys[index]).fragment_id);
     if (state == FragmentState::readable) check.readable_keys.push_back(keys[index]);
     if (state == FragmentState::lost) check.dropped_keys.push_back(keys[index]);
-    if (state == FragmentState::undecodable) ++check.undecodable_count;
+    if (state == FragmentState::undecodable) check.undecodable_keys.push_back(keys[index]);
   }
   VARVE_CO_RETURN_IF_ERROR(co_await store_.drop_candidates(check.dropped_keys, candidates));
   co_return check;

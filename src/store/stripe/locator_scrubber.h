@@ -9,7 +9,7 @@ namespace varve::store {
 struct LocatorCheck {
   std::vector<Hash> readable_keys;
   std::vector<Hash> dropped_keys;
-  uint64_t undecodable_count = 0;  // Their stripes need a lost node.
+  std::vector<Hash> undecodable_keys;  // Their stripes need a lost node.
 };
 
 // Drops the local locators whose stripes can never yield their blocks. An owner that was down
