@@ -69,6 +69,9 @@ It now ignores a locator whose block is dead or has another record (`LocatorsOfA
 
 The same review found that the exchange of mark filters had a timeout of 2 s per page, so a slow peer could delay a sweep by that for every 256 KiB. Its lag is now bounded in total.
 
+`GcRestartTest` then failed, with a cycle of 46.9 s against a limit of 46.2 s. A returned node subscribed 200 ms after the next mark tasks had started, so those were repeated for it.
+It now subscribes first. In 120 simulated cycles of 15 seeds, the mean fell from 32.9 to 31.1 s, and the maximum from 47.2 to 44.3 s.
+
 ## What remains
 
 Cycles still take up to 100 s under these faults, against 5 s without, and the garbage of that time is the margin that a cluster needs. Retirement needs every member,

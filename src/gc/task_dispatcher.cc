@@ -90,9 +90,9 @@ Task<> TaskDispatcher::keep_subscribed(Member& member) {
       accept_subscription(member, *std::move(subscription));
     } else {
       record_failure(member, subscription.status());
+      co_await sleep_for(options_.retry_delay);
     }
     while (member.subscription) co_await has_changed_.wait();
-    co_await sleep_for(options_.retry_delay);
   }
 }
 
@@ -188,7 +188,10 @@ Task<> TaskDispatcher::run_attempt(Member& worker, Entry& entry, GcTaskRequest r
   queue_if_needed(entry);
   has_changed_.notify_all();
   // The cause may be this worker's own network, so another one gets the next attempt.
-  if (entry.state == TaskState::queued) co_await sleep_for(options_.retry_delay);
+  // A failed node may have returned, and would miss a task that starts before it subscribes again.
+  if (entry.state == TaskState::queued || !response.ok() || !response->failed_addresses().empty()) {
+    co_await sleep_for(options_.retry_delay);
+  }
 }
 
 Task<Result<GcTaskResponse>> TaskDispatcher::poll_task(const Member& worker,
