@@ -156,12 +156,20 @@ Task<Status> GcCycle::collect_stripes() {
     entry.set_node_id(get_value(id));
     GcJobRequest request;
     request.set_stripe_cursor(entry.cursor());
+    request.set_table_version(summary_.table_version());
     request.set_epoch(summary_.epoch());
     request.set_is_thorough(cycle_.is_thorough());
     VARVE_CO_ASSIGN_OR_RETURN(
-        const auto response,
+        auto response,
         co_await context_.rpc.call_with_message<GcStripeResponse>(
             std::move(address), collect_stripes_method, request, options_.request_timeout));
+    // Most nodes would be idle while the rest free little by old marks, so a new cycle frees more.
+    if (!response.is_finished() && response.is_overdue() &&
+        2 * std::ranges::count(cursors, UINT64_MAX, &GcOpenCycle::StripeCursor::cursor) >
+            cursors.size()) {
+      response.set_is_finished(true);
+      response.set_error("space is short, and most nodes have finished");
+    }
     summary_.set_deleted_bytes(summary_.deleted_bytes() + response.deleted_bytes());
     entry.set_cursor(response.is_finished() ? UINT64_MAX
                                             : std::max(entry.cursor(), response.cursor()));

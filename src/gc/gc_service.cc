@@ -143,6 +143,9 @@ Task<Result<GcStripeResponse>> GcService::poll_stripe_collection(GcJobRequest re
                             co_await stripe_job_.poll(request.epoch(), collect_stripes(request)));
   if (stripe_progress_.epoch == GcEpoch{request.epoch()})
     response.set_cursor(stripe_progress_.cursor);
+  const store::TableVersion version = store_node_.get_stripe_node().placement.get_table()->version;
+  response.set_is_overdue(local_store_.get_usage().is_nearly_full &&
+                          get_value(version) > request.table_version());
   co_return response;
 }
 

@@ -116,6 +116,43 @@ TEST(GcStripeTest, CycleCompletesAPartlyReplicatedCopyOfAStripedBlock) {
   }
 }
 
+// Two collectors cannot reach each other, and retry after the other three have finished.
+bool is_cycle_ended_early(bool is_nearly_full, bool restarts_node) {
+  StripedGcCluster cluster;
+  const std::vector<NodeId> ids = cluster.get_store_ids();
+  for (const NodeId id : ids) {
+    uint64_t& capacity_bytes = cluster.get_store_host(id).get_disk().get_options().capacity_bytes;
+    const store::StoreUsage usage = cluster.find_store(id)->get_usage();
+    if (is_nearly_full) capacity_bytes = (usage.capacity_bytes - usage.available_bytes) * 3 / 2;
+  }
+  bool may_finish_marking = false;
+  cluster.stream_markers[StreamId{1}] = [&]() -> Task<Status> {
+    while (!may_finish_marking) co_await sleep_for(1ms);
+    co_return Status();
+  };
+  const auto cycle = cluster.start_call(cluster.get_coordinator().run_cycles({}, true));
+  cluster.run_for(5s);
+  if (restarts_node) {
+    cluster.get_store_host(ids[2]).kill();
+    EXPECT_OK(cluster.restart_node(ids[2]));
+    cluster.run_for(5s);
+  }
+  cluster.get_network().partition(cluster.get_store_host(ids[0]), cluster.get_store_host(ids[1]));
+  may_finish_marking = true;
+  const GcSummary summary = cluster.run(cycle.wait_for_value()).value().last_summary();
+  cluster.get_network().unblock_all();
+  EXPECT_OK(cluster.verify_all_disks());
+  return std::ranges::any_of(summary.warnings(), [](const std::string& warning) {
+    return warning.ends_with("most nodes have finished");
+  });
+}
+
+TEST(GcStripeTest, OnlyADisturbedCycleOnNearlyFullNodesEndsWithoutItsSlowestCollectors) {
+  EXPECT_TRUE(is_cycle_ended_early(/*is_nearly_full=*/true, /*restarts_node=*/true));
+  EXPECT_FALSE(is_cycle_ended_early(/*is_nearly_full=*/true, /*restarts_node=*/false));
+  EXPECT_FALSE(is_cycle_ended_early(/*is_nearly_full=*/false, /*restarts_node=*/true));
+}
+
 TEST(GcStripeTest, NodeThatReturnsDuringTheCollectionOfStripesIsSwept) {
   // The coordinator must notice the node before the collectors retry their few stripes.
   GcOptions options = GcCluster::get_test_options();

@@ -181,7 +181,8 @@ Priority Compactor::adjust_share(const CompactionResult& result) {
   const uint64_t growth_bytes =
       subtract_saturating(usage.live_bytes, initial_live_bytes_ + freed_bytes / allowance_divisor);
   const uint64_t boost = 1 + growth_bytes / (initial_live_bytes_ / growth_divisor_per_boost + 1);
-  if (boost > max_boost) return Priority::client;
+  // An urgent compaction would still share the commits of folds, which yield.
+  if (boost > max_boost || usage.is_nearly_full) return Priority::client;
   device_.set_boost(Priority::compaction, boost);
   return Priority::compaction;
 }
