@@ -152,6 +152,7 @@ Task<Status> GcCoordinator::finish_cycle(CycleRecordWriter& writer) {
     has_changed.notify_all();
     co_await deferred_sweeps.wait_until_empty();
     summary = record.open_cycle().sweep_summary();
+    summary.set_has_ended_early(record.open_cycle().ends_early());
     summary.set_deleted_bytes(summary.deleted_bytes() + cycle.get_summary().deleted_bytes());
     for (const std::string& warning : cycle.get_summary().warnings()) {
       if (std::ranges::count(summary.warnings(), warning) == 0) summary.add_warnings(warning);
@@ -210,7 +211,10 @@ Task<> GcCoordinator::sweep_deferred_nodes(CycleRecordWriter& writer, const bool
     ++attempt_count;
     GcStatus status;
     // Only the first attempt may delay the next cycle.
-    const auto awaits_nodes = [&] { return attempt_count == 1 || !is_cycle_over; };
+    const auto awaits_nodes = [&] {
+      return !is_cycle_over ||
+             (attempt_count == 1 && !writer.get_record().open_cycle().ends_early());
+    };
     // The summary already warns of these nodes.
     (co_await mark_and_sweep(writer, status, awaits_nodes)).IgnoreError();
   }

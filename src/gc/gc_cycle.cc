@@ -167,6 +167,7 @@ Task<Status> GcCycle::collect_stripes() {
     if (!response.is_finished() && response.is_overdue() &&
         2 * std::ranges::count(cursors, UINT64_MAX, &GcOpenCycle::StripeCursor::cursor) >
             cursors.size()) {
+      writer_.get_record().mutable_open_cycle()->set_ends_early(true);
       response.set_is_finished(true);
       response.set_error("space is short, and most nodes have finished");
     }

@@ -50,6 +50,7 @@ std::string_view find_space_reason(const GcScheduleOptions& options, const GcBas
 
 std::string_view find_immediate_reason(const GcScheduleOptions& options, const GcBaseline& baseline,
                                        const UsageList& usage, bool has_lost_copies) {
+  if (baseline.summary.has_ended_early()) return "free_space";
   if (baseline.age < options.min_interval) return {};
   if (const auto reason = find_space_reason(options, baseline, usage); !reason.empty())
     return reason;

@@ -36,7 +36,8 @@ Task<> GcScheduler::run_schedule() {
       if (is_transient_error(co_await run_due_cycles()))
         delay = std::min(delay, transient_retry_delay);
     }
-    if (requests_.SerializeAsString() == known_requests) {
+    if (!std::exchange(has_cycle_ended_early_, false) &&
+        requests_.SerializeAsString() == known_requests) {
       co_await request_watcher_.wait_for_change(delay);
     }
   }
@@ -59,7 +60,9 @@ Task<Status> GcScheduler::run_due_cycles() {
     }
   }
   if (!reason.empty()) spdlog::info("gc cycle is due reason={}", reason);
-  co_return (co_await coordinator_.run_cycles(requests_, !reason.empty())).status();
+  const auto result = co_await coordinator_.run_cycles(requests_, !reason.empty());
+  has_cycle_ended_early_ = result.ok() && result->last_summary().has_ended_early();
+  co_return result.status();
 }
 
 Task<Result<std::string_view>> GcScheduler::find_reason(const GcCycleRecord& record) {

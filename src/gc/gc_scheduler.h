@@ -25,6 +25,7 @@ class GcScheduler {
   // Represents the last cycle if there has been none.
   GcSummary initial_summary_;
   MonotonicTime next_estimate_time_ = MonotonicTime::min();
+  bool has_cycle_ended_early_ = false;
   store::PlacementView placement_{context_.meta};
   meta::PrefixWatcher request_watcher_;
   TaskGroup tasks_;

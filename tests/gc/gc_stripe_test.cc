@@ -142,9 +142,10 @@ bool is_cycle_ended_early(bool is_nearly_full, bool restarts_node) {
   const GcSummary summary = cluster.run(cycle.wait_for_value()).value().last_summary();
   cluster.get_network().unblock_all();
   EXPECT_OK(cluster.verify_all_disks());
-  return std::ranges::any_of(summary.warnings(), [](const std::string& warning) {
-    return warning.ends_with("most nodes have finished");
-  });
+  EXPECT_FALSE(summary.warnings().empty());
+  EXPECT_EQ(find_immediate_reason({}, {.summary = summary}, {}, false),
+            summary.has_ended_early() ? "free_space" : "");
+  return summary.has_ended_early();
 }
 
 TEST(GcStripeTest, OnlyADisturbedCycleOnNearlyFullNodesEndsWithoutItsSlowestCollectors) {
