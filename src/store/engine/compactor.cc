@@ -58,10 +58,10 @@ std::vector<PackId> select_victims(std::vector<CompactionCandidate> packs,
 double select_garbage_ratio(const LocalStoreOptions& options, const StoreUsage& usage,
                             CompactionGoal goal) {
   if (goal == CompactionGoal::thorough || usage.is_full) return options.thorough_garbage_ratio;
-  // Garbage may take half of the space that live objects leave. The rest takes the puts until the
-  // next cycle, and the repair of other nodes.
-  const uint64_t spare_bytes =
-      subtract_saturating(usage.stored_bytes + usage.headroom_bytes, usage.live_bytes);
+  // Garbage may take half of the space that live objects and the reserves leave. The rest takes the
+  // puts until the next cycle, and the repair of other nodes.
+  const uint64_t spare_bytes = subtract_saturating(usage.stored_bytes + usage.headroom_bytes,
+                                                   usage.live_bytes + usage.fold_reserve_bytes);
   const double garbage_bytes = spare_bytes / 2.0;
   return std::clamp(garbage_bytes / (garbage_bytes + usage.live_bytes + 1),
                     options.thorough_garbage_ratio, options.max_garbage_ratio);

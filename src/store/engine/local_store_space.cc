@@ -47,10 +47,9 @@ StoreUsage SpaceManager::get_usage() const {
   usage.available_bytes = subtract_saturating(usage.available_bytes, writer_.get_queued_bytes());
   usage.headroom_bytes = subtract_saturating(
       usage.available_bytes, get_reserved_bytes(ObjectClass::block, usage.capacity_bytes));
-  const uint64_t fold_reserve_bytes =
-      compute_reserve_size(options_.fold_reserve, usage.capacity_bytes);
-  usage.is_full = usage.headroom_bytes <= fold_reserve_bytes;
-  usage.is_nearly_full = usage.headroom_bytes <= 4 * fold_reserve_bytes;
+  usage.fold_reserve_bytes = compute_reserve_size(options_.fold_reserve, usage.capacity_bytes);
+  usage.is_full = usage.headroom_bytes <= usage.fold_reserve_bytes;
+  usage.is_nearly_full = usage.headroom_bytes <= 4 * usage.fold_reserve_bytes;
   return usage;
 }
 

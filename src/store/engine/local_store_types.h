@@ -98,6 +98,7 @@ struct StoreUsage {
   uint64_t available_bytes = 0;
   uint64_t headroom_bytes = 0;      // What blocks may still take, the fold's reserve included.
   uint64_t index_memory_bytes = 0;  // Without the page cache.
+  uint64_t fold_reserve_bytes = 0;  // The headroom_bytes at which the store is full.
   bool is_full = false;
   bool is_nearly_full = false;  // headroom_bytes is at most four times the fold reserve.
 };

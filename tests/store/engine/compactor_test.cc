@@ -31,6 +31,12 @@ TEST(GarbageRatioTest, FallsWithTheFreeSpace) {
   EXPECT_DOUBLE_EQ(select_ratio(9000, CompactionGoal::thorough), 0.05);
 }
 
+TEST(GarbageRatioTest, ReachesItsMinimumBeforeTheStoreIsFull) {
+  const StoreUsage usage{
+      .live_bytes = 9000, .stored_bytes = 9500, .headroom_bytes = 1500, .fold_reserve_bytes = 1400};
+  EXPECT_DOUBLE_EQ(select_garbage_ratio({}, usage, CompactionGoal::economical), 0.05);
+}
+
 TEST_F(CompactorTest, OnlyAThoroughCompactionCopiesPacksWithLittleGarbage) {
   ObjectNumbers roots = make_number_range(0, 2000);
   ASSERT_OK(put(roots));
