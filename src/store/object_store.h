@@ -75,6 +75,9 @@ class ObjectStore {
   // True while servers must refuse new writes, so that the reserve remains for folding the
   // acknowledged ones. It follows the nodes' free space even while nothing is put.
   virtual bool is_full() const = 0;
+  // True, for a limited time, while the store would be full without nodes that are down. New writes
+  // then wait. It excludes is_full.
+  virtual bool awaits_nodes_with_space() const { return false; }
   // Estimates the bytes of new blocks that the store can still accept, per store node. Servers keep
   // their backlog below it, since acknowledged writes that do not fit could never be folded.
   virtual uint64_t estimate_headroom_per_node() const = 0;

@@ -12,6 +12,7 @@ constexpr uint64_t guaranteed_cost_per_second = 8 * mebibyte;
 constexpr Duration guaranteed_burst = 50ms;
 // This fraction of the bound on unfolded bytes is reserved for disks within their guarantee.
 constexpr uint64_t reserve_divisor = 16;
+constexpr Duration space_poll_interval = 100ms;
 
 uint64_t compute_write_cost(uint64_t payload_size) {
   return Backlog::entry_overhead_bytes + std::max(payload_size, block_size);
@@ -23,6 +24,7 @@ bool AdmissionController::try_admit_write(DiskAdmission& disk, uint64_t payload_
   const uint64_t cost = compute_write_cost(payload_size);
   const bool is_guaranteed = charge_guarantee(disk, cost);
   if (!has_disk_capacity(disk) || (payload_size == 0 && must_trims_wait())) return false;
+  if (payload_size > 0 && context_.store.awaits_nodes_with_space()) return false;
   if (waiters_.empty() && has_capacity()) {
     used_reserve_bytes_ = 0;
     return true;
@@ -35,6 +37,9 @@ bool AdmissionController::try_admit_write(DiskAdmission& disk, uint64_t payload_
 }
 
 Task<> AdmissionController::admit_write(OwnedDisk& disk, uint64_t payload_size) {
+  while (payload_size > 0 && context_.store.awaits_nodes_with_space() && !disk.is_closed()) {
+    co_await sleep_for(space_poll_interval);
+  }
   while (!has_disk_capacity(disk.admission) && !disk.is_closed()) co_await disk.changed.wait();
   while (payload_size == 0 && must_trims_wait()) co_await may_trims_proceed_.wait();
   const uint64_t cost = compute_write_cost(payload_size);

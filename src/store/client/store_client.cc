@@ -278,11 +278,29 @@ std::optional<Buffer> StoreClient::find_cached(const Hash& hash) {
 }
 
 bool StoreClient::is_full() const {
+  return !awaits_nodes_with_space() && lacks_nodes_with_space(/*counts_down_nodes=*/false);
+}
+
+// ENOSPC pauses a VM until an administrator resumes it, which a node's restart must not cause.
+bool StoreClient::awaits_nodes_with_space() const {
+  constexpr Duration max_wait = 1min;
+  if (!lacks_nodes_with_space(/*counts_down_nodes=*/false) ||
+      lacks_nodes_with_space(/*counts_down_nodes=*/true)) {
+    space_deadline_.reset();
+    return false;
+  }
+  const MonotonicTime now = context_.runtime.get_monotonic_time();
+  if (!space_deadline_) space_deadline_ = now + max_wait;
+  return now < *space_deadline_;
+}
+
+bool StoreClient::lacks_nodes_with_space(bool counts_down_nodes) const {
   if (!placement_.has_full_nodes()) return false;
   size_t full_count = 0, usable_count = 0;
   for (const auto& [id, member] : placement_.get_table()->members) {
     const meta::NodeRecord* const record = context_.membership.find_node(id);
-    if (member.is_draining || record == nullptr || record->state() != meta::NODE_STATE_UP) continue;
+    if (member.is_draining || record == nullptr) continue;
+    if (record->state() != meta::NODE_STATE_UP && !counts_down_nodes) continue;
     ++(placement_.is_node_full(id) ? full_count : usable_count);
   }
   return full_count > 0 && usable_count < std::max(copy_count, full_count);

@@ -26,6 +26,7 @@ class StoreClient : public ObjectStore {
     return cache_.get_duplicates().contains(hash);
   }
   bool is_full() const override;
+  bool awaits_nodes_with_space() const override;
   uint64_t estimate_headroom_per_node() const override;
   size_t get_node_count() const override { return placement_.get_table()->members.size(); }
 
@@ -52,6 +53,7 @@ class StoreClient : public ObjectStore {
   void add_sibling(StoreClient& sibling) { siblings_.push_back(&sibling); }
 
  private:
+  bool lacks_nodes_with_space(bool counts_down_nodes) const;
   Task<Status> run_put(std::vector<EncodedObject> objects, ObjectClass object_class,
                        GcEpoch gc_epoch, Priority priority);
   // Returns the result of method on the next sibling, or on this client if hashes are few.
@@ -86,6 +88,7 @@ class StoreClient : public ObjectStore {
                             cache_.get_duplicates(),
                             options_,
                             std::bind_front(&StoreClient::replicate_records, this)};
+  mutable std::optional<MonotonicTime> space_deadline_;  // Of awaits_nodes_with_space.
   StoreClient* delegate_ = nullptr;
   TaskGroup* delegate_tasks_ = nullptr;
   std::vector<StoreClient*> siblings_;

@@ -3,6 +3,7 @@
 #include <random>
 
 #include "disk/disk_cluster.h"
+#include "runtime/combinators.h"
 
 namespace varve::disk {
 namespace {
@@ -58,6 +59,35 @@ class FullStoreTest : public testing::Test, public DiskCluster {
   TestClient large;
   TestClient kept;
 };
+
+TEST_F(FullStoreTest, WriteWaitsAMinuteForADownNodeThatHasSpace) {
+  create_disks();
+  run_for(5s);
+  for (const size_t index : {1, 2}) {
+    simulator::SimulatedDisk& device = get_host(index).get_disk();
+    device.get_options().capacity_bytes = device.get_used_bytes() + mebibyte;
+  }
+  const auto set_state = [&](meta::NodeState state) {
+    get_node(3).update_record([=](meta::NodeRecord& record) { record.set_state(state); });
+    run_for(3s);
+  };
+  for (const bool does_node_return : {true, false}) {
+    set_state(meta::NODE_STATE_DOWN);
+    std::optional<Status> status;
+    Condition has_status;
+    TaskGroup tasks;
+    tasks.spawn(store_result(submit_and_wait(kept, {.operation = Operation::write,
+                                                    .length = 1,
+                                                    .payload = Buffer::copy_from(to_bytes("x"))}),
+                             status, has_status));
+    run_for(50s);
+    EXPECT_FALSE(status.has_value());
+    if (does_node_return) set_state(meta::NODE_STATE_UP);
+    run_for(15s);
+    EXPECT_EQ(status.value_or(absl::UnknownError("")).code(),
+              does_node_return ? StatusCode::kOk : StatusCode::kResourceExhausted);
+  }
+}
 
 TEST_F(FullStoreTest, DeletingAndPurgingADiskThatCannotBeFoldedFreesItsSpace) {
   delete_with_unfolded_writes();
