@@ -142,6 +142,8 @@ Task<Status> GcCycle::collect_stripes() {
   auto& cursors = *writer_.get_record().mutable_open_cycle()->mutable_stripe_cursors();
   bool has_unsaved_cursor = false;
   MonotonicTime next_save_time;
+  // Ending early is useful only if another cycle follows.
+  const bool may_end_early = options_.schedule.is_automatic;
   const auto collect_on_node = [&](NodeId id, std::string address) -> Task<Result<bool>> {
     const MonotonicTime now = context_.runtime.get_monotonic_time();
     if (now >= next_save_time && std::exchange(has_unsaved_cursor, false)) {
@@ -164,7 +166,7 @@ Task<Status> GcCycle::collect_stripes() {
         co_await context_.rpc.call_with_message<GcStripeResponse>(
             std::move(address), collect_stripes_method, request, options_.request_timeout));
     // Most nodes would be idle while the rest free little by old marks, so a new cycle frees more.
-    if (!response.is_finished() && response.is_overdue() &&
+    if (may_end_early && !response.is_finished() && response.is_overdue() &&
         2 * std::ranges::count(cursors, UINT64_MAX, &GcOpenCycle::StripeCursor::cursor) >
             cursors.size()) {
       writer_.get_record().mutable_open_cycle()->set_ends_early(true);

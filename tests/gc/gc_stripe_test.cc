@@ -117,8 +117,8 @@ TEST(GcStripeTest, CycleCompletesAPartlyReplicatedCopyOfAStripedBlock) {
 }
 
 // Two collectors cannot reach each other, and retry after the other three have finished.
-bool is_cycle_ended_early(bool is_nearly_full, bool restarts_node) {
-  StripedGcCluster cluster;
+bool is_cycle_ended_early(StripedGcCluster& cluster, bool is_nearly_full, bool restarts_node,
+                          const GcRequests& requests = {}) {
   const std::vector<NodeId> ids = cluster.get_store_ids();
   for (const NodeId id : ids) {
     uint64_t& capacity_bytes = cluster.get_store_host(id).get_disk().get_options().capacity_bytes;
@@ -130,7 +130,7 @@ bool is_cycle_ended_early(bool is_nearly_full, bool restarts_node) {
     while (!may_finish_marking) co_await sleep_for(1ms);
     co_return Status();
   };
-  const auto cycle = cluster.start_call(cluster.get_coordinator().run_cycles({}, true));
+  const auto cycle = cluster.start_call(cluster.get_coordinator().run_cycles(requests, true));
   cluster.run_for(5s);
   if (restarts_node) {
     cluster.get_store_host(ids[2]).kill();
@@ -149,9 +149,22 @@ bool is_cycle_ended_early(bool is_nearly_full, bool restarts_node) {
 }
 
 TEST(GcStripeTest, OnlyADisturbedCycleOnNearlyFullNodesEndsWithoutItsSlowestCollectors) {
-  EXPECT_TRUE(is_cycle_ended_early(/*is_nearly_full=*/true, /*restarts_node=*/true));
-  EXPECT_FALSE(is_cycle_ended_early(/*is_nearly_full=*/true, /*restarts_node=*/false));
-  EXPECT_FALSE(is_cycle_ended_early(/*is_nearly_full=*/false, /*restarts_node=*/true));
+  for (const auto& [is_nearly_full, restarts_node] :
+       {std::pair(true, true), std::pair(true, false), std::pair(false, true)}) {
+    StripedGcCluster cluster;
+    EXPECT_EQ(is_cycle_ended_early(cluster, is_nearly_full, restarts_node),
+              is_nearly_full && restarts_node);
+  }
+}
+
+TEST(GcStripeTest, CycleDoesNotEndEarlyWithoutAutomaticCollection) {
+  GcOptions options = GcCluster::get_test_options();
+  options.schedule.is_automatic = false;
+  StripedGcCluster cluster(options);
+  GcRequests requests;
+  requests.set_collection_revision(1);
+  EXPECT_FALSE(
+      is_cycle_ended_early(cluster, /*is_nearly_full=*/true, /*restarts_node=*/true, requests));
 }
 
 TEST(GcStripeTest, NodeThatReturnsDuringTheCollectionOfStripesIsSwept) {
