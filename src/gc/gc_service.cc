@@ -144,7 +144,8 @@ Task<Result<GcStripeResponse>> GcService::poll_stripe_collection(GcJobRequest re
   if (stripe_progress_.epoch == GcEpoch{request.epoch()})
     response.set_cursor(stripe_progress_.cursor);
   const store::TableVersion version = store_node_.get_stripe_node().placement.get_table()->version;
-  response.set_is_overdue(local_store_.get_usage().is_nearly_full &&
+  response.set_is_overdue(sampled_epoch_ == GcEpoch{request.epoch()} &&
+                          local_store_.get_usage().is_nearly_full &&
                           get_value(version) > request.table_version());
   co_return response;
 }
@@ -233,7 +234,8 @@ Task<Result<GcStripeResponse>> GcService::collect_stripes(GcJobRequest request) 
        .find_live_blocks = std::bind_front(&GcService::find_live_blocks, this, epoch),
        .max_garbage_ratio = max_garbage_ratio,
        .cursor = request.stripe_cursor(),
-       .handle_cursor = [&](uint64_t cursor) { stripe_progress_ = {epoch, cursor}; }});
+       .handle_cursor = [&](uint64_t cursor) { stripe_progress_ = {epoch, cursor}; },
+       .handle_pass_end = [&] { sampled_epoch_ = epoch; }});
   const MonotonicTime start_time = context_.runtime.get_monotonic_time();
   const Status status = co_await collector.collect_stripes();
   const store::StripeCompactionResult& result = collector.get_result();

@@ -50,6 +50,7 @@ class GcService {
     GcEpoch epoch{};
     uint64_t cursor = 0;
   } stripe_progress_;
+  GcEpoch sampled_epoch_{};  // The last in which the collector has tried all its groups.
   PolledJob<GcCompactResponse> compaction_job_;
   uint64_t compaction_epoch_ = 0;
   struct {

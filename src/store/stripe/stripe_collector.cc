@@ -86,6 +86,7 @@ Task<Status> StripeCollector::collect_stripes() {
     for (Selection& selection : selections) {
       VARVE_CO_RETURN_IF_ERROR(co_await collect_selection(std::move(selection)));
     }
+    collection_.handle_pass_end();
     co_await compactor_.finish_victims();
     // A dropped stripe may have freed the space that the others lacked.
     const bool has_dropped = compactor_.get_result().dropped_stripe_count > dropped_count;

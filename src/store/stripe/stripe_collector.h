@@ -18,6 +18,8 @@ struct StripeCollection {
   // Receives the cursor at which another collector could continue, after this many stripes.
   size_t min_stripes_per_cursor = 1024;
   std::function<void(uint64_t)> handle_cursor = [](uint64_t /*cursor*/) {};
+  // Called when every group has been sampled or has failed, so that an early end starves none.
+  std::function<void()> handle_pass_end = [] {};
 };
 
 // Returns the groups whose stripes node_id collects.
