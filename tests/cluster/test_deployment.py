@@ -71,9 +71,13 @@ def test_credentials_warn_of_expiry_and_are_renewed_one_process_at_a_time(cluste
 
     directories = cluster.run_json("cluster", "renew", tmp_path / "vm")["directories"]
     assert len(directories) == 3 * NODE_COUNT + 2
-    run_program("openssl", "x509", "-checkend", 3650 * 86400, "-in", authority_path)
+    # The two authorities may be extended in different seconds.
+    authority_paths = [authority_path, authority_path.with_name("etcd-cert.pem")]
+    for path in authority_paths:
+        run_program("openssl", "x509", "-checkend", 3650 * 86400, "-in", path)
     assert {read_expiry(path) for directory in directories
-            for path in Path(directory).glob("*-cert.pem")} == {read_expiry(authority_path)}
+            for path in Path(directory).glob("*-cert.pem")} == set(
+                    map(read_expiry, authority_paths))
     assert read_expiry(leaked_path) == former_expiry
 
     cluster.create_disk("disk", MEBIBYTE)
