@@ -114,7 +114,7 @@ Stalls of up to about 20 s follow the crash of all nodes. The 53 s of 3124466806
 
 ## The final code
 
-Three runs at a time, with TLS, the default rate and duration, and load averages of 50 to 75.
+Three runs at a time, with TLS, the default rate and duration, and load averages of 50 to 75. Those of 0dd6c29 ran at most two at a time, at load averages of 25 to 55.
 
 | commit | seed | layout | longest stall, s | result |
 |---|---|---|---|---|
@@ -133,12 +133,19 @@ Three runs at a time, with TLS, the default rate and duration, and load averages
 | 343d239 | 2681311617 | copies | 54 | pass |
 | 343d239 | 317398057 | stripes | 37 | pass |
 | 343d239 | 3658771969 | upgrade, then stripes | 69 | pass |
+| 0dd6c29 | 1957585116 | stripes | 10 | pass |
+| 0dd6c29 | 2122685648 | stripes | 43 | **`plant_wrong_restore` accepted** |
+| 0dd6c29 | 1923850621 | upgrade, copies |  | **stopped without a verdict** |
 
 - **1957585116** is a second cause of restored copies, [since fixed](#owners-that-keep-different-garbage). Both were of one locator, whose stripe was written by compaction in the third of the four cycles before the scrub.
   The fourth swept it on two owners, and the cycle after the scrub on all three, so its block was dead: a false positive on all owners in one cycle, and on one in the next. The histories passed.
 - **1425112528** ended when a paused node got `SIGHUP`. The shell that had started the run ended during that pause, and on this machine that sends the signal to stopped processes only, as a stopped `sleep` confirmed.
   Start a run in the background with `setsid`.
-- The stalls of over 30 s were not examined. Only that of 3271508094 was on the gateway that is not restarted.
+- **2122685648** checked no restore, because of a race in `bench/fault_run`, which stops expiry only between faults. The last fault took 68 s and ended about 45 s after the load, so with a retention of 20 s all history had expired.
+  The checker had `restored_ranges=0` and could not see the planted violation. The scrub and the checks of reads and writes passed, and the other five violations were rejected.
+- **1923850621** was stopped after four of six nodes had been upgraded, since it held 39 GB and the machine had 9 GB free. Three folds had failed with `no store node has hash`, one of them on an upgraded node, during cycles of the previous release.
+  That fits [a fold that outlasts a cycle](faults-on-real-machines.md) and is redone, but no history check confirms it.
+- The stalls of over 30 s were not examined. Only those of 3271508094 and 2122685648 were on the gateway that is not restarted. During the latter run, `/proc/pressure/io` showed 96%.
 
 ## Owners that keep different garbage
 
