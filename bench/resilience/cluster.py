@@ -38,6 +38,16 @@ class Cluster:
     def try_varve(self, *arguments: object) -> "subprocess.CompletedProcess[str]":
         return subprocess.run(self.get_command(*arguments), capture_output=True, text=True)
 
+    def retry_varve(self, *arguments: object, timeout_seconds: float = 120) -> Any:
+        """Like run_varve, for a command that a fault may interrupt."""
+        deadline = time.monotonic() + timeout_seconds
+        while (result := self.try_varve(*arguments)).returncode != 0:
+            if time.monotonic() > deadline:
+                raise RuntimeError(
+                    f"arguments={arguments} failed for {timeout_seconds} s: {result.stderr}")
+            time.sleep(0.5)
+        return json.loads(result.stdout)
+
     def spawn_varve(self, *arguments: object,
                     stderr: IO[bytes] | None = None) -> "subprocess.Popen[bytes]":
         return subprocess.Popen(self.get_command(*arguments), stdout=subprocess.PIPE, stderr=stderr)

@@ -74,11 +74,14 @@ def run_maintenance(cluster: Cluster, stop_event: threading.Event) -> Counter[st
     return counts
 
 
-def stop_expiry(cluster: Cluster) -> None:
+def stop_expiry(cluster: Cluster, delay_seconds: float, stop_event: threading.Event) -> None:
     """Keeps the states that the checker samples from expiring while it reads them."""
+    if stop_event.wait(delay_seconds):
+        return
     with ThreadPoolExecutor(16) as pool:
-        futures = [pool.submit(cluster.run_varve, "disk", "set", disk["name"], "--retention", "72h")
-                   for disk in cluster.run_varve("disk", "list")]
+        futures = [pool.submit(cluster.retry_varve, "disk", "set", disk["name"],
+                               "--retention", "72h")
+                   for disk in cluster.retry_varve("disk", "list")]
     for future in futures:
         future.result()
 
@@ -107,9 +110,12 @@ def run_load(cluster: Cluster, arguments: argparse.Namespace) -> dict[str, objec
         end_time = time.monotonic() + arguments.seconds
 
         stop_event = threading.Event()
-        pool = stack.enter_context(ThreadPoolExecutor(2))
+        pool = stack.enter_context(ThreadPoolExecutor(3))
         maintenance = pool.submit(run_maintenance, cluster, stop_event)
         restarts = pool.submit(gateway.restart_until, stop_event, arguments.seed)
+        # The last writes must still be within the retention, however long the last fault lasts.
+        expiry = pool.submit(stop_expiry, cluster, arguments.seconds - arguments.retention_seconds,
+                             stop_event)
         stack.callback(stop_event.set)
         injector = FaultInjector(cluster, arguments.seed)
         if arguments.upgrade_from:
@@ -117,12 +123,9 @@ def run_load(cluster: Cluster, arguments: argparse.Namespace) -> dict[str, objec
             upgrade_nodes(cluster, injector, arguments.binary)
             if arguments.erasure_coding:
                 enable_erasure_coding(cluster, injector)
-        # The last writes must still be within the retention when expiry stops.
-        while time.monotonic() < end_time - arguments.retention_seconds:
-            injector.inject_next_fault()
-        stop_expiry(cluster)
         while time.monotonic() < end_time:
             injector.inject_next_fault()
+        expiry.result()
         stop_event.set()
         injector.fault_counts["restart_gateway"] = restarts.result()
         reports = {name: json.loads(process.communicate()[0])

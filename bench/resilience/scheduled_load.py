@@ -140,19 +140,12 @@ class ScheduledLoad:
         self._counts[f"{outcome} {arguments[0]} {arguments[1]}"] += 1
         return is_completed
 
-    def _retry_command(self, *arguments: object) -> None:
-        deadline = time.monotonic() + 120
-        while not self._try_command(*arguments):
-            if time.monotonic() > deadline:
-                raise RuntimeError(f"arguments={arguments} failed for 120 s")
-            time.sleep(0.5)
-
     def _stop_expiry(self, keeps_history: bool) -> None:
         names = [disk_name for name, load in LOADS.items() if load.keeps_history == keeps_history
                  for disk_name in self._disk_names[name]]
         with ThreadPoolExecutor(16) as pool:
-            list(pool.map(
-                lambda name: self._retry_command("disk", "set", name, "--retention", "72h"), names))
+            list(pool.map(lambda name: self._cluster.retry_varve(
+                "disk", "set", name, "--retention", "72h"), names))
 
     def _collect_garbage(self) -> None:
         self._try_command("cluster", "gc")
@@ -165,7 +158,7 @@ class ScheduledLoad:
         node_id = self._generator.randint(1, NODE_COUNT)
         self._try_command("node", "drain", node_id)
         time.sleep(self._generator.uniform(1, 9))
-        self._retry_command("node", "drain", node_id, "--cancel")
+        self._cluster.retry_varve("node", "drain", node_id, "--cancel")
 
     def _kill_gateway(self, gateway: RestartedGateway) -> None:
         for fault in self._faults:
