@@ -11,6 +11,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from datetime import datetime, timezone
+from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -144,8 +145,8 @@ class ScheduledLoad:
         names = [disk_name for name, load in LOADS.items() if load.keeps_history == keeps_history
                  for disk_name in self._disk_names[name]]
         with ThreadPoolExecutor(16) as pool:
-            list(pool.map(lambda name: self._cluster.retry_varve(
-                "disk", "set", name, "--retention", "72h"), names))
+            list(pool.map(
+                partial(self._cluster.retry_varve, "disk", "set", "--retention", "72h"), names))
 
     def _collect_garbage(self) -> None:
         self._try_command("cluster", "gc")
