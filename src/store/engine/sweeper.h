@@ -35,7 +35,8 @@ class Sweeper {
   IndexReader& index_;
   const PutMarks& put_marks_;
   SavedMarks& saved_marks_;
-  KeySample sole_locators_{16 * 1024}, duplicate_locators_{256 * 1024},
+  // An owner that is down while stripes are compacted keeps their locators as duplicates.
+  KeySample sole_locators_{16 * 1024}, duplicate_locators_{1024 * 1024},
       duplicate_objects_{64 * 1024};
 };
 
