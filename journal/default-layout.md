@@ -76,6 +76,12 @@ The young period is short and follows the prefill directly, which probably infla
 The same machines then served 48,000 writes/s on 2,560 clones of three images, with stripes and default settings, for 20 s after a warm-up of 12 s.
 Two runs had a p50 of 10.1 and 10.1 ms, a p99 of 23.6 and 24.1 ms, and 123 and 124 node µs per write. The targets of 7 ms, 20 ms and 70 µs are **missed**.
 
+## The condition for the default
+
+Stripes became the default before their fault runs had all passed. Two then failed, one by [filling its cluster](space-under-faults.md#a-fresh-seed-fills-the-cluster) and one in
+[its scrub](fault-runs-with-stripes.md#the-final-code). A revert was prepared, and dropped once both seeds passed. The remaining argument for copies is the
+[duration of a cycle](collection-with-stripes.md#copies-per-write) under uniformly random overwrites.
+
 ## What an upgraded cluster gets
 
 | option | verdict |

@@ -136,6 +136,11 @@ Three runs at a time, with TLS, the default rate and duration, and load averages
 | 0dd6c29 | 1957585116 | stripes | 10 | pass |
 | 0dd6c29 | 2122685648 | stripes | 43 | **`plant_wrong_restore` accepted** |
 | 0dd6c29 | 1923850621 | upgrade, copies |  | **stopped without a verdict** |
+| 0dd6c29 | 1923850621 | upgrade | 11 | **`plant_wrong_restore` accepted** |
+| 0dd6c29 | 2708577746 | copies |  | **stopped** for lack of space on the host |
+| 0dd6c29, with expiry stopped by a timer | 2122685648 | stripes, on tmpfs | 6 | pass |
+| the same | 1923850621 | upgrade, then stripes | 10 | pass |
+| the same | 2708577746 | copies | 10 | pass |
 
 - **1957585116** is a second cause of restored copies, [since fixed](#owners-that-keep-different-garbage). Both were of one locator, whose stripe was written by compaction in the third of the four cycles before the scrub.
   The fourth swept it on two owners, and the cycle after the scrub on all three, so its block was dead: a false positive on all owners in one cycle, and on one in the next. The histories passed.
@@ -143,6 +148,7 @@ Three runs at a time, with TLS, the default rate and duration, and load averages
   Start a run in the background with `setsid`.
 - **2122685648** checked no restore, because of a race in `bench/fault_run`, which stops expiry only between faults. The last fault took 68 s and ended about 45 s after the load, so with a retention of 20 s all history had expired.
   The checker had `restored_ranges=0` and could not see the planted violation. The scrub and the checks of reads and writes passed, and the other five violations were rejected.
+  The second run of 1923850621 failed in the same way. A timer now stops expiry, which a reviewer found as strict.
 - **1923850621** was stopped after four of six nodes had been upgraded, since it held 39 GB and the machine had 9 GB free. Three folds had failed with `no store node has hash`, one of them on an upgraded node, during cycles of the previous release.
   That fits [a fold that outlasts a cycle](faults-on-real-machines.md) and is redone, but no history check confirms it.
 - The stalls of over 30 s were not examined. Only those of 3271508094 and 2122685648 were on the gateway that is not restarted. During the latter run, `/proc/pressure/io` showed 96%.

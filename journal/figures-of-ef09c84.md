@@ -94,3 +94,13 @@ It differs only in the checker and in compaction on a full cluster. The two alte
 | writes per server CPU second | 13,529, 13,581, 12,942 | 12,846, 12,599, 12,876 |
 | write p99, ms | 8.7, 8.8, 8.8 | 9.2, 8.6, 8.6 |
 | device bytes per client byte | 2.9, 2.9, 2.9 | 2.9, 3.3, 3.3 |
+
+## Commit 0dd6c29
+
+It changes collection, the index and the admission of writes. These runs alternated on yet another VM.
+
+| | 0dd6c29 | 343d239 |
+|---|---|---|
+| writes per server CPU second | 14,452, 13,501, 14,470 | 14,366, 14,376, 14,514 |
+| write p99, ms | 9.6, 8.6, 8.5 | 8.8, 8.5, 8.5 |
+| device bytes per client byte | 2.9, 3.3, 3.0 | 3.0, 2.9, 2.9 |

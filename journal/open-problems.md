@@ -16,7 +16,14 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
 
 ## Collection and repair
 
-- Under [frequent faults](space-under-faults.md#what-remains) a cycle with stripes takes up to 20 times as long, and stored bytes reach 1.8 times the live ones.
+- Under [frequent faults](space-under-faults.md#what-remains) a cycle with stripes takes up to 28 times as long, and stored bytes reach 2.3 times the live ones.
+- A store of up to 40 GiB is nearly full at 40% headroom, and its compaction then stops yielding. What that costs clients is not measured.
+- `cluster gc` on nearly full nodes can end early after a restart. It warns, but the next cycle is not thorough.
+- While writes wait for down nodes with space, trims are not checked for space. A thread without writes between two such outages does not wait in the second.
+- No Spin model covers the marks of a stripe's former holders. A simulator test does.
+- A sweep checks at most 1 M duplicate locators. Obsolete ones beyond that stay until later cycles, a scrub, or the death of their blocks, and a scrub counts a superseded one that it completes as restored.
+- The eighth history of `bench/scheduled_fault_run` can end [undecided](space-under-faults.md#a-fresh-seed-fills-the-cluster) when its archive misses entries, as it did once with seed 2763582232.
+- `GcRestartTest` has little margin: its longest of 120 cycles took 44.3 s, against a limit of 46.2.
 - Compaction can still exhaust a full cluster's reserves for a while. One run in 42 [stalled there](space-under-faults.md#a-full-cluster-without-a-way-out). None has since a second fix, but that fix is not shown to address its cause.
   While fewer than three nodes have space, a timeout of compaction's put is reported as a lack of space.
 - With stripes, a cycle [computes](collection-with-stripes.md) to 6.4 to 9.9 h, but **to 21 to 25 h, not 12, if every write causes one copy** of a survivor.
