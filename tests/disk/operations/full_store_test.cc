@@ -76,10 +76,10 @@ TEST_F(FullStoreTest, WriteWaitsAMinuteForADownNodeThatHasSpace) {
     std::optional<Status> status;
     Condition has_status;
     TaskGroup tasks;
-    tasks.spawn(store_result(submit_and_wait(kept, {.operation = Operation::write,
-                                                    .length = 1,
-                                                    .payload = Buffer::copy_from(to_bytes("x"))}),
-                             status, has_status));
+    tasks.spawn(store_result(
+        submit_and_wait(kept,
+                        {.operation = Operation::write, .length = 1, .payload = to_bytes("x")}),
+        status, has_status));
     run_for(50s);
     EXPECT_FALSE(status.has_value());
     if (does_node_return) set_state(meta::NODE_STATE_UP);
