@@ -22,7 +22,8 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
 - While writes wait for down nodes with space, trims are not checked for space. A thread without writes between two such outages does not wait in the second.
 - No Spin model covers the marks of a stripe's former holders. A simulator test does.
 - A sweep checks at most 1 M duplicate locators. Obsolete ones beyond that stay until later cycles, a scrub, or the death of their blocks, and a scrub counts a superseded one that it completes as restored.
-- The eighth history of `bench/scheduled_fault_run` can end [undecided](space-under-faults.md#a-fresh-seed-fills-the-cluster) when its archive misses entries, as it did once with seed 2763582232.
+- The eighth history of `bench/scheduled_fault_run` can end [undecided](space-under-faults.md#a-fresh-seed-fills-the-cluster) when its archive misses entries, as in three of the last four runs on one overloaded host.
+- A scrub can [copy obsolete locators](space-under-faults.md#a-fresh-seed-fills-the-cluster) from a node that missed their drop, and count them as restored. Seed 1824245820 failed its scrub twice on that host.
 - `GcRestartTest` has little margin: its longest of 120 cycles took 44.3 s, against a limit of 46.2.
 - Compaction can still exhaust a full cluster's reserves for a while. One run in 42 [stalled there](space-under-faults.md#a-full-cluster-without-a-way-out). None has since a second fix, but that fix is not shown to address its cause.
   While fewer than three nodes have space, a timeout of compaction's put is reported as a lack of space.

@@ -117,6 +117,10 @@ Two more seeds of that commit ran in the namespaces. Neither got `ENOSPC`, at 27
 - **2763582232:** the eighth history was **undecided**. Its archive had missed 1,001 entries, which left 31 writes open, and the checker's 360 orders did not fit. The writes did fit the archived entries.
   The history was deleted with the run's data, so a violation is neither shown nor excluded. Nothing was changed for it.
 
+With the larger sample, commit c71e2c5 **passed** the fresh seed 334370097 on seven rented 1-core machines, at an eighth of the load, which tests no lack of space. In the namespaces, beside the whole test suite, both seeds **failed again**, at 27 and 28 GB and without `ENOSPC`.
+The eighth history was undecided in both. The scrub of 1824245820 restored 2,558 copies, all from one node, which had been slow during the last compaction. The next sweep dropped exactly half that many of its locators, with
+no dead block and no compaction, so they were obsolete. Why that node's scrub copied them instead of dropping them is not analysed. The other seven histories and the planted violations passed.
+
 ## What remains
 
 Cycles still take up to 139 s under these faults, against 5 s without, and the garbage of that time is the margin that a cluster needs. Retirement needs every member,
