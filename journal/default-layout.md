@@ -79,7 +79,7 @@ Two runs had a p50 of 10.1 and 10.1 ms, a p99 of 23.6 and 24.1 ms, and 123 and 1
 ## The condition for the default
 
 Stripes became the default before their fault runs had all passed. Two then failed, one by [filling its cluster](space-under-faults.md#a-fresh-seed-fills-the-cluster) and one in
-[its scrub](fault-runs-with-stripes.md#the-final-code). A revert was prepared, and dropped once both seeds passed. The remaining argument for copies is the
+[its scrub](fault-runs-with-stripes.md#the-final-code). Both seeds pass now, but later runs failed their scrub or were undecided, so **the default is three copies again**. Revert that commit once they pass. Another argument for copies is the
 [duration of a cycle](collection-with-stripes.md#copies-per-write) under uniformly random overwrites.
 
 ## What an upgraded cluster gets

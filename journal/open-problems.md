@@ -67,6 +67,7 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
 
 ## Stripes
 
+- `erasure_coding` is [off by default](default-layout.md#the-condition-for-the-default) until its fault runs pass. The headline and the production tables were measured with it.
 - A scrub [restores garbage](fault-runs-with-stripes.md#owners-that-keep-different-garbage) that compaction is just dropping, or that an owner has kept by missing the last sweep.
   The rate of a sweep has not been measured on quiet machines since owners exchange their filters.
 - With stripes, `bench/soak` [fails its space and memory limits](default-layout.md) at its shortest settings, where copies pass. In 20 minutes it passes,

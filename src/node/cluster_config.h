@@ -57,10 +57,10 @@ struct ClusterConfig {
 
   Duration retention = 72h;
   bool allow_purge = false;
-  // Stores new blocks in stripes, which take about half the space of three copies. Turn it off
-  // where cold random reads matter more than space; see journal/default-layout.md. A file without
-  // the key means false, so an upgrade does not change the layout of a cluster.
-  bool has_erasure_coding = true;
+  // Stores new blocks in stripes, which take about half the space of three copies. It is off until
+  // all its fault runs pass. Turn it on where space matters more than cold random reads; see
+  // journal/default-layout.md.
+  bool has_erasure_coding = false;
   Duration lost_after = 5min;
   Duration gc_interval = 6h;  // An upper bound. Zero disables automatic collection.
   Duration max_fold_delay = 10s;

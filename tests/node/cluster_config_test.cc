@@ -51,14 +51,6 @@ TEST(ClusterConfigTest, ReadsWhatItWrites) {
   EXPECT_TRUE(parse_cluster_config(text, file_path) == Result<ClusterConfig>(config)) << text;
 }
 
-TEST(ClusterConfigTest, OnlyANewClusterDefaultsToStripes) {
-  ClusterConfig config = *parse_cluster_config(sample_text, file_path);
-  EXPECT_FALSE(config.has_erasure_coding);
-  EXPECT_THAT(format_cluster_config(config), testing::Not(HasSubstr("erasure_coding")));
-  config.has_erasure_coding = ClusterConfig().has_erasure_coding;
-  EXPECT_TRUE(parse_cluster_config(format_cluster_config(config), file_path)->has_erasure_coding);
-}
-
 TEST(ClusterConfigTest, ReadsFilesSavedOnWindows) {
   const Result<ClusterConfig> expected = parse_cluster_config(sample_text, file_path);
   EXPECT_TRUE(parse_variant("\n", "\r\n") == expected);
