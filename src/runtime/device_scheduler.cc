@@ -9,6 +9,8 @@ Task<DeviceScheduler::Permit> DeviceScheduler::acquire(Priority priority, uint64
   const absl::Cleanup wake_other_classes = [this] { has_changed_.notify_all(); };
   const Semaphore::Permit position = co_await queue_.enter_queue(priority);
   queue_.raise_virtual_time(priority, get_client_virtual_time());
+  // Another class may be waiting because this one was earlier until now.
+  has_changed_.notify_all();
   while (true) {
     const Duration pause = queue_.get_virtual_time(priority) - pause_virtual_time_;
     const MonotonicTime start_time = queue_.is_next(priority)

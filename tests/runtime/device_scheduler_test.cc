@@ -107,5 +107,32 @@ TEST_F(DeviceSchedulerTest, AStallBlocksNoOtherClassAndCausesNoLongerPause) {
   EXPECT_NEAR(get_share(Priority::fold), 1.0 / 3, 0.02);
 }
 
+// A step on a deleted pack ends without suspending, so its notification precedes the first run of
+// the next task of its class. A stall of the loop lets that task raise its class above the others.
+TEST_F(DeviceSchedulerTest, StepsThatDoNotSuspendLeaveNoTaskWaiting) {
+  simulator::Host& host = simulator_.add_host("host");
+  simulator::SimulatedRuntime& runtime = host.get_runtime();
+  DeviceScheduler device(runtime,
+                         {.get_last_append_time = [&] { return runtime.get_monotonic_time(); }});
+  int finished_count = 0;
+  const auto run_step = [&](Priority priority, Duration step_duration) -> Task<> {
+    const DeviceScheduler::Permit permit = co_await device.acquire(priority);
+    if (step_duration > 0ms) co_await sleep_for(step_duration);
+    ++finished_count;
+  };
+  runtime.spawn(run_step(Priority::fold, 1ms));
+  runtime.spawn(run_step(Priority::compaction, 2ms));
+  runtime.spawn(run_step(Priority::scrub, 0ms));
+  runtime.spawn(run_step(Priority::scrub, 0ms));
+  runtime.spawn(run_step(Priority::fold, 1ms));
+  EXPECT_TRUE(simulator_.run_until([&] { return finished_count == 1; }));
+  host.pause();
+  simulator_.run_for(100ms);
+  host.resume();
+  simulator_.run_for(10s);
+  EXPECT_EQ(finished_count, 5);
+  host.kill();
+}
+
 }  // namespace
 }  // namespace varve
