@@ -1,8 +1,10 @@
 """Devices that hang, fail or are not mounted, and a shortage of file descriptors."""
 
 import contextlib
+import ctypes
 import fcntl
 import os
+import re
 import resource
 import shutil
 import struct
@@ -14,9 +16,20 @@ from nbd_client import NbdClient, read_export
 
 # From linux/ext4.h. Afterwards every operation on the file system fails with EIO.
 EXT4_IOC_SHUTDOWN = 0x8004587D
+CLONE_NEWNS = 0x20000
 
 needs_mounts = pytest.mark.skipif(not os.access("/dev/loop-control", os.W_OK),
                                   reason="mounting a loop device needs root")
+
+
+def enter_mount_namespace():
+    """Hides the later mounts of this thread and its children from all other processes.
+
+    A process that creates a mount namespace copies the mounts that it sees, and such a copy keeps a
+    failed file system in use after it has been unmounted here.
+    """
+    assert ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNS) == 0, ctypes.get_errno()
+    run_program("mount", "--make-rprivate", "/")
 
 
 class LoopDevice:
@@ -42,6 +55,7 @@ class LoopDevice:
 @contextlib.contextmanager
 def add_device(cluster, is_first):
     """Gives node 1 a second data directory on a file system of its own."""
+    enter_mount_namespace()
     device = LoopDevice(cluster.scratch_directory / "image", cluster.scratch_directory / "device")
     device.mount()
     try:
@@ -107,6 +121,13 @@ def test_unmounted_device_is_reported_and_only_a_replacement_is_refilled(cluster
 
 @needs_mounts
 def test_failed_device_takes_only_its_own_data_out_of_service(cluster):
+    # Otherwise a sweep during the test can let a compaction replace a pack of the intact device.
+    config_path = cluster.directory / "cluster.toml"
+    config_text = re.sub(r"(?m)^gc_interval.*\n", "", config_path.read_text())
+    config_path.write_text(f'gc_interval = "0"\n{config_text}')
+    for node in cluster.nodes.values():
+        node.kill()
+    cluster.start()
     with add_device(cluster, is_first=False) as device:
         contents = write_new_disk(cluster, "a")
         cluster.run("cluster", "gc")
