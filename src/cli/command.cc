@@ -60,7 +60,8 @@ std::string get_command_path(const CLI::App& app) {
 int report_usage_error(const CLI::App& app, const std::string& message, bool is_json) {
   print_error(is_json, absl::InvalidArgumentError(message));
   if (!is_json)
-    fmt::print(stderr, "Run `{} --help` for the usage and an example.\n", get_command_path(app));
+    print_diagnostic(
+        fmt::format("Run `{} --help` for the usage and an example.", get_command_path(app)));
   return usage_exit_code;
 }
 

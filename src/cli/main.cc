@@ -1,9 +1,24 @@
+#include <fcntl.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include "cli/command.h"
 
+namespace {
+
+// A file or socket that reused a closed standard descriptor would receive the output. Writes to the
+// read-only substitute fail as they do on a closed descriptor.
+void reserve_standard_descriptors() {
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(descriptor, F_GETFD) < 0) open("/dev/null", O_RDONLY);
+  }
+}
+
+}  // namespace
+
 int main(int argument_count, char** arguments) {
+  reserve_standard_descriptors();
   // Standard output carries results only. Long-running commands lower the level.
   spdlog::set_default_logger(spdlog::stderr_logger_mt("varve"));
   spdlog::set_pattern("time=%Y-%m-%dT%H:%M:%S.%fZ level=%l %v", spdlog::pattern_time_type::utc);

@@ -23,6 +23,11 @@ void print_line(std::string_view text) {
   std::fputc('\n', stdout);
 }
 
+void print_diagnostic(std::string_view text) {
+  const std::string line = fmt::format("{}\n", text);
+  std::fwrite(line.data(), 1, line.size(), stderr);
+}
+
 void print_json(const Json& value) { print_line(format_json(value)); }
 
 void print_result(bool is_json, const Json& value, std::string_view text) {
@@ -35,15 +40,13 @@ Json convert_error_to_json(const Status& status) {
 }
 
 void print_error(bool is_json, const Status& status) {
-  fmt::print(
-      stderr, "{}\n",
-      is_json ? format_json(convert_error_to_json(status)) : fmt::format("varve: {}", status));
+  print_diagnostic(is_json ? format_json(convert_error_to_json(status))
+                           : fmt::format("varve: {}", status));
 }
 
 void print_warning(bool is_json, std::string_view message) {
-  fmt::print(
-      stderr, "{}\n",
-      is_json ? format_json({{"warning", message}}) : fmt::format("varve: warning: {}", message));
+  print_diagnostic(is_json ? format_json({{"warning", message}})
+                           : fmt::format("varve: warning: {}", message));
 }
 
 void print_table(const std::vector<TableRow>& rows) {

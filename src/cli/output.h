@@ -16,6 +16,8 @@ using TableRow = std::vector<std::string>;
 
 void print_line(std::string_view text);
 // Prints value on one line.
+// Writes a line to standard error. A failure is ignored, since it could be reported nowhere.
+void print_diagnostic(std::string_view text);
 void print_json(const Json& value);
 void print_result(bool is_json, const Json& value, std::string_view text);
 // Returns {"error": MESSAGE, "code": CODE}, with a code such as "not_found".

@@ -62,7 +62,7 @@ Status consume_pipe(const FileDescriptor& pipe, const std::function<Status(ByteS
 
 Status stream_program_output(const ProgramArguments& arguments, const node::Path& input_path,
                              const std::function<Status(ByteSpan)>& consume,
-                             const std::set<int>& success_exit_codes) {
+                             const SuccessCriteria& criteria) {
   std::array<int, 2> output_pipe{};
   if (pipe2(output_pipe.data(), O_CLOEXEC) != 0)
     return node::make_errno_error("run", arguments.front());
@@ -78,10 +78,13 @@ Status stream_program_output(const ProgramArguments& arguments, const node::Path
   int wait_status = -1;
   waitpid(*pid, &wait_status, 0);
   VARVE_RETURN_IF_ERROR(consumption);
-  if (WIFEXITED(wait_status) && success_exit_codes.contains(WEXITSTATUS(wait_status))) return {};
   std::string error_text =
       node::read_text_file(fmt::format("/proc/self/fd/{}", error_file.get_number())).value_or("");
   absl::StripAsciiWhitespace(&error_text);
+  if (WIFEXITED(wait_status) && criteria.exit_codes.contains(WEXITSTATUS(wait_status)) &&
+      (criteria.allows_warnings || error_text.empty())) {
+    return {};
+  }
   return make_error(StatusCode::kUnknown, "{} failed: {}", arguments.front(), error_text);
 }
 
@@ -93,7 +96,7 @@ Result<std::string> run_program(const ProgramArguments& arguments,
     return Status();
   };
   VARVE_RETURN_IF_ERROR(
-      stream_program_output(arguments, "/dev/null", append_bytes, success_exit_codes));
+      stream_program_output(arguments, "/dev/null", append_bytes, {success_exit_codes}));
   return output;
 }
 

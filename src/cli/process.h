@@ -19,11 +19,16 @@ using ProgramArguments = std::vector<std::string>;
 Result<std::string> run_program(const ProgramArguments& arguments,
                                 const std::set<int>& success_exit_codes = {0});
 
+struct SuccessCriteria {
+  std::set<int> exit_codes{0};
+  bool allows_warnings = true;  // Otherwise any output on standard error is a failure.
+};
+
 // Passes the program's standard output to consume, piece by piece. Its standard input is
 // input_path.
 Status stream_program_output(const ProgramArguments& arguments, const node::Path& input_path,
                              const std::function<Status(ByteSpan)>& consume,
-                             const std::set<int>& success_exit_codes = {0});
+                             const SuccessCriteria& criteria);
 
 // A child process that is killed when this object is destroyed or this process terminates.
 class ChildProcess {

@@ -88,3 +88,12 @@ def test_init_writes_private_files_and_never_overwrites(tmp_path):
     paths = list(tmp_path.glob("**/*"))
     assert [path for path in paths if path.stat().st_mode & 0o077] == []
     assert "is not empty" in run_varve(*arguments).stderr
+
+
+@pytest.mark.parametrize("redirection", ["2>/dev/full", "2>&-"])
+@pytest.mark.parametrize("arguments, expected_code", [("disk list", 1), ("disk create", 2)])
+def test_unwritable_standard_error_keeps_the_exit_code(tmp_path, redirection, arguments,
+                                                       expected_code):
+    result = run_program("/bin/sh", "-c", f'exec "$0" {arguments} {redirection}', BINARY,
+                         check=False, cwd=tmp_path, env={})
+    assert result.returncode == expected_code

@@ -1,14 +1,20 @@
 """Images as people download them import exactly, or get a message that names the cause."""
 
+import bz2
 import contextlib
+import itertools
 import os
 import random
 import select
+import shutil
 import socket
 import struct
 import subprocess
 import tarfile
 import zipfile
+import zlib
+from base64 import b64encode
+from unittest import mock
 
 import pytest
 
@@ -110,7 +116,7 @@ def test_differencing_vhd_is_refused(cluster, tmp_path):
     assert "differencing" in cluster.get_refusal(path)
 
 
-@pytest.mark.parametrize("layout", ["mbr", "gpt", "ext4"])
+@pytest.mark.parametrize("layout", ["mbr", "gpt", "gpt-4096", "ext4"])
 def test_raw_disk_must_be_as_long_as_its_metadata_says(cluster, tmp_path, layout):
     sector_count = len(CONTENTS) // 512
     partition = struct.pack("<B3xB3xII", 0x80, 0x83 if layout == "mbr" else 0xee, 1,
@@ -118,6 +124,9 @@ def test_raw_disk_must_be_as_long_as_its_metadata_says(cluster, tmp_path, layout
     header = bytes(446) + partition + bytes(48) + b"\x55\xaa"
     if layout == "gpt":
         header += b"EFI PART" + struct.pack("<16xQQ", 1, sector_count - 1)
+    if layout == "gpt-4096":
+        header = header.ljust(4096, b"\0") + b"EFI PART" + struct.pack(
+            "<16xQQ", 1, len(CONTENTS) // 4096 - 1)
     path = tmp_path / "disk.img"
     path.write_bytes(header + CONTENTS[len(header):])
     if layout == "ext4":
@@ -282,3 +291,116 @@ def test_export_with_a_header_that_the_guest_wrote_is_never_converted(cluster, t
         cluster.run("disk", "export", name, path)
         assert "--format raw" in cluster.get_refusal(path)
         cluster.check_import(path, "--format", "raw", expected=expected)
+
+
+@pytest.mark.parametrize("line", ['ddb.uuid.parent="{}5f0c1d-0000-0000-0000-000000000000"',
+                                  "parentCID={}5f0c1d"], ids=["uuid", "content-id"])
+def test_differencing_vmdk_without_a_parent_file_is_refused(cluster, tmp_path, line):
+    path = convert_image(tmp_path, "sparse.vmdk")
+    descriptor_end = path.read_bytes().index(b"\0", 512)
+    with open(path, "r+b") as file:
+        os.pwrite(file.fileno(), line.format("00").replace("5f0c1d", "000000").encode() + b"\n",
+                  descriptor_end)
+        cluster.check_import(path)
+        os.pwrite(file.fileno(), line.format("12").encode() + b"\n", descriptor_end)
+    assert "differencing" in cluster.get_refusal(path)
+
+
+@pytest.mark.parametrize("extent", ["RW 2048 ZERO", 'RDONLY 2048 FLAT "part" 0'])
+def test_vmdk_with_an_extent_that_qemu_skips_is_refused(cluster, tmp_path, extent):
+    (tmp_path / "secret").write_bytes(SECRET)
+    (tmp_path / "part").write_bytes(bytes(MEBIBYTE))
+    path, _ = create_referring_image(tmp_path, "extents", tmp_path / "secret")
+    path.write_text(path.read_text().replace("RW ", f"{extent}\nRW "))
+    assert "skips extents" in cluster.get_refusal(path, "--follow-references")
+
+
+def test_truncated_raw_backing_file_is_refused(cluster, tmp_path):
+    base = tmp_path / "base.raw"
+    base.write_bytes(CONTENTS)
+    run_program("/sbin/mke2fs", "-qF", "-t", "ext4", base)
+    path, _ = create_referring_image(tmp_path, "backing file", base)
+    cluster.check_import(path, "--follow-references", expected=base.read_bytes())
+    os.truncate(base, MEBIBYTE)
+    assert "base.raw' is truncated" in cluster.get_refusal(path, "--follow-references")
+
+
+def test_bzip2_with_a_damaged_stream_header_is_refused(cluster, tmp_path):
+    first, second = bz2.compress(CONTENTS[:MEBIBYTE]), bz2.compress(CONTENTS[MEBIBYTE:])
+    path = tmp_path / "disk.raw.bz2"
+    path.write_bytes(first + second)
+    cluster.check_import(path)
+    path.write_bytes(first + b"C" + second[1:])
+    assert "trailing garbage" in cluster.get_refusal(path, "--format", "raw")
+
+
+@pytest.mark.parametrize("name, command", [("vm.tar", "tar -cf"),
+                                           ("vm.zip", "python3 -m zipfile -c")])
+def test_archive_whose_largest_member_is_not_named_as_a_disk_is_refused(cluster, tmp_path, name,
+                                                                        command):
+    (tmp_path / "disk0").write_bytes(CONTENTS)
+    (tmp_path / "seed.iso").write_bytes(CONTENTS[:65536])
+    run_program(*command.split(), name, "disk0", "seed.iso", cwd=tmp_path)
+    assert f"'disk0' has {len(CONTENTS)}" in cluster.get_refusal(tmp_path / name)
+
+
+@pytest.mark.parametrize("changed_name", ["overlay.qcow2", "plain.qcow2"])
+def test_file_that_changes_after_its_validation_is_refused(cluster, tmp_path, changed_name):
+    base = convert_image(tmp_path, "plain.qcow2")
+    overlay = tmp_path / "overlay.qcow2"
+    run_program("qemu-img", "create", "-f", "qcow2", "-F", "qcow2", "-b", base, overlay)
+    run_program("qemu-io", "-c", "write -P 7 0 4M", overlay)
+    # The import starts qemu-nbd after the validation, and before the first read.
+    wrapper = tmp_path / "qemu-nbd"
+    wrapper.write_text(f'#!/bin/sh\ntruncate --size 1M "{tmp_path / changed_name}"\n'
+                       f'exec {shutil.which("qemu-nbd")} "$@"\n')
+    wrapper.chmod(0o755)
+    with mock.patch.dict(cluster.environment, PATH=f"{tmp_path}:{os.environ['PATH']}"):
+        refusal = cluster.get_refusal(overlay, "--follow-references")
+    assert f"{changed_name}' was modified during the import" in refusal
+
+
+def encode_cloop(chunks):
+    header = b"#!/bin/sh\n#V2.0 Format\n"
+    offsets = itertools.accumulate(map(len, chunks), initial=136 + 8 * (len(chunks) + 1))
+    return (header.ljust(128, b"\0") + struct.pack(">II", MEBIBYTE, len(chunks))
+            + b"".join(struct.pack(">Q", offset) for offset in offsets) + b"".join(chunks))
+
+
+def encode_dmg(chunks):
+    zlib_type, sectors_per_chunk = 0x80000005, MEBIBYTE // 512
+    data = b"".join(chunks)
+    table = b"mish".ljust(204, b"\0")
+    for index, offset in zip(range(len(chunks)), itertools.accumulate(map(len, chunks), initial=0)):
+        table += struct.pack(">I4xQQQQ", zlib_type, index * sectors_per_chunk, sectors_per_chunk,
+                             offset, len(chunks[index]))
+    plist = b"<plist><data>" + b64encode(table) + b"</data></plist>"
+    trailer = struct.pack(">4sII204xQQ260xQ12x", b"koly", 4, 512, len(data), len(plist),
+                          len(chunks) * sectors_per_chunk)
+    return data + plist + trailer
+
+
+@pytest.mark.parametrize("name, encode", [("disk.cloop", encode_cloop), ("disk.dmg", encode_dmg)])
+def test_read_only_format_is_exact_and_refused_if_truncated(cluster, tmp_path, name, encode):
+    image = encode([zlib.compress(CONTENTS[offset:offset + MEBIBYTE])
+                    for offset in range(0, len(CONTENTS), MEBIBYTE)])
+    path = tmp_path / name
+    path.write_bytes(image)
+    cluster.check_import(path)
+    for missing_bytes in (1, 4096, len(image) // 2, len(image) - 150):
+        path.write_bytes(image[:-missing_bytes])
+        assert "is truncated" in cluster.get_refusal(path)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="the prefix of a raw disk without metadata is a valid smaller disk")
+def test_truncated_raw_disk_without_metadata_is_refused(cluster, tmp_path):
+    (tmp_path / "disk.raw").write_bytes(CONTENTS[:MEBIBYTE])
+    cluster.get_refusal(tmp_path / "disk.raw")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="such a disk has the name and the bytes of a cloud image")
+def test_raw_disk_named_img_that_is_filled_with_an_image_is_not_converted(cluster, tmp_path):
+    path = convert_image(tmp_path, "disk.img", "-O qcow2")
+    cluster.check_import(path, expected=path.read_bytes())

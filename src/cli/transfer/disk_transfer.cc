@@ -215,7 +215,9 @@ Task<Status> upload_image(Session& session, ImageSource& source, std::string dis
                  .read = [&](nbd::NbdClient&, uint64_t offset,
                              uint32_t length) { return source.read(offset, length); },
                  .write = &nbd::NbdClient::write});
-  co_return (co_await copy.copy_all("Importing")).status();
+  const Status status = (co_await copy.copy_all("Importing")).status();
+  VARVE_CO_RETURN_IF_ERROR(source.check_unchanged());
+  co_return status;
 }
 
 Task<Result<ExportSummary>> export_disk(Session& session, admin::Version version,

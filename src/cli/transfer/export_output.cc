@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <random>
+
 #include "cli/output.h"
 #include "cli/transfer/image_format.h"
 #include "cli/transfer/temporary_path.h"
@@ -25,7 +27,9 @@ class FileOutput final : public ExportOutput {
 
  private:
   node::Path path_;
-  TemporaryPath partial_path_{fmt::format("{}.partial-{}", path_.string(), getpid())};
+  // Not the pid, which the processes of different containers or hosts share.
+  TemporaryPath partial_path_{
+      fmt::format("{}.partial-{:08x}", path_.string(), std::random_device()())};
   Result<node::HostFile> file_ =
       node::HostFile::open(partial_path_.get_path(), O_WRONLY | O_CREAT | O_EXCL);
 };

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <fcntl.h>
 #include <fmt/ranges.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -55,6 +56,21 @@ const std::vector<FileFormat> formats{
     {"raw", Kind::raw, {".raw", ".iso"}, {{0, ""}}},
 };
 
+struct FileVersion {
+  uint64_t size_bytes = 0;
+  int64_t modification_time_ns = 0;
+};
+
+Result<FileVersion> read_file_version(const node::HostFile& file) {
+  // st_size is zero for a block device.
+  const off_t size_bytes = lseek(file.get_descriptor(), 0, SEEK_END);
+  struct stat attributes{};
+  if (size_bytes < 0 || fstat(file.get_descriptor(), &attributes) != 0)
+    return node::make_errno_error("read", file.get_path());
+  return FileVersion{static_cast<uint64_t>(size_bytes),
+                     attributes.st_mtim.tv_sec * std::nano::den + attributes.st_mtim.tv_nsec};
+}
+
 Result<bool> has_signature(const ImageFile& image, const FileFormat& format) {
   for (const auto& [offset, expected_bytes] : format.signatures) {
     VARVE_ASSIGN_OR_RETURN(
@@ -99,9 +115,23 @@ Result<ImageFile> ImageFile::open(const node::Path& path) {
   if (!std::filesystem::is_regular_file(path) && !std::filesystem::is_block_file(path))
     return make_error(StatusCode::kInvalidArgument, "{} is not a file or a block device",
                       description);
-  const off_t size_bytes = lseek(file.get_descriptor(), 0, SEEK_END);
-  if (size_bytes < 0) return node::make_errno_error("read", path);
-  return ImageFile{std::move(file), static_cast<uint64_t>(size_bytes), path, description};
+  return create(std::move(file), path, description);
+}
+
+Result<ImageFile> ImageFile::create(node::HostFile file, std::string name,
+                                    std::string description) {
+  VARVE_ASSIGN_OR_RETURN(const FileVersion version, read_file_version(file));
+  return ImageFile{std::move(file), version.size_bytes, version.modification_time_ns,
+                   std::move(name), std::move(description)};
+}
+
+Status ImageFile::check_unchanged() const {
+  VARVE_ASSIGN_OR_RETURN(const FileVersion version, read_file_version(file));
+  if (version.size_bytes == size_bytes && version.modification_time_ns == modification_time_ns)
+    return {};
+  return make_error(StatusCode::kFailedPrecondition,
+                    "{} was modified during the import; import it when nothing writes to it",
+                    description);
 }
 
 Result<std::string> ImageFile::read_bytes(uint64_t offset, size_t length) const {

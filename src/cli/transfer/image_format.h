@@ -12,7 +12,10 @@ namespace varve::cli {
 struct ImageFile {
   // Accepts a regular file or a block device.
   static Result<ImageFile> open(const node::Path& path);
+  static Result<ImageFile> create(node::HostFile file, std::string name, std::string description);
 
+  // Fails if the file's size or modification time has changed since it was opened.
+  Status check_unchanged() const;
   // Bytes beyond the end of the file read as zeros.
   Result<std::string> read_bytes(uint64_t offset, size_t length) const;
   // A path by which a child process opens this very file, even if it is unlinked.
@@ -20,6 +23,7 @@ struct ImageFile {
 
   node::HostFile file;
   uint64_t size_bytes = 0;
+  int64_t modification_time_ns = 0;
   std::string name;         // Only its extension matters.
   std::string description;  // For messages, with quotes: 'disk.raw' in 'debian.tar'
 };

@@ -32,8 +32,12 @@ uint64_t get_mbr_end(const std::string& header) {
 Result<uint64_t> read_raw_size(const ImageFile& image) {
   VARVE_ASSIGN_OR_RETURN(const std::string header, image.read_bytes(0, 4 * sector_bytes));
   // A GPT header names the sector of its backup, which is the last.
-  if (header.substr(sector_bytes, 8) == "EFI PART")
-    return (load_integer<order::little, 8>(header, sector_bytes + 32) + 1) * sector_bytes;
+  for (const uint64_t logical_sector_bytes : {512, 1024, 2048, 4096}) {
+    VARVE_ASSIGN_OR_RETURN(const std::string gpt,
+                           image.read_bytes(logical_sector_bytes, sector_bytes));
+    if (gpt.starts_with("EFI PART"))
+      return (load_integer<order::little, 8>(gpt, 32) + 1) * logical_sector_bytes;
+  }
   const std::string ext4_superblock = header.substr(2 * sector_bytes);
   const uint64_t block_shift = load_integer<order::little, 4>(ext4_superblock, 24);
   if (ext4_superblock.substr(56, 2) == "\x53\xef" && block_shift <= 6)

@@ -18,7 +18,7 @@ constexpr uint64_t max_concurrent_block_status_count = 256;
 
 class RawImageSource final : public ImageSource {
  public:
-  RawImageSource(node::HostFile file, uint64_t size) : file_(std::move(file)), size_(size) {}
+  using ImageSource::ImageSource;
 
   uint64_t get_size() const override { return size_; }
 
@@ -38,17 +38,15 @@ class RawImageSource final : public ImageSource {
   }
 
  private:
-  node::HostFile file_;
-  uint64_t size_;
+  const node::HostFile& file_ = get_image().file;
+  uint64_t size_ = get_image().size_bytes;
 };
 
 class QemuImageSource final : public ImageSource {
  public:
   QemuImageSource(ChildProcess server, std::unique_ptr<nbd::NbdClient> client,
-                  std::string description)
-      : server_(std::move(server)),
-        client_(std::move(client)),
-        description_(std::move(description)) {}
+                  std::vector<ImageFile> files)
+      : ImageSource(std::move(files)), server_(std::move(server)), client_(std::move(client)) {}
 
   uint64_t get_size() const override { return client_->get_info().size_bytes; }
   Task<Result<std::vector<exports::AllocationExtent>>> get_allocation(uint64_t offset) override {
@@ -63,17 +61,16 @@ class QemuImageSource final : public ImageSource {
   Result<T> attribute_error(Result<T> result) const {
     if (result.ok()) return result;
     return make_error(StatusCode::kDataLoss,
-                      "{} is truncated or damaged: qemu-nbd cannot read it: {}", description_,
-                      result.status());
+                      "{} is truncated or damaged: qemu-nbd cannot read it: {}",
+                      get_image().description, result.status());
   }
 
   ChildProcess server_;
   std::unique_ptr<nbd::NbdClient> client_;
-  std::string description_;
 };
 
 struct ValidatedImage {
-  ImageFile image;
+  std::vector<ImageFile> files;  // As ImageSource takes them.
   const FileFormat* format;
 };
 
@@ -85,12 +82,14 @@ Result<ValidatedImage> unpack_and_validate(ImageFile image, const ImportOptions&
     VARVE_ASSIGN_OR_RETURN(ImageFile contents, unpack_image(image, choice.format));
     return unpack_and_validate(std::move(contents), options);
   }
-  VARVE_RETURN_IF_ERROR(validate_image(image, choice, options.follows_references));
-  return ValidatedImage{std::move(image), &choice.format};
+  std::vector<ImageFile> files;
+  VARVE_RETURN_IF_ERROR(validate_image(image, choice, options.follows_references, files));
+  files.push_back(std::move(image));
+  return ValidatedImage{std::move(files), &choice.format};
 }
 
 Task<Result<std::unique_ptr<ImageSource>>> open_with_qemu(Runtime& runtime, std::string file_name,
-                                                          std::string description) {
+                                                          std::vector<ImageFile> files) {
   // Not under TMPDIR, because the path of a Unix socket is limited to 107 bytes.
   std::string socket_directory = "/tmp/varve-import-XXXXXX";
   if (mkdtemp(socket_directory.data()) == nullptr) {
@@ -105,15 +104,21 @@ Task<Result<std::unique_ptr<ImageSource>>> open_with_qemu(Runtime& runtime, std:
     auto client = co_await nbd::NbdClient::connect(runtime, socket_path, "");
     if (client.ok()) {
       co_return std::make_unique<QemuImageSource>(std::move(server), *std::move(client),
-                                                  description);
+                                                  std::move(files));
     }
     if (!absl::IsUnavailable(client.status())) co_return client.status();
     co_await sleep_for(5ms);
   }
-  co_return make_error(StatusCode::kInvalidArgument, "qemu-nbd cannot open {}", description);
+  co_return make_error(StatusCode::kInvalidArgument, "qemu-nbd cannot open {}",
+                       files.back().description);
 }
 
 }  // namespace
+
+Status ImageSource::check_unchanged() const {
+  for (const ImageFile& file : files_) VARVE_RETURN_IF_ERROR(file.check_unchanged());
+  return {};
+}
 
 Task<Result<std::vector<exports::AllocationExtent>>> read_nbd_allocation(nbd::NbdClient& client,
                                                                          uint64_t offset) {
@@ -148,11 +153,12 @@ Task<Result<std::unique_ptr<ImageSource>>> open_image_source(Runtime& runtime, n
     return unpack_and_validate(std::move(image), options);
   };
   VARVE_CO_ASSIGN_OR_RETURN(ValidatedImage validated, co_await run_in_worker(open_image));
-  auto& [image, format] = validated;
+  auto& [files, format] = validated;
   if (format->kind == FileFormat::Kind::raw)
-    co_return std::make_unique<RawImageSource>(std::move(image.file), image.size_bytes);
-  co_return co_await open_with_qemu(
-      runtime, get_qemu_file_name(image, *format, options.follows_references), image.description);
+    co_return std::make_unique<RawImageSource>(std::move(files));
+  const std::string file_name =
+      get_qemu_file_name(files.back(), *format, options.follows_references);
+  co_return co_await open_with_qemu(runtime, file_name, std::move(files));
 }
 
 }  // namespace varve::cli

@@ -15,12 +15,22 @@ namespace varve::cli {
 // The guest-visible bytes of an image file. Reads may run concurrently. Thread: one event loop.
 class ImageSource {
  public:
+  // files has the image's own file last, after those that it refers to.
+  explicit ImageSource(std::vector<ImageFile> files) : files_(std::move(files)) {}
   virtual ~ImageSource() = default;
 
+  // The validation covers the bytes that have been read only if this succeeds afterwards.
+  Status check_unchanged() const;
   virtual uint64_t get_size() const = 0;
   // Describes a non-empty range that starts at offset, which is below get_size().
   virtual Task<Result<std::vector<exports::AllocationExtent>>> get_allocation(uint64_t offset) = 0;
   virtual Task<Result<Buffer>> read(uint64_t offset, uint32_t length) = 0;
+
+ protected:
+  const ImageFile& get_image() const { return files_.back(); }
+
+ private:
+  std::vector<ImageFile> files_;
 };
 
 struct ImportOptions {

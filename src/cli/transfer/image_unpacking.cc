@@ -1,6 +1,7 @@
 #include "cli/transfer/image_unpacking.h"
 
 #include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <fmt/ranges.h>
@@ -33,7 +34,8 @@ Result<node::HostFile> create_unlinked_file() {
 }
 
 Result<ImageFile> save_program_output(const ProgramArguments& arguments, const ImageFile& container,
-                                      const std::string& name, const std::string& description) {
+                                      const std::string& name, const std::string& description,
+                                      const SuccessCriteria& criteria) {
   VARVE_ASSIGN_OR_RETURN(node::HostFile file, create_unlinked_file());
   uint64_t size_bytes = 0;
   const auto append_bytes = [&](ByteSpan bytes) {
@@ -41,10 +43,12 @@ Result<ImageFile> save_program_output(const ProgramArguments& arguments, const I
     return is_all_zero(bytes) ? Status() : file.write_at(offset, bytes);
   };
   VARVE_RETURN_IF_ERROR(attribute_error(
-      stream_program_output(arguments, container.get_descriptor_path(), append_bytes), container));
+      stream_program_output(arguments, container.get_descriptor_path(), append_bytes, criteria),
+      container));
+  VARVE_RETURN_IF_ERROR(container.check_unchanged());
   if (ftruncate(file.get_descriptor(), size_bytes) != 0)
     return node::make_errno_error("extend", file.get_path());
-  return ImageFile{std::move(file), size_bytes, name, description};
+  return ImageFile::create(std::move(file), name, description);
 }
 
 bool is_disk_image_name(const Path& name) {
@@ -68,6 +72,29 @@ Result<std::string> find_disk_member(const ImageFile& archive, const ProgramArgu
                     archive.description, names.size(), fmt::join(names, ", "));
 }
 
+// The only member that is named as a disk image may be a small ISO beside a disk of another name.
+Status check_member_is_largest(const ImageFile& member, const ImageFile& archive, bool is_zip) {
+  const std::string path = archive.get_descriptor_path();
+  const Result<std::string> listing = run_program(
+      is_zip ? ProgramArguments{"unzip", "-qql", path}
+             : ProgramArguments{"tar", "--quoting-style=escape", "--numeric-owner", "-tvf", path});
+  VARVE_RETURN_IF_ERROR(attribute_error(listing.status(), archive));
+  const size_t size_index = is_zip ? 0 : 2;
+  for (const auto line : absl::StrSplit(*listing, '\n')) {
+    const std::vector<std::string> fields = absl::StrSplit(line, ' ', absl::SkipEmpty());
+    uint64_t size_bytes = 0;
+    if (fields.size() <= size_index || !absl::SimpleAtoi(fields[size_index], &size_bytes) ||
+        size_bytes <= member.size_bytes) {
+      continue;
+    }
+    return make_error(StatusCode::kInvalidArgument,
+                      "{} may not be the disk: it has {} bytes, and '{}' has {}; unpack the "
+                      "archive, and import the disk",
+                      member.description, member.size_bytes, fields.back(), size_bytes);
+  }
+  return {};
+}
+
 Result<ImageFile> extract_disk_member(const ImageFile& archive, bool is_zip) {
   const std::string path = archive.get_descriptor_path();
   VARVE_ASSIGN_OR_RETURN(
@@ -82,8 +109,12 @@ Result<ImageFile> extract_disk_member(const ImageFile& archive, bool is_zip) {
     const auto is_special = [](char character) { return absl::StrContains("-*[]\\", character); };
     std::ranges::replace_if(extractor.back(), is_special, '?');
   }
-  return save_program_output(extractor, archive, name,
-                             fmt::format("'{}' in {}", name, archive.description));
+  VARVE_ASSIGN_OR_RETURN(
+      ImageFile member,
+      save_program_output(extractor, archive, name,
+                          fmt::format("'{}' in {}", name, archive.description), {}));
+  VARVE_RETURN_IF_ERROR(check_member_is_largest(member, archive, is_zip));
+  return member;
 }
 
 }  // namespace
@@ -92,8 +123,9 @@ Result<ImageFile> unpack_image(const ImageFile& container, const FileFormat& for
   if (format.kind == Kind::archive) return extract_disk_member(container, format.name == "zip");
   Path name = container.name;
   name.replace_extension(absl::StartsWithIgnoreCase(name.extension().string(), ".t") ? ".tar" : "");
+  // bzip2 only warns if it takes a damaged stream, and all that follow it, for trailing garbage.
   return save_program_output({std::string(format.name), "-dc"}, container, name,
-                             container.description);
+                             container.description, {.allows_warnings = false});
 }
 
 }  // namespace varve::cli

@@ -4,6 +4,7 @@
 
 #include "cli/output.h"
 #include "cli/transfer/image_length.h"
+#include "cli/transfer/vmdk_descriptor.h"
 
 namespace varve::cli {
 namespace {
@@ -37,6 +38,23 @@ Status check_vmdk_has_no_extents(const ImageFile& image) {
   return make_reference_error(image, "extents in other files");
 }
 
+// info is the output of `qemu-img info`.
+Status check_vmdk_descriptor(const ImageFile& image, const Json& info) {
+  VARVE_ASSIGN_OR_RETURN(const VmdkDescriptor descriptor, read_vmdk_descriptor(image));
+  if (descriptor.has_parent && !info.contains("backing-filename")) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "{} is a differencing VMDK that does not name its parent's file; merge it "
+                      "into its parent first",
+                      image.description);
+  }
+  const uint64_t readable_bytes = info["virtual-size"];
+  if (descriptor.extent_bytes <= readable_bytes) return {};
+  return make_error(StatusCode::kInvalidArgument,
+                    "the extents of {} have {} bytes, of which QEMU reads {}: it skips extents "
+                    "such as RDONLY and ZERO; convert it to one file first",
+                    image.description, descriptor.extent_bytes, readable_bytes);
+}
+
 // QEMU ignores the parent of a differencing VHD, and reads its blocks as zeros.
 Status check_vhd_footer(const ImageFile& image) {
   constexpr char differencing_type = 4;
@@ -67,8 +85,12 @@ uint64_t find_mapped_end(const Json& map, uint64_t range_start, uint64_t range_e
 // Runs qemu-img on one image, and validates its reports.
 class QemuImageValidator {
  public:
-  QemuImageValidator(const ImageFile& image, const FormatChoice& choice, bool follows_references)
-      : image_(image), choice_(choice), follows_references_(follows_references) {}
+  QemuImageValidator(const ImageFile& image, const FormatChoice& choice, bool follows_references,
+                     std::vector<ImageFile>& referenced_files)
+      : image_(image),
+        choice_(choice),
+        follows_references_(follows_references),
+        referenced_files_(referenced_files) {}
 
   Status validate_image() const {
     if (choice_.format.name == "vpc") VARVE_RETURN_IF_ERROR(check_vhd_footer(image_));
@@ -86,6 +108,7 @@ class QemuImageValidator {
       return make_reference_error(image_, "the backing file " + info["backing-filename"].dump());
     if (!follows_references_ && details.contains("data-file"))
       return make_reference_error(image_, "the data file " + details["data-file"].dump());
+    if (choice_.format.name == "vmdk") VARVE_RETURN_IF_ERROR(check_vmdk_descriptor(image_, info));
 
     constexpr int has_only_leaks = 3, format_has_no_check = 63;
     VARVE_ASSIGN_OR_RETURN(const Json report,
@@ -93,7 +116,7 @@ class QemuImageValidator {
     VARVE_RETURN_IF_ERROR(check_data_files(details, report.value("image-end-offset", uint64_t{0})));
     if (!info.contains("full-backing-filename")) return {};
     return validate_referenced_file(info["full-backing-filename"],
-                                    info.value("backing-filename-format", ""));
+                                    info.value("backing-filename-format", ""), std::nullopt);
   }
 
  private:
@@ -116,7 +139,7 @@ class QemuImageValidator {
                       image_.description);
   }
 
-  static Status check_vmdk_extents(const Json& extents, const Json& map) {
+  Status check_vmdk_extents(const Json& extents, const Json& map) const {
     uint64_t start = 0;
     for (const Json& extent : extents) {
       const uint64_t end = start + extent["virtual-size"].get<uint64_t>();
@@ -146,20 +169,28 @@ class QemuImageValidator {
                       image_.description, choice_.format.name);
   }
 
-  // QEMU has opened the reference, so one that is not a file is a URL.
-  static Status validate_referenced_file(const std::string& path, const std::string& format_name,
-                                         uint64_t required_bytes = 0) {
+  // QEMU has opened the reference, so one that is not a file is a URL. A whole disk has no
+  // required_bytes, since it may be shorter than its overlay; its own metadata gives its size.
+  Status validate_referenced_file(const std::string& path, const std::string& format_name,
+                                  std::optional<uint64_t> required_bytes) const {
     if (!node::is_existing_path(path)) return {};
-    VARVE_ASSIGN_OR_RETURN(const ImageFile image, ImageFile::open(path));
-    VARVE_RETURN_IF_ERROR(check_size(image, required_bytes));
+    VARVE_ASSIGN_OR_RETURN(ImageFile image, ImageFile::open(path));
     VARVE_ASSIGN_OR_RETURN(const FormatChoice choice,
                            choose_format(image, parse_disk_format(format_name).value_or(nullptr)));
-    return cli::validate_image(image, choice, /*follows_references=*/true);
+    if (!required_bytes && choice.format.kind == FileFormat::Kind::raw) {
+      VARVE_ASSIGN_OR_RETURN(required_bytes, read_required_size(image, choice.format));
+    }
+    VARVE_RETURN_IF_ERROR(check_size(image, required_bytes.value_or(0)));
+    VARVE_RETURN_IF_ERROR(
+        cli::validate_image(image, choice, /*follows_references=*/true, referenced_files_));
+    referenced_files_.push_back(std::move(image));
+    return {};
   }
 
   const ImageFile& image_;
   const FormatChoice& choice_;
   bool follows_references_;
+  std::vector<ImageFile>& referenced_files_;
 };
 
 }  // namespace
@@ -178,9 +209,10 @@ std::string get_qemu_file_name(const ImageFile& image, const FileFormat& format,
   return "json:" + options.dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 
-Status validate_image(const ImageFile& image, const FormatChoice& choice, bool follows_references) {
+Status validate_image(const ImageFile& image, const FormatChoice& choice, bool follows_references,
+                      std::vector<ImageFile>& referenced_files) {
   if (choice.format.kind != FileFormat::Kind::raw)
-    return QemuImageValidator(image, choice, follows_references).validate_image();
+    return QemuImageValidator(image, choice, follows_references, referenced_files).validate_image();
   if (choice.basis == Basis::option) return {};
   VARVE_ASSIGN_OR_RETURN(const uint64_t required_bytes, read_required_size(image, choice.format));
   return check_size(image, required_bytes, "; --format raw imports it as it is");

@@ -12,6 +12,8 @@ std::string get_qemu_file_name(const ImageFile& image, const FileFormat& format,
 // Refuses a disk image that QEMU would read wrongly without an error: one that is truncated, whose
 // missing data reads as zeros, or that may be a raw disk whose guest wrote another format's header.
 // Unless follows_references, also refuses one that names another file or a server, and opens none.
-Status validate_image(const ImageFile& image, const FormatChoice& choice, bool follows_references);
+// Appends the files that it refers to, directly or not, to referenced_files.
+Status validate_image(const ImageFile& image, const FormatChoice& choice, bool follows_references,
+                      std::vector<ImageFile>& referenced_files);
 
 }  // namespace varve::cli
