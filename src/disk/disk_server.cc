@@ -108,11 +108,8 @@ Task<Result<exports::AttachResult>> DiskServer::attach(exports::AttachRequest re
   VARVE_CO_ASSIGN_OR_RETURN(DiskLocation location, co_await locator_.locate_disk(locate_request));
   if (const auto* remote = std::get_if<exports::RemoteOwner>(&location)) co_return *remote;
   if (const auto* thread = std::get_if<exports::LocalOwner>(&location)) co_return *thread;
-  if (std::get<LocalDisk>(location).disk->record.value.is_deleted()) {
-    co_return absl::NotFoundError("the disk has been deleted");
-  }
   VARVE_CO_ASSIGN_OR_RETURN(std::unique_ptr<exports::Attachment> attachment,
-                            open_disk_attachment(std::get<LocalDisk>(location), request));
+                            co_await open_disk_attachment(std::get<LocalDisk>(location), request));
   co_return std::move(attachment);
 }
 

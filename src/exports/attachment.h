@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 
 #include "base/buffer.h"
@@ -19,6 +20,8 @@ struct ExportInfo {
   bool allows_multiple_connections = false;
   // A name that keeps denoting the same state: a time in the requested name is resolved.
   std::string canonical_name;
+  // The last applied request number when the attachment was opened. Older nodes report none.
+  std::optional<uint64_t> last_request_number;
 };
 
 struct WriteRequest {

@@ -152,6 +152,7 @@ void GatewayAttachment::send_writes() {
     PendingWrite& write = writes_[writes_.size() - held_write_count_];
     if (write.outcome) continue;
     ++write.send_count;
+    number_bounds_->last_sent = std::max(number_bounds_->last_sent, write.request.cookie);
     client_->submit(write.request, [this, &write](const Result<nbd::NbdReply>& reply) {
       handle_write_reply(write, reply.status());
     });
@@ -165,6 +166,10 @@ void GatewayAttachment::handle_write_reply(PendingWrite& write, const Status& st
   router_.get_metrics().writes.record_reply(record_reply() - write.start_time,
                                             write.request.payload.size(), status);
   --write.send_count;
+  if (status.ok()) {
+    number_bounds_->last_acknowledged =
+        std::max(number_bounds_->last_acknowledged, write.request.cookie);
+  }
   complete_write(write, status);
   drop_durable_writes();
 }
@@ -193,6 +198,23 @@ void GatewayAttachment::send_query(const nbd::NbdRequest& request) {
                                              reply.ok() ? reply->data.size() : 0, reply.status());
     query.reply.set_value(std::move(reply));
   });
+}
+
+// Above the bounds, another client has written on this attachment, and the owner would acknowledge
+// later writes without applying them. Below them, the disk lacks acknowledged writes.
+Status GatewayAttachment::check_resumed_export(const exports::ExportInfo& info) {
+  if (info.disk_id != info_.disk_id)
+    return absl::NotFoundError("the name now belongs to another disk");
+  RequestNumberBounds& bounds = *number_bounds_;
+  const uint64_t number = info.last_request_number.value_or(bounds.last_acknowledged);
+  bounds.is_violated |= (number < bounds.last_acknowledged || number > bounds.last_sent) &&
+                        is_rule_enforced("nbd.check_last_request_number");
+  if (!bounds.is_violated) return {};
+  return make_error(
+      StatusCode::kDataLoss,
+      "another client has used this attachment, or its writes are lost: the owner has "
+      "last_request_number={}, the gateway last_acknowledged={} last_sent={}",
+      number, bounds.last_acknowledged, bounds.last_sent);
 }
 
 void GatewayAttachment::adopt_connection(nbd::OpenedExport opened) {
@@ -278,11 +300,8 @@ Task<Result<nbd::OpenedExport>> GatewayAttachment::find_next_connection() {
 Task<> GatewayAttachment::maintain_connection() {
   while (final_error_.ok()) {
     Result<nbd::OpenedExport> opened = co_await find_next_connection();
-    if (!opened.ok()) {
-      final_error_ = opened.status();
-    } else if (opened->info.disk_id != info_.disk_id) {
-      final_error_ = absl::NotFoundError("the name now belongs to another disk");
-    } else {
+    final_error_ = opened.ok() ? check_resumed_export(opened->info) : opened.status();
+    if (final_error_.ok()) {
       spdlog::info("resumed export={} address={} resent_count={}", info_.canonical_name,
                    opened->address, pending_request_count_);
       router_.get_metrics().resumption_count.Increment();

@@ -26,7 +26,10 @@ class GatewayAttachment : public exports::Attachment {
   ~GatewayAttachment() override;
 
   // The numbers of the writes are then their cookies. buffer outlives the attachment.
-  void set_replay_buffer(ReplayBuffer& buffer) { replay_buffer_ = &buffer; }
+  void set_replay_buffer(ReplayBuffer& buffer) {
+    replay_buffer_ = &buffer;
+    number_bounds_ = &buffer.get_number_bounds();
+  }
 
   const exports::ExportInfo& get_info() const override { return info_; }
   void set_client_probe(ClientProbe probe) override { probe_client_ = std::move(probe); }
@@ -66,6 +69,7 @@ class GatewayAttachment : public exports::Attachment {
   Task<Result<nbd::NbdReply>> run_query(nbd::NbdCommand command, uint64_t offset, uint64_t length);
   void send_query(const nbd::NbdRequest& request);
 
+  Status check_resumed_export(const exports::ExportInfo& info);
   void adopt_connection(nbd::OpenedExport opened);
   Task<Status> confirm_client();
   Task<> abandon_connection_after(Task<Status> task);
@@ -83,6 +87,8 @@ class GatewayAttachment : public exports::Attachment {
   Status final_error_;
   Future<Status> close_reason_;
 
+  RequestNumberBounds own_number_bounds_;  // Unused if there is a replay buffer.
+  RequestNumberBounds* number_bounds_ = &own_number_bounds_;
   uint64_t last_write_number_ = 0;
   std::deque<PendingWrite> writes_;  // All above the durable sequence.
   size_t held_write_count_ = 0;      // At the end of writes_, and not sent on this connection.

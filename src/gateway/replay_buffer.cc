@@ -63,6 +63,7 @@ struct ReplayBuffer::Header {
   bool has_structured_replies = false;
   bool has_allocation_context = false;
   std::array<char, nbd::nbd_max_string_size + 1> canonical_name{};
+  RequestNumberBounds number_bounds;  // Older gateways do not update it.
 };
 
 Result<std::unique_ptr<ReplayBuffer>> ReplayBuffer::create(const exports::ExportInfo& info,
@@ -100,6 +101,7 @@ Result<std::unique_ptr<ReplayBuffer>> ReplayBuffer::reopen(SharedDescriptor memo
   buffer->next_number_ = state.first_number;
   buffer->taken_offset_ = buffer->next_request_offset_ = state.input_begin;
   buffer->replayed_end_ = buffer->get_input_end();
+  buffer->header_->number_bounds.last_sent = buffer->find_last_received_number();
   // The pages of each area are a prefix of it. Releasing its whole capacity takes 5,000 steps.
   struct stat attributes{};
   ::fstat(buffer->memory_file_->get_number(), &attributes);
@@ -175,6 +177,20 @@ ReplayBuffer::Request& ReplayBuffer::get_request(uint64_t number) {
               "request number={} is not pending", number);
   return *request;
 }
+
+uint64_t ReplayBuffer::find_last_received_number() const {
+  uint64_t next_number = get_state().first_number;
+  for (uint64_t offset = get_state().input_begin;
+       offset + request_header_size <= get_input_end();) {
+    const nbd::NbdRequestHeader& header = get_request_header(offset);
+    next_number = input_[offset] == gap_mark ? std::max<uint64_t>(header.cookie, next_number)
+                                             : next_number + 1;
+    offset += request_header_size + get_payload_size(header);
+  }
+  return next_number - 1;
+}
+
+RequestNumberBounds& ReplayBuffer::get_number_bounds() { return header_->number_bounds; }
 
 bool ReplayBuffer::has_input_space() const { return pending_size_ < max_pending_size; }
 

@@ -9,6 +9,13 @@
 
 namespace varve::gateway {
 
+// What a gateway knows of the last request number that the owner has applied for an attachment.
+struct RequestNumberBounds {
+  uint64_t last_acknowledged = 0;
+  uint64_t last_sent = 0;
+  bool is_violated = false;  // An owner has reported a number outside the two.
+};
+
 // Lies between a client's socket and its NbdSession, and keeps the pending requests and the unsent
 // replies in shared memory (docs/formats/gateway.md). The process may be killed at any instruction:
 // a ReplayBuffer that reopens the memory finishes the replies, and gives a new session the pending
@@ -57,6 +64,8 @@ class ReplayBuffer {
   // once a later one has been.
   void record_refusal(uint64_t number, const Status& status);
   Status get_refusal(uint64_t number);
+  // The caller updates them in place. Each field takes effect by one store.
+  RequestNumberBounds& get_number_bounds();
 
   void end_usage_period();
   // Frees a small part of the memory that neither this usage period nor the previous one has used.
@@ -85,6 +94,7 @@ class ReplayBuffer {
   uint64_t get_input_end() const;
   nbd::NbdRequestHeader& get_request_header(uint64_t offset) const;
   Request& get_request(uint64_t number);
+  uint64_t find_last_received_number() const;
   nbd::NbdRequestHeader make_numbered_header(const Request& request) const;
 
   // These return false if they need more input.

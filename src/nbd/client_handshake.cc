@@ -46,6 +46,8 @@ Result<exports::ExportInfo> decode_export_info(std::string export_name,
       const auto ids = reader.read<NbdAttachmentIds>();
       info.disk_id = DiskId{ids.disk_id.value()};
       info.attachment_id = AttachmentId{ids.attachment_id.value()};
+    } else if (type == NbdOptionReply::varve_last_request_number) {
+      info.last_request_number = reader.read<Big64>().value();
     } else if (type == NbdOptionReply::info) {
       const NbdInfo info_type{reader.read<Big16>().value()};
       if (info_type == NbdInfo::name) {

@@ -296,6 +296,10 @@ Task<Status> ServerHandshake::accept_choice(exports::ExportInfo info) {
   }
   queue_export_info(info);
   if (choice_.extension) {
+    if (info.last_request_number) {
+      queue_reply(NbdOptionReply::varve_last_request_number,
+                  get_object_bytes(Big64(*info.last_request_number)));
+    }
     const NbdAttachmentIds ids{get_value(info.disk_id), get_value(info.attachment_id)};
     queue_reply(NbdOptionReply::varve_attachment, get_object_bytes(ids));
   }

@@ -91,6 +91,7 @@ enum class NbdOptionReply : uint32_t {
   varve_attachment = 0x56560001,
   varve_address = 0x56560002,
   varve_home_count = 0x56560003,
+  varve_last_request_number = 0x56560004,
   error_unsupported = nbd_option_error_bit | 1,
   error_policy = nbd_option_error_bit | 2,
   error_invalid = nbd_option_error_bit | 3,

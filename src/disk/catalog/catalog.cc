@@ -172,6 +172,7 @@ Task<Result<meta::Transaction>> prepare_deletion(meta::MetaStore& meta, DiskReco
     co_return make_error(StatusCode::kAborted, "'{}' has been deleted", record.name());
   }
   record.set_is_deleted(true);
+  record.set_first_writable_epoch(record.epoch() + 1);
   record.set_deleted_at_ns(now.wall_time.time_since_epoch().count());
   record.set_deleted_at_uptime_ns(now.uptime.count());
   meta::Transaction transaction;

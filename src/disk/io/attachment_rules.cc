@@ -8,6 +8,12 @@ AttachmentId make_attachment_id(DiskEpoch epoch, uint32_t counter) {
   return AttachmentId{uint64_t{get_value(epoch)} << 32 | counter};
 }
 
+AttachmentId get_recorded_fence(const DiskRecord& record) {
+  const uint32_t first_writable_epoch =
+      is_rule_enforced("disk.deletion_fences_attachments") ? record.first_writable_epoch() : 0;
+  return make_attachment_id(DiskEpoch{std::max(record.loss_epoch(), first_writable_epoch)}, 0);
+}
+
 bool is_attachment_fenced(const history::AttachmentState& state, AttachmentId id) {
   return id < state.oldest_writable;
 }
@@ -16,11 +22,15 @@ bool has_detached(const history::AttachmentState& state, AttachmentId id) {
   return !is_attachment_fenced(state, id) && !state.last_request_numbers.contains(id);
 }
 
+uint64_t get_last_request_number(const history::AttachmentState& state, AttachmentId id) {
+  const auto last_applied = state.last_request_numbers.find(id);
+  return last_applied == state.last_request_numbers.end() ? 0 : last_applied->second;
+}
+
 bool is_request_applied(const history::AttachmentState& state, AttachmentId id,
                         uint64_t request_number) {
   if (request_number == 0 || !is_rule_enforced("disk.skip_applied_requests")) return false;
-  const auto last_applied = state.last_request_numbers.find(id);
-  return last_applied != state.last_request_numbers.end() && request_number <= last_applied->second;
+  return request_number <= get_last_request_number(state, id);
 }
 
 void fence_attachments_below(history::AttachmentState& state, AttachmentId id) {

@@ -14,7 +14,8 @@ constexpr size_t max_allocation_patch_count = 4096;
 
 Status make_fenced_error(const OwnedDisk& disk) {
   return make_error(StatusCode::kPermissionDenied,
-                    "this connection to '{}' is fenced by a newer writer or by a restore",
+                    "this connection to '{}' is fenced by a newer writer or by a restore, "
+                    "replay, deletion or accepted loss",
                     disk.record.value.name());
 }
 
@@ -242,22 +243,32 @@ exports::ExportInfo make_export_info(const DiskRecord& record) {
           .canonical_name = record.name()};
 }
 
-Result<std::unique_ptr<exports::Attachment>> open_disk_attachment(
-    LocalDisk local, const exports::AttachRequest& request) {
+Task<Result<std::unique_ptr<exports::Attachment>>> open_disk_attachment(
+    LocalDisk local, exports::AttachRequest request) {
   const AttachmentId resumed_id = request.resumed_attachment_id;
   OwnedDisk& disk = *local.disk;
+  // A restore or a replay chooses its fence before it commits. An attachment that opened in between
+  // would read the former state, and remain writable.
+  while (resumed_id == AttachmentId{} && !disk.accepts_writes() && !disk.is_closed() &&
+         is_rule_enforced("disk.attachment_waits_for_operation")) {
+    co_await disk.changed.wait();
+  }
+  if (disk.is_closed()) co_return absl::UnavailableError("the disk has left this server");
+  if (disk.record.value.is_deleted()) co_return absl::NotFoundError("the disk has been deleted");
   exports::ExportInfo info = make_export_info(disk.record.value);
   if (resumed_id == AttachmentId{}) {
     info.attachment_id = disk.attachments.allocate_id();
   } else if (resumed_id > disk.attachments.get_newest_id()) {
-    return make_error(StatusCode::kPermissionDenied, "'{}' never had attachment_id={:#x}",
-                      info.canonical_name, resumed_id);
+    co_return make_error(StatusCode::kPermissionDenied, "'{}' never had attachment_id={:#x}",
+                         info.canonical_name, resumed_id);
   } else if (disk.attachments.is_fenced(resumed_id)) {
-    return make_fenced_error(disk);
+    co_return make_fenced_error(disk);
   } else {
     info.attachment_id = resumed_id;
   }
-  return std::make_unique<DiskAttachment>(std::move(local), std::move(info), request);
+  info.last_request_number =
+      get_last_request_number(disk.attachments.get_state(), info.attachment_id);
+  co_return std::make_unique<DiskAttachment>(std::move(local), std::move(info), request);
 }
 
 }  // namespace varve::disk

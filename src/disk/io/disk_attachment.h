@@ -9,7 +9,7 @@ exports::ExportInfo make_export_info(const DiskRecord& record);
 
 // Opens a new attachment of a live disk, or resumes the one that request names, in which case the
 // connection that had it on this server is closed.
-Result<std::unique_ptr<exports::Attachment>> open_disk_attachment(
-    LocalDisk local, const exports::AttachRequest& request);
+Task<Result<std::unique_ptr<exports::Attachment>>> open_disk_attachment(
+    LocalDisk local, exports::AttachRequest request);
 
 }  // namespace varve::disk

@@ -132,8 +132,8 @@ Task<Result<std::shared_ptr<OwnedDisk>>> DiskAcquirer::load_disk(VersionedDisk r
     fenced_stream.set_last_sequence(get_value(disk->unfolded.get_last_sequence()));
     if (has_entries) *disk->record.value.add_fenced_streams() = fenced_stream;
   }
-  // A client that resumed would find its acknowledged writes gone, without any error.
-  disk->attachments.fence_below(make_attachment_id(DiskEpoch{disk->record.value.loss_epoch()}, 0));
+  // A client that resumed would find its acknowledged writes gone, or omit those that failed.
+  disk->attachments.fence_below(get_recorded_fence(disk->record.value));
   co_return disk;
 }
 

@@ -1,0 +1,117 @@
+// A fence covers every attachment that saw the former state, and lasts.
+
+#include "disk/nbd_disk_cluster.h"
+#include "runtime/combinators.h"
+#include "support/known_failure.h"
+
+namespace varve::disk {
+namespace {
+
+constexpr const char* gateway_address = NbdDiskCluster::gateway_address;
+
+// Resumes, as another client, the attachment that was opened last.
+Result<TestClient> resume_newest_attachment(DiskCluster& cluster) {
+  VARVE_ASSIGN_OR_RETURN(const TestClient own, cluster.attach(0, "a"));
+  const exports::ExportInfo& info = own.get_attachment().get_info();
+  return cluster.attach(0,
+                        {.is_resumable = true,
+                         .resumed_disk_id = info.disk_id,
+                         .resumed_attachment_id = AttachmentId{get_value(info.attachment_id) - 1}});
+}
+
+TEST(FenceCoverageTest, GatewayFailsIfAnotherClientRaisedItsRequestNumber) {
+  for (const bool uses_relay : {false, true}) {
+    expect_rule_is_necessary(
+        "nbd.check_last_request_number", "the write was acknowledged", [&]() -> Status {
+          NbdDiskCluster cluster(true);
+          const auto client = cluster.connect(gateway_address);
+          VARVE_RETURN_IF_ERROR(cluster.write(*client, "old"));
+          cluster.get_gateway_host().pause();
+          VARVE_ASSIGN_OR_RETURN(const TestClient other, resume_newest_attachment(cluster));
+          VARVE_RETURN_IF_ERROR(cluster.write_text(other, "old", uint64_t{1} << 62));
+          if (uses_relay) {
+            cluster.get_network().block_one_way(cluster.get_gateway_host(), cluster.get_host(0));
+          }
+          cluster.get_gateway_host().resume();
+          const Status status = cluster.write(*client, "new");
+          if (status.ok()) return absl::DataLossError("the write was acknowledged");
+          return status.message().find("last_request_number=") != std::string::npos ? Status()
+                                                                                    : status;
+        });
+  }
+}
+
+TEST(FenceCoverageTest, GatewayFailsIfTheOwnerLacksItsLastAcknowledgedWrite) {
+  expect_rule_is_necessary("nbd.check_last_request_number", "the read succeeded", []() -> Status {
+    NbdDiskCluster cluster(true);
+    const auto client = cluster.connect(gateway_address);
+    VARVE_RETURN_IF_ERROR(cluster.write(*client, "one"));
+    VARVE_RETURN_IF_ERROR(cluster.write(*client, "two"));
+    // This leaves the owner in the state of a log that ends after the first write.
+    cluster.get_gateway_host().pause();
+    VARVE_ASSIGN_OR_RETURN(const TestClient other, resume_newest_attachment(cluster));
+    cluster.get_node(0).get_runtime().run_in_scope([&] { other.get_attachment().detach(); });
+    VARVE_RETURN_IF_ERROR(cluster.write_text(other, "one", 1));
+    cluster.get_gateway_host().resume();
+    return cluster.read(*client, 3).ok() ? absl::DataLossError("the read succeeded") : Status();
+  });
+}
+
+TEST(FenceCoverageTest, RestoreFencesAnAttachmentThatOpensWhileItCommits) {
+  expect_rule_is_necessary(
+      "disk.attachment_waits_for_operation", "overwrote the restored state", []() -> Status {
+        DiskCluster cluster;
+        VARVE_RETURN_IF_ERROR(cluster.create_disk("a"));
+        VARVE_ASSIGN_OR_RETURN(const TestClient writer, cluster.attach(0, "a"));
+        VARVE_RETURN_IF_ERROR(cluster.write_text(writer, "one"));
+        VARVE_RETURN_IF_ERROR(cluster.write_text(writer, "two"));
+        std::optional<Result<SequenceNumber>> restore_result;
+        Condition is_done;
+        TaskGroup tasks;
+        tasks.spawn(store_result(
+            cluster.get_node(DiskCluster::node_count - 1)
+                .call(cluster.get_admin().restore_in_place({"a", SequenceNumber{1}}, true)),
+            restore_result, is_done));
+        std::vector<TestClient> stale_clients;
+        for (; !restore_result; cluster.run_for(100us)) {
+          VARVE_ASSIGN_OR_RETURN(const TestClient client, cluster.attach(0, "a"));
+          VARVE_ASSIGN_OR_RETURN(const std::string text, cluster.read_text(client, 0, 3));
+          if (text == "two") stale_clients.push_back(client);
+        }
+        VARVE_RETURN_IF_ERROR(restore_result->status());
+        if (stale_clients.empty()) return absl::InternalError("no client read the former state");
+        return absl::IsPermissionDenied(cluster.write_text(stale_clients.back(), "two"))
+                   ? Status()
+                   : absl::DataLossError("a client overwrote the restored state");
+      });
+}
+
+TEST(FenceCoverageTest, DeletionFencesAfterAnUndeletion) {
+  // After the longer pause the disk is unowned.
+  for (const Duration pause_duration : {0s, 120s}) {
+    expect_rule_is_necessary(
+        "disk.deletion_fences_attachments", "the attachment was resumed", [&]() -> Status {
+          DiskCluster cluster;
+          VARVE_RETURN_IF_ERROR(cluster.create_disk("a"));
+          VARVE_ASSIGN_OR_RETURN(const TestClient writer,
+                                 cluster.attach(0, {.export_name = "a", .is_resumable = true}));
+          VARVE_RETURN_IF_ERROR(cluster.write_text(writer, "one", 1));
+          const exports::ExportInfo info = writer.get_attachment().get_info();
+          cluster.detach(writer);
+          cluster.run_for(pause_duration);
+          VARVE_RETURN_IF_ERROR(cluster.run_admin(cluster.get_admin().delete_disk("a", true)));
+          VARVE_RETURN_IF_ERROR(cluster.run_admin(cluster.get_admin().undelete_disk("a")));
+          const Result<TestClient> resumed =
+              cluster.attach(1, {.is_resumable = true,
+                                 .resumed_disk_id = info.disk_id,
+                                 .resumed_attachment_id = info.attachment_id});
+          if (resumed.ok()) return absl::DataLossError("the attachment was resumed");
+          if (!absl::IsPermissionDenied(resumed.status())) return resumed.status();
+          VARVE_ASSIGN_OR_RETURN(const TestClient newer, cluster.attach(1, "a"));
+          return cluster.write_text(newer, "two");
+        });
+  }
+}
+
+}  // namespace
+}  // namespace varve::disk
