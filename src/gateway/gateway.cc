@@ -1,10 +1,19 @@
 #include "gateway/gateway.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
-#include "gateway/gateway_attachment.h"
+#include "runtime/unix_peer.h"
 
 namespace varve::gateway {
+namespace {
+
+bool identifies_process(std::string_view peer_address) {
+  return peer_address.starts_with(unix_peer_prefix) &&
+         peer_address.substr(unix_peer_prefix.size()) != "0";
+}
+
+}  // namespace
 
 Gateway::Gateway(Runtime& runtime, GatewayOptions options)
     : router_(runtime, std::move(options)),
@@ -26,7 +35,9 @@ Task<Status> Gateway::start_session(nbd::NbdConnection& connection, nbd::ExportC
   if (keeper_) {
     VARVE_CO_ASSIGN_OR_RETURN(ReplayBuffer* const buffer,
                               keeper_->keep_connection(connection, attachment.get_info(), choice));
-    static_cast<GatewayAttachment&>(attachment).set_replay_buffer(*buffer);
+    auto& gateway_attachment = static_cast<GatewayAttachment&>(attachment);
+    buffer->continue_numbers(gateway_attachment.get_number_bounds());
+    gateway_attachment.set_replay_buffer(*buffer);
   }
   co_return co_await run_session(connection, std::move(choice), attachment);
 }
@@ -50,7 +61,14 @@ Task<Status> Gateway::run_session(nbd::NbdConnection& connection, nbd::ExportCho
   entry.session = &session;
   entry.export_name = attachment.get_info().canonical_name;
   sessions_.push_back(entry);
-  co_return co_await session.run();
+  const Status status = co_await session.run();
+  const std::string peer_address = connection.get_socket().get_peer_address();
+  if (status.ok() && entry.is_reconnecting && !attachment.get_info().is_read_only &&
+      identifies_process(peer_address)) {
+    suspended_attachments_.emplace(std::pair(peer_address, entry.export_name),
+                                   static_cast<GatewayAttachment&>(attachment).suspend());
+  }
+  co_return status;
 }
 
 Task<Status> Gateway::close_connections(std::string export_name) {
@@ -63,7 +81,10 @@ Task<Status> Gateway::close_connections(std::string export_name) {
                          export_name);
   }
   spdlog::info("closing the connections of export={} on request", export_name);
-  for (const OpenSession& entry : closing_sessions) entry.session->close_when_idle();
+  for (OpenSession& entry : closing_sessions) {
+    entry.is_reconnecting = true;
+    entry.session->close_when_idle();
+  }
   while (!closing_sessions.empty()) co_await sleep_for(10ms);
   co_return Status();
 }
@@ -74,15 +95,26 @@ Task<Result<exports::AttachResult>> Gateway::attach(exports::AttachRequest reque
         "a gateway cannot resume an attachment; connect to a node");
   }
 
-  Result<nbd::OpenedExport> opened = co_await router_.open_export(
-      GatewayAttachment::make_choice(std::move(request.export_name)), false);
+  auto suspended = suspended_attachments_.extract({request.client_address, request.export_name});
+  // A refused process repeats its attempt, and must be refused again.
+  absl::Cleanup keep_suspended = [&] { suspended_attachments_.insert(std::move(suspended)); };
+  nbd::ExportChoice choice = suspended.empty() ? GatewayAttachment::make_choice(request.export_name)
+                                               : suspended.mapped().resumption;
+  Result<nbd::OpenedExport> opened = co_await router_.open_export(std::move(choice), false);
   if (absl::IsUnauthenticated(opened.status())) {  // It is not the client that lacks TLS.
     co_return make_error(StatusCode::kPermissionDenied, "the cluster refused the gateway: {}",
                          opened.status());
   }
   VARVE_CO_RETURN_IF_ERROR(opened.status());
   exports::ExportInfo info = opened->info;
-  co_return std::make_unique<GatewayAttachment>(router_, std::move(info), *std::move(opened));
+  RequestNumberBounds number_bounds;
+  if (!suspended.empty()) {
+    VARVE_CO_RETURN_IF_ERROR(check_request_number(suspended.mapped().number_bounds, info));
+    number_bounds = suspended.mapped().number_bounds;
+  }
+  std::move(keep_suspended).Cancel();
+  co_return std::make_unique<GatewayAttachment>(router_, std::move(info), *std::move(opened),
+                                                number_bounds);
 }
 
 Task<Result<exports::ExportInfo>> Gateway::describe_export(std::string export_name) {

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <map>
+
+#include "gateway/gateway_attachment.h"
 #include "gateway/gateway_router.h"
 #include "gateway/keeper_client.h"
 #include "nbd/nbd_server.h"
@@ -24,6 +27,7 @@ class Gateway : private exports::ExportProvider {
   struct OpenSession : ListHook {
     nbd::NbdSession* session = nullptr;
     std::string_view export_name;
+    bool is_reconnecting = false;
   };
 
   Task<Status> start_session(nbd::NbdConnection& connection, nbd::ExportChoice choice,
@@ -41,6 +45,9 @@ class Gateway : private exports::ExportProvider {
 
   nbd::SharedBufferPool buffer_pool_;
   IntrusiveList<OpenSession> sessions_;
+  // Of the connections that close_connections has closed, by peer address and export name. As a new
+  // attachment, the client would escape its fence, and fence the destination of its migration.
+  std::multimap<std::pair<std::string, std::string>, SuspendedAttachment> suspended_attachments_;
   nbd::NbdServer server_;
   TaskGroup resumed_sessions_;
   std::optional<KeeperClient> keeper_;

@@ -25,27 +25,58 @@ Status get_write_outcome(Status status, bool was_sent_before) {
 
 }  // namespace
 
+// Above the bounds, another client has written on this attachment, and the owner would acknowledge
+// later writes without applying them. Below them, the disk lacks acknowledged writes.
+Status check_request_number(RequestNumberBounds& bounds, const exports::ExportInfo& owner_info) {
+  const uint64_t number = owner_info.last_request_number.value_or(bounds.last_acknowledged);
+  bounds.is_violated |= (number < bounds.last_acknowledged || number > bounds.last_sent) &&
+                        is_rule_enforced("nbd.check_last_request_number");
+  if (!bounds.is_violated) return {};
+  return make_error(
+      StatusCode::kDataLoss,
+      "another client has used this attachment, or its writes are lost: the owner has "
+      "last_request_number={}, the gateway last_acknowledged={} last_sent={}",
+      number, bounds.last_acknowledged, bounds.last_sent);
+}
+
 nbd::ExportChoice GatewayAttachment::make_choice(std::string export_name) {
   return {.export_name = std::move(export_name),
           .extension = nbd::NbdAttachOption{.flags = nbd::nbd_attach_flag_numbered}};
 }
 
 GatewayAttachment::GatewayAttachment(GatewayRouter& router, exports::ExportInfo info,
-                                     std::optional<nbd::OpenedExport> opened)
-    : router_(router), runtime_(router.get_runtime()), info_(std::move(info)) {
+                                     std::optional<nbd::OpenedExport> opened,
+                                     RequestNumberBounds number_bounds)
+    : router_(router),
+      runtime_(router.get_runtime()),
+      info_(std::move(info)),
+      own_number_bounds_(number_bounds),
+      last_write_number_(number_bounds.last_sent) {
   holder_.send_writes = [this] { send_writes(); };
   if (opened) adopt_connection(*std::move(opened));
   router.add_route(route_);
   tasks_.spawn(maintain_connection());
 }
 
-// Closing the connection instead withdraws the pending writes that the owner has not applied.
+// NBD_CMD_DISC would complete the pending writes, whereas closing the connection withdraws those
+// that the owner has not applied.
 GatewayAttachment::~GatewayAttachment() {
   tasks_.cancel_all();
   connection_tasks_.cancel_all();
   router_.get_serial_writer().record_completion(writes_.size());
   if (!final_error_.ok()) router_.get_metrics().failed_attachment_count.Decrement();
-  if (client_ != nullptr && writes_.empty()) router_.detach(std::move(client_));
+  if (!final_error_.ok() || is_suspended_) return;
+  if (is_connection_usable_ && writes_.empty()) {
+    router_.detach(std::move(client_));
+  } else if (info_.attachment_id != AttachmentId{}) {
+    client_.reset();
+    router_.resume_and_detach(make_resumption_choice({}));
+  }
+}
+
+SuspendedAttachment GatewayAttachment::suspend() {
+  is_suspended_ = true;
+  return {make_resumption_choice({}), *number_bounds_};
 }
 
 bool GatewayAttachment::try_admit(bool is_write, uint64_t payload_size) {
@@ -200,21 +231,10 @@ void GatewayAttachment::send_query(const nbd::NbdRequest& request) {
   });
 }
 
-// Above the bounds, another client has written on this attachment, and the owner would acknowledge
-// later writes without applying them. Below them, the disk lacks acknowledged writes.
 Status GatewayAttachment::check_resumed_export(const exports::ExportInfo& info) {
   if (info.disk_id != info_.disk_id)
     return absl::NotFoundError("the name now belongs to another disk");
-  RequestNumberBounds& bounds = *number_bounds_;
-  const uint64_t number = info.last_request_number.value_or(bounds.last_acknowledged);
-  bounds.is_violated |= (number < bounds.last_acknowledged || number > bounds.last_sent) &&
-                        is_rule_enforced("nbd.check_last_request_number");
-  if (!bounds.is_violated) return {};
-  return make_error(
-      StatusCode::kDataLoss,
-      "another client has used this attachment, or its writes are lost: the owner has "
-      "last_request_number={}, the gateway last_acknowledged={} last_sent={}",
-      number, bounds.last_acknowledged, bounds.last_sent);
+  return check_request_number(*number_bounds_, info);
 }
 
 void GatewayAttachment::adopt_connection(nbd::OpenedExport opened) {

@@ -8,6 +8,15 @@
 
 namespace varve::gateway {
 
+// An attachment between two connections of one client process.
+struct SuspendedAttachment {
+  nbd::ExportChoice resumption;
+  RequestNumberBounds number_bounds;
+};
+
+// Fails, from then on, if the owner's last applied request number contradicts bounds.
+Status check_request_number(RequestNumberBounds& bounds, const exports::ExportInfo& owner_info);
+
 // One attachment of the cluster, kept across any number of connections to its changing owner.
 //
 // Every request is kept until it has a reply, and every write gets the next number. A new
@@ -22,7 +31,8 @@ class GatewayAttachment : public exports::Attachment {
 
   // Without opened, it resumes the attachment that info describes.
   GatewayAttachment(GatewayRouter& router, exports::ExportInfo info,
-                    std::optional<nbd::OpenedExport> opened = {});
+                    std::optional<nbd::OpenedExport> opened = {},
+                    RequestNumberBounds number_bounds = {});
   ~GatewayAttachment() override;
 
   // The numbers of the writes are then their cookies. buffer outlives the attachment.
@@ -30,6 +40,10 @@ class GatewayAttachment : public exports::Attachment {
     replay_buffer_ = &buffer;
     number_bounds_ = &buffer.get_number_bounds();
   }
+
+  const RequestNumberBounds& get_number_bounds() const { return *number_bounds_; }
+  // The destructor then does not detach. Precondition: no write is pending.
+  SuspendedAttachment suspend();
 
   const exports::ExportInfo& get_info() const override { return info_; }
   void set_client_probe(ClientProbe probe) override { probe_client_ = std::move(probe); }
@@ -85,6 +99,7 @@ class GatewayAttachment : public exports::Attachment {
   ClientProbe probe_client_;
   ReplayBuffer* replay_buffer_ = nullptr;
   Status final_error_;
+  bool is_suspended_ = false;
   Future<Status> close_reason_;
 
   RequestNumberBounds own_number_bounds_;  // Unused if there is a replay buffer.

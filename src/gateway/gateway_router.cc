@@ -267,6 +267,13 @@ void GatewayRouter::detach(std::unique_ptr<nbd::NbdClient> client) {
   tasks_.spawn(disconnect(std::move(client), options_.attempt_timeout));
 }
 
+void GatewayRouter::resume_and_detach(nbd::ExportChoice choice) {
+  tasks_.spawn([](GatewayRouter& router, nbd::ExportChoice resumption) -> Task<> {
+    Result<nbd::OpenedExport> opened = co_await router.open_export(std::move(resumption), true);
+    if (opened.ok()) router.detach(std::make_unique<nbd::NbdClient>(*std::move(opened)));
+  }(*this, std::move(choice)));
+}
+
 Task<> GatewayRouter::watch_routes() {
   const Duration interval = options_.owner_watch.ping_interval;
   for (MonotonicTime ping_time = MonotonicTime::min();;) {

@@ -42,6 +42,8 @@ class GatewayRouter {
   void add_route(AttachmentRoute& route) { routes_.push_back(route); }
   // Tells the server of client that its attachment will not be resumed.
   void detach(std::unique_ptr<nbd::NbdClient> client);
+  // Does the same for an attachment without a connection, which it first resumes with choice.
+  void resume_and_detach(nbd::ExportChoice choice);
   // Bounds the checks of owners that respond to pings. Those of all disks at once would prolong the
   // overload that has made the owners slow.
   std::optional<Semaphore::Permit> try_acquire_check_slot() { return check_slots_.try_acquire(); }

@@ -192,6 +192,11 @@ uint64_t ReplayBuffer::find_last_received_number() const {
 
 RequestNumberBounds& ReplayBuffer::get_number_bounds() { return header_->number_bounds; }
 
+void ReplayBuffer::continue_numbers(const RequestNumberBounds& bounds) {
+  header_->number_bounds = bounds;
+  next_number_ = get_state().first_number = bounds.last_sent + 1;
+}
+
 bool ReplayBuffer::has_input_space() const { return pending_size_ < max_pending_size; }
 
 bool ReplayBuffer::may_have_more_input() const {

@@ -66,6 +66,8 @@ class ReplayBuffer {
   Status get_refusal(uint64_t number);
   // The caller updates them in place. Each field takes effect by one store.
   RequestNumberBounds& get_number_bounds();
+  // Numbers the requests after those of an earlier connection. Precondition: none is parsed yet.
+  void continue_numbers(const RequestNumberBounds& bounds);
 
   void end_usage_period();
   // Frees a small part of the memory that neither this usage period nor the previous one has used.

@@ -12,6 +12,7 @@
 
 #include "runtime/chain_cursor.h"
 #include "runtime/nonblocking_sender.h"
+#include "runtime/unix_peer.h"
 #include "runtime/uring_runtime.h"
 
 namespace varve {
@@ -62,6 +63,14 @@ std::string get_local_address(const FileDescriptor& descriptor) {
   SocketAddress address;
   ::getsockname(descriptor.get_number(), address.get_pointer(), &address.size);
   return format_address(address);
+}
+
+std::string format_accepted_peer(const FileDescriptor& descriptor, const SocketAddress& peer) {
+  if (peer.get_family() != AF_UNIX) return format_address(peer);
+  ucred credentials{};
+  socklen_t size = sizeof(credentials);
+  ::getsockopt(descriptor.get_number(), SOL_SOCKET, SO_PEERCRED, &credentials, &size);
+  return fmt::format("{}{}", unix_peer_prefix, credentials.pid);
 }
 
 // The bytes that were sent on a TCP socket and are not acknowledged.
@@ -246,9 +255,9 @@ class UringListener final : public Listener {
         spdlog::warn("{}", make_socket_error("accept on", address_, -operation->result));
       co_await sleep_for(accept_retry_delay);
     }
-    co_return std::make_unique<UringSocket>(runtime_,
-                                            adopt_descriptor(std::exchange(operation->result, -1)),
-                                            format_address(operation->address));
+    const SharedDescriptor accepted = adopt_descriptor(std::exchange(operation->result, -1));
+    co_return std::make_unique<UringSocket>(runtime_, accepted,
+                                            format_accepted_peer(*accepted, operation->address));
   }
 
   std::string get_address() const override { return address_; }
@@ -293,7 +302,8 @@ Task<Result<std::unique_ptr<Socket>>> connect_socket(UringRuntime& runtime, Sock
 std::unique_ptr<Socket> adopt_socket(UringRuntime& runtime, SharedDescriptor descriptor) {
   SocketAddress peer;
   ::getpeername(descriptor->get_number(), peer.get_pointer(), &peer.size);
-  return std::make_unique<UringSocket>(runtime, std::move(descriptor), format_address(peer));
+  return std::make_unique<UringSocket>(runtime, descriptor,
+                                       format_accepted_peer(*descriptor, peer));
 }
 
 SharedDescriptor get_socket_descriptor(const Socket& socket) {

@@ -1,0 +1,122 @@
+"""A client that reconnects keeps its position among the disk's writers only behind a gateway."""
+
+import contextlib
+import json
+import subprocess
+
+import pytest
+
+from local_cluster import MEBIBYTE
+from nbd_client import NbdClient, NbdError, read_export
+
+
+def try_write(address, data):
+    """Writes on a new connection. Returns False if the handshake or the write is refused."""
+    try:
+        with NbdClient(address, "disk") as client:
+            client.write(0, data)
+    except NbdError:
+        return False
+    return True
+
+
+def reconnect_disk(cluster, address):
+    cluster.run("disk", "reconnect", "disk", "--gateway", address)
+
+
+@contextlib.contextmanager
+def run_qemu(socket_path):
+    """Yields a function that executes a QMP command on a QEMU whose node "root" is "disk"."""
+    options = (f"driver=nbd,node-name=root,server.type=unix,server.path={socket_path},"
+               "export=disk,reconnect-delay=600")
+    with subprocess.Popen(["qemu-system-x86_64", "-machine", "none", "-nodefaults", "-display",
+                           "none", "-qmp", "stdio", "-blockdev", options],
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as process:
+        def execute_command(name, arguments):
+            print(json.dumps({"execute": name, "arguments": arguments}), file=process.stdin,
+                  flush=True)
+            for line in process.stdout:
+                if line.startswith(('{"return"', '{"error"')):
+                    return json.loads(line)
+            raise ConnectionError("QEMU has exited")
+
+        try:
+            execute_command("qmp_capabilities", {})
+            yield execute_command
+        finally:
+            process.kill()
+
+
+def test_documented_steps_grow_the_disk_of_an_idle_qemu(cluster):
+    cluster.create_disk("disk", MEBIBYTE)
+    address = cluster.start_gateway()
+    with run_qemu(address) as execute_command:
+        def run_request(request):
+            execute_command("human-monitor-command", {"command-line": f'qemu-io root "{request}"'})
+
+        run_request("write -P 1 0 4k")
+        cluster.run("disk", "resize", "disk", "--size", "2M")
+        reconnect_disk(cluster, address)
+        run_request("read 0 4k")
+        assert "return" in execute_command("block_resize",
+                                           {"node-name": "root", "size": 2 * MEBIBYTE})
+        run_request("write -P 2 1M 4k")
+    contents = read_export(address, "disk")
+    assert (contents[0], contents[MEBIBYTE]) == (1, 2)
+
+
+def test_reconnected_source_does_not_fence_the_destination_behind_a_gateway(cluster):
+    cluster.create_disk("disk", MEBIBYTE)
+    address = cluster.start_gateway()
+    with NbdClient(address, "disk") as source:
+        source.write(0, b"one")
+        with NbdClient(cluster.start_gateway(), "disk") as destination:
+            reconnect_disk(cluster, address)
+            with NbdClient(address, "disk") as reconnected_source:
+                reconnected_source.write(0, b"two")
+                assert destination.read(0, 3) == b"two"
+                destination.write(0, b"new")
+                with pytest.raises(NbdError):
+                    reconnected_source.write(0, b"old")
+            assert destination.read(0, 3) == b"new"
+
+
+def test_fenced_client_stays_fenced_after_disk_reconnect(cluster):
+    cluster.create_disk("disk", MEBIBYTE)
+    address = cluster.start_gateway()
+    with NbdClient(address, "disk") as client:
+        client.write(0, b"old")
+        cluster.run("disk", "restore", "disk", "--sequence", 0, "--in-place", "--force")
+        reconnect_disk(cluster, address)
+    assert [try_write(address, b"old") for _ in range(2)] == [False, False]
+    # Another process is a new client.
+    subprocess.run(["qemu-io", "-f", "raw", "-c", "write -P 7 512 512",
+                    f"nbd+unix:///disk?socket={address}"], check=True, capture_output=True)
+    assert read_export(cluster.nodes[1].address, "disk")[:513] == bytes(512) + b"\x07"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a node cannot tell a client that reconnects from a new one")
+def test_reconnected_direct_source_does_not_fence_the_destination(cluster):
+    cluster.create_disk("disk", MEBIBYTE)
+    address = cluster.nodes[1].address
+    with NbdClient(address, "disk") as source, NbdClient(address, "disk") as destination:
+        source.write(0, b"one")
+        source.socket.close()
+        with NbdClient(address, "disk") as reconnected_source:
+            reconnected_source.write(0, b"two")
+        with contextlib.suppress(NbdError):
+            destination.write(0, b"new")
+        assert destination.read(0, 3) == b"new"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a node cannot tell a client that reconnects from a new one")
+def test_fenced_direct_client_stays_fenced_after_its_node_fails(cluster):
+    cluster.create_disk("disk", MEBIBYTE)
+    node = cluster.nodes[1]
+    with NbdClient(node.address, "disk") as client:
+        client.write(0, b"old")
+        cluster.run("disk", "restore", "disk", "--sequence", 0, "--in-place", "--force")
+        node.kill()
+    assert not try_write(cluster.nodes[2].address, b"old")
