@@ -20,6 +20,7 @@ build/sanitize/bin/varve_simulate 1 --count 20 --without-rule GUARD        # ran
 | | `disk.create_precedes_removals` | `disk`: `DelayedCreationDoesNotRecreateAPurgedDisk` | [disk-server](disk-server.md) |
 | A plain read is only a hint. | `log.confirm_deletion` | `log`: `ConfirmsDeletionWithExactRead` | [log](log.md) |
 | An administrative change is applied at most once. | `control.claim_change_once` | `control`: `DoesNotApplyARequestThatWaitedInAPausedNode` | [control-plane](control-plane.md) |
+| No change is applied after its command has returned. | `meta.commit_compares_claim` | `sim`: `ResentGrantDoesNotReturnAfterItsRevocation` | [bug-stale-owner-request](bug-stale-owner-request.md) |
 | Each removal of a node is checked against all earlier ones. | `control.departures_are_serial` | `control`: `ConcurrentRemovalsSeeEachOther` | [independent-check-version-2](independent-check-version-2.md) |
 | Only a controller that reaches a majority declares nodes lost. | `control.count_unresponsiveness_with_majority` | `control`: `DeclaresNoNodeLostFromAMinority` | [control-plane](control-plane.md) |
 

@@ -1,6 +1,8 @@
 #include "control/admin_client.h"
 
 #include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 
 #include "control/control_methods.h"
 #include "runtime/combinators.h"
@@ -22,32 +24,38 @@ AdminClient::AdminClient(Runtime& runtime, const rpc::TlsContext* tls, AdminClie
       first_address_index_(options_.first_address_index.value_or(runtime.get_random()) %
                            options_.control_addresses.size()) {}
 
-Task<Result<AdminClient::Peer>> AdminClient::send_hello(std::string address, Duration timeout) {
-  VARVE_CO_ASSIGN_OR_RETURN(const auto hello,
-                            co_await rpc_.call_with_message<admin::HelloResponse>(
-                                address, hello_method, admin::HelloRequest(), timeout));
+Task<Result<AdminClient::Peer>> AdminClient::send_hello(std::string address, Duration timeout,
+                                                        bool probes_etcd) {
+  admin::HelloRequest request;
+  request.set_probes_etcd(probes_etcd);
+  VARVE_CO_ASSIGN_OR_RETURN(const auto hello, co_await rpc_.call_with_message<admin::HelloResponse>(
+                                                  address, hello_method, request, timeout));
   if (hello.cluster_id() != options_.cluster_id) {
     co_return make_error(StatusCode::kFailedPrecondition,
                          "the node belongs to cluster_id={}, not to cluster_id={}",
                          hello.cluster_id(), options_.cluster_id);
   }
-  co_return Peer{std::move(address), hello.cluster_time_ns()};
+  co_return Peer{std::move(address), hello.cluster_time_ns(), hello.lacks_etcd()};
 }
 
 Task<Result<AdminClient::Peer>> AdminClient::select_peer() {
   const size_t address_count = options_.control_addresses.size();
   std::optional<Peer> selected_peer;
+  std::optional<Peer> peer_without_etcd;
   Status error;
   Condition has_response;
   const auto try_address = [&](size_t address_index) -> Task<> {
     const std::string& address = options_.control_addresses[address_index];
-    Result<Peer> peer = co_await send_hello(address, options_.connect_timeout);
+    Result<Peer> peer =
+        co_await send_hello(address, options_.connect_timeout, /*probes_etcd=*/true);
     if (!peer.ok()) {
       // A refusal, or the phase of a node that is starting, says more than a failed connection.
       const bool is_starting = absl::StartsWith(peer.status().message(), "node ");
       if (error.ok() || !is_transient_error(peer.status()) ||
           (is_starting && is_transient_error(error)))
         error = peer.status();
+    } else if (peer->lacks_etcd) {
+      peer_without_etcd = *std::move(peer);
     } else if (!selected_peer) {
       selected_peer = *std::move(peer);
       first_address_index_ = address_index;
@@ -61,8 +69,12 @@ Task<Result<AdminClient::Peer>> AdminClient::select_peer() {
     attempts.spawn(try_address((first_index + count) % address_count));
     if (!attempts.empty()) co_await has_response.wait_for(hello_hedge_delay);
   }
-  while (!selected_peer && !attempts.empty()) co_await has_response.wait();
+  while (!selected_peer && !peer_without_etcd && !attempts.empty()) co_await has_response.wait();
+  const MonotonicTime deadline = runtime_.get_monotonic_time() + etcd_probe_timeout;
+  while (!selected_peer && !attempts.empty() && co_await has_response.wait_until(deadline)) {
+  }
   if (selected_peer) co_return *std::move(selected_peer);
+  if (peer_without_etcd) co_return *std::move(peer_without_etcd);
   if (absl::IsPermissionDenied(error)) {
     co_return make_error(error.code(), "this command needs an administrator's credential: {}",
                          error);
@@ -81,7 +93,8 @@ Task<AdminClient::Attempt> AdminClient::call_while_responsive(std::string addres
   const auto watch_liveness = [&]() -> Task<> {
     while (hello_status.ok()) {
       co_await sleep_for(liveness_interval);
-      hello_status = (co_await send_hello(address, options_.response_timeout)).status();
+      hello_status =
+          (co_await send_hello(address, options_.response_timeout, /*probes_etcd=*/false)).status();
     }
     is_done.notify_all();
   };
@@ -100,17 +113,25 @@ Task<Result<Buffer>> AdminClient::call_with_failover(Peer peer, rpc::Method meth
     Attempt attempt = co_await call_while_responsive(peer.address, method, body);
     if (!attempt.was_node_unresponsive && !absl::IsUnavailable(attempt.response.status()))
       co_return std::move(attempt.response);
-    // kUnavailable from a node that still responds is the cluster's state, which will not differ
-    // elsewhere; it is retried only until the deadline.
-    if (attempt_count == max_attempt_count ||
-        (!attempt.was_node_unresponsive && runtime_.get_monotonic_time() > deadline &&
-         (co_await send_hello(peer.address, options_.response_timeout)).ok())) {
-      co_return make_error(StatusCode::kUnavailable, "the cluster is unavailable: {}",
-                           attempt.response.status());
+    const Status error = make_error(StatusCode::kUnavailable, "the cluster is unavailable: {}",
+                                    attempt.response.status());
+    if (attempt_count == max_attempt_count) co_return error;
+    // kUnavailable is retried only until the deadline if it is the cluster's state: if it comes
+    // from a node that still reaches etcd, or if no node does.
+    const bool is_overdue =
+        !attempt.was_node_unresponsive && runtime_.get_monotonic_time() > deadline;
+    if (is_overdue) {
+      const Result<Peer> current =
+          co_await send_hello(peer.address, options_.response_timeout, /*probes_etcd=*/true);
+      if (current.ok() && !current->lacks_etcd) co_return error;
     }
     co_await sleep_for(hello_hedge_delay * attempt_count);
     ++first_address_index_;
-    VARVE_CO_ASSIGN_OR_RETURN(peer, co_await select_peer());
+    Result<Peer> next_peer = co_await select_peer();
+    // The request has been sent, so no error of the selection may pass for its refusal.
+    if (!next_peer.ok()) co_return absl::UnavailableError(next_peer.status().message());
+    peer = *std::move(next_peer);
+    if (is_overdue && peer.lacks_etcd) co_return error;
   }
 }
 
@@ -129,11 +150,36 @@ Task<Result<admin::ChangeResponse>> AdminClient::apply_change(admin::Change chan
   request.mutable_id()->set_issued_at_ns(peer.cluster_time_ns);
   request.mutable_id()->set_nonce(runtime_.get_random());
   *request.mutable_change() = std::move(change);
+  co_return co_await send_change(std::move(peer), std::move(request));
+}
+
+Task<Status> AdminClient::settle_change(std::string id_text) {
+  const std::pair<std::string, std::string> parts =
+      absl::StrSplit(id_text, absl::MaxSplits('-', 1));
+  int64_t issued_at_ns = 0;
+  uint64_t nonce = 0;
+  if (!absl::SimpleAtoi(parts.first, &issued_at_ns) || parts.second.size() != 16 ||
+      !absl::SimpleHexAtoi(parts.second, &nonce)) {
+    co_return make_error(StatusCode::kInvalidArgument, "'{}' is not the id of a change", id_text);
+  }
+  admin::ChangeRequest request;
+  request.mutable_id()->set_issued_at_ns(issued_at_ns);
+  request.mutable_id()->set_nonce(nonce);
+  request.mutable_change()->mutable_cancel();
+  VARVE_CO_ASSIGN_OR_RETURN(Peer peer, co_await select_peer());
+  co_return (co_await send_change(std::move(peer), std::move(request))).status();
+}
+
+Task<Result<admin::ChangeResponse>> AdminClient::send_change(Peer peer,
+                                                             admin::ChangeRequest request) {
   const Result<Buffer> response =
       co_await call_with_failover(std::move(peer), change_method, serialize_message(request));
   if (absl::IsUnavailable(response.status())) {
-    co_return make_error(StatusCode::kUnknown, "{}; the change may or may not take effect",
-                         response.status());
+    co_return make_error(
+        StatusCode::kUnknown,
+        "{}; the change may or may not take effect, now or later; before checking the result or "
+        "repeating the command, run `varve cluster audit --settle {}-{:016x}`",
+        response.status(), request.id().issued_at_ns(), request.id().nonce());
   }
   VARVE_CO_RETURN_IF_ERROR(response.status());
   co_return parse_message<admin::ChangeResponse>(*response);

@@ -31,9 +31,12 @@ class AdminClient {
   AdminClient(Runtime& runtime, const rpc::TlsContext* tls, AdminClientOptions options);
 
   Task<Result<admin::QueryResponse>> run_query(admin::Query query);
-  // Applies change at most once. kUnknown means that the node that was applying it failed, so that
-  // it may or may not take effect.
+  // Applies change at most once. kUnknown means that it may or may not have taken effect. Nothing
+  // of it is applied after the return, unless the error names an id for settle_change.
   Task<Result<admin::ChangeResponse>> apply_change(admin::Change change);
+  // Returns the outcome of the change with that id, once nothing of it can be applied any more. A
+  // change that has not begun is cancelled.
+  Task<Status> settle_change(std::string id_text);
 
   Task<Result<admin::ClusterStatus>> get_status();
   Task<Result<admin::DiskDetails>> describe_disk(std::string name);
@@ -46,14 +49,17 @@ class AdminClient {
   struct Peer {
     std::string address;
     int64_t cluster_time_ns = 0;
+    bool lacks_etcd = false;
   };
   struct Attempt {
     bool was_node_unresponsive = false;
     Result<Buffer> response;
   };
 
+  // Prefers a node that reaches etcd.
   Task<Result<Peer>> select_peer();
-  Task<Result<Peer>> send_hello(std::string address, Duration timeout);
+  Task<Result<Peer>> send_hello(std::string address, Duration timeout, bool probes_etcd);
+  Task<Result<admin::ChangeResponse>> send_change(Peer peer, admin::ChangeRequest request);
   Task<Result<Buffer>> call_with_failover(Peer peer, rpc::Method method, Buffer body);
   Task<Attempt> call_while_responsive(std::string address, rpc::Method method, Buffer body);
 

@@ -48,71 +48,77 @@ Result<admin::ChangeResponse> make_response(const Result<SequenceNumber>& last_s
 
 }  // namespace
 
-Task<Result<admin::ChangeResponse>> ChangeExecutor::apply_change(admin::Change change) {
+Task<Result<admin::ChangeResponse>> ChangeExecutor::apply_change(admin::Change change,
+                                                                 meta::ChangeClaim claim) {
   switch (change.change_case()) {
     case admin::Change::kRestoreInPlace:
       co_return make_response(co_await disks_.call(
           &disk::DiskAdmin::restore_in_place, convert_version(change.restore_in_place().version()),
-          change.restore_in_place().is_forced()));
+          change.restore_in_place().is_forced(), claim));
     case admin::Change::kReplay:
       co_return make_response(
           co_await disks_.call(&disk::DiskAdmin::replay_entries, change.replay().source().name(),
                                convert_range(change.replay().source()),
-                               change.replay().target_name(), change.replay().is_forced()));
+                               change.replay().target_name(), change.replay().is_forced(), claim));
     case admin::Change::kResize:
-      co_return make_response(co_await disks_.call(
-          &disk::DiskAdmin::resize_disk, change.resize().name(), change.resize().size_bytes()));
+      co_return make_response(co_await disks_.call(&disk::DiskAdmin::resize_disk,
+                                                   change.resize().name(),
+                                                   change.resize().size_bytes(), claim));
     default:
-      VARVE_CO_RETURN_IF_ERROR(co_await apply_change_without_result(change));
+      VARVE_CO_RETURN_IF_ERROR(co_await apply_change_without_result(change, claim));
       co_return admin::ChangeResponse();
   }
 }
 
-Task<Status> ChangeExecutor::apply_change_without_result(const admin::Change& change) {
+Task<Status> ChangeExecutor::apply_change_without_result(const admin::Change& change,
+                                                         const meta::ChangeClaim& claim) {
   switch (change.change_case()) {
     case admin::Change::kCreateDisks:
       co_return co_await apply_to_each_disk(change.create_disks().disks_size(), [&](size_t index) {
-        return create_disk(change.create_disks().disks(index));
+        return create_disk(change.create_disks().disks(index), claim);
       });
     case admin::Change::kDeleteDisks:
       co_return co_await apply_to_each_disk(change.delete_disks().names_size(), [&](size_t index) {
-        return delete_disk(change.delete_disks().names(index), change.delete_disks());
+        return delete_disk(change.delete_disks().names(index), change.delete_disks(), claim);
       });
     case admin::Change::kChangeSettings:
-      co_return co_await change_settings(change.change_settings());
+      co_return co_await change_settings(change.change_settings(), claim);
     case admin::Change::kMove:
       co_return co_await disks_.call(&disk::DiskAdmin::move_disk, change.move().name(),
-                                     NodeId{change.move().node_id()});
+                                     NodeId{change.move().node_id()}, claim);
     case admin::Change::kUndeleteDisk:
-      co_return co_await undelete_disk(change.undelete_disk(), /*is_image=*/false);
+      co_return co_await undelete_disk(change.undelete_disk(), /*is_image=*/false, claim);
     case admin::Change::kUndeleteImage:
-      co_return co_await undelete_disk(change.undelete_image(), /*is_image=*/true);
+      co_return co_await undelete_disk(change.undelete_image(), /*is_image=*/true, claim);
     case admin::Change::kPurgeDisk:
-      co_return co_await purge_disk(change.purge_disk(), /*is_image=*/false);
+      co_return co_await purge_disk(change.purge_disk(), /*is_image=*/false, claim);
     case admin::Change::kPurgeImage:
-      co_return co_await purge_disk(change.purge_image(), /*is_image=*/true);
+      co_return co_await purge_disk(change.purge_image(), /*is_image=*/true, claim);
     case admin::Change::kDiscardDisk:
       VARVE_CO_RETURN_IF_ERROR(check_purge_is_allowed(change.discard_disk()));
-      co_return co_await disks_.call(&disk::DiskAdmin::discard_disk, change.discard_disk());
+      co_return co_await disks_.call(&disk::DiskAdmin::discard_disk, change.discard_disk(), claim);
     case admin::Change::kAcceptLoss:
-      co_return co_await disks_.call(&disk::DiskAdmin::accept_loss, StreamId{change.accept_loss()});
+      co_return co_await disks_.call(&disk::DiskAdmin::accept_loss, StreamId{change.accept_loss()},
+                                     claim);
     case admin::Change::kDrainNode:
-      co_return co_await set_node_draining(context_, NodeId{change.drain_node()}, true);
+      co_return co_await set_node_draining(context_, NodeId{change.drain_node()}, true, claim);
     case admin::Change::kCancelDrain:
-      co_return co_await set_node_draining(context_, NodeId{change.cancel_drain()}, false);
+      co_return co_await set_node_draining(context_, NodeId{change.cancel_drain()}, false, claim);
     case admin::Change::kRemoveNode:
-      co_return co_await remove_node_safely(NodeId{change.remove_node()});
+      co_return co_await remove_node_safely(NodeId{change.remove_node()}, claim);
+    case admin::Change::kCancel:
+      co_return absl::CancelledError("the change was cancelled before it began");
     case admin::Change::kGrant:
-      co_return co_await add_grant(context_.meta, change.grant());
+      co_return co_await add_grant(context_.meta, change.grant(), claim);
     case admin::Change::kRevoke:
-      co_return co_await remove_grant(context_.meta, change.revoke());
+      co_return co_await remove_grant(context_.meta, change.revoke(), claim);
     default:
       co_return absl::UnimplementedError(
           "this version of varve does not know the requested change");
   }
 }
 
-Task<Status> ChangeExecutor::create_disk(admin::NewDisk request) {
+Task<Status> ChangeExecutor::create_disk(admin::NewDisk request, const meta::ChangeClaim& claim) {
   disk::NewDisk disk{.name = request.name(),
                      .is_image = request.is_image(),
                      .is_temporary = request.is_temporary(),
@@ -124,23 +130,26 @@ Task<Status> ChangeExecutor::create_disk(admin::NewDisk request) {
   }
   disk.settings.set_retention_ns(retention.count());
   disk.settings.set_is_shared(request.is_shared());
-  co_return (co_await disks_.call(&disk::DiskAdmin::create_disk, std::move(disk))).status();
+  co_return (co_await disks_.call(&disk::DiskAdmin::create_disk, std::move(disk), claim)).status();
 }
 
-Task<Status> ChangeExecutor::delete_disk(std::string name, const admin::Delete& request) {
+Task<Status> ChangeExecutor::delete_disk(std::string name, const admin::Delete& request,
+                                         const meta::ChangeClaim& claim) {
   VARVE_CO_ASSIGN_OR_RETURN(name, check_kind(co_await disk::find_live_disk(context_.meta, name),
                                              request.is_image(), "delete"));
   co_return co_await disks_.call(&disk::DiskAdmin::delete_disk, std::move(name),
-                                 request.is_forced());
+                                 request.is_forced(), claim);
 }
 
-Task<Status> ChangeExecutor::undelete_disk(std::string name, bool is_image) {
+Task<Status> ChangeExecutor::undelete_disk(std::string name, bool is_image,
+                                           const meta::ChangeClaim& claim) {
   VARVE_CO_ASSIGN_OR_RETURN(name, check_kind(co_await disk::find_deleted_disk(context_.meta, name),
                                              is_image, "undelete"));
-  co_return co_await disks_.call(&disk::DiskAdmin::undelete_disk, std::move(name));
+  co_return co_await disks_.call(&disk::DiskAdmin::undelete_disk, std::move(name), claim);
 }
 
-Task<Status> ChangeExecutor::change_settings(admin::ChangeSettings request) {
+Task<Status> ChangeExecutor::change_settings(admin::ChangeSettings request,
+                                             const meta::ChangeClaim& claim) {
   disk::SettingsChange settings;
   if (request.has_retention_ns()) {
     VARVE_CO_ASSIGN_OR_RETURN(settings.retention, convert_retention(request.retention_ns()));
@@ -149,7 +158,8 @@ Task<Status> ChangeExecutor::change_settings(admin::ChangeSettings request) {
   if (request.has_max_bytes_per_second()) {
     settings.max_bytes_per_second = request.max_bytes_per_second();
   }
-  co_return co_await disks_.call(&disk::DiskAdmin::change_settings, request.name(), settings);
+  co_return co_await disks_.call(&disk::DiskAdmin::change_settings, request.name(), settings,
+                                 claim);
 }
 
 Status ChangeExecutor::check_purge_is_allowed(std::string_view name) const {
@@ -158,18 +168,20 @@ Status ChangeExecutor::check_purge_is_allowed(std::string_view name) const {
                     "cannot purge '{}': the cluster does not set allow_purge", name);
 }
 
-Task<Status> ChangeExecutor::purge_disk(std::string name, bool is_image) {
+Task<Status> ChangeExecutor::purge_disk(std::string name, bool is_image,
+                                        const meta::ChangeClaim& claim) {
   VARVE_CO_RETURN_IF_ERROR(check_purge_is_allowed(name));
   const Result<disk::VersionedDisk> deleted = co_await disk::find_deleted_disk(context_.meta, name);
   // DiskAdmin explains why nothing of that name is deleted.
   if (!absl::IsNotFound(deleted.status())) {
     VARVE_CO_ASSIGN_OR_RETURN(name, check_kind(deleted, is_image, "purge"));
   }
-  co_return co_await disks_.call(&disk::DiskAdmin::purge_disk, std::move(name));
+  co_return co_await disks_.call(&disk::DiskAdmin::purge_disk, std::move(name), claim);
 }
 
-Task<Status> ChangeExecutor::remove_node_safely(NodeId id) {
-  return remove_node(context_, id, std::bind_front(&ChangeExecutor::check_removal, this, id));
+Task<Status> ChangeExecutor::remove_node_safely(NodeId id, const meta::ChangeClaim& claim) {
+  return remove_node(context_, id, std::bind_front(&ChangeExecutor::check_removal, this, id),
+                     claim);
 }
 
 // A running node may hold the last copy of data that two missing nodes held too.

@@ -18,17 +18,19 @@ class ChangeExecutor {
                  ChangePolicy policy)
       : context_(context), disks_(disks), status_collector_(status_collector), policy_(policy) {}
 
-  Task<Result<admin::ChangeResponse>> apply_change(admin::Change change);
+  Task<Result<admin::ChangeResponse>> apply_change(admin::Change change, meta::ChangeClaim claim);
 
  private:
-  Task<Status> apply_change_without_result(const admin::Change& change);
-  Task<Status> create_disk(admin::NewDisk request);
-  Task<Status> delete_disk(std::string name, const admin::Delete& request);
-  Task<Status> undelete_disk(std::string name, bool is_image);
-  Task<Status> change_settings(admin::ChangeSettings request);
-  Task<Status> purge_disk(std::string name, bool is_image);
+  Task<Status> apply_change_without_result(const admin::Change& change,
+                                           const meta::ChangeClaim& claim);
+  Task<Status> create_disk(admin::NewDisk request, const meta::ChangeClaim& claim);
+  Task<Status> delete_disk(std::string name, const admin::Delete& request,
+                           const meta::ChangeClaim& claim);
+  Task<Status> undelete_disk(std::string name, bool is_image, const meta::ChangeClaim& claim);
+  Task<Status> change_settings(admin::ChangeSettings request, const meta::ChangeClaim& claim);
+  Task<Status> purge_disk(std::string name, bool is_image, const meta::ChangeClaim& claim);
   Status check_purge_is_allowed(std::string_view name) const;
-  Task<Status> remove_node_safely(NodeId id);
+  Task<Status> remove_node_safely(NodeId id, const meta::ChangeClaim& claim);
   Task<Status> check_removal(NodeId id);
 
   meta::NodeContext context_;

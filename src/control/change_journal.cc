@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/safety_rule.h"
+#include "control/admin_conversions.h"
 #include "control/control_methods.h"
 #include "runtime/combinators.h"
 
@@ -13,6 +14,7 @@ namespace {
 constexpr const char* audit_key_prefix = "audit/";
 constexpr Duration outcome_poll_interval = 100ms;
 constexpr Duration commit_timeout = 10s;
+constexpr size_t max_concurrent_record_count = 64;
 
 std::string get_audit_key(const admin::ChangeId& id) {
   return fmt::format("{}{:020}-{:016x}", audit_key_prefix, id.issued_at_ns(), id.nonce());
@@ -27,14 +29,27 @@ Task<Result<meta::CommitResult>> commit_record(meta::MetaStore& meta, admin::Aud
                                                meta::Revision expected_revision) {
   meta::Transaction transaction;
   transaction.put(get_audit_key(record.id()), expected_revision, record.SerializeAsString());
-  co_return co_await meta::commit_until_settled(meta, std::move(transaction));
+  Result<meta::CommitResult> result = co_await run_with_timeout(
+      commit_timeout, meta::commit_under_claim(meta, std::move(transaction), {}));
+  if (result.ok()) co_return result;
+  co_return make_error(StatusCode::kUnavailable, "etcd does not respond: {}", result.status());
+}
+
+Status make_unknown_outcome(std::string_view cause) {
+  return make_error(StatusCode::kUnknown,
+                    "{}; the change may or may not take effect, but its outcome is already "
+                    "final: check the result before repeating the command",
+                    cause);
 }
 
 }  // namespace
 
-Duration ChangeJournal::get_age(const admin::ChangeId& id) const {
-  const Duration issued_at(std::max<int64_t>(0, id.issued_at_ns()));
-  return context_.get_cluster_time().wall_time - WallTime(issued_at);
+int64_t get_audit_time_ns(const admin::AuditRecord& record) {
+  return record.claimed_at_ns() != 0 ? record.claimed_at_ns() : record.id().issued_at_ns();
+}
+
+Duration ChangeJournal::get_age(int64_t time_ns) const {
+  return context_.get_cluster_time().wall_time - WallTime(Duration(std::max<int64_t>(0, time_ns)));
 }
 
 bool ChangeJournal::is_running(const admin::ChangeId& id) const {
@@ -46,35 +61,54 @@ Task<Result<admin::ChangeResponse>> ChangeJournal::apply_once(admin::AuditRecord
   const std::string key = get_audit_key(record.id());
   record.set_node_id(get_value(context_.node_id));
   record.set_attempt_id(context_.runtime.get_random());
+  record.set_claimed_at_ns(get_time_ns(context_.get_cluster_time().wall_time));
   absl::Cleanup end_run = [this, entry = running_keys_.insert(key)] { running_keys_.erase(entry); };
 
-  const Result<meta::CommitResult> claim = co_await run_with_timeout(
-      commit_timeout, commit_record(context_.meta, record, meta::Revision{}));
-  if (!claim.ok())
-    co_return make_error(StatusCode::kUnavailable, "etcd does not respond: {}", claim.status());
-  // Without this, a request that waited in a paused node would run again after its retry.
-  if (!claim->is_applied && is_rule_enforced("control.claim_change_once")) {
-    std::move(end_run).Invoke();
-    VARVE_CO_ASSIGN_OR_RETURN(const auto existing, meta::parse_versioned<admin::AuditRecord>(
-                                                       claim->current_values.front()));
-    co_return co_await wait_for_outcome(existing.value);
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::CommitResult claim,
+                            co_await commit_record(context_.meta, record, meta::Revision{}));
+  meta::Revision revision = claim.revision;
+  if (!claim.is_applied) {
+    VARVE_CO_ASSIGN_OR_RETURN(VersionedRecord existing, meta::parse_versioned<admin::AuditRecord>(
+                                                            claim.current_values.front()));
+    revision = existing.revision;
+    // Without this, a request that waited in a paused node would run again after its retry.
+    if (is_rule_enforced("control.claim_change_once")) {
+      std::move(end_run).Invoke();
+      co_return co_await wait_for_outcome(std::move(existing));
+    }
   }
 
   // The age is checked after the claim, so that no pause can separate the two.
+  const Duration age = get_age(record.id().issued_at_ns());
   Result<admin::ChangeResponse> outcome =
       absl::DeadlineExceededError("the request has expired, and this attempt did not apply it");
-  if (get_age(record.id()) <= options_.max_change_age) outcome = co_await apply();
-  record.set_is_finished(true);
-  record.set_status_code(outcome.status().raw_code());
-  record.set_status_message(std::string(outcome.status().message()));
-  if (outcome.ok()) *record.mutable_response() = *outcome;
+  if (age < -options_.max_change_age) {
+    outcome = absl::InvalidArgumentError("the request's issued_at_ns is in the future");
+  } else if (age <= options_.max_change_age) {
+    outcome = co_await apply({key, revision});
+  }
+  if (absl::IsUnavailable(outcome.status()))
+    outcome = make_unknown_outcome(std::string(outcome.status().message()));
   spdlog::info("event=audit peer={} change=\"{}\" result=\"{}\"", record.peer_name(),
                record.description(), outcome.status());
-  // Only a retry needs the record, and it reports an unknown outcome if the record is missing.
-  (co_await run_with_timeout(commit_timeout,
-                             commit_record(context_.meta, std::move(record), claim->revision)))
-      .IgnoreError();
-  co_return outcome;
+  // A delayed request or transaction of the change can be applied until the record is finished.
+  VersionedRecord claimed{std::move(record), revision};
+  VARVE_CO_ASSIGN_OR_RETURN(const VersionedRecord finished,
+                            co_await finish_record(std::move(claimed), outcome));
+  co_return outcome.ok() ? outcome : get_recorded_outcome(finished.value);
+}
+
+Task<Result<ChangeJournal::VersionedRecord>> ChangeJournal::finish_record(
+    VersionedRecord record, Result<admin::ChangeResponse> outcome) {
+  record.value.set_is_finished(true);
+  record.value.set_status_code(outcome.status().raw_code());
+  record.value.set_status_message(std::string(outcome.status().message()));
+  if (outcome.ok()) *record.value.mutable_response() = *outcome;
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::CommitResult result,
+                            co_await commit_record(context_.meta, record.value, record.revision));
+  // Only finishing changes a record, and only a finished one is trimmed.
+  if (result.is_applied || !result.current_values.front().exists()) co_return record;
+  co_return meta::parse_versioned<admin::AuditRecord>(result.current_values.front());
 }
 
 Task<bool> ChangeJournal::is_running_on_claimant(admin::AuditRecord record) {
@@ -85,36 +119,60 @@ Task<bool> ChangeJournal::is_running_on_claimant(admin::AuditRecord record) {
   co_return activity.ok() && activity->is_running();
 }
 
-Task<Result<admin::ChangeResponse>> ChangeJournal::wait_for_outcome(admin::AuditRecord record) {
-  while (!record.is_finished()) {
-    const bool is_running = co_await is_running_on_claimant(record);
-    if (is_running) co_await sleep_for(outcome_poll_interval);
-    VARVE_CO_ASSIGN_OR_RETURN(const auto current, co_await meta::get_versioned<admin::AuditRecord>(
-                                                      context_.meta, get_audit_key(record.id())));
-    if (current.exists()) record = current.value;
-    if (!is_running && !record.is_finished()) {
-      co_return make_error(StatusCode::kUnknown,
-                           "node {} failed while it was applying the change, which may or may not "
-                           "take effect; check the result before repeating the command",
-                           record.node_id());
-    }
+Task<Result<ChangeJournal::VersionedRecord>> ChangeJournal::finish_if_abandoned(
+    VersionedRecord record) {
+  if (record.value.is_finished() || co_await is_running_on_claimant(record.value)) co_return record;
+  const Status outcome = make_unknown_outcome(
+      fmt::format("node {} failed while it was applying the change", record.value.node_id()));
+  co_return co_await finish_record(std::move(record), outcome);
+}
+
+Task<Result<admin::ChangeResponse>> ChangeJournal::wait_for_outcome(VersionedRecord record) {
+  for (;; co_await sleep_for(outcome_poll_interval)) {
+    VARVE_CO_ASSIGN_OR_RETURN(record, co_await finish_if_abandoned(record));
+    if (record.value.is_finished()) co_return get_recorded_outcome(record.value);
   }
-  co_return get_recorded_outcome(record);
+}
+
+Task<Result<std::vector<ChangeJournal::VersionedRecord>>> ChangeJournal::list_records() {
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult listing,
+                            co_await context_.meta.list(audit_key_prefix));
+  std::vector<VersionedRecord> records;
+  for (const meta::KeyValue& entry : listing.entries) {
+    VARVE_CO_ASSIGN_OR_RETURN(records.emplace_back(),
+                              meta::parse_versioned<admin::AuditRecord>(entry));
+  }
+  std::ranges::sort(records, {}, [](const VersionedRecord& record) {
+    return std::pair(get_audit_time_ns(record.value), record.revision);
+  });
+  co_return records;
 }
 
 Task<Result<std::vector<admin::AuditRecord>>> ChangeJournal::read_records() {
-  return meta::list_messages<admin::AuditRecord>(context_.meta, audit_key_prefix);
+  VARVE_CO_ASSIGN_OR_RETURN(auto versioned_records, co_await list_records());
+  std::vector<admin::AuditRecord> records;
+  records.reserve(versioned_records.size());
+  for (VersionedRecord& record : versioned_records) records.push_back(std::move(record.value));
+  co_return records;
+}
+
+Task<Status> ChangeJournal::finish_abandoned_records() {
+  VARVE_CO_ASSIGN_OR_RETURN(auto records, co_await list_records());
+  std::erase_if(records, [](const VersionedRecord& record) { return record.value.is_finished(); });
+  co_return co_await for_each_concurrently(
+      records.size(), max_concurrent_record_count, [&](size_t index) -> Task<Status> {
+        co_return (co_await finish_if_abandoned(records[index])).status();
+      });
 }
 
 Task<Status> ChangeJournal::trim_records() {
-  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult listing,
-                            co_await context_.meta.list(audit_key_prefix));
+  VARVE_CO_ASSIGN_OR_RETURN(const auto records, co_await list_records());
   meta::Transaction transaction;
-  for (size_t index = 0; index + options_.retained_record_count < listing.entries.size(); ++index) {
-    const meta::KeyValue& entry = listing.entries[index];
-    VARVE_CO_ASSIGN_OR_RETURN(const auto record, meta::parse_versioned<admin::AuditRecord>(entry));
-    if (get_age(record.value.id()) < options_.min_record_age) break;
-    transaction.remove(entry.key, entry.revision);
+  for (size_t index = 0; index + options_.retained_record_count < records.size(); ++index) {
+    const auto& [record, revision] = records[index];
+    if (get_age(get_audit_time_ns(record)) < options_.min_record_age) break;
+    if (!record.is_finished()) continue;
+    transaction.remove(get_audit_key(record.id()), revision);
     if (transaction.mutations.size() == meta::max_transaction_operation_count) {
       VARVE_CO_RETURN_IF_ERROR(
           (co_await context_.meta.commit(std::exchange(transaction, {}))).status());

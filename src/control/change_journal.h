@@ -4,13 +4,15 @@
 #include <set>
 
 #include "control/admin.pb.h"
+#include "meta/change_claim.h"
 #include "meta/node_context.h"
 #include "meta/transactions.h"
 
 namespace varve::control {
 
 struct ChangeJournalOptions {
-  // An older ChangeId is refused, because its record may have been trimmed.
+  // A ChangeId that differs more from cluster time is refused, because its record may have been
+  // trimmed.
   Duration max_change_age = 10min;
   // Records are trimmed, oldest first, only beyond both of these.
   Duration min_record_age = 1h;
@@ -20,30 +22,46 @@ struct ChangeJournalOptions {
   Duration outcome_timeout = 2s;
 };
 
+// The time at which the cluster recorded the change. A caller cannot choose it.
+int64_t get_audit_time_ns(const admin::AuditRecord& record);
+
 // Records each administrative change in etcd, before and after it is applied. The records are the
 // audit log, and they let a client retry on any node.
-// Invariant: apply runs at most once per ChangeId in the whole cluster.
+// Invariant: apply runs at most once per ChangeId in the whole cluster, and nothing that it
+// commits under its claim is applied after apply_once has returned, except with kUnavailable.
 // Thread: the control loop.
 class ChangeJournal {
  public:
-  using ApplyFunction = std::function<Task<Result<admin::ChangeResponse>>()>;
+  using ApplyFunction = std::function<Task<Result<admin::ChangeResponse>>(meta::ChangeClaim)>;
 
   ChangeJournal(meta::NodeContext context, ChangeJournalOptions options)
       : context_(context), options_(options) {}
 
   // record has id, description and peer_name. Returns the result of the first attempt with that id,
-  // or kUnknown if the node that made it has failed.
+  // which is kUnknown if that was interrupted. kUnavailable means that the change can still be
+  // applied, and that the call must be repeated.
   Task<Result<admin::ChangeResponse>> apply_once(admin::AuditRecord record, ApplyFunction apply);
   bool is_running(const admin::ChangeId& id) const;
 
   // Oldest first.
   Task<Result<std::vector<admin::AuditRecord>>> read_records();
+  // Ends the changes whose nodes no longer run them, such as those of killed commands.
+  Task<Status> finish_abandoned_records();
   Task<Status> trim_records();
 
  private:
-  Task<Result<admin::ChangeResponse>> wait_for_outcome(admin::AuditRecord record);
+  using VersionedRecord = meta::Versioned<admin::AuditRecord>;
+
+  Task<Result<admin::ChangeResponse>> wait_for_outcome(VersionedRecord record);
+  // Returns the record afterwards, which is finished unless its node still runs the change.
+  Task<Result<VersionedRecord>> finish_if_abandoned(VersionedRecord record);
+  // Returns the finished record, which has another outcome if another node finished it first.
+  Task<Result<VersionedRecord>> finish_record(VersionedRecord record,
+                                              Result<admin::ChangeResponse> outcome);
+  // Oldest first.
+  Task<Result<std::vector<VersionedRecord>>> list_records();
   Task<bool> is_running_on_claimant(admin::AuditRecord record);
-  Duration get_age(const admin::ChangeId& id) const;
+  Duration get_age(int64_t time_ns) const;
 
   meta::NodeContext context_;
   ChangeJournalOptions options_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/units.h"
 #include "rpc/method.h"
 
 namespace varve::control {
@@ -11,6 +12,9 @@ inline constexpr rpc::Method change_method{0x0603};               // ChangeReque
 inline constexpr rpc::Method change_progress_method{0x0604};      // ChangeId, Activity
 inline constexpr rpc::Method node_report_method{0x0605};          // Empty, NodeReport
 inline constexpr rpc::Method controller_activity_method{0x0606};  // Empty, Activity
+
+// A hello reports lacks_etcd if its read of etcd takes longer.
+inline constexpr Duration etcd_probe_timeout = 500ms;
 
 // These have the messages of health/health.proto.
 inline constexpr rpc::Method exchange_health_method{0x0610};  // ExchangeRequest, ExchangeResponse

@@ -83,10 +83,11 @@ Task<Result<BufferChain>> ControlPlane::handle_change(rpc::RpcRequest request) {
   *record.mutable_id() = message.id();
   record.set_description(describe_change(message.change()));
   record.set_peer_name(request.peer.name.empty() ? "anonymous" : request.peer.name);
-  VARVE_CO_ASSIGN_OR_RETURN(const admin::ChangeResponse response,
-                            co_await journal_.apply_once(std::move(record), [&] {
-                              return executor_.apply_change(message.change());
-                            }));
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const admin::ChangeResponse response,
+      co_await journal_.apply_once(std::move(record), [&](meta::ChangeClaim claim) {
+        return executor_.apply_change(message.change(), std::move(claim));
+      }));
   co_return BufferChain{serialize_message(response)};
 }
 
@@ -152,6 +153,8 @@ Task<Status> ControlPlane::handle_unpaged_query(const admin::Query& query,
       co_return Status();
     }
     case admin::Query::kReadAuditLog: {
+      // If this fails, those records are listed as unfinished.
+      (co_await journal_.finish_abandoned_records()).IgnoreError();
       VARVE_CO_ASSIGN_OR_RETURN(const auto records, co_await journal_.read_records());
       const size_t count = std::min(records.size(), max_listed_audit_record_count);
       response.mutable_audit_records()->Add(records.end() - count, records.end());

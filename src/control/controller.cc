@@ -114,11 +114,13 @@ Task<Status> Controller::move_disks_off_draining_nodes() {
   co_return co_await for_each_concurrently(
       disks.size(), max_concurrent_move_count, [&](size_t index) {
         return services_.disks.call(&disk::DiskAdmin::move_disk, disks[index].name(),
-                                    target_ids[disks[index].id() % target_ids.size()]);
+                                    target_ids[disks[index].id() % target_ids.size()],
+                                    meta::ChangeClaim());
       });
 }
 
 Task<Status> Controller::remove_obsolete_records() {
+  VARVE_CO_RETURN_IF_ERROR(co_await services_.journal.finish_abandoned_records());
   VARVE_CO_RETURN_IF_ERROR(co_await services_.journal.trim_records());
   VARVE_CO_RETURN_IF_ERROR(
       co_await disk::remove_abandoned_pins(context_.meta, context_.get_cluster_time()));

@@ -8,11 +8,14 @@
 namespace varve::control {
 namespace {
 
-Task<Status> remove_entry(meta::MetaStore& meta, meta::KeyValue entry) {
+Task<Status> remove_entry(meta::MetaStore& meta, meta::KeyValue entry,
+                          meta::ChangeClaim claim = {}) {
   while (entry.exists()) {
     meta::Transaction transaction;
     transaction.remove(entry.key, entry.revision);
-    meta::CommitResult result = co_await meta::commit_until_settled(meta, std::move(transaction));
+    transaction.mutations.push_back({last_revocation_key, entry.key});
+    VARVE_CO_ASSIGN_OR_RETURN(meta::CommitResult result, co_await meta::commit_under_claim(
+                                                             meta, std::move(transaction), claim));
     if (result.is_applied) break;
     entry = std::move(result.current_values.front());
   }
@@ -29,22 +32,21 @@ std::string get_grant_key(std::string_view client_name, DiskId disk_id) {
   return fmt::format("{}{:016x}", get_client_prefix(client_name), disk_id);
 }
 
-Task<Status> add_grant(meta::MetaStore& meta, admin::Grant grant) {
+Task<Status> add_grant(meta::MetaStore& meta, admin::Grant grant, meta::ChangeClaim claim) {
   VARVE_CO_RETURN_IF_ERROR(validate_name(grant.client_name()));
   VARVE_CO_ASSIGN_OR_RETURN(const disk::VersionedDisk disk,
                             co_await disk::find_live_disk(meta, grant.disk_name()));
   grant.set_disk_id(disk.value.id());
   grant.set_disk_name(disk.value.name());
-  const auto replace_value = [&](meta::Versioned<admin::Grant>& record) {
-    record.value = grant;
-    return Status();
-  };
-  co_return (co_await meta::update_versioned<admin::Grant>(
-                 meta, get_grant_key(grant.client_name(), DiskId{grant.disk_id()}), replace_value))
-      .status();
+  const std::string key = get_grant_key(grant.client_name(), DiskId{grant.disk_id()});
+  // A revocation makes revision zero hold again, so only the claim stops a delayed copy of this.
+  meta::Transaction transaction;
+  transaction.put(key, meta::Revision{}, grant.SerializeAsString());
+  // A failed comparison of key means that the grant exists.
+  co_return (co_await meta::commit_under_claim(meta, std::move(transaction), claim)).status();
 }
 
-Task<Status> remove_grant(meta::MetaStore& meta, admin::Grant grant) {
+Task<Status> remove_grant(meta::MetaStore& meta, admin::Grant grant, meta::ChangeClaim claim) {
   VARVE_CO_RETURN_IF_ERROR(validate_name(grant.client_name()));
   VARVE_CO_ASSIGN_OR_RETURN(const meta::Revision revision,
                             co_await disk::read_current_revision(meta));
@@ -56,7 +58,7 @@ Task<Status> remove_grant(meta::MetaStore& meta, admin::Grant grant) {
     VARVE_CO_ASSIGN_OR_RETURN(const auto record, meta::parse_versioned<admin::Grant>(entry));
     if (record.value.disk_name() != grant.disk_name()) continue;
     is_found = true;
-    VARVE_CO_RETURN_IF_ERROR(co_await remove_entry(meta, entry));
+    VARVE_CO_RETURN_IF_ERROR(co_await remove_entry(meta, entry, claim));
   }
   if (is_found) co_return Status();
   co_return make_error(StatusCode::kNotFound, "client '{}' has no grant for disk '{}'",
@@ -64,7 +66,16 @@ Task<Status> remove_grant(meta::MetaStore& meta, admin::Grant grant) {
 }
 
 Task<Result<std::vector<admin::Grant>>> list_grants(meta::MetaStore& meta) {
-  return meta::list_messages<admin::Grant>(meta, grant_key_prefix);
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::Revision revision,
+                            co_await disk::read_current_revision(meta));
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult listing,
+                            co_await meta.list(grant_key_prefix, revision));
+  std::vector<admin::Grant> grants;
+  for (const meta::KeyValue& entry : listing.entries) {
+    VARVE_CO_ASSIGN_OR_RETURN(grants.emplace_back(),
+                              parse_message<admin::Grant>(to_bytes(entry.value)));
+  }
+  co_return grants;
 }
 
 Task<Status> remove_obsolete_grants(meta::MetaStore& meta) {

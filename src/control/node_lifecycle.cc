@@ -27,7 +27,7 @@ Status make_unknown_node_error(NodeId id) {
 
 // While mutate runs, context.membership has every earlier drain and removal. Otherwise concurrent
 // removals each pass their checks, and together remove every copy of some data.
-Task<Status> update_node_serially(meta::NodeContext context, NodeId id,
+Task<Status> update_node_serially(meta::NodeContext context, NodeId id, meta::ChangeClaim claim,
                                   std::function<Task<Status>(meta::NodeRecord&)> mutate) {
   const std::vector<std::string> keys{meta::get_node_key(id), last_departure_key};
   for (;; co_await sleep_for(retry_delay)) {
@@ -41,8 +41,9 @@ Task<Status> update_node_serially(meta::NodeContext context, NodeId id,
     transaction.put(keys[0], node.revision, node.value.SerializeAsString());
     if (is_rule_enforced("control.departures_are_serial"))
       transaction.put(keys[1], entries[1].revision, keys[0]);
-    const meta::CommitResult result =
-        co_await commit_until_settled(context.meta, std::move(transaction));
+    VARVE_CO_ASSIGN_OR_RETURN(
+        const meta::CommitResult result,
+        co_await commit_under_claim(context.meta, std::move(transaction), claim));
     if (result.is_applied) co_return Status();
   }
 }
@@ -127,22 +128,25 @@ Task<Status> set_node_state(meta::MetaStore& meta, NodeId id, meta::NodeState st
       .status();
 }
 
-Task<Status> set_node_draining(meta::NodeContext context, NodeId id, bool is_draining) {
-  co_return co_await update_node_serially(context, id, [&](meta::NodeRecord& node) -> Task<Status> {
-    if (node.is_removed()) co_return make_removed_node_error(id);
-    node.set_is_draining(is_draining);
-    co_return is_draining ? check_remaining_nodes(context.membership, node) : Status();
-  });
+Task<Status> set_node_draining(meta::NodeContext context, NodeId id, bool is_draining,
+                               meta::ChangeClaim claim) {
+  co_return co_await update_node_serially(
+      context, id, claim, [&](meta::NodeRecord& node) -> Task<Status> {
+        if (node.is_removed()) co_return make_removed_node_error(id);
+        node.set_is_draining(is_draining);
+        co_return is_draining ? check_remaining_nodes(context.membership, node) : Status();
+      });
 }
 
 Task<Status> remove_node(meta::NodeContext context, NodeId id,
-                         std::function<Task<Status>()> check_redundancy) {
-  co_return co_await update_node_serially(context, id, [&](meta::NodeRecord& node) -> Task<Status> {
-    if (check_redundancy) VARVE_CO_RETURN_IF_ERROR(co_await check_redundancy());
-    node.set_is_removed(true);
-    node.set_state(meta::NODE_STATE_LOST);
-    co_return check_remaining_nodes(context.membership, node);
-  });
+                         std::function<Task<Status>()> check_redundancy, meta::ChangeClaim claim) {
+  co_return co_await update_node_serially(
+      context, id, claim, [&](meta::NodeRecord& node) -> Task<Status> {
+        if (check_redundancy) VARVE_CO_RETURN_IF_ERROR(co_await check_redundancy());
+        node.set_is_removed(true);
+        node.set_state(meta::NODE_STATE_LOST);
+        co_return check_remaining_nodes(context.membership, node);
+      });
 }
 
 Task<bool> ping_node(meta::NodeContext context, NodeId id, Duration timeout) {

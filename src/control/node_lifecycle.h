@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "meta/change_claim.h"
 #include "meta/node_context.h"
 
 // The changes to a node's record. Each is a compare-and-swap, so any node may make them.
@@ -15,9 +16,11 @@ Task<Status> register_node(meta::MetaStore& meta, meta::NodeRecord record);
 Task<Status> set_node_state(meta::MetaStore& meta, NodeId id, meta::NodeState state);
 // These two refuse to leave fewer than three log or store nodes, or no server, in service. They
 // are serialized, and check_redundancy, if set, sees the earlier ones in context.membership.
-Task<Status> set_node_draining(meta::NodeContext context, NodeId id, bool is_draining);
+Task<Status> set_node_draining(meta::NodeContext context, NodeId id, bool is_draining,
+                               meta::ChangeClaim claim = {});
 Task<Status> remove_node(meta::NodeContext context, NodeId id,
-                         std::function<Task<Status>()> check_redundancy = {});
+                         std::function<Task<Status>()> check_redundancy = {},
+                         meta::ChangeClaim claim = {});
 
 Status make_removed_node_error(NodeId id);
 

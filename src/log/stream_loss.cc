@@ -85,7 +85,8 @@ Task<Result<std::optional<StreamLoss>>> find_stream_loss(meta::NodeContext conte
   co_return co_await survey_holders(context, id, options.long_request_timeout, std::move(record));
 }
 
-Task<Status> accept_stream_loss(meta::NodeContext context, StreamId id, StreamLoss loss) {
+Task<Status> accept_stream_loss(meta::NodeContext context, StreamId id, StreamLoss loss,
+                                meta::ChangeClaim claim) {
   StreamRecord& record = loss.record.value;
   // The survey has sealed every member that is not removed, so no lease is renewed after it.
   co_await sleep_for(2 * Duration(record.lease_period_ns()));
@@ -95,8 +96,9 @@ Task<Status> accept_stream_loss(meta::NodeContext context, StreamId id, StreamLo
   close_segments(record, record.segments_size(), loss.last_intact_batch);
   meta::Transaction transaction;
   transaction.put(get_stream_key(id), loss.record.revision, record.SerializeAsString());
-  const meta::CommitResult result =
-      co_await meta::commit_until_settled(context.meta, std::move(transaction));
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const meta::CommitResult result,
+      co_await meta::commit_under_claim(context.meta, std::move(transaction), claim));
   if (!result.is_applied) {
     co_return make_error(StatusCode::kAborted, "the record of stream_id={} has changed", id);
   }

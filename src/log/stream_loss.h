@@ -2,6 +2,7 @@
 
 #include "log/stream_options.h"
 #include "log/stream_record.h"
+#include "meta/change_claim.h"
 #include "meta/node_context.h"
 #include "meta/transactions.h"
 
@@ -22,6 +23,7 @@ Task<Result<std::optional<StreamLoss>>> find_stream_loss(meta::NodeContext conte
                                                          StreamOptions options);
 
 // Records last_intact_batch as the stream's end. kAborted means that its record has changed.
-Task<Status> accept_stream_loss(meta::NodeContext context, StreamId id, StreamLoss loss);
+Task<Status> accept_stream_loss(meta::NodeContext context, StreamId id, StreamLoss loss,
+                                meta::ChangeClaim claim);
 
 }  // namespace varve::log

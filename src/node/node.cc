@@ -112,7 +112,7 @@ Task<Status> Node::start_control_loop() {
                         options_.devices);
   server.register_message_handler<admin::HelloRequest>(
       control::hello_method,
-      [this](const admin::HelloRequest& /*request*/) { return handle_hello(); },
+      [this](const admin::HelloRequest& request) { return handle_hello(request.probes_etcd()); },
       rpc::PeerRole::admin);
   server.register_message_handler<admin::Empty>(
       control::node_report_method,
@@ -267,13 +267,19 @@ Task<Status> Node::find_recoverable_error() {
                                                              : absl::AbortedError(error.message());
 }
 
-Task<Result<admin::HelloResponse>> Node::handle_hello() {
+Task<Result<admin::HelloResponse>> Node::handle_hello(bool probes_etcd) {
   if (!control_plane_) {
     co_return make_error(StatusCode::kUnavailable, "node {} is {}", get_id(),
                          is_ready_ ? "not a server" : start_phase_);
   }
   admin::HelloResponse response;
+  if (probes_etcd) {
+    const auto version = co_await run_with_timeout(
+        control::etcd_probe_timeout, control_loop_.get_meta().get(meta::cluster_version_key));
+    response.set_lacks_etcd(!version.ok());
+  }
   response.set_cluster_id(options_.cluster_id);
+  response.set_cluster_version(get_value(control_loop_.get_membership().get_cluster_version()));
   response.set_cluster_time_ns(control::get_time_ns(
       clock_->get_time(control_loop_.get_runtime().get_monotonic_time()).wall_time));
   co_return response;

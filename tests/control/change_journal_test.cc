@@ -73,7 +73,8 @@ class JournalCluster : public SimulatedCluster {
         change_method, [this, &node, &journal](const admin::ChangeRequest& request) {
           admin::AuditRecord record;
           *record.mutable_id() = request.id();
-          return journal.apply_once(record, [this, &node] { return increment_counter(node); });
+          return journal.apply_once(
+              record, [this, &node](const meta::ChangeClaim&) { return increment_counter(node); });
         });
     server.register_message_handler<admin::ChangeId>(
         change_progress_method, [&journal](admin::ChangeId id) -> Task<Result<admin::Activity>> {
@@ -147,6 +148,33 @@ TEST(ChangeJournalTest, RefusesARequestWhoseRecordHasBeenTrimmed) {
   paused_host->resume();
   cluster.run_for(10s);
   EXPECT_EQ(cluster.apply_count, 1);
+}
+
+TEST(ChangeJournalTest, CallerCannotChooseTheAuditTime) {
+  JournalCluster cluster;
+  SimulatedNode& node = cluster.get_node(0);
+  ChangeJournal& journal = *cluster.journals[node.get_id()];
+  const auto get_now_ns = [&] {
+    return get_time_ns(node.get_context().get_cluster_time().wall_time);
+  };
+  const auto apply = [](const meta::ChangeClaim&) -> Task<Result<admin::ChangeResponse>> {
+    co_return admin::ChangeResponse();
+  };
+  const int64_t start_time_ns = get_now_ns();
+  const std::vector<Duration> offsets{24h, 5min, 0s, -5min};
+  for (const Duration offset : offsets) {
+    admin::AuditRecord record;
+    record.mutable_id()->set_issued_at_ns(get_now_ns() + offset.count());
+    record.mutable_id()->set_nonce(offset.count());
+    EXPECT_EQ(cluster.run(node.call(journal.apply_once(record, apply))).ok(), offset != 24h);
+  }
+  const auto records = cluster.run(node.call(journal.read_records())).value();
+  ASSERT_EQ(records.size(), offsets.size());
+  for (size_t index = 0; index < records.size(); ++index) {
+    EXPECT_EQ(records[index].id().nonce(), offsets[index].count());
+    EXPECT_GE(get_audit_time_ns(records[index]), start_time_ns);
+    EXPECT_LE(get_audit_time_ns(records[index]), get_now_ns());
+  }
 }
 
 TEST(AdminClientTest, FailsWithoutAmbiguityWhenNoNodeResponds) {

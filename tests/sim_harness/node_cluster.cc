@@ -43,6 +43,7 @@ NodeCluster::NodeCluster(uint64_t seed, std::optional<store::BlockLayout> layout
 NodeCluster::NodeCluster(uint64_t seed, size_t node_count)
     : simulator::Simulator(seed), options_{.cluster_id = "simulation"} {
   options_.object_cache_bytes = mebibyte;
+  options_.control.policy.allow_purge = true;
   options_.devices = {{.directory = "/data", .has_log = true, .has_store = true}};
   options_.log.directory = "/data/log";
   options_.log.min_file_size = options_.log.max_file_size = mebibyte;

@@ -7,6 +7,7 @@
 #include "cli/command.h"
 #include "cli/output.h"
 #include "cli/report/cluster_status.h"
+#include "control/change_journal.h"
 
 namespace varve::cli {
 namespace {
@@ -181,14 +182,23 @@ Task<Status> run_scrub(Session& session, const NoArguments& /*arguments*/) {
                        fmt::join(scrub.node_errors(), "; "));
 }
 
-Task<Status> run_audit(Session& session, const NoArguments& /*arguments*/) {
+struct AuditArguments {
+  std::string settled_change_id;
+};
+
+Task<Status> run_audit(Session& session, const AuditArguments& arguments) {
+  if (!arguments.settled_change_id.empty()) {
+    VARVE_CO_RETURN_IF_ERROR(co_await session.admin.settle_change(arguments.settled_change_id));
+    print_result(session.is_json, {{"result", "ok"}}, "The change was applied");
+    co_return Status();
+  }
   admin::Query query;
   query.mutable_read_audit_log();
   VARVE_CO_ASSIGN_OR_RETURN(const auto response, co_await session.admin.run_query(query));
   Json values = Json::array();
   std::vector<TableRow> rows{{"TIME", "BY", "CHANGE"}};
   for (const admin::AuditRecord& record : response.audit_records()) {
-    const std::string time = format_time_ns(record.id().issued_at_ns());
+    const std::string time = format_time_ns(control::get_audit_time_ns(record));
     std::string result = record.status_code() == 0 ? "ok" : record.status_message();
     if (!record.is_finished()) result = "unfinished";
     values.push_back({{"time", time},
@@ -251,9 +261,13 @@ void add_cluster_commands(CommandLine& command_line) {
   command_line.add_command(
       group, {"scrub", "Verify and repair every stored copy now, and wait", "varve cluster scrub"},
       run_scrub);
-  command_line.add_command(
+  auto audit = command_line.add_command(
       group, {"audit", "Print the latest administrative changes", "varve cluster audit --json"},
       run_audit);
+  audit.app
+      .add_option("--settle", audit.arguments.settled_change_id,
+                  "End the change that an error named, and print its final outcome")
+      ->type_name("ID");
   auto accept_loss = command_line.add_command(
       group,
       {"accept-loss", "List, or give up, the recent writes that only lost nodes held",

@@ -182,14 +182,17 @@ Task<Result<meta::Transaction>> prepare_deletion(meta::MetaStore& meta, DiskReco
   co_return transaction;
 }
 
-Task<Result<bool>> try_drop_disk(meta::MetaStore& meta, VersionedDisk disk, meta::ClusterTime now) {
+Task<Result<bool>> try_drop_disk(meta::MetaStore& meta, VersionedDisk disk, meta::ClusterTime now,
+                                 meta::ChangeClaim claim) {
   meta::Transaction transaction;
   if (!disk.value.is_deleted()) {
     VARVE_CO_ASSIGN_OR_RETURN(transaction, co_await prepare_deletion(meta, disk.value, now));
   }
   remove_disk_record(transaction, disk);
+  claim.add_comparison(transaction);
   VARVE_CO_ASSIGN_OR_RETURN(const meta::CommitResult result,
                             co_await meta.commit(std::move(transaction)));
+  VARVE_CO_RETURN_IF_ERROR(claim.check_result(result));
   co_return result.is_applied;
 }
 

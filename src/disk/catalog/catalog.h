@@ -2,6 +2,7 @@
 
 #include "disk/disk_record.pb.h"
 #include "log/stream_record.pb.h"
+#include "meta/change_claim.h"
 #include "meta/cluster_clock.h"
 #include "meta/transactions.h"
 #include "store/object_store.h"
@@ -82,7 +83,8 @@ Task<Result<meta::Transaction>> prepare_deletion(meta::MetaStore& meta, DiskReco
                                                  meta::ClusterTime now);
 
 // Removes the record of disk, and its name if it has one. Returns false if the record has changed.
-Task<Result<bool>> try_drop_disk(meta::MetaStore& meta, VersionedDisk disk, meta::ClusterTime now);
+Task<Result<bool>> try_drop_disk(meta::MetaStore& meta, VersionedDisk disk, meta::ClusterTime now,
+                                 meta::ChangeClaim claim = {});
 
 struct PublishedHead {
   VersionedDisk record;

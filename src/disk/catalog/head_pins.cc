@@ -10,6 +10,10 @@ namespace {
 // Bounds the etcd space that a client takes by dropping one connection after another.
 constexpr size_t max_abandoned_pin_count_per_disk = 4096;
 
+// Every creation of a pin compares this key. A removed pin has revision zero again, so a delayed
+// copy of its creation could otherwise recreate it, and nobody would withdraw it.
+constexpr const char* pin_barrier_key = "pin_barrier";
+
 std::string get_pin_prefix(uint64_t attachment_id) {
   return attachment_id == 0 ? pin_key_prefix
                             : fmt::format("{}{:016x}/", pin_key_prefix, attachment_id);
@@ -26,8 +30,8 @@ HeadPins::Pin::Pin(HeadPins& pins, PinRecord record)
 HeadPins::Pin::~Pin() {
   const bool is_abandoned = record_.attachment_id() != 0 && !has_attachment_ended_;
   record_.clear_stream_id();
-  pins_.withdrawals_.push_back(
-      pins_.replace_pin(key_, is_abandoned ? record_.SerializeAsString() : ""));
+  pins_.withdrawals_.push_back(pins_.replace_pin(
+      key_, is_abandoned ? record_.SerializeAsString() : "", has_unanswered_commit_));
   if (record_.attachment_id() != 0 && has_attachment_ended_) {
     pins_.withdrawals_.push_back(pins_.remove_pins(get_pin_prefix(record_.attachment_id())));
   }
@@ -67,14 +71,26 @@ Task<Result<std::unique_ptr<HeadPins::Pin>>> HeadPins::publish_pin(PinRecord rec
   if (tasks_.empty()) tasks_.spawn(run_withdrawals());
   auto pin = std::make_unique<Pin>(*this, std::move(record));
   transaction.put(pin->get_key(), meta::Revision{}, pin->get_record().SerializeAsString());
-  const meta::CommitResult result =
-      co_await meta::commit_until_settled(meta_, std::move(transaction));
-  if (!result.is_applied)
-    co_return absl::AbortedError("the head may have been collected meanwhile");
-  co_return pin;
+  const size_t pin_index = transaction.comparisons.size() - 1;
+  while (true) {
+    const meta::Revision barrier_revision = barrier_revision_;
+    meta::Transaction attempt = transaction;
+    attempt.require_revision(pin_barrier_key, barrier_revision);
+    const bool had_unanswered_commit = std::exchange(pin->has_unanswered_commit_, true);
+    Result<meta::CommitResult> result = co_await meta_.commit(attempt);
+    if (result.ok()) {
+      pin->has_unanswered_commit_ = had_unanswered_commit;
+    } else {
+      result = co_await meta::commit_until_settled(meta_, std::move(attempt));
+    }
+    if (result->is_applied || result->current_values[pin_index].exists()) co_return pin;
+    barrier_revision_ = std::max(barrier_revision_, result->current_values.back().revision);
+    if (result->current_values.back().revision == barrier_revision)
+      co_return absl::AbortedError("the head may have been collected meanwhile");
+  }
 }
 
-Task<> HeadPins::replace_pin(std::string key, std::string value) {
+Task<> HeadPins::replace_pin(std::string key, std::string value, bool raises_barrier) {
   // The first attempt learns the revision from its failed comparison.
   for (meta::Revision revision{};;) {
     meta::Transaction transaction;
@@ -83,6 +99,7 @@ Task<> HeadPins::replace_pin(std::string key, std::string value) {
     } else {
       transaction.put(key, revision, value);
     }
+    if (raises_barrier) transaction.mutations.push_back({pin_barrier_key, key});
     const meta::CommitResult result =
         co_await meta::commit_until_settled(meta_, std::move(transaction));
     if (result.is_applied) co_return;

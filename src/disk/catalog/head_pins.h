@@ -27,10 +27,14 @@ class HeadPins {
     void end_attachment() { has_attachment_ended_ = true; }
 
    private:
+    friend class HeadPins;
+
     HeadPins& pins_;
     PinRecord record_;
     std::string key_;
     bool has_attachment_ended_ = false;
+    // A copy of the transaction that creates the key may still reach etcd.
+    bool has_unanswered_commit_ = false;
   };
 
   explicit HeadPins(meta::MetaStore& meta) : meta_(meta) {}
@@ -45,12 +49,14 @@ class HeadPins {
 
  private:
   Task<Result<std::unique_ptr<Pin>>> publish_pin(PinRecord record, meta::Transaction transaction);
-  // Removes the key if value is empty. An absent key stays absent.
-  Task<> replace_pin(std::string key, std::string value);
+  // Removes the key if value is empty. An absent key stays absent. raises_barrier voids every
+  // creation that is still in flight.
+  Task<> replace_pin(std::string key, std::string value, bool raises_barrier = false);
   Task<> remove_pins(std::string prefix);
   Task<> run_withdrawals();
 
   meta::MetaStore& meta_;
+  meta::Revision barrier_revision_{};  // As last seen.
   std::deque<Task<>> withdrawals_;
   Condition pin_withdrawn_;
   TaskGroup tasks_;

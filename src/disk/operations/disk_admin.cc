@@ -50,32 +50,35 @@ Task<Status> DiskAdmin::check_no_writer(std::string name) {
   co_return (co_await server_.call_owner(request)).status();
 }
 
-Task<Result<SequenceNumber>> DiskAdmin::restore_in_place(DiskVersion version, bool is_forced) {
+Task<Result<SequenceNumber>> DiskAdmin::restore_in_place(DiskVersion version, bool is_forced,
+                                                         meta::ChangeClaim claim) {
   VARVE_CO_ASSIGN_OR_RETURN(const DiskRecord record,
                             co_await find_writable_disk(context_.meta, version.name));
   VARVE_CO_ASSIGN_OR_RETURN(const ResolvedVersion resolved,
                             co_await server_.resolve_version(record, version.point));
-  OwnerRequest request = make_owner_request(DiskId{record.id()});
+  OwnerRequest request = make_owner_request(DiskId{record.id()}, claim);
   request.mutable_restore()->set_sequence(get_value(resolved.sequence));
   request.mutable_restore()->set_is_forced(is_forced);
   VARVE_CO_ASSIGN_OR_RETURN(const OwnerResponse response, co_await server_.call_owner(request));
   co_return SequenceNumber{response.last_sequence()};
 }
 
-Task<Result<SequenceNumber>> DiskAdmin::resize_disk(std::string name, uint64_t size_bytes) {
+Task<Result<SequenceNumber>> DiskAdmin::resize_disk(std::string name, uint64_t size_bytes,
+                                                    meta::ChangeClaim claim) {
   VARVE_CO_RETURN_IF_ERROR(check_disk_size(size_bytes));
   VARVE_CO_ASSIGN_OR_RETURN(const DiskRecord record,
                             co_await find_writable_disk(context_.meta, name));
-  OwnerRequest request = make_owner_request(DiskId{record.id()});
+  OwnerRequest request = make_owner_request(DiskId{record.id()}, claim);
   request.mutable_resize()->set_size_bytes(size_bytes);
   VARVE_CO_ASSIGN_OR_RETURN(const OwnerResponse response, co_await server_.call_owner(request));
   co_return SequenceNumber{response.last_sequence()};
 }
 
-Task<Status> DiskAdmin::change_settings(std::string name, SettingsChange change) {
+Task<Status> DiskAdmin::change_settings(std::string name, SettingsChange change,
+                                        meta::ChangeClaim claim) {
   VARVE_CO_ASSIGN_OR_RETURN(const DiskRecord record,
                             co_await find_writable_disk(context_.meta, name));
-  OwnerRequest request = make_owner_request(DiskId{record.id()});
+  OwnerRequest request = make_owner_request(DiskId{record.id()}, claim);
   OwnerRequest::ChangeSettings& settings = *request.mutable_change_settings();
   if (change.retention) settings.set_retention_ns(change.retention->count());
   if (change.max_iops) settings.set_max_iops(*change.max_iops);
@@ -83,7 +86,7 @@ Task<Status> DiskAdmin::change_settings(std::string name, SettingsChange change)
   co_return (co_await server_.call_owner(request)).status();
 }
 
-Task<Status> DiskAdmin::move_disk(std::string name, NodeId node_id) {
+Task<Status> DiskAdmin::move_disk(std::string name, NodeId node_id, meta::ChangeClaim claim) {
   VARVE_CO_ASSIGN_OR_RETURN(const DiskRecord record,
                             co_await find_writable_disk(context_.meta, name));
   const Result<ProbeResponse> probe = co_await call_server_node<ProbeResponse>(
@@ -92,13 +95,13 @@ Task<Status> DiskAdmin::move_disk(std::string name, NodeId node_id) {
     co_return make_error(StatusCode::kFailedPrecondition, "cannot move '{}' to node {}: {}", name,
                          node_id, probe.status());
   }
-  co_return co_await move_disk_to_node(server_, DiskId{record.id()}, node_id);
+  co_return co_await move_disk_to_node(server_, DiskId{record.id()}, node_id, claim);
 }
 
-Task<Status> DiskAdmin::discard_disk(std::string name) {
+Task<Status> DiskAdmin::discard_disk(std::string name, meta::ChangeClaim claim) {
   VARVE_CO_ASSIGN_OR_RETURN(const DiskRecord record,
                             co_await find_writable_disk(context_.meta, name));
-  co_return co_await discard_disk_record(context_, DiskId{record.id()});
+  co_return co_await discard_disk_record(context_, DiskId{record.id()}, claim);
 }
 
 Task<Status> DiskAdmin::recover_orphans() { return orphan_recovery_.run_pass(); }

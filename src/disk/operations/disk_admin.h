@@ -37,13 +37,14 @@ struct SettingsChange {
 // Administrative operations on any disk of the cluster, from any node. Each reaches the owner if it
 // needs to, taking the disk over if the owner has failed. Where a live disk has no such name, the
 // operations that only read history accept the most recently deleted disk of that name.
+// A change returns kCancelled, and commits nothing more, once its claim has ended.
 // Thread: the event loop of server.
 class DiskAdmin {
  public:
   explicit DiskAdmin(DiskServer& server);
 
-  Task<Result<DiskRecord>> create_disk(NewDisk disk) {
-    return creator_.create_disk(std::move(disk));
+  Task<Result<DiskRecord>> create_disk(NewDisk disk, meta::ChangeClaim claim = {}) {
+    return creator_.create_disk(std::move(disk), std::move(claim));
   }
   Task<Result<DiskDescription>> describe_disk(std::string name);
   Task<Result<ResolvedRange>> resolve_range(std::string name, EntryRange range) {
@@ -53,28 +54,36 @@ class DiskAdmin {
   // Fails as a restore in place, a replay or a deletion does without is_forced.
   Task<Status> check_no_writer(std::string name);
   // Each returns the disk's last sequence afterwards.
-  Task<Result<SequenceNumber>> restore_in_place(DiskVersion version, bool is_forced);
+  Task<Result<SequenceNumber>> restore_in_place(DiskVersion version, bool is_forced,
+                                                meta::ChangeClaim claim = {});
   Task<Result<SequenceNumber>> replay_entries(std::string source_name, EntryRange range,
-                                              std::string target_name, bool is_forced = false) {
+                                              std::string target_name, bool is_forced = false,
+                                              meta::ChangeClaim claim = {}) {
     return replay_entry_range(server_, std::move(source_name), range, std::move(target_name),
-                              is_forced);
+                              is_forced, std::move(claim));
   }
-  Task<Result<SequenceNumber>> resize_disk(std::string name, uint64_t size_bytes);
+  Task<Result<SequenceNumber>> resize_disk(std::string name, uint64_t size_bytes,
+                                           meta::ChangeClaim claim = {});
 
-  Task<Status> change_settings(std::string name, SettingsChange change);
-  Task<Status> move_disk(std::string name, NodeId node_id);
-  Task<Status> delete_disk(std::string name, bool is_forced = false) {
-    return disk::delete_disk(server_, std::move(name), is_forced);
+  Task<Status> change_settings(std::string name, SettingsChange change,
+                               meta::ChangeClaim claim = {});
+  Task<Status> move_disk(std::string name, NodeId node_id, meta::ChangeClaim claim = {});
+  Task<Status> delete_disk(std::string name, bool is_forced = false, meta::ChangeClaim claim = {}) {
+    return disk::delete_disk(server_, std::move(name), is_forced, std::move(claim));
   }
-  Task<Status> undelete_disk(std::string name) {
-    return disk::undelete_disk(context_, std::move(name));
+  Task<Status> undelete_disk(std::string name, meta::ChangeClaim claim = {}) {
+    return disk::undelete_disk(context_, std::move(name), std::move(claim));
   }
-  Task<Status> purge_disk(std::string name) { return disk::purge_disk(context_, std::move(name)); }
+  Task<Status> purge_disk(std::string name, meta::ChangeClaim claim = {}) {
+    return disk::purge_disk(context_, std::move(name), std::move(claim));
+  }
 
   // After more than two losses: see loss_acceptance.h.
   Task<Result<std::vector<LostStream>>> list_lost_streams() { return find_lost_streams(context_); }
-  Task<Status> accept_loss(StreamId stream_id) { return end_lost_stream(context_, stream_id); }
-  Task<Status> discard_disk(std::string name);
+  Task<Status> accept_loss(StreamId stream_id, meta::ChangeClaim claim = {}) {
+    return end_lost_stream(context_, stream_id, std::move(claim));
+  }
+  Task<Status> discard_disk(std::string name, meta::ChangeClaim claim = {});
 
   // For the controller. Folds and releases the disks of fenced streams and of streams whose writer
   // has been unresponsive for seconds, then deletes the streams and pins that nothing needs.

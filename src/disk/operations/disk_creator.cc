@@ -19,7 +19,7 @@ Status check_disk_size(uint64_t size_bytes) {
                     format_size(max_disk_size), size_bytes);
 }
 
-Task<Result<DiskRecord>> DiskCreator::create_disk(NewDisk disk) {
+Task<Result<DiskRecord>> DiskCreator::create_disk(NewDisk disk, meta::ChangeClaim claim) {
   VARVE_CO_RETURN_IF_ERROR(validate_name(disk.name));
   DiskRecord record;
   record.set_id(std::max<uint64_t>(context_.runtime.get_random(), 1));
@@ -27,8 +27,9 @@ Task<Result<DiskRecord>> DiskCreator::create_disk(NewDisk disk) {
   record.set_is_image(disk.is_image);
   record.set_is_temporary(disk.is_temporary);
   *record.mutable_settings() = disk.settings;
-  VARVE_CO_RETURN_IF_ERROR(co_await retry_with_backoff(
-      context_.options.operation_timeout, [&](bool) { return try_create_disk(disk, record); }));
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await retry_with_backoff(context_.options.operation_timeout,
+                                  [&](bool) { return try_create_disk(disk, record, claim); }));
   co_return record;
 }
 
@@ -53,7 +54,8 @@ Task<Result<history::Checkpoint>> DiskCreator::write_initial_checkpoint(
       context_.history, version.head, version.sequence, writer));
 }
 
-Task<Status> DiskCreator::try_create_disk(NewDisk& disk, DiskRecord& record) {
+Task<Status> DiskCreator::try_create_disk(NewDisk& disk, DiskRecord& record,
+                                          const meta::ChangeClaim& claim) {
   VARVE_CO_ASSIGN_OR_RETURN(const GcEpoch gc_epoch, co_await meta::read_gc_epoch(context_.meta));
   store::ObjectWriter writer(context_.store, gc_epoch);
   VARVE_CO_ASSIGN_OR_RETURN(history::Checkpoint checkpoint,
@@ -81,10 +83,12 @@ Task<Status> DiskCreator::try_create_disk(NewDisk& disk, DiskRecord& record) {
   // The source may have stopped being a root, and a later cycle has not seen the new head.
   if (is_rule_enforced("disk.create_requires_gc_epoch"))
     meta::require_gc_epoch(transaction, gc_epoch);
+  claim.add_comparison(transaction);
   VARVE_CO_ASSIGN_OR_RETURN(const meta::CommitResult result,
                             co_await creations_.commit(std::move(transaction)));
   // The record exists if an earlier copy of the transaction was applied.
   if (result.is_applied || result.current_values[1].exists()) co_return Status();
+  VARVE_CO_RETURN_IF_ERROR(claim.check_result(result));
   if (result.current_values[0].exists()) co_return make_name_conflict(record.name());
   co_return absl::AbortedError("a collection cycle or a purge intervened");
 }

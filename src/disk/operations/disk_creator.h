@@ -1,6 +1,7 @@
 #pragma once
 
 #include "disk/disk_server.h"
+#include "meta/change_claim.h"
 #include "meta/commit_batcher.h"
 
 namespace varve::disk {
@@ -22,12 +23,12 @@ class DiskCreator {
  public:
   explicit DiskCreator(DiskServer& server) : server_(server), context_(server.get_context()) {}
 
-  Task<Result<DiskRecord>> create_disk(NewDisk disk);
+  Task<Result<DiskRecord>> create_disk(NewDisk disk, meta::ChangeClaim claim);
 
  private:
   Task<Result<history::Checkpoint>> write_initial_checkpoint(NewDisk& disk,
                                                              store::ObjectWriter& writer);
-  Task<Status> try_create_disk(NewDisk& disk, DiskRecord& record);
+  Task<Status> try_create_disk(NewDisk& disk, DiskRecord& record, const meta::ChangeClaim& claim);
 
   DiskServer& server_;
   ServerContext& context_;

@@ -6,7 +6,8 @@
 namespace varve::disk {
 namespace {
 
-Task<Status> try_delete_disk(DiskServer& server, DiskId disk_id, bool is_forced) {
+Task<Status> try_delete_disk(DiskServer& server, DiskId disk_id, bool is_forced,
+                             meta::ChangeClaim claim) {
   ServerContext& context = server.get_context();
   const std::string key = get_disk_key(disk_id);
   VARVE_CO_ASSIGN_OR_RETURN(VersionedDisk disk,
@@ -14,9 +15,9 @@ Task<Status> try_delete_disk(DiskServer& server, DiskId disk_id, bool is_forced)
   DiskRecord& record = disk.value;
   const bool keeps_history = !record.is_temporary();
   if (!disk.exists() || (record.is_deleted() && keeps_history)) co_return Status();
-  if (record.is_deleted()) co_return co_await discard_disk_record(context, disk_id);
+  if (record.is_deleted()) co_return co_await discard_disk_record(context, disk_id, claim);
   if (record.owner_stream_id() != 0) {
-    OwnerRequest request = make_owner_request(DiskId{record.id()});
+    OwnerRequest request = make_owner_request(DiskId{record.id()}, claim);
     request.mutable_delete_disk()->set_is_forced(is_forced);
     VARVE_CO_RETURN_IF_ERROR(
         convert_missing_to_conflict(co_await server.call_owner(request)).status());
@@ -30,22 +31,25 @@ Task<Status> try_delete_disk(DiskServer& server, DiskId disk_id, bool is_forced)
   } else {
     remove_disk_record(transaction, disk);
   }
+  claim.add_comparison(transaction);
   VARVE_CO_ASSIGN_OR_RETURN(const meta::CommitResult result,
                             co_await context.meta.commit(transaction));
+  VARVE_CO_RETURN_IF_ERROR(claim.check_result(result));
   co_return result.is_applied ? Status() : absl::AbortedError("the disk has changed meanwhile");
 }
 
 }  // namespace
 
-Task<Status> delete_disk(DiskServer& server, std::string name, bool is_forced) {
+Task<Status> delete_disk(DiskServer& server, std::string name, bool is_forced,
+                         meta::ChangeClaim claim) {
   ServerContext& context = server.get_context();
   VARVE_CO_ASSIGN_OR_RETURN(const VersionedDisk disk, co_await find_live_disk(context.meta, name));
   co_return co_await retry_with_backoff(context.options.operation_timeout, [&](bool) {
-    return try_delete_disk(server, DiskId{disk.value.id()}, is_forced);
+    return try_delete_disk(server, DiskId{disk.value.id()}, is_forced, claim);
   });
 }
 
-Task<Status> undelete_disk(ServerContext& context, std::string name) {
+Task<Status> undelete_disk(ServerContext& context, std::string name, meta::ChangeClaim claim) {
   VARVE_CO_ASSIGN_OR_RETURN(VersionedDisk disk, co_await find_deleted_disk(context.meta, name));
   NameRecord name_record;
   name_record.set_disk_id(disk.value.id());
@@ -60,8 +64,9 @@ Task<Status> undelete_disk(ServerContext& context, std::string name) {
     transaction.put(get_name_key(disk.value.name()), meta::Revision{},
                     name_record.SerializeAsString());
     transaction.mutations.push_back({get_deleted_name_key(disk.value), std::nullopt});
-    const meta::CommitResult result =
-        co_await meta::commit_until_settled(context.meta, std::move(transaction));
+    VARVE_CO_ASSIGN_OR_RETURN(
+        const meta::CommitResult result,
+        co_await meta::commit_under_claim(context.meta, std::move(transaction), claim));
     if (result.is_applied) break;
     VARVE_CO_ASSIGN_OR_RETURN(disk, meta::parse_versioned<DiskRecord>(result.current_values[0]));
     if (!disk.exists()) co_return make_error(StatusCode::kNotFound, "'{}' has been purged", name);
@@ -71,7 +76,7 @@ Task<Status> undelete_disk(ServerContext& context, std::string name) {
   co_return Status();
 }
 
-Task<Status> purge_disk(ServerContext& context, std::string name) {
+Task<Status> purge_disk(ServerContext& context, std::string name, meta::ChangeClaim claim) {
   Result<VersionedDisk> disk = co_await find_deleted_disk(context.meta, name);
   if (absl::IsNotFound(disk.status()) && (co_await find_live_disk(context.meta, name)).ok()) {
     co_return make_error(StatusCode::kFailedPrecondition, "'{}' is not deleted; delete it first",
@@ -84,8 +89,10 @@ Task<Status> purge_disk(ServerContext& context, std::string name) {
     VARVE_CO_RETURN_IF_ERROR(co_await fence_owner(context, disk->value));
     meta::Transaction transaction;
     remove_disk_record(transaction, *disk);
+    claim.add_comparison(transaction);
     const Result<meta::CommitResult> result = co_await context.meta.commit(std::move(transaction));
     if (result.ok() && result->is_applied) break;
+    if (result.ok()) VARVE_CO_RETURN_IF_ERROR(claim.check_result(*result));
     disk = co_await read_record<DiskRecord>(context.meta, get_disk_key(DiskId{disk->value.id()}),
                                             ReadMode::current);
   }

@@ -1,13 +1,15 @@
 #pragma once
 
 #include "disk/disk_server.h"
+#include "meta/change_claim.h"
 
 namespace varve::disk {
 
 // A temporary disk is dropped at once; a disk or an image stays restorable for its retention.
-Task<Status> delete_disk(DiskServer& server, std::string name, bool is_forced);
-Task<Status> undelete_disk(ServerContext& context, std::string name);
+Task<Status> delete_disk(DiskServer& server, std::string name, bool is_forced,
+                         meta::ChangeClaim claim);
+Task<Status> undelete_disk(ServerContext& context, std::string name, meta::ChangeClaim claim);
 // Removes the record of a deleted disk before its retention ends.
-Task<Status> purge_disk(ServerContext& context, std::string name);
+Task<Status> purge_disk(ServerContext& context, std::string name, meta::ChangeClaim claim);
 
 }  // namespace varve::disk

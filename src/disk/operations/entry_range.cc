@@ -79,7 +79,7 @@ Task<Result<ResolvedRange>> resolve_entry_range(DiskServer& server, std::string 
 
 Task<Result<SequenceNumber>> replay_entry_range(DiskServer& server, std::string source_name,
                                                 EntryRange range, std::string target_name,
-                                                bool is_forced) {
+                                                bool is_forced, meta::ChangeClaim claim) {
   ServerContext& context = server.get_context();
   VARVE_CO_ASSIGN_OR_RETURN(const DiskRecord target,
                             co_await find_writable_disk(context.meta, target_name));
@@ -96,7 +96,7 @@ Task<Result<SequenceNumber>> replay_entry_range(DiskServer& server, std::string 
   }
   VARVE_CO_RETURN_IF_ERROR(co_await check_replay_range(context, source, first_sequence, target));
 
-  OwnerRequest request = make_owner_request(DiskId{target.id()});
+  OwnerRequest request = make_owner_request(DiskId{target.id()}, claim);
   OwnerRequest::Replay& replay = *request.mutable_replay();
   replay.set_source_head(serialize_hash(source.head_hash));
   replay.set_first_sequence(get_value(first_sequence));

@@ -32,7 +32,7 @@ Task<Status> fence_successors(ServerContext& context, StreamId id) {
   co_return Status();
 }
 
-Task<Status> try_end_lost_stream(ServerContext& context, StreamId id) {
+Task<Status> try_end_lost_stream(ServerContext& context, StreamId id, meta::ChangeClaim claim) {
   VARVE_CO_ASSIGN_OR_RETURN(const auto stream,
                             co_await read_record<log::StreamRecord>(
                                 context.meta, log::get_stream_key(id), ReadMode::current));
@@ -41,10 +41,10 @@ Task<Status> try_end_lost_stream(ServerContext& context, StreamId id) {
                             co_await log::find_stream_loss(context, id, context.options.stream));
   if (!loss) co_return Status();
   VARVE_CO_RETURN_IF_ERROR(co_await fence_successors(context, id));
-  co_return co_await log::accept_stream_loss(context, id, *std::move(loss));
+  co_return co_await log::accept_stream_loss(context, id, *std::move(loss), claim);
 }
 
-Task<Status> try_discard_disk_record(ServerContext& context, DiskId id) {
+Task<Status> try_discard_disk_record(ServerContext& context, DiskId id, meta::ChangeClaim claim) {
   VARVE_CO_ASSIGN_OR_RETURN(
       VersionedDisk disk,
       co_await read_record<DiskRecord>(context.meta, get_disk_key(id), ReadMode::current));
@@ -52,7 +52,7 @@ Task<Status> try_discard_disk_record(ServerContext& context, DiskId id) {
   VARVE_CO_RETURN_IF_ERROR(co_await fence_owner(context, disk.value));
   VARVE_CO_ASSIGN_OR_RETURN(
       const bool is_dropped,
-      co_await try_drop_disk(context.meta, std::move(disk), context.get_cluster_time()));
+      co_await try_drop_disk(context.meta, std::move(disk), context.get_cluster_time(), claim));
   co_return is_dropped ? Status() : absl::AbortedError("the disk has changed meanwhile");
 }
 
@@ -81,9 +81,11 @@ Task<Result<std::vector<LostStream>>> find_lost_streams(ServerContext& context) 
   co_return streams;
 }
 
-Task<Status> end_lost_stream(ServerContext& context, StreamId id) {
+Task<Status> end_lost_stream(ServerContext& context, StreamId id, meta::ChangeClaim claim) {
   return retry_with_backoff(context.options.operation_timeout,
-                            [&context, id](bool) { return try_end_lost_stream(context, id); });
+                            [&context, id, claim = std::move(claim)](bool) {
+                              return try_end_lost_stream(context, id, claim);
+                            });
 }
 
 Task<Status> fence_owner(ServerContext& context, const DiskRecord& record) {
@@ -91,9 +93,11 @@ Task<Status> fence_owner(ServerContext& context, const DiskRecord& record) {
   co_return co_await fence_stream(context, StreamId{record.owner_stream_id()});
 }
 
-Task<Status> discard_disk_record(ServerContext& context, DiskId id) {
+Task<Status> discard_disk_record(ServerContext& context, DiskId id, meta::ChangeClaim claim) {
   return retry_with_backoff(context.options.operation_timeout,
-                            [&context, id](bool) { return try_discard_disk_record(context, id); });
+                            [&context, id, claim = std::move(claim)](bool) {
+                              return try_discard_disk_record(context, id, claim);
+                            });
 }
 
 }  // namespace varve::disk

@@ -2,6 +2,7 @@
 
 #include "disk/disk_record.pb.h"
 #include "disk/server_context.h"
+#include "meta/change_claim.h"
 
 // What an administrator can give up after the cluster has lost more than two nodes.
 namespace varve::disk {
@@ -17,11 +18,11 @@ Task<Result<std::vector<LostStream>>> find_lost_streams(ServerContext& context);
 // Ends the stream before its first missing batch. The next owner of each of its disks drops the
 // entries that follow the gap, and fences the disk's attachments. Has no effect on a stream that
 // has lost nothing.
-Task<Status> end_lost_stream(ServerContext& context, StreamId id);
+Task<Status> end_lost_stream(ServerContext& context, StreamId id, meta::ChangeClaim claim);
 
 // Removes the record of a live disk without reading its history, which may be damaged. Its owner is
 // fenced, so that owner's other disks fail over.
-Task<Status> discard_disk_record(ServerContext& context, DiskId id);
+Task<Status> discard_disk_record(ServerContext& context, DiskId id, meta::ChangeClaim claim);
 
 // Fences the stream that owns the disk, if one does, so that the caller may write the record.
 Task<Status> fence_owner(ServerContext& context, const DiskRecord& record);

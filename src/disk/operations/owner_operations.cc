@@ -4,6 +4,7 @@
 #include "disk/catalog/retention_holds.h"
 #include "disk/io/attachment_rules.h"
 #include "disk/operations/history_operations.h"
+#include "disk/ownership/owner_protocol.h"
 
 namespace varve::disk {
 
@@ -21,7 +22,8 @@ Task<Status> fold_entries(OwnedStream& stream, const OwnedDisk& disk) {
 // One request, from the moment that it holds the disk's operation_mutex.
 class OwnerOperation {
  public:
-  explicit OwnerOperation(const LocalDisk& local) : stream_(*local.stream), disk_(*local.disk) {}
+  OwnerOperation(const LocalDisk& local, meta::ChangeClaim claim)
+      : stream_(*local.stream), disk_(*local.disk), claim_(std::move(claim)) {}
   OwnerOperation(const OwnerOperation&) = delete;
   ~OwnerOperation() { disk_.unblock_writes(); }
 
@@ -31,7 +33,7 @@ class OwnerOperation {
         co_return co_await restore(request.restore());
       case OwnerRequest::kResize:
         VARVE_CO_RETURN_IF_ERROR(co_await quiesce_writes());
-        co_return co_await resize_disk(stream_, disk_, request.resize().size_bytes());
+        co_return co_await resize_disk(stream_, disk_, request.resize().size_bytes(), claim_);
       case OwnerRequest::kReplay:
         co_return co_await replay(request.replay(), response);
       case OwnerRequest::kChangeSettings:
@@ -82,7 +84,7 @@ class OwnerOperation {
 
   Task<Status> restore(const OwnerRequest::Restore& request) {
     VARVE_CO_RETURN_IF_ERROR(co_await exclude_writers(request.is_forced()));
-    co_return co_await restore_disk(stream_, disk_, SequenceNumber{request.sequence()});
+    co_return co_await restore_disk(stream_, disk_, SequenceNumber{request.sequence()}, claim_);
   }
 
   Task<Status> change_settings(const OwnerRequest::ChangeSettings& request) {
@@ -98,7 +100,10 @@ class OwnerOperation {
     if (request.has_max_bytes_per_second()) {
       settings.set_max_bytes_per_second(request.max_bytes_per_second());
     }
-    VARVE_CO_RETURN_IF_ERROR(co_await stream_.update_record(disk_, std::move(record)));
+    meta::Transaction transaction;
+    claim_.add_comparison(transaction);
+    VARVE_CO_RETURN_IF_ERROR(
+        co_await stream_.update_record(disk_, std::move(record), std::move(transaction)));
     disk_.admission.rate_limiter.reset_allowance();
     disk_.changed.notify_all();
     co_return Status();
@@ -106,7 +111,11 @@ class OwnerOperation {
 
   Task<Status> release(const OwnerRequest::Release& request) {
     const bool is_handover = stream_.get_handover().can_hand_over(disk_);
-    if (!is_handover) VARVE_CO_RETURN_IF_ERROR(co_await quiesce_writes());
+    if (!is_handover) {
+      VARVE_CO_RETURN_IF_ERROR(co_await quiesce_writes());
+      // The clients are disconnected before the commit, so a comparison in it would be too late.
+      VARVE_CO_RETURN_IF_ERROR(co_await claim_.check_is_current(context_.meta));
+    }
     if ((request.condition() == OwnerRequest::Release::NOTHING_ATTACHED &&
          !disk_.attachments.empty()) ||
         (request.condition() == OwnerRequest::Release::ONLY_GATEWAYS_ATTACHED &&
@@ -140,7 +149,7 @@ class OwnerOperation {
                            disk_.record.value.name(), expected_sequence);
     }
     VARVE_CO_ASSIGN_OR_RETURN(const uint64_t entry_count,
-                              co_await replay_entries(stream_, disk_, request));
+                              co_await replay_entries(stream_, disk_, request, claim_));
     response.set_replayed_entry_count(entry_count);
     if (const auto disk = stream_.find_disk(disk_.get_id()))
       stream_.get_fold_pipeline().get_merger().start_merge_if_due(disk);
@@ -159,6 +168,7 @@ class OwnerOperation {
     VARVE_CO_ASSIGN_OR_RETURN(
         meta::Transaction transaction,
         co_await prepare_deletion(context_.meta, record, context_.get_cluster_time()));
+    claim_.add_comparison(transaction);
     if (!is_release_deferred) {
       co_return co_await stream_.release_disk(disk_, std::move(record), std::move(transaction));
     }
@@ -181,6 +191,7 @@ class OwnerOperation {
 
   OwnedStream& stream_;
   OwnedDisk& disk_;
+  const meta::ChangeClaim claim_;
   ServerContext& context_ = stream_.get_state().context;
 };
 
@@ -198,9 +209,12 @@ Task<Result<OwnerResponse>> perform_owner_request(LocalDisk local, OwnerRequest 
     }
   } else if (!request.has_describe()) {
     const Semaphore::Permit lock = co_await disk.operation_mutex.acquire();
+    // A stale request must not block or disconnect clients. Its commit compares the claim again.
+    const meta::ChangeClaim claim = get_claim(request);
+    VARVE_CO_RETURN_IF_ERROR(co_await claim.check_is_current(context.meta));
     if (disk.is_closed()) co_return absl::AbortedError("the disk has left this server");
     if (disk.record.value.is_deleted()) co_return absl::NotFoundError("the disk has been deleted");
-    OwnerOperation operation(local);
+    OwnerOperation operation(local, claim);
     VARVE_CO_RETURN_IF_ERROR(co_await operation.perform(request, response));
   }
 

@@ -19,8 +19,9 @@ constexpr Duration max_move_wait = 3s;
 // The overloaded nodes, which matter most, are the last to respond.
 constexpr Duration load_timeout = 2s;
 
-OwnerRequest make_release_request(DiskMove move, OwnerRequest::Release::Condition condition) {
-  OwnerRequest request = make_owner_request(move.disk_id);
+OwnerRequest make_release_request(DiskMove move, OwnerRequest::Release::Condition condition,
+                                  const meta::ChangeClaim& claim = {}) {
+  OwnerRequest request = make_owner_request(move.disk_id, claim);
   request.mutable_release()->set_next_node_id(get_value(move.destination));
   request.mutable_release()->set_condition(condition);
   return request;
@@ -52,7 +53,8 @@ std::map<DiskId, NodeId> map_disks_to_owners(const std::map<NodeId, LoadResponse
 
 }  // namespace
 
-Task<Status> move_disk_to_node(DiskServer& server, DiskId disk_id, NodeId destination) {
+Task<Status> move_disk_to_node(DiskServer& server, DiskId disk_id, NodeId destination,
+                               meta::ChangeClaim claim) {
   ServerContext& context = server.get_context();
   co_return co_await retry_with_backoff(
       context.options.operation_timeout, [&](bool) -> Task<Status> {
@@ -60,7 +62,7 @@ Task<Status> move_disk_to_node(DiskServer& server, DiskId disk_id, NodeId destin
                                                             context.options.operation_timeout);
         if (absl::IsAborted(status)) {
           VARVE_CO_RETURN_IF_ERROR(get_status(co_await server.call_owner(
-              make_release_request({disk_id, destination}, OwnerRequest::Release::ALWAYS))));
+              make_release_request({disk_id, destination}, OwnerRequest::Release::ALWAYS, claim))));
         }
         co_return status;
       });

@@ -32,6 +32,13 @@ Task<Result<meta::CommitResult>> commit_unless_fenced(StreamState& stream,
   }
 }
 
+DiskRecord make_unowned_record(const OwnedDisk& disk, DiskRecord record) {
+  record.set_head(serialize_hash(disk.history->get_head_hash()));
+  record.clear_owner_stream_id();
+  record.clear_fenced_streams();
+  return record;
+}
+
 }  // namespace
 
 OwnedStream::OwnedStream(ServerContext& context, std::unique_ptr<log::StreamWriter> writer)
@@ -103,12 +110,16 @@ Task<Status> OwnedStream::release_disk(OwnedDisk& disk, DiskRecord record,
   VARVE_CHECK(disk.unfolded.empty(), "disk_id={} has unfolded entries", disk.get_id());
   disk.close_for_release();
   while (disk.is_head_changing()) co_await disk.changed.wait();
-  record.set_head(serialize_hash(disk.history->get_head_hash()));
-  record.clear_owner_stream_id();
-  record.clear_fenced_streams();
-  const Status status = co_await update_record(disk, std::move(record), std::move(transaction));
-  VARVE_CHECK(status.ok() || is_fenced(), "the record of disk_id={} changed under its owner: {}",
-              disk.get_id(), status);
+  const Status status = co_await update_record(disk, make_unowned_record(disk, std::move(record)),
+                                               std::move(transaction));
+  if (!status.ok() && !is_fenced()) {
+    // A comparison of transaction failed. The disk is closed, so it is released without the change.
+    const Status release_status =
+        co_await update_record(disk, make_unowned_record(disk, disk.record.value));
+    VARVE_CHECK(release_status.ok() || is_fenced(),
+                "the record of disk_id={} changed under its owner: {}", disk.get_id(),
+                release_status);
+  }
   disk.close(absl::UnavailableError("the disk has left this server"));
   // The stream may have acquired the disk again, under a later epoch.
   if (const auto current = state_.disks.find(disk.get_id());

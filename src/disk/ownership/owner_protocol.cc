@@ -4,10 +4,16 @@
 
 namespace varve::disk {
 
-OwnerRequest make_owner_request(DiskId disk_id) {
+OwnerRequest make_owner_request(DiskId disk_id, const meta::ChangeClaim& claim) {
   OwnerRequest request;
   request.set_disk_id(get_value(disk_id));
+  request.set_claim_key(claim.key);
+  request.set_claim_revision(get_value(claim.revision));
   return request;
+}
+
+meta::ChangeClaim get_claim(const OwnerRequest& request) {
+  return {request.claim_key(), meta::Revision{request.claim_revision()}};
 }
 
 Task<Result<meta::NodeRecord>> find_server_node(meta::NodeContext context, NodeId node_id) {

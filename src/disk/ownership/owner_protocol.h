@@ -2,6 +2,7 @@
 
 #include "disk/owner_protocol.pb.h"
 #include "log/stream_record.pb.h"
+#include "meta/change_claim.h"
 #include "meta/node_context.h"
 
 namespace varve::disk {
@@ -12,7 +13,8 @@ inline constexpr rpc::Method maintenance_method{0x0403};
 inline constexpr rpc::Method load_method{0x0404};
 inline constexpr rpc::Method mark_method{0x0405};
 
-OwnerRequest make_owner_request(DiskId disk_id);
+OwnerRequest make_owner_request(DiskId disk_id, const meta::ChangeClaim& claim = {});
+meta::ChangeClaim get_claim(const OwnerRequest& request);
 
 // Returns the record of a node that has the server role.
 Task<Result<meta::NodeRecord>> find_server_node(meta::NodeContext context, NodeId node_id);
