@@ -25,7 +25,8 @@ FrameWriter::FrameWriter(Runtime& runtime, const LogNodeOptions& options,
       synced_position_{.start_count = start_count} {}
 
 Task<Status> FrameWriter::start() {
-  VARVE_CO_RETURN_IF_ERROR(co_await switch_file());
+  const Status status = co_await switch_file();
+  if (!status.ok() && !absl::IsResourceExhausted(status)) co_return status;
   tasks_.spawn(run_commit_loop());
   tasks_.spawn(run_file_preparer());
   tasks_.spawn(run_file_deleter());
@@ -61,6 +62,7 @@ Buffer FrameWriter::take_frame_buffer(uint64_t body_size) {
 }
 
 bool FrameWriter::is_full() const {
+  if (current_file_ == nullptr) return true;
   if (is_queue_full() || runtime_.get_monotonic_time() < device_full_until_) return true;
   if (lacks_space_for_file_ && write_offset_ >= current_file_->size / 2 &&
       pool_.find_unpinned_file(current_file_) == nullptr) {
@@ -79,7 +81,9 @@ bool FrameWriter::is_stalled() const {
 
 Task<> FrameWriter::run_commit_loop() {
   while (true) {
-    if (queue_.empty() && !co_await is_batch_queued_.wait_for(options_.idle_timeout)) {
+    const Duration idle_timeout =
+        current_file_ == nullptr ? full_device_retry_interval : options_.idle_timeout;
+    if (queue_.empty() && !co_await is_batch_queued_.wait_for(idle_timeout)) {
       co_await release_idle_files();
       continue;
     }
@@ -124,12 +128,24 @@ Task<> FrameWriter::commit_frame(QueuedFrame& frame) {
 }
 
 Task<Status> FrameWriter::reserve_space(uint64_t frame_size) {
-  if (current_file_->contents.batch_frame_count > 0 &&
-      (write_offset_ + frame_size > current_file_->size ||
-       runtime_.should_inject_fault("log.switch_file_early"))) {
+  if (current_file_ == nullptr || (current_file_->contents.batch_frame_count > 0 &&
+                                   (write_offset_ + frame_size > current_file_->size ||
+                                    runtime_.should_inject_fault("log.switch_file_early")))) {
     VARVE_CO_RETURN_IF_ERROR(co_await switch_file());
   }
-  co_return co_await pool_.extend_file(*current_file_, write_offset_ + frame_size);
+  const Status status = co_await extend_current_file(frame_size);
+  if (!absl::IsResourceExhausted(status) || !pool_.has_releasable_file()) co_return status;
+  // Only a new manifest frees the files whose batches have been folded since the last one.
+  VARVE_CO_RETURN_IF_ERROR(co_await switch_file());
+  co_return co_await extend_current_file(frame_size);
+}
+
+Task<Status> FrameWriter::extend_current_file(uint64_t frame_size) {
+  if (write_offset_ + frame_size <= current_file_->size) co_return Status();
+  const Status status = co_await pool_.extend_file(*current_file_, write_offset_ + frame_size);
+  // The extension may have deleted the prepared file.
+  may_lack_free_file_.notify_all();
+  co_return status;
 }
 
 Task<Status> FrameWriter::switch_file() {
@@ -144,7 +160,7 @@ Task<Status> FrameWriter::switch_file() {
   VARVE_CO_RETURN_IF_ERROR(co_await write_frame(LogFrameKind::manifest, {&body, 1}, frame));
   file->contents.first_position = synced_position_;
   pool_.release_unlisted_files(manifest, *file);
-  is_file_switched_.notify_all();
+  may_lack_free_file_.notify_all();
   co_return Status();
 }
 
@@ -166,7 +182,9 @@ Task<Status> FrameWriter::write_frame(LogFrameKind kind, std::span<const ByteSpa
 
 Task<> FrameWriter::release_idle_files() {
   spare_buffers_.clear();
-  if (device_status_.ok() && pool_.has_releasable_file()) record_error(co_await switch_file());
+  if (device_status_.ok() && (current_file_ == nullptr || pool_.has_releasable_file())) {
+    record_error(co_await switch_file());
+  }
   if (device_status_.ok()) record_error(co_await pool_.delete_surplus_files());
 }
 
@@ -175,10 +193,10 @@ Task<> FrameWriter::run_file_preparer() {
     const Status status = co_await pool_.prepare_free_file();
     lacks_space_for_file_ = status.code() == StatusCode::kResourceExhausted;
     if (lacks_space_for_file_) {
-      co_await is_file_switched_.wait_for(full_device_retry_interval);
+      co_await may_lack_free_file_.wait_for(full_device_retry_interval);
     } else {
       record_error(status);
-      co_await is_file_switched_.wait();
+      co_await may_lack_free_file_.wait();
     }
   }
 }

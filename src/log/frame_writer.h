@@ -17,7 +17,8 @@ class FrameWriter {
   FrameWriter(Runtime& runtime, const LogNodeOptions& options,
               std::vector<std::shared_ptr<LogFile>> files, uint64_t salt, uint64_t start_count);
 
-  // Writes the first manifest, in another file than the previous process used last.
+  // Writes the first manifest, in another file than the previous process used last. On a full
+  // device it succeeds without one, and is_full holds until a retry has written it.
   Task<Status> start();
   // Copies batch, which is verified, and resolves when it is durable. A full device is
   // kResourceExhausted. A frame waits for the earliest commit_time of its batches.
@@ -47,6 +48,7 @@ class FrameWriter {
   Buffer take_frame_buffer(uint64_t body_size);
   Task<> commit_frame(QueuedFrame& frame);
   Task<Status> reserve_space(uint64_t frame_size);
+  Task<Status> extend_current_file(uint64_t frame_size);
   Task<Status> switch_file();
   Task<Status> write_frame(LogFrameKind kind, std::span<const ByteSpan> parts, Buffer frame);
   Task<> release_idle_files();
@@ -59,7 +61,7 @@ class FrameWriter {
   const LogNodeOptions options_;
   const uint64_t salt_;
   LogFilePool pool_;
-  LogFile* current_file_ = nullptr;
+  LogFile* current_file_ = nullptr;  // Null until the first manifest.
   uint64_t write_offset_ = 0;
   FramePosition synced_position_;
   std::vector<Buffer> spare_buffers_;
@@ -67,7 +69,7 @@ class FrameWriter {
   uint64_t queued_bytes_ = 0;
   Condition is_batch_queued_;
   std::optional<MonotonicTime> commit_start_time_;
-  Condition is_file_switched_;
+  Condition may_lack_free_file_;
   bool lacks_space_for_file_ = false;
   MonotonicTime device_full_until_;
   Status device_status_;

@@ -23,16 +23,23 @@ LogFilePool::LogFilePool(FileSystem& file_system, LogNodeOptions options,
 
 Task<Status> LogFilePool::prepare_free_file() {
   const Semaphore::Permit lock = co_await mutex_.acquire();
-  co_return find_free_file() == nullptr ? co_await create_file() : Status();
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await delete_free_files_below(std::min(options_.min_file_size, max_file_size_)));
+  if (find_free_file() != nullptr) co_return Status();
+  co_return co_await create_file(compute_new_file_size());
 }
 
 Task<Result<LogFile*>> LogFilePool::take_free_file(const LogFile* current_file) {
   is_file_awaited_ = true;
   const Semaphore::Permit lock = co_await mutex_.acquire();
   is_file_awaited_ = false;
-  const Status status = find_free_file() == nullptr ? co_await create_file() : Status();
-  LogFile* file = status.code() == StatusCode::kResourceExhausted ? find_unpinned_file(current_file)
-                                                                  : find_free_file();
+  Status status;
+  if (find_free_file() == nullptr) status = co_await create_file(compute_new_file_size());
+  if (absl::IsResourceExhausted(status) && find_unpinned_file(current_file) == nullptr) {
+    status = co_await create_file(log_frame_alignment);
+  }
+  LogFile* file =
+      absl::IsResourceExhausted(status) ? find_unpinned_file(current_file) : find_free_file();
   if (file == nullptr) co_return status;
   file->is_listed = true;
   min_surplus_count_ = std::min(min_surplus_count_, count_surplus_files());
@@ -40,10 +47,12 @@ Task<Result<LogFile*>> LogFilePool::take_free_file(const LogFile* current_file) 
 }
 
 LogFile* LogFilePool::find_unpinned_file(const LogFile* current_file) const {
+  LogFile* largest = nullptr;
   for (const auto& file : files_) {
-    if (file.get() != current_file && !file->is_pinned()) return file.get();
+    if (file.get() == current_file || file->is_pinned()) continue;
+    if (largest == nullptr || file->size > largest->size) largest = file.get();
   }
-  return nullptr;
+  return largest;
 }
 
 Task<Status> LogFilePool::delete_unused_files() {
@@ -60,12 +69,25 @@ Task<Status> LogFilePool::delete_free_files(size_t max_count) {
   for (size_t deleted_count = 0;; ++deleted_count) {
     const Semaphore::Permit lock = co_await mutex_.acquire();
     if (deleted_count == max_count || count_surplus_files() == 0) co_return Status();
-    const LogFile* file = find_free_file();
-    const std::string path = get_log_file_path(options_.directory, file->contents.file_index);
-    total_bytes_ -= file->size;
-    std::erase_if(files_, [&](const auto& candidate) { return candidate.get() == file; });
-    VARVE_CO_RETURN_IF_ERROR(co_await file_system_.remove_file(path));
+    VARVE_CO_RETURN_IF_ERROR(co_await delete_file(*find_free_file()));
   }
+}
+
+Task<Status> LogFilePool::delete_free_files_below(uint64_t size) {
+  while (true) {
+    const auto file = std::ranges::find_if(files_, [&](const auto& candidate) {
+      return !candidate->is_listed && candidate->size < size;
+    });
+    if (file == files_.end()) co_return Status();
+    VARVE_CO_RETURN_IF_ERROR(co_await delete_file(**file));
+  }
+}
+
+Task<Status> LogFilePool::delete_file(const LogFile& file) {
+  const std::string path = get_log_file_path(options_.directory, file.contents.file_index);
+  total_bytes_ -= file.size;
+  std::erase_if(files_, [&](const auto& candidate) { return candidate.get() == &file; });
+  co_return co_await file_system_.remove_file(path);
 }
 
 std::vector<LogManifestEntry> LogFilePool::create_manifest() const {
@@ -99,9 +121,26 @@ uint64_t LogFilePool::get_pinned_bytes() const {
 
 Task<Status> LogFilePool::extend_file(LogFile& file, uint64_t size) {
   if (size <= file.size) co_return Status();
-  VARVE_CO_RETURN_IF_ERROR(co_await file.file->allocate(size));
+  Status status = co_await allocate_or_revert(file, size);
+  if (absl::IsResourceExhausted(status)) {
+    const Semaphore::Permit lock = co_await mutex_.acquire();
+    VARVE_CO_RETURN_IF_ERROR(co_await delete_free_files_below(UINT64_MAX));
+    // A file system reuses the space only once the deletion is durable.
+    VARVE_CO_RETURN_IF_ERROR(co_await file_system_.sync_directory(options_.directory));
+    status = co_await allocate_or_revert(file, size);
+  }
+  VARVE_CO_RETURN_IF_ERROR(status);
   total_bytes_ += size - std::exchange(file.size, size);
   co_return co_await file.file->sync();
+}
+
+// A failed allocation can keep the rest of the device.
+Task<Status> LogFilePool::allocate_or_revert(LogFile& file, uint64_t size) {
+  const Status status = co_await file.file->allocate(size);
+  if (absl::IsResourceExhausted(status)) {
+    VARVE_CO_RETURN_IF_ERROR(co_await file.file->truncate(file.size));
+  }
+  co_return status;
 }
 
 // Returns the largest one.
@@ -123,21 +162,33 @@ uint32_t LogFilePool::find_unused_index() const {
   return file_index;
 }
 
-Task<Status> LogFilePool::create_file() {
+uint64_t LogFilePool::compute_new_file_size() const {
+  return align_up(std::min(std::max(get_pinned_bytes(), options_.min_file_size), max_file_size_),
+                  log_frame_alignment);
+}
+
+Task<Status> LogFilePool::create_file(uint64_t size) {
   const auto file = std::make_shared<LogFile>();
   file->contents.file_index = find_unused_index();
-  file->size =
-      align_up(std::min(std::max(get_pinned_bytes(), options_.min_file_size), max_file_size_),
-               log_frame_alignment);
+  file->size = size;
   const std::string path = get_log_file_path(options_.directory, file->contents.file_index);
   VARVE_CO_ASSIGN_OR_RETURN(file->file, co_await file_system_.open_file(path, OpenMode::create));
-  VARVE_CO_RETURN_IF_ERROR(co_await file->file->allocate(file->size));
-  VARVE_CO_RETURN_IF_ERROR(co_await fill_with_zeros(*file));
-  VARVE_CO_RETURN_IF_ERROR(co_await file->file->sync());
-  VARVE_CO_RETURN_IF_ERROR(co_await file_system_.sync_directory(options_.directory));
+  const Status status = co_await initialize_file(*file);
+  // A partly allocated file would keep the rest of the device.
+  if (absl::IsResourceExhausted(status)) {
+    VARVE_CO_RETURN_IF_ERROR(co_await file_system_.remove_file(path));
+  }
+  VARVE_CO_RETURN_IF_ERROR(status);
   total_bytes_ += file->size;
   files_.push_back(file);
   co_return Status();
+}
+
+Task<Status> LogFilePool::initialize_file(LogFile& file) {
+  VARVE_CO_RETURN_IF_ERROR(co_await file.file->allocate(file.size));
+  VARVE_CO_RETURN_IF_ERROR(co_await fill_with_zeros(file));
+  VARVE_CO_RETURN_IF_ERROR(co_await file.file->sync());
+  co_return co_await file_system_.sync_directory(options_.directory);
 }
 
 Task<Status> LogFilePool::fill_with_zeros(LogFile& file) {

@@ -14,12 +14,14 @@ class LogFilePool {
   LogFilePool(FileSystem& file_system, LogNodeOptions options,
               std::vector<std::shared_ptr<LogFile>> files);
 
-  // Creates a file unless one is free.
+  // Deletes the free files that a full device has left too small, and creates a file unless one is
+  // free.
   Task<Status> prepare_free_file();
   // Returns a free file, marked as listed. It does not wait for zero-filling to finish. On a full
   // device it resorts to find_unpinned_file; a torn write there can cause a needless loss mark.
+  // The last resort is a new file with room for only a manifest.
   Task<Result<LogFile*>> take_free_file(const LogFile* current_file);
-  // Returns a file other than current_file that holds no needed batch, or null.
+  // Returns the largest file other than current_file that holds no needed batch, or null.
   LogFile* find_unpinned_file(const LogFile* current_file) const;
   // Deletes all free files but one.
   Task<Status> delete_surplus_files() { return delete_free_files(SIZE_MAX); }
@@ -37,7 +39,7 @@ class LogFilePool {
   uint64_t get_total_bytes() const { return total_bytes_; }
   uint64_t get_pinned_bytes() const;
   uint64_t get_max_file_size() const { return max_file_size_; }
-  // Grows file to at least size.
+  // Grows file, which is listed, to at least size. On a full device it deletes the free files.
   Task<Status> extend_file(LogFile& file, uint64_t size);
 
  private:
@@ -45,7 +47,13 @@ class LogFilePool {
   Task<Status> delete_free_files(size_t max_count);
   LogFile* find_free_file() const;
   uint32_t find_unused_index() const;
-  Task<Status> create_file();
+  // These require mutex_.
+  Task<Status> delete_file(const LogFile& file);
+  Task<Status> delete_free_files_below(uint64_t size);
+  Task<Status> create_file(uint64_t size);
+  Task<Status> initialize_file(LogFile& file);
+  uint64_t compute_new_file_size() const;
+  static Task<Status> allocate_or_revert(LogFile& file, uint64_t size);
   Task<Status> fill_with_zeros(LogFile& file);
 
   FileSystem& file_system_;

@@ -65,18 +65,27 @@ void LogIndex::advance_fold_point(IndexedStream& stream, BatchNumber folded_thro
 
 Task<> LogIndex::refresh_unresponsive_streams() {
   forget_empty_streams();
+  return refresh_streams(std::bind_front(&LogIndex::is_unresponsive, this));
+}
+
+Task<> LogIndex::refresh_all_streams() {
+  co_await refresh_streams([](const IndexedStream& /*stream*/) { return true; });
+  while (has_folded_batches_) co_await context_.runtime.wait_for_next_iteration();
+}
+
+Task<> LogIndex::refresh_streams(std::function<bool(const IndexedStream&)> predicate) {
   std::vector<std::vector<StreamId>> groups;
   for (const auto& [id, stream] : streams_) {
-    if (stream->is_deleted || !is_unresponsive(*stream)) continue;
+    if (stream->is_deleted || !predicate(*stream)) continue;
     if (groups.empty() || groups.back().size() == meta::max_transaction_operation_count - 1) {
       groups.emplace_back();
     }
     groups.back().push_back(id);
   }
-  for (std::vector<StreamId>& ids : groups) co_await refresh_streams(std::move(ids));
+  for (std::vector<StreamId>& ids : groups) co_await refresh_stream_group(std::move(ids));
 }
 
-Task<> LogIndex::refresh_streams(std::vector<StreamId> ids) {
+Task<> LogIndex::refresh_stream_group(std::vector<StreamId> ids) {
   std::vector<std::string> keys;
   keys.reserve(ids.size());
   for (const StreamId id : ids) keys.push_back(get_stream_key(id));

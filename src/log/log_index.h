@@ -49,12 +49,15 @@ class LogIndex {
   void advance_fold_point(IndexedStream& stream, BatchNumber folded_through);
   // Learns from etcd about the folds and deletions that no writer has reported.
   Task<> refresh_unresponsive_streams();
+  // Learns the fold point of every stream, and drops the folded batches before it returns.
+  Task<> refresh_all_streams();
 
   uint64_t get_index_bytes() const { return index_bytes_; }
   uint64_t get_batch_bytes() const { return batch_bytes_; }
 
  private:
-  Task<> refresh_streams(std::vector<StreamId> ids);
+  Task<> refresh_streams(std::function<bool(const IndexedStream&)> predicate);
+  Task<> refresh_stream_group(std::vector<StreamId> ids);
   Task<> drop_folded_batches();
   bool is_unresponsive(const IndexedStream& stream) const;
   void forget_empty_streams();

@@ -60,10 +60,16 @@ Task<Status> LogNode::start() {
     const std::shared_ptr<IndexedStream> stream = streams_.get_stream(batch.get_header().stream_id);
     streams_.insert_batch(*stream, std::move(batch));
   }
+  // Otherwise the first manifest lists the files of folded batches, and each restart adds a file.
+  co_await streams_.refresh_all_streams();
   frames_.emplace(context_.runtime, options_, std::move(log.files), record.salt(),
                   record.start_count());
   VARVE_CO_RETURN_IF_ERROR(co_await frames_->start());
   // With a mark published before the first append, an empty disk is always detected.
+  if (record.synced_start_count() == 0 && frames_->get_synced_position().frame_number == 0) {
+    co_return make_error(StatusCode::kResourceExhausted, "directory={} has no space for a log file",
+                         options_.directory);
+  }
   co_await registration_.publish_high_water_mark(frames_->get_synced_position());
   tasks_.spawn(run_high_water_mark_publisher());
   tasks_.spawn(run_stream_refresher());

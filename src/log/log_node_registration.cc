@@ -53,7 +53,8 @@ Task<Status> LogNodeRegistration::register_start(FramePosition newest_position, 
 }
 
 Task<> LogNodeRegistration::publish_high_water_mark(FramePosition position) {
-  if (position <= get_high_water_mark(record_.value)) co_return;
+  // A process that started on a full device has yet to write frame 1.
+  if (position.frame_number == 0 || position <= get_high_water_mark(record_.value)) co_return;
   co_await update_record([position](LogNodeRecord& record) {
     record.set_synced_start_count(position.start_count);
     record.set_synced_frame_number(position.frame_number);

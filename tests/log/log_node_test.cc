@@ -197,6 +197,14 @@ TEST_F(LogNodeTest, DropsBatchesThatWereFoldedWhileItWasDown) {
   ASSERT_OK(stream_.commit_fold());
   stream_.kill_writer();
   cluster_.restart_node(node_index_);
+  EXPECT_EQ(get_node_status().batch_bytes, 0);
+}
+
+TEST_F(LogNodeTest, DropsBatchesWhoseFoldNoWriterReports) {
+  ASSERT_OK(stream_.write_entries(5));
+  stream_.block_members(stream_.get_writer_host(), {0});
+  ASSERT_OK(stream_.commit_fold());
+  stream_.kill_writer();
   EXPECT_GT(get_node_status().batch_bytes, 0);
   cluster_.run_for(5s);
   EXPECT_EQ(get_node_status().batch_bytes, 0);
