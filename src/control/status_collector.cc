@@ -1,12 +1,13 @@
 #include "control/status_collector.h"
 
+#include <absl/strings/match.h>
+
 #include "base/message.h"
 #include "control/admin.pb.h"
 #include "control/control_methods.h"
 #include "control/mount_record.h"
 #include "disk/catalog/catalog.h"
 #include "gc/cycle_record.h"
-#include "log/stream_redundancy.h"
 #include "runtime/combinators.h"
 #include "store/placement/store_controller.h"
 
@@ -18,22 +19,40 @@ constexpr Duration catalog_cache_lifetime = 60s;
 // A read through the etcd client may first wait for a paused member.
 constexpr int etcd_timeout_factor = 3;
 
-Task<Result<std::set<NodeId>>> list_impaired_holders(
-    meta::MetaStore& meta, const std::map<NodeId, meta::NodeRecord>& nodes) {
-  VARVE_CO_ASSIGN_OR_RETURN(const log::LogNodeRecords log_nodes,
-                            co_await log::list_log_node_records(meta));
-  VARVE_CO_ASSIGN_OR_RETURN(const auto streams, co_await meta::list_messages<log::StreamRecord>(
-                                                    meta, log::stream_key_prefix));
-  std::set<NodeId> holders;
-  for (const log::StreamRecord& stream : streams) {
-    for (const NodeId id : log::find_impaired_holders(stream, nodes, log_nodes)) holders.insert(id);
+// A put of this key yields a current revision.
+constexpr const char* read_barrier_key = "read_barrier";
+// No transaction creates this key.
+constexpr const char* write_probe_key = "write_probe";
+
+Task<Result<LogRecords>> read_log_records(meta::MetaStore& meta, meta::Revision revision) {
+  LogRecords records;
+  VARVE_CO_ASSIGN_OR_RETURN(records.log_nodes, co_await log::list_log_node_records(meta, revision));
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult streams,
+                            co_await meta.list(log::stream_key_prefix, revision));
+  for (const meta::KeyValue& entry : streams.entries) {
+    VARVE_CO_ASSIGN_OR_RETURN(records.streams.emplace_back(),
+                              parse_message<log::StreamRecord>(to_bytes(entry.value)));
   }
-  co_return holders;
+  co_return records;
 }
 
 }  // namespace
 
 Task<admin::ClusterStatus> StatusCollector::collect_status() {
+  admin::ClusterStatus status = summarize_cluster(co_await observe_cluster({}));
+  status.set_cluster_version(get_value(context_.membership.get_cluster_version()));
+  co_return status;
+}
+
+Task<Result<ClusterObservation>> StatusCollector::observe_current_state() {
+  meta::Transaction barrier;
+  barrier.mutations.push_back({read_barrier_key, ""});
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::CommitResult result,
+                            co_await context_.meta.commit(std::move(barrier)));
+  co_return co_await observe_cluster(result.revision);
+}
+
+Task<ClusterObservation> StatusCollector::observe_cluster(meta::Revision log_revision) {
   // Without etcd the cached view still names the nodes.
   (co_await run_with_timeout(get_probe_timeout() / 2, context_.membership.refresh())).IgnoreError();
   ClusterObservation observation;
@@ -47,13 +66,12 @@ Task<admin::ClusterStatus> StatusCollector::collect_status() {
   }
   probes.spawn(probe_mounts(observation));
   probes.spawn(probe_store(observation));
-  probes.spawn(probe_streams(observation));
+  probes.spawn(probe_etcd_writes(observation));
+  probes.spawn(probe_log(log_revision, observation));
   probes.spawn(probe_catalog(observation));
   probes.spawn(probe_collection(observation));
   co_await probes.wait_until_empty();
-  admin::ClusterStatus status = summarize_cluster(observation);
-  status.set_cluster_version(get_value(context_.membership.get_cluster_version()));
-  co_return status;
+  co_return observation;
 }
 
 // A node's first status opens two TLS connections to every other node.
@@ -96,10 +114,21 @@ Task<> StatusCollector::probe_store(ClusterObservation& observation) {
                                 store::get_store_status(context_, get_probe_timeout()));
 }
 
-Task<> StatusCollector::probe_streams(ClusterObservation& observation) {
-  observation.impaired_log_holders =
-      co_await run_with_timeout(get_probe_timeout() * etcd_timeout_factor,
-                                list_impaired_holders(context_.meta, observation.nodes));
+// At its quota etcd refuses every transaction that has a put, even one whose comparison fails.
+Task<> StatusCollector::probe_etcd_writes(ClusterObservation& observation) {
+  meta::Transaction transaction;
+  transaction.put(write_probe_key, meta::Revision{1}, "");
+  const Result<meta::CommitResult> result = co_await run_with_timeout(
+      get_probe_timeout() * etcd_timeout_factor, context_.meta.commit(std::move(transaction)));
+  // The probe of the store reports an etcd that does not respond.
+  if (absl::EndsWith(result.status().message(), "database space exceeded")) {
+    observation.etcd_write_status = result.status();
+  }
+}
+
+Task<> StatusCollector::probe_log(meta::Revision revision, ClusterObservation& observation) {
+  observation.log = co_await run_with_timeout(get_probe_timeout() * etcd_timeout_factor,
+                                              read_log_records(context_.meta, revision));
 }
 
 Task<> StatusCollector::probe_collection(ClusterObservation& observation) {

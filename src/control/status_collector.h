@@ -5,6 +5,7 @@
 
 #include "control/status.pb.h"
 #include "gc/gc_records.pb.h"
+#include "log/stream_redundancy.h"
 #include "meta/node_context.h"
 #include "runtime/task_group.h"
 #include "store/placement/store_status.h"
@@ -24,6 +25,11 @@ struct CatalogTotals {
   uint64_t image_count = 0;
 };
 
+struct LogRecords {
+  std::vector<log::StreamRecord> streams;
+  log::LogNodeRecords log_nodes;
+};
+
 // What one round of probes found.
 struct ClusterObservation {
   std::map<NodeId, meta::NodeRecord> nodes;
@@ -32,8 +38,8 @@ struct ClusterObservation {
   std::map<NodeId, std::string> start_errors;
   Result<store::StoreStatus> store;
   Result<CatalogTotals> catalog;
-  // The nodes that may hold unfolded entries, and are not up or have lost them.
-  Result<std::set<NodeId>> impaired_log_holders;
+  Result<LogRecords> log;
+  Status etcd_write_status;  // An error if etcd refuses puts, as it does at its quota.
   Result<gc::GcCycleRecord> collection = gc::GcCycleRecord();
 };
 
@@ -48,14 +54,19 @@ class StatusCollector {
       : context_(context), options_(std::move(options)) {}
 
   Task<admin::ClusterStatus> collect_status();
+  // Writes to etcd, so that the log's records are not stale.
+  Task<Result<ClusterObservation>> observe_current_state();
 
  private:
+  // Reads the log's records at log_revision, unless that is zero.
+  Task<ClusterObservation> observe_cluster(meta::Revision log_revision);
   Duration get_probe_timeout() const;
   Task<> probe_node(meta::NodeRecord node, ClusterObservation& observation);
   Task<> probe_etcd_member(std::string endpoint, ClusterObservation& observation);
   Task<> probe_mounts(ClusterObservation& observation);
   Task<> probe_store(ClusterObservation& observation);
-  Task<> probe_streams(ClusterObservation& observation);
+  Task<> probe_etcd_writes(ClusterObservation& observation);
+  Task<> probe_log(meta::Revision revision, ClusterObservation& observation);
   Task<> probe_collection(ClusterObservation& observation);
   Task<> probe_catalog(ClusterObservation& observation);
   Task<> refresh_catalog_totals();

@@ -12,6 +12,7 @@ namespace {
 constexpr int write_quorum = 3;
 // Three copies need five nodes, and five etcd members, to stay writable after two losses.
 constexpr int fault_tolerant_count = 5;
+constexpr int fault_tolerant_server_count = 3;
 constexpr double capacity_warning_ratio = 0.8;
 
 enum class Health { ok, degraded, partly_unavailable, unavailable };
@@ -76,6 +77,7 @@ class StatusBuilder {
     admin::NodeReport& report = *node.mutable_report();
     status_.set_unfolded_bytes(status_.unfolded_bytes() + report.unfolded_bytes());
     log_node_count_ += report.accepts_appends() ? 1 : 0;
+    store_node_count_ += record.store_address().empty() ? 0 : 1;
     server_count_ += record.server_address().empty() ? 0 : 1;
     if (report.has_degraded_entries()) {
       add_reason(Health::degraded, "node {} has unfolded entries with fewer than three live copies",
@@ -93,11 +95,22 @@ class StatusBuilder {
         report.set_capacity_bytes(store_node->second.report.capacity_bytes());
         holds_objects = !store_node->second.is_drained;
         add_capacity_warning(record.id(), store_node->second.report);
+        if (!record.is_draining())
+          ++(store_node->second.report.is_full() ? full_node_count_ : non_full_node_count_);
       } else if (!record.store_address().empty()) {
         add_reason(Health::degraded, "node {} is joining the partition table", record.id());
       }
     }
-    node.set_is_drained(record.is_draining() && !holds_objects && report.owned_disk_count() == 0);
+    node.set_is_drained(record.is_draining() && !holds_objects && report.owned_disk_count() == 0 &&
+                        !may_hold_batches(record.id()));
+  }
+
+  bool may_hold_batches(uint32_t node_id) const {
+    return !observation_.log.ok() ||
+           std::ranges::any_of(observation_.log->streams, [&](const log::StreamRecord& stream) {
+             return std::ranges::count(log::list_batch_holders(stream), node_id,
+                                       &log::SegmentMember::node_id) > 0;
+           });
   }
 
   void add_capacity_warning(uint32_t node_id, const store::StoreReport& report) {
@@ -118,7 +131,16 @@ class StatusBuilder {
       add_reason(Health::degraded, "{} log nodes are usable, so losing two would stop writes",
                  log_node_count_);
     }
-    if (server_count_ == 0) add_reason(Health::unavailable, "no node with the server role is up");
+    if (store_node_count_ < fault_tolerant_count) {
+      add_reason(Health::degraded, "{} store nodes are up, so losing two would stop folds",
+                 store_node_count_);
+    }
+    if (server_count_ == 0) {
+      add_reason(Health::unavailable, "no node with the server role is up");
+    } else if (server_count_ < fault_tolerant_server_count) {
+      add_reason(Health::degraded, "{} servers are up, so losing two would stop every disk",
+                 server_count_);
+    }
   }
 
   void add_etcd_members() {
@@ -134,6 +156,10 @@ class StatusBuilder {
         up_count < fault_tolerant_count) {
       add_reason(Health::degraded, "etcd has {} members, and needs {} to survive two losses",
                  up_count, fault_tolerant_count);
+    }
+    if (!observation_.etcd_write_status.ok()) {
+      add_reason(Health::unavailable, "etcd refuses writes, so no disk folds or opens: {}",
+                 observation_.etcd_write_status);
     }
   }
 
@@ -155,6 +181,11 @@ class StatusBuilder {
     }
     if (!store.is_writable)
       add_reason(Health::unavailable, "fewer than three store nodes accept data");
+    // The condition on which StoreClient refuses writes.
+    if (full_node_count_ > 0 && non_full_node_count_ < std::max(write_quorum, full_node_count_)) {
+      add_reason(Health::partly_unavailable, "{} of {} store nodes are full, so writes fail",
+                 full_node_count_, full_node_count_ + non_full_node_count_);
+    }
     if (store.unreadable_partition_count > 0) {
       add_reason(Health::partly_unavailable,
                  "{} partitions have no usable owner, so reads of their blocks wait",
@@ -170,12 +201,20 @@ class StatusBuilder {
   }
 
   void check_streams() {
-    const Result<std::set<NodeId>>& holders = observation_.impaired_log_holders;
-    if (!holders.ok()) {
-      add_reason(Health::degraded, "cannot read the streams from etcd: {}", holders.status());
-    } else if (!holders->empty()) {
+    const Result<LogRecords>& records = observation_.log;
+    if (!records.ok()) {
+      return add_reason(Health::degraded, "cannot read the streams from etcd: {}",
+                        records.status());
+    }
+    std::set<NodeId> holders;
+    for (const log::StreamRecord& stream : records->streams) {
+      const std::vector<NodeId> ids =
+          log::find_impaired_holders(stream, observation_.nodes, records->log_nodes);
+      holders.insert(ids.begin(), ids.end());
+    }
+    if (!holders.empty()) {
       add_reason(Health::degraded, "log segments on nodes {} have yet to be folded",
-                 fmt::join(*holders, ", "));
+                 fmt::join(holders, ", "));
     }
   }
 
@@ -208,6 +247,9 @@ class StatusBuilder {
   admin::ClusterStatus status_;
   Health health_ = Health::ok;
   int log_node_count_ = 0;
+  int store_node_count_ = 0;
+  int full_node_count_ = 0;
+  int non_full_node_count_ = 0;
   int server_count_ = 0;
 };
 

@@ -39,8 +39,10 @@ Result<NodeOptions> make_node_options(const ClusterConfig& config, const NodeCon
   options.control.history_cache_bytes =
       std::min(options.control.history_cache_bytes, config.cache_bytes / 2);
   options.log.directory = node.get_log_directory();
+  VARVE_ASSIGN_OR_RETURN(const uint64_t log_limit_bytes, measure_log_capacity_limit(node));
   options.log.capacity_bytes =
-      std::clamp(capacity_bytes / 2, min_log_capacity_bytes, options.log.capacity_bytes);
+      std::min(std::clamp(capacity_bytes / 2, min_log_capacity_bytes, options.log.capacity_bytes),
+               log_limit_bytes);
   options.store.local_store.directories = node.get_store_directories();
   options.store.local_store.capacity_limit_bytes = node.capacity_bytes;
   for (const Path& directory : node.list_device_directories()) {

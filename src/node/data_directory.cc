@@ -11,6 +11,25 @@
 #include "runtime/file_descriptor.h"
 
 namespace varve::node {
+namespace {
+
+// A writer's last batch can exceed the log's capacity, and a takeover must copy another before a
+// fold frees anything. Each can hold a write of 32 MiB.
+constexpr uint64_t log_device_reserve_bytes = 2 * 34 * mebibyte;
+
+// Returns node as it was configured when directory was last its first data directory.
+Result<NodeConfig> read_previous_log_location(const NodeConfig& node, const Path& directory) {
+  NodeConfig previous = node;
+  previous.data_directories.front() = directory;
+  previous.log_device_directory.clear();
+  if (is_existing_path(directory / "log_location")) {
+    VARVE_ASSIGN_OR_RETURN(previous.log_device_directory,
+                           read_text_file(directory / "log_location"));
+  }
+  return previous;
+}
+
+}  // namespace
 
 Result<HostFile> claim_data_directory(const Path& directory, std::string_view cluster_id,
                                       NodeId id) {
@@ -34,22 +53,29 @@ Result<HostFile> claim_data_directory(const Path& directory, std::string_view cl
 }
 
 Status claim_log_location(const NodeConfig& node) {
-  const Path record_path = node.data_directories.front() / "log_location";
-  NodeConfig previous = node;
-  previous.log_device_directory.clear();
-  if (is_existing_path(record_path)) {
-    VARVE_ASSIGN_OR_RETURN(previous.log_device_directory, read_text_file(record_path));
-  }
-  if (previous == node) return {};
+  const Path first_directory = node.data_directories.front();
+  const Path new_path = node.get_log_directory();
+  VARVE_ASSIGN_OR_RETURN(const NodeConfig previous,
+                         read_previous_log_location(node, first_directory));
   const Path old_path = previous.get_log_directory();
   std::error_code error;
-  if (has_directory_entries(old_path) &&
-      !std::filesystem::equivalent(old_path, node.get_log_directory(), error)) {
+  if (has_directory_entries(old_path) && !std::filesystem::equivalent(old_path, new_path, error)) {
     return make_error(StatusCode::kFailedPrecondition,
                       "'log_directory' has changed, but '{}' still holds the log; move it to '{}'",
-                      old_path.string(), node.get_log_directory().string());
+                      old_path.string(), new_path.string());
   }
-  return write_private_file(record_path, node.log_device_directory.string());
+  for (const Path& directory : node.data_directories) {
+    // A log elsewhere is obsolete once the node has run with this one.
+    if (has_directory_entries(new_path)) break;
+    VARVE_ASSIGN_OR_RETURN(const NodeConfig reordered, read_previous_log_location(node, directory));
+    if (!has_directory_entries(reordered.get_log_directory())) continue;
+    return make_error(StatusCode::kFailedPrecondition,
+                      "the first of 'data_directories' has changed, but '{}' still holds the log; "
+                      "list '{}' first again",
+                      reordered.get_log_directory().string(), directory.string());
+  }
+  if (previous == node) return {};
+  return write_private_file(first_directory / "log_location", node.log_device_directory.string());
 }
 
 bool is_data_directory_claimed(const Path& directory) {
@@ -79,6 +105,15 @@ Result<uint64_t> measure_capacity(const NodeConfig& node) {
   uint64_t capacity_bytes = 0;
   for (const auto& [device, size_bytes] : device_sizes) capacity_bytes += size_bytes;
   return capacity_bytes;
+}
+
+Result<uint64_t> measure_log_capacity_limit(const NodeConfig& node) {
+  const Path directory = node.get_log_directory().parent_path();
+  struct statvfs file_system{};
+  if (statvfs(directory.c_str(), &file_system) != 0) return make_errno_error("inspect", directory);
+  const uint64_t root_block_count = file_system.f_bfree - file_system.f_bavail;
+  const uint64_t size_bytes = (file_system.f_blocks - root_block_count) * file_system.f_frsize;
+  return std::max(subtract_saturating(size_bytes, log_device_reserve_bytes), size_bytes / 4);
 }
 
 }  // namespace varve::node

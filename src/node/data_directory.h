@@ -9,8 +9,8 @@ namespace varve::node {
 Result<HostFile> claim_data_directory(const Path& directory, std::string_view cluster_id,
                                       NodeId id);
 
-// Records where the node keeps its log. Fails if the previous location still has log files, since
-// the node would start without them.
+// Records where the node keeps its log. Fails if a previous location still has log files, since
+// the node would start without them. Any data directory may have been the first.
 Status claim_log_location(const NodeConfig& node);
 
 // False for a directory that is missing or new.
@@ -21,5 +21,8 @@ Status probe_data_directory(const Path& directory);
 
 // The configured capacity, or else the total size of the node's distinct file systems.
 Result<uint64_t> measure_capacity(const NodeConfig& node);
+
+// The bytes that the log may take of the file system that holds it.
+Result<uint64_t> measure_log_capacity_limit(const NodeConfig& node);
 
 }  // namespace varve::node

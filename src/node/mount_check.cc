@@ -5,7 +5,6 @@
 #include <sys/stat.h>
 
 #include "control/mount_record.h"
-#include "node/data_directory.h"
 #include "runtime/scheduler.h"
 
 namespace varve::node {
@@ -14,11 +13,13 @@ namespace {
 using MountRecord = meta::Versioned<admin::MountRecord>;
 
 constexpr Duration etcd_retry_delay = 100ms;
+constexpr const char* mount_point_file_name = "mount_point";
 
 bool is_mount_point(const Path& path) {
   struct statx attributes{};
-  return statx(AT_FDCWD, path.c_str(), 0, 0, &attributes) == 0 &&
-         (attributes.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
+  // XFS fails every call after it has shut down, but it is still mounted.
+  if (statx(AT_FDCWD, path.c_str(), 0, 0, &attributes) != 0) return errno == EIO;
+  return (attributes.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
 }
 
 Path find_mount_point(const Path& directory) {
@@ -28,6 +29,10 @@ Path find_mount_point(const Path& directory) {
   return path;
 }
 
+bool has_mount_point_file(const Path& directory, const std::string& mount_point) {
+  return read_text_file(directory / mount_point_file_name).value_or("") == mount_point;
+}
+
 // Returns an empty string if no device is missing.
 std::string describe_missing_mount(const admin::MountRecord& record,
                                    const std::vector<Path>& directories) {
@@ -35,6 +40,7 @@ std::string describe_missing_mount(const admin::MountRecord& record,
     // A replacement may also be mounted below the recorded mount point.
     if (std::ranges::count(directories, Path(directory.path())) > 0 &&
         !is_mount_point(directory.mount_point()) &&
+        !has_mount_point_file(directory.path(), directory.mount_point()) &&
         !find_mount_point(directory.path()).native().starts_with(directory.mount_point() + "/")) {
       return fmt::format(
           "the device of '{}' is not mounted at '{}'; mount it or an empty replacement there, or "
@@ -66,7 +72,6 @@ Task<admin::MountRecord> update_record(meta::MetaStore& meta, NodeId id,
 }  // namespace
 
 Task<Status> check_mount_points(meta::MetaStore& meta, NodeId id, std::vector<Path> directories) {
-  std::erase_if(directories, is_data_directory_claimed);
   if (directories.empty()) co_return Status();
   const admin::MountRecord record = co_await update_record(meta, id, [&](auto& value) {
     value.set_start_error(describe_missing_mount(value, directories));
@@ -75,16 +80,31 @@ Task<Status> check_mount_points(meta::MetaStore& meta, NodeId id, std::vector<Pa
                                          : absl::FailedPreconditionError(record.start_error());
 }
 
-Task<> record_mount_points(meta::MetaStore& meta, NodeId id, std::vector<Path> directories) {
+Task<Status> record_mount_points(meta::MetaStore& meta, NodeId id, std::vector<Path> directories,
+                                 std::vector<Path> failed_directories) {
   co_await update_record(meta, id, [&](admin::MountRecord& record) {
+    const admin::MountRecord previous_record = record;
     record.clear_start_error();
     record.clear_directories();
+    for (const admin::MountRecord::Directory& directory : previous_record.directories()) {
+      if (std::ranges::count(failed_directories, Path(directory.path())) == 0) continue;
+      *record.add_directories() = directory;
+    }
     for (const Path& path : directories) {
       admin::MountRecord::Directory& directory = *record.add_directories();
       directory.set_path(path);
       directory.set_mount_point(find_mount_point(path));
     }
   });
+  for (const Path& path : directories) {
+    const std::string mount_point = find_mount_point(path);
+    if (has_mount_point_file(path, mount_point)) continue;
+    // A full device must not stop the start. Without the file, check_mount_points only refuses
+    // more.
+    const Status status = write_private_file(path / mount_point_file_name, mount_point);
+    if (!absl::IsResourceExhausted(status)) VARVE_CO_RETURN_IF_ERROR(status);
+  }
+  co_return Status();
 }
 
 }  // namespace varve::node

@@ -5,14 +5,18 @@
 
 // An empty data directory is either a replaced device, which the node refills, or the mount point
 // of a device that is not mounted. etcd has the mount point of each directory to tell them apart.
+// Each directory has a copy, which tells a device's data from older data below its mount point.
 
 namespace varve::node {
 
-// Fails, and records the reason for `cluster status`, if one of directories has no data and the
-// file system that held it is not mounted. It waits for etcd only if a directory has no data.
+// Fails, and records the reason for `cluster status`, if the file system that held one of
+// directories is not mounted, and its data is not there. It waits through an etcd outage, unless
+// directories is empty.
 Task<Status> check_mount_points(meta::MetaStore& meta, NodeId id, std::vector<Path> directories);
 
-// Records the current mount points, waiting through an etcd outage.
-Task<> record_mount_points(meta::MetaStore& meta, NodeId id, std::vector<Path> directories);
+// Records the current mount points of directories, and keeps those of failed_directories. It waits
+// through an etcd outage.
+Task<Status> record_mount_points(meta::MetaStore& meta, NodeId id, std::vector<Path> directories,
+                                 std::vector<Path> failed_directories);
 
 }  // namespace varve::node

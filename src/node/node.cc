@@ -6,6 +6,7 @@
 #include "control/control_methods.h"
 #include "control/etcd_grant_checker.h"
 #include "control/node_lifecycle.h"
+#include "control/role_change.h"
 #include "runtime/combinators.h"
 
 namespace varve::node {
@@ -118,6 +119,11 @@ Task<Status> Node::start_control_loop() {
       control::node_report_method,
       [this](const admin::Empty& /*request*/) { return collect_report(); });
   VARVE_CO_RETURN_IF_ERROR(server.listen(options_.record.control_address()));
+  if (environment_.check_devices) {
+    VARVE_CO_RETURN_IF_ERROR(co_await environment_.check_devices(control_loop_.get_meta()));
+  }
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await control::check_role_change(control_loop_.get_meta(), options_.record));
   co_return co_await control::register_node(control_loop_.get_meta(), options_.record);
 }
 
@@ -300,6 +306,7 @@ Task<Result<admin::NodeReport>> Node::collect_report() {
   // A stalled device can block a loop, and the report must still name that device.
   const bool has_device_fault = !health_agent_->are_devices_working();
   const Duration timeout = options_.control.probe_timeout / (has_device_fault ? 4 : 1);
+  report.set_has_failed_log_device(!health_agent_->is_log_device_working());
   Status status;
   if (log_loop_) status = co_await run_with_timeout(timeout, add_log_report(report));
   if (status.ok() && disk_service_) {
@@ -314,6 +321,7 @@ Task<Status> Node::add_log_report(admin::NodeReport& report) {
       [this]() -> Task<log::LogNodeStatus> { co_return log_node_->get_status(); });
   report.set_accepts_appends(log.device_status.ok() && !log.is_full &&
                              health_agent_->is_log_device_working());
+  if (!log.device_status.ok()) report.set_has_failed_log_device(true);
   if (log.is_full) report.add_wait_reasons("its log is full");
   if (!log.device_status.ok()) {
     report.add_wait_reasons(fmt::format("its log device failed: {}", log.device_status));

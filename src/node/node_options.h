@@ -51,6 +51,8 @@ struct NodeEnvironment {
   // a function that fills in the pid, directories and resource usage of the process.
   std::map<std::string, MetaStoreFactory> etcd_member_factories;
   std::function<void(admin::NodeReport&)> describe_process;
+  // Optional. It is called on the control loop before the node registers, and can refuse the start.
+  std::function<Task<Status>(meta::MetaStore&)> check_devices;
 };
 
 }  // namespace varve::node

@@ -71,8 +71,8 @@ class NodeProcess {
     VARVE_RETURN_IF_ERROR(acquire_process_lock());
     VARVE_ASSIGN_OR_RETURN(runtime_, UringRuntime::create());
     VARVE_ASSIGN_OR_RETURN(create_meta_store_, connect_to_etcd(config_.etcd_endpoints));
-    VARVE_RETURN_IF_ERROR(runtime_->run(check_mounts()));
     std::vector<std::string> device_faults = exclude_failed_devices();
+    VARVE_RETURN_IF_ERROR(runtime_->run(check_unclaimed_directories()));
     VARVE_RETURN_IF_ERROR(acquire_locks());
     VARVE_ASSIGN_OR_RETURN(NodeOptions options, make_node_options(config_, node_));
     options.excluded_device_faults = std::move(device_faults);
@@ -85,24 +85,25 @@ class NodeProcess {
         MetricsServer::start(config_, node_.host, node_.port + get_value(Service::metrics),
                              [&] { return check_health(node); });
     const Status status =
-        metrics_server.ok() ? runtime_->run(run_node(node)) : metrics_server.status();
+        metrics_server.ok() ? runtime_->run(node.wait_for_failure()) : metrics_server.status();
     spdlog::error("event=node_stopped node_id={} error=\"{}\"", node_.id, status);
     if (absl::IsAborted(status) && node.is_ready()) restart_process();
     std::_Exit(EXIT_FAILURE);
   }
 
  private:
-  Task<Status> check_mounts() {
+  // This precedes the claims, which would write below the mount point of a missing device.
+  Task<Status> check_unclaimed_directories() {
     const std::unique_ptr<meta::MetaStore> meta = create_meta_store_();
-    co_return co_await check_mount_points(*meta, node_.id, node_.list_device_directories());
+    std::vector<Path> directories = node_.list_device_directories();
+    std::erase_if(directories, is_data_directory_claimed);
+    co_return co_await check_mount_points(*meta, node_.id, std::move(directories));
   }
 
-  Task<Status> run_node(Node& node) {
-    const std::unique_ptr<meta::MetaStore> meta = create_meta_store_();
-    TaskGroup tasks;
-    tasks.spawn(record_mount_points(*meta, node_.id,
-                                    config_.find_node(node_.id)->list_device_directories()));
-    co_return co_await node.wait_for_failure();
+  Task<Status> check_and_record_mounts(meta::MetaStore& meta) {
+    const std::vector<Path> directories = node_.list_device_directories();
+    VARVE_CO_RETURN_IF_ERROR(co_await check_mount_points(meta, node_.id, directories));
+    co_return co_await record_mount_points(meta, node_.id, directories, failed_directories_);
   }
 
   // The store keeps the packs of the other devices. The first has its index, so it is required.
@@ -113,6 +114,7 @@ class NodeProcess {
       const Status status =
           directory == first_directory ? Status() : probe_data_directory(directory);
       if (status.ok()) return false;
+      failed_directories_.push_back(directory);
       faults.push_back(fmt::format(
           "the device of '{}' has failed and is not used: {}; replace it and restart the node",
           directory.string(), status));
@@ -167,6 +169,7 @@ class NodeProcess {
         .tls = tls_.get(),
         .describe_process = std::bind_front(describe_process, node_, credential_expiry)};
     environment.create_meta_store = create_meta_store_;
+    environment.check_devices = std::bind_front(&NodeProcess::check_and_record_mounts, this);
     for (const std::string& endpoint : config_.etcd_endpoints) {
       VARVE_ASSIGN_OR_RETURN(environment.etcd_member_factories[endpoint],
                              connect_to_etcd({endpoint}));
@@ -205,6 +208,7 @@ class NodeProcess {
 
   const ClusterConfig& config_;
   NodeConfig node_;  // Without the data directories that have failed.
+  std::vector<Path> failed_directories_;
   std::vector<HostFile> locks_;
   std::unique_ptr<rpc::TlsContext> tls_;
   std::unique_ptr<UringRuntime> runtime_;

@@ -12,18 +12,27 @@ ClusterObservation observe_healthy_cluster(uint32_t node_count = 5) {
   ClusterObservation observation;
   observation.store = store::StoreStatus{.is_writable = true};
   observation.catalog = CatalogTotals();
-  observation.impaired_log_holders = std::set<NodeId>();
+  observation.log = LogRecords();
   for (uint32_t number = 1; number <= node_count; ++number) {
     const NodeId id{number};
     observation.nodes[id].set_id(number);
     observation.nodes[id].set_server_address("server");
     observation.nodes[id].set_store_address("store");
+    observation.nodes[id].set_log_address("log");
+    observation.log->log_nodes[id].set_start_count(1);
     observation.reports[id].set_is_ready(true);
     observation.reports[id].set_accepts_appends(true);
     observation.store->nodes[id].is_responsive = true;
     observation.is_etcd_member_up[fmt::format("etcd-{}", number)] = true;
   }
   return observation;
+}
+
+void add_segment_on_node(ClusterObservation& observation, NodeId id) {
+  log::SegmentMember& member =
+      *observation.log->streams.emplace_back().add_segments()->add_members();
+  member.set_node_id(get_value(id));
+  member.set_start_count(1);
 }
 
 TEST(StatusSummaryTest, ExplainsEveryDepartureFromOk) {
@@ -40,7 +49,28 @@ TEST(StatusSummaryTest, ExplainsEveryDepartureFromOk) {
       {[&](auto& seen) { seen.reports[id].set_accepts_appends(false); }, "degraded", "4 log nodes"},
       {[&](auto& seen) { seen.reports[id].set_has_degraded_entries(true); }, "degraded",
        "unfolded"},
-      {[&](auto& seen) { seen.impaired_log_holders->emplace(id); }, "degraded", "on nodes 2"},
+      {[&](auto& seen) {
+         add_segment_on_node(seen, id);
+         seen.log->log_nodes[id].set_start_count(2);
+       },
+       "degraded", "on nodes 2"},
+      {[&](auto& seen) {
+         add_segment_on_node(seen, id);
+         seen.nodes[id].clear_log_address();
+       },
+       "degraded", "on nodes 2"},
+      {[&](auto& seen) { seen.nodes[id].clear_store_address(); }, "degraded", "4 store nodes"},
+      {[](auto& seen) {
+         for (const uint32_t number : {1, 2, 3}) seen.nodes[NodeId{number}].clear_server_address();
+       },
+       "degraded", "2 servers"},
+      {[](auto& seen) {
+         for (const uint32_t number : {1, 2, 3})
+           seen.store->nodes[NodeId{number}].report.set_is_full(true);
+       },
+       "unavailable", "3 of 5 store nodes are full"},
+      {[](auto& seen) { seen.etcd_write_status = absl::UnavailableError(""); }, "unavailable",
+       "etcd refuses writes"},
       {[](auto& seen) { seen.is_etcd_member_up["etcd-1"] = false; }, "degraded", "etcd-1"},
       {[](auto& seen) { seen.is_etcd_member_up.erase("etcd-1"); }, "degraded", "4 members"},
       {[](auto& seen) { seen.store->under_replicated_partition_count = 7; }, "degraded", "7 part"},
@@ -72,6 +102,19 @@ TEST(StatusSummaryTest, IsOkAgainOnceARemovedNodeIsReplaced) {
   const admin::ClusterStatus status = summarize_cluster(observation);
   EXPECT_EQ(status.health(), "ok");
   EXPECT_EQ(status.nodes(0).state(), "lost");
+}
+
+TEST(StatusSummaryTest, NodeIsDrainedOnlyOnceNoUnfoldedSegmentNamesIt) {
+  constexpr NodeId id{1};
+  ClusterObservation observation = observe_healthy_cluster();
+  observation.nodes[id].set_is_draining(true);
+  observation.store->nodes[id].is_drained = true;
+  add_segment_on_node(observation, id);
+  EXPECT_FALSE(summarize_cluster(observation).nodes(0).is_drained());
+  observation.log->streams.front().mutable_segments(0)->set_is_closed(true);
+  EXPECT_TRUE(summarize_cluster(observation).nodes(0).is_drained());
+  observation.log = absl::UnavailableError("");
+  EXPECT_FALSE(summarize_cluster(observation).nodes(0).is_drained());
 }
 
 TEST(StatusSummaryTest, WarnsBeforeANodeIsFull) {

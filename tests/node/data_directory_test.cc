@@ -36,6 +36,22 @@ TEST(DataDirectoryTest, RefusesToLeaveTheLogBehind) {
   }
 }
 
+TEST(DataDirectoryTest, RefusesANewFirstDirectoryThatWouldLeaveTheLogBehind) {
+  for (const bool has_log_device : {false, true}) {
+    const TemporaryDirectory directory;
+    const Path old_path = directory.get_path("old");
+    const Path new_path = directory.get_path("new");
+    NodeConfig node{.data_directories = {old_path}};
+    if (has_log_device) node.log_device_directory = directory.get_path("log_device");
+    ASSERT_OK(claim_log_location(node));
+    ASSERT_OK(write_private_file(node.get_log_directory() / "log-000000", "frames"));
+    EXPECT_EQ(claim_log_location({.data_directories = {new_path, old_path}}).code(),
+              StatusCode::kFailedPrecondition);
+    node.data_directories.push_back(new_path);
+    EXPECT_OK(claim_log_location(node));
+  }
+}
+
 TEST(DataDirectoryTest, CountsASharedFileSystemOnce) {
   const TemporaryDirectory first;
   const TemporaryDirectory second;

@@ -2,6 +2,7 @@
 
 #include <bitset>
 
+#include "store/placement/last_copy_holders.h"
 #include "store/placement/partition_inventory.h"
 #include "store/placement/stripe_status.h"
 
@@ -116,6 +117,8 @@ class StatusBuilder {
 
 Result<StoreStatus> compute_store_status(const PartitionTable& table,
                                          std::map<NodeId, StoreNodeStatus> nodes) {
+  for (const auto& [id, member] : table.members) nodes.try_emplace(id);
+  VARVE_ASSIGN_OR_RETURN(std::set<NodeId> last_copy_holders, find_last_copy_holders(table, nodes));
   StatusBuilder builder(table);
   for (const auto& [id, member] : table.members) {
     VARVE_RETURN_IF_ERROR(builder.add_node(id, std::move(nodes[id])));
@@ -124,7 +127,9 @@ Result<StoreStatus> compute_store_status(const PartitionTable& table,
     if (!table.members.contains(id))
       VARVE_RETURN_IF_ERROR(builder.add_lost_node(node.report.inventory()));
   }
-  return std::move(builder).finish();
+  StoreStatus status = std::move(builder).finish();
+  status.last_copy_holders = std::move(last_copy_holders);
+  return status;
 }
 
 }  // namespace varve::store

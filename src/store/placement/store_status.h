@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "store/placement/partition_table.h"
 #include "store/store_records.pb.h"
 
@@ -35,6 +37,7 @@ struct StoreStatus {
   // At least three nodes accept puts.
   bool is_writable = false;
   size_t unreadable_partition_count = 0;  // None of their owners is usable.
+  std::set<NodeId> last_copy_holders;     // The result of find_last_copy_holders.
   // One line for each condition that repair is waiting for.
   std::vector<std::string> blocking_conditions;
   std::map<NodeId, StoreNodeStatus> nodes;  // The table's members.

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "meta/meta_store.h"
+#include "meta/node_record.pb.h"
+
+namespace varve::control {
+
+// Fails if record lacks the store role although its node may hold objects, since no read or repair
+// would ask it for them. It waits through an etcd outage.
+Task<Status> check_role_change(meta::MetaStore& meta, meta::NodeRecord record);
+
+}  // namespace varve::control

@@ -1,0 +1,144 @@
+#include "store/placement/last_copy_holders.h"
+
+#include "store/placement/partition_inventory.h"
+
+namespace varve::store {
+namespace {
+
+struct StoreHolder {
+  NodeId id{};
+  bool is_member = false;
+  bool is_usable = false;
+  // An owner has an entry even if its published inventory lacks one.
+  PartitionInventory inventory;
+  TableVersion stripe_table_version{};
+  std::set<GroupIndex> incomplete_groups, pending_groups;
+};
+
+// The losses of one partition.
+struct PartitionLosses {
+  uint32_t unrecorded_count = 0;   // Members that are unusable, or whose loss the table lacks.
+  uint32_t lost_holder_count = 0;  // Nodes that have left the table.
+  bool is_repairing = false;       // After the losses that the table has.
+  bool has_unrecorded_restart = false;
+};
+
+Result<StoreHolder> parse_holder(const PartitionTable& table, NodeId id,
+                                 const StoreNodeStatus& node) {
+  StoreHolder holder{.id = id, .is_member = table.members.contains(id)};
+  holder.is_usable =
+      holder.is_member && node.is_responsive && !node.report.inventory().has_failed_device();
+  VARVE_ASSIGN_OR_RETURN(holder.inventory, parse_inventory(node.report.inventory()));
+  for (PartitionIndex partition = 0; partition < partition_count; ++partition) {
+    if (!table.entries[partition].has_owner(id)) continue;
+    holder.inventory.try_emplace(partition, InventoryEntry{.synchronized_version = table.version});
+  }
+  const StripeReport& stripes = node.report.stripes();
+  holder.stripe_table_version = TableVersion{stripes.table_version()};
+  holder.incomplete_groups = {stripes.incomplete_groups().begin(),
+                              stripes.incomplete_groups().end()};
+  holder.pending_groups = holder.incomplete_groups;
+  holder.pending_groups.insert(stripes.moving_groups().begin(), stripes.moving_groups().end());
+  holder.pending_groups.insert(stripes.narrowing_groups().begin(),
+                               stripes.narrowing_groups().end());
+  return holder;
+}
+
+std::vector<PartitionLosses> count_partition_losses(const PartitionTable& table,
+                                                    std::span<const StoreHolder> holders) {
+  std::vector<PartitionLosses> all_losses(partition_count);
+  // Stripe repair can outlast the repair of the partitions, which alone record the loss.
+  const bool has_incomplete_group = std::ranges::any_of(
+      holders, [](const StoreHolder& holder) { return !holder.incomplete_groups.empty(); });
+  const TableVersion last_loss_version =
+      std::ranges::max(table.entries, {}, &PartitionEntry::loss_version).loss_version;
+  for (const StoreHolder& holder : holders) {
+    for (const auto& [partition, state] : holder.inventory) {
+      const PartitionEntry& entry = table.entries[partition];
+      PartitionLosses& losses = all_losses[partition];
+      if (!holder.is_member) {
+        ++losses.lost_holder_count;
+        continue;
+      }
+      if (!holder.is_usable || state.has_unrecorded_loss(entry)) ++losses.unrecorded_count;
+      losses.is_repairing |= state.synchronized_version < entry.loss_version ||
+                             (has_incomplete_group && entry.loss_version == last_loss_version);
+      losses.has_unrecorded_restart |= state.has_unrecorded_restart(entry);
+    }
+  }
+  return all_losses;
+}
+
+bool may_hold_last_copy(const StoreHolder& holder, const InventoryEntry& state,
+                        const PartitionEntry& entry, const PartitionLosses& losses) {
+  if (!holder.is_member) {
+    // A repair that has ended without this node has not copied what only this node holds.
+    return std::max(entry.lost_copy_count + (losses.is_repairing ? losses.unrecorded_count : 0),
+                    losses.lost_holder_count) >= copy_count;
+  }
+  if (holder.is_usable &&
+      (losses.has_unrecorded_restart || state.synchronized_version < entry.restart_version)) {
+    return true;
+  }
+  const bool is_counted = !holder.is_usable || state.has_unrecorded_loss(entry);
+  return losses.unrecorded_count + (is_counted ? 0 : 1) +
+             (losses.is_repairing ? entry.lost_copy_count : 0) >=
+         copy_count;
+}
+
+void add_last_fragment_holders(const PartitionTable& table, GroupIndex index,
+                               std::span<const StoreHolder> holders, std::set<NodeId>& ids) {
+  const StripeGroup& group = table.groups[index];
+  // The members whose fragments are unavailable, and the usable ones that may lack some.
+  std::set<NodeId> unusable_ids(group.members.begin(), group.members.end());
+  std::set<NodeId> incomplete_ids;
+  bool has_pending_work = false;
+  for (const StoreHolder& holder : holders) {
+    if (!holder.is_usable) {
+      has_pending_work |= holder.is_member && group.has_member(holder.id);
+      continue;
+    }
+    const bool is_stale = holder.stripe_table_version < group.change_version;
+    has_pending_work |= is_stale || holder.pending_groups.contains(index);
+    if (unusable_ids.erase(holder.id) > 0 &&
+        (is_stale || holder.incomplete_groups.contains(index))) {
+      incomplete_ids.insert(holder.id);
+    }
+  }
+  // A group keeps its departed members after its last stripe has been narrowed.
+  if (!has_pending_work) return;
+  for (const StoreHolder& holder : holders) {
+    const bool is_former_holder = holder.is_usable && (holder.pending_groups.contains(index) ||
+                                                       holder.stripe_table_version < table.version);
+    if (!group.has_member(holder.id) && !is_former_holder) continue;
+    std::set<NodeId> lost_ids = unusable_ids;
+    if (holder.is_usable) lost_ids.insert(incomplete_ids.begin(), incomplete_ids.end());
+    lost_ids.insert(holder.id);
+    if (lost_ids.size() > group.code.parity_count) ids.insert(holder.id);
+  }
+}
+
+}  // namespace
+
+Result<std::set<NodeId>> find_last_copy_holders(const PartitionTable& table,
+                                                const std::map<NodeId, StoreNodeStatus>& nodes) {
+  std::vector<StoreHolder> holders;
+  for (const auto& [id, node] : nodes) {
+    VARVE_ASSIGN_OR_RETURN(holders.emplace_back(), parse_holder(table, id, node));
+  }
+  std::set<NodeId> ids;
+  const std::vector<PartitionLosses> losses = count_partition_losses(table, holders);
+  for (const StoreHolder& holder : holders) {
+    for (const auto& [partition, state] : holder.inventory) {
+      if (may_hold_last_copy(holder, state, table.entries[partition], losses[partition])) {
+        ids.insert(holder.id);
+      }
+    }
+  }
+  for (GroupIndex index = 0; index < table.groups.size(); ++index) {
+    add_last_fragment_holders(table, index, holders, ids);
+  }
+  return ids;
+}
+
+}  // namespace varve::store

@@ -1,0 +1,90 @@
+"""Starts of a node whose roles, directories or devices have changed."""
+
+import json
+import os
+import re
+import shutil
+
+from local_cluster import MEBIBYTE, run_program, wait_until
+from nbd_client import NbdClient
+from test_device_faults import LoopDevice, enter_mount_namespace, needs_mounts, wait_for_reason
+
+
+def replace_node_setting(cluster, name, value):
+    """Sets one key in the table of node 1."""
+    config_path = cluster.directory / "cluster.toml"
+    head, table, tail = config_path.read_text().split("[[node]]\n", 2)
+    table = f"{name} = {json.dumps(value)}\n" + re.sub(f"(?m)^{name} = .*\n", "", table)
+    config_path.write_text("[[node]]\n".join((head, table, tail)))
+
+
+def read_start_error(cluster):
+    """Runs node 1, which must exit before it is ready, and returns its output."""
+    log_path = cluster.scratch_directory / "refused.log"
+    process = cluster.spawn("refused", "node", "run", "--id", 1)
+    wait_until(lambda: process.poll() is not None or "node_ready" in log_path.read_text(),
+               "the node exited or was ready")
+    assert process.poll() == 1
+    return log_path.read_text()
+
+
+def test_store_role_can_be_dropped_only_after_a_drain(cluster):
+    cluster.create_disk("a", 4 * MEBIBYTE)
+    with NbdClient(cluster.nodes[2].address, "a") as client:
+        client.write(0, os.urandom(4 * MEBIBYTE))
+    cluster.wait_until_folded()
+    cluster.nodes[1].kill()
+    replace_node_setting(cluster, "roles", ["server", "log"])
+    assert "varve node drain 1" in read_start_error(cluster)
+
+    replace_node_setting(cluster, "roles", ["server", "log", "store"])
+    cluster.start()
+    cluster.run("node", "drain", 1, "--wait")
+    cluster.nodes[1].kill()
+    replace_node_setting(cluster, "roles", ["server", "log"])
+    cluster.start()
+    cluster.run("node", "drain", 1, "--cancel")
+    wait_for_reason(cluster, "4 store nodes are up")
+
+
+@needs_mounts
+def test_older_data_below_a_mount_point_is_refused_but_moved_data_is_accepted(cluster):
+    enter_mount_namespace()
+    directory, device_directory = cluster.nodes[1].directory, cluster.scratch_directory / "device"
+    cluster.nodes[1].kill()
+    device_directory.mkdir()
+    run_program("mount", "--bind", device_directory, directory)
+    try:
+        cluster.start()
+        cluster.nodes[1].kill()
+    finally:
+        run_program("umount", "--lazy", directory)
+    assert "is not mounted" in read_start_error(cluster)
+    wait_for_reason(cluster, "is not mounted")
+
+    shutil.rmtree(directory)
+    device_directory.rename(directory)
+    cluster.start()
+    cluster.wait_until_healthy()
+
+
+@needs_mounts
+def test_node_starts_without_an_xfs_device_that_has_shut_down(cluster):
+    enter_mount_namespace()
+    device = LoopDevice(cluster.scratch_directory / "image", cluster.scratch_directory / "device")
+    run_program("mkfs.xfs", "-q", "-f", device.image_path)
+    device.mount()
+    try:
+        cluster.nodes[1].kill()
+        replace_node_setting(cluster, "data_directories",
+                             [str(cluster.nodes[1].directory), f"{device.mount_point}/varve"])
+        cluster.start()
+        cluster.nodes[1].kill()
+        device.fail()
+        cluster.start()
+        wait_for_reason(cluster, "has failed and is not used")
+        cluster.nodes[1].kill()
+    finally:
+        device.unmount()
+    # The start without the device has kept the record of its mount point.
+    assert "is not mounted" in read_start_error(cluster)
