@@ -52,6 +52,17 @@ TEST(DataDirectoryTest, RefusesANewFirstDirectoryThatWouldLeaveTheLogBehind) {
   }
 }
 
+TEST(DataDirectoryTest, LogCapacityLeavesRoomOnItsDevice) {
+  constexpr uint64_t max_write_size = 32 * mebibyte;
+  const TemporaryDirectory directory;
+  const Result<uint64_t> limit_bytes = measure_log_capacity_limit(
+      {.data_directories = {"/nonexistent"}, .log_device_directory = directory.get_path()});
+  ASSERT_OK(limit_bytes);
+  const uint64_t size_bytes = std::filesystem::space(directory.get_path()).capacity;
+  EXPECT_LT(*limit_bytes + 2 * max_write_size, size_bytes);
+  EXPECT_GT(*limit_bytes, size_bytes / 8);
+}
+
 TEST(DataDirectoryTest, CountsASharedFileSystemOnce) {
   const TemporaryDirectory first;
   const TemporaryDirectory second;
