@@ -1,5 +1,6 @@
 #include "control/activity_collector.h"
 
+#include "disk/catalog/catalog_index.h"
 #include "disk/operations/disk_activity.h"
 #include "disk/ownership/owner_protocol.h"
 #include "history/history_queries.h"
@@ -14,6 +15,7 @@ constexpr size_t max_concurrent_read_count = 256;
 }  // namespace
 
 void ActivityCollector::add_disk(admin::Disk& disk, const disk::DiskRecord& record) {
+  disks_.push_back(&disk);
   if (disk.owner_node_id() != 0) {
     owner_ids_.insert(NodeId{disk.owner_node_id()});
     owned_disks_[disk.id()] = &disk;
@@ -29,6 +31,27 @@ Task<> ActivityCollector::collect_activities() {
   for (size_t count = 0; count < max_concurrent_read_count && !unread_heads_.empty(); ++count)
     tasks.spawn(read_heads());
   co_await tasks.wait_until_empty();
+  co_await add_shares_of_removed_images();
+}
+
+Task<> ActivityCollector::add_shares_of_removed_images() {
+  std::erase_if(disks_, [](admin::Disk* disk) { return disk->activity().image_shares().empty(); });
+  if (disks_.empty()) co_return;
+  // If the images are unknown, every share counts, so that private_bytes stays an upper bound.
+  std::set<uint64_t> image_ids;
+  const Result<disk::CatalogSnapshot> catalog =
+      co_await run_with_timeout(request_timeout, disk::read_image_catalog(context_.meta));
+  if (catalog.ok()) {
+    for (const disk::VersionedDisk& image : catalog->disks) image_ids.insert(image.value.id());
+  }
+  for (admin::Disk* disk : disks_) {
+    disk::DiskActivity& activity = *disk->mutable_activity();
+    uint64_t private_bytes = activity.private_bytes();
+    for (const disk::ImageShare& share : activity.image_shares())
+      private_bytes += image_ids.contains(share.image_id()) ? 0 : share.byte_count();
+    activity.set_private_bytes(std::min(private_bytes, disk->size_bytes()));
+    activity.clear_image_shares();
+  }
 }
 
 Task<> ActivityCollector::query_owner(NodeId node_id) {

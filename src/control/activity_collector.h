@@ -26,9 +26,11 @@ class ActivityCollector {
  private:
   Task<> query_owner(NodeId node_id);
   Task<> read_heads();
+  Task<> add_shares_of_removed_images();
 
   meta::NodeContext context_;
   history::HistoryContext& history_;
+  std::vector<admin::Disk*> disks_;
   std::set<NodeId> owner_ids_;
   absl::flat_hash_map<uint64_t, admin::Disk*> owned_disks_;  // By id.
   std::vector<std::pair<admin::Disk*, Hash>> unread_heads_;

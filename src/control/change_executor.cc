@@ -34,7 +34,7 @@ Result<std::string> check_kind(const Result<disk::VersionedDisk>& disk, bool is_
                                std::string_view command) {
   VARVE_RETURN_IF_ERROR(disk.status());
   const disk::DiskRecord& record = disk->value;
-  if (record.is_image() == is_image) return fmt::format("{}:{:016x}", record.name(), record.id());
+  if (record.is_image() == is_image) return disk::format_qualified_name(record.name(), record.id());
   return make_error(StatusCode::kFailedPrecondition, "'{}' is {}; use `varve {} {}`", record.name(),
                     is_image ? "a disk" : "an image", is_image ? "disk" : "image", command);
 }

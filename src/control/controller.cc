@@ -113,9 +113,10 @@ Task<Status> Controller::move_disks_off_draining_nodes() {
   });
   co_return co_await for_each_concurrently(
       disks.size(), max_concurrent_move_count, [&](size_t index) {
-        return services_.disks.call(&disk::DiskAdmin::move_disk, disks[index].name(),
-                                    target_ids[disks[index].id() % target_ids.size()],
-                                    meta::ChangeClaim());
+        return services_.disks.call(
+            &disk::DiskAdmin::move_disk,
+            disk::format_qualified_name(disks[index].name(), disks[index].id()),
+            target_ids[disks[index].id() % target_ids.size()], meta::ChangeClaim());
       });
 }
 

@@ -94,6 +94,10 @@ Task<Result<admin::DiskDetails>> DiskInspector::describe_disk(std::string name,
   const NodeId owner_id = disk.listing.owner.value_or(NodeId{});
   admin::DiskDetails details;
   *details.mutable_disk() = convert_disk(disk.listing.record, owner_id);
+  if (context_.membership.get_cluster_version() >= meta::ClusterVersion::v2) {
+    details.set_qualified_name(
+        disk::format_qualified_name(details.disk().name(), details.disk().id()));
+  }
   details.set_oldest_sequence(get_value(disk.oldest_sequence));
   details.set_last_sequence(get_value(disk.last_sequence));
   details.set_oldest_time_ns(get_time_ns(disk.oldest_timestamp));
@@ -104,6 +108,7 @@ Task<Result<admin::DiskDetails>> DiskInspector::describe_disk(std::string name,
     VARVE_CO_ASSIGN_OR_RETURN(const history::DiskUsage usage,
                               co_await history::measure_disk_usage(history_, head));
     details.set_live_bytes(usage.live_bytes);
+    details.set_is_live_bytes_estimate(usage.is_estimate);
     details.set_history_bytes(usage.history_bytes);
     ActivityCollector collector(context_, history_);
     collector.add_disk(*details.mutable_disk(), disk.listing.record);

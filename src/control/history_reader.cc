@@ -40,9 +40,24 @@ Task<Result<admin::HistoryCursor>> HistoryReader::open_cursor(std::string name,
                             co_await disks_.call(&disk::DiskAdmin::resolve_range, name, range));
   admin::HistoryCursor cursor;
   cursor.set_head(serialize_hash(resolved.head_hash));
+  cursor.set_disk_name(resolved.qualified_name);
   cursor.set_first_sequence(get_value(resolved.first_sequence));
   cursor.set_last_sequence(get_value(resolved.last_sequence));
   co_return cursor;
+}
+
+// Nothing pins the head of a cursor, so its objects can be collected once a newer head replaces it.
+Task<Result<admin::QueryResponse>> HistoryReader::read_with_cursor(admin::HistoryCursor cursor,
+                                                                   PageReader read_page) {
+  while (true) {
+    Result<admin::QueryResponse> page = co_await read_page(cursor);
+    if (!absl::IsNotFound(page.status()) || cursor.disk_name().empty()) co_return page;
+    const SequenceNumber newest_sequence{std::max(cursor.first_sequence(), cursor.last_sequence())};
+    VARVE_CO_ASSIGN_OR_RETURN(const admin::HistoryCursor current,
+                              co_await open_cursor(cursor.disk_name(), {.last = newest_sequence}));
+    if (current.head() == cursor.head()) co_return page;
+    cursor.set_head(current.head());
+  }
 }
 
 Task<Result<uint64_t>> HistoryReader::resolve_point(std::string name, admin::Point point) {
@@ -62,6 +77,11 @@ Task<Result<admin::QueryResponse>> HistoryReader::read_log_page(admin::ReadHisto
     VARVE_CO_ASSIGN_OR_RETURN(
         cursor, co_await open_cursor(request.range().name(), convert_range(request.range())));
   }
+  co_return co_await read_with_cursor(std::move(cursor),
+                                      std::bind_front(&HistoryReader::read_entries, this));
+}
+
+Task<Result<admin::QueryResponse>> HistoryReader::read_entries(admin::HistoryCursor cursor) {
   VARVE_CO_ASSIGN_OR_RETURN(const history::DiskHead head, co_await load_head(cursor));
   admin::QueryResponse response;
   while (cursor.first_sequence() <= cursor.last_sequence()) {
@@ -86,13 +106,18 @@ Task<Result<admin::QueryResponse>> HistoryReader::read_diff_page(admin::ReadHist
   admin::HistoryCursor cursor = request.cursor();
   if (request.has_range()) {
     const admin::Range& range = request.range();
-    VARVE_CO_ASSIGN_OR_RETURN(const auto first,
-                              co_await resolve_point(range.name(), range.first()));
-    VARVE_CO_ASSIGN_OR_RETURN(const auto last, co_await resolve_point(range.name(), range.last()));
-    VARVE_CO_ASSIGN_OR_RETURN(cursor, co_await open_cursor(range.name(), {}));
-    cursor.set_first_sequence(first);
-    cursor.set_last_sequence(last);
+    VARVE_CO_ASSIGN_OR_RETURN(
+        const auto first,
+        co_await open_cursor(range.name(), {.last = convert_point(range.first())}));
+    VARVE_CO_ASSIGN_OR_RETURN(
+        cursor, co_await open_cursor(first.disk_name(), {.last = convert_point(range.last())}));
+    cursor.set_first_sequence(first.last_sequence());
   }
+  co_return co_await read_with_cursor(std::move(cursor),
+                                      std::bind_front(&HistoryReader::read_extents, this));
+}
+
+Task<Result<admin::QueryResponse>> HistoryReader::read_extents(admin::HistoryCursor cursor) {
   VARVE_CO_ASSIGN_OR_RETURN(const history::DiskHead head, co_await load_head(cursor));
   VARVE_CO_ASSIGN_OR_RETURN(const history::DiffPage page,
                             co_await history::find_changed_extents(
@@ -111,18 +136,10 @@ Task<Result<admin::QueryResponse>> HistoryReader::read_diff_page(admin::ReadHist
   co_return response;
 }
 
-Task<Result<WallTime>> HistoryReader::find_entry_time(history::DiskHead head, admin::Point point,
-                                                      SequenceNumber default_sequence) {
-  const SequenceNumber first_sequence = get_next(head.oldest_sequence);
-  SequenceNumber sequence = point.has_time_ns() ? first_sequence : default_sequence;
-  if (point.has_sequence()) {
-    sequence = std::clamp(SequenceNumber{point.sequence()}, first_sequence, head.last_sequence);
-  }
-  VARVE_CO_ASSIGN_OR_RETURN(const auto entries,
-                            co_await history::read_history_entries(history_, head, sequence, 1));
-  if (!point.has_time_ns()) co_return entries.front().timestamp;
-  co_return std::clamp(WallTime(Duration(point.time_ns())), entries.front().timestamp,
-                       head.last_timestamp);
+Task<Result<WallTime>> HistoryReader::read_entry_time(history::DiskHead head, uint64_t sequence) {
+  VARVE_CO_ASSIGN_OR_RETURN(const auto entries, co_await history::read_history_entries(
+                                                    history_, head, SequenceNumber{sequence}, 1));
+  co_return entries.front().timestamp;
 }
 
 Task<Result<admin::QueryResponse>> HistoryReader::read_timeline_buckets(
@@ -132,27 +149,48 @@ Task<Result<admin::QueryResponse>> HistoryReader::read_timeline_buckets(
     co_return make_error(StatusCode::kInvalidArgument, "bucket_count={} must be from 1 to {}",
                          bucket_count, history::max_timeline_bucket_count);
   }
-  const admin::Range& range = request.range();
-  VARVE_CO_ASSIGN_OR_RETURN(const auto cursor, co_await open_cursor(range.name(), {}));
+  const admin::Point& first = request.range().first();
+  const admin::Point& last = request.range().last();
+  if (first.has_time_ns() && last.has_time_ns() && last.time_ns() < first.time_ns())
+    co_return absl::InvalidArgumentError("the range ends before it starts");
+  // Unlike a sequence, a time may lie outside the history. An end within it may need no fold.
+  disk::EntryRange range = convert_range(request.range());
+  if (first.has_time_ns()) range.first = disk::LatestPoint();
+  Result<admin::HistoryCursor> cursor = co_await open_cursor(request.range().name(), range);
+  if (absl::IsOutOfRange(cursor.status()) && last.has_time_ns()) {
+    range.last = disk::LatestPoint();
+    cursor = co_await open_cursor(request.range().name(), range);
+  }
+  VARVE_CO_RETURN_IF_ERROR(cursor.status());
+  co_return co_await read_with_cursor(*std::move(cursor), [&](admin::HistoryCursor current) {
+    return read_buckets(std::move(current), request);
+  });
+}
+
+Task<Result<admin::QueryResponse>> HistoryReader::read_buckets(admin::HistoryCursor cursor,
+                                                               admin::ReadTimeline request) {
   VARVE_CO_ASSIGN_OR_RETURN(const history::DiskHead head, co_await load_head(cursor));
   admin::QueryResponse response;
-  if (head.last_sequence == head.oldest_sequence) co_return response;
-
-  VARVE_CO_ASSIGN_OR_RETURN(
-      const WallTime first_time,
-      co_await find_entry_time(head, range.first(), get_next(head.oldest_sequence)));
-  VARVE_CO_ASSIGN_OR_RETURN(const WallTime last_time,
-                            co_await find_entry_time(head, range.last(), head.last_sequence));
-  if (last_time < first_time)
-    co_return absl::InvalidArgumentError("the range ends before it starts");
+  if (cursor.last_sequence() < cursor.first_sequence()) co_return response;
+  VARVE_CO_ASSIGN_OR_RETURN(WallTime first_time,
+                            co_await read_entry_time(head, cursor.first_sequence()));
+  VARVE_CO_ASSIGN_OR_RETURN(WallTime last_time,
+                            co_await read_entry_time(head, cursor.last_sequence()));
+  if (const admin::Point& first = request.range().first(); first.has_time_ns())
+    first_time = std::max(first_time, WallTime(Duration(first.time_ns())));
+  if (const admin::Point& last = request.range().last(); last.has_time_ns())
+    last_time = std::min(head.last_timestamp, WallTime(Duration(last.time_ns())));
+  if (last_time < first_time) co_return response;
+  const uint32_t bucket_count = request.bucket_count();
   // Whole milliseconds, so that the printed times are exact.
   const WallTime start_time = std::chrono::floor<std::chrono::milliseconds>(first_time);
   const Duration bucket_duration =
       std::chrono::floor<std::chrono::milliseconds>((last_time - start_time) / bucket_count) + 1ms;
-  VARVE_CO_ASSIGN_OR_RETURN(
-      const auto buckets,
-      co_await history::read_timeline(history_, head, start_time, bucket_duration,
-                                      (last_time - start_time) / bucket_duration + 1));
+  VARVE_CO_ASSIGN_OR_RETURN(const auto buckets,
+                            co_await history::read_timeline(
+                                history_, head, start_time, bucket_duration,
+                                (last_time - start_time) / bucket_duration + 1,
+                                std::chrono::floor<std::chrono::milliseconds>(last_time) + 1ms));
   for (const history::TimelineBucket& bucket : buckets) append_bucket(bucket, response);
   co_return response;
 }

@@ -21,11 +21,18 @@ class HistoryReader {
   Task<Result<uint64_t>> resolve_point(std::string name, admin::Point point);
 
  private:
+  using PageReader = std::function<Task<Result<admin::QueryResponse>>(admin::HistoryCursor)>;
+
   Task<Result<history::DiskHead>> load_head(admin::HistoryCursor cursor);
   Task<Result<admin::HistoryCursor>> open_cursor(std::string name, disk::EntryRange range);
-  // Returns the time of point, limited to the times of the entries of head.
-  Task<Result<WallTime>> find_entry_time(history::DiskHead head, admin::Point point,
-                                         SequenceNumber default_sequence);
+  // Repeats read_page with the disk's current head if that of cursor has been collected.
+  Task<Result<admin::QueryResponse>> read_with_cursor(admin::HistoryCursor cursor,
+                                                      PageReader read_page);
+  Task<Result<admin::QueryResponse>> read_entries(admin::HistoryCursor cursor);
+  Task<Result<admin::QueryResponse>> read_extents(admin::HistoryCursor cursor);
+  Task<Result<admin::QueryResponse>> read_buckets(admin::HistoryCursor cursor,
+                                                  admin::ReadTimeline request);
+  Task<Result<WallTime>> read_entry_time(history::DiskHead head, uint64_t sequence);
 
   DiskAdminProxy disks_;
   history::HistoryContext& history_;

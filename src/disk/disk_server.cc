@@ -9,6 +9,7 @@
 #include "disk/retry.h"
 #include "history/history_queries.h"
 #include "meta/gc_epoch.h"
+#include "runtime/combinators.h"
 
 namespace varve::disk {
 
@@ -18,14 +19,18 @@ namespace {
 // epoch.
 constexpr uint64_t snapshot_attachment_bit = uint64_t{1} << 63;
 
-exports::ExportInfo make_snapshot_info(const DiskPoint& point, const ResolvedVersion& version,
+exports::ExportInfo make_snapshot_info(const std::string& name, const DiskPoint& point,
+                                       const ResolvedVersion& version,
                                        const history::BlockMap& block_map) {
   exports::ExportInfo info = make_export_info(version.record);
   info.size_bytes = block_map.get_size_bytes();
   info.is_read_only = true;
   // Each connection resolves a time such as "1m ago" anew, perhaps to another state.
   info.allows_multiple_connections = !std::holds_alternative<WallTime>(point);
-  if (!version.record.is_image()) info.canonical_name += fmt::format("@{}", version.sequence);
+  info.canonical_name = name;
+  // Without a point, a name denotes nothing that is deleted.
+  if (!version.record.is_image() || version.record.is_deleted())
+    info.canonical_name += fmt::format("@{}", version.sequence);
   return info;
 }
 
@@ -82,7 +87,7 @@ Task<Result<DiskServer::NamedVersion>> DiskServer::find_export(std::string expor
                              ? find_live_disk_hint
                              : find_live_or_deleted_disk;
   VARVE_CO_ASSIGN_OR_RETURN(VersionedDisk disk, co_await find_disk(context_.meta, version.name));
-  co_return NamedVersion{std::move(disk.value), version.point};
+  co_return NamedVersion{std::move(disk.value), version.point, version.name};
 }
 
 Task<Result<exports::AttachResult>> DiskServer::attach(exports::AttachRequest request) {
@@ -121,7 +126,8 @@ Task<Result<exports::AttachResult>> DiskServer::attach_snapshot(NamedVersion ver
   VARVE_CO_ASSIGN_OR_RETURN(
       std::unique_ptr<history::BlockMap> block_map,
       co_await history::open_block_map_at(history_, pinned.version.head, pinned.version.sequence));
-  exports::ExportInfo info = make_snapshot_info(version.point, pinned.version, *block_map);
+  exports::ExportInfo info =
+      make_snapshot_info(version.name, version.point, pinned.version, *block_map);
   info.attachment_id = attachment_id;
   co_return open_snapshot_attachment(std::move(info), std::move(block_map), std::move(pinned.pin),
                                      std::move(pinned.holder));
@@ -167,7 +173,7 @@ Task<Result<exports::ExportInfo>> DiskServer::describe_export(std::string export
                             co_await resolve_version(named.record, named.point));
   VARVE_CO_ASSIGN_OR_RETURN(const auto block_map, co_await history::open_block_map_at(
                                                       history_, version.head, version.sequence));
-  co_return make_snapshot_info(named.point, version, *block_map);
+  co_return make_snapshot_info(named.name, named.point, version, *block_map);
 }
 
 Task<Result<std::vector<std::string>>> DiskServer::list_exports() {
@@ -185,17 +191,44 @@ Task<Result<OwnerResponse>> DiskServer::call_owner(OwnerRequest request) {
                                         [&](bool /*is_retry*/) { return try_call_owner(request); });
 }
 
-Task<Result<OwnerResponse>> DiskServer::try_call_owner(OwnerRequest request) {
-  VARVE_CO_ASSIGN_OR_RETURN(const DiskLocation location,
-                            co_await locator_.locate_disk({DiskId{request.disk_id()}}));
+Task<Result<NodeId>> DiskServer::find_owner(DiskId disk_id) {
+  VARVE_CO_ASSIGN_OR_RETURN(const DiskLocation location, co_await locator_.locate_disk({disk_id}));
   const auto* remote = std::get_if<exports::RemoteOwner>(&location);
-  // A local owner is reached by RPC too, so that cancelling the caller never interrupts it. A
-  // repeatable request times out early, to notice an owner that has failed meanwhile.
-  const Duration timeout = is_repeatable(request) ? 5 * context_.options.owner_timeout
-                                                  : 3 * context_.options.operation_timeout;
-  Result<OwnerResponse> response = co_await call_server_node<OwnerResponse>(
-      context_, remote != nullptr ? remote->node_id : context_.node_id, owner_request_method,
-      request, timeout);
+  co_return remote != nullptr ? remote->node_id : context_.node_id;
+}
+
+Task<Result<OwnerResponse>> DiskServer::watch_owner(DiskId disk_id, NodeId owner_id) {
+  while (true) {
+    co_await sleep_for(5 * context_.options.owner_timeout);
+    VARVE_CO_ASSIGN_OR_RETURN(const NodeId current_id, co_await find_owner(disk_id));
+    if (current_id != owner_id)
+      co_return make_error(StatusCode::kUnavailable, "node {} no longer owns the disk", owner_id);
+  }
+}
+
+Task<Result<OwnerResponse>> DiskServer::wait_while_owned(DiskId disk_id, NodeId owner_id,
+                                                         Task<Result<OwnerResponse>> call) {
+  std::optional<Result<OwnerResponse>> response;
+  std::optional<Result<OwnerResponse>> watch_error;
+  Condition is_done;
+  TaskGroup tasks;
+  tasks.spawn(store_result(std::move(call), response, is_done));
+  tasks.spawn(store_result(watch_owner(disk_id, owner_id), watch_error, is_done));
+  while (!response && !watch_error) co_await is_done.wait();
+  co_return response ? *std::move(response) : *std::move(watch_error);
+}
+
+Task<Result<OwnerResponse>> DiskServer::try_call_owner(OwnerRequest request) {
+  const DiskId disk_id{request.disk_id()};
+  VARVE_CO_ASSIGN_OR_RETURN(const NodeId owner_id, co_await find_owner(disk_id));
+  // A local owner is reached by RPC too, so that cancelling the caller never interrupts it.
+  Task<Result<OwnerResponse>> call = call_server_node<OwnerResponse>(
+      context_, owner_id, owner_request_method, request, 3 * context_.options.operation_timeout);
+  // Only a new owner gets the request again. A resent fold would wait for a later batch each time,
+  // and so never end beside a heavy writer.
+  Result<OwnerResponse> response =
+      co_await (is_repeatable(request) ? wait_while_owned(disk_id, owner_id, std::move(call))
+                                       : std::move(call));
   const Status& status = response.status();
   if (absl::IsAborted(status) || !(is_retryable_error(status) || absl::IsUnknown(status))) {
     co_return response;

@@ -60,6 +60,7 @@ class DiskServer final : public exports::ExportProvider {
   struct NamedVersion {
     DiskRecord record;
     DiskPoint point;
+    std::string name;  // As requested, which may be NAME:ID.
 
     bool is_live_disk() const {
       return !record.is_image() && std::holds_alternative<LatestPoint>(point);
@@ -71,6 +72,11 @@ class DiskServer final : public exports::ExportProvider {
                                                       AttachmentId attachment_id);
   Task<Result<exports::AttachResult>> resume_snapshot(exports::AttachRequest request);
   Task<Result<OwnerResponse>> try_call_owner(OwnerRequest request);
+  Task<Result<NodeId>> find_owner(DiskId disk_id);
+  // Returns the result of call, or kUnavailable once owner_id has failed or lost the disk.
+  Task<Result<OwnerResponse>> wait_while_owned(DiskId disk_id, NodeId owner_id,
+                                               Task<Result<OwnerResponse>> call);
+  Task<Result<OwnerResponse>> watch_owner(DiskId disk_id, NodeId owner_id);
   Task<Result<ResolvedVersion>> try_resolve_version(DiskRecord record, DiskPoint point);
 
   history::HistoryContext history_;

@@ -27,7 +27,11 @@ Task<Status> count_live_blocks(HistoryContext& context, const MapStack& stack, u
   uint64_t count = 0;
   for (size_t batch_count = 0; !scanner.is_done() && batch_count < max_batch_count; ++batch_count) {
     VARVE_CO_ASSIGN_OR_RETURN(const std::vector<Extent> extents, co_await scanner.read_batch());
-    for (const Extent& extent : extents) count += extent.is_zero ? 0 : extent.get_block_count();
+    for (const Extent& extent : extents) {
+      // A scan skips a gap of any length at no cost, so a leading one is no sample of the density.
+      if (count == 0) first_block = extent.first_block;
+      count += extent.is_zero ? 0 : extent.get_block_count();
+    }
   }
   if (!scanner.is_done()) {
     const double scale = static_cast<double>(end_block - first_block) /
@@ -44,7 +48,7 @@ Task<Status> count_live_blocks(HistoryContext& context, const MapStack& stack, u
 Task<Result<std::vector<TimelineBucket>>> read_timeline(HistoryContext& context, DiskHead head,
                                                         WallTime start_time,
                                                         Duration bucket_duration,
-                                                        size_t bucket_count) {
+                                                        size_t bucket_count, WallTime end_time) {
   if (bucket_count == 0 || bucket_count > max_timeline_bucket_count || start_time < WallTime() ||
       bucket_duration <= 0ns ||
       bucket_duration > (WallTime::max() - start_time) / static_cast<int64_t>(bucket_count)) {
@@ -54,7 +58,7 @@ Task<Result<std::vector<TimelineBucket>>> read_timeline(HistoryContext& context,
                          bucket_count, max_timeline_bucket_count, bucket_duration.count());
   }
   const auto get_boundary = [&](size_t index) {
-    return start_time + bucket_duration * static_cast<int64_t>(index);
+    return std::min(end_time, start_time + bucket_duration * static_cast<int64_t>(index));
   };
   std::vector<HistoryPosition> positions(bucket_count + 1);
   const auto find_position = [&](size_t index) -> Task<Status> {
@@ -79,9 +83,11 @@ Task<Result<DiskUsage>> measure_disk_usage(HistoryContext& context, DiskHead hea
                             co_await load_stack_at(context, head, head.last_sequence));
   uint64_t extent_count = 0;
   uint64_t stored_count = head.open_update_count;
+  uint64_t shadowed_count = 0;
   for (const LayerReference& layer : stack.layers) {
     extent_count += layer.extent_count;
     stored_count += layer.stored_block_count;
+    shadowed_count += std::min(layer.stored_block_count, layer.shadowed_block_count);
   }
   const bool is_small =
       extent_count <= max_exact_extent_count && stored_count <= max_exact_block_count;
@@ -94,7 +100,8 @@ Task<Result<DiskUsage>> measure_disk_usage(HistoryContext& context, DiskHead hea
                                  block_count * (index + 1) / part_count,
                                  is_small ? SIZE_MAX : max_batches_per_stratum, live);
       }));
-  co_return DiskUsage{std::min(live.count, stored_count) * block_size, live.is_estimate,
+  if (live.is_estimate) live.count = std::min(live.count, stored_count - shadowed_count);
+  co_return DiskUsage{live.count * block_size, live.is_estimate,
                       (head.totals - head.oldest_totals).stored_block_count * block_size};
 }
 

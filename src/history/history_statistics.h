@@ -21,11 +21,13 @@ struct TimelineBucket {
 };
 
 // Returns exact sums for bucket_count buckets of bucket_duration from start_time, reading at most
-// one chunk per bucket. Times outside the retained history yield empty buckets.
+// one chunk per bucket. Times outside the retained history yield empty buckets. No bucket ends
+// after end_time.
 Task<Result<std::vector<TimelineBucket>>> read_timeline(HistoryContext& context, DiskHead head,
                                                         WallTime start_time,
                                                         Duration bucket_duration,
-                                                        size_t bucket_count);
+                                                        size_t bucket_count,
+                                                        WallTime end_time = WallTime::max());
 
 // Before deduplication, compression and replication.
 struct DiskUsage {

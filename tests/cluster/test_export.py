@@ -1,8 +1,9 @@
 """An export publishes a file only if it is complete and exact."""
 
 import os
+import subprocess
 
-from local_cluster import BINARY, MEBIBYTE, run_program
+from local_cluster import BINARY, MEBIBYTE, TIMEOUT, run_program
 from nbd_client import NbdClient
 
 
@@ -17,3 +18,24 @@ def test_export_leaves_the_partial_file_of_another_process_with_its_pid_alone(cl
                 cwd=tmp_path, env=cluster.environment)
     assert (tmp_path / "backup").read_bytes() == contents
     assert [path.read_text() for path in tmp_path.glob("*.partial-*")] == ["other\n"]
+
+
+def test_export_survives_a_crash_of_its_servers_after_its_state_has_gone(cluster):
+    chunk = os.urandom(MEBIBYTE)
+    chunk_count = 272  # More than one window of the copy.
+    cluster.create_disk("web", chunk_count * MEBIBYTE)
+    with NbdClient(cluster.nodes[1].address, "web") as client:
+        for index in range(chunk_count):
+            client.write(index * MEBIBYTE, chunk)
+        with subprocess.Popen([BINARY, "disk", "export", "web", "-"], stdout=subprocess.PIPE,
+                              env=cluster.environment) as export:
+            try:
+                exact_count = export.stdout.read(MEBIBYTE) == chunk  # It now waits for the pipe.
+                cluster.run("disk", "delete", "web", "--force")
+                cluster.run("disk", "purge", "web", "--yes")
+                cluster.nodes[1].kill()
+                cluster.nodes[2].kill()
+            finally:
+                while data := export.stdout.read(MEBIBYTE):
+                    exact_count += data == chunk
+            assert (export.wait(TIMEOUT), exact_count) == (0, chunk_count)

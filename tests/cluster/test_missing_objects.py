@@ -40,13 +40,15 @@ def test_scrub_and_health_name_the_disks_of_a_lost_block(start_cluster):
     cluster.run("disk", "restore", "damaged", "--sequence", 1, "--as", "clone")
     assert cluster.run_json("cluster", "scrub")["missing_objects"] == {}
 
+    clone, damaged = (f"{name}:{cluster.get_disk_info(name)['id']}"
+                      for name in ("clone", "damaged"))
     damage_every_copy(cluster, data[4096:8192])
     scrub = cluster.run("--json", "cluster", "scrub", check=False)
-    assert scrub.returncode != 0 and "1 of 'damaged'" in scrub.stderr
-    assert json.loads(scrub.stdout)["missing_objects"] == {"clone": 1, "damaged": 1}
+    assert scrub.returncode != 0 and f"1 of '{damaged}'" in scrub.stderr
+    assert json.loads(scrub.stdout)["missing_objects"] == {clone: 1, damaged: 1}
     status = cluster.get_status()
     assert status["health"] == "degraded"
-    assert "no node has some objects of 'clone', 'damaged'" in " ".join(status["wait_reasons"])
+    assert f"no node has some objects of '{clone}', '{damaged}'" in str(status["wait_reasons"])
 
     for name in ("clone", "damaged"):
         cluster.run("disk", "delete", name)
@@ -63,6 +65,6 @@ def test_health_reports_a_loss_without_a_scrub(start_cluster):
         for path in node.directory.rglob("pack-*"):
             path.unlink()
     cluster.start()
-    wait_until(lambda: "'damaged'" in " ".join(cluster.get_status()["wait_reasons"]),
+    wait_until(lambda: "'damaged:" in " ".join(cluster.get_status()["wait_reasons"]),
                "the status named the disk")
     assert cluster.get_status()["health"] != "ok"

@@ -311,6 +311,16 @@ TEST_F(DiskHistoryTest, TheTimelineLocatesAnEncryptionBurstToTheSecond) {
             StatusCode::kInvalidArgument);
 }
 
+TEST_F(DiskHistoryTest, EstimatesTheUsageOfDataThatFollowsAGap) {
+  constexpr uint64_t write_count = 300'000;
+  for (uint64_t index = 0; index < write_count; ++index)
+    add_entry(Operation::write, 13 * gibibyte + 2 * index * block_size, block_size);
+  ASSERT_OK(fold_change());
+  const DiskUsage usage = run(measure_disk_usage(context, get_head())).value();
+  EXPECT_TRUE(usage.is_estimate);
+  EXPECT_NEAR(usage.live_bytes, write_count * block_size, 0.05 * write_count * block_size);
+}
+
 TEST_F(DiskHistoryTest, SamplesTheUsageAndPagesTheDiffOfAFragmentedDisk) {
   constexpr uint64_t write_count = 300'000;
   const uint64_t stride = align_down(disk_size / write_count, block_size);

@@ -67,8 +67,9 @@ void add_deletion_commands(CommandLine& command_line, CLI::App& group, bool is_i
   if (is_image) return;
   deletion.app.add_flag("--force", deletion.arguments.is_forced,
                         "Disconnect an attached writer instead of refusing");
-  purge.app.add_flag("--damaged", purge.arguments.is_damaged,
-                     "Drop a live disk that cannot be deleted; its owner's other disks fail over");
+  purge.app.add_flag(
+      "--damaged", purge.arguments.is_damaged,
+      "Drop a disk or image that cannot be deleted; its owner's other disks fail over");
 }
 
 }  // namespace varve::cli

@@ -133,22 +133,25 @@ Task<Status> set_restore_sequence(Session& session, std::string name, Burst& bur
 
 Task<Status> run_timeline(Session& session, const TimelineArguments& arguments) {
   constexpr size_t max_concurrent_query_count = 16;
-  const std::string& name = arguments.range.name();
-  VARVE_CO_ASSIGN_OR_RETURN(
-      const Timeline timeline,
-      co_await read_timeline(session, arguments.range, arguments.bucket_count));
+  admin::Range whole_range = arguments.range;
+  VARVE_CO_ASSIGN_OR_RETURN(const auto disk,
+                            co_await session.admin.describe_disk(whole_range.name()));
+  if (!disk.qualified_name().empty()) whole_range.set_name(disk.qualified_name());
+  VARVE_CO_ASSIGN_OR_RETURN(const Timeline timeline,
+                            co_await read_timeline(session, whole_range, arguments.bucket_count));
   const auto read_interval = [&](int64_t from_time_ns, int64_t to_time_ns, uint32_t bucket_count) {
-    admin::Range range = arguments.range;
+    admin::Range range = whole_range;
     range.mutable_first()->set_time_ns(from_time_ns);
     range.mutable_last()->set_time_ns(to_time_ns);
     return read_timeline(session, std::move(range), bucket_count);
   };
   VARVE_CO_ASSIGN_OR_RETURN(std::vector<Burst> bursts,
                             co_await find_bursts(timeline, read_interval));
-  VARVE_CO_RETURN_IF_ERROR(co_await for_each_concurrently(
-      bursts.size(), max_concurrent_query_count,
-      [&](size_t index) { return set_restore_sequence(session, name, bursts[index]); }));
-  print_timeline(name, timeline, bursts, session.is_json);
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await for_each_concurrently(bursts.size(), max_concurrent_query_count, [&](size_t index) {
+        return set_restore_sequence(session, whole_range.name(), bursts[index]);
+      }));
+  print_timeline(arguments.range.name(), timeline, bursts, session.is_json);
   co_return Status();
 }
 

@@ -17,6 +17,7 @@ struct Restore {
   size_t line_number = 0;
   std::string new_name;
   admin::Version version;
+  admin::Version resolved_version;  // Set by the check: NAME:ID and a sequence number.
 };
 
 // Ignores empty lines, comments from '#' on, whitespace around each part, and a byte order mark.

@@ -1,6 +1,7 @@
 // `varve disk restore-many`: the restores of a list, spread over the servers.
 
 #include <csignal>
+#include <set>
 
 #include "cli/command.h"
 #include "cli/commands/restore_list.h"
@@ -21,33 +22,44 @@ struct RestoreManyArguments {
   bool is_forced = false;
 };
 
-// Finds what would make restore fail, and replaces its point with a sequence number.
-Task<Status> check_restore(AdminClient& admin, Restore& restore, bool is_forced) {
-  admin::Query query;
-  *query.mutable_resolve_version() = restore.version;
-  VARVE_CO_ASSIGN_OR_RETURN(const auto resolved, co_await admin.run_query(query));
-  restore.version.mutable_point()->set_sequence(resolved.sequence());
-  if (!restore.is_in_place()) co_return co_await admin.check_name_is_free(restore.new_name);
+// Finds what would make restore fail, and sets its resolved_version.
+// new_names has those of the disks that the list creates.
+Task<Status> check_restore(AdminClient& admin, Restore& restore,
+                           const std::set<std::string>& new_names, bool is_forced) {
   const std::string& name = restore.version.name();
+  admin::Version& version = restore.resolved_version = restore.version;
   VARVE_CO_ASSIGN_OR_RETURN(const admin::DiskDetails details, co_await admin.describe_disk(name));
+  if (!details.qualified_name().empty()) {
+    version.set_name(details.qualified_name());
+  } else if (name != restore.new_name && new_names.contains(name)) {
+    co_return make_error(StatusCode::kFailedPrecondition,
+                         "another line creates '{}', which older nodes cannot tell from this "
+                         "line's source; split the list, or finish the upgrade",
+                         name);
+  }
+  admin::Query query;
+  *query.mutable_resolve_version() = version;
+  VARVE_CO_ASSIGN_OR_RETURN(const auto resolved, co_await admin.run_query(query));
+  version.mutable_point()->set_sequence(resolved.sequence());
+  if (!restore.is_in_place()) co_return co_await admin.check_name_is_free(restore.new_name);
   if (details.disk().is_image() || details.disk().has_deleted_at_ns()) {
     co_return make_error(StatusCode::kFailedPrecondition, "'{}' is {}, so it needs NEW_NAME=", name,
                          details.disk().is_image() ? "an image" : "deleted");
   }
   if (is_forced) co_return Status();
-  query.set_check_no_writer(name);
+  query.set_check_no_writer(version.name());
   co_return (co_await admin.run_query(query)).status();
 }
 
 admin::Change make_change(const Restore& restore, bool is_forced) {
   admin::Change change;
   if (restore.is_in_place()) {
-    *change.mutable_restore_in_place()->mutable_version() = restore.version;
+    *change.mutable_restore_in_place()->mutable_version() = restore.resolved_version;
     change.mutable_restore_in_place()->set_is_forced(is_forced);
   } else {
     admin::NewDisk& disk = *change.mutable_create_disks()->add_disks();
     disk.set_name(restore.new_name);
-    *disk.mutable_version() = restore.version;
+    *disk.mutable_version() = restore.resolved_version;
   }
   return change;
 }
@@ -60,12 +72,14 @@ class RestoreBatch {
 
   Task<Status> check_all() {
     std::map<size_t, Status> errors;  // By line number.
-    VARVE_CO_RETURN_IF_ERROR(
-        co_await for_each_restore([&](AdminClient& admin, Restore& restore) -> Task<Status> {
-          const Status status = co_await check_restore(admin, restore, arguments_.is_forced);
-          if (!status.ok()) errors[restore.line_number] = status;
-          co_return is_transient_error(status) ? status : Status();
-        }));
+    std::set<std::string> new_names;
+    for (const Restore& restore : restores_) new_names.insert(restore.new_name);
+    VARVE_CO_RETURN_IF_ERROR(co_await for_each_restore([&](AdminClient& admin,
+                                                           Restore& restore) -> Task<Status> {
+      const Status status = co_await check_restore(admin, restore, new_names, arguments_.is_forced);
+      if (!status.ok()) errors[restore.line_number] = status;
+      co_return is_transient_error(status) ? status : Status();
+    }));
     if (errors.empty()) co_return Status();
     std::string message = "nothing was restored, because of these lines:";
     for (const auto& [line_number, error] : errors)

@@ -1,6 +1,7 @@
 #include "cli/report/disk_output.h"
 
 #include "base/parse.h"
+#include "disk/catalog/disk_point.h"
 
 namespace varve::cli {
 namespace {
@@ -66,7 +67,7 @@ Task<Status> print_disk_list(Session& session, admin::ListDisks filter, DiskSort
   for (const admin::Disk& disk : disks) {
     const int64_t time_ns = filter.are_deleted() ? disk.deleted_at_ns() : disk.created_at_ns();
     rows.push_back(
-        {filter.are_deleted() ? fmt::format("{}:{:016x}", disk.name(), disk.id()) : disk.name(),
+        {filter.are_deleted() ? disk::format_qualified_name(disk.name(), disk.id()) : disk.name(),
          format_size(disk.size_bytes()), format_time_ns(time_ns),
          format_duration(Duration(disk.retention_ns())), format_owner(disk)});
     std::ranges::move(format_activity_cells(disk), std::back_inserter(rows.back()));
@@ -84,8 +85,9 @@ Task<Status> print_disk_details(Session& session, std::string name) {
   if (session.is_json) {
     Json value = convert_to_json(session, details);
     value.update(convert_activity_to_json(details.disk()));
-    value.update(
-        {{"live_bytes", details.live_bytes()}, {"history_bytes", details.history_bytes()}});
+    value.update({{"live_bytes", details.live_bytes()},
+                  {"live_bytes_is_estimate", details.is_live_bytes_estimate()},
+                  {"history_bytes", details.history_bytes()}});
     print_json(value);
     co_return Status();
   }
@@ -97,7 +99,8 @@ Task<Status> print_disk_details(Session& session, std::string name) {
   std::vector<TableRow> rows{
       {disk.is_image() ? "image" : "disk", name + (disk.has_deleted_at_ns() ? " (deleted)" : "")},
       {"size", fmt::format("{} ({} bytes)", format_size(disk.size_bytes()), disk.size_bytes())},
-      {"live data", format_size(details.live_bytes())},
+      {"live data", format_size(details.live_bytes()) +
+                        (details.is_live_bytes_estimate() ? " (estimated)" : "")},
       {"history data", format_size(details.history_bytes())},
       {"oldest state", format_point(details.oldest_sequence(), details.oldest_time_ns())},
       {"last write", format_point(details.last_sequence(), details.last_time_ns())},

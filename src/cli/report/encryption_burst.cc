@@ -68,6 +68,35 @@ Task<Result<admin::TimelineBucket>> find_burst_start(Timeline timeline, size_t b
   co_return timeline[bucket_index];
 }
 
+// Replaces each bucket in which other writes could hide a burst by buckets of scan_resolution_ns.
+Task<Result<Timeline>> subdivide_buckets(Timeline timeline, TimelineReader read_timeline) {
+  const auto may_hide_burst = [](const admin::TimelineBucket& bucket) {
+    return bucket.written_bytes() > get_incompressible_bytes(bucket) &&
+           bucket.end_time_ns() - bucket.start_time_ns() > 2 * scan_resolution_ns;
+  };
+  constexpr int64_t max_query_duration_ns = scan_resolution_ns * max_scan_bucket_count;
+  Timeline subdivided;
+  for (auto first = timeline.begin(); first != timeline.end();) {
+    if (!may_hide_burst(*first)) {
+      subdivided.push_back(*first++);
+      continue;
+    }
+    const auto end = std::find_if_not(first, timeline.end(), may_hide_burst);
+    const int64_t end_time_ns = std::prev(end)->end_time_ns();
+    for (int64_t time_ns = first->start_time_ns(); time_ns < end_time_ns;
+         time_ns += max_query_duration_ns) {
+      const int64_t duration_ns = std::min(max_query_duration_ns, end_time_ns - time_ns);
+      VARVE_CO_ASSIGN_OR_RETURN(
+          const Timeline part,
+          co_await read_timeline(time_ns, time_ns + duration_ns - 1,
+                                 divide_rounding_up(duration_ns, scan_resolution_ns)));
+      subdivided.insert(subdivided.end(), part.begin(), part.end());
+    }
+    first = end;
+  }
+  co_return subdivided;
+}
+
 std::vector<BurstCandidate> group_incompressible_buckets(const Timeline& timeline) {
   std::vector<BurstCandidate> candidates;
   for (size_t index = 0; index < timeline.size(); ++index) {
@@ -100,8 +129,10 @@ Task<Result<std::vector<Burst>>> find_bursts(Timeline overview, TimelineReader r
   const int64_t to_time_ns = overview.back().end_time_ns() - 1;
   const int64_t bucket_count = std::clamp((to_time_ns - from_time_ns) / scan_resolution_ns,
                                           zoom_bucket_count, max_scan_bucket_count);
-  VARVE_CO_ASSIGN_OR_RETURN(const Timeline timeline,
+  VARVE_CO_ASSIGN_OR_RETURN(Timeline timeline,
                             co_await read_timeline(from_time_ns, to_time_ns, bucket_count));
+  VARVE_CO_ASSIGN_OR_RETURN(timeline,
+                            co_await subdivide_buckets(std::move(timeline), read_timeline));
   std::vector<BurstCandidate> candidates = group_incompressible_buckets(timeline);
   std::ranges::sort(candidates, std::greater(), [](const BurstCandidate& candidate) {
     return candidate.burst.incompressible_bytes;

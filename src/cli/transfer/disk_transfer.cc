@@ -101,42 +101,63 @@ class DiskCopy {
   }
 
  private:
-  using Clients = std::vector<std::unique_ptr<nbd::NbdClient>>;
-
-  Task<Status> add_client(Clients& clients, size_t address_index) {
-    const std::string& address = addresses_[address_index % addresses_.size()];
+  Task<Status> add_client(size_t address_index) {
     VARVE_CO_ASSIGN_OR_RETURN(
         std::unique_ptr<nbd::NbdClient> client,
         co_await run_with_timeout(
-            attach_timeout,
-            nbd::NbdClient::connect(session_.runtime, address, export_name_, session_.tls)));
-    clients.push_back(std::move(client));
+            attach_timeout, nbd::NbdClient::connect(session_.runtime, addresses_[address_index],
+                                                    export_name_, session_.tls)));
+    clients_[address_index] = std::move(client);
     co_return Status();
   }
 
-  // A small copy uses one connection. So does a retry, which then depends on one server only.
+  // The copy continues without the servers that refuse or fail.
+  Task<> add_further_clients(size_t attempt_index) {
+    std::vector<Task<Status>> attempts;
+    for (size_t count = 0; count < addresses_.size(); ++count) {
+      const size_t address_index = (attempt_index + count) % addresses_.size();
+      if (clients_.size() + attempts.size() == endpoints_.max_connection_count) break;
+      if (!clients_.contains(address_index)) attempts.push_back(add_client(address_index));
+    }
+    co_await wait_for_all(std::move(attempts));
+  }
+
+  // A small copy uses one connection. An error closes only its own connection: each pins the state
+  // at its server, and a state that has expired meanwhile cannot be opened again.
   Task<Status> copy_remainder(size_t attempt_index) {
-    const size_t max_client_count =
-        attempt_index == 0 ? std::min(endpoints_.max_connection_count, addresses_.size()) : 1;
-    Clients clients;
-    VARVE_CO_RETURN_IF_ERROR(co_await add_client(clients, attempt_index));
-    size_ = clients.front()->get_info().size_bytes;
+    if (clients_.empty())
+      VARVE_CO_RETURN_IF_ERROR(co_await add_client(attempt_index % addresses_.size()));
+    size_ = clients_.begin()->second->get_info().size_bytes;
     ProgressLine progress(label_, size_);
     progress.add_completed_bytes(copied_offset_);
-    while (copied_offset_ < size_) {
-      VARVE_CO_ASSIGN_OR_RETURN(const Window window, co_await plan_window(*clients.front()));
-      while (window.is_full() && clients.size() < max_client_count)
-        VARVE_CO_RETURN_IF_ERROR(co_await add_client(clients, clients.size()));
-      VARVE_CO_RETURN_IF_ERROR(
-          co_await for_each_concurrently(clients.size(), clients.size(), [&](size_t index) {
-            return copy_chunks(*clients[index], window.get_part(index, clients.size()),
-                               window.get_concurrency());
-          }));
-      VARVE_CO_RETURN_IF_ERROR(endpoints_.complete_prefix(window.end_offset));
-      progress.add_completed_bytes(window.end_offset - copied_offset_);
-      copied_offset_ = window.end_offset;
+    for (bool is_first_window = true; copied_offset_ < size_; is_first_window = false) {
+      const Result<Window> window = co_await plan_window(*clients_.begin()->second);
+      if (!window.ok()) {
+        clients_.erase(clients_.begin());
+        co_return window.status();
+      }
+      if (is_first_window && window->is_full()) co_await add_further_clients(attempt_index);
+      VARVE_CO_RETURN_IF_ERROR(co_await copy_window(*window));
+      VARVE_CO_RETURN_IF_ERROR(endpoints_.complete_prefix(window->end_offset));
+      progress.add_completed_bytes(window->end_offset - copied_offset_);
+      copied_offset_ = window->end_offset;
     }
     co_return Status();
+  }
+
+  Task<Status> copy_window(const Window& window) {
+    std::vector<Task<Status>> parts;
+    for (const auto& [address_index, client] : clients_) {
+      parts.push_back(copy_chunks(*client, window.get_part(parts.size(), clients_.size()),
+                                  window.get_concurrency()));
+    }
+    Status status;
+    auto client = clients_.begin();
+    for (const Status& part_status : co_await wait_for_all(std::move(parts))) {
+      status.Update(part_status);
+      client = part_status.ok() ? std::next(client) : clients_.erase(client);
+    }
+    co_return status;
   }
 
   Task<Status> copy_chunks(nbd::NbdClient& client, std::span<const Window::Chunk> chunks,
@@ -194,6 +215,7 @@ class DiskCopy {
   std::vector<std::string> addresses_;
   std::string export_name_;
   CopyEndpoints endpoints_;
+  std::map<size_t, std::unique_ptr<nbd::NbdClient>> clients_;  // By index in addresses_.
   std::string label_;
   uint64_t size_ = 0;
   uint64_t copied_offset_ = 0;
@@ -224,6 +246,7 @@ Task<Result<ExportSummary>> export_disk(Session& session, admin::Version version
                                         node::Path output_path) {
   VARVE_CO_ASSIGN_OR_RETURN(const auto output, open_export_output(output_path));
   VARVE_CO_ASSIGN_OR_RETURN(const auto disk, co_await session.admin.describe_disk(version.name()));
+  if (!disk.qualified_name().empty()) version.set_name(disk.qualified_name());
   admin::Query query;
   *query.mutable_resolve_version() = version;
   VARVE_CO_ASSIGN_OR_RETURN(const auto resolved, co_await session.admin.run_query(query));
@@ -239,12 +262,13 @@ Task<Result<ExportSummary>> export_disk(Session& session, admin::Version version
                  .complete_prefix = std::bind_front(&ExportOutput::complete_prefix, output.get()),
                  .max_connection_count = max_export_connection_count});
   VARVE_CO_ASSIGN_OR_RETURN(const uint64_t size, co_await copy.copy_all("Exporting"));
-  // Each connection finds the disk by its name.
-  VARVE_CO_ASSIGN_OR_RETURN(const auto final_disk,
-                            co_await session.admin.describe_disk(version.name()));
-  if (final_disk.disk().id() != disk.disk().id()) {
-    co_return make_error(StatusCode::kAborted,
-                         "'{}' was replaced by another disk during the export", version.name());
+  if (disk.qualified_name().empty()) {  // Each connection has found the disk by its name.
+    VARVE_CO_ASSIGN_OR_RETURN(const auto final_disk,
+                              co_await session.admin.describe_disk(version.name()));
+    if (final_disk.disk().id() != disk.disk().id()) {
+      co_return make_error(StatusCode::kAborted,
+                           "'{}' was replaced by another disk during the export", version.name());
+    }
   }
   VARVE_CO_RETURN_IF_ERROR(output->commit(size));
   co_return ExportSummary{.sequence = resolved.sequence(), .size_bytes = size};

@@ -23,6 +23,10 @@ Result<DiskName> parse_disk_name(std::string_view text) {
                     text.substr(0, 2 * max_name_length));
 }
 
+std::string format_qualified_name(std::string_view name, uint64_t disk_id) {
+  return fmt::format("{}:{:016x}", name, disk_id);
+}
+
 Result<DiskVersion> parse_disk_version(std::string_view text, WallTime now) {
   const size_t separator_index = text.find('@');
   DiskVersion version{.name = std::string(text.substr(0, separator_index))};

@@ -20,6 +20,8 @@ struct DiskName {
 };
 
 Result<DiskName> parse_disk_name(std::string_view text);
+// Returns NAME:ID, which selects that disk even if its name passes to another.
+std::string format_qualified_name(std::string_view name, uint64_t disk_id);
 
 struct LatestPoint {};
 using DiskPoint = std::variant<LatestPoint, SequenceNumber, WallTime>;

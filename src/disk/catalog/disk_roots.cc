@@ -4,6 +4,7 @@
 
 #include "base/safety_rule.h"
 #include "disk/catalog/catalog.h"
+#include "disk/catalog/disk_point.h"
 #include "disk/catalog/stream_table.h"
 #include "runtime/combinators.h"
 
@@ -14,10 +15,10 @@ namespace {
 Status describe_table_error(const CatalogSnapshot& catalog, StreamId stream_id,
                             const Status& error) {
   constexpr size_t max_name_count = 256;
-  std::vector<std::string_view> names;
+  std::vector<std::string> names;
   for (const auto& [record, revision] : catalog.disks) {
     if (StreamId{record.owner_stream_id()} == stream_id && names.size() < max_name_count) {
-      names.push_back(record.name());
+      names.push_back(format_qualified_name(record.name(), record.id()));
     }
   }
   return make_error(error.code(), "cannot read the heads of '{}' in the table of stream_id={}: {}",
@@ -61,7 +62,7 @@ Task<Result<DiskRoots>> list_disk_roots(meta::MetaStore& meta, store::ObjectStor
                            disk.value.name(), disk.value.owner_stream_id());
     }
     VARVE_CO_ASSIGN_OR_RETURN(const Hash head_hash, table->second.resolve_head(disk.value));
-    roots.heads.emplace_back(head_hash, disk.value.name());
+    roots.heads.emplace_back(head_hash, format_qualified_name(disk.value.name(), disk.value.id()));
   }
   for (const meta::KeyValue& entry : pins.entries) {
     // Otherwise a past state is swept under its reader once it expires or its disk is purged.

@@ -29,13 +29,19 @@ DiskActivity summarize_disk(OwnedDisk& disk, MonotonicTime now) {
 }  // namespace
 
 DiskActivity summarize_head(const history::DiskHead& head) {
+  DiskActivity activity;
   uint64_t block_count = head.open_update_count;
   for (const history::LayerReference& layer : head.open_interval.checkpoint.layers) {
-    if (layer.image_id != DiskId{}) continue;
-    block_count +=
+    const uint64_t visible_count =
         layer.stored_block_count - std::min(layer.stored_block_count, layer.shadowed_block_count);
+    if (layer.image_id == DiskId{}) {
+      block_count += visible_count;
+      continue;
+    }
+    ImageShare& share = *activity.add_image_shares();
+    share.set_image_id(get_value(layer.image_id));
+    share.set_byte_count(visible_count * block_size);
   }
-  DiskActivity activity;
   activity.set_private_bytes(std::min(block_count * block_size, head.size_bytes));
   activity.set_history_bytes((head.totals - head.oldest_totals).stored_block_count * block_size);
   return activity;

@@ -1,5 +1,7 @@
 #include "disk/operations/disk_admin.h"
 
+#include <fmt/ranges.h>
+
 #include "disk/fold/unfolded_marking.h"
 #include "disk/operations/history_expiry.h"
 #include "disk/ownership/disk_mover.h"
@@ -99,9 +101,23 @@ Task<Status> DiskAdmin::move_disk(std::string name, NodeId node_id, meta::Change
 }
 
 Task<Status> DiskAdmin::discard_disk(std::string name, meta::ChangeClaim claim) {
-  VARVE_CO_ASSIGN_OR_RETURN(const DiskRecord record,
-                            co_await find_writable_disk(context_.meta, name));
-  co_return co_await discard_disk_record(context_, DiskId{record.id()}, claim);
+  VARVE_CO_ASSIGN_OR_RETURN(const DiskName parsed, parse_disk_name(name));
+  VARVE_CO_ASSIGN_OR_RETURN(const CatalogSnapshot catalog, co_await read_catalog(context_.meta));
+  std::vector<std::string> qualified_names;
+  DiskId disk_id{};
+  for (const auto& [record, revision] : catalog.disks) {
+    if (record.name() != parsed.name || !parsed.matches(record.id())) continue;
+    qualified_names.push_back(format_qualified_name(record.name(), record.id()));
+    disk_id = DiskId{record.id()};
+  }
+  if (qualified_names.empty())
+    co_return make_error(StatusCode::kNotFound, "no disk or image is named '{}'", name);
+  if (qualified_names.size() > 1) {
+    co_return make_error(StatusCode::kFailedPrecondition,
+                         "'{}' may be any of {}; pass the one that `varve cluster scrub` names",
+                         name, fmt::join(qualified_names, ", "));
+  }
+  co_return co_await discard_disk_record(context_, disk_id, claim);
 }
 
 Task<Status> DiskAdmin::recover_orphans() { return orphan_recovery_.run_pass(); }

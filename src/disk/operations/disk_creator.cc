@@ -49,7 +49,7 @@ Task<Result<history::Checkpoint>> DiskCreator::write_initial_checkpoint(
   VARVE_CO_ASSIGN_OR_RETURN(const ResolvedVersion version,
                             co_await server_.resolve_version(origin.value, source->point));
   // A retry then needs no fold, so it is quick enough to fit between two collection cycles.
-  source->point = version.sequence;
+  *source = {format_qualified_name(origin.value.name(), origin.value.id()), version.sequence};
   co_return convert_missing_to_conflict(co_await history::write_checkpoint_at(
       context_.history, version.head, version.sequence, writer));
 }

@@ -74,7 +74,8 @@ Task<Result<ResolvedRange>> resolve_entry_range(DiskServer& server, std::string 
                          "the range ends at sequence {}, before it starts at sequence {}",
                          version.sequence, first_sequence);
   }
-  co_return ResolvedRange{version.head_hash, first_sequence, version.sequence};
+  co_return ResolvedRange{version.head_hash, first_sequence, version.sequence,
+                          format_qualified_name(disk.value.name(), disk.value.id())};
 }
 
 Task<Result<SequenceNumber>> replay_entry_range(DiskServer& server, std::string source_name,

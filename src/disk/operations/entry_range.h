@@ -17,6 +17,7 @@ struct ResolvedRange {
   Hash head_hash;
   SequenceNumber first_sequence{};
   SequenceNumber last_sequence{};  // Below first_sequence if the range is empty.
+  std::string qualified_name;
 };
 
 // Has the owner fold, so that history/history_queries.h can serve the whole range.

@@ -15,9 +15,10 @@ constexpr int64_t millisecond_ns = 1'000'000;
 // Entry N writes one block in millisecond N - 1.
 struct History {
   Timeline make_timeline(int64_t first_ms, int64_t last_ms, int64_t bucket_count) const {
-    const int64_t bucket_ms = (last_ms - first_ms) / bucket_count + 1;
+    const int64_t max_bucket_ms = (last_ms - first_ms) / bucket_count + 1;
     Timeline timeline;
-    for (int64_t start_ms = first_ms; start_ms <= last_ms; start_ms += bucket_ms) {
+    for (int64_t start_ms = first_ms; start_ms <= last_ms; start_ms += max_bucket_ms) {
+      const int64_t bucket_ms = std::min(max_bucket_ms, last_ms + 1 - start_ms);
       int64_t good_count = bucket_ms;
       for (const auto& [first, last] : incompressible_sequences) {
         good_count -= std::max<int64_t>(
@@ -62,6 +63,11 @@ TEST(EncryptionBurstTest, FindsEachBurstOfMinutesInThreeDaysBesideAMuchLargerOne
   const History history{
       72h / 1ms, {{1'000'003, 40'000'000}, {90'000'007, 90'300'000}, {91'000'001, 91'300'000}}};
   EXPECT_THAT(history.find_burst_sequences(), ElementsAre(1'000'003, 90'000'007, 91'000'001));
+}
+
+TEST(EncryptionBurstTest, FindsABurstOfOneSecondInThreeDays) {
+  const History history{72h / 1ms, {{123'456'789, 123'457'789}}};
+  EXPECT_THAT(history.find_burst_sequences(), ElementsAre(123'456'789));
 }
 
 TEST(EncryptionBurstTest, ListsManyBurstsAndStartsNoneLate) {
