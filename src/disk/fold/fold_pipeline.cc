@@ -5,6 +5,7 @@
 #include "base/metrics.h"
 #include "base/safety_rule.h"
 #include "disk/catalog/retention_holds.h"
+#include "disk/fold/unfolded_marking.h"
 #include "disk/io/attachment_rules.h"
 #include "disk/io/stored_payload.h"
 #include "meta/gc_epoch.h"
@@ -16,6 +17,14 @@ namespace {
 // Disks whose store reads overlap within one fold.
 constexpr size_t max_concurrent_disk_count = 32;
 constexpr Duration retry_delay = 200ms;
+
+// A missing object fails every fold of the stream until its disk is purged.
+Status name_damaged_disk(const OwnedDisk& disk, const Status& status) {
+  if (!absl::IsNotFound(status)) return status;
+  return make_error(status.code(), "disk '{}' needs a missing object: {}", disk.record.value.name(),
+                    status);
+}
+
 }  // namespace
 
 FoldPipeline::FoldPipeline(StreamState& stream)
@@ -198,17 +207,20 @@ Task<Status> FoldPipeline::publish_disks(std::vector<DiskFold>& folds, HeadPubli
                                          BatchNumber last_batch) {
   BlockUploader uploader(stream_.context.store, publication.get_writer(), upload_window_,
                          get_uploader_options());
-  VARVE_CO_RETURN_IF_ERROR(
-      co_await for_each_concurrently(folds.size(), max_concurrent_disk_count, [&](size_t index) {
-        return convert_entries(folds[index], publication.get_writer(), uploader);
+  VARVE_CO_RETURN_IF_ERROR(co_await for_each_concurrently(
+      folds.size(), max_concurrent_disk_count, [&](size_t index) -> Task<Status> {
+        DiskFold& fold = folds[index];
+        co_return name_damaged_disk(
+            *fold.disk, co_await convert_entries(fold, publication.get_writer(), uploader));
       }));
   VARVE_CO_RETURN_IF_ERROR(co_await uploader.finish());
 
   VARVE_CO_RETURN_IF_ERROR(co_await for_each_concurrently(
       folds.size(), max_concurrent_disk_count, [&](size_t index) -> Task<Status> {
         DiskFold& fold = folds[index];
-        co_return co_await publication.prepare_head(*fold.disk, fold.converter.take_entries(),
-                                                    std::move(fold.attachments));
+        co_return name_damaged_disk(
+            *fold.disk, co_await publication.prepare_head(*fold.disk, fold.converter.take_entries(),
+                                                          std::move(fold.attachments)));
       }));
   co_return (co_await publication.commit(last_batch, {})).status();
 }
@@ -246,8 +258,8 @@ Task<Status> FoldPipeline::convert_entries(DiskFold& fold, store::ObjectWriter& 
   }
   // The cycle may ask the stream to mark only after this fold has dropped the entries.
   if (!unmarked_hashes.empty() && is_rule_enforced("disk.fold_marks_references")) {
-    VARVE_CO_RETURN_IF_ERROR(
-        co_await stream_.context.store.retain(std::move(unmarked_hashes), writer.get_gc_epoch()));
+    VARVE_CO_RETURN_IF_ERROR(co_await retain_referenced_blocks(
+        stream_.context.store, std::move(unmarked_hashes), writer.get_gc_epoch()));
   }
   co_return co_await fold.converter.convert_changes(stream_.context.store,
                                                     disk.history->get_block_map(), uploader);

@@ -1,5 +1,7 @@
 #include "disk/fold/unfolded_marking.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/safety_rule.h"
 #include "disk/io/stored_payload.h"
 #include "disk/ownership/owner_protocol.h"
@@ -9,6 +11,8 @@
 namespace varve::disk {
 
 namespace {
+
+constexpr size_t max_concurrent_search_count = 256;
 
 // An entry of a disk that no longer names the stream has been folded, and the fold marked it.
 Task<Status> mark_fenced_stream(ServerContext& context, StreamId stream_id, GcEpoch gc_epoch) {
@@ -28,7 +32,7 @@ Task<Status> mark_fenced_stream(ServerContext& context, StreamId stream_id, GcEp
                             co_await log->read_payloads(std::move(locations)));
   std::vector<Hash> hashes;
   for (const Buffer& reference : references) append_unmarked_hashes(reference, gc_epoch, hashes);
-  co_return co_await context.store.retain(std::move(hashes), gc_epoch);
+  co_return co_await retain_referenced_blocks(context.store, std::move(hashes), gc_epoch);
 }
 
 Task<Status> try_mark_stream(ServerContext& context, StreamId stream_id, GcEpoch gc_epoch) {
@@ -74,6 +78,29 @@ Task<> retain_unpublished_objects(StreamState& stream, GcEpoch gc_epoch) {
 
 }  // namespace
 
+Task<Status> retain_referenced_blocks(store::ObjectStore& store, std::vector<Hash> hashes,
+                                      GcEpoch gc_epoch) {
+  const Status status = co_await store.retain(hashes, gc_epoch);
+  if (!absl::IsNotFound(status)) co_return status;
+  // That code also stands for a holder that is down. Only the kNotFound of a get proves absence.
+  std::vector<Hash> surviving_hashes;
+  const auto search_block = [&](size_t index) -> Task<Status> {
+    std::vector<Hash> block_hash{hashes[index]};
+    const auto contents =
+        co_await store.get_many(std::move(block_hash), store::CachePolicy::bypass);
+    if (contents.ok()) surviving_hashes.push_back(hashes[index]);
+    co_return absl::IsNotFound(contents.status()) ? Status() : contents.status();
+  };
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await for_each_concurrently(hashes.size(), max_concurrent_search_count, search_block));
+  if (const size_t lost_count = hashes.size() - surviving_hashes.size(); lost_count > 0) {
+    spdlog::warn("no store node has block_count={} of unfolded writes", lost_count);
+  }
+  const Status retry_status = co_await store.retain(std::move(surviving_hashes), gc_epoch);
+  co_return absl::IsNotFound(retry_status) ? absl::UnavailableError(retry_status.message())
+                                           : retry_status;
+}
+
 Task<Status> mark_unfolded_blocks(ServerContext& context, GcEpoch gc_epoch, StreamId stream_id) {
   co_return co_await retry_with_backoff(context.options.operation_timeout, [&](bool /*is_retry*/) {
     return try_mark_stream(context, stream_id, gc_epoch);
@@ -94,7 +121,7 @@ Task<Status> mark_own_unfolded_blocks(StreamState& stream, GcEpoch gc_epoch) {
   }
   if (hashes.empty() || !is_rule_enforced("disk.mark_references_of_live_streams"))
     co_return Status();
-  co_return co_await stream.context.store.retain(std::move(hashes), gc_epoch);
+  co_return co_await retain_referenced_blocks(stream.context.store, std::move(hashes), gc_epoch);
 }
 
 }  // namespace varve::disk

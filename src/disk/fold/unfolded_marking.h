@@ -10,7 +10,13 @@ namespace varve::disk {
 // this has succeeded for every stream that existed at the epoch's revision.
 Task<Status> mark_unfolded_blocks(ServerContext& context, GcEpoch gc_epoch, StreamId stream_id);
 
-// The part of it that the writer of a live stream performs.
+// Like ObjectStore::retain, for the blocks that acknowledged entries refer to, but skips those that
+// every store node has denied having. No retry can bring them back, and once the entries are folded
+// the check of references names their disks.
+Task<Status> retain_referenced_blocks(store::ObjectStore& store, std::vector<Hash> hashes,
+                                      GcEpoch gc_epoch);
+
+// The part of mark_unfolded_blocks that the writer of a live stream performs.
 Task<Status> mark_own_unfolded_blocks(StreamState& stream, GcEpoch gc_epoch);
 
 }  // namespace varve::disk
