@@ -180,7 +180,6 @@ build/sanitize/bin/varve_simulate 1 --count 20 --without-rule GUARD        # ran
 | A node sweeps only if it has every mark and end marker. | `store.sweep_requires_end_markers` | `store`: `SweepsOnlyWithEveryEndMarker` | [store-packs-and-index](store-packs-and-index.md) |
 | | `gc.end_marker_follows_all_marks` | `gc`: `WithholdsTheEndMarkerAfterALostBatch` | [garbage-collection](garbage-collection.md) |
 | | `store.restart_ends_running_tasks` | `store`: `RefusesTheEndMarkerOfATaskThatBeganBeforeARestart` | [resumable-collection](resumable-collection.md) |
-| | `store.truncate_damaged_marks` | `store`: `DiscardsTheEndMarkersThatFollowDamagedMarks` | [resumable-collection](resumable-collection.md) |
 | | `store.failed_write_ends_marks` | `store`: `SavesNoEndMarkerAfterAFailedWrite` | [stripes-measurements](stripes-measurements.md) |
 | A coordinator knows every restored layer that a finished task has found. | `gc.findings_precede_end_markers` | `gc`: `AreSavedBeforeTheEndMarkers` | [resumable-collection](resumable-collection.md) |
 | | `gc.read_work_at_own_revision` | `gc`: `AreNotLostByAStaleRead` | [resumable-collection](resumable-collection.md) |

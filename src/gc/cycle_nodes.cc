@@ -30,8 +30,12 @@ CycleNodes::CycleNodes(meta::NodeContext context, const GcOptions& options, GcSu
       start_time_(context.runtime.get_monotonic_time() -
                   get_age(context, summary.start_time_ns())) {}
 
-bool CycleNodes::has_timed_out(NodeId id, MonotonicTime failure_time) const {
+bool CycleNodes::is_lost(NodeId id) const {
   const meta::NodeRecord* node = context_.membership.find_node(id);
+  return node == nullptr || node->state() == meta::NODE_STATE_LOST;
+}
+
+bool CycleNodes::has_timed_out(NodeId id, MonotonicTime failure_time) const {
   // Outages add to a cycle's age, but not to the cost of the next one, which waiting delays.
   const Duration max_age =
       1ms *
@@ -39,8 +43,7 @@ bool CycleNodes::has_timed_out(NodeId id, MonotonicTime failure_time) const {
                            std::max<size_t>(addresses_.size(), 1) / options_.max_marks_per_second);
   const Duration timeout = std::clamp(std::min(failure_time - start_time_, max_age) / 4,
                                       options_.min_node_timeout, options_.max_node_timeout);
-  return node == nullptr || node->state() == meta::NODE_STATE_LOST ||
-         context_.runtime.get_monotonic_time() >= failure_time + timeout;
+  return is_lost(id) || context_.runtime.get_monotonic_time() >= failure_time + timeout;
 }
 
 void CycleNodes::exclude_node(NodeId id, const Status& cause) {
@@ -56,7 +59,11 @@ Task<Status> CycleNodes::run_on_node(const Step& step, NodeId id) {
   const std::string address = addresses_.at(id);
   MonotonicTime progress_time = context_.runtime.get_monotonic_time();
   while (true) {
-    const Result<bool> is_done = co_await step(id, address);
+    Result<bool> is_done = co_await step(id, address);
+    // A node whose device has stalled still responds that it works.
+    if (!is_done.value_or(true) && is_lost(id)) {
+      is_done = absl::FailedPreconditionError("it was declared lost");
+    }
     if (!is_done.ok() || *is_done) unfailed_ids_.erase(id);
     if (is_done.value_or(false) || absl::IsAborted(is_done.status())) co_return is_done.status();
     if (is_done.ok()) {

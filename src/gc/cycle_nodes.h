@@ -28,6 +28,7 @@ class CycleNodes {
   CycleNodes(meta::NodeContext context, const GcOptions& options, GcSummary& summary);
 
   const StoreAddresses& get_addresses() const { return addresses_; }
+  bool is_lost(NodeId id) const;
   // True if the cycle no longer waits for a node that has made no progress since failure_time.
   bool has_timed_out(NodeId id, MonotonicTime failure_time) const;
   // The node keeps its garbage until a later cycle.

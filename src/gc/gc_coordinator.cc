@@ -120,7 +120,9 @@ Task<Status> GcCoordinator::begin_cycle(CycleRecordWriter& writer, const GcReque
   VARVE_CO_ASSIGN_OR_RETURN(const GcEpoch epoch, co_await writer.begin_epoch(get_time_ns()));
   summary.set_epoch(get_value(epoch));
   // From now on the nodes mark what running folds and merges put. The streams mark the rest.
-  summary.set_initial_object_count(count_objects(co_await read_usage(epoch, GcEpoch{})));
+  const UsageList usage = co_await read_usage(epoch, GcEpoch{});
+  summary.set_initial_object_count(count_objects(usage));
+  summary.set_unrecoverable_fragment_count(count_unrecoverable_fragments(usage));
   VARVE_CO_ASSIGN_OR_RETURN(const disk::DiskRoots roots,
                             co_await callbacks_.list_roots(static_cast<meta::Revision>(epoch)));
   // A stream that is created later reads an epoch that is at least this one.

@@ -79,6 +79,7 @@ Task<Status> GcCycle::sweep_nodes(std::function<bool()> awaits_deferred_nodes) {
   GcJobRequest request;
   request.set_epoch(summary_.epoch());
   request.set_is_thorough(cycle_.is_thorough());
+  request.set_checks_all_locators(summary_.unrecoverable_fragment_count() > 0);
   VARVE_CO_ASSIGN_OR_RETURN(const store::PartitionSet pending_partitions,
                             co_await list_pending_partitions(context_.meta));
   std::map<NodeId, GcSweepResponse> responses;

@@ -48,6 +48,12 @@ std::string_view find_space_reason(const GcScheduleOptions& options, const GcBas
 
 }  // namespace
 
+uint64_t count_unrecoverable_fragments(const UsageList& usage) {
+  uint64_t count = 0;
+  for (const GcUsage& node : usage) count += node.unrecoverable_fragment_count();
+  return count;
+}
+
 std::string_view find_immediate_reason(const GcScheduleOptions& options, const GcBaseline& baseline,
                                        const UsageList& usage, bool has_lost_copies) {
   if (baseline.summary.has_ended_early()) return "free_space";
@@ -56,6 +62,9 @@ std::string_view find_immediate_reason(const GcScheduleOptions& options, const G
     return reason;
   if (std::ranges::any_of(usage, &GcUsage::needs_narrowing)) return "narrowing";
   const Duration pause = pause_per_cycle_duration * baseline.get_duration();
+  const uint64_t unrecoverable_count = count_unrecoverable_fragments(usage);
+  has_lost_copies |= unrecoverable_count > 0 &&
+                     unrecoverable_count != baseline.summary.unrecoverable_fragment_count();
   if (has_lost_copies && baseline.age >= pause) return "loss";
   const bool is_repeat_due = baseline.age >= std::max(pause, min_repeat_interval);
   const GcDamageReport& damage = baseline.damage;

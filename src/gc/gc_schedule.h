@@ -26,6 +26,8 @@ struct GcEstimate {
   uint64_t object_count = 0;  // Over all copies.
 };
 
+uint64_t count_unrecoverable_fragments(const UsageList& usage);
+
 // The reasons that need no estimate. has_lost_copies says that a node has lost a copy, or has
 // restarted and so may have, since the last cycle began.
 std::string_view find_immediate_reason(const GcScheduleOptions& options, const GcBaseline& baseline,

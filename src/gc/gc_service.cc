@@ -73,6 +73,8 @@ Task<Result<GcUsage>> GcService::get_usage(GcUsageRequest request) {
   response.set_is_full(usage.is_full);
   response.set_needs_narrowing(
       store_node_.get_stripe_node().repairer.create_report().narrowing_groups_size() > 0);
+  response.set_unrecoverable_fragment_count(
+      store_node_.get_stripe_node().repairer.count_unrecoverable_fragments());
   co_return response;
 }
 
@@ -157,12 +159,16 @@ Task<Result<GcCompactResponse>> GcService::poll_compaction(GcJobRequest request)
 }
 
 Task<Result<GcLookupResponse>> GcService::find_stored(GcLookup lookup) {
-  std::vector<Hash> hashes = parse_hashes(lookup);
+  const std::vector<Hash> hashes = parse_hashes(lookup);
   GcLookupResponse response;
   response.mutable_is_match()->Resize(static_cast<int>(hashes.size()), false);
-  VARVE_CO_ASSIGN_OR_RETURN(const auto matches,
-                            co_await local_store_.find_by_prefix(std::move(hashes)));
-  for (const auto& match : matches) response.set_is_match(static_cast<int>(match.hash_index), true);
+  VARVE_CO_ASSIGN_OR_RETURN(const auto matches, co_await local_store_.find_by_prefix(hashes));
+  const store::LocatorScrubber& scrubber = store_node_.get_stripe_node().locator_scrubber;
+  for (const auto& [index, key] : matches) {
+    // The caller reads the block instead.
+    if (key != hashes[index] && scrubber.is_unconfirmed(key)) continue;
+    response.set_is_match(static_cast<int>(index), true);
+  }
   co_return response;
 }
 
@@ -196,6 +202,12 @@ Task<Result<GcSweepResponse>> GcService::sweep_store(GcJobRequest request) {
   const GcEpoch epoch{request.epoch()};
   if (request.is_thorough() && thorough_sweep_.epoch < epoch) {
     thorough_sweep_ = {epoch, local_store_.get_reclaimed_bytes()};
+  }
+  // It drops the locators of lost stripes, so that the sweep finds their marks without an object.
+  if (request.checks_all_locators() && locator_check_epoch_ < epoch) {
+    VARVE_CO_RETURN_IF_ERROR(
+        co_await store_node_.get_stripe_node().locator_scrubber.scrub_locators());
+    locator_check_epoch_ = epoch;
   }
   VARVE_CO_ASSIGN_OR_RETURN(const store::PartitionSet deferred_partitions,
                             co_await store_node_.list_unmerged_partitions(epoch));

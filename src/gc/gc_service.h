@@ -45,6 +45,7 @@ class GcService {
   GcTaskRequest last_task_;
   PolledJob<GcTaskResponse> task_job_;
   PolledJob<GcSweepResponse> sweep_job_;
+  GcEpoch locator_check_epoch_{};  // The last in which all locators were checked.
   PolledJob<GcStripeResponse> stripe_job_;
   struct {
     GcEpoch epoch{};

@@ -86,6 +86,9 @@ Task<> TaskDispatcher::keep_subscribed(Member& member) {
   while (true) {
     Result<GcSubscription> subscription = co_await context_.rpc.call_with_message<GcSubscription>(
         member.address, subscribe_method, request, options_.request_timeout);
+    if (subscription.ok() && nodes_.is_lost(member.id)) {
+      subscription = absl::UnavailableError("it was declared lost");
+    }
     if (subscription.ok()) {
       accept_subscription(member, *std::move(subscription));
     } else {
@@ -200,6 +203,7 @@ Task<Result<GcTaskResponse>> TaskDispatcher::poll_task(const Member& worker,
     Result<GcTaskResponse> response = co_await context_.rpc.call_with_message<GcTaskResponse>(
         worker.address, run_task_method, request, options_.request_timeout);
     if (!response.ok() || response->is_finished()) co_return response;
+    if (nodes_.is_lost(worker.id)) co_return absl::UnavailableError("it was declared lost");
   }
 }
 

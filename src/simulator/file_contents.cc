@@ -88,6 +88,11 @@ void FileContents::flip_bit(uint64_t offset, int bit_index) {
   set_page(align_down(offset, page_size), page);
 }
 
+bool FileContents::is_readable(uint64_t offset, size_t size) const {
+  const auto page = unreadable_offsets_.lower_bound(align_down(offset, page_size));
+  return page == unreadable_offsets_.end() || *page >= offset + size;
+}
+
 std::vector<uint64_t> FileContents::list_page_offsets() const {
   std::vector<uint64_t> offsets;
   for (const auto& [offset, bytes] : pages_) offsets.push_back(offset);
@@ -113,6 +118,7 @@ void FileContents::set_page(uint64_t offset, Buffer bytes) {
 }
 
 void FileContents::replace_page(uint64_t offset, Buffer bytes) {
+  unreadable_offsets_.erase(offset);
   unsynced_pages_[offset].push_back({change_count_++, get_page(offset)});
   set_page(offset, std::move(bytes));
 }

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <set>
 #include <vector>
 
 #include "base/buffer.h"
@@ -34,6 +35,11 @@ class FileContents {
   void lose_unsynced_changes(Random& random);
 
   void flip_bit(uint64_t offset, int bit_index);
+  // Reads of the page that contains offset fail until it is written again.
+  void make_page_unreadable(uint64_t offset) {
+    unreadable_offsets_.insert(align_down(offset, page_size));
+  }
+  bool is_readable(uint64_t offset, size_t size) const;
   // The offsets of the pages that are not all zero.
   std::vector<uint64_t> list_page_offsets() const;
 
@@ -60,6 +66,7 @@ class FileContents {
   uint64_t durable_size_ = 0;
   uint64_t change_count_ = 0;
   absl::btree_map<uint64_t, Buffer> pages_;
+  std::set<uint64_t> unreadable_offsets_;
   absl::btree_map<uint64_t, std::vector<ReplacedPage>> unsynced_pages_;  // Oldest first.
 };
 

@@ -15,7 +15,8 @@ Task<Result<Buffer>> SimulatedFile::read(uint64_t offset, size_t size) {
   SimulatedDisk& disk = disk_;
   const std::shared_ptr<FileContents> contents = contents_;
   co_await sleep_for(disk.draw_latency());
-  if (disk.events_.get_random().draw_bool(disk.options_.read_error_probability)) {
+  if (disk.events_.get_random().draw_bool(disk.options_.read_error_probability) ||
+      !contents->is_readable(offset, size)) {
     co_return make_io_error("read");
   }
   co_return contents->read(offset, size);

@@ -45,6 +45,27 @@ class StripedGcCluster : public GcCluster {
         get_store_node(id).call(find_store(id)->put({record}, store::ObjectClass::block, {})));
   }
 
+  // Flips a bit in three fragments of locator's stripe, and returns their holders.
+  std::vector<NodeId> damage_three_fragments() {
+    const auto& [id, first_index] = locator.fragment_id;
+    const std::vector<NodeId> members = read_table().groups[id.group_index].members;
+    std::vector<NodeId> holder_ids;
+    for (store::FragmentIndex step = 0; step < 3; ++step) {
+      const store::FragmentIndex index = (first_index + step) % members.size();
+      const NodeId holder_id = holder_ids.emplace_back(members[index]);
+      const auto records = run(get_store_node(holder_id).call(
+          find_store(holder_id)->get({store::encode_fragment_key({id, index})})));
+      const std::string_view bytes = to_string_view(records.value().front().value().bytes);
+      simulator::SimulatedDisk& disk = get_store_host(holder_id).get_disk();
+      for (const std::string& path : disk.list_files("pack-")) {
+        simulator::FileContents& contents = disk.get_contents(path);
+        const size_t offset = to_string_view(contents.read(0, contents.get_size())).find(bytes);
+        if (offset != std::string_view::npos) contents.flip_bit(offset + locator.offset, 0);
+      }
+    }
+    return holder_ids;
+  }
+
   // Returns when the record says that the sweep has ended.
   void run_cycle_until_swept() {
     EXPECT_FALSE(call(run_with_timeout(100ms, request(RequestKind::collection))).ok());
@@ -74,6 +95,39 @@ TEST(GcStripeTest, CyclesReportAStripeThatHasLostThreeOrAllFragments) {
     ASSERT_EQ(cluster.read_record().damage().disks_size(), 1);
     EXPECT_EQ(cluster.read_record().damage().disks(0).name(), "heads/1");
   }
+}
+
+TEST(GcStripeTest, ScrubFindsALostStripeWhicheverHolderVerifiesLast) {
+  for (size_t slow_index = 0; slow_index < 3; ++slow_index) {
+    StripedGcCluster cluster;
+    simulator::Host& slow_host =
+        cluster.get_store_host(cluster.damage_three_fragments()[slow_index]);
+    slow_host.get_disk().get_options().latency = {500ms, 500ms};
+    ASSERT_OK(cluster.call(store::scrub_store(cluster.get_client_node().get_context())));
+    slow_host.get_disk().get_options() = {};
+    GcRequests requests;
+    requests.set_check_revision(1);
+    const auto record = cluster.call(cluster.get_coordinator().run_cycles(requests, true));
+    ASSERT_EQ(record.value().damage().disks_size(), 1);
+    EXPECT_EQ(record->damage().disks(0).name(), "heads/1");
+    // The locators of all 40 blocks name that stripe, and most name a lost fragment.
+    EXPECT_GE(record->damage().disks(0).missing_object_count(), 14);
+  }
+}
+
+TEST(GcStripeTest, UnrecoverableFragmentsStartACycleThatChecksEveryLocator) {
+  StripedGcCluster cluster;
+  const uint64_t epoch = cluster.run_cycle().value().epoch();
+  cluster.run_for(1s);  // Compaction moves the fragments.
+  for (const NodeId id : cluster.damage_three_fragments()) {
+    cluster.start_call(cluster.find_store(id)->scrub(gibibyte), &cluster.get_store_node(id));
+  }
+  cluster.start_controller();
+  // The interval of the schedule is a minute.
+  cluster.run_for(30s);
+  const GcCycleRecord record = cluster.read_record();
+  EXPECT_GT(record.last_summary().epoch(), epoch);
+  EXPECT_EQ(record.damage().disks_size(), 1);
 }
 
 TEST(GcStripeTest, CycleDropsAnObsoleteLocatorAndCompletesASupersededOne) {

@@ -167,7 +167,8 @@ TEST(StoreRepairOrderTest, RestoresLastCopiesFirstAndEstimatesTheRest) {
       }
       EXPECT_FALSE(states.contains({1, true}) && states.contains({2, false}));
     }
-    cluster.run_for(10ms);
+    // The first pass, which lowers the estimate by half, can take less than 10 ms.
+    cluster.run_for(1ms);
   }
   EXPECT_GT(max_remaining_bytes, lost_bytes / 2);
   EXPECT_LT(max_remaining_bytes, lost_bytes * 3 / 2);

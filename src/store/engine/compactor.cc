@@ -75,6 +75,8 @@ Task<Result<CompactionResult>> Compactor::compact(CompactionGoal goal) {
   Status status = co_await compact_packs(goal, result);
   reclaimed_bytes_ += subtract_saturating(result.deleted_bytes, result.copied_bytes);
   status.Update(ignore_full_device(co_await index_.purge_dead_entries()));
+  // On a full device the list may still name the deleted packs.
+  status.Update(ignore_full_device(co_await pack_list_.remove_dead_packs()));
   status.Update(ignore_full_device(co_await table_.save()));
   index_.resume_after_freeing_space();
   space_.end_reserve_file_release();
@@ -208,6 +210,7 @@ Task<Status> Compactor::delete_packs(std::vector<PackId> pack_ids, CompactionRes
   VARVE_CO_RETURN_IF_ERROR(ignore_full_device(save_status));
   // The packs are the only record of the loss, so a later compaction deletes them.
   if (!save_status.ok() && table_.has_volatile_loss()) co_return Status();
+  VARVE_CO_RETURN_IF_ERROR(ignore_full_device(co_await pack_list_.remove_dead_packs()));
   for (const PackId pack_id : pack_ids) {
     if (pack_id == writer_.get_newest_pack()) {
       const Status status = co_await writer_.rotate_pack();

@@ -3,6 +3,7 @@
 #include "base/metrics.h"
 #include "store/engine/hole_puncher.h"
 #include "store/engine/local_store_space.h"
+#include "store/pack/pack_list.h"
 #include "store/pack/pack_reader.h"
 
 namespace varve::store {
@@ -27,11 +28,12 @@ double select_garbage_ratio(const LocalStoreOptions& options, const StoreUsage& 
 class Compactor {
  public:
   Compactor(const LocalStoreOptions& options, StoreFiles& files, PackTable& table,
-            IndexWriter& index, PackReader& reader, PackWriter& writer, SpaceManager& space,
-            DeviceScheduler& device)
+            PackList& pack_list, IndexWriter& index, PackReader& reader, PackWriter& writer,
+            SpaceManager& space, DeviceScheduler& device)
       : options_(options),
         files_(files),
         table_(table),
+        pack_list_(pack_list),
         index_(index),
         reader_(reader),
         writer_(writer),
@@ -59,6 +61,7 @@ class Compactor {
   const LocalStoreOptions& options_;
   StoreFiles& files_;
   PackTable& table_;
+  PackList& pack_list_;
   IndexWriter& index_;
   PackReader& reader_;
   PackWriter& writer_;

@@ -62,7 +62,7 @@ Task<Status> HolePuncher::punch_pack(PackId pack_id, std::span<const Location> l
   co_return co_await file->sync();
 }
 
-Task<Status> exclude_holes(File& file, PackListing& listing) {
+Task<Status> exclude_holes(File& file, PackListing& listing, DeviceCheck check_device) {
   if (!is_rule_enforced("store.recovery_excludes_holes")) co_return Status();
   const auto check_entry = [&](size_t ordinal) -> Task<Status> {
     PackEntry& entry = listing.entries[ordinal];
@@ -71,10 +71,12 @@ Task<Status> exclude_holes(File& file, PackListing& listing) {
         co_await read_with_retries(file, align_up(entry.offset, io_alignment), io_alignment);
     // An unreadable record is left to the read or the scrub that next needs it.
     if (!block.ok() || !is_all_zero(*block)) co_return Status();
-    VARVE_CO_ASSIGN_OR_RETURN(
-        const Buffer record,
-        co_await read_with_retries(file, entry.offset, get_record_size(entry.stored_size)));
-    const std::optional<EncodedObject> object = decode_record(entry.hash, record);
+    const uint64_t size = get_record_size(entry.stored_size);
+    Result<Buffer> record = co_await file.read(entry.offset, size);
+    if (!record.ok()) record = co_await reread_range(file, entry.offset, size, check_device);
+    if (!record.ok() && !absl::IsDataLoss(record.status())) co_return record.status();
+    listing.has_damage |= !record.ok();
+    const auto object = decode_record(entry.hash, record.value_or(Buffer()));
     if (!object || !verify_hashes(std::span(&*object, 1)).front()) entry.offset = 0;
     co_return Status();
   };

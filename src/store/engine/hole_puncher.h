@@ -27,6 +27,6 @@ class HolePuncher {
 
 // Makes the entries of listing unreadable whose records have a hole. A pack without a saved state
 // needs this, since its footer still lists them.
-Task<Status> exclude_holes(File& file, PackListing& listing);
+Task<Status> exclude_holes(File& file, PackListing& listing, DeviceCheck check_device);
 
 }  // namespace varve::store

@@ -120,6 +120,7 @@ struct LocalStore::Components {
   StoreFiles files;
   DeviceScheduler device;
   PackTable table{files};
+  PackList pack_list{files, table};
   IndexState index_state{options};
   IndexWriter index_writer{options, files, table, index_state};
   IndexReader index_reader{options, files, table, index_state};
@@ -128,13 +129,14 @@ struct LocalStore::Components {
   PackWriter writer{options, files, table, index_writer, device};
   PutJournal journal{options, files, writer};
   SpaceManager space{options, files, table, index_writer, writer};
-  StoreRecovery recovery{files, table, index_writer, reader};
+  StoreRecovery recovery{files, table, pack_list, index_writer, reader};
   PutMarks put_marks{files, table, space};
   UnusedKeys& unused_keys = put_marks.get_unused_keys();
   SavedMarks saved_marks{files, index_reader, space};
   Sweeper sweeper{table, index_reader, put_marks, saved_marks};
   Semaphore sweep_mutex{1};
-  Compactor compactor{options, files, table, index_writer, reader, writer, space, device};
+  Compactor compactor{options, files,  table, pack_list, index_writer,
+                      reader,  writer, space, device};
   IntrusiveList<DropCandidates> drop_candidates;
   bool is_cleanup_due = false;
   bool is_cleanup_requested = false;
@@ -253,6 +255,11 @@ Task<Status> LocalStore::Components::drop_slice(std::span<const Hash> hashes, Gc
 }
 
 Task<Status> LocalStore::Components::scrub_pack(PackId pack_id, uint64_t bytes_per_second) {
+  VARVE_CO_ASSIGN_OR_RETURN(const bool has_file, co_await reader.reopen_pack(pack_id));
+  // The writer would go on appending to the unlinked file.
+  if (const PackState* pack = table.find_pack(pack_id); !has_file && pack && pack->is_open) {
+    VARVE_CO_RETURN_IF_ERROR(ignore_full_device(co_await writer.rotate_pack()));
+  }
   VARVE_CO_ASSIGN_OR_RETURN(const auto entries, co_await reader.read_live_entries(pack_id));
   for (std::span<const IndexEntry> rest = entries; !rest.empty();) {
     const MonotonicTime start_time = Scheduler::get_current().get_monotonic_time();
@@ -575,6 +582,21 @@ StoreId LocalStore::get_store_id() const { return components_->files.get_store_i
 
 WriteMark LocalStore::get_write_mark() const { return components_->writer.get_write_mark(); }
 
+bool LocalStore::has_reached_write_mark(WriteMark write_mark) const {
+  const auto pack_id = static_cast<PackId>(get_value(write_mark) >> 32);
+  // The pack list tells whether a pack without a file has been lost or compacted.
+  const PackState* pack = components_->table.find_pack(pack_id);
+  return write_mark <= (pack ? to_write_mark({pack_id, pack->object_count}) : get_write_mark());
+}
+
+Task<PackListToken> LocalStore::prepare_pack_list_token(PackListToken published_token) {
+  return components_->run_to_completion(components_->pack_list.prepare_token(published_token));
+}
+
+bool LocalStore::has_pack_list_token(PackListToken token) const {
+  return components_->pack_list.has_token(token);
+}
+
 Status LocalStore::get_device_status() const { return components_->files.get_device_status(); }
 
 StoreUsage LocalStore::get_usage() const {
@@ -613,8 +635,12 @@ void LocalStore::check_put_marks(PutMarkPosition published_position) {
   // After a restart, the peers repeat only the puts and probes that followed that position.
   if (get_put_mark_position() < published_position &&
       is_rule_enforced("store.restart_detects_lost_marks")) {
-    components_->put_marks.record_rollback(published_position.epoch);
+    distrust_put_marks(published_position.epoch);
   }
+}
+
+void LocalStore::distrust_put_marks(GcEpoch epoch) {
+  components_->put_marks.record_rollback(epoch);
 }
 
 SavedMarks& LocalStore::get_saved_marks() { return components_->saved_marks; }

@@ -118,6 +118,11 @@ class LocalStore {
   // Compare before the first put.
   StoreId get_store_id() const;
   WriteMark get_write_mark() const;
+  // Also false if the pack of write_mark is truncated and a newer one exists.
+  bool has_reached_write_mark(WriteMark write_mark) const;
+  // PackList documents these. A store that lacks a published token may have lost data.
+  Task<PackListToken> prepare_pack_list_token(PackListToken published_token);
+  bool has_pack_list_token(PackListToken token) const;
   PutMarkPosition get_put_mark_position() const;
   // Not ok, permanently, after a failed write or sync.
   Status get_device_status() const;
@@ -134,6 +139,8 @@ class LocalStore {
   // If the store is behind a position that it has published, every object but a fragment counts as
   // marked in that epoch. Call it before observe_epoch.
   void check_put_marks(PutMarkPosition published_position);
+  // Has that effect whatever the position, which says nothing about another history.
+  void distrust_put_marks(GcEpoch epoch);
   SavedMarks& get_saved_marks();
   // Deletes the objects of the subscribed partitions that the walk has not marked, and that were
   // neither put nor probed since epoch was observed. Requires SavedMarks::complete_marks. It skips

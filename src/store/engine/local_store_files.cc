@@ -12,6 +12,8 @@ namespace varve::store {
 namespace {
 
 constexpr int max_read_attempt_count = 3;
+// A device counts as unreadable if its identity and this many other files are.
+constexpr size_t max_checked_file_count = 8;
 // More packs than one device holds.
 constexpr uint64_t pack_number_gap = 1 << 20;
 constexpr uint64_t max_envelope_size = 64 * mebibyte;
@@ -31,7 +33,7 @@ struct Identity {
 
 std::string format_file_name(FileKind kind, uint64_t number) {
   constexpr std::array prefixes{"identity", "ballast", "temporary", "manifest", "table",
-                                "run",      "pack",    "journal",   "marks"};
+                                "run",      "pack",    "journal",   "marks",    "list"};
   return fmt::format("{}-{:010}", prefixes.at(get_value(kind)), number);
 }
 
@@ -39,6 +41,17 @@ Buffer copy_to_aligned_buffer(ByteSpan bytes) {
   Buffer buffer = Buffer::allocate_aligned(align_up(bytes.size(), io_alignment));
   std::fill(copy_bytes(bytes, buffer.data()), buffer.end(), std::byte{0});
   return buffer;
+}
+
+// Repeats an operation that has failed. An outage that all replicas share must not mark as deleted
+// their copies, so a failure is conclusive only between two reads of the same device that succeed.
+template <typename T, typename Operation>
+Task<Result<T>> confirm_failure(Operation start_operation, DeviceCheck check_device) {
+  VARVE_CO_RETURN_IF_ERROR(co_await check_device());
+  Result<T> result = co_await start_operation();
+  if (result.ok()) co_return result;
+  VARVE_CO_RETURN_IF_ERROR(co_await check_device());
+  co_return absl::DataLossError(result.status().message());
 }
 
 }  // namespace
@@ -79,6 +92,13 @@ Task<Result<Buffer>> read_with_retries(File& file, uint64_t offset, size_t size)
   }
 }
 
+Task<Result<Buffer>> reread_range(File& file, uint64_t offset, size_t size,
+                                  DeviceCheck check_device) {
+  return confirm_failure<Buffer>(
+      [&file, offset, size] { return read_with_retries(file, offset, size); },
+      std::move(check_device));
+}
+
 Task<Status> StoreFiles::open() {
   for (const std::string& directory : options_.directories) {
     VARVE_CO_RETURN_IF_ERROR(co_await file_system_.create_directories(directory));
@@ -99,8 +119,9 @@ Task<Status> StoreFiles::open() {
     VARVE_CO_RETURN_IF_ERROR(co_await remove_files(FileKind::temporary, index));
     if (index == 0 && !is_new) continue;
     // Derived files are valid only in the first directory of an unchanged set.
-    for (const FileKind kind : {FileKind::manifest, FileKind::table, FileKind::run,
-                                FileKind::reserve_file, FileKind::journal, FileKind::marks}) {
+    for (const FileKind kind :
+         {FileKind::manifest, FileKind::table, FileKind::run, FileKind::reserve_file,
+          FileKind::journal, FileKind::marks, FileKind::pack_list}) {
       VARVE_CO_RETURN_IF_ERROR(co_await remove_files(kind, index));
     }
     if (!is_new) continue;
@@ -231,16 +252,46 @@ Task<Status> StoreFiles::write_and_rename(FileKind kind, uint64_t number, Buffer
 
 Task<Result<Buffer>> StoreFiles::load_envelope(FileKind kind, uint64_t number,
                                                size_t directory_index) {
-  VARVE_CO_ASSIGN_OR_RETURN(const auto file, co_await open_file(kind, number, directory_index));
+  const auto read_envelope = [&] {
+    return read_file(get_path(kind, number, directory_index), max_envelope_size);
+  };
+  Result<Buffer> bytes = co_await read_envelope();
+  if (!bytes.ok() && !absl::IsNotFound(bytes.status())) {
+    bytes = co_await confirm_failure<Buffer>(read_envelope, get_device_check(directory_index));
+  }
+  VARVE_CO_RETURN_IF_ERROR(bytes.status());
+  co_return decode_envelope(kind, *bytes);
+}
+
+Task<Result<Buffer>> StoreFiles::read_file(std::string path, uint64_t max_size) {
+  VARVE_CO_ASSIGN_OR_RETURN(const auto file,
+                            co_await file_system_.open_file(std::move(path), OpenMode::existing));
   VARVE_CO_ASSIGN_OR_RETURN(const uint64_t size, co_await file->get_size());
-  VARVE_CO_ASSIGN_OR_RETURN(
-      const Buffer bytes, co_await read_with_retries(*file, 0, std::min(size, max_envelope_size)));
-  co_return decode_envelope(kind, bytes);
+  co_return co_await read_with_retries(*file, 0, std::min(size, max_size));
+}
+
+Task<Result<std::unique_ptr<File>>> StoreFiles::open_required_file(FileKind kind, uint64_t number,
+                                                                   size_t directory_index) {
+  const auto open_once = [&] { return open_file(kind, number, directory_index); };
+  if (auto file = co_await open_once(); file.ok()) co_return file;
+  co_return co_await confirm_failure<std::unique_ptr<File>>(open_once,
+                                                            get_device_check(directory_index));
 }
 
 Task<Status> StoreFiles::check_readable(size_t directory_index) {
-  const Status status = (co_await load_envelope(FileKind::identity, 0, directory_index)).status();
-  if (status.ok() || absl::IsDataLoss(status)) co_return Status();
+  const std::string identity_path = get_path(FileKind::identity, 0, directory_index);
+  const Status status = (co_await read_file(identity_path, io_alignment)).status();
+  if (status.ok()) co_return status;
+  // The identity may be what is damaged. The reserve file has no written block to read.
+  size_t checked_count = 0;
+  for (const FileKind kind : {FileKind::pack_list, FileKind::table, FileKind::pack}) {
+    const auto numbers = co_await list_directory(kind, directory_index);
+    for (const uint64_t number : numbers.value_or(std::vector<uint64_t>())) {
+      if (++checked_count > max_checked_file_count) break;
+      const auto bytes = co_await read_file(get_path(kind, number, directory_index), io_alignment);
+      if (bytes.ok() && !bytes->empty()) co_return Status();
+    }
+  }
   co_return make_error(StatusCode::kUnavailable, "directory={} is unreadable: {}",
                        options_.directories[directory_index], status);
 }

@@ -20,7 +20,8 @@ enum class FileKind : uint32_t {
   run,
   pack,
   journal,
-  marks
+  marks,
+  pack_list
 };
 
 // Wraps the contents of an identity, manifest or table file in a versioned, checksummed envelope,
@@ -32,6 +33,13 @@ Result<Buffer> decode_envelope(FileKind kind, const Buffer& bytes);
 
 // Retries a failed read a few times, since the caller treats a failure as the loss of the bytes.
 Task<Result<Buffer>> read_with_retries(File& file, uint64_t offset, size_t size);
+
+// Returns kUnavailable unless the device of some file can be read.
+using DeviceCheck = std::function<Task<Status>()>;
+// Repeats a read that has failed. Returns kDataLoss if the bytes are lost, and kUnavailable if the
+// whole device is unreadable.
+Task<Result<Buffer>> reread_range(File& file, uint64_t offset, size_t size,
+                                  DeviceCheck check_device);
 
 // Returns Status() for kResourceExhausted, for steps that may be skipped on a full device.
 inline Status ignore_full_device(const Status& status) {
@@ -65,10 +73,18 @@ class StoreFiles {
   // Atomically and durably replaces a file with an envelope.
   Task<Status> save_envelope(FileKind kind, uint64_t number, Buffer payload,
                              size_t directory_index = 0);
+  // Returns kDataLoss if the file is damaged, or unreadable on a readable device.
   Task<Result<Buffer>> load_envelope(FileKind kind, uint64_t number, size_t directory_index = 0);
+  // Like open_file, but returns kDataLoss if the file is missing or cannot be opened on a readable
+  // device.
+  Task<Result<std::unique_ptr<File>>> open_required_file(FileKind kind, uint64_t number,
+                                                         size_t directory_index);
 
-  // Returns kUnavailable unless the identity file can be read.
+  // Returns kUnavailable unless the identity file or another file of the directory can be read.
   Task<Status> check_readable(size_t directory_index);
+  DeviceCheck get_device_check(size_t directory_index) {
+    return [this, directory_index] { return check_readable(directory_index); };
+  }
   // Makes any error other than a full device the permanent device status, and returns that.
   Status check_write(const Status& status);
   const Status& get_device_status() const { return device_status_; }
@@ -83,6 +99,7 @@ class StoreFiles {
   std::string get_path(FileKind kind, uint64_t number, size_t directory_index) const;
   Task<Result<std::vector<uint64_t>>> list_directory(FileKind kind, size_t directory_index);
   Task<Status> remove_files(FileKind kind, size_t directory_index);
+  Task<Result<Buffer>> read_file(std::string path, uint64_t max_size);
   // Returns StoreId{} unless all directories have the same identity.
   Task<Result<StoreId>> load_identity();
   Task<Status> write_and_rename(FileKind kind, uint64_t number, Buffer envelope,

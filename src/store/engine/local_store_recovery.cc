@@ -1,24 +1,36 @@
 #include "store/engine/local_store_recovery.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "base/safety_rule.h"
+#include "runtime/combinators.h"
 #include "store/engine/hole_puncher.h"
 
 namespace varve::store {
 
 namespace {
 constexpr size_t slice_entry_count = 2048;
+constexpr size_t max_concurrent_open_count = 32;
 }  // namespace
 
 Task<Result<PackId>> StoreRecovery::recover() {
   VARVE_CO_RETURN_IF_ERROR(co_await files_.open());
-  VARVE_CO_ASSIGN_OR_RETURN(const auto pack_files, co_await files_.list_files(FileKind::pack));
-  VARVE_CO_ASSIGN_OR_RETURN(PackId highest_pack_id, co_await table_.load(pack_files));
+  VARVE_CO_ASSIGN_OR_RETURN(auto pack_files, co_await files_.list_files(FileKind::pack));
+  PackId highest_pack_id{};
+  if (!pack_files.empty()) highest_pack_id = static_cast<PackId>(pack_files.rbegin()->first);
+  VARVE_CO_ASSIGN_OR_RETURN(const auto lengths, co_await measure_packs(pack_files));
+  VARVE_CO_ASSIGN_OR_RETURN(const auto saved_ids, co_await table_.load(pack_files));
+  if (!saved_ids.empty()) highest_pack_id = std::max(highest_pack_id, *saved_ids.rbegin());
+  VARVE_CO_RETURN_IF_ERROR(co_await pack_list_.load());
+  if (const auto& listed_packs = pack_list_.get_saved_lengths(); !listed_packs.empty()) {
+    highest_pack_id = std::max(highest_pack_id, listed_packs.rbegin()->first);
+  }
+  VARVE_CO_RETURN_IF_ERROR(co_await check_pack_lengths(lengths, saved_ids));
   PackId first_unknown_pack{UINT32_MAX};
   for (const auto& [number, directory_index] : pack_files) {
     const auto pack_id = static_cast<PackId>(number);
-    highest_pack_id = std::max(highest_pack_id, pack_id);
     if (!table_.find_pack(pack_id)) first_unknown_pack = std::min(first_unknown_pack, pack_id);
   }
   VARVE_CO_RETURN_IF_ERROR(co_await index_.load(first_unknown_pack));
@@ -36,6 +48,52 @@ Task<Result<PackId>> StoreRecovery::recover() {
   // a loss is left to the cleanup, so that a crash before it is reported finds it again.
   if (!table_.has_losses()) VARVE_CO_RETURN_IF_ERROR(ignore_full_device(co_await table_.save()));
   co_return std::max({get_next(highest_pack_id), first_unindexed_pack, files_.get_first_pack_id()});
+}
+
+Task<Result<PackList::PackLengths>> StoreRecovery::measure_packs(
+    std::map<uint64_t, size_t>& pack_files) {
+  const std::vector<std::pair<uint64_t, size_t>> packs(pack_files.begin(), pack_files.end());
+  PackList::PackLengths lengths;
+  const auto measure_pack = [&](size_t index) -> Task<Status> {
+    const auto [number, directory_index] = packs[index];
+    const auto file = co_await files_.open_required_file(FileKind::pack, number, directory_index);
+    if (absl::IsDataLoss(file.status())) {
+      spdlog::warn("ignoring a pack: error={}", file.status());
+      pack_files.erase(number);
+      co_return Status();
+    }
+    VARVE_CO_RETURN_IF_ERROR(file.status());
+    VARVE_CO_ASSIGN_OR_RETURN(const uint64_t length, co_await (*file)->get_size());
+    lengths[static_cast<PackId>(number)] = length;
+    co_return Status();
+  };
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await for_each_concurrently(packs.size(), max_concurrent_open_count, measure_pack));
+  co_return lengths;
+}
+
+Task<Status> StoreRecovery::check_pack_lengths(const PackList::PackLengths& lengths,
+                                               const std::set<PackId>& saved_ids) {
+  const PackList::PackLengths& listed_lengths = pack_list_.get_saved_lengths();
+  for (const auto& [pack_id, listed_length] : listed_lengths) {
+    const auto file = lengths.find(pack_id);
+    if (saved_ids.contains(pack_id) || (file != lengths.end() && file->second >= listed_length)) {
+      continue;
+    }
+    spdlog::warn("pack_id={} is missing or shorter than length={}", pack_id, listed_length);
+    table_.report_unknown_loss();
+  }
+  for (const PackId pack_id : table_.list_packs()) {
+    const uint64_t length = lengths.at(pack_id);
+    table_.set_pack_length(pack_id, length);
+    const auto listed = listed_lengths.find(pack_id);
+    if (length < table_.find_pack(pack_id)->file_size ||
+        (listed != listed_lengths.end() && length < listed->second)) {
+      // It marks as deleted, and reports, the objects that the file lacks.
+      VARVE_CO_RETURN_IF_ERROR(co_await reader_.read_live_entries(pack_id));
+    }
+  }
+  co_return Status();
 }
 
 Task<Status> StoreRecovery::rebuild_index() {
@@ -58,13 +116,15 @@ Task<Result<std::vector<IndexEntry>>> StoreRecovery::adopt_pack(PackId pack_id,
   if (is_rule_enforced("store.sync_recovered_packs")) {
     VARVE_CO_RETURN_IF_ERROR(files_.check_write(co_await file->sync()));
   }
-  VARVE_CO_ASSIGN_OR_RETURN(PackListing listing,
-                            co_await read_pack_listing(*file, pack_id, files_.get_store_id()));
+  const DeviceCheck check_device = files_.get_device_check(directory_index);
+  VARVE_CO_ASSIGN_OR_RETURN(
+      PackListing listing,
+      co_await read_pack_listing(*file, pack_id, files_.get_store_id(), check_device));
   // The write mark counts ordinals, so it reveals an acknowledged tail that is unreadable.
   while (!listing.entries.empty() && !listing.entries.back().is_readable()) {
     listing.entries.pop_back();
   }
-  VARVE_CO_RETURN_IF_ERROR(co_await exclude_holes(*file, listing));
+  VARVE_CO_RETURN_IF_ERROR(co_await exclude_holes(*file, listing, check_device));
   table_.open_pack(pack_id, directory_index);
   table_.extend_pack(pack_id, listing.entries, listing.file_size);
   table_.close_pack(pack_id);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "store/pack/pack_list.h"
 #include "store/pack/pack_reader.h"
 #include "store/pack/pack_writer.h"
 
@@ -8,8 +9,9 @@ namespace varve::store {
 // Derives the pack table and the index from the packs. It never changes a pack.
 class StoreRecovery {
  public:
-  StoreRecovery(StoreFiles& files, PackTable& table, IndexWriter& index, PackReader& reader)
-      : files_(files), table_(table), index_(index), reader_(reader) {}
+  StoreRecovery(StoreFiles& files, PackTable& table, PackList& pack_list, IndexWriter& index,
+                PackReader& reader)
+      : files_(files), table_(table), pack_list_(pack_list), index_(index), reader_(reader) {}
 
   // Loads what was saved, replays the packs after it, and returns an unused PackId.
   Task<Result<PackId>> recover();
@@ -17,12 +19,18 @@ class StoreRecovery {
   Task<Status> rebuild_index();
 
  private:
+  // Returns the lengths of pack_files, and removes those that cannot be opened from it.
+  Task<Result<PackList::PackLengths>> measure_packs(std::map<uint64_t, size_t>& pack_files);
+  // Reports the packs that are missing or shorter than they were. saved_ids have a saved state.
+  Task<Status> check_pack_lengths(const PackList::PackLengths& lengths,
+                                  const std::set<PackId>& saved_ids);
   // Adds a pack that the saved table lacks, and returns its live entries.
   Task<Result<std::vector<IndexEntry>>> adopt_pack(PackId pack_id, size_t directory_index);
   Task<Status> index_pack(PackId pack_id, std::vector<IndexEntry> entries);
 
   StoreFiles& files_;
   PackTable& table_;
+  PackList& pack_list_;
   IndexWriter& index_;
   PackReader& reader_;
 };

@@ -81,6 +81,8 @@ enum class Verification : uint8_t { none, checksum, hash };
 enum class StoreId : uint64_t {};
 // Grows with every durable write and never decreases, unless data is lost.
 enum class WriteMark : uint64_t {};
+// Random, and never zero; replaced at each start and after packs have opened or closed.
+enum class PackListToken : uint64_t {};
 
 // Grows with every mark that a restart must keep, and never decreases unless such marks are lost.
 struct PutMarkPosition {
@@ -122,6 +124,7 @@ struct LossReport {
   bool has_unknown_losses = false;
   // Counts all losses since the store opened, these included; see LocalStore::confirm_losses.
   uint64_t loss_count = 0;
+  uint64_t unlisted_copy_count = 0;  // The damaged copies that hashes lacks, if they are countable.
 };
 
 // Samples of the locators that a walk has marked.

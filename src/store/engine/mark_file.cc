@@ -13,6 +13,15 @@ constexpr size_t full_payload_size = 512 * kibibyte;
 constexpr size_t load_size = 2 * mebibyte;  // Exceeds the largest frame.
 constexpr size_t max_unwritten_frame_count = 8;
 
+// The previous_id of a first frame. Older releases reject it as a record without words.
+constexpr uint64_t first_frame_marker = 0x4b4e494c;
+
+// Ends the payload of each frame.
+struct FrameLink {
+  uint64_t previous_id;
+  uint64_t id;
+};
+
 struct MarkRecordHeader {
   MarkRecordKind kind;
   uint32_t word_count;
@@ -34,6 +43,10 @@ Task<bool> visit_records(ByteSpan payload, MarkFile::RecordVisitor visit_record)
 
 }  // namespace
 
+uint64_t MarkFile::get_previous_frame_id() const {
+  return intact_size_ == 0 ? first_frame_marker : last_frame_id_;
+}
+
 Task<Status> MarkFile::load(RecordVisitor visit_record) {
   VARVE_CO_ASSIGN_OR_RETURN(file_, co_await files_.open_file(FileKind::marks, file_number_));
   // A killed process leaves frames that are readable and not durable.
@@ -41,18 +54,23 @@ Task<Status> MarkFile::load(RecordVisitor visit_record) {
   while (true) {
     VARVE_CO_ASSIGN_OR_RETURN(const Buffer bytes,
                               co_await read_with_retries(*file_, intact_size_, load_size));
-    if (bytes.empty()) co_return Status();
+    if (bytes.empty() && intact_size_ > 0) co_return Status();
     size_t offset = 0;
     while (offset < bytes.size()) {
       const Result<Buffer> payload = decode_envelope(FileKind::marks, bytes.slice(offset));
       if (!payload.ok()) break;
-      if (!co_await visit_records(*payload, visit_record)) {
+      const size_t records_size = subtract_saturating(payload->size(), sizeof(FrameLink));
+      ByteReader reader(payload->get_span().subspan(records_size));
+      const auto link = reader.read<FrameLink>();
+      if (!reader.is_valid() || link.previous_id != get_previous_frame_id()) break;
+      if (!co_await visit_records(payload->get_span().first(records_size), visit_record)) {
         co_return make_error(StatusCode::kAborted, "mark file_number={} has a rejected record",
                              file_number_);
       }
       offset += get_envelope_size(payload->size());
+      intact_size_ += get_envelope_size(payload->size());
+      last_frame_id_ = link.id;
     }
-    intact_size_ += offset;
     has_damaged_tail_ = offset == 0;
     if (has_damaged_tail_) {
       co_return make_error(StatusCode::kDataLoss, "mark file_number={} is damaged at offset={}",
@@ -130,22 +148,30 @@ Task<Status> MarkFile::write_frames(std::deque<ByteWriter> payloads) {
   // An end marker would otherwise take the place of marks whose write has failed.
   if (is_rule_enforced("store.failed_write_ends_marks"))
     VARVE_CO_RETURN_IF_ERROR(files_.get_device_status());
-  if (!file_) {
-    VARVE_CO_ASSIGN_OR_RETURN(file_, co_await files_.create_file(FileKind::marks, file_number_));
-  }
-  // An end marker beyond the damage would otherwise follow the new frames, without its marks.
-  if (std::exchange(has_damaged_tail_, false) && is_rule_enforced("store.truncate_damaged_marks")) {
+  if (std::exchange(has_damaged_tail_, false)) {
     VARVE_CO_RETURN_IF_ERROR(files_.check_write(co_await file_->truncate(intact_size_)));
     VARVE_CO_RETURN_IF_ERROR(files_.check_write(co_await file_->sync()));
   }
-  for (const ByteWriter& payload : payloads) {
-    const Buffer frame = encode_envelope(FileKind::marks, payload.get_bytes());
-    if (intact_size_ + frame.size() > space_.get_usage().headroom_bytes) {
+  for (ByteWriter& payload : payloads) {
+    const FrameLink link{get_previous_frame_id(), Runtime::get_current().get_random()};
+    payload.write(link);
+    const uint64_t frame_size = get_envelope_size(payload.size());
+    if (intact_size_ + frame_size > space_.get_usage().headroom_bytes) {
       co_return absl::ResourceExhaustedError("the mark file would exceed headroom_bytes");
     }
-    VARVE_CO_RETURN_IF_ERROR(
-        files_.check_write(co_await file_->write(intact_size_, frame, Durability::unsynced)));
-    intact_size_ += frame.size();
+    if (intact_size_ == 0) {
+      VARVE_CO_RETURN_IF_ERROR(
+          co_await files_.save_envelope(FileKind::marks, file_number_, payload.to_buffer()));
+      auto file = co_await files_.open_file(FileKind::marks, file_number_);
+      VARVE_CO_RETURN_IF_ERROR(files_.check_write(file.status()));
+      file_ = *std::move(file);
+    } else {
+      const Buffer frame = encode_envelope(FileKind::marks, payload.get_bytes());
+      VARVE_CO_RETURN_IF_ERROR(
+          files_.check_write(co_await file_->write(intact_size_, frame, Durability::unsynced)));
+    }
+    intact_size_ += frame_size;
+    last_frame_id_ = link.id;
   }
   co_return files_.check_write(co_await file_->sync());
 }

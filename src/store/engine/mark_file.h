@@ -26,6 +26,8 @@ enum class MarkRecordKind : uint32_t {
 // An append-only file of records, written by group commit. It never takes the space that puts need:
 // on a full device it is removed, and its owner goes on with what it has in memory.
 // Invariant: a later process finds no file, or a prefix of the records that has every durable one.
+// A crash can leave the blocks of a deleted file in a new one. So the file gets its name after its
+// first frame is durable, and each frame names the random id of the one before it.
 // Thread: owned by one event loop.
 class MarkFile {
  public:
@@ -53,6 +55,7 @@ class MarkFile {
   Task<Status> wait_for_capacity();
 
  private:
+  uint64_t get_previous_frame_id() const;
   Task<> run_writes();
   Task<Status> write_frames(std::deque<ByteWriter> payloads);
 
@@ -61,6 +64,7 @@ class MarkFile {
   const uint32_t file_number_;
   std::unique_ptr<File> file_;
   uint64_t intact_size_ = 0;
+  uint64_t last_frame_id_ = 0;  // Of the frame that ends at intact_size_.
   bool has_damaged_tail_ = false;
 
   std::deque<ByteWriter> unwritten_payloads_;  // One per frame.

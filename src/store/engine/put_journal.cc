@@ -38,7 +38,7 @@ Result<JournalFile> decode_journal_file(const Buffer& bytes) {
     }
     ByteReader reader(*payload);
     if (offset == 0) file.header = reader.read<JournalHeader>();
-    while (reader.get_remaining_size() > 0) file.hashes.push_back(reader.read<Hash>());
+    while (reader.get_remaining_size() >= sizeof(Hash)) file.hashes.push_back(reader.read<Hash>());
     offset += get_envelope_size(payload->size());
   }
   return file;
@@ -149,13 +149,15 @@ Task<Status> PutJournal::rotate_file() {
   rotation_timestamp_ = newest_timestamp_;
   start_mark_ = writer_.get_write_mark();
   const JournalHeader header{rotation_timestamp_, start_mark_};
-  file_size_ = 0;
-  VARVE_CO_ASSIGN_OR_RETURN(file_,
-                            co_await files_.create_file(FileKind::journal, next_file_number_));
+  // The file gets its name after its header is durable. Otherwise a crash could leave the header of
+  // a deleted file in it. Stale frames after the header only add hashes to a comparison.
+  VARVE_CO_RETURN_IF_ERROR(co_await files_.save_envelope(
+      FileKind::journal, next_file_number_, Buffer::copy_from(get_object_bytes(header))));
   file_numbers_.push_back(next_file_number_++);
-  VARVE_CO_RETURN_IF_ERROR(co_await append_frame(get_object_bytes(header)));
-  VARVE_CO_RETURN_IF_ERROR(co_await remove_oldest_files(max_file_count));
-  co_return co_await files_.sync_directory();
+  file_size_ = get_envelope_size(sizeof(header));
+  VARVE_CO_ASSIGN_OR_RETURN(file_,
+                            co_await files_.open_file(FileKind::journal, file_numbers_.back()));
+  co_return co_await remove_oldest_files(max_file_count);
 }
 
 Task<Status> PutJournal::append_frame(ByteSpan payload) {

@@ -72,11 +72,13 @@ Task<Result<std::vector<Buffer>>> RecordFinder::read_ranges(std::vector<RecordRa
   VARVE_CO_ASSIGN_OR_RETURN(const auto locations, co_await index_.find(keys));
   std::vector<IndexEntry> parts;
   std::vector<size_t> range_indexes;
+  std::vector<Location> record_locations;
   for (size_t index = 0, key_index = 0; index < ranges.size(); ++index) {
     const auto& [key, offset, size] = ranges[index];
     if (key != keys[key_index]) ++key_index;
     Location location = locations[key_index].value_or(Location());
     if (offset >= location.stored_size) continue;
+    record_locations.push_back(location);
     location.offset += offset;
     location.stored_size = std::min(size, location.stored_size - offset);
     parts.push_back({key, location});
@@ -85,9 +87,19 @@ Task<Result<std::vector<Buffer>>> RecordFinder::read_ranges(std::vector<RecordRa
   VARVE_CO_ASSIGN_OR_RETURN(auto objects,
                             co_await reader_.read_objects(parts, Verification::none, priority));
   std::vector<Buffer> buffers(ranges.size());
+  std::vector<IndexEntry> unread_records;
   for (size_t index = 0; index < parts.size(); ++index) {
-    if (std::optional<EncodedObject>& object = objects[index])
+    if (std::optional<EncodedObject>& object = objects[index]) {
       buffers[range_indexes[index]] = std::move(object->bytes);
+    } else {
+      unread_records.push_back({parts[index].hash, record_locations[index]});
+    }
+  }
+  // Only a verified read of the whole record reports its loss.
+  unread_records.erase(std::ranges::unique(unread_records, {}, &IndexEntry::location).begin(),
+                       unread_records.end());
+  if (!unread_records.empty()) {
+    (co_await reader_.read_objects(unread_records, Verification::checksum, priority)).IgnoreError();
   }
   co_return buffers;
 }

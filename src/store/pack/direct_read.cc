@@ -17,6 +17,7 @@ Task<Status> read_record(const DirectRead& read, EncodedObject& record) {
     VARVE_CO_ASSIGN_OR_RETURN(
         record.bytes,
         co_await read.file->read(location.offset + sizeof(RecordHeader) + range->offset, size));
+    if (record.bytes.size() < size) co_return absl::DataLossError("the pack is truncated");
     co_return Status();
   }
   VARVE_CO_ASSIGN_OR_RETURN(

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "store/engine/local_store_files.h"
 #include "store/object_encoding.h"
 
 namespace varve::store {
@@ -13,8 +12,13 @@ constexpr uint64_t read_ahead_size = mebibyte;
 
 class PackScanner {
  public:
-  PackScanner(File& file, PackId pack_id, StoreId salt, uint64_t file_size)
-      : file_(file), pack_id_(pack_id), salt_(salt), listing_{.file_size = file_size} {}
+  PackScanner(File& file, PackId pack_id, StoreId salt, uint64_t file_size,
+              DeviceCheck check_device)
+      : file_(file),
+        pack_id_(pack_id),
+        salt_(salt),
+        check_device_(std::move(check_device)),
+        listing_{.file_size = file_size} {}
 
   Task<Result<PackListing>> read_listing() {
     if (listing_.file_size < io_alignment) co_return listing_;
@@ -59,7 +63,7 @@ class PackScanner {
         offset += io_alignment;
         continue;
       }
-      listing_.has_damage = has_unreadable_part;
+      listing_.has_damage |= has_unreadable_part;
       VARVE_CO_ASSIGN_OR_RETURN(const Buffer extent, co_await read_range(offset, header->size));
       has_unreadable_part |= !add_extent(*header, extent);
       offset += header->size;
@@ -112,16 +116,38 @@ class PackScanner {
     size = std::min(size, listing_.file_size - offset);
     if (offset + size > window_offset_ + window_.size()) {
       const uint64_t read_size = std::clamp(read_ahead_size, size, listing_.file_size - offset);
-      VARVE_CO_ASSIGN_OR_RETURN(window_, co_await read_with_retries(file_, offset, read_size));
+      VARVE_CO_ASSIGN_OR_RETURN(window_, co_await read_window(offset, read_size));
       window_offset_ = offset;
     }
     const Buffer rest = window_.slice(offset - window_offset_);
     co_return rest.slice(0, std::min(size, rest.size()));
   }
 
+  // Substitutes zeros for the sectors that are lost, which then fail their checksums.
+  Task<Result<Buffer>> read_window(uint64_t offset, uint64_t size) {
+    Result<Buffer> bytes = co_await read_with_retries(file_, offset, size);
+    if (bytes.ok() || !check_device_) co_return bytes;
+    const Buffer window = Buffer::allocate_zeroed(size);
+    for (uint64_t position = 0; position < size; position += io_alignment) {
+      const uint64_t sector_size = std::min(io_alignment, size - position);
+      bytes = co_await file_.read(offset + position, sector_size);
+      if (!bytes.ok()) {
+        bytes = co_await reread_range(file_, offset + position, sector_size, check_device_);
+      }
+      if (absl::IsDataLoss(bytes.status())) {
+        listing_.has_damage = true;
+        continue;
+      }
+      VARVE_CO_RETURN_IF_ERROR(bytes.status());
+      copy_bytes(*bytes, window.data() + position);
+    }
+    co_return window;
+  }
+
   File& file_;
   PackId pack_id_;
   StoreId salt_;
+  DeviceCheck check_device_;
   PackListing listing_;
   // The records of the last extent that have a valid checksum.
   std::vector<EncodedObject> last_objects_;
@@ -132,9 +158,10 @@ class PackScanner {
 
 }  // namespace
 
-Task<Result<PackListing>> read_pack_listing(File& file, PackId pack_id, StoreId store_id) {
+Task<Result<PackListing>> read_pack_listing(File& file, PackId pack_id, StoreId store_id,
+                                            DeviceCheck check_device) {
   VARVE_CO_ASSIGN_OR_RETURN(const uint64_t file_size, co_await file.get_size());
-  PackScanner scanner(file, pack_id, store_id, file_size);
+  PackScanner scanner(file, pack_id, store_id, file_size, std::move(check_device));
   co_return co_await scanner.read_listing();
 }
 

@@ -1,19 +1,21 @@
 #pragma once
 
-#include "runtime/file_system.h"
-#include "store/pack/pack_format.h"
+#include "store/engine/local_store_files.h"
 
 namespace varve::store {
 
 struct PackListing {
   std::vector<PackEntry> entries;  // By ordinal.
   uint64_t file_size = 0;
-  // Set if something before the last extent is unreadable, which a torn write cannot cause.
+  // Set if something before the last extent is invalid, or if a sector is unreadable. A torn write
+  // causes neither.
   bool has_damage = false;
 };
 
 // Lists a pack from its footer. Without an intact footer it verifies every extent and record, and
 // continues after damage. store_id is the salt to expect if the first header is damaged.
-Task<Result<PackListing>> read_pack_listing(File& file, PackId pack_id, StoreId store_id);
+// With check_device, an unreadable sector of a readable device is damage rather than an error.
+Task<Result<PackListing>> read_pack_listing(File& file, PackId pack_id, StoreId store_id,
+                                            DeviceCheck check_device = {});
 
 }  // namespace varve::store

@@ -48,18 +48,21 @@ Task<Result<std::shared_ptr<File>>> PackReader::open_pack(PackId pack_id) {
   const PackState* pack = table_.find_pack(pack_id);
   if (pack == nullptr) co_return nullptr;
   const size_t directory_index = pack->directory_index;
-  auto file = co_await files_.open_file(FileKind::pack, get_value(pack_id), directory_index);
-  if (absl::IsNotFound(file.status())) {
-    VARVE_CO_RETURN_IF_ERROR(co_await files_.check_readable(directory_index));
-    co_return nullptr;
-  }
-  if (table_.find_pack(pack_id) == nullptr) co_return nullptr;
+  auto file =
+      co_await files_.open_required_file(FileKind::pack, get_value(pack_id), directory_index);
+  if (absl::IsDataLoss(file.status()) || table_.find_pack(pack_id) == nullptr) co_return nullptr;
   VARVE_CO_RETURN_IF_ERROR(file.status());
   if (open_files_.size() >= options_.max_open_pack_count) close_file(use_order_.front().pack_id);
   OpenFile& open_file = open_files_[pack_id];
   open_file.pack_id = pack_id;
   open_file.file = *std::move(file);
   co_return find_open_file(pack_id);
+}
+
+Task<Result<bool>> PackReader::reopen_pack(PackId pack_id) {
+  close_file(pack_id);
+  VARVE_CO_ASSIGN_OR_RETURN(const auto file, co_await open_pack(pack_id));
+  co_return file != nullptr;
 }
 
 std::vector<PackReader::RangeRead> PackReader::plan_reads(std::span<const IndexEntry> entries,
@@ -86,15 +89,11 @@ std::vector<PackReader::RangeRead> PackReader::plan_reads(std::span<const IndexE
 Task<Result<Buffer>> PackReader::reread_record(File& file, Location location) {
   const PackState* pack = table_.find_pack(location.pack_id);
   if (pack == nullptr) co_return Buffer();
-  const size_t directory_index = pack->directory_index;
-  // An outage that all replicas share must not mark as deleted their copies, so a failed read is
-  // conclusive only between two reads of the same device that succeed.
-  VARVE_CO_RETURN_IF_ERROR(co_await files_.check_readable(directory_index));
   Result<Buffer> record =
-      co_await read_with_retries(file, location.offset, get_record_size(location.stored_size));
-  if (record.ok()) co_return record;
-  VARVE_CO_RETURN_IF_ERROR(co_await files_.check_readable(directory_index));
-  co_return Buffer();
+      co_await reread_range(file, location.offset, get_record_size(location.stored_size),
+                            files_.get_device_check(pack->directory_index));
+  if (absl::IsDataLoss(record.status())) co_return Buffer();
+  co_return record;
 }
 
 Task<Status> PackReader::read_range(RangeRead range, std::span<const IndexEntry> entries,
@@ -202,11 +201,12 @@ Task<Result<std::vector<IndexEntry>>> PackReader::read_live_entries(PackId pack_
   const PackState* pack = table_.find_pack(pack_id);
   if (pack == nullptr || pack->live_count == 0) co_return std::vector<IndexEntry>();
   const uint32_t object_count = pack->object_count;
+  const DeviceCheck check_device = files_.get_device_check(pack->directory_index);
   VARVE_CO_ASSIGN_OR_RETURN(const auto file, co_await open_pack(pack_id));
   PackListing listing;
   if (file) {
-    VARVE_CO_ASSIGN_OR_RETURN(listing,
-                              co_await read_pack_listing(*file, pack_id, files_.get_store_id()));
+    VARVE_CO_ASSIGN_OR_RETURN(
+        listing, co_await read_pack_listing(*file, pack_id, files_.get_store_id(), check_device));
   }
   co_return select_live_entries(pack_id, listing, object_count);
 }

@@ -28,6 +28,9 @@ class PackReader {
   // object_count, which was read before listing, that listing lacks.
   std::vector<IndexEntry> select_live_entries(PackId pack_id, const PackListing& listing,
                                               uint32_t object_count);
+  // Opens the pack by its name again. Returns false if its file is lost, which a cached descriptor
+  // would hide.
+  Task<Result<bool>> reopen_pack(PackId pack_id);
   // Returns null unless the pack is open.
   std::shared_ptr<File> find_open_file(PackId pack_id);
   // Call it after deleting a pack, whose space is freed only when the file is closed.

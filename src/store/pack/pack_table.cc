@@ -1,5 +1,6 @@
 #include "store/pack/pack_table.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -61,8 +62,8 @@ Result<PackStates> decode_pack_states(ByteSpan payload) {
   return packs;
 }
 
-Task<Result<PackId>> PackTable::load(const std::map<uint64_t, size_t>& pack_files) {
-  PackId highest_pack_id{};
+Task<Result<std::set<PackId>>> PackTable::load(const std::map<uint64_t, size_t>& pack_files) {
+  std::set<PackId> saved_ids;
   VARVE_CO_ASSIGN_OR_RETURN(const auto groups, co_await files_.list_files(FileKind::table));
   for (const auto& [group_number, directory_index] : groups) {
     if (group_number == loss_marker_number) {
@@ -79,7 +80,7 @@ Task<Result<PackId>> PackTable::load(const std::map<uint64_t, size_t>& pack_file
     }
     VARVE_CO_RETURN_IF_ERROR(packs.status());
     for (auto& [pack_id, pack] : *packs) {
-      highest_pack_id = std::max(highest_pack_id, pack_id);
+      saved_ids.insert(pack_id);
       const auto file = pack_files.find(get_value(pack_id));
       if (file == pack_files.end()) {
         if (pack.live_count > 0) report_unknown_loss();
@@ -91,7 +92,7 @@ Task<Result<PackId>> PackTable::load(const std::map<uint64_t, size_t>& pack_file
       packs_[pack_id] = std::move(pack);
     }
   }
-  co_return highest_pack_id;
+  co_return saved_ids;
 }
 
 Task<Status> PackTable::save() {
@@ -101,10 +102,10 @@ Task<Status> PackTable::save() {
   for (const uint32_t group_number : group_numbers) {
     VARVE_CO_RETURN_IF_ERROR(co_await update_loss_marker());
     dirty_groups_.erase(group_number);
-    const Status status = co_await save_group(group_number);
-    if (status.ok()) continue;
-    dirty_groups_.insert(group_number);
-    co_return status;
+    // Also if this task is cancelled.
+    absl::Cleanup restore_dirty_flag = [&] { dirty_groups_.insert(group_number); };
+    VARVE_CO_RETURN_IF_ERROR(co_await save_group(group_number));
+    std::move(restore_dirty_flag).Cancel();
   }
   co_return Status();
 }
@@ -145,6 +146,7 @@ Task<Status> PackTable::save_group(uint32_t group_number) {
 void PackTable::open_pack(PackId pack_id, size_t directory_index) {
   const PackState pack{.directory_index = directory_index, .is_open = true};
   VARVE_CHECK(packs_.emplace(pack_id, pack).second, "pack_id={} exists", pack_id);
+  ++pack_change_count_;
 }
 
 void PackTable::extend_pack(PackId pack_id, std::span<const PackEntry> entries,
@@ -154,12 +156,13 @@ void PackTable::extend_pack(PackId pack_id, std::span<const PackEntry> entries,
   pack.object_count += entries.size();
   pack.live_count += entries.size();
   for (const PackEntry& entry : entries) pack.live_bytes += get_packed_size(entry.stored_size);
-  pack.file_size = file_size;
+  pack.file_size = pack.length = file_size;
   update_totals(pack, 1);
 }
 
 void PackTable::close_pack(PackId pack_id) {
   packs_.at(pack_id).is_open = false;
+  ++pack_change_count_;
   set_dirty(pack_id);
 }
 
@@ -202,6 +205,7 @@ void PackTable::mark_damaged_deleted(const Hash& hash, const Location& location)
     spdlog::warn("damaged object: pack_id={} ordinal={}", location.pack_id, location.ordinal);
   }
   if (hash.is_zero() || losses_.hashes.size() == max_reported_loss_count) {
+    ++losses_.unlisted_copy_count;
     report_unknown_loss();
   } else {
     losses_.hashes.push_back(hash);

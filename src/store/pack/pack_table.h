@@ -36,6 +36,7 @@ struct PackState {
   uint32_t object_count = 0;  // The ordinals below it are inside the synced length.
   uint32_t live_count = 0;
   uint64_t file_size = 0;  // Without holes.
+  uint64_t length = 0;     // With holes. It is not saved in the table.
   uint64_t live_bytes = 0;
   OrdinalSet deleted;
   OrdinalSet marked;  // Put or probed during marked_epoch.
@@ -57,8 +58,8 @@ class PackTable {
   explicit PackTable(StoreFiles& files) : files_(files) {}
 
   // Loads the saved states of pack_files, which maps pack numbers to directory indexes. Returns
-  // the highest PackId that any state names.
-  Task<Result<PackId>> load(const std::map<uint64_t, size_t>& pack_files);
+  // the ids of all saved states, and has reported the loss of those without a file.
+  Task<Result<std::set<PackId>>> load(const std::map<uint64_t, size_t>& pack_files);
   // Makes every earlier change to a closed pack durable.
   Task<Status> save();
 
@@ -66,6 +67,10 @@ class PackTable {
   // Records that the synced length of an open pack has grown to file_size, and holds entries too.
   void extend_pack(PackId pack_id, std::span<const PackEntry> entries, uint64_t file_size);
   void close_pack(PackId pack_id);
+  // Completes a state that load has returned.
+  void set_pack_length(PackId pack_id, uint64_t length) { packs_.at(pack_id).length = length; }
+  // Grows whenever a pack opens or closes.
+  uint64_t get_pack_change_count() const { return pack_change_count_; }
   void shrink_pack(PackId pack_id, uint64_t hole_size);
   void erase_pack(PackId pack_id);
   // The result is valid until the next open_pack or erase_pack.
@@ -160,6 +165,7 @@ class PackTable {
                   "Stored copies that were found damaged; a loss of unknown size counts as one.");
   uint64_t confirmed_loss_count_ = 0;
   bool has_loss_marker_ = false;
+  uint64_t pack_change_count_ = 0;
   uint64_t ordinal_count_ = 0;
   uint64_t live_count_ = 0;
   uint64_t live_bytes_ = 0;

@@ -75,16 +75,21 @@ Task<Status> add_unresponsive_nodes(meta::NodeContext context, const PartitionTa
   co_return Status();
 }
 
-Task<Result<StoreScrubResponse>> run_scrub_phase(meta::NodeContext context, std::string address,
-                                                 ScrubPhase phase) {
+Task<Result<StoreScrubResponse>> run_scrub_phase(meta::NodeContext context, NodeId id,
+                                                 std::string address, ScrubPhase phase) {
   StoreScrubRequest request;
   request.set_scrub_id(context.runtime.get_random());
   request.set_phase(phase);
+  request.set_has_locator_phase(true);
   while (true) {
     Result<StoreScrubResponse> response =
         co_await context.rpc.call_with_message<StoreScrubResponse>(address, scrub_store_method,
                                                                    request, scrub_poll_timeout);
     if (!response.ok() || response->is_finished()) co_return response;
+    // A node whose device has stalled still responds.
+    if (!get_store_nodes(context.membership).contains(id)) {
+      co_return absl::UnavailableError("it was declared lost during the scrub");
+    }
   }
 }
 
@@ -183,11 +188,12 @@ Task<Result<ScrubSummary>> scrub_store(meta::NodeContext context) {
   VARVE_CO_RETURN_IF_ERROR(co_await context.membership.refresh());
   std::map<NodeId, meta::NodeRecord> nodes = get_store_nodes(context.membership);
   ScrubSummary summary;
-  for (const ScrubPhase phase : {SCRUB_PHASE_VERIFY_PACKS, SCRUB_PHASE_CHECK_COPIES}) {
+  for (const ScrubPhase phase :
+       {SCRUB_PHASE_VERIFY_PACKS, SCRUB_PHASE_CHECK_LOCATORS, SCRUB_PHASE_CHECK_COPIES}) {
     std::vector<Task<Result<StoreScrubResponse>>> requests;
     requests.reserve(nodes.size());
     for (const auto& [id, record] : nodes) {
-      requests.push_back(run_scrub_phase(context, record.store_address(), phase));
+      requests.push_back(run_scrub_phase(context, id, record.store_address(), phase));
     }
     auto node = nodes.begin();
     for (const auto& response : co_await wait_for_all(std::move(requests))) {

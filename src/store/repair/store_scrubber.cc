@@ -41,7 +41,7 @@ Task<Result<StoreScrubResponse>> StoreScrubber::handle_request(StoreScrubRequest
   const uint64_t id = request.scrub_id();
   // The periodic scrub is one of tasks_.
   if (!requested_scrubs_.contains(id) && tasks_.size() <= max_running_scrub_count) {
-    tasks_.spawn(run_requested_scrub(request.phase(), requested_scrubs_[id]));
+    tasks_.spawn(run_requested_scrub(request, requested_scrubs_[id]));
   }
   do {
     const auto scrub = requested_scrubs_.find(id);
@@ -50,10 +50,15 @@ Task<Result<StoreScrubResponse>> StoreScrubber::handle_request(StoreScrubRequest
   co_return StoreScrubResponse();
 }
 
-Task<> StoreScrubber::run_requested_scrub(ScrubPhase phase, RequestedScrub& scrub) {
-  scrub.result = co_await (phase == SCRUB_PHASE_VERIFY_PACKS
-                               ? verify_packs(options_.requested_scrub_bytes_per_second)
-                               : check_copies());
+Task<> StoreScrubber::run_requested_scrub(StoreScrubRequest request, RequestedScrub& scrub) {
+  if (request.phase() == SCRUB_PHASE_VERIFY_PACKS) {
+    scrub.result = co_await verify_packs(options_.requested_scrub_bytes_per_second,
+                                         !request.has_locator_phase());
+  } else if (request.phase() == SCRUB_PHASE_CHECK_LOCATORS) {
+    scrub.result = co_await check_locators();
+  } else {
+    scrub.result = co_await check_copies();
+  }
   scrub.end_time = context_.runtime.get_monotonic_time();
   has_scrub_ended_.notify_all();
 }
@@ -69,13 +74,15 @@ Task<> StoreScrubber::scrub_periodically() {
     const uint64_t required_rate =
         store_.get_usage().stored_bytes / std::max<uint64_t>(interval / 2s, 1);
     Result<StoreScrubResponse> result =
-        co_await verify_packs(std::max(required_rate, options_.periodic_scrub_bytes_per_second));
+        co_await verify_packs(std::max(required_rate, options_.periodic_scrub_bytes_per_second),
+                              /*checks_locators=*/true);
     if (result.ok()) result = co_await check_copies();
     spdlog::info("periodic scrub ended: node_id={} status={}", context_.node_id, result.status());
   }
 }
 
-Task<Result<StoreScrubResponse>> StoreScrubber::verify_packs(uint64_t bytes_per_second) {
+Task<Result<StoreScrubResponse>> StoreScrubber::verify_packs(uint64_t bytes_per_second,
+                                                             bool checks_locators) {
   const StoreUsage usage = store_.get_usage();
   const uint64_t initial_damaged_count = publisher_.get_damaged_copy_count();
   VARVE_CO_ASSIGN_OR_RETURN(const LossReport report, co_await store_.scrub(bytes_per_second));
@@ -87,7 +94,16 @@ Task<Result<StoreScrubResponse>> StoreScrubber::verify_packs(uint64_t bytes_per_
   response.set_damaged_copy_count(publisher_.get_damaged_copy_count() - initial_damaged_count);
   co_await restore_damaged_copies(response);
   // Before the check of the copies, which would bring back what other owners have yet to drop.
+  if (checks_locators)
+    VARVE_CO_RETURN_IF_ERROR(co_await stripes_.locator_scrubber.scrub_locators());
+  co_return response;
+}
+
+// Every node has found its damaged fragments by now, so the owners drop the same locators.
+Task<Result<StoreScrubResponse>> StoreScrubber::check_locators() {
   VARVE_CO_RETURN_IF_ERROR(co_await stripes_.locator_scrubber.scrub_locators());
+  StoreScrubResponse response;
+  response.set_is_finished(true);
   co_return response;
 }
 

@@ -27,9 +27,10 @@ class StoreScrubber {
   };
 
   Task<Result<StoreScrubResponse>> handle_request(StoreScrubRequest request);
-  Task<> run_requested_scrub(ScrubPhase phase, RequestedScrub& scrub);
+  Task<> run_requested_scrub(StoreScrubRequest request, RequestedScrub& scrub);
   Task<> scrub_periodically();
-  Task<Result<StoreScrubResponse>> verify_packs(uint64_t bytes_per_second);
+  Task<Result<StoreScrubResponse>> verify_packs(uint64_t bytes_per_second, bool checks_locators);
+  Task<Result<StoreScrubResponse>> check_locators();
   Task<Result<StoreScrubResponse>> check_copies();
   // Returns the locator keys whose blocks are live and have no other local record.
   Task<std::vector<Hash>> select_required_locators(std::vector<Hash> keys,

@@ -57,7 +57,13 @@ Task<Status> InventoryPublisher::load_records() {
   VARVE_CO_ASSIGN_OR_RETURN(const auto mark, meta::parse_versioned<WriteMarkRecord>(entries[1]));
   VARVE_CO_ASSIGN_OR_RETURN(inventory_, parse_inventory(record.value));
   for (size_t index = 0; index < 3; ++index) revisions_[keys[index]] = entries[index].revision;
-  store_.check_put_marks({GcEpoch{mark.value.put_mark_epoch()}, mark.value.put_mark_count()});
+  const GcEpoch put_mark_epoch{mark.value.put_mark_epoch()};
+  store_.check_put_marks({put_mark_epoch, mark.value.put_mark_count()});
+  published_token_ = PackListToken{mark.value.pack_list_token()};
+  const bool lacks_token =
+      published_token_ != PackListToken{} && !store_.has_pack_list_token(published_token_);
+  const bool has_same_id = StoreId{mark.value.store_id()} == store_.get_store_id();
+  if (lacks_token && has_same_id) store_.distrust_put_marks(put_mark_epoch);
   // Repair requests must carry an epoch at least as new as any that this node has marked for.
   store_.observe_epoch(static_cast<GcEpoch>(entries[3].revision));
 
@@ -69,10 +75,12 @@ Task<Status> InventoryPublisher::load_records() {
   }
   // Without this rule, a node that returns empty or rolled back is never refilled.
   if (!mark.exists() || !is_rule_enforced("store.restart_detects_loss")) co_return Status();
-  if (StoreId{mark.value.store_id()} != store_.get_store_id()) {
+  if (!has_same_id) {
     report_unknown_losses("its directory is empty or has been replaced");
-  } else if (WriteMark{mark.value.write_mark()} > store_.get_write_mark()) {
+  } else if (!store_.has_reached_write_mark(WriteMark{mark.value.write_mark()})) {
     report_unknown_losses("it is behind its published write mark");
+  } else if (lacks_token) {
+    report_unknown_losses("its pack list is not the one that it last published");
   } else {
     report_restart(previous_start);
   }
@@ -178,6 +186,7 @@ void InventoryPublisher::observe_store() {
 void InventoryPublisher::report_losses(const LossReport& report) {
   reported_loss_count_ = std::max(reported_loss_count_, report.loss_count);
   if (report.has_unknown_losses) report_unknown_losses("its files are damaged");
+  damaged_copy_count_ += report.unlisted_copy_count;
   if (report.hashes.empty()) return;
   spdlog::warn("store has damaged copies: node_id={} count={}", context_.node_id,
                report.hashes.size());
@@ -290,7 +299,8 @@ PartitionSet InventoryPublisher::get_held_partition_set() const {
 }
 
 meta::Transaction InventoryPublisher::create_transaction(const PartitionTable& table,
-                                                         bool includes_inventory) {
+                                                         bool includes_inventory,
+                                                         PackListToken token) {
   meta::Transaction transaction;
   if (includes_inventory) {
     transaction.put(inventory_key_, revisions_[inventory_key_],
@@ -300,9 +310,10 @@ meta::Transaction InventoryPublisher::create_transaction(const PartitionTable& t
   }
   WriteMarkRecord mark;
   mark.set_store_id(get_value(store_.get_store_id()));
-  mark.set_write_mark(get_value(store_.get_write_mark()));
-  mark.set_put_mark_epoch(get_value(store_.get_put_mark_position().epoch));
-  mark.set_put_mark_count(store_.get_put_mark_position().mark_count);
+  mark.set_write_mark(get_value(publishing_mark_.first));
+  mark.set_put_mark_epoch(get_value(publishing_mark_.second.epoch));
+  mark.set_put_mark_count(publishing_mark_.second.mark_count);
+  mark.set_pack_list_token(get_value(token));
   mark.set_comparison_start(get_value(comparison_start_));
   transaction.put(mark_key_, revisions_[mark_key_], mark.SerializeAsString());
   const meta::Revision full_revision = revisions_[full_key_];
@@ -312,6 +323,10 @@ meta::Transaction InventoryPublisher::create_transaction(const PartitionTable& t
 }
 
 Task<std::optional<meta::Revision>> InventoryPublisher::publish_records() {
+  is_publication_requested_ = false;
+  advance_comparison_start();
+  publishing_mark_ = get_durable_mark();
+  const PackListToken token = co_await store_.prepare_pack_list_token(published_token_);
   // A restart would revive a damaged copy whose deletion mark is not saved, and repair's probes
   // would then find it present. If saving fails, publishing the loss is still better than hiding
   // it.
@@ -320,16 +335,13 @@ Task<std::optional<meta::Revision>> InventoryPublisher::publish_records() {
     saved_loss_count_ = reported_loss_count_;
     (co_await store_.save_deletion_marks()).IgnoreError();
   }
-  is_publication_requested_ = false;
   const PartitionTable& table = *placement_.get_table();
   apply_pending_changes(table);
-  advance_comparison_start();
   unconfirmed_damage_ = std::exchange(damaged_partitions_, {});
   const bool includes_inventory = std::exchange(has_inventory_changed_, false);
   const PartitionSet published_partitions = get_held_partition_set();
-  publishing_mark_ = get_durable_mark();
   const uint64_t loss_count = reported_loss_count_;
-  const meta::Transaction transaction = create_transaction(table, includes_inventory);
+  const meta::Transaction transaction = create_transaction(table, includes_inventory, token);
   const meta::CommitResult result = co_await meta::commit_until_settled(context_.meta, transaction);
   const PartitionSet published_damage = std::exchange(unconfirmed_damage_, {});
   if (!result.is_applied) {
@@ -345,6 +357,7 @@ Task<std::optional<meta::Revision>> InventoryPublisher::publish_records() {
     revisions_[mutation.key] = mutation.value ? result.revision : meta::Revision{};
   }
   published_mark_ = publishing_mark_;
+  published_token_ = token;
   published_comparison_start_ = comparison_start_;
   publication_time_ = context_.runtime.get_monotonic_time();
   unpublished_restart_.reset();

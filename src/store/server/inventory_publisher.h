@@ -81,7 +81,8 @@ class InventoryPublisher {
   // Returns the revision of the write, or nullopt after a conflict.
   Task<std::optional<meta::Revision>> publish_records();
   void apply_pending_changes(const PartitionTable& table);
-  meta::Transaction create_transaction(const PartitionTable& table, bool includes_inventory);
+  meta::Transaction create_transaction(const PartitionTable& table, bool includes_inventory,
+                                       PackListToken token);
   InventoryRecord create_record(const PartitionInventory& inventory) const;
   PartitionSet get_held_partition_set() const;
 
@@ -106,6 +107,7 @@ class InventoryPublisher {
   bool is_publication_requested_ = false;
   DurableMark publishing_mark_{};  // Of the last attempt, which is repeated until it succeeds.
   DurableMark published_mark_{};
+  PackListToken published_token_{};
   MonotonicTime publication_time_;
   PutTimestamp comparison_start_{1};  // Of the last attempt.
   PutTimestamp published_comparison_start_{};

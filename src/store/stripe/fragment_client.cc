@@ -214,6 +214,7 @@ Task<InventoryPage> FragmentClient::list_stripes(Request request, const Partitio
     page.status.Update(
         make_error(StatusCode::kUnavailable, "table_version={} is stale", table.version));
   }
+  page.has_failed_node = !failed_ids.empty();
   page.proves_absence =
       page.status.ok() && failed_ids.empty() &&
       (list_possible_holders(table, context_.membership).size() == table.members.size() ||

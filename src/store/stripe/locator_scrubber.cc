@@ -18,6 +18,7 @@ uint64_t get_sort_key(const FragmentId& id) {
 
 Task<Status> LocatorScrubber::scrub_locators() {
   if (placement_.get_table()->groups.empty()) co_return Status();
+  const uint64_t initial_check_count = check_count_;
   std::vector<Hash> keys;
   for (std::optional<uint64_t> cursor = 0; cursor;) {
     co_await yield_if_due(Priority::scrub);
@@ -27,6 +28,9 @@ Task<Status> LocatorScrubber::scrub_locators() {
     if (cursor && keys.size() < keys_per_check) continue;
     VARVE_CO_RETURN_IF_ERROR(co_await check_locators(std::exchange(keys, {})));
   }
+  // No local locator names these any more.
+  std::erase_if(unconfirmed_fragments_,
+                [&](const auto& fragment) { return fragment.second <= initial_check_count; });
   co_return Status();
 }
 
@@ -53,6 +57,14 @@ Task<Result<LocatorCheck>> LocatorScrubber::check_locators(std::vector<Hash> key
        [&](size_t index) { return search_group(*table, absent_ids[index], states); }))
       .IgnoreError();
 
+  ++check_count_;
+  for (const auto& [id, state] : states) {
+    if (state == FragmentState::readable) {
+      unconfirmed_fragments_.erase(id);
+    } else {
+      unconfirmed_fragments_[id] = check_count_;
+    }
+  }
   LocatorCheck check;
   for (size_t index = 0; index < keys.size(); ++index) {
     if (index % 256 == 0) co_await yield_if_due(Priority::scrub);

@@ -27,6 +27,11 @@ class LocatorScrubber {
   // Checks all local locators.
   Task<Status> scrub_locators();
   Task<Result<LocatorCheck>> check_locators(std::vector<Hash> keys);
+  // True if the last check of key's fragment could not show it readable. Such a locator is no
+  // evidence that its block exists.
+  bool is_unconfirmed(const Hash& key) const {
+    return unconfirmed_fragments_.contains(decode_locator_key(key).fragment_id);
+  }
 
  private:
   enum class FragmentState : uint8_t { unknown, absent_from_member, readable, undecodable, lost };
@@ -41,6 +46,8 @@ class LocatorScrubber {
   PlacementView& placement_;
   StorePeers& peers_;
   FragmentClient fragments_;
+  uint64_t check_count_ = 0;
+  std::map<FragmentId, uint64_t> unconfirmed_fragments_;  // With check_count_ at their last check.
 };
 
 }  // namespace varve::store

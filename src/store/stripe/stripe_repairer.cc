@@ -15,6 +15,7 @@ namespace {
 constexpr size_t max_concurrent_group_count = 8;
 // In a large cluster a node repairs one group, whose fragments may be small.
 constexpr size_t max_concurrent_fragment_count = 128;
+constexpr Duration recheck_interval = 5s;
 
 void add_unrecoverable_fragments(const StripeGroup& group, const InventoryPage& page,
                                  NodeId member_id, std::vector<FragmentId>& ids) {
@@ -64,9 +65,12 @@ StripeRepairer::Redundancy StripeRepairer::get_redundancy(const PartitionTable& 
                ? Redundancy::complete
                : Redundancy::incomplete;
   }
-  // The loss of a former holder changes the table, but not the group.
+  // The loss of a former holder changes the table, but not the group. So does the return
+  // of a node that makes a stripe decodable again.
   const TableVersion required_version =
-      state.redundancy == Redundancy::complete ? group.change_version : table.version;
+      state.redundancy == Redundancy::complete && !state.has_unrecoverable_fragments()
+          ? group.change_version
+          : table.version;
   return state.compared_version < required_version ? Redundancy::incomplete : state.redundancy;
 }
 
@@ -91,7 +95,9 @@ StripeReport StripeRepairer::create_report() {
   report.set_table_version(get_value(table.version));
   for (GroupIndex index = 0; index < table.groups.size(); ++index) {
     const Redundancy redundancy = get_redundancy(table, index);
-    if (redundancy == Redundancy::incomplete) report.add_incomplete_groups(index);
+    if (redundancy == Redundancy::incomplete || states_[index].recheck_time) {
+      report.add_incomplete_groups(index);
+    }
     if (redundancy == Redundancy::needs_narrowing) report.add_narrowing_groups(index);
     if (redundancy == Redundancy::awaits_handoff || needs_handoff(table, index)) {
       report.add_moving_groups(index);
@@ -114,11 +120,28 @@ RepairProgress StripeRepairer::estimate_progress() const {
   return rate_.estimate_progress(source_count * mean_size + handoff_bytes);
 }
 
+uint64_t StripeRepairer::count_unrecoverable_fragments() const {
+  uint64_t count = 0;
+  for (const auto& [index, state] : states_) {
+    if (state.unrecoverable_ids) count += state.unrecoverable_ids->size();
+  }
+  return count;
+}
+
+Task<> StripeRepairer::recheck_unrecoverable_fragments(const PartitionTable& table,
+                                                       GroupIndex group_index) {
+  states_[group_index].recheck_time = context_.runtime.get_monotonic_time() + recheck_interval;
+  UnrecoverableFragments unrecoverable;
+  const Result<Redundancy> redundancy =
+      co_await synchronize_group(table, group_index, Scope::all_stripes, unrecoverable);
+  if (redundancy.ok() && !unrecoverable.has_failed_node) invalidate_group(group_index);
+}
+
 Task<Status> StripeRepairer::check_group(GroupIndex group_index) {
   const std::shared_ptr<const PartitionTable> table = placement_.get_table();
   if (!table->groups[group_index].has_member(context_.node_id)) co_return Status();
-  std::vector<FragmentId> unrecoverable_ids;
-  co_return (co_await synchronize_group(*table, group_index, Scope::all_stripes, unrecoverable_ids))
+  UnrecoverableFragments unrecoverable;
+  co_return (co_await synchronize_group(*table, group_index, Scope::all_stripes, unrecoverable))
       .status();
 }
 
@@ -146,16 +169,23 @@ Task<Status> StripeRepairer::repair_group(const PartitionTable& table, GroupInde
   Status status;
   if (get_redundancy(table, group_index) != Redundancy::complete) {
     if (scope == Scope::critical_stripes) state.missing_fragment_count = 0;
-    const auto unrecoverable_ids = std::make_shared<std::vector<FragmentId>>();
+    UnrecoverableFragments unrecoverable;
     const Result<Redundancy> redundancy =
-        co_await synchronize_group(table, group_index, scope, *unrecoverable_ids);
+        co_await synchronize_group(table, group_index, scope, unrecoverable);
     if (state.invalidation_count != invalidation_count) co_return Status();
     state.compared_version = table.version;
     state.has_merged_marks |= redundancy.ok();
-    state.unrecoverable_ids = unrecoverable_ids;
+    state.unrecoverable_ids =
+        std::make_shared<std::vector<FragmentId>>(std::move(unrecoverable.ids));
+    state.recheck_time.reset();
+    if (unrecoverable.has_failed_node && state.has_unrecoverable_fragments()) {
+      state.recheck_time = context_.runtime.get_monotonic_time() + recheck_interval;
+    }
     state.redundancy = redundancy.value_or(Redundancy::incomplete);
     if (state.redundancy != Redundancy::incomplete) state.missing_fragment_count = 0;
     status = redundancy.status();
+  } else if (state.recheck_time && *state.recheck_time <= context_.runtime.get_monotonic_time()) {
+    co_await recheck_unrecoverable_fragments(table, group_index);
   }
   if (scope == Scope::critical_stripes && needs_handoff(table, group_index) &&
       !table.groups[group_index].has_member(context_.node_id)) {
@@ -173,7 +203,7 @@ Task<Status> StripeRepairer::repair_group(const PartitionTable& table, GroupInde
 
 Task<Result<StripeRepairer::Redundancy>> StripeRepairer::synchronize_group(
     const PartitionTable& table, GroupIndex group_index, Scope scope,
-    std::vector<FragmentId>& unrecoverable_ids) {
+    UnrecoverableFragments& unrecoverable) {
   Redundancy redundancy = Redundancy::complete;
   if (!is_rule_enforced("stripe.members_compare_inventories")) co_return redundancy;
   const StripeGroup& group = table.groups[group_index];
@@ -193,7 +223,8 @@ Task<Result<StripeRepairer::Redundancy>> StripeRepairer::synchronize_group(
     VARVE_CO_RETURN_IF_ERROR(co_await merge_marks(group, page));
     range = page.remaining_range;
     if (!is_member) continue;
-    add_unrecoverable_fragments(group, page, context_.node_id, unrecoverable_ids);
+    add_unrecoverable_fragments(group, page, context_.node_id, unrecoverable.ids);
+    unrecoverable.has_failed_node |= page.has_failed_node;
     VARVE_CO_ASSIGN_OR_RETURN(const Redundancy page_redundancy,
                               co_await synchronize_page(table, group, page, scope));
     redundancy = std::max(redundancy, page_redundancy);

@@ -28,6 +28,8 @@ class StripeRepairer {
   RepairProgress estimate_progress() const;
   // Compares a group that counts as complete, in case a loss has gone unnoticed.
   Task<Status> check_group(GroupIndex group_index);
+  // The missing fragments whose stripes had too few others at the last comparison.
+  uint64_t count_unrecoverable_fragments() const;
   uint64_t get_restored_fragment_count() const { return restored_fragment_count_; }
 
  private:
@@ -40,7 +42,15 @@ class StripeRepairer {
   };
   // A critical stripe lacks several fragments.
   enum class Scope : uint8_t { critical_stripes, all_stripes };
+  struct UnrecoverableFragments {
+    std::vector<FragmentId> ids;
+    bool has_failed_node = false;  // It may have other fragments of their stripes.
+  };
   struct GroupState {
+    bool has_unrecoverable_fragments() const {
+      return unrecoverable_ids && !unrecoverable_ids->empty();
+    }
+
     uint64_t invalidation_count = 0;
     TableVersion compared_version{};
     Redundancy redundancy = Redundancy::incomplete;
@@ -49,6 +59,8 @@ class StripeRepairer {
     uint64_t missing_fragment_count = 0;
     uint64_t handoff_bytes = 0;  // An estimate of what this node has yet to hand off.
     std::shared_ptr<const std::vector<FragmentId>> unrecoverable_ids{};
+    // Set while a node that has not responded may make unrecoverable_ids decodable.
+    std::optional<MonotonicTime> recheck_time{};
   };
 
   void observe_losses();
@@ -58,8 +70,8 @@ class StripeRepairer {
   Task<Status> repair_group(const PartitionTable& table, GroupIndex group_index, Scope scope);
   // Compares the group and merges its marks. A member also decodes its missing fragments.
   Task<Result<Redundancy>> synchronize_group(const PartitionTable& table, GroupIndex group_index,
-                                             Scope scope,
-                                             std::vector<FragmentId>& unrecoverable_ids);
+                                             Scope scope, UnrecoverableFragments& unrecoverable);
+  Task<> recheck_unrecoverable_fragments(const PartitionTable& table, GroupIndex group_index);
   Task<Status> merge_marks(const StripeGroup& group, const InventoryPage& page);
   Task<Result<Redundancy>> synchronize_page(const PartitionTable& table, const StripeGroup& group,
                                             const InventoryPage& page, Scope scope);

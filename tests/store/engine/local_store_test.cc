@@ -256,7 +256,11 @@ TEST_F(LocalStoreTest, RestartsWithoutReadingIndexedPacks) {
   ASSERT_OK(put(numbers));
   simulator.run_for(1s);
   host.kill();
-  disk.get_contents(disk.list_files("pack-").front()).resize(0);
+  // Only the length is as before.
+  simulator::FileContents& contents = disk.get_contents(disk.list_files("pack-").front());
+  const uint64_t size = contents.get_size();
+  contents.resize(0);
+  contents.resize(size);
   ASSERT_OK(start());
   EXPECT_EQ(store->get_usage().object_count, numbers.size());
   EXPECT_TRUE(run(store->scrub(gibibyte)).value().has_unknown_losses);

@@ -265,7 +265,7 @@ TEST(SavedMarksTest, SavesNoEndMarkerAfterAFailedWrite) {
 }
 
 TEST(SavedMarksTest, DiscardsTheEndMarkersThatFollowDamagedMarks) {
-  expect_mark_rule("store.truncate_damaged_marks", [](MarkScenario& scenario) {
+  const auto run_scenario = [](MarkScenario& scenario) {
     // The second frame has the marks of both tasks, and the third the end marker of task 2.
     const SubscriptionId id = scenario.subscribe()->id;
     scenario.simulator.run_for(1s);
@@ -279,7 +279,55 @@ TEST(SavedMarksTest, DiscardsTheEndMarkersThatFollowDamagedMarks) {
     }
     VARVE_RETURN_IF_ERROR(scenario.complete_and_sweep({MarkTaskId{1}, MarkTaskId{2}}));
     return scenario.verify_present({1, 2});
-  });
+  };
+  for (uint64_t seed = 1; seed <= seed_count; ++seed) {
+    MarkScenario scenario(seed);
+    EXPECT_OK(run_scenario(scenario));
+  }
+}
+
+// With data=writeback, a crash can leave the blocks of a deleted file inside a new file's length.
+TEST(SavedMarksTest, IgnoresTheFramesOfAnEarlierFile) {
+  MarkScenario scenario;
+  const auto get_contents = [&]() -> simulator::FileContents& {
+    return scenario.disk.get_contents(scenario.disk.list_files(walk_marks_name).front());
+  };
+  scenario.subscribe();
+  scenario.simulator.run_for(1s);
+  ASSERT_OK(scenario.run_task(1));
+  ASSERT_OK(scenario.run(scenario.store->get_saved_marks().complete_marks(scenario.epoch, {})));
+  const Buffer stale_frames = get_contents().read(io_alignment, get_contents().get_size());
+  ASSERT_FALSE(stale_frames.empty());
+
+  scenario.epoch = get_next(scenario.epoch);
+  ASSERT_OK(scenario.count_present({}));
+  scenario.subscribe();
+  scenario.simulator.run_for(1s);
+  scenario.host.kill();
+  ASSERT_EQ(get_contents().get_size(), io_alignment);
+  get_contents().write(io_alignment, stale_frames);
+  ASSERT_OK(scenario.start());
+  EXPECT_TRUE(scenario.subscribe()->finished_task_ids.empty());
+  EXPECT_FALSE(scenario.run(scenario.store->sweep(scenario.epoch)).ok());
+  EXPECT_OK(scenario.verify_present({1, 2}));
+}
+
+// Otherwise the first frame could be that of a deleted file too.
+TEST(SavedMarksTest, MarksAndJournalsGetTheirNamesAfterTheirFirstFrameIsDurable) {
+  for (uint64_t seed = 1; seed <= seed_count; ++seed) {
+    MarkScenario scenario(seed);
+    scenario.spawn(scenario.store->probe({}, get_next(scenario.epoch), PutTimestamp{1}));
+    for (int step_count = 0; step_count < 100; ++step_count) {
+      scenario.simulator.run_for(50us);
+      for (const auto& [path, contents] : scenario.disk.take_snapshot().files) {
+        const bool is_journal = path.find("journal-") != std::string::npos;
+        if (!is_journal && path.find("marks-") == std::string::npos) continue;
+        const FileKind kind = is_journal ? FileKind::journal : FileKind::marks;
+        ASSERT_OK(decode_envelope(kind, contents.read(0, io_alignment))) << path;
+      }
+    }
+    EXPECT_FALSE(scenario.disk.list_files("journal-").empty());
+  }
 }
 
 }  // namespace

@@ -1,0 +1,156 @@
+// A node that starts without some of its files reports the loss, and is refilled.
+
+#include <gmock/gmock.h>
+
+#include "runtime/combinators.h"
+#include "store_cluster/store_cluster.h"
+#include "support/status_matchers.h"
+
+namespace varve::store {
+namespace {
+
+constexpr NodeId victim_id{2};
+
+// Three store nodes, which hold every object.
+class LostPackTest : public testing::Test {
+ protected:
+  void put_objects(size_t count) {
+    for (size_t index = 0; index < count; index += 20) {
+      const StoreCluster::Objects batch = cluster_.create_objects(20);
+      ASSERT_OK(cluster_.put(batch));
+      objects_.insert(objects_.end(), batch.begin(), batch.end());
+    }
+  }
+  // Takes the earlier puts out of the range that the peers compare after a restart.
+  void age_earlier_puts() {
+    for (int count = 0; count < 12; ++count) {
+      ASSERT_OK(cluster_.put(cluster_.create_objects(1)));
+      cluster_.run_for(5s);
+    }
+  }
+  void remove_file(const std::string& path) {
+    simulator::SimulatedDisk::Snapshot snapshot = disk_.take_snapshot();
+    ASSERT_EQ(snapshot.files.erase(path), 1);
+    disk_.roll_back(snapshot);
+  }
+  // Stops the victim, and returns the path of a closed pack that no saved table lists.
+  std::string stop_with_closed_pack() {
+    put_objects(300);
+    age_earlier_puts();
+    host_.cut_power();
+    EXPECT_THAT(disk_.list_files("table-"), testing::IsEmpty());
+    EXPECT_GE(disk_.list_files("pack-").size(), 3);
+    return disk_.list_files("pack-").at(1);
+  }
+  Status restart_and_check_repair() {
+    VARVE_RETURN_IF_ERROR(cluster_.restart_node(victim_id));
+    VARVE_RETURN_IF_ERROR(cluster_.check_repair(objects_));
+    // A pack that the table still lists would pass that check.
+    for (const NodeId id : {NodeId{3}, NodeId{4}}) cluster_.get_store_host(id).kill();
+    return cluster_.read_and_compare(objects_);
+  }
+  bool has_recorded_loss() {
+    return std::ranges::any_of(cluster_.read_table().entries, [](const PartitionEntry& entry) {
+      return entry.loss_version != TableVersion{};
+    });
+  }
+
+  StoreCluster cluster_{{.store_node_count = 3}};
+  simulator::Host& host_ = cluster_.get_store_host(victim_id);
+  simulator::SimulatedDisk& disk_ = host_.get_disk();
+  StoreCluster::Objects objects_;
+};
+
+TEST_F(LostPackTest, MissingPackIsRefilled) {
+  remove_file(stop_with_closed_pack());
+  EXPECT_OK(restart_and_check_repair());
+}
+
+TEST_F(LostPackTest, PackThatIsMissingWithTheListIsRefilled) {
+  remove_file(stop_with_closed_pack());
+  for (const std::string& path : disk_.list_files("list-")) remove_file(path);
+  EXPECT_OK(restart_and_check_repair());
+}
+
+TEST_F(LostPackTest, TruncatedPackIsRefilled) {
+  disk_.get_contents(stop_with_closed_pack()).resize(4096);
+  EXPECT_OK(restart_and_check_repair());
+}
+
+TEST_F(LostPackTest, TruncatedPackThatTheIndexCoversIsRefilled) {
+  put_objects(1200);
+  age_earlier_puts();
+  host_.cut_power();
+  ASSERT_THAT(disk_.list_files("run-"), testing::Not(testing::IsEmpty()));
+  disk_.get_contents(disk_.list_files("pack-").front()).resize(4096);
+  EXPECT_OK(restart_and_check_repair());
+}
+
+TEST_F(LostPackTest, PackOfThePublishedMarkIsRefilledAlthoughANewerOneExists) {
+  put_objects(20);
+  age_earlier_puts();
+  const std::string path = disk_.list_files("pack-").back();
+  put_objects(200);
+  host_.cut_power();
+  ASSERT_NE(disk_.list_files("pack-").back(), path);
+  disk_.get_contents(path).resize(4096);
+  EXPECT_OK(restart_and_check_repair());
+}
+
+TEST_F(LostPackTest, ReturnToADirectoryWithNewerPacksIsRefilled) {
+  put_objects(20);
+  const simulator::SimulatedDisk::Snapshot older_snapshot = disk_.take_snapshot();
+  // Each process starts a pack.
+  for (int count = 0; count < 4; ++count) {
+    ASSERT_OK(cluster_.restart_node(victim_id));
+    put_objects(20);
+    ASSERT_OK(cluster_.check_repair(objects_));
+  }
+  host_.cut_power();
+  const simulator::SimulatedDisk::Snapshot newer_snapshot = disk_.take_snapshot();
+  disk_.roll_back(older_snapshot);
+  ASSERT_OK(cluster_.restart_node(victim_id));
+  put_objects(20);
+  age_earlier_puts();
+  ASSERT_OK(cluster_.check_repair(objects_));
+  host_.cut_power();
+  disk_.roll_back(newer_snapshot);
+  EXPECT_OK(restart_and_check_repair());
+}
+
+TEST_F(LostPackTest, LossOutlivesStartsThatDoNotReachEtcd) {
+  remove_file(stop_with_closed_pack());
+  cluster_.get_etcd().set_commit_hook(
+      [&](const simulator::Host& host, const meta::Transaction& transaction) {
+        const bool is_publication =
+            &host == &host_ && std::ranges::any_of(transaction.mutations, [](const auto& mutation) {
+              return mutation.key.starts_with("store/marks/");
+            });
+        return is_publication ? simulator::CommitFault::hold : simulator::CommitFault::none;
+      });
+  for (int count = 0; count < 2; ++count) {
+    cluster_.run(run_with_timeout(15s, cluster_.start_node(get_value(victim_id) - 1)))
+        .IgnoreError();
+    host_.cut_power();
+  }
+  ASSERT_FALSE(has_recorded_loss());
+  cluster_.get_etcd().set_commit_hook({});
+  EXPECT_OK(restart_and_check_repair());
+}
+
+TEST_F(LostPackTest, CompactionAndPowerLossesAreNoLoss) {
+  for (int round = 0; round < 20; ++round) {
+    put_objects(100);
+    if (round % 2 == 0) cluster_.run_for(11s);
+    objects_.resize(objects_.size() / 4);
+    cluster_.collect_garbage(cluster_.increment_gc_epoch(), objects_);
+    cluster_.run_for(round * 100us);
+    host_.cut_power();
+    ASSERT_OK(cluster_.restart_node(victim_id));
+    ASSERT_OK(cluster_.wait_until_repaired());
+  }
+  EXPECT_FALSE(has_recorded_loss());
+}
+
+}  // namespace
+}  // namespace varve::store
