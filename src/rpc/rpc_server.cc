@@ -2,8 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/encoding.h"
 #include "base/ids.h"
 #include "base/metrics.h"
+#include "rpc/tls_socket.h"
 #include "runtime/combinators.h"
 
 namespace varve::rpc {
@@ -11,6 +13,9 @@ namespace {
 
 constexpr Duration accept_retry_delay = 100ms;
 constexpr size_t max_error_message_size = 16 * kibibyte;
+constexpr Duration body_progress_timeout = 10s;
+// Any hypervisor has the role client, and needs only a ping or a refusal from an RPC port.
+constexpr size_t max_client_input_size = 16 * kibibyte;
 
 Task<Result<BufferChain>> handle_ping(RpcRequest /*request*/) { co_return BufferChain(); }
 Task<Result<BufferChain>> refuse_request(Status status) { co_return status; }
@@ -28,6 +33,19 @@ void write_response(SocketWriter& writer, FrameHeader header, Result<BufferChain
   if (status.ok()) return write_frame(writer, header, *std::move(response));
   const std::string message(status.message().substr(0, max_error_message_size));
   write_frame(writer, header, {Buffer::copy_from(to_bytes(message))});
+}
+
+// A sender that stops inside a body would otherwise hold its share of the request limits for ever.
+Task<> shut_down_when_stalled(Socket& socket, const SocketReader& reader) {
+  size_t buffered_size = 0;
+  do {
+    buffered_size = reader.get_buffered_bytes().size();
+    co_await sleep_for(body_progress_timeout);
+  } while (reader.get_buffered_bytes().size() > buffered_size);
+  count_rejected_connection("protocol_error");
+  spdlog::warn("closing RPC connection peer={} error=\"a request body stalled for {} s\"",
+               socket.get_peer_address(), body_progress_timeout / 1s);
+  socket.shutdown();
 }
 
 }  // namespace
@@ -85,7 +103,12 @@ Task<> RpcServer::serve_connection(std::unique_ptr<Socket> socket) {
   Connection connection(options_.max_connection_request_bytes);
   Status status = co_await run_with_timeout(options_.handshake_timeout,
                                             perform_handshake(connection, std::move(socket)));
-  if (status.ok()) status = co_await receive_requests(connection);
+  if (status.ok()) {
+    Task<Status> requests = receive_requests(connection);
+    if (connection.peer.role == PeerRole::client)
+      requests = run_with_timeout(options_.handshake_timeout, std::move(requests));
+    status = co_await requests;
+  }
   if (status.code() != StatusCode::kUnavailable) {
     count_rejected_connection("protocol_error");
     spdlog::warn("closing RPC connection peer={} error=\"{}\"", peer_address, status);
@@ -99,6 +122,9 @@ Task<> RpcServer::serve_connection(std::unique_ptr<Socket> socket) {
 Task<Status> RpcServer::perform_handshake(Connection& connection, std::unique_ptr<Socket> socket) {
   if (tls_ != nullptr) {
     VARVE_CO_ASSIGN_OR_RETURN(SecuredSocket secured, co_await tls_->accept(std::move(socket)));
+    // The TlsContext also serves NBD, which must accept TLS 1.2.
+    if (static_cast<const TlsSocket&>(*secured.socket).get_version() < TLS1_3_VERSION)
+      co_return absl::UnauthenticatedError("RPC requires TLS 1.3");
     socket = std::move(secured.socket);
     connection.peer = std::move(secured.peer);
   }
@@ -109,18 +135,33 @@ Task<Status> RpcServer::perform_handshake(Connection& connection, std::unique_pt
   co_return co_await read_preamble(connection.reader.emplace(*connection.socket));
 }
 
+// A request is charged before its body is buffered.
 Task<Status> RpcServer::receive_requests(Connection& connection) {
-  while (true) {
+  SocketReader& reader = *connection.reader;
+  for (uint64_t input_size = 0;;) {
+    reader.shrink_buffer();
     if (connection.writer->get_queued_size() > options_.max_send_queue_size) {
       VARVE_CO_RETURN_IF_ERROR(
           co_await connection.writer->wait_for_queued_size(options_.max_send_queue_size));
     }
-    VARVE_CO_ASSIGN_OR_RETURN(Frame request, co_await read_frame(*connection.reader));
-    const size_t charge = std::max(request.body.size(), options_.min_request_charge);
+    if (reader.get_buffered_bytes().size() < sizeof(FrameHeader))
+      VARVE_CO_RETURN_IF_ERROR(co_await reader.fill(sizeof(FrameHeader)));
+    const size_t body_size = ByteReader(reader.get_buffered_bytes()).read<FrameHeader>().body_size;
+    input_size += sizeof(FrameHeader) + body_size;
+    if (connection.peer.role == PeerRole::client && input_size > max_client_input_size) {
+      co_return make_error(StatusCode::kPermissionDenied,
+                           "credential name={} with role=client exceeds max_input_size={}",
+                           connection.peer.name, max_client_input_size);
+    }
+    const size_t charge = std::max(body_size, options_.min_request_charge);
     auto connection_permit = connection.request_bytes.try_acquire(charge);
     if (!connection_permit) connection_permit = co_await connection.request_bytes.acquire(charge);
     auto server_permit = request_bytes_.try_acquire(charge);
     if (!server_permit) server_permit = co_await request_bytes_.acquire(charge);
+    TaskGroup watchdog;
+    if (reader.get_buffered_bytes().size() < sizeof(FrameHeader) + body_size)
+      watchdog.spawn(shut_down_when_stalled(*connection.socket, reader));
+    VARVE_CO_ASSIGN_OR_RETURN(Frame request, co_await read_frame(reader));
     connection.handlers.spawn(handle_request(
         connection, std::move(request), std::move(*connection_permit), std::move(*server_permit)));
   }

@@ -10,6 +10,9 @@ namespace {
 constexpr size_t max_record_size = SSL3_RT_MAX_PLAIN_LENGTH;
 // Bounds the time for which one send occupies the event loop.
 constexpr size_t max_records_per_iteration = 32;
+// A send queues far fewer pieces. But OpenSSL responds to each TLS 1.2 renegotiation request with
+// an alert, which only the next send drains.
+constexpr size_t max_unsent_piece_count = 256;
 
 // The connections of a thread share these buffers, which therefore stay in the processor's cache.
 struct SendBuffers {
@@ -60,7 +63,9 @@ BIO_METHOD* TlsSocket::create_bio_method() {
 }
 
 int TlsSocket::read_ciphertext(BIO* bio, char* data, int size) {
-  SocketReader& reader = static_cast<TlsSocket*>(BIO_get_data(bio))->reader_;
+  auto* socket = static_cast<TlsSocket*>(BIO_get_data(bio));
+  SocketReader& reader = socket->reader_;
+  if (socket->has_too_many_alerts()) size = 0;
   const size_t copied_size = to_string_view(reader.get_buffered_bytes()).copy(data, size);
   reader.skip(copied_size);
   BIO_clear_retry_flags(bio);
@@ -85,6 +90,10 @@ int TlsSocket::write_ciphertext(BIO* bio, const char* data, int size) {
   return size;
 }
 
+bool TlsSocket::has_too_many_alerts() const {
+  return unsent_ciphertext_.size() > max_unsent_piece_count;
+}
+
 Task<Status> TlsSocket::perform_handshake() {
   while (true) {
     // A step takes about a millisecond, and hundreds of connections can open in one loop iteration.
@@ -107,6 +116,11 @@ Task<Status> TlsSocket::perform_handshake() {
 Task<Result<size_t>> TlsSocket::receive(Buffer destination) {
   size_t total_size = 0;
   while (total_size < destination.size()) {
+    if (has_too_many_alerts()) {
+      transport_->shutdown();
+      co_return make_error(StatusCode::kUnavailable, "the peer provoked more than {} TLS alerts",
+                           max_unsent_piece_count);
+    }
     if (!has_input_ended_ && reader_.get_buffered_bytes().empty() &&
         SSL_pending(session_.get()) == 0) {
       if (total_size > 0) break;

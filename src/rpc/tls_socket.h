@@ -22,6 +22,7 @@ class TlsSocket final : public Socket {
   Task<Status> perform_handshake();
   // Precondition: the handshake succeeded.
   X509* get_peer_certificate() const { return SSL_get0_peer_certificate(session_.get()); }
+  int get_version() const { return SSL_version(session_.get()); }
 
   Task<Result<size_t>> receive(Buffer destination) override;
   void allow_deferred_input() override { transport_->allow_deferred_input(); }
@@ -38,6 +39,7 @@ class TlsSocket final : public Socket {
   static int read_ciphertext(BIO* bio, char* data, int size);
   static int write_ciphertext(BIO* bio, const char* data, int size);
 
+  bool has_too_many_alerts() const;
   Status encrypt_record(ByteSpan plaintext);
   // Empties the thread's buffer into the transport, or else into unsent_ciphertext_.
   void flush_staged_ciphertext();
