@@ -7,6 +7,7 @@
 #include <random>
 
 #include "base/encoding.h"
+#include "runtime/name_resolver.h"
 #include "runtime/uring_socket.h"
 
 namespace varve {
@@ -101,11 +102,7 @@ void UringRuntime::post_to_pool(ThreadPool& pool, Callback work) {
 }
 
 Task<Result<std::unique_ptr<Socket>>> UringRuntime::connect(std::string address) {
-  auto candidates = resolve_address(address, NameLookup::forbidden);
-  if (absl::IsUnavailable(candidates.status())) {
-    candidates =
-        co_await run_blocking([address] { return resolve_address(address, NameLookup::allowed); });
-  }
+  const auto candidates = co_await NameResolver::get_instance().resolve(std::move(address));
   if (!candidates.ok()) co_return candidates.status();
   Result<std::unique_ptr<Socket>> socket;
   for (const SocketAddress& candidate : *candidates) {
@@ -116,8 +113,8 @@ Task<Result<std::unique_ptr<Socket>>> UringRuntime::connect(std::string address)
 }
 
 Result<std::unique_ptr<Listener>> UringRuntime::listen(std::string address) {
-  VARVE_ASSIGN_OR_RETURN(const auto candidates, resolve_address(address, NameLookup::allowed));
-  return create_listener(*this, candidates.front());
+  VARVE_ASSIGN_OR_RETURN(const SocketAddress local_address, resolve_listening_address(address));
+  return create_listener(*this, local_address);
 }
 
 void UringRuntime::run_until_complete(Task<> task) {
