@@ -1,15 +1,15 @@
 #include "node/metrics_server.h"
 
-#include <httplib.h>
 #include <prometheus/text_serializer.h>
 
 #include "base/metrics.h"
+#include "node/bounded_http_server.h"
+#include "runtime/socket_address.h"
 #include "runtime/thread_pool.h"
 
 namespace varve::node {
 namespace {
 
-constexpr size_t handler_thread_count = 4;
 constexpr int service_unavailable_status = 503;
 
 // Replaces OpenSSL's verification with one that also refuses clients and revoked names.
@@ -24,11 +24,11 @@ int verify_peer(X509_STORE_CTX* store, void* revoked_names) {
 
 std::unique_ptr<httplib::Server> create_server(const ClusterConfig& config,
                                                std::vector<std::string>& revoked_names) {
-  if (config.is_plaintext) return std::make_unique<httplib::Server>();
+  if (config.is_plaintext) return std::make_unique<BoundedHttpServer<httplib::Server>>();
   const rpc::TlsFiles files = get_tls_files(config.credentials_directory);
-  auto server = std::make_unique<httplib::SSLServer>(files.certificate_path.c_str(),
-                                                     files.private_key_path.c_str(),
-                                                     files.ca_certificate_path.c_str());
+  auto server = std::make_unique<BoundedHttpServer<httplib::SSLServer>>(
+      files.certificate_path.c_str(), files.private_key_path.c_str(),
+      files.ca_certificate_path.c_str());
   if (server->is_valid()) {
     SSL_CTX_set_min_proto_version(server->ssl_context(), TLS1_2_VERSION);
     SSL_CTX_set_verify(server->ssl_context(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT,
@@ -48,9 +48,7 @@ Result<std::unique_ptr<MetricsServer>> MetricsServer::start(const ClusterConfig&
   std::unique_ptr<MetricsServer> result(new MetricsServer());
   result->revoked_names_ = config.revoked_credentials;
   std::unique_ptr<httplib::Server> server = create_server(config, result->revoked_names_);
-  server->new_task_queue = [] { return new httplib::ThreadPool(handler_thread_count); };
-  server->set_payload_max_length(0);
-  server->set_keep_alive_max_count(1);
+  server->new_task_queue = create_bounded_task_queue;
   // The library's default, SO_REUSEPORT, would let two nodes share the port silently.
   server->set_socket_options([](int socket) {
     const int is_enabled = 1;
@@ -66,7 +64,10 @@ Result<std::unique_ptr<MetricsServer>> MetricsServer::start(const ClusterConfig&
     if (!status.ok()) response.status = service_unavailable_status;
     response.set_content(fmt::format("{}\n", status), "text/plain");
   });
-  if (!server->bind_to_port(host, port)) {
+  VARVE_ASSIGN_OR_RETURN(const SocketAddress address,
+                         resolve_listening_address(format_address(host, port)));
+  const bool is_wildcard = varve::format_address(address).starts_with("0.0.0.0:");
+  if (!server->bind_to_port(is_wildcard ? "0.0.0.0" : host, port)) {
     return make_errno_error("listen on", format_address(host, port));
   }
   result->server_ = std::move(server);
