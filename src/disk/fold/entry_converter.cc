@@ -41,14 +41,27 @@ Task<Status> EntryConverter::load_versions(store::ObjectStore& store,
   co_return Status();
 }
 
+// Of the writes that cover a block, only the last before each patch is loaded, so the memory is
+// proportional to the number of patches.
 Task<Status> EntryConverter::load_replayed_blocks(store::ObjectStore& store) {
   std::vector<Hash> hashes;
+  absl::flat_hash_map<uint64_t, Hash> unpatched_versions;
   for (const Change& change : changes_) {
-    if (change.entry.operation != Operation::write || change.payload != nullptr) continue;
+    if (change.entry.operation != Operation::write && !is_zeroing(change.entry.operation)) continue;
     const ByteRange range = change.get_range();
+    for (const uint64_t block : range.get_partial_blocks()) {
+      if (const auto version = unpatched_versions.extract(block))
+        hashes.push_back(version.mapped());
+    }
+    if (change.entry.operation != Operation::write || change.payload != nullptr) continue;
     for (auto partial = partial_blocks_.lower_bound(range.get_first_block());
          partial != partial_blocks_.end() && partial->first < range.get_end_block(); ++partial) {
-      hashes.push_back(change.entry.block_hashes[partial->first - range.get_first_block()]);
+      const Hash& hash = change.entry.block_hashes[partial->first - range.get_first_block()];
+      if (range.covers_block(partial->first)) {
+        unpatched_versions[partial->first] = hash;
+      } else {
+        hashes.push_back(hash);
+      }
     }
   }
   if (hashes.empty()) co_return Status();
@@ -136,7 +149,9 @@ void EntryConverter::convert_written_block(Change& change, uint64_t block,
                        change.stored_bytes);
     return;
   }
-  if (const auto partial = partial_blocks_.find(block); partial != partial_blocks_.end()) {
+  if (const auto partial = partial_blocks_.find(block);
+      partial != partial_blocks_.end() &&
+      (change.payload != nullptr || replayed_blocks_.contains(hash))) {
     partial->second.version = get_written_bytes(change, block);
   }
   if (change.payload == nullptr) return;

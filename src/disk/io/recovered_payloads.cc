@@ -1,6 +1,15 @@
 #include "disk/io/recovered_payloads.h"
 
+#include <absl/cleanup/cleanup.h>
+
 namespace varve::disk {
+namespace {
+
+bool lacks_payload(UnfoldedEntries& entries, SequenceNumber sequence) {
+  return sequence > entries.get_folded_sequence() && entries.get_entry(sequence).lacks_payload();
+}
+
+}  // namespace
 
 void RecoveredPayloads::add_entry(const std::shared_ptr<log::RecoveredStream>& stream,
                                   const log::RecoveredEntry& entry) {
@@ -13,7 +22,7 @@ void RecoveredPayloads::add_entry(const std::shared_ptr<log::RecoveredStream>& s
 }
 
 Task<Status> RecoveredPayloads::load_payloads_through(UnfoldedEntries& entries,
-                                                      SequenceNumber last_sequence) const {
+                                                      SequenceNumber last_sequence) {
   last_sequence = std::min(last_sequence, last_sequence_);
   std::vector<SequenceNumber> sequences;
   for (auto sequence = entries.get_folded_sequence(); sequence < last_sequence;) {
@@ -22,33 +31,54 @@ Task<Status> RecoveredPayloads::load_payloads_through(UnfoldedEntries& entries,
   return load_payloads(entries, std::move(sequences));
 }
 
+// A fold may reset this object while the task is suspended, which cancels the fetches.
 Task<Status> RecoveredPayloads::load_payloads(UnfoldedEntries& entries,
-                                              std::vector<SequenceNumber> sequences) const {
-  const auto lacks_payload = [&](SequenceNumber sequence) {
-    return sequence > entries.get_folded_sequence() && entries.get_entry(sequence).lacks_payload();
-  };
-  // A fold may clear sources_ while this task is suspended.
+                                              std::vector<SequenceNumber> sequences) {
+  std::ranges::sort(sequences);
+  sequences.erase(std::ranges::unique(sequences).begin(), sequences.end());
   for (size_t source_index = 0; source_index < sources_.size(); ++source_index) {
+    if (fetches_ == nullptr) fetches_ = std::make_unique<Fetches>();
     const Source& source = sources_[source_index];
-    std::vector<SequenceNumber> requested_sequences;
-    std::vector<log::PayloadLocation> locations;
+    std::vector<SequenceNumber> missing_sequences;
+    std::vector<SequenceNumber> unrequested_sequences;
     for (const SequenceNumber sequence : sequences) {
       const uint64_t index = get_value(sequence) - get_value(source.first_sequence);
-      if (index >= source.locations.size() || !lacks_payload(sequence)) continue;
-      requested_sequences.push_back(sequence);
-      locations.push_back(source.locations[index]);
+      if (index >= source.locations.size() || !lacks_payload(entries, sequence)) continue;
+      missing_sequences.push_back(sequence);
+      if (!fetches_->results.contains(sequence)) unrequested_sequences.push_back(sequence);
     }
-    if (locations.empty()) continue;
-
-    const std::shared_ptr<log::RecoveredStream> stream = source.stream;
-    VARVE_CO_ASSIGN_OR_RETURN(std::vector<Buffer> payloads,
-                              co_await stream->read_payloads(std::move(locations)));
-    for (size_t index = 0; index < payloads.size(); ++index) {
-      if (!lacks_payload(requested_sequences[index])) continue;
-      entries.get_entry(requested_sequences[index]).payload = std::move(payloads[index]);
-    }
+    std::vector<Future<Status>> results;
+    results.reserve(missing_sequences.size());
+    const Future<Status> new_result;
+    for (const SequenceNumber sequence : missing_sequences)
+      results.push_back(fetches_->results.try_emplace(sequence, new_result).first->second);
+    if (!unrequested_sequences.empty())
+      fetches_->tasks.spawn(fetch_payloads(entries, source, std::move(unrequested_sequences)));
+    for (const Future<Status>& result : results)
+      VARVE_CO_RETURN_IF_ERROR(co_await result.wait_for_value());
   }
   co_return Status();
+}
+
+// source is valid only until the first suspension.
+Task<> RecoveredPayloads::fetch_payloads(UnfoldedEntries& entries, const Source& source,
+                                         std::vector<SequenceNumber> sequences) {
+  Status status = absl::AbortedError("the fetch of recovered payloads was cancelled");
+  const absl::Cleanup publish_result = [&, &results = fetches_->results] {
+    results.at(sequences.front()).set_value(status);
+    for (const SequenceNumber sequence : sequences) results.erase(sequence);
+  };
+  std::vector<log::PayloadLocation> locations;
+  locations.reserve(sequences.size());
+  for (const SequenceNumber sequence : sequences)
+    locations.push_back(source.locations[get_value(sequence) - get_value(source.first_sequence)]);
+  const std::shared_ptr<log::RecoveredStream> stream = source.stream;
+  Result<std::vector<Buffer>> payloads = co_await stream->read_payloads(std::move(locations));
+  status = payloads.status();
+  for (size_t index = 0; status.ok() && index < sequences.size(); ++index) {
+    if (lacks_payload(entries, sequences[index]))
+      entries.get_entry(sequences[index]).payload = std::move((*payloads)[index]);
+  }
 }
 
 }  // namespace varve::disk

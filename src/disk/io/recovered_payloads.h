@@ -2,10 +2,12 @@
 
 #include "disk/io/unfolded_entries.h"
 #include "log/stream_recovery.h"
+#include "runtime/task_group.h"
 
 namespace varve::disk {
 
 // Fetches, on demand, the payloads of the entries that a disk's former owners left unfolded.
+// Each payload has at most one fetch, which its callers share and do not cancel.
 class RecoveredPayloads {
  public:
   // Records where the payload of the next sequence is.
@@ -17,9 +19,9 @@ class RecoveredPayloads {
   uint64_t get_total_bytes() const { return total_bytes_; }
 
   // Fills in the payloads of those of sequences that are still in entries and lack one.
-  Task<Status> load_payloads(UnfoldedEntries& entries, std::vector<SequenceNumber> sequences) const;
+  Task<Status> load_payloads(UnfoldedEntries& entries, std::vector<SequenceNumber> sequences);
 
-  Task<Status> load_payloads_through(UnfoldedEntries& entries, SequenceNumber last_sequence) const;
+  Task<Status> load_payloads_through(UnfoldedEntries& entries, SequenceNumber last_sequence);
 
  private:
   // The consecutive entries that one stream holds.
@@ -29,9 +31,18 @@ class RecoveredPayloads {
     std::vector<log::PayloadLocation> locations;
   };
 
+  struct Fetches {
+    absl::btree_map<SequenceNumber, Future<Status>> results;
+    TaskGroup tasks;
+  };
+
+  Task<> fetch_payloads(UnfoldedEntries& entries, const Source& source,
+                        std::vector<SequenceNumber> sequences);
+
   std::vector<Source> sources_;
   SequenceNumber last_sequence_{};
   uint64_t total_bytes_ = 0;
+  std::unique_ptr<Fetches> fetches_;
 };
 
 }  // namespace varve::disk

@@ -4,6 +4,33 @@
 #include "log/payload_compression.h"
 
 namespace varve::disk {
+namespace {
+
+// Keeps the last blocks that it decompressed, which the next patch of their entry often needs.
+class PayloadReader {
+ public:
+  Buffer copy_range(const UnfoldedEntry& entry, ByteRange range) {
+    const log::EntryHeader& header = entry.header;
+    if (entry.payload.size() == header.length)
+      return Buffer::copy_from(entry.payload.slice(range.begin - header.offset, range.size()));
+    if (header.sequence != sequence_ || range.begin < range_.begin || range.end > range_.end) {
+      sequence_ = header.sequence;
+      // A compressed payload is aligned to blocks.
+      range_ = {range.get_first_block() * block_size, range.get_end_block() * block_size};
+      blocks_ = log::read_payload_range(entry.payload, header.length, range_.begin - header.offset,
+                                        range_.size());
+    }
+    if (range.size() == range_.size()) return blocks_;
+    return Buffer::copy_from(blocks_.slice(range.begin - range_.begin, range.size()));
+  }
+
+ private:
+  SequenceNumber sequence_{};
+  ByteRange range_;
+  Buffer blocks_;
+};
+
+}  // namespace
 
 void UnfoldedEntries::append(UnfoldedEntry entry) {
   VARVE_CHECK(entry.header.sequence == get_next(get_last_sequence()),
@@ -72,19 +99,27 @@ std::vector<Patch> UnfoldedEntries::find_patches(ByteRange range, size_t max_cou
   return patches;
 }
 
+// The bytes are copied, because a slice would keep a whole payload or decompressed block allocated
+// for as long as a client leaves its reply unread.
 std::vector<Patch> UnfoldedEntries::get_patches(ByteRange range) {
   std::vector<Patch> patches = find_patches(range, SIZE_MAX);
+  const auto is_unloaded = [&](const Patch& patch) {
+    return get_entry(patch.sequence).lacks_payload();
+  };
+  if (std::ranges::any_of(patches, is_unloaded)) {
+    std::erase_if(patches, std::not_fn(is_unloaded));
+    return patches;
+  }
+  PayloadReader reader;
   for (Patch& patch : patches) {
     const UnfoldedEntry& entry = get_entry(patch.sequence);
-    if (entry.payload.empty()) continue;
+    if (patch.is_zero) continue;
     if (patch.has_hashes) {
       const uint32_t skipped_bytes = patch.range.begin - entry.header.offset;
       patch.bytes = entry.payload.slice(log::get_reference_size(skipped_bytes),
                                         patch.range.get_block_count() * sizeof(Hash));
     } else {
-      patch.bytes =
-          log::read_payload_range(entry.payload, entry.header.length,
-                                  patch.range.begin - entry.header.offset, patch.range.size());
+      patch.bytes = reader.copy_range(entry, patch.range);
     }
   }
   return patches;

@@ -58,7 +58,7 @@ class UnfoldedEntries {
 
   // Returns the first max_count visible patches within range, in address order, without bytes.
   std::vector<Patch> find_patches(ByteRange range, size_t max_count);
-  // Returns all of them, with bytes.
+  // Returns all of them, with bytes; or, if some lack their payloads, only those.
   std::vector<Patch> get_patches(ByteRange range);
 
  private:

@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "base/metrics.h"
 #include "disk/disk_cluster.h"
 #include "support/memory_object_store.h"
 
@@ -36,6 +37,27 @@ TEST(EntryConverterTest, MergesMorePartialBlocksThanOneRequestLoads) {
   ASSERT_OK(cluster.fold_disk("a"));
   EXPECT_TRUE(cluster.check_contents(1, "a@1000", expected_midway).ok());
   EXPECT_TRUE(cluster.check_contents(1, "a@2000", expected).ok());
+}
+
+// The blocks that a patch follows are needed, and no others.
+TEST(EntryConverterTest, LoadsOnlyTheReferencedBlocksThatArePatched) {
+  DiskCluster cluster;
+  ASSERT_OK(cluster.create_disk("a"));
+  const TestClient client = cluster.attach(0, "a").value();
+  cluster.run_for(1s);
+  std::string expected;
+  for (int version = 1; version <= 40; ++version) {
+    expected.assign(block_size, static_cast<char>(version));
+    ASSERT_OK(cluster.write_reference(client, expected, cluster.store_text(client, expected)));
+    if (version % 20 == 0) ASSERT_OK(cluster.write_text(client, "patch"));
+  }
+  const prometheus::Counter& fetched_count =
+      get_counter("varve_store_fetched_objects_total", "Objects received from store nodes.");
+  const double initial_count = fetched_count.Value();
+  ASSERT_OK(cluster.fold_disk("a"));
+  EXPECT_LT(fetched_count.Value() - initial_count, 20);
+  EXPECT_OK(cluster.check_contents(1, "a@21", "patch" + std::string(block_size - 5, 20)));
+  EXPECT_OK(cluster.check_contents(1, "a@42", expected.replace(0, 5, "patch")));
 }
 
 struct RecordingStore : MemoryObjectStore {
