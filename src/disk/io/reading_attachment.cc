@@ -8,7 +8,6 @@
 namespace varve::disk {
 
 namespace {
-constexpr uint64_t max_prefetch_bytes = 8 * mebibyte;
 constexpr Duration retry_delay = 100ms;
 constexpr int max_missing_object_count = 10;
 
@@ -89,7 +88,7 @@ Task<Result<std::vector<exports::AllocationExtent>>> ReadingAttachment::get_allo
 
 Task<Status> ReadingAttachment::prefetch(uint64_t offset, uint64_t length) {
   VARVE_CO_RETURN_IF_ERROR(check_range(offset, length));
-  const ByteRange range = ByteRange::from_length(offset, std::min(length, max_prefetch_bytes));
+  const ByteRange range = ByteRange::from_length(offset, length);
   (co_await prefetch_range(store_, get_block_map(), range)).IgnoreError();
   co_return Status();
 }

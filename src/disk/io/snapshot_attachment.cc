@@ -1,10 +1,22 @@
 #include "disk/io/snapshot_attachment.h"
 
 #include "disk/io/reading_attachment.h"
+#include "disk/io/snapshot_rate_limiter.h"
 
 namespace varve::disk {
 
 namespace {
+
+std::shared_ptr<SnapshotRateLimiter> get_rate_limiter(StreamState& stream, DiskId disk_id) {
+  auto& limiters = stream.snapshot_rate_limiters;
+  std::erase_if(limiters, [](const auto& entry) { return entry.second.expired(); });
+  std::shared_ptr<SnapshotRateLimiter> limiter = limiters[disk_id].lock();
+  if (limiter == nullptr) {
+    limiter = std::make_shared<SnapshotRateLimiter>(stream.context.meta, disk_id);
+    limiters[disk_id] = limiter;
+  }
+  return limiter;
+}
 
 class SnapshotAttachment final : public ReadingAttachment {
  public:
@@ -14,6 +26,12 @@ class SnapshotAttachment final : public ReadingAttachment {
         block_map_(std::move(block_map)),
         pin_(std::move(pin)),
         holder_(std::move(holder)) {}
+
+  bool has_rate_limit() const override { return rate_limiter_->has_limits(); }
+  Task<Status> wait_for_rate_limit(uint64_t payload_size) override {
+    co_await rate_limiter_->wait_for_allowance(payload_size);
+    co_return Status();
+  }
 
   bool try_admit(bool /*is_write*/, uint64_t /*payload_size*/) override { return true; }
   Task<Status> admit(bool /*is_write*/, uint64_t /*payload_size*/) override { co_return Status(); }
@@ -48,6 +66,8 @@ class SnapshotAttachment final : public ReadingAttachment {
   std::unique_ptr<history::BlockMap> block_map_;
   std::unique_ptr<HeadPins::Pin> pin_;
   std::shared_ptr<OwnedStream> holder_;
+  const std::shared_ptr<SnapshotRateLimiter> rate_limiter_ =
+      get_rate_limiter(holder_->get_state(), get_info().disk_id);
 };
 
 }  // namespace

@@ -6,6 +6,8 @@
 
 namespace varve::disk {
 
+class SnapshotRateLimiter;
+
 // What the parts of an OwnedStream share.
 struct StreamState {
   StreamState(ServerContext& server_context, std::unique_ptr<log::StreamWriter> stream_writer)
@@ -29,6 +31,7 @@ struct StreamState {
   std::vector<std::weak_ptr<store::ObjectWriter>> object_writers;
   GcEpoch retained_epoch{};
   std::map<DiskId, std::shared_ptr<OwnedDisk>> disks;
+  std::map<DiskId, std::weak_ptr<SnapshotRateLimiter>> snapshot_rate_limiters;
   Backlog backlog;
   AdmissionController admission{context, *writer, backlog};
   // Held from preparing new heads until they are installed.

@@ -1,0 +1,73 @@
+#include "disk/io/snapshot_rate_limiter.h"
+
+#include <set>
+
+#include "disk/catalog/catalog.h"
+
+namespace varve::disk {
+namespace {
+
+constexpr Duration refresh_interval = 1s;
+
+}  // namespace
+
+SnapshotRateLimiter::SnapshotRateLimiter(meta::MetaStore& meta, DiskId disk_id)
+    : meta_(meta), disk_id_(disk_id) {
+  tasks_.spawn(follow_limits());
+}
+
+bool SnapshotRateLimiter::has_limits() {
+  has_request_.notify_all();
+  return !has_tried_loading_ || RateLimiter::has_limits(settings_);
+}
+
+Task<> SnapshotRateLimiter::wait_for_allowance(uint64_t byte_count) {
+  while (!has_tried_loading_) co_await has_changed_.wait();
+  std::optional<uint64_t> reset_count;
+  for (MonotonicTime start_time;;) {
+    const MonotonicTime now = Scheduler::get_current().get_monotonic_time();
+    if (std::exchange(reset_count, limiter_.get_reset_count()) != limiter_.get_reset_count())
+      start_time = limiter_.schedule_request(settings_, byte_count, now, share_count_);
+    if (start_time <= now) co_return;
+    co_await has_changed_.wait_until(std::min(start_time, now + refresh_interval));
+    has_request_.notify_all();
+  }
+}
+
+// A purged disk keeps its last limits.
+Task<Status> SnapshotRateLimiter::load_limits() {
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const VersionedDisk disk,
+      co_await read_record<DiskRecord>(meta_, get_disk_key(disk_id_), ReadMode::hint));
+  if (!disk.exists()) co_return Status();
+  const DiskSettings& settings = disk.value.settings();
+  if (has_tried_loading_ && (settings.max_iops() != settings_.max_iops() ||
+                             settings.max_bytes_per_second() != settings_.max_bytes_per_second())) {
+    limiter_.reset_allowance();
+  }
+  settings_ = settings;
+  if (!RateLimiter::has_limits(settings_)) co_return Status();
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult pins, co_await meta_.list(pin_key_prefix));
+  std::set<uint64_t> stream_ids;
+  for (const meta::KeyValue& entry : pins.entries) {
+    VARVE_CO_ASSIGN_OR_RETURN(const auto pin, meta::parse_versioned<PinRecord>(entry));
+    if (DiskId{pin.value.disk_id()} == disk_id_ && pin.value.stream_id() != 0 &&
+        pin.value.abandoned_at_uptime_ns() == 0) {
+      stream_ids.insert(pin.value.stream_id());
+    }
+  }
+  share_count_ = std::max<uint64_t>(stream_ids.size(), 1);
+  co_return Status();
+}
+
+Task<> SnapshotRateLimiter::follow_limits() {
+  while (true) {
+    (co_await load_limits()).IgnoreError();
+    has_tried_loading_ = true;
+    has_changed_.notify_all();
+    co_await sleep_for(refresh_interval);
+    co_await has_request_.wait();
+  }
+}
+
+}  // namespace varve::disk
