@@ -1,5 +1,7 @@
 #include "nbd/nbd_connection.h"
 
+#include "runtime/combinators.h"
+
 namespace varve::nbd {
 
 Task<Result<rpc::PeerIdentity>> NbdConnection::start_tls(const rpc::TlsContext& tls, Side side) {
@@ -24,6 +26,10 @@ Task<Status> NbdConnection::discard_input(uint64_t size) {
     size -= skipped_size;
   }
   co_return Status();
+}
+
+Task<> NbdConnection::wait_for_end_of_input() {
+  (co_await run_with_timeout(close_timeout, discard_input(UINT64_MAX))).IgnoreError();
 }
 
 }  // namespace varve::nbd

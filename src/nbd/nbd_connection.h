@@ -35,10 +35,14 @@ class NbdConnection {
 
   // Runs the TLS handshake on one side and returns the peer. After an error the connection may only
   // be destroyed.
+  static constexpr Duration close_timeout = 10s;
   enum class Side { client, server };
   Task<Result<rpc::PeerIdentity>> start_tls(const rpc::TlsContext& tls, Side side);
 
   Task<Status> discard_input(uint64_t size);
+  // Precedes a close, since unread or later input makes the kernel drop the output that it has not
+  // yet sent. It has a timeout, after which the connection may only be destroyed.
+  Task<> wait_for_end_of_input();
 
  private:
   std::unique_ptr<Socket> socket_;

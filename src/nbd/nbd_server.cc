@@ -95,6 +95,9 @@ class NbdServer::Worker {
         co_return *local_owner;
       } else {
         const Status status = co_await run_transmission(handshake, *std::move(route));
+        // A TLS client's close_notify follows its NBD_CMD_DISC.
+        if (status.ok() && server_.tls_ != nullptr && handshake.get_channel_origin() == nullptr)
+          co_await handshake.get_connection().wait_for_end_of_input();
         co_return status.ok() ? absl::CancelledError("the client disconnected") : status;
       }
     }

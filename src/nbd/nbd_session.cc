@@ -5,6 +5,7 @@
 
 #include "base/safety_rule.h"
 #include "nbd/request_validation.h"
+#include "runtime/combinators.h"
 
 namespace varve::nbd {
 namespace {
@@ -12,6 +13,7 @@ namespace {
 constexpr size_t max_extent_count = 8192;
 // Accounts for the state of a query, however short its reply.
 constexpr uint64_t min_query_size = block_size;
+constexpr uint64_t max_cache_size = 8 * mebibyte;
 
 NbdCommand get_command(const NbdRequestHeader& request) {
   return NbdCommand{request.command.value()};
@@ -32,9 +34,27 @@ bool is_shared_disk(const exports::ExportInfo& info) {
   return info.allows_multiple_connections && !info.is_read_only;
 }
 
+// The bytes that a request loads or adds to the history, where a partial block takes a whole one.
+// Precondition: its length is above zero.
+uint64_t get_request_cost(const NbdRequestHeader& request) {
+  const uint64_t begin = request.offset % block_size;
+  const uint64_t end = begin + request.length;
+  switch (get_command(request)) {
+    case NbdCommand::write:
+      return align_up(end, block_size);
+    case NbdCommand::trim:
+    case NbdCommand::write_zeroes:
+      return begin != 0 && end > block_size && end % block_size != 0 ? 2 * block_size : block_size;
+    case NbdCommand::cache:
+      return std::min<uint64_t>(request.length, max_cache_size);
+    default:
+      return get_transfer_size(request);
+  }
+}
+
 uint64_t get_reply_space_size(const NbdRequestHeader& request) {
   if (get_command(request) == NbdCommand::block_status) return max_extent_count * sizeof(NbdExtent);
-  return std::max<uint64_t>(get_transfer_size(request), min_query_size);
+  return std::max(get_request_cost(request), min_query_size);
 }
 
 }  // namespace
@@ -111,8 +131,7 @@ Task<Status> NbdSession::receive_requests() {
     if (try_serve_without_disk(request)) continue;
 
     if (attachment_.has_rate_limit()) {
-      VARVE_CO_RETURN_IF_ERROR(
-          co_await attachment_.wait_for_rate_limit(get_transfer_size(request)));
+      VARVE_CO_RETURN_IF_ERROR(co_await attachment_.wait_for_rate_limit(get_request_cost(request)));
     }
     if (is_write_command(command)) {
       // The payload comes before admission, so that a stalled client holds nothing of the disk.
@@ -131,7 +150,7 @@ Task<Status> NbdSession::receive_requests() {
     if (try_serve_from_cache(request)) continue;
     const uint64_t size = get_reply_space_size(request);
     std::optional<ReplySpace> space = try_reserve_private_space(size);
-    if (!space) space = co_await reserve_shared_space(size);
+    if (!space) space = co_await reserve_space(size);
     queries_.spawn(run_query(request, std::move(*space)));
   }
   // Closing with unread input would reset the connection, which could drop the refusal.
@@ -351,6 +370,25 @@ std::optional<NbdSession::ReplySpace> NbdSession::try_reserve_private_space(uint
   return ReplySpace{.size = size};
 }
 
+// Stalled clients can hold the shared space, but not the private one.
+Task<NbdSession::ReplySpace> NbdSession::reserve_space(uint64_t size) {
+  if (size > options_.private_buffer_bytes) co_return co_await reserve_shared_space(size);
+  std::optional<ReplySpace> shared_space;
+  TaskGroup tasks;
+  tasks.spawn(store_result(reserve_shared_space(size), shared_space, has_finished_request_));
+  while (!shared_space) {
+    if (std::optional<ReplySpace> space = try_reserve_private_space(size))
+      co_return std::move(*space);
+    std::optional<Status> send_status;
+    TaskGroup sender;
+    if (output_.get_queued_size() > 0)
+      sender.spawn(
+          store_result(output_.wait_for_earlier_output(), send_status, has_finished_request_));
+    co_await has_finished_request_.wait();
+  }
+  co_return std::move(*shared_space);
+}
+
 Task<NbdSession::ReplySpace> NbdSession::reserve_shared_space(uint64_t size) {
   while (shared_query_bytes_ > 0 && shared_query_bytes_ + size > options_.max_connection_bytes) {
     co_await has_finished_request_.wait();
@@ -391,7 +429,8 @@ Task<Status> NbdSession::handle_block_status(const NbdRequestHeader& request) {
 }
 
 Task<Status> NbdSession::handle_cache(const NbdRequestHeader& request) {
-  VARVE_CO_RETURN_IF_ERROR(co_await attachment_.prefetch(request.offset, request.length));
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await attachment_.prefetch(request.offset, get_request_cost(request)));
   replies_.write_success(request.cookie);
   co_return Status();
 }

@@ -74,6 +74,7 @@ class NbdSession {
 
   bool try_serve_from_cache(const NbdRequestHeader& request);
   std::optional<ReplySpace> try_reserve_private_space(uint64_t size) const;
+  Task<ReplySpace> reserve_space(uint64_t size);
   Task<ReplySpace> reserve_shared_space(uint64_t size);
   Task<> run_query(NbdRequestHeader request, ReplySpace space);
   Task<Status> handle_block_status(const NbdRequestHeader& request);

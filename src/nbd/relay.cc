@@ -19,7 +19,19 @@ Task<Status> Relay::run() {
 // A client may end its output after NBD_CMD_DISC, as libnbd does, and still awaits its replies.
 Task<Status> Relay::forward_requests() {
   (co_await copy_stream(client_, owner_.connection, last_request_time_)).IgnoreError();
+  (co_await client_.discard_input(UINT64_MAX)).IgnoreError();
+  has_client_input_ended_ = true;
+  has_traffic_.notify_all();
   while (true) co_await sleep_until(MonotonicTime::max());
+}
+
+// Waits as NbdConnection::wait_for_end_of_input does, but forward_requests has the pending receive.
+Task<> Relay::wait_for_end_of_client_input() {
+  const MonotonicTime deadline =
+      server_.get_runtime().get_monotonic_time() + NbdConnection::close_timeout;
+  while (!has_client_input_ended_) {
+    if (!co_await has_traffic_.wait_until(deadline)) break;
+  }
 }
 
 Task<Status> Relay::copy_stream(NbdConnection& source, NbdConnection& destination,
@@ -28,6 +40,7 @@ Task<Status> Relay::copy_stream(NbdConnection& source, NbdConnection& destinatio
   while (true) {
     if (const Status status = co_await reader.fill(1); !status.ok()) {
       co_await destination.get_socket().shutdown_output();
+      if (&destination == &client_) co_await wait_for_end_of_client_input();
       co_return status;
     }
     last_receive_time = server_.get_runtime().get_monotonic_time();

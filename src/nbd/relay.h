@@ -20,6 +20,7 @@ class Relay {
 
  private:
   Task<Status> forward_requests();
+  Task<> wait_for_end_of_client_input();
   Task<Status> copy_stream(NbdConnection& source, NbdConnection& destination,
                            MonotonicTime& last_receive_time);
   Task<Status> confirm_client();
@@ -35,6 +36,7 @@ class Relay {
   RemoteServer& server_;
   MonotonicTime last_request_time_;
   MonotonicTime last_reply_time_;
+  bool has_client_input_ended_ = false;
   Condition has_traffic_;
 };
 

@@ -30,6 +30,7 @@ struct MemoryDisk {
   Status read_status;
   bool is_deleted = false;
   Duration rate_limit_delay{};  // Of each request.
+  std::vector<uint64_t> rate_limit_charges;
   bool admits_writes = true;
   bool is_granted = true;  // To the client that has the name of the disk.
 };
@@ -75,7 +76,8 @@ class MemoryAttachment : public exports::Attachment {
 
   const exports::ExportInfo& get_info() const override { return info_; }
   bool has_rate_limit() const override { return disk_.rate_limit_delay > 0s; }
-  Task<Status> wait_for_rate_limit(uint64_t) override {
+  Task<Status> wait_for_rate_limit(uint64_t byte_count) override {
+    disk_.rate_limit_charges.push_back(byte_count);
     co_await sleep_for(disk_.rate_limit_delay);
     co_return Status();
   }

@@ -78,6 +78,18 @@ TEST_P(NbdSessionTest, AcknowledgesWriteOnlyOnceDurable) {
   EXPECT_GE(cluster_.get_elapsed_time() - start_time, 99ms);
 }
 
+TEST_P(NbdSessionTest, RateLimitCountsWholeBlocksOfHistoryAndCacheRequests) {
+  cluster_.get_disk().rate_limit_delay = 1ms;
+  ASSERT_OK(cluster_.run(client_->write(4095, make_filled_buffer(2, 1))));
+  ASSERT_OK(call({.command = NbdCommand::write_zeroes, .offset = 1, .length = 1}));
+  ASSERT_OK(call({.command = NbdCommand::trim, .offset = 1, .length = 65536}));
+  ASSERT_OK(call({.command = NbdCommand::trim, .length = disk_size}));
+  ASSERT_OK(call({.command = NbdCommand::cache, .length = disk_size}));
+  read_text(0, 512);
+  EXPECT_THAT(cluster_.get_disk().rate_limit_charges,
+              ElementsAre(8192, 4096, 8192, 4096, disk_size, 512));
+}
+
 TEST_P(NbdSessionTest, ReportsAllocation) {
   ASSERT_OK(cluster_.run(client_->write(8192, make_filled_buffer(4096, 1))));
   NbdRequest request{.command = NbdCommand::block_status, .length = 16384};
@@ -282,6 +294,20 @@ TEST_F(SlowClientTest, UnreadRepliesDelayNoOtherClient) {
   for (int index = 0; index < 1000; ++index) requests.write(NbdRequestHeader{.length = disk_size});
   add_slow_clients(requests.get_bytes());
   expect_other_client_is_served();
+}
+
+TEST_F(SlowClientTest, UnreadRepliesDelayNoSmallReadsBeyondThePrivateSpace) {
+  ByteWriter requests;
+  for (int index = 0; index < 1000; ++index) requests.write(NbdRequestHeader{.length = disk_size});
+  add_slow_clients(requests.get_bytes());
+  const auto client = cluster_.connect(NbdCluster::get_address(0));
+  size_t success_count = 0;
+  for (int index = 0; index < 8; ++index) {
+    client->submit({.length = 128 * kibibyte},
+                   [&](Result<NbdReply> reply) { success_count += reply.ok(); });
+  }
+  cluster_.run_for(100ms);
+  EXPECT_EQ(success_count, 8);
 }
 
 TEST_F(SlowClientTest, ExportListTakesSharedBufferSpace) {
