@@ -11,6 +11,7 @@ namespace varve::disk {
 namespace {
 
 constexpr size_t max_allocation_patch_count = 4096;
+constexpr size_t max_patches_per_block = 8;
 
 Status make_fenced_error(const OwnedDisk& disk) {
   return make_error(StatusCode::kPermissionDenied,
@@ -196,8 +197,15 @@ class DiskAttachment final : public ReadingAttachment {
   }
 
   Task<Result<BufferChain>> try_read(ByteRange range) override {
+    const size_t max_patch_count = max_patches_per_block * range.get_block_count();
+    std::optional<Semaphore::Permit> fragmented_read_permit;
     std::vector<Patch> patches;
     while (true) {
+      if (!fragmented_read_permit &&
+          disk_.unfolded.find_patches(range, max_patch_count + 1).size() > max_patch_count) {
+        fragmented_read_permit = co_await disk_.admission.fragmented_read_mutex.acquire();
+        co_await yield_if_due(Priority::client);
+      }
       patches = disk_.unfolded.get_patches(range);
       std::vector<SequenceNumber> unloaded_sequences;
       for (const Patch& patch : patches) {
@@ -208,6 +216,8 @@ class DiskAttachment final : public ReadingAttachment {
           co_await disk_.recovered.load_payloads(disk_.unfolded, std::move(unloaded_sequences)));
     }
     Result<BufferChain> bytes = co_await read_with_patches(range, std::move(patches));
+    if (fragmented_read_permit && bytes.ok()) bytes = BufferChain{concatenate_buffers(*bytes)};
+    fragmented_read_permit.reset();
     if (!can_serve_read()) VARVE_CO_RETURN_IF_ERROR(co_await local_.stream->wait_for_lease());
     co_return bytes;
   }
