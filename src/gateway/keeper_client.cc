@@ -51,8 +51,8 @@ Result<ReplayBuffer*> KeeperClient::keep_connection(nbd::NbdConnection& connecti
   VARVE_ASSIGN_OR_RETURN(
       auto buffer,
       ReplayBuffer::create(info, choice, connection.get_reader().get_buffered_bytes()));
-  auto socket =
-      std::make_unique<ReplayingSocket>(runtime_, connection.take_socket(), std::move(buffer));
+  auto socket = std::make_unique<ReplayingSocket>(runtime_, connection.take_socket(),
+                                                  std::move(buffer), blocked_input_budget_);
   unsent_sockets_.push_back(*socket);
   has_unsent_socket_.notify_all();
   connection = nbd::NbdConnection(std::move(socket));
@@ -134,8 +134,8 @@ Task<Status> KeeperClient::resume_kept_connections(SharedDescriptor keeper) {
       spdlog::error("closing a connection of the previous gateway reason=\"{}\"", buffer.status());
       continue;
     }
-    auto socket =
-        std::make_unique<ReplayingSocket>(runtime_, std::move(transport), *std::move(buffer));
+    auto socket = std::make_unique<ReplayingSocket>(runtime_, std::move(transport),
+                                                    *std::move(buffer), blocked_input_budget_);
     kept_sockets_.push_back(*socket);
     resume_connection_(std::move(socket));
   }

@@ -34,6 +34,8 @@ class KeeperClient {
   UringRuntime& runtime_;
   const std::string socket_name_;
   const ConnectionHandler resume_connection_;
+  const std::shared_ptr<Semaphore> blocked_input_budget_ =
+      std::make_shared<Semaphore>(256 * mebibyte);
   std::vector<pid_t> started_pids_;
   IntrusiveList<ReplayingSocket> kept_sockets_;
   IntrusiveList<ReplayingSocket> unsent_sockets_;

@@ -30,6 +30,9 @@ constexpr std::byte pending_mark{nbd::nbd_request_magic >> 24};
 constexpr std::byte completed_mark{0xfe};
 constexpr std::byte gap_mark{0xff};  // No request; the cookie is the number of the next one.
 
+// Bounds the marks in an older gateway's buffer, so that no forged one makes the numbers wrap.
+constexpr uint64_t max_marked_number = uint64_t{1} << 62;
+
 Status make_memory_error() {
   return make_error(StatusCode::kUnavailable, "cannot create shared memory for a connection: {}",
                     format_errno(errno));
@@ -64,6 +67,9 @@ struct ReplayBuffer::Header {
   bool has_allocation_context = false;
   std::array<char, nbd::nbd_max_string_size + 1> canonical_name{};
   RequestNumberBounds number_bounds;  // Older gateways do not update it.
+  // Only requests below it can have a mark; other bytes are a client's unchecked input. Older
+  // gateways do not update it, which shows once it is below first_number.
+  uint64_t first_unparsed_number = 0;
 };
 
 Result<std::unique_ptr<ReplayBuffer>> ReplayBuffer::create(const exports::ExportInfo& info,
@@ -84,7 +90,7 @@ Result<std::unique_ptr<ReplayBuffer>> ReplayBuffer::create(const exports::Export
   info.canonical_name.copy(header.canonical_name.data(), nbd::nbd_max_string_size);
   copy_bytes(early_input, buffer->input_);
   buffer->get_state().input_end = early_input.size();
-  buffer->next_number_ = buffer->get_state().first_number;
+  header.first_unparsed_number = buffer->next_number_ = buffer->get_state().first_number;
   return buffer;
 }
 
@@ -99,6 +105,9 @@ Result<std::unique_ptr<ReplayBuffer>> ReplayBuffer::reopen(SharedDescriptor memo
     return absl::FailedPreconditionError("it was sending an oversized payload");
   buffer->mark_completed_requests();
   buffer->next_number_ = state.first_number;
+  const uint64_t first_unparsed_number = buffer->header_->first_unparsed_number;
+  buffer->first_unmarked_number_ =
+      first_unparsed_number < state.first_number ? max_marked_number : first_unparsed_number;
   buffer->taken_offset_ = buffer->next_request_offset_ = state.input_begin;
   buffer->replayed_end_ = buffer->get_input_end();
   buffer->header_->number_bounds.last_sent = buffer->find_last_received_number();
@@ -171,11 +180,10 @@ nbd::NbdRequestHeader& ReplayBuffer::get_request_header(uint64_t offset) const {
   return *reinterpret_cast<nbd::NbdRequestHeader*>(input_ + offset);
 }
 
-ReplayBuffer::Request& ReplayBuffer::get_request(uint64_t number) {
+ReplayBuffer::Request* ReplayBuffer::find_pending_request(uint64_t number) {
   const auto request = std::ranges::lower_bound(requests_, number, {}, &Request::number);
-  VARVE_CHECK(request != requests_.end() && request->number == number && request->is_pending,
-              "request number={} is not pending", number);
-  return *request;
+  const bool is_found = request != requests_.end() && request->number == number;
+  return is_found && request->is_pending ? &*request : nullptr;
 }
 
 uint64_t ReplayBuffer::find_last_received_number() const {
@@ -210,8 +218,8 @@ bool ReplayBuffer::receive_input(int socket) {
   State& state = prepare_state();
   commit_state();
   iovec vector{input_ + state.input_end, max_receive_size};
-  VARVE_CHECK(state.input_end + max_receive_size <= input_capacity, "input_end={}",
-              state.input_end);
+  errno = ENOBUFS;
+  if (state.input_end + max_receive_size > input_capacity) return false;
   state.receive.msg_hdr = {.msg_iov = &vector, .msg_iovlen = 1};
   if (::recvmmsg(socket, &state.receive, 1, MSG_DONTWAIT, nullptr) < 0) return false;
   used_sizes_[0] = std::max(used_sizes_[0], get_input_end());
@@ -304,12 +312,15 @@ size_t ReplayBuffer::take_input(MutableByteSpan destination) {
 bool ReplayBuffer::try_parse_request() {
   const uint64_t offset = next_request_offset_;
   if (get_input_end() - offset < request_header_size) return false;
-  const nbd::NbdRequestHeader& header = get_request_header(offset);
+  nbd::NbdRequestHeader& header = get_request_header(offset);
   const bool is_replayed = offset + request_header_size <= replayed_end_;
   const bool is_marked = is_replayed && input_[offset] != pending_mark &&
-                         (header.magic ^ nbd::nbd_request_magic) << 8 == 0;
-  // The session closes the connection at a wrong magic number.
+                         (header.magic ^ nbd::nbd_request_magic) << 8 == 0 &&
+                         next_number_ < first_unmarked_number_ &&
+                         (input_[offset] != gap_mark || header.cookie <= first_unmarked_number_);
+  // The session closes the connection at a wrong magic number, which must never pass for a mark.
   const bool is_valid = is_marked || header.magic == nbd::nbd_request_magic;
+  if (!is_valid) header.magic = 0;
   if (is_valid && get_payload_size(header) > max_payload_size && !discard_oversized_payload())
     return false;
   const uint32_t size = request_header_size + (is_valid ? get_payload_size(header) : 0);
@@ -324,6 +335,10 @@ bool ReplayBuffer::try_parse_request() {
   requests_.push_back(
       {.number = next_number_++, .offset = offset, .size = size, .is_refused = is_marked});
   pending_size_ += size;
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  if (!is_replayed || next_number_ > first_unmarked_number_)
+    header_->first_unparsed_number = next_number_;
+  std::atomic_signal_fence(std::memory_order_seq_cst);
   return true;
 }
 
@@ -352,9 +367,12 @@ bool ReplayBuffer::has_output() const {
   return state.output_begin + state.send.msg_len < state.output_end;
 }
 
-void ReplayBuffer::add_output(const BufferChain& chain) {
+Status ReplayBuffer::add_output(const BufferChain& chain) {
   const uint64_t size = reply_prefix_.size() + get_total_size(chain);
-  VARVE_CHECK(2 * size <= output_capacity, "the replies have size={}", size);
+  if (2 * size > output_capacity) {
+    return make_error(StatusCode::kUnavailable, "the replies have size={}, above max_size={}", size,
+                      output_capacity / 2);
+  }
   std::byte* end = copy_bytes(to_bytes(reply_prefix_), output_);
   for (const Buffer& piece : chain) end = copy_bytes(piece, end);
 
@@ -363,8 +381,12 @@ void ReplayBuffer::add_output(const BufferChain& chain) {
   while (size - offset > sizeof(nbd::Big32)) {
     // A chunk has its cookie at the same offset.
     auto& reply = *reinterpret_cast<nbd::NbdSimpleReply*>(output_ + offset);
-    Request& request = get_request(reply.cookie);
-    const nbd::NbdRequestHeader& header = get_request_header(request.offset);
+    Request* const request = find_pending_request(reply.cookie);
+    if (request == nullptr) {
+      return make_error(StatusCode::kUnavailable, "request number={} is not pending",
+                        reply.cookie.value());
+    }
+    const nbd::NbdRequestHeader& header = get_request_header(request->offset);
     reply.cookie = header.cookie;
     if (reply.magic == nbd::nbd_chunk_magic) {
       offset += sizeof(nbd::NbdChunkHeader) +
@@ -373,9 +395,9 @@ void ReplayBuffer::add_output(const BufferChain& chain) {
       const bool has_data = header.command == get_value(nbd::NbdCommand::read) && reply.error == 0;
       offset += sizeof(reply) + (has_data ? header.length.value() : 0);
     }
-    request.is_pending = false;
-    pending_size_ -= request.size;
-    end = copy_bytes(get_object_bytes(request.offset), end);
+    request->is_pending = false;
+    pending_size_ -= request->size;
+    end = copy_bytes(get_object_bytes(request->offset), end);
     ++state.completed_count;
   }
   reply_prefix_ = to_string_view({output_ + offset, size - offset});
@@ -386,6 +408,7 @@ void ReplayBuffer::add_output(const BufferChain& chain) {
   commit_state();
   mark_completed_requests();
   used_sizes_[1] = std::max<uint64_t>(used_sizes_[1], end - output_);
+  return {};
 }
 
 void ReplayBuffer::mark_completed_requests() {
@@ -407,13 +430,14 @@ bool ReplayBuffer::send_output(int socket) {
 }
 
 void ReplayBuffer::record_refusal(uint64_t number, const Status& status) {
-  input_[get_request(number).offset] = static_cast<std::byte>(nbd::encode_nbd_error(status));
+  if (const Request* request = find_pending_request(number))
+    input_[request->offset] = static_cast<std::byte>(nbd::encode_nbd_error(status));
 }
 
 Status ReplayBuffer::get_refusal(uint64_t number) {
-  const Request& request = get_request(number);
-  if (!request.is_refused) return {};
-  return nbd::decode_nbd_error(static_cast<uint32_t>(input_[request.offset]),
+  const Request* request = find_pending_request(number);
+  if (request == nullptr || !request->is_refused) return {};
+  return nbd::decode_nbd_error(static_cast<uint32_t>(input_[request->offset]),
                                "the write was refused before the gateway restarted");
 }
 

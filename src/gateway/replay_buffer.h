@@ -39,6 +39,7 @@ class ReplayBuffer {
 
   // False while a client that does not read its replies has too many bytes of requests pending.
   bool has_input_space() const;
+  uint64_t get_pending_size() const { return pending_size_; }
   // True if the last receive ended inside a payload, or took so much that the client may be
   // blocked.
   bool may_have_more_input() const;
@@ -56,7 +57,8 @@ class ReplayBuffer {
   size_t take_input(MutableByteSpan destination);
   bool has_output() const;
   // chain has whole replies, apart from bytes that are sent ahead. Precondition: !has_output().
-  void add_output(const BufferChain& chain);
+  // After an error the connection must close.
+  Status add_output(const BufferChain& chain);
 
   // True if an earlier process may have forwarded the request.
   bool is_replayed(uint64_t number) const { return number <= last_replayed_number_; }
@@ -95,7 +97,7 @@ class ReplayBuffer {
   void commit_state();
   uint64_t get_input_end() const;
   nbd::NbdRequestHeader& get_request_header(uint64_t offset) const;
-  Request& get_request(uint64_t number);
+  Request* find_pending_request(uint64_t number);
   uint64_t find_last_received_number() const;
   nbd::NbdRequestHeader make_numbered_header(const Request& request) const;
 
@@ -118,6 +120,8 @@ class ReplayBuffer {
   uint64_t next_request_offset_ = 0;
   uint64_t replayed_end_ = 0;  // Of the input that an earlier process has received.
   uint64_t last_replayed_number_ = 0;
+  uint64_t first_unmarked_number_ =
+      0;  // No earlier process has marked this request or a later one.
   uint64_t discarded_size_ = 0;
   // The start of the next reply, as far as this process's session has sent it ahead.
   std::string reply_prefix_;

@@ -7,6 +7,8 @@
 namespace varve::gateway {
 namespace {
 
+constexpr uint64_t permit_size = 256 * kibibyte;
+
 Status make_transfer_error(int error_number) {
   return make_error(StatusCode::kUnavailable, "the client's socket failed: {}",
                     format_errno(error_number));
@@ -15,11 +17,13 @@ Status make_transfer_error(int error_number) {
 }  // namespace
 
 ReplayingSocket::ReplayingSocket(UringRuntime& runtime, std::unique_ptr<Socket> transport,
-                                 std::unique_ptr<ReplayBuffer> buffer)
+                                 std::unique_ptr<ReplayBuffer> buffer,
+                                 std::shared_ptr<Semaphore> blocked_input_budget)
     : runtime_(runtime),
       transport_(std::move(transport)),
       descriptor_(get_socket_descriptor(*transport_)),
-      buffer_(std::move(buffer)) {
+      buffer_(std::move(buffer)),
+      blocked_input_budget_(std::move(blocked_input_budget)) {
   // The default of a Unix socket takes a fifth of a 1 MiB reply. The kernel caps the size.
   constexpr int send_buffer_size = mebibyte;
   ::setsockopt(descriptor_->get_number(), SOL_SOCKET, SO_SNDBUF, &send_buffer_size,
@@ -34,7 +38,7 @@ Task<Result<size_t>> ReplayingSocket::receive(Buffer destination) {
   while (true) {
     if (buffer_->offer_requests(start_request))
       co_return buffer_->take_input(destination.get_span());
-    while (!buffer_->has_input_space() && !is_shut_down_) co_await has_input_space_.wait();
+    while (!try_reserve_input_space() && !is_shut_down_) co_await has_input_space_.wait();
     if (is_shut_down_) co_return 0;
     EpollDeferredInput& deferred_input = runtime_.get_deferred_input();
     // A large request would otherwise take one period per socket buffer.
@@ -50,10 +54,21 @@ Task<Result<size_t>> ReplayingSocket::receive(Buffer destination) {
   }
 }
 
+bool ReplayingSocket::try_reserve_input_space() {
+  if (!buffer_->has_input_space()) return false;
+  while (buffer_->has_output() &&
+         buffer_->get_pending_size() / permit_size > blocked_input_permits_.size()) {
+    std::optional<Semaphore::Permit> permit = blocked_input_budget_->try_acquire(permit_size);
+    if (!permit) return false;
+    blocked_input_permits_.push_back(*std::move(permit));
+  }
+  return true;
+}
+
 Task<Status> ReplayingSocket::send(BufferChain chain) {
   if (!earlier_output_.empty()) co_await earlier_output_.wait_until_empty();
   if (is_shut_down_) co_return make_transfer_error(EPIPE);
-  buffer_->add_output(chain);
+  VARVE_CO_RETURN_IF_ERROR(buffer_->add_output(chain));
   has_input_space_.notify_all();
   co_return co_await flush_output();
 }
@@ -64,6 +79,8 @@ Task<Status> ReplayingSocket::flush_output() {
       co_return make_transfer_error(errno);
     if (buffer_->has_output()) co_await poll_descriptor(runtime_, descriptor_, POLLOUT);
   }
+  blocked_input_permits_.clear();
+  has_input_space_.notify_all();
   co_return Status();
 }
 

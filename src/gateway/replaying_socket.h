@@ -2,6 +2,7 @@
 
 #include "gateway/replay_buffer.h"
 #include "nbd/nbd_session.h"
+#include "runtime/semaphore.h"
 #include "runtime/uring_runtime.h"
 
 namespace varve::gateway {
@@ -10,9 +11,11 @@ namespace varve::gateway {
 // Thread: the event loop of runtime.
 class ReplayingSocket final : public Socket, public ListHook {
  public:
-  // transport belongs to runtime.
+  // transport belongs to runtime. While the client leaves replies unread, its stored requests,
+  // whose buffer space the session may have released, take bytes of blocked_input_budget.
   ReplayingSocket(UringRuntime& runtime, std::unique_ptr<Socket> transport,
-                  std::unique_ptr<ReplayBuffer> buffer);
+                  std::unique_ptr<ReplayBuffer> buffer,
+                  std::shared_ptr<Semaphore> blocked_input_budget);
 
   Task<Result<size_t>> receive(Buffer destination) override;
   Task<Status> send(BufferChain chain) override;
@@ -28,6 +31,7 @@ class ReplayingSocket final : public Socket, public ListHook {
   const SharedDescriptor& get_descriptor() const { return descriptor_; }
 
  private:
+  bool try_reserve_input_space();
   Task<Status> flush_output();
   Task<> finish_earlier_output();
 
@@ -35,6 +39,8 @@ class ReplayingSocket final : public Socket, public ListHook {
   const std::unique_ptr<Socket> transport_;
   const SharedDescriptor descriptor_;
   const std::unique_ptr<ReplayBuffer> buffer_;
+  const std::shared_ptr<Semaphore> blocked_input_budget_;
+  std::vector<Semaphore::Permit> blocked_input_permits_;
   nbd::NbdSession* session_ = nullptr;
   const bool allows_deferred_input_ = runtime_.get_deferred_input().register_socket(*descriptor_);
   bool is_shut_down_ = false;

@@ -8,7 +8,8 @@ import pytest
 
 from local_cluster import MEBIBYTE, METRICS_PORT_OFFSET, connect_socket, wait_until
 from nbd_client import CACHE, MAX_PAYLOAD_SIZE, READ, WRITE, NbdClient, encode_request
-from test_bad_input import read_memory_size
+from test_bad_input import read_memory_size, wait_until_closed
+from test_gateway_restart import count_descriptors, list_keeper_pids, restart_gateway
 
 DISK_SIZE = 128 * MEBIBYTE
 MEMORY_CAP = 512 * MEBIBYTE
@@ -116,3 +117,41 @@ def test_metrics_port_does_not_repeat_its_response_for_ranges(cluster):
         connection.sendall(b"GET /metrics HTTP/1.1\r\nRange: bytes=0-" + b",0-" * 100 + b"\r\n\r\n")
         with connection.makefile("rb") as response:
             assert response.read().count(b"\n# TYPE varve_store_damaged_objects_total ") == 1
+
+
+def test_gateway_stores_few_requests_of_clients_that_read_no_replies(cluster):
+    address = cluster.start_gateway()
+    cluster.create_disk("disk", DISK_SIZE, "--shared")
+    request = encode_request(WRITE, 0, MEBIBYTE) + bytes(MEBIBYTE)
+    with contextlib.ExitStack() as stack:
+        sent_size = 0
+        for _ in range(4):
+            client = stack.enter_context(NbdClient(address, "disk"))
+            # The unread reply fills the socket, and delays those of the writes.
+            client.send_request(READ, 0, 8 * MEBIBYTE)
+            client.receive_bytes(1)
+            client.socket.settimeout(2)
+            with contextlib.suppress(TimeoutError):
+                while True:
+                    client.socket.sendall(request)
+                    sent_size += MEBIBYTE
+        assert sent_size < 320 * MEBIBYTE
+
+
+def test_forged_mark_in_the_input_does_not_end_a_restarted_gateway(cluster):
+    address = cluster.start_gateway()
+    for name in ("sender", "neighbour"):
+        cluster.create_disk(name, DISK_SIZE)
+    forged_gap = b"\xff" + encode_request(READ, 0, 0, cookie=2**64 - 1)[1:]
+    with NbdClient(address, "neighbour") as neighbour, NbdClient(address, "sender") as sender:
+        keeper_pid = wait_until(lambda: list_keeper_pids(cluster), "a keeper started")[0]
+        wait_until(lambda: count_descriptors(keeper_pid) >= 8, "the keeper held both clients")
+        # The second read waits behind the unread reply to the first, so the gap stays unparsed.
+        sender.socket.sendall(encode_request(READ, 0, MAX_PAYLOAD_SIZE) * 2 + forged_gap
+                              + encode_request(READ, 0, 4096) * 3)
+        sender.receive_bytes(1)
+        restart_gateway(cluster, address)
+        sender.socket.settimeout(60)
+        wait_until_closed(sender.socket)
+        neighbour.write(0, b"x")
+        assert cluster.gateways[address].poll() is None

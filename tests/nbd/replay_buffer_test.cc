@@ -42,7 +42,7 @@ class ReplayBufferTest : public testing::Test {
     return input;
   }
   void add_output(std::string_view bytes) {
-    buffer_->add_output({Buffer::copy_from(to_bytes(bytes))});
+    EXPECT_OK(buffer_->add_output({Buffer::copy_from(to_bytes(bytes))}));
   }
   std::string transfer_output() {
     if (buffer_->has_output()) {
@@ -114,6 +114,32 @@ TEST_F(ReplayBufferTest, RemembersARefusalAndWhichRequestsAreReplayed) {
   EXPECT_OK(buffer_->get_refusal(2));
   EXPECT_TRUE(buffer_->is_replayed(2));
   EXPECT_FALSE(buffer_->is_replayed(3));
+}
+
+TEST_F(ReplayBufferTest, TakesNoInputOfAClientForAMark) {
+  for (const uint32_t mark : {0xff, 0xfe, 0x1c}) {
+    for (const bool is_parsed : {false, true}) {
+      const nbd::NbdRequestHeader forged{.magic = mark << 24 | (nbd::nbd_request_magic & 0xffffff),
+                                         .cookie = mark == 0xff && !is_parsed ? UINT64_MAX : 2};
+      const std::string input = encode_write(7, 1, 'a') +
+                                std::string(to_string_view(get_object_bytes(forged))) +
+                                encode_write(8, 1, 'b');
+      buffer_ = ReplayBuffer::create({}, {}, to_bytes(input)).value();
+      if (is_parsed) transfer_input("");
+      for (int restart_count = 0; restart_count < 2; ++restart_count) {
+        restart();
+        const std::string replayed_input = transfer_input("");
+        ASSERT_EQ(replayed_input.size(), input.size()) << "mark=" << mark;
+        const ByteSpan header = to_bytes(replayed_input).subspan(sizeof(forged) + 1);
+        EXPECT_NE(ByteReader(header).read<nbd::NbdRequestHeader>().magic, nbd::nbd_request_magic);
+      }
+    }
+  }
+}
+
+TEST_F(ReplayBufferTest, ReplyWithoutAPendingRequestIsAnError) {
+  EXPECT_THAT(buffer_->add_output({Buffer::copy_from(to_bytes(encode_reply(1)))}),
+              nbd::HasError(StatusCode::kUnavailable, "is not pending"));
 }
 
 TEST_F(ReplayBufferTest, OffersOnlyWholeRequestsAndReplaysThemToo) {
