@@ -20,12 +20,13 @@ class NamedCluster(SecuredCluster):
         return description.replace("127.0.0.1", "store-1") if node_id == 1 else description
 
     def start_node(self, node_id):
+        bundle = self.copy_bundle("nodes", node_id)
         hosts_path = self.scratch_directory / f"hosts-{node_id}"
         hosts_path.write_text(f"127.0.{int(node_id == 1)}.1 store-1\n")
         with open(self.scratch_directory / f"node-{node_id}.log", "ab") as log_file:
             self._children.append(subprocess.Popen(
                 ["unshare", "--mount", "sh", "-c", 'mount --bind "$0" /etc/hosts && exec "$@"',
-                 hosts_path, BINARY, "node", "run", "--cluster", self.copy_bundle("nodes", node_id)],
+                 hosts_path, BINARY, "node", "run", "--cluster", bundle],
                 stdout=log_file, stderr=log_file))
 
 
