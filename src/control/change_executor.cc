@@ -4,6 +4,7 @@
 #include "control/admin_conversions.h"
 #include "control/grants.h"
 #include "control/node_lifecycle.h"
+#include "control/removal_guard.h"
 #include "disk/catalog/catalog.h"
 #include "runtime/combinators.h"
 
@@ -105,7 +106,8 @@ Task<Status> ChangeExecutor::apply_change_without_result(const admin::Change& ch
     case admin::Change::kCancelDrain:
       co_return co_await set_node_draining(context_, NodeId{change.cancel_drain()}, false, claim);
     case admin::Change::kRemoveNode:
-      co_return co_await remove_node_safely(NodeId{change.remove_node()}, claim);
+      co_return co_await remove_node_safely(NodeId{change.remove_node()},
+                                            change.is_removal_forced(), claim);
     case admin::Change::kCancel:
       co_return absl::CancelledError("the change was cancelled before it began");
     case admin::Change::kGrant:
@@ -179,29 +181,10 @@ Task<Status> ChangeExecutor::purge_disk(std::string name, bool is_image,
   co_return co_await disks_.call(&disk::DiskAdmin::purge_disk, std::move(name), claim);
 }
 
-Task<Status> ChangeExecutor::remove_node_safely(NodeId id, const meta::ChangeClaim& claim) {
-  return remove_node(context_, id, std::bind_front(&ChangeExecutor::check_removal, this, id),
-                     claim);
-}
-
-// A running node may hold the last copy of data that two missing nodes held too.
-Task<Status> ChangeExecutor::check_removal(NodeId id) {
-  const admin::ClusterStatus status = co_await status_collector_.collect_status();
-  int missing_count = 0;
-  bool may_hold_data = false;
-  for (const admin::NodeStatus& node : status.nodes()) {
-    missing_count += node.has_report() ? 0 : 1;
-    if (NodeId{node.id()} == id) may_hold_data = node.has_report() && !node.is_drained();
-  }
-  const bool is_repaired =
-      status.under_replicated_partitions() == 0 && status.health() != "unavailable";
-  if (may_hold_data && missing_count >= 2 && !is_repaired) {
-    co_return make_error(StatusCode::kFailedPrecondition,
-                         "node {} is running and may hold the last copy of some data; drain it, "
-                         "or wait for the repair of {} partitions",
-                         id, status.under_replicated_partitions());
-  }
-  co_return Status();
+Task<Status> ChangeExecutor::remove_node_safely(NodeId id, bool is_forced,
+                                                const meta::ChangeClaim& claim) {
+  return remove_node(
+      context_, id, [=, this] { return check_removal(status_collector_, id, is_forced); }, claim);
 }
 
 }  // namespace varve::control

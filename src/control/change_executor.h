@@ -30,8 +30,7 @@ class ChangeExecutor {
   Task<Status> change_settings(admin::ChangeSettings request, const meta::ChangeClaim& claim);
   Task<Status> purge_disk(std::string name, bool is_image, const meta::ChangeClaim& claim);
   Status check_purge_is_allowed(std::string_view name) const;
-  Task<Status> remove_node_safely(NodeId id, const meta::ChangeClaim& claim);
-  Task<Status> check_removal(NodeId id);
+  Task<Status> remove_node_safely(NodeId id, bool is_forced, const meta::ChangeClaim& claim);
 
   meta::NodeContext context_;
   DiskAdminProxy disks_;

@@ -40,8 +40,9 @@ NodeCluster::NodeCluster(uint64_t seed, std::optional<store::BlockLayout> layout
   start_cluster(node_count, get_random().draw_bool(0.2));
 }
 
-NodeCluster::NodeCluster(uint64_t seed, size_t node_count)
+NodeCluster::NodeCluster(uint64_t seed, size_t node_count, std::optional<store::BlockLayout> layout)
     : simulator::Simulator(seed), options_{.cluster_id = "simulation"} {
+  if (layout) options_.control.controller.block_layout = *layout;
   options_.object_cache_bytes = mebibyte;
   options_.control.policy.allow_purge = true;
   options_.devices = {{.directory = "/data", .has_log = true, .has_store = true}};

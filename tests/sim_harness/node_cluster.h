@@ -13,7 +13,7 @@ class NodeCluster : public simulator::Simulator {
  public:
   explicit NodeCluster(uint64_t seed, std::optional<store::BlockLayout> layout = {});
   // node_count nodes with the default timeouts, at the current cluster version.
-  NodeCluster(uint64_t seed, size_t node_count);
+  NodeCluster(uint64_t seed, size_t node_count, std::optional<store::BlockLayout> layout = {});
   ~NodeCluster();
 
   size_t get_node_count() const { return node_hosts_.size(); }

@@ -66,9 +66,16 @@ Task<Status> run_drain(Session& session, const DrainArguments& arguments) {
   co_return Status();
 }
 
-Task<Status> run_remove(Session& session, const NodeId& id) {
+struct RemoveArguments {
+  NodeId id{};
+  bool is_forced = false;
+};
+
+Task<Status> run_remove(Session& session, const RemoveArguments& arguments) {
+  const NodeId id = arguments.id;
   admin::Change change;
   change.set_remove_node(get_value(id));
+  change.set_is_removal_forced(arguments.is_forced);
   return apply_and_print(session, std::move(change), {{"id", id}, {"state", "lost"}},
                          fmt::format("Removed node {}; its data is rebuilt on the others", id));
 }
@@ -102,7 +109,9 @@ void add_node_commands(CommandLine& command_line) {
 
   auto remove = command_line.add_command(
       group, {"remove", "Declare a node lost, permanently", "varve node remove 3"}, run_remove);
-  add_node_id_option(remove.app, "id", remove.arguments)->required();
+  add_node_id_option(remove.app, "id", remove.arguments.id)->required();
+  remove.app.add_flag("--force", remove.arguments.is_forced,
+                      "Give up the last copies that an unresponsive node may hold");
 }
 
 }  // namespace varve::cli

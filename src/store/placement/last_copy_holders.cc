@@ -92,21 +92,19 @@ void add_last_fragment_holders(const PartitionTable& table, GroupIndex index,
   // The members whose fragments are unavailable, and the usable ones that may lack some.
   std::set<NodeId> unusable_ids(group.members.begin(), group.members.end());
   std::set<NodeId> incomplete_ids;
-  bool has_pending_work = false;
+  // A group keeps its departed members after narrowing has emptied it. Until then it is pending.
+  bool may_have_stripes =
+      std::ranges::all_of(group.members, [&](NodeId id) { return table.members.contains(id); });
   for (const StoreHolder& holder : holders) {
-    if (!holder.is_usable) {
-      has_pending_work |= holder.is_member && group.has_member(holder.id);
-      continue;
-    }
+    if (!holder.is_usable) continue;
     const bool is_stale = holder.stripe_table_version < group.change_version;
-    has_pending_work |= is_stale || holder.pending_groups.contains(index);
+    may_have_stripes |= is_stale || holder.pending_groups.contains(index);
     if (unusable_ids.erase(holder.id) > 0 &&
         (is_stale || holder.incomplete_groups.contains(index))) {
       incomplete_ids.insert(holder.id);
     }
   }
-  // A group keeps its departed members after its last stripe has been narrowed.
-  if (!has_pending_work) return;
+  if (!may_have_stripes && unusable_ids.size() < group.members.size()) return;
   for (const StoreHolder& holder : holders) {
     const bool is_former_holder = holder.is_usable && (holder.pending_groups.contains(index) ||
                                                        holder.stripe_table_version < table.version);

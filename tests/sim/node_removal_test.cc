@@ -1,0 +1,151 @@
+#include <gmock/gmock.h>
+
+#include "nbd/nbd_client.h"
+#include "runtime/combinators.h"
+#include "sim_harness/node_cluster.h"
+#include "support/status_matchers.h"
+
+// An administrator repeats each removal until the cluster accepts it.
+
+namespace varve {
+namespace {
+
+constexpr uint64_t write_size = 512 * kibibyte;
+constexpr uint64_t disk_size = 8 * write_size;
+
+class NodeRemovalTest : public testing::TestWithParam<store::BlockLayout> {
+ protected:
+  void SetUp() override {
+    cluster_.run_for(10s);
+    ASSERT_OK(cluster_.run(cluster_.check_health()));
+    admin::Change change;
+    admin::NewDisk& disk = *change.mutable_create_disks()->add_disks();
+    disk.set_name("a");
+    disk.set_size_bytes(disk_size);
+    ASSERT_OK(cluster_.run(cluster_.apply_change(change)));
+    for (std::byte& value : contents_) {
+      value = std::byte(cluster_.get_random().draw_between(0, 255));
+    }
+  }
+
+  Task<Result<std::unique_ptr<nbd::NbdClient>>> connect_to_node(size_t node_index) {
+    return nbd::NbdClient::connect(cluster_.get_driver(),
+                                   cluster_.get_host(node_index).get_name() + ":10809", "a");
+  }
+
+  Task<Status> write_disk(size_t node_index, uint64_t size, uint64_t request_size) {
+    VARVE_CO_ASSIGN_OR_RETURN(const auto client, co_await connect_to_node(node_index));
+    for (uint64_t offset = 0; offset < size; offset += request_size) {
+      VARVE_CO_RETURN_IF_ERROR(
+          co_await client->write(offset, contents_.slice(offset, request_size)));
+    }
+    co_return Status();
+  }
+
+  Task<Status> verify_disk(size_t node_index, uint64_t size) {
+    VARVE_CO_ASSIGN_OR_RETURN(const auto client, co_await connect_to_node(node_index));
+    VARVE_CO_ASSIGN_OR_RETURN(const Buffer data, co_await client->read(0, size));
+    co_return std::ranges::equal(data, contents_.slice(0, size))
+        ? Status()
+        : absl::DataLossError("the disk differs from its writes");
+  }
+
+  Status remove_node(size_t node_index, bool is_forced = false) {
+    admin::Change change;
+    change.set_remove_node(node_index + 1);
+    change.set_is_removal_forced(is_forced);
+    return cluster_.run(cluster_.apply_change(change));
+  }
+
+  // The node's data is destroyed as soon as its removal is accepted.
+  void remove_node_when_accepted(size_t node_index) {
+    const Duration deadline = cluster_.get_time() + 5min;
+    while (!remove_node(node_index).ok()) {
+      ASSERT_LT(cluster_.get_time(), deadline) << remove_node(node_index);
+      cluster_.run_for(50ms);
+    }
+    wipe_node(node_index);
+  }
+
+  void wipe_node(size_t node_index) {
+    cluster_.get_host(node_index).kill();
+    cluster_.get_host(node_index).get_disk().wipe();
+  }
+
+  void write_and_fold_disk() {
+    ASSERT_OK(cluster_.run(write_disk(0, disk_size, write_size)));
+    cluster_.run_for(30s);
+  }
+
+  // Empties the caches first.
+  void expect_disk_is_intact(size_t node_index, uint64_t size) {
+    cluster_.run_for(30s);
+    cluster_.restart_all_nodes();
+    cluster_.run_for(10s);
+    EXPECT_OK(cluster_.run(run_with_timeout(1min, verify_disk(node_index, size))));
+  }
+
+  NodeCluster cluster_{/*seed=*/1, /*node_count=*/6, GetParam()};
+  Buffer contents_ = Buffer::allocate(disk_size);
+};
+
+TEST_P(NodeRemovalTest, RemovalDuringTheRefillOfTwoNodesLosesNothing) {
+  write_and_fold_disk();
+  for (const size_t index : {0, 1}) {
+    wipe_node(index);
+    cluster_.get_host(index).get_disk().get_options().latency = {10ms, 20ms};
+    cluster_.start_node_if_stopped(cluster_.get_host(index));
+  }
+  const auto is_ready = [](const admin::NodeStatus& node) { return node.report().is_ready(); };
+  while (!std::ranges::all_of(cluster_.run(cluster_.get_admin().get_status())->nodes(), is_ready)) {
+    cluster_.run_for(10ms);
+  }
+  EXPECT_THAT(remove_node(2).ToString(), testing::HasSubstr("last copy of some stored blocks"));
+  remove_node_when_accepted(2);
+  expect_disk_is_intact(3, disk_size);
+}
+
+TEST_P(NodeRemovalTest, ConsecutiveRemovalsKeepFoldedWrites) {
+  write_and_fold_disk();
+  for (const size_t index : {1, 2, 3}) remove_node_when_accepted(index);
+  expect_disk_is_intact(4, disk_size);
+}
+
+// Nodes 1, 6 and 3 are the first members of the segments of node 1.
+TEST_P(NodeRemovalTest, ConsecutiveRemovalsKeepUnfoldedWrites) {
+  ASSERT_OK(cluster_.run(write_disk(0, 8 * block_size, block_size)));
+  for (const size_t index : {0, 5, 2}) remove_node_when_accepted(index);
+  expect_disk_is_intact(1, 8 * block_size);
+}
+
+TEST_P(NodeRemovalTest, TwoUnresponsiveNodesNeedNoForceButAThirdDoes) {
+  write_and_fold_disk();
+  for (const size_t index : {0, 1, 2}) cluster_.get_host(index).pause();
+  EXPECT_THAT(remove_node(0).ToString(), testing::HasSubstr("--force"));
+  cluster_.get_host(2).resume();
+  cluster_.run_for(5s);
+  for (const size_t index : {0, 1}) {
+    EXPECT_OK(remove_node(index));
+    wipe_node(index);
+    cluster_.run_for(2s);
+  }
+  expect_disk_is_intact(3, disk_size);
+}
+
+TEST_P(NodeRemovalTest, ThreeLostNodesNeedForce) {
+  write_and_fold_disk();
+  for (const size_t index : {0, 1, 2}) wipe_node(index);
+  cluster_.run_for(10s);
+  for (const size_t index : {0, 1, 2}) {
+    EXPECT_THAT(remove_node(index).ToString(), testing::HasSubstr("--force"));
+    EXPECT_OK(remove_node(index, /*is_forced=*/true));
+    cluster_.run_for(2s);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Layouts, NodeRemovalTest,
+                         testing::Values(store::BlockLayout::replicas,
+                                         store::BlockLayout::stripes));
+
+}  // namespace
+}  // namespace varve
