@@ -4,13 +4,19 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <optional>
 #include <vector>
 
+#include "base/units.h"
 #include "gateway/keeper_protocol.h"
 #include "runtime/uring_queue.h"
 
 namespace varve::gateway {
 namespace {
+
+// A client may end its output after NBD_CMD_DISC and await its replies. TCP does not tell it from
+// one that has closed, so such a connection waits only this long for the next gateway.
+constexpr std::chrono::milliseconds half_close_timeout = 10s;
 
 // Returns null unless the gateway has been given every connection.
 SharedDescriptor accept_gateway(int listener, const std::vector<KeptConnection>& connections) {
@@ -23,15 +29,19 @@ SharedDescriptor accept_gateway(int listener, const std::vector<KeptConnection>&
   return is_accepted ? std::move(gateway) : nullptr;
 }
 
-// Waits for an event, and drops the connections that have ended. Returns whether socket is
-// readable.
-bool wait_for_input(int socket, std::vector<KeptConnection>& connections) {
+// Waits for an event, and drops the connections that have ended. After half_close_delay those
+// include the half-closed ones. Returns whether socket is readable.
+bool wait_for_input(int socket, std::vector<KeptConnection>& connections,
+                    std::optional<std::chrono::milliseconds> half_close_delay) {
+  const bool drops_half_closed = half_close_delay && *half_close_delay <= 0ms;
   std::vector<pollfd> entries;
   entries.reserve(connections.size() + 1);
   for (const KeptConnection& connection : connections)
-    entries.push_back({.fd = connection.socket->get_number(), .events = POLLRDHUP});
+    entries.push_back({.fd = connection.socket->get_number(),
+                       .events = static_cast<short>(drops_half_closed ? POLLRDHUP : 0)});
   entries.push_back({.fd = socket, .events = POLLIN});
-  ::poll(entries.data(), entries.size(), -1);
+  ::poll(entries.data(), entries.size(),
+         half_close_delay && !drops_half_closed ? static_cast<int>(half_close_delay->count()) : -1);
   for (size_t index = 0; index < connections.size(); ++index) {
     if (entries[index].revents != 0) connections[index] = {};
   }
@@ -51,8 +61,15 @@ Status run_keeper(int listener) {
   }
   std::vector<KeptConnection> connections;
   SharedDescriptor gateway;
+  auto half_close_deadline = std::chrono::steady_clock::now();
   do {
-    if (!wait_for_input(gateway != nullptr ? gateway->get_number() : listener, connections))
+    std::optional<std::chrono::milliseconds> half_close_delay;
+    if (gateway == nullptr) {
+      half_close_delay = std::chrono::ceil<std::chrono::milliseconds>(
+          half_close_deadline - std::chrono::steady_clock::now());
+    }
+    if (!wait_for_input(gateway != nullptr ? gateway->get_number() : listener, connections,
+                        half_close_delay))
       continue;
     if (gateway == nullptr) {
       gateway = accept_gateway(listener, connections);
@@ -60,6 +77,7 @@ Status run_keeper(int listener) {
       if (connection.socket != nullptr) connections.push_back(std::move(connection));
     } else if (errno != EMFILE) {
       gateway = nullptr;
+      half_close_deadline = std::chrono::steady_clock::now() + half_close_timeout;
     }
   } while (gateway != nullptr || !connections.empty());
   return {};

@@ -10,6 +10,7 @@ constexpr size_t max_window_size = 4 * mebibyte;
 // The window doubles if a quarter of it is consumed within the first, and halves after the second.
 constexpr Duration window_growth_interval = 20ms;
 constexpr Duration window_shrink_interval = 1s;
+constexpr Duration close_delay = 100ms;
 
 }  // namespace
 
@@ -150,6 +151,12 @@ Task<Status> Channel::confirm_peer() {
   co_return status_;
 }
 
+Task<Status> Channel::wait_until_closed() {
+  while (status_.ok()) co_await is_closed_.wait();
+  co_await sleep_for(close_delay);
+  co_return status_;
+}
+
 Task<Status> Channel::forward_confirmations(std::function<Task<Status>()> confirm_client) {
   while (true) {
     while (pending_confirmation_count_ == 0) co_await has_confirmation_changed_.wait();
@@ -206,6 +213,7 @@ void Channel::close(Status reason) {
   std::exchange(connection_, nullptr)->channels_.erase(id_);
   unlink();
   status_ = std::move(reason);
+  is_closed_.notify_all();
   is_readable_.notify_all();
   is_written_.notify_all();
   has_confirmation_changed_.notify_all();

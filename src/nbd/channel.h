@@ -45,6 +45,9 @@ class Channel final : public Socket, public ListHook {
   bool do_writes_wait() const { return do_writes_wait_; }
   // True if the reader has consumed all input and awaits more.
   bool is_reader_waiting() const { return is_readable_.has_waiters(); }
+  // Returns the reason, some time after either side has closed this channel. The delay lets a
+  // reader finish the requests that it has buffered, unless they wait.
+  Task<Status> wait_until_closed();
   // The other side of confirm_peer: responds to each request after confirm_client has succeeded.
   // Returns its first error.
   Task<Status> forward_confirmations(std::function<Task<Status>()> confirm_client);
@@ -91,6 +94,7 @@ class Channel final : public Socket, public ListHook {
   uint32_t pending_confirmation_count_ = 0;
   Condition has_confirmation_changed_;
   Status status_;
+  Condition is_closed_;
   const std::string peer_address_;
 };
 

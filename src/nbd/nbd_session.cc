@@ -83,6 +83,8 @@ NbdSession::~NbdSession() {
 
 Task<Status> NbdSession::run() {
   close_reason_.spawn(attachment_.wait_until_closed());
+  // Only a relay watches the grant of its client, and it reports a revocation by closing.
+  if (channel_ != nullptr) close_reason_.spawn(channel_->wait_until_closed());
   close_reason_.spawn(acknowledge_writes());
   close_reason_.spawn(submit_queued_writes());
   close_reason_.spawn(receive_requests());

@@ -45,6 +45,18 @@ TEST_F(RelayTest, ClosesWhenOwnerRespondsToPingsWithoutProgress) {
   EXPECT_EQ(write_block(1s).code(), StatusCode::kUnavailable);
 }
 
+TEST_F(RelayTest, OwnerDropsTheWaitingRequestsOfAClosedRelay) {
+  cluster_.get_disk().rate_limit_delay = 20ms;
+  for (int count = 0; count < 1000; ++count)
+    client_->submit({.command = NbdCommand::trim, .length = 1}, [](const Result<NbdReply>&) {});
+  cluster_.run_for(5s);
+  cluster_.get_host(1).kill();
+  cluster_.run_for(200ms);
+  const size_t applied_count = cluster_.get_disk().applied_offsets.size();
+  cluster_.run_for(1min);
+  EXPECT_EQ(cluster_.get_disk().applied_offsets.size(), applied_count);
+}
+
 TEST_F(RelayTest, KeepsSlowOwner) {
   cluster_.get_exports().io_delay = 20s;
   EXPECT_OK(write_block(21s));
