@@ -31,7 +31,9 @@ bool has_reply_of_intact_member(const SegmentRecord& segment, const SealReplies&
     ++reply_count;
     if (response->lost_through_start_count() >= member.start_count()) ++lost_count;
   }
-  return reply_count > tolerated_loss_count && lost_count <= tolerated_loss_count;
+  // A lost member may be a replacement, whose reply has not sealed the former process.
+  return reply_count > tolerated_loss_count && lost_count <= tolerated_loss_count &&
+         intersects_write_quorums(reply_count - lost_count, segment);
 }
 
 }  // namespace

@@ -31,7 +31,8 @@ bool can_prove_absence(const SegmentRecord& segment, const SealReplies& replies,
 
 // True if can_prove_absence holds for every open segment, or else the stream is marked idle and
 // three members of each have no later batch. Had one been acknowledged, all members would have
-// stored it, and at most two can have forgotten it.
+// stored it, and at most two can have forgotten it. All but two members must have replied without a
+// loss mark.
 bool can_prove_end(const StreamRecord& record, std::span<const SegmentRecord> open_segments,
                    const SealReplies& replies, const LossMarks& loss_marks);
 

@@ -21,6 +21,19 @@ TEST(IdleMarkTest, RecoveryOfAnIdleStreamNeedsOnlyThreeRestartedMembers) {
   EXPECT_OK(stream.recover_and_check());
 }
 
+// The former process of a replaced member may still renew the lease, with the two silent members.
+TEST(IdleMarkTest, ReplyOfAReplacedMemberIsNoSeal) {
+  TestStream stream;
+  ASSERT_OK(wait_for_idle_mark(stream));
+  stream.kill_writer();
+  stream.get_cluster().wipe_node(stream.get_member(2));
+  for (const size_t index : {0, 1}) stream.get_member_host(index).pause();
+  EXPECT_EQ(stream.recover().status().code(), StatusCode::kUnavailable);
+  stream.get_member_host(0).resume();
+  stream.get_cluster().run_for(1s);
+  EXPECT_OK(stream.recover_and_check());
+}
+
 TEST(IdleMarkTest, NextWriteNeedsEitherEtcdOrAllMembers) {
   for (const bool lacks_etcd : {false, true}) {
     TestStream stream;
