@@ -21,7 +21,8 @@ millisecond. History expires after 72 h, and no wrong clock may shorten that. Ev
   together adopts the new time at once.
 - A starting node adopts the time of any synchronized peer. The first idea was to let a node without such peers
   declare its own clock synchronized. Then the first node of a cold start imposes a wrong clock on all the others,
-  for years at that slew rate. A node now needs three hosts' readings, as it needs three nodes to accept a write.
+  for years at that slew rate. A node now needs three hosts' readings, as it needs three nodes to accept a write,
+  and [they must agree](bug-minority-sets-cluster-time.md).
 
 ## Uptime
 
@@ -31,9 +32,9 @@ millisecond. History expires after 72 h, and no wrong clock may shorten that. Ev
 | Read the persisted counter only | Stamps lag by up to the persist interval, and a stamp that lags makes its entry look older. |
 | Each node extrapolates, and all take the maximum | Chosen. The maximum of lower bounds is a lower bound; the controller persists its reading, never an increment. |
 
-Extrapolation runs 0.1% slow, to cover fast oscillators, and stops 30 s beyond the persisted value. Without that cap,
+Extrapolation runs 0.1% slow, to cover fast oscillators, and stops 15 s beyond the persisted value. Without that cap,
 a node that was cut off during a long etcd outage, in which all others restarted, could return with hours that the
-others never counted, and their recent stamps would age at once. With it, that case can age a stamp by 30 s at most,
+others never counted, and their recent stamps would age at once. With it, that case can age a stamp by 15 s at most,
 and expiry still needs the wall time to agree. Time without a controller or without etcd only delays expiry.
 
 A reading is a sequence lock over five words, and writes no shared memory.

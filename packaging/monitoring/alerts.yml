@@ -82,3 +82,8 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: A certificate of {{ $labels.instance }} expires within 90 days.
+      - alert: VarveEtcdCertificateExpiring
+        expr: max by (member) (varve_etcd_certificate_expiry_timestamp_seconds) - time() < 90 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: The certificate of etcd member {{ $labels.member }} expires within 90 days.

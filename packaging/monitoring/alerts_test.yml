@@ -48,3 +48,17 @@ tests:
           - exp_labels: {severity: ticket, instance: a}
             exp_annotations:
               summary: A certificate of a expires within 90 days.
+
+  - name: one etcd member's certificate expires in 89 days, and another was seen before its renewal
+    interval: 1m
+    input_series:
+      - {series: 'varve_etcd_certificate_expiry_timestamp_seconds{instance="a",member="x"}', values: "7689600x5"}
+      - {series: 'varve_etcd_certificate_expiry_timestamp_seconds{instance="a",member="y"}', values: "7689600x5"}
+      - {series: 'varve_etcd_certificate_expiry_timestamp_seconds{instance="b",member="y"}', values: "7862400x5"}
+    alert_rule_test:
+      - alertname: VarveEtcdCertificateExpiring
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: ticket, member: x}
+            exp_annotations:
+              summary: The certificate of etcd member x expires within 90 days.

@@ -11,6 +11,7 @@ namespace varve::cli {
 namespace {
 
 constexpr Duration expiry_warning_period = std::chrono::days(90);
+constexpr const char* next_etcd_authority_name = "etcd-next";
 
 std::pair<node::Path, node::Path> get_authority_paths(const node::ClusterConfig& config,
                                                       std::string_view name) {
@@ -27,6 +28,18 @@ Result<rpc::CertificateAuthority> load_authority(const node::ClusterConfig& conf
   return make_error(StatusCode::kFailedPrecondition,
                     "'{}' is missing: use the directory that `varve cluster init` wrote",
                     key_path.string());
+}
+
+bool is_etcd_authority_being_replaced(const node::ClusterConfig& config) {
+  return node::is_existing_path(get_authority_paths(config, next_etcd_authority_name).first);
+}
+
+// A credential that is written meanwhile would trust only one of the two authorities.
+Status check_etcd_authority_is_stable(const node::ClusterConfig& config) {
+  if (!is_etcd_authority_being_replaced(config)) return {};
+  return absl::FailedPreconditionError(
+      "etcd's authority is being replaced; first finish `varve cluster renew "
+      "--replace-etcd-authority`");
 }
 
 Result<rpc::CertificateAuthority> extend_authority(const node::ClusterConfig& config,
@@ -64,6 +77,8 @@ Status issue_credential(const node::ClusterConfig& config, std::string_view auth
                         const rpc::PeerIdentity& identity, const std::vector<std::string>& hosts,
                         const node::Path& credentials_directory) {
   if (config.is_plaintext) return {};
+  if (identity.role == rpc::PeerRole::node)
+    VARVE_RETURN_IF_ERROR(check_etcd_authority_is_stable(config));
   VARVE_ASSIGN_OR_RETURN(const auto authority, load_authority(config, authority_name));
   VARVE_RETURN_IF_ERROR(node::create_private_directory(credentials_directory));
   Status status =
@@ -75,6 +90,7 @@ Status issue_credential(const node::ClusterConfig& config, std::string_view auth
 
 Result<std::vector<node::Path>> renew_credentials(const node::ClusterConfig& config,
                                                   std::vector<std::string> other_directories) {
+  VARVE_RETURN_IF_ERROR(check_etcd_authority_is_stable(config));
   std::set<node::Path> directories;
   other_directories.push_back(config.directory);
   for (const std::string& root : other_directories)
@@ -93,6 +109,55 @@ Result<std::vector<node::Path>> renew_credentials(const node::ClusterConfig& con
     renewed_directories.push_back(directory);
   }
   return renewed_directories;
+}
+
+Result<std::vector<node::Path>> replace_etcd_authority(const node::ClusterConfig& config,
+                                                       int step) {
+  VARVE_ASSIGN_OR_RETURN(const auto former, load_authority(config, etcd_authority_name));
+  const auto [next_certificate_path, next_key_path] =
+      get_authority_paths(config, next_etcd_authority_name);
+  if (!is_etcd_authority_being_replaced(config)) {
+    if (step != 1)
+      return absl::FailedPreconditionError("no replacement has begun; its first step is 1");
+    // A verifier looks an authority up by its name, so the two must differ.
+    VARVE_ASSIGN_OR_RETURN(const auto created,
+                           rpc::CertificateAuthority::create(fmt::format(
+                               "{} {}", etcd_authority_name, node::generate_cluster_id())));
+    VARVE_RETURN_IF_ERROR(created.save(next_certificate_path, next_key_path));
+  }
+  VARVE_ASSIGN_OR_RETURN(const auto next, load_authority(config, next_etcd_authority_name));
+
+  std::set<node::Path> candidates;
+  VARVE_RETURN_IF_ERROR(find_credential_directories(config.directory, candidates));
+  std::vector<node::Path> directories;
+  for (const node::Path& directory : candidates) {
+    const rpc::TlsFiles files = node::get_tls_files(directory);
+    Status status = next.check_credential(files, config.revoked_credentials);
+    if (absl::IsNotFound(status)) {
+      status = former.check_credential(files, config.revoked_credentials);
+      if (status.ok() && step == 3) {
+        return make_error(StatusCode::kFailedPrecondition, "'{}' has not had step 2",
+                          directory.string());
+      }
+    }
+    if (absl::IsNotFound(status) || absl::IsUnauthenticated(status)) continue;
+    VARVE_RETURN_IF_ERROR(status);
+    directories.push_back(directory);
+  }
+
+  const std::vector trusted = step == 3 ? std::vector{next} : std::vector{former, next};
+  for (const node::Path& directory : directories) {
+    const rpc::TlsFiles files = node::get_tls_files(directory);
+    VARVE_RETURN_IF_ERROR(rpc::CertificateAuthority::write_trusted_authorities(trusted, files));
+    if (step == 2) VARVE_RETURN_IF_ERROR(next.adopt_credential(files));
+  }
+  if (step != 3) return directories;
+  const auto [certificate_path, key_path] = get_authority_paths(config, etcd_authority_name);
+  VARVE_RETURN_IF_ERROR(next.save(certificate_path, key_path));
+  for (const node::Path& path : {next_certificate_path, next_key_path}) {
+    if (unlink(path.c_str()) != 0) return node::make_errno_error("remove", path);
+  }
+  return directories;
 }
 
 std::optional<std::string> format_expiry_warning(std::string_view holder, WallTime expiry_time) {

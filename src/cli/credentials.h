@@ -19,6 +19,12 @@ Status issue_credential(const node::ClusterConfig& config, std::string_view auth
 Result<std::vector<node::Path>> renew_credentials(const node::ClusterConfig& config,
                                                   std::vector<std::string> other_directories);
 
+// One of the three steps that replace etcd's authority while every process keeps its access: trust
+// a new authority too, sign the credentials with it, and stop trusting the former one. Each step
+// rewrites the credentials in config.directory that are not revoked, and returns their directories.
+// Steps 1 and 2 can be repeated.
+Result<std::vector<node::Path>> replace_etcd_authority(const node::ClusterConfig& config, int step);
+
 // Returns nothing while expiry_time is more than 90 days away.
 std::optional<std::string> format_expiry_warning(std::string_view holder, WallTime expiry_time);
 

@@ -42,6 +42,7 @@ gc::GcDiskCallbacks make_gc_callbacks(meta::MetaStore& meta,
 ControlPlane::ControlPlane(meta::NodeContext context, rpc::RpcServer& server, Services services,
                            ControlPlaneOptions options)
     : context_(context),
+      revocations_(services.revocations),
       history_(services.store, options.history_cache_bytes),
       status_collector_(context, {options.probe_timeout, std::move(services.etcd_members)}),
       journal_(context, options.journal),
@@ -66,8 +67,9 @@ void ControlPlane::register_handlers(rpc::RpcServer& server) {
   server.register_handler(
       change_method, [this](rpc::RpcRequest request) { return handle_change(std::move(request)); },
       rpc::PeerRole::admin);
-  server.register_message_handler<admin::Query>(
-      query_method, [this](admin::Query query) { return handle_query(std::move(query)); },
+  server.register_handler(
+      query_method,
+      [this](rpc::RpcRequest request) { return handle_query_request(std::move(request)); },
       rpc::PeerRole::admin);
   server.register_message_handler<admin::ChangeId>(
       change_progress_method,
@@ -77,7 +79,22 @@ void ControlPlane::register_handlers(rpc::RpcServer& server) {
       [this](const admin::Empty& /*request*/) { return report_activity(is_controller()); });
 }
 
+// The control port accepts connections before the node has read the other nodes' revocations.
+Status ControlPlane::check_credential(const rpc::PeerIdentity& peer) const {
+  if (revocations_ == nullptr || !revocations_->contains(peer.name)) return {};
+  return make_error(StatusCode::kUnauthenticated, "the credential of name={} is revoked",
+                    peer.name);
+}
+
+Task<Result<BufferChain>> ControlPlane::handle_query_request(rpc::RpcRequest request) {
+  VARVE_CO_RETURN_IF_ERROR(check_credential(request.peer));
+  VARVE_CO_ASSIGN_OR_RETURN(auto query, parse_message<admin::Query>(request.body));
+  VARVE_CO_ASSIGN_OR_RETURN(const auto response, co_await handle_query(std::move(query)));
+  co_return BufferChain{serialize_message(response)};
+}
+
 Task<Result<BufferChain>> ControlPlane::handle_change(rpc::RpcRequest request) {
+  VARVE_CO_RETURN_IF_ERROR(check_credential(request.peer));
   VARVE_CO_ASSIGN_OR_RETURN(const auto message, parse_message<admin::ChangeRequest>(request.body));
   admin::AuditRecord record;
   *record.mutable_id() = message.id();
@@ -152,6 +169,12 @@ Task<Status> ControlPlane::handle_unpaged_query(const admin::Query& query,
       response.mutable_grants()->Add(grants.begin(), grants.end());
       co_return Status();
     }
+    case admin::Query::kListRevokedCredentials:
+      if (revocations_ != nullptr) {
+        for (std::string& name : revocations_->get_names())
+          response.add_revoked_credentials(std::move(name));
+      }
+      co_return Status();
     case admin::Query::kReadAuditLog: {
       // If this fails, those records are listed as unfinished.
       (co_await journal_.finish_abandoned_records()).IgnoreError();

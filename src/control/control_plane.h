@@ -4,6 +4,7 @@
 #include "control/controller.h"
 #include "control/disk_inspector.h"
 #include "control/history_reader.h"
+#include "rpc/revocation_list.h"
 #include "rpc/rpc_server.h"
 
 namespace varve::control {
@@ -29,6 +30,7 @@ class ControlPlane {
     meta::SynchronizedClock& clock;
     // A client of each single etcd member, by endpoint.
     std::map<std::string, meta::MetaStore*> etcd_members;
+    const rpc::RevocationList* revocations = nullptr;  // Null in a plaintext cluster.
   };
 
   ControlPlane(meta::NodeContext context, rpc::RpcServer& server, Services services,
@@ -40,12 +42,15 @@ class ControlPlane {
   // A hint; it may be empty.
   std::string find_controller_address() const;
   void register_handlers(rpc::RpcServer& server);
+  Status check_credential(const rpc::PeerIdentity& peer) const;
+  Task<Result<BufferChain>> handle_query_request(rpc::RpcRequest request);
   Task<Result<BufferChain>> handle_change(rpc::RpcRequest request);
   Task<Result<admin::QueryResponse>> handle_query(admin::Query query);
   Task<Status> handle_unpaged_query(const admin::Query& query, admin::QueryResponse& response);
   Task<Status> scrub_cluster(uint64_t nonce, admin::ScrubSummary& summary);
 
   meta::NodeContext context_;
+  const rpc::RevocationList* revocations_;
   history::HistoryContext history_;
   StatusCollector status_collector_;
   ChangeJournal journal_;

@@ -18,6 +18,8 @@ namespace varve::control {
 namespace {
 
 constexpr size_t max_concurrent_move_count = 16;
+constexpr size_t min_serving_node_count = 3;
+constexpr size_t tolerated_failure_count = 2;
 constexpr Duration version_join_delay = 2s;
 
 // Logs an error only when it differs from that of the previous run.
@@ -53,7 +55,7 @@ Task<> Controller::run_leader_tasks() {
   TaskGroup tasks;
   tasks.spawn(failure_detector_.detect_failures());
   tasks.spawn(store::maintain_partition_table(context_, options_.block_layout));
-  tasks.spawn(services_.clock.persist_uptime_periodically());
+  tasks.spawn(services_.clock.persist_uptime_periodically([this] { return is_in_outage(); }));
   gc::GcScheduler gc_scheduler(context_, services_.gc_coordinator);
   tasks.spawn(run_periodic_task("recover_orphans", options_.orphan_recovery_interval, [this] {
     return services_.disks.call(&disk::DiskAdmin::recover_orphans);
@@ -90,6 +92,23 @@ Task<> Controller::run_leader_tasks() {
         co_return Status();
       }));
   co_await tasks.wait_until_empty();
+}
+
+// Whether so many nodes have failed that history cannot be restored. A cluster that is only full is
+// unavailable too, but needs expiry to recover.
+Task<bool> Controller::is_in_outage() {
+  size_t up_count = 0;
+  size_t failed_count = 0;
+  for (const auto& [id, node] : context_.membership.get_nodes()) {
+    if (!node.is_removed()) ++(node.state() == meta::NODE_STATE_UP ? up_count : failed_count);
+  }
+  if (up_count < min_serving_node_count) co_return true;
+  if (failed_count > tolerated_failure_count &&
+      (co_await services_.status_collector.collect_status()).health() == "unavailable") {
+    co_return true;
+  }
+  // Without a majority, the controller records no node as down.
+  co_return !co_await failure_detector_.can_reach_majority();
 }
 
 Task<Status> Controller::move_disks_off_draining_nodes() {

@@ -4,16 +4,39 @@
 
 #include "base/parse.h"
 #include "base/safety_rule.h"
+#include "control/control_methods.h"
 #include "control/grants.h"
 #include "disk/catalog/catalog.h"
+#include "runtime/combinators.h"
 
 namespace varve::control {
 namespace {
 
 // Bounds the load on etcd while grants change in bulk, or while it does not respond.
 constexpr Duration min_check_interval = 250ms;
+constexpr Duration poll_interval = 400ms;
+constexpr Duration poll_timeout = 1s;
+// Older nodes revoke without writing last_revocation_key.
+constexpr Duration max_check_interval = 10s;
+constexpr Duration peer_timeout = 2s;
 
 }  // namespace
+
+Task<Result<std::vector<admin::Grant>>> list_grants_on_peer(meta::NodeContext context) {
+  std::vector<std::string> addresses;
+  for (const auto& [id, node] : context.membership.get_nodes()) {
+    if (id != context.node_id && !node.is_removed() && !node.server_address().empty())
+      addresses.push_back(node.control_address());
+  }
+  if (addresses.empty()) co_return absl::UnavailableError("the cluster has no other server");
+  admin::Query query;
+  query.mutable_list_grants();
+  VARVE_CO_ASSIGN_OR_RETURN(const auto response,
+                            co_await context.rpc.call_with_message<admin::QueryResponse>(
+                                addresses[context.runtime.get_random() % addresses.size()],
+                                query_method, query, peer_timeout));
+  co_return std::vector(response.grants().begin(), response.grants().end());
+}
 
 Task<Result<DiskId>> EtcdGrantChecker::find_granted_disk(std::string client_name,
                                                          std::string disk_name) {
@@ -56,9 +79,13 @@ Task<> EtcdGrantChecker::wait_until_revoked(std::string client_name, DiskId disk
   WatchedGrant grant;
   grant.key = get_grant_key(client_name, disk_id);
   watched_grants_.push_back(grant);
-  if (tasks_.empty()) tasks_.spawn(watch_grants());
-  while (true) {
-    while (!std::exchange(grant.may_be_revoked, false)) co_await grant.has_changed.wait();
+  if (watch_task_.empty()) watch_task_.spawn(watch_grants());
+  if (poll_task_.empty()) poll_task_.spawn(poll_revocations());
+  while (!grant.is_absent_on_peer) {
+    if (!std::exchange(grant.may_be_revoked, false)) {
+      co_await grant.has_changed.wait();
+      continue;
+    }
     const Result<bool> has_grant = co_await is_granted(client_name, disk_id);
     if (!has_grant.ok()) {
       grant.may_be_revoked = true;
@@ -74,6 +101,43 @@ Task<> EtcdGrantChecker::watch_grants() {
     const Result<meta::Revision> revision = co_await notify_absent_grants();
     co_await sleep_for(min_check_interval);
     if (revision.ok()) co_await meta_.wait_for_change(grant_key_prefix, *revision);
+  }
+}
+
+// A watch can stop delivering events without an error.
+Task<> EtcdGrantChecker::poll_revocations() {
+  Runtime& runtime = Runtime::get_current();
+  meta::Revision checked_revision{};
+  MonotonicTime next_check_time = runtime.get_monotonic_time() + max_check_interval;
+  while (!watched_grants_.empty()) {
+    co_await sleep_for(poll_interval);
+    const Result<meta::KeyValue> last_revocation =
+        co_await run_with_timeout(poll_timeout, meta_.get(last_revocation_key));
+    if (last_revocation.ok() && last_revocation->revision <= checked_revision &&
+        runtime.get_monotonic_time() < next_check_time) {
+      continue;
+    }
+    if (last_revocation.ok() && (co_await notify_absent_grants()).ok()) {
+      checked_revision = std::max(checked_revision, last_revocation->revision);
+      next_check_time = runtime.get_monotonic_time() + max_check_interval;
+    } else {
+      co_await check_grants_on_peer();
+    }
+  }
+}
+
+// If no node reaches etcd, none can revoke either, so the connections stay open.
+Task<> EtcdGrantChecker::check_grants_on_peer() {
+  for (WatchedGrant& grant : watched_grants_) grant.precedes_peer_read = true;
+  const Result<std::vector<admin::Grant>> grants = co_await read_from_peer_();
+  if (!grants.ok()) co_return;
+  std::set<std::string> existing_keys;
+  for (const admin::Grant& grant : *grants)
+    existing_keys.insert(get_grant_key(grant.client_name(), DiskId{grant.disk_id()}));
+  for (WatchedGrant& grant : watched_grants_) {
+    if (!grant.precedes_peer_read || existing_keys.contains(grant.key)) continue;
+    grant.is_absent_on_peer = true;
+    grant.has_changed.notify_all();
   }
 }
 

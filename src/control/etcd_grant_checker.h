@@ -1,16 +1,24 @@
 #pragma once
 
+#include "control/admin.pb.h"
 #include "exports/grant_checker.h"
-#include "meta/meta_store.h"
+#include "meta/node_context.h"
 #include "runtime/task_group.h"
 
 namespace varve::control {
 
-// Checks the grants in etcd for one server thread. One watch serves all of its open connections.
+// Asks a random other server for all grants.
+Task<Result<std::vector<admin::Grant>>> list_grants_on_peer(meta::NodeContext context);
+
+// Checks the grants in etcd for one server thread. One watch and one poll serve all of its open
+// connections. While etcd does not respond, it learns of revocations from other nodes.
 // Thread: the event loop of meta; the constructor starts no task, and may run on another.
 class EtcdGrantChecker final : public exports::GrantChecker {
  public:
-  explicit EtcdGrantChecker(meta::MetaStore& meta) : meta_(meta) {}
+  using PeerReader = std::function<Task<Result<std::vector<admin::Grant>>>()>;
+
+  EtcdGrantChecker(meta::MetaStore& meta, PeerReader read_from_peer)
+      : meta_(meta), read_from_peer_(std::move(read_from_peer)) {}
 
   Task<Result<DiskId>> find_granted_disk(std::string client_name, std::string disk_name) override;
   Task<Result<bool>> is_granted(std::string client_name, DiskId disk_id) override;
@@ -21,16 +29,22 @@ class EtcdGrantChecker final : public exports::GrantChecker {
   struct WatchedGrant : ListHook {
     std::string key;
     bool may_be_revoked = true;
+    bool precedes_peer_read = false;
+    bool is_absent_on_peer = false;
     Condition has_changed;
   };
 
   Task<> watch_grants();
+  Task<> poll_revocations();
+  Task<> check_grants_on_peer();
   // Returns the revision at which it has read the watched grants.
   Task<Result<meta::Revision>> notify_absent_grants();
 
   meta::MetaStore& meta_;
+  PeerReader read_from_peer_;
   IntrusiveList<WatchedGrant> watched_grants_;
-  TaskGroup tasks_;
+  TaskGroup watch_task_;
+  TaskGroup poll_task_;
 };
 
 }  // namespace varve::control

@@ -1,9 +1,11 @@
 #include "meta/http_client.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/strip.h>
 
 #include <array>
 
+#include "base/metrics.h"
 #include "runtime/condition.h"
 #include "runtime/thread_pool.h"
 
@@ -14,6 +16,22 @@ constexpr size_t max_response_size = 512 * mebibyte;
 // Watches count too. Above this limit, libcurl closes each connection as soon as it is idle.
 constexpr long max_cached_connection_count = 1024;
 constexpr int max_poll_milliseconds = 60'000;
+
+// Only a transfer that has made a TLS handshake has a certificate.
+void export_certificate_expiry(CURL* handle, std::string_view url) {
+  curl_certinfo* chain = nullptr;
+  curl_easy_getinfo(handle, CURLINFO_CERTINFO, &chain);
+  if (chain == nullptr || chain->num_of_certs == 0) return;
+  url.remove_prefix(url.find("//") + 2);
+  for (const curl_slist* field = chain->certinfo[0]; field != nullptr; field = field->next) {
+    absl::string_view text = field->data;
+    if (!absl::ConsumePrefix(&text, "Expire date:")) continue;
+    get_gauge("varve_etcd_certificate_expiry_timestamp_seconds",
+              "When the certificate that an etcd member last presented expires",
+              {{"member", std::string(url.substr(0, url.find('/')))}})
+        .Set(static_cast<double>(curl_getdate(std::string(text).c_str(), nullptr)));
+  }
+}
 
 }  // namespace
 
@@ -150,6 +168,7 @@ void HttpClient::start_transfer(const std::shared_ptr<Transfer>& transfer) {
   curl_easy_setopt(handle, CURLOPT_PREREQFUNCTION, Transfer::authorize_send);
   curl_easy_setopt(handle, CURLOPT_PREREQDATA, transfer.get());
   if (tls_) {
+    curl_easy_setopt(handle, CURLOPT_CERTINFO, 1L);
     curl_easy_setopt(handle, CURLOPT_CAINFO, tls_->ca_certificate_path.c_str());
     curl_easy_setopt(handle, CURLOPT_CAPATH, nullptr);  // Excludes the host's public authorities.
     curl_easy_setopt(handle, CURLOPT_SSLCERT, tls_->certificate_path.c_str());
@@ -162,6 +181,7 @@ void HttpClient::start_transfer(const std::shared_ptr<Transfer>& transfer) {
 void HttpClient::finish_transfer(CURL* handle, CURLcode result) {
   const std::shared_ptr<Transfer> transfer = active_transfers_.extract(handle).mapped();
   curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &transfer->response.status_code);
+  if (result == CURLE_OK) export_certificate_expiry(handle, transfer->request.url);
   if (result != CURLE_OK && !transfer->has_ended_early) {
     const char* detail = transfer->error_message.data();
     transfer->response.status =

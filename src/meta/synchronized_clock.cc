@@ -13,6 +13,9 @@ namespace {
 
 // With fewer hosts, the median does not mask one wrong clock. A write needs three nodes too.
 constexpr size_t min_initial_host_count = 3;
+constexpr Duration max_initial_uncertainty = 1s;
+// After this, hosts that all agree suffice, so that a cluster which has lost most nodes can start.
+constexpr Duration majority_timeout = 1min;
 // Uptime runs slow by one part in this many, which exceeds the error of any oscillator.
 constexpr int64_t uptime_drift_divisor = 1000;
 // About the year 2116. Rejecting larger readings keeps all arithmetic from overflowing.
@@ -61,17 +64,17 @@ Task<> SynchronizedClock::wait_until_synchronized() {
   while (!is_synchronized_) co_await became_synchronized_.wait();
 }
 
-Task<> SynchronizedClock::persist_uptime_periodically() {
+Task<> SynchronizedClock::persist_uptime_periodically(std::function<Task<bool>()> is_in_outage) {
   // A node writes its own reading, never an increment, so that two writers count no time twice.
   const auto raise_record = [this](Versioned<UptimeRecord>& record) {
     const Duration uptime = get_current_trajectory().start_uptime;
     record.value.set_uptime_ns(std::max(record.value.uptime_ns(), uptime.count()));
     return Status();
   };
-  while (true) {
+  for (;; co_await sleep_for(options_.uptime_persist_interval)) {
+    if (is_in_outage && co_await is_in_outage()) continue;
     // After a failure, uptime stops at max_unpersisted_uptime, which only delays expiry.
     (co_await update_versioned<UptimeRecord>(meta_, uptime_key, raise_record)).IgnoreError();
-    co_await sleep_for(options_.uptime_persist_interval);
   }
 }
 
@@ -135,6 +138,28 @@ Task<std::optional<SynchronizedClock::Sample>> SynchronizedClock::sample_node(No
   co_return sample;
 }
 
+// The median of all reference nodes lies between lowest and highest, whatever the missing ones
+// read.
+bool SynchronizedClock::is_median_reliable(std::vector<Duration> host_offsets,
+                                           size_t reference_count) const {
+  if (host_offsets.size() < min_initial_host_count) return false;
+  const size_t registered_count = membership_.get_nodes().size();
+  const size_t unregistered_count =
+      std::max(options_.configured_node_count, registered_count) - registered_count;
+  const size_t total_count =
+      std::min(reference_count + unregistered_count, options_.reference_node_count);
+  const size_t missing_count = total_count - host_offsets.size();
+  if (missing_count == 0) return true;
+  std::ranges::sort(host_offsets);
+  if (host_offsets.size() <= missing_count) {
+    return runtime_.get_monotonic_time() - start_time_ >= majority_timeout &&
+           host_offsets.back() - host_offsets.front() <= max_initial_uncertainty;
+  }
+  const Duration lowest = host_offsets[(total_count - 1) / 2 - missing_count];
+  const Duration highest = host_offsets[total_count / 2];
+  return highest - lowest <= max_initial_uncertainty;
+}
+
 void SynchronizedClock::apply_samples(const std::vector<std::optional<Sample>>& samples) {
   std::vector<Duration> host_offsets, cluster_offsets;
   for (const std::optional<Sample>& sample : samples) {
@@ -154,8 +179,8 @@ void SynchronizedClock::apply_samples(const std::vector<std::optional<Sample>>& 
   trajectory.target_offset = has_majority ? median_offset : trajectory.start_offset;
   trajectory_.store(trajectory);
 
-  const bool has_source = !cluster_offsets.empty() || host_offsets.size() >= min_initial_host_count;
-  if (is_synchronized_ || !has_source || !uptime_watcher_.has_snapshot()) return;
+  if (is_synchronized_ || !uptime_watcher_.has_snapshot()) return;
+  if (cluster_offsets.empty() && !is_median_reliable(host_offsets, samples.size())) return;
   is_synchronized_ = true;
   became_synchronized_.notify_all();
   spdlog::info("cluster clock synchronized: node_id={} host_offset_ms={}", node_id_,

@@ -17,10 +17,12 @@ struct ClockOptions {
   Duration initial_sample_interval = 50ms;  // Until the clock is synchronized.
   Duration sample_timeout = 300ms;
   size_t reference_node_count = 7;
+  // The nodes of the configuration. Those that have not registered yet count as unresponsive.
+  size_t configured_node_count = 0;
   int64_t slew_divisor = 2000;  // The clock gains or loses at most one part in this many.
   Duration uptime_persist_interval = 10s;
   // Uptime stops this far beyond its persisted value, which bounds how much nodes can disagree.
-  Duration max_unpersisted_uptime = 30s;
+  Duration max_unpersisted_uptime = 15s;
 };
 
 // The ClusterClock of one node. All nodes sample the same few reference nodes, at their
@@ -37,14 +39,14 @@ class SynchronizedClock : public ClusterClock {
   ClusterTime get_time(MonotonicTime monotonic_time) const override;
 
   // Returns once the clock has read the persisted uptime and has adopted either a running peer's
-  // time or the median of at least three hosts. Until then readings may step, so a node awaits this
-  // before it accepts writes or expires history.
+  // time or a median that the unresponsive hosts cannot change by more than a second. Until then
+  // readings may step, so a node awaits this before it accepts writes or expires history.
   Task<> wait_until_synchronized();
   bool is_synchronized() const { return is_synchronized_; }
 
   // Persists the uptime periodically and never returns. The controller runs it while it holds that
-  // role; several nodes may run it at once.
-  Task<> persist_uptime_periodically();
+  // role; several nodes may run it at once. Uptime stops while is_in_outage returns true.
+  Task<> persist_uptime_periodically(std::function<Task<bool>()> is_in_outage = {});
 
  private:
   // Both clocks as functions of the monotonic time. An offset is a wall time minus monotonic time.
@@ -64,6 +66,7 @@ class SynchronizedClock : public ClusterClock {
   Task<> sample_periodically();
   std::vector<NodeId> select_reference_nodes() const;
   Task<std::optional<Sample>> sample_node(NodeId id);
+  bool is_median_reliable(std::vector<Duration> host_offsets, size_t reference_count) const;
   void apply_samples(const std::vector<std::optional<Sample>>& samples);
   void handle_uptime_snapshot(const std::vector<KeyValue>& entries);
   void raise_uptime(Duration uptime, Duration persisted_uptime);
@@ -79,6 +82,7 @@ class SynchronizedClock : public ClusterClock {
   Membership& membership_;
   ClockOptions options_;
   SequenceLock<Trajectory> trajectory_;
+  const MonotonicTime start_time_ = runtime_.get_monotonic_time();
   bool is_synchronized_ = false;
   Condition became_synchronized_;
   PrefixWatcher uptime_watcher_;

@@ -51,6 +51,7 @@ Result<NodeOptions> make_node_options(const ClusterConfig& config, const NodeCon
          .has_log = node.has_role("log") && directory / "log" == node.get_log_directory(),
          .has_store = node.has_role("store") && directory != node.log_device_directory});
   }
+  options.clock.configured_node_count = config.nodes.size();
   options.min_restart_uptime = get_min_restart_uptime();
   options.disk.max_fold_delay = config.max_fold_delay;
   options.nbd.max_connections = config.max_nbd_connection_count;

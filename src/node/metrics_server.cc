@@ -13,17 +13,18 @@ namespace {
 constexpr int service_unavailable_status = 503;
 
 // Replaces OpenSSL's verification with one that also refuses clients and revoked names.
-int verify_peer(X509_STORE_CTX* store, void* revoked_names) {
+int verify_peer(X509_STORE_CTX* store, void* revocations) {
   if (X509_verify_cert(store) != 1) return 0;
-  const Result<rpc::PeerIdentity> peer = rpc::identify_peer(
-      X509_STORE_CTX_get0_cert(store), *static_cast<std::vector<std::string>*>(revoked_names));
+  const Result<rpc::PeerIdentity> peer =
+      rpc::identify_peer(X509_STORE_CTX_get0_cert(store),
+                         static_cast<const rpc::RevocationList*>(revocations)->get_names());
   if (peer.ok() && peer->role != rpc::PeerRole::client) return 1;
   X509_STORE_CTX_set_error(store, X509_V_ERR_CERT_REJECTED);
   return 0;
 }
 
 std::unique_ptr<httplib::Server> create_server(const ClusterConfig& config,
-                                               std::vector<std::string>& revoked_names) {
+                                               const rpc::RevocationList& revocations) {
   if (config.is_plaintext) return std::make_unique<BoundedHttpServer<httplib::Server>>();
   const rpc::TlsFiles files = get_tls_files(config.credentials_directory);
   auto server = std::make_unique<BoundedHttpServer<httplib::SSLServer>>(
@@ -35,19 +36,20 @@ std::unique_ptr<httplib::Server> create_server(const ClusterConfig& config,
                        nullptr);
     // A resumed session would skip verify_peer, and so outlive its certificate.
     rpc::disable_session_resumption(server->ssl_context());
-    SSL_CTX_set_cert_verify_callback(server->ssl_context(), verify_peer, &revoked_names);
+    SSL_CTX_set_cert_verify_callback(server->ssl_context(), verify_peer,
+                                     const_cast<rpc::RevocationList*>(&revocations));
   }
   return server;
 }
 
 }  // namespace
 
-Result<std::unique_ptr<MetricsServer>> MetricsServer::start(const ClusterConfig& config,
-                                                            const std::string& host, uint16_t port,
-                                                            std::function<Status()> check_health) {
-  std::unique_ptr<MetricsServer> result(new MetricsServer());
-  result->revoked_names_ = config.revoked_credentials;
-  std::unique_ptr<httplib::Server> server = create_server(config, result->revoked_names_);
+Result<std::unique_ptr<MetricsServer>> MetricsServer::start(
+    const ClusterConfig& config, const std::string& host, uint16_t port,
+    std::function<Status()> check_health, const rpc::RevocationList* revocations) {
+  std::unique_ptr<MetricsServer> result(new MetricsServer(config));
+  std::unique_ptr<httplib::Server> server = create_server(
+      config, revocations != nullptr ? *revocations : result->configured_revocations_);
   server->new_task_queue = create_bounded_task_queue;
   // The library's default, SO_REUSEPORT, would let two nodes share the port silently.
   server->set_socket_options([](int socket) {
@@ -79,6 +81,9 @@ Result<std::unique_ptr<MetricsServer>> MetricsServer::start(const ClusterConfig&
   while (!result->server_->is_running()) std::this_thread::sleep_for(1ms);
   return result;
 }
+
+MetricsServer::MetricsServer(const ClusterConfig& config)
+    : configured_revocations_(config.revoked_credentials) {}
 
 MetricsServer::~MetricsServer() {
   if (server_) server_->stop();

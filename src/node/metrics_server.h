@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "node/cluster_config.h"
+#include "rpc/revocation_list.h"
 
 namespace httplib {
 class Server;
@@ -16,16 +17,17 @@ namespace varve::node {
 // it speaks HTTPS and requires a node, admin or monitor credential.
 class MetricsServer {
  public:
-  // check_health may block; it is called on the server's threads.
-  static Result<std::unique_ptr<MetricsServer>> start(const ClusterConfig& config,
-                                                      const std::string& host, uint16_t port,
-                                                      std::function<Status()> check_health);
+  // check_health may block; it is called on the server's threads. revocations, which outlives
+  // the server, replaces the list of config.
+  static Result<std::unique_ptr<MetricsServer>> start(
+      const ClusterConfig& config, const std::string& host, uint16_t port,
+      std::function<Status()> check_health, const rpc::RevocationList* revocations = nullptr);
   ~MetricsServer();
 
  private:
-  MetricsServer() = default;
+  explicit MetricsServer(const ClusterConfig& config);
 
-  std::vector<std::string> revoked_names_;
+  rpc::RevocationList configured_revocations_;
   std::unique_ptr<httplib::Server> server_;
   std::jthread thread_;
 };

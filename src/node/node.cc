@@ -21,7 +21,8 @@ constexpr size_t max_sibling_count = 4;
 nbd::NbdThread make_nbd_thread(meta::NodeContext context, exports::ExportProvider& provider) {
   return {.runtime = context.runtime,
           .provider = provider,
-          .grants = std::make_shared<control::EtcdGrantChecker>(context.meta),
+          .grants = std::make_shared<control::EtcdGrantChecker>(
+              context.meta, std::bind_front(control::list_grants_on_peer, context)),
           .list_server_addresses = [context] {
             std::vector<std::string> addresses;
             for (const auto& [id, node] : context.membership.get_nodes()) {
@@ -70,6 +71,7 @@ Node::~Node() {
     log_loop_->cancel_tasks();
     log_loop_->destroy_object(log_node_);
   }
+  control_loop_.destroy_object(revocation_follower_);
   control_loop_.destroy_object(health_agent_);
   control_loop_.destroy_object(clock_);
   control_loop_.destroy_object(watch_hub_);
@@ -85,6 +87,10 @@ Task<> Node::start_node() {
 Task<Status> Node::start_roles() {
   start_phase_ = "waiting for etcd";
   VARVE_CO_RETURN_IF_ERROR(co_await start_control_loop());
+  if (environment_.tls != nullptr) {
+    revocation_follower_.emplace(control_loop_.get_meta(), environment_.tls->get_revocations());
+    co_await revocation_follower_->publish_and_load(get_id());
+  }
 
   start_phase_ = "opening its log and store";
   std::vector<Task<Status>> starts;
@@ -95,7 +101,7 @@ Task<Status> Node::start_roles() {
   }
   if (server_loops_.empty()) co_return Status();
 
-  start_phase_ = "waiting for the clocks of three nodes";
+  start_phase_ = "waiting for the clocks of a majority of the nodes, which must agree within 1 s";
   co_await clock_->wait_until_synchronized();
   start_phase_ = "starting its disk server";
   VARVE_CO_RETURN_IF_ERROR(
@@ -233,6 +239,7 @@ void Node::start_control_plane() {
       .disks = {disk_service_->get_admin(), server_loop.get_runtime(), server_loop.get_tasks()},
       .store = control_loop_.create_store_client(context, object_cache_, options_.store_client),
       .clock = *clock_};
+  if (environment_.tls != nullptr) services.revocations = &environment_.tls->get_revocations();
   for (const auto& [endpoint, create_member_store] : environment_.etcd_member_factories) {
     services.etcd_members[endpoint] = etcd_members_.emplace_back(create_member_store()).get();
   }

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "control/health_agent.h"
+#include "control/revoked_credentials.h"
 #include "gc/gc_service.h"
 #include "log/log_node.h"
 #include "nbd/nbd_server.h"
@@ -58,6 +59,7 @@ class Node {
 
   std::optional<meta::SynchronizedClock> clock_;
   std::optional<control::HealthAgent> health_agent_;
+  std::optional<control::RevocationFollower> revocation_follower_;
   health::PeerHealth health_{environment_.control_runtime};
   NodeLoop control_loop_;
   std::optional<meta::WatchHub> watch_hub_;

@@ -81,9 +81,9 @@ class NodeProcess {
     spdlog::info("event=node_starting node_id={} pid={} roles={} server_threads={}", node_.id,
                  getpid(), fmt::join(node_.roles, ","), environment.server_runtimes.size());
     Node node(std::move(options), std::move(environment));
-    const auto metrics_server =
-        MetricsServer::start(config_, node_.host, node_.port + get_value(Service::metrics),
-                             [&] { return check_health(node); });
+    const auto metrics_server = MetricsServer::start(
+        config_, node_.host, node_.port + get_value(Service::metrics),
+        [&] { return check_health(node); }, tls_ ? &tls_->get_revocations() : nullptr);
     const Status status =
         metrics_server.ok() ? runtime_->run(node.wait_for_failure()) : metrics_server.status();
     spdlog::error("event=node_stopped node_id={} error=\"{}\"", node_.id, status);

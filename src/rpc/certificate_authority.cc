@@ -194,20 +194,44 @@ Status CertificateAuthority::extend_validity() {
   return sign_certificate(certificate_.get(), {}, certificate_.get(), private_key_.get());
 }
 
-Status CertificateAuthority::renew_credential(const TlsFiles& files,
+Status CertificateAuthority::check_credential(const TlsFiles& files,
                                               std::span<const std::string> revoked_names) const {
   VARVE_ASSIGN_OR_RETURN(const auto certificate,
                          read_pem_file(files.certificate_path, PEM_read_bio_X509, X509_free));
+  VARVE_RETURN_IF_ERROR(identify_peer(certificate.get(), revoked_names));
   if (X509_verify(certificate.get(), private_key_.get()) != 1) {
     return make_error(StatusCode::kNotFound, "another authority issued path={}: {}",
                       files.certificate_path, take_openssl_error());
   }
-  VARVE_RETURN_IF_ERROR(identify_peer(certificate.get(), revoked_names));
+  return {};
+}
+
+Status CertificateAuthority::adopt_credential(const TlsFiles& files) const {
+  VARVE_ASSIGN_OR_RETURN(const auto certificate,
+                         read_pem_file(files.certificate_path, PEM_read_bio_X509, X509_free));
   VARVE_RETURN_IF_ERROR(set_validity(certificate.get(), certificate_.get()));
-  VARVE_RETURN_IF_ERROR(
-      sign_certificate(certificate.get(), {}, certificate_.get(), private_key_.get()));
-  VARVE_RETURN_IF_ERROR(write_certificate(files.certificate_path, certificate.get()));
+  X509_EXTENSION_free(X509_delete_ext(
+      certificate.get(), X509_get_ext_by_NID(certificate.get(), NID_authority_key_identifier, -1)));
+  VARVE_RETURN_IF_ERROR(sign_certificate(certificate.get(),
+                                         {{NID_authority_key_identifier, "keyid"}},
+                                         certificate_.get(), private_key_.get()));
+  return write_certificate(files.certificate_path, certificate.get());
+}
+
+Status CertificateAuthority::renew_credential(const TlsFiles& files,
+                                              std::span<const std::string> revoked_names) const {
+  VARVE_RETURN_IF_ERROR(check_credential(files, revoked_names));
+  VARVE_RETURN_IF_ERROR(adopt_credential(files));
   return write_certificate(files.ca_certificate_path, certificate_.get());
+}
+
+Status CertificateAuthority::write_trusted_authorities(
+    std::span<const CertificateAuthority> authorities, const TlsFiles& files) {
+  return write_pem_file(files.ca_certificate_path, [&](BIO* bio) {
+    return static_cast<int>(std::ranges::all_of(authorities, [&](const auto& authority) {
+      return PEM_write_bio_X509(bio, authority.certificate_.get()) == 1;
+    }));
+  });
 }
 
 Result<WallTime> read_expiry_time(const TlsFiles& files) {

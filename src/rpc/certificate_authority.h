@@ -33,6 +33,14 @@ class CertificateAuthority {
   // Signs the certificate in files again, to expire with the authority, and writes it and the
   // authority's. Returns kNotFound if another authority issued it, and kUnauthenticated if revoked.
   Status renew_credential(const TlsFiles& files, std::span<const std::string> revoked_names) const;
+  // Returns kUnauthenticated if the certificate in files is revoked, and otherwise kNotFound unless
+  // this authority issued it.
+  Status check_credential(const TlsFiles& files, std::span<const std::string> revoked_names) const;
+  // Signs the certificate in files again, as one of this authority. Its key stays.
+  Status adopt_credential(const TlsFiles& files) const;
+  // Makes the holder of files trust exactly these authorities.
+  static Status write_trusted_authorities(std::span<const CertificateAuthority> authorities,
+                                          const TlsFiles& files);
 
  private:
   std::shared_ptr<X509> certificate_;

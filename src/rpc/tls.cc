@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "rpc/revocation_list.h"
 #include "rpc/tls_socket.h"
 #include "rpc/vector_aes_provider.h"
 
@@ -31,12 +32,11 @@ Task<Result<SecuredSocket>> secure_socket(SSL_CTX* context, TlsSocket::Side side
 }
 
 // A refusal inside the handshake sends the peer an alert that names the cause.
-int verify_peer(X509_STORE_CTX* store, void* revoked_names) {
+int verify_peer(X509_STORE_CTX* store, void* revocations) {
   if (X509_verify_cert(store) != 1) return 0;
   const std::string name =
       get_subject_attribute(X509_get_subject_name(X509_STORE_CTX_get0_cert(store)), NID_commonName);
-  if (std::ranges::count(*static_cast<std::vector<std::string>*>(revoked_names), name) == 0)
-    return 1;
+  if (!static_cast<const RevocationList*>(revocations)->contains(name)) return 1;
   X509_STORE_CTX_set_error(store, X509_V_ERR_CERT_REVOKED);
   return 0;
 }
@@ -79,7 +79,7 @@ void disable_session_resumption(SSL_CTX* context) {
 Result<std::unique_ptr<TlsContext>> TlsContext::load(const TlsFiles& files,
                                                      std::vector<std::string> revoked_names) {
   auto tls = std::make_unique<TlsContext>();
-  tls->revoked_names_ = std::move(revoked_names);
+  tls->revocations_ = std::make_shared<RevocationList>(std::move(revoked_names));
   SSL_CTX* context = SSL_CTX_new_ex(get_vector_aes_library(), vector_aes_query, TLS_method());
   VARVE_CHECK(context != nullptr, "{}", take_openssl_error());
   tls->context_.reset(context, SSL_CTX_free);
@@ -90,7 +90,7 @@ Result<std::unique_ptr<TlsContext>> TlsContext::load(const TlsFiles& files,
       context, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
   SSL_CTX_set_options(context, SSL_OP_CIPHER_SERVER_PREFERENCE | SSL_OP_NO_RENEGOTIATION);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
-  SSL_CTX_set_cert_verify_callback(context, verify_peer, &tls->revoked_names_);
+  SSL_CTX_set_cert_verify_callback(context, verify_peer, tls->revocations_.get());
   disable_session_resumption(context);
   if (SSL_CTX_load_verify_file(context, files.ca_certificate_path.c_str()) != 1) {
     return make_load_error("CA certificate", files.ca_certificate_path);

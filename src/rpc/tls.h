@@ -11,6 +11,8 @@
 
 namespace varve::rpc {
 
+class RevocationList;
+
 // A monitor may only read metrics, so no TlsContext accepts it.
 enum class PeerRole { node, admin, client, monitor };
 
@@ -51,13 +53,15 @@ class TlsContext {
   // Requires that the server's certificate has PeerRole::node.
   Task<Result<SecuredSocket>> connect(std::unique_ptr<Socket> socket) const;
   Task<Result<SecuredSocket>> accept(std::unique_ptr<Socket> socket) const;
+  // A name that is added applies to later handshakes.
+  RevocationList& get_revocations() const { return *revocations_; }
   // A TLS 1.3 session updates its sending key after this many records.
   void set_records_per_key(uint64_t record_count) { records_per_key_ = record_count; }
 
  private:
   uint64_t records_per_key_ = uint64_t{1} << 23;  // RFC 8446, 5.5, allows AES-GCM 2^24.5.
   std::shared_ptr<SSL_CTX> context_;
-  std::vector<std::string> revoked_names_;
+  std::shared_ptr<RevocationList> revocations_;
 };
 
 }  // namespace varve::rpc

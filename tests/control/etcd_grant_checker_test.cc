@@ -14,6 +14,7 @@ struct GrantCluster : SimulatedCluster {
   static admin::Grant make_grant(DiskId disk_id) {
     admin::Grant grant;
     grant.set_client_name("client");
+    grant.set_disk_id(get_value(disk_id));
     grant.set_disk_name(fmt::format("disk-{}", disk_id));
     return grant;
   }
@@ -24,7 +25,7 @@ struct GrantCluster : SimulatedCluster {
   }
 
   std::unique_ptr<meta::MetaStore> meta = get_etcd().create_client(get_driver().get_host());
-  EtcdGrantChecker checker{*meta};
+  EtcdGrantChecker checker{*meta, [this] { return list_grants(*meta); }};
 };
 
 TEST(EtcdGrantCheckerTest, RevokedGrantIsRefusedDespiteStaleReads) {
@@ -59,6 +60,63 @@ TEST(EtcdGrantCheckerTest, ReportsOnlyTheRevokedGrants) {
   ASSERT_OK(cluster.run(remove_grant(*cluster.meta, GrantCluster::make_grant(DiskId{1}))));
   cluster.run_for(1s);
   EXPECT_TRUE(watches[1].empty());
+  EXPECT_FALSE(watches[0].empty());
+}
+
+// A client of etcd whose watches never fire.
+class StoreWithDeadWatches final : public meta::MetaStore {
+ public:
+  explicit StoreWithDeadWatches(meta::MetaStore& store) : store_(store) {}
+
+  Task<Result<std::vector<meta::KeyValue>>> get_many(std::vector<std::string> keys) override {
+    return store_.get_many(std::move(keys));
+  }
+  Task<Result<meta::ListResult>> list(std::string prefix, meta::Revision revision) override {
+    return store_.list(std::move(prefix), revision);
+  }
+  Task<Result<meta::CommitResult>> commit(meta::Transaction transaction) override {
+    return store_.commit(std::move(transaction));
+  }
+  Task<> wait_for_change(std::string /*prefix*/, meta::Revision /*revision*/) override {
+    co_await sleep_until(MonotonicTime::max());
+  }
+
+ private:
+  meta::MetaStore& store_;
+};
+
+TEST(EtcdGrantCheckerTest, NoticesARevocationDespiteADeadWatch) {
+  GrantCluster cluster;
+  StoreWithDeadWatches store(*cluster.meta);
+  EtcdGrantChecker checker(store, [&] { return list_grants(store); });
+  cluster.grant_disk(DiskId{1});
+  TaskGroup watch;
+  watch.spawn(checker.wait_until_revoked("client", DiskId{1}));
+  cluster.run_for(2s);
+  EXPECT_FALSE(watch.empty());
+  ASSERT_OK(cluster.run(remove_grant(*cluster.meta, GrantCluster::make_grant(DiskId{1}))));
+  cluster.run_for(1s);
+  EXPECT_TRUE(watch.empty());
+}
+
+TEST(EtcdGrantCheckerTest, NodeWithoutEtcdLearnsARevocationFromAPeer) {
+  GrantCluster cluster;
+  const auto store = cluster.get_etcd().create_client(cluster.get_host(0));
+  EtcdGrantChecker checker(*store, [&] { return list_grants(*cluster.meta); });
+  std::array<TaskGroup, 2> watches;
+  for (const uint64_t index : {0, 1}) {
+    cluster.grant_disk(DiskId{index});
+    watches[index].spawn(checker.wait_until_revoked("client", DiskId{index}));
+  }
+  cluster.run_for(2s);
+  cluster.get_network().partition(cluster.get_host(0), cluster.get_etcd().get_host());
+  ASSERT_OK(cluster.run(remove_grant(*cluster.meta, GrantCluster::make_grant(DiskId{1}))));
+  cluster.run_for(3s);
+  EXPECT_TRUE(watches[1].empty());
+  EXPECT_FALSE(watches[0].empty());
+
+  cluster.get_etcd().get_options().is_available = false;
+  cluster.run_for(5min);
   EXPECT_FALSE(watches[0].empty());
 }
 

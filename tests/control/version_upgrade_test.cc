@@ -2,6 +2,7 @@
 
 #include "control/node_lifecycle.h"
 #include "runtime/combinators.h"
+#include "support/known_failure.h"
 #include "support/simulated_cluster.h"
 #include "support/status_matchers.h"
 
@@ -62,6 +63,20 @@ TEST_F(VersionUpgradeTest, ReadmitsOlderBinariesIfOneJoinsMeanwhile) {
   simulator_.schedule_after(1s, [&] { register_older_node(2); });
   EXPECT_EQ(raise_version(), ClusterVersion::v1);
   EXPECT_FALSE(get_version_entry().exists());
+}
+
+// A version 1 binary lists the nodes, and then writes its record without comparing the version.
+TEST_F(VersionUpgradeTest, OlderBinaryThatWasPausedAfterItsCheckCannotRegister) {
+  expect_known_failure("an older node has registered at version 2", [&] {
+    register_older_node(1);
+    VARVE_RETURN_IF_ERROR(register_current_node(1));
+    if (get_version_entry().exists()) return absl::InternalError("its check would have failed");
+    const ClusterVersion version = raise_version();
+    meta::Transaction registration;
+    registration.put(meta::get_node_key(NodeId{2}), {}, make_record(2).SerializeAsString());
+    if (!simulator_.get_etcd().apply(registration).is_applied) return Status();
+    return make_error(StatusCode::kInternal, "an older node has registered at version {}", version);
+  });
 }
 
 TEST_F(VersionUpgradeTest, RefusesABinaryOlderThanTheCluster) {

@@ -1,5 +1,6 @@
 #include "meta/synchronized_clock.h"
 
+#include "support/known_failure.h"
 #include "support/simulated_cluster.h"
 #include "support/status_matchers.h"
 
@@ -17,6 +18,7 @@ class ClockCluster : public SimulatedCluster {
     EXPECT_TRUE(run_until(
         [&] { return std::ranges::all_of(clocks_, &SynchronizedClock::is_synchronized); }, 5s));
   }
+  bool is_synchronized(size_t index) const { return clocks_[index]->is_synchronized(); }
   void start_persisting(size_t index) {
     get_node(index).get_runtime().spawn(clocks_[index]->persist_uptime_periodically());
   }
@@ -68,6 +70,38 @@ TEST(SynchronizedClockTest, FirstNodeDoesNotImposeItsWrongClock) {
   cluster.run_for(10s);
   cluster.start_and_synchronize();
   EXPECT_LT(cluster.get_max_error(), tolerance);
+}
+
+TEST(SynchronizedClockTest, TwoWrongClocksThatStartFirstDoNotSetTheTime) {
+  ClockCluster cluster;
+  for (const size_t index : {0, 1}) cluster.get_host(index).step_wall_clock(1h);
+  for (const size_t index : {0, 1, 2}) ASSERT_OK(cluster.run(cluster.start_node(index)));
+  cluster.run_for(5min);
+  cluster.start_and_synchronize();
+  EXPECT_LT(cluster.get_max_error(), 50ms);
+}
+
+TEST(SynchronizedClockTest, StartsWithThreeAgreeingClocks) {
+  for (const size_t node_count : {5, 7}) {
+    ClockCluster cluster(node_count);
+    for (const size_t index : {0, 1, 2}) ASSERT_OK(cluster.run(cluster.start_node(index)));
+    cluster.run_for(1s);
+    EXPECT_EQ(cluster.is_synchronized(0), node_count == 5);
+    cluster.run_for(1min);
+    EXPECT_TRUE(cluster.is_synchronized(0));
+  }
+}
+
+TEST(SynchronizedClockTest, FollowsCorrectedClocksWithinAMinute) {
+  expect_known_failure("error_ms=9[0-9]{3}$", [] {
+    ClockCluster cluster;
+    cluster.step_all_clocks(10s);
+    cluster.start_and_synchronize();
+    cluster.step_all_clocks(-10s);
+    cluster.run_for(1min);
+    if (cluster.get_max_error() < 1s) return Status();
+    return make_error(StatusCode::kInternal, "error_ms={}", cluster.get_max_error() / 1ms);
+  });
 }
 
 TEST(SynchronizedClockTest, OnlySlewsAfterAllClocksJump) {

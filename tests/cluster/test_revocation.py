@@ -1,0 +1,118 @@
+"""A revoked credential stays revoked on every node, and a revoked node loses its access to etcd."""
+
+import ssl
+import urllib.request
+from pathlib import Path
+
+import nbd
+import pytest
+
+from local_cluster import MEBIBYTE, run_program, wait_until
+from secured_cluster import NODE_COUNT, SecuredCluster
+
+NUMBERS = range(1, NODE_COUNT + 1)
+METRICS_PORT_OFFSET = 5
+
+
+@pytest.fixture
+def cluster():
+    """A deployment of which no process runs yet. start_node revokes the name `leaked`."""
+    with SecuredCluster() as secured_cluster:
+        secured_cluster.initialize(secured_cluster.directory)
+        yield secured_cluster
+
+
+def start_processes(cluster):
+    processes = {(start, number): start(number) for number in NUMBERS
+                 for start in (cluster.start_etcd_member, cluster.start_node)}
+    cluster.wait_until_healthy()
+    return processes
+
+
+def fetch_page(address, path, credentials):
+    """Returns None if the server refuses the credentials. It trusts any server."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname = False
+    context.verify_mode = ssl.CERT_NONE
+    context.load_cert_chain(f"{credentials}/client-cert.pem", f"{credentials}/client-key.pem")
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}),
+                                         urllib.request.HTTPSHandler(context=context))
+    try:
+        return opener.open(f"https://{address}{path}", timeout=30).read().decode()
+    except OSError:
+        return None
+
+
+def test_added_node_and_renewal_honour_the_revocations_of_other_nodes(cluster):
+    start_processes(cluster)
+    leaked_bundle = cluster.run_json("client", "issue", "leaked", "--admin")["directory"]
+    cluster.create_disk("disk", MEBIBYTE)
+    bundle = cluster.run_json("node", "add", cluster.describe_node(6))["directory"]
+    cluster.spawn("node-6", "node", "run", "--cluster", bundle)
+    wait_until(lambda: [node["state"] for node in cluster.get_status()["nodes"]] == ["up"] * 6,
+               "node 6 was up")
+    cluster.wait_until_healthy()
+
+    with cluster.open_nbd(cluster.directory, "disk", node_id=6) as disk:
+        disk.pread(512, 0)
+    with pytest.raises(nbd.Error), cluster.open_nbd(leaked_bundle, "disk", node_id=6):
+        pass
+    metrics_address = cluster.get_node_address(6, METRICS_PORT_OFFSET)
+    assert fetch_page(metrics_address, "/metrics", cluster.directory / "credentials")
+    assert not fetch_page(metrics_address, "/metrics", f"{leaked_bundle}/credentials")
+    assert f"{leaked_bundle}/credentials" not in cluster.run_json("cluster", "renew")["directories"]
+
+
+def test_replacing_the_etcd_authority_ends_the_access_of_a_revoked_node(cluster):
+    processes = start_processes(cluster)
+    config_path = cluster.directory / "cluster.toml"
+    config_without_node = config_path.read_text()
+    credentials = Path(cluster.run_json("node", "add", cluster.describe_node(6))["directory"],
+                       "etcd-credentials")
+    config_path.write_text('revoked_credentials = ["node-6"]\n' + config_without_node)
+
+    def count_accepting_members(directory):
+        return sum(bool(fetch_page(cluster.get_etcd_address(number), "/version", directory))
+                   for number in NUMBERS)
+
+    for step in (1, 2, 3):
+        assert count_accepting_members(credentials) == NODE_COUNT
+        result = cluster.run_json("cluster", "renew", "--replace-etcd-authority", step)
+        assert len(result["directories"]) == 2 * NODE_COUNT
+        if step == 1:
+            for command in (("cluster", "renew", "--replace-etcd-authority", 3),
+                            ("cluster", "renew"), ("node", "add", cluster.describe_node(7))):
+                assert cluster.run(*command, check=False).returncode == 1
+        # The cluster must work with two processes of each kind at this step and three before it.
+        for numbers in ((1, 2), (3, 4), (5,)):
+            for (start, number), process in processes.items():
+                if number in numbers:
+                    process.kill()
+                    process.wait()
+                    processes[start, number] = start(number)
+            wait_until(lambda: [member["state"] for member in cluster.get_status()["etcd_members"]]
+                       == ["up"] * NODE_COUNT, "every etcd member was up")
+            cluster.wait_until_healthy()
+
+    assert count_accepting_members(credentials) == 0
+    assert count_accepting_members(cluster.directory / "nodes/1/etcd-credentials") == NODE_COUNT
+    cluster.create_disk("disk", MEBIBYTE)
+    assert str(credentials) not in cluster.run_json("cluster", "renew")["directories"]
+
+
+def test_certificate_expiry_of_each_etcd_member_is_exported(cluster):
+    path = cluster.directory / "etcd/2/credentials/client-cert.pem"
+    request = run_program("openssl", "x509", "-in", path, "-x509toreq", "-copy_extensions", "copy",
+                          "-key", path.with_name("client-key.pem")).stdout
+    path.write_text(run_program(
+        "openssl", "x509", "-req", "-copy_extensions", "copy", "-days", 30, "-CA",
+        cluster.directory / "authority/etcd-cert.pem", "-CAkey",
+        cluster.directory / "authority/etcd-key.pem", input=request).stdout)
+    expiry = run_program("openssl", "x509", "-noout", "-enddate", "-in", path).stdout
+    start_processes(cluster)
+    prefix = ("varve_etcd_certificate_expiry_timestamp_seconds"
+              f'{{member="{cluster.get_etcd_address(2)}"}} ')
+    pages = [fetch_page(cluster.get_node_address(number, METRICS_PORT_OFFSET), "/metrics",
+                        cluster.directory / "credentials") for number in NUMBERS]
+    assert {float(line.removeprefix(prefix)) for page in pages for line in page.splitlines()
+            if line.startswith(prefix)} == {ssl.cert_time_to_seconds(expiry.strip().split("=")[1])}
