@@ -155,3 +155,21 @@ def test_forged_mark_in_the_input_does_not_end_a_restarted_gateway(cluster):
         wait_until_closed(sender.socket)
         neighbour.write(0, b"x")
         assert cluster.gateways[address].poll() is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a failed allocation ends a node")
+def test_node_outlasts_a_failed_allocation(start_cluster):
+    cluster = start_cluster(thread_count=1)
+    node = cluster.nodes[1]
+    with contextlib.ExitStack() as stack:
+        clients = []
+        for index in range(8):
+            cluster.create_disk(f"disk-{index}", DISK_SIZE)
+            clients.append(stack.enter_context(NbdClient(node.address, f"disk-{index}")))
+        node.is_killed = True  # Its exit is this test's result, not an error of the fixture.
+        resource.prlimit(node.pid, resource.RLIMIT_DATA, (MEBIBYTE, MEBIBYTE))
+        with contextlib.suppress(ConnectionError):
+            for client in clients:
+                client.socket.sendall(encode_request(WRITE, 0, MAX_PAYLOAD_SIZE)
+                                      + bytes(MAX_PAYLOAD_SIZE - 1))
+        assert not node.has_exited(timeout=20)

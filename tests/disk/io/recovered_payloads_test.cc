@@ -1,0 +1,50 @@
+#include <random>
+
+#include "disk/disk_cluster.h"
+#include "support/known_failure.h"
+
+namespace varve::disk {
+namespace {
+
+constexpr uint64_t max_unfolded_bytes = 4 * mebibyte;
+constexpr uint64_t write_size = 64 * kibibyte;
+
+// A thread holds the recovered entries that a client has read, and admits a whole backlog too.
+TEST(RecoveredPayloadsTest, CountAgainstTheBoundOnUnfoldedBytes) {
+  expect_known_failure("unfolded_bytes=[0-9]+ exceeds", []() -> Status {
+    DiskCluster cluster(1, {.max_unfolded_bytes = max_unfolded_bytes, .max_fold_delay = 1h});
+    VARVE_RETURN_IF_ERROR(cluster.create_disk("a", max_unfolded_bytes));
+    std::string text(write_size, 0);
+    std::ranges::generate(text, std::mt19937(1));
+    const auto write_until_blocked = [&](TestClient client, uint64_t max_size) {
+      for (uint64_t offset = 0; offset < max_size; offset += write_size) {
+        const exports::WriteRequest request{
+            .offset = offset, .length = write_size, .payload = to_bytes(text)};
+        if (!cluster.run(cluster.submit_and_wait(client, request), 1s).ok()) break;
+      }
+    };
+    // The first write of a stream needs etcd, and so does every fold.
+    simulator::Host& etcd = cluster.get_etcd().get_host();
+    VARVE_ASSIGN_OR_RETURN(const TestClient first_client, cluster.attach(0, "a"));
+    write_until_blocked(first_client, write_size);
+    cluster.get_network().isolate(etcd);
+    write_until_blocked(first_client, max_unfolded_bytes);
+    cluster.get_node(0).get_host().kill();
+    cluster.get_network().unblock_all();
+    VARVE_RETURN_IF_ERROR(cluster.create_disk("b", max_unfolded_bytes));
+    VARVE_ASSIGN_OR_RETURN(const TestClient writer, cluster.attach(1, "b"));
+    write_until_blocked(writer, write_size);
+    VARVE_ASSIGN_OR_RETURN(const TestClient client, cluster.attach(1, "a"));
+    cluster.get_network().isolate(etcd);
+    VARVE_RETURN_IF_ERROR(cluster.read_text(client, 0, max_unfolded_bytes).status());
+    write_until_blocked(writer, max_unfolded_bytes);
+    const uint64_t unfolded_bytes =
+        cluster.run(cluster.get_node(1).call(cluster.get_service(1).get_status())).unfolded_bytes;
+    if (unfolded_bytes <= max_unfolded_bytes) return {};
+    return make_error(StatusCode::kInternal, "unfolded_bytes={} exceeds max_unfolded_bytes={}",
+                      unfolded_bytes, max_unfolded_bytes);
+  });
+}
+
+}  // namespace
+}  // namespace varve::disk
