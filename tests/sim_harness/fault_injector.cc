@@ -27,6 +27,7 @@ FaultInjector::FaultInjector(NodeCluster& cluster)
       {"wipe_disk", &FaultInjector::wipe_disk, true},
       {"roll_back_disk", &FaultInjector::roll_back_disk, true},
       {"roll_back_disk_briefly", &FaultInjector::roll_back_disk_briefly, true},
+      {"lose_store_file", &FaultInjector::lose_store_file, true},
       {"flip_bits", &FaultInjector::flip_bits, true},
       {"fail_disk", &FaultInjector::fail_disk, true},
   };
@@ -276,6 +277,7 @@ Task<> FaultInjector::replace_node(simulator::Host& host) {
   if (!is_registered(host)) co_return;
   admin::Change change;
   change.set_remove_node(cluster_.get_node_id(host));
+  change.set_is_removal_forced(true);
   cluster_.assign_new_node_id(host);
   co_await wipe_disk(host);
   cluster_.start_node_if_stopped(host);
@@ -303,6 +305,27 @@ Task<> FaultInjector::roll_back_disk_briefly(simulator::Host& host) {
   host.kill();
   host.get_disk().roll_back(snapshot);
   co_await cut_all_power(host);
+}
+
+// No scrub follows, so the node must notice the loss at its start.
+Task<> FaultInjector::lose_store_file(simulator::Host& host) {
+  host.cut_power();
+  simulator::SimulatedDisk& disk = host.get_disk();
+  const std::vector<std::string> paths =
+      disk.list_files(random_.draw_one_of<const char*>({"store/", "store/pack-"}));
+  if (paths.empty()) co_return;
+  simulator::SimulatedDisk::Snapshot snapshot = disk.take_snapshot();
+  const std::string& path = random_.draw_element(paths);
+  spdlog::info("a file is deleted or truncated: path={}", path);
+  if (random_.draw_bool(0.5)) {
+    snapshot.files.erase(path);
+  } else {
+    simulator::FileContents& contents = snapshot.files.at(path);
+    contents.resize(random_.draw_word() % (contents.get_size() + 1));
+    contents.sync(contents.get_sync_point());
+  }
+  disk.roll_back(snapshot);
+  co_await wait_for_fault_duration();
 }
 
 Task<> FaultInjector::flip_bits(simulator::Host& host) {

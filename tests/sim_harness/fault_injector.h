@@ -59,6 +59,7 @@ class FaultInjector {
   Task<> wipe_disk(simulator::Host& host);
   Task<> roll_back_disk(simulator::Host& host);
   Task<> roll_back_disk_briefly(simulator::Host& host);
+  Task<> lose_store_file(simulator::Host& host);
   Task<> flip_bits(simulator::Host& host);
   Task<> fail_disk(simulator::Host& host);
 

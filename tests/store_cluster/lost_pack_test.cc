@@ -118,6 +118,39 @@ TEST_F(LostPackTest, ReturnToADirectoryWithNewerPacksIsRefilled) {
   EXPECT_OK(restart_and_check_repair());
 }
 
+// No peer has a record of a recent put of these objects.
+TEST_F(LostPackTest, DamageInsideTheLastExtentIsNoTornWrite) {
+  put_objects(20);
+  age_earlier_puts();
+  ASSERT_OK(cluster_.wipe_and_restart_node(victim_id));
+  ASSERT_OK(cluster_.check_repair(objects_));
+  host_.cut_power();
+  simulator::FileContents& contents = disk_.get_contents(disk_.list_files("pack-").back());
+  const Buffer bytes = contents.read(0, contents.get_size());
+  const size_t extent_offset = to_string_view(bytes).rfind("VRPK");
+  std::set<size_t> offsets;
+  for (const EncodedObject& object : objects_) {
+    offsets.insert(to_string_view(bytes).find(to_string_view(object.bytes), extent_offset));
+  }
+  offsets.erase(std::string_view::npos);
+  ASSERT_GE(offsets.size(), 2);
+  contents.flip_bit(*offsets.begin(), 0);
+  EXPECT_OK(restart_and_check_repair());
+}
+
+TEST_F(LostPackTest, ReplacedProcessDoesNotOverwriteTheRecordOfItsSuccessor) {
+  const std::string key = fmt::format("store/marks/{}", victim_id);
+  put_objects(20);
+  WriteMarkRecord successor_mark;
+  successor_mark.set_store_id(get_value(cluster_.find_store(victim_id)->get_store_id()) + 2);
+  cluster_.get_etcd().put(key, successor_mark.SerializeAsString());
+  put_objects(20);
+  cluster_.run_for(30s);
+  EXPECT_EQ(cluster_.get_etcd().get_store().get(key).value, successor_mark.SerializeAsString());
+  EXPECT_TRUE(cluster_.read_status().nodes.at(victim_id).report.inventory().has_failed_device());
+  EXPECT_OK(restart_and_check_repair());
+}
+
 TEST_F(LostPackTest, LossOutlivesStartsThatDoNotReachEtcd) {
   remove_file(stop_with_closed_pack());
   cluster_.get_etcd().set_commit_hook(

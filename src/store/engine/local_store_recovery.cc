@@ -128,6 +128,10 @@ Task<Result<std::vector<IndexEntry>>> StoreRecovery::adopt_pack(PackId pack_id,
   table_.open_pack(pack_id, directory_index);
   table_.extend_pack(pack_id, listing.entries, listing.file_size);
   table_.close_pack(pack_id);
+  // An extent that was synced when the list was saved cannot be torn.
+  const auto listed = pack_list_.get_saved_lengths().find(pack_id);
+  listing.has_damage |=
+      listed != pack_list_.get_saved_lengths().end() && listing.intact_length < listed->second;
   if (listing.has_damage) table_.report_unknown_loss();
   for (uint32_t ordinal = 0; ordinal < listing.entries.size(); ++ordinal) {
     const PackEntry& entry = listing.entries[ordinal];

@@ -81,7 +81,7 @@ enum class Verification : uint8_t { none, checksum, hash };
 enum class StoreId : uint64_t {};
 // Grows with every durable write and never decreases, unless data is lost.
 enum class WriteMark : uint64_t {};
-// Random, and never zero; replaced at each start and after packs have opened or closed.
+// Random, and never zero; replaced at each start and after packs have changed.
 enum class PackListToken : uint64_t {};
 
 // Grows with every mark that a restart must keep, and never decreases unless such marks are lost.

@@ -36,13 +36,12 @@ Task<Status> PackList::load() {
 
 Task<PackListToken> PackList::prepare_token(PackListToken published_token) {
   const Semaphore::Permit lock = co_await save_mutex_.acquire();
-  const uint64_t change_count = table_.get_pack_change_count();
-  if (token_change_count_ == change_count) co_return tokens_.current;
+  if (token_lengths_ == list_required_packs()) co_return tokens_.current;
   // A store that lacks the published token must not acquire it before its loss is published.
   const PackListToken previous = has_token(published_token) ? published_token : PackListToken{};
   const Status status = co_await save_list({.previous = previous, .current = generate_token()});
   if (status.ok()) {
-    token_change_count_ = change_count;
+    token_lengths_ = saved_lengths_;
     co_return tokens_.current;
   }
   spdlog::warn("cannot save the pack list: error={}", status);

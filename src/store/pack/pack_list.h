@@ -4,7 +4,7 @@
 
 namespace varve::store {
 
-// The saved list of the packs that must exist, and of their minimum lengths. etcd holds the list's
+// The saved list of the packs that must exist, and of their synced lengths. etcd holds the list's
 // token beside the write mark, so a restart notices a lost pack, and also a directory that is older
 // than that mark or belongs to another history of the same store.
 // Invariant: a list with a published token names every pack up to the published write mark that has
@@ -40,8 +40,8 @@ class PackList {
   PackTable& table_;
   Tokens tokens_;
   PackLengths saved_lengths_;
-  // PackTable::get_pack_change_count when this process saved tokens_.current.
-  std::optional<uint64_t> token_change_count_;
+  // The list with which this process first saved tokens_.current.
+  std::optional<PackLengths> token_lengths_;
   Semaphore save_mutex_{1};
 };
 

@@ -24,7 +24,11 @@ class PackScanner {
     if (listing_.file_size < io_alignment) co_return listing_;
     const Result<Buffer> first_bytes = co_await read_with_retries(file_, 0, sizeof(ExtentHeader));
     if (first_bytes.ok()) adopt_salt(*first_bytes);
-    if (!co_await read_footer()) VARVE_CO_RETURN_IF_ERROR(co_await scan_extents());
+    if (co_await read_footer()) {
+      listing_.intact_length = listing_.file_size;
+    } else {
+      VARVE_CO_RETURN_IF_ERROR(co_await scan_extents());
+    }
     co_return std::move(listing_);
   }
 
@@ -54,6 +58,7 @@ class PackScanner {
 
   Task<Status> scan_extents() {
     bool has_unreadable_part = false;
+    uint64_t last_extent_offset = 0;
     for (uint64_t offset = 0; offset < listing_.file_size;) {
       VARVE_CO_ASSIGN_OR_RETURN(const Buffer block, co_await read_range(offset, io_alignment));
       if (offset == 0) adopt_salt(block);
@@ -66,18 +71,22 @@ class PackScanner {
       listing_.has_damage |= has_unreadable_part;
       VARVE_CO_ASSIGN_OR_RETURN(const Buffer extent, co_await read_range(offset, header->size));
       has_unreadable_part |= !add_extent(*header, extent);
-      offset += header->size;
+      last_extent_offset = std::exchange(offset, offset + header->size);
+      if (!has_unreadable_part) listing_.intact_length = offset;
     }
-    verify_last_extent();
+    if (!verify_last_extent()) {
+      listing_.intact_length = std::min(listing_.intact_length, last_extent_offset);
+    }
     co_return Status();
   }
 
   // Only the last extent can be torn, and a guest can choose data whose CRC32C a tear preserves.
-  void verify_last_extent() {
+  bool verify_last_extent() {
     const std::vector<bool> is_intact = verify_hashes(last_objects_);
     for (size_t index = 0; index < is_intact.size(); ++index) {
       if (!is_intact[index]) listing_.entries[last_ordinals_[index]].offset = 0;
     }
+    return std::ranges::count(is_intact, false) == 0;
   }
 
   // Returns true if the whole extent is intact.

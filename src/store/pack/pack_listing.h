@@ -7,6 +7,7 @@ namespace varve::store {
 struct PackListing {
   std::vector<PackEntry> entries;  // By ordinal.
   uint64_t file_size = 0;
+  uint64_t intact_length = 0;  // No damaged or torn extent was found below it.
   // Set if something before the last extent is invalid, or if a sector is unreadable. A torn write
   // causes neither.
   bool has_damage = false;

@@ -146,7 +146,6 @@ Task<Status> PackTable::save_group(uint32_t group_number) {
 void PackTable::open_pack(PackId pack_id, size_t directory_index) {
   const PackState pack{.directory_index = directory_index, .is_open = true};
   VARVE_CHECK(packs_.emplace(pack_id, pack).second, "pack_id={} exists", pack_id);
-  ++pack_change_count_;
 }
 
 void PackTable::extend_pack(PackId pack_id, std::span<const PackEntry> entries,
@@ -162,7 +161,6 @@ void PackTable::extend_pack(PackId pack_id, std::span<const PackEntry> entries,
 
 void PackTable::close_pack(PackId pack_id) {
   packs_.at(pack_id).is_open = false;
-  ++pack_change_count_;
   set_dirty(pack_id);
 }
 

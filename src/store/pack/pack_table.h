@@ -69,8 +69,6 @@ class PackTable {
   void close_pack(PackId pack_id);
   // Completes a state that load has returned.
   void set_pack_length(PackId pack_id, uint64_t length) { packs_.at(pack_id).length = length; }
-  // Grows whenever a pack opens or closes.
-  uint64_t get_pack_change_count() const { return pack_change_count_; }
   void shrink_pack(PackId pack_id, uint64_t hole_size);
   void erase_pack(PackId pack_id);
   // The result is valid until the next open_pack or erase_pack.
@@ -165,7 +163,6 @@ class PackTable {
                   "Stored copies that were found damaged; a loss of unknown size counts as one.");
   uint64_t confirmed_loss_count_ = 0;
   bool has_loss_marker_ = false;
-  uint64_t pack_change_count_ = 0;
   uint64_t ordinal_count_ = 0;
   uint64_t live_count_ = 0;
   uint64_t live_bytes_ = 0;

@@ -41,6 +41,7 @@ Task<Result<meta::Revision>> InventoryPublisher::start() {
   observe_store();
   std::optional<meta::Revision> revision;
   while (!(revision = co_await publish_records())) co_await sleep_for(conflict_retry_delay);
+  has_started_ = true;
   next_comparison_start_ = store_.get_newest_timestamp();
   next_start_time_ = context_.runtime.get_monotonic_time();
   tasks_.spawn(publish_periodically());
@@ -234,14 +235,16 @@ Task<Status> InventoryPublisher::publish_write_mark(Duration timeout) {
 }
 
 Task<> InventoryPublisher::publish_periodically() {
-  while (true) {
+  while (!is_superseded_) {
     if (!is_publication_requested_) co_await has_request_.wait_for(get_publish_interval());
     observe_store();
     const bool is_mark_due =
         get_durable_mark() != published_mark_ &&
         context_.runtime.get_monotonic_time() >= publication_time_ + options_.write_mark_interval;
     if (is_publication_requested_ || has_inventory_changed_ || is_mark_due) {
-      while (!co_await publish_records()) co_await sleep_for(conflict_retry_delay);
+      while (!co_await publish_records() && !is_superseded_) {
+        co_await sleep_for(conflict_retry_delay);
+      }
     }
   }
 }
@@ -258,6 +261,22 @@ Task<> InventoryPublisher::admit_owned_partitions() {
     }
     co_await placement_.wait_for_change();
   }
+}
+
+void InventoryPublisher::handle_foreign_mark(const meta::KeyValue& record) {
+  if (!has_started_) {
+    // A late commit of this store's previous process is harmless.
+    const auto mark = meta::parse_versioned<WriteMarkRecord>(record);
+    if (!mark.ok() || StoreId{mark->value.store_id()} != store_.get_store_id()) {
+      report_unknown_losses("another process has just run under its id");
+    }
+    return;
+  }
+  // Replacing that record would let a restart of this store hide what only the other one holds.
+  spdlog::error("another process has taken node_id={}, so this store accepts no more writes",
+                context_.node_id);
+  is_superseded_ = has_failed_device_ = true;
+  admitted_partitions_.reset();
 }
 
 void InventoryPublisher::apply_pending_changes(const PartitionTable& table) {
@@ -346,7 +365,13 @@ Task<std::optional<meta::Revision>> InventoryPublisher::publish_records() {
   const PartitionSet published_damage = std::exchange(unconfirmed_damage_, {});
   if (!result.is_applied) {
     for (size_t index = 0; index < result.current_values.size(); ++index) {
-      revisions_[transaction.comparisons[index].key] = result.current_values[index].revision;
+      const std::string& key = transaction.comparisons[index].key;
+      const meta::KeyValue& current = result.current_values[index];
+      const bool has_changed = std::exchange(revisions_[key], current.revision) != current.revision;
+      if (key != mark_key_ || !has_changed) continue;
+      const auto sent =
+          std::ranges::find(transaction.mutations, key, &meta::Transaction::Mutation::key);
+      if (sent->value != current.value) handle_foreign_mark(current);
     }
     damaged_partitions_ |= published_damage;
     has_inventory_changed_ |= includes_inventory;

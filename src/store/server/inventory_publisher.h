@@ -80,6 +80,8 @@ class InventoryPublisher {
   Task<> admit_owned_partitions();
   // Returns the revision of the write, or nullopt after a conflict.
   Task<std::optional<meta::Revision>> publish_records();
+  // record, of mark_key_, is neither the one that this process knew nor the one that it sent.
+  void handle_foreign_mark(const meta::KeyValue& record);
   void apply_pending_changes(const PartitionTable& table);
   meta::Transaction create_transaction(const PartitionTable& table, bool includes_inventory,
                                        PackListToken token);
@@ -104,6 +106,9 @@ class InventoryPublisher {
   bool has_inventory_changed_ = true;
   bool is_full_ = false;
   bool has_failed_device_ = false;
+  bool has_started_ = false;
+  // Another process has published under this node's id, so this one publishes and admits nothing.
+  bool is_superseded_ = false;
   bool is_publication_requested_ = false;
   DurableMark publishing_mark_{};  // Of the last attempt, which is repeated until it succeeds.
   DurableMark published_mark_{};
