@@ -226,6 +226,9 @@ class StatusBuilder {
     }
     if (!record->damage().disks().empty()) {
       add_reason(Health::degraded, "{}", gc::describe_damage(record->damage()));
+    } else if (const int count = record->damage().suspect_partitions_size(); count > 0) {
+      add_reason(Health::degraded,
+                 "objects of {} partitions may be lost, and await a check of references", count);
     }
     if (const Status failure = gc::get_failure(*record); !failure.ok()) {
       add_reason(gc::is_damage(failure) ? Health::degraded : Health::ok,

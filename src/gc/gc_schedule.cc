@@ -54,6 +54,11 @@ uint64_t count_unrecoverable_fragments(const UsageList& usage) {
   return count;
 }
 
+bool is_check_due(const GcDamageReport& damage, bool is_repeat_due) {
+  const bool is_suspicion_new = damage.disks().empty() && damage.check_error().empty();
+  return !damage.suspect_partitions().empty() && (is_suspicion_new || is_repeat_due);
+}
+
 std::string_view find_immediate_reason(const GcScheduleOptions& options, const GcBaseline& baseline,
                                        const UsageList& usage, bool has_lost_copies) {
   if (baseline.summary.has_ended_early()) return "free_space";
@@ -67,9 +72,7 @@ std::string_view find_immediate_reason(const GcScheduleOptions& options, const G
                      unrecoverable_count != baseline.summary.unrecoverable_fragment_count();
   if (has_lost_copies && baseline.age >= pause) return "loss";
   const bool is_repeat_due = baseline.age >= std::max(pause, min_repeat_interval);
-  const GcDamageReport& damage = baseline.damage;
-  const bool is_suspicion_new = damage.disks().empty() && damage.check_error().empty();
-  if (!damage.suspect_partitions().empty() && (is_suspicion_new || is_repeat_due)) return "check";
+  if (is_check_due(baseline.damage, is_repeat_due)) return "check";
   return !baseline.summary.warnings().empty() && is_repeat_due ? "retry" : "";
 }
 

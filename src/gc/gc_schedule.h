@@ -28,6 +28,9 @@ struct GcEstimate {
 
 uint64_t count_unrecoverable_fragments(const UsageList& usage);
 
+// True if there are suspect partitions that no cycle has checked, or if is_repeat_due.
+bool is_check_due(const GcDamageReport& damage, bool is_repeat_due);
+
 // The reasons that need no estimate. has_lost_copies says that a node has lost a copy, or has
 // restarted and so may have, since the last cycle began.
 std::string_view find_immediate_reason(const GcScheduleOptions& options, const GcBaseline& baseline,

@@ -55,8 +55,9 @@ Task<Status> GcScheduler::run_due_cycles() {
       if (reason.empty()) co_return Status();
     } else if (is_damaged && options_.is_automatic &&
                get_age(context_, record.open_cycle().summary().start_time_ns()) >
-                   options_.retention / 2) {
-      reason = "damage";  // The damaged history may have expired.
+                   std::min(options_.retention, coordinator_.get_options().missing_page_timeout) /
+                       2) {
+      reason = "damage";  // The damaged history may have expired, or be forfeited.
     }
   }
   if (!reason.empty()) spdlog::info("gc cycle is due reason={}", reason);
@@ -68,7 +69,14 @@ Task<Status> GcScheduler::run_due_cycles() {
 Task<Result<std::string_view>> GcScheduler::find_reason(const GcCycleRecord& record) {
   const GcEpoch ended_epoch{record.last_summary().epoch()};
   const UsageList usage = co_await coordinator_.read_usage(ended_epoch, ended_epoch);
-  if (!options_.is_automatic) co_return "";
+  if (!options_.is_automatic) {
+    // The health is degraded until they are checked. That cycle sweeps nothing.
+    const Duration age = get_age(context_, record.last_summary().end_time_ns());
+    co_return record.damage().disks().empty() &&
+            is_check_due(record.damage(), age >= damage_retry_delay)
+        ? "check"
+        : "";
+  }
   if (record.has_failure()) co_return "retry";
   if (initial_summary_.final_usage_size() < usage.size()) {
     *initial_summary_.mutable_final_usage() = usage;

@@ -74,6 +74,12 @@ TEST(StatusSummaryTest, ExplainsEveryDepartureFromOk) {
       {[](auto& seen) { seen.is_etcd_member_up["etcd-1"] = false; }, "degraded", "etcd-1"},
       {[](auto& seen) { seen.is_etcd_member_up.erase("etcd-1"); }, "degraded", "4 members"},
       {[](auto& seen) { seen.store->under_replicated_partition_count = 7; }, "degraded", "7 part"},
+      {[](auto& seen) {
+         gc::GcCycleRecord record;
+         record.mutable_damage()->add_suspect_partitions(1);
+         seen.collection = record;
+       },
+       "degraded", "1 partitions may be lost"},
       {[](auto& seen) { seen.store->is_writable = false; }, "unavailable", "three store nodes"},
       {[](auto& seen) { seen.store->unreadable_partition_count = 3; }, "unavailable", "3 part"},
       {[&](auto& seen) {
