@@ -13,6 +13,7 @@ request may also wait unclaimed in a paused node. The error then prescribes `clu
 it either takes the id first or waits for the outcome.
 
 **Remaining.** A command that is killed prints no id. If its request waits unclaimed in a paused node, it can begin until it is ten minutes old.
+Closing that needs a second round trip, in which the command confirms the claim; it was not built. `UnclaimedChangeOfAKilledCommandIsNotAppliedLater` is expected to fail.
 
 **Tests.** `IsFinalDespiteAPausedCoordinator` and `SettlingCancelsAChangeThatNoNodeCouldEnd` in `tests/sim`.
 

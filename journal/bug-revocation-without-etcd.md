@@ -13,6 +13,7 @@ revoking node is lost if that node fails or is cut off from the server.
 
 **Remaining.** A node that reaches neither etcd nor a server that does learns nothing. That includes a revocation in the last second before an outage of
 etcd. Such a node cannot tell this from an outage without a revocation, in which it must keep serving.
+`NoticesARevocationJustBeforeAnOutageOfEtcd` is expected to fail.
 
 **Test.** `NodeWithoutEtcdLearnsARevocationFromAPeer` in `tests/control`.
 

@@ -2,6 +2,7 @@
 
 #include "control/grants.h"
 #include "meta/transactions.h"
+#include "support/known_failure.h"
 #include "support/simulated_cluster.h"
 #include "support/status_matchers.h"
 
@@ -118,6 +119,21 @@ TEST(EtcdGrantCheckerTest, NodeWithoutEtcdLearnsARevocationFromAPeer) {
   cluster.get_etcd().get_options().is_available = false;
   cluster.run_for(5min);
   EXPECT_FALSE(watches[0].empty());
+}
+
+TEST(EtcdGrantCheckerTest, NoticesARevocationJustBeforeAnOutageOfEtcd) {
+  expect_known_failure("the connection is still open", [] {
+    GrantCluster cluster;
+    cluster.grant_disk(DiskId{1});
+    TaskGroup watch;
+    watch.spawn(cluster.checker.wait_until_revoked("client", DiskId{1}));
+    cluster.run_for(2s);
+    VARVE_RETURN_IF_ERROR(
+        cluster.run(remove_grant(*cluster.meta, GrantCluster::make_grant(DiskId{1}))));
+    cluster.get_etcd().get_options().is_available = false;
+    cluster.run_for(1min);
+    return watch.empty() ? Status() : absl::InternalError("the connection is still open");
+  });
 }
 
 }  // namespace

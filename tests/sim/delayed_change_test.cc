@@ -3,7 +3,9 @@
 #include <google/protobuf/text_format.h>
 
 #include "nbd/nbd_client.h"
+#include "runtime/combinators.h"
 #include "sim_harness/node_cluster.h"
+#include "support/known_failure.h"
 #include "support/simulated_cluster.h"
 #include "support/status_matchers.h"
 
@@ -221,6 +223,31 @@ TEST(StaleChangeTest, SettlingCancelsAChangeThatNoNodeCouldEnd) {
   cluster.run_for(5s);
   EXPECT_EQ(cluster.run(cluster.get_admin().settle_change(id)).code(), StatusCode::kCancelled);
   EXPECT_OK(cluster.check_state_is_final());
+}
+
+// Kills the command while the transaction that matches is delayed and its node is paused.
+Status kill_command_and_read_audit_log(bool (*matches)(const meta::Transaction&)) {
+  ChangeCluster cluster;
+  cluster.set_fault(matches, [&](Host& host) {
+    cluster.schedule_after(0s, [&host] { host.pause(); });
+    return CommitFault::hold;
+  });
+  admin::Change change;
+  change.set_drain_node(5);
+  VARVE_CHECK(!cluster.run(run_with_timeout(500ms, cluster.apply_change(change))).ok(),
+              "the command was not killed");
+  admin::Query query;
+  query.mutable_read_audit_log();
+  VARVE_RETURN_IF_ERROR(cluster.run(cluster.get_admin().run_query(query)).status());
+  return cluster.check_state_is_final();
+}
+
+TEST(StaleChangeTest, AuditLogEndsTheChangeOfAKilledCommand) {
+  EXPECT_OK(kill_command_and_read_audit_log(is_effect));
+}
+
+TEST(StaleChangeTest, UnclaimedChangeOfAKilledCommandIsNotAppliedLater) {
+  expect_known_failure("applied late", [] { return kill_command_and_read_audit_log(is_claim); });
 }
 
 TEST(StaleChangeTest, DelayedCommitDoesNotRecreateAWithdrawnPin) {
