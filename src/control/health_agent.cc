@@ -64,7 +64,11 @@ Status HealthAgent::get_probe_error() const {
 
 bool HealthAgent::can_restart_node() const {
   const auto& reports = devices_.get_reports();
-  return !reports.empty() && health::is_device_working(reports.front()) && is_log_device_working();
+  if (reports.empty() || health::is_device_stalled(reports.front())) return false;
+  const auto is_usable = [&](const health::DeviceReport& device) {
+    return health::is_device_working(device) && (device.has_store() || &device == &reports.front());
+  };
+  return std::ranges::any_of(reports, is_usable) && is_log_device_working();
 }
 
 Task<Result<health::ExchangeResponse>> HealthAgent::handle_exchange(

@@ -72,6 +72,7 @@ class NodeProcess {
     VARVE_ASSIGN_OR_RETURN(runtime_, UringRuntime::create());
     VARVE_ASSIGN_OR_RETURN(create_meta_store_, connect_to_etcd(config_.etcd_endpoints));
     std::vector<std::string> device_faults = exclude_failed_devices();
+    if (node_.data_directories.empty()) return absl::UnavailableError(device_faults.front());
     VARVE_RETURN_IF_ERROR(runtime_->run(check_unclaimed_directories()));
     VARVE_RETURN_IF_ERROR(acquire_locks());
     VARVE_ASSIGN_OR_RETURN(NodeOptions options, make_node_options(config_, node_));
@@ -106,13 +107,20 @@ class NodeProcess {
     co_return co_await record_mount_points(meta, node_.id, directories, failed_directories_);
   }
 
-  // The store keeps the packs of the other devices. The first has its index, so it is required.
+  // The store keeps the packs of the other devices. It rebuilds its index without the first, but
+  // the log must not start empty on another.
   std::vector<std::string> exclude_failed_devices() {
     std::vector<std::string> faults;
     const Path first_directory = node_.data_directories.front();
+    const auto is_working = [](const Path& directory) {
+      return probe_data_directory(directory).ok();
+    };
+    const bool is_first_required = (node_.has_role("log") && node_.log_device_directory.empty()) ||
+                                   std::ranges::none_of(node_.data_directories, is_working);
     std::erase_if(node_.data_directories, [&](const Path& directory) {
-      const Status status =
-          directory == first_directory ? Status() : probe_data_directory(directory);
+      const Status status = directory == first_directory && is_first_required
+                                ? Status()
+                                : probe_data_directory(directory);
       if (status.ok()) return false;
       failed_directories_.push_back(directory);
       faults.push_back(fmt::format(

@@ -53,7 +53,7 @@ class LoopDevice:
 
 
 @contextlib.contextmanager
-def add_device(cluster, is_first):
+def add_device(cluster, is_first, has_log_directory=False):
     """Gives node 1 a second data directory on a file system of its own."""
     enter_mount_namespace()
     device = LoopDevice(cluster.scratch_directory / "image", cluster.scratch_directory / "device")
@@ -64,8 +64,10 @@ def add_device(cluster, is_first):
         config_path = cluster.directory / "cluster.toml"
         old_entry = f'"{cluster.nodes[1].directory.relative_to(cluster.directory)}"'
         entries = [f'"{device.mount_point}/varve"', old_entry][::1 if is_first else -1]
-        config_path.write_text(
-            config_path.read_text().replace(f"[{old_entry}]", f"[{', '.join(entries)}]"))
+        new_text = f"[{', '.join(entries)}]"
+        if has_log_directory:
+            new_text += f'\nlog_directory = "{cluster.scratch_directory}/log-device"'
+        config_path.write_text(config_path.read_text().replace(f"[{old_entry}]", new_text))
         cluster.start()
         cluster.wait_until_healthy()
         yield device
@@ -147,6 +149,30 @@ def test_failed_device_takes_only_its_own_data_out_of_service(cluster):
         cluster.start()
         cluster.wait_until_healthy()
         assert read_export(cluster.nodes[1].address, "a") == contents
+
+
+@needs_mounts
+def test_failed_first_device_is_left_out(cluster):
+    with add_device(cluster, is_first=True, has_log_directory=True) as device:
+        contents = write_new_disk(cluster, "a")
+        device.fail()
+        wait_for_reason(cluster, "is not used")
+        wait_until(lambda: len(cluster.get_status()["wait_reasons"]) == 1, "the repair ended")
+        assert read_export(cluster.nodes[1].address, "a") == contents
+
+
+@needs_mounts
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="the failure of the log's device stops the store on the other devices")
+def test_failed_device_of_the_log_is_left_out(cluster):
+    with add_device(cluster, is_first=True) as device:
+        cluster.nodes[1].kill()
+        device.fail()
+        process = cluster.spawn("restarted", "node", "run", "--id", 1)
+        log_path = cluster.scratch_directory / "restarted.log"
+        wait_until(lambda: process.poll() or "event=device_excluded" in log_path.read_text(),
+                   "the node exited or left the device out")
+        assert process.poll() is None
 
 
 def test_roles_work_again_after_descriptors_have_run_out(cluster):
