@@ -8,6 +8,8 @@
 namespace varve::control {
 namespace {
 
+constexpr Duration max_counted_bucket_duration = 500ms;
+
 void append_entry(const history::HistoryEntry& entry, admin::QueryResponse& response) {
   admin::LogEntry& message = *response.add_entries();
   message.set_sequence(get_value(entry.sequence));
@@ -191,7 +193,13 @@ Task<Result<admin::QueryResponse>> HistoryReader::read_buckets(admin::HistoryCur
                                 history_, head, start_time, bucket_duration,
                                 (last_time - start_time) / bucket_duration + 1,
                                 std::chrono::floor<std::chrono::milliseconds>(last_time) + 1ms));
-  for (const history::TimelineBucket& bucket : buckets) append_bucket(bucket, response);
+  for (const history::TimelineBucket& bucket : buckets) {
+    append_bucket(bucket, response);
+    if (bucket_duration > max_counted_bucket_duration) continue;
+    VARVE_CO_ASSIGN_OR_RETURN(const uint64_t byte_count,
+                              co_await history::count_incompressible_bytes(history_, head, bucket));
+    response.mutable_buckets()->rbegin()->set_incompressible_bytes(byte_count);
+  }
   co_return response;
 }
 

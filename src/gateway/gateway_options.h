@@ -10,6 +10,7 @@
 namespace varve::gateway {
 
 struct GatewayOptions {
+  std::string cluster_id = {};  // A node of another cluster is not used.
   // NBD addresses of some nodes. The gateway learns the others from them.
   std::vector<std::string> seed_addresses;
   // Gets each new list of the cluster's servers, which are seeds for the next start. It may be

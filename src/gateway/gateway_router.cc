@@ -35,7 +35,7 @@ GatewayRouter::GatewayRouter(Runtime& runtime, GatewayOptions options)
       options_(std::move(options)),
       gateway_id_(std::max<uint64_t>(runtime.get_random(), 1)),
       ticks_(runtime),
-      servers_(runtime, options_.tls, options_.owner_watch, gateway_id_,
+      servers_(runtime, options_.tls, options_.cluster_id, options_.owner_watch, gateway_id_,
                std::bind_front(&TickFollower::handle_server_tick, &ticks_)) {
   VARVE_CHECK(!options_.seed_addresses.empty(), "seed_addresses is empty");
   tasks_.spawn(refresh_server_list());

@@ -1,6 +1,7 @@
 #include "history/history_statistics.h"
 
 #include "history/history_index.h"
+#include "history/history_queries.h"
 #include "history/map_scanner.h"
 #include "runtime/combinators.h"
 
@@ -76,6 +77,25 @@ Task<Result<std::vector<TimelineBucket>>> read_timeline(HistoryContext& context,
                        after.sequence, after.totals - before.totals});
   }
   co_return buckets;
+}
+
+Task<Result<uint64_t>> count_incompressible_bytes(HistoryContext& context, DiskHead head,
+                                                  TimelineBucket bucket) {
+  constexpr uint64_t max_entry_count = 4096;
+  uint64_t byte_count = 0;
+  for (SequenceNumber sequence = bucket.first_sequence; sequence <= bucket.last_sequence;) {
+    const uint64_t entry_count = get_value(bucket.last_sequence) - get_value(sequence) + 1;
+    VARVE_CO_ASSIGN_OR_RETURN(const std::vector<HistoryEntry> entries,
+                              co_await read_history_entries(
+                                  context, head, sequence, std::min(entry_count, max_entry_count)));
+    for (const HistoryEntry& entry : entries) {
+      if (entry.compressed_percent > 100 * (1 - max_burst_compressibility))
+        byte_count += entry.length;
+    }
+    sequence = get_next(sequence, entries.size());
+    co_await yield_if_due(Priority::fold);
+  }
+  co_return byte_count;
 }
 
 Task<Result<DiskUsage>> measure_disk_usage(HistoryContext& context, DiskHead head) {

@@ -3,10 +3,12 @@
 #include "history/disk_head.h"
 #include "history/history_context.h"
 
-// Summaries of a head for administrators. The cost of each is independent of the history's length.
+// Summaries of a head for administrators. The cost of most is independent of the history's length.
 namespace varve::history {
 
 inline constexpr size_t max_timeline_bucket_count = 4096;
+// Compression saves less than this share of incompressible data.
+inline constexpr double max_burst_compressibility = 0.15;
 
 // The entries whose timestamps are in [start_time, end_time).
 struct TimelineBucket {
@@ -28,6 +30,11 @@ Task<Result<std::vector<TimelineBucket>>> read_timeline(HistoryContext& context,
                                                         Duration bucket_duration,
                                                         size_t bucket_count,
                                                         WallTime end_time = WallTime::max());
+
+// Returns the bytes of the incompressible writes in bucket. Unlike the totals, this shows them
+// beside compressible ones, but it reads every entry.
+Task<Result<uint64_t>> count_incompressible_bytes(HistoryContext& context, DiskHead head,
+                                                  TimelineBucket bucket);
 
 // Before deduplication, compression and replication.
 struct DiskUsage {

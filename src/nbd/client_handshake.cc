@@ -71,7 +71,8 @@ Result<exports::ExportInfo> decode_export_info(std::string export_name,
 }  // namespace
 
 Task<Result<ClientHandshake>> ClientHandshake::connect(Runtime& runtime, std::string address,
-                                                       const rpc::TlsContext* tls) {
+                                                       const rpc::TlsContext* tls,
+                                                       std::string cluster_id) {
   VARVE_CO_ASSIGN_OR_RETURN(auto socket, co_await runtime.connect(std::move(address)));
   ClientHandshake handshake{NbdConnection(std::move(socket))};
   VARVE_CO_RETURN_IF_ERROR(co_await handshake.exchange_greeting());
@@ -79,6 +80,12 @@ Task<Result<ClientHandshake>> ClientHandshake::connect(Runtime& runtime, std::st
     const Status status = co_await handshake.start_tls(*tls);
     if (absl::IsUnavailable(status)) co_return status;
     if (!status.ok()) co_return make_error(StatusCode::kUnauthenticated, "STARTTLS: {}", status);
+  }
+  if (!cluster_id.empty()) {
+    const auto replies = co_await handshake.exchange_option(
+        NbdOption::varve_identify, Buffer::copy_from(to_bytes(cluster_id)));
+    // An older server does not know the option.
+    if (!absl::IsUnimplemented(replies.status())) VARVE_CO_RETURN_IF_ERROR(replies.status());
   }
   co_return handshake;
 }
@@ -143,8 +150,9 @@ Task<Result<std::vector<ClientHandshake::Reply>>> ClientHandshake::receive_repli
 
 Task<Result<OpenResult>> ClientHandshake::open_export(Runtime& runtime, std::string address,
                                                       const rpc::TlsContext* tls,
-                                                      ExportChoice choice) {
-  VARVE_CO_ASSIGN_OR_RETURN(ClientHandshake handshake, co_await connect(runtime, address, tls));
+                                                      ExportChoice choice, std::string cluster_id) {
+  VARVE_CO_ASSIGN_OR_RETURN(ClientHandshake handshake,
+                            co_await connect(runtime, address, tls, std::move(cluster_id)));
   co_return co_await handshake.enter_transmission(std::move(choice), std::move(address));
 }
 

@@ -48,11 +48,14 @@ using OpenResult = std::variant<OpenedExport, Redirect>;
 //   kUnavailable       the connection failed, or the server cannot respond now
 class ClientHandshake {
  public:
+  // Unless cluster_id is empty, a node of another cluster is kUnavailable.
   static Task<Result<ClientHandshake>> connect(Runtime& runtime, std::string address,
-                                               const rpc::TlsContext* tls);
+                                               const rpc::TlsContext* tls,
+                                               std::string cluster_id = {});
   // Connects and enters transmission. Only a choice with the extension can be redirected.
   static Task<Result<OpenResult>> open_export(Runtime& runtime, std::string address,
-                                              const rpc::TlsContext* tls, ExportChoice choice);
+                                              const rpc::TlsContext* tls, ExportChoice choice,
+                                              std::string cluster_id = {});
 
   // A channel starts in the option phase.
   explicit ClientHandshake(std::unique_ptr<Channel> channel)

@@ -52,7 +52,8 @@ void ConnectionPool::retire_connections() {
 
 Task<Result<ClientHandshake>> ConnectionPool::connect() {
   const Semaphore::Permit slot = co_await connect_slots_.acquire();
-  co_return co_await ClientHandshake::connect(context_.runtime, address_, context_.tls);
+  co_return co_await ClientHandshake::connect(context_.runtime, address_, context_.tls,
+                                              context_.cluster_id);
 }
 
 Task<Result<NbdConnection>> ConnectionPool::connect_multiplexed(uint32_t thread_index) {

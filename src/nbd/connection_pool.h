@@ -11,6 +11,7 @@ namespace varve::nbd {
 struct ConnectionContext {
   Runtime& runtime;
   const rpc::TlsContext* tls = nullptr;
+  std::string cluster_id;
   uint64_t gateway_id = 0;
   MultiplexedConnection::TickHandler handle_tick;
   Semaphore window_budget{gibibyte};

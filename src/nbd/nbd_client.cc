@@ -13,10 +13,12 @@ Status make_protocol_error(std::string_view problem) {
 
 Task<Result<std::unique_ptr<NbdClient>>> NbdClient::connect(Runtime& runtime, std::string address,
                                                             std::string export_name,
-                                                            const rpc::TlsContext* tls) {
-  VARVE_CO_ASSIGN_OR_RETURN(OpenResult result, co_await ClientHandshake::open_export(
-                                                   runtime, std::move(address), tls,
-                                                   {.export_name = std::move(export_name)}));
+                                                            const rpc::TlsContext* tls,
+                                                            std::string cluster_id) {
+  VARVE_CO_ASSIGN_OR_RETURN(OpenResult result,
+                            co_await ClientHandshake::open_export(
+                                runtime, std::move(address), tls,
+                                {.export_name = std::move(export_name)}, std::move(cluster_id)));
   co_return std::make_unique<NbdClient>(std::get<OpenedExport>(std::move(result)));
 }
 

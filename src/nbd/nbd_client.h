@@ -41,7 +41,8 @@ class NbdClient {
   // Uses STARTTLS if tls is not null. An unknown export is kNotFound. It has no timeout.
   static Task<Result<std::unique_ptr<NbdClient>>> connect(Runtime& runtime, std::string address,
                                                           std::string export_name,
-                                                          const rpc::TlsContext* tls = nullptr);
+                                                          const rpc::TlsContext* tls = nullptr,
+                                                          std::string cluster_id = {});
 
   explicit NbdClient(OpenedExport opened);
 

@@ -39,6 +39,7 @@ struct NbdServerOptions {
   Duration slow_client_timeout = 3s;
 
   OwnerWatchOptions relay;
+  std::string cluster_id = {};  // Peers that name another are refused, as are relays to its nodes.
 };
 
 }  // namespace varve::nbd

@@ -57,7 +57,7 @@ class NbdServer::Worker {
         thread_(std::move(thread)),
         buffer_pool_(options_),
         window_budget_(options_.shared_buffer_bytes),
-        owners_(thread_.runtime, server.tls_, options_.relay) {}
+        owners_(thread_.runtime, server.tls_, options_.cluster_id, options_.relay) {}
 
   // Thread: the event loop that the client is leaving.
   void adopt_client(std::unique_ptr<Client> client) {

@@ -82,10 +82,12 @@ class RemoteServer : public ConnectionPool {
 // The servers that one event loop has used, by address.
 class RemoteServers {
  public:
-  RemoteServers(Runtime& runtime, const rpc::TlsContext* tls, const OwnerWatchOptions& options,
-                uint64_t gateway_id = 0, MultiplexedConnection::TickHandler handle_tick = {})
+  RemoteServers(Runtime& runtime, const rpc::TlsContext* tls, std::string cluster_id,
+                const OwnerWatchOptions& options, uint64_t gateway_id = 0,
+                MultiplexedConnection::TickHandler handle_tick = {})
       : context_{.runtime = runtime,
                  .tls = tls,
+                 .cluster_id = std::move(cluster_id),
                  .gateway_id = gateway_id,
                  .handle_tick = std::move(handle_tick)},
         options_(options),

@@ -1,5 +1,6 @@
 #include "nbd/server_handshake.h"
 
+#include "base/cluster_id.h"
 #include "nbd/export_access.h"
 #include "nbd/request_validation.h"
 #include "runtime/combinators.h"
@@ -167,6 +168,8 @@ Task<Status> ServerHandshake::handle_option(const NbdThread& thread, Buffer data
       if (!thread.close_connections)
         co_return absl::UnimplementedError("this server is no gateway");
       co_return co_await thread.close_connections(std::string(to_string_view(data)));
+    case NbdOption::varve_identify:
+      co_return check_cluster_id(options_.cluster_id, to_string_view(data));
     case NbdOption::varve_ping:
       co_return is_empty;
     case NbdOption::varve_list_servers:

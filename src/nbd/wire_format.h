@@ -80,6 +80,7 @@ enum class NbdOption : uint32_t {
   varve_multiplex = 0x56560004,
   varve_claim_home = 0x56560005,
   varve_close_connections = 0x56560006,
+  varve_identify = 0x56560007,
 };
 
 inline constexpr uint32_t nbd_option_error_bit = 1U << 31;

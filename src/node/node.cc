@@ -47,7 +47,7 @@ Node::Node(NodeOptions options, NodeEnvironment environment)
     for (Runtime* runtime : environment_.server_runtimes) server_loops_.emplace_back(*runtime);
     for (Runtime* runtime : environment_.upload_runtimes) upload_loops_.emplace_back(*runtime);
   }
-  control_loop_.open_clients(environment_, nullptr);
+  control_loop_.open_clients(environment_, options_.cluster_id, nullptr);
   watch_hub_.emplace(control_loop_.get_runtime(), control_loop_.get_meta());
   control_loop_.get_tasks().spawn(start_node());
 }
@@ -135,7 +135,7 @@ Task<Status> Node::start_control_loop() {
 
 // Returns once the loop's view of the membership includes this node.
 Task<meta::NodeContext> Node::open_loop(NodeLoop& loop) {
-  loop.open_clients(environment_, &*watch_hub_);
+  loop.open_clients(environment_, options_.cluster_id, &*watch_hub_);
   while (loop.get_membership().find_node(get_id()) == nullptr) {
     co_await loop.get_membership().wait_for_change(membership_retry_delay);
   }
@@ -228,7 +228,9 @@ Task<Status> Node::start_server_role() {
     nbd_threads.push_back(
         make_nbd_thread(threads[index].context, disk_service_->get_export_provider(index)));
   }
-  nbd_server_.emplace(std::move(nbd_threads), environment_.tls, options_.nbd);
+  nbd::NbdServerOptions nbd_options = options_.nbd;
+  nbd_options.cluster_id = options_.cluster_id;
+  nbd_server_.emplace(std::move(nbd_threads), environment_.tls, nbd_options);
   co_return nbd_server_->listen(options_.record.nbd_address()).status();
 }
 

@@ -25,11 +25,12 @@ class NodeLoop {
     meta_.reset();
   }
 
-  void open_clients(const NodeEnvironment& environment, meta::WatchHub* watch_hub) {
+  void open_clients(const NodeEnvironment& environment, const std::string& cluster_id,
+                    meta::WatchHub* watch_hub) {
     meta_ = environment.create_meta_store();
     meta_->set_watch_hub(watch_hub);
-    rpc_client_.emplace(runtime_, environment.tls);
-    rpc_server_.emplace(runtime_, environment.tls);
+    rpc_client_.emplace(runtime_, environment.tls, rpc::RpcClientOptions{.cluster_id = cluster_id});
+    rpc_server_.emplace(runtime_, environment.tls, rpc::RpcServerOptions{.cluster_id = cluster_id});
     membership_.emplace(*meta_);
   }
   meta::NodeContext create_context(NodeId node_id, const meta::ClusterClock& clock,

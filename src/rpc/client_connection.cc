@@ -12,6 +12,10 @@ ClientConnection::ClientConnection(Runtime& runtime, const TlsContext* tls, std:
                                    const RpcClientOptions& options)
     : runtime_(runtime), tls_(tls), address_(std::move(address)), options_(options) {
   write_preamble(writer_.emplace());
+  if (!options_.cluster_id.empty()) {
+    write_frame(*writer_, {.method = identify_method},
+                {Buffer::copy_from(to_bytes(options_.cluster_id))});
+  }
   tasks_.spawn(run_connection());
 }
 
@@ -64,9 +68,12 @@ Task<Status> ClientConnection::receive_responses() {
   while (true) {
     record_received_frame();
     VARVE_CO_ASSIGN_OR_RETURN(Frame frame, co_await read_frame(reader));
+    const auto code = static_cast<StatusCode>(frame.header.status_code);
+    // An older server does not know the method, and returns kUnimplemented.
+    if (frame.header.method == identify_method && code == StatusCode::kUnavailable)
+      co_return make_error(code, "{}", to_string_view(frame.body));
     const auto call = pending_calls_.find(frame.header.call_id);
     if (call == pending_calls_.end()) continue;
-    const auto code = static_cast<StatusCode>(frame.header.status_code);
     if (code == StatusCode::kOk) {
       complete_call(*call, std::move(frame.body));
     } else {

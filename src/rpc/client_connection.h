@@ -15,6 +15,7 @@ struct RpcClientOptions {
   Duration reconnect_backoff = 20ms;
   // A connection is closed if its handshake or a probe gets no response for this long.
   Duration response_timeout = 5s;
+  std::string cluster_id = {};  // Unless empty, calls to a server of another cluster fail.
 };
 
 // One connection of an RpcClient, from the connection attempt until it fails; it is never reopened.

@@ -10,5 +10,8 @@ enum class Method : uint16_t {};
 
 // Every RpcServer responds to this with an empty body.
 inline constexpr Method ping_method{0x0001};
+// The first request of a node's connection, with its cluster id as the body. A server of another
+// cluster refuses it and closes the connection, before it reads any other request.
+inline constexpr Method identify_method{0x0002};
 
 }  // namespace varve::rpc

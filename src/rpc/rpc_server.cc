@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/cluster_id.h"
 #include "base/encoding.h"
 #include "base/ids.h"
 #include "base/metrics.h"
@@ -162,6 +163,17 @@ Task<Status> RpcServer::receive_requests(Connection& connection) {
     if (reader.get_buffered_bytes().size() < sizeof(FrameHeader) + body_size)
       watchdog.spawn(shut_down_when_stalled(*connection.socket, reader));
     VARVE_CO_ASSIGN_OR_RETURN(Frame request, co_await read_frame(reader));
+    if (request.header.method == identify_method) {
+      const Status status = check_cluster_id(options_.cluster_id, to_string_view(request.body));
+      write_response(*connection.writer, request.header,
+                     status.ok() ? Result<BufferChain>(BufferChain()) : status);
+      if (status.ok()) continue;
+      count_rejected_connection("other_cluster");
+      watchdog.cancel_all();
+      (co_await run_with_timeout(options_.handshake_timeout, connection.writer->flush()))
+          .IgnoreError();
+      co_return status;
+    }
     connection.handlers.spawn(handle_request(
         connection, std::move(request), std::move(*connection_permit), std::move(*server_permit)));
   }

@@ -3,6 +3,7 @@
 import json
 import shutil
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -127,3 +128,15 @@ def test_removed_host_joins_again_and_new_bundles_omit_its_former_id(cluster):
     cluster.start_node(6)
     cluster.wait_until_healthy()
     assert [node["state"] for node in cluster.get_status()["nodes"]] == ["up"] * 4 + ["lost", "up"]
+
+
+def test_concurrent_additions_give_no_id_twice(cluster):
+    """No node runs, so each command spends seconds in asking which nodes have been removed."""
+    with ThreadPoolExecutor() as pool:
+        results = list(pool.map(
+            lambda number: cluster.run("node", "add", cluster.describe_node(number), check=False),
+            range(6, 9)))
+    failures = [result.stderr for result in results if result.returncode != 0]
+    assert len(failures) < len(results) and all("is locked" in text for text in failures)
+    config = tomllib.loads((cluster.directory / "cluster.toml").read_text())
+    assert len(config["node"]) == NODE_COUNT + len(results) - len(failures)

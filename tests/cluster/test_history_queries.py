@@ -58,3 +58,13 @@ def test_data_of_a_purged_image_is_private_to_its_clone(cluster, tmp_path):
     assert cluster.get_disk_info("clone")["private_bytes"] == 4 * MEBIBYTE
     with NbdClient(cluster.nodes[1].address, "clone"):
         assert cluster.run_json("disk", "list")[0]["private_bytes"] == 4 * MEBIBYTE
+
+
+def test_timeline_lists_a_burst_beside_compressible_writes(cluster):
+    cluster.create_disk("web", 2 * MEBIBYTE)
+    with NbdClient(cluster.nodes[1].address, "web") as client:
+        for _ in range(20):
+            client.write(0, os.urandom(65536))
+            client.write(MEBIBYTE, b"a line of a log\n" * 8192)
+    rows = cluster.run_json("disk", "timeline", "web")
+    assert rows[0]["bursts"][0]["first_sequence"] == 1

@@ -56,6 +56,15 @@ def test_canonical_name_of_a_past_state_denotes_the_same_disk(cluster):
     assert read_start(cluster, handle.get_canonical_export_name(), 3) == b"old"
 
 
+def test_uri_of_a_deleted_disk_opens_its_last_state(cluster):
+    qualified_name = create_written_disk(cluster, "mail", b"old")
+    cluster.run("disk", "delete", "mail")
+    create_written_disk(cluster, "mail", b"new")
+    handle = nbd.NBD()
+    handle.connect_uri(cluster.get_disk_info(qualified_name)["nbd_uri"])
+    assert handle.is_read_only() and handle.pread(512, 0).startswith(b"old")
+
+
 def test_purge_of_a_damaged_disk_refuses_a_name_that_several_disks_have(cluster):
     qualified_name = create_written_disk(cluster, "db", b"old")
     cluster.run("disk", "delete", "db")

@@ -216,6 +216,10 @@ Result<node::ClusterConfig> create_deployment(const node::Path& directory,
 Result<NodeId> add_deployment_node(const node::Path& config_path, const std::string& specification,
                                    bool is_json) {
   VARVE_ASSIGN_OR_RETURN(node::ClusterConfig config, node::load_cluster_config(config_path));
+  // Concurrent commands would choose one id, so the file is read again under the lock.
+  VARVE_ASSIGN_OR_RETURN(const node::HostFile lock,
+                         node::acquire_file_lock(node::get_process_lock_path(config, "command")));
+  VARVE_ASSIGN_OR_RETURN(config, node::load_cluster_config(config_path));
   if (config.is_local()) {
     return make_error(StatusCode::kFailedPrecondition,
                       "add a node to a local cluster with `varve cluster up --nodes {}`",

@@ -88,6 +88,7 @@ bool is_local_address(std::string_view address) {
 Result<gateway::GatewayOptions> make_gateway_options(const Session& session,
                                                      const GatewayArguments& arguments) {
   gateway::GatewayOptions options{
+      .cluster_id = session.config.cluster_id,
       .seed_addresses = session.config.list_server_addresses(node::Service::nbd),
       .tls = session.tls};
   const node::Path state_directory = arguments.state_directory.empty()

@@ -26,9 +26,15 @@ std::string format_owner(const admin::Disk& disk) {
 }
 
 std::string format_nbd_uri(const Session& session, const admin::DiskDetails& details) {
+  const admin::Disk& disk = details.disk();
+  // The name of a deleted disk opens nothing, or another disk.
+  const std::string export_name =
+      disk.has_deleted_at_ns()
+          ? fmt::format("{}@{}", disk::format_qualified_name(disk.name(), disk.id()),
+                        details.last_sequence())
+          : disk.name();
   return fmt::format("{}://{}/{}", session.tls == nullptr ? "nbd" : "nbds",
-                     details.nbd_addresses().empty() ? "" : details.nbd_addresses(0),
-                     details.disk().name());
+                     details.nbd_addresses().empty() ? "" : details.nbd_addresses(0), export_name);
 }
 
 Json convert_to_json(const Session& session, const admin::DiskDetails& details) {

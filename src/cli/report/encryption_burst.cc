@@ -3,11 +3,11 @@
 #include <algorithm>
 #include <optional>
 
+#include "history/history_statistics.h"
+
 namespace varve::cli {
 namespace {
 
-// Compression saves less than this share of each bucket of a burst.
-constexpr double max_burst_compressibility = 0.15;
 constexpr int64_t max_burst_gap_ns = 1s / 1ns;
 // A burst has at least this many bytes, or this share of the bytes of the largest one.
 constexpr uint64_t min_burst_bytes = 64 * kibibyte;
@@ -27,8 +27,18 @@ struct BurstCandidate {
   Burst burst;
 };
 
+bool is_incompressible(const admin::TimelineBucket& bucket) {
+  return compute_compressibility(bucket) < history::max_burst_compressibility;
+}
+
 uint64_t get_incompressible_bytes(const admin::TimelineBucket& bucket) {
-  return compute_compressibility(bucket) < max_burst_compressibility ? bucket.written_bytes() : 0;
+  return is_incompressible(bucket) ? bucket.written_bytes() : 0;
+}
+
+// Compressible writes, such as those of a log, hide no burst that is large enough by itself.
+uint64_t get_burst_bytes(const admin::TimelineBucket& bucket) {
+  if (is_incompressible(bucket)) return bucket.written_bytes();
+  return bucket.incompressible_bytes() >= min_burst_bytes ? bucket.incompressible_bytes() : 0;
 }
 
 // Returns the start of the suffix in which incompressible bytes most outweigh the others.
@@ -71,7 +81,7 @@ Task<Result<admin::TimelineBucket>> find_burst_start(Timeline timeline, size_t b
 // Replaces each bucket in which other writes could hide a burst by buckets of scan_resolution_ns.
 Task<Result<Timeline>> subdivide_buckets(Timeline timeline, TimelineReader read_timeline) {
   const auto may_hide_burst = [](const admin::TimelineBucket& bucket) {
-    return bucket.written_bytes() > get_incompressible_bytes(bucket) &&
+    return !is_incompressible(bucket) && bucket.written_bytes() > 0 &&
            bucket.end_time_ns() - bucket.start_time_ns() > 2 * scan_resolution_ns;
   };
   constexpr int64_t max_query_duration_ns = scan_resolution_ns * max_scan_bucket_count;
@@ -101,7 +111,7 @@ std::vector<BurstCandidate> group_incompressible_buckets(const Timeline& timelin
   std::vector<BurstCandidate> candidates;
   for (size_t index = 0; index < timeline.size(); ++index) {
     const admin::TimelineBucket& bucket = timeline[index];
-    if (get_incompressible_bytes(bucket) == 0) continue;
+    if (get_burst_bytes(bucket) == 0) continue;
     if (candidates.empty() ||
         bucket.start_time_ns() - candidates.back().burst.end_time_ns > max_burst_gap_ns) {
       const admin::TimelineBucket& previous = timeline[index - (index > 0 ? 1 : 0)];
@@ -110,7 +120,7 @@ std::vector<BurstCandidate> group_incompressible_buckets(const Timeline& timelin
                              .first_sequence = previous.first_sequence()}});
     }
     candidates.back().burst.end_time_ns = bucket.end_time_ns();
-    candidates.back().burst.incompressible_bytes += bucket.written_bytes();
+    candidates.back().burst.incompressible_bytes += get_burst_bytes(bucket);
   }
   return candidates;
 }

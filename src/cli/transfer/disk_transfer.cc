@@ -105,8 +105,9 @@ class DiskCopy {
     VARVE_CO_ASSIGN_OR_RETURN(
         std::unique_ptr<nbd::NbdClient> client,
         co_await run_with_timeout(
-            attach_timeout, nbd::NbdClient::connect(session_.runtime, addresses_[address_index],
-                                                    export_name_, session_.tls)));
+            attach_timeout,
+            nbd::NbdClient::connect(session_.runtime, addresses_[address_index], export_name_,
+                                    session_.tls, session_.config.cluster_id)));
     clients_[address_index] = std::move(client);
     co_return Status();
   }
