@@ -10,7 +10,10 @@ namespace {
 
 Status check_revision(const ChangeClaim& claim, const std::vector<KeyValue>& current_values) {
   const auto record = std::ranges::find(current_values, claim.key, &KeyValue::key);
-  if (record == current_values.end() || record->revision == claim.revision) return {};
+  if (record == current_values.end() || record->revision == claim.revision ||
+      !is_rule_enforced("meta.commit_compares_claim")) {
+    return {};
+  }
   return make_error(StatusCode::kCancelled, "the change with key={} has already ended", claim.key);
 }
 

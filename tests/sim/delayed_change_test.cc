@@ -168,19 +168,28 @@ TEST(StaleChangeTest, ResentGrantDoesNotReturnAfterItsRevocation) {
   });
 }
 
-// One of the delays pauses the owner between its probe and the request.
+// The first run finds when the request reaches the owner, which then reads the claim. The second
+// replays it, and pauses the owner just before.
 TEST(StaleChangeTest, PausedOwnerDoesNotRepeatADeletion) {
-  for (Duration delay = 6ms; delay <= 24ms; delay += 1ms) {
-    EXPECT_OK(run_with_fault({"Delete", delete_change, "undelete_disk: 'a'"},
-                             [&](ChangeCluster& cluster) {
-                               cluster.set_fault(is_claim, [&](Host&) {
-                                 cluster.schedule_after(delay,
-                                                        [&] { cluster.get_host(0).pause(); });
-                                 return CommitFault::none;
-                               });
-                             }))
-        << "delay_ns=" << delay.count();
-  }
+  const auto reads_claim = [](const meta::Transaction& transaction) {
+    return !is_claim(transaction) && !transaction.comparisons.empty() &&
+           transaction.comparisons.front().key.starts_with("audit/");
+  };
+  expect_rule_is_necessary("meta.commit_compares_claim", "applied late", [&] {
+    const ChangeCase change{"Delete", delete_change, "undelete_disk: 'a'"};
+    Duration arrival_time{};
+    VARVE_RETURN_IF_ERROR(run_with_fault(change, [&](ChangeCluster& cluster) {
+      cluster.set_fault(reads_claim, [&](Host&) {
+        arrival_time = cluster.get_time();
+        return CommitFault::none;
+      });
+    }));
+    if (arrival_time == Duration{}) return absl::InternalError("the owner received no request");
+    return run_with_fault(change, [&](ChangeCluster& cluster) {
+      cluster.schedule_after(arrival_time - cluster.get_time() - 50us,
+                             [&] { cluster.get_host(0).pause(); });
+    });
+  });
 }
 
 // The owner has closed the disk for the deletion when the claim ends.
