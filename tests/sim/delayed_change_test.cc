@@ -128,7 +128,7 @@ Status run_with_fault(const ChangeCase& change, std::function<void(ChangeCluster
   ChangeCluster cluster;
   if (change.starts_deleted) VARVE_RETURN_IF_ERROR(cluster.apply_text(delete_change));
   prepare_fault(cluster);
-  const Status status = cluster.apply_text(change.change);
+  Status status = cluster.apply_text(change.change);
   if (!status.ok() && (!absl::IsUnknown(status) || absl::StrContains(status.message(), "--settle")))
     return status;
   if (change.undo != nullptr) cluster.apply_text(change.undo).IgnoreError();
