@@ -39,3 +39,15 @@ def test_export_survives_a_crash_of_its_servers_after_its_state_has_gone(cluster
                 while data := export.stdout.read(MEBIBYTE):
                     exact_count += data == chunk
             assert (export.wait(TIMEOUT), exact_count) == (0, chunk_count)
+
+
+def test_export_completes_when_its_requests_queue_for_longer_than_their_timeout(cluster, tmp_path):
+    contents = os.urandom(32 * MEBIBYTE)
+    cluster.create_disk("web", len(contents))
+    with NbdClient(cluster.nodes[1].address, "web") as client:
+        for offset in range(0, len(contents), MEBIBYTE):
+            client.write(offset, contents[offset:offset + MEBIBYTE])
+    cluster.run("disk", "set", "web", "--max-bandwidth", "900K")  # Like a slow link: 36 s.
+    cluster.run("disk", "export", "web", tmp_path / "backup")
+    is_exact = (tmp_path / "backup").read_bytes() == contents
+    assert is_exact

@@ -63,8 +63,10 @@ def test_data_of_a_purged_image_is_private_to_its_clone(cluster, tmp_path):
 def test_timeline_lists_a_burst_beside_compressible_writes(cluster):
     cluster.create_disk("web", 2 * MEBIBYTE)
     with NbdClient(cluster.nodes[1].address, "web") as client:
-        for _ in range(20):
+        for _ in range(500):
             client.write(0, os.urandom(65536))
-            client.write(MEBIBYTE, b"a line of a log\n" * 8192)
+            client.write(MEBIBYTE, b"a line of a log\n" * 2048)
     rows = cluster.run_json("disk", "timeline", "web")
-    assert rows[0]["bursts"][0]["first_sequence"] == 1
+    bursts = [burst for row in rows for burst in row.get("bursts", [])]
+    assert sum(burst["incompressible_bytes"] for burst in bursts) >= 500 * 65536
+    assert bursts[0]["first_sequence"] == 1

@@ -178,6 +178,14 @@ def test_name_of_an_archive_member_is_only_text(cluster, tmp_path, member):
     cluster.check_import(tmp_path / "[a].zip")
 
 
+def test_zip_whose_disk_is_a_symbolic_link_is_refused(cluster, tmp_path):
+    member = zipfile.ZipInfo("disk.raw")
+    member.external_attr = 0o120777 << 16
+    with zipfile.ZipFile(tmp_path / "a.zip", "w") as zip_file:
+        zip_file.writestr(member, "/images/base.raw")
+    assert "symbolic link" in cluster.get_refusal(tmp_path / "a.zip")
+
+
 def test_archive_of_several_disks_names_them(cluster, tmp_path):
     names = ["stream.vmdk", "sparse.vmdk"]
     for name in names:

@@ -163,10 +163,24 @@ class DiskCopy {
 
   Task<Status> copy_chunks(nbd::NbdClient& client, std::span<const Window::Chunk> chunks,
                            size_t concurrency) {
-    co_return co_await for_each_concurrently(chunks.size(), concurrency, [&](size_t index) {
-      const auto [offset, length] = chunks[index];
-      return run_with_timeout(request_timeout, copy_chunk(client, offset, length));
-    });
+    Condition has_progress;
+    const auto copy_indexed_chunk = [&](size_t index) -> Task<Status> {
+      VARVE_CO_RETURN_IF_ERROR(
+          co_await copy_chunk(client, chunks[index].offset, chunks[index].length));
+      has_progress.notify_all();
+      co_return Status();
+    };
+    std::optional<Status> status;
+    TaskGroup tasks;
+    tasks.spawn(store_result(for_each_concurrently(chunks.size(), concurrency, copy_indexed_chunk),
+                             status, has_progress));
+    // On a slow link each chunk waits behind the others, so none has a deadline of its own.
+    while (!status) {
+      if (co_await has_progress.wait_for(request_timeout) || status) continue;
+      co_return make_error(StatusCode::kDeadlineExceeded, "no chunk was copied for {} s",
+                           request_timeout / 1s);
+    }
+    co_return *status;
   }
 
   Task<Result<Window>> plan_window(nbd::NbdClient& client) {

@@ -108,6 +108,13 @@ Result<ImageFile> extract_disk_member(const ImageFile& archive, bool is_zip) {
     extractor = {"unzip", "-P", "", "-p", path, name};
     const auto is_special = [](char character) { return absl::StrContains("-*[]\\", character); };
     std::ranges::replace_if(extractor.back(), is_special, '?');
+    // unzip prints the target's name for a symbolic link. tar prints nothing, which is refused.
+    const Result<std::string> entry = run_program({"unzip", "-Z", path, extractor.back()});
+    VARVE_RETURN_IF_ERROR(attribute_error(entry.status(), archive));
+    if (entry->starts_with('l')) {
+      return make_error(StatusCode::kInvalidArgument, "'{}' in {} is a symbolic link, not a disk",
+                        name, archive.description);
+    }
   }
   VARVE_ASSIGN_OR_RETURN(
       ImageFile member,
