@@ -54,6 +54,7 @@ TEST(StoreRollbackTest, ShortRollbackOfTwoNodesIsRepaired) {
   expect_rule_is_necessary("store.restart_is_compared", "copy_count=[0-2]", []() -> Status {
     RollbackScenario scenario;
     VARVE_RETURN_IF_ERROR(scenario.age_earlier_puts());
+    scenario.cluster.run_for(2s);  // A publication after the snapshots would reveal the rollback.
     for (const NodeId id : {NodeId{2}, NodeId{3}}) scenario.take_snapshot(id);
     const auto objects = scenario.cluster.create_objects(50);
     VARVE_RETURN_IF_ERROR(scenario.cluster.put(objects));

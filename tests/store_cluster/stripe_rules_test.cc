@@ -540,8 +540,9 @@ TEST(StripeRulesTest, SuccessorsAwaitFormerMembersThatAreDown) {
         VARVE_RETURN_IF_ERROR(cluster.put(blocks));
         const GroupIndex group_index =
             cluster.get_locator(blocks[0]).fragment_id.stripe_id.group_index;
+        // A successor that had one fragment would report the group for that reason.
+        for (const NodeId id : cluster.get_store_ids()) cluster.get_store_host(id).kill();
         for (const NodeId id : cluster.get_store_ids()) {
-          cluster.get_store_host(id).kill();
           cluster.get_store_node(id).update_record(
               [](meta::NodeRecord& record) { record.set_is_draining(true); });
           VARVE_RETURN_IF_ERROR(cluster.restart_node(cluster.add_node().get_id()));
