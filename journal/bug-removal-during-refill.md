@@ -16,7 +16,7 @@ losses, and those that the table has recorded and is still repairing. A removal 
 **Rejected.** Refusing whenever a partition is under-replicated: it would forbid removing the second of two dead nodes.
 
 **Limits.** The count errs upwards: one node that loses data twice while another is down counts twice. The table keeps only the count of a partition's latest repair, so with
-more than two losses, a dead node that alone had some data can be removed without `--force` after a later loss has replaced that count. A coordinator of an older release keeps its old guard.
+more than two losses, a dead node that alone had some data might be removed without `--force` once later losses have replaced that count in each of its partitions. Two simulated attempts to show that were still refused. A coordinator of an older release keeps its old guard.
 
 **Tests.** `NodeRemovalTest`, in the simulator with both layouts.
 

@@ -143,6 +143,17 @@ TEST_P(NodeRemovalTest, ThreeLostNodesNeedForce) {
   }
 }
 
+TEST_P(NodeRemovalTest, LostNodeWithLastCopiesNeedsForceAfterTheRefillOfTwoOthers) {
+  write_and_fold_disk();
+  cluster_.get_host(2).kill();
+  for (const size_t index : {0, 1}) {
+    wipe_node(index);
+    cluster_.start_node_if_stopped(cluster_.get_host(index));
+  }
+  cluster_.run_for(cluster_.get_options().control.controller.failure_detector.lost_after + 30s);
+  EXPECT_THAT(remove_node(2).ToString(), testing::HasSubstr("last copy of some stored blocks"));
+}
+
 INSTANTIATE_TEST_SUITE_P(Layouts, NodeRemovalTest,
                          testing::Values(store::BlockLayout::replicas,
                                          store::BlockLayout::stripes));
