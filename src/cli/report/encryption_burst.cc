@@ -153,7 +153,8 @@ Task<Result<std::vector<Burst>>> find_bursts(Timeline overview, TimelineReader r
             min_burst_fraction * candidates[0].burst.incompressible_bytes) {
       break;
     }
-    if (bursts.size() < max_zoomed_burst_count) {
+    // Among compressible writes the change point could lie after the first write of the burst.
+    if (bursts.size() < max_zoomed_burst_count && is_incompressible(timeline[first_bucket_index])) {
       VARVE_CO_ASSIGN_OR_RETURN(
           const auto start, co_await find_burst_start(timeline, first_bucket_index, read_timeline));
       burst.start_time_ns = start.start_time_ns();
