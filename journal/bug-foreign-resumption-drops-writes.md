@@ -14,10 +14,14 @@ and the verdict are in the replay buffer, so a restart changes neither.
 
 The lower bound also detects a log that has lost acknowledged writes of that gateway unnoticed, as after three rollbacks. No node holds evidence of that.
 
+**Still open.** A client with a grant for the disk can write under the number of a write that is in flight. The gateway's resends up to that number are then acknowledged
+without being applied. That client could overwrite those blocks anyway, but the history lacks the writes. Unguessable low bits in each request number would close this. They were
+not built: an older gateway that took such a connection over would send lower numbers, and lose every write, so they need a new version of the replay buffer.
+
 **Rejected.** Binding the id to the credential: a relay presents the node's credential, older relays cannot forward the client's, and a gateway may restart with a new one.
 
 **Tests.** `GatewayFailsIfAnotherClientRaisedItsRequestNumber`, `GatewayFailsIfTheOwnerLacksItsLastAcknowledgedWrite`,
-`test_gateway_acknowledges_no_write_after_a_foreign_resumption`.
+`test_gateway_acknowledges_no_write_after_a_foreign_resumption`. Expected to fail: `ForeignResumptionDropsNoWriteThatIsInFlight`.
 
 **Cost.** One more handshake reply, which older gateways ignore, and 24 bytes in the replay buffer's header, whose version stays. The check needs a new gateway,
 owner and relay. Speed was not measured.

@@ -71,7 +71,14 @@ build/sanitize/bin/varve_simulate 1 --count 20 --without-rule GUARD        # ran
 | | `disk.skip_applied_requests` | `disk`: `ResentRequestIsAppliedOnce` | [disk-server](disk-server.md) |
 | | `nbd.stop_after_refused_write` | `nbd`: `RefusedWriteIsNeverAcknowledgedAfterResend` | [nbd-and-gateway](nbd-and-gateway.md) |
 | After a newer writer, a shared disk takes a write only from a connected client. | `disk.shared_write_needs_connected_client` | `disk`: `DelayedWriteOfAClosedConnectionNeverReplacesNewerData` | [attachments-and-grants](attachments-and-grants.md) |
-| An unforced restore waits for a writer that is resuming. | `disk.wait_for_resuming_writer` | `disk`: `RestoreNeedsForceUnderAnIdleWriterWhoseOwnerIsPaused` | [attachments-and-grants](attachments-and-grants.md) |
+| After a newer attachment has opened, any disk does. | `disk.older_write_needs_connected_client` | `disk`: `AbandonedWriteIsNotAppliedBetweenTwoReadsOfASuccessor` | [bug-abandoned-write-surfaces-between-reads](bug-abandoned-write-surfaces-between-reads.md) |
+| A probe that can send no byte fails. | `nbd.probe_needs_output` | `disk`: `WriteIsNotAppliedAfterAProbeThatSentNoByte` | [bug-abandoned-write-on-shared-disk](bug-abandoned-write-on-shared-disk.md) |
+| A new attachment sees every earlier entry. | `disk.attachment_waits_for_earlier_writes` | `disk`: `NewAttachmentReadsEveryWriteThatWasSequencedBeforeIt` | [bug-abandoned-write-surfaces-between-reads](bug-abandoned-write-surfaces-between-reads.md) |
+| No attachment opens while a restore commits. | `disk.attachment_waits_for_operation` | `disk`: `RestoreFencesAnAttachmentThatOpensWhileItCommits` | [bug-attachment-during-restore](bug-attachment-during-restore.md) |
+| A deletion fences. | `disk.deletion_fences_attachments` | `disk`: `DeletionFencesAfterAnUndeletion` | [bug-deletion-does-not-fence](bug-deletion-does-not-fence.md) |
+| A gateway resumes only at a request number of its own. | `nbd.check_last_request_number` | `disk`: `GatewayFailsIfAnotherClientRaisedItsRequestNumber` | [bug-foreign-resumption-drops-writes](bug-foreign-resumption-drops-writes.md) |
+| A writer needs `--force` until it has detached. | `disk.writer_outlasts_connection` | `disk`: `RestoreNeedsForceUnderAnIdleWriterWhoseOwnerIsPaused` | [bug-unforced-change-under-writer](bug-unforced-change-under-writer.md) |
+| A detachment outlasts its owner. | `disk.record_detachments` | `disk`: `DisconnectedWritersOfASharedDiskFenceNobodyAfterChangesOfOwner` | [bug-disconnected-writers-fence-shared-disk](bug-disconnected-writers-fence-shared-disk.md) |
 | The pin of a gateway's export outlasts its server. | `disk.attachment_pin_outlasts_holder` | `disk`: `PastStateIsResumedAfterItsPurgeAndTheFailureOfItsServer` | [attachments-and-grants](attachments-and-grants.md) |
 | A client attaches only the disk id that a current grant names. | `nbd.attach_authorized_disk_id` | `nbd`: `AttachesOnlyTheDiskIdThatWasAuthorized` | [attachments-and-grants](attachments-and-grants.md) |
 |  | `control.grant_reads_are_current` | `control`: `RevokedGrantIsRefusedDespiteStaleReads` | [attachments-and-grants](attachments-and-grants.md) |

@@ -61,6 +61,8 @@ class Attachment {
   // valid while the attachment's tasks run.
   using ClientProbe = std::function<Task<Status>()>;
   virtual void set_client_probe(ClientProbe /*probe*/) {}
+  // Precedes the admission of each write, trim and write-zeroes request.
+  virtual void set_next_write_range(uint64_t /*offset*/, uint32_t /*length*/) {}
 
   // If the disk has a rate limit, each request waits for it before it takes any buffer space.
   virtual bool has_rate_limit() const { return false; }

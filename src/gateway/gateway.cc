@@ -55,8 +55,10 @@ Task<Status> Gateway::run_session(nbd::NbdConnection& connection, nbd::ExportCho
   choice.extension.reset();
   nbd::NbdSession session(connection, std::move(choice), attachment, buffer_pool_,
                           router_.get_options().front_end);
-  if (auto* socket = dynamic_cast<ReplayingSocket*>(&connection.get_socket()))
+  if (auto* socket = dynamic_cast<ReplayingSocket*>(&connection.get_socket())) {
     socket->set_session(session);
+    session.repeat_bytes_sent_ahead(socket->get_buffer().get_sent_ahead_size());
+  }
   OpenSession entry;
   entry.session = &session;
   entry.export_name = attachment.get_info().canonical_name;

@@ -202,7 +202,7 @@ RequestNumberBounds& ReplayBuffer::get_number_bounds() { return header_->number_
 
 void ReplayBuffer::continue_numbers(const RequestNumberBounds& bounds) {
   header_->number_bounds = bounds;
-  next_number_ = get_state().first_number = bounds.last_sent + 1;
+  header_->first_unparsed_number = next_number_ = get_state().first_number = bounds.last_sent + 1;
 }
 
 bool ReplayBuffer::has_input_space() const { return pending_size_ < max_pending_size; }
@@ -361,6 +361,8 @@ bool ReplayBuffer::discard_oversized_payload() {
   commit_state();
   return state.is_discarding == 0;
 }
+
+size_t ReplayBuffer::get_sent_ahead_size() const { return get_state().sent_ahead_size; }
 
 bool ReplayBuffer::has_output() const {
   const State& state = get_state();

@@ -56,6 +56,8 @@ class ReplayBuffer {
   // Copies the next bytes for the session, and returns their number.
   size_t take_input(MutableByteSpan destination);
   bool has_output() const;
+  // Of the next reply.
+  size_t get_sent_ahead_size() const;
   // chain has whole replies, apart from bytes that are sent ahead. Precondition: !has_output().
   // After an error the connection must close.
   Status add_output(const BufferChain& chain);

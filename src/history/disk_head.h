@@ -11,7 +11,8 @@ namespace varve::history {
 struct AttachmentState {
   // Attachments below this one may not write.
   AttachmentId oldest_writable{};
-  // The last applied request number of each unfenced attachment that numbers its requests.
+  // The last applied request number of each writer that is neither fenced nor detached; zero if it
+  // does not number its requests.
   std::map<AttachmentId, uint64_t> last_request_numbers;
 
   bool operator==(const AttachmentState&) const = default;

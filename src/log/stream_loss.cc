@@ -29,11 +29,10 @@ bool has_lost_segment(const StreamRecord& record, const meta::Membership& member
   });
 }
 
-// Also seals the stream on that node.
+// Also seals the stream on that node, unless request is for a handover.
 Task<Status> add_stored_batches(meta::NodeContext context, NodeId node_id, StreamId id,
-                                Duration timeout, HoldersByBatch& holders) {
-  ReadEntriesRequest request;
-  request.set_last_batch(UINT64_MAX);
+                                ReadEntriesRequest request, Duration timeout,
+                                HoldersByBatch& holders) {
   while (true) {
     VARVE_CO_ASSIGN_OR_RETURN(
         const auto page, co_await parse_log_response<ReadEntriesResponse>(send_recovery_request(
@@ -44,26 +43,28 @@ Task<Status> add_stored_batches(meta::NodeContext context, NodeId node_id, Strea
   }
 }
 
-Task<Result<std::optional<StreamLoss>>> survey_holders(meta::NodeContext context, StreamId id,
-                                                       Duration timeout,
-                                                       meta::Versioned<StreamRecord> record) {
+// Returns the end of the gapless run from request.first_batch(), or nullopt if the run reaches
+// request.last_batch().
+Task<Result<std::optional<BatchNumber>>> survey_holders(meta::NodeContext context, StreamId id,
+                                                        const StreamRecord& record,
+                                                        ReadEntriesRequest request,
+                                                        Duration timeout) {
   HoldersByBatch holders;
   Status unresponsive_duration;
-  for (const NodeId node_id : list_distinct_nodes(list_batch_holders(record.value))) {
+  for (const NodeId node_id : list_distinct_nodes(list_batch_holders(record))) {
     if (is_node_removed(context.membership, node_id)) continue;
-    const Status status = co_await add_stored_batches(context, node_id, id, timeout, holders);
+    const Status status =
+        co_await add_stored_batches(context, node_id, id, request, timeout, holders);
     if (status.ok()) continue;
     unresponsive_duration.Update(make_error(
         StatusCode::kUnavailable,
         "node {} may hold writes of stream_id={}; start it or remove it: {}", node_id, id, status));
   }
-  uint64_t last_batch = record.value.folded_through();
+  uint64_t last_batch = request.first_batch() - 1;
   while (holders[last_batch + 1].can_decode()) ++last_batch;
-  if (record.value.is_recovered() && last_batch >= record.value.last_batch()) {
-    co_return std::nullopt;
-  }
+  if (last_batch >= request.last_batch()) co_return std::nullopt;
   VARVE_CO_RETURN_IF_ERROR(unresponsive_duration);
-  co_return StreamLoss{std::move(record), BatchNumber{last_batch}};
+  co_return BatchNumber{last_batch};
 }
 
 }  // namespace
@@ -82,7 +83,29 @@ Task<Result<std::optional<StreamLoss>>> find_stream_loss(meta::NodeContext conte
         has_lost_segment(record.value, context.membership, log_nodes))) {
     co_return recovery_status;
   }
-  co_return co_await survey_holders(context, id, options.long_request_timeout, std::move(record));
+  ReadEntriesRequest request;
+  request.set_first_batch(record.value.folded_through() + 1);
+  request.set_last_batch(record.value.is_recovered() ? record.value.last_batch() : UINT64_MAX);
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const std::optional<BatchNumber> last_intact_batch,
+      co_await survey_holders(context, id, record.value, request, options.long_request_timeout));
+  if (!last_intact_batch) co_return std::nullopt;
+  co_return StreamLoss{std::move(record), *last_intact_batch};
+}
+
+Task<Result<std::optional<BatchNumber>>> find_held_batch_loss(meta::NodeContext context,
+                                                              StreamId id, StreamRecord record,
+                                                              BatchNumber first_batch,
+                                                              BatchNumber last_batch,
+                                                              StreamOptions options) {
+  VARVE_CO_RETURN_IF_ERROR(co_await context.membership.refresh());
+  VARVE_CO_ASSIGN_OR_RETURN(const auto log_nodes, co_await list_log_node_records(context.meta));
+  if (!has_lost_segment(record, context.membership, log_nodes)) co_return std::nullopt;
+  ReadEntriesRequest request;
+  request.mutable_target()->set_is_handover(true);
+  request.set_first_batch(get_value(first_batch));
+  request.set_last_batch(get_value(last_batch));
+  co_return co_await survey_holders(context, id, record, request, options.long_request_timeout);
 }
 
 Task<Status> accept_stream_loss(meta::NodeContext context, StreamId id, StreamLoss loss,

@@ -22,6 +22,14 @@ struct StreamLoss {
 Task<Result<std::optional<StreamLoss>>> find_stream_loss(meta::NodeContext context, StreamId id,
                                                          StreamOptions options);
 
+// For the batches that a live stream holds for a disk that it has handed over. Returns the end of
+// their gapless run, or nullopt if none is lost. Seals nothing, and fails like find_stream_loss.
+Task<Result<std::optional<BatchNumber>>> find_held_batch_loss(meta::NodeContext context,
+                                                              StreamId id, StreamRecord record,
+                                                              BatchNumber first_batch,
+                                                              BatchNumber last_batch,
+                                                              StreamOptions options);
+
 // Records last_intact_batch as the stream's end. kAborted means that its record has changed.
 Task<Status> accept_stream_loss(meta::NodeContext context, StreamId id, StreamLoss loss,
                                 meta::ChangeClaim claim);

@@ -6,6 +6,7 @@
 #include "base/safety_rule.h"
 #include "nbd/request_validation.h"
 #include "runtime/combinators.h"
+#include "runtime/unix_peer.h"
 
 namespace varve::nbd {
 namespace {
@@ -30,8 +31,15 @@ uint32_t get_transfer_size(const NbdRequestHeader& request) {
   return command == NbdCommand::read || command == NbdCommand::write ? request.length.value() : 0;
 }
 
-bool is_shared_disk(const exports::ExportInfo& info) {
-  return info.allows_multiple_connections && !info.is_read_only;
+// A Unix socket shows its peer's close without any traffic.
+bool does_probe_need_output(const exports::ExportInfo& info, const Socket& socket) {
+  return !info.is_read_only && !socket.get_peer_address().starts_with(unix_peer_prefix);
+}
+
+// An older gateway may have sent bytes ahead on any connection to a shared disk.
+bool can_send_ahead(const exports::ExportInfo& info, const Socket& socket) {
+  return does_probe_need_output(info, socket) ||
+         (info.allows_multiple_connections && !info.is_read_only);
 }
 
 // The bytes that a request loads or adds to the history, where a partial block takes a whole one.
@@ -71,7 +79,8 @@ NbdSession::NbdSession(NbdConnection& connection, ExportChoice choice,
       options_(options),
       has_numbered_writes_(choice_.has_extension_flag(nbd_attach_flag_numbered)),
       output_(connection.get_socket()),
-      replies_(output_, choice_.has_structured_replies, is_shared_disk(attachment.get_info())) {
+      replies_(output_, choice_.has_structured_replies,
+               can_send_ahead(attachment.get_info(), connection.get_socket())) {
   attachment.set_client_probe([this] { return probe_client(); });
   if (channel_ != nullptr)
     channel_->set_input_handler([this](ByteSpan bytes) { return start_whole_requests(bytes); });
@@ -89,6 +98,10 @@ Task<Status> NbdSession::run() {
   close_reason_.spawn(submit_queued_writes());
   close_reason_.spawn(receive_requests());
   co_return co_await close_reason_.wait_for_status();
+}
+
+void NbdSession::repeat_bytes_sent_ahead(size_t size) {
+  for (size_t index = 0; index < size; ++index) replies_.try_send_byte_ahead();
 }
 
 void NbdSession::close_when_idle() {
@@ -225,7 +238,10 @@ Task<Status> NbdSession::disconnect() {
 }
 
 Task<Status> NbdSession::probe_client() {
-  if (is_shared_disk(attachment_.get_info())) replies_.send_byte_ahead();
+  if (does_probe_need_output(attachment_.get_info(), connection_.get_socket()) &&
+      !replies_.try_send_byte_ahead() && is_rule_enforced("nbd.probe_needs_output")) {
+    co_return absl::UnavailableError("cannot check again whether the client is still connected");
+  }
   VARVE_CO_RETURN_IF_ERROR(co_await output_.wait_for_earlier_output());
   co_return co_await connection_.get_socket().confirm_peer();
 }
@@ -277,6 +293,7 @@ void NbdSession::start_write(const NbdRequestHeader& request, ByteSpan payload,
   if (is_stored && !permit) permit = buffer_pool_.try_acquire_for_payload(*quota_, size);
   is_stored &= permit.has_value();
   const bool tries_admission = !is_stored && queued_writes_.empty();
+  if (tries_admission) attachment_.set_next_write_range(request.offset, request.length);
   if (tries_admission && attachment_.try_admit(true, size)) {
     const Status status = submit_write(request, payload);
     if (!status.ok()) refuse_request(request, status);
@@ -306,6 +323,7 @@ Task<Status> NbdSession::submit_queued_writes() {
     const QueuedWrite& write = queued_writes_.front();
     const size_t size = write.payload.size();
     Status status;
+    attachment_.set_next_write_range(write.request.offset, write.request.length);
     if (write.has_tried_admission || !attachment_.try_admit(true, size))
       status = co_await attachment_.admit(true, size);
     if (!ignores_requests_) {

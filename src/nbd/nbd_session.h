@@ -27,6 +27,9 @@ class NbdSession {
   Task<Status> run();
   // Ends the session once the requests that it has started are complete. It starts no further one.
   void close_when_idle();
+  // For a socket that skips the first size bytes, which an earlier process has sent. A probe would
+  // otherwise send one of those, and prove nothing.
+  void repeat_bytes_sent_ahead(size_t size);
   // For a socket that buffers its input, and whose pending receive has got no bytes. Starts the
   // next request without a copy or a task switch. If it declines, the receive must return it.
   bool try_start_request(const NbdRequestHeader& request, ByteSpan payload);

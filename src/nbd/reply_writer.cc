@@ -2,10 +2,11 @@
 
 namespace varve::nbd {
 
-void ReplyWriter::send_byte_ahead() {
+bool ReplyWriter::try_send_byte_ahead() {
   const Big32 magic = has_only_chunks_ ? nbd_chunk_magic : nbd_simple_reply_magic;
-  if (sent_ahead_size_ == sizeof(magic)) return;
+  if (sent_ahead_size_ == sizeof(magic)) return false;
   output_.write_bytes(get_object_bytes(magic).subspan(sent_ahead_size_++, 1));
+  return true;
 }
 
 void ReplyWriter::write_error(uint64_t cookie, const Status& status) {

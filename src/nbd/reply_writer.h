@@ -10,15 +10,15 @@ namespace varve::nbd {
 // also satisfies NBD_CMD_FLAG_DF.
 class ReplyWriter {
  public:
-  // Only a writer with can_send_ahead may call send_byte_ahead.
+  // Only a writer with can_send_ahead may call try_send_byte_ahead.
   ReplyWriter(SocketWriter& output, bool has_structured_replies, bool can_send_ahead)
       : output_(output),
         has_structured_replies_(has_structured_replies),
         has_only_chunks_(has_structured_replies && can_send_ahead) {}
 
-  // Sends one more byte of the next reply's magic number, if any is left. NBD has no other message
-  // that a server may send unsolicited.
-  void send_byte_ahead();
+  // Sends one more byte of the next reply's magic number, or returns false if none is left. NBD has
+  // no other message that a server may send unsolicited.
+  bool try_send_byte_ahead();
   // For any command except read and block status.
   void write_success(uint64_t cookie) {
     if (has_only_chunks_) return write_chunk_header(cookie, NbdChunk::none, 0);

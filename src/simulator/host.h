@@ -50,6 +50,8 @@ class Host {
 
   MonotonicTime get_monotonic_time() const;
   WallTime get_wall_time() const;
+  // For a paused host whose clock has stopped for that long, as that of a suspended machine can.
+  void rewind_monotonic_clock(Duration distance) { boot_time_ += distance; }
   void step_wall_clock(Duration distance) { wall_clock_error_ += distance; }
   Duration get_wall_clock_error() const { return wall_clock_error_; }
 

@@ -1,11 +1,13 @@
 """A fence covers every attachment that saw the former state, and outlasts a gateway's restart."""
 
+import contextlib
 import signal
 import struct
+import time
 
 import pytest
 
-from local_cluster import MEBIBYTE, wait_until_stopped
+from local_cluster import MEBIBYTE, wait_until, wait_until_stopped
 from nbd_client import OPTION_GO, WRITE, NbdClient, NbdError, encode_request, read_export
 
 OPTION_ATTACH = 0x56560001
@@ -62,3 +64,39 @@ def test_forced_deletion_fences_after_undelete_and_gateway_restart(cluster):
         with pytest.raises(NbdError):
             client.write(0, b"new")
     assert read_export(address, "disk")[:3] == b"old"
+
+
+def test_restarted_gateway_confirms_no_closed_client_with_a_byte_that_it_has_sent(cluster):
+    cluster.create_disk("disk", MEBIBYTE, "--shared")
+    address = cluster.start_gateway(uses_tcp=True)
+    with NbdClient(address, "disk") as client:
+        owner = cluster.get_owner("disk")
+        with NbdClient(owner.address, "disk") as newer_client:
+            newer_client.write(4096, b"one")
+        # The write is probed, and then gets no reply.
+        for node in cluster.list_other_nodes(owner):
+            node.pause()
+        client.send_request(WRITE, 0, 3, b"old")
+        client.receive_bytes(1)
+        owner.pause()
+        # With this many pending requests, the gateway does not read the end of the stream.
+        for _ in range(1100):
+            client.send_request(WRITE, 0, 3, b"old")
+        restart_gateway(cluster, address)
+        time.sleep(1)
+        cluster.gateways[address].send_signal(signal.SIGSTOP)
+        wait_until_stopped(cluster.gateways[address].pid)
+    for node in cluster.nodes.values():
+        node.resume()
+
+    def try_write():
+        with contextlib.suppress(ConnectionError), NbdClient(owner.address, "disk") as new_client:
+            new_client.write(0, b"new")
+            return True
+
+    wait_until(try_write, "the cluster accepted a write")
+    cluster.gateways[address].send_signal(signal.SIGCONT)
+    for _ in range(30):
+        time.sleep(0.1)
+        with NbdClient(address, "disk") as reader:
+            assert reader.read(0, 3) == b"new"

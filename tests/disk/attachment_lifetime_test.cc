@@ -21,7 +21,9 @@ exports::AttachRequest make_resumption(TestClient client) {
 }
 
 void disconnect(DiskCluster& cluster, TestClient client) {
-  client.get_attachment().detach();
+  cluster.get_node(client.node_index).get_runtime().run_in_scope([&] {
+    client.get_attachment().detach();
+  });
   cluster.detach(client);
 }
 
@@ -86,14 +88,27 @@ TEST(AttachmentLifetimeTest, DisconnectRemovesEveryPinOfTheAttachment) {
   EXPECT_EQ(count_remaining_pins(cluster, 0s), 0);
 }
 
-TEST(AttachmentLifetimeTest, AbandonedPinExpiresAndTheStateIsThenResumedByName) {
+TEST(AttachmentLifetimeTest, AbandonedPinStaysUntilItsDiskIsPurged) {
+  DiskCluster cluster;
+  const TestClient snapshot = open_past_state(cluster).value();
+  const exports::AttachRequest resumption = make_resumption(snapshot);
+  cluster.detach(snapshot);
+  cluster.detach(cluster.attach(2, resumption).value());
+  EXPECT_EQ(count_remaining_pins(cluster, 0s), 1);
+  EXPECT_EQ(count_remaining_pins(cluster, 100 * abandoned_pin_lifetime), 1);
+  ASSERT_OK(cluster.run_admin(cluster.get_admin().delete_disk("a")));
+  EXPECT_EQ(count_remaining_pins(cluster, 100 * abandoned_pin_lifetime), 1);
+  ASSERT_OK(cluster.run_admin(cluster.get_admin().purge_disk("a")));
+  EXPECT_EQ(count_remaining_pins(cluster, abandoned_pin_lifetime / 2), 1);
+  EXPECT_EQ(count_remaining_pins(cluster, abandoned_pin_lifetime), 0);
+}
+
+TEST(AttachmentLifetimeTest, PastStateWithoutAPinIsResumedByName) {
   DiskCluster cluster;
   const TestClient snapshot = open_past_state(cluster).value();
   exports::AttachRequest resumption = make_resumption(snapshot);
-  cluster.detach(snapshot);
-  EXPECT_EQ(count_remaining_pins(cluster, 0s), 1);
-  EXPECT_EQ(count_remaining_pins(cluster, abandoned_pin_lifetime / 2), 1);
-  EXPECT_EQ(count_remaining_pins(cluster, abandoned_pin_lifetime), 0);
+  disconnect(cluster, snapshot);
+  EXPECT_EQ(count_remaining_pins(cluster, 0s), 0);
   EXPECT_EQ(cluster.read_text(cluster.attach(2, resumption).value(), 0, block_size).value(), text);
   resumption.resumed_disk_id = get_next(resumption.resumed_disk_id);
   EXPECT_TRUE(absl::IsNotFound(cluster.attach(2, resumption).status()));
@@ -113,7 +128,7 @@ TEST(AttachmentLifetimeTest, ResumptionDoesNotRevealWhetherAnotherDiskExists) {
 
 TEST(AttachmentLifetimeTest, RestoreNeedsForceUnderAnIdleWriterWhoseOwnerIsPaused) {
   expect_rule_is_necessary(
-      "disk.wait_for_resuming_writer", "the writer was fenced", []() -> Status {
+      "disk.writer_outlasts_connection", "the writer was fenced", []() -> Status {
         DiskCluster cluster;
         VARVE_RETURN_IF_ERROR(cluster.create_disk("a"));
         VARVE_ASSIGN_OR_RETURN(const TestClient writer, attach_gateway(cluster, 0, "a"));
@@ -156,6 +171,105 @@ TEST(AttachmentLifetimeTest, DisconnectedWritersOfASharedDiskFenceNobody) {
   const TestClient resumed = cluster.attach(1, resumption).value();
   EXPECT_OK(cluster.write_text(resumed, "resent", 2));
   EXPECT_EQ(cluster.read_text(resumed, 0, 6).value(), "second");
+}
+
+Status delete_without_force(DiskCluster& cluster) {
+  return cluster.run_admin(cluster.get_admin().delete_disk("a"));
+}
+
+// Each takes the disk from node 0.
+const std::vector<std::function<Status(DiskCluster&)>> owner_changes{
+    [](DiskCluster& cluster) {
+      return cluster.run_admin(cluster.get_admin().move_disk("a", NodeId{2}));
+    },
+    [](DiskCluster& cluster) {
+      cluster.get_host(0).pause();
+      return Status();
+    },
+    [](DiskCluster& cluster) {
+      cluster.run_for(2min);  // The idle disk is folded and released.
+      return Status();
+    }};
+
+TEST(AttachmentLifetimeTest, DeletionNeedsForceUnderAWriterWhoseGatewayIsDown) {
+  for (const auto& change_owner : owner_changes) {
+    DiskCluster cluster;
+    ASSERT_OK(cluster.create_disk("a"));
+    const TestClient writer = attach_gateway(cluster, 0, "a").value();
+    ASSERT_OK(cluster.write_text(writer, text, 1));
+    const exports::AttachRequest resumption = make_resumption(writer);
+    cluster.detach(writer);
+    ASSERT_OK(change_owner(cluster));
+    EXPECT_EQ(delete_without_force(cluster).code(), StatusCode::kFailedPrecondition);
+    cluster.run_for(2min);
+    EXPECT_EQ(delete_without_force(cluster).code(), StatusCode::kFailedPrecondition);
+    disconnect(cluster, cluster.attach(3, resumption).value());
+    EXPECT_OK(delete_without_force(cluster));
+  }
+}
+
+TEST(AttachmentLifetimeTest, DeletionNeedsForceUnderADirectWriterWhoseOwnerIsPaused) {
+  for (const bool is_folded : {false, true}) {
+    DiskCluster cluster;
+    ASSERT_OK(cluster.create_disk("a"));
+    ASSERT_OK(cluster.write_text(cluster.attach(0, "a").value(), text));
+    if (is_folded) {
+      ASSERT_OK(cluster.fold_disk("a"));
+    }
+    cluster.get_host(0).pause();
+    EXPECT_EQ(delete_without_force(cluster).code(), StatusCode::kFailedPrecondition);
+    // A newer writer fences it.
+    const TestClient newer = cluster.attach(DiskCluster::node_count - 1, "a").value();
+    ASSERT_OK(cluster.write_text(newer, text));
+    cluster.detach(newer);
+    EXPECT_OK(delete_without_force(cluster));
+  }
+}
+
+Status delete_after_disconnect(uint64_t request_number, bool is_folded,
+                               const std::function<Status(DiskCluster&)>& change_owner) {
+  DiskCluster cluster;
+  VARVE_RETURN_IF_ERROR(cluster.create_disk("a"));
+  VARVE_ASSIGN_OR_RETURN(const TestClient writer, cluster.attach(0, "a"));
+  VARVE_RETURN_IF_ERROR(cluster.write_text(writer, text, request_number));
+  if (is_folded) VARVE_RETURN_IF_ERROR(cluster.fold_disk("a"));
+  request_number == 0 ? cluster.detach(writer) : disconnect(cluster, writer);
+  cluster.run_for(100ms);
+  VARVE_RETURN_IF_ERROR(change_owner(cluster));
+  return delete_without_force(cluster);
+}
+
+TEST(AttachmentLifetimeTest, DeletionNeedsNoForceAfterADisconnectAndAChangeOfOwner) {
+  for (const auto& change_owner : owner_changes) {
+    for (const uint64_t request_number : {0, 1}) {
+      EXPECT_OK(delete_after_disconnect(request_number, false, change_owner));
+      EXPECT_OK(delete_after_disconnect(request_number, true, change_owner));
+    }
+  }
+}
+
+TEST(AttachmentLifetimeTest, DisconnectedWritersOfASharedDiskFenceNobodyAfterChangesOfOwner) {
+  expect_rule_is_necessary("disk.record_detachments", "is fenced", []() -> Status {
+    DiskCluster cluster;
+    VARVE_RETURN_IF_ERROR(create_shared_disk(cluster));
+    VARVE_ASSIGN_OR_RETURN(TestClient oldest, attach_gateway(cluster, 0, "a"));
+    const exports::AttachRequest resumption = make_resumption(oldest);
+    constexpr size_t client_count = 12;  // Too few to cause a fold.
+    for (size_t round = 0; round * client_count < max_numbered_attachment_count + 100; ++round) {
+      VARVE_RETURN_IF_ERROR(cluster.write_text(oldest, "first", round + 1));
+      for (size_t index = 0; index < client_count; ++index) {
+        VARVE_ASSIGN_OR_RETURN(const TestClient client, attach_gateway(cluster, round % 2, "a"));
+        VARVE_RETURN_IF_ERROR(cluster.write_text(client, "other", 1));
+        disconnect(cluster, client);
+      }
+      const uint32_t next_index = (round + 1) % 2;
+      VARVE_RETURN_IF_ERROR(
+          cluster.run_admin(cluster.get_admin().move_disk("a", NodeId{next_index + 1})));
+      VARVE_ASSIGN_OR_RETURN(oldest, cluster.attach(next_index, resumption));
+      cluster.run_for(100ms);
+    }
+    return Status();
+  });
 }
 
 }  // namespace

@@ -41,6 +41,28 @@ TEST(FenceCoverageTest, GatewayFailsIfAnotherClientRaisedItsRequestNumber) {
   }
 }
 
+TEST(FenceCoverageTest, ForeignResumptionDropsNoWriteThatIsInFlight) {
+  expect_known_failure("acknowledged, but not applied", []() -> Status {
+    NbdDiskCluster cluster(true);
+    const auto client = cluster.connect(gateway_address);
+    VARVE_RETURN_IF_ERROR(cluster.write(*client, "old"));
+    cluster.get_network().block_one_way(cluster.get_gateway_host(), cluster.get_host(0));
+    std::optional<Status> status;
+    client->submit({nbd::NbdCommand::write, 0, 0, 3, Buffer::copy_from(to_bytes("new"))},
+                   [&](const Result<nbd::NbdReply>& reply) { status = reply.status(); });
+    cluster.run_for(10ms);
+    VARVE_ASSIGN_OR_RETURN(const TestClient other, resume_newest_attachment(cluster));
+    VARVE_RETURN_IF_ERROR(cluster.run(cluster.submit_and_wait(
+        other,
+        {.offset = block_size, .length = 1, .payload = to_bytes("x"), .request_number = 2})));
+    cluster.get_network().unblock_all();
+    cluster.run_for(5s);
+    return status == Status() && !cluster.check_contents(0, "a", "new").ok()
+               ? absl::DataLossError("the write was acknowledged, but not applied")
+               : Status();
+  });
+}
+
 TEST(FenceCoverageTest, GatewayFailsIfTheOwnerLacksItsLastAcknowledgedWrite) {
   expect_rule_is_necessary("nbd.check_last_request_number", "the read succeeded", []() -> Status {
     NbdDiskCluster cluster(true);

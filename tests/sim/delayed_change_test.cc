@@ -56,6 +56,7 @@ class ChangeCluster : public NodeCluster {
     run_for(5s);
     EXPECT_OK(apply_text("create_disks { disks { name: 'a' size_bytes: 1048576 } }"));
     EXPECT_OK(run(write_through_first_node()));
+    run_for(1s);  // The writer's disconnect changes the disk's record.
   }
 
   Status apply_text(const char* text) {

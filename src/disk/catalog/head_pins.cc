@@ -1,5 +1,7 @@
 #include "disk/catalog/head_pins.h"
 
+#include <set>
+
 #include "base/safety_rule.h"
 #include "meta/gc_epoch.h"
 #include "runtime/runtime.h"
@@ -129,7 +131,8 @@ Task<Status> remove_abandoned_pins(meta::MetaStore& meta, meta::ClusterTime now)
   if (pins.entries.empty()) co_return Status();
   VARVE_CO_ASSIGN_OR_RETURN(const StreamRecords streams,
                             co_await read_stream_records(meta, revision));
-  std::map<uint64_t, size_t> kept_counts;  // By disk id.
+  std::map<uint64_t, std::set<uint64_t>> kept_attachment_ids;  // By disk id.
+  std::map<uint64_t, bool> has_disk_record;
   for (const meta::KeyValue& entry : pins.entries) {
     VARVE_CO_ASSIGN_OR_RETURN(auto versioned_pin, meta::parse_versioned<PinRecord>(entry));
     PinRecord& pin = versioned_pin.value;
@@ -137,11 +140,21 @@ Task<Status> remove_abandoned_pins(meta::MetaStore& meta, meta::ClusterTime now)
     if (holder != streams.end() && !holder->second.value.is_fenced()) continue;
     const bool is_newly_abandoned = pin.abandoned_at_uptime_ns() == 0;
     if (is_newly_abandoned) pin.set_abandoned_at_uptime_ns(now.uptime.count());
-    const bool is_kept =
-        pin.attachment_id() != 0 &&
-        now.uptime - Duration(pin.abandoned_at_uptime_ns()) < abandoned_pin_lifetime &&
-        ++kept_counts[pin.disk_id()] <= max_abandoned_pin_count_per_disk &&
-        is_rule_enforced("disk.attachment_pin_outlasts_holder");
+    const bool is_recent =
+        now.uptime - Duration(pin.abandoned_at_uptime_ns()) < abandoned_pin_lifetime;
+    if (!is_recent && !has_disk_record.contains(pin.disk_id())) {
+      VARVE_CO_ASSIGN_OR_RETURN(const VersionedDisk disk,
+                                co_await read_record<DiskRecord>(
+                                    meta, get_disk_key(DiskId{pin.disk_id()}), ReadMode::current));
+      has_disk_record[pin.disk_id()] = disk.exists();
+    }
+    // The pins of one attachment are copies, so the first suffices.
+    std::set<uint64_t>& kept_ids = kept_attachment_ids[pin.disk_id()];
+    const bool is_kept = pin.attachment_id() != 0 &&
+                         (is_recent || has_disk_record[pin.disk_id()]) &&
+                         kept_ids.size() < max_abandoned_pin_count_per_disk &&
+                         kept_ids.insert(pin.attachment_id()).second &&
+                         is_rule_enforced("disk.attachment_pin_outlasts_holder");
     if (is_kept && !is_newly_abandoned) continue;
     meta::Transaction transaction;
     if (is_kept) {

@@ -7,7 +7,8 @@
 
 namespace varve::disk {
 
-// In cluster uptime. It bounds the space that a gateway which never returns keeps from collection.
+// A gateway that is cut off cannot be told from a dead one, so its pin stays while the disk has a
+// record, and for at least this much cluster uptime.
 inline constexpr Duration abandoned_pin_lifetime = 1h;
 
 // Publishes heads as temporary roots of garbage collection, and withdraws them. It outlives its

@@ -1,5 +1,7 @@
 #include "disk/io/attachment_rules.h"
 
+#include <algorithm>
+
 #include "base/safety_rule.h"
 
 namespace varve::disk {
@@ -12,6 +14,29 @@ AttachmentId get_recorded_fence(const DiskRecord& record) {
   const uint32_t first_writable_epoch =
       is_rule_enforced("disk.deletion_fences_attachments") ? record.first_writable_epoch() : 0;
   return make_attachment_id(DiskEpoch{std::max(record.loss_epoch(), first_writable_epoch)}, 0);
+}
+
+history::AttachmentState apply_disk_record(history::AttachmentState state,
+                                           const DiskRecord& record) {
+  fence_attachments_below(state, get_recorded_fence(record));
+  for (const Detachment& detachment : record.detachments()) {
+    const AttachmentId id{detachment.attachment_id()};
+    if (get_last_request_number(state, id) == detachment.last_request_number())
+      state.last_request_numbers.erase(id);
+  }
+  return state;
+}
+
+bool has_tracked_writer(const history::AttachmentState& state, DiskEpoch first_tracked_epoch) {
+  return first_tracked_epoch != DiskEpoch{} && !state.last_request_numbers.empty() &&
+         state.last_request_numbers.rbegin()->first >= make_attachment_id(first_tracked_epoch, 0);
+}
+
+Status make_attached_writer_error(const DiskRecord& record) {
+  return make_error(StatusCode::kFailedPrecondition,
+                    "'{}' is attached to a client that has written to it and has not disconnected "
+                    "since; stop that client, or use --force to fence it",
+                    record.name());
 }
 
 bool is_attachment_fenced(const history::AttachmentState& state, AttachmentId id) {
@@ -46,10 +71,18 @@ void record_entry(history::AttachmentState& state, const log::EntryHeader& entry
   if (!is_disk_shared && is_rule_enforced("disk.write_fences_older_attachments")) {
     fence_attachments_below(state, entry.attachment_id);
   }
-  if (entry.request_number == 0) return;
-  state.last_request_numbers[entry.attachment_id] = entry.request_number;
-  if (state.last_request_numbers.size() > max_numbered_attachment_count) {
-    fence_attachments_below(state, get_next(state.last_request_numbers.begin()->first));
+  // The record's fence can precede recovered entries.
+  if (is_attachment_fenced(state, entry.attachment_id)) return;
+  auto& numbers = state.last_request_numbers;
+  uint64_t& last_number = numbers[entry.attachment_id];
+  last_number = std::max(last_number, entry.request_number);
+  if (numbers.size() <= max_numbered_attachment_count) return;
+  const auto unnumbered =
+      std::ranges::find_if(numbers, [](const auto& writer) { return writer.second == 0; });
+  if (unnumbered != numbers.end()) {
+    numbers.erase(unnumbered);
+  } else {
+    fence_attachments_below(state, get_next(numbers.begin()->first));
   }
 }
 

@@ -8,20 +8,27 @@
 // entry, the fold when it writes a head, and a new owner to the entries that it recovers.
 namespace varve::disk {
 
-// A shared disk remembers this many writers that number their requests and have not detached, and
-// fences older ones.
+// A shared disk remembers this many writers that have not detached. Beyond that it forgets one that
+// does not number its requests, or else fences the oldest.
 inline constexpr size_t max_numbered_attachment_count = 1024;
 
-// A gateway notices within this time that the owner of an idle disk has failed, and resumes.
-inline constexpr Duration resumption_timeout = 3s;
+// Bounds a disk's record. A writer whose detachment is dropped counts as attached after a takeover.
+inline constexpr size_t max_detachment_count = 256;
 
 AttachmentId make_attachment_id(DiskEpoch epoch, uint32_t counter);
 // Returns the id below which a deletion or an accepted loss has fenced every attachment.
 AttachmentId get_recorded_fence(const DiskRecord& record);
+// Returns the state of the head that record names, with the record's fence and detachments.
+history::AttachmentState apply_disk_record(history::AttachmentState state,
+                                           const DiskRecord& record);
+// True if state has a writer whose disconnect an owner would have recorded.
+bool has_tracked_writer(const history::AttachmentState& state, DiskEpoch first_tracked_epoch);
+// The refusal of a change without --force.
+Status make_attached_writer_error(const DiskRecord& record);
 
 bool is_attachment_fenced(const history::AttachmentState& state, AttachmentId id);
-// True if an attachment that has written numbered requests has since detached, so that no head
-// needs its last request number. state is the owner's.
+// True if an attachment that has written has since detached, so that no head needs it. state is the
+// owner's.
 bool has_detached(const history::AttachmentState& state, AttachmentId id);
 // Zero if the attachment has no numbered entry.
 uint64_t get_last_request_number(const history::AttachmentState& state, AttachmentId id);

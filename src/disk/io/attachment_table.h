@@ -3,6 +3,7 @@
 #include <map>
 
 #include "disk/io/attachment_rules.h"
+#include "disk/io/block_range.h"
 #include "runtime/condition.h"
 
 namespace varve::disk {
@@ -18,13 +19,21 @@ struct OpenAttachment {
   uint64_t gateway_id = 0;
 };
 
-// The attachments of one owned disk: which are open, which are fenced, and which may still resume.
+// A check that the client of a pending write to range is still connected.
+struct RunningProbe : ListHook {
+  ByteRange range;
+  AttachmentId newest_id{};  // When it began.
+  MonotonicTime deadline;    // Nobody waits for it afterwards.
+};
+
+// The attachments of one owned disk: which are open, which are fenced, and which have detached.
 // Invariants: ids only increase, an id has at most one open connection, and no fence is lifted.
 // Thread: the stream's event loop. Reads no clock.
 class AttachmentTable {
  public:
   // disk_changed is notified whenever an attachment is closed.
-  AttachmentTable(DiskEpoch epoch, history::AttachmentState state, Condition& disk_changed);
+  AttachmentTable(const DiskRecord& record, history::AttachmentState head_state,
+                  Condition& disk_changed);
 
   // Returns an id that is newer than that of every attachment so far.
   AttachmentId allocate_id();
@@ -48,32 +57,50 @@ class AttachmentTable {
   bool is_fenced(AttachmentId id) const { return is_attachment_fenced(state_, id); }
   void fence_below(AttachmentId id) { fence_attachments_below(state_, id); }
   void record_entry(const log::EntryHeader& entry, bool is_disk_shared);
-  // The client will not resume id.
-  void detach(AttachmentId id) { state_.last_request_numbers.erase(id); }
 
-  void record_writer(AttachmentId id) { newest_writer_ = std::max(newest_writer_, id); }
-  // No newer attachment has written. Those of earlier epochs are unknown, so all of them count.
-  AttachmentId get_newest_writer() const { return newest_writer_; }
-  // True if an open attachment has written and is not fenced.
+  // The client will not resume id. The log has no entry for that, so the disk's record carries the
+  // detachment until a head omits the attachment.
+  void detach(AttachmentId id);
+  void detach_unnumbered_writers();
+  // condition is notified of each detachment of a writer.
+  void set_detachment_condition(Condition& condition) { writer_detached_ = &condition; }
+  void drop_folded_detachments(const history::DiskHead& head);
+  size_t get_detachment_count() const { return detachments_.size(); }
+  bool has_detachments_missing_from(const DiskRecord& record) const;
+  void copy_detachments_to(DiskRecord& record) const;
+
+  // Of the entries that this owner has sequenced or recovered; zero if there is none.
+  SequenceNumber get_last_sequence_of_others(AttachmentId id) const {
+    return id == last_writer_ ? previous_writer_sequence_ : last_writer_sequence_;
+  }
+  IntrusiveList<RunningProbe>& get_running_probes() { return running_probes_; }
+  // True if an attachment has written, under any owner, and is neither fenced nor detached.
   bool has_writer() const;
-  // Gives the gateways that have lost their connection resumption_timeout to resume.
-  void expect_resumption(MonotonicTime now) { resumption_deadline_ = now + resumption_timeout; }
-  bool may_writer_resume(MonotonicTime now) const;
 
   // The idle duration counts from here, or from the last remove.
   void reset_idle_duration(MonotonicTime now) { last_use_time_ = now; }
   Duration get_idle_duration(MonotonicTime now) const { return now - last_use_time_; }
 
  private:
+  struct DetachedWriter {
+    uint64_t last_request_number = 0;
+    SequenceNumber last_sequence{};  // No later entry is the writer's.
+  };
+
   void close(OpenAttachment& attachment, const Status& reason);
 
   DiskEpoch epoch_;
+  DiskEpoch first_tracked_epoch_;
   history::AttachmentState state_;
   Condition& disk_changed_;
   std::map<AttachmentId, OpenAttachment*> open_;
   uint32_t allocated_count_ = 0;
-  AttachmentId newest_writer_ = get_newest_id();
-  MonotonicTime resumption_deadline_ = MonotonicTime::min();
+  AttachmentId last_writer_{};
+  SequenceNumber previous_writer_sequence_{};
+  IntrusiveList<RunningProbe> running_probes_;
+  std::map<AttachmentId, DetachedWriter> detachments_;
+  Condition* writer_detached_ = nullptr;
+  SequenceNumber last_writer_sequence_{};
   MonotonicTime last_use_time_;
 };
 

@@ -2,6 +2,7 @@
 
 #include "base/safety_rule.h"
 #include "disk/io/attachment_rules.h"
+#include "disk/io/client_confirmation.h"
 #include "disk/io/reading_attachment.h"
 #include "disk/io/stored_payload.h"
 #include "disk/io/write_classifier.h"
@@ -24,7 +25,9 @@ class DiskAttachment final : public ReadingAttachment {
  public:
   DiskAttachment(LocalDisk local, exports::ExportInfo info, const exports::AttachRequest& request)
       : ReadingAttachment(local.stream->get_state().context.store, std::move(info)),
-        local_(std::move(local)) {
+        local_(std::move(local)),
+        confirmation_(disk_, get_info().attachment_id,
+                      request.resumed_attachment_id != AttachmentId{}) {
     disk_.attachments.add(get_info().attachment_id, state_);
     state_.is_resumable = request.is_resumable;
     state_.client_name = request.client_name;
@@ -37,7 +40,17 @@ class DiskAttachment final : public ReadingAttachment {
                              stream_.context.runtime.get_monotonic_time());
   }
 
-  void set_client_probe(ClientProbe probe) override { probe_client_ = std::move(probe); }
+  // Afterwards, only a client that is still connected can change what this one reads.
+  Task<Status> wait_for_earlier_writes() {
+    co_await confirmation_.wait_for_earlier_probes();
+    if (!is_rule_enforced("disk.attachment_waits_for_earlier_writes")) co_return Status();
+    co_return co_await wait_until_durable(disk_.unfolded.get_last_sequence());
+  }
+
+  void set_client_probe(ClientProbe probe) override { confirmation_.set_probe(std::move(probe)); }
+  void set_next_write_range(uint64_t offset, uint32_t length) override {
+    confirmation_.set_next_write_range(ByteRange::from_length(offset, length));
+  }
 
   bool has_rate_limit() const override { return RateLimiter::has_limits(disk_.get_settings()); }
 
@@ -58,7 +71,8 @@ class DiskAttachment final : public ReadingAttachment {
 
   bool try_admit(bool is_write, uint64_t payload_size) override {
     disk_.load.record_request(stream_.context.runtime.get_monotonic_time(), is_write, payload_size);
-    return !is_write || (disk_.accepts_writes() && !may_be_replaced() &&
+    return !is_write || (disk_.accepts_writes() && !confirmation_.find_blocking_probe() &&
+                         !confirmation_.needs_probe() &&
                          stream_.admission.try_admit_write(disk_.admission, payload_size));
   }
 
@@ -106,7 +120,6 @@ class DiskAttachment final : public ReadingAttachment {
     state_.has_written = true;
     stream_.admission.charge_partial_blocks(disk_.admission,
                                             ByteRange::from_length(request.offset, request.length));
-    disk_.attachments.record_writer(id);
     // A cycle that began during the put has neither seen its blocks nor had this entry marked.
     const bool has_reference =
         !request.reference.empty() &&
@@ -118,9 +131,9 @@ class DiskAttachment final : public ReadingAttachment {
                                   .offset = request.offset,
                                   .length = request.length,
                                   .has_reference = has_reference};
-    return local_.stream->append_entry(disk_, header,
-                                       has_reference ? request.reference : request.payload,
-                                       classify_write(request));
+    return last_sequence_ = local_.stream->append_entry(
+               disk_, header, has_reference ? request.reference : request.payload,
+               classify_write(request));
   }
 
   bool do_writes_wait() const override {
@@ -152,22 +165,17 @@ class DiskAttachment final : public ReadingAttachment {
   const history::BlockMap& get_block_map() const override { return disk_.history->get_block_map(); }
   Status get_close_reason() const override { return state_.close_reason; }
 
-  // A newer writer of a shared disk fences nobody. But it may be this client, which has closed its
-  // connection and reconnected, and whose pending writes here would then replace newer data.
-  bool may_be_replaced() const {
-    return disk_.attachments.get_newest_writer() > newest_concurrent_id_ &&
-           disk_.get_settings().is_shared() && probe_client_ &&
-           is_rule_enforced("disk.shared_write_needs_connected_client");
-  }
-
   Task<Status> wait_until_writable() {
     while (state_.close_reason.ok()) {
-      if (!disk_.accepts_writes()) {
+      const bool needs_probe = confirmation_.needs_probe();
+      // Each reply lets the connection send further probes.
+      if (!disk_.accepts_writes() || (needs_probe && get_durable_sequence() < last_sequence_)) {
         co_await disk_.changed.wait();
-      } else if (may_be_replaced()) {
-        const AttachmentId newest_id = disk_.attachments.get_newest_id();
-        VARVE_CO_RETURN_IF_ERROR(co_await probe_client_());
-        newest_concurrent_id_ = newest_id;
+      } else if (const auto deadline = confirmation_.find_blocking_probe()) {
+        co_await disk_.changed.wait_until(*deadline);
+      } else if (needs_probe) {
+        VARVE_CO_ASSIGN_OR_RETURN(const bool is_confirmed, co_await confirmation_.run_probe());
+        if (is_confirmed && disk_.accepts_writes()) break;
       } else {
         break;
       }
@@ -238,9 +246,8 @@ class DiskAttachment final : public ReadingAttachment {
   WriteClassifier classifier_;
   log::WriteClass last_write_class_ = log::WriteClass::synchronous;
   uint64_t streamed_bytes_ = 0;
-  // The client was still connected after this attachment had opened.
-  AttachmentId newest_concurrent_id_ = get_info().attachment_id;
-  ClientProbe probe_client_;
+  SequenceNumber last_sequence_{};  // Of this connection's last entry.
+  ClientConfirmation confirmation_;
 };
 
 }  // namespace
@@ -278,7 +285,10 @@ Task<Result<std::unique_ptr<exports::Attachment>>> open_disk_attachment(
   }
   info.last_request_number =
       get_last_request_number(disk.attachments.get_state(), info.attachment_id);
-  co_return std::make_unique<DiskAttachment>(std::move(local), std::move(info), request);
+  auto attachment = std::make_unique<DiskAttachment>(std::move(local), std::move(info), request);
+  if (resumed_id == AttachmentId{})
+    VARVE_CO_RETURN_IF_ERROR(co_await attachment->wait_for_earlier_writes());
+  co_return attachment;
 }
 
 }  // namespace varve::disk

@@ -1,10 +1,23 @@
 #include "disk/operations/disk_deletion.h"
 
+#include "disk/io/attachment_rules.h"
 #include "disk/operations/loss_acceptance.h"
 #include "disk/retry.h"
+#include "history/history_queries.h"
 
 namespace varve::disk {
 namespace {
+
+// The disk of a writer whose gateway is down, or whose connection was lost, becomes unowned.
+Task<Status> check_unowned_disk_has_no_writer(ServerContext& context, const DiskRecord& record) {
+  VARVE_CO_ASSIGN_OR_RETURN(const Hash head_hash, parse_hash(record.head()));
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const history::DiskHead head,
+      convert_missing_to_conflict(co_await history::load_disk_head(context.history, head_hash)));
+  const bool has_writer = has_tracked_writer(apply_disk_record(head.attachments, record),
+                                             DiskEpoch{record.first_tracked_epoch()});
+  co_return has_writer ? make_attached_writer_error(record) : Status();
+}
 
 Task<Status> try_delete_disk(DiskServer& server, DiskId disk_id, bool is_forced,
                              meta::ChangeClaim claim) {
@@ -23,6 +36,8 @@ Task<Status> try_delete_disk(DiskServer& server, DiskId disk_id, bool is_forced,
         convert_missing_to_conflict(co_await server.call_owner(request)).status());
     co_return keeps_history ? Status() : absl::AbortedError("the record is still to be removed");
   }
+  if (!is_forced && keeps_history && !record.is_image())
+    VARVE_CO_RETURN_IF_ERROR(co_await check_unowned_disk_has_no_writer(context, record));
   VARVE_CO_ASSIGN_OR_RETURN(
       meta::Transaction transaction,
       co_await prepare_deletion(context.meta, record, context.get_cluster_time()));
@@ -55,6 +70,8 @@ Task<Status> undelete_disk(ServerContext& context, std::string name, meta::Chang
   name_record.set_disk_id(disk.value.id());
   while (disk.value.is_deleted()) {
     VARVE_CO_RETURN_IF_ERROR(co_await fence_owner(context, disk.value));
+    // An older release may have deleted the disk without a fence.
+    disk.value.set_first_writable_epoch(disk.value.epoch() + 1);
     disk.value.clear_is_deleted();
     disk.value.clear_deleted_at_ns();
     disk.value.clear_deleted_at_uptime_ns();

@@ -32,11 +32,51 @@ Task<Status> fence_successors(ServerContext& context, StreamId id) {
   co_return Status();
 }
 
+// Returns the record with which the disk gives up the entries that the live stream id has handed
+// over and lost, or nullopt if there are none. Ending that stream would rewind its other disks too.
+Task<Result<std::optional<DiskRecord>>> drop_lost_handover(ServerContext& context, StreamId id,
+                                                           const log::StreamRecord& stream,
+                                                           DiskRecord record) {
+  for (FencedStream& entries : *record.mutable_fenced_streams()) {
+    if (StreamId{entries.stream_id()} != id || entries.first_batch() == 0) continue;
+    VARVE_CO_ASSIGN_OR_RETURN(const std::optional<BatchNumber> last_intact_batch,
+                              co_await log::find_held_batch_loss(
+                                  context, id, stream, BatchNumber{entries.first_batch()},
+                                  BatchNumber{entries.last_batch()}, context.options.stream));
+    if (!last_intact_batch) continue;
+    entries.set_last_batch(get_value(*last_intact_batch));
+    record.set_loss_epoch(record.epoch() + 1);
+    co_return record;
+  }
+  co_return std::nullopt;
+}
+
+// kAborted means that a record has changed, by this call or otherwise.
+Task<Status> try_accept_lost_handovers(ServerContext& context, StreamId id,
+                                       const log::StreamRecord& stream, meta::ChangeClaim claim) {
+  VARVE_CO_ASSIGN_OR_RETURN(const CatalogSnapshot catalog, co_await read_catalog(context.meta));
+  Status status;
+  for (const auto& [record, revision] : catalog.disks) {
+    VARVE_CO_ASSIGN_OR_RETURN(const std::optional<DiskRecord> next_record,
+                              co_await drop_lost_handover(context, id, stream, record));
+    if (!next_record) continue;
+    // Only the owner may write the record until it is fenced.
+    if (!record.is_handed_over()) VARVE_CO_RETURN_IF_ERROR(co_await fence_owner(context, record));
+    meta::Transaction transaction;
+    transaction.put(get_disk_key(DiskId{record.id()}), revision, next_record->SerializeAsString());
+    VARVE_CO_RETURN_IF_ERROR(
+        co_await meta::commit_under_claim(context.meta, std::move(transaction), claim));
+    status = absl::AbortedError("the disk has changed meanwhile");
+  }
+  co_return status;
+}
+
 Task<Status> try_end_lost_stream(ServerContext& context, StreamId id, meta::ChangeClaim claim) {
   VARVE_CO_ASSIGN_OR_RETURN(const auto stream,
                             co_await read_record<log::StreamRecord>(
                                 context.meta, log::get_stream_key(id), ReadMode::current));
-  if (!stream.value.is_fenced()) co_return Status();
+  if (!stream.value.is_fenced())
+    co_return co_await try_accept_lost_handovers(context, id, stream.value, claim);
   VARVE_CO_ASSIGN_OR_RETURN(std::optional<log::StreamLoss> loss,
                             co_await log::find_stream_loss(context, id, context.options.stream));
   if (!loss) co_return Status();
@@ -78,6 +118,17 @@ Task<Result<std::vector<LostStream>>> find_lost_streams(ServerContext& context) 
   };
   VARVE_CO_RETURN_IF_ERROR(
       co_await for_each_concurrently(fenced_ids.size(), max_concurrent_stream_count, add_if_lost));
+  for (const auto& [id, stream] : catalog.streams) {
+    if (stream.value.is_fenced()) continue;
+    LostStream lost_stream{.id = id};
+    for (const auto& [record, revision] : catalog.disks) {
+      if (record.fenced_streams().empty()) continue;
+      VARVE_CO_ASSIGN_OR_RETURN(const std::optional<DiskRecord> next_record,
+                                co_await drop_lost_handover(context, id, stream.value, record));
+      if (next_record) lost_stream.disk_names.push_back(record.name());
+    }
+    if (!lost_stream.disk_names.empty()) streams.push_back(std::move(lost_stream));
+  }
   co_return streams;
 }
 

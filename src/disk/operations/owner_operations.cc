@@ -57,22 +57,13 @@ class OwnerOperation {
     co_return co_await fold_entries(stream_, disk_);
   }
 
-  bool may_writer_resume() const {
-    return disk_.attachments.may_writer_resume(context_.runtime.get_monotonic_time()) &&
-           is_rule_enforced("disk.wait_for_resuming_writer");
-  }
-
   // A command can overtake the disconnect of a client that has just exited, so this waits a moment.
   Task<Status> check_no_writer() {
-    while (may_writer_resume()) co_await sleep_for(disconnect_timeout / 25);
     const MonotonicTime deadline = context_.get_deadline(disconnect_timeout);
     while (disk_.attachments.has_writer() && context_.runtime.get_monotonic_time() < deadline)
       co_await sleep_for(disconnect_timeout / 25);
-    if (!disk_.attachments.has_writer()) co_return Status();
-    co_return make_error(StatusCode::kFailedPrecondition,
-                         "'{}' is attached to a client that has written to it; stop that client, "
-                         "or use --force to fence it",
-                         disk_.record.value.name());
+    co_return disk_.attachments.has_writer() ? make_attached_writer_error(disk_.record.value)
+                                             : Status();
   }
 
   // For an operation after which the attachments can no longer write.

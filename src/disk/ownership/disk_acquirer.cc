@@ -66,12 +66,15 @@ Task<Result<std::unique_ptr<history::DiskHistory>>> DiskAcquirer::open_history(D
 Task<> DiskAcquirer::run_acquisition(std::shared_ptr<OwnedStream> stream, VersionedDisk record,
                                      Future<Status> result) {
   const DiskId disk_id{record.value.id()};
+  // An older release records no detachment. It releases a disk only when no gateway resumes it.
+  const bool is_untracked = record.value.first_tracked_epoch() == 0;
   const bool had_owner = record.value.owner_stream_id() != 0 || record.value.next_node_id() != 0;
+  if (is_untracked) record.value.set_first_tracked_epoch(had_owner ? 1 : record.value.epoch() + 1);
   record.value.clear_next_node_id();
   const Result<std::shared_ptr<OwnedDisk>> disk = co_await load_disk(std::move(record));
   Status status = disk.status();
   if (disk.ok()) {
-    if (had_owner) (*disk)->attachments.expect_resumption(context_.runtime.get_monotonic_time());
+    if (is_untracked) (*disk)->attachments.detach_unnumbered_writers();
     (*disk)->record.value.set_owner_stream_id(get_value(stream->get_id()));
     status = co_await stream->acquire_disk(*disk);
   } else if (absl::IsNotFound(status)) {

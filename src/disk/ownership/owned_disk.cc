@@ -9,7 +9,7 @@ OwnedDisk::OwnedDisk(VersionedDisk initial_record,
     : record(std::move(initial_record)),
       history(std::move(initial_history)),
       unfolded(history->get_head().last_sequence),
-      attachments(get_epoch(), history->get_head().attachments, changed),
+      attachments(record.value, history->get_head().attachments, changed),
       last_timestamp_(history->get_head().last_timestamp) {}
 
 void OwnedDisk::append_entry(UnfoldedEntry entry) {
@@ -25,6 +25,7 @@ void OwnedDisk::apply_update(history::HistoryUpdate update) {
   if (head.last_sequence >= recovered.get_last_sequence()) recovered = {};
   last_timestamp_ = std::max(last_timestamp_, head.last_timestamp);
   attachments.fence_below(head.attachments.oldest_writable);
+  attachments.drop_folded_detachments(head);
   changed.notify_all();
 }
 

@@ -10,6 +10,14 @@ namespace varve::disk {
 
 namespace {
 
+// With more detachments, a record is rewritten only periodically, and a fold drops them.
+constexpr size_t max_eager_detachment_count = 16;
+
+bool has_folded_recovered_entries(const OwnedDisk& disk) {
+  return !disk.record.value.fenced_streams().empty() &&
+         disk.recovered.get_last_sequence() == SequenceNumber{};
+}
+
 // Nothing is lost with a fenced stream, so its callers start over, as they do after a conflict.
 Status convert_fence_to_conflict(const Status& status) {
   return absl::IsFailedPrecondition(status) ? absl::AbortedError("the owner has been fenced")
@@ -76,6 +84,7 @@ std::shared_ptr<OwnedDisk> OwnedStream::find_disk(DiskId disk_id) const {
 
 Task<Status> OwnedStream::update_record(OwnedDisk& disk, DiskRecord record,
                                         meta::Transaction transaction) {
+  disk.attachments.copy_detachments_to(record);
   transaction.put(get_disk_key(disk.get_id()), disk.record.revision, record.SerializeAsString());
   VARVE_CO_ASSIGN_OR_RETURN(const meta::CommitResult result,
                             co_await committer_.commit(std::move(transaction)));
@@ -100,6 +109,7 @@ Task<Status> OwnedStream::acquire_disk(std::shared_ptr<OwnedDisk> disk) {
   VARVE_CO_RETURN_IF_ERROR(co_await update_record(*disk, disk->record.value));
   if (is_fenced()) co_return absl::AbortedError("the owner has been fenced");
   disk->attachments.reset_idle_duration(state_.context.runtime.get_monotonic_time());
+  disk->attachments.set_detachment_condition(record_may_be_outdated_);
   state_.disks[disk->get_id()] = disk;
   if (!disk->unfolded.empty()) fold_pipeline_.request_fold();
   co_return Status();
@@ -190,16 +200,24 @@ bool OwnedStream::is_release_due(const OwnedDisk& disk) const {
 }
 
 Task<> OwnedStream::maintain_records() {
-  while (!is_fenced()) {
-    co_await sleep_for(std::min<Duration>(1s, state_.context.options.idle_release_delay));
+  const Duration period = std::min<Duration>(1s, state_.context.options.idle_release_delay);
+  for (MonotonicTime deadline = state_.context.get_deadline(period); !is_fenced();) {
+    co_await record_may_be_outdated_.wait_until(deadline);
+    const bool is_periodic = state_.context.runtime.get_monotonic_time() >= deadline;
+    if (is_periodic) deadline = state_.context.get_deadline(period);
     std::vector<std::shared_ptr<OwnedDisk>> unrelease_or_update_disks;
     for (const auto& [disk_id, disk] : state_.disks) {
-      const bool has_folded_recovered_entries =
-          !disk->record.value.fenced_streams().empty() &&
-          disk->recovered.get_last_sequence() == SequenceNumber{};
       if (disk->is_closed()) continue;
-      if (has_folded_recovered_entries || is_release_due(*disk))
+      const bool has_new_detachments =
+          disk->attachments.has_detachments_missing_from(disk->record.value);
+      const bool is_eager = disk->attachments.get_detachment_count() <= max_eager_detachment_count;
+      if (has_new_detachments && !is_eager && is_periodic)
+        fold_pipeline_.request_fold(Priority::fold);
+      if (is_periodic
+              ? has_new_detachments || has_folded_recovered_entries(*disk) || is_release_due(*disk)
+              : has_new_detachments && is_eager) {
         unrelease_or_update_disks.push_back(disk);
+      }
     }
     for (const std::shared_ptr<OwnedDisk>& disk : unrelease_or_update_disks) {
       if (auto lock = disk->operation_mutex.try_acquire()) {
@@ -214,10 +232,12 @@ Task<> OwnedStream::release_or_update_disk(std::shared_ptr<OwnedDisk> disk,
   // A local variable, unlike a parameter, is certain to be destroyed before disk.
   const Semaphore::Permit lock = std::move(operation_lock);
   DiskRecord record = disk->record.value;
-  record.clear_fenced_streams();
+  if (has_folded_recovered_entries(*disk)) record.clear_fenced_streams();
   // Both fail only if the stream is fenced, which leaves the record to the next owner.
   (co_await (is_release_due(*disk) ? release_disk(*disk, record) : update_record(*disk, record)))
       .IgnoreError();
+  if (disk->attachments.has_detachments_missing_from(disk->record.value))
+    record_may_be_outdated_.notify_all();
 }
 
 }  // namespace varve::disk

@@ -55,6 +55,7 @@ class OwnedStream {
   size_t acquiring_disk_count_ = 0;
   Condition log_progressed_;
   Condition became_fenced_;
+  Condition record_may_be_outdated_;
   TaskGroup tasks_;
 };
 

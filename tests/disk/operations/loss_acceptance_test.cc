@@ -163,6 +163,33 @@ TEST_F(LossAcceptanceTest, DropsTheWritesThatASuccessorAddedAfterTheLostOnes) {
   expect_cluster_to_work_again();
 }
 
+TEST_F(LossAcceptanceTest, ListsADiskWhoseHandedOverEntriesAreLostWhileTheirStreamLives) {
+  ASSERT_OK(cluster_.create_disk("b"));
+  const TestClient neighbor = cluster_.attach(0, "b").value();
+  // Node 0 gets no copy of the third write.
+  const simulator::LinkFilter own_log{&cluster_.get_host(0), &cluster_.get_host(0)};
+  const auto block_id = cluster_.get_network().block({own_log});
+  ASSERT_OK(cluster_.write_text(cluster_.attach(0, "a").value(), later_text));
+  cluster_.get_network().reset_connections(own_log);
+  cluster_.get_network().unblock(block_id);
+  OwnerRequest request;
+  request.set_disk_id(get_value(info_.disk_id));
+  request.mutable_release()->set_next_node_id(2);
+  SimulatedNode& node = cluster_.get_node(4);
+  ASSERT_OK(cluster_.run(node.call(call_server_node<OwnerResponse>(
+      node.get_context(), NodeId{1}, owner_request_method, request, 1min))));
+  wipe_logs({1, 2, 3, 4});
+  recover_orphans();
+  ASSERT_OK(cluster_.write_text(neighbor, later_text));
+
+  EXPECT_THAT(accept_losses(), ElementsAre("a"));
+  EXPECT_OK(cluster_.write_text(neighbor, later_text));
+  cluster_.run_for(20s);
+  EXPECT_EQ(resume_attachment(1, info_).code(), StatusCode::kPermissionDenied);
+  EXPECT_OK(cluster_.check_contents(1, "a", unfolded_text));
+  expect_cluster_to_work_again();
+}
+
 TEST_F(LossAcceptanceTest, DiscardingADiskWithALostHeadLetsCollectionRun) {
   for (size_t index = 0; index < DiskCluster::node_count; ++index) {
     cluster_.get_host(index).kill();

@@ -1,0 +1,144 @@
+// A write whose client has closed its connection must not surface later, over any route.
+
+#include "disk/nbd_disk_cluster.h"
+#include "runtime/combinators.h"
+
+namespace varve::disk {
+namespace {
+
+constexpr const char* owner_address = NbdDiskCluster::owner_address;
+constexpr const char* relay_address = NbdDiskCluster::relay_address;
+
+void submit_write(nbd::NbdClient& client, std::string_view text) {
+  client.submit({nbd::NbdCommand::write, 0, 0, static_cast<uint32_t>(text.size()),
+                 Buffer::copy_from(to_bytes(text))},
+                [](const Result<nbd::NbdReply>&) {});
+}
+
+class ClientConfirmationTest : public testing::TestWithParam<std::string> {
+ protected:
+  static std::string get_other_address() {
+    return GetParam() == owner_address ? relay_address : owner_address;
+  }
+  // The writes stay delayed. The later ones keep the end of the stream from arriving with the
+  // first.
+  static void abandon_writes(NbdDiskCluster& cluster, std::unique_ptr<nbd::NbdClient> client) {
+    cluster.set_delayed(GetParam(), true);
+    for (int count = 0; count < 1000; ++count) submit_write(*client, "bad");
+    cluster.run_for(10ms);
+  }
+  static Status deliver_and_check(NbdDiskCluster& cluster, nbd::NbdClient& reader) {
+    cluster.set_delayed(GetParam(), false);
+    cluster.run_for(10s);
+    VARVE_ASSIGN_OR_RETURN(const std::string text, cluster.read(reader, 3));
+    return text == "bad" ? absl::DataLossError("the abandoned write was applied") : Status();
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Routes, ClientConfirmationTest,
+                         testing::Values(owner_address, relay_address,
+                                         NbdDiskCluster::gateway_address));
+
+TEST_P(ClientConfirmationTest, AbandonedWriteIsNotAppliedBetweenTwoReadsOfASuccessor) {
+  expect_rule_is_necessary(
+      "disk.older_write_needs_connected_client", "abandoned write was applied", []() -> Status {
+        NbdDiskCluster cluster(false);
+        auto client = cluster.connect(GetParam());
+        VARVE_RETURN_IF_ERROR(cluster.write(*client, "one"));
+        abandon_writes(cluster, std::move(client));
+        const auto successor = cluster.connect(get_other_address());
+        VARVE_ASSIGN_OR_RETURN(const std::string text, cluster.read(*successor, 3));
+        if (text != "one") return absl::InternalError("the write was not delayed");
+        return deliver_and_check(cluster, *successor);
+      });
+}
+
+TEST_P(ClientConfirmationTest, AbandonedWriteDoesNotReplaceThatOfAnOlderConnectionToASharedDisk) {
+  for (const bool is_folded : {false, true}) {
+    expect_rule_is_necessary("disk.shared_write_needs_connected_client",
+                             "abandoned write was applied", [&]() -> Status {
+                               NbdDiskCluster cluster(true);
+                               const auto older_client = cluster.connect(get_other_address());
+                               auto client = cluster.connect(GetParam());
+                               VARVE_RETURN_IF_ERROR(cluster.write(*client, "one"));
+                               abandon_writes(cluster, std::move(client));
+                               VARVE_RETURN_IF_ERROR(cluster.write(*older_client, "two"));
+                               if (is_folded) VARVE_RETURN_IF_ERROR(cluster.fold_disk("a"));
+                               return deliver_and_check(cluster, *older_client);
+                             });
+  }
+}
+
+TEST_P(ClientConfirmationTest, WriterContinuesWhileOtherConnectionsKeepOpening) {
+  for (const bool is_shared : {false, true}) {
+    NbdDiskCluster cluster(is_shared);
+    const auto client = cluster.connect(GetParam());
+    TaskGroup tasks;
+    tasks.spawn([](Runtime& driver) -> Task<> {
+      while (true) EXPECT_OK(co_await nbd::NbdClient::connect(driver, owner_address, "a"));
+    }(cluster.get_driver()));
+    for (int count = 0; count < 100; ++count) ASSERT_OK(cluster.write(*client, "one"));
+  }
+}
+
+TEST_P(ClientConfirmationTest, WritersOfOneBlockOfASharedDiskAllProgress) {
+  NbdDiskCluster cluster(true);
+  std::array<size_t, 3> write_counts{};
+  std::vector<std::unique_ptr<nbd::NbdClient>> clients;
+  TaskGroup tasks;
+  for (size_t& write_count : write_counts) {
+    clients.push_back(cluster.connect(clients.empty() ? GetParam() : owner_address));
+    tasks.spawn([](nbd::NbdClient& client, size_t& count) -> Task<> {
+      while ((co_await client.write(0, Buffer::copy_from(to_bytes("one")))).ok()) ++count;
+    }(*clients.back(), write_count));
+  }
+  cluster.run_for(500ms);
+  write_counts = {};
+  cluster.run_for(2s);
+  EXPECT_THAT(write_counts, testing::Each(testing::Gt(0)));
+  for (const auto& client : clients) EXPECT_OK(client->get_status());
+}
+
+TEST(ClientConfirmationRuleTest, NewAttachmentReadsEveryWriteThatWasSequencedBeforeIt) {
+  expect_rule_is_necessary("disk.attachment_waits_for_earlier_writes", "differs", []() -> Status {
+    DiskCluster cluster;
+    VARVE_RETURN_IF_ERROR(cluster.create_disk("a"));
+    VARVE_ASSIGN_OR_RETURN(const TestClient writer, cluster.attach(0, "a"));
+    VARVE_RETURN_IF_ERROR(cluster.write_text(writer, "one"));
+    for (size_t index = 0; index < DiskCluster::node_count; ++index)
+      cluster.get_host(index).get_disk().get_options().latency = {20ms, 20ms};
+    VARVE_RETURN_IF_ERROR(cluster.get_node(0).get_runtime().run_in_scope([&] {
+      return writer.get_attachment()
+          .submit_write({.length = 3, .payload = to_bytes("two")})
+          .status();
+    }));
+    cluster.detach(writer);
+    return cluster.check_contents(0, "a", "two");
+  });
+}
+
+// Each probe outlasts its blocking period, and another connection opens meanwhile.
+TEST(ClientConfirmationRuleTest, WriteIsNotAppliedAfterAProbeThatSentNoByte) {
+  expect_rule_is_necessary("nbd.probe_needs_output", "write was applied", []() -> Status {
+    NbdDiskCluster cluster(true);
+    const auto client = cluster.connect(owner_address);
+    VARVE_RETURN_IF_ERROR(cluster.attach(0, "a"));
+    constexpr Duration latency = 100us;
+    cluster.get_network().get_options().latency = {latency, latency};
+    submit_write(*client, "bad");
+    for (int probe_count = 0; probe_count < 4; ++probe_count) {
+      cluster.get_network().block_one_way(cluster.get_host(0), cluster.get_driver().get_host());
+      cluster.run_for(10ms);
+      VARVE_RETURN_IF_ERROR(cluster.attach(0, "a"));
+      cluster.get_network().unblock_all();
+      cluster.run_for(latency + 1ns);  // Delivers this probe, and not the next.
+    }
+    cluster.run_for(1s);
+    VARVE_ASSIGN_OR_RETURN(const std::string text,
+                           cluster.read(*cluster.connect(owner_address), 3));
+    return text == "bad" ? absl::DataLossError("the write was applied") : Status();
+  });
+}
+
+}  // namespace
+}  // namespace varve::disk

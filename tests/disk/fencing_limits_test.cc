@@ -1,0 +1,64 @@
+// The known failures of fencing that need a stopped clock or the loss of three nodes.
+
+#include "disk/disk_cluster.h"
+#include "support/known_failure.h"
+
+namespace varve::disk {
+namespace {
+
+TEST(FencingLimitsTest, FormerOwnerWhoseClockStoppedServesNoStaleRead) {
+  expect_known_failure("read text=old", []() -> Status {
+    DiskCluster cluster;
+    VARVE_RETURN_IF_ERROR(cluster.create_disk("a"));
+    VARVE_ASSIGN_OR_RETURN(const TestClient reader, cluster.attach(0, "a"));
+    VARVE_RETURN_IF_ERROR(cluster.write_text(reader, "old"));
+    const Duration pause_time = cluster.get_time();
+    cluster.get_host(0).pause();
+    cluster.get_network().isolate(cluster.get_host(0));
+    VARVE_ASSIGN_OR_RETURN(const TestClient writer, cluster.attach(1, "a"));
+    VARVE_RETURN_IF_ERROR(cluster.write_text(writer, "new"));
+    cluster.get_host(0).rewind_monotonic_clock(cluster.get_time() - pause_time);
+    cluster.get_host(0).resume();
+    const std::string text = cluster.read_text(reader, 0, 3).value_or("new");
+    return text == "new" ? Status() : make_error(StatusCode::kDataLoss, "read text={}", text);
+  });
+}
+
+Status accept_losses(DiskCluster& cluster) {
+  for (int pass_count = 0; pass_count < 4; ++pass_count) {
+    cluster.run_admin(cluster.get_admin().recover_orphans()).IgnoreError();
+    cluster.run_for(3s);
+  }
+  VARVE_ASSIGN_OR_RETURN(const auto streams,
+                         cluster.run_admin(cluster.get_admin().list_lost_streams()));
+  if (streams.empty()) return absl::InternalError("no stream is lost");
+  for (const LostStream& stream : streams)
+    VARVE_RETURN_IF_ERROR(cluster.run_admin(cluster.get_admin().accept_loss(stream.id)));
+  return Status();
+}
+
+TEST(FencingLimitsTest, AcceptedLossReusesNoSequenceNumber) {
+  expect_known_failure("sequence=1 was reused", []() -> Status {
+    DiskCluster cluster(1, {.max_fold_delay = 1h});
+    VARVE_RETURN_IF_ERROR(cluster.create_disk("a"));
+    VARVE_ASSIGN_OR_RETURN(const TestClient old_writer, cluster.attach(0, "a"));
+    VARVE_RETURN_IF_ERROR(cluster.write_text(old_writer, "old"));
+    for (size_t index = 0; index < DiskCluster::node_count; ++index) cluster.get_host(index).kill();
+    for (size_t index = 0; index < DiskCluster::node_count; ++index) {
+      FileSystem& files = cluster.get_host(index).get_disk();
+      VARVE_ASSIGN_OR_RETURN(const auto names, cluster.run(files.list_directory("/data/log")));
+      for (const std::string& name : names)
+        VARVE_RETURN_IF_ERROR(cluster.run(files.remove_file("/data/log/" + name)));
+    }
+    VARVE_RETURN_IF_ERROR(cluster.run(cluster.start_stopped_nodes()));
+    VARVE_RETURN_IF_ERROR(accept_losses(cluster));
+    VARVE_ASSIGN_OR_RETURN(const TestClient new_writer, cluster.attach(1, "a"));
+    VARVE_RETURN_IF_ERROR(cluster.write_text(new_writer, "new"));
+    return cluster.check_contents(1, "a@1", "new").ok()
+               ? absl::DataLossError("sequence=1 was reused")
+               : Status();
+  });
+}
+
+}  // namespace
+}  // namespace varve::disk
