@@ -15,6 +15,6 @@ revoking node is lost if that node fails or is cut off from the server.
 etcd. Such a node cannot tell this from an outage without a revocation, in which it must keep serving.
 `NoticesARevocationJustBeforeAnOutageOfEtcd` is expected to fail.
 
-**Test.** `NodeWithoutEtcdLearnsARevocationFromAPeer` in `tests/control`.
+**Tests.** `NodeWithoutEtcdLearnsARevocationFromAPeer` in `tests/control`, and `test_revocation_closes_a_connection_on_a_node_without_etcd`.
 
 **Cost.** One request to a peer every few seconds for each thread without etcd.

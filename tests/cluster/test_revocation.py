@@ -1,5 +1,7 @@
 """A revoked credential stays revoked on every node, and a revoked node loses its access to etcd."""
 
+import re
+import signal
 import ssl
 import urllib.request
 from pathlib import Path
@@ -61,6 +63,37 @@ def test_added_node_and_renewal_honour_the_revocations_of_other_nodes(cluster):
     assert fetch_page(metrics_address, "/metrics", cluster.directory / "credentials")
     assert not fetch_page(metrics_address, "/metrics", f"{leaked_bundle}/credentials")
     assert f"{leaked_bundle}/credentials" not in cluster.run_json("cluster", "renew")["directories"]
+
+
+def test_revocation_closes_a_connection_on_a_node_without_etcd(cluster):
+    config_path = cluster.directory / "nodes/1/cluster.toml"
+    config, count = re.subn(r"etcd_endpoints = \[[^]]*\]",
+                            f'etcd_endpoints = ["https://{cluster.get_etcd_address(1)}"]',
+                            config_path.read_text())
+    assert count == 1
+    config_path.write_text(config)
+    only_member = start_processes(cluster)[cluster.start_etcd_member, 1]
+    bundle = cluster.issue_client("vm")
+    cluster.create_disk("disk", MEBIBYTE)
+    cluster.run("client", "grant", "vm", "disk")
+
+    def is_closed(disk):
+        try:
+            disk.pread(512, 0)
+        except nbd.Error:
+            return True
+        return False
+
+    with cluster.open_nbd(bundle, "disk@0", node_id=1) as disk:
+        only_member.send_signal(signal.SIGSTOP)
+        try:
+            assert not is_closed(disk)
+            # The first attempts can meet an election in etcd.
+            wait_until(lambda: "no grant" in cluster.run("client", "revoke", "vm", "disk",
+                                                         check=False).stderr, "the grant was gone")
+            wait_until(lambda: is_closed(disk), "the connection was closed", timeout=60)
+        finally:
+            only_member.kill()
 
 
 def test_replacing_the_etcd_authority_ends_the_access_of_a_revoked_node(cluster):
