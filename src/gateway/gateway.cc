@@ -24,8 +24,8 @@ Gateway::Gateway(Runtime& runtime, GatewayOptions options)
                 .close_connections = std::bind_front(&Gateway::close_connections, this)}},
               nullptr, router_.get_options().front_end) {}
 
-void Gateway::keep_connections(UringRuntime& runtime, std::string_view identity) {
-  keeper_.emplace(runtime, identity, [this](std::unique_ptr<ReplayingSocket> socket) {
+void Gateway::keep_connections(UringRuntime& runtime, KeeperNames names) {
+  keeper_.emplace(runtime, std::move(names), [this](std::unique_ptr<ReplayingSocket> socket) {
     resumed_sessions_.spawn(resume_session(std::move(socket)));
   });
 }

@@ -20,8 +20,8 @@ class Gateway : private exports::ExportProvider {
   Result<std::string> listen(const std::string& address) { return server_.listen(address); }
 
   // Makes client connections outlast this process, and resumes those of the previous gateway that
-  // had the same identity. Call it before the event loop next runs.
-  void keep_connections(UringRuntime& runtime, std::string_view identity);
+  // had the same names. Call it before the event loop next runs.
+  void keep_connections(UringRuntime& runtime, KeeperNames names);
 
  private:
   struct OpenSession : ListHook {

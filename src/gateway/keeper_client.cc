@@ -9,7 +9,6 @@
 
 #include <set>
 
-#include "base/hash.h"
 #include "gateway/keeper.h"
 #include "runtime/uring_socket.h"
 
@@ -24,6 +23,27 @@ Status make_keeper_error(std::string_view action, int error_number = errno) {
                     format_errno(error_number));
 }
 
+SocketAddress make_abstract_address(const std::string& name) {
+  SocketAddress address{.storage = {.ss_family = AF_UNIX}};
+  auto& path = reinterpret_cast<sockaddr_un&>(address.storage).sun_path;
+  // The leading zero byte makes it abstract.
+  address.size = offsetof(sockaddr_un, sun_path) + 1 + name.copy(path + 1, sizeof(path) - 1);
+  return address;
+}
+
+// Returns kNotFound if nothing listens.
+Result<SharedDescriptor> connect_to_name(const std::string& name) {
+  const SocketAddress address = make_abstract_address(name);
+  SharedDescriptor keeper =
+      adopt_descriptor(::socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
+  if (::connect(keeper->get_number(), address.get_pointer(), address.size) != 0) {
+    if (errno != ECONNREFUSED) return make_keeper_error("connect to");
+    return make_error(StatusCode::kNotFound, "no keeper listens on @{}", name);
+  }
+  if (has_same_user(*keeper)) return keeper;
+  return make_error(StatusCode::kPermissionDenied, "another user has bound the socket @{}", name);
+}
+
 // The same for every descriptor of a socket, and never reused.
 uint64_t get_socket_cookie(const FileDescriptor& socket) {
   uint64_t cookie = 0;
@@ -35,11 +55,10 @@ uint64_t get_socket_cookie(const FileDescriptor& socket) {
 
 }  // namespace
 
-KeeperClient::KeeperClient(UringRuntime& runtime, std::string_view identity,
+KeeperClient::KeeperClient(UringRuntime& runtime, KeeperNames names,
                            ConnectionHandler resume_connection)
     : runtime_(runtime),
-      socket_name_(fmt::format("varve-keeper-{}-{}", ::geteuid(),
-                               format_hash(compute_hash(to_bytes(identity))))),
+      names_(std::move(names)),
       resume_connection_(std::move(resume_connection)) {
   tasks_.spawn(maintain_keeper());
   tasks_.spawn(release_unused_memory());
@@ -60,23 +79,18 @@ Result<ReplayBuffer*> KeeperClient::keep_connection(nbd::NbdConnection& connecti
 }
 
 Result<SharedDescriptor> KeeperClient::connect_to_keeper() {
-  sockaddr_un name{.sun_family = AF_UNIX};  // The leading zero byte makes it abstract.
-  const auto name_size =
-      static_cast<socklen_t>(offsetof(sockaddr_un, sun_path) + 1 +
-                             socket_name_.copy(name.sun_path + 1, sizeof(name.sun_path) - 1));
-  const auto* address = reinterpret_cast<const sockaddr*>(&name);
-  const FileDescriptor listener(::socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0));
-  const bool needs_start = ::bind(listener.get_number(), address, name_size) == 0 &&
-                           ::listen(listener.get_number(), SOMAXCONN) == 0;
-  SharedDescriptor keeper =
-      adopt_descriptor(::socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
-  if (::connect(keeper->get_number(), address, name_size) != 0)
-    return make_keeper_error("connect to");
-  if (!has_same_user(*keeper)) {
-    return make_error(StatusCode::kPermissionDenied, "another user has bound the socket @{}",
-                      socket_name_);
+  for (const std::string& name : {names_.current, names_.former}) {
+    Result<SharedDescriptor> keeper = connect_to_name(name);
+    if (!absl::IsNotFound(keeper.status())) return keeper;
   }
-  if (needs_start) VARVE_RETURN_IF_ERROR(start_keeper(listener));
+  const SocketAddress address = make_abstract_address(names_.current);
+  const FileDescriptor listener(::socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0));
+  if (::bind(listener.get_number(), address.get_pointer(), address.size) != 0 ||
+      ::listen(listener.get_number(), SOMAXCONN) != 0) {
+    return make_keeper_error("listen for");
+  }
+  VARVE_ASSIGN_OR_RETURN(SharedDescriptor keeper, connect_to_name(names_.current));
+  VARVE_RETURN_IF_ERROR(start_keeper(listener));
   return keeper;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "gateway/keeper_names.h"
 #include "gateway/keeper_protocol.h"
 #include "gateway/replaying_socket.h"
 
@@ -11,9 +12,8 @@ class KeeperClient {
  public:
   using ConnectionHandler = std::function<void(std::unique_ptr<ReplayingSocket>)>;
 
-  // resume_connection gets the connections of the previous gateway that had the same identity.
-  KeeperClient(UringRuntime& runtime, std::string_view identity,
-               ConnectionHandler resume_connection);
+  // resume_connection gets the connections of the previous gateway that had the same names.
+  KeeperClient(UringRuntime& runtime, KeeperNames names, ConnectionHandler resume_connection);
 
   // Gives connection, which has just entered the transmission phase, a ReplayingSocket.
   Result<ReplayBuffer*> keep_connection(nbd::NbdConnection& connection,
@@ -32,7 +32,7 @@ class KeeperClient {
   Task<> release_unused_memory();
 
   UringRuntime& runtime_;
-  const std::string socket_name_;
+  const KeeperNames names_;
   const ConnectionHandler resume_connection_;
   const std::shared_ptr<Semaphore> blocked_input_budget_ =
       std::make_shared<Semaphore>(256 * mebibyte);

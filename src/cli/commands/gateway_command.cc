@@ -129,16 +129,13 @@ Task<Status> run_gateway(Session& session, const GatewayArguments& arguments) {
   VARVE_CO_ASSIGN_OR_RETURN(const std::string bound_address, listen_result);
   VARVE_CO_ASSIGN_OR_RETURN(const auto metrics_server,
                             start_metrics_server(arguments.metrics_address));
+  VARVE_CO_ASSIGN_OR_RETURN(gateway::KeeperNames keeper_names,
+                            gateway::make_keeper_names(session.config.cluster_id, bound_address));
   print_result(session.is_json, {{"address", bound_address}}, "Listening on " + bound_address);
   VARVE_CO_RETURN_IF_ERROR(flush_output());
   // Nothing may fail from here on, since destroying the gateway would close the resumed
   // connections.
-  std::error_code error;
-  const bool is_path = bound_address.find('/') != std::string::npos;
-  const node::Path identity =
-      is_path ? std::filesystem::canonical(bound_address, error) : node::Path(bound_address);
-  gateway.keep_connections(static_cast<UringRuntime&>(session.runtime),
-                           fmt::format("{} {}", session.config.cluster_id, identity.string()));
+  gateway.keep_connections(static_cast<UringRuntime&>(session.runtime), std::move(keeper_names));
   while (true) co_await sleep_until(MonotonicTime::max());
 }
 
