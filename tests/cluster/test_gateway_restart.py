@@ -8,6 +8,7 @@ import select
 import signal
 import threading
 import time
+import tomllib
 import urllib.request
 from pathlib import Path
 
@@ -162,8 +163,9 @@ def test_gateway_that_ran_out_of_descriptors_resumes_each_connection_once(cluste
 def test_restarted_gateway_remembers_nodes_that_its_file_lacks(cluster, tmp_path):
     cluster.create_disk("disk", MEBIBYTE)
     port = cluster.nodes[1].address.split(":")[1]
+    cluster_id = tomllib.loads((cluster.directory / "cluster.toml").read_text())["cluster_id"]
     Path(tmp_path, "cluster.toml").write_text(
-        'cluster_id = "test"\nplaintext = true\n'
+        f'cluster_id = "{cluster_id}"\nplaintext = true\n'
         f'[[node]]\nid = 1\nhost = "127.0.0.1"\nport = {port}\ndata_directories = ["d"]\n')
     address = cluster.start_gateway("--cluster", tmp_path)
     with NbdClient(address, "disk") as client:
