@@ -87,6 +87,11 @@ TEST(FenceCoverageTest, RestoreFencesAnAttachmentThatOpensWhileItCommits) {
         VARVE_ASSIGN_OR_RETURN(const TestClient writer, cluster.attach(0, "a"));
         VARVE_RETURN_IF_ERROR(cluster.write_text(writer, "one"));
         VARVE_RETURN_IF_ERROR(cluster.write_text(writer, "two"));
+        // Storing the head then takes longer than opening an attachment and reading.
+        VARVE_RETURN_IF_ERROR(cluster.fold_disk("a"));
+        VARVE_RETURN_IF_ERROR(cluster.read_text(writer, 0, 3));
+        for (size_t index = 0; index < DiskCluster::node_count; ++index)
+          cluster.get_host(index).get_disk().get_options().latency = {20ms, 20ms};
         std::optional<Result<SequenceNumber>> restore_result;
         Condition is_done;
         TaskGroup tasks;
