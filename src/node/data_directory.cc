@@ -16,6 +16,7 @@ namespace {
 // A writer's last batch can exceed the log's capacity, and a takeover must copy another before a
 // fold frees anything. Each can hold a write of 32 MiB.
 constexpr uint64_t log_device_reserve_bytes = 2 * 34 * mebibyte;
+constexpr const char* superseded_file_name = "superseded";
 
 // Returns node as it was configured when directory was last its first data directory.
 Result<NodeConfig> read_previous_log_location(const NodeConfig& node, const Path& directory) {
@@ -49,7 +50,17 @@ Result<HostFile> claim_data_directory(const Path& directory, std::string_view cl
                       "expected '{}'",
                       identity_path.string(), identity, expected_identity);
   }
+  if (const Path mark_path = directory / superseded_file_name; is_existing_path(mark_path)) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "another process replaced the one that last used this directory as node {}; "
+                      "to return to this one, stop the other and delete '{}'",
+                      id, mark_path.string());
+  }
   return lock;
+}
+
+Status mark_data_directory_superseded(const Path& directory) {
+  return write_private_file(directory / superseded_file_name, "");
 }
 
 Status claim_log_location(const NodeConfig& node) {

@@ -9,6 +9,9 @@ namespace varve::node {
 Result<HostFile> claim_data_directory(const Path& directory, std::string_view cluster_id,
                                       NodeId id);
 
+// Makes later claims fail, so that a restart does not take the id back from the node's replacement.
+Status mark_data_directory_superseded(const Path& directory);
+
 // Records where the node keeps its log. Fails if a previous location still has log files, since
 // the node would start without them. Any data directory may have been the first.
 Status claim_log_location(const NodeConfig& node);

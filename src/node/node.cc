@@ -47,7 +47,7 @@ Node::Node(NodeOptions options, NodeEnvironment environment)
     for (Runtime* runtime : environment_.server_runtimes) server_loops_.emplace_back(*runtime);
     for (Runtime* runtime : environment_.upload_runtimes) upload_loops_.emplace_back(*runtime);
   }
-  control_loop_.open_clients(environment_, options_.cluster_id, nullptr);
+  control_loop_.open_clients(environment_, options_.cluster_id, incarnation_, nullptr);
   watch_hub_.emplace(control_loop_.get_runtime(), control_loop_.get_meta());
   control_loop_.get_tasks().spawn(start_node());
 }
@@ -130,12 +130,21 @@ Task<Status> Node::start_control_loop() {
   }
   VARVE_CO_RETURN_IF_ERROR(
       co_await control::check_role_change(control_loop_.get_meta(), options_.record));
-  co_return co_await control::register_node(control_loop_.get_meta(), options_.record);
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await control::register_node(control_loop_.get_meta(), options_.record));
+  co_await incarnation_.register_process(control_loop_.get_meta());
+  control_loop_.get_tasks().spawn(follow_incarnation());
+  co_return Status();
+}
+
+Task<> Node::follow_incarnation() {
+  incarnation_status_ = co_await incarnation_.wait_until_superseded(control_loop_.get_meta());
+  start_status_.set_value(incarnation_status_);
 }
 
 // Returns once the loop's view of the membership includes this node.
 Task<meta::NodeContext> Node::open_loop(NodeLoop& loop) {
-  loop.open_clients(environment_, options_.cluster_id, &*watch_hub_);
+  loop.open_clients(environment_, options_.cluster_id, incarnation_, &*watch_hub_);
   while (loop.get_membership().find_node(get_id()) == nullptr) {
     co_await loop.get_membership().wait_for_change(membership_retry_delay);
   }
@@ -255,6 +264,7 @@ Task<Status> Node::wait_for_failure() {
   Runtime& runtime = control_loop_.get_runtime();
   MonotonicTime restart_time = runtime.get_monotonic_time() + options_.min_restart_uptime;
   while (true) {
+    VARVE_CO_RETURN_IF_ERROR(incarnation_status_);
     const meta::NodeRecord* record = membership.find_node(get_id());
     if (record != nullptr && record->is_removed())
       co_return control::make_removed_node_error(get_id());
@@ -306,6 +316,7 @@ Task<Result<admin::NodeReport>> Node::collect_report() {
   if (environment_.describe_process) environment_.describe_process(report);
   for (const std::string& fault : options_.excluded_device_faults) report.add_wait_reasons(fault);
   for (const std::string& fault : health_agent_->list_faults()) report.add_wait_reasons(fault);
+  if (incarnation_.lacks_etcd()) report.add_wait_reasons("it cannot reach etcd");
   if (!is_ready_) {
     report.add_wait_reasons(std::string(start_phase_));
     co_return report;

@@ -25,7 +25,7 @@ class Node {
   // Returns when every role serves, or with the reason why the node cannot start.
   Task<Status> wait_until_ready() const { return start_status_.wait_for_value(); }
   // Returns when the process should exit: the node failed to start, or was removed. kAborted
-  // asks for a restart, after an I/O error.
+  // asks for a restart, after an I/O error. kAlreadyExists forbids one: another process has its id.
   Task<Status> wait_for_failure();
   bool is_ready() const { return is_ready_; }
   // Fails if the loop of a role does not respond.
@@ -35,6 +35,7 @@ class Node {
   Task<> start_node();
   Task<Status> start_roles();
   Task<Status> start_control_loop();
+  Task<> follow_incarnation();
   Task<Status> start_log_role();
   Task<Status> start_store_role();
   Task<Status> start_server_role();
@@ -51,6 +52,8 @@ class Node {
   const NodeOptions options_;
   const NodeEnvironment environment_;
   store::ObjectCache object_cache_;
+  meta::Incarnation incarnation_{get_id()};
+  Status incarnation_status_;
   Future<Status> start_status_;
   std::string_view start_phase_;
   bool is_ready_ = false;

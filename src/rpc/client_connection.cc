@@ -1,5 +1,7 @@
 #include "rpc/client_connection.h"
 
+#include "rpc/incarnation_table.h"
+
 namespace varve::rpc {
 
 ClientConnection::PendingCall::~PendingCall() {
@@ -15,6 +17,10 @@ ClientConnection::ClientConnection(Runtime& runtime, const TlsContext* tls, std:
   if (!options_.cluster_id.empty()) {
     write_frame(*writer_, {.method = identify_method},
                 {Buffer::copy_from(to_bytes(options_.cluster_id))});
+  }
+  if (options_.incarnations != nullptr) {
+    write_frame(*writer_, {.method = incarnation_method},
+                {options_.incarnations->encode_own_incarnation()});
   }
   tasks_.spawn(run_connection());
 }
@@ -65,13 +71,18 @@ Task<Status> ClientConnection::receive_responses() {
   writer_->start(*socket_);
   SocketReader reader(*socket_);
   VARVE_CO_RETURN_IF_ERROR(co_await read_preamble(reader));
-  while (true) {
+  for (PeerIncarnation peer;;) {
     record_received_frame();
     VARVE_CO_ASSIGN_OR_RETURN(Frame frame, co_await read_frame(reader));
     const auto code = static_cast<StatusCode>(frame.header.status_code);
     // An older server does not know the method, and returns kUnimplemented.
     if (frame.header.method == identify_method && code == StatusCode::kUnavailable)
       co_return make_error(code, "{}", to_string_view(frame.body));
+    if (frame.header.method == incarnation_method && code == StatusCode::kOk &&
+        options_.incarnations != nullptr) {
+      peer = options_.incarnations->observe_peer(frame.body);
+    }
+    VARVE_CO_RETURN_IF_ERROR(peer.check_is_latest());
     const auto call = pending_calls_.find(frame.header.call_id);
     if (call == pending_calls_.end()) continue;
     if (code == StatusCode::kOk) {

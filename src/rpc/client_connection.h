@@ -8,6 +8,8 @@
 
 namespace varve::rpc {
 
+class IncarnationTable;
+
 struct RpcClientOptions {
   // Calls fail while this many bytes are unsent on their connection.
   size_t max_send_queue_size = 128 * mebibyte;
@@ -16,6 +18,7 @@ struct RpcClientOptions {
   // A connection is closed if its handshake or a probe gets no response for this long.
   Duration response_timeout = 5s;
   std::string cluster_id = {};  // Unless empty, calls to a server of another cluster fail.
+  IncarnationTable* incarnations = nullptr;  // Unless null, calls to a superseded process fail.
 };
 
 // One connection of an RpcClient, from the connection attempt until it fails; it is never reopened.

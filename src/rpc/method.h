@@ -13,5 +13,7 @@ inline constexpr Method ping_method{0x0001};
 // The first request of a node's connection, with its cluster id as the body. A server of another
 // cluster refuses it and closes the connection, before it reads any other request.
 inline constexpr Method identify_method{0x0002};
+// Precedes a node's other requests too. Both ends state their process: see IncarnationTable.
+inline constexpr Method incarnation_method{0x0003};
 
 }  // namespace varve::rpc

@@ -6,6 +6,7 @@
 #include "base/encoding.h"
 #include "base/ids.h"
 #include "base/metrics.h"
+#include "rpc/incarnation_table.h"
 #include "rpc/tls_socket.h"
 #include "runtime/combinators.h"
 
@@ -60,6 +61,7 @@ struct RpcServer::Connection {
   std::optional<SocketWriter> writer;
 
   PeerIdentity peer;
+  PeerIncarnation incarnation;
   Semaphore request_bytes;
   TaskGroup handlers;
 };
@@ -174,6 +176,14 @@ Task<Status> RpcServer::receive_requests(Connection& connection) {
           .IgnoreError();
       co_return status;
     }
+    if (request.header.method == incarnation_method && options_.incarnations != nullptr &&
+        connection.peer.role == PeerRole::node) {
+      connection.incarnation = options_.incarnations->observe_peer(request.body);
+      write_response(*connection.writer, request.header,
+                     BufferChain{options_.incarnations->encode_own_incarnation()});
+      continue;
+    }
+    VARVE_CO_RETURN_IF_ERROR(connection.incarnation.check_is_latest());
     connection.handlers.spawn(handle_request(
         connection, std::move(request), std::move(*connection_permit), std::move(*server_permit)));
   }
@@ -184,6 +194,9 @@ Task<> RpcServer::handle_request(Connection& connection, Frame request,
                                  Semaphore::Permit /*server_permit*/) {
   Result<BufferChain> response =
       co_await run_handler(request.header.method, std::move(request.body), connection.peer);
+  // A replacement may have read this node's data while the handler was still writing.
+  if (const Status status = connection.incarnation.check_is_latest(); !status.ok())
+    response = status;
   if (connection.writer) write_response(*connection.writer, request.header, std::move(response));
 }
 

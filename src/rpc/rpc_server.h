@@ -15,6 +15,8 @@
 
 namespace varve::rpc {
 
+class IncarnationTable;
+
 struct RpcRequest {
   Buffer body;
   const PeerIdentity& peer;  // Valid until the handler ends.
@@ -30,7 +32,8 @@ struct RpcServerOptions {
   size_t min_request_charge = 16 * kibibyte;
   // A connection is not read while this many bytes of its responses are unsent.
   size_t max_send_queue_size = 64 * mebibyte;
-  std::string cluster_id = {};  // See identify_method.
+  std::string cluster_id = {};               // See identify_method.
+  IncarnationTable* incarnations = nullptr;  // Unless null, a superseded process is disconnected.
 };
 
 // Serves requests on one address. Handlers start in the order of arrival on each connection and

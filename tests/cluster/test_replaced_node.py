@@ -1,0 +1,45 @@
+"""A node is replaced under its id while its former process still exists."""
+
+import os
+import re
+
+from local_cluster import MEBIBYTE, try_reserve_ports, wait_until
+from nbd_client import NbdClient, read_export
+from test_node_start import read_start_error
+
+
+def start_replacement(cluster, port):
+    """Runs node 1 from another directory, as on another host."""
+    directory = cluster.scratch_directory / "replacement"
+    directory.mkdir()
+    head, table, tail = (cluster.directory / "cluster.toml").read_text().split("[[node]]\n", 2)
+    table = re.sub("(?m)^(port|data_directories) = .*\n", "", table)
+    table = f'port = {port}\ndata_directories = ["{directory}/data"]\n{table}'
+    (directory / "cluster.toml").write_text("[[node]]\n".join((head, table, tail)))
+    process = cluster.spawn("replacement", "node", "run", "--cluster", directory, "--id", 1)
+    log_path = cluster.scratch_directory / "replacement.log"
+    wait_until(lambda: "node_ready" in log_path.read_text(), "the replacement was ready")
+    return process
+
+
+def test_former_process_exits_and_does_not_take_its_id_back(cluster):
+    contents = os.urandom(MEBIBYTE)
+    former_node = cluster.nodes[1]
+    cluster.create_disk("a", len(contents))
+    with NbdClient(former_node.address, "a") as client:
+        client.write(0, contents)
+    former_node.pause()
+    former_node.is_killed = True
+    port, reservation = wait_until(try_reserve_ports, "a port range was free")
+    with reservation:
+        replacement = start_replacement(cluster, port)
+        former_node.resume()
+        assert former_node.has_exited(20)
+        assert "another process replaced" in read_start_error(cluster)
+        assert read_export(f"127.0.0.1:{port}", "a") == contents
+
+        replacement.kill()
+        replacement.wait()
+    (former_node.directory / "superseded").unlink()
+    cluster.start()
+    cluster.wait_until_healthy()
