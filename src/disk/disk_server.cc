@@ -295,6 +295,7 @@ ProbeResponse DiskServer::handle_probe(const ProbeRequest& request) {
   if (stream == nullptr || stream->get_id() != StreamId{request.stream_id()}) return response;
   response.set_is_stream_alive(true);
   response.set_stall_ns(stream->get_state().writer->get_stall_duration().count());
+  response.set_lacks_etcd(stream->get_state().lacks_etcd());
   // A disk that was never attached here was just moved here, and its client is on the way.
   const std::shared_ptr<OwnedDisk> disk = stream->find_disk(DiskId{request.disk_id()});
   response.set_is_disk_idle(

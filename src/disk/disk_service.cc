@@ -66,6 +66,12 @@ Task<DiskServerStatus> DiskService::get_status() {
 }
 
 Task<Result<ProbeResponse>> DiskService::handle_probe(ProbeRequest request) {
+  if (const NodeId node_id{request.relay_to_node_id()}; node_id != NodeId{}) {
+    request.clear_relay_to_node_id();
+    ServerContext& context = servers_.front()->get_context();
+    co_return co_await call_server_node<ProbeResponse>(context, node_id, probe_method, request,
+                                                       context.options.orphan_timeout);
+  }
   if (request.thread_index() >= servers_.size()) co_return ProbeResponse();
   co_return co_await run_on_server(request.thread_index(),
                                    [request](DiskServer& server) -> Task<ProbeResponse> {

@@ -100,12 +100,21 @@ class OwnerOperation {
     co_return Status();
   }
 
+  // A release blocks writes and closes the disk before its commit, so it must not begin during an
+  // outage. A comparison of the claim in that commit would be too late too.
+  Task<Status> check_release_can_commit() {
+    if (!claim_.key.empty()) co_return co_await claim_.check_is_current(context_.meta);
+    std::vector<std::string> keys{get_disk_key(disk_.get_id())};
+    co_return (co_await context_.meta.get_current(std::move(keys))).status();
+  }
+
   Task<Status> release(const OwnerRequest::Release& request) {
+    VARVE_CO_RETURN_IF_ERROR(co_await check_release_can_commit());
+    if (disk_.is_closed()) co_return absl::AbortedError("the disk has left this server");
     const bool is_handover = stream_.get_handover().can_hand_over(disk_);
     if (!is_handover) {
       VARVE_CO_RETURN_IF_ERROR(co_await quiesce_writes());
-      // The clients are disconnected before the commit, so a comparison in it would be too late.
-      VARVE_CO_RETURN_IF_ERROR(co_await claim_.check_is_current(context_.meta));
+      VARVE_CO_RETURN_IF_ERROR(co_await check_release_can_commit());
     }
     if ((request.condition() == OwnerRequest::Release::NOTHING_ATTACHED &&
          !disk_.attachments.empty()) ||

@@ -1,5 +1,7 @@
 #include "disk/ownership/orphan_recovery.h"
 
+#include <spdlog/spdlog.h>
+
 #include "disk/disk_server.h"
 #include "runtime/combinators.h"
 
@@ -8,6 +10,10 @@ namespace varve::disk {
 namespace {
 
 constexpr size_t max_concurrent_request_count = 128;
+// After an outage of etcd itself, a writer can wait this long for a request that it sent before.
+constexpr Duration etcd_recovery_timeout = 7s;
+// A longer interval between two listings may have been such an outage.
+constexpr Duration max_listing_interval = 3s;
 
 }  // namespace
 
@@ -22,6 +28,9 @@ Task<Status> OrphanRecovery::run_pass() {
   }
   VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult listing,
                             co_await context.meta.list(log::stream_key_prefix));
+  const MonotonicTime now = context.runtime.get_monotonic_time();
+  if (now > std::exchange(listing_time_, now) + max_listing_interval)
+    etcd_outage_start_times_.clear();
   VARVE_CO_ASSIGN_OR_RETURN(const StreamRecords streams, parse_stream_records(listing));
   const std::set<StreamId> orphans = co_await find_orphaned_streams(streams);
   if (orphans.empty()) co_return Status();
@@ -36,8 +45,9 @@ Task<Status> OrphanRecovery::run_pass() {
 }
 
 Task<std::set<StreamId>> OrphanRecovery::find_orphaned_streams(const StreamRecords& streams) {
-  std::erase_if(unresponsive_start_times_,
-                [&](const auto& entry) { return !streams.contains(entry.first); });
+  const auto is_deleted = [&](const auto& entry) { return !streams.contains(entry.first); };
+  std::erase_if(unresponsive_start_times_, is_deleted);
+  std::erase_if(etcd_outage_start_times_, is_deleted);
   std::vector<Task<bool>> checks;
   for (const auto& [stream_id, stream] : streams) {
     checks.push_back(is_stream_orphaned(stream_id, stream.value));
@@ -58,7 +68,14 @@ Task<bool> OrphanRecovery::is_stream_orphaned(StreamId stream_id, log::StreamRec
       co_await probe_stream(context, stream_id, stream, DiskId{}, context.options.owner_timeout);
   if (probe.ok() && probe->is_stream_alive()) {
     unresponsive_start_times_.erase(stream_id);
-    co_return false;
+    if (!probe->lacks_etcd()) {
+      etcd_outage_start_times_.erase(stream_id);
+      co_return false;
+    }
+    const auto start = etcd_outage_start_times_.try_emplace(stream_id, listing_time_).first;
+    if (listing_time_ - start->second < etcd_recovery_timeout) co_return false;
+    spdlog::info("event=owner_lacks_etcd node_id={} stream_id={}", stream.node_id(), stream_id);
+    co_return true;
   }
   // A node that denies the stream may still be creating it, so that needs a second look too.
   const MonotonicTime now = context.runtime.get_monotonic_time();

@@ -8,8 +8,9 @@ namespace varve::disk {
 
 class DiskServer;
 
-// The controller's part of failover: it finds the streams whose writer is gone, has live servers
-// take over the disks that no client asked for, and deletes the streams and pins that are left.
+// The controller's part of failover: it finds the streams whose writer is gone or alone lacks etcd,
+// has live servers take over the disks that no client asked for, and deletes the streams and pins
+// that are left.
 class OrphanRecovery {
  public:
   explicit OrphanRecovery(DiskServer& server) : server_(server) {}
@@ -26,6 +27,9 @@ class OrphanRecovery {
   DiskServer& server_;
   // When each stream's writer first failed to respond.
   std::map<StreamId, MonotonicTime> unresponsive_start_times_;
+  // Since when each writer has lacked etcd, while this node has reached it.
+  std::map<StreamId, MonotonicTime> etcd_outage_start_times_;
+  MonotonicTime listing_time_;  // Of the last pass that reached etcd.
   size_t next_node_index_ = 0;
 };
 

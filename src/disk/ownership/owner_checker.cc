@@ -8,13 +8,21 @@
 
 namespace varve::disk {
 
+Task<OwnerState> OwnerChecker::check_owner(StreamId stream_id, log::StreamRecord stream,
+                                           DiskId disk_id) {
+  return run_check(stream_id, std::move(stream), disk_id, context_.options.owner_timeout, {},
+                   /*asks_other_servers=*/true);
+}
+
 Task<OwnerState> OwnerChecker::check_suspected_owner(StreamId stream_id, log::StreamRecord stream,
                                                      Duration unresponsive_duration) {
   const auto [entry, is_new] = shared_checks_.try_emplace(stream_id);
   const Future<OwnerState> result = entry->second;
   if (is_new) {
-    tasks_.spawn(run_shared_check(
-        stream_id, run_check(stream_id, std::move(stream), {}, {}, unresponsive_duration), result));
+    tasks_.spawn(run_shared_check(stream_id,
+                                  run_check(stream_id, std::move(stream), {}, {},
+                                            unresponsive_duration, /*asks_other_servers=*/false),
+                                  result));
   }
   return result.wait_for_value();
 }
@@ -25,9 +33,28 @@ Task<> OwnerChecker::run_shared_check(StreamId stream_id, Task<OwnerState> check
   shared_checks_.erase(stream_id);
 }
 
+Task<bool> OwnerChecker::is_reachable_indirectly(StreamId stream_id, log::StreamRecord stream,
+                                                 Duration timeout) {
+  ProbeRequest request;
+  request.set_stream_id(get_value(stream_id));
+  request.set_thread_index(stream.thread_index());
+  request.set_relay_to_node_id(stream.node_id());
+  std::vector<Task<Result<ProbeResponse>>> probes;
+  for (const NodeId node_id : list_successors(context_, NodeId{stream.node_id()})) {
+    if (node_id == context_.node_id) continue;
+    probes.push_back(
+        call_server_node<ProbeResponse>(context_, node_id, probe_method, request, timeout));
+  }
+  const auto responses = co_await wait_for_all(std::move(probes));
+  co_return std::ranges::any_of(responses, [&](const Result<ProbeResponse>& response) {
+    return response.ok() && response->is_stream_alive() && !response->lacks_etcd() &&
+           Duration(response->stall_ns()) < timeout;
+  });
+}
+
 Task<OwnerState> OwnerChecker::run_check(StreamId stream_id, log::StreamRecord stream,
                                          DiskId disk_id, Duration min_timeout,
-                                         Duration unresponsive_duration) {
+                                         Duration unresponsive_duration, bool asks_other_servers) {
   const NodeId node_id{stream.node_id()};
   // A writer lengthens its lease where the log is slow. Until it expires, no successor can serve.
   // An overload is then already part of the lease, so its factor applies to base_timeout.
@@ -72,6 +99,10 @@ Task<OwnerState> OwnerChecker::run_check(StreamId stream_id, log::StreamRecord s
     const MonotonicTime deadline = start_time + (is_refusing ? 2 * step
                                                  : is_down   ? min_timeout
                                                              : timeout);
+    if (asks_other_servers && is_active && now >= deadline &&
+        co_await is_reachable_indirectly(stream_id, stream, min_timeout)) {
+      co_return OwnerState::alive;
+    }
     if (now >= (is_active ? start_time + max_timeout : deadline)) break;
     check_time = now < deadline ? std::min(now + step, deadline) : now + step;
   }

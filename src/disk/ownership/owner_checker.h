@@ -20,9 +20,8 @@ class OwnerChecker {
  public:
   explicit OwnerChecker(ServerContext& context) : context_(context) {}
 
-  Task<OwnerState> check_owner(StreamId stream_id, log::StreamRecord stream, DiskId disk_id) {
-    return run_check(stream_id, std::move(stream), disk_id, context_.options.owner_timeout, {});
-  }
+  // No running client waits for the result, so an owner that another server reaches is alive.
+  Task<OwnerState> check_owner(StreamId stream_id, log::StreamRecord stream, DiskId disk_id);
   // A gateway has had no response from the owner for unresponsive_duration. All disks of the stream
   // share one check.
   Task<OwnerState> check_suspected_owner(StreamId stream_id, log::StreamRecord stream,
@@ -31,7 +30,11 @@ class OwnerChecker {
  private:
   Task<> run_shared_check(StreamId stream_id, Task<OwnerState> check, Future<OwnerState> result);
   Task<OwnerState> run_check(StreamId stream_id, log::StreamRecord stream, DiskId disk_id,
-                             Duration min_timeout, Duration unresponsive_duration);
+                             Duration min_timeout, Duration unresponsive_duration,
+                             bool asks_other_servers);
+  // Returns true if a successor of the owner finds that its stream makes progress.
+  Task<bool> is_reachable_indirectly(StreamId stream_id, log::StreamRecord stream,
+                                     Duration timeout);
 
   ServerContext& context_;
   std::map<StreamId, Future<OwnerState>> shared_checks_;

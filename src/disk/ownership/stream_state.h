@@ -15,6 +15,8 @@ struct StreamState {
 
   void advance_gc_epoch(GcEpoch epoch) { gc_epoch = std::max(gc_epoch.value_or(epoch), epoch); }
 
+  bool lacks_etcd() const { return context.runtime.get_monotonic_time() - etcd_response_time > 3s; }
+
   // While the result exists, each collection cycle keeps the objects that it has stored.
   std::shared_ptr<store::ObjectWriter> create_object_writer(GcEpoch epoch) {
     std::erase_if(object_writers, [](const auto& pointer) { return pointer.expired(); });
@@ -25,6 +27,10 @@ struct StreamState {
 
   ServerContext& context;
   std::unique_ptr<log::StreamWriter> writer;
+  // Of the supervisor's last successful poll.
+  MonotonicTime etcd_response_time = context.runtime.get_monotonic_time();
+  // Until then large writes go through the log, because a put has failed.
+  MonotonicTime next_stored_write_time = MonotonicTime::min();
   // The stream logs references only to blocks that were put under this epoch; none while unknown.
   std::optional<GcEpoch> gc_epoch;
   // Of the folds and merges that are not published, and the last cycle that has retained them.

@@ -136,19 +136,17 @@ TEST(DiskHandoverTest, RecordsTheHeadOfAFoldThatIsBeingCommitted) {
         cluster.run_for(100ms);
         cluster.get_etcd().set_commit_hook(
             [&](const simulator::Host& client, const meta::Transaction& sent) {
-              if (&client == &cluster.get_host(0) &&
-                  sent.mutations.back().key.starts_with(log::stream_key_prefix)) {
-                cluster.get_network().partition(client, cluster.get_etcd().get_host());
-              }
-              return simulator::CommitFault::none;
+              return &client == &cluster.get_host(0) &&
+                             sent.mutations.back().key.starts_with(log::stream_key_prefix)
+                         ? simulator::CommitFault::lose_reply
+                         : simulator::CommitFault::none;
             });
         cluster.run_for(DiskServerOptions().max_fold_delay + 3s);
-        cluster.get_etcd().set_commit_hook({});
         TaskGroup tasks;
         tasks.spawn(discard_result(cluster.release_disk()));
         cluster.run_for(100ms);
         VARVE_RETURN_IF_ERROR(cluster.collect_garbage());
-        cluster.get_network().unblock_all();
+        cluster.get_etcd().set_commit_hook({});
         cluster.run_for(10s);
         return cluster.check_contents(1, "a", text);
       });
