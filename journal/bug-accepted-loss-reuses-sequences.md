@@ -12,4 +12,5 @@ A removed owner that still runs with three removed log nodes can acknowledge wri
   [reconnects](bug-reconnecting-client-escapes-fence.md) is a new attachment, though, and equals the restarted VM.
 - Nodes that are cut off together see only an etcd outage, during which writes are promised to continue. Stop a node before removing it.
 
-**Tests.** Expected to fail: `AcceptedLossReusesNoSequenceNumber`, `test_fenced_direct_client_stays_fenced_after_its_node_fails`.
+**Tests.** Expected to fail: `AcceptedLossReusesNoSequenceNumber`, `RemovedOwnerAcknowledgesNoWriteAfterAnAcceptedLoss`,
+`test_fenced_direct_client_stays_fenced_after_its_node_fails`.
