@@ -9,4 +9,4 @@ that several have. Requiring a damage report was rejected, since an unreadable t
 
 **Test.** `test_purge_of_a_damaged_disk_refuses_a_name_that_several_disks_have` and `test_scrub_and_health_name_the_disks_of_a_lost_block`.
 
-**Cost.** The keys of the scrub's `missing_objects` have changed. The command reads the whole catalog.
+**Cost.** Messages have changed. The keys of the scrub's `missing_objects` did too at first, which broke a script; they now have the id only for a deleted disk. The command reads the whole catalog.

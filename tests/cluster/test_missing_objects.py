@@ -45,13 +45,17 @@ def test_scrub_and_health_name_the_disks_of_a_lost_block(start_cluster):
     damage_every_copy(cluster, data[4096:8192])
     scrub = cluster.run("--json", "cluster", "scrub", check=False)
     assert scrub.returncode != 0 and f"1 of '{damaged}'" in scrub.stderr
-    assert json.loads(scrub.stdout)["missing_objects"] == {clone: 1, damaged: 1}
+    assert json.loads(scrub.stdout)["missing_objects"] == {"clone": 1, "damaged": 1}
     status = cluster.get_status()
     assert status["health"] == "degraded"
     assert f"no node has some objects of '{clone}', '{damaged}'" in str(status["wait_reasons"])
 
     for name in ("clone", "damaged"):
         cluster.run("disk", "delete", name)
+    cluster.create_disk("clone", MEBIBYTE)
+    scrub = cluster.run("--json", "cluster", "scrub", check=False)
+    assert json.loads(scrub.stdout)["missing_objects"] == {clone: 1, damaged: 1}
+    for name in (clone, damaged):
         cluster.run("disk", "purge", name, "--yes")
     cluster.run("cluster", "gc")
     cluster.wait_until_healthy()

@@ -8,6 +8,7 @@
 #include "cli/output.h"
 #include "cli/report/cluster_status.h"
 #include "control/change_journal.h"
+#include "disk/catalog/disk_point.h"
 
 namespace varve::cli {
 namespace {
@@ -151,6 +152,20 @@ Task<Status> run_gc(Session& session, const NoArguments& /*arguments*/) {
   co_return Status();
 }
 
+// Maps NAME:ID to NAME for each disk and image that has its name now. It omits what it cannot list.
+Task<std::map<std::string, std::string>> list_live_names(Session& session) {
+  std::map<std::string, std::string> names;
+  for (const bool are_images : {false, true}) {
+    admin::ListDisks filter;
+    filter.set_are_images(are_images);
+    const Result<std::vector<admin::Disk>> disks = co_await session.admin.list_disks(filter);
+    if (!disks.ok()) break;
+    for (const admin::Disk& disk : *disks)
+      names[disk::format_qualified_name(disk.name(), disk.id())] = disk.name();
+  }
+  co_return names;
+}
+
 Task<Status> run_scrub(Session& session, const NoArguments& /*arguments*/) {
   admin::Query query;
   query.mutable_scrub();
@@ -159,8 +174,12 @@ Task<Status> run_scrub(Session& session, const NoArguments& /*arguments*/) {
   const admin::ScrubSummary& scrub = response.scrub();
   std::map<std::string, uint64_t> missing_counts;
   std::vector<std::string> descriptions;
+  std::map<std::string, std::string> live_names;
+  if (!scrub.damaged_disks().empty()) live_names = co_await list_live_names(session);
   for (const admin::DamagedDisk& disk : scrub.damaged_disks()) {
-    missing_counts[disk.name()] = disk.missing_object_count();
+    const auto live_name = live_names.find(disk.name());
+    missing_counts[live_name != live_names.end() ? live_name->second : disk.name()] =
+        disk.missing_object_count();
     descriptions.push_back(fmt::format("{} of '{}'", disk.missing_object_count(), disk.name()));
   }
   print_result(session.is_json,
