@@ -25,7 +25,8 @@ Task<CopyOutcomes> ObjectCopier::copy_objects(TableVersion table_version, Hashes
   std::vector<Task<Result<CopyOutcome>>> copies;
   copies.reserve(hashes.size());
   for (const auto& [id, node_hashes] : hashes) {
-    copies.push_back(copy_to_node(id, table_version, node_hashes, sweep_policy));
+    copies.push_back(
+        copy_to_node(id, table_version, node_hashes, sweep_policy, /*sends_objects=*/true));
   }
   std::vector<Result<CopyOutcome>> results = co_await wait_for_all(std::move(copies));
   CopyOutcomes outcomes;
@@ -37,7 +38,7 @@ Task<CopyOutcomes> ObjectCopier::copy_objects(TableVersion table_version, Hashes
 
 Task<Result<CopyOutcome>> ObjectCopier::copy_to_node(NodeId id, TableVersion table_version,
                                                      std::span<const Hash> hashes,
-                                                     SweepPolicy sweep_policy) {
+                                                     SweepPolicy sweep_policy, bool sends_objects) {
   CopyOutcome outcome;
   if (hashes.empty()) co_return outcome;
   const auto batches = split_into_slices(hashes, options_.repair_batch_hash_count);
@@ -49,6 +50,10 @@ Task<Result<CopyOutcome>> ObjectCopier::copy_to_node(NodeId id, TableVersion tab
         batches.size(), options_.repair_concurrency, [&](size_t index) {
           return probe_batch(id, table_version, batches[index], missing_hashes);
         }));
+    if (!sends_objects) {
+      outcome.skipped_hashes.insert(missing_hashes.begin(), missing_hashes.end());
+      missing_hashes.clear();
+    }
     if (sweep_policy == SweepPolicy::wait && !missing_hashes.empty())
       co_await store_.wait_for_sweep();
     VARVE_CO_ASSIGN_OR_RETURN(

@@ -31,6 +31,11 @@ class ObjectCopier {
   // the node has the objects, and would report a loss if a rollback took them.
   Task<CopyOutcomes> copy_objects(TableVersion table_version, HashesByNode hashes,
                                   SweepPolicy sweep_policy = SweepPolicy::ignore);
+  // Like copy_objects for one node, but sends nothing: what the node lacks is skipped.
+  Task<Result<CopyOutcome>> confirm_objects(NodeId id, TableVersion table_version,
+                                            std::span<const Hash> hashes) {
+    return copy_to_node(id, table_version, hashes, SweepPolicy::ignore, /*sends_objects=*/false);
+  }
   // Fetches objects of one partition from its owners into this node, and returns their count.
   Task<uint64_t> restore_objects(std::vector<Hash> hashes);
 
@@ -41,7 +46,8 @@ class ObjectCopier {
  private:
   StorePeers::Request create_request(NodeId id, TableVersion table_version) const;
   Task<Result<CopyOutcome>> copy_to_node(NodeId id, TableVersion table_version,
-                                         std::span<const Hash> hashes, SweepPolicy sweep_policy);
+                                         std::span<const Hash> hashes, SweepPolicy sweep_policy,
+                                         bool sends_objects);
   Task<Result<std::vector<Hash>>> find_missing_hashes(StorePeers::Request request,
                                                       std::span<const Hash> hashes);
   Task<Status> probe_batch(NodeId id, TableVersion table_version, std::span<const Hash> hashes,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "runtime/runtime.h"
 #include "store/index/index_format.h"
 #include "store/placement/partition_inventory.h"
 
@@ -21,6 +22,11 @@ struct RepairRange {
   // The sort key at which each target resumes. Every probe keeps its object through one collection
   // cycle, so a retry must not start over.
   std::array<std::optional<uint64_t>, target_count> cursors;
+  // Until this time, an owner slot that had no space is not asked again while its node is full.
+  std::array<std::optional<MonotonicTime>, copy_count> space_retry_times;
+  // Set while a handoff goes on past objects that a full owner lacks, in order to drop the others.
+  // It then returns to this sort key.
+  std::optional<uint64_t> refused_cursor;
 };
 
 // The unfinished work of one node in one partition.
@@ -40,7 +46,6 @@ struct PartitionRepair {
   std::optional<PutTimestamp> comparison_start;
   std::optional<std::vector<Hash>> recent_hashes;  // Of those puts, ascending, once they are read.
   uint64_t byte_count = 0;                         // An estimate.
-  std::array<bool, target_count> lacks_space{};
   std::vector<RepairRange> ranges;
 };
 using PartitionRepairs = std::map<PartitionIndex, PartitionRepair>;

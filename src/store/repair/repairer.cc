@@ -9,6 +9,10 @@ namespace varve::store {
 
 namespace {
 
+// Other holders may supply a full owner whenever it has some space. It is rare, since each attempt
+// marks the objects.
+constexpr Duration full_owner_retry_interval = 1min;
+
 Task<Result<bool>> has_objects(LocalStore& store, PartitionIndex partition) {
   for (std::optional<uint64_t> cursor = 0; cursor;) {
     VARVE_CO_ASSIGN_OR_RETURN(const HashPage page,
@@ -205,11 +209,15 @@ Task<std::vector<Repairer::Transfer>> Repairer::list_step(const PartitionTable& 
 Repairer::Targets Repairer::select_targets(const PartitionEntry& entry,
                                            RangeReference range) const {
   const PartitionRepair& repair = repairs_.at(range.partition);
-  const auto& cursors = repair.ranges[range.range_index].cursors;
+  const RepairRange& state = repair.ranges[range.range_index];
+  const auto& cursors = state.cursors;
   const auto can_accept = [&](size_t target) {
-    return std::ranges::all_of(get_receivers(entry, target), [&](NodeId id) {
-      return copier_.is_writable(id) &&
-             !(repair.lacks_space[target] && placement_.is_node_full(id));
+    const bool ignores_space = target == handoff_target && state.refused_cursor;
+    return std::ranges::all_of(get_receivers(entry, target), [&](const NodeId& id) {
+      const bool lacks_space = state.space_retry_times[&id - entry.owners.data()] >
+                                   context_.runtime.get_monotonic_time() &&
+                               placement_.is_node_full(id);
+      return copier_.is_writable(id) && (ignores_space || !lacks_space);
     });
   };
   Targets targets;
@@ -264,33 +272,65 @@ Task<std::vector<Repairer::Transfer>> Repairer::run_transfers(const PartitionTab
     for (auto& [id, node_hashes] : hashes) node_hashes.clear();
   }
   const GcEpoch epoch = store_.get_epoch();
-  const CopyOutcomes outcomes = co_await copier_.copy_objects(table.version, std::move(hashes));
-
+  const StepOutcomes step = co_await copy_or_confirm_objects(table.version, std::move(hashes));
   for (Transfer& transfer : transfers) {
-    PartitionRepair& repair = repairs_.at(transfer.range.partition);
     for (size_t target = 0; target < target_count; ++target) {
       if (!transfer.targets[target]) continue;
-      Status status;
-      for (const NodeId id : get_receivers(table.entries[transfer.range.partition], target)) {
-        const Result<CopyOutcome>& outcome = outcomes.at(id);
-        if (!transfer.hashes.empty()) status.Update(outcome.status());
-        if (!outcome.ok() || target != handoff_target) continue;
-        // A client may put a skipped object here again before the drop.
-        std::erase_if(transfer.hashes,
-                      [&](const Hash& hash) { return outcome->skipped_hashes.contains(hash); });
-      }
-      if (status.ok() && target == handoff_target) {
-        status = co_await drop_copies(table, epoch, std::move(transfer.hashes));
-        co_await yield_if_due(Priority::repair);
-      }
-      repair.lacks_space[target] = absl::IsResourceExhausted(status);
-      transfer.targets[target] = status.ok();
-      if (!status.ok()) continue;
-      repair.ranges[transfer.range.range_index].cursors[target] = transfer.next_cursor;
+      const bool can_continue = co_await finish_transfer(table, epoch, step, transfer, target);
+      transfer.targets[target] = can_continue;
     }
   }
   std::erase_if(transfers, [](const Transfer& transfer) { return transfer.targets.none(); });
   co_return transfers;
+}
+
+// If one refusal failed a whole step, full nodes would wait for each other's surplus copies to go.
+Task<Repairer::StepOutcomes> Repairer::copy_or_confirm_objects(TableVersion version,
+                                                               HashesByNode hashes) {
+  StepOutcomes step{.outcomes = co_await copier_.copy_objects(version, hashes)};
+  for (auto& [id, outcome] : step.outcomes) {
+    if (!absl::IsResourceExhausted(outcome.status())) continue;
+    step.full_node_ids.insert(id);
+    outcome = co_await copier_.confirm_objects(id, version, hashes.at(id));
+  }
+  co_return step;
+}
+
+Task<bool> Repairer::finish_transfer(const PartitionTable& table, GcEpoch epoch,
+                                     const StepOutcomes& step, Transfer& transfer, size_t target) {
+  const PartitionEntry& entry = table.entries[transfer.range.partition];
+  RepairRange& range = repairs_.at(transfer.range.partition).ranges[transfer.range.range_index];
+  std::vector<Hash> confirmed_hashes = transfer.hashes;
+  bool is_refused = false;
+  for (const NodeId& id : get_receivers(entry, target)) {
+    if (transfer.hashes.empty()) break;
+    const Result<CopyOutcome>& outcome = step.outcomes.at(id);
+    if (!outcome.ok()) co_return false;
+    const auto is_skipped = [&](const Hash& hash) {
+      return outcome->skipped_hashes.contains(hash);
+    };
+    // Also if this node lacks a skipped object, since a client may put it here before the drop.
+    std::erase_if(confirmed_hashes, is_skipped);
+    if (!step.full_node_ids.contains(id) || std::ranges::none_of(transfer.hashes, is_skipped)) {
+      continue;
+    }
+    is_refused = true;
+    range.space_retry_times[&id - entry.owners.data()] =
+        context_.runtime.get_monotonic_time() + full_owner_retry_interval;
+  }
+  std::optional<uint64_t>& cursor = range.cursors[target];
+  if (target != handoff_target) {
+    if (!is_refused) cursor = transfer.next_cursor;
+    co_return !is_refused;
+  }
+  const Status status = co_await drop_copies(table, epoch, std::move(confirmed_hashes));
+  co_await yield_if_due(Priority::repair);
+  if (!status.ok()) co_return false;
+  if (is_refused && !range.refused_cursor) range.refused_cursor = cursor;
+  cursor = transfer.next_cursor;
+  if (cursor || !range.refused_cursor) co_return true;
+  cursor = std::exchange(range.refused_cursor, std::nullopt);
+  co_return false;
 }
 
 Task<Status> Repairer::drop_copies(const PartitionTable& table, GcEpoch epoch,

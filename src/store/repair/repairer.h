@@ -33,6 +33,12 @@ class Repairer {
     std::optional<uint64_t> next_cursor;
   };
 
+  // The outcome of a node in full_node_ids skips the objects for which it has no space.
+  struct StepOutcomes {
+    CopyOutcomes outcomes;
+    std::set<NodeId> full_node_ids;
+  };
+
   Task<> adopt_unlisted_partitions();
   Task<> repair_continuously();
   void plan_repairs(const PartitionTable& table, StoreService::WriteNumber last_write_number);
@@ -48,6 +54,10 @@ class Repairer {
   // Returns the transfers that have succeeded for some target.
   Task<std::vector<Transfer>> run_transfers(const PartitionTable& table,
                                             std::vector<Transfer> transfers);
+  Task<StepOutcomes> copy_or_confirm_objects(TableVersion version, HashesByNode hashes);
+  // Advances the cursor of target, after the drops of a handoff. Returns whether it can go on.
+  Task<bool> finish_transfer(const PartitionTable& table, GcEpoch epoch, const StepOutcomes& step,
+                             Transfer& transfer, size_t target);
   Task<Status> drop_copies(const PartitionTable& table, GcEpoch epoch, std::vector<Hash> hashes);
   void finish_partition_if_done(PartitionIndex partition);
   bool is_release_deferred(PartitionIndex partition) const;
