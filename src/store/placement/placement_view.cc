@@ -35,6 +35,13 @@ Task<> PlacementView::wait_for_newest_table() {
   if (table_->version < newest_version_) co_await wait_for_change(fetch_retry_delay);
 }
 
+bool PlacementView::has_full_nodes() const {
+  return std::ranges::any_of(full_node_ids_, [&](NodeId id) {
+    const auto member = table_->members.find(id);
+    return member != table_->members.end() && !member->second.is_draining;
+  });
+}
+
 void PlacementView::replace_table(const std::vector<meta::KeyValue>& entries) {
   if (entries.empty()) return;
   Result<PartitionTable> table = PartitionTable::parse(entries.front());

@@ -40,7 +40,8 @@ class PlacementView {
   PutTimestamp get_newest_timestamp() const { return newest_timestamp_; }
 
   bool is_node_full(NodeId id) const { return full_node_ids_.contains(id); }
-  bool has_full_nodes() const { return !full_node_ids_.empty(); }
+  // Counts only the members that are not draining. The key of a node that has left stays.
+  bool has_full_nodes() const;
 
  private:
   void replace_table(const std::vector<meta::KeyValue>& entries);

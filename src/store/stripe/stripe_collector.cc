@@ -17,20 +17,6 @@ constexpr Duration retry_delay = 500ms;
 // A younger stripe may still be waiting for its locators, which makes it look like garbage.
 constexpr Duration min_age_of_used_stripe = 1min;
 
-double get_data_ratio(StripeCode code) {
-  return static_cast<double>(code.data_count) / static_cast<double>(code.get_width());
-}
-
-// A put takes one of the widest usable groups, even if a narrower one has less parity.
-double find_data_ratio_of_puts(const PartitionTable& table, const StorePeers& peers) {
-  std::pair<size_t, double> best_rank;
-  for (const GroupIndex index : list_usable_groups(table, peers.list_writable_nodes())) {
-    const StripeCode code = table.groups[index].code;
-    best_rank = std::max(best_rank, {code.get_width(), -get_data_ratio(code)});
-  }
-  return -best_rank.second;
-}
-
 }  // namespace
 
 // Gives each group to the member that leads the fewest groups of its code so far.
@@ -214,17 +200,16 @@ Task<> StripeCollector::select_victims(std::shared_ptr<const PartitionTable> tab
                                        const InventoryPage& page, std::span<const StripeId> ids) {
   std::vector<StripeCompactor::Victim> victims;
   const std::vector<Estimate> estimates = co_await estimate_stripes(*table, page, ids);
-  const bool may_widen = table->layout == BlockLayout::stripes && !placement_.has_full_nodes();
-  const double best_data_ratio = may_widen ? find_data_ratio_of_puts(*table, peers_) : 0;
+  const double put_expansion = estimate_put_expansion(placement_, peers_);
   for (auto [id, garbage_ratio] : estimates) {
     const StripeGroup& group = table->groups[id.group_index];
+    // Negative if the survivors would take more space in their new layout than the stripe does.
+    const double freed_ratio = 1 - (1 - garbage_ratio) * put_expansion / get_expansion(group.code);
     // The parity that a wider code would save counts as garbage.
-    if (const double data_ratio = get_data_ratio(group.code); data_ratio < best_data_ratio) {
-      garbage_ratio = 1 - (1 - garbage_ratio) * data_ratio / best_data_ratio;
-    }
+    garbage_ratio = std::max(garbage_ratio, freed_ratio);
     const StripeInventory& inventory = page.stripes.at(id);
-    if (!inventory.is_decodable(group.code) || garbage_ratio > collection_.max_garbage_ratio ||
-        table->needs_narrowing(group)) {
+    if (!inventory.is_decodable(group.code) || table->needs_narrowing(group) ||
+        (garbage_ratio > collection_.max_garbage_ratio && freed_ratio > 0)) {
       victims.push_back({table, id, inventory, garbage_ratio});
     }
   }

@@ -5,6 +5,7 @@
 #include "runtime/combinators.h"
 #include "runtime/cross_thread.h"
 #include "store/stripe/restart_detector.h"
+#include "store/stripe/stripe_writer.h"
 
 namespace varve::store {
 
@@ -21,9 +22,10 @@ constexpr size_t max_batch_block_count = 32 * 1024;
 constexpr uint64_t min_headroom_for_batches =
     4 * max_concurrent_batch_count * batch_survivor_count * block_size;
 
-// The headroom is a mean, which one large node can dominate, and a put needs copy_count nodes.
-bool has_space_for_batches(const PlacementView& placement, const StorePeers& peers) {
-  if (!placement.has_full_nodes()) return true;
+// Batches that take more space than they free would overshoot the limit at which nodes are full.
+bool has_space_for_batches(const PlacementView& placement, const StorePeers& peers,
+                           bool is_narrowing) {
+  if (!placement.has_full_nodes() && !is_narrowing) return true;
   const auto has_space = [&](NodeId id) { return !placement.is_node_full(id); };
   const auto node_count = std::ranges::count_if(peers.list_writable_nodes(), has_space);
   return std::cmp_greater_equal(node_count, copy_count) &&
@@ -103,7 +105,8 @@ Task<Status> StripeCompactor::compact_stripe(const Victim& victim) {
                             co_await manifests_.read_manifests(id, code, inventory));
   VARVE_CO_ASSIGN_OR_RETURN(auto survivors, co_await load_survivors(manifest, code, inventory));
   // Without space for whole batches, each stripe is freed before the next is copied.
-  const bool is_full = !has_space_for_batches(placement_, peers_);
+  const bool is_full = !has_space_for_batches(
+      placement_, peers_, table->needs_narrowing(table->groups[id.group_index]));
   const Semaphore::Permit slot =
       co_await batch_slots_.acquire(is_full ? max_concurrent_batch_count : 1);
   Batch& batch = survivors.empty() ? dead_batch_ : copy_batch_;
@@ -216,21 +219,20 @@ void StripeCompactor::add_to_batch(Batch& batch, const Victim& victim,
   stripe.garbage_bytes =
       (byte_count - stripe.copied_bytes) * group.code.get_width() / group.code.data_count;
   batch.block_count += manifest.size();
+  batch.stored_bytes += byte_count * group.code.get_width() / group.code.data_count;
   // The estimate counts duplicates as garbage. A put that has failed leaves a stripe of them.
   batch.has_duplicates |= victim.garbage_ratio >= 1 && stripe.copied_bytes > 0;
 }
 
 Task<Status> StripeCompactor::put_survivors(Batch& batch) {
   if (batch.survivors.empty()) co_return Status();
-  uint64_t garbage_bytes = 0, copied_bytes = 0;
-  for (const RetiredStripe& stripe : batch.stripes) {
-    garbage_bytes += stripe.garbage_bytes;
-    copied_bytes += stripe.copied_bytes;
-  }
+  uint64_t copied_bytes = 0;
+  for (const RetiredStripe& stripe : batch.stripes) copied_bytes += stripe.copied_bytes;
   // Compaction may use the reserves of a full node. Narrowing takes space, so it may not.
+  const double min_stored_bytes = static_cast<double>(copied_bytes) *
+                                  (estimate_put_expansion(placement_, peers_) + min_freeing_ratio);
   const bool frees_space =
-      batch.has_duplicates ||
-      static_cast<double>(garbage_bytes) > min_freeing_ratio * static_cast<double>(copied_bytes);
+      batch.has_duplicates || static_cast<double>(batch.stored_bytes) > min_stored_bytes;
   Status status = absl::ResourceExhaustedError("a store node is too full for narrowing");
   if (frees_space || !placement_.has_full_nodes()) {
     status = co_await store_.put(std::move(batch.survivors), ObjectClass::block, request_.gc_epoch,

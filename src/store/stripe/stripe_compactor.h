@@ -50,6 +50,7 @@ class StripeCompactor {
     std::vector<EncodedObject> survivors;
     FragmentClient::KeysByNode dropped_keys;
     size_t block_count = 0;
+    uint64_t stored_bytes = 0;    // Of the stripes, with their parity.
     bool has_duplicates = false;  // Survivors with another copy, whose put takes no space.
   };
 

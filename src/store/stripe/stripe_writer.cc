@@ -37,6 +37,33 @@ std::vector<GroupIndex> list_usable_groups(const PartitionTable& table,
   return indexes;
 }
 
+std::vector<GroupIndex> list_preferred_groups(const PlacementView& placement,
+                                              absl::flat_hash_set<NodeId> writable_ids) {
+  const PartitionTable& table = *placement.get_table();
+  const auto is_full = [&](NodeId id) { return placement.is_node_full(id); };
+  std::vector<GroupIndex> best_indexes;
+  std::pair<bool, size_t> best_rank;
+  for (const GroupIndex index : list_usable_groups(table, std::move(writable_ids))) {
+    const StripeGroup& group = table.groups[index];
+    const std::pair<bool, size_t> rank(std::ranges::none_of(group.members, is_full),
+                                       group.code.get_width());
+    if (rank > best_rank) best_indexes.clear();
+    if (rank >= best_rank) best_indexes.push_back(index);
+    best_rank = std::max(best_rank, rank);
+  }
+  return best_indexes;
+}
+
+double estimate_put_expansion(const PlacementView& placement, const StorePeers& peers) {
+  const PartitionTable& table = *placement.get_table();
+  if (table.layout != BlockLayout::stripes) return copy_count;
+  double expansion = 0;
+  for (const GroupIndex index : list_preferred_groups(placement, peers.list_writable_nodes())) {
+    expansion = std::max(expansion, get_expansion(table.groups[index].code));
+  }
+  return expansion == 0 ? copy_count : expansion;
+}
+
 Task<StripeWriter::Locators> StripeWriter::write_blocks(StorePeers::Request request,
                                                         std::span<const EncodedObject> blocks) {
   Write write{.request = std::move(request),
@@ -55,7 +82,7 @@ Task<> StripeWriter::write_part(Write& write, std::span<const EncodedObject> blo
       "varve_store_abandoned_stripes_total", "Stripes of which a member was late or failed.");
   for (; attempt_count < max_attempt_count; ++attempt_count) {
     const std::shared_ptr<const PartitionTable> table = placement_.get_table();
-    const std::optional<GroupIndex> group_index = select_group(*table, write);
+    const std::optional<GroupIndex> group_index = select_group(write);
     if (!group_index) co_return;
     const StripeGroup& group = table->groups[*group_index];
     if (const auto parts = split_into_stripes(blocks, group.code); parts.size() > 1) {
@@ -83,24 +110,12 @@ Task<> StripeWriter::write_part(Write& write, std::span<const EncodedObject> blo
   }
 }
 
-// Returns a random one of the widest groups that respond, preferably without a full node.
-std::optional<GroupIndex> StripeWriter::select_group(const PartitionTable& table,
-                                                     const Write& write) {
+std::optional<GroupIndex> StripeWriter::select_group(const Write& write) {
   absl::flat_hash_set<NodeId> usable_ids = peers_.list_writable_nodes();
   for (const NodeId id : write.failed_ids) usable_ids.erase(id);
-  const auto is_full = [&](NodeId id) { return placement_.is_node_full(id); };
-  std::vector<GroupIndex> best_indexes;
-  std::pair<bool, size_t> best_rank;
-  for (const GroupIndex index : list_usable_groups(table, std::move(usable_ids))) {
-    const StripeGroup& group = table.groups[index];
-    const std::pair<bool, size_t> rank(std::ranges::none_of(group.members, is_full),
-                                       group.code.get_width());
-    if (rank > best_rank) best_indexes.clear();
-    if (rank >= best_rank) best_indexes.push_back(index);
-    best_rank = std::max(best_rank, rank);
-  }
-  if (best_indexes.empty()) return std::nullopt;
-  return best_indexes[context_.runtime.get_random() % best_indexes.size()];
+  const std::vector<GroupIndex> indexes = list_preferred_groups(placement_, std::move(usable_ids));
+  if (indexes.empty()) return std::nullopt;
+  return indexes[context_.runtime.get_random() % indexes.size()];
 }
 
 Task<Status> StripeWriter::put_fragments(Write& write, TableVersion version,

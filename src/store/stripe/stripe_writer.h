@@ -11,6 +11,16 @@ namespace varve::store {
 std::vector<GroupIndex> list_usable_groups(const PartitionTable& table,
                                            absl::flat_hash_set<NodeId> writable_ids);
 
+// Returns the groups among which a put chooses: the widest of those whose members are all in
+// writable_ids, preferably without a full node.
+std::vector<GroupIndex> list_preferred_groups(const PlacementView& placement,
+                                              absl::flat_hash_set<NodeId> writable_ids);
+// Returns the most bytes that the store now takes for each byte of new blocks.
+double estimate_put_expansion(const PlacementView& placement, const StorePeers& peers);
+inline double get_expansion(StripeCode code) {
+  return static_cast<double>(code.get_width()) / static_cast<double>(code.data_count);
+}
+
 // Codes blocks into stripes and puts their fragments. A fragment has no fallback node: if a member
 // is late or fails, the blocks go into another group under a new id, and collection removes the
 // rest.
@@ -37,7 +47,7 @@ class StripeWriter {
   };
 
   Task<> write_part(Write& write, std::span<const EncodedObject> blocks, size_t attempt_count);
-  std::optional<GroupIndex> select_group(const PartitionTable& table, const Write& write);
+  std::optional<GroupIndex> select_group(const Write& write);
   Task<Status> put_fragments(Write& write, TableVersion version, const StripeGroup& group,
                              std::span<const EncodedObject> fragments);
 
