@@ -19,14 +19,29 @@ uint64_t apply_jitter(uint64_t limit, const Interval& interval) {
   return limit - interval.chunks.front().hash.get_word(0) % (limit / 4 + 1);
 }
 
+bool is_overlay_full(const DiskHead& head, const HistoryOptions& options) {
+  const Interval& interval = head.open_interval;
+  if (interval.chunks.empty()) return false;
+  return head.open_update_count >= apply_jitter(options.max_overlay_update_count, interval) ||
+         interval.chunks.size() >= apply_jitter(options.max_overlay_chunk_count, interval);
+}
+
 bool is_flush_due(const DiskHead& head, const HistoryOptions& options, meta::ClusterTime now,
                   Duration retention) {
   const Interval& interval = head.open_interval;
   if (interval.chunks.empty()) return false;
   const Duration max_age(apply_jitter(retention.count() / intervals_per_retention, interval));
-  return head.open_update_count >= apply_jitter(options.max_overlay_update_count, interval) ||
-         interval.chunks.size() >= apply_jitter(options.max_overlay_chunk_count, interval) ||
-         now.uptime - head.open_uptime > max_age;
+  return is_overlay_full(head, options) || now.uptime - head.open_uptime > max_age;
+}
+
+// The oldest entry has the longest retention, so all earlier intervals have then expired too.
+bool has_open_interval_expired(const DiskHead& head, meta::ClusterTime now,
+                               RetentionPolicy policy) {
+  const Interval& interval = head.open_interval;
+  if (interval.chunks.empty() || head.last_timestamp >= policy.hold_timestamp) return false;
+  const Duration retention = head.retention_schedule.get_retention(get_next(head.oldest_sequence));
+  return has_expired({head.last_timestamp, interval.last_uptime}, now,
+                     std::max(retention, policy.duration));
 }
 
 Status validate_entry(const HistoryEntry& entry, SequenceNumber previous, uint64_t size_bytes) {
@@ -79,7 +94,7 @@ class UpdateBuilder {
       head_.open_interval.checkpoint.layers = update_.stack.layers;
     }
     for (std::span<const HistoryEntry> remaining = change_.entries;;) {
-      if (is_flush_due(head_, options_, change_.now, change_.retention.duration)) {
+      if (should_close_interval()) {
         VARVE_CO_RETURN_IF_ERROR(co_await close_interval());
       }
       if (remaining.empty()) break;
@@ -98,6 +113,14 @@ class UpdateBuilder {
   }
 
  private:
+  bool should_close_interval() const {
+    if (!change_.defers_checkpoint) {
+      return is_flush_due(head_, options_, change_.now, change_.retention.duration);
+    }
+    return is_overlay_full(head_, options_) ||
+           has_open_interval_expired(head_, change_.now, change_.retention);
+  }
+
   // Encodes a non-empty prefix of entries, which ends at the first restore, and returns its length.
   Result<size_t> encode_entries(std::span<const HistoryEntry> entries, ChunkEncoder& encoder) {
     size_t count = 0;
@@ -214,6 +237,10 @@ bool DiskHistory::is_maintenance_due(meta::ClusterTime now, RetentionPolicy rete
   return is_flush_due(head_, options_, now, retention.duration) ||
          is_expiry_due(head_, now, retention) ||
          retention.duration > head_.retention_schedule.get_retention(head_.last_sequence);
+}
+
+bool DiskHistory::has_expired_history(meta::ClusterTime now, RetentionPolicy retention) const {
+  return is_expiry_due(head_, now, retention) || has_open_interval_expired(head_, now, retention);
 }
 
 std::optional<MergePlan> DiskHistory::plan_merge(const ImagePredicate& is_image_live) const {

@@ -25,6 +25,8 @@ struct HistoryChange {
   std::optional<MergeResult> merge;
   meta::ClusterTime now;
   RetentionPolicy retention;
+  // The open interval is closed for its age only once it has expired, which saves space.
+  bool defers_checkpoint = false;
 };
 
 // A prepared change. It takes effect when head_hash has been published as a root.
@@ -57,6 +59,8 @@ class DiskHistory {
   // True if an update without entries would flush the overlay, expire history, or record that
   // retention is longer than before.
   bool is_maintenance_due(meta::ClusterTime now, RetentionPolicy retention) const;
+  // True if an update without entries would expire history, even with defers_checkpoint.
+  bool has_expired_history(meta::ClusterTime now, RetentionPolicy retention) const;
   // The layers of an image for which is_image_live holds are left alone.
   std::optional<MergePlan> plan_merge(const ImagePredicate& is_image_live =
                                           [](DiskId /*image_id*/) { return true; }) const;

@@ -40,7 +40,8 @@ NodeCluster::NodeCluster(uint64_t seed, std::optional<store::BlockLayout> layout
   start_cluster(node_count, get_random().draw_bool(0.2));
 }
 
-NodeCluster::NodeCluster(uint64_t seed, size_t node_count, std::optional<store::BlockLayout> layout)
+NodeCluster::NodeCluster(uint64_t seed, size_t node_count, std::optional<store::BlockLayout> layout,
+                         uint64_t store_capacity_bytes)
     : simulator::Simulator(seed), options_{.cluster_id = "simulation"} {
   if (layout) options_.control.controller.block_layout = *layout;
   options_.object_cache_bytes = mebibyte;
@@ -50,6 +51,10 @@ NodeCluster::NodeCluster(uint64_t seed, size_t node_count, std::optional<store::
   options_.log.min_file_size = options_.log.max_file_size = mebibyte;
   options_.store.local_store.directories = {"/data/store"};
   options_.store.local_store.index_shard_count = 2;
+  if (store_capacity_bytes != 0) {
+    options_.store.local_store.capacity_limit_bytes = store_capacity_bytes;
+    options_.store.local_store.min_pack_size = 256 * kibibyte;
+  }
   start_cluster(node_count, false);
 }
 

@@ -12,8 +12,10 @@ namespace varve {
 class NodeCluster : public simulator::Simulator {
  public:
   explicit NodeCluster(uint64_t seed, std::optional<store::BlockLayout> layout = {});
-  // node_count nodes with the default timeouts, at the current cluster version.
-  NodeCluster(uint64_t seed, size_t node_count, std::optional<store::BlockLayout> layout = {});
+  // node_count nodes with the default timeouts, at the current cluster version. A nonzero
+  // store_capacity_bytes bounds the store of each.
+  NodeCluster(uint64_t seed, size_t node_count, std::optional<store::BlockLayout> layout = {},
+              uint64_t store_capacity_bytes = 0);
   ~NodeCluster();
 
   size_t get_node_count() const { return node_hosts_.size(); }

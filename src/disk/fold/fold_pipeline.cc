@@ -127,7 +127,8 @@ FoldCut FoldPipeline::select_cut() const {
   return cut;
 }
 
-std::vector<FoldPipeline::DiskFold> FoldPipeline::select_disks(const FoldCut& cut) const {
+std::vector<FoldPipeline::DiskFold> FoldPipeline::select_disks(const FoldCut& cut,
+                                                               FoldScope scope) const {
   const meta::ClusterTime now = stream_.context.get_cluster_time();
   std::vector<DiskFold> folds;
   for (const auto& [disk_id, disk] : stream_.disks) {
@@ -136,8 +137,10 @@ std::vector<FoldPipeline::DiskFold> FoldPipeline::select_disks(const FoldCut& cu
     const auto disk_cut = cut.disks.find(disk_id);
     const SequenceNumber last_sequence =
         disk_cut != cut.disks.end() ? disk_cut->second.last_sequence : folded_sequence;
+    const history::RetentionPolicy retention = get_retention_policy(disk->record.value, now);
     if (last_sequence > folded_sequence || disk->merge.get_finished() ||
-        disk->history->is_maintenance_due(now, get_retention_policy(disk->record.value, now))) {
+        (scope == FoldScope::everything ? disk->history->is_maintenance_due(now, retention)
+                                        : disk->history->has_expired_history(now, retention))) {
       folds.push_back({disk.get(), last_sequence, disk->history->get_head().attachments, {}});
     }
   }
@@ -145,26 +148,41 @@ std::vector<FoldPipeline::DiskFold> FoldPipeline::select_disks(const FoldCut& cu
 }
 
 Task<Status> FoldPipeline::fold_once() {
+  Status status = co_await try_fold(FoldScope::everything);
+  if (absl::IsResourceExhausted(status)) status = co_await try_fold(FoldScope::entries_and_expiry);
+  // Expiry must not wait for entries that fit only once it has freed space.
+  if (absl::IsResourceExhausted(status)) (co_await try_fold(FoldScope::expiry)).IgnoreError();
+  co_return status;
+}
+
+Task<Status> FoldPipeline::try_fold(FoldScope scope) {
   static auto& fold_duration =
       get_latency_histogram("varve_fold_duration_seconds", "Duration of successful folds.");
   const Semaphore::Permit lock = co_await stream_.head_mutex.acquire();
   const MonotonicTime start_time = stream_.context.runtime.get_monotonic_time();
   uint64_t request_count = request_count_;
-  if (stream_.backlog.get_durable_bytes() > 0 || !select_disks(select_cut()).empty()) {
+  const bool takes_entries = scope != FoldScope::expiry;
+  const auto select_scope_cut = [&] {
+    return takes_entries ? select_cut() : FoldCut{.last_batch = stream_.backlog.get_folded_batch()};
+  };
+  if ((takes_entries && stream_.backlog.get_durable_bytes() > 0) ||
+      !select_disks(select_scope_cut(), scope).empty()) {
     VARVE_CO_ASSIGN_OR_RETURN(const GcEpoch gc_epoch,
                               co_await meta::read_gc_epoch(stream_.context.meta));
     merger_.observe_gc_epoch(gc_epoch);
-    const FoldCut cut = select_cut();
+    const FoldCut cut = select_scope_cut();
     // Acquiring a disk with recovered entries is a request, so the next fold follows at once.
     if (cut.omits_recovered_entries) request_count = served_request_count_;
-    std::vector<DiskFold> folds = select_disks(cut);
+    std::vector<DiskFold> folds = select_disks(cut, scope);
     HeadPublication publication(stream_, gc_epoch);
+    if (scope != FoldScope::everything) publication.use_expiry_reserve();
     for (const DiskFold& fold : folds) publication.add_disk(*fold.disk);
     VARVE_CO_RETURN_IF_ERROR(co_await publish_disks(folds, publication, cut.last_batch));
     stream_.backlog.drop_folded(cut);
     select_threshold(has_unserved_request() ? 0 : cut.bytes);
     fold_duration.Observe((stream_.context.runtime.get_monotonic_time() - start_time) / 1.0s);
   }
+  if (!takes_entries) co_return Status();
   served_request_count_ = request_count;
   for (const auto& [disk_id, disk] : stream_.disks) merger_.start_merge_if_due(disk);
   co_return Status();

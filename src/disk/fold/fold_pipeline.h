@@ -23,6 +23,9 @@ class FoldPipeline {
   LayerMerger& get_merger() { return merger_; }
 
  private:
+  // Each scope is tried if the store has no space for the previous one. The last two use the expiry
+  // reserve.
+  enum class FoldScope : uint8_t { everything, entries_and_expiry, expiry };
   struct DiskFold {
     OwnedDisk* disk = nullptr;
     SequenceNumber last_sequence{};
@@ -35,8 +38,9 @@ class FoldPipeline {
   Task<> run_folds();
   FoldCut select_cut() const;
   // Returns the disks of cut, and those whose head must change for another reason.
-  std::vector<DiskFold> select_disks(const FoldCut& cut) const;
+  std::vector<DiskFold> select_disks(const FoldCut& cut, FoldScope scope) const;
   Task<Status> fold_once();
+  Task<Status> try_fold(FoldScope scope);
   Task<Status> convert_entries(DiskFold& fold, store::ObjectWriter& writer,
                                BlockUploader& uploader);
   Task<Status> publish_disks(std::vector<DiskFold>& folds, HeadPublication& publication,

@@ -30,7 +30,8 @@ Task<Status> HeadPublication::prepare_head(OwnedDisk& disk,
                                            std::vector<history::HistoryEntry> entries,
                                            history::AttachmentState attachments) {
   history::HistoryChange change{.entries = std::move(entries),
-                                .attachments = std::move(attachments)};
+                                .attachments = std::move(attachments),
+                                .defers_checkpoint = uses_expiry_reserve_};
   change.merge = co_await take_finished_merge(disk);
   change.now = stream_.context.get_cluster_time();
   change.retention = get_retention_policy(disk.record.value, change.now);

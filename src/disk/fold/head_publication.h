@@ -14,6 +14,11 @@ class HeadPublication {
   ~HeadPublication();
 
   store::ObjectWriter& get_writer() { return writer_; }
+  // For a fold that a full store has refused. No checkpoint is written merely for its age.
+  void use_expiry_reserve() {
+    writer_.use_expiry_reserve();
+    uses_expiry_reserve_ = true;
+  }
 
   // Keeps disk, which is not closed, from being released. Call it before reading the disk's head.
   void add_disk(OwnedDisk& disk);
@@ -39,6 +44,7 @@ class HeadPublication {
   std::shared_ptr<store::ObjectWriter> shared_writer_;
   store::ObjectWriter& writer_ = *shared_writer_;
   std::map<DiskId, PendingHead> heads_;
+  bool uses_expiry_reserve_ = false;
 };
 
 }  // namespace varve::disk

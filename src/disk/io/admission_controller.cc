@@ -13,6 +13,8 @@ constexpr Duration guaranteed_burst = 50ms;
 // This fraction of the bound on unfolded bytes is reserved for disks within their guarantee.
 constexpr uint64_t reserve_divisor = 16;
 constexpr Duration space_poll_interval = 100ms;
+// A backlog may always reach this size, so that trims proceed.
+constexpr uint64_t min_unfolded_bytes = 64 * kibibyte;
 
 uint64_t compute_write_cost(uint64_t payload_size) {
   return Backlog::entry_overhead_bytes + std::max(payload_size, block_size);
@@ -24,7 +26,7 @@ bool AdmissionController::try_admit_write(DiskAdmission& disk, uint64_t payload_
   const uint64_t cost = compute_write_cost(payload_size);
   const bool is_guaranteed = charge_guarantee(disk, cost);
   if (!has_disk_capacity(disk) || (payload_size == 0 && must_trims_wait())) return false;
-  if (payload_size > 0 && context_.store.awaits_nodes_with_space()) return false;
+  if (context_.store.awaits_nodes_with_space()) return false;
   if (waiters_.empty() && has_capacity()) {
     used_reserve_bytes_ = 0;
     return true;
@@ -37,7 +39,7 @@ bool AdmissionController::try_admit_write(DiskAdmission& disk, uint64_t payload_
 }
 
 Task<> AdmissionController::admit_write(OwnedDisk& disk, uint64_t payload_size) {
-  while (payload_size > 0 && context_.store.awaits_nodes_with_space() && !disk.is_closed()) {
+  while (context_.store.awaits_nodes_with_space() && !disk.is_closed()) {
     co_await sleep_for(space_poll_interval);
   }
   while (!has_disk_capacity(disk.admission) && !disk.is_closed()) co_await disk.changed.wait();
@@ -92,18 +94,25 @@ void AdmissionController::reset_fold_progress() {
 
 // As the store fills, the backlogs of a node's threads shrink to half of its headroom in total, so
 // that every acknowledged write can still be folded once the cluster is full.
-uint64_t AdmissionController::get_max_unfolded_bytes() const {
-  constexpr uint64_t min_bytes = 64 * kibibyte;
-  const uint64_t thread_headroom_bytes = context_.store.estimate_headroom_per_node() / 2 /
-                                         context_.thread_assignment.get_thread_count();
-  return std::min(context_.scale_fold_size(context_.options.max_unfolded_bytes),
-                  std::max(thread_headroom_bytes, min_bytes));
+uint64_t AdmissionController::estimate_thread_headroom() const {
+  return context_.store.estimate_headroom_per_node() / 2 /
+         context_.thread_assignment.get_thread_count();
 }
 
-// A trim lets a guest free space, so it may use the reserve of folds, but not that of expiry.
-bool AdmissionController::has_space_for(Operation operation) const {
-  return !context_.store.is_full() ||
-         (operation != Operation::write && context_.store.estimate_headroom_per_node() > 0);
+uint64_t AdmissionController::get_max_unfolded_bytes() const {
+  return std::min(context_.scale_fold_size(context_.options.max_unfolded_bytes),
+                  std::max(estimate_thread_headroom(), min_unfolded_bytes));
+}
+
+// A trim lets a guest free space, so it may use the reserve of folds, but not that of expiry. Each
+// block that it covers in part becomes a new block, for which the whole backlog must have space.
+bool AdmissionController::has_space_for(Operation operation, ByteRange range) const {
+  if (!context_.store.is_full()) return true;
+  if (operation == Operation::write) return false;
+  if (range.size() > 0 && !range.get_partial_blocks().empty()) {
+    return estimate_thread_headroom() >= min_unfolded_bytes;
+  }
+  return context_.store.estimate_headroom_per_node() > 0;
 }
 
 bool AdmissionController::must_trims_wait() const {

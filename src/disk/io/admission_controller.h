@@ -22,7 +22,7 @@ class AdmissionController {
   bool try_admit_write(DiskAdmission& disk, uint64_t payload_size);
   Task<> admit_write(OwnedDisk& disk, uint64_t payload_size);
   // False if the store is too full for a request that has been admitted.
-  bool has_space_for(Operation operation) const;
+  bool has_space_for(Operation operation, ByteRange range = {}) const;
   // Adds the cost of the blocks that range covers in part, which the fold must read.
   void charge_partial_blocks(DiskAdmission& disk, ByteRange range);
 
@@ -42,6 +42,7 @@ class AdmissionController {
   }
 
  private:
+  uint64_t estimate_thread_headroom() const;
   uint64_t get_max_unfolded_bytes() const;
   bool has_capacity() const;
   bool has_backlog_capacity() const;

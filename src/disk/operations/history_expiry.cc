@@ -6,7 +6,9 @@
 
 #include "disk/catalog/catalog.h"
 #include "disk/catalog/retention_holds.h"
+#include "disk/operations/loss_acceptance.h"
 #include "disk/ownership/owner_protocol.h"
+#include "history/history_queries.h"
 #include "meta/gc_epoch.h"
 #include "runtime/combinators.h"
 
@@ -26,14 +28,21 @@ struct ExpiryPass {
   std::set<uint64_t> live_image_ids;
 };
 
+// It does not depend on a new head, for which a full store may have no space.
 bool has_deletion_expired(const DiskRecord& record, const history::DiskHead& head,
                           meta::ClusterTime now) {
-  const Duration retention(record.settings().retention_ns());
-  // Entries from before a shortening of the retention keep their own.
-  return record.is_deleted() && head.oldest_sequence == head.last_sequence &&
-         !has_active_hold(record, now) &&
-         now.wall_time - WallTime(Duration(record.deleted_at_ns())) > retention &&
-         now.uptime - Duration(record.deleted_at_uptime_ns()) > retention;
+  if (!record.is_deleted() || has_active_hold(record, now)) return false;
+  Duration retention(record.settings().retention_ns());
+  meta::ClusterTime end_time{WallTime(Duration(record.deleted_at_ns())),
+                             Duration(record.deleted_at_uptime_ns())};
+  if (head.oldest_sequence != head.last_sequence) {
+    // Entries from before a shortening of the retention keep their own.
+    retention =
+        std::max(retention, head.retention_schedule.get_retention(get_next(head.oldest_sequence)));
+    end_time.wall_time = std::max(end_time.wall_time, head.last_timestamp);
+    end_time.uptime = std::max(end_time.uptime, head.open_interval.last_uptime);
+  }
+  return now.wall_time - end_time.wall_time > retention && now.uptime - end_time.uptime > retention;
 }
 
 Task<Status> drop_disk(ServerContext& context, VersionedDisk disk) {
@@ -41,25 +50,45 @@ Task<Status> drop_disk(ServerContext& context, VersionedDisk disk) {
       .status();
 }
 
-// Returns the hash of the head after one flush, merge and expiry; zero if none is due.
-Task<Result<Hash>> write_maintained_head(ServerContext& context, const ExpiryPass& pass,
-                                         const history::DiskHistory& history,
-                                         history::RetentionPolicy retention,
-                                         store::ObjectWriter& writer) {
-  history::HistoryChange change{.attachments = history.get_head().attachments,
-                                .now = context.get_cluster_time(),
-                                .retention = retention};
-  const auto is_image_live = [&](DiskId id) { return pass.live_image_ids.contains(get_value(id)); };
-  if (std::optional<history::MergePlan> plan = history.plan_merge(is_image_live)) {
-    VARVE_CO_ASSIGN_OR_RETURN(
-        change.merge, co_await history::merge_layers(context.history, std::move(*plan), writer));
-  } else if (!history.is_maintenance_due(change.now, retention)) {
-    co_return Hash{};
-  }
+Task<Result<Hash>> write_head(const history::DiskHistory& history, history::HistoryChange change,
+                              store::ObjectWriter& writer) {
   VARVE_CO_ASSIGN_OR_RETURN(const history::HistoryUpdate update,
                             co_await history.prepare_update(std::move(change), writer));
   VARVE_CO_RETURN_IF_ERROR(co_await writer.flush());
   co_return update.head_hash;
+}
+
+// Returns the hash of the head after one flush, merge and expiry; zero if none is due.
+Task<Result<Hash>> write_maintained_head(ServerContext& context, const ExpiryPass& pass,
+                                         const history::DiskHistory& history,
+                                         history::HistoryChange change) {
+  store::ObjectWriter writer(context.store, pass.gc_epoch);
+  const auto is_image_live = [&](DiskId id) { return pass.live_image_ids.contains(get_value(id)); };
+  if (std::optional<history::MergePlan> plan = history.plan_merge(is_image_live)) {
+    VARVE_CO_ASSIGN_OR_RETURN(
+        change.merge, co_await history::merge_layers(context.history, std::move(*plan), writer));
+  } else if (!history.is_maintenance_due(change.now, change.retention)) {
+    co_return Hash{};
+  }
+  co_return co_await write_head(history, std::move(change), writer);
+}
+
+// Like write_maintained_head, but if the store is too full for that, it only expires history.
+Task<Result<Hash>> write_next_head(ServerContext& context, const ExpiryPass& pass,
+                                   const history::DiskHistory& history, const DiskRecord& record) {
+  const meta::ClusterTime now = context.get_cluster_time();
+  history::HistoryChange change{.attachments = history.get_head().attachments,
+                                .now = now,
+                                .retention = get_retention_policy(record, now)};
+  const Result<Hash> head_hash = co_await write_maintained_head(context, pass, history, change);
+  if (!absl::IsResourceExhausted(head_hash.status()) ||
+      !history.has_expired_history(now, change.retention)) {
+    co_return head_hash;
+  }
+  store::ObjectWriter writer(context.store, pass.gc_epoch);
+  writer.use_expiry_reserve();
+  change.defers_checkpoint = true;
+  co_return co_await write_head(history, std::move(change), writer);
 }
 
 // The comparison of disk's revision shows that its head was a root throughout.
@@ -76,11 +105,8 @@ Task<Status> maintain_unowned_disk(ServerContext& context, VersionedDisk disk,
       co_return co_await drop_disk(context, std::move(disk));
     }
     if (record.is_image()) break;  // A merge would copy the layers that its clones share.
-    store::ObjectWriter writer(context.store, pass.gc_epoch);
-    const auto retention = get_retention_policy(record, context.get_cluster_time());
-    VARVE_CO_ASSIGN_OR_RETURN(
-        const Hash new_head_hash,
-        co_await write_maintained_head(context, pass, *history, retention, writer));
+    VARVE_CO_ASSIGN_OR_RETURN(const Hash new_head_hash,
+                              co_await write_next_head(context, pass, *history, record));
     if (new_head_hash.is_zero()) break;
 
     record.set_head(serialize_hash(new_head_hash));
@@ -95,9 +121,26 @@ Task<Status> maintain_unowned_disk(ServerContext& context, VersionedDisk disk,
   co_return Status();
 }
 
+// Its owner keeps a deleted disk until all entries are folded, for which a full store may have no
+// space. The holds cover any longer retention that the unfolded entries have had.
+Task<Status> drop_owned_disk_if_expired(ServerContext& context, DiskRecord record) {
+  VARVE_CO_ASSIGN_OR_RETURN(PublishedHead published,
+                            co_await read_published_head(context.meta, context.store, record));
+  VARVE_CO_ASSIGN_OR_RETURN(const history::DiskHead head,
+                            co_await history::load_disk_head(context.history, published.head_hash));
+  if (!has_deletion_expired(published.record.value, head, context.get_cluster_time())) {
+    co_return Status();
+  }
+  VARVE_CO_RETURN_IF_ERROR(co_await fence_owner(context, published.record.value));
+  co_return co_await drop_disk(context, std::move(published.record));
+}
+
 Task<Status> expire_disk(ServerContext& context, const VersionedDisk& disk,
                          const ExpiryPass& pass) {
   const DiskRecord& record = disk.value;
+  if (record.owner_stream_id() != 0 && record.is_deleted() && context.store.is_full()) {
+    co_return co_await drop_owned_disk_if_expired(context, record);
+  }
   if (record.owner_stream_id() != 0 || (record.is_image() && !record.is_deleted()))
     co_return Status();
   if (!record.is_temporary()) co_return co_await maintain_unowned_disk(context, disk, pass);
@@ -143,7 +186,8 @@ Task<Status> expire_all_history(ServerContext& context) {
       catalog.disks.size(), max_concurrent_disk_count,
       [&](size_t index) { return expire_disk(context, catalog.disks[index], pass); }));
   if (!status.ok()) spdlog::warn("some history was not expired error={}", status);
-  co_return Status();
+  // On a full cluster, the failure explains why a cycle frees nothing.
+  co_return context.store.is_full() ? status : Status();
 }
 
 }  // namespace varve::disk

@@ -24,7 +24,7 @@ Task<Status> ObjectWriter::flush() {
   queued_bytes_ = 0;
   const std::vector<Hash> hashes = collect_hashes(queued_objects_);
   first_error_.Update(co_await store_.put(std::exchange(queued_objects_, {}), ObjectClass::metadata,
-                                          gc_epoch_, Priority::client));
+                                          gc_epoch_, priority_));
   if (first_error_.ok()) add_stored_objects(hashes);
   co_return first_error_;
 }

@@ -12,6 +12,9 @@ class ObjectWriter {
  public:
   ObjectWriter(ObjectStore& store, GcEpoch gc_epoch) : store_(store), gc_epoch_(gc_epoch) {}
 
+  // Lets the puts use the last part of a full store's reserve. Only for work that expires history
+  // or folds acknowledged requests, after a put without it has returned kResourceExhausted.
+  void use_expiry_reserve() { priority_ = Priority::fold; }
   // Queues object and returns its hash.
   Hash add_object(Buffer object);
   // Includes objects that were put by other means, under the same epoch, in later renewals.
@@ -31,6 +34,7 @@ class ObjectWriter {
  private:
   ObjectStore& store_;
   GcEpoch gc_epoch_;
+  Priority priority_ = Priority::client;
   std::vector<EncodedObject> queued_objects_;
   size_t queued_bytes_ = 0;
   std::vector<Hash> stored_hashes_;

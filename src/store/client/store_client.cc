@@ -62,16 +62,16 @@ Task<Status> StoreClient::put(std::vector<EncodedObject> objects, ObjectClass ob
                               GcEpoch gc_epoch, Priority priority) {
   if (delegate_ == nullptr)
     co_return co_await run_put(std::move(objects), object_class, gc_epoch, priority);
-  const auto [status, headroom_bytes] = co_await run_on(
+  const auto [status, headroom] = co_await run_on(
       delegate_->context_.runtime, *delegate_tasks_,
       [delegate = delegate_, objects = std::move(objects), object_class, gc_epoch,
-       priority]() mutable -> Task<std::pair<Status, std::optional<uint64_t>>> {
+       priority]() mutable -> Task<std::pair<Status, HeadroomEstimator>> {
         Status status =
             co_await delegate->run_put(std::move(objects), object_class, gc_epoch, priority);
-        co_return std::pair(std::move(status), delegate->peers_.get_headroom_bytes());
+        co_return std::pair(std::move(status), delegate->peers_.get_headroom_estimator());
       });
   // Polling alone would notice too late that a fast writer fills the store.
-  if (headroom_bytes) peers_.set_headroom_bytes(*headroom_bytes);
+  peers_.get_headroom_estimator().add_samples(headroom);
   co_return status;
 }
 
@@ -308,7 +308,8 @@ bool StoreClient::lacks_nodes_with_space(bool counts_down_nodes) const {
 
 uint64_t StoreClient::estimate_headroom_per_node() const {
   is_headroom_needed_.set_value(true);
-  return peers_.get_headroom_bytes().value_or(UINT64_MAX) / copy_count;
+  const uint64_t byte_count = peers_.get_headroom_bytes().value_or(UINT64_MAX) / copy_count;
+  return static_cast<uint64_t>(byte_count * peers_.get_store_nodes_per_server());
 }
 
 Task<> StoreClient::wait_for_table() {

@@ -161,8 +161,9 @@ Task<Result<T>> StorePeers::track_exchange(const Request& request, Channel& chan
     if (!is_large_read(request)) {
       context_.health.record_response(request.node_id, channel.kind, *send_time);
     }
-  } else if (!absl::IsFailedPrecondition(response.status()) &&
-             !absl::IsResourceExhausted(response.status())) {
+  } else if (absl::IsResourceExhausted(response.status())) {
+    record_headroom(request.node_id, 0);
+  } else if (!absl::IsFailedPrecondition(response.status())) {
     suspect_node(request.node_id, channel.kind, *send_time);
   }
   co_return response;
@@ -258,7 +259,7 @@ Task<Result<Buffer>> StorePeers::exchange_messages(const Request& request, rpc::
   }
   if (response.header.has_timestamp != 0) placement_.observe_timestamp(response.header.timestamp);
   peer.is_busy = response.header.is_busy != 0;
-  record_headroom(response.header.headroom_bytes);
+  record_headroom(request.node_id, response.header.headroom_bytes);
   placement_.observe_version(response.header.table_version);
   if (response.header.is_table_stale != 0) {
     co_return make_error(StatusCode::kFailedPrecondition,
@@ -268,28 +269,41 @@ Task<Result<Buffer>> StorePeers::exchange_messages(const Request& request, rpc::
   co_return std::move(response.payload);
 }
 
-void StorePeers::record_headroom(uint64_t sample_bytes) {
-  const MonotonicTime now = context_.runtime.get_monotonic_time();
-  const bool is_recent = headroom_bytes_ && now - headroom_time_ < options_.headroom_poll_interval;
-  headroom_bytes_ =
-      is_recent ? *headroom_bytes_ - *headroom_bytes_ / 8 + sample_bytes / 8 : sample_bytes;
-  headroom_time_ = now;
+void StorePeers::record_headroom(NodeId id, uint64_t headroom_bytes) {
+  // What is put on a draining node must move to the others.
+  const auto& members = placement_.get_table()->members;
+  if (const auto member = members.find(id); member != members.end() && member->second.is_draining) {
+    headroom_bytes = 0;
+  }
+  headroom_.add_sample({id, headroom_bytes, context_.runtime.get_monotonic_time()});
 }
 
+void StorePeers::count_store_nodes_per_server() {
+  size_t store_count = 0, server_count = 0;
+  for (const auto& [id, record] : context_.membership.get_nodes()) {
+    if (record.state() != meta::NODE_STATE_UP) continue;
+    store_count += record.store_address().empty() ? 0 : 1;
+    server_count += record.server_address().empty() ? 0 : 1;
+  }
+  store_nodes_per_server_ =
+      store_count < server_count ? static_cast<double>(store_count) / server_count : 1;
+}
+
+// Asks the members in turn, so that the estimate covers all nodes of a small cluster.
 Task<> StorePeers::poll_headroom() {
-  while (true) {
-    if (headroom_bytes_) co_await sleep_until(headroom_time_ + options_.headroom_poll_interval);
-    if (headroom_bytes_ &&
-        context_.runtime.get_monotonic_time() < headroom_time_ + options_.headroom_poll_interval) {
-      continue;
-    }
-    const PartitionIndex partition = context_.runtime.get_random() % partition_count;
-    const Request request{.node_id = placement_.get_table()->entries[partition].owners.front(),
-                          .priority = Priority::repair};
-    if (!is_writable(request.node_id) ||
-        !(co_await exchange_messages(request, probe_objects_method, {})).ok()) {
-      co_await sleep_for(options_.retry_delay);
-    }
+  constexpr int polls_per_interval = 4;
+  const Duration interval = options_.headroom_poll_interval;
+  for (NodeId id = context_.node_id;; co_await sleep_for(interval / polls_per_interval)) {
+    count_store_nodes_per_server();
+    const auto& members = placement_.get_table()->members;
+    if (members.empty()) continue;
+    const auto next_member = members.upper_bound(id);
+    id = (next_member == members.end() ? members.begin() : next_member)->first;
+    const MonotonicTime now = context_.runtime.get_monotonic_time();
+    if (!is_writable(id) || headroom_.has_sample_since(id, now - interval / 2)) continue;
+    const Request request{.node_id = id, .priority = Priority::repair};
+    auto exchange = exchange_messages(request, probe_objects_method, {});
+    (co_await run_with_timeout(interval, std::move(exchange))).IgnoreError();
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include "meta/node_context.h"
 #include "runtime/semaphore.h"
+#include "store/client/headroom_estimator.h"
 #include "store/client/store_client_options.h"
 #include "store/pack/direct_read.h"
 #include "store/placement/placement_view.h"
@@ -70,8 +71,10 @@ class StorePeers {
     return context_.health.get_smoothed_latency(id, health::RequestKind::get);
   }
   // The free space for blocks of a typical node, from recent responses; nullopt before the first.
-  std::optional<uint64_t> get_headroom_bytes() const { return headroom_bytes_; }
-  void set_headroom_bytes(uint64_t headroom_bytes) { headroom_bytes_ = headroom_bytes; }
+  std::optional<uint64_t> get_headroom_bytes() const { return headroom_.get_headroom_bytes(); }
+  HeadroomEstimator& get_headroom_estimator() { return headroom_; }
+  // The store nodes per disk server that poll_headroom has last counted, and at most one.
+  double get_store_nodes_per_server() const { return store_nodes_per_server_; }
   // Keeps get_headroom_bytes current while no other request is sent. It never returns.
   Task<> poll_headroom();
   // In a large cluster, connects to one node after another. Otherwise the first put or the first
@@ -125,7 +128,8 @@ class StorePeers {
   Task<> detect_hedge_timeout(const Request& request, Channel& channel,
                               const std::optional<MonotonicTime>& send_time);
   Task<> open_connection(NodeId id);
-  void record_headroom(uint64_t sample_bytes);
+  void record_headroom(NodeId id, uint64_t headroom_bytes);
+  void count_store_nodes_per_server();
   void suspect_node(NodeId id, health::RequestKind kind, MonotonicTime send_time);
   // Returns false while the node should be probed again.
   Task<bool> ping_node(NodeId id);
@@ -136,8 +140,8 @@ class StorePeers {
   std::map<NodeId, Peer> peers_;
   uint64_t total_restart_count_ = 0;
   DirectReadPlanner plan_direct_reads_;
-  std::optional<uint64_t> headroom_bytes_;
-  MonotonicTime headroom_time_;
+  HeadroomEstimator headroom_{3 * options_.headroom_poll_interval};
+  double store_nodes_per_server_ = 1;
   TaskGroup ping_tasks_;
 };
 

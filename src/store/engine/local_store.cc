@@ -166,7 +166,7 @@ Task<Status> LocalStore::Components::put_slice(std::span<EncodedObject> objects,
   }
   if (new_bytes > 0) {
     VARVE_CO_RETURN_IF_ERROR(index_status);
-    VARVE_CO_RETURN_IF_ERROR(space.check_admission(object_class, new_bytes));
+    VARVE_CO_RETURN_IF_ERROR(space.check_admission(object_class, priority, new_bytes));
   }
   for (size_t index = 0; index < objects.size(); ++index) {
     // The checksum brings the bytes into the first-level cache, from which append copies them.

@@ -13,6 +13,14 @@ uint64_t compute_reserve_size(const SpaceReserve& reserve, uint64_t capacity_byt
   return std::min(static_cast<uint64_t>(reserve.fraction * capacity_bytes), reserve.max_bytes);
 }
 
+// Returns the thirds of the metadata reserve that a put must leave. The last is for folds and
+// expiry, and the one before for the compaction of stripes, since only these free space.
+uint64_t count_reserved_thirds(ObjectClass object_class, Priority priority) {
+  if (object_class != ObjectClass::metadata) return 3;
+  if (priority == Priority::fold) return 0;
+  return priority == Priority::compaction ? 1 : 2;
+}
+
 }  // namespace
 
 uint64_t SpaceManager::get_target_reserve_file_size() const {
@@ -21,12 +29,12 @@ uint64_t SpaceManager::get_target_reserve_file_size() const {
   return align_up(size, align_up(options_.min_pack_size / 4, io_alignment));
 }
 
-uint64_t SpaceManager::get_reserved_bytes(ObjectClass object_class, uint64_t capacity_bytes) const {
+uint64_t SpaceManager::get_reserved_bytes(ObjectClass object_class, Priority priority,
+                                          uint64_t capacity_bytes) const {
   return compute_reserve_size(options_.compaction_reserve, capacity_bytes) +
          capacity_bytes / capacity_per_index_byte / options_.index_shard_count +
-         (object_class != ObjectClass::metadata
-              ? compute_reserve_size(options_.metadata_reserve, capacity_bytes)
-              : 0);
+         compute_reserve_size(options_.metadata_reserve, capacity_bytes) *
+             count_reserved_thirds(object_class, priority) / 3;
 }
 
 StoreUsage SpaceManager::get_usage() const {
@@ -46,16 +54,18 @@ StoreUsage SpaceManager::get_usage() const {
   }
   usage.available_bytes = subtract_saturating(usage.available_bytes, writer_.get_queued_bytes());
   usage.headroom_bytes = subtract_saturating(
-      usage.available_bytes, get_reserved_bytes(ObjectClass::block, usage.capacity_bytes));
+      usage.available_bytes,
+      get_reserved_bytes(ObjectClass::block, Priority::client, usage.capacity_bytes));
   usage.fold_reserve_bytes = compute_reserve_size(options_.fold_reserve, usage.capacity_bytes);
   usage.is_full = usage.headroom_bytes <= usage.fold_reserve_bytes;
   usage.is_nearly_full = usage.headroom_bytes <= 4 * usage.fold_reserve_bytes;
   return usage;
 }
 
-Status SpaceManager::check_admission(ObjectClass object_class, uint64_t byte_count) const {
+Status SpaceManager::check_admission(ObjectClass object_class, Priority priority,
+                                     uint64_t byte_count) const {
   const StoreUsage usage = get_usage();
-  const uint64_t reserved_bytes = get_reserved_bytes(object_class, usage.capacity_bytes);
+  const uint64_t reserved_bytes = get_reserved_bytes(object_class, priority, usage.capacity_bytes);
   if (usage.available_bytes >= reserved_bytes + byte_count) return {};
   return make_error(StatusCode::kResourceExhausted,
                     "the store is full: byte_count={} available_bytes={} reserved_bytes={}",

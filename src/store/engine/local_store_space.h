@@ -13,7 +13,7 @@ class SpaceManager {
       : options_(options), files_(files), table_(table), index_(index), writer_(writer) {}
 
   StoreUsage get_usage() const;
-  Status check_admission(ObjectClass object_class, uint64_t byte_count) const;
+  Status check_admission(ObjectClass object_class, Priority priority, uint64_t byte_count) const;
   // Reads the free space of the devices, and resizes the reserve file unless it is released.
   Task<Status> refresh();
   // The freed space admits no put.
@@ -23,7 +23,8 @@ class SpaceManager {
 
  private:
   uint64_t get_target_reserve_file_size() const;
-  uint64_t get_reserved_bytes(ObjectClass object_class, uint64_t capacity_bytes) const;
+  uint64_t get_reserved_bytes(ObjectClass object_class, Priority priority,
+                              uint64_t capacity_bytes) const;
   Task<Status> resize_reserve_file(uint64_t size);
 
   const LocalStoreOptions& options_;

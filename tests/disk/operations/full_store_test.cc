@@ -4,6 +4,7 @@
 
 #include "disk/disk_cluster.h"
 #include "runtime/combinators.h"
+#include "support/known_failure.h"
 
 namespace varve::disk {
 namespace {
@@ -13,6 +14,7 @@ class FullStoreTest : public testing::Test, public DiskCluster {
  protected:
   static constexpr uint32_t large_size = 8 * mebibyte;
   static constexpr Duration retention = 1h;
+  static constexpr Duration short_retention = 3min;
 
   FullStoreTest() : DiskCluster(1, {.max_fold_delay = 1h}) {}
 
@@ -54,6 +56,43 @@ class FullStoreTest : public testing::Test, public DiskCluster {
   Status trim_range(uint64_t offset, uint32_t length) {
     return run(
         submit_and_wait(large, {.operation = Operation::trim, .offset = offset, .length = length}));
+  }
+
+  // Takes all the space that restores and checkpoints may use.
+  void exhaust_metadata_reserve() {
+    for (const size_t size : {16 * kibibyte, uint64_t{64}}) {
+      Status status;
+      while (status.ok()) {
+        Buffer object = Buffer::allocate_zeroed(size);
+        for (std::byte& value : object) value = std::byte(get_random().draw_between(0, 255));
+        store::ObjectWriter writer(get_store(0), GcEpoch{});
+        writer.add_object(std::move(object));
+        status = run(get_node(0).call(writer.flush()));
+        run_for(50ms);
+      }
+      ASSERT_EQ(status.code(), StatusCode::kResourceExhausted);
+    }
+  }
+
+  // All blocks of "large" are then garbage after short_retention.
+  void create_trimmed_disk() {
+    create_disks(short_retention);
+    ASSERT_OK(trim_range(0, large_size));
+    ASSERT_OK(fold_disk("large"));
+  }
+
+  Status check_expired(const std::string& name) {
+    VARVE_ASSIGN_OR_RETURN(const auto description, run_admin(get_admin().describe_disk(name)));
+    if (description.oldest_sequence == description.last_sequence) return {};
+    return make_error(StatusCode::kUnknown, "oldest_sequence={} has not expired",
+                      description.oldest_sequence);
+  }
+
+  void expect_writes_after_collection() {
+    ASSERT_OK(collect_garbage());
+    ASSERT_TRUE(run_until([&] { return !get_store(1).is_full(); }, 1min));
+    EXPECT_OK(create_disk("new"));
+    EXPECT_OK(write_text(attach(1, "new").value(), "accepted"));
   }
 
   TestClient large;
@@ -132,6 +171,89 @@ TEST_F(FullStoreTest, AcceptsTrimsWithABoundedBacklogAndReclaimsTheirBlocks) {
   ASSERT_OK(collect_garbage());
   ASSERT_TRUE(run_until([&] { return !get_store(0).is_full(); }));
   EXPECT_OK(write_text(kept, "accepted"));
+}
+
+TEST_F(FullStoreTest, TrimWaitsForADownNodeThatHasSpace) {
+  create_disks();
+  run_for(5s);
+  for (const size_t index : {1, 2}) {
+    simulator::SimulatedDisk& device = get_host(index).get_disk();
+    device.get_options().capacity_bytes = device.get_used_bytes();
+  }
+  get_node(3).update_record(
+      [](meta::NodeRecord& record) { record.set_state(meta::NODE_STATE_DOWN); });
+  run_for(3s);
+  const Duration start_time = get_time();
+  trim_range(0, 512).IgnoreError();
+  EXPECT_GT(get_time() - start_time, 50s);
+}
+
+TEST_F(FullStoreTest, AttachedDiskExpiresAfterRestoresHaveTakenTheirReserve) {
+  create_trimmed_disk();
+  fill_devices(1536 * kibibyte);
+  exhaust_metadata_reserve();
+  run_for(short_retention);
+  ASSERT_OK(run_admin(get_admin().expire_history()));
+  ASSERT_OK(check_expired("large"));
+  expect_writes_after_collection();
+}
+
+TEST_F(FullStoreTest, DetachedDiskExpiresAfterRestoresHaveTakenTheirReserve) {
+  create_trimmed_disk();
+  detach(large);
+  fill_devices(1536 * kibibyte);
+  exhaust_metadata_reserve();
+  run_for(short_retention / 2);
+  EXPECT_EQ(run_admin(get_admin().expire_history()).code(), StatusCode::kResourceExhausted);
+  ASSERT_FALSE(check_expired("large").ok());
+  run_for(short_retention / 2);
+  ASSERT_OK(run_admin(get_admin().expire_history()));
+  ASSERT_OK(check_expired("large"));
+  expect_writes_after_collection();
+}
+
+TEST_F(FullStoreTest, HistoryExpiresBesideAWriteThatCannotBeFolded) {
+  create_trimmed_disk();
+  ASSERT_OK(write_text(kept, "kept"));
+  fill_devices(1536 * kibibyte);
+  exhaust_metadata_reserve();
+  ASSERT_FALSE(fold_disk("kept").ok());
+  run_for(short_retention);
+  ASSERT_OK(check_expired("large"));
+  expect_writes_after_collection();
+  EXPECT_OK(fold_disk("kept"));
+  EXPECT_OK(check_contents(0, "kept", "kept"));
+}
+
+TEST_F(FullStoreTest, DeletedDiskExpiresWithoutAnySpace) {
+  create_disks(short_retention);
+  detach(large);
+  run_for(30s);
+  ASSERT_OK(run_admin(get_admin().delete_disk("large")));
+  fill_devices(0);
+  run_for(short_retention);
+  ASSERT_OK(run_admin(get_admin().expire_history()));
+  expect_writes_after_collection();
+}
+
+TEST_F(FullStoreTest, DeletedDiskThatCannotBeFoldedExpires) {
+  delete_with_unfolded_writes();
+  meta::MetaStore& meta = get_node(node_count - 1).get_context().meta;
+  run_admin(get_admin().expire_history()).IgnoreError();
+  ASSERT_OK(run_admin(find_deleted_disk(meta, "large")));
+  run_for(retention);
+  run_admin(get_admin().expire_history()).IgnoreError();
+  ASSERT_EQ(run_admin(find_deleted_disk(meta, "large")).status().code(), StatusCode::kNotFound);
+  expect_writes_after_collection();
+  EXPECT_OK(check_contents(1, "kept", "kept"));
+}
+
+TEST_F(FullStoreTest, LiveDiskExpiresAfterOtherFilesHaveTakenEveryReserve) {
+  create_trimmed_disk();
+  fill_devices(0);
+  run_for(short_retention);
+  run_admin(get_admin().expire_history()).IgnoreError();
+  expect_known_failure("has not expired", [&] { return check_expired("large"); });
 }
 
 }  // namespace

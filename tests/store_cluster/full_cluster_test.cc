@@ -1,0 +1,167 @@
+// Repair, handoff and the compaction of stripes when nodes run out of space.
+
+#include "store_cluster/stripe_cluster.h"
+#include "support/status_matchers.h"
+
+namespace varve::store {
+namespace {
+
+constexpr uint64_t node_capacity_bytes = 16 * mebibyte;
+
+StoreClusterOptions make_small_options() {
+  StoreClusterOptions options;
+  options.node.local_store.capacity_limit_bytes = node_capacity_bytes;
+  return options;
+}
+
+StoreCluster::Objects fill_to_ratio(StoreCluster& cluster, double ratio) {
+  StoreCluster::Objects all_blocks;
+  while (static_cast<double>(cluster.read_status().live_bytes) < ratio * 5 * node_capacity_bytes) {
+    const auto blocks = cluster.create_objects(200);
+    EXPECT_OK(cluster.put(blocks));
+    std::ranges::copy(blocks, std::back_inserter(all_blocks));
+  }
+  return all_blocks;
+}
+
+void limit_free_space(StoreCluster& cluster, NodeId id, uint64_t free_bytes) {
+  simulator::SimulatedDisk& device = cluster.get_store_host(id).get_disk();
+  device.get_options().capacity_bytes = device.get_used_bytes() + free_bytes;
+}
+
+void set_draining(StoreCluster& cluster, NodeId id, bool is_draining) {
+  cluster.get_store_node(id).update_record(
+      [=](meta::NodeRecord& record) { record.set_is_draining(is_draining); });
+}
+
+std::vector<StoreUsage> list_usage(StoreCluster& cluster) {
+  std::vector<StoreUsage> usage;
+  for (const NodeId id : cluster.get_running_store_ids()) {
+    usage.push_back(cluster.find_store(id)->get_usage());
+  }
+  return usage;
+}
+
+// Omits one block in omitted_interval, so that each stripe has some garbage.
+StoreCluster::Objects omit_blocks(const StoreCluster::Objects& blocks, size_t omitted_interval) {
+  StoreCluster::Objects kept_blocks;
+  for (size_t index = 0; index < blocks.size(); ++index) {
+    if (index % omitted_interval != 0) kept_blocks.push_back(blocks[index]);
+  }
+  return kept_blocks;
+}
+
+TEST(FullClusterTest, OneLargeNodeDoesNotRaiseTheEstimatedHeadroom) {
+  StoreCluster cluster;
+  for (const uint32_t id : {3, 4, 5, 6}) limit_free_space(cluster, NodeId{id}, 4 * mebibyte);
+  const auto estimate_headroom = [&]() -> Task<uint64_t> {
+    co_return cluster.get_client().estimate_headroom_per_node();
+  };
+  cluster.call(estimate_headroom());  // It starts the polls.
+  cluster.run_for(10s);
+  for (int round = 0; round < 10; ++round) {
+    ASSERT_OK(cluster.put(cluster.create_objects(10)));
+    const uint64_t byte_count = cluster.call(estimate_headroom());
+    EXPECT_GT(byte_count, mebibyte / 2);
+    EXPECT_LT(byte_count, 4 * mebibyte / copy_count);
+  }
+}
+
+TEST(FullClusterTest, CompactionAndExpiryEachHaveAReserveOfTheirOwn) {
+  StoreCluster cluster(make_small_options());
+  for (const Priority priority : {Priority::client, Priority::compaction, Priority::fold}) {
+    const auto put_metadata = [&](size_t count) {
+      return cluster.call(cluster.get_client().put(cluster.create_objects(count),
+                                                   ObjectClass::metadata, GcEpoch{}, priority));
+    };
+    ASSERT_OK(put_metadata(10)) << "priority=" << int{get_value(priority)};
+    for (const size_t count : {100, 1}) {
+      while (put_metadata(count).ok()) cluster.run_for(10ms);
+    }
+  }
+}
+
+TEST(FullClusterTest, CancelledDrainFreesTheSurplusCopies) {
+  StoreCluster cluster(make_small_options());
+  const auto blocks = fill_to_ratio(cluster, 0.66);
+  set_draining(cluster, NodeId{6}, true);
+  cluster.run_for(1min);
+  ASSERT_GE(std::ranges::count(list_usage(cluster), true, &StoreUsage::is_full), 3);
+  set_draining(cluster, NodeId{6}, false);
+  cluster.run_for(3min);
+  EXPECT_OK(cluster.check_repair(blocks));
+  cluster.collect_garbage(cluster.increment_gc_epoch(), blocks);
+  EXPECT_EQ(std::ranges::count(list_usage(cluster), true, &StoreUsage::is_full), 0);
+}
+
+TEST(FullClusterTest, ReturnOfALostNodeFreesTheSurplusCopies) {
+  StoreCluster cluster(make_small_options());
+  const auto blocks = fill_to_ratio(cluster, 0.66);
+  cluster.get_store_host(NodeId{6}).kill();
+  cluster.set_node_state(NodeId{6}, meta::NODE_STATE_LOST);
+  cluster.run_for(1min);
+  ASSERT_GE(std::ranges::count(list_usage(cluster), true, &StoreUsage::is_full), 3);
+  ASSERT_OK(cluster.restart_node(NodeId{6}));
+  cluster.set_node_state(NodeId{6}, meta::NODE_STATE_UP);
+  cluster.run_for(3min);
+  EXPECT_OK(cluster.check_repair(blocks));
+  cluster.collect_garbage(cluster.increment_gc_epoch(), blocks);
+  EXPECT_EQ(std::ranges::count(list_usage(cluster), true, &StoreUsage::is_full), 0);
+}
+
+TEST(FullClusterTest, FullNodeThatLeavesDoesNotBlockNarrowing) {
+  for (const bool is_drained : {false, true}) {
+    StripeCluster cluster;
+    const auto blocks = cluster.create_objects(60);
+    ASSERT_OK(cluster.put(blocks));
+    limit_free_space(cluster, NodeId{6}, 64 * kibibyte);
+    cluster.run_for(5s);
+    ASSERT_TRUE(cluster.get_placement().has_full_nodes());
+    is_drained ? set_draining(cluster, NodeId{6}, true) : cluster.remove_node(NodeId{6});
+    cluster.run_for(5s);
+    EXPECT_OK(cluster.run_cycle(blocks)) << "is_drained=" << is_drained;
+    EXPECT_EQ(cluster.get_members(blocks.front()).size(), 4);
+  }
+}
+
+TEST(FullClusterTest, NarrowingLeavesTheReserves) {
+  StripeCluster cluster(make_small_options());
+  const auto blocks = omit_blocks(fill_to_ratio(cluster, 0.72), 12);
+  cluster.get_store_host(NodeId{6}).kill();
+  cluster.set_node_state(NodeId{6}, meta::NODE_STATE_LOST);
+  for (int cycle_count = 0; cycle_count < 3; ++cycle_count) {
+    cluster.run_for(70s);
+    cluster.run_cycle(blocks).IgnoreError();
+  }
+  cluster.run_for(20s);
+  ASSERT_TRUE(cluster.get_placement().has_full_nodes());
+  for (const StoreUsage& usage : list_usage(cluster)) {
+    EXPECT_GT(usage.headroom_bytes, usage.fold_reserve_bytes / 2);
+  }
+  EXPECT_OK(cluster.read_and_compare(blocks));
+}
+
+TEST(FullClusterTest, CollectionDoesNotReplaceAStripeWithLargerReplicas) {
+  StripeCluster cluster;
+  const auto all_blocks = cluster.create_objects(400);
+  ASSERT_OK(cluster.put(all_blocks));
+  cluster.get_client_host().kill();  // Its controller would restore the layout.
+  SimulatedNode& node = cluster.add_client_node();
+  ASSERT_OK(cluster.run(node.call(update_partition_table(node.get_context()))));
+  cluster.set_collector_node(node);
+  auto& client = node.create_object<StoreClient>(node.get_context(),
+                                                 node.create_object<ObjectCache>(mebibyte));
+  cluster.run_for(70s);
+  const auto count_copied_blocks = [&](const StoreCluster::Objects& blocks) {
+    const GcEpoch epoch = cluster.begin_epoch();
+    EXPECT_OK(cluster.run(cluster.start_collection(epoch, blocks, {}, &client).wait_for_value()));
+    return std::ranges::count_if(blocks, [&](const EncodedObject& block) {
+      return cluster.find_records(block.hash).contains(block.hash);
+    });
+  };
+  EXPECT_EQ(count_copied_blocks(omit_blocks(all_blocks, 3)), 0);
+  EXPECT_EQ(count_copied_blocks({all_blocks.front()}), 1);
+}
+
+}  // namespace
+}  // namespace varve::store
