@@ -11,6 +11,10 @@ namespace {
 // More would not be sent in the moment before the tick, and amortizes a send of its own.
 constexpr uint64_t max_held_size = 64 * kibibyte;
 constexpr Duration burst_duration = 20ms;
+// The next successor is asked after the checks of one have failed for this long.
+constexpr Duration successor_timeout = 1s;
+constexpr Duration min_restart_timeout = 2s;
+constexpr int restart_timeout_factor = 4;
 
 nbd::NbdCommand get_command(Operation operation) {
   if (operation == Operation::write) return nbd::NbdCommand::write;
@@ -178,7 +182,9 @@ MonotonicTime GatewayAttachment::record_reply() {
 }
 
 void GatewayAttachment::send_writes() {
-  if (!is_connection_usable_) return;
+  if (!is_connection_usable_ ||
+      (!queries_.empty() && queries_.begin()->first <= last_awaited_query_cookie_))
+    return;
   for (held_size_ = 0; held_write_count_ > 0; --held_write_count_) {
     PendingWrite& write = writes_[writes_.size() - held_write_count_];
     if (write.outcome) continue;
@@ -194,6 +200,8 @@ void GatewayAttachment::handle_write_reply(PendingWrite& write, const Status& st
   // The owner ignores everything that follows a refused write on its connection.
   if (!status.ok()) abandon_connection();
   if (absl::IsUnavailable(status)) return;
+  // The next write is probably refused too, which would restart these queries again.
+  if (!status.ok()) last_awaited_query_cookie_ = last_query_cookie_;
   router_.get_metrics().writes.record_reply(record_reply() - write.start_time,
                                             write.request.payload.size(), status);
   --write.send_count;
@@ -219,6 +227,7 @@ void GatewayAttachment::drop_durable_writes() {
     writes_.pop_front();
     router_.get_serial_writer().record_completion(1);
   }
+  held_write_count_ = std::min(held_write_count_, writes_.size());
 }
 
 void GatewayAttachment::send_query(const nbd::NbdRequest& request) {
@@ -227,6 +236,7 @@ void GatewayAttachment::send_query(const nbd::NbdRequest& request) {
     const PendingQuery query = std::move(queries_.extract(cookie).mapped());
     router_.get_metrics().reads.record_reply(record_reply() - query.start_time,
                                              reply.ok() ? reply->data.size() : 0, reply.status());
+    if (cookie <= last_awaited_query_cookie_) send_writes();
     query.reply.set_value(std::move(reply));
   });
 }
@@ -242,6 +252,9 @@ void GatewayAttachment::adopt_connection(nbd::OpenedExport opened) {
   route_.server = &router_.get_server(opened.address);
   route_.last_progress_time = runtime_.get_monotonic_time();
   channel_ = opened.channel;
+  successor_index_ = 0;
+  first_failed_check_time_.reset();
+  does_check_restart_requests_ = info_.is_read_only || opened.may_be_relayed;
   client_ = std::make_unique<nbd::NbdClient>(std::move(opened));
   is_connection_usable_ = true;
   held_write_count_ = writes_.size();
@@ -295,21 +308,74 @@ bool GatewayAttachment::has_outlasted_outage() {
          now - last_outage_time_ >= options.owner_watch.stall_timeout;
 }
 
+// A part of a request or of a reply is progress too.
+Duration GatewayAttachment::measure_stall() {
+  if (channel_ != nullptr) {
+    route_.last_progress_time =
+        std::max(route_.last_progress_time, channel_->get_last_progress_time());
+  }
+  return runtime_.get_monotonic_time() - route_.last_progress_time;
+}
+
+std::optional<MonotonicTime> GatewayAttachment::get_oldest_request_time() const {
+  if (writes_.empty() && queries_.empty()) return std::nullopt;
+  return std::min(writes_.empty() ? MonotonicTime::max() : writes_.front().start_time,
+                  queries_.empty() ? MonotonicTime::max() : queries_.begin()->second.start_time);
+}
+
+int64_t GatewayAttachment::get_timeout_factor() const {
+  return restarted_request_time_ && restarted_request_time_ == get_oldest_request_time()
+             ? timeout_factor_
+             : 1;
+}
+
+// Any node serves a read-only export, and any node relays, so there a check restarts the requests.
+// Its timeouts grow with each restart of one request, until they cover it.
+std::optional<Duration> GatewayAttachment::poll_owner(Duration stall, bool has_check_slot) {
+  const int64_t factor = get_timeout_factor();
+  const bool is_overdue = !does_check_restart_requests_ || stall >= factor * min_restart_timeout;
+  const std::optional<Duration> unresponsive_duration = check_schedule_.poll_owner(
+      *route_.server, stall, has_check_slot && route_.has_pending_requests && is_overdue);
+  const Duration response_timeout = factor * router_.get_options().owner_watch.response_timeout;
+  if (!is_overdue && unresponsive_duration < response_timeout) return std::nullopt;
+  return unresponsive_duration;
+}
+
+// A successor can respond to pings although it reaches neither etcd nor the other nodes.
+Task<Result<std::optional<nbd::OpenedExport>>> GatewayAttachment::check_owner(
+    Duration unresponsive_duration) {
+  const MonotonicTime start_time = runtime_.get_monotonic_time();
+  auto result = co_await router_.check_owner(make_resumption_choice(unresponsive_duration),
+                                             route_.server->get_address(), successor_index_);
+  if (!absl::IsUnavailable(result.status())) {
+    first_failed_check_time_.reset();
+    co_return result;
+  }
+  first_failed_check_time_ = first_failed_check_time_.value_or(start_time);
+  if (runtime_.get_monotonic_time() - *first_failed_check_time_ >= successor_timeout) {
+    ++successor_index_;
+    first_failed_check_time_.reset();
+  }
+  co_return std::nullopt;
+}
+
 // A stalled connection stays in use until another is open, so a slow owner costs no reconnection.
 Task<Result<nbd::OpenedExport>> GatewayAttachment::find_next_connection() {
   while (is_connection_usable_) {
     co_await route_.needs_check.wait();
+    const Duration stall = measure_stall();
     if (!is_connection_usable_ || has_outlasted_outage()) break;
-    const Duration stall = runtime_.get_monotonic_time() - route_.last_progress_time;
     const std::optional<Semaphore::Permit> slot = router_.try_acquire_check_slot();
-    const std::optional<Duration> unresponsive_duration =
-        check_schedule_.poll_owner(*route_.server, stall, slot && route_.has_pending_requests);
+    const std::optional<Duration> unresponsive_duration = poll_owner(stall, slot.has_value());
     if (!unresponsive_duration) continue;
-    auto result = co_await router_.check_owner(make_resumption_choice(*unresponsive_duration),
-                                               route_.server->get_address());
-    if (absl::IsUnavailable(result.status())) continue;
-    VARVE_CO_RETURN_IF_ERROR(result.status());
-    if (*result) co_return std::move(**result);
+    VARVE_CO_ASSIGN_OR_RETURN(std::optional<nbd::OpenedExport> opened,
+                              co_await check_owner(*unresponsive_duration));
+    if (!opened) continue;
+    if (does_check_restart_requests_) {
+      timeout_factor_ = get_timeout_factor() * restart_timeout_factor;
+      restarted_request_time_ = get_oldest_request_time();
+    }
+    co_return *std::move(opened);
   }
   if (route_.server == nullptr)
     co_return co_await router_.open_export(make_resumption_choice({}), true);

@@ -90,6 +90,11 @@ class GatewayAttachment : public exports::Attachment {
   void abandon_connection();
   nbd::ExportChoice make_resumption_choice(Duration owner_unresponsive_duration) const;
   bool has_outlasted_outage();
+  Duration measure_stall();
+  std::optional<MonotonicTime> get_oldest_request_time() const;
+  int64_t get_timeout_factor() const;
+  std::optional<Duration> poll_owner(Duration stall, bool has_check_slot);
+  Task<Result<std::optional<nbd::OpenedExport>>> check_owner(Duration unresponsive_duration);
   Task<Result<nbd::OpenedExport>> find_next_connection();
   Task<> maintain_connection();
 
@@ -115,10 +120,19 @@ class GatewayAttachment : public exports::Attachment {
   Condition has_completed_write_;
   uint64_t last_query_cookie_ = uint64_t{1} << 63;
   absl::btree_map<uint64_t, PendingQuery> queries_;
+  // No write is sent until the queries up to this cookie are complete.
+  uint64_t last_awaited_query_cookie_ = 0;
   size_t pending_request_count_ = 0;
 
   AttachmentRoute route_;
   nbd::OwnerCheckSchedule check_schedule_;
+  size_t successor_index_ = 0;
+  std::optional<MonotonicTime> first_failed_check_time_;  // Of that successor.
+  // A check opens another connection even if nothing has changed, so the requests start again.
+  bool does_check_restart_requests_ = false;
+  // The factor applies while the oldest pending request is the one that began at this time.
+  std::optional<MonotonicTime> restarted_request_time_;
+  int64_t timeout_factor_ = 1;
   std::unique_ptr<nbd::NbdClient> client_;
   nbd::Channel* channel_ = nullptr;  // Of client_, if that is multiplexed.
   bool is_connection_usable_ = false;

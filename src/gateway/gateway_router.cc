@@ -146,7 +146,10 @@ Task<Result<std::optional<nbd::OpenedExport>>> GatewayRouter::follow_redirects(
     VARVE_CO_ASSIGN_OR_RETURN(
         nbd::OpenResult result,
         co_await run_attempt(address, response_timeout, get_server(address).open_export(choice)));
-    if (auto* opened = std::get_if<nbd::OpenedExport>(&result)) co_return std::move(*opened);
+    if (auto* opened = std::get_if<nbd::OpenedExport>(&result)) {
+      opened->may_be_relayed = choice.has_extension_flag(nbd::nbd_attach_flag_relay);
+      co_return std::move(*opened);
+    }
     const std::string& owner_address = std::get<nbd::Redirect>(result).owner_address;
     if (get_server(owner_address).get_unresponsive_duration() >= options_.relay_delay) {
       get_server(owner_address).request_ping();
@@ -216,10 +219,12 @@ Task<Result<nbd::OpenedExport>> GatewayRouter::open_on_any_server(nbd::ExportCho
   }
 }
 
-Task<Result<std::optional<nbd::OpenedExport>>> GatewayRouter::check_owner(
-    nbd::ExportChoice choice, std::string owner_address) {
-  const std::string address = list_successors(owner_address).front();
-  if (address == owner_address) co_return std::nullopt;
+Task<Result<std::optional<nbd::OpenedExport>>> GatewayRouter::check_owner(nbd::ExportChoice choice,
+                                                                          std::string owner_address,
+                                                                          size_t successor_index) {
+  const std::vector<std::string> addresses = list_successors(owner_address);
+  if (addresses.size() == 1) co_return std::nullopt;
+  const std::string& address = addresses[successor_index % (addresses.size() - 1)];
   auto result = co_await follow_redirects(address, std::move(choice),
                                           options_.owner_watch.stall_timeout, owner_address);
   if (result.ok() || is_refusal(result.status())) co_return result;

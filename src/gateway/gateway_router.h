@@ -31,10 +31,11 @@ class GatewayRouter {
   Task<Result<nbd::OpenedExport>> open_export(nbd::ExportChoice choice, bool has_running_client);
   Task<Result<nbd::OpenedExport>> resume_export(nbd::ExportChoice choice,
                                                 std::string failed_address);
-  // Asks another node than owner_address to open the export. Returns nothing if that node names
-  // owner_address, and kUnavailable if it does not respond.
+  // Asks a successor of owner_address to open the export; successor_index wraps around. Returns
+  // nothing if that node names owner_address, and kUnavailable if it cannot tell.
   Task<Result<std::optional<nbd::OpenedExport>>> check_owner(nbd::ExportChoice choice,
-                                                             std::string owner_address);
+                                                             std::string owner_address,
+                                                             size_t successor_index);
   Task<Result<exports::ExportInfo>> describe_export(std::string export_name);
   Task<Result<std::vector<std::string>>> list_exports();
 

@@ -67,6 +67,7 @@ Status Channel::handle_data(ByteSpan bytes) {
                       id_, bytes.size(), peer_credit_);
   }
   peer_credit_ -= bytes.size();
+  last_progress_time_ = connection_->get_last_input_time();
   if (consume_input_ && is_reader_waiting()) {
     const size_t consumed_size = consume_input_(bytes);
     return_credit(consumed_size);
@@ -122,6 +123,7 @@ void Channel::start_data_frame(size_t size) {
   if (has_carried_writes_) connection_->announce_tick();
   write_frame(FrameType::data, size);
   credit_ -= size;
+  sent_size_ += size;
 }
 
 void Channel::write_data_frame() {
@@ -170,6 +172,7 @@ Status Channel::handle_control_frame(const FrameHeader& frame) {
   switch (frame.type) {
     case FrameType::credit:
       credit_ += frame.value;
+      last_progress_time_ = connection_->get_last_input_time();
       write_output();
       return {};
     case FrameType::write_class:

@@ -43,6 +43,10 @@ class Channel final : public Socket, public ListHook {
       write_frame(FrameType::write_class, do_writes_wait ? 1 : 0);
   }
   bool do_writes_wait() const { return do_writes_wait_; }
+  // When data or credit last arrived.
+  MonotonicTime get_last_progress_time() const { return last_progress_time_; }
+  // The bytes that the connection has queued.
+  uint64_t get_sent_size() const { return sent_size_; }
   // True if the reader has consumed all input and awaits more.
   bool is_reader_waiting() const { return is_readable_.has_waiters(); }
   // Returns the reason, some time after either side has closed this channel. The delay lets a
@@ -83,9 +87,11 @@ class Channel final : public Socket, public ListHook {
   BufferChain output_;  // Of the pending send; the elements before output_index_ are written.
   size_t output_index_ = 0;
   size_t output_size_ = 0;
+  uint64_t sent_size_ = 0;
   uint64_t credit_ = initial_channel_credit;
   Condition is_written_;
 
+  MonotonicTime last_progress_time_;
   MonotonicTime last_credit_time_;
   // Each has doubled the receive window.
   std::vector<Semaphore::Permit> window_permits_;

@@ -30,7 +30,8 @@ struct OpenedExport {
   NbdConnection connection;
   exports::ExportInfo info;
   std::string address;
-  Channel* channel = nullptr;  // The socket of connection, if that is multiplexed.
+  Channel* channel = nullptr;   // The socket of connection, if that is multiplexed.
+  bool may_be_relayed = false;  // The choice had the relay flag.
 };
 
 struct Redirect {

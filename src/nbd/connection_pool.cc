@@ -1,5 +1,7 @@
 #include "nbd/connection_pool.h"
 
+#include <spdlog/spdlog.h>
+
 #include "runtime/combinators.h"
 
 namespace varve::nbd {
@@ -8,6 +10,11 @@ namespace {
 constexpr Duration connect_timeout = 2500ms;
 constexpr Duration idle_timeout = 10s;
 constexpr int max_thread_redirect_count = 4;
+constexpr Duration probe_interval = 500ms;
+// Covers two retransmissions at TCP's minimum timeout.
+constexpr Duration retransmission_timeout = 700ms;
+
+Task<> send_ping(ClientHandshake handshake) { (co_await handshake.ping_server()).IgnoreError(); }
 
 }  // namespace
 
@@ -50,6 +57,14 @@ void ConnectionPool::retire_connections() {
                 [](const auto& entry) { return entry.second->connect_status.is_ready(); });
 }
 
+MonotonicTime ConnectionPool::get_last_input_time() const {
+  MonotonicTime time = MonotonicTime::min();
+  for (const auto& [thread_index, entry] : entries_) {
+    if (entry->connection) time = std::max(time, entry->connection->get_last_input_time());
+  }
+  return time;
+}
+
 Task<Result<ClientHandshake>> ConnectionPool::connect() {
   const Semaphore::Permit slot = co_await connect_slots_.acquire();
   co_return co_await ClientHandshake::connect(context_.runtime, address_, context_.tls,
@@ -60,6 +75,33 @@ Task<Result<NbdConnection>> ConnectionPool::connect_multiplexed(uint32_t thread_
   VARVE_CO_ASSIGN_OR_RETURN(ClientHandshake handshake, co_await connect());
   co_return co_await handshake.enter_multiplexing(
       {.thread_index = thread_index, .gateway_id = context_.gateway_id});
+}
+
+// Silence alone can also mean a paused or overloaded server, whose connection is worth keeping. The
+// flow is lost only if the same thread meanwhile responds on a new connection.
+Task<> ConnectionPool::close_when_flow_is_lost(uint32_t thread_index,
+                                               MultiplexedConnection& connection) {
+  while (true) {
+    const MonotonicTime input_time = connection.get_last_input_time();
+    const auto is_silent = [&] {
+      return connection.get_status().ok() && connection.get_last_input_time() == input_time;
+    };
+    co_await sleep_for(probe_interval);
+    if (!is_silent() || !connection.has_channels()) continue;
+    TaskGroup ping;
+    ping.spawn(send_ping(ClientHandshake(connection.open_channel())));
+    for (co_await sleep_for(probe_interval); is_silent(); co_await sleep_for(probe_interval)) {
+      if (!(co_await run_with_timeout(connect_timeout, connect_multiplexed(thread_index))).ok())
+        continue;
+      co_await sleep_for(retransmission_timeout);
+      if (!is_silent()) break;
+      spdlog::warn(
+          "closing a silent connection to address={} thread_index={}, which responds "
+          "on a new one",
+          address_, thread_index);
+      co_return connection.close(absl::UnavailableError("the connection's flow is lost"));
+    }
+  }
 }
 
 Task<> ConnectionPool::run_connection(uint32_t thread_index, std::shared_ptr<Entry> entry) {
@@ -73,10 +115,13 @@ Task<> ConnectionPool::run_connection(uint32_t thread_index, std::shared_ptr<Ent
   MultiplexedConnection& connection =
       entry->connection.emplace(*std::move(transport), context_.window_budget);
   connection.set_tick_handler(context_.handle_tick);
+  TaskGroup watcher;
+  watcher.spawn(close_when_flow_is_lost(thread_index, connection));
   while (connection.get_status().ok()) {
     co_await connection.wait_for_close(context_.runtime.get_monotonic_time() + idle_timeout);
     if (!connection.has_channels()) break;
   }
+  watcher.cancel_all();
   entry->connection.reset();
 }
 

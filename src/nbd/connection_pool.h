@@ -18,7 +18,7 @@ struct ConnectionContext {
 };
 
 // The multiplexed connections to one server, one per server thread in use. They open on demand, and
-// close when they have no channels. Thread: that of the context.
+// close when they have no channels or their flow is lost. Thread: that of the context.
 class ConnectionPool {
  public:
   ConnectionPool(ConnectionContext& context, std::string address)
@@ -32,6 +32,8 @@ class ConnectionPool {
   // Later channels get new connections. TCP may not retransmit on the present ones for as long as
   // an outage has lasted.
   void retire_connections();
+  // Of the connections that are not retired.
+  MonotonicTime get_last_input_time() const;
 
  private:
   struct Entry {
@@ -42,6 +44,7 @@ class ConnectionPool {
   Task<Result<ClientHandshake>> start_handshake(uint32_t thread_index);
   Task<Result<ClientHandshake>> connect();
   Task<Result<NbdConnection>> connect_multiplexed(uint32_t thread_index);
+  Task<> close_when_flow_is_lost(uint32_t thread_index, MultiplexedConnection& connection);
   Task<> run_connection(uint32_t thread_index, std::shared_ptr<Entry> entry);
 
   ConnectionContext& context_;

@@ -12,6 +12,7 @@ constexpr size_t max_data_queue_size = 2 * mebibyte;
 // Only control frames, which a client can provoke without reading them, lead to this size.
 constexpr size_t max_queue_size = 4 * mebibyte;
 constexpr Duration max_tick_period = 20ms;
+constexpr Duration keepalive_interval = 50ms;
 constexpr uint64_t ticks_per_round_trip_sample = 1024;
 
 }  // namespace
@@ -45,6 +46,7 @@ Duration MultiplexedConnection::get_unresponsive_duration() const {
 }
 
 void MultiplexedConnection::write_frame(FrameType type, uint32_t channel_id, uint32_t value) {
+  first_unanswered_input_time_.reset();
   writer_.write_bytes(get_object_bytes(FrameHeader{channel_id, type, value}));
 }
 
@@ -100,6 +102,7 @@ Task<Status> MultiplexedConnection::receive_frames() {
     }
     if (reader.get_buffered_bytes().size() < sizeof(FrameHeader)) {
       VARVE_CO_RETURN_IF_ERROR(co_await reader.fill(sizeof(FrameHeader)));
+      record_input();
     }
     first_pending_open_time_.reset();
     const auto frame = connection_.take_value<FrameHeader>();
@@ -108,7 +111,10 @@ Task<Status> MultiplexedConnection::receive_frames() {
       continue;
     }
     for (size_t remaining_size = frame.value; remaining_size > 0;) {
-      if (reader.get_buffered_bytes().empty()) VARVE_CO_RETURN_IF_ERROR(co_await reader.fill(1));
+      if (reader.get_buffered_bytes().empty()) {
+        VARVE_CO_RETURN_IF_ERROR(co_await reader.fill(1));
+        record_input();
+      }
       const size_t size = std::min(remaining_size, reader.get_buffered_bytes().size());
       if (Channel* channel = find_channel(frame.channel_id)) {
         VARVE_CO_RETURN_IF_ERROR(channel->handle_data(reader.get_buffered_bytes().first(size)));
@@ -117,6 +123,15 @@ Task<Status> MultiplexedConnection::receive_frames() {
       remaining_size -= size;
     }
   }
+}
+
+// On a slow link a client's ping waits long behind its data, so the server shows that input
+// arrives. A credit of zero has no other effect, on older clients too.
+void MultiplexedConnection::record_input() {
+  last_input_time_ = Scheduler::get_current().get_monotonic_time();
+  if (!first_unanswered_input_time_) first_unanswered_input_time_ = last_input_time_;
+  if (accept_channel_ && last_input_time_ - *first_unanswered_input_time_ >= keepalive_interval)
+    write_frame(FrameType::credit, 0);
 }
 
 Status MultiplexedConnection::handle_control_frame(const FrameHeader& frame) {

@@ -39,7 +39,10 @@ class MultiplexedConnection {
   bool has_channels() const { return !channels_.empty(); }
   // For how long nothing has arrived, although a channel was opened.
   Duration get_unresponsive_duration() const;
+  MonotonicTime get_last_input_time() const { return last_input_time_; }
 
+  // Ends all channels. reason is an error.
+  void close(Status reason);
   // The error that ended the connection, or OK.
   const Status& get_status() const { return status_; }
   Waiter wait_for_close(MonotonicTime deadline = MonotonicTime::max()) {
@@ -56,9 +59,9 @@ class MultiplexedConnection {
   Task<> schedule_blocked_senders();
   Task<> run_connection();
   Task<Status> receive_frames();
+  void record_input();
   Status handle_control_frame(const FrameHeader& frame);
   Channel* find_channel(uint32_t channel_id) const;
-  void close(Status reason);
 
   NbdConnection connection_;
   Semaphore& window_budget_;
@@ -70,6 +73,8 @@ class MultiplexedConnection {
   absl::btree_map<uint32_t, Channel*> channels_;
   uint32_t last_channel_id_ = 0;
   std::optional<MonotonicTime> first_pending_open_time_;
+  MonotonicTime last_input_time_ = Scheduler::get_current().get_monotonic_time();
+  std::optional<MonotonicTime> first_unanswered_input_time_;  // Since the last written frame.
   // The channels that wait to send a frame, in round-robin order.
   IntrusiveList<Channel> blocked_senders_;
   Condition has_blocked_sender_;

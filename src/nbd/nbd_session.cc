@@ -278,8 +278,11 @@ Task<Result<std::optional<SharedBufferPool::Permit>>> NbdSession::receive_payloa
     if (!permit) co_await has_finished_request_.wait();
   }
   Task<Status> transfer = connection_.get_reader().fill(size);
-  if (permit)
-    transfer = buffer_pool_.wait_for_client(connection_.get_socket(), *quota_, std::move(transfer));
+  if (permit) {
+    transfer = buffer_pool_.wait_for_client(
+        connection_.get_socket(), *quota_, std::move(transfer),
+        [this] { return connection_.get_reader().get_buffered_bytes().size(); });
+  }
   VARVE_CO_RETURN_IF_ERROR(co_await transfer);
   co_return permit;
 }
@@ -431,8 +434,9 @@ Task<> NbdSession::run_query(NbdRequestHeader request, ReplySpace space) {
   }
   if (!status.ok()) refuse_request(request, status);
   if (space.permit) {
-    status = co_await buffer_pool_.wait_for_client(connection_.get_socket(), *quota_,
-                                                   output_.wait_for_earlier_output());
+    status = co_await buffer_pool_.wait_for_client(
+        connection_.get_socket(), *quota_, output_.wait_for_earlier_output(),
+        [this] { return channel_ != nullptr ? channel_->get_sent_size() : 0; });
     if (!status.ok()) close_reason_.set_status(status);
   }
   reserved_bytes -= space.size;

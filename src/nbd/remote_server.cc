@@ -46,10 +46,15 @@ Task<> RemoteServer::run_ping() {
   group.spawn(
       store_result(run_with_timeout(options_.ping_timeout, exchange_ping()), status, is_done));
   while (!status) {
-    if (!co_await is_done.wait_for(options_.ping_interval)) record_failure();
+    if (co_await is_done.wait_for(options_.ping_interval)) continue;
+    // On a slow link the ping waits behind data.
+    const MonotonicTime input_time = get_last_input_time();
+    input_time > std::max(last_ping_time_, last_reply_time_) ? record_reply(input_time)
+                                                             : record_failure();
   }
   if (status->ok()) co_return record_response(last_ping_time_);
-  record_failure();
+  if (!absl::IsDeadlineExceeded(*status) || !has_recent_reply(options_.response_timeout))
+    record_failure();
   ping_handshake_.reset();
   if (!has_recent_reply(options_.ping_timeout)) retire_connections();
 }

@@ -3,7 +3,15 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 namespace varve::nbd {
+namespace {
+
+// A transfer that moves less in slow_client_timeout is stalled.
+constexpr uint64_t min_progress_size = 64 * kibibyte;
+
+}  // namespace
 
 std::shared_ptr<SharedBufferPool::DiskQuota> SharedBufferPool::get_quota(DiskId disk_id) {
   std::shared_ptr<DiskQuota> quota = quotas_[disk_id].lock();
@@ -58,31 +66,71 @@ Task<Semaphore::Permit> SharedBufferPool::acquire_bytes(Semaphore& bytes, uint64
 }
 
 Task<Status> SharedBufferPool::wait_for_client(Socket& socket, const DiskQuota& quota,
-                                               Task<Status> transfer) {
+                                               Task<Status> transfer,
+                                               std::function<uint64_t()> get_position) {
   Transfer entry;
   entry.socket = &socket;
   entry.quota = &quota;
-  entry.start_time = Scheduler::get_current().get_monotonic_time();
+  entry.last_progress_time = entry.start_time = Scheduler::get_current().get_monotonic_time();
+  entry.start_position = get_position();
+  entry.get_position = std::move(get_position);
   transfers_.push_back(entry);
   co_return co_await transfer;
 }
 
+// Returns the oldest transfer of each socket if it is overdue and others wait for its space, in
+// ascending order of moved_size.
+std::vector<SharedBufferPool::Transfer*> SharedBufferPool::list_blocking_transfers(
+    MonotonicTime now) {
+  std::vector<Transfer*> blocking_transfers;
+  std::set<const Socket*> sockets;
+  for (Transfer& transfer : transfers_) {
+    const uint64_t moved_size = transfer.get_position() - transfer.start_position;
+    if (moved_size >= transfer.moved_size + min_progress_size) {
+      transfer.moved_size = moved_size;
+      transfer.last_progress_time = now;
+    }
+    if (now - transfer.start_time >= options_.slow_client_timeout &&
+        pool_waiter_count_ + transfer.quota->waiter_count > 0 &&
+        sockets.insert(transfer.socket).second) {
+      blocking_transfers.push_back(&transfer);
+    }
+  }
+  std::ranges::sort(blocking_transfers, {}, &Transfer::moved_size);
+  return blocking_transfers;
+}
+
+void SharedBufferPool::evict_client(Socket& socket) {
+  spdlog::warn("closing a slow NBD client that holds shared buffer space peer={}",
+               socket.get_peer_address());
+  transfers_.remove_if([&](const Transfer& transfer) { return transfer.socket == &socket; });
+  socket.shutdown();
+}
+
+// An evicted client starts again from its first byte. While any transfer advances, the link may be
+// the cause, so the transfers that are furthest must be left to complete.
 Task<> SharedBufferPool::evict_slow_clients() {
-  while (total_waiter_count_ > 0) {
+  const Duration timeout = options_.slow_client_timeout;
+  for (MonotonicTime last_eviction_time = MonotonicTime::min(); total_waiter_count_ > 0;) {
     const MonotonicTime now = Scheduler::get_current().get_monotonic_time();
-    const Socket* last_evicted_socket = nullptr;
-    transfers_.remove_if([&](const Transfer& transfer) {
-      if (now - transfer.start_time < options_.slow_client_timeout ||
-          pool_waiter_count_ + transfer.quota->waiter_count == 0)
-        return false;
-      if (transfer.socket != std::exchange(last_evicted_socket, transfer.socket)) {
-        spdlog::warn("closing a slow NBD client that holds shared buffer space peer={}",
-                     transfer.socket->get_peer_address());
-        transfer.socket->shutdown();
-      }
-      return true;
-    });
-    co_await sleep_for(options_.slow_client_timeout / 8);
+    const auto is_stalled = [&](const Transfer* transfer) {
+      return now - transfer->last_progress_time >= timeout;
+    };
+    const std::vector<Transfer*> transfers = list_blocking_transfers(now);
+    const size_t evictable_count =
+        std::ranges::all_of(transfers, is_stalled) ? transfers.size() : transfers.size() / 2;
+    std::vector<Transfer*> evicted_transfers;
+    std::ranges::copy_if(std::span(transfers).first(evictable_count),
+                         std::back_inserter(evicted_transfers), is_stalled);
+    if (evicted_transfers.empty() && evictable_count > 0 && last_eviction_time <= now - timeout) {
+      const auto stalled = std::ranges::find_if(transfers, is_stalled);
+      evicted_transfers.push_back(stalled != transfers.end() ? *stalled : transfers.front());
+    }
+    for (const Transfer* transfer : evicted_transfers) {
+      evict_client(*transfer->socket);
+      last_eviction_time = now;
+    }
+    co_await sleep_for(timeout / 8);
   }
 }
 

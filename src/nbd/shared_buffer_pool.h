@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "base/ids.h"
@@ -12,7 +13,7 @@ namespace varve::nbd {
 
 // Bounds the bytes of large payloads and replies that the connections of one thread buffer. No disk
 // can take more than its quota, and payloads, which may wait long for admission, leave a fifth of
-// the pool to replies. A slow client keeps its space only as long as nobody waits for it.
+// the pool to replies. A slow client may lose its space while others wait for it.
 // Thread: one event loop.
 class SharedBufferPool {
  public:
@@ -44,18 +45,27 @@ class SharedBufferPool {
   bool has_spare_space(uint64_t size) const {
     return payload_bytes_.get_used_count() + size <= options_.shared_buffer_bytes / 2;
   }
-  // Awaits transfer, which waits for the client of socket while the caller holds a permit. Shuts
-  // socket down if that outlasts slow_client_timeout while others wait for the pool or for quota.
-  Task<Status> wait_for_client(Socket& socket, const DiskQuota& quota, Task<Status> transfer);
+  // Awaits transfer, which waits for the client of socket while the caller holds a permit. May
+  // shut socket down if that outlasts slow_client_timeout while others wait for the pool or for
+  // quota. get_position counts the bytes that have moved; without it the client counts as stalled.
+  Task<Status> wait_for_client(
+      Socket& socket, const DiskQuota& quota, Task<Status> transfer,
+      std::function<uint64_t()> get_position = [] { return 0; });
 
  private:
   struct Transfer : ListHook {
     Socket* socket = nullptr;
     const DiskQuota* quota = nullptr;
     MonotonicTime start_time;
+    std::function<uint64_t()> get_position;
+    uint64_t start_position = 0;
+    uint64_t moved_size = 0;  // As of last_progress_time.
+    MonotonicTime last_progress_time;
   };
 
   Task<Semaphore::Permit> acquire_bytes(Semaphore& bytes, uint64_t size, size_t& waiter_count);
+  std::vector<Transfer*> list_blocking_transfers(MonotonicTime now);
+  void evict_client(Socket& socket);
   Task<> evict_slow_clients();
 
   const NbdServerOptions& options_;

@@ -172,6 +172,24 @@ TEST(GatewayTest, AppliesEachWriteOnceUnderRandomFaults) {
   expect_fault_is_hidden(inject_random_faults, 20s);
 }
 
+// After each partition the old connections deliver their data late, beside their replacements.
+TEST(GatewayTest, AppliesEachWriteOnceWhileLinksFailAtRandom) {
+  const auto fail_random_links = [](GatewayCluster& cluster) {
+    cluster.get_network().get_options().has_retransmission_backoff = true;
+    for (int round = 0; round < 5; ++round) {
+      const uint64_t random = cluster.get_driver().get_random();
+      const simulator::Host& other_host = cluster.get_host(random % NbdCluster::node_count);
+      cluster.get_network().partition(cluster.gateway_host, cluster.get_owner_host());
+      cluster.run_for(random % 1500 * 1ms);
+      cluster.get_network().block_one_way(cluster.get_owner_host(), other_host);
+      cluster.run_for(random % 8001 * 1ms);
+      cluster.get_network().unblock_all();
+      cluster.run_for(random % 999 * 1ms);
+    }
+  };
+  expect_fault_is_hidden(fail_random_links, 10s);
+}
+
 // The node starts these requests in its receive buffer, until one has to take the reader's path.
 TEST(GatewayTest, NodeStartsNoMoreThanMaxConnectionRequests) {
   NbdCluster cluster(1, {.max_connection_requests = 4});

@@ -58,6 +58,10 @@ struct MemoryExports {
   std::function<bool(size_t node_index)> is_node_running = [](size_t) { return true; };
   // These nodes respond to pings, but complete no request and do not learn of a takeover.
   std::set<size_t> stalled_nodes;
+  // These nodes respond to pings, but cannot open an export.
+  std::set<size_t> isolated_nodes;
+  // Otherwise only the owner of the disk does.
+  bool serves_past_states_anywhere = false;
   Duration io_delay = 300us;
   Duration owner_timeout = 400ms;
   Duration takeover_delay = 100ms;
@@ -177,9 +181,15 @@ class MemoryExportProvider : public exports::ExportProvider {
   Task<Result<exports::AttachResult>> attach(exports::AttachRequest request) override {
     ++exports_.attach_call_count;
     exports_.before_attach();
+    if (exports_.isolated_nodes.contains(self_.node_index))
+      co_return absl::UnavailableError("etcd is unreachable");
     VARVE_CO_ASSIGN_OR_RETURN(MemoryDisk* const disk, find_disk(request));
     VARVE_CO_RETURN_IF_ERROR(
         exports::check_authorized_disk(request.authorized_disk_id, disk->info.disk_id));
+    if (exports::ExportInfo info = make_info(*disk, request.export_name);
+        info.is_read_only && exports_.serves_past_states_anywhere) {
+      co_return std::make_unique<MemoryAttachment>(exports_, *disk, std::move(info));
+    }
     if (has_failed_owner(*disk)) {
       co_await sleep_for(
           std::max<Duration>(exports_.owner_timeout - request.owner_unresponsive_duration, 0s) +

@@ -57,14 +57,10 @@ class DiskAttachment final : public ReadingAttachment {
   Task<Status> wait_for_rate_limit(uint64_t payload_size) override {
     Runtime& runtime = stream_.context.runtime;
     RateLimiter& limiter = disk_.admission.rate_limiter;
-    std::optional<uint64_t> reset_count;
-    for (MonotonicTime start_time; state_.close_reason.ok();) {
-      const MonotonicTime now = runtime.get_monotonic_time();
-      if (std::exchange(reset_count, limiter.get_reset_count()) != limiter.get_reset_count()) {
-        start_time = limiter.schedule_request(disk_.get_settings(), payload_size, now);
-      }
-      if (start_time <= now) break;
-      co_await disk_.changed.wait_until(start_time);
+    RateLimiter::Reservation reservation(limiter, payload_size);
+    while (state_.close_reason.ok()) {
+      if (reservation.try_start(disk_.get_settings(), runtime.get_monotonic_time())) break;
+      co_await disk_.changed.wait_until(reservation.get_start_time());
     }
     co_return state_.close_reason;
   }

@@ -23,13 +23,12 @@ bool SnapshotRateLimiter::has_limits() {
 
 Task<> SnapshotRateLimiter::wait_for_allowance(uint64_t byte_count) {
   while (!has_tried_loading_) co_await has_changed_.wait();
-  std::optional<uint64_t> reset_count;
-  for (MonotonicTime start_time;;) {
+  RateLimiter::Reservation reservation(limiter_, byte_count);
+  while (true) {
     const MonotonicTime now = Scheduler::get_current().get_monotonic_time();
-    if (std::exchange(reset_count, limiter_.get_reset_count()) != limiter_.get_reset_count())
-      start_time = limiter_.schedule_request(settings_, byte_count, now, share_count_);
-    if (start_time <= now) co_return;
-    co_await has_changed_.wait_until(std::min(start_time, now + refresh_interval));
+    if (reservation.try_start(settings_, now, share_count_)) co_return;
+    co_await has_changed_.wait_until(
+        std::min(reservation.get_start_time(), now + refresh_interval));
     has_request_.notify_all();
   }
 }

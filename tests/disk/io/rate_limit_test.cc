@@ -51,6 +51,17 @@ TEST_F(RateLimitTest, MovingADiskEarnsNoAllowance) {
   EXPECT_NEAR(total_seconds, 6, 0.1);
 }
 
+TEST_F(RateLimitTest, ResentRequestIsChargedOnceAndKeepsItsWait) {
+  set_limit(max_bytes_per_second);
+  const TestClient client = cluster_.attach(1, "a").value();
+  for (int count = 0; count < 3; ++count) {
+    const Status status = cluster_.run(cluster_.get_node(1).call(run_with_timeout(
+        2s, client.get_attachment().wait_for_rate_limit(8 * max_bytes_per_second))));
+    EXPECT_EQ(status.code(), StatusCode::kDeadlineExceeded);
+  }
+  EXPECT_NEAR(measure_requests({client}, 1, 8 * max_bytes_per_second), 2, 0.1);
+}
+
 TEST_F(RateLimitTest, IdleDiskStartsALargeRequestAtOnce) {
   const TestClient client = cluster_.attach(0, "a").value();
   set_limit(max_bytes_per_second);

@@ -1,0 +1,160 @@
+// One lost connection or link costs a pause, and a slow request is not restarted for ever.
+#include "nbd/nbd_cluster.h"
+
+namespace varve::nbd {
+namespace {
+
+class PartialFaultTest : public testing::Test {
+ protected:
+  PartialFaultTest() { cluster_.get_disk().owner = MemoryOwner{0, 0}; }
+
+  Status write_byte(NbdClient& client, Duration timeout) {
+    return cluster_.run(client.write(0, make_filled_buffer(1, 1)), timeout);
+  }
+  // The established connections that have sent anything stay silent for another 25 s, until TCP
+  // retransmits, while new ones work.
+  void interrupt_connections(const simulator::Host& source, const simulator::Host& destination) {
+    cluster_.get_network().get_options().has_retransmission_backoff = true;
+    cluster_.get_network().partition(source, destination);
+    cluster_.run_for(27s);
+    cluster_.get_network().unblock_all();
+  }
+  // Each connection then carries 4 KiB per one-way latency.
+  void limit_bandwidth(Duration latency) {
+    cluster_.get_network().get_options().buffer_size = 4 * kibibyte;
+    cluster_.get_network().get_options().latency = {latency, latency};
+  }
+
+  NbdCluster cluster_;
+  simulator::Host& gateway_host_ = cluster_.start_gateway();
+};
+
+TEST_F(PartialFaultTest, GatewayReplacesTheSilentConnectionOfAnIdleDisk) {
+  const auto client = cluster_.connect(NbdCluster::gateway_address);
+  cluster_.get_network().get_options().has_retransmission_backoff = true;
+  cluster_.get_network().isolate(gateway_host_);
+  cluster_.run_for(27s);
+  // Until the owner responds to pings again, no other node can relay the disk.
+  for (size_t index = 1; index < NbdCluster::node_count; ++index) cluster_.get_host(index).kill();
+  cluster_.get_network().unblock_all();
+  cluster_.run_for(500ms);
+  EXPECT_OK(write_byte(*client, 4s));
+}
+
+TEST_F(PartialFaultTest, RelayClosesTheClientsOfASilentConnection) {
+  const auto client = cluster_.connect(NbdCluster::get_address(1));
+  client->submit({.length = 1}, [](const Result<NbdReply>&) {});
+  interrupt_connections(cluster_.get_host(1), cluster_.get_host(0));
+  EXPECT_EQ(cluster_.run(client->wait_until_closed(), 4s).code(), StatusCode::kUnavailable);
+}
+
+TEST_F(PartialFaultTest, RelayKeepsTheConnectionToAPausedOwnerThatNobodyReplaces) {
+  const auto client = cluster_.connect(NbdCluster::get_address(1));
+  cluster_.get_exports().is_node_running = [](size_t) { return true; };
+  cluster_.get_host(0).pause();
+  cluster_.run_for(20s);
+  cluster_.get_host(0).resume();
+  cluster_.run_for(5s);
+  EXPECT_OK(write_byte(*client, 1s));
+}
+
+TEST_F(PartialFaultTest, GatewayAsksAnotherSuccessorIfTheFirstOnlyRespondsToPings) {
+  for (size_t isolated_index = 1; isolated_index < NbdCluster::node_count; ++isolated_index) {
+    cluster_.get_exports().set_owner(cluster_.get_disk(), MemoryOwner{0, 0});
+    const auto client = cluster_.connect(NbdCluster::gateway_address);
+    cluster_.get_exports().isolated_nodes = {isolated_index};
+    cluster_.get_host(0).pause();
+    EXPECT_OK(write_byte(*client, 3s)) << "isolated_index=" << isolated_index;
+    cluster_.get_exports().isolated_nodes.clear();
+    cluster_.get_host(0).resume();
+    cluster_.run_for(5s);
+  }
+}
+
+TEST_F(PartialFaultTest, SlowReadOfAPastStateKeepsItsConnection) {
+  const auto client = cluster_.connect(NbdCluster::gateway_address, "disk@0");
+  cluster_.get_exports().serves_past_states_anywhere = true;
+  limit_bandwidth(20ms);
+  const uint64_t attach_call_count = cluster_.get_exports().attach_call_count;
+  EXPECT_OK(cluster_.run(client->read(0, NbdCluster::disk_size), 20s));
+  EXPECT_EQ(cluster_.get_exports().attach_call_count, attach_call_count);
+}
+
+// Every node seems unresponsive at this latency.
+TEST_F(PartialFaultTest, ReadOfAPastStateCompletesOverALinkWithLongQueues) {
+  const auto client = cluster_.connect(NbdCluster::gateway_address, "disk@0");
+  cluster_.get_exports().serves_past_states_anywhere = true;
+  limit_bandwidth(100ms);
+  EXPECT_OK(cluster_.run(client->read(0, NbdCluster::disk_size / 4), 20s));
+}
+
+TEST_F(PartialFaultTest, ReadOfAPastStateCompletesHoweverLongTheNodeTakes) {
+  const auto client = cluster_.connect(NbdCluster::gateway_address, "disk@0");
+  cluster_.get_exports().serves_past_states_anywhere = true;
+  cluster_.get_exports().io_delay = 20s;
+  EXPECT_OK(cluster_.run(client->read(0, 1), 1min));
+}
+
+TEST_F(PartialFaultTest, PastStateLeavesANodeThatOnlyRespondsToPings) {
+  const auto client = cluster_.connect(NbdCluster::gateway_address, "disk@0");
+  cluster_.get_exports().stalled_nodes = {0};
+  EXPECT_OK(cluster_.run(client->read(0, 1), 3s));
+}
+
+TEST_F(PartialFaultTest, RateLimitedWriteCompletesThroughARelay) {
+  const auto client = cluster_.connect(NbdCluster::gateway_address);
+  cluster_.get_network().partition(gateway_host_, cluster_.get_host(0));
+  ASSERT_OK(write_byte(*client, 3s));
+  cluster_.get_disk().rate_limit_delay = 20s;
+  EXPECT_OK(write_byte(*client, 35s));
+}
+
+TEST_F(PartialFaultTest, ReadsCompleteWhileEveryWriteIsRefused) {
+  const auto client = cluster_.connect(NbdCluster::gateway_address);
+  cluster_.get_disk().refused_offsets = {0};
+  size_t refusal_count = 0;
+  const auto write_repeatedly = [&]() -> Task<> {
+    while (absl::IsResourceExhausted(co_await client->write(0, make_filled_buffer(1, 1))))
+      ++refusal_count;
+  };
+  cluster_.get_exports().io_delay = 50ms;
+  TaskGroup writers;
+  for (int count = 0; count < 4; ++count) writers.spawn(write_repeatedly());
+  for (int count = 0; count < 10; ++count) {
+    const size_t earlier_refusal_count = refusal_count;
+    cluster_.run_for(10ms);
+    ASSERT_OK(cluster_.run(client->read(0, 1), 200ms));
+    EXPECT_GT(refusal_count, earlier_refusal_count);
+  }
+  EXPECT_EQ(writers.size(), 4);
+}
+
+// The pool has space for two of the six transfers, which share one connection.
+class SlowLinkTest : public testing::TestWithParam<NbdCommand> {};
+
+TEST_P(SlowLinkTest, TransfersThatWaitForThePoolAllComplete) {
+  constexpr uint32_t size = NbdCluster::disk_size;
+  NbdCluster cluster(1, {.max_connection_bytes = size, .shared_buffer_bytes = 2 * size});
+  cluster.start_gateway();
+  std::vector<std::unique_ptr<NbdClient>> clients;
+  for (int index = 0; index < 6; ++index) {
+    const std::string name = fmt::format("disk-{}", index);
+    cluster.get_exports().add_disk(name, size).owner = MemoryOwner{0, 0};
+    clients.push_back(cluster.connect(NbdCluster::gateway_address, name));
+  }
+  cluster.get_network().get_options().buffer_size = 4 * kibibyte;
+  cluster.get_network().get_options().latency = {20ms, 20ms};
+  size_t success_count = 0;
+  for (const auto& client : clients) {
+    const Buffer payload = GetParam() == NbdCommand::write ? make_filled_buffer(size, 1) : Buffer();
+    client->submit({GetParam(), 0, 0, size, payload},
+                   [&](const Result<NbdReply>& reply) { success_count += reply.ok(); });
+  }
+  cluster.run_for(90s);
+  EXPECT_EQ(success_count, clients.size());
+}
+
+INSTANTIATE_TEST_SUITE_P(, SlowLinkTest, testing::Values(NbdCommand::write, NbdCommand::read));
+
+}  // namespace
+}  // namespace varve::nbd
