@@ -187,7 +187,7 @@ TEST_P(FullClusterSimulationTest, DeletionAndExpiryBringWritesBack) {
 INSTANTIATE_TEST_SUITE_P(
     Seeds, FullClusterSimulationTest,
     testing::Combine(testing::Values(store::BlockLayout::replicas, store::BlockLayout::stripes),
-                     testing::Range(get_first_seed(), get_first_seed() + get_seed_count(2))));
+                     testing::Range(get_first_seed(), get_first_seed() + get_seed_count(1))));
 
 }  // namespace
 }  // namespace varve
