@@ -153,11 +153,14 @@ Task<Status> LocalStore::Components::put_slice(std::span<EncodedObject> objects,
   std::vector<Hash> hashes;
   hashes.reserve(objects.size());
   uint32_t min_locator_time = UINT32_MAX;
+  uint64_t total_bytes = 0;
   for (const EncodedObject& object : objects) {
     hashes.push_back(object.hash);
+    total_bytes += get_packed_size(object.bytes.size());
     min_locator_time =
         std::min(min_locator_time, object.bytes.empty() ? get_locator_time(object.hash) : 0);
   }
+  VARVE_CO_RETURN_IF_ERROR(co_await space.prepare_put(object_class, priority, total_bytes));
   VARVE_CO_ASSIGN_OR_RETURN(const auto locations,
                             co_await index_reader.find(hashes, min_locator_time));
   uint64_t new_bytes = 0;
@@ -166,7 +169,7 @@ Task<Status> LocalStore::Components::put_slice(std::span<EncodedObject> objects,
   }
   if (new_bytes > 0) {
     VARVE_CO_RETURN_IF_ERROR(index_status);
-    VARVE_CO_RETURN_IF_ERROR(space.check_admission(object_class, priority, new_bytes));
+    VARVE_CO_RETURN_IF_ERROR(space.admit_put(object_class, priority, new_bytes));
   }
   for (size_t index = 0; index < objects.size(); ++index) {
     // The checksum brings the bytes into the first-level cache, from which append copies them.

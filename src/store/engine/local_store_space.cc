@@ -29,6 +29,12 @@ uint64_t SpaceManager::get_target_reserve_file_size() const {
   return align_up(size, align_up(options_.min_pack_size / 4, io_alignment));
 }
 
+uint64_t SpaceManager::get_expiry_part_size() const {
+  const uint64_t reserve_size =
+      compute_reserve_size(options_.metadata_reserve, get_usage().capacity_bytes);
+  return align_up(std::min(get_target_reserve_file_size(), reserve_size) / 3, io_alignment);
+}
+
 uint64_t SpaceManager::get_reserved_bytes(ObjectClass object_class, Priority priority,
                                           uint64_t capacity_bytes) const {
   return compute_reserve_size(options_.compaction_reserve, capacity_bytes) +
@@ -72,14 +78,39 @@ Status SpaceManager::check_admission(ObjectClass object_class, Priority priority
                     byte_count, usage.available_bytes, reserved_bytes);
 }
 
+Status SpaceManager::admit_put(ObjectClass object_class, Priority priority, uint64_t byte_count) {
+  Status status = check_admission(object_class, priority, byte_count);
+  if (status.ok() || count_reserved_thirds(object_class, priority) > 0 ||
+      byte_count > std::min(expiry_allowance_bytes_.value_or(0), get_usage().available_bytes)) {
+    return status;
+  }
+  expiry_allowance_bytes_ = expiry_allowance_bytes_.value_or(0) - byte_count;
+  return {};
+}
+
+Task<Status> SpaceManager::prepare_put(ObjectClass object_class, Priority priority,
+                                       uint64_t byte_count) {
+  if (count_reserved_thirds(object_class, priority) > 0 ||
+      check_admission(object_class, priority, byte_count).ok()) {
+    co_return Status();
+  }
+  if (!expiry_allowance_bytes_) expiry_allowance_bytes_ = get_expiry_part_size();
+  co_return co_await refresh();
+}
+
 Task<Status> SpaceManager::refresh() {
   const Semaphore::Permit lock = co_await mutex_.acquire();
   VARVE_CO_RETURN_IF_ERROR(co_await files_.refresh_space());
-  const uint64_t size = is_reserve_file_released_ ? 0 : get_target_reserve_file_size();
-  if (reserve_file_size_ == size) co_return Status();
-  if (reserve_file_size_ && size > *reserve_file_size_ + files_.get_total_space().available_bytes) {
-    co_return Status();
+  const auto can_allocate = [&](uint64_t file_size) {
+    return !reserve_file_size_ ||
+           file_size <= *reserve_file_size_ + files_.get_total_space().available_bytes;
+  };
+  uint64_t size = is_reserve_file_released_ ? 0 : get_target_reserve_file_size();
+  if (!is_reserve_file_released_ && !expiry_allowance_bytes_) {
+    const uint64_t full_size = size + get_expiry_part_size();
+    size = can_allocate(full_size) ? full_size : std::max(size, reserve_file_size_.value_or(0));
   }
+  if (reserve_file_size_ == size || !can_allocate(size)) co_return Status();
   VARVE_CO_RETURN_IF_ERROR(ignore_full_device(co_await resize_reserve_file(size)));
   co_return co_await files_.refresh_space();
 }

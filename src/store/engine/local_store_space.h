@@ -5,7 +5,8 @@
 namespace varve::store {
 
 // Decides which puts fit, and keeps the reserve file: an allocated file of one pack and a half,
-// which compaction frees when another user of the device has taken the reserves.
+// which compaction frees when another user of the device has taken the reserves, and up to half a
+// pack more, which expiry frees.
 class SpaceManager {
  public:
   SpaceManager(const LocalStoreOptions& options, StoreFiles& files, const PackTable& table,
@@ -13,16 +14,25 @@ class SpaceManager {
       : options_(options), files_(files), table_(table), index_(index), writer_(writer) {}
 
   StoreUsage get_usage() const;
-  Status check_admission(ObjectClass object_class, Priority priority, uint64_t byte_count) const;
+  Status admit_put(ObjectClass object_class, Priority priority, uint64_t byte_count);
+  // Frees the part of the reserve file that is for expiry, if such a put would be refused. That
+  // happens at most once between two compactions.
+  Task<Status> prepare_put(ObjectClass object_class, Priority priority, uint64_t byte_count);
   // Reads the free space of the devices, and resizes the reserve file unless it is released.
   Task<Status> refresh();
   // The freed space admits no put.
   Task<Status> release_reserve_file();
   // Lets the next refresh allocate the reserve file again.
-  void end_reserve_file_release() { is_reserve_file_released_ = false; }
+  void end_reserve_file_release() {
+    is_reserve_file_released_ = false;
+    expiry_allowance_bytes_.reset();
+  }
 
  private:
+  // Without the part for expiry, which counts as available.
   uint64_t get_target_reserve_file_size() const;
+  uint64_t get_expiry_part_size() const;
+  Status check_admission(ObjectClass object_class, Priority priority, uint64_t byte_count) const;
   uint64_t get_reserved_bytes(ObjectClass object_class, Priority priority,
                               uint64_t capacity_bytes) const;
   Task<Status> resize_reserve_file(uint64_t size);
@@ -34,6 +44,8 @@ class SpaceManager {
   const PackWriter& writer_;
   std::optional<uint64_t> reserve_file_size_;  // Unknown until the first resize.
   bool is_reserve_file_released_ = false;
+  // What puts for expiry may still take of their part of the reserve file, once it is freed.
+  std::optional<uint64_t> expiry_allowance_bytes_;
   Semaphore mutex_{1};
 };
 

@@ -252,8 +252,32 @@ TEST_F(FullStoreTest, LiveDiskExpiresAfterOtherFilesHaveTakenEveryReserve) {
   create_trimmed_disk();
   fill_devices(0);
   run_for(short_retention);
-  run_admin(get_admin().expire_history()).IgnoreError();
-  expect_known_failure("has not expired", [&] { return check_expired("large"); });
+  ASSERT_OK(run_admin(get_admin().expire_history()));
+  ASSERT_OK(check_expired("large"));
+  expect_writes_after_collection();
+}
+
+// The checkpoint that follows the trim shadows the blocks, and only a merge drops them.
+TEST_F(FullStoreTest, TrimmedBlocksOfAnOlderLayerAreFreedAfterRestoresHaveTakenTheirReserve) {
+  create_disks(short_retention);
+  run_for(short_retention / 8);
+  ASSERT_OK(fold_disk("large"));
+  ASSERT_OK(trim_range(block_size, large_size - block_size));
+  ASSERT_OK(fold_disk("large"));
+  const uint64_t initial_bytes = get_host(1).get_disk().get_used_bytes();
+  fill_devices(1536 * kibibyte);
+  exhaust_metadata_reserve();
+  run_for(short_retention);
+  ASSERT_OK(run_admin(get_admin().expire_history()));
+  ASSERT_OK(check_expired("large"));
+  ASSERT_OK(collect_garbage());
+  run_for(1min);
+  expect_known_failure("the trimmed blocks are still stored", [&] {
+    const uint64_t used_bytes = get_host(1).get_disk().get_used_bytes();
+    if (used_bytes + large_size / 4 < initial_bytes) return Status();
+    return make_error(StatusCode::kUnknown, "the trimmed blocks are still stored: used_bytes={}",
+                      used_bytes);
+  });
 }
 
 }  // namespace
