@@ -19,6 +19,12 @@ struct NewEntries {
   bool fences_attachments = false;
 };
 
+// ObjectStore::retain also returns kNotFound while the holders of an object are unreachable. The
+// operation has not been applied then, so its sender may repeat it.
+Status convert_retention_error(const Status& status) {
+  return absl::IsNotFound(status) ? absl::AbortedError(status.message()) : status;
+}
+
 // Publishes the entries that make_entries(ObjectWriter&), a Task<Result<NewEntries>>, returns.
 template <typename Function>
 Task<Status> publish_entries(OwnedStream& stream, OwnedDisk& disk, meta::ChangeClaim claim,
@@ -54,7 +60,7 @@ Task<Status> publish_entries(OwnedStream& stream, OwnedDisk& disk, meta::ChangeC
   if (absl::IsFailedPrecondition(revision.status())) {
     co_return absl::UnknownError("the owner was fenced while it committed the operation");
   }
-  VARVE_CO_RETURN_IF_ERROR(revision.status());
+  VARVE_CO_RETURN_IF_ERROR(convert_retention_error(revision.status()));
   disk.record = {std::move(record), *revision};
   co_return Status();
 }
@@ -152,7 +158,8 @@ Task<Result<uint64_t>> replay_entries(OwnedStream& stream, OwnedDisk& disk,
         // independent of it.
         if (is_rule_enforced("disk.replay_marks_blocks")) {
           writer.add_stored_objects(hashes);
-          VARVE_CO_RETURN_IF_ERROR(co_await context.store.retain(hashes, writer.get_gc_epoch()));
+          VARVE_CO_RETURN_IF_ERROR(convert_retention_error(
+              co_await context.store.retain(hashes, writer.get_gc_epoch())));
         }
         UploadWindow window;
         BlockUploader uploader(context.store, writer, window, {});

@@ -29,6 +29,31 @@ TEST(ReplayTest, FencesTheWritersOfItsTarget) {
       });
 }
 
+TEST(ReplayTest, WaitsForBlocksWhoseNodesAreUnreachable) {
+  DiskCluster cluster(1, {}, /*cache_bytes=*/block_size);
+  for (const char* name : {"source", "target"}) ASSERT_OK(cluster.create_disk(name));
+  std::string text;
+  for (char letter = 'A'; letter <= 'z'; ++letter) text.append(block_size, letter);
+  ASSERT_OK(cluster.write_text(cluster.attach(1, "source").value(), text));
+  ASSERT_OK(cluster.attach(1, "target"));
+  const auto replay = [&] {
+    return cluster.get_admin().replay_entries("source", {}, "target", true);
+  };
+  // The owner then has the source's history in its cache.
+  ASSERT_OK(cluster.run_admin(replay()));
+  for (const size_t index : {0, 2, 3}) cluster.get_host(index).pause();
+  std::optional<Result<SequenceNumber>> result;
+  Condition has_result;
+  TaskGroup tasks;
+  tasks.spawn(store_result(cluster.get_node(4).call(replay()), result, has_result));
+  cluster.run_for(15s);
+  for (const size_t index : {0, 2, 3}) cluster.get_host(index).resume();
+  cluster.run_until([&] { return result.has_value(); });
+  ASSERT_OK(result.value());
+  EXPECT_EQ(cluster.get_last_sequence("target").value(), SequenceNumber{2});
+  EXPECT_OK(cluster.check_contents(1, "target", text));
+}
+
 TEST(ReplayTest, StopsIfAClientWritesBetweenItsSteps) {
   expect_rule_is_necessary(
       "disk.replay_is_contiguous", "interleaved with the replay", []() -> Status {
