@@ -70,6 +70,8 @@ Task<OwnerState> OwnerChecker::run_check(StreamId stream_id, log::StreamRecord s
   Condition is_probe_finished;
   TaskGroup probes;
   bool is_refusing = false;
+  // Since then the log's members have responded. Until then, this node may have been cut off.
+  MonotonicTime contact_time = start_time;
   for (MonotonicTime check_time = context_.get_deadline(step);;) {
     if (probes.empty()) {
       probes.spawn(store_result(probe_stream(context_, stream_id, stream, disk_id, max_timeout),
@@ -79,6 +81,7 @@ Task<OwnerState> OwnerChecker::run_check(StreamId stream_id, log::StreamRecord s
     }
     const Duration timeout =
         std::max(min_timeout, context_.health.get_takeover_timeout(node_id, base_timeout));
+    const MonotonicTime query_deadline = context_.get_deadline(2 * step);
     // The early queries open the connections that a recovery needs.
     const bool is_active = (probe && probe->ok()) ||
                            co_await log::is_writer_active(context_, stream_id, stream, 2 * step);
@@ -103,7 +106,11 @@ Task<OwnerState> OwnerChecker::run_check(StreamId stream_id, log::StreamRecord s
         co_await is_reachable_indirectly(stream_id, stream, min_timeout)) {
       co_return OwnerState::alive;
     }
-    if (now >= (is_active ? start_time + max_timeout : deadline)) break;
+    const bool has_query_timed_out = now >= query_deadline;
+    if (has_query_timed_out) contact_time = now;
+    const MonotonicTime active_deadline =
+        (has_query_timed_out ? start_time : contact_time) + max_timeout;
+    if (now >= (is_active ? active_deadline : deadline)) break;
     check_time = now < deadline ? std::min(now + step, deadline) : now + step;
   }
   spdlog::info("event=owner_failed node_id={} stream_id={} waited_ms={} is_refusing={} stall_ms={}",

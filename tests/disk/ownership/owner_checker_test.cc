@@ -76,6 +76,20 @@ TEST_F(OwnerCheckerTest, WaitsForAnOwnerThatItsLogNodesStillHear) {
   EXPECT_EQ(cluster_.attach(1, resumption_).status().code(), StatusCode::kAlreadyExists);
 }
 
+// After a partition, each connection resumes at its own next retransmission.
+TEST_F(OwnerCheckerTest, DoesNotCountTheTimeInWhichItWasCutOff) {
+  ASSERT_OK(cluster_.create_disk("b"));
+  ASSERT_OK(cluster_.attach(1, "b"));
+  for (const size_t index : {0, 2, 3, 4}) {
+    const auto id =
+        cluster_.get_network().partition(cluster_.get_host(1), cluster_.get_host(index));
+    cluster_.schedule_after(index == 0 ? 4s : 2500ms,
+                            [this, id] { cluster_.get_network().unblock(id); });
+  }
+  EXPECT_EQ(cluster_.attach(1, resumption_).status().code(), StatusCode::kAlreadyExists);
+  EXPECT_OK(cluster_.write_text(client_, "text"));
+}
+
 TEST_F(OwnerCheckerTest, WaitsForAnOwnerWhileOtherNodesAreLateToo) {
   for (const size_t index : {0, 2, 3}) {
     cluster_.get_host(index).pause();
