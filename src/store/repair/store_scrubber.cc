@@ -14,6 +14,21 @@ constexpr Duration max_poll_duration = 1s;
 constexpr Duration result_retention = 1min;
 constexpr size_t max_running_scrub_count = 4;
 
+// Omits each unconfirmed locator whose block has a confirmed record. It may be that of a dropped
+// stripe, which the other owners have deleted. The keys of one block are adjacent.
+void append_needed_keys(std::span<const Hash> keys, const LocatorScrubber& scrubber,
+                        std::vector<Hash>& needed_keys) {
+  const auto is_confirmed = [&](const Hash& key) { return !scrubber.is_unconfirmed(key); };
+  while (!keys.empty()) {
+    const auto end = std::ranges::find_if_not(keys, std::bind_front(have_same_prefix, keys[0]));
+    const std::span<const Hash> block_keys(keys.begin(), end);
+    const bool has_confirmed_key = std::ranges::any_of(block_keys, is_confirmed);
+    std::ranges::copy_if(block_keys, std::back_inserter(needed_keys),
+                         [&](const Hash& key) { return !has_confirmed_key || is_confirmed(key); });
+    keys = keys.subspan(block_keys.size());
+  }
+}
+
 }  // namespace
 
 StoreScrubber::StoreScrubber(meta::NodeContext context, LocalStore& store, PlacementView& placement,
@@ -138,7 +153,7 @@ Task<Result<StoreScrubResponse>> StoreScrubber::check_copies() {
       co_await context_.runtime.wait_for_next_iteration();
       VARVE_CO_ASSIGN_OR_RETURN(const HashPage page,
                                 co_await store_.list_partition(partition, *cursor));
-      hashes.insert(hashes.end(), page.hashes.begin(), page.hashes.end());
+      append_needed_keys(page.hashes, stripes_.locator_scrubber, hashes);
       cursor = page.next_cursor;
       if (hashes.size() < options_.repair_step_hash_count) continue;
       first_error.Update(co_await copy_to_owners(std::exchange(hashes, {}), response));

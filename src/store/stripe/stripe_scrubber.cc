@@ -58,7 +58,9 @@ Task<Result<bool>> StripeScrubber::scrub_fragment(const StripeGroup& group, Hash
   const std::optional<EncodedObject>& record = records.front();
   if (!record) co_return false;
   if (co_await is_fragment_plausible(group, id, record->bytes)) co_return false;
-  spdlog::warn("fragment_key={} disagrees with its hashes or its stripe", format_hash(key));
+  // Parity was compared with unverified ranges, which a damaged or dropped fragment falsifies.
+  const bool is_parity = id.index >= group.code.data_count;
+  if (!is_parity) spdlog::warn("fragment_key={} disagrees with its hashes", format_hash(key));
 
   // The fragment may still have intact blocks, or the fault may be another one's. It is dropped
   // only if the others yield all data of the stripe.
@@ -78,6 +80,7 @@ Task<Result<bool>> StripeScrubber::scrub_fragment(const StripeGroup& group, Hash
   VARVE_CO_ASSIGN_OR_RETURN(Buffer expected, compute_fragment(group.code, verified_data, id.index));
   expected = create_fragment_record(id, std::move(expected)).bytes;
   if (to_string_view(expected) == to_string_view(record->bytes)) co_return false;
+  if (is_parity) spdlog::warn("fragment_key={} disagrees with its stripe", format_hash(key));
   VARVE_CO_RETURN_IF_ERROR(co_await store_.drop(keys, store_.get_epoch()));
   co_return true;
 }
