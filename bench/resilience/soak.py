@@ -26,9 +26,10 @@ SAMPLE_INTERVAL_SECONDS = 10
 SAMPLES_PER_KILL = 6
 # A restart resets a node's memory and would hide a leak, so this many nodes are never killed.
 SPARED_NODE_COUNT = 2
-# Metadata and delayed expiry add a fifth, garbage that awaits a cycle a tenth, and compaction
-# leaves 30% of garbage in the packs.
-MAX_STORAGE_RATIO = 1.9
+MAX_STORAGE_RATIO = 1.3
+# That limit is a known failure, since compaction leaves 30% of garbage in the packs. Metadata and
+# delayed expiry add a fifth, and garbage that awaits a cycle a tenth. More than this is a new one.
+KNOWN_STORAGE_RATIO = 1.9
 # The default caches would still be filling at the end, which looks like a leak.
 CACHE_SIZE = "8MiB"
 MAX_MEMORY_GROWTH = 1.1
@@ -137,6 +138,10 @@ def run_load(cluster: Cluster, writers: list[DiskWriter],
     return samples
 
 
+def get_peak_storage_ratio(samples: list[Sample]) -> float:
+    return max(sample.storage_ratio for sample in samples[len(samples) // 3:])
+
+
 def evaluate_run(samples: list[Sample], residual_bytes: int) -> list[tuple[str, float, float]]:
     """Returns the description, value and upper limit of each criterion."""
     third = len(samples) // 3
@@ -146,7 +151,7 @@ def evaluate_run(samples: list[Sample], residual_bytes: int) -> list[tuple[str, 
         for index in range(SPARED_NODE_COUNT))
     return [
         ("highest stored bytes per retained byte and redundancy, after the first third",
-         max(sample.storage_ratio for sample in samples[third:]), MAX_STORAGE_RATIO),
+         get_peak_storage_ratio(samples), KNOWN_STORAGE_RATIO),
         ("peak memory in the last third, relative to before it", memory_growth, MAX_MEMORY_GROWTH),
         (f"wrong restores among {len(samples)}",
          sum(not sample.is_restore_exact for sample in samples), 0),
@@ -170,4 +175,7 @@ def main() -> None:
         arguments.output.write_text(json.dumps(samples, default=asdict))
     for description, value, limit in criteria:
         print(f"{'pass' if value <= limit else 'FAIL'}  {description}: {value:.3f} (limit {limit})")
-    sys.exit(any(value > limit for _, value, limit in criteria))
+    is_failure_known = get_peak_storage_ratio(samples) > MAX_STORAGE_RATIO
+    print(f"{'xfail' if is_failure_known else 'XPASS'}  stored bytes against the original limit of "
+          f"{MAX_STORAGE_RATIO}, which is expected to fail")
+    sys.exit(not is_failure_known or any(value > limit for _, value, limit in criteria))

@@ -8,7 +8,7 @@ import re
 import resource
 import shutil
 import struct
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 from local_cluster import MEBIBYTE, run_program, wait_until
@@ -173,6 +173,25 @@ def test_failed_device_of_the_log_is_left_out(cluster):
         wait_until(lambda: process.poll() or "event=device_excluded" in log_path.read_text(),
                    "the node exited or left the device out")
         assert process.poll() is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a node without descriptors cannot connect to the other nodes")
+def test_writes_complete_while_descriptors_have_run_out(cluster):
+    cluster.create_disk("a", MEBIBYTE)
+    node = cluster.nodes[1]
+    with NbdClient(node.address, "a") as client, ThreadPoolExecutor() as pool:
+        client.write(0, os.urandom(4096))
+        limits = resource.prlimit(node.pid, resource.RLIMIT_NOFILE)
+        resource.prlimit(node.pid, resource.RLIMIT_NOFILE, (3, limits[1]))
+        # Without these restarts, only some runs need a new connection.
+        for node_id in (2, 3, 4):
+            cluster.nodes[node_id].kill()
+            cluster.spawn(f"restarted-{node_id}", "node", "run", "--id", node_id)
+        write = pool.submit(client.write, 0, os.urandom(4096))
+        is_answered = bool(wait([write], timeout=10).done)
+        resource.prlimit(node.pid, resource.RLIMIT_NOFILE, limits)
+    assert is_answered and not write.exception()
 
 
 def test_roles_work_again_after_descriptors_have_run_out(cluster):

@@ -77,14 +77,17 @@ TEST_P(GcRestartTest, FourRestartsPerCycleAtMostDoubleItAndStoredBytesStayLevel)
   measure_cycle(0, {});
   const Duration baseline_duration = measure_cycle(0, {});
   const uint64_t baseline_bytes = read_status().stored_bytes;
-  std::array<uint64_t, 2> min_bytes{UINT64_MAX, UINT64_MAX};  // Of each half of the cycles.
+  // Of each half of the cycles.
+  std::array<uint64_t, 2> min_bytes{UINT64_MAX, UINT64_MAX}, peak_bytes{};
   for (int cycle_index = 0; cycle_index < 8; ++cycle_index) {
     EXPECT_LT(measure_cycle(4, baseline_duration / 5) / 1ms, 2 * baseline_duration / 1ms);
     EXPECT_GE(read_record().last_summary().swept_node_count(), 4);
     const uint64_t stored_bytes = read_status().stored_bytes;
-    EXPECT_LT(stored_bytes, 2 * baseline_bytes) << "cycle_index=" << cycle_index;
+    EXPECT_LT(stored_bytes, baseline_bytes * 3 / 2) << "cycle_index=" << cycle_index;
     min_bytes[cycle_index / 4] = std::min(min_bytes[cycle_index / 4], stored_bytes);
+    peak_bytes[cycle_index / 4] = std::max(peak_bytes[cycle_index / 4], stored_bytes);
   }
+  EXPECT_LT(peak_bytes[1], peak_bytes[0] * 5 / 4);
   EXPECT_LT(min_bytes[1], min_bytes[0] * 5 / 4);
   is_stopping = true;
   ASSERT_TRUE(run_until([&] { return has_stopped; }));

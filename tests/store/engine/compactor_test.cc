@@ -1,6 +1,7 @@
 #include "store/engine/compactor.h"
 
 #include "store/local_store_harness.h"
+#include "support/known_failure.h"
 #include "support/status_matchers.h"
 
 namespace varve::store {
@@ -66,6 +67,28 @@ TEST_F(CompactorTest, SteadyOverwritesAreCopiedLessThanOnceAndLeaveBoundedGarbag
   EXPECT_LT(copied_bytes, 3 * live_bytes);
   ASSERT_OK(restart_after_power_loss());
   EXPECT_OK(verify_present(roots));
+}
+
+// The original space limit of bench/soak, which also has to cover history that awaits its expiry.
+TEST_F(CompactorTest, SteadyOverwritesStoreAtMost130PercentOfTheLiveBytes) {
+  expect_known_failure("exceeds 130% of live_bytes", [&]() -> Status {
+    ObjectNumbers roots = make_number_range(0, 3000);
+    VARVE_RETURN_IF_ERROR(put(roots));
+    const uint64_t live_bytes = store->get_usage().live_bytes;
+    simulator::Random random(1);
+    for (uint64_t first = roots.size(); first < 4 * roots.size(); first += 500) {
+      const ObjectNumbers numbers = make_number_range(first, first + 500);
+      VARVE_RETURN_IF_ERROR(put(numbers));
+      for (const uint64_t number : numbers) roots[random.draw_below(roots.size())] = number;
+      VARVE_RETURN_IF_ERROR(get_status(sweep(roots)));
+      VARVE_RETURN_IF_ERROR(run(store->compact(CompactionGoal::economical)).status());
+      if (const uint64_t bytes = store->get_usage().stored_bytes; bytes > live_bytes * 13 / 10) {
+        return make_error(StatusCode::kResourceExhausted,
+                          "stored_bytes={} exceeds 130% of live_bytes={}", bytes, live_bytes);
+      }
+    }
+    return Status();
+  });
 }
 
 TEST_F(CompactorTest, KeepsSurvivorsApartFromConcurrentPuts) {
