@@ -35,8 +35,10 @@ class Cluster:
     def run_varve(self, *arguments: object) -> Any:
         return json.loads(run_command(*self.get_command(*arguments)))
 
-    def try_varve(self, *arguments: object) -> "subprocess.CompletedProcess[str]":
-        return subprocess.run(self.get_command(*arguments), capture_output=True, text=True)
+    def try_varve(self, *arguments: object,
+                  timeout_seconds: float | None = None) -> "subprocess.CompletedProcess[str]":
+        return subprocess.run(self.get_command(*arguments), capture_output=True, text=True,
+                              timeout=timeout_seconds)
 
     def retry_varve(self, *arguments: object, timeout_seconds: float = 120) -> Any:
         """Like run_varve, for a command that a fault may interrupt."""

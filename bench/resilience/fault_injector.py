@@ -17,6 +17,7 @@ from typing import Any
 
 from comparison.system import run_command
 from resilience.cluster import Cluster, describe_exit
+from resilience.stalls import Outage
 
 HEALTH_TIMEOUT_SECONDS = 240
 MAX_OUTAGE_SECONDS = 3
@@ -110,6 +111,7 @@ class FaultInjector:
         self._nodes: list[Any] = []
         self._killed_ids: set[int] = set()
         self.fault_counts: Counter[str] = Counter()
+        self.outages: list[Outage] = []
 
     def inject_next_fault(self) -> None:
         """Runs one fault and its repair. Every kind runs once before any is repeated."""
@@ -121,14 +123,15 @@ class FaultInjector:
         self._nodes = self.wait_until_healthy()["nodes"]
         self._killed_ids.clear()
         nodes = self._random.sample(self._nodes, 2)
-        start_time = time.monotonic()
+        start_time = time.monotonic_ns()
+        self._start_outage()
         inject_fault(nodes)
         self._restart_nodes()
         self.wait_until_healthy()
         self.fault_counts[inject_fault.__name__] += 1
         # The logs of the nodes are in UTC too.
         print(f"{time.strftime('%T', time.gmtime())} {inject_fault.__name__}: health is ok after "
-              f"{time.monotonic() - start_time:.1f} s", flush=True)
+              f"{(time.monotonic_ns() - start_time) / 1e9:.1f} s", flush=True)
 
     def wait_until_healthy(self) -> Any:
         """Returns the status."""
@@ -179,6 +182,7 @@ class FaultInjector:
         self._restart_nodes()
         self._nodes = self.wait_until_healthy()["nodes"]
         self._killed_ids.clear()
+        self._start_outage()
         rolled_back_ids = [node["id"] for node in nodes]
         self.wipe_nodes(self._random.sample(
             [node for node in self._nodes if node["id"] not in rolled_back_ids], 2))
@@ -236,7 +240,12 @@ class FaultInjector:
         for node in self._nodes:
             if node["id"] not in self._killed_ids:
                 check_member_is_running(node)
+        self.outages[-1] = (self.outages[-1][0], time.monotonic_ns())
         self._cluster.start_members()
+
+    def _start_outage(self) -> None:
+        """It lasts until the last call of _restart_nodes before the next one."""
+        self.outages.append((time.monotonic_ns(), time.monotonic_ns()))
 
     def _sleep_for_outage(self) -> None:
         time.sleep(self._random.uniform(0.1, MAX_OUTAGE_SECONDS))

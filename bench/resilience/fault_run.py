@@ -15,17 +15,21 @@ from pathlib import Path
 
 from resilience.cluster import Cluster
 from resilience.cluster_setup import add_cluster_arguments, create_cluster
-from resilience.fault_injector import FaultInjector
+from resilience.fault_injector import HEALTH_TIMEOUT_SECONDS, FaultInjector
 from resilience.gateway_restarts import RestartedGateway
-from resilience.planted_violations import VIOLATIONS, keep_records, rewrite_history
+from resilience.planted_violations import (VIOLATIONS, keep_records, read_disk_names, read_records,
+                                           rewrite_history)
 from resilience.rolling_upgrade import enable_erasure_coding, upgrade_nodes
 from resilience.secured_cluster import SecuredCluster
+from resilience.stalls import Outage, find_longest_stall
 
 NODE_COUNT = 6
 SKEWED_DISK_COUNT = 100
 DUPLICATE_DISK_COUNT = 8
 SEQUENTIAL_DISK_COUNT = 2
 DISK_COUNT = SKEWED_DISK_COUNT + DUPLICATE_DISK_COUNT + SEQUENTIAL_DISK_COUNT
+# Of one stall, without the time in which a fault kept processes down.
+MAX_STALL_SECONDS = 15
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -59,11 +63,11 @@ def list_workloads(rate: int) -> dict[str, list[object]]:
     }
 
 
-def run_maintenance(cluster: Cluster, stop_event: threading.Event) -> Counter[str]:
+def run_maintenance(cluster: Cluster, stop_event: threading.Event, deadline: float) -> Counter[str]:
     """Collects garbage and moves disks. A fault may make either fail, so outcomes are counted."""
     counts: Counter[str] = Counter()
     while not stop_event.wait(1):
-        result = cluster.try_varve("cluster", "gc")
+        result = cluster.try_varve("cluster", "gc", timeout_seconds=deadline - time.monotonic())
         counts["completed gc cycles" if result.returncode == 0 else "failed gc cycles"] += 1
         result = cluster.try_varve("disk", "list")
         if result.returncode == 0:
@@ -86,7 +90,8 @@ def stop_expiry(cluster: Cluster, delay_seconds: float, stop_event: threading.Ev
         future.result()
 
 
-def run_load(cluster: Cluster, arguments: argparse.Namespace) -> dict[str, object]:
+def run_load(cluster: Cluster, injector: FaultInjector,
+             arguments: argparse.Namespace) -> dict[str, object]:
     """Writes a history for each workload into the cluster's directory, and returns the reports."""
     with ExitStack() as stack:
         processes: dict[str, subprocess.Popen[bytes]] = {}
@@ -111,13 +116,13 @@ def run_load(cluster: Cluster, arguments: argparse.Namespace) -> dict[str, objec
 
         stop_event = threading.Event()
         pool = stack.enter_context(ThreadPoolExecutor(3))
-        maintenance = pool.submit(run_maintenance, cluster, stop_event)
+        maintenance = pool.submit(run_maintenance, cluster, stop_event,
+                                  end_time + HEALTH_TIMEOUT_SECONDS)
         restarts = pool.submit(gateway.restart_until, stop_event, arguments.seed)
         # The last writes must still be within the retention, however long the last fault lasts.
         expiry = pool.submit(stop_expiry, cluster, arguments.seconds - arguments.retention_seconds,
                              stop_event)
         stack.callback(stop_event.set)
-        injector = FaultInjector(cluster, arguments.seed)
         if arguments.upgrade_from:
             assert isinstance(cluster, SecuredCluster)
             upgrade_nodes(cluster, injector, arguments.binary)
@@ -139,17 +144,43 @@ def run_load(cluster: Cluster, arguments: argparse.Namespace) -> dict[str, objec
     return reports
 
 
+def check_stalls(path: Path, outages: list[Outage]) -> bool:
+    stall = find_longest_stall(read_records(path), outages)
+    has_passed = stall.seconds_without_outage <= MAX_STALL_SECONDS
+    start, end = (time.strftime("%T", time.gmtime(time.time() - time.monotonic() + value / 1e9))
+                  for value in (stall.start_time, stall.end_time))
+    print(f"{'pass' if has_passed else 'FAIL'}  stall of {path.stem}: "
+          f"{stall.seconds_without_outage:.1f} s without an outage (limit {MAX_STALL_SECONDS}), "
+          f"disk={read_disk_names(path)[stall.disk_index]} from {start} to {end}", flush=True)
+    return has_passed
+
+
+def count_incomplete_partitions(cluster: Cluster) -> float:
+    """Collects garbage, and returns how often an owner lacked an object that disks refer to."""
+    series = "varve_gc_incomplete_partitions_total"
+    initial_count = sum(cluster.read_counter(series))
+    result = cluster.try_varve("cluster", "gc", timeout_seconds=HEALTH_TIMEOUT_SECONDS)
+    if result.returncode != 0:
+        raise RuntimeError(f"a collection failed after the last fault: {result.stderr}")
+    return sum(cluster.read_counter(series)) - initial_count
+
+
 def check_copy_counts(cluster: Cluster) -> bool:
-    """Once repair has ended, a scrub must find every object on its three owners."""
-    while cluster.get_status()["pending_partitions"] > 0:
+    """Once repair has ended, every object must be on its three owners."""
+    deadline = time.monotonic() + HEALTH_TIMEOUT_SECONDS
+    while (status := cluster.get_status())["pending_partitions"] > 0:
+        if time.monotonic() > deadline:
+            raise RuntimeError(f"repair has not ended after {HEALTH_TIMEOUT_SECONDS} s: {status}")
         time.sleep(0.5)
-    # Nodes keep different garbage for a few cycles, which a scrub would copy.
-    for _ in range(4):
-        cluster.run_varve("cluster", "gc")
+    # Nodes keep different garbage for a few cycles, which a scrub would copy. The first sweep sees
+    # the copies as repair has left them.
+    incomplete_counts = [count_incomplete_partitions(cluster) for _ in range(4)]
+    print(f"{'FAIL' if any(incomplete_counts) else 'pass'}  incomplete partitions, by cycle: "
+          f"{incomplete_counts}", flush=True)
     scrub = cluster.run_varve("cluster", "scrub")
     is_complete = not (scrub["corrupt_copies"] or scrub["restored_copies"] or scrub["node_errors"])
     print(f"{'pass' if is_complete else 'FAIL'}  scrub: {scrub}", flush=True)
-    return is_complete
+    return is_complete and not any(incomplete_counts)
 
 
 def check_history(cluster: Cluster, path: Path, description: str, is_valid: bool) -> bool:
@@ -157,6 +188,8 @@ def check_history(cluster: Cluster, path: Path, description: str, is_valid: bool
     # The message of a violation ends with its disk, unlike that of a check that could not run.
     is_violation = "(disk=" in result.stderr and "undecided" not in result.stderr
     is_expected = result.returncode == 0 if is_valid else is_violation
+    if not is_expected:
+        shutil.copy(path, cluster.directory / f"logs/{description}.history")
     print(f"{'pass' if is_expected else 'FAIL'}  {description}: "
           f"{(result.stdout + result.stderr).strip()[:300]}", flush=True)
     return is_expected
@@ -180,8 +213,11 @@ def main() -> None:
                         f"{arguments.retention_seconds}s",
                         binary=arguments.upgrade_from) as cluster:
         try:
-            reports = run_load(cluster, arguments)
-            has_passed = all([check_copy_counts(cluster), check_histories(cluster, list(reports))])
+            injector = FaultInjector(cluster, arguments.seed)
+            reports = run_load(cluster, injector, arguments)
+            has_passed = all([check_copy_counts(cluster), check_histories(cluster, list(reports)),
+                              *(check_stalls(cluster.directory / f"{name}.history",
+                                             injector.outages) for name in reports)])
         finally:
             shutil.copytree(cluster.directory / "logs",
                             arguments.directory / f"logs-{arguments.seed}", dirs_exist_ok=True)

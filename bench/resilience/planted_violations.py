@@ -104,12 +104,18 @@ def read_disk_names(path: Path) -> list[str]:
         return history_file.read(names_size).decode().split()
 
 
+def read_records(path: Path) -> list[Record]:
+    data = path.read_bytes()
+    records_offset = HEADER.size + HEADER.unpack_from(data)[4]
+    return list(map(Record._make, RECORD.iter_unpack(data[records_offset:])))
+
+
 def rewrite_history(source: Path, destination: Path,
                     change_records: Callable[[list[Record]], None]) -> None:
     data = source.read_bytes()
     magic, version, seed, _, names_size, _ = HEADER.unpack_from(data)
     records_offset = HEADER.size + names_size
-    records = list(map(Record._make, RECORD.iter_unpack(data[records_offset:])))
+    records = read_records(source)
     change_records(records)
     body = data[HEADER.size:records_offset] + b"".join(RECORD.pack(*record) for record in records)
     fields = (magic, version, seed, len(records), names_size)

@@ -101,8 +101,10 @@ def run_client(arguments: argparse.Namespace) -> bool:
     shutil.copytree(arguments.directory, arguments.work_directory)
     arguments.log_directory.mkdir(parents=True, exist_ok=True)
     (arguments.work_directory / "logs").symlink_to(arguments.log_directory.resolve())
-    return ScheduledLoad(Cluster(arguments.binary, arguments.work_directory, []),
-                         **read_run(arguments.directory), log_directory=arguments.log_directory,
+    cluster = Cluster(arguments.binary, arguments.work_directory, [])
+    cluster.credentials_directory = arguments.work_directory / "credentials"
+    return ScheduledLoad(cluster, **read_run(arguments.directory),
+                         log_directory=arguments.log_directory,
                          delay_seconds=arguments.delay_seconds).run_and_check()
 
 

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/metrics.h"
 #include "base/safety_rule.h"
 #include "gc/filter_exchange.h"
 #include "gc/mark_task.h"
@@ -11,6 +12,21 @@
 #include "store/stripe/stripe_node.h"
 
 namespace varve::gc {
+
+namespace {
+
+void count_incomplete_partitions(const store::SweepResult& sweep,
+                                 const store::PartitionTable& table, NodeId node_id) {
+  prometheus::Counter& counter =
+      get_counter("varve_gc_incomplete_partitions_total",
+                  "Partitions in which a sweep found that this owner lacks a referenced object");
+  const store::PartitionSet partitions = sweep.swept_partitions & ~sweep.intact_partitions;
+  for (size_t partition = 0; partition < table.entries.size(); ++partition) {
+    if (partitions[partition] && table.entries[partition].has_owner(node_id)) counter.Increment();
+  }
+}
+
+}  // namespace
 
 namespace {
 
@@ -221,6 +237,8 @@ Task<Result<GcSweepResponse>> GcService::sweep_store(GcJobRequest request) {
   GcSweepResponse response;
   response.set_undecodable_block_count(co_await store_node_.check_swept_locators(
       result, std::bind_front(&GcService::find_live_blocks, this, epoch)));
+  count_incomplete_partitions(result, *store_node_.get_stripe_node().placement.get_table(),
+                              context_.node_id);
   response.set_retained_count(result.retained_count);
   response.set_deleted_count(result.deleted_count);
   response.set_deleted_bytes(result.deleted_bytes);

@@ -1,0 +1,47 @@
+"""Finds the stalls of disks in a history, and how much of each no injected fault explains."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from itertools import accumulate
+from typing import NamedTuple
+
+from resilience.planted_violations import ACKNOWLEDGED, READ, WRITE, Record
+
+# The start and end of an injected fault, in the nanoseconds of time.monotonic_ns and of histories.
+Outage = tuple[int, int]
+
+
+class Stall(NamedTuple):
+    seconds_without_outage: float
+    disk_index: int
+    start_time: int
+    end_time: int
+
+
+def list_waits(requests: list[Record]) -> Iterator[tuple[int, int]]:
+    """Yields the intervals in which a request was pending and none was answered."""
+    requests = sorted(requests, key=lambda request: request.complete_time)
+    invoke_times: list[int] = list(
+        accumulate((request.invoke_time for request in reversed(requests)), min))
+    reply_time = 0
+    for request, invoke_time in zip(requests, reversed(invoke_times)):
+        yield max(reply_time, invoke_time), request.complete_time
+        reply_time = request.complete_time
+
+
+def find_longest_stall(records: list[Record], outages: list[Outage]) -> Stall:
+    """outages must not overlap each other."""
+    requests_by_disk = defaultdict(list)
+    for record in records:
+        if record.kind == READ or (record.kind, record.outcome) == (WRITE, ACKNOWLEDGED):
+            requests_by_disk[record.disk_index].append(record)
+    longest = Stall(0, 0, 0, 0)
+    for disk_index, requests in requests_by_disk.items():
+        for start_time, end_time in list_waits(requests):
+            if (end_time - start_time) / 1e9 <= longest.seconds_without_outage:
+                continue
+            outage_time = sum(max(0, min(end_time, outage_end) - max(start_time, outage_start))
+                              for outage_start, outage_end in outages)
+            longest = max(longest, Stall((end_time - start_time - outage_time) / 1e9, disk_index,
+                                         start_time, end_time))
+    return longest

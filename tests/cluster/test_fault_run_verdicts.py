@@ -1,0 +1,57 @@
+"""The parts of the fault runs in bench/ that decide whether a run has passed."""
+
+import sys
+
+import pytest
+from local_cluster import REPOSITORY
+
+sys.path.append(str(REPOSITORY / "bench"))
+
+from resilience.log_archive import UNKNOWN, decide_disk_records  # noqa: E402
+from resilience.planted_violations import ACKNOWLEDGED, READ, REFUSED, WRITE, Record  # noqa: E402
+from resilience.stalls import find_longest_stall  # noqa: E402
+
+SECOND = 10**9
+
+
+def create_request(kind, invoke_time, complete_time, block=0, content=0, attachment_index=0):
+    """A request without complete_time was not answered."""
+    return Record(invoke_time, complete_time or 0, 4096 * block, content, 4096, 0,
+                  attachment_index, kind, ACKNOWLEDGED if complete_time else UNKNOWN, 0)
+
+
+def create_two_reconnections():
+    """Attachments 0 and 1 each end with one unanswered write, which the next one resends."""
+    return [create_request(WRITE, 1, None, block=1, content=11),
+            create_request(WRITE, 10, 11, block=9, content=19, attachment_index=1),
+            create_request(WRITE, 10, 15, block=1, content=11, attachment_index=1),
+            create_request(WRITE, 16, None, block=2, content=12, attachment_index=1),
+            create_request(WRITE, 20, 21, block=2, content=12, attachment_index=2)]
+
+
+@pytest.mark.parametrize("read, expected_outcomes", [
+    (create_request(READ, 12, 13, block=5), [ACKNOWLEDGED, REFUSED]),
+    # It follows a later write, and lacks the first unanswered one.
+    (create_request(READ, 12, 13, block=1), [REFUSED, ACKNOWLEDGED]),
+    # It returns the second unanswered write before that is resent.
+    (create_request(READ, 17, 18, block=2, content=12), [REFUSED, ACKNOWLEDGED])])
+def test_unread_entries_leave_no_write_undecided(read, expected_outcomes):
+    records = [*create_two_reconnections(), read]
+    decide_disk_records(records, 0, [None] * 4)
+    assert [records[0].outcome, records[3].outcome] == expected_outcomes
+
+
+@pytest.mark.parametrize("ranges", [[None] * 2, [None] * 6, [None] * 3 + [(0, 4096)]],
+                         ids=["lost", "extra", "wrong"])
+def test_log_that_no_outcomes_yield_is_rejected(ranges):
+    with pytest.raises(RuntimeError, match="cannot yield its log"):
+        decide_disk_records(create_two_reconnections(), 0, ranges)
+
+
+def test_stall_excludes_outages_idle_time_and_time_with_replies():
+    records = [create_request(WRITE, SECOND, 2 * SECOND),
+               create_request(WRITE, 100 * SECOND, 150 * SECOND),
+               create_request(READ, 105 * SECOND, 110 * SECOND)]
+    assert find_longest_stall(records, []) == (40, 0, 110 * SECOND, 150 * SECOND)
+    outages = [(108 * SECOND, 115 * SECOND), (120 * SECOND, 123 * SECOND)]
+    assert find_longest_stall(records, outages).seconds_without_outage == 32
