@@ -181,7 +181,15 @@ Task<Result<StoreStatus>> get_store_status(meta::NodeContext context, Duration t
                             co_await meta::read_current_values(context.meta, std::move(keys)));
   VARVE_CO_ASSIGN_OR_RETURN(const PartitionTable table, PartitionTable::parse(entries.front()));
   VARVE_CO_RETURN_IF_ERROR(co_await add_unresponsive_nodes(context, table, nodes));
-  co_return compute_store_status(table, std::move(nodes));
+  VARVE_CO_ASSIGN_OR_RETURN(StoreStatus status, compute_store_status(table, std::move(nodes)));
+  // A report is ahead of etcd, by which a drained node is judged once it has stopped.
+  for (auto& [id, node] : status.nodes) {
+    if (!node.is_drained) continue;
+    VARVE_CO_ASSIGN_OR_RETURN(const auto record, co_await meta::get_versioned<InventoryRecord>(
+                                                     context.meta, get_inventory_key(id)));
+    node.is_drained = record.value.partitions().empty();
+  }
+  co_return status;
 }
 
 Task<Result<ScrubSummary>> scrub_store(meta::NodeContext context) {
