@@ -109,6 +109,11 @@ Task<Result<exports::AttachResult>> DiskServer::attach(exports::AttachRequest re
     }
     locate_request.disk_id = DiskId{version.record.id()};
     locate_request.takes_idle_disk = true;
+  } else if (context_.options.lacks_etcd && context_.options.lacks_etcd()) {
+    // Only the owner can serve without etcd, so a prompt refusal sends the gateway on to it.
+    const auto thread = context_.thread_assignment.find_owning_thread(request.resumed_disk_id);
+    if (!thread) co_return absl::UnavailableError("this node cannot reach etcd");
+    if (*thread != context_.thread_index) co_return exports::LocalOwner{*thread};
   }
   VARVE_CO_ASSIGN_OR_RETURN(DiskLocation location, co_await locator_.locate_disk(locate_request));
   if (const auto* remote = std::get_if<exports::RemoteOwner>(&location)) co_return *remote;

@@ -19,6 +19,10 @@ class GrantChecker {
   virtual Task<Result<DiskId>> find_granted_disk(std::string client_name,
                                                  std::string disk_name) = 0;
   virtual Task<Result<bool>> is_granted(std::string client_name, DiskId disk_id) = 0;
+  // Like is_granted, but it may be as stale as wait_until_revoked is for an open connection.
+  virtual Task<Result<bool>> may_resume(std::string client_name, DiskId disk_id) {
+    return is_granted(std::move(client_name), disk_id);
+  }
   // The names may have passed to other disks since they were granted.
   virtual Task<Result<std::vector<std::string>>> list_granted_names(std::string client_name) = 0;
   // Also returns if the grant was revoked before the call.

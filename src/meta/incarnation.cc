@@ -88,7 +88,7 @@ Task<Status> Incarnation::wait_until_superseded(MetaStore& meta) {
     if (values.ok() && values->front().revision < revision_)
       values = co_await meta.get_current(keys);
     lacks_etcd_ = !values.ok();
-    if (lacks_etcd_ || values->front().revision == revision_) continue;
+    if (!values.ok() || values->front().revision == revision_) continue;
     if (values->front().revision < revision_) {
       co_return make_error(StatusCode::kFailedPrecondition,
                            "etcd has lost the registration of node {}", node_id_);

@@ -11,8 +11,8 @@ namespace varve::meta {
 
 // One process's tenure of a node id: the revision at which it wrote "incarnations/<id>". A later
 // process with that id supersedes it, and etcd then applies none of its transactions.
-// Thread: guard_commits, get_table and their results on any loop; everything else on the control
-// loop.
+// Thread: lacks_etcd, guard_commits, get_table and their results on any loop; everything else on
+// the control loop.
 class Incarnation {
  public:
   explicit Incarnation(NodeId node_id);
@@ -37,7 +37,7 @@ class Incarnation {
   const std::string key_;
   std::atomic<Revision> revision_{};
   rpc::IncarnationTable table_;
-  bool lacks_etcd_ = false;
+  std::atomic<bool> lacks_etcd_ = false;
 };
 
 }  // namespace varve::meta

@@ -30,7 +30,7 @@ Task<Result<DiskId>> ExportAccess::authorize_request(exports::AttachRequest requ
   if (thread_.grants == nullptr) co_return make_refusal(disk_name);
   if (request.resumed_disk_id != DiskId{}) {
     VARVE_CO_ASSIGN_OR_RETURN(const bool is_granted,
-                              translate_grant_error(co_await thread_.grants->is_granted(
+                              translate_grant_error(co_await thread_.grants->may_resume(
                                   peer_.name, request.resumed_disk_id)));
     if (is_granted) co_return request.resumed_disk_id;
   } else {

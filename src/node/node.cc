@@ -5,6 +5,7 @@
 #include "control/admin_conversions.h"
 #include "control/control_methods.h"
 #include "control/etcd_grant_checker.h"
+#include "control/holding_grant_checker.h"
 #include "control/node_lifecycle.h"
 #include "control/role_change.h"
 #include "runtime/combinators.h"
@@ -18,11 +19,15 @@ constexpr Duration device_recovery_period = 5s;
 // This many loops fetch blocks as fast as one sends them to its clients.
 constexpr size_t max_sibling_count = 4;
 
-nbd::NbdThread make_nbd_thread(meta::NodeContext context, exports::ExportProvider& provider) {
+nbd::NbdThread make_nbd_thread(meta::NodeContext context, exports::ExportProvider& provider,
+                               std::shared_ptr<control::HeldGrants> held_grants,
+                               std::function<bool()> lacks_etcd) {
+  auto checker = std::make_unique<control::EtcdGrantChecker>(
+      context.meta, std::bind_front(control::list_grants_on_peer, context));
   return {.runtime = context.runtime,
           .provider = provider,
-          .grants = std::make_shared<control::EtcdGrantChecker>(
-              context.meta, std::bind_front(control::list_grants_on_peer, context)),
+          .grants = std::make_shared<control::HoldingGrantChecker>(
+              std::move(checker), std::move(held_grants), std::move(lacks_etcd)),
           .list_server_addresses = [context] {
             std::vector<std::string> addresses;
             for (const auto& [id, node] : context.membership.get_nodes()) {
@@ -228,14 +233,18 @@ Task<Status> Node::start_server_role() {
     }
   }
   rpc::RpcServer& server = server_loops_.front().get_rpc_server();
-  disk_service_.emplace(threads, server, options_.disk);
+  disk::DiskServerOptions disk_options = options_.disk;
+  disk_options.lacks_etcd = [this] { return incarnation_.lacks_etcd(); };
+  disk_service_.emplace(threads, server, disk_options);
   VARVE_CO_RETURN_IF_ERROR(server.listen(options_.record.server_address()));
 
   std::vector<nbd::NbdThread> nbd_threads;
+  const auto held_grants = std::make_shared<control::HeldGrants>();
   nbd_threads.reserve(threads.size());
   for (uint32_t index = 0; index < threads.size(); ++index) {
-    nbd_threads.push_back(
-        make_nbd_thread(threads[index].context, disk_service_->get_export_provider(index)));
+    nbd_threads.push_back(make_nbd_thread(threads[index].context,
+                                          disk_service_->get_export_provider(index), held_grants,
+                                          disk_options.lacks_etcd));
   }
   nbd::NbdServerOptions nbd_options = options_.nbd;
   nbd_options.cluster_id = options_.cluster_id;

@@ -6,6 +6,7 @@
 #include "disk/io/reading_attachment.h"
 #include "disk/io/stored_payload.h"
 #include "disk/io/write_classifier.h"
+#include "runtime/combinators.h"
 
 namespace varve::disk {
 
@@ -13,6 +14,8 @@ namespace {
 
 constexpr size_t max_allocation_patch_count = 4096;
 constexpr size_t max_patches_per_block = 8;
+constexpr Duration put_timeout_without_etcd = 1s;
+constexpr Duration put_backoff = 10s;
 
 Status make_fenced_error(const OwnedDisk& disk) {
   return make_error(StatusCode::kPermissionDenied,
@@ -90,13 +93,18 @@ class DiskAttachment final : public ReadingAttachment {
     // In the log, so large a write would delay every other disk of the stream.
     const bool is_oversized = length >= options.max_disk_in_flight_bytes;
     return (is_oversized || streamed_bytes_ >= options.min_streamed_bytes) && stream_.gc_epoch &&
+           stream_.context.runtime.get_monotonic_time() >= stream_.next_stored_write_time &&
            !get_store().is_full() && !disk_.attachments.is_fenced(get_info().attachment_id);
   }
 
   Task<Buffer> store_payload(Buffer payload) override {
     const bool has_neighbors = stream_.admission.has_guaranteed_traffic();
-    const Result<Buffer> reference = co_await varve::disk::store_payload(
-        get_store(), std::move(payload), *stream_.gc_epoch, !has_neighbors);
+    Task<Result<Buffer>> put = varve::disk::store_payload(get_store(), std::move(payload),
+                                                          *stream_.gc_epoch, !has_neighbors);
+    // A fallback node takes a copy only after it has recorded that in etcd.
+    if (stream_.lacks_etcd()) put = run_with_timeout(put_timeout_without_etcd, std::move(put));
+    const Result<Buffer> reference = co_await put;
+    if (!reference.ok()) stream_.next_stored_write_time = stream_.context.get_deadline(put_backoff);
     co_return reference.value_or(Buffer());
   }
 

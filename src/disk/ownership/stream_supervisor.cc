@@ -65,6 +65,7 @@ Task<> StreamSupervisor::sample_load() {
         (context_.runtime.get_busy_time() - initial_busy_time) / 1.0s;
     utilization_ = std::midpoint(utilization_, std::min(interval_utilization, 1.0));
     size_t disk_count = 0;
+    std::vector<DiskId> open_disk_ids;
     const bool is_congested = stream_ != nullptr && stream_->get_state().admission.is_congested();
     congested_fraction_ = std::lerp(congested_fraction_, is_congested ? 1.0 : 0.0, 0.2);
     if (is_congested) context_.health.record_congestion();
@@ -74,9 +75,11 @@ Task<> StreamSupervisor::sample_load() {
       for (const auto& [disk_id, disk] : stream_->get_state().disks) {
         disk->load.sample_cost();
         ++disk_count;
+        if (!disk->is_closed()) open_disk_ids.push_back(disk_id);
       }
     }
     context_.thread_assignment.report_load(context_.thread_index, utilization_, disk_count);
+    context_.thread_assignment.report_disks(context_.thread_index, std::move(open_disk_ids));
   }
 }
 

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
+#include <mutex>
 #include <optional>
 #include <vector>
 
@@ -19,7 +21,10 @@ inline constexpr size_t high_disk_count = 256;
 class ThreadAssignment {
  public:
   explicit ThreadAssignment(size_t thread_count)
-      : is_busy_(thread_count), is_loaded_(thread_count), disk_counts_(thread_count) {}
+      : is_busy_(thread_count),
+        is_loaded_(thread_count),
+        disk_counts_(thread_count),
+        disk_ids_(thread_count) {}
 
   size_t get_thread_count() const { return is_busy_.size(); }
 
@@ -33,6 +38,21 @@ class ThreadAssignment {
   // Called after each acquisition, since thousands of disks can attach between two reports.
   void report_disk_count(uint32_t thread_index, size_t disk_count) {
     if (disk_count >= high_disk_count) is_busy_[thread_index] = true;
+  }
+
+  // disk_ids is sorted. Each thread reports about once a second.
+  void report_disks(uint32_t thread_index, std::vector<DiskId> disk_ids) {
+    const std::scoped_lock lock(mutex_);
+    disk_ids_[thread_index] = std::move(disk_ids);
+  }
+
+  // A hint that needs no etcd: the thread that last reported the disk.
+  std::optional<uint32_t> find_owning_thread(DiskId disk_id) const {
+    const std::scoped_lock lock(mutex_);
+    for (uint32_t index = 0; index < disk_ids_.size(); ++index) {
+      if (std::ranges::binary_search(disk_ids_[index], disk_id)) return index;
+    }
+    return std::nullopt;
   }
 
   uint32_t choose_thread(DiskId disk_id) const {
@@ -58,6 +78,8 @@ class ThreadAssignment {
   // As of the last report_load.
   std::vector<std::atomic<bool>> is_loaded_;
   std::vector<std::atomic<size_t>> disk_counts_;
+  mutable std::mutex mutex_;
+  std::vector<std::vector<DiskId>> disk_ids_;
 };
 
 }  // namespace varve::disk

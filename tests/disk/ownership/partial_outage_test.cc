@@ -75,6 +75,22 @@ TEST_F(PartialOutageTest, DiskSurvivesAnOutageThatBeginsAtTheCommitOfItsMove) {
   expect_known_failure("leaving|left", [&] { return read_after_move_request(); });
 }
 
+TEST_F(PartialOutageTest, LargeWritesTakeTheLogWithoutEtcdAndOneStoreNode) {
+  exports::Attachment& attachment = client_.get_attachment();
+  get_etcd().get_options().is_available = false;
+  get_host(1).kill();
+  run_for(5s);
+  ASSERT_TRUE(attachment.should_store_payload(0, mebibyte));
+  std::string text;
+  for (char byte = 'a'; byte <= 'z'; ++byte) text.append(block_size, byte);
+  const Duration start_time = get_time();
+  EXPECT_TRUE(store_text(client_, text).empty());
+  EXPECT_LT(get_time() - start_time, 1500ms);
+  EXPECT_FALSE(attachment.should_store_payload(0, mebibyte));
+  run_for(11s);
+  EXPECT_TRUE(attachment.should_store_payload(0, mebibyte));
+}
+
 TEST_F(PartialOutageTest, ConnectingOverACutLinkFencesNoOwner) {
   get_network().partition(get_host(0), get_host(1));
   EXPECT_EQ(attach(1, "a").status().code(), StatusCode::kAlreadyExists);
