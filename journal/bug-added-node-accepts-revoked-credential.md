@@ -6,7 +6,7 @@
 
 **Cause.** Each process read only its own `cluster.toml`, and `node add` copies the administrator's.
 
-**Fix.** Each node writes its list to etcd at its start, and reads all lists at that revision before it opens any port but the control port and the metrics. It then follows them
+**Fix.** Each node [adds](bug-replaced-host-revives-credential.md) its names to a list in etcd at its start, and reads all lists at that revision before it opens any port but the control port and the metrics. It then follows them
 with a watch and a poll. The admin API checks the list for each request, because the control port accepts connections earlier. The lists of removed nodes stay,
 so replacing every node revives no name. `cluster renew` asks the cluster, and warns if it cannot: it must work once the certificates have expired.
 

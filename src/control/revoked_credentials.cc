@@ -18,14 +18,16 @@ RevocationFollower::RevocationFollower(meta::MetaStore& meta, rpc::RevocationLis
       watcher_(meta, list_key_prefix, std::bind_front(&RevocationFollower::add_lists, this)) {}
 
 Task<> RevocationFollower::publish_and_load(NodeId node_id) {
-  const auto replace_names = [this](meta::Versioned<admin::RevokedCredentials>& list) {
-    const std::vector<std::string>& names = revocations_.get_configured_names();
-    list.value.mutable_names()->Assign(names.begin(), names.end());
+  // A node's host can be replaced by one whose configuration lacks the published names.
+  const auto add_names = [this](meta::Versioned<admin::RevokedCredentials>& list) {
+    for (const std::string& name : revocations_.get_configured_names()) {
+      if (std::ranges::count(list.value.names(), name) == 0) list.value.add_names(name);
+    }
     return Status();
   };
   for (;; co_await sleep_for(retry_delay)) {
     const auto own_list = co_await meta::update_versioned<admin::RevokedCredentials>(
-        meta_, fmt::format("{}{}", list_key_prefix, node_id), replace_names);
+        meta_, fmt::format("{}{}", list_key_prefix, node_id), add_names);
     if (!own_list.ok()) continue;
     const Result<meta::ListResult> lists = co_await meta_.list(list_key_prefix, own_list->revision);
     if (lists.ok()) co_return add_lists(lists->entries);

@@ -3,8 +3,8 @@
 #include "meta/prefix_watcher.h"
 #include "rpc/revocation_list.h"
 
-// Each node publishes the revoked_credentials of its configuration in etcd, and refuses the names
-// of all such lists, including those of removed nodes.
+// Each node adds the revoked_credentials of its configuration to its list in etcd, and refuses the
+// names of all such lists, including those of removed nodes. No node removes a name.
 namespace varve::control {
 
 // Thread: the control loop.
