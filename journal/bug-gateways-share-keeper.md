@@ -12,4 +12,4 @@ so an upgrade closes no connection, and the bug remains until that keeper ends.
 
 **Test.** `test_keeper_identity.py`.
 
-**Cost.** An older gateway does not find the new keeper, so before a downgrade that must be ended, which closes the connections at the restart.
+**Cost.** A keeper needs [both names](bug-gateway-downgrade-hangs.md) for a downgrade.

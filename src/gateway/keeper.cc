@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "base/units.h"
@@ -30,16 +31,17 @@ SharedDescriptor accept_gateway(int listener, const std::vector<KeptConnection>&
 }
 
 // Waits for an event, and drops the connections that have ended. After half_close_delay those
-// include the half-closed ones. Returns whether socket is readable.
-bool wait_for_input(int socket, std::vector<KeptConnection>& connections,
-                    std::optional<std::chrono::milliseconds> half_close_delay) {
+// include the half-closed ones. Returns one of sockets that is readable.
+std::optional<int> wait_for_input(const std::vector<int>& sockets,
+                                  std::vector<KeptConnection>& connections,
+                                  std::optional<std::chrono::milliseconds> half_close_delay) {
   const bool drops_half_closed = half_close_delay && *half_close_delay <= 0ms;
   std::vector<pollfd> entries;
-  entries.reserve(connections.size() + 1);
+  entries.reserve(connections.size() + sockets.size());
   for (const KeptConnection& connection : connections)
     entries.push_back({.fd = connection.socket->get_number(),
                        .events = static_cast<short>(drops_half_closed ? POLLRDHUP : 0)});
-  entries.push_back({.fd = socket, .events = POLLIN});
+  for (const int socket : sockets) entries.push_back({.fd = socket, .events = POLLIN});
   ::poll(entries.data(), entries.size(),
          half_close_delay && !drops_half_closed ? static_cast<int>(half_close_delay->count()) : -1);
   for (size_t index = 0; index < connections.size(); ++index) {
@@ -47,18 +49,23 @@ bool wait_for_input(int socket, std::vector<KeptConnection>& connections,
   }
   std::erase_if(connections,
                 [](const KeptConnection& connection) { return connection.socket == nullptr; });
-  return entries.back().revents != 0;
+  for (const pollfd& entry : std::span(entries).last(sockets.size())) {
+    if (entry.revents != 0) return entry.fd;
+  }
+  return std::nullopt;
 }
 
 }  // namespace
 
 // The next gateway is accepted only after the previous one has ended, so that no two processes use
 // a connection at once.
-Status run_keeper(int listener) {
+Status run_keeper(int listener, int former_listener) {
   if (::listen(listener, SOMAXCONN) != 0) {
     return make_error(StatusCode::kInvalidArgument, "only a gateway starts this command: {}",
                       format_errno(errno));
   }
+  std::vector<int> listeners{listener};
+  if (::listen(former_listener, SOMAXCONN) == 0) listeners.push_back(former_listener);
   std::vector<KeptConnection> connections;
   SharedDescriptor gateway;
   auto half_close_deadline = std::chrono::steady_clock::now();
@@ -68,11 +75,12 @@ Status run_keeper(int listener) {
       half_close_delay = std::chrono::ceil<std::chrono::milliseconds>(
           half_close_deadline - std::chrono::steady_clock::now());
     }
-    if (!wait_for_input(gateway != nullptr ? gateway->get_number() : listener, connections,
-                        half_close_delay))
-      continue;
+    const std::optional<int> socket =
+        wait_for_input(gateway != nullptr ? std::vector{gateway->get_number()} : listeners,
+                       connections, half_close_delay);
+    if (!socket) continue;
     if (gateway == nullptr) {
-      gateway = accept_gateway(listener, connections);
+      gateway = accept_gateway(*socket, connections);
     } else if (KeptConnection connection; receive_kept_connection(*gateway, connection)) {
       if (connection.socket != nullptr) connections.push_back(std::move(connection));
     } else if (errno != EMFILE) {

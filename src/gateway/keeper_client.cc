@@ -44,6 +44,16 @@ Result<SharedDescriptor> connect_to_name(const std::string& name) {
   return make_error(StatusCode::kPermissionDenied, "another user has bound the socket @{}", name);
 }
 
+// Returns null with errno.
+SharedDescriptor listen_on_name(const std::string& name) {
+  const SocketAddress address = make_abstract_address(name);
+  SharedDescriptor listener = adopt_descriptor(::socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0));
+  const bool is_listening =
+      ::bind(listener->get_number(), address.get_pointer(), address.size) == 0 &&
+      ::listen(listener->get_number(), SOMAXCONN) == 0;
+  return is_listening ? listener : nullptr;
+}
+
 // The same for every descriptor of a socket, and never reused.
 uint64_t get_socket_cookie(const FileDescriptor& socket) {
   uint64_t cookie = 0;
@@ -79,30 +89,40 @@ Result<ReplayBuffer*> KeeperClient::keep_connection(nbd::NbdConnection& connecti
 }
 
 Result<SharedDescriptor> KeeperClient::connect_to_keeper() {
-  for (const std::string& name : {names_.current, names_.former}) {
-    Result<SharedDescriptor> keeper = connect_to_name(name);
-    if (!absl::IsNotFound(keeper.status())) return keeper;
+  if (auto keeper = connect_to_name(names_.current); !absl::IsNotFound(keeper.status()))
+    return keeper;
+  // While the lock is held, the former name belongs to the keeper of another mount namespace.
+  SharedDescriptor former_name_lock, former_listener;
+  if (names_.former != names_.current) {
+    former_name_lock = listen_on_name(names_.former + "-lock");
+    if (former_name_lock == nullptr && errno != EADDRINUSE) return make_keeper_error("listen for");
   }
-  const SocketAddress address = make_abstract_address(names_.current);
-  const FileDescriptor listener(::socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0));
-  if (::bind(listener.get_number(), address.get_pointer(), address.size) != 0 ||
-      ::listen(listener.get_number(), SOMAXCONN) != 0) {
-    return make_keeper_error("listen for");
+  if (former_name_lock != nullptr) {
+    if (auto keeper = connect_to_name(names_.former); !absl::IsNotFound(keeper.status()))
+      return keeper;
+    former_listener = listen_on_name(names_.former);
+    if (former_listener == nullptr) return make_keeper_error("listen for");
   }
+  const SharedDescriptor listener = listen_on_name(names_.current);
+  if (listener == nullptr) return make_keeper_error("listen for");
   VARVE_ASSIGN_OR_RETURN(SharedDescriptor keeper, connect_to_name(names_.current));
-  VARVE_RETURN_IF_ERROR(start_keeper(listener));
+  VARVE_RETURN_IF_ERROR(start_keeper({listener, former_listener, former_name_lock}));
   return keeper;
 }
 
 // The keeper gets a session of its own, and none of the files on whose end another process may
 // wait.
-Status KeeperClient::start_keeper(const FileDescriptor& listener) {
+Status KeeperClient::start_keeper(const std::array<SharedDescriptor, 3>& standard_files) {
   std::erase_if(started_pids_, [](pid_t pid) { return ::waitpid(pid, nullptr, WNOHANG) != 0; });
   posix_spawn_file_actions_t actions;
   ::posix_spawn_file_actions_init(&actions);
-  ::posix_spawn_file_actions_adddup2(&actions, listener.get_number(), STDIN_FILENO);
-  ::posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, "/dev/null", O_WRONLY, 0);
-  ::posix_spawn_file_actions_adddup2(&actions, STDOUT_FILENO, STDERR_FILENO);
+  for (const int number : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (const SharedDescriptor& file = standard_files[number]) {
+      ::posix_spawn_file_actions_adddup2(&actions, file->get_number(), number);
+    } else {
+      ::posix_spawn_file_actions_addopen(&actions, number, "/dev/null", O_WRONLY, 0);
+    }
+  }
   ::posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
   posix_spawnattr_t attributes;
   ::posix_spawnattr_init(&attributes);

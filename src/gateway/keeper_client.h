@@ -22,7 +22,7 @@ class KeeperClient {
 
  private:
   Result<SharedDescriptor> connect_to_keeper();
-  Status start_keeper(const FileDescriptor& listener);
+  Status start_keeper(const std::array<SharedDescriptor, 3>& standard_files);
   Task<Status> resume_kept_connections(SharedDescriptor keeper);
   Task<> send_connections(SharedDescriptor keeper);
   Task<Status> wait_until_ended(SharedDescriptor keeper);

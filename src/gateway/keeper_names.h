@@ -9,7 +9,7 @@ namespace varve::gateway {
 // The names of abstract sockets, which all mount namespaces of a network namespace share.
 struct KeeperNames {
   std::string current;
-  std::string former;  // Of an older release's keeper, which may still hold the connections.
+  std::string former;  // The only name that the gateways and keepers of older releases know.
 };
 
 // address is bound: HOST:PORT, or the path of a Unix socket. The names stay the same if the socket

@@ -151,7 +151,7 @@ Status run_gateway_thread(const GlobalOptions& options, const GatewayArguments& 
 
 Status run_keeper(const GlobalOptions& /*options*/, const NoArguments& /*arguments*/) {
   set_thread_name("varve-keeper");
-  return gateway::run_keeper(STDIN_FILENO);
+  return gateway::run_keeper(STDIN_FILENO, STDOUT_FILENO);
 }
 
 Task<Status> close_connections(Runtime& runtime, std::string address, std::string disk_name) {
