@@ -37,8 +37,9 @@ Task<Result<meta::CommitResult>> commit_record(meta::MetaStore& meta, admin::Aud
 
 Status make_unknown_outcome(std::string_view cause) {
   return make_error(StatusCode::kUnknown,
-                    "{}; the change may or may not take effect, but its outcome is already "
-                    "final: check the result before repeating the command",
+                    "{}; the change may or may not take effect, but unless a node still runs an "
+                    "older release, its outcome is already final: check the result before "
+                    "repeating the command",
                     cause);
 }
 
