@@ -118,7 +118,8 @@ class DiskAttachment final : public ReadingAttachment {
     if (is_request_applied(disk_.attachments.get_state(), id, request.request_number)) {
       return disk_.unfolded.get_last_sequence();
     }
-    if (!stream_.admission.has_space_for(request.operation)) {
+    if (!stream_.admission.has_space_for(request.operation,
+                                         ByteRange::from_length(request.offset, request.length))) {
       return absl::ResourceExhaustedError("the cluster is full");
     }
     state_.has_written = true;

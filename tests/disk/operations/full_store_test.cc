@@ -173,6 +173,18 @@ TEST_F(FullStoreTest, AcceptsTrimsWithABoundedBacklogAndReclaimsTheirBlocks) {
   EXPECT_OK(write_text(kept, "accepted"));
 }
 
+TEST_F(FullStoreTest, RefusesPartialTrimsThatCouldNotBeFolded) {
+  create_disks();
+  fill_devices(1536 * kibibyte);
+  Status status;
+  for (uint64_t offset = 0; offset < large_size && status.ok(); offset += block_size) {
+    status = trim_range(offset, 512);
+  }
+  EXPECT_EQ(status.code(), StatusCode::kResourceExhausted);
+  EXPECT_OK(trim_range(large_size - block_size, block_size));
+  EXPECT_OK(fold_disk("large"));
+}
+
 TEST_F(FullStoreTest, TrimWaitsForADownNodeThatHasSpace) {
   create_disks();
   run_for(5s);
