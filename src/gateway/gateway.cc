@@ -45,7 +45,7 @@ Task<Status> Gateway::start_session(nbd::NbdConnection& connection, nbd::ExportC
 Task<> Gateway::resume_session(std::unique_ptr<ReplayingSocket> socket) {
   ReplayBuffer& buffer = socket->get_buffer();
   nbd::NbdConnection connection(std::move(socket));
-  GatewayAttachment attachment(router_, buffer.get_info());
+  GatewayAttachment attachment(router_, buffer.get_info(), {}, {}, buffer.get_server_address());
   attachment.set_replay_buffer(buffer);
   (co_await run_session(connection, buffer.get_choice(), attachment)).IgnoreError();
 }

@@ -50,10 +50,11 @@ nbd::ExportChoice GatewayAttachment::make_choice(std::string export_name) {
 
 GatewayAttachment::GatewayAttachment(GatewayRouter& router, exports::ExportInfo info,
                                      std::optional<nbd::OpenedExport> opened,
-                                     RequestNumberBounds number_bounds)
+                                     RequestNumberBounds number_bounds, std::string former_address)
     : router_(router),
       runtime_(router.get_runtime()),
       info_(std::move(info)),
+      former_address_(std::move(former_address)),
       own_number_bounds_(number_bounds),
       last_write_number_(number_bounds.last_sent) {
   holder_.send_writes = [this] { send_writes(); };
@@ -250,6 +251,7 @@ Status GatewayAttachment::check_resumed_export(const exports::ExportInfo& info) 
 void GatewayAttachment::adopt_connection(nbd::OpenedExport opened) {
   connection_tasks_.cancel_all();
   route_.server = &router_.get_server(opened.address);
+  if (replay_buffer_ != nullptr) replay_buffer_->set_server_address(opened.address);
   route_.last_progress_time = runtime_.get_monotonic_time();
   channel_ = opened.channel;
   successor_index_ = 0;
@@ -378,7 +380,7 @@ Task<Result<nbd::OpenedExport>> GatewayAttachment::find_next_connection() {
     co_return *std::move(opened);
   }
   if (route_.server == nullptr)
-    co_return co_await router_.open_export(make_resumption_choice({}), true);
+    co_return co_await router_.resume_after_restart(make_resumption_choice({}), former_address_);
   co_return co_await router_.resume_export(make_resumption_choice({}),
                                            route_.server->get_address());
 }

@@ -29,16 +29,18 @@ class GatewayAttachment : public exports::Attachment {
  public:
   static nbd::ExportChoice make_choice(std::string export_name);
 
-  // Without opened, it resumes the attachment that info describes.
+  // Without opened, it resumes the attachment that info describes, which former_address, if not
+  // empty, has served last.
   GatewayAttachment(GatewayRouter& router, exports::ExportInfo info,
                     std::optional<nbd::OpenedExport> opened = {},
-                    RequestNumberBounds number_bounds = {});
+                    RequestNumberBounds number_bounds = {}, std::string former_address = {});
   ~GatewayAttachment() override;
 
   // The numbers of the writes are then their cookies. buffer outlives the attachment.
   void set_replay_buffer(ReplayBuffer& buffer) {
     replay_buffer_ = &buffer;
     number_bounds_ = &buffer.get_number_bounds();
+    if (route_.server != nullptr) buffer.set_server_address(route_.server->get_address());
   }
 
   const RequestNumberBounds& get_number_bounds() const { return *number_bounds_; }
@@ -101,6 +103,7 @@ class GatewayAttachment : public exports::Attachment {
   GatewayRouter& router_;
   Runtime& runtime_;
   const exports::ExportInfo info_;
+  const std::string former_address_;
   ClientProbe probe_client_;
   ReplayBuffer* replay_buffer_ = nullptr;
   Status final_error_;

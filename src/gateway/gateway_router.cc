@@ -1,8 +1,7 @@
 #include "gateway/gateway_router.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
-
-#include <set>
 
 #include "health/successors.h"
 
@@ -16,6 +15,7 @@ constexpr Duration retry_delay_step = 10ms;
 constexpr Duration max_retry_delay = 250ms;
 constexpr Duration server_list_retry_delay = 1s;
 constexpr Duration idle_ping_interval = 1s;
+constexpr Duration former_server_poll_interval = 1s;
 constexpr size_t home_candidate_count = 8;
 
 // A refusal is the cluster's response; any other error is one node's.
@@ -139,13 +139,26 @@ Task<T> GatewayRouter::run_attempt(const std::string& address, Duration response
                                                         response_timeout, std::move(task)));
 }
 
+// Of two concurrent resumptions, the later would close the connection of the earlier.
+Task<Result<nbd::OpenResult>> GatewayRouter::open_on_server(std::string address,
+                                                            nbd::ExportChoice choice,
+                                                            Duration response_timeout) {
+  const uint64_t attachment_id = choice.extension->resumed_attachment_id;
+  const Resumption resumption{address, choice.extension->resumed_disk_id.value(), attachment_id};
+  if (attachment_id != 0 && !pending_resumptions_.insert(resumption).second)
+    co_return make_error(StatusCode::kUnavailable, "a resumption at address={} is pending",
+                         address);
+  const absl::Cleanup erase_resumption = [&] { pending_resumptions_.erase(resumption); };
+  co_return co_await run_attempt(address, response_timeout,
+                                 get_server(address).open_export(std::move(choice)));
+}
+
 Task<Result<std::optional<nbd::OpenedExport>>> GatewayRouter::follow_redirects(
     std::string address, nbd::ExportChoice choice, Duration response_timeout,
     std::string known_owner_address) {
   for (int redirect_count = 0; redirect_count <= max_redirect_count; ++redirect_count) {
-    VARVE_CO_ASSIGN_OR_RETURN(
-        nbd::OpenResult result,
-        co_await run_attempt(address, response_timeout, get_server(address).open_export(choice)));
+    VARVE_CO_ASSIGN_OR_RETURN(nbd::OpenResult result,
+                              co_await open_on_server(address, choice, response_timeout));
     if (auto* opened = std::get_if<nbd::OpenedExport>(&result)) {
       opened->may_be_relayed = choice.has_extension_flag(nbd::nbd_attach_flag_relay);
       co_return std::move(*opened);
@@ -179,8 +192,41 @@ Task<Result<nbd::OpenedExport>> GatewayRouter::open_export(nbd::ExportChoice cho
 
 Task<Result<nbd::OpenedExport>> GatewayRouter::resume_export(nbd::ExportChoice choice,
                                                              std::string failed_address) {
-  return open_on_any_server(std::move(choice), std::move(failed_address),
-                            OpenReason::lost_connection);
+  return hedge_at_former_server(
+      open_on_any_server(choice, failed_address, OpenReason::lost_connection), choice,
+      failed_address);
+}
+
+Task<Result<nbd::OpenedExport>> GatewayRouter::resume_after_restart(nbd::ExportChoice choice,
+                                                                    std::string former_address) {
+  if (former_address.empty()) return open_export(std::move(choice), true);
+  return hedge_at_former_server(open_export(choice, true), choice, former_address);
+}
+
+// Only the owner can resume an attachment without etcd; every other node takes attempt_timeout to
+// fail. It is not asked first, because a failed owner that responds to pings takes as long.
+Task<Result<nbd::OpenedExport>> GatewayRouter::hedge_at_former_server(
+    Task<Result<nbd::OpenedExport>> search, nbd::ExportChoice choice, std::string address) {
+  std::optional<Result<nbd::OpenedExport>> result;
+  Condition is_done;
+  TaskGroup group;
+  group.spawn(store_result(std::move(search), result, is_done));
+  group.spawn(
+      store_result(poll_former_server(std::move(choice), std::move(address)), result, is_done));
+  while (!result) co_await is_done.wait();
+  co_return *std::move(result);
+}
+
+// Returns only if address itself serves the export.
+Task<Result<nbd::OpenedExport>> GatewayRouter::poll_former_server(nbd::ExportChoice choice,
+                                                                  std::string address) {
+  while (true) {
+    co_await sleep_for(former_server_poll_interval);
+    Result<nbd::OpenResult> result =
+        co_await open_on_server(address, choice, options_.owner_watch.stall_timeout);
+    if (!result.ok()) continue;
+    if (auto* opened = std::get_if<nbd::OpenedExport>(&*result)) co_return std::move(*opened);
+  }
 }
 
 // Tries address first, or last if its connection was lost.

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <set>
+#include <tuple>
+
 #include "gateway/gateway_metrics.h"
 #include "gateway/gateway_options.h"
 #include "gateway/tick_follower.h"
@@ -31,6 +34,9 @@ class GatewayRouter {
   Task<Result<nbd::OpenedExport>> open_export(nbd::ExportChoice choice, bool has_running_client);
   Task<Result<nbd::OpenedExport>> resume_export(nbd::ExportChoice choice,
                                                 std::string failed_address);
+  // former_address may be empty.
+  Task<Result<nbd::OpenedExport>> resume_after_restart(nbd::ExportChoice choice,
+                                                       std::string former_address);
   // Asks a successor of owner_address to open the export; successor_index wraps around. Returns
   // nothing if that node names owner_address, and kUnavailable if it cannot tell.
   Task<Result<std::optional<nbd::OpenedExport>>> check_owner(nbd::ExportChoice choice,
@@ -58,6 +64,8 @@ class GatewayRouter {
 
  private:
   enum class OpenReason { new_client, gateway_restart, lost_connection };
+  // A server's address, a disk id and an attachment id.
+  using Resumption = std::tuple<std::string, uint64_t, uint64_t>;
 
   bool is_responsive(const std::string& address);
   bool can_take_disks(const std::string& address);
@@ -73,8 +81,14 @@ class GatewayRouter {
   Task<Result<T>> query_server(std::string address, Query query);
   template <typename T, typename Query>
   Task<Result<T>> query_any_server(Query query);
+  Task<Result<nbd::OpenResult>> open_on_server(std::string address, nbd::ExportChoice choice,
+                                               Duration response_timeout);
   Task<Result<nbd::OpenedExport>> open_on_any_server(nbd::ExportChoice choice, std::string address,
                                                      OpenReason reason);
+  Task<Result<nbd::OpenedExport>> poll_former_server(nbd::ExportChoice choice, std::string address);
+  Task<Result<nbd::OpenedExport>> hedge_at_former_server(Task<Result<nbd::OpenedExport>> search,
+                                                         nbd::ExportChoice choice,
+                                                         std::string address);
   Task<Result<std::optional<nbd::OpenedExport>>> follow_redirects(std::string address,
                                                                   nbd::ExportChoice choice,
                                                                   Duration response_timeout,
@@ -91,6 +105,7 @@ class GatewayRouter {
   nbd::RemoteServers servers_;
   std::vector<std::string> discovered_addresses_;
   IntrusiveList<AttachmentRoute> routes_;
+  std::set<Resumption> pending_resumptions_;
   bool is_server_list_suspect_ = false;
   GatewayMetrics metrics_;
   Semaphore home_mutex_{1};

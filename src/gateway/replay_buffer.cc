@@ -70,6 +70,7 @@ struct ReplayBuffer::Header {
   // Only requests below it can have a mark; other bytes are a client's unchecked input. Older
   // gateways do not update it, which shows once it is below first_number.
   uint64_t first_unparsed_number = 0;
+  std::array<char, 512> server_address{};  // A hint, which older gateways do not update.
 };
 
 Result<std::unique_ptr<ReplayBuffer>> ReplayBuffer::create(const exports::ExportInfo& info,
@@ -150,6 +151,20 @@ nbd::ExportChoice ReplayBuffer::get_choice() const {
   return {.export_name = header_->canonical_name.data(),
           .has_structured_replies = header_->has_structured_replies,
           .has_allocation_context = header_->has_allocation_context};
+}
+
+std::string ReplayBuffer::get_server_address() const { return header_->server_address.data(); }
+
+// The string is empty until the last store.
+void ReplayBuffer::set_server_address(std::string_view address) {
+  auto& stored_address = header_->server_address;
+  stored_address[0] = 0;
+  if (address.empty() || address.size() >= stored_address.size()) return;
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  address.copy(&stored_address[1], address.size(), 1);
+  stored_address[address.size()] = 0;
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  stored_address[0] = address[0];
 }
 
 ReplayBuffer::State& ReplayBuffer::get_state() const {

@@ -36,6 +36,9 @@ class ReplayBuffer {
   const SharedDescriptor& get_memory_file() const { return memory_file_; }
   exports::ExportInfo get_info() const;
   nbd::ExportChoice get_choice() const;
+  // The node that last served the attachment, or empty. An address above 511 bytes is not stored.
+  std::string get_server_address() const;
+  void set_server_address(std::string_view address);
 
   // False while a client that does not read its replies has too many bytes of requests pending.
   bool has_input_space() const;

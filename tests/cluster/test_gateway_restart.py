@@ -160,13 +160,29 @@ def test_gateway_that_ran_out_of_descriptors_resumes_each_connection_once(cluste
     assert cluster.get_disk_info("new")["last_sequence"] == 201
 
 
+def write_file_with_one_node(cluster, directory, node_id):
+    port = cluster.nodes[node_id].address.split(":")[1]
+    cluster_id = tomllib.loads((cluster.directory / "cluster.toml").read_text())["cluster_id"]
+    Path(directory, "cluster.toml").write_text(
+        f'cluster_id = "{cluster_id}"\nplaintext = true\n[[node]]\nid = {node_id}\n'
+        f'host = "127.0.0.1"\nport = {port}\ndata_directories = ["d"]\n')
+
+
+def test_restarted_gateway_finds_the_owner_without_another_node(cluster, tmp_path):
+    cluster.create_disk("disk", MEBIBYTE)
+    address = cluster.start_gateway()
+    with NbdClient(address, "disk") as client:
+        client.write(0, b"data")
+        seed = cluster.list_other_nodes(cluster.get_owner("disk"))[0]
+        write_file_with_one_node(cluster, tmp_path, seed.id)
+        seed.kill()
+        restart_gateway(cluster, address, "--cluster", tmp_path)
+        assert client.read(0, 4) == b"data"
+
+
 def test_restarted_gateway_remembers_nodes_that_its_file_lacks(cluster, tmp_path):
     cluster.create_disk("disk", MEBIBYTE)
-    port = cluster.nodes[1].address.split(":")[1]
-    cluster_id = tomllib.loads((cluster.directory / "cluster.toml").read_text())["cluster_id"]
-    Path(tmp_path, "cluster.toml").write_text(
-        f'cluster_id = "{cluster_id}"\nplaintext = true\n'
-        f'[[node]]\nid = 1\nhost = "127.0.0.1"\nport = {port}\ndata_directories = ["d"]\n')
+    write_file_with_one_node(cluster, tmp_path, 1)
     address = cluster.start_gateway("--cluster", tmp_path)
     with NbdClient(address, "disk") as client:
         wait_until((tmp_path / "known-servers").exists, "the gateway saved the list")

@@ -60,6 +60,8 @@ struct MemoryExports {
   std::set<size_t> stalled_nodes;
   // These nodes respond to pings, but cannot open an export.
   std::set<size_t> isolated_nodes;
+  Duration isolated_attach_delay{};
+  Duration attach_delay{};
   // Otherwise only the owner of the disk does.
   bool serves_past_states_anywhere = false;
   Duration io_delay = 300us;
@@ -181,8 +183,11 @@ class MemoryExportProvider : public exports::ExportProvider {
   Task<Result<exports::AttachResult>> attach(exports::AttachRequest request) override {
     ++exports_.attach_call_count;
     exports_.before_attach();
-    if (exports_.isolated_nodes.contains(self_.node_index))
+    if (exports_.attach_delay > 0s) co_await sleep_for(exports_.attach_delay);
+    if (exports_.isolated_nodes.contains(self_.node_index)) {
+      co_await sleep_for(exports_.isolated_attach_delay);
       co_return absl::UnavailableError("etcd is unreachable");
+    }
     VARVE_CO_ASSIGN_OR_RETURN(MemoryDisk* const disk, find_disk(request));
     VARVE_CO_RETURN_IF_ERROR(
         exports::check_authorized_disk(request.authorized_disk_id, disk->info.disk_id));

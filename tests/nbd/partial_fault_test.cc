@@ -71,6 +71,28 @@ TEST_F(PartialFaultTest, GatewayAsksAnotherSuccessorIfTheFirstOnlyRespondsToPing
   }
 }
 
+TEST_F(PartialFaultTest, GatewayResumesAtItsOwnerWhileOtherNodesWaitForEtcd) {
+  const auto client = cluster_.connect(NbdCluster::gateway_address);
+  cluster_.get_exports().isolated_nodes = {1, 2, 3};
+  cluster_.get_exports().isolated_attach_delay = 30s;
+  cluster_.get_network().reset_connections({.source = &cluster_.get_host(0)});
+  EXPECT_OK(write_byte(*client, 1500ms));
+}
+
+// At some latencies the search and the hedge would both reach the owner, and the later resumption
+// would close the connection of the earlier.
+TEST_F(PartialFaultTest, GatewayResumesOnceAtAnyLatency) {
+  const auto client = cluster_.connect(NbdCluster::gateway_address);
+  for (Duration delay = 100ms; delay < 2s; delay += 100ms) {
+    cluster_.get_exports().attach_delay = delay;
+    const uint64_t resumption_count = cluster_.get_disk().resumption_count;
+    cluster_.get_network().reset_connections({.source = &cluster_.get_host(0)});
+    cluster_.run_for(20s);
+    ASSERT_OK(write_byte(*client, 10ms));
+    ASSERT_EQ(cluster_.get_disk().resumption_count, resumption_count + 1) << delay / 1ms;
+  }
+}
+
 TEST_F(PartialFaultTest, SlowReadOfAPastStateKeepsItsConnection) {
   const auto client = cluster_.connect(NbdCluster::gateway_address, "disk@0");
   cluster_.get_exports().serves_past_states_anywhere = true;

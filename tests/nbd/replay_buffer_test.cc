@@ -59,6 +59,16 @@ class ReplayBufferTest : public testing::Test {
   std::unique_ptr<ReplayBuffer> buffer_ = ReplayBuffer::create({}, {}, {}).value();
 };
 
+TEST_F(ReplayBufferTest, KeepsTheAddressOfTheLastServer) {
+  EXPECT_EQ(buffer_->get_server_address(), "");
+  buffer_->set_server_address("node10:10809");
+  buffer_->set_server_address("node2:10809");
+  restart();
+  EXPECT_EQ(buffer_->get_server_address(), "node2:10809");
+  buffer_->set_server_address(std::string(512, 'a'));
+  EXPECT_EQ(buffer_->get_server_address(), "");
+}
+
 TEST_F(ReplayBufferTest, ReplaysExactlyThePendingRequestsAfterEveryRestart) {
   std::mt19937 random(1);
   std::map<uint64_t, std::string> pending_requests;  // As the session must see them, by number.
