@@ -4,7 +4,6 @@
 
 #include "base/metrics.h"
 #include "node/bounded_http_server.h"
-#include "runtime/socket_address.h"
 #include "runtime/thread_pool.h"
 
 namespace varve::node {
@@ -66,10 +65,7 @@ Result<std::unique_ptr<MetricsServer>> MetricsServer::start(
     if (!status.ok()) response.status = service_unavailable_status;
     response.set_content(fmt::format("{}\n", status), "text/plain");
   });
-  VARVE_ASSIGN_OR_RETURN(const SocketAddress address,
-                         resolve_listening_address(format_address(host, port)));
-  const bool is_wildcard = varve::format_address(address).starts_with("0.0.0.0:");
-  if (!server->bind_to_port(is_wildcard ? "0.0.0.0" : host, port)) {
+  if (!server->bind_to_port(host, port)) {
     return make_errno_error("listen on", format_address(host, port));
   }
   result->server_ = std::move(server);

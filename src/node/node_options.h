@@ -12,6 +12,8 @@
 
 namespace varve::node {
 
+inline constexpr const char* wildcard_host = "0.0.0.0";
+
 struct NodeOptions {
   std::string cluster_id;
   // The node listens on these addresses, and has each role whose address is not empty. The server
@@ -32,6 +34,12 @@ struct NodeOptions {
   disk::DiskServerOptions disk;
   nbd::NbdServerOptions nbd;
   control::ControlPlaneOptions control;
+  bool listens_on_wildcard = false;
+
+  // address is one of those of record.
+  std::string get_listening_address(const std::string& address) const {
+    return listens_on_wildcard ? wildcard_host + address.substr(address.rfind(':')) : address;
+  }
 };
 
 using MetaStoreFactory = std::function<std::unique_ptr<meta::MetaStore>()>;

@@ -19,6 +19,7 @@
 #include "node/node.h"
 #include "node/process_restart.h"
 #include "runtime/loop_thread.h"
+#include "runtime/socket_address.h"
 
 namespace varve::node {
 namespace {
@@ -33,6 +34,14 @@ uint32_t choose_server_thread_count(const ClusterConfig& config, const NodeConfi
   sched_getaffinity(0, sizeof(processors), &processors);
   const size_t sharing_count = config.is_local() ? config.nodes.size() : 1;
   return std::clamp<size_t>(CPU_COUNT(&processors) / sharing_count / 2, 1, 16);
+}
+
+// Debian maps a host's own name to 127.0.1.1, whereas other hosts resolve it to an interface.
+Result<bool> is_own_name_on_loopback(const std::string& host) {
+  const std::string address = format_address(host, 0);
+  if (resolve_address(address, NameLookup::forbidden).ok()) return false;
+  VARVE_ASSIGN_OR_RETURN(const auto candidates, resolve_address(address, NameLookup::allowed));
+  return varve::format_address(candidates.front()) == "127.0.1.1:0";
 }
 
 void describe_process(const NodeConfig& node, WallTime credential_expiry,
@@ -77,13 +86,15 @@ class NodeProcess {
     VARVE_RETURN_IF_ERROR(acquire_locks());
     VARVE_ASSIGN_OR_RETURN(NodeOptions options, make_node_options(config_, node_));
     options.excluded_device_faults = std::move(device_faults);
+    VARVE_ASSIGN_OR_RETURN(options.listens_on_wildcard, is_own_name_on_loopback(node_.host));
+    const std::string metrics_host = options.listens_on_wildcard ? wildcard_host : node_.host;
     VARVE_ASSIGN_OR_RETURN(tls_, load_tls_context(config_));
     VARVE_ASSIGN_OR_RETURN(NodeEnvironment environment, create_environment());
     spdlog::info("event=node_starting node_id={} pid={} roles={} server_threads={}", node_.id,
                  getpid(), fmt::join(node_.roles, ","), environment.server_runtimes.size());
     Node node(std::move(options), std::move(environment));
     const auto metrics_server = MetricsServer::start(
-        config_, node_.host, node_.port + get_value(Service::metrics),
+        config_, metrics_host, node_.port + get_value(Service::metrics),
         [&] { return check_health(node); }, tls_ ? &tls_->get_revocations() : nullptr);
     const Status status =
         metrics_server.ok() ? runtime_->run(node.wait_for_failure()) : metrics_server.status();

@@ -62,19 +62,6 @@ Result<std::vector<SocketAddress>> resolve_address(const std::string& address, N
   return addresses;
 }
 
-// Debian maps a host's own name to 127.0.1.1, whereas other hosts resolve it to an interface.
-Result<SocketAddress> resolve_listening_address(const std::string& address) {
-  constexpr in_addr_t own_name_address = 0x7f000101;
-  if (const auto literal = resolve_address(address, NameLookup::forbidden); literal.ok())
-    return literal->front();
-  VARVE_ASSIGN_OR_RETURN(auto candidates, resolve_address(address, NameLookup::allowed));
-  SocketAddress& result = candidates.front();
-  in_addr& host = reinterpret_cast<sockaddr_in*>(&result.storage)->sin_addr;
-  if (result.get_family() == AF_INET && ntohl(host.s_addr) == own_name_address)
-    host.s_addr = htonl(INADDR_ANY);
-  return result;
-}
-
 std::string format_address(const SocketAddress& address) {
   if (address.get_family() == AF_UNIX) {
     const char* path = reinterpret_cast<const sockaddr_un*>(&address.storage)->sun_path;

@@ -24,8 +24,6 @@ enum class NameLookup { forbidden, allowed };
 // Parses an address as Runtime::connect takes it. A malformed address is kInvalidArgument, and an
 // unresolved host kUnavailable. NameLookup::allowed may block.
 Result<std::vector<SocketAddress>> resolve_address(const std::string& address, NameLookup lookup);
-// Returns what a listener binds for address. It may block.
-Result<SocketAddress> resolve_listening_address(const std::string& address);
 std::string format_address(const SocketAddress& address);
 
 }  // namespace varve

@@ -113,8 +113,8 @@ Task<Result<std::unique_ptr<Socket>>> UringRuntime::connect(std::string address)
 }
 
 Result<std::unique_ptr<Listener>> UringRuntime::listen(std::string address) {
-  VARVE_ASSIGN_OR_RETURN(const SocketAddress local_address, resolve_listening_address(address));
-  return create_listener(*this, local_address);
+  VARVE_ASSIGN_OR_RETURN(const auto candidates, resolve_address(address, NameLookup::allowed));
+  return create_listener(*this, candidates.front());
 }
 
 void UringRuntime::run_until_complete(Task<> task) {

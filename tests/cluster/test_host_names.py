@@ -1,10 +1,10 @@
-"""Nodes that are configured by name."""
+"""Nodes and gateways that are configured by name."""
 
 import subprocess
 
 import pytest
 
-from local_cluster import BINARY, METRICS_PORT_OFFSET, is_listening
+from local_cluster import BINARY, METRICS_PORT_OFFSET, RESERVATION_PORT_OFFSET, is_listening
 from secured_cluster import SecuredCluster
 
 needs_namespaces = pytest.mark.skipif(
@@ -36,3 +36,23 @@ def test_node_whose_own_name_is_127_0_1_1_is_reachable():
         cluster.start()
         for port_offset in range(METRICS_PORT_OFFSET + 1):
             assert is_listening(cluster.get_node_address(1, port_offset))
+
+
+@needs_namespaces
+def test_gateway_whose_name_is_127_0_1_1_listens_only_there(cluster):
+    hosts_path = cluster.scratch_directory / "hosts"
+    hosts_path.write_text("127.0.1.1 hypervisor-1\n")
+    ports = [cluster.base_port + RESERVATION_PORT_OFFSET + offset for offset in (1, 2)]
+    with subprocess.Popen(
+            ["unshare", "--mount", "sh", "-c", 'mount --bind "$0" /etc/hosts && exec "$@"',
+             hosts_path, BINARY, "gateway", "--plaintext", "--listen", f"hypervisor-1:{ports[0]}",
+             "--metrics", f"hypervisor-1:{ports[1]}"],
+            env=cluster.environment, stdout=subprocess.PIPE, text=True) as gateway:
+        try:
+            # The keeper's name is a hash of this address, so it must be that of older releases.
+            assert gateway.stdout.readline() == f"Listening on 127.0.1.1:{ports[0]}\n"
+            for port in ports:
+                assert is_listening(f"127.0.1.1:{port}")
+                assert not is_listening(f"127.0.0.1:{port}")
+        finally:
+            gateway.kill()
