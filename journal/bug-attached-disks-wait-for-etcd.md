@@ -17,5 +17,6 @@ Rejected: a cache of all grants, which a dead watch would leave stale without a 
 **Still open.** A node notices an outage after up to 5 s. A past state, and a gateway that stays away for over a minute, need etcd to resume.
 
 **Tests.** `LargeWritesTakeTheLogWithoutEtcdAndOneStoreNode`, `GatewayResumesAtItsOwnerAfterAReset`, `HoldingGrantCheckerTest`.
+`GatewayResumesAPastStateAfterAReset` and `GatewayResumesWithoutEtcdAfterALongAbsence` are expected to fail.
 
 **Cost.** On a node without etcd, a revoked client can resume until the node has learnt of the revocation from a peer, and the new connection then lasts until the next such check. One more etcd read per granted disk and thread. Not measured.

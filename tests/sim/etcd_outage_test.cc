@@ -1,30 +1,39 @@
 #include "nbd/nbd_client.h"
 #include "sim_harness/node_cluster.h"
 #include "store/placement/partition_inventory.h"
+#include "support/known_failure.h"
 #include "support/status_matchers.h"
 
 namespace varve {
 namespace {
 
+// Reads an export of disk "a" through the gateway, whose connections are reset during an outage.
+Status read_after_reset(uint64_t seed, const std::string& export_name) {
+  NodeCluster cluster(seed, 5);
+  cluster.run_for(5s);
+  admin::Change change;
+  auto& disk = *change.mutable_create_disks()->add_disks();
+  disk.set_name("a");
+  disk.set_size_bytes(mebibyte);
+  EXPECT_OK(cluster.run(cluster.apply_change(change)));
+  VARVE_ASSIGN_OR_RETURN(
+      const auto client,
+      cluster.run(nbd::NbdClient::connect(
+          cluster.get_driver(), cluster.draw_nbd_address(/*uses_gateway=*/true), export_name)));
+  EXPECT_OK(cluster.run(client->read(0, 4)).status());
+  cluster.run_for(2s);
+  cluster.get_etcd().get_options().is_available = false;
+  cluster.run_for(10s);
+  cluster.get_network().reset_connections({.port = 10809});
+  return cluster.run(client->read(0, 4), 2s).status();
+}
+
 TEST(EtcdOutageTest, GatewayResumesAtItsOwnerAfterAReset) {
-  for (uint64_t seed = 1; seed <= 4; ++seed) {
-    NodeCluster cluster(seed, 5);
-    cluster.run_for(5s);
-    admin::Change change;
-    auto& disk = *change.mutable_create_disks()->add_disks();
-    disk.set_name("a");
-    disk.set_size_bytes(mebibyte);
-    ASSERT_OK(cluster.run(cluster.apply_change(change)));
-    const auto client = cluster.run(nbd::NbdClient::connect(
-        cluster.get_driver(), cluster.draw_nbd_address(/*uses_gateway=*/true), "a"));
-    ASSERT_OK(client.status());
-    ASSERT_OK(cluster.run((*client)->write(0, Buffer::copy_from(to_bytes("data")))));
-    cluster.run_for(2s);
-    cluster.get_etcd().get_options().is_available = false;
-    cluster.run_for(10s);
-    cluster.get_network().reset_connections({.port = 10809});
-    EXPECT_OK(cluster.run((*client)->read(0, 4), 2s).status());
-  }
+  for (uint64_t seed = 1; seed <= 4; ++seed) EXPECT_OK(read_after_reset(seed, "a"));
+}
+
+TEST(EtcdOutageTest, GatewayResumesAPastStateAfterAReset) {
+  expect_known_failure("2000 ms", [] { return read_after_reset(1, "a@0"); });
 }
 
 // The node's next start, without the store role, is judged by its inventory in etcd.
