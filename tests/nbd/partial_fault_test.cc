@@ -129,6 +129,8 @@ TEST_F(PartialFaultTest, RateLimitedWriteCompletesThroughARelay) {
   ASSERT_OK(write_byte(*client, 3s));
   cluster_.get_disk().rate_limit_delay = 20s;
   EXPECT_OK(write_byte(*client, 35s));
+  // It may be restarted after 2 s, and after 8 s more.
+  EXPECT_LE(cluster_.get_disk().rate_limit_charges.size(), 3);
 }
 
 TEST_F(PartialFaultTest, ReadsCompleteWhileEveryWriteIsRefused) {
