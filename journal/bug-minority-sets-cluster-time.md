@@ -16,4 +16,4 @@ minute, so that a cluster which has lost most of its nodes can still be repaired
 **Test.** `TwoWrongClocksThatStartFirstDoNotSetTheTime` in `tests/meta`.
 
 **Cost.** After a crash of all nodes, a cluster with a node down does not start while the other clocks disagree, until one is corrected or that node returns.
-The status names the cause.
+The status [names the clock](bug-wrong-clock-blocks-start.md).

@@ -1,5 +1,6 @@
 #include "meta/synchronized_clock.h"
 
+#include <absl/time/time.h>
 #include <spdlog/spdlog.h>
 
 #include "base/metrics.h"
@@ -64,6 +65,22 @@ Task<> SynchronizedClock::wait_until_synchronized() {
   while (!is_synchronized_) co_await became_synchronized_.wait();
 }
 
+std::string SynchronizedClock::describe_wait() const {
+  std::string text =
+      "waiting for the clocks of a majority of the nodes, which must agree within 1 s; start the "
+      "missing nodes, or correct the wrong clock";
+  const Duration median_offset = get_current_trajectory().start_offset;
+  for (size_t index = 0; index < samples_.size(); ++index) {
+    const std::optional<Sample>& sample = samples_[index];
+    text += fmt::format("{} node {} {}", index == 0 ? ". Offsets from the median:" : ",",
+                        sampled_node_ids_[index],
+                        sample ? fmt::format("{:+.1f} s", absl::ToDoubleSeconds(absl::FromChrono(
+                                                              sample->host_offset - median_offset)))
+                               : "missing");
+  }
+  return text;
+}
+
 Task<> SynchronizedClock::persist_uptime_periodically(std::function<Task<bool>()> is_in_outage) {
   // A node writes its own reading, never an increment, so that two writers count no time twice.
   const auto raise_record = [this](Versioned<UptimeRecord>& record) {
@@ -95,8 +112,12 @@ Task<> SynchronizedClock::sample_periodically() {
       get_gauge("varve_clock_offset_seconds", "The host's clock minus cluster time.");
   while (true) {
     std::vector<Task<std::optional<Sample>>> requests;
-    for (const NodeId id : select_reference_nodes()) requests.push_back(sample_node(id));
-    apply_samples(co_await wait_for_all(std::move(requests)));
+    std::vector<NodeId> ids = select_reference_nodes();
+    requests.reserve(ids.size());
+    for (const NodeId id : ids) requests.push_back(sample_node(id));
+    samples_ = co_await wait_for_all(std::move(requests));
+    sampled_node_ids_ = std::move(ids);
+    apply_samples(samples_);
     offset_gauge.Set((get_host_offset() - get_current_trajectory().start_offset) / 1.0s);
     co_await sleep_for(is_synchronized_ ? options_.sample_interval
                                         : options_.initial_sample_interval);

@@ -43,6 +43,8 @@ class SynchronizedClock : public ClusterClock {
   // readings may step, so a node awaits this before it accepts writes or expires history.
   Task<> wait_until_synchronized();
   bool is_synchronized() const { return is_synchronized_; }
+  // Tells the operator what wait_until_synchronized waits for, with the latest readings.
+  std::string describe_wait() const;
 
   // Persists the uptime periodically and never returns. The controller runs it while it holds that
   // role; several nodes may run it at once. Uptime stops while is_in_outage returns true.
@@ -83,6 +85,8 @@ class SynchronizedClock : public ClusterClock {
   ClockOptions options_;
   SequenceLock<Trajectory> trajectory_;
   const MonotonicTime start_time_ = runtime_.get_monotonic_time();
+  std::vector<NodeId> sampled_node_ids_;
+  std::vector<std::optional<Sample>> samples_;  // Those of sampled_node_ids_.
   bool is_synchronized_ = false;
   Condition became_synchronized_;
   PrefixWatcher uptime_watcher_;

@@ -16,6 +16,7 @@ namespace {
 constexpr Duration membership_retry_delay = 100ms;
 // A device has recovered once it has passed its probes for this long.
 constexpr Duration device_recovery_period = 5s;
+constexpr std::string_view clock_phase = "waiting for the clocks";
 // This many loops fetch blocks as fast as one sends them to its clients.
 constexpr size_t max_sibling_count = 4;
 
@@ -106,7 +107,7 @@ Task<Status> Node::start_roles() {
   }
   if (server_loops_.empty()) co_return Status();
 
-  start_phase_ = "waiting for the clocks of a majority of the nodes, which must agree within 1 s";
+  start_phase_ = clock_phase;
   co_await clock_->wait_until_synchronized();
   start_phase_ = "starting its disk server";
   VARVE_CO_RETURN_IF_ERROR(
@@ -304,10 +305,14 @@ Task<Status> Node::find_recoverable_error() {
                                                              : absl::AbortedError(error.message());
 }
 
+std::string Node::describe_start_phase() const {
+  return start_phase_ == clock_phase ? clock_->describe_wait() : std::string(start_phase_);
+}
+
 Task<Result<admin::HelloResponse>> Node::handle_hello(bool probes_etcd) {
   if (!control_plane_) {
     co_return make_error(StatusCode::kUnavailable, "node {} is {}", get_id(),
-                         is_ready_ ? "not a server" : start_phase_);
+                         is_ready_ ? "not a server" : describe_start_phase());
   }
   admin::HelloResponse response;
   if (probes_etcd) {
@@ -330,7 +335,7 @@ Task<Result<admin::NodeReport>> Node::collect_report() {
   for (const std::string& fault : health_agent_->list_faults()) report.add_wait_reasons(fault);
   if (incarnation_.lacks_etcd()) report.add_wait_reasons("it cannot reach etcd");
   if (!is_ready_) {
-    report.add_wait_reasons(std::string(start_phase_));
+    report.add_wait_reasons(describe_start_phase());
     co_return report;
   }
   report.set_is_ready(true);

@@ -42,6 +42,7 @@ class Node {
   void start_control_plane();
   Task<meta::NodeContext> open_loop(NodeLoop& loop);
   Task<disk::DiskService::Thread> open_store_client(NodeLoop& loop, NodeLoop* upload_loop);
+  std::string describe_start_phase() const;
   Task<Result<admin::HelloResponse>> handle_hello(bool probes_etcd);
   // Returns kAborted if a restart would bring back a stopped role, or exclude a failed device.
   Task<Status> find_recoverable_error();

@@ -19,6 +19,15 @@ class ClockCluster : public SimulatedCluster {
         [&] { return std::ranges::all_of(clocks_, &SynchronizedClock::is_synchronized); }, 5s));
   }
   bool is_synchronized(size_t index) const { return clocks_[index]->is_synchronized(); }
+  std::string describe_wait(size_t index) const { return clocks_[index]->describe_wait(); }
+  // Starts three of five registered nodes after a crash of all, the third with a wrong clock.
+  void restart_three_nodes(Duration clock_error) {
+    start_and_synchronize();
+    for (size_t index = 0; index < get_node_count(); ++index) get_host(index).cut_power();
+    get_host(2).step_wall_clock(clock_error);
+    for (const size_t index : {0, 1, 2}) EXPECT_OK(run(start_node(index)));
+    run_for(5min);
+  }
   void start_persisting(size_t index) {
     get_node(index).get_runtime().spawn(clocks_[index]->persist_uptime_periodically());
   }
@@ -89,6 +98,35 @@ TEST(SynchronizedClockTest, StartsWithThreeAgreeingClocks) {
     EXPECT_EQ(cluster.is_synchronized(0), node_count == 5);
     cluster.run_for(1min);
     EXPECT_TRUE(cluster.is_synchronized(0));
+  }
+}
+
+TEST(SynchronizedClockTest, StartsWithTwoNodesDownAndOneWrongClock) {
+  expect_known_failure("waiting for the clocks", [] {
+    ClockCluster cluster;
+    cluster.restart_three_nodes(2s);
+    return cluster.is_synchronized(0) ? Status() : absl::UnavailableError(cluster.describe_wait(0));
+  });
+}
+
+TEST(SynchronizedClockTest, WaitNamesTheWrongClockAndEndsWithEitherRemedy) {
+  for (const bool corrects_clock : {false, true}) {
+    ClockCluster cluster;
+    cluster.restart_three_nodes(1h);
+    EXPECT_THAT(cluster.describe_wait(0),
+                testing::ContainsRegex("node 1 [-+]0.0 s, node 2 [-+]0.0 s, node 3 \\+3600.0 s, "
+                                       "node 4 missing, node 5 missing$"));
+    if (corrects_clock) {
+      cluster.get_host(2).step_wall_clock(-1h);
+    } else {
+      ASSERT_OK(cluster.run(cluster.start_node(3)));
+    }
+    cluster.run_for(2s);
+    for (const size_t index : {0, 1, 2}) {
+      EXPECT_TRUE(cluster.is_synchronized(index));
+      EXPECT_LT(std::chrono::abs(cluster.read_clock(index).wall_time - cluster.get_wall_time()),
+                50ms);
+    }
   }
 }
 
