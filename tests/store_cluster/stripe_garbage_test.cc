@@ -1,0 +1,61 @@
+#include "store_cluster/stripe_cluster.h"
+#include "support/known_failure.h"
+
+namespace varve::store {
+namespace {
+
+// Collects as a scheduled cycle does, with the garbage ratio that the free space allows.
+Task<Status> collect_scheduled(StripeCluster& cluster, GcEpoch epoch,
+                               std::vector<Hash> live_hashes) {
+  std::ranges::sort(live_hashes);
+  const auto find_live_blocks = [&](std::vector<Hash> hashes) -> Task<std::vector<bool>> {
+    std::vector<bool> is_live(hashes.size());
+    for (size_t index = 0; index < hashes.size(); ++index)
+      is_live[index] = std::ranges::binary_search(live_hashes, hashes[index]);
+    co_return is_live;
+  };
+  meta::NodeContext context = cluster.get_client_node().get_context();
+  for (const NodeId id : cluster.get_store_ids()) {
+    context.node_id = id;
+    const double ratio = select_max_garbage_ratio(cluster.find_store(id)->get_usage(), false);
+    StripeCollector collector(context, cluster.get_placement(), cluster.get_peers(),
+                              cluster.get_client(), {epoch, find_live_blocks, ratio});
+    VARVE_CO_RETURN_IF_ERROR(co_await collector.collect_stripes());
+  }
+  co_return Status();
+}
+
+// The original space limit of bench/soak. The garbage in the packs comes on top.
+TEST(StripeGarbageTest, OverwritesLeaveAtMost130PercentOfTheInitialBytes) {
+  expect_known_failure("exceeds 130% of initial_bytes", []() -> Status {
+    constexpr size_t stripe_count = 40, blocks_per_stripe = 120;
+    StripeCluster cluster;
+    StoreCluster::Objects live_blocks;
+    const auto put_stripes = [&](size_t count) -> Status {
+      for (; count > 0; --count) {
+        const auto blocks = cluster.create_objects(blocks_per_stripe);
+        VARVE_RETURN_IF_ERROR(cluster.put(blocks));
+        live_blocks.insert(live_blocks.end(), blocks.begin(), blocks.end());
+      }
+      return Status();
+    };
+    VARVE_RETURN_IF_ERROR(put_stripes(stripe_count));
+    const uint64_t initial_bytes = cluster.read_status().live_bytes;
+    // New blocks replace 40% of each stripe.
+    size_t index = 0;
+    std::erase_if(live_blocks, [&](const EncodedObject&) { return index++ % 5 < 2; });
+    VARVE_RETURN_IF_ERROR(put_stripes(stripe_count * 2 / 5));
+    cluster.run_for(2min);
+    const GcEpoch epoch = cluster.begin_epoch();
+    cluster.collect_garbage(epoch, live_blocks);
+    VARVE_RETURN_IF_ERROR(
+        cluster.call(collect_scheduled(cluster, epoch, collect_hashes(live_blocks))));
+    const uint64_t live_bytes = cluster.read_status().live_bytes;
+    if (live_bytes <= initial_bytes * 13 / 10) return Status();
+    return make_error(StatusCode::kResourceExhausted,
+                      "live_bytes={} exceeds 130% of initial_bytes={}", live_bytes, initial_bytes);
+  });
+}
+
+}  // namespace
+}  // namespace varve::store
