@@ -115,7 +115,9 @@ Task<Status> update_partition_table(meta::NodeContext context, BlockLayout layou
     }
   }
   std::map<NodeId, PartitionInventory> inventory;
+  const std::set<NodeId> holder_ids = list_possible_holders(table, context.membership);
   for (const auto& [id, record] : records) {
+    if (!holder_ids.contains(id) && !members.contains(id)) continue;
     VARVE_CO_ASSIGN_OR_RETURN(inventory[id], parse_inventory(record.value));
   }
   // A stale version must not disable stripes again.

@@ -13,6 +13,7 @@ struct HolderSummary {
   std::optional<PutTimestamp> comparison_start;  // Of the restarts that the table lacks.
   bool is_repairing = false;                     // After the last loss that the table has.
   bool is_comparing = false;                     // After the last restart that the table has.
+  bool has_lost_holder = false;                  // A node that left an earlier table.
 };
 
 std::vector<HolderSummary> summarize_holders(
@@ -21,10 +22,12 @@ std::vector<HolderSummary> summarize_holders(
   std::vector<HolderSummary> summaries(partition_count);
   for (const auto& [id, node_inventory] : inventory) {
     const bool is_member = next_members.contains(id);
-    if (!is_member && !table.members.contains(id)) continue;
+    const bool is_lost = !is_member && !table.members.contains(id);
     for (const auto& [partition, inventory_entry] : node_inventory) {
       const PartitionEntry& entry = table.entries[partition];
       HolderSummary& summary = summaries[partition];
+      summary.has_lost_holder |= is_lost;
+      if (is_lost) continue;
       if (!is_member || inventory_entry.has_unrecorded_loss(entry)) ++summary.loss_count;
       summary.is_repairing |= inventory_entry.synchronized_version < entry.loss_version;
       summary.is_comparing |= inventory_entry.synchronized_version < entry.restart_version;
@@ -73,8 +76,10 @@ std::optional<PartitionTable> compute_next_table(
     }
     if (holders.loss_count > 0) {
       entry.loss_version = next.version;
-      entry.lost_copy_count =
-          holders.loss_count + (holders.is_repairing ? entry.lost_copy_count : 0);
+      // After the loss of every copy, no repair is complete while a lost holder may return.
+      const bool is_incomplete =
+          holders.is_repairing || (holders.has_lost_holder && entry.lost_copy_count >= copy_count);
+      entry.lost_copy_count = holders.loss_count + (is_incomplete ? entry.lost_copy_count : 0);
     }
     if (entry != previous_entry) entry.change_version = next.version;
     if (holders.comparison_start) record_restart(holders, next.version, entry);

@@ -150,6 +150,32 @@ TEST(PartitionTableTest, RecordsEachReportedLossOnce) {
   EXPECT_FALSE(compute_next_table(next, members, inventory).has_value());
 }
 
+TEST(PartitionTableTest, LostNodeHoldsLastCopiesAfterALaterLoss) {
+  Members members = create_members(7, 7);
+  PartitionTable table = create_table(members);
+  const std::array<NodeId, copy_count> lost_ids = table.entries[0].owners;
+  std::map<NodeId, PartitionInventory> inventory;
+  for (const NodeId id : lost_ids) {
+    inventory[id][0] = {.synchronized_version = table.version};
+    members.erase(id);
+  }
+  table = compute_next_table(table, members, inventory).value();
+  // Two of the three are removed, and a new owner is wiped after the repair has ended.
+  inventory.erase(lost_ids[0]);
+  inventory.erase(lost_ids[1]);
+  inventory[table.entries[0].owners[0]][0] = {.synchronized_version = table.version,
+                                              .loss_version = table.version};
+  std::map<NodeId, StoreNodeStatus> nodes;
+  for (const auto& [id, member] : members) nodes[id].is_responsive = true;
+  serialize_inventory(inventory[lost_ids[2]], *nodes[lost_ids[2]].report.mutable_inventory());
+  const PartitionTable next = compute_next_table(table, members, inventory).value();
+  EXPECT_EQ(next.entries[0].loss_version, next.version);
+  EXPECT_TRUE(compute_store_status(next, nodes)->last_copy_holders.contains(lost_ids[2]));
+
+  inventory.erase(lost_ids[2]);
+  EXPECT_EQ(compute_next_table(table, members, inventory)->entries[0].lost_copy_count, 1);
+}
+
 TEST(PartitionTableTest, RoundTripsAndRejectsInvalidRecords) {
   PartitionTable table = create_table(create_members(5, 5));
   const auto parse = [](const std::string& value) {
