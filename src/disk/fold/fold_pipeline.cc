@@ -4,6 +4,7 @@
 
 #include "base/metrics.h"
 #include "base/safety_rule.h"
+#include "disk/catalog/disk_point.h"
 #include "disk/catalog/retention_holds.h"
 #include "disk/fold/unfolded_marking.h"
 #include "disk/io/attachment_rules.h"
@@ -17,11 +18,13 @@ namespace {
 // Disks whose store reads overlap within one fold.
 constexpr size_t max_concurrent_disk_count = 32;
 constexpr Duration retry_delay = 200ms;
+constexpr Duration persistent_failure_duration = 5s;
 
 // A missing object fails every fold of the stream until its disk is purged.
 Status name_damaged_disk(const OwnedDisk& disk, const Status& status) {
   if (!absl::IsNotFound(status)) return status;
-  return make_error(status.code(), "disk '{}' needs a missing object: {}", disk.record.value.name(),
+  return make_error(status.code(), "disk '{}' needs a missing object: {}",
+                    format_qualified_name(disk.record.value.name(), disk.record.value.id()),
                     status);
 }
 
@@ -60,6 +63,10 @@ Task<Status> FoldPipeline::wait_for_fold(MonotonicTime deadline, Priority priori
   co_return Status();
 }
 
+bool FoldPipeline::is_failing_persistently() const {
+  return !last_error_.ok() && last_fold_time_ - first_failure_time_ >= persistent_failure_duration;
+}
+
 bool FoldPipeline::has_unserved_request() const {
   return served_request_count_ < request_count_ ||
          (stream_.backlog.get_folded_batch() < requested_batch_ &&
@@ -91,6 +98,7 @@ Task<> FoldPipeline::run_folds() {
     const Status status = co_await fold_once();
     if (!status.ok() && last_error_.ok()) {
       spdlog::warn("fold failed stream_id={} error={}", stream_.writer->get_id(), status);
+      first_failure_time_ = runtime.get_monotonic_time();
     }
     last_error_ = status;
     last_fold_time_ = runtime.get_monotonic_time();

@@ -20,6 +20,8 @@ class FoldPipeline {
   Task<Status> wait_for_fold(MonotonicTime deadline, Priority priority = Priority::client);
   // Not ok while folds fail.
   const Status& get_last_error() const { return last_error_; }
+  // True once every fold has failed for several seconds.
+  bool is_failing_persistently() const;
   LayerMerger& get_merger() { return merger_; }
 
  private:
@@ -60,6 +62,7 @@ class FoldPipeline {
   uint64_t served_request_count_ = 0;
   bool has_client_request_ = false;
   Status last_error_;
+  MonotonicTime first_failure_time_;  // Since the last successful fold.
   Condition fold_may_be_due_;
   MonotonicTime wake_time_;
   Condition fold_finished_;

@@ -70,6 +70,7 @@ void OwnedStream::add_to_status(DiskServerStatus& status) const {
   status.has_degraded_entries |= recovered_bytes > 0 || state_.writer->is_fold_high_priority();
   if (!fold_pipeline_.get_last_error().ok()) {
     status.wait_reasons.push_back(fmt::format("cannot fold: {}", fold_pipeline_.get_last_error()));
+    status.has_unavailable_disks |= fold_pipeline_.is_failing_persistently();
   }
   if (state_.writer->get_stall_duration() > 1s) {
     status.wait_reasons.emplace_back("writes wait for three log nodes");

@@ -59,8 +59,11 @@ TEST_F(LostReferenceTest, PartialWriteToALostBlockNamesItsDisk) {
   destroy_copies();
   ASSERT_OK(write_text(attach(0, "damaged").value(), "patch"));
   EXPECT_FALSE(fold_disk("damaged").ok());
-  EXPECT_THAT(run(get_node(0).call(get_service(0).get_status())).wait_reasons,
-              testing::Contains(testing::HasSubstr("disk 'damaged' needs a missing object")));
+  run_for(10s);
+  const DiskServerStatus status = run(get_node(0).call(get_service(0).get_status()));
+  EXPECT_THAT(status.wait_reasons, testing::Contains(testing::ContainsRegex(
+                                       "disk 'damaged:[0-9a-f]{16}' needs a missing object")));
+  EXPECT_TRUE(status.has_unavailable_disks);
 }
 
 TEST_F(LostReferenceTest, PartialWriteToALostBlockStopsNoOtherFold) {
