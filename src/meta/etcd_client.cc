@@ -117,8 +117,30 @@ Task<Result<EtcdResponse>> EtcdClient::decode_http_response(size_t member_index,
     co_return make_error(result.status().code(), "etcd member={}: {}", member_urls_[member_index],
                          result.status());
   }
-  raft_term_ = result->raft_term;
+  co_return result;
+}
+
+void EtcdClient::record_response(size_t member_index, const EtcdResponse& response) {
+  raft_term_ = response.raft_term;
   member_healths_[member_index].last_probe_time = get_current_time();
+}
+
+Status EtcdClient::make_missing_key_error(size_t member_index) const {
+  return make_error(StatusCode::kUnavailable,
+                    "etcd member={} lacks key={}{}; it belongs to another cluster or has lost its "
+                    "data",
+                    member_urls_[member_index], options_.key_prefix, options_.required_key);
+}
+
+Task<Result<EtcdResponse>> EtcdClient::post_read(size_t member_index, std::string body) {
+  count_request("read");
+  const bool has_comparison = !options_.required_key.empty();
+  if (has_comparison) body = add_required_key(options_.key_prefix, body, options_.required_key);
+  HttpResponse response = co_await post_transaction(member_index, std::move(body), true);
+  VARVE_CO_ASSIGN_OR_RETURN(EtcdResponse result,
+                            co_await decode_http_response(member_index, std::move(response)));
+  if (has_comparison && !result.has_succeeded) co_return make_missing_key_error(member_index);
+  record_response(member_index, result);
   co_return result;
 }
 
@@ -156,9 +178,7 @@ Task<Result<EtcdResponse>> EtcdClient::send_read(std::string body, MonotonicTime
 }
 
 Task<> EtcdClient::read_from_member(size_t member_index, std::string body, Outcome& outcome) {
-  count_request("read");
-  HttpResponse response = co_await post_transaction(member_index, std::move(body), true);
-  Result<EtcdResponse> result = co_await decode_http_response(member_index, std::move(response));
+  Result<EtcdResponse> result = co_await post_read(member_index, std::move(body));
   if (absl::IsUnavailable(result.status())) {
     outcome.last_error = result.status();
     outcome.has_changed.notify_all();
@@ -175,17 +195,22 @@ Task<Status> EtcdClient::probe_members() {
       .status();
 }
 
-Task<Result<EtcdResponse>> EtcdClient::send_commit(std::string body, MonotonicTime deadline) {
+Task<Result<EtcdResponse>> EtcdClient::send_commit(const Transaction& transaction,
+                                                   MonotonicTime deadline) {
   Outcome outcome;
   TaskGroup tasks;
   if (get_current_time() >= deadline) co_return outcome.take_result();
-  tasks.spawn(commit_on_member(std::move(body), outcome));
+  tasks.spawn(commit_on_member(transaction, outcome));
   tasks.spawn(abandon_stalled_commit(outcome));
   co_await outcome.has_changed.wait_until(deadline);
   co_return outcome.take_result();
 }
 
-Task<> EtcdClient::commit_on_member(std::string body, Outcome& outcome) {
+Task<> EtcdClient::commit_on_member(const Transaction& transaction, Outcome& outcome) {
+  const bool has_comparison = !options_.required_key.empty() &&
+                              transaction.comparisons.size() < max_transaction_operation_count;
+  const std::string body = encode_commit_request(options_.key_prefix, transaction,
+                                                 has_comparison ? options_.required_key : "");
   HttpResponse response;
   // Without a connection nothing has been sent, so the next member may get the transaction.
   for (size_t attempt_count = 0; attempt_count < member_urls_.size() && !response.was_request_sent;
@@ -193,12 +218,38 @@ Task<> EtcdClient::commit_on_member(std::string body, Outcome& outcome) {
     count_request("commit");
     size_t member_index = outcome.member_index = preferred_index_;
     response = co_await post_transaction(member_index, body, false);
-    if (!response.status.ok()) {
-      preferred_index_.compare_exchange_strong(member_index,
-                                               (member_index + 1) % member_urls_.size());
+    if (!response.status.ok()) prefer_next_member(member_index);
+  }
+  Result<EtcdResponse> result =
+      co_await decode_http_response(outcome.member_index, std::move(response));
+  if (result.ok()) {
+    const Status status =
+        co_await verify_commit_response(outcome.member_index, has_comparison, *result);
+    if (!status.ok()) {
+      prefer_next_member(outcome.member_index);
+      result = status;
     }
   }
-  outcome.set_result(co_await decode_http_response(outcome.member_index, std::move(response)));
+  outcome.set_result(std::move(result));
+}
+
+Task<Status> EtcdClient::verify_commit_response(size_t member_index, bool has_comparison,
+                                                EtcdResponse& response) {
+  if (has_comparison && !response.has_succeeded) {
+    if (response.ranges.empty() || response.ranges.back().empty())
+      co_return make_missing_key_error(member_index);
+    response.ranges.pop_back();
+  } else if (!has_comparison && !options_.required_key.empty()) {
+    // The transaction was at etcd's limit of comparisons.
+    const std::string probe = convert_to_logged_read(encode_get_request(options_.key_prefix, {""}));
+    VARVE_CO_RETURN_IF_ERROR((co_await post_read(member_index, probe)).status());
+  }
+  record_response(member_index, response);
+  co_return Status();
+}
+
+void EtcdClient::prefer_next_member(size_t failed_index) {
+  preferred_index_.compare_exchange_strong(failed_index, (failed_index + 1) % member_urls_.size());
 }
 
 Task<> EtcdClient::abandon_stalled_commit(Outcome& outcome) {

@@ -11,6 +11,8 @@ struct EtcdOptions {
   // HOST:PORT of each member, optionally after http:// or https://. tls decides the scheme.
   std::vector<std::string> endpoints;
   std::string key_prefix = "/varve/";
+  // If not empty, a member that lacks this key counts as unresponsive. See etcd_identity.h.
+  std::string required_key;
   std::optional<rpc::TlsFiles> tls;
   Duration request_timeout = 5s;
   // A read that is pending for this long is also sent to the next member. The delay grows with
@@ -34,7 +36,7 @@ class EtcdClient {
   Task<Result<EtcdResponse>> send_read(std::string body, MonotonicTime deadline);
   // Sends a transaction to at most one member, once. Fails before deadline if that member turns out
   // to be unresponsive, or if a change of leader has probably dropped the proposal.
-  Task<Result<EtcdResponse>> send_commit(std::string body, MonotonicTime deadline);
+  Task<Result<EtcdResponse>> send_commit(const Transaction& transaction, MonotonicTime deadline);
   // Returns when the watch has fired or failed, or when its member has not responded to a probe.
   Task<> wait_for_watch(std::string body);
 
@@ -49,10 +51,18 @@ class EtcdClient {
 
   Duration get_hedge_delay() const;
   bool claim_early_hedge();
+  void prefer_next_member(size_t failed_index);
   Task<HttpResponse> post_transaction(size_t member_index, std::string body, bool is_idempotent);
   Task<Result<EtcdResponse>> decode_http_response(size_t member_index, HttpResponse response);
+  void record_response(size_t member_index, const EtcdResponse& response);
+  Status make_missing_key_error(size_t member_index) const;
+  Task<Result<EtcdResponse>> post_read(size_t member_index, std::string body);
+  // Fails if the member that sent response lacks the required_key. has_comparison says that the
+  // commit compared that key, whose range is then removed from response.
+  Task<Status> verify_commit_response(size_t member_index, bool has_comparison,
+                                      EtcdResponse& response);
   Task<> read_from_member(size_t member_index, std::string body, Outcome& outcome);
-  Task<> commit_on_member(std::string body, Outcome& outcome);
+  Task<> commit_on_member(const Transaction& transaction, Outcome& outcome);
   Task<> abandon_stalled_commit(Outcome& outcome);
   Task<> watch_on_member(size_t member_index, std::string body, Outcome& outcome);
   Task<> probe_member_if_due(size_t member_index);

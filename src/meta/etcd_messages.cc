@@ -26,6 +26,11 @@ Json encode_range_operation(const std::string& key) {
   return {{"request_range", {{"key", encode_bytes(key)}}}};
 }
 
+Json encode_existence_comparison(const std::string& key) {
+  return {
+      {"key", encode_bytes(key)}, {"target", "MOD"}, {"result", "GREATER"}, {"mod_revision", "0"}};
+}
+
 std::string encode_range_request(Json range, const std::string& first_key,
                                  const std::string& prefix, size_t limit) {
   range["key"] = encode_bytes(first_key);
@@ -36,8 +41,9 @@ std::string encode_range_request(Json range, const std::string& first_key,
 
 // The gateway omits fields that have their default value, and writes 64-bit integers as strings.
 // The decoders throw std::exception on malformed input.
-int64_t decode_integer(const Json& object, const char* name) {
-  int64_t value = 0;
+template <typename Integer = int64_t>
+Integer decode_integer(const Json& object, const char* name) {
+  Integer value = 0;
   if (!absl::SimpleAtoi(object.value(name, "0"), &value)) throw std::invalid_argument(name);
   return value;
 }
@@ -73,6 +79,7 @@ Result<EtcdResponse> decode_document(const std::string& key_prefix, const Json& 
   const Json& header = document.at("header");
   EtcdResponse response{.revision = Revision{decode_integer(header, "revision")},
                         .raft_term = decode_integer(header, "raft_term"),
+                        .etcd_cluster_id = decode_integer<uint64_t>(header, "cluster_id"),
                         .has_succeeded = document.value("succeeded", false)};
   if (!document.contains("responses")) return response;
   for (const Json& result : document.at("responses")) {
@@ -95,7 +102,8 @@ std::string encode_get_request(const std::string& key_prefix,
   return Json{{"success", std::move(operations)}}.dump();
 }
 
-std::string encode_commit_request(const std::string& key_prefix, const Transaction& transaction) {
+std::string encode_commit_request(const std::string& key_prefix, const Transaction& transaction,
+                                  const std::string& required_key) {
   Json request = Json::object();
   for (const auto& [key, expected_revision] : transaction.comparisons) {
     request["compare"].push_back({{"key", encode_bytes(key_prefix + key)},
@@ -103,6 +111,10 @@ std::string encode_commit_request(const std::string& key_prefix, const Transacti
                                   {"result", "EQUAL"},
                                   {"mod_revision", std::to_string(get_value(expected_revision))}});
     request["failure"].push_back(encode_range_operation(key_prefix + key));
+  }
+  if (!required_key.empty()) {
+    request["compare"].push_back(encode_existence_comparison(key_prefix + required_key));
+    request["failure"].push_back(encode_range_operation(key_prefix + required_key));
   }
   for (const auto& [key, value] : transaction.mutations) {
     Json operation = {{"key", encode_bytes(key_prefix + key)}};
@@ -129,6 +141,18 @@ std::string encode_change_list_request(const std::string& key_prefix, const std:
 std::string convert_to_logged_read(const std::string& request) {
   Json transaction = Json::parse(request);
   transaction["failure"].push_back({{"request_delete_range", {{"key", encode_bytes("unused")}}}});
+  return transaction.dump();
+}
+
+std::string add_required_key(const std::string& key_prefix, const std::string& request,
+                             const std::string& required_key) {
+  Json transaction = Json::parse(request);
+  transaction["compare"].push_back(encode_existence_comparison(key_prefix + required_key));
+  // "failure" can now run, in another cluster's etcd, so it deletes only the absent key.
+  if (transaction.contains("failure")) {
+    for (Json& operation : transaction["failure"])
+      operation["request_delete_range"]["key"] = encode_bytes(key_prefix + required_key);
+  }
   return transaction.dump();
 }
 

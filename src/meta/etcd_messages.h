@@ -11,6 +11,7 @@ namespace varve::meta {
 struct EtcdResponse {
   Revision revision{};
   int64_t raft_term = 0;
+  uint64_t etcd_cluster_id = 0;
   bool has_succeeded = false;  // All comparisons held.
   bool has_more = false;       // The range continues past its limit.
   size_t key_count = 0;        // In the last range, before any limit or filter.
@@ -19,8 +20,10 @@ struct EtcdResponse {
 
 // These four are transactions, for /v3/kv/txn. The response has one range per key.
 std::string encode_get_request(const std::string& key_prefix, const std::vector<std::string>& keys);
-// If a comparison fails, the response has one range per comparison.
-std::string encode_commit_request(const std::string& key_prefix, const Transaction& transaction);
+// If a comparison fails, the response has one range per comparison. A required_key that is not
+// empty adds a last comparison, that this key exists.
+std::string encode_commit_request(const std::string& key_prefix, const Transaction& transaction,
+                                  const std::string& required_key);
 // The response has one range: up to limit keys with prefix, from first_key.
 std::string encode_list_request(const std::string& key_prefix, const std::string& prefix,
                                 const std::string& first_key, Revision revision, size_t limit);
@@ -29,6 +32,9 @@ std::string encode_change_list_request(const std::string& key_prefix, const std:
                                        Revision known_revision, size_t limit);
 // Makes a get or list request pass through the Raft log, without changing any key.
 std::string convert_to_logged_read(const std::string& request);
+// Makes a get or list request, logged or not, succeed only if required_key exists.
+std::string add_required_key(const std::string& key_prefix, const std::string& request,
+                             const std::string& required_key);
 // For /v3/watch: changes after revision.
 std::string encode_watch_request(const std::string& key_prefix, const std::string& prefix,
                                  Revision revision);

@@ -107,10 +107,8 @@ Task<Result<CommitResult>> EtcdStore::commit(Transaction transaction) {
   Runtime& runtime = Runtime::get_current();
   const MonotonicTime start_time = runtime.get_monotonic_time();
   const Semaphore::Permit slot = co_await commit_slots_.acquire();
-  VARVE_CO_ASSIGN_OR_RETURN(
-      EtcdResponse response,
-      co_await client_.send_commit(encode_commit_request(get_key_prefix(), transaction),
-                                   compute_deadline(start_time)));
+  VARVE_CO_ASSIGN_OR_RETURN(EtcdResponse response, co_await client_.send_commit(
+                                                       transaction, compute_deadline(start_time)));
   last_response_time_ = runtime.get_monotonic_time();
   CommitResult result{.is_applied = response.has_succeeded, .revision = response.revision};
   if (result.is_applied) co_return result;

@@ -71,6 +71,10 @@ Task<admin::MountRecord> update_record(meta::MetaStore& meta, NodeId id,
 
 }  // namespace
 
+bool has_recorded_mount_point(const Path& directory) {
+  return is_existing_path(directory / mount_point_file_name);
+}
+
 Task<Status> check_mount_points(meta::MetaStore& meta, NodeId id, std::vector<Path> directories) {
   if (directories.empty()) co_return Status();
   const admin::MountRecord record = co_await update_record(meta, id, [&](auto& value) {

@@ -19,4 +19,7 @@ Task<Status> check_mount_points(meta::MetaStore& meta, NodeId id, std::vector<Pa
 Task<Status> record_mount_points(meta::MetaStore& meta, NodeId id, std::vector<Path> directories,
                                  std::vector<Path> failed_directories);
 
+// True once record_mount_points has succeeded for directory.
+bool has_recorded_mount_point(const Path& directory);
+
 }  // namespace varve::node

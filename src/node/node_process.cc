@@ -8,6 +8,7 @@
 #include <csignal>
 #include <fstream>
 
+#include "meta/etcd_identity.h"
 #include "meta/etcd_store.h"
 #include "node/allocator.h"
 #include "node/configured_options.h"
@@ -115,10 +116,12 @@ class NodeProcess {
     const std::unique_ptr<meta::MetaStore> meta = create_meta_store_();
     std::vector<Path> directories = node_.list_device_directories();
     std::erase_if(directories, is_data_directory_claimed);
+    if (!directories.empty()) VARVE_CO_RETURN_IF_ERROR(co_await join_etcd());
     co_return co_await check_mount_points(*meta, node_.id, std::move(directories));
   }
 
   Task<Status> check_and_record_mounts(meta::MetaStore& meta) {
+    VARVE_CO_RETURN_IF_ERROR(co_await join_etcd());
     const std::vector<Path> directories = node_.list_device_directories();
     VARVE_CO_RETURN_IF_ERROR(co_await check_mount_points(meta, node_.id, directories));
     co_return co_await record_mount_points(meta, node_.id, directories, failed_directories_);
@@ -171,12 +174,29 @@ class NodeProcess {
     return wait_for_earlier_file_operations(node_.get_log_directory());
   }
 
-  Result<MetaStoreFactory> connect_to_etcd(std::vector<std::string> endpoints) {
+  meta::EtcdOptions make_etcd_options(std::vector<std::string> endpoints) const {
     meta::EtcdOptions options{.endpoints = std::move(endpoints),
-                              .key_prefix = fmt::format("/varve/{}/", config_.cluster_id)};
+                              .key_prefix = fmt::format("/varve/{}/", config_.cluster_id),
+                              .required_key = meta::get_identity_key(node_.id)};
     if (!config_.is_plaintext) options.tls = get_tls_files(config_.etcd_credentials_directory);
+    return options;
+  }
+
+  // A node creates none of these files before it has written to etcd.
+  bool has_local_state() const {
+    return has_directory_entries(node_.get_log_directory()) ||
+           std::ranges::any_of(node_.get_store_directories(), has_directory_entries) ||
+           std::ranges::any_of(node_.list_device_directories(), has_recorded_mount_point);
+  }
+
+  // Until this has returned at some start of the node, every other etcd request fails.
+  Task<Status> join_etcd() const {
+    return meta::join_etcd(make_etcd_options(config_.etcd_endpoints), node_.id, has_local_state());
+  }
+
+  Result<MetaStoreFactory> connect_to_etcd(std::vector<std::string> endpoints) {
     VARVE_ASSIGN_OR_RETURN(const std::shared_ptr<meta::EtcdClient> client,
-                           meta::EtcdClient::create(std::move(options)));
+                           meta::EtcdClient::create(make_etcd_options(std::move(endpoints))));
     return MetaStoreFactory([client] { return std::make_unique<meta::EtcdStore>(*client); });
   }
 

@@ -10,6 +10,8 @@
 
 #include "base/ids.h"
 #include "base/metrics.h"
+#include "meta/etcd_identity.h"
+#include "meta/membership.h"
 #include "meta/transactions.h"
 #include "runtime/file_descriptor.h"
 #include "support/uring_test.h"
@@ -54,7 +56,7 @@ class EtcdStoreTest : public UringTest {
       std::vector<std::string> arguments{
           "etcd",
           fmt::format("--name=m{}", index),
-          fmt::format("--data-dir={}m{}", directory_.get_path(), index),
+          fmt::format("--data-dir={}m{}", directory_.get_path(), pids_.size()),
           "--listen-client-urls=" + options_.endpoints[index],
           "--advertise-client-urls=" + options_.endpoints[index],
           "--listen-peer-urls=" + peer_urls[index],
@@ -280,6 +282,57 @@ TEST_F(EtcdStoreTest, MutualTlsAdmitsOnlyCredentialsOfTheEtcdAuthority) {
   options_.request_timeout = 500ms;
   connect_client();
   EXPECT_EQ(run(store_->get("started")).status().code(), StatusCode::kUnavailable);
+}
+
+TEST_F(EtcdStoreTest, MemberWithoutTheRequiredKeyAnswersNoRequest) {
+  start_cluster(1);
+  Transaction creation;
+  creation.put("a", Revision{}, "1");
+  Transaction full_conflict;
+  for (size_t index = 0; index < max_transaction_operation_count; ++index)
+    full_conflict.put(std::to_string(index), Revision{1}, "");
+  EtcdOptions options = options_;
+  options.required_key = "required";
+  const auto client = EtcdClient::create(options).value();
+  EtcdStore store(*client);
+  for (const Transaction& transaction : {creation, full_conflict}) {
+    EXPECT_THAT(run(store.commit(transaction)).status().ToString(),
+                testing::HasSubstr("lacks key"));
+  }
+  // Reads are retried until their deadline.
+  options.request_timeout = 500ms;
+  const auto reading_client = EtcdClient::create(options).value();
+  EtcdStore reader(*reading_client);
+  for (const Status& status :
+       {run(reader.get("a")).status(), run(reader.get_current({"a"})).status(),
+        run(reader.list("a")).status(), run(reader.list_changes("a", {})).status()}) {
+    EXPECT_EQ(status.code(), StatusCode::kUnavailable);
+  }
+
+  put("required", "");
+  EXPECT_TRUE(run(store.commit(creation)).value().is_applied);
+  EXPECT_EQ(run(store.commit(creation)).value().current_values.size(), 1);
+  EXPECT_EQ(run(store.commit(full_conflict)).value().current_values.size(),
+            max_transaction_operation_count);
+  EXPECT_EQ(run(store.get_current({"a"})).value().front().value, "1");
+}
+
+TEST_F(EtcdStoreTest, NodesJoinTheEtcdOfAMajorityOrOfAnotherNode) {
+  start_cluster(1);
+  const std::string foreign_endpoint = std::exchange(options_.endpoints, {}).front();
+  start_cluster(2);
+  EtcdOptions options = options_;
+  options.endpoints.insert(options.endpoints.begin(), foreign_endpoint);
+  const auto has_joined = [&](NodeId id, bool has_local_state, Duration timeout) {
+    const Status status = run(run_with_timeout(timeout, join_etcd(options, id, has_local_state)));
+    return status.ok() && run(store_->get_current({get_identity_key(id)}))->front().exists();
+  };
+  EXPECT_FALSE(has_joined(NodeId{1}, true, 2s));
+  // As an older release leaves it.
+  put(get_node_key(NodeId{1}), "");
+  EXPECT_TRUE(has_joined(NodeId{1}, true, 1min));
+  options.endpoints.pop_back();
+  EXPECT_TRUE(has_joined(NodeId{2}, false, 1min));
 }
 
 // Responds to the first request of each connection, and closes it on the second.
