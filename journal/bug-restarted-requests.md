@@ -13,8 +13,7 @@ later requests start together.
 
 Rejected: keeping both connections and taking the first reply, which doubles the traffic on the link that is already too slow.
 
-**Remaining.** A request that shows no progress for 2 s is still restarted a few times. A read of 8 MiB from a past state limited to 1 MiB/s took 26 s, since each node that
-it leaves keeps a share of the limit for a while.
+**Remaining.** A request that shows no progress for 2 s is still restarted a few times. The wait of a past state for its rate limit [counts as progress](bug-limited-past-state-restarts.md).
 
 **Tests.** `SlowReadOfAPastStateKeepsItsConnection`, `ReadOfAPastStateCompletesHoweverLongTheNodeTakes`, `ReadOfAPastStateCompletesOverALinkWithLongQueues`,
 `RateLimitedWriteCompletesThroughARelay`, `ResentRequestIsChargedOnceAndKeepsItsWait`. The real cases take 6.8 s and 8 s.

@@ -45,6 +45,8 @@ class Channel final : public Socket, public ListHook {
   bool do_writes_wait() const { return do_writes_wait_; }
   // When data or credit last arrived.
   MonotonicTime get_last_progress_time() const { return last_progress_time_; }
+  // Advances the peer's last progress time, and has no other effect.
+  void report_progress() { write_frame(FrameType::credit); }
   // The bytes that the connection has queued.
   uint64_t get_sent_size() const { return sent_size_; }
   // True if the reader has consumed all input and awaits more.

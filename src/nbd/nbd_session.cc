@@ -15,6 +15,8 @@ constexpr size_t max_extent_count = 8192;
 // Accounts for the state of a query, however short its reply.
 constexpr uint64_t min_query_size = block_size;
 constexpr uint64_t max_cache_size = 8 * mebibyte;
+// Well below the stall after which a gateway opens a read-only export on another node.
+constexpr Duration progress_report_interval = 500ms;
 
 NbdCommand get_command(const NbdRequestHeader& request) {
   return NbdCommand{request.command.value()};
@@ -146,6 +148,10 @@ Task<Status> NbdSession::receive_requests() {
     if (try_serve_without_disk(request)) continue;
 
     if (attachment_.has_rate_limit()) {
+      // A gateway would take the wait for a stall, and begin it again on another node.
+      TaskGroup reporter;
+      if (channel_ != nullptr && attachment_.get_info().is_read_only)
+        reporter.spawn(report_progress_periodically());
       VARVE_CO_RETURN_IF_ERROR(co_await attachment_.wait_for_rate_limit(get_request_cost(request)));
     }
     if (is_write_command(command)) {
@@ -213,6 +219,13 @@ bool NbdSession::try_serve_without_disk(const NbdRequestHeader& request) {
     replies_.write_success(request.cookie);
   }
   return true;
+}
+
+Task<> NbdSession::report_progress_periodically() {
+  while (true) {
+    co_await sleep_for(progress_report_interval);
+    channel_->report_progress();
+  }
 }
 
 bool NbdSession::has_too_many_requests() const {

@@ -57,6 +57,7 @@ class NbdSession {
   size_t start_whole_requests(ByteSpan bytes);
   bool try_serve_without_disk(const NbdRequestHeader& request);
 
+  Task<> report_progress_periodically();
   bool has_too_many_requests() const;
   bool has_too_much_output() const;
   Task<Status> finish_outstanding_requests();

@@ -117,6 +117,14 @@ TEST_F(PartialFaultTest, ReadOfAPastStateCompletesHoweverLongTheNodeTakes) {
   EXPECT_OK(cluster_.run(client->read(0, 1), 1min));
 }
 
+TEST_F(PartialFaultTest, RateLimitedReadOfAPastStateIsNotRestarted) {
+  const auto client = cluster_.connect(NbdCluster::gateway_address, "disk@0");
+  cluster_.get_exports().serves_past_states_anywhere = true;
+  cluster_.get_disk().rate_limit_delay = 20s;
+  EXPECT_OK(cluster_.run(client->read(0, 1), 21s));
+  EXPECT_EQ(cluster_.get_disk().rate_limit_charges.size(), 1);
+}
+
 TEST_F(PartialFaultTest, PastStateLeavesANodeThatOnlyRespondsToPings) {
   const auto client = cluster_.connect(NbdCluster::gateway_address, "disk@0");
   cluster_.get_exports().stalled_nodes = {0};
