@@ -81,3 +81,145 @@ record their time; [docs](../README.md#documentation) describe the present, and 
 - [Independent check](independent-check.md)
 - [Independent check of cluster version 2](independent-check-version-2.md)
 - [Design review and continuous integration](design-review.md)
+
+## Bugs
+
+One entry per bug, fixed or open. Models found, fixed and retested them. [What the fixes cost together](cost-of-the-fixes.md).
+
+- [An abandoned write replaced an acknowledged one on a shared disk](bug-abandoned-write-on-shared-disk.md)
+- [A killed VM's write surfaced between two reads of its successor](bug-abandoned-write-surfaces-between-reads.md)
+- [An accepted loss reuses sequence numbers, and does not fence every client](bug-accepted-loss-reuses-sequences.md)
+- [An added node accepted revoked credentials](bug-added-node-accepts-revoked-credential.md)
+- [Attached disks waited for etcd on three paths](bug-attached-disks-wait-for-etcd.md)
+- [A connection that opened during a restore was not fenced](bug-attachment-during-restore.md)
+- [A caller chose the audit time](bug-audit-time.md)
+- [Cache requests bypassed the buffer limits](bug-cache-requests-exhaust-memory.md)
+- [The canonical name of a past state denoted another disk](bug-canonical-name-of-past-state.md)
+- [Older nodes applied changes wrongly during the upgrade](bug-changes-during-upgrade.md)
+- [The clock error has no bound](bug-clock-error-has-no-bound.md)
+- [Commands stayed on a node that was cut off](bug-commands-stay-on-cut-off-node.md)
+- [Compaction could stall on a full cluster](bug-compaction-stalls-on-full-cluster.md)
+- [Concurrent `node add` commands gave several hosts one id](bug-concurrent-node-add.md)
+- [Connecting over one cut link fenced a healthy owner](bug-connecting-fences-live-owner.md)
+- [A forced deletion did not fence](bug-deletion-does-not-fence.md)
+- [A node that was full when it left blocked the narrowing of stripes](bug-departed-full-node-blocks-narrowing.md)
+- [The history of a detached disk outlasts its retention](bug-detached-history-outlasts-retention.md)
+- [A lost wake-up deadlocked a store](bug-device-scheduler-deadlock.md)
+- [A client without a gateway hangs with its node (open)](bug-direct-client-hangs.md)
+- [Requests before a disconnect were dropped if the gateway restarted](bug-disconnect-during-gateway-restart.md)
+- [Disconnected clients of a shared disk fenced a running VM](bug-disconnected-writers-fence-shared-disk.md)
+- [A drain was complete before etcd knew](bug-drain-ends-before-publication.md)
+- [etcd's quota and certificates](bug-etcd-quota-and-certificates.md)
+- [Overlapping exports published an incomplete file](bug-export-partial-file-collision.md)
+- [A failed allocation ends a process, and recovered entries are outside the bound (open)](bug-failed-allocation-aborts.md)
+- [A failed second XFS device made its node exit at every start](bug-failed-xfs-device-stops-node.md)
+- [The health was `degraded` while a disk could not be folded](bug-failing-fold-only-degraded.md)
+- [The failure of a node's first device stopped its whole store](bug-first-device-stops-store.md)
+- [Listing a new device first abandoned the log](bug-first-directory-abandons-log.md)
+- [A gateway asked only its first successor](bug-first-successor.md)
+- [A plaintext cluster used another cluster's etcd, and dropped acknowledged writes](bug-foreign-etcd-member.md)
+- [Another client's resumption made a VM's writes vanish](bug-foreign-resumption-drops-writes.md)
+- [A client's bytes made every later gateway abort](bug-forged-replay-mark.md)
+- [Small reads of a fragmented write took gigabytes](bug-fragmented-reads-exhaust-memory.md)
+- [With full log devices, one large write blocked a takeover](bug-full-log-device-blocks-takeover.md)
+- [A cluster stayed full after a lost node had returned](bug-full-nodes-keep-surplus-copies.md)
+- [Going back to an older gateway hung its clients](bug-gateway-downgrade-hangs.md)
+- [A gateway on its host's name listened on every interface, and its upgrade hung its clients](bug-gateway-listens-on-wildcard.md)
+- [Frequent gateway restarts starve a slow request (open)](bug-gateway-restarts-starve-request.md)
+- [A plaintext gateway served the disks of another cluster](bug-gateway-serves-other-cluster.md)
+- [A gateway took the clients of another that had the same path in another mount namespace](bug-gateways-share-keeper.md)
+- [The steps to grow a disk failed on an idle VM](bug-grow-steps-fail-on-idle-vm.md)
+- [The health was `ok` although stripes or objects were short](bug-health-ok-with-short-stripes.md)
+- [The health was `ok` with three store nodes, at etcd's quota, and on a full cluster](bug-health-ok-without-fault-tolerance.md)
+- [The recovery commands failed beside a heavy writer](bug-history-commands-beside-heavy-writer.md)
+- [A long log or export failed after a collection or a crash](bug-history-read-loses-its-state.md)
+- [The first write of an idle stream waits without etcd and one log node (open)](bug-idle-stream-write-waits.md)
+- [Two raw files that an import cannot recognize](bug-import-undecidable-raw-files.md)
+- [`image import` published wrong bytes for eight kinds of input](bug-import-wrong-bytes.md)
+- [An import published the text of a zip's symbolic link](bug-import-zip-symbolic-link.md)
+- [With unequal capacities, acknowledged writes did not fit](bug-large-node-hides-full-nodes.md)
+- [Bit rot in a pack's last extent passed for a torn write](bug-last-extent-damage-unreported.md)
+- [A gateway restarted the reads of a rate-limited past state](bug-limited-past-state-restarts.md)
+- [A log write can have its three copies in one failure domain (open)](bug-log-write-in-one-failure-domain.md)
+- [`node remove` gave up last copies once another loss had been repaired](bug-loss-count-reset.md)
+- [One lost TCP flow stalled a gateway or a relay](bug-lost-flow.md)
+- [`accept-loss` did not list a disk whose handed-over entries were lost](bug-lost-handover-is-not-listed.md)
+- [A lost block of an unfolded write blocked folds and collection](bug-lost-reference-blocks-folds.md)
+- [A reconnecting source fenced the destination of its migration](bug-migration-destination-is-fenced.md)
+- [Two wrong clocks set the cluster's time](bug-minority-sets-cluster-time.md)
+- [A missing or truncated pack went unreported](bug-missing-pack-unreported.md)
+- [One missing page suspended collection for good](bug-missing-page-stops-collection.md)
+- [The balancer stalled a disk for a whole etcd outage](bug-move-during-etcd-outage.md)
+- [In a DNS outage, one dead node stopped all writes](bug-name-lookups-stall-devices.md)
+- [The compaction of stripes used up the reserves](bug-narrowing-takes-reserves.md)
+- [A node started on old data below the mount point of its missing device](bug-old-data-below-mount-point.md)
+- [An open past state was unpinned after an hour](bug-open-past-state-is-unpinned.md)
+- [A plaintext cluster swept the store of another cluster](bug-other-cluster-on-reused-host.md)
+- [History could not expire once other files had taken the reserves](bug-other-files-block-expiry.md)
+- [History expired during an outage](bug-outage-counts-as-uptime.md)
+- [Nodes were unreachable on hosts with Debian's `127.0.1.1` line](bug-own-name-is-loopback.md)
+- [A node that alone lacked etcd kept its disks](bug-owner-without-etcd-keeps-disks.md)
+- [Unaligned trims stopped folds and expiry on a full cluster](bug-partial-trims-block-folds.md)
+- [A paused node finished a change after its command had failed](bug-paused-coordinator.md)
+- [A restarted gateway confirmed a closed client](bug-probe-after-gateway-restart.md)
+- [`purge --damaged` destroyed an intact disk that reused a name](bug-purge-damaged-reused-name.md)
+- [Three ways around a disk's rate limits](bug-rate-limits-bypassed.md)
+- [Small reads after a change of owner took gigabytes](bug-reads-after-move-exhaust-memory.md)
+- [Refused writes starved reads through a gateway](bug-reads-behind-refused-writes.md)
+- [A client that reconnects escapes its fence](bug-reconnecting-client-escapes-fence.md)
+- [A revoked client's relayed requests went on being applied](bug-relayed-requests-outlast-revocation.md)
+- [`node remove` deleted last copies while two nodes were refilled](bug-removal-during-refill.md)
+- [`node remove` and `node drain --wait` ignored the log](bug-removal-ignores-log.md)
+- [Replacing a host revived a revoked credential](bug-replaced-host-revives-credential.md)
+- [A former owner served stale reads after a cut-off node was replaced](bug-replaced-member-counts-as-seal.md)
+- [The former process of a replaced node kept serving, and counted its own store as a copy](bug-replaced-process-keeps-serving.md)
+- [The old process of a replaced node overwrote its successor's store record](bug-replaced-process-overwrites-mark.md)
+- [A gateway stored 192 MiB for each client that read no replies](bug-replay-buffers-of-stalled-clients.md)
+- [A replay failed with `not_found` during a partition](bug-replay-fails-during-partition.md)
+- [A gateway restarted slow requests for ever](bug-restarted-requests.md)
+- [Restarts filled the log's device, and the node never started again](bug-restarts-fill-log-device.md)
+- [`restore-many` is not atomic after its checks](bug-restore-many-is-not-atomic.md)
+- [`restore-many` restored another disk's state](bug-restore-many-resolves-names-twice.md)
+- [Restores and checkpoints took the reserve that expiry needs](bug-restores-take-expiry-reserve.md)
+- [Without etcd, a gateway asked every other node before the owner](bug-resumption-searched-without-etcd.md)
+- [A node that returned from a partition fenced healthy owners](bug-returning-node-fences-owners.md)
+- [A revocation waited for a dead watch](bug-revocation-misses-dead-watch.md)
+- [A revoked grant stayed effective on a node without etcd](bug-revocation-without-etcd.md)
+- [A revoked grant returned](bug-revoked-grant-returns.md)
+- [A revoked node kept its access to etcd](bug-revoked-node-keeps-etcd-access.md)
+- [The health stayed `ok` when a node restarted without the role `log`](bug-role-removed-unnoticed.md)
+- [A scrub blamed intact parity fragments](bug-scrub-blames-intact-parity.md)
+- [A scrub passed although a pack's file was deleted](bug-scrub-misses-deleted-pack.md)
+- [A scrub passed after it had found a stripe undecodable](bug-scrub-passes-after-lost-stripe.md)
+- [A scrub restored copies while the health was `ok`](bug-scrub-restores-at-health-ok.md)
+- [The return to a newer directory went unreported](bug-second-rollback-unreported.md)
+- [Large transfers on a slow link were evicted for ever](bug-slow-link-eviction.md)
+- [Saved marks and journals could contain frames of a deleted file](bug-stale-mark-frames.md)
+- [A stale request to a disk's owner was applied later](bug-stale-owner-request.md)
+- [A former owner whose clock stopped can serve a stale read](bug-stale-read-after-stopped-clock.md)
+- [A device that stalled during its sweep stopped all collection](bug-stalled-device-stops-collection.md)
+- [Stalled readers delayed another client's small reads](bug-stalled-readers-delay-small-reads.md)
+- [A takeover waits for one member after two others have restarted (open)](bug-takeover-waits-after-restarts.md)
+- [Beside a lost node, a takeover or read waits for paused nodes (open)](bug-takeover-waits-for-paused-node.md)
+- [Three short rollbacks shorten the log unnoticed (open)](bug-three-short-log-rollbacks.md)
+- [Three short rollbacks of store nodes are reported only by a cycle](bug-three-store-rollbacks.md)
+- [`disk timeline` missed a burst beside compressible writes](bug-timeline-misses-mixed-burst.md)
+- [`disk timeline` missed short bursts in long ranges](bug-timeline-misses-short-bursts.md)
+- [`disk timeline` listed bursts from outside its range](bug-timeline-outside-range.md)
+- [TLS 1.2 alerts took memory without bound, and RPC accepted TLS 1.2](bug-tls-alert-queue.md)
+- [Over TLS, replies before a disconnect were lost](bug-tls-disconnect-drops-replies.md)
+- [Exports and imports never completed on a slow link](bug-transfer-on-slow-link.md)
+- [A request to the metrics port took memory without bound](bug-unbounded-metrics-request.md)
+- [A history of the scheduled fault run ended `undecided`](bug-undecided-history.md)
+- [A credential without grants could exhaust a node's memory through an RPC port](bug-unfinished-rpc-frames.md)
+- [A running VM's disk was deleted or restored without `--force`](bug-unforced-change-under-writer.md)
+- [A read did not report an unreadable fragment](bug-unreadable-fragment-unreported.md)
+- [One unreadable sector failed every scrub and every start](bug-unreadable-sector-stops-node.md)
+- [The test of a failed device was unstable](bug-unstable-failed-device-test.md)
+- [A command aborted if standard error was full or closed](bug-unwritable-standard-error.md)
+- [`disk info` printed the URI of another disk](bug-uri-of-deleted-disk.md)
+- [`GcRestartTest` had been weakened](bug-weakened-test-of-restarts.md)
+- [A withdrawn pin returned](bug-withdrawn-pin-returns.md)
+- [A node without file descriptors blocks its clients' writes](bug-writes-without-descriptors.md)
+- [One wrong clock keeps three of five nodes from starting](bug-wrong-clock-blocks-start.md)
+- [`PRIVATE` and `live_bytes` were wrong](bug-wrong-space-figures.md)
