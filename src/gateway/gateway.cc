@@ -1,8 +1,10 @@
 #include "gateway/gateway.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <poll.h>
 #include <spdlog/spdlog.h>
 
+#include "nbd/peer_close.h"
 #include "runtime/unix_peer.h"
 
 namespace varve::gateway {
@@ -11,6 +13,22 @@ namespace {
 bool identifies_process(std::string_view peer_address) {
   return peer_address.starts_with(unix_peer_prefix) &&
          peer_address.substr(unix_peer_prefix.size()) != "0";
+}
+
+bool is_closed(const FileDescriptor& socket) {
+  pollfd entry{.fd = socket.get_number()};
+  return ::poll(&entry, 1, 0) > 0;
+}
+
+// status has ended the client's session. A Unix socket has no timeout.
+bool is_connection_lost(const Socket& socket, const Status& status) {
+  return !status.ok() && !socket.get_peer_address().starts_with(unix_peer_prefix) &&
+         !nbd::is_closed_by_peer(socket, status);
+}
+
+// The owner gives these errors for every resumption of an attachment that has failed.
+bool is_attachment_failure(const Status& status) {
+  return absl::IsPermissionDenied(status) || absl::IsNotFound(status) || absl::IsDataLoss(status);
 }
 
 }  // namespace
@@ -44,9 +62,18 @@ Task<Status> Gateway::start_session(nbd::NbdConnection& connection, nbd::ExportC
 
 Task<> Gateway::resume_session(std::unique_ptr<ReplayingSocket> socket) {
   ReplayBuffer& buffer = socket->get_buffer();
+  const bool has_closed = is_closed(*socket->get_descriptor());
   nbd::NbdConnection connection(std::move(socket));
   GatewayAttachment attachment(router_, buffer.get_info(), {}, {}, buffer.get_server_address());
   attachment.set_replay_buffer(buffer);
+  // The pending writes of a closed connection must not be applied now. The destructor detaches.
+  if (has_closed) {
+    // A TCP connection may have timed out under a running writer.
+    if (!connection.get_socket().get_peer_address().starts_with(unix_peer_prefix) &&
+        !buffer.get_info().is_read_only)
+      attachment.suspend();
+    co_return;
+  }
   (co_await run_session(connection, buffer.get_choice(), attachment)).IgnoreError();
 }
 
@@ -63,13 +90,19 @@ Task<Status> Gateway::run_session(nbd::NbdConnection& connection, nbd::ExportCho
   entry.session = &session;
   entry.export_name = attachment.get_info().canonical_name;
   sessions_.push_back(entry);
+  nbd::SharedBufferPool::EvictionWatch eviction;
+  buffer_pool_.watch_eviction(connection.get_socket(), eviction);
   const Status status = co_await session.run();
   const std::string peer_address = connection.get_socket().get_peer_address();
-  if (status.ok() && entry.is_reconnecting && !attachment.get_info().is_read_only &&
-      identifies_process(peer_address)) {
+  const bool is_reconnecting = status.ok() && entry.is_reconnecting;
+  if (attachment.get_info().is_read_only || !(is_reconnecting || eviction.has_occurred ||
+                                              is_connection_lost(connection.get_socket(), status)))
+    co_return status;
+  // The client is still a writer of its disk, even if it can only return as a new attachment.
+  SuspendedAttachment suspended = static_cast<GatewayAttachment&>(attachment).suspend();
+  if (is_reconnecting && identifies_process(peer_address))
     suspended_attachments_.emplace(std::pair(peer_address, entry.export_name),
-                                   static_cast<GatewayAttachment&>(attachment).suspend());
-  }
+                                   std::move(suspended));
   co_return status;
 }
 
@@ -97,8 +130,17 @@ Task<Result<exports::AttachResult>> Gateway::attach(exports::AttachRequest reque
         "a gateway cannot resume an attachment; connect to a node");
   }
 
-  auto suspended = suspended_attachments_.extract({request.client_address, request.export_name});
-  // A refused process repeats its attempt, and must be refused again.
+  // The client may have asked for NAME or for NAME:ID.
+  const std::string name = request.export_name.substr(0, request.export_name.find(':'));
+  const auto [begin, end] = suspended_attachments_.equal_range({request.client_address, name});
+  const auto match = std::find_if(begin, end, [&](const auto& entry) {
+    return request.export_name == name ||
+           request.export_name ==
+               fmt::format("{}:{:016x}", name, get_value(entry.second.info.disk_id));
+  });
+  decltype(suspended_attachments_)::node_type suspended;
+  if (match != end) suspended = suspended_attachments_.extract(match);
+  // A process whose attachment has failed must not get a new one by connecting again.
   absl::Cleanup keep_suspended = [&] { suspended_attachments_.insert(std::move(suspended)); };
   nbd::ExportChoice choice = suspended.empty() ? GatewayAttachment::make_choice(request.export_name)
                                                : suspended.mapped().resumption;
@@ -107,13 +149,20 @@ Task<Result<exports::AttachResult>> Gateway::attach(exports::AttachRequest reque
     co_return make_error(StatusCode::kPermissionDenied, "the cluster refused the gateway: {}",
                          opened.status());
   }
-  VARVE_CO_RETURN_IF_ERROR(opened.status());
-  exports::ExportInfo info = opened->info;
   RequestNumberBounds number_bounds;
   if (!suspended.empty()) {
-    VARVE_CO_RETURN_IF_ERROR(check_request_number(suspended.mapped().number_bounds, info));
-    number_bounds = suspended.mapped().number_bounds;
+    SuspendedAttachment& former = suspended.mapped();
+    const Status status =
+        opened.ok() ? check_request_number(former.number_bounds, opened->info) : opened.status();
+    number_bounds = former.number_bounds;
+    // QEMU would repeat a refused handshake, and block its requests, until reconnect-delay ends.
+    if (is_attachment_failure(status)) {
+      co_return std::make_unique<GatewayAttachment>(router_, former.info, std::nullopt,
+                                                    number_bounds, "", status);
+    }
   }
+  VARVE_CO_RETURN_IF_ERROR(opened.status());
+  exports::ExportInfo info = opened->info;
   std::move(keep_suspended).Cancel();
   co_return std::make_unique<GatewayAttachment>(router_, std::move(info), *std::move(opened),
                                                 number_bounds);

@@ -50,11 +50,13 @@ nbd::ExportChoice GatewayAttachment::make_choice(std::string export_name) {
 
 GatewayAttachment::GatewayAttachment(GatewayRouter& router, exports::ExportInfo info,
                                      std::optional<nbd::OpenedExport> opened,
-                                     RequestNumberBounds number_bounds, std::string former_address)
+                                     RequestNumberBounds number_bounds, std::string former_address,
+                                     Status final_error)
     : router_(router),
       runtime_(router.get_runtime()),
       info_(std::move(info)),
       former_address_(std::move(former_address)),
+      final_error_(std::move(final_error)),
       own_number_bounds_(number_bounds),
       last_write_number_(number_bounds.last_sent) {
   holder_.send_writes = [this] { send_writes(); };
@@ -72,7 +74,7 @@ GatewayAttachment::~GatewayAttachment() {
   if (!final_error_.ok()) router_.get_metrics().failed_attachment_count.Decrement();
   if (!final_error_.ok() || is_suspended_) return;
   if (is_connection_usable_ && writes_.empty()) {
-    router_.detach(std::move(client_));
+    router_.detach(std::move(client_), make_resumption_choice({}));
   } else if (info_.attachment_id != AttachmentId{}) {
     client_.reset();
     router_.resume_and_detach(make_resumption_choice({}));
@@ -81,7 +83,7 @@ GatewayAttachment::~GatewayAttachment() {
 
 SuspendedAttachment GatewayAttachment::suspend() {
   is_suspended_ = true;
-  return {make_resumption_choice({}), *number_bounds_};
+  return {make_resumption_choice({}), *number_bounds_, info_};
 }
 
 bool GatewayAttachment::try_admit(bool is_write, uint64_t payload_size) {

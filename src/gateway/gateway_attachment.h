@@ -12,6 +12,7 @@ namespace varve::gateway {
 struct SuspendedAttachment {
   nbd::ExportChoice resumption;
   RequestNumberBounds number_bounds;
+  exports::ExportInfo info;
 };
 
 // Fails, from then on, if the owner's last applied request number contradicts bounds.
@@ -30,10 +31,11 @@ class GatewayAttachment : public exports::Attachment {
   static nbd::ExportChoice make_choice(std::string export_name);
 
   // Without opened, it resumes the attachment that info describes, which former_address, if not
-  // empty, has served last.
+  // empty, has served last. If final_error is not ok, every request fails with it instead.
   GatewayAttachment(GatewayRouter& router, exports::ExportInfo info,
                     std::optional<nbd::OpenedExport> opened = {},
-                    RequestNumberBounds number_bounds = {}, std::string former_address = {});
+                    RequestNumberBounds number_bounds = {}, std::string former_address = {},
+                    Status final_error = {});
   ~GatewayAttachment() override;
 
   // The numbers of the writes are then their cookies. buffer outlives the attachment.
@@ -44,7 +46,7 @@ class GatewayAttachment : public exports::Attachment {
   }
 
   const RequestNumberBounds& get_number_bounds() const { return *number_bounds_; }
-  // The destructor then does not detach. Precondition: no write is pending.
+  // The destructor then does not detach. The result is usable only if no write is pending.
   SuspendedAttachment suspend();
 
   const exports::ExportInfo& get_info() const override { return info_; }

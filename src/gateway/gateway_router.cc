@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "health/successors.h"
+#include "nbd/peer_close.h"
 
 namespace varve::gateway {
 namespace {
@@ -23,9 +24,27 @@ bool is_refusal(const Status& status) {
   return absl::IsNotFound(status) || absl::IsPermissionDenied(status);
 }
 
-Task<> disconnect(std::unique_ptr<nbd::NbdClient> client, Duration timeout) {
+// Returns true if the server has confirmed NBD_CMD_DISC by ending its output.
+Task<bool> disconnect(std::unique_ptr<nbd::NbdClient> client, Duration timeout) {
   client->request_disconnect();
-  (co_await run_with_timeout(timeout, client->wait_until_closed())).IgnoreError();
+  co_return nbd::is_end_of_stream(co_await run_with_timeout(timeout, client->wait_until_closed()));
+}
+
+// client may be null. A lost detachment would keep a past state pinned for as long as its disk.
+Task<> detach_until_confirmed(GatewayRouter& router, std::unique_ptr<nbd::NbdClient> client,
+                              nbd::ExportChoice resumption) {
+  constexpr int max_resumption_count = 8;
+  const Duration timeout = router.get_options().attempt_timeout;
+  for (int resumption_count = 0;; ++resumption_count) {
+    if (client != nullptr) {
+      if (co_await disconnect(std::exchange(client, nullptr), timeout)) break;
+    }
+    if (resumption_count == max_resumption_count) break;
+    if (resumption.extension->resumed_attachment_id.value() == 0) break;
+    Result<nbd::OpenedExport> opened = co_await router.open_export(resumption, true);
+    if (!opened.ok()) break;
+    client = std::make_unique<nbd::NbdClient>(*std::move(opened));
+  }
 }
 
 }  // namespace
@@ -313,16 +332,13 @@ Task<Result<std::vector<std::string>>> GatewayRouter::list_exports() {
       [](nbd::ClientHandshake& handshake) { return handshake.list_exports(); });
 }
 
-void GatewayRouter::detach(std::unique_ptr<nbd::NbdClient> client) {
+void GatewayRouter::detach(std::unique_ptr<nbd::NbdClient> client, nbd::ExportChoice resumption) {
   client->discard_handlers();
-  tasks_.spawn(disconnect(std::move(client), options_.attempt_timeout));
+  tasks_.spawn(detach_until_confirmed(*this, std::move(client), std::move(resumption)));
 }
 
 void GatewayRouter::resume_and_detach(nbd::ExportChoice choice) {
-  tasks_.spawn([](GatewayRouter& router, nbd::ExportChoice resumption) -> Task<> {
-    Result<nbd::OpenedExport> opened = co_await router.open_export(std::move(resumption), true);
-    if (opened.ok()) router.detach(std::make_unique<nbd::NbdClient>(*std::move(opened)));
-  }(*this, std::move(choice)));
+  tasks_.spawn(detach_until_confirmed(*this, nullptr, std::move(choice)));
 }
 
 Task<> GatewayRouter::watch_routes() {

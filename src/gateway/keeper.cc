@@ -16,7 +16,8 @@ namespace varve::gateway {
 namespace {
 
 // A client may end its output after NBD_CMD_DISC and await its replies. TCP does not tell it from
-// one that has closed, so such a connection waits only this long for the next gateway.
+// one that has closed, so such a connection waits only this long for the next gateway. So does a
+// closed one, whose attachment that gateway detaches.
 constexpr std::chrono::milliseconds half_close_timeout = 10s;
 
 // Returns null unless the gateway has been given every connection.
@@ -30,20 +31,21 @@ SharedDescriptor accept_gateway(int listener, const std::vector<KeptConnection>&
   return is_accepted ? std::move(gateway) : nullptr;
 }
 
-// Waits for an event, and drops the connections that have ended. After half_close_delay those
-// include the half-closed ones. Returns one of sockets that is readable.
+// Waits for an event, and drops the connections that have ended. It drops none before
+// half_close_delay, and afterwards the half-closed ones too. Returns a readable one of sockets.
 std::optional<int> wait_for_input(const std::vector<int>& sockets,
                                   std::vector<KeptConnection>& connections,
                                   std::optional<std::chrono::milliseconds> half_close_delay) {
   const bool drops_half_closed = half_close_delay && *half_close_delay <= 0ms;
+  const bool drops_closed = !half_close_delay || drops_half_closed;
   std::vector<pollfd> entries;
   entries.reserve(connections.size() + sockets.size());
   for (const KeptConnection& connection : connections)
-    entries.push_back({.fd = connection.socket->get_number(),
+    entries.push_back({.fd = drops_closed ? connection.socket->get_number() : -1,
                        .events = static_cast<short>(drops_half_closed ? POLLRDHUP : 0)});
   for (const int socket : sockets) entries.push_back({.fd = socket, .events = POLLIN});
   ::poll(entries.data(), entries.size(),
-         half_close_delay && !drops_half_closed ? static_cast<int>(half_close_delay->count()) : -1);
+         drops_closed ? -1 : static_cast<int>(half_close_delay->count()));
   for (size_t index = 0; index < connections.size(); ++index) {
     if (entries[index].revents != 0) connections[index] = {};
   }

@@ -179,10 +179,11 @@ Status Channel::handle_control_frame(const FrameHeader& frame) {
       do_writes_wait_ = frame.value != 0;
       return {};
     case FrameType::end_of_output:
-    case FrameType::close:
       has_input_ended_ = true;
       is_readable_.notify_all();
-      if (frame.type == FrameType::close) close(absl::UnavailableError("channel closed by peer"));
+      return {};
+    case FrameType::close:
+      close(absl::UnavailableError("the peer has shut it down"));
       return {};
     case FrameType::confirmation_request:
     case FrameType::confirmation:
@@ -215,7 +216,9 @@ void Channel::close(Status reason) {
   if (connection_ == nullptr) return;
   std::exchange(connection_, nullptr)->channels_.erase(id_);
   unlink();
-  status_ = std::move(reason);
+  // A reader must not take the end of the connection for the end of this channel's stream.
+  status_ =
+      make_error(reason.code(), "channel_id={} is closed: {}", id_, std::string(reason.message()));
   is_closed_.notify_all();
   is_readable_.notify_all();
   is_written_.notify_all();

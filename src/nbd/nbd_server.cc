@@ -7,6 +7,7 @@
 #include "nbd/export_access.h"
 #include "nbd/multiplexed_connection.h"
 #include "nbd/nbd_session.h"
+#include "nbd/peer_close.h"
 #include "nbd/relay.h"
 #include "nbd/server_handshake.h"
 
@@ -149,8 +150,16 @@ class NbdServer::Worker {
     handshake.get_connection().get_socket().allow_deferred_input();
     NbdSession session(handshake.get_connection(), handshake.get_choice(), attachment, buffer_pool_,
                        options_);
-    co_return co_await run_while_granted(handshake.get_peer(), attachment.get_info().disk_id,
-                                         "served", session.run());
+    SharedBufferPool::EvictionWatch eviction;
+    buffer_pool_.watch_eviction(handshake.get_connection().get_socket(), eviction);
+    const Status status = co_await run_while_granted(
+        handshake.get_peer(), attachment.get_info().disk_id, "served", session.run());
+    // A client without request numbers cannot resume, so it detaches by closing its connection.
+    if (!handshake.get_choice().has_extension_flag(nbd_attach_flag_numbered) &&
+        !eviction.has_occurred &&
+        is_closed_by_peer(handshake.get_connection().get_socket(), status))
+      attachment.detach();
+    co_return status;
   }
 
   Task<Status> run_while_granted(const rpc::PeerIdentity& peer, DiskId disk_id, std::string mode,

@@ -1,6 +1,7 @@
 #include "nbd/relay.h"
 
 #include "nbd/first_result.h"
+#include "nbd/peer_close.h"
 
 namespace varve::nbd {
 
@@ -39,6 +40,11 @@ Task<Status> Relay::copy_stream(NbdConnection& source, NbdConnection& destinatio
   SocketReader& reader = source.get_reader();
   while (true) {
     if (const Status status = co_await reader.fill(1); !status.ok()) {
+      // The owner detaches a client whose stream ends.
+      if (&source == &client_ && !is_closed_by_peer(source.get_socket(), status)) {
+        destination.get_socket().shutdown();
+        co_return status;
+      }
       co_await destination.get_socket().shutdown_output();
       if (&destination == &client_) co_await wait_for_end_of_client_input();
       co_return status;

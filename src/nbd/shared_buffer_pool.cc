@@ -104,7 +104,13 @@ void SharedBufferPool::evict_client(Socket& socket) {
   spdlog::warn("closing a slow NBD client that holds shared buffer space peer={}",
                socket.get_peer_address());
   transfers_.remove_if([&](const Transfer& transfer) { return transfer.socket == &socket; });
+  for (EvictionWatch& watch : eviction_watches_) watch.has_occurred |= watch.socket == &socket;
   socket.shutdown();
+}
+
+void SharedBufferPool::watch_eviction(const Socket& socket, EvictionWatch& watch) {
+  watch.socket = &socket;
+  eviction_watches_.push_back(watch);
 }
 
 // An evicted client starts again from its first byte. While any transfer advances, the link may be

@@ -52,6 +52,14 @@ class SharedBufferPool {
       Socket& socket, const DiskQuota& quota, Task<Status> transfer,
       std::function<uint64_t()> get_position = [] { return 0; });
 
+  // A socket that the pool has shut down reads as if its client had closed it.
+  struct EvictionWatch : ListHook {
+    const Socket* socket = nullptr;
+    bool has_occurred = false;
+  };
+  // Updates watch until that is destroyed.
+  void watch_eviction(const Socket& socket, EvictionWatch& watch);
+
  private:
   struct Transfer : ListHook {
     Socket* socket = nullptr;
@@ -73,7 +81,8 @@ class SharedBufferPool {
   Semaphore total_bytes_;
   std::map<DiskId, std::weak_ptr<DiskQuota>> quotas_;
   size_t pool_waiter_count_ = 0;
-  size_t total_waiter_count_ = 0;      // With those that wait for a quota.
+  size_t total_waiter_count_ = 0;  // With those that wait for a quota.
+  IntrusiveList<EvictionWatch> eviction_watches_;
   IntrusiveList<Transfer> transfers_;  // Oldest first.
   TaskGroup tasks_;
 };

@@ -1,19 +1,22 @@
 """A client that reconnects keeps its position among the disk's writers only behind a gateway."""
 
 import contextlib
+import errno
 import json
+import signal
 import subprocess
+import time
 
 import pytest
 
-from local_cluster import MEBIBYTE
+from local_cluster import MEBIBYTE, TIMEOUT
 from nbd_client import NbdClient, NbdError, read_export
 
 
-def try_write(address, data):
+def try_write(address, data, export_name="disk"):
     """Writes on a new connection. Returns False if the handshake or the write is refused."""
     try:
-        with NbdClient(address, "disk") as client:
+        with NbdClient(address, export_name) as client:
             client.write(0, data)
     except NbdError:
         return False
@@ -93,6 +96,63 @@ def test_fenced_client_stays_fenced_after_disk_reconnect(cluster):
     subprocess.run(["qemu-io", "-f", "raw", "-c", "write -P 7 512 512",
                     f"nbd+unix:///disk?socket={address}"], check=True, capture_output=True)
     assert read_export(cluster.nodes[1].address, "disk")[:513] == bytes(512) + b"\x07"
+
+
+def test_fenced_client_of_a_qualified_name_stays_fenced_after_disk_reconnect(cluster):
+    cluster.create_disk("disk", MEBIBYTE)
+    address = cluster.start_gateway()
+    export_name = f"disk:{cluster.get_disk_info('disk')['id']}"
+    with NbdClient(address, export_name) as client:
+        client.write(0, b"old")
+        cluster.run("disk", "restore", "disk", "--sequence", 0, "--in-place", "--force")
+        reconnect_disk(cluster, address)
+    assert not try_write(address, b"old", export_name)
+    assert read_export(cluster.nodes[1].address, "disk")[:3] == bytes(3)
+
+
+def test_fenced_client_reconnects_and_its_requests_fail(cluster):
+    """QEMU repeats a refused handshake, and blocks its requests meanwhile."""
+    cluster.create_disk("disk", MEBIBYTE)
+    address = cluster.start_gateway()
+    with NbdClient(address, "disk") as client:
+        client.write(0, b"old")
+        reconnect_disk(cluster, address)
+    cluster.run("disk", "restore", "disk", "--sequence", 0, "--in-place", "--force")
+    with NbdClient(address, "disk") as client:
+        assert client.size_bytes == MEBIBYTE
+        with pytest.raises(NbdError) as error:
+            client.write(0, b"old")
+        assert error.value.code == errno.EPERM
+    assert read_export(cluster.nodes[1].address, "disk")[:3] == bytes(3)
+
+
+def assert_restore_needs_force(cluster):
+    time.sleep(2)  # A detachment would take effect meanwhile.
+    result = cluster.run("disk", "restore", "disk", "--sequence", 0, "--in-place", check=False)
+    assert result.returncode != 0 and "--force" in result.stderr
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
+def test_restore_needs_force_after_the_relay_of_a_writer_ends(cluster, signal_number):
+    cluster.create_disk("disk", MEBIBYTE)
+    with NbdClient(cluster.nodes[1].address, "disk"):
+        relay = cluster.list_other_nodes(cluster.get_owner("disk"))[0]
+        with NbdClient(relay.address, "disk") as client:
+            client.write(0, b"one")
+            assert cluster.get_owner("disk").id != relay.id
+            relay.is_killed = True
+            relay.send_signal(signal_number)
+            assert relay.has_exited(TIMEOUT)
+            assert_restore_needs_force(cluster)
+
+
+def test_restore_needs_force_after_disk_reconnect_on_tcp(cluster):
+    cluster.create_disk("disk", MEBIBYTE)
+    address = cluster.start_gateway(uses_tcp=True)
+    with NbdClient(address, "disk") as client:
+        client.write(0, b"one")
+        reconnect_disk(cluster, address)
+        assert_restore_needs_force(cluster)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError,

@@ -85,7 +85,16 @@ Status DiskCluster::collect_garbage() {
   return run_admin(coordinators_.back()->run_cycles({}, /*is_cycle_due=*/true)).status();
 }
 
+namespace {
+
+struct ClientSlot : std::unique_ptr<exports::Attachment> {
+  bool has_numbered_writes = false;
+};
+
+}  // namespace
+
 Result<TestClient> DiskCluster::attach(size_t node_index, exports::AttachRequest request) {
+  const bool is_resumable = request.is_resumable;
   SimulatedNode& node = get_node(node_index);
   exports::ExportProvider& provider = get_service(node_index).get_export_provider(0);
   VARVE_ASSIGN_OR_RETURN(exports::AttachResult result,
@@ -93,15 +102,23 @@ Result<TestClient> DiskCluster::attach(size_t node_index, exports::AttachRequest
   if (const auto* remote = std::get_if<exports::RemoteOwner>(&result)) {
     return make_error(StatusCode::kAlreadyExists, "node {} owns the disk", remote->node_id);
   }
-  return TestClient{node_index, &node.create_object<std::unique_ptr<exports::Attachment>>(std::move(
-                                    std::get<std::unique_ptr<exports::Attachment>>(result)))};
+  auto& slot = node.create_object<ClientSlot>();
+  slot.swap(std::get<std::unique_ptr<exports::Attachment>>(result));
+  slot.has_numbered_writes = is_resumable;
+  return TestClient{node_index, &slot};
 }
 
+// Does what the NBD server does when a client closes its connection.
 void DiskCluster::detach(TestClient client) {
-  get_node(client.node_index).get_runtime().run_in_scope([&] { client.slot->reset(); });
+  auto& slot = static_cast<ClientSlot&>(*client.slot);
+  get_node(client.node_index).get_runtime().run_in_scope([&] {
+    if (slot != nullptr && !slot.has_numbered_writes) slot->detach();
+    client.slot->reset();
+  });
 }
 
 Task<Status> DiskCluster::submit_and_wait(TestClient client, exports::WriteRequest request) {
+  static_cast<ClientSlot&>(*client.slot).has_numbered_writes |= request.request_number != 0;
   const auto submit = [&]() -> Task<Status> {
     exports::Attachment& attachment = client.get_attachment();
     if (attachment.has_rate_limit()) {

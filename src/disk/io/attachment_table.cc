@@ -37,8 +37,6 @@ void AttachmentTable::remove(AttachmentId id, const OpenAttachment& attachment, 
   const auto slot = open_.find(id);
   if (slot != open_.end() && slot->second == &attachment) open_.erase(slot);
   reset_idle_duration(now);
-  // A client without request numbers cannot resume, so it detaches by closing its connection.
-  if (attachment.close_reason.ok() && get_last_request_number(state_, id) == 0) detach(id);
 }
 
 void AttachmentTable::close_all(const Status& reason) {
