@@ -51,3 +51,14 @@ def test_export_completes_when_its_requests_queue_for_longer_than_their_timeout(
     cluster.run("disk", "export", "web", tmp_path / "backup")
     is_exact = (tmp_path / "backup").read_bytes() == contents
     assert is_exact
+
+
+def test_export_waits_for_a_bandwidth_limit_beyond_its_timeout(cluster):
+    contents = os.urandom(MEBIBYTE)
+    cluster.create_disk("limited", MEBIBYTE)
+    with NbdClient(cluster.nodes[1].address, "limited") as client:
+        client.write(0, contents)
+    cluster.run("disk", "set", "limited", "--max-bandwidth", "31K")  # One chunk takes 33 s.
+    path = cluster.scratch_directory / "limited.raw"
+    cluster.run("disk", "export", "limited", path)
+    assert path.read_bytes() == contents

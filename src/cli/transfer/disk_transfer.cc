@@ -20,6 +20,8 @@ constexpr Duration request_timeout = 30s;
 constexpr size_t max_failure_count = 10;
 // One server thread fetches and verifies fewer blocks than the client can write.
 constexpr size_t max_export_connection_count = 4;
+// The timeout of a chunk allows for this many connections that share a disk's bandwidth limit.
+constexpr uint64_t max_limit_share_count = 4 * max_export_connection_count;
 
 using ExtentList = std::vector<exports::AllocationExtent>;
 
@@ -148,6 +150,7 @@ class DiskCopy {
 
   Task<Status> copy_window(const Window& window) {
     std::vector<Task<Status>> parts;
+    parts.reserve(clients_.size());
     for (const auto& [address_index, client] : clients_) {
       parts.push_back(copy_chunks(*client, window.get_part(parts.size(), clients_.size()),
                                   window.get_concurrency()));
@@ -164,9 +167,11 @@ class DiskCopy {
   Task<Status> copy_chunks(nbd::NbdClient& client, std::span<const Window::Chunk> chunks,
                            size_t concurrency) {
     Condition has_progress;
+    MonotonicTime last_progress_time = session_.runtime.get_monotonic_time();
     const auto copy_indexed_chunk = [&](size_t index) -> Task<Status> {
       VARVE_CO_RETURN_IF_ERROR(
           co_await copy_chunk(client, chunks[index].offset, chunks[index].length));
+      last_progress_time = session_.runtime.get_monotonic_time();
       has_progress.notify_all();
       co_return Status();
     };
@@ -177,10 +182,20 @@ class DiskCopy {
     // On a slow link each chunk waits behind the others, so none has a deadline of its own.
     while (!status) {
       if (co_await has_progress.wait_for(request_timeout) || status) continue;
+      const Duration timeout = request_timeout + co_await query_rate_limit_delay();
+      if (status || session_.runtime.get_monotonic_time() - last_progress_time < timeout) continue;
       co_return make_error(StatusCode::kDeadlineExceeded, "no chunk was copied for {} s",
-                           request_timeout / 1s);
+                           timeout / 1s);
     }
     co_return *status;
+  }
+
+  // Returns how long a chunk may wait for the disk's current bandwidth limit; zero if unknown.
+  Task<Duration> query_rate_limit_delay() {
+    const Result<admin::DiskDetails> details =
+        co_await session_.admin.describe_disk(export_name_.substr(0, export_name_.find('@')));
+    const uint64_t rate = details.ok() ? details->disk().max_bytes_per_second() : 0;
+    co_return std::chrono::seconds(rate == 0 ? 0 : max_limit_share_count * max_chunk_size / rate);
   }
 
   Task<Result<Window>> plan_window(nbd::NbdClient& client) {
