@@ -98,14 +98,23 @@ TEST(DiskHandoverTest, CloneWhoseFoldAHandoverOvertakesHasEveryWrite) {
       "disk.fold_request_follows_handover", "differs from the expected", []() -> Status {
         HandoverCluster cluster;
         VARVE_RETURN_IF_ERROR(cluster.write_text(cluster.client, text));
+        // The release closes the disk only after the reply to its first commit.
+        cluster.get_etcd().set_commit_hook(
+            [&](const simulator::Host& client, const meta::Transaction&) {
+              return &client == &cluster.get_host(0) ? simulator::CommitFault::hold
+                                                     : simulator::CommitFault::none;
+            });
+        TaskGroup tasks;
+        tasks.spawn(discard_result(cluster.release_disk()));
+        cluster.run_for(100ms);
+        cluster.get_etcd().set_commit_hook({});
         // The fold waits for etcd before it selects its disks.
         const auto block =
-            cluster.get_network().partition(cluster.get_host(0), cluster.get_etcd().get_host());
-        TaskGroup tasks;
+            cluster.get_network().block_one_way(cluster.get_host(0), cluster.get_etcd().get_host());
         tasks.spawn(discard_result(cluster.get_node(4).call(cluster.get_admin().create_disk(
             DiskCluster::make_new_disk("clone", DiskVersion{.name = "a"})))));
         cluster.run_for(100ms);
-        tasks.spawn(discard_result(cluster.release_disk()));
+        cluster.get_etcd().release_held_commits();
         cluster.run_for(100ms);
         cluster.get_network().unblock(block);
         cluster.run_for(10s);
