@@ -179,7 +179,15 @@ Task<Result<GcLookupResponse>> GcService::find_stored(GcLookup lookup) {
   GcLookupResponse response;
   response.mutable_is_match()->Resize(static_cast<int>(hashes.size()), false);
   VARVE_CO_ASSIGN_OR_RETURN(const auto matches, co_await local_store_.find_by_prefix(hashes));
-  const store::LocatorScrubber& scrubber = store_node_.get_stripe_node().locator_scrubber;
+  // The locators of a lost stripe are kept, so only a check shows that their blocks exist.
+  std::vector<Hash> locator_keys;
+  for (const auto& [index, key] : matches) {
+    if (key != hashes[index]) locator_keys.push_back(key);
+  }
+  store::LocatorScrubber& scrubber = store_node_.get_stripe_node().locator_scrubber;
+  if (!locator_keys.empty()) {
+    VARVE_CO_RETURN_IF_ERROR(co_await scrubber.check_locators(std::move(locator_keys)));
+  }
   for (const auto& [index, key] : matches) {
     // The caller reads the block instead.
     if (key != hashes[index] && scrubber.is_unconfirmed(key)) continue;
@@ -219,7 +227,7 @@ Task<Result<GcSweepResponse>> GcService::sweep_store(GcJobRequest request) {
   if (request.is_thorough() && thorough_sweep_.epoch < epoch) {
     thorough_sweep_ = {epoch, local_store_.get_reclaimed_bytes()};
   }
-  // It drops the locators of lost stripes, so that the sweep finds their marks without an object.
+  // It finds the locators of lost stripes, whose partitions check_swept_locators then reports.
   if (request.checks_all_locators() && locator_check_epoch_ < epoch) {
     VARVE_CO_RETURN_IF_ERROR(
         co_await store_node_.get_stripe_node().locator_scrubber.scrub_locators());

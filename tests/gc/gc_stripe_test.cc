@@ -97,6 +97,39 @@ TEST(GcStripeTest, CyclesReportAStripeThatHasLostThreeOrAllFragments) {
   }
 }
 
+// As if three holders ran on empty directories for a while.
+TEST(GcStripeTest, BlocksAreReadableWhenTheirFragmentsReturnAfterCyclesHaveReportedThem) {
+  StripedGcCluster cluster;
+  const auto& [id, first_index] = cluster.locator.fragment_id;
+  const std::vector<NodeId> members = cluster.read_table().groups[id.group_index].members;
+  std::map<NodeId, store::EncodedObject> fragments;
+  for (store::FragmentIndex step = 0; step < 3; ++step) {
+    const store::FragmentIndex index = (first_index + step) % members.size();
+    const Hash key = store::encode_fragment_key({id, index});
+    auto& node = cluster.get_store_node(members[index]);
+    store::LocalStore& store = *cluster.find_store(members[index]);
+    fragments[members[index]] = cluster.run(node.call(store.get({key}))).value().front().value();
+    ASSERT_OK(cluster.run(node.call(store.drop({key}, store.get_epoch()))));
+  }
+  for (int count = 0; count < 3; ++count) ASSERT_OK(cluster.run_cycle());
+  ASSERT_EQ(cluster.read_record().damage().disks_size(), 1);
+
+  // The report does not depend on the memory of the owners.
+  for (const NodeId node_id : cluster.get_store_ids()) {
+    cluster.get_store_host(node_id).kill();
+    ASSERT_OK(cluster.restart_node(node_id));
+    cluster.run_for(5s);
+  }
+  ASSERT_OK(cluster.run_cycle());
+  ASSERT_EQ(cluster.read_record().damage().disks_size(), 1);
+
+  for (const auto& [node_id, fragment] : fragments)
+    ASSERT_OK(cluster.put_record(node_id, fragment));
+  for (int count = 0; count < 2; ++count) ASSERT_OK(cluster.run_cycle());
+  EXPECT_OK(cluster.verify_all_disks());
+  EXPECT_EQ(cluster.read_record().damage().disks_size(), 0);
+}
+
 TEST(GcStripeTest, ScrubFindsALostStripeWhicheverHolderVerifiesLast) {
   for (size_t slow_index = 0; slow_index < 3; ++slow_index) {
     StripedGcCluster cluster;

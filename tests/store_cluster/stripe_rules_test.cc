@@ -350,11 +350,8 @@ Status revive_stripe_during_locator_check(Duration hold_delay) {
 }
 
 TEST(StripeRulesTest, LocatorThatIsPutDuringItsCheckIsKept) {
-  expect_rule_is_necessary("stripe.locator_put_during_check_is_kept", "lacks redundancy", [] {
-    for (Duration delay = 2ms; delay < 12ms; delay += 800us)
-      VARVE_RETURN_IF_ERROR(revive_stripe_during_locator_check(delay));
-    return Status();
-  });
+  for (Duration delay = 2ms; delay < 12ms; delay += 800us)
+    EXPECT_OK(revive_stripe_during_locator_check(delay));
 }
 
 TEST(StripeRulesTest, RolledBackMemberDecodesItsFragments) {

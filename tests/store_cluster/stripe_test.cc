@@ -202,7 +202,7 @@ TEST(StripeTest, CachedLocatorsSaveLookupsAndSurviveCompaction) {
   EXPECT_EQ(count_lookups(cluster) - initial_count, blocks.size());
 }
 
-TEST(StripeTest, ScrubDropsOnlyTheLocatorsOfLostBlocks) {
+TEST(StripeTest, ScrubKeepsTheLocatorsOfLostBlocks) {
   StripeCluster cluster;
   const auto blocks = put_stripes(cluster, 1, 9);
   const auto small_objects = encode_objects(std::vector{Buffer::copy_from(to_bytes("a"))});
@@ -215,7 +215,8 @@ TEST(StripeTest, ScrubDropsOnlyTheLocatorsOfLostBlocks) {
       cluster.drop_fragment({stripe_id, repaired});
     ASSERT_OK(cluster.call(scrub_store(cluster.get_client_node().get_context())));
   }
-  EXPECT_TRUE(cluster.find_records(blocks.back().hash).empty());
+  EXPECT_EQ(cluster.find_records(blocks.back().hash).size(), 1);
+  EXPECT_EQ(cluster.read_and_compare({blocks.back()}).code(), StatusCode::kNotFound);
   EXPECT_OK(cluster.read_and_compare({blocks.front(), small_objects.front()}));
 }
 

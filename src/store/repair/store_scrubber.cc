@@ -15,7 +15,8 @@ constexpr Duration result_retention = 1min;
 constexpr size_t max_running_scrub_count = 4;
 
 // Omits each unconfirmed locator whose block has a confirmed record. It may be that of a dropped
-// stripe, which the other owners have deleted. The keys of one block are adjacent.
+// stripe, which the other owners have deleted, and so may a lost one. The keys of one block are
+// adjacent.
 void append_needed_keys(std::span<const Hash> keys, const LocatorScrubber& scrubber,
                         std::vector<Hash>& needed_keys) {
   const auto is_confirmed = [&](const Hash& key) { return !scrubber.is_unconfirmed(key); };
@@ -23,8 +24,9 @@ void append_needed_keys(std::span<const Hash> keys, const LocatorScrubber& scrub
     const auto end = std::ranges::find_if_not(keys, std::bind_front(have_same_prefix, keys[0]));
     const std::span<const Hash> block_keys(keys.begin(), end);
     const bool has_confirmed_key = std::ranges::any_of(block_keys, is_confirmed);
-    std::ranges::copy_if(block_keys, std::back_inserter(needed_keys),
-                         [&](const Hash& key) { return !has_confirmed_key || is_confirmed(key); });
+    std::ranges::copy_if(block_keys, std::back_inserter(needed_keys), [&](const Hash& key) {
+      return has_confirmed_key ? is_confirmed(key) : !scrubber.is_lost(key);
+    });
     keys = keys.subspan(block_keys.size());
   }
 }
@@ -114,7 +116,7 @@ Task<Result<StoreScrubResponse>> StoreScrubber::verify_packs(uint64_t bytes_per_
   co_return response;
 }
 
-// Every node has found its damaged fragments by now, so the owners drop the same locators.
+// Every node has found its damaged fragments by now, so the owners find the same locators lost.
 Task<Result<StoreScrubResponse>> StoreScrubber::check_locators() {
   VARVE_CO_RETURN_IF_ERROR(co_await stripes_.locator_scrubber.scrub_locators());
   StoreScrubResponse response;
@@ -172,13 +174,16 @@ Task<uint64_t> StoreScrubber::check_swept_locators(SweepResult& sweep,
   // The next sweep repeats what fails here.
   std::vector<Hash> keys = std::move(sweep.locators.object_hashes);
   const auto duplicates =
-      co_await scrubber.check_locators(std::move(sweep.locators.duplicate_keys));
+      co_await scrubber.check_locators(std::move(sweep.locators.duplicate_keys), keys);
   if (duplicates.ok()) std::ranges::copy(duplicates->readable_keys, std::back_inserter(keys));
   StoreScrubResponse response;
   (co_await copy_to_owners(std::move(keys), response)).IgnoreError();
+  // The sweep may have deleted the locators of the last sample, and left other lost ones.
+  if (!scrubber.get_lost_key_sample().empty()) (co_await scrubber.scrub_locators()).IgnoreError();
+  std::ranges::copy(scrubber.get_lost_key_sample(), std::back_inserter(sweep.locators.sole_keys));
   const auto check = co_await scrubber.check_locators(std::move(sweep.locators.sole_keys));
   if (!check.ok()) co_return 0;
-  const auto lost_keys = co_await select_required_locators(check->dropped_keys, find_live_blocks);
+  const auto lost_keys = co_await select_required_locators(check->lost_keys, find_live_blocks);
   for (const Hash& key : lost_keys) sweep.intact_partitions.reset(get_partition(key));
   co_return (co_await select_required_locators(check->undecodable_keys, find_live_blocks)).size();
 }
@@ -188,13 +193,12 @@ Task<uint64_t> StoreScrubber::check_swept_locators(SweepResult& sweep,
 Task<std::vector<Hash>> StoreScrubber::select_required_locators(
     std::vector<Hash> keys, const LiveBlockFinder& find_live_blocks) {
   if (keys.empty()) co_return keys;
-  std::vector<Hash> prefixes = keys;
-  for (Hash& prefix : prefixes)
-    std::ranges::fill(std::span(prefix.bytes).subspan(key_prefix_size), 0);
+  std::vector<Hash> prefixes(keys.size());
+  std::ranges::transform(keys, prefixes.begin(), get_key_prefix);
   std::vector<bool> is_required = co_await find_live_blocks(prefixes);
   if (const auto matches = co_await store_.find_by_prefix(std::move(prefixes)); matches.ok()) {
     for (const auto& [index, key] : *matches) {
-      if (key != keys[index]) is_required[index] = false;
+      if (key != keys[index] && !stripes_.locator_scrubber.is_lost(key)) is_required[index] = false;
     }
   }
   std::vector<Hash> required_keys;

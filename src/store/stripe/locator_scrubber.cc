@@ -1,6 +1,5 @@
 #include "store/stripe/locator_scrubber.h"
 
-#include "base/safety_rule.h"
 #include "runtime/combinators.h"
 
 namespace varve::store {
@@ -9,6 +8,7 @@ namespace {
 
 constexpr size_t keys_per_check = 64 * 1024;
 constexpr size_t max_concurrent_group_count = 16;
+constexpr size_t max_sampled_keys_per_partition = 16;
 
 uint64_t get_sort_key(const FragmentId& id) {
   return get_fragment_sort_key(id.stripe_id.group_index, id.stripe_id.unix_time);
@@ -16,29 +16,43 @@ uint64_t get_sort_key(const FragmentId& id) {
 
 }  // namespace
 
+Hash get_key_prefix(Hash key) {
+  std::ranges::fill(std::span(key.bytes).subspan(key_prefix_size), 0);
+  return key;
+}
+
 Task<Status> LocatorScrubber::scrub_locators() {
   if (placement_.get_table()->groups.empty()) co_return Status();
   const uint64_t initial_check_count = check_count_;
   std::vector<Hash> keys;
+  std::vector<Hash> lost_keys;
+  std::vector<size_t> lost_key_counts(partition_count);
   for (std::optional<uint64_t> cursor = 0; cursor;) {
     co_await yield_if_due(Priority::scrub);
     VARVE_CO_ASSIGN_OR_RETURN(const HashPage page, co_await store_.list_locators(*cursor));
     cursor = page.next_cursor;
     keys.insert(keys.end(), page.hashes.begin(), page.hashes.end());
     if (cursor && keys.size() < keys_per_check) continue;
-    VARVE_CO_RETURN_IF_ERROR(co_await check_locators(std::exchange(keys, {})));
+    VARVE_CO_ASSIGN_OR_RETURN(const LocatorCheck check,
+                              co_await check_locators(std::exchange(keys, {})));
+    for (const Hash& key : check.lost_keys) {
+      if (++lost_key_counts[get_partition(key)] <= max_sampled_keys_per_partition)
+        lost_keys.push_back(key);
+    }
   }
+  lost_key_sample_ = std::move(lost_keys);
   // No local locator names these any more.
-  std::erase_if(unconfirmed_fragments_,
-                [&](const auto& fragment) { return fragment.second <= initial_check_count; });
+  std::erase_if(unconfirmed_fragments_, [&](const auto& fragment) {
+    return fragment.second.check_count <= initial_check_count;
+  });
   co_return Status();
 }
 
-Task<Result<LocatorCheck>> LocatorScrubber::check_locators(std::vector<Hash> keys) {
+Task<Result<LocatorCheck>> LocatorScrubber::check_locators(std::vector<Hash> keys,
+                                                           std::vector<Hash> object_hashes) {
   // Restarts can revive a dropped stripe after its listing, and a put can then rely on it.
   DropCandidates candidates;
-  if (is_rule_enforced("stripe.locator_put_during_check_is_kept"))
-    store_.track_candidates(candidates);
+  store_.track_candidates(candidates);
   FragmentStates states;
   for (size_t index = 0; index < keys.size(); ++index) {
     if (index % 256 == 0) co_await yield_if_due(Priority::scrub);
@@ -62,7 +76,7 @@ Task<Result<LocatorCheck>> LocatorScrubber::check_locators(std::vector<Hash> key
     if (state == FragmentState::readable) {
       unconfirmed_fragments_.erase(id);
     } else {
-      unconfirmed_fragments_[id] = check_count_;
+      unconfirmed_fragments_[id] = {check_count_, state == FragmentState::lost};
     }
   }
   LocatorCheck check;
@@ -70,11 +84,43 @@ Task<Result<LocatorCheck>> LocatorScrubber::check_locators(std::vector<Hash> key
     if (index % 256 == 0) co_await yield_if_due(Priority::scrub);
     const FragmentState state = states.at(decode_locator_key(keys[index]).fragment_id);
     if (state == FragmentState::readable) check.readable_keys.push_back(keys[index]);
-    if (state == FragmentState::lost) check.dropped_keys.push_back(keys[index]);
+    if (state == FragmentState::lost) check.lost_keys.push_back(keys[index]);
     if (state == FragmentState::undecodable) check.undecodable_keys.push_back(keys[index]);
   }
-  VARVE_CO_RETURN_IF_ERROR(co_await store_.drop_candidates(check.dropped_keys, candidates));
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const std::vector<Hash> superseded_keys,
+      co_await extract_superseded_keys(check.lost_keys, states, object_hashes));
+  VARVE_CO_RETURN_IF_ERROR(co_await store_.drop_candidates(superseded_keys, candidates));
   co_return check;
+}
+
+bool LocatorScrubber::is_lost(const Hash& key) const {
+  const auto fragment = unconfirmed_fragments_.find(decode_locator_key(key).fragment_id);
+  return fragment != unconfirmed_fragments_.end() && fragment->second.is_lost;
+}
+
+Task<Result<std::vector<Hash>>> LocatorScrubber::extract_superseded_keys(
+    std::vector<Hash>& lost_keys, const FragmentStates& states,
+    std::span<const Hash> object_hashes) {
+  std::vector<Hash> superseded_keys;
+  if (lost_keys.empty()) co_return superseded_keys;
+  std::vector<Hash> prefixes(lost_keys.size());
+  std::ranges::transform(lost_keys, prefixes.begin(), get_key_prefix);
+  VARVE_CO_ASSIGN_OR_RETURN(const auto matches,
+                            co_await store_.find_by_prefix(std::move(prefixes)));
+  absl::flat_hash_set<Hash> readable_prefixes;
+  for (const Hash& hash : object_hashes) readable_prefixes.insert(get_key_prefix(hash));
+  for (const auto& [index, key] : matches) {
+    const auto state = states.find(decode_locator_key(key).fragment_id);
+    if (state != states.end() && state->second == FragmentState::readable)
+      readable_prefixes.insert(get_key_prefix(key));
+  }
+  const auto is_superseded = [&](const Hash& key) {
+    return readable_prefixes.contains(get_key_prefix(key));
+  };
+  std::ranges::copy_if(lost_keys, std::back_inserter(superseded_keys), is_superseded);
+  std::erase_if(lost_keys, is_superseded);
+  co_return superseded_keys;
 }
 
 Task<> LocatorScrubber::ask_members(const PartitionTable& table, FragmentStates& states) {
