@@ -1,19 +1,14 @@
-# One missing page suspended collection for good
+# One missing page suspends collection until a purge
 
-**Found by** the models that wrote the collector, as a known limit.
+**Found by** the models that wrote the collector, as a known limit. **Open.**
 
-**Symptom.** After more than two losses, a disk that lacked a page of its map or history suspended every cycle until it was purged, which the default configuration forbids. The cluster then filled up.
+**Symptom.** After more than two losses, a disk that lacks a page of its map or history suspends every cycle until it is purged, which the default configuration forbids. The cluster then fills up.
 
-**Cause.** A walk cannot know what a missing page refers to, so it failed, and nothing was swept.
+**Cause.** A walk cannot know what a missing page refers to, so it fails, and nothing is swept.
 
-**Fix.** The damage report records since when each disk has lacked a page. After 72 hours the walks that only such disks need skip the pages that every node denies having.
-They then mark the blocks of every checkpoint, because a missing chunk may have been the only other path to blocks of the current state. The disk stays in the report, and the health `degraded`.
+**Attempt, undone.** The damage report recorded since when each disk had lacked a page, and after 72 hours its walks skipped the pages that every node denied having.
+A model reviewing the store then started three of seven nodes on empty directories, and restarted the cluster with clocks 73 hours later, as after a long weekend. Within seconds a cycle swept
+data that the original directories would have made readable again. Counting uptime would only postpone that: a node on an empty directory denies having a page for as long as it runs, and an owner may
+still serve the disk from pages in its memory. Only the operator knows that a page will not return, and says so with `disk purge --damaged`.
 
-Rejected: skipping after two cycles. Three nodes that were started on empty directories deny having the page too, and the sweep would destroy within minutes what
-mounting their devices brings back. `disk purge --damaged` is the faster way.
-
-**Still open.** A missing table of a stream's heads suspends collection until those disks are purged.
-
-**Test.** `MissingPageTest` in `tests/gc`.
-
-**Cost.** New optional fields. A cycle walks every layer of such a disk. An older node ignores the flag, so its walk fails as before.
+**Tests.** `MissingPageTest.GarbageOfOtherDisksIsCollected` is expected to fail. `MissingPageTest.DiskIsWholeWhenItsHeadReturnsDaysLater` shows that nothing is swept meanwhile.

@@ -35,19 +35,6 @@ std::map<std::string, uint64_t> count_missing_objects(const GcWorkRecord& work,
   return counts;
 }
 
-std::set<std::string> list_disks_with_missing_pages(const MarkPlanner& planner,
-                                                    const GcWorkRecord& work,
-                                                    const WalkErrors& errors) {
-  std::set<std::string> names;
-  for (const GcFinding& finding : work.findings()) {
-    if (finding.has_skipped_page()) names.merge(planner.list_disk_names(finding.source()));
-  }
-  for (const auto& [source, error] : errors) {
-    if (absl::IsNotFound(error)) names.merge(planner.list_disk_names(source));
-  }
-  return names;
-}
-
 }  // namespace
 
 bool has_only_damage(const WalkErrors& errors) {
@@ -55,7 +42,7 @@ bool has_only_damage(const WalkErrors& errors) {
 }
 
 void update_damage_report(const MarkPlanner& planner, const GcWorkRecord& work,
-                          const WalkErrors& errors, int64_t cycle_time_ns, GcDamageReport& report) {
+                          const WalkErrors& errors, GcDamageReport& report) {
   std::map<std::string, uint64_t> counts_by_disk;
   for (const auto& [source, count] : count_missing_objects(work, errors)) {
     for (const std::string& name : planner.list_disk_names(source)) counts_by_disk[name] += count;
@@ -74,24 +61,12 @@ void update_damage_report(const MarkPlanner& planner, const GcWorkRecord& work,
       counts_by_disk.try_emplace(disk.name(), disk.missing_object_count());
     }
   }
-  std::map<std::string, int64_t> missing_page_times;
-  for (const std::string& name : list_disks_with_missing_pages(planner, work, errors)) {
-    missing_page_times[name] = cycle_time_ns;
-  }
-  for (const GcDamageReport::Disk& disk : report.disks()) {
-    // A walk that has failed for another cause has decided nothing.
-    const bool may_lack_page = missing_page_times.contains(disk.name()) || !has_only_damage(errors);
-    if (may_lack_page && disk.missing_page_time_ns() != 0) {
-      missing_page_times[disk.name()] = disk.missing_page_time_ns();
-    }
-  }
   *report.mutable_suspect_partitions() = to_partition_list(suspect_partitions);
   report.clear_disks();
   for (const auto& [name, count] : counts_by_disk) {
     GcDamageReport::Disk& disk = *report.add_disks();
     disk.set_name(name);
     disk.set_missing_object_count(count);
-    disk.set_missing_page_time_ns(missing_page_times[name]);
   }
   // The record must fit one etcd request.
   constexpr int max_reported_disk_count = 4000;

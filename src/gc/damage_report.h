@@ -11,7 +11,7 @@ bool has_only_damage(const WalkErrors& errors);
 // Replaces report with what a cycle has found that checked the report's suspect partitions. If the
 // cycle could not check everything, it only adds to report.
 void update_damage_report(const MarkPlanner& planner, const GcWorkRecord& work,
-                          const WalkErrors& errors, int64_t cycle_time_ns, GcDamageReport& report);
+                          const WalkErrors& errors, GcDamageReport& report);
 
 // Returns an error that names the disks. Precondition: errors is not empty.
 Status describe_walk_errors(const MarkPlanner& planner, const WalkErrors& errors);

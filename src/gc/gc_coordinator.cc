@@ -100,12 +100,6 @@ Task<Status> GcCoordinator::begin_cycle(CycleRecordWriter& writer, const GcReque
   *cycle.mutable_checked_partitions() = requests.check_revision() > served_requests.check_revision()
                                             ? to_partition_list(~store::PartitionSet())
                                             : record.damage().suspect_partitions();
-  for (const GcDamageReport::Disk& disk : record.damage().disks()) {
-    if (disk.missing_page_time_ns() != 0 &&
-        get_age(context_, disk.missing_page_time_ns()) >= options_.missing_page_timeout) {
-      cycle.add_forfeited_disk_names(disk.name());
-    }
-  }
   GcSummary& summary = *cycle.mutable_summary();
   *summary.mutable_requests() = requests;
 

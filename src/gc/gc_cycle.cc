@@ -23,8 +23,7 @@ GcCycle::GcCycle(meta::NodeContext context, store::ObjectStore& store, const GcO
       cycle_(writer.get_record().open_cycle()),
       summary_(cycle_.summary()),
       nodes_(context, options, summary_),
-      planner_(store, options, cycle_.worker_count(),
-               {cycle_.forfeited_disk_names().begin(), cycle_.forfeited_disk_names().end()}) {
+      planner_(store, options, cycle_.worker_count()) {
   completion_.set_epoch(summary_.epoch());
 }
 
@@ -62,8 +61,7 @@ Task<Status> GcCycle::mark_objects() {
   if (walk_errors_.empty()) {
     VARVE_CO_RETURN_IF_ERROR(co_await run_tasks(planner_.plan_restored_layers(work_.findings())));
   }
-  update_damage_report(planner_, work_, walk_errors_, summary_.start_time_ns(),
-                       *writer_.get_record().mutable_damage());
+  update_damage_report(planner_, work_, walk_errors_, *writer_.get_record().mutable_damage());
   co_return walk_errors_.empty() ? Status() : describe_walk_errors(planner_, walk_errors_);
 }
 

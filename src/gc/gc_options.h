@@ -41,10 +41,6 @@ struct GcOptions {
   Duration min_node_timeout = 2s;
   Duration max_node_timeout = 30min;
 
-  // A disk's missing page suspends collection for this long, since the nodes that deny having it
-  // may only have been started on the wrong directories.
-  Duration missing_page_timeout = 72h;
-
   // A fault costs the running tasks, so each is a small part of a worker's marks.
   uint64_t tasks_per_worker = 32;
   uint64_t min_marks_per_task = 16 * 1024;  // For each eight workers.

@@ -55,9 +55,8 @@ Task<Status> GcScheduler::run_due_cycles() {
       if (reason.empty()) co_return Status();
     } else if (is_damaged && options_.is_automatic &&
                get_age(context_, record.open_cycle().summary().start_time_ns()) >
-                   std::min(options_.retention, coordinator_.get_options().missing_page_timeout) /
-                       2) {
-      reason = "damage";  // The damaged history may have expired, or be forfeited.
+                   options_.retention / 2) {
+      reason = "damage";  // The damaged history may have expired.
     }
   }
   if (!reason.empty()) spdlog::info("gc cycle is due reason={}", reason);

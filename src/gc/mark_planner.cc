@@ -34,14 +34,7 @@ Task<WalkErrors> MarkPlanner::read_roots(const google::protobuf::RepeatedPtrFiel
   auto next_head = disk_names_by_head_.begin();
   const auto read_next_head = [&](size_t /*index*/) -> Task<Status> {
     const std::string& source = (next_head++)->first;
-    Status status = co_await read_head(source);
-    if (absl::IsNotFound(status) && is_forfeited(source)) {
-      // One walk finds what is left of it.
-      GcWalk& walk = root_sources_[source].walk;
-      walk.set_kind(GcWalk::HISTORY);
-      walk.set_source(source);
-      status = Status();
-    }
+    const Status status = co_await read_head(source);
     if (!status.ok()) errors[source] = status;
     // During an outage, each of the remaining heads would wait for its own timeout.
     co_return is_damage(status) ? Status() : status;
@@ -51,12 +44,6 @@ Task<WalkErrors> MarkPlanner::read_roots(const google::protobuf::RepeatedPtrFiel
       .IgnoreError();
   for (const auto& [layer, block_count] : base_layers_) reference_count_ += block_count;
   co_return errors;
-}
-
-bool MarkPlanner::is_forfeited(const std::string& source) const {
-  if (forfeited_disk_names_.empty()) return false;
-  const std::set<std::string> names = list_disk_names(source);
-  return !names.empty() && std::ranges::includes(forfeited_disk_names_, names);
 }
 
 Task<Status> MarkPlanner::read_head(const std::string& source) {
@@ -135,7 +122,6 @@ std::vector<MarkTask> MarkPlanner::create_tasks(const std::vector<Source>& sourc
         std::clamp<uint64_t>(divide_rounding_up(mark_count, marks_per_task), 1, key_count);
     const uint64_t part_mark_count = mark_count / part_count + marks_per_walk;
     const uint64_t keys_per_part = divide_rounding_up(key_count, part_count);
-    const bool skips_missing_pages = is_forfeited(walk.source());
     for (uint64_t index = 0; index < part_count; ++index) {
       task_mark_count += part_mark_count;
       if (tasks.empty() || task_mark_count > marks_per_task ||
@@ -145,7 +131,6 @@ std::vector<MarkTask> MarkPlanner::create_tasks(const std::vector<Source>& sourc
       }
       // The parts cover all keys, so the estimates affect only the balance.
       GcWalk& part = tasks.back().walks.emplace_back(walk);
-      part.set_skips_missing_pages(skips_missing_pages);
       const uint64_t first_key = walk.first_key() + index * keys_per_part;
       part.set_first_key(index == 0 ? 0 : first_key);
       part.set_last_key(index + 1 == part_count ? UINT64_MAX : first_key + keys_per_part - 1);

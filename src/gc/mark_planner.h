@@ -23,13 +23,8 @@ using WalkErrors = std::map<std::string, Status>;
 // computes the same ones, and finds their end markers on the nodes. Thread: one event loop.
 class MarkPlanner {
  public:
-  // The walks that only forfeited_disk_names need skip missing pages.
-  MarkPlanner(store::ObjectStore& store, const GcOptions& options, uint32_t worker_count,
-              std::set<std::string> forfeited_disk_names = {})
-      : history_(store, /*cache_bytes=*/0),
-        options_(options),
-        worker_count_(worker_count),
-        forfeited_disk_names_(std::move(forfeited_disk_names)) {}
+  MarkPlanner(store::ObjectStore& store, const GcOptions& options, uint32_t worker_count)
+      : history_(store, /*cache_bytes=*/0), options_(options), worker_count_(worker_count) {}
 
   // Reads each head and its oldest checkpoint. Returns the heads for which that fails, which the
   // tasks omit. Call it once.
@@ -52,7 +47,6 @@ class MarkPlanner {
     uint64_t mark_count = 0;
   };
 
-  bool is_forfeited(const std::string& source) const;
   Task<Status> read_head(const std::string& source);
   static void append_layer_sources(const LayerSizes& layers, std::vector<Source>& sources);
   std::vector<MarkTask> create_tasks(const std::vector<Source>& sources) const;
@@ -60,7 +54,6 @@ class MarkPlanner {
   history::HistoryContext history_;
   const GcOptions& options_;
   uint32_t worker_count_;
-  std::set<std::string> forfeited_disk_names_;
   std::map<std::string, Source> root_sources_;
   LayerSizes base_layers_;
   uint64_t reference_count_ = 0;

@@ -23,11 +23,9 @@ Task<Status> run_walk(ReferenceChecker::Scope& scope, MarkSender& sender, const 
   ReferenceChecker checker(scope, sender);
   ObjectWalker walker(scope.store, checker, walk);
   const Status status = co_await walker.mark_objects();
-  GcFinding damage = co_await checker.finish();
-  damage.set_has_skipped_page(walker.get_skipped_page_count() > 0);
-  damage.set_missing_object_count(
-      std::max(damage.missing_object_count(), walker.get_skipped_page_count()));
-  if (damage.ByteSizeLong() > 0) add_finding(std::move(damage));
+  if (GcFinding finding = co_await checker.finish(); finding.ByteSizeLong() > 0) {
+    add_finding(std::move(finding));
+  }
   for (const auto& [layer, block_count] : walker.get_restored_layers()) {
     GcFinding finding;
     finding.set_restored_layer(layer);

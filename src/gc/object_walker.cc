@@ -61,28 +61,12 @@ void ObjectWalker::mark_hashes(std::span<const Hash> hashes) {
   }
 }
 
-Task<Result<std::vector<Buffer>>> ObjectWalker::read_pages(std::vector<Hash> hashes) {
-  Result<std::vector<Buffer>> pages = co_await store_.get_many(hashes, store::CachePolicy::bypass);
-  if (!walk_.skips_missing_pages() || !absl::IsNotFound(pages.status())) co_return pages;
-  std::vector<Buffer> present_pages;
-  for (const Hash& hash : hashes) {
-    pages = co_await store_.get_many(std::vector(1, hash), store::CachePolicy::bypass);
-    if (absl::IsNotFound(pages.status())) {
-      ++skipped_page_count_;
-      continue;
-    }
-    VARVE_CO_RETURN_IF_ERROR(pages.status());
-    present_pages.push_back(std::move(pages->front()));
-  }
-  co_return present_pages;
-}
-
 template <typename T, typename Visitor>
 Task<Status> ObjectWalker::visit_objects(std::vector<Hash> hashes, Visitor visit) {
   mark_hashes(hashes);
   for (const std::span<Hash> batch : split_into_slices(std::span(hashes), objects_per_read)) {
-    const Result<std::vector<Buffer>> objects =
-        co_await read_pages(std::vector(batch.begin(), batch.end()));
+    const Result<std::vector<Buffer>> objects = co_await store_.get_many(
+        std::vector(batch.begin(), batch.end()), store::CachePolicy::bypass);
     if (!objects.ok()) {
       // Skipping an object that is unreadable for now would sweep everything that it refers to.
       if (is_rule_enforced("gc.abort_on_unreadable_object")) co_return objects.status();
@@ -135,15 +119,10 @@ Task<Status> ObjectWalker::mark_layer_blocks(PageTree layer) {
     co_return Status();
   };
   const auto visit_leaf = [&](const LayerLeaf& leaf) -> Task<Status> {
-    // walk_interval holds a slot already.
-    std::optional<Semaphore::Permit> permit;
-    if (walk_.kind() == GcWalk::LAYER) permit = co_await leaf_slots_.acquire();
+    const Semaphore::Permit permit = co_await leaf_slots_.acquire();
     co_return co_await visit_objects<HashPage>(leaf.hash_pages, visit_hash_page);
   };
-  // The keys of a history's walk are sequence numbers.
-  const auto is_selected = [this](const PageReference& reference, uint8_t height) {
-    return walk_.kind() == GcWalk::HISTORY || is_in_range(reference, height);
-  };
+  const auto is_selected = std::bind_front(&ObjectWalker::is_in_range, this);
   co_return co_await visit_leaves<LayerLeaf>({&layer.root, 1}, layer.height, is_selected,
                                              visit_leaf);
 }
@@ -152,9 +131,8 @@ Task<Status> ObjectWalker::walk_chunk(const ChunkHeader& header) {
   std::vector<Buffer> pages;
   if (std::vector<Hash> page_hashes = header.list_page_hashes(); !page_hashes.empty()) {
     if (is_rule_enforced("gc.mark_chunk_pages")) mark_hashes(page_hashes);
-    VARVE_CO_ASSIGN_OR_RETURN(pages, co_await read_pages(page_hashes));
-    // No reader can decode the chunk either.
-    if (pages.size() < page_hashes.size()) co_return Status();
+    VARVE_CO_ASSIGN_OR_RETURN(
+        pages, co_await store_.get_many(std::move(page_hashes), store::CachePolicy::bypass));
   }
   VARVE_CO_ASSIGN_OR_RETURN(const Chunk chunk, Chunk::decode(header, pages));
   for (const history::HistoryEntry& entry : chunk.entries) {
@@ -171,10 +149,7 @@ Task<Status> ObjectWalker::walk_interval(const Interval& interval) {
   const Semaphore::Permit permit = co_await leaf_slots_.acquire();
   for (const history::LayerReference& layer : interval.checkpoint.layers) {
     if (!begin_visit(whole_layer_kind, layer.tree.root.hash)) continue;
-    // A missing chunk or older layer may be the only other path to the blocks of this layer.
-    Task<Status> marking =
-        walk_.skips_missing_pages() ? mark_layer_blocks(layer.tree) : mark_layer_pages(layer.tree);
-    VARVE_CO_RETURN_IF_ERROR(co_await marking);
+    VARVE_CO_RETURN_IF_ERROR(co_await mark_layer_pages(layer.tree));
   }
   std::vector<Hash> chunk_hashes;
   chunk_hashes.reserve(interval.chunks.size());

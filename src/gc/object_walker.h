@@ -43,8 +43,6 @@ class ObjectWalker {
   Task<Status> mark_objects();
   // The layers of the restore entries that the walk has read.
   const LayerSizes& get_restored_layers() const { return restored_layers_; }
-  // See GcWalk::skips_missing_pages.
-  uint64_t get_skipped_page_count() const { return skipped_page_count_; }
 
  private:
   // Bounds the intervals or layer leaves whose objects are being read.
@@ -57,8 +55,6 @@ class ObjectWalker {
   bool is_in_range(const history::PageReference& reference, uint8_t height) const;
   void mark_hashes(std::span<const Hash> hashes);
 
-  // Omits the pages that the walk skips.
-  Task<Result<std::vector<Buffer>>> read_pages(std::vector<Hash> hashes);
   // Marks, reads and decodes objects of type T, and awaits visit(const T&) for each.
   template <typename T, typename Visitor>
   Task<Status> visit_objects(std::vector<Hash> hashes, Visitor visit);
@@ -82,7 +78,6 @@ class ObjectWalker {
   absl::flat_hash_set<VisitKey> recent_visits_;
   absl::flat_hash_set<VisitKey> older_visits_;
   LayerSizes restored_layers_;
-  uint64_t skipped_page_count_ = 0;
 };
 
 // Decodes the source of a GcWalk of kind LAYER.

@@ -41,12 +41,16 @@ GcOptions GcCluster::get_test_options() {
 GcCluster::GcCluster(uint64_t seed, GcOptions options, store::BlockLayout layout)
     : store::StoreCluster(get_store_options(seed, options, layout)), gc_options_(options) {}
 
-GcCoordinator& GcCluster::create_coordinator() {
+GcCoordinator& GcCluster::create_coordinator(const meta::ClusterClock* clock) {
   const GcDiskCallbacks callbacks{
       []() -> Task<Status> { co_return Status(); },
       [this](GcEpoch /*epoch*/, StreamId id) { return stream_markers.at(id)(); },
       std::bind_front(&GcCluster::list_roots, this)};
-  return get_client_node().create_object<GcCoordinator>(context_, create_client(), callbacks,
+  const meta::NodeContext context{context_.node_id,    context_.runtime,
+                                  context_.meta,       context_.rpc,
+                                  context_.membership, clock != nullptr ? *clock : context_.clock,
+                                  context_.health};
+  return get_client_node().create_object<GcCoordinator>(context, create_client(), callbacks,
                                                         gc_options_);
 }
 

@@ -16,7 +16,8 @@ class GcCluster : public store::StoreCluster {
 
   static GcOptions get_test_options();
 
-  GcCoordinator& create_coordinator();
+  // clock replaces that of the client node.
+  GcCoordinator& create_coordinator(const meta::ClusterClock* clock = nullptr);
   GcCoordinator& get_coordinator() { return coordinator_; }
   // Finishes the open cycle, and runs one more.
   Result<GcSummary> run_cycle() {

@@ -3,97 +3,60 @@
 #include <gmock/gmock.h>
 
 #include "gc/gc_cluster.h"
+#include "store/object_encoding.h"
 #include "support/known_failure.h"
 #include "support/status_matchers.h"
 
 namespace varve::gc {
 namespace {
 
-constexpr Duration missing_page_timeout = 10min;
+// Shows the wall time of a cluster that has been switched off for 73 hours.
+class LaterClock : public meta::ClusterClock {
+ public:
+  explicit LaterClock(const meta::ClusterClock* clock) : clock_(*clock) {}
 
-GcOptions get_options() {
-  GcOptions options = GcCluster::get_test_options();
-  options.missing_page_timeout = missing_page_timeout;
-  return options;
-}
+  meta::ClusterTime get_time(MonotonicTime monotonic_time) const override {
+    meta::ClusterTime time = clock_.get_time(monotonic_time);
+    time.wall_time += 73h;
+    return time;
+  }
 
-// Disk 0 has a checkpoint that follows its first chunk, disk 1 is intact, and a third is garbage.
+ private:
+  const meta::ClusterClock& clock_;
+};
+
+// Disk 0 is to be damaged, and a second disk is garbage.
 class MissingPageTest : public testing::Test, public GcCluster {
  protected:
-  MissingPageTest() : GcCluster(1, get_options()) {
-    for (int count = 0; count < 2; ++count) add_full_disk(200);
-    history::ModelDisk& disk = *disks.at(0);
-    for (uint64_t content_id = 1; content_id < 100; ++content_id) {
-      if (!disk.get_head().open_interval.checkpoint.layers.empty()) break;
-      disk.add_write(get_timestamp(), 0, block_size, content_id);
-      EXPECT_OK(call(fold_disk(0)));
-      run_for(5s);
-    }
-    EXPECT_FALSE(disk.get_head().index.empty());
+  MissingPageTest() {
+    add_full_disk(200);
     EXPECT_OK(call(delete_disk(add_full_disk(200))));
   }
 
-  // Returns the summary of the first cycle that succeeds.
-  Result<GcSummary> run_cycles_across_timeout() {
+  // Returns the result of a cycle that runs days after the first one has found the damage.
+  Status run_cycles_days_apart() {
     EXPECT_EQ(run_cycle().status().code(), StatusCode::kNotFound);
-    run_for(missing_page_timeout / 2);
-    EXPECT_EQ(run_cycle().status().code(), StatusCode::kNotFound);
-    run_for(missing_page_timeout / 2);
-    return run_cycle();
-  }
-  Status read_last_state(size_t disk_id) {
-    const history::ModelDisk& disk = *disks.at(disk_id);
-    std::vector<Hash> hashes;
-    for (const auto& [block, hash] : disk.get_state(disk.get_head().last_sequence).blocks) {
-      hashes.push_back(hash);
-    }
-    return call(create_client().get_many(hashes, store::CachePolicy::bypass)).status();
-  }
-  void expect_only_garbage_is_swept() {
-    const Result<GcSummary> summary = run_cycles_across_timeout();
-    ASSERT_OK(summary);
-    EXPECT_GE(summary->deleted_object_count(), 3 * 190);
-    // The disk stays forfeited, and stays in the report.
-    ASSERT_OK(run_cycle());
-    const GcDamageReport damage = read_record().damage();
-    ASSERT_EQ(damage.disks_size(), 1);
-    EXPECT_EQ(damage.disks(0).name(), "heads/0");
-    EXPECT_OK(call(disks.at(1)->verify_history(create_client())));
+    const auto& clock =
+        get_client_node().create_object<LaterClock>(&get_client_node().get_context().clock);
+    return call(create_coordinator(&clock).run_cycles({}, true)).status();
   }
 };
 
-TEST_F(MissingPageTest, MissingChunkCostsNoBlockOfALaterCheckpoint) {
+// Nodes that run on empty directories deny having a page too.
+TEST_F(MissingPageTest, DiskIsWholeWhenItsHeadReturnsDaysLater) {
+  const Hash hash = disks.at(0)->get_history().get_head_hash();
+  const auto contents = call(create_client().get_many({hash}, store::CachePolicy::bypass));
+  ASSERT_OK(contents);
+  drop_all_copies(hash);
+  EXPECT_EQ(run_cycles_days_apart().code(), StatusCode::kNotFound);
+  ASSERT_OK(put(store::encode_objects(*contents)));
+  EXPECT_OK(verify_all_disks());
+  EXPECT_OK(run_cycle());
+}
+
+TEST_F(MissingPageTest, GarbageOfOtherDisksIsCollected) {
   drop_all_copies(find_first_chunk(0));
-  expect_only_garbage_is_swept();
-  EXPECT_OK(read_last_state(0));
-}
-
-TEST_F(MissingPageTest, MissingIndexCostsNoBlockOfTheOpenInterval) {
-  drop_all_copies(disks.at(0)->get_head().index.root.hash);
-  expect_only_garbage_is_swept();
-  EXPECT_OK(read_last_state(0));
-}
-
-TEST_F(MissingPageTest, MissingHeadSuspendsCollectionOnlyUntilTheTimeout) {
-  drop_all_copies(disks.at(0)->get_history().get_head_hash());
-  expect_only_garbage_is_swept();
-}
-
-TEST_F(MissingPageTest, EachDiskHasATimeoutOfItsOwn) {
-  drop_all_copies(find_first_chunk(0));
-  ASSERT_OK(run_cycles_across_timeout());
-  drop_all_copies(find_first_chunk(1));
-  EXPECT_EQ(run_cycle().status().code(), StatusCode::kNotFound);
-  EXPECT_OK(read_last_state(1));
-}
-
-TEST_F(MissingPageTest, SchedulerResumesCollection) {
-  drop_all_copies(find_first_chunk(0));
-  start_controller();
-  run_for(2 * missing_page_timeout);
-  EXPECT_FALSE(read_record().has_failure());
-  EXPECT_TRUE(read_record().has_last_summary());
-  EXPECT_OK(read_last_state(0));
+  expect_known_failure("heads/0", [&] { return run_cycles_days_apart(); });
 }
 
 TEST(SuspectPartitionTest, IsCheckedAlsoWithoutAutomaticCollection) {
