@@ -319,6 +319,19 @@ TEST_F(LocalStoreTest, KeepsObjectsWhenDirectoriesAreAddedOrReordered) {
   EXPECT_OK(verify_present(numbers));
 }
 
+TEST_F(LocalStoreTest, KeepsObjectsOfDirectoriesThatWereUsedWithoutEachOther) {
+  const std::vector<std::vector<std::string>> directory_sets{
+      {"/a", "/b", "/c"}, {"/a", "/b"}, {"/b"}, {"/c"}, {"/a"}, {"/a", "/b", "/c"}};
+  ObjectNumbers numbers;
+  for (const std::vector<std::string>& directories : directory_sets) {
+    options.directories = directories;
+    ASSERT_OK(numbers.empty() ? start() : restart_after_power_loss());
+    numbers.push_back(numbers.size());
+    ASSERT_OK(put({numbers.back()}));
+  }
+  EXPECT_OK(verify_present(numbers));
+}
+
 TEST_F(LocalStoreTest, StopsAfterAFailedSync) {
   ASSERT_OK(start());
   ASSERT_OK(put({1}));
