@@ -30,6 +30,23 @@ Result<NodeConfig> read_previous_log_location(const NodeConfig& node, const Path
   return previous;
 }
 
+bool is_device_error(int error_number) {
+  return error_number == EIO || error_number == EROFS || error_number == EUCLEAN ||
+         error_number == ENXIO;
+}
+
+// Without it, nothing shows which node the directory belongs to.
+Status check_identity_is_readable(const Path& directory) {
+  const Path path = directory / "identity";
+  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  char byte = 0;
+  if (file.is_valid() && ::read(file.get_number(), &byte, 1) >= 0) return {};
+  if (!is_device_error(errno)) return {};
+  const Status status = make_errno_error("read", path);
+  return make_error(status.code(), "{}; if the directory is this node's, delete that file",
+                    std::string(status.message()));
+}
+
 }  // namespace
 
 Result<HostFile> claim_data_directory(const Path& directory, std::string_view cluster_id,
@@ -42,6 +59,7 @@ Result<HostFile> claim_data_directory(const Path& directory, std::string_view cl
   if (!is_existing_path(identity_path)) {
     VARVE_RETURN_IF_ERROR(write_private_file(identity_path, expected_identity + "\n"));
   }
+  VARVE_RETURN_IF_ERROR(check_identity_is_readable(directory));
   VARVE_ASSIGN_OR_RETURN(std::string identity, read_text_file(identity_path));
   absl::StripAsciiWhitespace(&identity);
   if (identity != expected_identity) {
@@ -96,9 +114,10 @@ bool is_data_directory_claimed(const Path& directory) {
 Status probe_data_directory(const Path& directory) {
   const Path path = directory / "probe";
   const FileDescriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_SYNC | O_CLOEXEC, 0600));
-  if (file.is_valid() && ::write(file.get_number(), "", 1) == 1) return {};
-  const bool is_device_error = errno == EIO || errno == EROFS || errno == EUCLEAN || errno == ENXIO;
-  return is_device_error ? make_errno_error("write", path) : Status();
+  if (file.is_valid() && ::write(file.get_number(), "", 1) == 1) {
+    return check_identity_is_readable(directory);
+  }
+  return is_device_error(errno) ? make_errno_error("write", path) : Status();
 }
 
 Result<uint64_t> measure_capacity(const NodeConfig& node) {

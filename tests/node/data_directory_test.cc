@@ -20,6 +20,20 @@ TEST(DataDirectoryTest, BelongsToTheFirstNodeThatClaimsIt) {
   EXPECT_EQ(std::filesystem::status(path).permissions(), std::filesystem::perms::owner_all);
 }
 
+TEST(DataDirectoryTest, UnreadableIdentityExcludesTheDeviceAndNamesTheRemedy) {
+  const TemporaryDirectory directory;
+  const Path path = directory.get_path("data");
+  std::filesystem::create_directory(path);
+  // A read of address zero fails with EIO.
+  std::filesystem::create_symlink("/proc/self/mem", path / "identity");
+  EXPECT_FALSE(probe_data_directory(path).ok());
+  const Status status = claim_data_directory(path, "c1", NodeId{1}).status();
+  EXPECT_NE(status.message().find("delete that file"), std::string_view::npos) << status;
+  std::filesystem::remove(path / "identity");
+  EXPECT_OK(probe_data_directory(path));
+  EXPECT_OK(claim_data_directory(path, "c1", NodeId{1}));
+}
+
 TEST(DataDirectoryTest, RefusesToLeaveTheLogBehind) {
   const TemporaryDirectory directory;
   NodeConfig node{.data_directories = {directory.get_path("data")}};
