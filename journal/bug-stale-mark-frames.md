@@ -7,7 +7,7 @@
 **Cause.** A frame's checksum covered only the frame.
 
 **Fix.** Each frame of a marks file has a random id and names that of its predecessor. Marks files and journals get their names only after their first frame is durable, so that frame is authentic.
-The journal needs no more: a stale frame after its header only adds hashes to a comparison. The ids also make the rule `store.truncate_damaged_marks` unnecessary; its scenario remains a test.
+The journal needs no more: a stale frame after its header only adds hashes to a comparison. The ids and the truncation of a damaged tail each suffice against damage, so the rule `store.marks_end_at_damage` removes both.
 
 Rejected: a checksum keyed with a file id and the offset. A truncated tail could return at the same offsets of the same file.
 

@@ -132,7 +132,6 @@ build/sanitize/bin/varve_simulate 1 --count 20 --without-rule GUARD        # ran
 | | `gc.unknown_mark_is_live` | `gc`: `BlockIsLiveIfNoOwnerHasTheMarks` | [stripe-losses-and-leaks](stripe-losses-and-leaks.md) |
 | A stripe regains and keeps all its fragments. | `stripe.members_compare_inventories` | `store_cluster`: `RolledBackMemberDecodesItsFragments` | [stripes](stripes.md) |
 | | `stripe.inventory_needs_two_rounds` | `store_cluster`: `InventoryHasFragmentThatMovesDuringTheListing` | [stripes](stripes.md) |
-| | `stripe.locator_put_during_check_is_kept` | `store_cluster`: `LocatorThatIsPutDuringItsCheckIsKept` | [independent-check-version-2](independent-check-version-2.md) |
 | | `stripe.new_node_changes_every_group` | `store`: `NodeThatReturnsMakesEveryGroupCompareAgain` | [independent-check-version-2](independent-check-version-2.md) |
 | | `stripe.restart_of_former_member_counts` | `store_cluster`: `DuplicateSurvivesRollbacksOfMembersThatAreThenReplaced` | [independent-check-version-2](independent-check-version-2.md) |
 | | `stripe.listing_needs_newest_table` | `store_cluster`: `ListingProvesNoAbsenceAcrossRollbacks` | [independent-check-version-2](independent-check-version-2.md) |
@@ -181,6 +180,7 @@ build/sanitize/bin/varve_simulate 1 --count 20 --without-rule GUARD        # ran
 | | `store.restart_marks_new_locations` | `store`: `KeepsTheNewObjectsOfAnEarlierProcess` | [resumable-collection](resumable-collection.md) |
 | | `store.lost_marks_mark_all` | `store`: `SweepsNothingInAnEpochWhosePutMarksAreDamaged` | [resumable-collection](resumable-collection.md) |
 | | `store.unsaved_marks_remove_file` | `store`: `RemovesTheFileIfAFullDeviceCannotSaveAMark` | [resumable-collection](resumable-collection.md) |
+| | `store.marks_end_at_damage` | `store`: `DiscardsTheEndMarkersThatFollowDamagedMarks` | [stale mark frames](bug-stale-mark-frames.md) |
 | A rollback of such marks is repaired or detected before the sweep. | `store.sweep_follows_comparison` | `gc`: `ARestartedNodeSweepsOnlyAfterMergingTheMarksOfItsPeers` | [resumable-collection](resumable-collection.md) |
 | | `store.restart_detects_lost_marks` | `gc`: `EtcdRevealsTheLossOfAnOlderMark` | [resumable-collection](resumable-collection.md) |
 | An unreadable object suspends the cycle. | `gc.abort_on_unreadable_object` | `gc`: `AnyUnreadableObjectAbortsTheWalk` | [garbage-collection](garbage-collection.md) |

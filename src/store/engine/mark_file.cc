@@ -62,7 +62,9 @@ Task<Status> MarkFile::load(RecordVisitor visit_record) {
       const size_t records_size = subtract_saturating(payload->size(), sizeof(FrameLink));
       ByteReader reader(payload->get_span().subspan(records_size));
       const auto link = reader.read<FrameLink>();
-      if (!reader.is_valid() || link.previous_id != get_previous_frame_id()) break;
+      const bool is_linked = link.previous_id == get_previous_frame_id() ||
+                             !is_rule_enforced("store.marks_end_at_damage");
+      if (!reader.is_valid() || !is_linked) break;
       if (!co_await visit_records(payload->get_span().first(records_size), visit_record)) {
         co_return make_error(StatusCode::kAborted, "mark file_number={} has a rejected record",
                              file_number_);
@@ -148,7 +150,8 @@ Task<Status> MarkFile::write_frames(std::deque<ByteWriter> payloads) {
   // An end marker would otherwise take the place of marks whose write has failed.
   if (is_rule_enforced("store.failed_write_ends_marks"))
     VARVE_CO_RETURN_IF_ERROR(files_.get_device_status());
-  if (std::exchange(has_damaged_tail_, false)) {
+  // The truncation and the links each keep an end marker beyond the damage from being loaded.
+  if (std::exchange(has_damaged_tail_, false) && is_rule_enforced("store.marks_end_at_damage")) {
     VARVE_CO_RETURN_IF_ERROR(files_.check_write(co_await file_->truncate(intact_size_)));
     VARVE_CO_RETURN_IF_ERROR(files_.check_write(co_await file_->sync()));
   }

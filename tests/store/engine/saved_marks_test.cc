@@ -265,7 +265,7 @@ TEST(SavedMarksTest, SavesNoEndMarkerAfterAFailedWrite) {
 }
 
 TEST(SavedMarksTest, DiscardsTheEndMarkersThatFollowDamagedMarks) {
-  const auto run_scenario = [](MarkScenario& scenario) {
+  expect_mark_rule("store.marks_end_at_damage", [](MarkScenario& scenario) {
     // The second frame has the marks of both tasks, and the third the end marker of task 2.
     const SubscriptionId id = scenario.subscribe()->id;
     scenario.simulator.run_for(1s);
@@ -279,11 +279,7 @@ TEST(SavedMarksTest, DiscardsTheEndMarkersThatFollowDamagedMarks) {
     }
     VARVE_RETURN_IF_ERROR(scenario.complete_and_sweep({MarkTaskId{1}, MarkTaskId{2}}));
     return scenario.verify_present({1, 2});
-  };
-  for (uint64_t seed = 1; seed <= seed_count; ++seed) {
-    MarkScenario scenario(seed);
-    EXPECT_OK(run_scenario(scenario));
-  }
+  });
 }
 
 // With data=writeback, a crash can leave the blocks of a deleted file inside a new file's length.
