@@ -220,6 +220,33 @@ TEST(StripeTest, ScrubKeepsTheLocatorsOfLostBlocks) {
   EXPECT_OK(cluster.read_and_compare({blocks.front(), small_objects.front()}));
 }
 
+// The new copies may be on directories that their nodes use only by mistake.
+TEST(StripeTest, UndecodableStripeIsKeptWhileItHasLiveBlocks) {
+  StripeCluster cluster;
+  const auto blocks = put_stripes(cluster, 1, 9);
+  const FragmentId id = cluster.get_locator(blocks[0]).fragment_id;
+  const NodeId holder_id = cluster.get_members(blocks[0])[id.index];
+  const auto has_fragment = [&] {
+    auto get = cluster.find_store(holder_id)->get({encode_fragment_key(id)});
+    return cluster.run(cluster.get_store_node(holder_id).call(std::move(get)))
+        .value()
+        .front()
+        .has_value();
+  };
+  const std::vector<NodeId> members = cluster.get_members(blocks[0]);
+  for (const FragmentIndex index : {1, 2, 3}) cluster.get_store_host(members[index]).kill();
+  for (const FragmentIndex index : {1, 2, 3}) {
+    cluster.get_store_host(members[index]).get_disk().wipe();
+    ASSERT_OK(cluster.restart_node(members[index]));
+  }
+  cluster.run_for(30s);
+  for (int count = 0; count < 2; ++count) ASSERT_OK(cluster.run_cycle({blocks[0]}));
+  EXPECT_TRUE(has_fragment());
+  EXPECT_OK(cluster.read_and_compare({blocks[0]}));
+  ASSERT_OK(cluster.run_cycle({}));
+  EXPECT_FALSE(has_fragment());
+}
+
 TEST(StripeTest, PausedHoldersCostOneHedgeDelayEach) {
   StripeCluster cluster;
   const auto blocks = put_stripes(cluster, 10, 20);

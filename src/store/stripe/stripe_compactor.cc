@@ -201,6 +201,15 @@ void StripeCompactor::add_to_batch(Batch& batch, const Victim& victim,
   stripe.reason = survivors.empty() ? "dead" : "garbage";
   if (!survivors.empty() && victim.table->needs_narrowing(group)) stripe.reason = "narrowing";
   if (!victim.inventory.is_decodable(group.code)) stripe.reason = "undecodable";
+  // The holders of the other fragments may be running on empty directories. If they return to their
+  // own, this stripe is whole again, and the new copies are lost.
+  const bool is_kept = !survivors.empty() && !victim.inventory.is_decodable(group.code) &&
+                       !victim.inventory.is_partial && !victim.table->needs_narrowing(group);
+  if (is_kept) {
+    batch.stripes.pop_back();
+    std::ranges::move(survivors, std::back_inserter(batch.survivors));
+    return;
+  }
   add_fragment_keys(victim.id, victim.inventory, batch.dropped_keys);
   // The sweep has removed the locators of the other blocks.
   auto entry = manifest.begin();
