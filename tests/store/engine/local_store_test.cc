@@ -321,13 +321,17 @@ TEST_F(LocalStoreTest, KeepsObjectsWhenDirectoriesAreAddedOrReordered) {
 
 TEST_F(LocalStoreTest, KeepsObjectsOfDirectoriesThatWereUsedWithoutEachOther) {
   const std::vector<std::vector<std::string>> directory_sets{
-      {"/a", "/b", "/c"}, {"/a", "/b"}, {"/b"}, {"/c"}, {"/a"}, {"/a", "/b", "/c"}};
+      {"/a", "/b", "/c"}, {"/b"}, {"/c"}, {"/a"}, {"/a", "/b"}, {"/a", "/b", "/c"}};
   ObjectNumbers numbers;
   for (const std::vector<std::string>& directories : directory_sets) {
     options.directories = directories;
-    ASSERT_OK(numbers.empty() ? start() : restart_after_power_loss());
-    numbers.push_back(numbers.size());
-    ASSERT_OK(put({numbers.back()}));
+    // Each start begins a pack, so sets that continue at similar numbers collide.
+    const size_t start_count = numbers.empty() ? 1 : 8;
+    for (size_t count = 0; count < start_count; ++count) {
+      ASSERT_OK(numbers.empty() ? start() : restart_after_power_loss());
+      numbers.push_back(numbers.size());
+      ASSERT_OK(put({numbers.back()}));
+    }
   }
   EXPECT_OK(verify_present(numbers));
 }
