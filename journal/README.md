@@ -77,6 +77,7 @@ record their time; [docs](../README.md#documentation) describe the present, and 
 
 - [Safety rules](safety-rules.md)
 - [The simulator, the history checker and what they found](simulator.md)
+- [Repeating the failed fault runs](repeated-fault-runs.md)
 - [Faults on real machines](faults-on-real-machines.md)
 - [Independent check](independent-check.md)
 - [Independent check of cluster version 2](independent-check-version-2.md)
@@ -97,6 +98,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [The canonical name of a past state denoted another disk](bug-canonical-name-of-past-state.md)
 - [Older nodes applied changes wrongly during the upgrade](bug-changes-during-upgrade.md)
 - [The clock error has no bound](bug-clock-error-has-no-bound.md)
+- [A closed past state kept its disk's history from collection](bug-closed-past-state-stays-pinned.md)
 - [Commands stayed on a node that was cut off](bug-commands-stay-on-cut-off-node.md)
 - [Compaction could stall on a full cluster](bug-compaction-stalls-on-full-cluster.md)
 - [Concurrent `node add` commands gave several hosts one id](bug-concurrent-node-add.md)
@@ -109,11 +111,14 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [Requests before a disconnect were dropped if the gateway restarted](bug-disconnect-during-gateway-restart.md)
 - [Disconnected clients of a shared disk fenced a running VM](bug-disconnected-writers-fence-shared-disk.md)
 - [A drain was complete before etcd knew](bug-drain-ends-before-publication.md)
+- [A node did not start after its two devices had failed in turn](bug-equal-pack-numbers.md)
 - [etcd's quota and certificates](bug-etcd-quota-and-certificates.md)
 - [Overlapping exports published an incomplete file](bug-export-partial-file-collision.md)
 - [A failed allocation ends a process, and recovered entries are outside the bound (open)](bug-failed-allocation-aborts.md)
 - [A failed second XFS device made its node exit at every start](bug-failed-xfs-device-stops-node.md)
 - [The health was `degraded` while a disk could not be folded](bug-failing-fold-only-degraded.md)
+- [The fault run passed with stalls of 108 s](bug-fault-run-ignores-stalls.md)
+- [A fenced QEMU hung after `disk reconnect`](bug-fenced-client-hangs-after-reconnect.md)
 - [The failure of a node's first device stopped its whole store](bug-first-device-stops-store.md)
 - [Listing a new device first abandoned the log](bug-first-directory-abandons-log.md)
 - [A gateway asked only its first successor](bug-first-successor.md)
@@ -139,16 +144,19 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [An import published the text of a zip's symbolic link](bug-import-zip-symbolic-link.md)
 - [With unequal capacities, acknowledged writes did not fit](bug-large-node-hides-full-nodes.md)
 - [Bit rot in a pack's last extent passed for a torn write](bug-last-extent-damage-unreported.md)
+- [An export of a disk with a low bandwidth limit never completed](bug-limited-export-times-out.md)
 - [A gateway restarted the reads of a rate-limited past state](bug-limited-past-state-restarts.md)
+- [Locators were dropped while the holders of their stripes were only empty for a while](bug-locators-dropped-beside-empty-nodes.md)
 - [A log write can have its three copies in one failure domain (open)](bug-log-write-in-one-failure-domain.md)
 - [`node remove` gave up last copies once another loss had been repaired](bug-loss-count-reset.md)
+- [A restore needed no `--force` after a server had closed a running writer's connection](bug-lost-connection-detaches-writer.md)
 - [One lost TCP flow stalled a gateway or a relay](bug-lost-flow.md)
 - [`accept-loss` did not list a disk whose handed-over entries were lost](bug-lost-handover-is-not-listed.md)
 - [A lost block of an unfolded write blocked folds and collection](bug-lost-reference-blocks-folds.md)
 - [A reconnecting source fenced the destination of its migration](bug-migration-destination-is-fenced.md)
 - [Two wrong clocks set the cluster's time](bug-minority-sets-cluster-time.md)
 - [A missing or truncated pack went unreported](bug-missing-pack-unreported.md)
-- [One missing page suspended collection for good](bug-missing-page-stops-collection.md)
+- [One missing page suspends collection until a purge](bug-missing-page-stops-collection.md)
 - [The balancer stalled a disk for a whole etcd outage](bug-move-during-etcd-outage.md)
 - [In a DNS outage, one dead node stopped all writes](bug-name-lookups-stall-devices.md)
 - [The compaction of stripes used up the reserves](bug-narrowing-takes-reserves.md)
@@ -163,6 +171,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [A paused node finished a change after its command had failed](bug-paused-coordinator.md)
 - [A restarted gateway confirmed a closed client](bug-probe-after-gateway-restart.md)
 - [`purge --damaged` destroyed an intact disk that reused a name](bug-purge-damaged-reused-name.md)
+- [A client of `NAME:ID` escaped its fence by `disk reconnect`](bug-qualified-name-escapes-fence.md)
 - [Three ways around a disk's rate limits](bug-rate-limits-bypassed.md)
 - [Small reads after a change of owner took gigabytes](bug-reads-after-move-exhaust-memory.md)
 - [Refused writes starved reads through a gateway](bug-reads-behind-refused-writes.md)
@@ -194,6 +203,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [A scrub restored copies while the health was `ok`](bug-scrub-restores-at-health-ok.md)
 - [The return to a newer directory went unreported](bug-second-rollback-unreported.md)
 - [Large transfers on a slow link were evicted for ever](bug-slow-link-eviction.md)
+- [The soak's limits had been raised, and stripes exceed even those](bug-soak-limits.md)
 - [Saved marks and journals could contain frames of a deleted file](bug-stale-mark-frames.md)
 - [A stale request to a disk's owner was applied later](bug-stale-owner-request.md)
 - [A former owner whose clock stopped can serve a stale read](bug-stale-read-after-stopped-clock.md)
@@ -214,6 +224,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [A credential without grants could exhaust a node's memory through an RPC port](bug-unfinished-rpc-frames.md)
 - [A running VM's disk was deleted or restored without `--force`](bug-unforced-change-under-writer.md)
 - [A read did not report an unreadable fragment](bug-unreadable-fragment-unreported.md)
+- [An unreadable `identity` file of a data directory stopped every start](bug-unreadable-node-identity.md)
 - [One unreadable sector failed every scrub and every start](bug-unreadable-sector-stops-node.md)
 - [The test of a failed device was unstable](bug-unstable-failed-device-test.md)
 - [A command aborted if standard error was full or closed](bug-unwritable-standard-error.md)

@@ -2,11 +2,51 @@
 
 Unfixed bugs and unfinished work. Delete a line when it is fixed.
 
-## Commands
+## Bugs with a test
 
-- `disk restore-many` is not atomic if a restore fails after the checks; it prints how to undo. That path has no test.
-- DMG and cloop imports have no test. A truncated raw image is detected only by its GPT, MBR or ext4 superblock.
-- The certificates of etcd members are not monitored for expiry, though they are issued and renewed with the nodes'.
+The [README](../README.md#known-issues) lists each with its test. Search this directory for that test's name to find the entry with the attempts and arguments. These losses and wrong answers have a fix left to try:
+
+| bug | what is left to try |
+|---|---|
+| A killed command's change begins later | a second round trip between the claim and the change |
+| A foreign resumption drops writes in flight | unguessable request numbers, with a new version of the replay buffer |
+| A reconnecting client is the newest writer | an identity for direct and TCP clients; remembering a reconnecting process across a gateway's restart |
+| `accept-loss` fences neither direct clients nor a removed owner | only argued so far |
+| A stale read after a stopped clock | a quorum round trip per read; only argued so far |
+| A write within one failure domain | waiting for a second domain where there are three or more |
+| A raw `.img` that is a valid image | requiring `--format`, which breaks the import of cloud images |
+
+Stalls with a fix left to try: a failed allocation, etcd's quota, a move's commit during an outage of etcd (a handover in two phases), a wrong clock at a start (serving on an unverified time),
+a gateway's frequent restarts, a shortage of descriptors, expiry without a cycle, and a command that releases a dead gateway's pin.
+
+## Seen, but without a test
+
+- [Not reproduced](repeated-fault-runs.md): stalls of 31 to 108 s in fault runs, a divide error in `gc_test`, a node's exit without a message, and 11 checker violations on a sanitizer build.
+  The repeated runs were smaller than the originals. `bench/fault_run` has not run at its default rate with its new stall limit.
+- A fold failed with `no store node has hash` on a node of af1c1a6 during an upgrade, and that run lost nothing. In clusters with older nodes, scrubs restored up to 355,000 copies at the health `ok`. They are presumed to be garbage.
+- Two seeds of the scheduled fault run [filled a cluster](bug-compaction-stalls-on-full-cluster.md) of rented machines. Three causes of that symptom are fixed, but one machine does not reproduce it.
+- With stripes and three briefly failed devices, the first scrub named readable disks as damaged in 3 of 6 runs, and in 0 of 4 on 6a6ba3d.
+- One run of a model's load script printed nothing for 8 minutes around its final reads. Its logs were not kept, and the same seed then passed.
+- `node drain --wait` of one of five nodes timed out while another was down. An immediate restart failed twice in 408 with "Address already in use", once as 6a6ba3d.
+- With stripes, the memory of nodes [still grows](bug-soak-limits.md) by 5 to 12 MiB per minute after seven minutes.
+
+## Suspected from reading
+
+- Nodes of an older release ignore the claims of changes, incarnations, cluster ids and the loss count, so those fixes hold only after the upgrade.
+- A transaction of 128 comparisons has no room for those of the incarnation and of etcd's identity.
+- A proxy's FIN or reset looks like its client's, and ends the need for `--force`. `src/nbd/peer_close.cc` tells a close from a timeout by the error's message.
+- If half of the reference nodes are missing for a minute at a cold start, three agreeing clocks suffice, even if all three are wrong.
+- A gateway or command verifies servers against its own `revoked_credentials` only.
+- Any peer can keep reopening all 16,384 connection slots of a port, or occupy the metrics port's four threads. Stalled trusted peers can hold an RPC listener's permits for 20 s per connection.
+- A command waits if its node loses etcd, but not its peers, between the claim and the commit. One also fails if the fold that it needs takes over 30 s.
+- A fold that hangs without an error does not make the health `unavailable`. The health does not report a gateway's pauses.
+- The removal guard counts losses, not nodes, so it can ask for `--force` within two losses.
+- If the first directory's device is completely full, the pack list cannot be saved, and a restart reports a loss that did not happen.
+- A takeover waits if other files have taken the log device's last 68 MiB on more than two members.
+- Restores can take the reserve of folds before the last acknowledged writes are folded. A full member that stays blocks all narrowing.
+- A partition that heals in the last 100 ms of an owner's check can fence a healthy owner.
+- An export can time out beside a dozen other readers of a disk with a very low rate limit, or if all four of its nodes restart after its state has expired.
+- `spec/log.pml` has no second process under one id. Lost flows are only in the simulation of NBD, not in that of the cluster or in a fault run.
 
 ## Reads
 
@@ -19,21 +59,16 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
 - Under [frequent faults](space-under-faults.md#what-remains) a cycle with stripes takes up to 28 times as long, and stored bytes reach 2.3 times the live ones.
 - A store of up to 40 GiB is nearly full at 40% headroom, and its compaction then stops yielding. What that costs clients is not measured.
 - `cluster gc` on nearly full nodes can end early after a restart. It warns, but the next cycle is not thorough.
-- While writes wait for down nodes with space, trims are not checked for space. A thread without writes between two such outages does not wait in the second.
+- A thread without writes between two outages of nodes with space does not wait in the second.
 - No Spin model covers the marks of a stripe's former holders. A simulator test does.
 - A sweep checks at most 1 M duplicate locators. Obsolete ones beyond that stay until later cycles, a scrub, or the death of their blocks, and a scrub counts a superseded one that it completes as restored.
-- The eighth history of `bench/scheduled_fault_run` can end [undecided](space-under-faults.md#a-fresh-seed-fills-the-cluster) when its archive misses entries, as in three of the last four runs on one overloaded host.
-- A scrub can [copy obsolete locators](space-under-faults.md#a-fresh-seed-fills-the-cluster) from a node that missed their drop, and count them as restored. Seed 1824245820 failed its scrub twice on that host.
-- `GcRestartTest` has little margin: its longest of 120 cycles took 44.3 s, against a limit of 46.2.
+- `GcRestartTest` exceeds its time limit with seed 15 (2.02 times, against 2). That was not examined; the two seeds of CI pass.
 - Compaction can still exhaust a full cluster's reserves for a while. One run in 42 [stalled there](space-under-faults.md#a-full-cluster-without-a-way-out). None has since a second fix, but that fix is not shown to address its cause.
   While fewer than three nodes have space, a timeout of compaction's put is reported as a lack of space.
 - With stripes, a cycle [computes](collection-with-stripes.md) to 6.4 to 9.9 h, but **to 21 to 25 h, not 12, if every write causes one copy** of a survivor.
 - Four restarts make a cycle of 90 s 1.4 times as long, but [one of 10 s](collection-with-stripes.md#restarts) up to 4.1 times.
 - A restarted node keeps its locators and history for a cycle if its peers' comparison makes no progress, or if it returns just as the stripes are finished.
-- An unreadable map page or head suspends all collection until its disk is purged.
-- Without a scrub, a missing object is reported only two cycles after its partition's repair has ended.
 - `cluster scrub` looks up every reference inside a cycle, which delays collection by about 14 h at full scale.
-- If other files have taken the store's reserve, trims fail and history cannot expire. Deleting and purging a disk works.
 - [Repair](repair-rate.md#balanced-sources-and-a-window) computes to 4.9 h, without margin, from one run in which fragments of realistic size took only 18 s. On 15 and 16 rented machines
   it sent 51 and 59 MB/s per node, not 75, with p99 at 2.0 and 1.6 times, not 1.25. With three copies it sends 24.
 - A node that restarts with empty devices computes to 120 h, since it alone receives its locators. A join during a repair makes the choice of sources uniform again.
@@ -49,13 +84,9 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
   In af1c1a6 it did not. That is the cost of [the idle mark](takeover.md#idle-streams).
 - After an owner's failure on one machine, the load had not caught up at the end of [three of six runs](figures-of-aa17c5d.md), with latencies
   of up to 0.96 s; that happened once in six with af1c1a6. The cause is unknown.
-- `test_failed_device_takes_only_its_own_data_out_of_service` would fail if a compaction rewrote a pack during it.
 - After a crash of all nodes, an idle disk on a busy stream still waits for a log node that stays down.
-- The failure of a node's first device stops its whole store. A stalled device is not excluded; its node is lost after `lost_after`.
 - A disk with unfolded large writes is folded before it moves. Clients without a gateway stay on a slow node.
 - A node that was slow or restarted gets disks back only when another has 1.4 times the mean load, and a slow one is the last choice for 5 minutes.
-- If three log nodes lose entries that a live stream has just handed over, `cluster accept-loss` lists the disk only after that
-  stream's node has been restarted. That path has no test.
 - The controller's election and the etcd client do not use `PeerHealth`.
 
 ## Many machines
@@ -72,7 +103,6 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
   The rate of a sweep has not been measured on quiet machines since owners exchange their filters.
 - With stripes, `bench/soak` [fails its space and memory limits](default-layout.md) at its shortest settings, where copies pass. In 20 minutes it passes,
   but the two nodes that are never killed reach 565 and 762 MiB with caches of 8 MiB, and still grow by about 4 MiB per minute. A heap profile showed no leak.
-- After more than two losses, a stripe that becomes decodable again without a change of members [waits for a scrub](independent-check-version-2.md#second-check-stripes-and-the-specifications).
 - A put sends look-ups and locators to every node, and a restart lists each of its groups on every node.
 - On five nodes, data that compresses 2× is [stored](small-locators.md#with-the-coded-log) 1.87 to 1.88 times, not 1.85. Device bytes miss their targets by 2% at 20,000 writes/s,
   and for unique data are 4.6, not 4, where some batches are coded.
@@ -84,7 +114,7 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
 - Blocks that were written as copies while nodes were down stay copies. A 2+2 stripe without garbage is widened only by `cluster gc` or when space is short.
 - While a member of a stripe is down, its blocks are stored again instead of deduplicated, and the stripe is not compacted.
 - A partial stripe that exists when its group changes, or when all its members restart, stays until every lost node is removed.
-- Without a scrub, a node with over 16,384 locators finds lost stripes only by a sample.
+- A stripe that has lost every fragment is found only by a sample or a scrub.
 - `bench/production --erasure-coding --scenarios mixed` once had a write p99 of 9.6 s, on overloaded cores where af1c1a6 made no progress at all. It has not been repeated on a quiet machine.
 - The stalls of [the coded log](coded-log.md) have been checked only in the simulator.
 
@@ -92,7 +122,6 @@ Unfixed bugs and unfinished work. Delete a line when it is fixed.
 
 - Its CPU time per write is [0.36 to 0.48](figures-of-ef09c84.md) times that of af1c1a6, not a third, and large reads in plaintext cost more than before ([multiplexing](multiplexing.md)).
   One read per second [ends its deferral of input](gateway-cost.md), and `mixed` and `database` cost about 0.9 of af1c1a6, not half.
-- On a shared disk, a client that abandons a write and continues on a connection that was already open is not protected.
 - Without `reconnect-delay`, a running VM sees a new disk size only by migration or through QMP.
 - A gateway that restarts more often than a request takes [never completes it](fault-runs-with-stripes.md#a-gateway-that-stalls). With a sixth of a core, 1 MiB took up to 8 s.
 - At a load average of over 100, three disks of a fault run [stalled for 51 to 53 s](fault-runs-with-stripes.md#runs) behind a gateway that was not restarted, and at 60 one for 55 s. The cause was not isolated.
