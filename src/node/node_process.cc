@@ -83,6 +83,7 @@ class NodeProcess {
     VARVE_ASSIGN_OR_RETURN(create_meta_store_, connect_to_etcd(config_.etcd_endpoints));
     std::vector<std::string> device_faults = exclude_failed_devices();
     if (node_.data_directories.empty()) return absl::UnavailableError(device_faults.front());
+    VARVE_RETURN_IF_ERROR(check_claimed_directories());
     VARVE_RETURN_IF_ERROR(runtime_->run(check_unclaimed_directories()));
     VARVE_RETURN_IF_ERROR(acquire_locks());
     VARVE_ASSIGN_OR_RETURN(NodeOptions options, make_node_options(config_, node_));
@@ -111,6 +112,15 @@ class NodeProcess {
   }
 
  private:
+  // This precedes join_etcd, which would take another node's files for this node's local state.
+  Status check_claimed_directories() const {
+    for (const Path& directory : node_.list_device_directories()) {
+      if (!is_data_directory_claimed(directory)) continue;
+      VARVE_RETURN_IF_ERROR(claim_data_directory(directory, config_.cluster_id, node_.id).status());
+    }
+    return {};
+  }
+
   // This precedes the claims, which would write below the mount point of a missing device.
   Task<Status> check_unclaimed_directories() {
     const std::unique_ptr<meta::MetaStore> meta = create_meta_store_();

@@ -6,9 +6,12 @@ import select
 import signal
 import subprocess
 
+import pytest
+
 from local_cluster import (MEBIBYTE, RESERVATION_PORT_OFFSET, TIMEOUT, is_listening, run_program,
                            wait_until)
 from nbd_client import NbdClient, read_export
+from test_node_start import replace_node_setting
 
 FIRST_MEMBER_PORT_OFFSET = 980
 
@@ -24,9 +27,13 @@ def get_member_addresses(cluster, indexes):
             for index in indexes]
 
 
+def run_etcdctl(address, *arguments, check=True):
+    return run_program("etcdctl", f"--endpoints={address}", f"--command-timeout={TIMEOUT}s",
+                       *arguments, check=check)
+
+
 def list_keys(address):
-    return run_program("etcdctl", f"--endpoints={address}", f"--command-timeout={TIMEOUT}s", "get",
-                       "", "--from-key", "--keys-only").stdout.split()
+    return run_etcdctl(address, "get", "", "--from-key", "--keys-only").stdout.split()
 
 
 @contextlib.contextmanager
@@ -50,13 +57,12 @@ def run_empty_etcd(cluster, addresses):
         process.wait()
 
 
-def restart_node(cluster, node):
-    """Returns the log once the new process has either waited for etcd, or started, or exited."""
+def restart_node(cluster, node, texts=("node_ready", "has no record", "at a majority")):
+    """Returns the log once the new process has either logged one of texts, or exited."""
     name = f"restarted-{node.id}"
     process = cluster.spawn(name, "node", "run", "--id", node.id)
     path = cluster.scratch_directory / f"{name}.log"
-    wait_until(lambda: process.poll() is not None or any(
-        text in path.read_text() for text in ("node_ready", "has no record", "at a majority")),
+    wait_until(lambda: process.poll() is not None or any(t in path.read_text() for t in texts),
                f"node_id={node.id} had asked etcd")
     process.kill()
     process.wait()
@@ -94,3 +100,50 @@ def test_nodes_do_not_use_an_empty_etcd_at_every_address(cluster):
         assert "etcd" in cluster.run("disk", "info", "web", check=False).stderr
     cluster.start()
     assert read_export(cluster.nodes[2].address, "web") == contents
+
+
+def test_directory_of_another_node_is_refused_before_etcd_is_joined(cluster):
+    cluster.nodes[1].destroy()
+    cluster.nodes[2].kill()
+    replace_node_setting(cluster, "data_directories",
+                         [str(cluster.nodes[1].directory), str(cluster.scratch_directory / "old")])
+    cluster.nodes[2].directory.rename(cluster.scratch_directory / "old")
+    for member in cluster.get_status()["etcd_members"]:
+        kill_member(member)
+    with run_empty_etcd(cluster, get_member_addresses(cluster, range(5))):
+        assert "belongs to another node" in restart_node(cluster, cluster.nodes[1])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a node without files takes an empty etcd for that of a new cluster")
+def test_node_with_an_empty_device_does_not_join_an_empty_etcd(cluster):
+    for member in cluster.get_status()["etcd_members"]:
+        kill_member(member)
+    cluster.nodes[5].destroy()
+    with run_empty_etcd(cluster, get_member_addresses(cluster, range(5))):
+        log = restart_node(cluster, cluster.nodes[5], ("cluster_version_set", "has no record"))
+        assert "cluster_version_set" not in log
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="the first node to join counts removed members among the endpoints")
+def test_first_upgraded_node_starts_with_a_quorum_of_the_remaining_members(cluster):
+    members = cluster.get_status()["etcd_members"]
+    addresses = get_member_addresses(cluster, range(5))
+    for index in (4, 3):
+        def remove_member():
+            lines = run_etcdctl(addresses[0], "member", "list", check=False).stdout.splitlines()
+            for line in lines:
+                if addresses[index] in line:
+                    run_etcdctl(addresses[0], "member", "remove", line.split(",")[0], check=False)
+            return len(lines) == index
+
+        # etcd refuses a removal until its members have been connected for 5 s.
+        wait_until(remove_member, f"the member with index={index} was removed")
+    kill_member(members[2])
+    cluster.nodes[1].kill()
+    # An older release writes neither key.
+    for key in list_keys(addresses[0]):
+        if key.endswith(("/identity/cluster", "/identity/nodes/1")):
+            run_etcdctl(addresses[0], "del", key)
+    assert "node_ready" in restart_node(cluster, cluster.nodes[1])
