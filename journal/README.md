@@ -111,6 +111,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [Requests before a disconnect were dropped if the gateway restarted](bug-disconnect-during-gateway-restart.md)
 - [Disconnected clients of a shared disk fenced a running VM](bug-disconnected-writers-fence-shared-disk.md)
 - [A drain was complete before etcd knew](bug-drain-ends-before-publication.md)
+- [A node without files joins an etcd that has started without its data (open)](bug-empty-node-joins-empty-etcd.md)
 - [A node did not start after its two devices had failed in turn](bug-equal-pack-numbers.md)
 - [etcd's quota and certificates](bug-etcd-quota-and-certificates.md)
 - [Overlapping exports published an incomplete file](bug-export-partial-file-collision.md)
@@ -122,6 +123,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [The failure of a node's first device stopped its whole store](bug-first-device-stops-store.md)
 - [Listing a new device first abandoned the log](bug-first-directory-abandons-log.md)
 - [A gateway asked only its first successor](bug-first-successor.md)
+- [The first upgraded node does not start although etcd has a quorum (open)](bug-first-upgraded-node-counts-removed-members.md)
 - [A plaintext cluster used another cluster's etcd, and dropped acknowledged writes](bug-foreign-etcd-member.md)
 - [Another client's resumption made a VM's writes vanish](bug-foreign-resumption-drops-writes.md)
 - [A client's bytes made every later gateway abort](bug-forged-replay-mark.md)
@@ -192,6 +194,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [Restores and checkpoints took the reserve that expiry needs](bug-restores-take-expiry-reserve.md)
 - [Without etcd, a gateway asked every other node before the owner](bug-resumption-searched-without-etcd.md)
 - [A node that returned from a partition fenced healthy owners](bug-returning-node-fences-owners.md)
+- [A node with another node's directory waited for ever, and blamed etcd](bug-reused-directory-blames-etcd.md)
 - [A revocation waited for a dead watch](bug-revocation-misses-dead-watch.md)
 - [A revoked grant stayed effective on a node without etcd](bug-revocation-without-etcd.md)
 - [A revoked grant returned](bug-revoked-grant-returns.md)

@@ -42,6 +42,8 @@ a gateway's frequent restarts, a shortage of descriptors, expiry without a cycle
 - A fold that hangs without an error does not make the health `unavailable`. The health does not report a gateway's pauses.
 - The removal guard counts losses, not nodes, so it can ask for `--force` within two losses.
 - If the first directory's device is completely full, the pack list cannot be saved, and a restart reports a loss that did not happen.
+- After more than two losses, an undecodable stripe is still dropped if only parity or garbage is left, or its group is being narrowed. One that is kept makes every cycle check all locators.
+- A store's set of directories can change about 250 times, and directories that were numbered without each other can still have equal pack numbers.
 - A takeover waits if other files have taken the log device's last 68 MiB on more than two members.
 - Restores can take the reserve of folds before the last acknowledged writes are folded. A full member that stays blocks all narrowing.
 - A partition that heals in the last 100 ms of an owner's check can fence a healthy owner.
