@@ -11,37 +11,47 @@ from resilience.secured_cluster import SecuredCluster
 JOIN_ATTEMPT_SECONDS = 3
 
 
+def get_supported_versions(cluster: SecuredCluster) -> list[int]:
+    """Release 0.1.0, which supports version 1, reports no versions."""
+    return [node.get("supported_version", 1) for node in cluster.get_status()["nodes"]]
+
+
 def upgrade_nodes(cluster: SecuredCluster, injector: FaultInjector, binary: Path) -> None:
     old_binary = cluster.binary
+    old_version = min(get_supported_versions(cluster))
     for node_id in cluster.node_binaries:
-        if cluster.get_status().get("cluster_version", 0) > 1:
+        if cluster.get_status().get("cluster_version", 0) > old_version:
             raise RuntimeError(f"the version was raised before node_id={node_id} supported it")
         cluster.stop_node(node_id)
         cluster.binary = cluster.node_binaries[node_id] = binary
         cluster.start_members()
         print(f"upgraded node_id={node_id}", flush=True)
         injector.inject_fault(injector.kill_nodes if node_id % 2 else injector.pause_nodes)
+    new_version = max(get_supported_versions(cluster))
     deadline = time.monotonic() + HEALTH_TIMEOUT_SECONDS
-    while cluster.get_status()["cluster_version"] == 1:
+    while (version := cluster.get_status()["cluster_version"]) != new_version:
         if time.monotonic() > deadline:
-            raise RuntimeError("cluster_version is still 1")
+            raise RuntimeError(f"cluster_version={version}, expected {new_version}")
         time.sleep(0.2)
-    check_binary_is_refused(cluster, old_binary)
+    if old_version < new_version:
+        check_binary_is_refused(cluster, old_binary, new_version)
 
 
 def enable_erasure_coding(cluster: SecuredCluster, injector: FaultInjector) -> None:
     """An upgraded cluster keeps three copies until its configuration asks for stripes."""
     for node_id in cluster.node_binaries:
         path = cluster.directory / f"nodes/{node_id}/cluster.toml"
-        path.write_text("erasure_coding = true\n" + path.read_text())
+        lines = [line for line in path.read_text().splitlines(keepends=True)
+                 if not line.startswith("erasure_coding")]
+        path.write_text("erasure_coding = true\n" + "".join(lines))
     injector.inject_fault(injector.kill_all_nodes)
 
 
-def check_binary_is_refused(cluster: SecuredCluster, binary: Path) -> None:
+def check_binary_is_refused(cluster: SecuredCluster, binary: Path, cluster_version: int) -> None:
     cluster.stop_node(1)
     with suppress(subprocess.TimeoutExpired):
         subprocess.run([binary, "node", "run", "--cluster", cluster.directory / "nodes/1"],
                        capture_output=True, timeout=JOIN_ATTEMPT_SECONDS)
-    if any(node["supported_version"] == 1 for node in cluster.get_status()["nodes"]):
+    if min(get_supported_versions(cluster)) < cluster_version:
         raise RuntimeError(f"binary={binary} has joined the upgraded cluster")
     cluster.start_members()

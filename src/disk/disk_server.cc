@@ -6,6 +6,7 @@
 #include "disk/io/disk_attachment.h"
 #include "disk/io/snapshot_attachment.h"
 #include "disk/operations/owner_operations.h"
+#include "disk/ownership/owner_relay.h"
 #include "disk/retry.h"
 #include "history/history_queries.h"
 #include "meta/gc_epoch.h"
@@ -227,8 +228,7 @@ Task<Result<OwnerResponse>> DiskServer::try_call_owner(OwnerRequest request) {
   const DiskId disk_id{request.disk_id()};
   VARVE_CO_ASSIGN_OR_RETURN(const NodeId owner_id, co_await find_owner(disk_id));
   // A local owner is reached by RPC too, so that cancelling the caller never interrupts it.
-  Task<Result<OwnerResponse>> call = call_server_node<OwnerResponse>(
-      context_, owner_id, owner_request_method, request, 3 * context_.options.operation_timeout);
+  Task<Result<OwnerResponse>> call = send_owner_request(context_, owner_id, request);
   // Only a new owner gets the request again. A resent fold would wait for a later batch each time,
   // and so never end beside a heavy writer.
   Result<OwnerResponse> response =

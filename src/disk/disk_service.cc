@@ -3,6 +3,7 @@
 #include "disk/disk_server.h"
 #include "disk/operations/disk_activity.h"
 #include "disk/ownership/disk_mover.h"
+#include "disk/ownership/owner_relay.h"
 #include "runtime/cross_thread.h"
 
 namespace varve::disk {
@@ -31,6 +32,9 @@ DiskService::DiskService(std::vector<Thread> threads, rpc::RpcServer& rpc_server
       probe_method, std::bind_front(&DiskService::handle_probe, this));
   rpc_server.register_message_handler<OwnerRequest>(
       owner_request_method, std::bind_front(&DiskService::handle_owner_request, this));
+  rpc_server.register_message_handler<OwnerRelayRequest>(
+      owner_relay_method,
+      std::bind_front(&relay_owner_request, std::ref(servers_.front()->get_context())));
   rpc_server.register_message_handler<LoadRequest>(
       load_method, std::bind_front(&DiskService::handle_load_request, this));
   rpc_server.register_message_handler<ActivityRequest>(

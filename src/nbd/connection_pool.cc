@@ -13,6 +13,7 @@ constexpr int max_thread_redirect_count = 4;
 constexpr Duration probe_interval = 500ms;
 // Covers two retransmissions at TCP's minimum timeout.
 constexpr Duration retransmission_timeout = 700ms;
+constexpr Duration max_retransmission_interval = 120s;  // Linux's TCP_RTO_MAX.
 
 Task<> send_ping(ClientHandshake handshake) { (co_await handshake.ping_server()).IgnoreError(); }
 
@@ -93,6 +94,15 @@ Task<> ConnectionPool::close_when_flow_is_lost(uint32_t thread_index,
     for (co_await sleep_for(probe_interval); is_silent(); co_await sleep_for(probe_interval)) {
       if (!(co_await run_with_timeout(connect_timeout, connect_multiplexed(thread_index))).ok())
         continue;
+      // After a partition, TCP's next retransmission can take as long as the silence has lasted. A
+      // gateway resumes sooner on a new connection, but the clients of a relay cannot resume.
+      if (context_.gateway_id == 0) {
+        const MonotonicTime now = context_.runtime.get_monotonic_time();
+        const MonotonicTime deadline =
+            now + (now - std::max(input_time, now - max_retransmission_interval));
+        while (is_silent() && context_.runtime.get_monotonic_time() < deadline)
+          co_await sleep_for(probe_interval / 5);
+      }
       co_await sleep_for(retransmission_timeout);
       if (!is_silent()) break;
       spdlog::warn(

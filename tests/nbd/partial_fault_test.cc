@@ -11,12 +11,13 @@ class PartialFaultTest : public testing::Test {
   Status write_byte(NbdClient& client, Duration timeout) {
     return cluster_.run(client.write(0, make_filled_buffer(1, 1)), timeout);
   }
-  // The established connections that have sent anything stay silent for another 25 s, until TCP
-  // retransmits, while new ones work.
-  void interrupt_connections(const simulator::Host& source, const simulator::Host& destination) {
+  // The established connections that have sent anything then stay silent until TCP retransmits,
+  // while new ones work.
+  void interrupt_connections(const simulator::Host& source, const simulator::Host& destination,
+                             Duration duration) {
     cluster_.get_network().get_options().has_retransmission_backoff = true;
     cluster_.get_network().partition(source, destination);
-    cluster_.run_for(27s);
+    cluster_.run_for(duration);
     cluster_.get_network().unblock_all();
   }
   // Each connection then carries 4 KiB per one-way latency.
@@ -43,9 +44,26 @@ TEST_F(PartialFaultTest, GatewayReplacesTheSilentConnectionOfAnIdleDisk) {
 
 TEST_F(PartialFaultTest, RelayClosesTheClientsOfASilentConnection) {
   const auto client = cluster_.connect(NbdCluster::get_address(1));
+  simulator::SimulatedNetworkOptions& options = cluster_.get_network().get_options();
+  options.latency = {10ms, 10ms};
+  options.retransmission_delay = {1h, 1h};
   client->submit({.length = 1}, [](const Result<NbdReply>&) {});
-  interrupt_connections(cluster_.get_host(1), cluster_.get_host(0));
+  // Only the packet in which the relay forwards the request is lost, with all that follow it.
+  cluster_.run_for(5ms);
+  options.loss_probability = 1;
+  cluster_.run_for(10ms);
+  options.loss_probability = 0;
   EXPECT_EQ(cluster_.run(client->wait_until_closed(), 4s).code(), StatusCode::kUnavailable);
+}
+
+TEST_F(PartialFaultTest, RelayedClientResumesAfterAPartition) {
+  const auto client = cluster_.connect(NbdCluster::get_address(1));
+  cluster_.get_exports().is_node_running = [](size_t) { return true; };
+  for (const Duration duration : {1600ms, 3500ms, 4200ms, 7000ms, 27000ms}) {
+    client->submit({.length = 1}, [](const Result<NbdReply>&) {});
+    interrupt_connections(cluster_.get_host(1), cluster_.get_host(0), duration);
+    ASSERT_OK(write_byte(*client, duration + 1s)) << "duration_ms=" << duration / 1ms;
+  }
 }
 
 TEST_F(PartialFaultTest, RelayKeepsTheConnectionToAPausedOwnerThatNobodyReplaces) {

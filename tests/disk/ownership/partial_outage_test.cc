@@ -97,6 +97,17 @@ TEST_F(PartialOutageTest, ConnectingOverACutLinkFencesNoOwner) {
   EXPECT_OK(write_text(client_, "late"));
 }
 
+TEST_F(PartialOutageTest, CommandsReachTheOwnerOverACutLinkAndApplyOnce) {
+  const SequenceNumber sequence = get_last_sequence("a").value();
+  get_network().partition(get_host(0), get_host(node_count - 1));
+  ASSERT_OK(run_admin(get_admin().resize_disk("a", 2 * test_disk_size, {})).status());
+  EXPECT_OK(fold_disk("a"));
+  get_network().unblock_all();
+  run_for(10s);
+  EXPECT_EQ(get_value(get_last_sequence("a").value()), get_value(sequence) + 1);
+  EXPECT_OK(write_text(client_, "late"));
+}
+
 TEST_F(PartialOutageTest, ControllerBehindACutLinkFencesNoOwner) {
   get_network().partition(get_host(0), get_host(node_count - 1));
   recover_orphans_for(30s);

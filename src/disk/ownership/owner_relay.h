@@ -1,0 +1,18 @@
+#pragma once
+
+#include "disk/owner_relay.pb.h"
+#include "disk/ownership/owner_protocol.h"
+#include "disk/server_context.h"
+
+namespace varve::disk {
+
+inline constexpr rpc::Method owner_relay_method{0x0411};
+
+// Sends the request exactly once: directly, or through a successor of owner_id if only that
+// reaches the owner.
+Task<Result<OwnerResponse>> send_owner_request(ServerContext& context, NodeId owner_id,
+                                               OwnerRequest request);
+
+Task<Result<OwnerResponse>> relay_owner_request(ServerContext& context, OwnerRelayRequest request);
+
+}  // namespace varve::disk
