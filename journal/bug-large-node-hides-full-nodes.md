@@ -6,7 +6,7 @@
 
 **Cause.** The bound on unfolded data followed a moving mean of all responses, which the large node dominated, although each block needs three nodes.
 
-**Fix.** Each client keeps the latest headroom of up to 16 nodes, and caps each at the third largest. A draining or refusing node counts as zero. Polls ask the members in turn.
+**Fix.** Each client keeps the latest headroom of up to 16 nodes, and caps each at the third largest. A draining or refusing node counts as zero ([one exception](bug-draining-node-throttles-writes.md)). Polls ask the members in turn.
 The bound also shrinks if there are more disk servers than store nodes.
 
 **Tests.** `OneLargeNodeDoesNotRaiseTheEstimatedHeadroom`.

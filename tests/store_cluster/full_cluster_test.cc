@@ -67,6 +67,24 @@ TEST(FullClusterTest, OneLargeNodeDoesNotRaiseTheEstimatedHeadroom) {
   }
 }
 
+TEST(FullClusterTest, DrainingNodeThatTakesTheThirdCopyKeepsItsHeadroom) {
+  StoreCluster cluster;
+  const auto estimate_headroom = [&]() -> Task<uint64_t> {
+    co_return cluster.get_client().estimate_headroom_per_node();
+  };
+  cluster.call(estimate_headroom());  // It starts the polls.
+  cluster.run_for(10s);
+  const uint64_t initial_bytes = cluster.call(estimate_headroom());
+  for (const uint32_t id : {4, 5}) set_draining(cluster, NodeId{id}, true);
+  cluster.run_for(10s);
+  EXPECT_LT(cluster.call(estimate_headroom()), initial_bytes / 4 * 3);
+  cluster.get_store_host(NodeId{6}).kill();
+  cluster.set_node_state(NodeId{6}, meta::NODE_STATE_DOWN);
+  cluster.run_for(20s);
+  ASSERT_OK(cluster.put(cluster.create_objects(10)));
+  EXPECT_GT(cluster.call(estimate_headroom()), initial_bytes / 2);
+}
+
 TEST(FullClusterTest, CompactionAndExpiryEachHaveAReserveOfTheirOwn) {
   StoreCluster cluster(make_small_options());
   for (const Priority priority : {Priority::client, Priority::compaction, Priority::fold}) {
@@ -124,9 +142,9 @@ TEST(FullClusterTest, FullNodeThatLeavesDoesNotBlockNarrowing) {
   }
 }
 
-TEST(FullClusterTest, NarrowingLeavesTheReserves) {
+void expect_reserves_after_narrowing(size_t omitted_interval) {
   StripeCluster cluster(make_small_options());
-  const auto blocks = omit_blocks(fill_to_ratio(cluster, 0.72), 12);
+  const auto blocks = omit_blocks(fill_to_ratio(cluster, 0.72), omitted_interval);
   cluster.get_store_host(NodeId{6}).kill();
   cluster.set_node_state(NodeId{6}, meta::NODE_STATE_LOST);
   for (int cycle_count = 0; cycle_count < 3; ++cycle_count) {
@@ -139,6 +157,13 @@ TEST(FullClusterTest, NarrowingLeavesTheReserves) {
     EXPECT_GT(usage.headroom_bytes, usage.fold_reserve_bytes / 2);
   }
   EXPECT_OK(cluster.read_and_compare(blocks));
+}
+
+TEST(FullClusterTest, NarrowingLeavesTheReserves) { expect_reserves_after_narrowing(12); }
+
+// With 25% of garbage, 2+2 takes less space than five fragments of 3+2, and more than four.
+TEST(FullClusterTest, NarrowingDoesNotCountALostFragmentAsFreedSpace) {
+  expect_reserves_after_narrowing(4);
 }
 
 TEST(FullClusterTest, CollectionDoesNotReplaceAStripeWithLargerReplicas) {

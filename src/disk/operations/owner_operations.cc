@@ -157,10 +157,14 @@ class OwnerOperation {
   }
 
   Task<Status> delete_disk(const OwnerRequest::Delete& request) {
-    const bool is_release_deferred = co_await lacks_space_to_fold();
+    bool is_release_deferred = co_await lacks_space_to_fold();
     if (!is_release_deferred) {
-      VARVE_CO_RETURN_IF_ERROR(co_await exclude_writers(request.is_forced()));
-    } else if (!request.is_forced()) {
+      const Status status = co_await exclude_writers(request.is_forced());
+      // The store may have become full during the fold.
+      if (!status.ok()) is_release_deferred = co_await lacks_space_to_fold();
+      if (!is_release_deferred) VARVE_CO_RETURN_IF_ERROR(status);
+    }
+    if (is_release_deferred && !request.is_forced()) {
       VARVE_CO_RETURN_IF_ERROR(co_await check_no_writer());
     }
     disk_.block_writes();

@@ -270,10 +270,15 @@ Task<Result<Buffer>> StorePeers::exchange_messages(const Request& request, rpc::
 }
 
 void StorePeers::record_headroom(NodeId id, uint64_t headroom_bytes) {
-  // What is put on a draining node must move to the others.
+  // What is put on a draining node must move to the others, so its headroom counts only while
+  // fewer than copy_count others are writable and puts depend on it.
   const auto& members = placement_.get_table()->members;
   if (const auto member = members.find(id); member != members.end() && member->second.is_draining) {
-    headroom_bytes = 0;
+    const auto is_put_target = [&](const auto& entry) {
+      return !entry.second.is_draining && is_writable(entry.first);
+    };
+    const auto target_count = static_cast<size_t>(std::ranges::count_if(members, is_put_target));
+    if (target_count >= copy_count) headroom_bytes = 0;
   }
   headroom_.add_sample({id, headroom_bytes, context_.runtime.get_monotonic_time()});
 }

@@ -228,7 +228,14 @@ void StripeCompactor::add_to_batch(Batch& batch, const Victim& victim,
   stripe.garbage_bytes =
       (byte_count - stripe.copied_bytes) * group.code.get_width() / group.code.data_count;
   batch.block_count += manifest.size();
-  batch.stored_bytes += byte_count * group.code.get_width() / group.code.data_count;
+  // Dropping the fragment of a lost or draining node frees no space that a put could use.
+  const auto is_put_target = [&](NodeId id) {
+    const auto member = victim.table->members.find(id);
+    return member != victim.table->members.end() && !member->second.is_draining;
+  };
+  const size_t freed_fragment_count = std::min<size_t>(
+      group.code.get_width(), std::ranges::count_if(stripe.holder_ids, is_put_target));
+  batch.stored_bytes += byte_count * freed_fragment_count / group.code.data_count;
   // The estimate counts duplicates as garbage. A put that has failed leaves a stripe of them.
   batch.has_duplicates |= victim.garbage_ratio >= 1 && stripe.copied_bytes > 0;
 }

@@ -138,6 +138,20 @@ TEST_F(FullStoreTest, DeletingAndPurgingADiskThatCannotBeFoldedFreesItsSpace) {
   EXPECT_OK(fold_disk("kept"));
 }
 
+TEST_F(FullStoreTest, DeletionSucceedsIfTheStoreBecomesFullDuringItsFold) {
+  create_disks();
+  ASSERT_OK(write_text(large, "unfolded"));
+  run_for(5s);
+  for (size_t index = 0; index < node_count; ++index) {
+    simulator::SimulatedDisk& device = get_host(index).get_disk();
+    device.get_options().capacity_bytes = device.get_used_bytes();
+  }
+  ASSERT_FALSE(get_store(0).is_full());
+  ASSERT_OK(run_admin(get_admin().delete_disk("large", /*is_forced=*/true)));
+  ASSERT_OK(run_admin(get_admin().undelete_disk("large")));
+  EXPECT_OK(check_contents(1, "large", "unfolded"));
+}
+
 TEST_F(FullStoreTest, ADiskThatIsDeletedBeforeItsFoldKeepsEveryWrite) {
   delete_with_unfolded_writes();
   ASSERT_OK(run_admin(get_admin().undelete_disk("large")));
