@@ -29,12 +29,24 @@ def list_waits(requests: list[Record]) -> Iterator[tuple[int, int]]:
         reply_time = request.complete_time
 
 
+def list_answered_requests(records: list[Record]) -> Iterator[Record]:
+    """Yields reads and acknowledged writes. A resent write has its first send's invoke_time."""
+    first_invoke_times: dict[tuple[int, ...], int] = {}
+    for record in sorted(records, key=lambda record: record.attachment_index):
+        key = (record.disk_index, record.offset, record.length, record.content)
+        if record.kind == READ:
+            yield record
+        elif (record.kind, record.outcome) == (WRITE, ACKNOWLEDGED):
+            yield record._replace(invoke_time=first_invoke_times.pop(key, record.invoke_time))
+        elif record.kind == WRITE:
+            first_invoke_times.setdefault(key, record.invoke_time)
+
+
 def find_longest_stall(records: list[Record], outages: list[Outage]) -> Stall:
     """outages must not overlap each other."""
     requests_by_disk = defaultdict(list)
-    for record in records:
-        if record.kind == READ or (record.kind, record.outcome) == (WRITE, ACKNOWLEDGED):
-            requests_by_disk[record.disk_index].append(record)
+    for record in list_answered_requests(records):
+        requests_by_disk[record.disk_index].append(record)
     longest = Stall(0, 0, 0, 0)
     for disk_index, requests in requests_by_disk.items():
         for start_time, end_time in list_waits(requests):

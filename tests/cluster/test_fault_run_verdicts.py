@@ -55,3 +55,12 @@ def test_stall_excludes_outages_idle_time_and_time_with_replies():
     assert find_longest_stall(records, []) == (40, 0, 110 * SECOND, 150 * SECOND)
     outages = [(108 * SECOND, 115 * SECOND), (120 * SECOND, 123 * SECOND)]
     assert find_longest_stall(records, outages).seconds_without_outage == 32
+
+
+@pytest.mark.parametrize("outcome", [UNKNOWN, REFUSED])
+def test_stall_of_a_resent_write_starts_at_its_first_send(outcome):
+    records = [create_request(WRITE, SECOND, None, content=1)._replace(outcome=outcome),
+               create_request(WRITE, 50 * SECOND, None, content=1, attachment_index=1),
+               create_request(WRITE, 100 * SECOND, 101 * SECOND, content=1, attachment_index=2),
+               create_request(WRITE, 300 * SECOND, 301 * SECOND, content=1, attachment_index=2)]
+    assert find_longest_stall(records, []) == (100, 0, SECOND, 101 * SECOND)
