@@ -2,6 +2,7 @@
 
 #include <poll.h>
 
+#include "runtime/tcp_state.h"
 #include "runtime/uring_socket.h"
 
 namespace varve::gateway {
@@ -9,9 +10,15 @@ namespace {
 
 constexpr uint64_t permit_size = 256 * kibibyte;
 
-Status make_transfer_error(int error_number) {
+Status make_transfer_error(const FileDescriptor& socket, int error_number) {
   return make_error(StatusCode::kUnavailable, "the client's socket failed: {}",
-                    format_errno(error_number));
+                    format_errno(resolve_socket_error(socket, error_number)));
+}
+
+Result<size_t> get_end_of_input_result(const FileDescriptor& socket) {
+  if (const int error_number = resolve_socket_error(socket, 0))
+    return make_transfer_error(socket, error_number);
+  return 0;
 }
 
 }  // namespace
@@ -39,7 +46,7 @@ Task<Result<size_t>> ReplayingSocket::receive(Buffer destination) {
     if (buffer_->offer_requests(start_request))
       co_return buffer_->take_input(destination.get_span());
     while (!try_reserve_input_space() && !is_shut_down_) co_await has_input_space_.wait();
-    if (is_shut_down_) co_return 0;
+    if (is_shut_down_) co_return get_end_of_input_result(*descriptor_);
     EpollDeferredInput& deferred_input = runtime_.get_deferred_input();
     // A large request would otherwise take one period per socket buffer.
     if (allows_deferred_input_ && deferred_input.is_active() && session_->do_writes_wait() &&
@@ -49,8 +56,8 @@ Task<Result<size_t>> ReplayingSocket::receive(Buffer destination) {
       co_await poll_descriptor(runtime_, descriptor_, POLLIN);
     }
     if (buffer_->receive_input(descriptor_->get_number())) continue;
-    if (errno == 0) co_return 0;
-    if (errno != EAGAIN) co_return make_transfer_error(errno);
+    if (errno == 0) co_return get_end_of_input_result(*descriptor_);
+    if (errno != EAGAIN) co_return make_transfer_error(*descriptor_, errno);
   }
 }
 
@@ -67,7 +74,7 @@ bool ReplayingSocket::try_reserve_input_space() {
 
 Task<Status> ReplayingSocket::send(BufferChain chain) {
   if (!earlier_output_.empty()) co_await earlier_output_.wait_until_empty();
-  if (is_shut_down_) co_return make_transfer_error(EPIPE);
+  if (is_shut_down_) co_return make_transfer_error(*descriptor_, EPIPE);
   VARVE_CO_RETURN_IF_ERROR(buffer_->add_output(chain));
   has_input_space_.notify_all();
   co_return co_await flush_output();
@@ -76,7 +83,7 @@ Task<Status> ReplayingSocket::send(BufferChain chain) {
 Task<Status> ReplayingSocket::flush_output() {
   while (buffer_->has_output()) {
     if (!buffer_->send_output(descriptor_->get_number()) && errno != EAGAIN)
-      co_return make_transfer_error(errno);
+      co_return make_transfer_error(*descriptor_, errno);
     if (buffer_->has_output()) co_await poll_descriptor(runtime_, descriptor_, POLLOUT);
   }
   blocked_input_permits_.clear();

@@ -217,8 +217,10 @@ void Channel::close(Status reason) {
   std::exchange(connection_, nullptr)->channels_.erase(id_);
   unlink();
   // A reader must not take the end of the connection for the end of this channel's stream.
-  status_ =
-      make_error(reason.code(), "channel_id={} is closed: {}", id_, std::string(reason.message()));
+  // After end_of_output, every operation reports that end, as is_end_of_stream recognizes it.
+  status_ = has_input_ended_ ? absl::UnavailableError("connection closed by peer")
+                             : make_error(reason.code(), "channel_id={} is closed: {}", id_,
+                                          std::string(reason.message()));
   is_closed_.notify_all();
   is_readable_.notify_all();
   is_written_.notify_all();

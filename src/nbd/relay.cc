@@ -4,6 +4,17 @@
 #include "nbd/peer_close.h"
 
 namespace varve::nbd {
+namespace {
+
+// Returns status, the result of an operation on client. If that shows that the client has closed
+// its socket, it first ends the output to owner, which then detaches the client.
+Task<Status> forward_client_close(const Socket& client, OpenedExport& owner, Status status) {
+  if (owner.channel != nullptr && is_closed_by_peer(client, status))
+    co_await owner.channel->shutdown_output();
+  co_return status;
+}
+
+}  // namespace
 
 Task<Status> Relay::run() {
   last_request_time_ = last_reply_time_ = server_.get_runtime().get_monotonic_time();
@@ -52,14 +63,18 @@ Task<Status> Relay::copy_stream(NbdConnection& source, NbdConnection& destinatio
     last_receive_time = server_.get_runtime().get_monotonic_time();
     has_traffic_.notify_all();
     BufferChain chain{reader.take(reader.get_buffered_bytes().size())};
-    VARVE_CO_RETURN_IF_ERROR(co_await destination.get_socket().send(std::move(chain)));
+    const Status status = co_await destination.get_socket().send(std::move(chain));
+    if (status.ok()) continue;
+    if (&destination != &client_) co_return status;
+    co_return co_await forward_client_close(client_.get_socket(), owner_, status);
   }
 }
 
 // The bytes whose delivery is the proof precede the owner's request.
 Task<Status> Relay::confirm_client() {
   while (!owner_.channel->is_reader_waiting()) co_await sleep_for(1ms);
-  co_return co_await client_.get_socket().confirm_peer();
+  const Status status = co_await client_.get_socket().confirm_peer();
+  co_return co_await forward_client_close(client_.get_socket(), owner_, status);
 }
 
 bool Relay::is_idle() const {

@@ -1,7 +1,6 @@
 #include "runtime/uring_socket.h"
 
 #include <linux/sockios.h>
-#include <linux/tcp.h>
 #include <netinet/in.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
@@ -12,6 +11,7 @@
 
 #include "runtime/chain_cursor.h"
 #include "runtime/nonblocking_sender.h"
+#include "runtime/tcp_state.h"
 #include "runtime/unix_peer.h"
 #include "runtime/uring_runtime.h"
 
@@ -80,13 +80,6 @@ uint64_t get_queued_size(const FileDescriptor& descriptor) {
   return size;
 }
 
-tcp_info get_tcp_info(const FileDescriptor& descriptor) {
-  tcp_info info{};
-  socklen_t size = sizeof(info);
-  ::getsockopt(descriptor.get_number(), IPPROTO_TCP, TCP_INFO, &info, &size);
-  return info;
-}
-
 struct SendRequest : UringQueue::Request {
   // Points message at the next unsent bytes of chain; returns false if there are none.
   bool prepare_message(size_t sent_size) {
@@ -141,8 +134,9 @@ class UringSocket final : public Socket, public NonblockingSender {
     do {
       co_await operation.execute(entry);
     } while (operation.should_retry());
-    if (operation->result < 0) {
-      co_return make_socket_error("receive from", peer_address_, -operation->result);
+    if (operation->result <= 0) {
+      if (const int error_number = resolve_socket_error(*descriptor_, -operation->result))
+        co_return make_socket_error("receive from", peer_address_, error_number);
     }
     has_unread_input_ = (operation->flags & IORING_CQE_F_SOCK_NONEMPTY) != 0;
     if (has_unread_input_ && allows_deferred_input_)
@@ -168,7 +162,7 @@ class UringSocket final : public Socket, public NonblockingSender {
     end_position += get_tcp_info(*descriptor_).tcpi_bytes_acked;
     for (Duration delay = 100us;; delay = std::min<Duration>(2 * delay, 10ms)) {
       pollfd state{.fd = descriptor_->get_number()};
-      if (::poll(&state, 1, 0) > 0) co_return make_socket_error("send to", peer_address_, EPIPE);
+      if (::poll(&state, 1, 0) > 0) co_return make_send_error(EPIPE);
       // end_position is too high if an acknowledgement arrived while it was computed.
       if (get_tcp_info(*descriptor_).tcpi_bytes_acked >= end_position ||
           get_queued_size(*descriptor_) == 0)
@@ -187,7 +181,7 @@ class UringSocket final : public Socket, public NonblockingSender {
       io_uring_prep_sendmsg(&entry, descriptor_->get_number(), &operation->message, MSG_NOSIGNAL);
       co_await operation.execute(entry);
       if (operation->result < 0 && !operation.should_retry()) {
-        co_return make_socket_error("send to", peer_address_, -operation->result);
+        co_return make_send_error(-operation->result);
       }
     }
     co_return Status();
@@ -214,6 +208,11 @@ class UringSocket final : public Socket, public NonblockingSender {
   const SharedDescriptor& get_descriptor() const { return descriptor_; }
 
  private:
+  Status make_send_error(int error_number) const {
+    return make_socket_error("send to", peer_address_,
+                             resolve_socket_error(*descriptor_, error_number));
+  }
+
   bool should_defer_receive() {
     EpollDeferredInput& deferred_input = runtime_->get_deferred_input();
     if (!allows_deferred_input_ || has_unread_input_ || !deferred_input.is_active()) return false;
