@@ -18,7 +18,7 @@ Rejected: only exiting, which needs etcd and time. Putting the blocks of recover
 Refusing every directory that the node has had before, which would bar a device that returns with the last copies.
 
 **Limits.** Processes of older releases state and check nothing. A transaction with etcd's maximum of 128 comparisons has no room for another; those only release, hand over or acquire disks in bulk, or trim the audit log.
-A former host that was off, and starts again, is the later process: it replaces its replacement, reports its loss and is refilled.
+A former host that was off, and starts again, was the later process: [a bug of its own](bug-former-host-evicts-replacement.md).
 
 **Tests.** `IncarnationTest`, `IncarnationTableTest`, `test_replaced_node.py`.
 

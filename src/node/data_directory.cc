@@ -68,18 +68,27 @@ Result<HostFile> claim_data_directory(const Path& directory, std::string_view cl
                       "expected '{}'",
                       identity_path.string(), identity, expected_identity);
   }
-  if (const Path mark_path = directory / superseded_file_name; is_existing_path(mark_path)) {
-    return make_error(StatusCode::kFailedPrecondition,
-                      "another process replaced the one that last used this directory as node {}; "
-                      "to return to this one, stop the other and delete '{}'",
-                      id, mark_path.string());
+  if (is_existing_path(directory / superseded_file_name)) {
+    return absl::FailedPreconditionError(describe_superseded_directory(directory, id));
   }
   return lock;
 }
 
 Status mark_data_directory_superseded(const Path& directory) {
-  return write_private_file(directory / superseded_file_name, "");
+  const Path mark_path = directory / superseded_file_name;
+  const Path generation_path = get_generation_path(directory);
+  return is_existing_path(generation_path) ? rename_durably(generation_path, mark_path)
+                                           : write_private_file(mark_path, "");
 }
+
+std::string describe_superseded_directory(const Path& directory, NodeId id) {
+  return fmt::format(
+      "another process replaced the one that last used this directory as node {}; to return to "
+      "this one, stop the other and delete '{}'",
+      id, (directory / superseded_file_name).string());
+}
+
+Path get_generation_path(const Path& directory) { return directory / "generation"; }
 
 Status claim_log_location(const NodeConfig& node) {
   const Path first_directory = node.data_directories.front();

@@ -141,7 +141,8 @@ Task<Status> Node::start_control_loop() {
       co_await control::register_node(control_loop_.get_meta(), options_.record));
   co_await incarnation_.register_process(control_loop_.get_meta());
   control_loop_.get_tasks().spawn(follow_incarnation());
-  co_return Status();
+  if (!environment_.record_devices) co_return Status();
+  co_return co_await environment_.record_devices(control_loop_.get_meta());
 }
 
 Task<> Node::follow_incarnation() {

@@ -61,6 +61,8 @@ struct NodeEnvironment {
   std::function<void(admin::NodeReport&)> describe_process;
   // Optional. It is called on the control loop before the node registers, and can refuse the start.
   std::function<Task<Status>(meta::MetaStore&)> check_devices;
+  // Optional. Likewise, but called once this process has superseded the node's earlier ones.
+  std::function<Task<Status>(meta::MetaStore&)> record_devices;
 };
 
 }  // namespace varve::node

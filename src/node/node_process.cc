@@ -15,6 +15,7 @@
 #include "node/crash_report.h"
 #include "node/credential_expiry.h"
 #include "node/data_directory.h"
+#include "node/directory_generation.h"
 #include "node/metrics_server.h"
 #include "node/mount_check.h"
 #include "node/node.h"
@@ -134,6 +135,8 @@ class NodeProcess {
     VARVE_CO_RETURN_IF_ERROR(co_await join_etcd());
     const std::vector<Path> directories = node_.list_device_directories();
     VARVE_CO_RETURN_IF_ERROR(co_await check_mount_points(meta, node_.id, directories));
+    // Older data below the mount point of a missing device is not a replaced host.
+    VARVE_CO_RETURN_IF_ERROR(co_await check_directory_generation(meta, node_.id, directories));
     co_return co_await record_mount_points(meta, node_.id, directories, failed_directories_);
   }
 
@@ -225,6 +228,9 @@ class NodeProcess {
         .describe_process = std::bind_front(describe_process, node_, credential_expiry)};
     environment.create_meta_store = create_meta_store_;
     environment.check_devices = std::bind_front(&NodeProcess::check_and_record_mounts, this);
+    environment.record_devices = [this](meta::MetaStore& meta) {
+      return record_directory_generation(meta, node_.id, node_.list_device_directories());
+    };
     for (const std::string& endpoint : config_.etcd_endpoints) {
       VARVE_ASSIGN_OR_RETURN(environment.etcd_member_factories[endpoint],
                              connect_to_etcd({endpoint}));

@@ -2,6 +2,7 @@
 
 import os
 import re
+import shutil
 
 from local_cluster import MEBIBYTE, try_reserve_ports, wait_until
 from nbd_client import NbdClient, read_export
@@ -41,5 +42,45 @@ def test_former_process_exits_and_does_not_take_its_id_back(cluster):
         replacement.kill()
         replacement.wait()
     (former_node.directory / "superseded").unlink()
+    cluster.start()
+    cluster.wait_until_healthy()
+
+
+def test_former_host_that_was_off_does_not_evict_its_replacement(cluster):
+    contents = os.urandom(MEBIBYTE)
+    former_node = cluster.nodes[1]
+    cluster.create_disk("a", len(contents))
+    with NbdClient(former_node.address, "a") as client:
+        client.write(0, contents)
+    former_node.kill()
+    port, reservation = wait_until(try_reserve_ports, "a port range was free")
+    with reservation:
+        replacement = start_replacement(cluster, port)
+        assert "another process replaced" in read_start_error(cluster)
+        cluster.wait_until_healthy()
+        assert read_export(f"127.0.0.1:{port}", "a") == contents
+        assert replacement.poll() is None
+
+        replacement.kill()
+        replacement.wait()
+        (former_node.directory / "superseded").unlink()
+        cluster.start()
+
+        # The replacement is now the superseded one.
+        directory = cluster.scratch_directory / "replacement"
+        process = cluster.spawn("returned", "node", "run", "--cluster", directory, "--id", 1)
+        assert process.wait(20) == 1
+        assert (directory / "data/superseded").exists()
+    cluster.wait_until_healthy()
+    assert read_export(cluster.nodes[1].address, "a") == contents
+
+
+def test_node_starts_after_a_crash_before_it_stored_its_generation(cluster):
+    """etcd then has a generation that no directory has."""
+    for remove_state in (shutil.rmtree, lambda directory: (directory / "generation").unlink()):
+        cluster.nodes[1].kill()
+        remove_state(cluster.nodes[1].directory)
+        cluster.start()
+    cluster.nodes[1].kill()
     cluster.start()
     cluster.wait_until_healthy()
