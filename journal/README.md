@@ -98,12 +98,16 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [The canonical name of a past state denoted another disk](bug-canonical-name-of-past-state.md)
 - [Older nodes applied changes wrongly during the upgrade](bug-changes-during-upgrade.md)
 - [The clock error has no bound](bug-clock-error-has-no-bound.md)
+- [A writer that closes just as its gateway ends leaves its disk needing `--force` (open)](bug-close-at-gateway-exit-needs-force.md)
 - [A closed past state kept its disk's history from collection](bug-closed-past-state-stays-pinned.md)
+- [One cut link made commands fail](bug-commands-over-cut-link.md)
 - [Commands stayed on a node that was cut off](bug-commands-stay-on-cut-off-node.md)
 - [Compaction could stall on a full cluster](bug-compaction-stalls-on-full-cluster.md)
 - [Concurrent `node add` commands gave several hosts one id](bug-concurrent-node-add.md)
 - [Connecting over one cut link fenced a healthy owner](bug-connecting-fences-live-owner.md)
+- [A running writer counted as closed if its connection timed out under a blocked reply](bug-consumed-timeout-detaches-writer.md)
 - [A forced deletion did not fence](bug-deletion-does-not-fence.md)
+- [Deleting a disk failed while the store became full](bug-deletion-fails-as-store-fills.md)
 - [A node that was full when it left blocked the narrowing of stripes](bug-departed-full-node-blocks-narrowing.md)
 - [The history of a detached disk outlasts its retention](bug-detached-history-outlasts-retention.md)
 - [A lost wake-up deadlocked a store](bug-device-scheduler-deadlock.md)
@@ -111,6 +115,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [Requests before a disconnect were dropped if the gateway restarted](bug-disconnect-during-gateway-restart.md)
 - [Disconnected clients of a shared disk fenced a running VM](bug-disconnected-writers-fence-shared-disk.md)
 - [A drain was complete before etcd knew](bug-drain-ends-before-publication.md)
+- [A drain beside a down node throttled the writes of an empty cluster](bug-draining-node-throttles-writes.md)
 - [A node without files joins an etcd that has started without its data (open)](bug-empty-node-joins-empty-etcd.md)
 - [A node did not start after its two devices had failed in turn](bug-equal-pack-numbers.md)
 - [etcd's quota and certificates](bug-etcd-quota-and-certificates.md)
@@ -127,6 +132,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [A plaintext cluster used another cluster's etcd, and dropped acknowledged writes](bug-foreign-etcd-member.md)
 - [Another client's resumption made a VM's writes vanish](bug-foreign-resumption-drops-writes.md)
 - [A client's bytes made every later gateway abort](bug-forged-replay-mark.md)
+- [A replaced host that booted again evicted its replacement](bug-former-host-evicts-replacement.md)
 - [Small reads of a fragmented write took gigabytes](bug-fragmented-reads-exhaust-memory.md)
 - [With full log devices, one large write blocked a takeover](bug-full-log-device-blocks-takeover.md)
 - [A cluster stayed full after a lost node had returned](bug-full-nodes-keep-surplus-copies.md)
@@ -161,6 +167,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [One missing page suspends collection until a purge](bug-missing-page-stops-collection.md)
 - [The balancer stalled a disk for a whole etcd outage](bug-move-during-etcd-outage.md)
 - [In a DNS outage, one dead node stopped all writes](bug-name-lookups-stall-devices.md)
+- [Narrowing counted a lost fragment as freed space](bug-narrowing-counts-lost-fragment.md)
 - [The compaction of stripes used up the reserves](bug-narrowing-takes-reserves.md)
 - [A node started on old data below the mount point of its missing device](bug-old-data-below-mount-point.md)
 - [An open past state was unpinned after an hour](bug-open-past-state-is-unpinned.md)
@@ -170,6 +177,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [Nodes were unreachable on hosts with Debian's `127.0.1.1` line](bug-own-name-is-loopback.md)
 - [A node that alone lacked etcd kept its disks](bug-owner-without-etcd-keeps-disks.md)
 - [Unaligned trims stopped folds and expiry on a full cluster](bug-partial-trims-block-folds.md)
+- [A short partition disconnected a relay's clients](bug-partition-closes-relayed-clients.md)
 - [A paused node finished a change after its command had failed](bug-paused-coordinator.md)
 - [A restarted gateway confirmed a closed client](bug-probe-after-gateway-restart.md)
 - [`purge --damaged` destroyed an intact disk that reused a name](bug-purge-damaged-reused-name.md)
@@ -178,6 +186,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [Small reads after a change of owner took gigabytes](bug-reads-after-move-exhaust-memory.md)
 - [Refused writes starved reads through a gateway](bug-reads-behind-refused-writes.md)
 - [A client that reconnects escapes its fence](bug-reconnecting-client-escapes-fence.md)
+- [A relayed client that closed with requests outstanding left its disk needing `--force`](bug-relayed-close-needs-force.md)
 - [A revoked client's relayed requests went on being applied](bug-relayed-requests-outlast-revocation.md)
 - [`node remove` deleted last copies while two nodes were refilled](bug-removal-during-refill.md)
 - [`node remove` and `node drain --wait` ignored the log](bug-removal-ignores-log.md)
@@ -231,6 +240,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [One unreadable sector failed every scrub and every start](bug-unreadable-sector-stops-node.md)
 - [The test of a failed device was unstable](bug-unstable-failed-device-test.md)
 - [A command aborted if standard error was full or closed](bug-unwritable-standard-error.md)
+- [The fault run could not upgrade from 0.2.0](bug-upgrade-run-assumes-version-1.md)
 - [`disk info` printed the URI of another disk](bug-uri-of-deleted-disk.md)
 - [`GcRestartTest` had been weakened](bug-weakened-test-of-restarts.md)
 - [A withdrawn pin returned](bug-withdrawn-pin-returns.md)

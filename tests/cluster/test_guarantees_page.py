@@ -1,4 +1,4 @@
-"""docs/guarantees.md names a test for each promise."""
+"""docs/guarantees.md names a test for each promise, and the README one for each open bug."""
 
 import re
 
@@ -17,3 +17,17 @@ def test_every_promise_names_tests_that_exist():
     for promise, checks in rows:
         names = set(re.findall("`(.+?)`", checks))
         assert names and not names - test_names, promise
+
+
+def test_known_issues_name_exactly_the_tests_that_are_expected_to_fail():
+    expected_names = set()
+    for path in REPOSITORY.glob("tests/**/*.cc"):
+        for text in re.split(r"(?m)^(?=TEST)", path.read_text())[1:]:
+            if "expect_known_failure(" in text.partition("\n}\n")[0]:
+                expected_names.add(re.match(r"\w+\(\w+,\s*(\w+)", text)[1])
+    for path in REPOSITORY.glob("tests/**/*.py"):
+        expected_names.update(re.findall(r"(?ms)^@pytest.mark.xfail.*?^def (\w+)",
+                                         path.read_text()))
+    section = (REPOSITORY / "README.md").read_text().split("## Known issues")[1].split("\n## ")[0]
+    last_cells = "".join(re.findall(r"(?m)\|([^|]*)\|$", section))
+    assert set(re.findall("`(.+?)`", last_cells)) == expected_names
