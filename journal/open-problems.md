@@ -23,6 +23,8 @@ a gateway's frequent restarts, a shortage of descriptors, expiry without a cycle
 
 - [Not reproduced](repeated-fault-runs.md): stalls of 31 to 108 s in fault runs, a divide error in `gc_test`, a node's exit without a message, and 11 checker violations on a sanitizer build.
   The repeated runs were smaller than the originals. `bench/fault_run` has not run at its default rate with its new stall limit.
+- `bench/fault_run --upgrade-from` af1c1a6 `--erasure-coding --rate 200 --seconds 90 --seed 453631869` exceeded its stall limit of 15 s in both runs of 89397b1 (25.5 and 16.5 s), and passed in one run before that commit (7.1 s),
+  at load averages of 60 to 100. No data check failed. In the second, the owner was killed while the gateway kept restarting. The cause is not established.
 - A fold failed with `no store node has hash` on a node of af1c1a6 during an upgrade, and that run lost nothing. In clusters with older nodes, scrubs restored up to 355,000 copies at the health `ok`. They are presumed to be garbage.
 - Two seeds of the scheduled fault run [filled a cluster](bug-compaction-stalls-on-full-cluster.md) of rented machines. Three causes of that symptom are fixed, but one machine does not reproduce it.
 - With stripes and three briefly failed devices, the first scrub named readable disks as damaged in 3 of 6 runs, and in 0 of 4 on 6a6ba3d.
@@ -46,6 +48,7 @@ a gateway's frequent restarts, a shortage of descriptors, expiry without a cycle
 - After more than two losses, an undecodable stripe is still dropped if only parity or garbage is left, or its group is being narrowed. One that is kept makes every cycle check all locators.
 - A store's set of directories can change about 250 times, and directories that were numbered without each other can still have equal pack numbers.
 - Whether running nodes count log copies on a node that has joined an empty etcd was not checked.
+- A former host that boots [still evicts its replacement](bug-former-host-evicts-replacement.md) if either last ran an older release, if the replacement began with its copy or device, or if both start at once.
 - A takeover waits if other files have taken the log device's last 68 MiB on more than two members.
 - Restores can take the reserve of folds before the last acknowledged writes are folded. A full member that stays blocks all narrowing.
 - A partition that heals in the last 100 ms of an owner's check can fence a healthy owner.
