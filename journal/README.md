@@ -121,6 +121,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [etcd's quota and certificates](bug-etcd-quota-and-certificates.md)
 - [Overlapping exports published an incomplete file](bug-export-partial-file-collision.md)
 - [A failed allocation ends a process, and recovered entries are outside the bound (open)](bug-failed-allocation-aborts.md)
+- [Failed starts used up the pack numbers](bug-failed-starts-use-up-pack-numbers.md)
 - [A failed second XFS device made its node exit at every start](bug-failed-xfs-device-stops-node.md)
 - [The health was `degraded` while a disk could not be folded](bug-failing-fold-only-degraded.md)
 - [The fault run passed with stalls of 108 s](bug-fault-run-ignores-stalls.md)
@@ -202,6 +203,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [`restore-many` restored another disk's state](bug-restore-many-resolves-names-twice.md)
 - [Restores and checkpoints took the reserve that expiry needs](bug-restores-take-expiry-reserve.md)
 - [Without etcd, a gateway asked every other node before the owner](bug-resumption-searched-without-etcd.md)
+- [Fragments that a lost node brings back are not collected (open)](bug-returned-fragments-stay.md)
 - [A node that returned from a partition fenced healthy owners](bug-returning-node-fences-owners.md)
 - [A node with another node's directory waited for ever, and blamed etcd](bug-reused-directory-blames-etcd.md)
 - [A revocation waited for a dead watch](bug-revocation-misses-dead-watch.md)
@@ -242,6 +244,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [A command aborted if standard error was full or closed](bug-unwritable-standard-error.md)
 - [The fault run could not upgrade from 0.2.0](bug-upgrade-run-assumes-version-1.md)
 - [`disk info` printed the URI of another disk](bug-uri-of-deleted-disk.md)
+- [`LocatorThatIsPutDuringItsCheckIsKept` had been weakened](bug-weakened-test-of-locator-check.md)
 - [`GcRestartTest` had been weakened](bug-weakened-test-of-restarts.md)
 - [A withdrawn pin returned](bug-withdrawn-pin-returns.md)
 - [A node without file descriptors blocks its clients' writes](bug-writes-without-descriptors.md)

@@ -16,7 +16,7 @@ Rejected: a timeout, which [only postpones the loss](bug-missing-page-stops-coll
 **Still open, by reading.** Whatever is written to all three empty directories, by a fold or by ordinary compaction, is lost with them. If only parity or garbage is left of a stripe, it is dropped, and each missing block returns only with its own holder.
 
 **Test.** `GcStripeTest.BlocksAreReadableWhenTheirFragmentsReturnAfterCyclesHaveReportedThem` and `StripeTest.UndecodableStripeIsKeptWhileItHasLiveBlocks`. `ScrubKeepsTheLocatorsOfLostBlocks` replaces the test that required the drop.
-The scenario of `LocatorThatIsPutDuringItsCheckIsKept` has a sole locator, so it no longer depends on the rule that it used to remove; the code of that rule remains.
 
 **Cost.** A check of references asks the holders of the fragments too. While live blocks are lost, each sweep scans its locators once more.
 A kept stripe occupies its space, and makes each cycle read it and check all locators, until its readable blocks are garbage. Not measured.
+It also keeps [the fragments that a lost node brings back](bug-returned-fragments-stay.md).

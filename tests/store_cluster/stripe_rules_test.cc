@@ -333,7 +333,8 @@ Status revive_stripe_during_locator_check(Duration hold_delay) {
                            cluster.get_placement(), cluster.get_peers());
   cluster.get_network().get_options().latency = {1ms, 1ms};
   const auto check = cluster.start_call(
-      scrubber.check_locators({encode_locator_key(blocks[0].hash, locator)}), &owner);
+      scrubber.check_locators({encode_locator_key(blocks[0].hash, locator)}, {blocks[0].hash}),
+      &owner);
   cluster.run_for(hold_delay);
   for (const auto& [id, fragment] : fragments) {
     if (id != owner.get_id())
@@ -344,14 +345,21 @@ Status revive_stripe_during_locator_check(Duration hold_delay) {
         cluster.find_store(id)->put({fragment}, ObjectClass::block, {}))));
   }
   VARVE_RETURN_IF_ERROR(cluster.put(blocks));
+  // The record that check_locators was given in object_hashes, without which it drops no locator.
+  // If it were stored earlier, the put would rely on it instead of the locator.
+  VARVE_RETURN_IF_ERROR(cluster.run(
+      owner.call(cluster.find_store(owner.get_id())->put(blocks, ObjectClass::block, {}))));
   cluster.get_network().unblock_all();
   VARVE_RETURN_IF_ERROR(cluster.run(check.wait_for_value()));
   return cluster.wait_and_check_redundancy(blocks);
 }
 
 TEST(StripeRulesTest, LocatorThatIsPutDuringItsCheckIsKept) {
-  for (Duration delay = 2ms; delay < 12ms; delay += 800us)
-    EXPECT_OK(revive_stripe_during_locator_check(delay));
+  expect_rule_is_necessary("stripe.locator_put_during_check_is_kept", "lacks redundancy", [] {
+    for (Duration delay = 2ms; delay < 12ms; delay += 800us)
+      VARVE_RETURN_IF_ERROR(revive_stripe_during_locator_check(delay));
+    return Status();
+  });
 }
 
 TEST(StripeRulesTest, RolledBackMemberDecodesItsFragments) {

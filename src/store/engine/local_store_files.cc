@@ -148,6 +148,7 @@ Task<Status> StoreFiles::open() {
     if (payload.ok()) directory_numbers[index] = decode_identity(*payload).directory_number;
   }
   const bool has_new_numbers = assign_directory_numbers(directory_numbers);
+  const uint64_t saved_first_pack_number = first_pack_number_;
   if (is_new) {
     VARVE_CO_ASSIGN_OR_RETURN(const auto packs, co_await list_files(FileKind::pack));
     if (!packs.empty()) first_pack_number_ = std::max(first_pack_number_, packs.rbegin()->first);
@@ -161,13 +162,16 @@ Task<Status> StoreFiles::open() {
           options_.directories[0]);
     }
   }
+  const auto save_identity = [&](size_t index, uint64_t directory_count, uint64_t pack_number) {
+    const Identity identity{store_id_, directory_count, pack_number, directory_numbers[index]};
+    return save_envelope(FileKind::identity, 0, Buffer::copy_from(get_object_bytes(identity)),
+                         index);
+  };
   for (size_t index = 0; index < space_.size(); ++index) {
     VARVE_CO_RETURN_IF_ERROR(co_await remove_files(FileKind::temporary, index));
-    const Identity identity{store_id_, space_.size(), first_pack_number_, directory_numbers[index]};
-    const Buffer payload = Buffer::copy_from(get_object_bytes(identity));
     if (!is_new && has_new_numbers && space_.size() > 1) {
       VARVE_CO_RETURN_IF_ERROR(
-          ignore_full_device(co_await save_envelope(FileKind::identity, 0, payload, index)));
+          ignore_full_device(co_await save_identity(index, space_.size(), first_pack_number_)));
     }
     if (index == 0 && !is_new) continue;
     // Derived files are valid only in the first directory of an unchanged set.
@@ -176,8 +180,13 @@ Task<Status> StoreFiles::open() {
           FileKind::journal, FileKind::marks, FileKind::pack_list}) {
       VARVE_CO_RETURN_IF_ERROR(co_await remove_files(kind, index));
     }
-    if (!is_new) continue;
-    VARVE_CO_RETURN_IF_ERROR(co_await save_envelope(FileKind::identity, 0, payload, index));
+    if (!is_new || space_.size() == 1) continue;
+    // No set has directory_count=0. The raised first_pack_number_ is saved only after every
+    // directory has accepted this write, so that failing starts do not use up the pack numbers.
+    VARVE_CO_RETURN_IF_ERROR(co_await save_identity(index, 0, saved_first_pack_number));
+  }
+  for (size_t index = 0; is_new && index < space_.size(); ++index) {
+    VARVE_CO_RETURN_IF_ERROR(co_await save_identity(index, space_.size(), first_pack_number_));
   }
   co_return co_await refresh_space();
 }

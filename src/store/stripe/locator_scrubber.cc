@@ -1,5 +1,6 @@
 #include "store/stripe/locator_scrubber.h"
 
+#include "base/safety_rule.h"
 #include "runtime/combinators.h"
 
 namespace varve::store {
@@ -52,7 +53,8 @@ Task<Result<LocatorCheck>> LocatorScrubber::check_locators(std::vector<Hash> key
                                                            std::vector<Hash> object_hashes) {
   // Restarts can revive a dropped stripe after its listing, and a put can then rely on it.
   DropCandidates candidates;
-  store_.track_candidates(candidates);
+  if (is_rule_enforced("stripe.locator_put_during_check_is_kept"))
+    store_.track_candidates(candidates);
   FragmentStates states;
   for (size_t index = 0; index < keys.size(); ++index) {
     if (index % 256 == 0) co_await yield_if_due(Priority::scrub);

@@ -336,6 +336,31 @@ TEST_F(LocalStoreTest, KeepsObjectsOfDirectoriesThatWereUsedWithoutEachOther) {
   EXPECT_OK(verify_present(numbers));
 }
 
+TEST_F(LocalStoreTest, FailedStartsUseUpNoPackNumbers) {
+  options.directories = {"/a"};
+  ASSERT_OK(start());
+  ASSERT_OK(put({1}));
+  options.directories = {"/a", "/b", "/c"};
+  const uint64_t capacity_bytes = disk.get_options().capacity_bytes;
+  for (int start_count = 0; start_count < 20; ++start_count) {
+    host.cut_power();
+    // Leaves space for the identities of /a and /b, and none for that of /c.
+    auto snapshot = disk.take_snapshot();
+    std::erase_if(snapshot.files, [](const auto& file) {
+      return !file.first.starts_with("/a/identity") && !file.first.starts_with("/a/pack-");
+    });
+    disk.roll_back(snapshot);
+    disk.get_options().capacity_bytes = disk.get_used_bytes() + io_alignment;
+    ASSERT_EQ(start().code(), StatusCode::kResourceExhausted);
+  }
+  disk.get_options().capacity_bytes = capacity_bytes;
+  ASSERT_OK(restart_after_power_loss());
+  ASSERT_OK(put({2}));
+  EXPECT_OK(verify_present({1, 2}));
+  // One change of the set skips at most 16 ranges of 2^20 pack numbers.
+  EXPECT_LT(get_value(store->get_write_mark()) >> 32, uint64_t{18} << 20);
+}
+
 TEST_F(LocalStoreTest, StopsAfterAFailedSync) {
   ASSERT_OK(start());
   ASSERT_OK(put({1}));
