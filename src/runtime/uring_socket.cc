@@ -1,6 +1,7 @@
 #include "runtime/uring_socket.h"
 
 #include <linux/sockios.h>
+#include <linux/tcp.h>
 #include <netinet/in.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
