@@ -16,6 +16,9 @@ The [README](../README.md#known-issues) lists each with its test. Search this di
 | A write within one failure domain | waiting for a second domain where there are three or more |
 | A raw `.img` that is a valid image | requiring `--format`, which breaks the import of cloud images |
 
+With stripes, the fix that keeps undecodable stripes also keeps the fragments that a returning node has of dropped ones: 6 MiB of live data took 20 to 38 MB instead of 12.
+It was kept, since the former behaviour lost blocks. Telling the two apart needs a durable time of each node's last loss, or a record of dropped stripes.
+
 Stalls with a fix left to try: a failed allocation, etcd's quota, a move's commit during an outage of etcd (a handover in two phases), a wrong clock at a start (serving on an unverified time),
 a gateway's frequent restarts, a shortage of descriptors, expiry without a cycle, and a command that releases a dead gateway's pin.
 
