@@ -18,6 +18,9 @@ Refusing only while the replacement responds, which fails when both hosts boot t
 
 **Limits.** The last start still wins if either host's directories have no generation (an older release ran them, or their devices were full), if the replacement
 began with a copy or a device of the former host, or if both start at the same moment.
+A model that tested this fix showed one more case, twice: the former host boots without its device, and the replacement uses another path. The replacement's start has dropped the record of that mount point,
+so the former host starts empty on its root file system. No fix was tried; keeping the records of former paths is the next attempt.
+Expected to fail: `test_former_host_without_its_device_does_not_evict_its_replacement`.
 
 **Tests.** `test_former_host_that_was_off_does_not_evict_its_replacement`, `test_node_starts_after_a_crash_before_it_stored_its_generation`.
 

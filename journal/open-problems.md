@@ -33,6 +33,7 @@ a gateway's frequent restarts, a shortage of descriptors, expiry without a cycle
 - With stripes and three briefly failed devices, the first scrub named readable disks as damaged in 3 of 6 runs, and in 0 of 4 on 6a6ba3d.
 - One run of a model's load script printed nothing for 8 minutes around its final reads. Its logs were not kept, and the same seed then passed.
 - With stripes, a node that returned during a narrowing filled up too. The narrowing is fixed, but that was not explained.
+- With one lost node, `cluster gc` warned of 8 to 17 blocks "whose stripes need lost nodes". With three of five nodes full and the others down, `ENOSPC` came at once instead of after a minute, as on 6a6ba3d.
 - `node drain --wait` of one of five nodes timed out while another was down. An immediate restart failed twice in 408 with "Address already in use", once as 6a6ba3d.
 - With stripes, the memory of nodes [still grows](bug-soak-limits.md) by 5 to 12 MiB per minute after seven minutes.
 
@@ -52,6 +53,7 @@ a gateway's frequent restarts, a shortage of descriptors, expiry without a cycle
 - A store's set of directories can change about 250 times, and directories that were numbered without each other can still have equal pack numbers.
 - Whether running nodes count log copies on a node that has joined an empty etcd was not checked.
 - A former host that boots [still evicts its replacement](bug-former-host-evicts-replacement.md) if either last ran an older release, if the replacement began with its copy or device, or if both start at once.
+- A transient read error on a directory's `generation`, followed by a failed write, would get a healthy node refused at its next start.
 - A takeover waits if other files have taken the log device's last 68 MiB on more than two members.
 - Restores can take the reserve of folds before the last acknowledged writes are folded. A full member that stays blocks all narrowing.
 - A partition that heals in the last 100 ms of an owner's check can fence a healthy owner.

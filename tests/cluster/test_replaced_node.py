@@ -4,8 +4,11 @@ import os
 import re
 import shutil
 
+import pytest
+
 from local_cluster import MEBIBYTE, try_reserve_ports, wait_until
 from nbd_client import NbdClient, read_export
+from test_device_faults import add_device, needs_mounts
 from test_node_start import read_start_error
 
 
@@ -84,3 +87,19 @@ def test_node_starts_after_a_crash_before_it_stored_its_generation(cluster):
     cluster.nodes[1].kill()
     cluster.start()
     cluster.wait_until_healthy()
+
+
+@needs_mounts
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="the replacement has dropped the record of the former mount point")
+def test_former_host_without_its_device_does_not_evict_its_replacement(cluster):
+    with add_device(cluster, is_first=False) as device:
+        cluster.nodes[1].destroy()  # Leaves no state outside the device.
+        device.unmount()
+        port, reservation = wait_until(try_reserve_ports, "a port range was free")
+        with reservation:
+            replacement = start_replacement(cluster, port)
+            former = cluster.spawn("former", "node", "run", "--id", 1)
+            wait_until(lambda: former.poll() is not None or replacement.poll() is not None,
+                       "one of the two processes had exited")
+            assert replacement.poll() is None, "the replacement was evicted"
