@@ -25,7 +25,8 @@ a gateway's frequent restarts, a shortage of descriptors, expiry without a cycle
 ## Seen, but without a test
 
 - **The fix of a gateway's restart without etcd is incomplete.** With TLS and a client credential, three etcd members paused, and the gateway killed and started 3 s later, a read had no reply for 60 s
-  in 4 of 5 runs of 5a8ced5, and completed once etcd returned. The fix had passed that scenario when it was written. The cause is not established; it needs a test and a fix.
+  in 4 of 5 runs of 5a8ced5, and completed once etcd returned. The fix had passed that scenario when it was written. The cause is not established.
+  It stalled in 11 of 20 fresh clusters, always at the first of 20 restarts. This one does have a test, expected to fail: `test_gateway_with_a_client_credential_restarts_without_etcd`.
 - With stripes, a full cluster whose lost node had returned accepted writes and trims, but was still `degraded` after six cycles, with 456 partitions short of copies, down from 1,429. That is one run of 5a8ced5 on a loaded machine; the scenario had passed before.
 - [Not reproduced](repeated-fault-runs.md): stalls of 31 to 108 s in fault runs, a divide error in `gc_test`, a node's exit without a message, and 11 checker violations on a sanitizer build.
   The repeated runs were smaller than the originals. `bench/fault_run` has not run at its default rate with its new stall limit.

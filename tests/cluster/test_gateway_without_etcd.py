@@ -1,0 +1,47 @@
+"""A gateway with a client credential restarts while etcd has no quorum."""
+
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
+
+import pytest
+
+from local_cluster import MEBIBYTE
+from nbd_client import NbdClient
+from secured_cluster import NODE_COUNT, SecuredCluster
+
+CLUSTER_COUNT = 16  # About half of the clusters stall.
+
+
+def is_read_completed_without_etcd():
+    with ThreadPoolExecutor() as pool, SecuredCluster() as cluster:
+        cluster.initialize(cluster.directory)
+        members = [cluster.start_etcd_member(number) for number in range(1, NODE_COUNT + 1)]
+        for node_id in range(1, NODE_COUNT + 1):
+            cluster.start_node(node_id)
+        cluster.wait_until_healthy()
+        bundle = cluster.issue_client("hypervisor")
+        cluster.create_disk("vm", MEBIBYTE)
+        cluster.run("client", "grant", "hypervisor", "vm")
+        address = cluster.start_gateway("--cluster", bundle)
+        with NbdClient(address, "vm") as client:
+            client.write(0, b"A" * 4096)
+            for member in members[:3]:
+                member.send_signal(signal.SIGSTOP)
+            time.sleep(3)
+            cluster.gateways[address].kill()
+            cluster.gateways[address].wait()
+            cluster.start_gateway("--cluster", bundle, address=address)
+            read = pool.submit(client.read, 0, 4096)
+            is_completed = not wait([read], timeout=25).not_done
+            for member in members:
+                member.send_signal(signal.SIGCONT)
+            assert read.result() == b"A" * 4096
+            return is_completed
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="the restarted gateway often waits until etcd has returned")
+def test_gateway_with_a_client_credential_restarts_without_etcd():
+    for cluster_index in range(CLUSTER_COUNT):
+        assert is_read_completed_without_etcd(), f"the read waited: cluster_index={cluster_index}"
