@@ -109,7 +109,7 @@ Task<AdminClient::Attempt> AdminClient::call_while_responsive(std::string addres
   co_return Attempt{.response = *std::move(response)};
 }
 
-Task<Result<Buffer>> AdminClient::call_with_failover(Peer peer, rpc::Method method, Buffer body) {
+Task<Result<Buffer>> AdminClient::call_with_failover(Peer& peer, rpc::Method method, Buffer body) {
   const MonotonicTime deadline = runtime_.get_monotonic_time() + options_.connect_timeout;
   for (int attempt_count = 1;; ++attempt_count) {
     Attempt attempt = co_await call_while_responsive(peer.address, method, body);
@@ -142,7 +142,7 @@ Task<Result<admin::QueryResponse>> AdminClient::run_query(admin::Query query) {
   query.set_nonce(runtime_.get_random());
   VARVE_CO_ASSIGN_OR_RETURN(
       const Buffer response,
-      co_await call_with_failover(std::move(peer), query_method, serialize_message(query)));
+      co_await call_with_failover(peer, query_method, serialize_message(query)));
   co_return parse_message<admin::QueryResponse>(response);
 }
 
@@ -154,7 +154,14 @@ Task<Result<admin::ChangeResponse>> AdminClient::apply_change(admin::Change chan
   request.mutable_id()->set_issued_at_ns(peer.cluster_time_ns);
   request.mutable_id()->set_nonce(runtime_.get_random());
   *request.mutable_change() = std::move(change);
-  co_return co_await send_change(std::move(peer), std::move(request));
+  // Without the preparation, the request of a killed command could wait in a paused node, and
+  // nothing could end it.
+  request.set_is_preparation(true);
+  VARVE_CO_ASSIGN_OR_RETURN(admin::ChangeResponse response, co_await send_change(peer, request));
+  if (response.prepared_revision() == 0) co_return response;
+  request.set_is_preparation(false);
+  request.set_prepared_revision(response.prepared_revision());
+  co_return co_await send_change(peer, std::move(request));
 }
 
 Task<Status> AdminClient::settle_change(std::string id_text) {
@@ -171,13 +178,13 @@ Task<Status> AdminClient::settle_change(std::string id_text) {
   request.mutable_id()->set_nonce(nonce);
   request.mutable_change()->mutable_cancel();
   VARVE_CO_ASSIGN_OR_RETURN(Peer peer, co_await select_peer());
-  co_return (co_await send_change(std::move(peer), std::move(request))).status();
+  co_return (co_await send_change(peer, std::move(request))).status();
 }
 
-Task<Result<admin::ChangeResponse>> AdminClient::send_change(Peer peer,
+Task<Result<admin::ChangeResponse>> AdminClient::send_change(Peer& peer,
                                                              admin::ChangeRequest request) {
   const Result<Buffer> response =
-      co_await call_with_failover(std::move(peer), change_method, serialize_message(request));
+      co_await call_with_failover(peer, change_method, serialize_message(request));
   if (absl::IsUnavailable(response.status())) {
     co_return make_error(
         StatusCode::kUnknown,

@@ -60,8 +60,9 @@ class AdminClient {
   // Prefers a node that reaches etcd.
   Task<Result<Peer>> select_peer();
   Task<Result<Peer>> send_hello(std::string address, Duration timeout, bool probes_etcd);
-  Task<Result<admin::ChangeResponse>> send_change(Peer peer, admin::ChangeRequest request);
-  Task<Result<Buffer>> call_with_failover(Peer peer, rpc::Method method, Buffer body);
+  // Both replace peer with the node that they fail over to.
+  Task<Result<admin::ChangeResponse>> send_change(Peer& peer, admin::ChangeRequest request);
+  Task<Result<Buffer>> call_with_failover(Peer& peer, rpc::Method method, Buffer body);
   Task<Attempt> call_while_responsive(std::string address, rpc::Method method, Buffer body);
 
   Runtime& runtime_;

@@ -13,6 +13,7 @@ namespace {
 
 constexpr const char* audit_key_prefix = "audit/";
 constexpr Duration outcome_poll_interval = 100ms;
+constexpr Duration abandonment_check_interval = 2s;
 constexpr Duration commit_timeout = 10s;
 constexpr size_t max_concurrent_record_count = 64;
 
@@ -33,6 +34,10 @@ Task<Result<meta::CommitResult>> commit_record(meta::MetaStore& meta, admin::Aud
       commit_timeout, meta::commit_under_claim(meta, std::move(transaction), {}));
   if (result.ok()) co_return result;
   co_return make_error(StatusCode::kUnavailable, "etcd does not respond: {}", result.status());
+}
+
+Status make_expiry_error() {
+  return absl::DeadlineExceededError("the request has expired, and this attempt did not apply it");
 }
 
 Status make_unknown_outcome(std::string_view cause) {
@@ -57,20 +62,42 @@ bool ChangeJournal::is_running(const admin::ChangeId& id) const {
   return running_keys_.contains(get_audit_key(id));
 }
 
-Task<Result<admin::ChangeResponse>> ChangeJournal::apply_once(admin::AuditRecord record,
-                                                              ApplyFunction apply) {
-  const std::string key = get_audit_key(record.id());
+void ChangeJournal::set_claimant(admin::AuditRecord& record) const {
   record.set_node_id(get_value(context_.node_id));
   record.set_attempt_id(context_.runtime.get_random());
   record.set_claimed_at_ns(get_time_ns(context_.get_cluster_time().wall_time));
+}
+
+Task<Result<admin::ChangeResponse>> ChangeJournal::prepare_change(admin::AuditRecord record) {
+  set_claimant(record);
+  record.set_is_prepared(true);
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::CommitResult result,
+                            co_await commit_record(context_.meta, record, meta::Revision{}));
+  admin::ChangeResponse response;
+  response.set_prepared_revision(get_value(result.revision));
+  if (result.is_applied) co_return response;
+  VARVE_CO_ASSIGN_OR_RETURN(VersionedRecord existing, meta::parse_versioned<admin::AuditRecord>(
+                                                          result.current_values.front()));
+  if (existing.value.is_finished() || !existing.value.is_prepared())
+    co_return co_await wait_for_outcome(std::move(existing));
+  response.set_prepared_revision(get_value(existing.revision));
+  co_return response;
+}
+
+Task<Result<admin::ChangeResponse>> ChangeJournal::apply_once(admin::AuditRecord record,
+                                                              ApplyFunction apply,
+                                                              meta::Revision prepared_revision) {
+  const std::string key = get_audit_key(record.id());
+  set_claimant(record);
   absl::Cleanup end_run = [this, entry = running_keys_.insert(key)] { running_keys_.erase(entry); };
 
   VARVE_CO_ASSIGN_OR_RETURN(const meta::CommitResult claim,
-                            co_await commit_record(context_.meta, record, meta::Revision{}));
+                            co_await commit_record(context_.meta, record, prepared_revision));
   meta::Revision revision = claim.revision;
   if (!claim.is_applied) {
     VARVE_CO_ASSIGN_OR_RETURN(VersionedRecord existing, meta::parse_versioned<admin::AuditRecord>(
                                                             claim.current_values.front()));
+    if (!existing.exists()) co_return make_expiry_error();
     revision = existing.revision;
     // Without this, a request that waited in a paused node would run again after its retry.
     if (is_rule_enforced("control.claim_change_once")) {
@@ -81,8 +108,7 @@ Task<Result<admin::ChangeResponse>> ChangeJournal::apply_once(admin::AuditRecord
 
   // The age is checked after the claim, so that no pause can separate the two.
   const Duration age = get_age(record.id().issued_at_ns());
-  Result<admin::ChangeResponse> outcome =
-      absl::DeadlineExceededError("the request has expired, and this attempt did not apply it");
+  Result<admin::ChangeResponse> outcome = make_expiry_error();
   if (age < -options_.max_change_age) {
     outcome = absl::InvalidArgumentError("the request's issued_at_ns is in the future");
   } else if (age <= options_.max_change_age) {
@@ -107,22 +133,42 @@ Task<Result<ChangeJournal::VersionedRecord>> ChangeJournal::finish_record(
   if (outcome.ok()) *record.value.mutable_response() = *outcome;
   VARVE_CO_ASSIGN_OR_RETURN(const meta::CommitResult result,
                             co_await commit_record(context_.meta, record.value, record.revision));
-  // Only finishing changes a record, and only a finished one is trimmed.
+  // Only a finished record is trimmed.
   if (result.is_applied || !result.current_values.front().exists()) co_return record;
   co_return meta::parse_versioned<admin::AuditRecord>(result.current_values.front());
 }
 
-Task<bool> ChangeJournal::is_running_on_claimant(admin::AuditRecord record) {
+Task<bool> ChangeJournal::is_running_on_claimant(admin::AuditRecord record, bool spares_up_node) {
   const meta::NodeRecord* claimant = context_.membership.find_node(NodeId{record.node_id()});
   if (claimant == nullptr) co_return false;
+  const bool is_spared = spares_up_node && claimant->state() == meta::NODE_STATE_UP;
   const auto activity = co_await context_.rpc.call_with_message<admin::Activity>(
       claimant->control_address(), change_progress_method, record.id(), options_.outcome_timeout);
-  co_return activity.ok() && activity->is_running();
+  co_return activity.ok() ? activity->is_running() : is_spared;
+}
+
+Task<Result<ChangeJournal::VersionedRecord>> ChangeJournal::cancel_unless_confirmed(
+    VersionedRecord record) {
+  const MonotonicTime deadline =
+      context_.runtime.get_monotonic_time() + options_.confirmation_timeout;
+  while (context_.runtime.get_monotonic_time() < deadline) {
+    co_await sleep_for(outcome_poll_interval);
+    const auto current = co_await meta::get_versioned<admin::AuditRecord>(
+        context_.meta, get_audit_key(record.value.id()));
+    if (current.ok() && current->revision > record.revision) co_return current;
+  }
+  const Status outcome = absl::CancelledError(
+      "the change was cancelled before it began, because its command did not confirm it in time");
+  co_return co_await finish_record(std::move(record), outcome);
 }
 
 Task<Result<ChangeJournal::VersionedRecord>> ChangeJournal::finish_if_abandoned(
-    VersionedRecord record) {
-  if (record.value.is_finished() || co_await is_running_on_claimant(record.value)) co_return record;
+    VersionedRecord record, bool spares_up_node) {
+  if (record.value.is_prepared() && !record.value.is_finished()) {
+    VARVE_CO_ASSIGN_OR_RETURN(record, co_await cancel_unless_confirmed(record));
+  }
+  if (record.value.is_finished() || co_await is_running_on_claimant(record.value, spares_up_node))
+    co_return record;
   const Status outcome = make_unknown_outcome(
       fmt::format("node {} failed while it was applying the change", record.value.node_id()));
   co_return co_await finish_record(std::move(record), outcome);
@@ -164,6 +210,36 @@ Task<Status> ChangeJournal::finish_abandoned_records() {
       records.size(), max_concurrent_record_count, [&](size_t index) -> Task<Status> {
         co_return (co_await finish_if_abandoned(records[index])).status();
       });
+}
+
+Task<Result<meta::Revision>> ChangeJournal::finish_abandoned_records_after(
+    meta::Revision known_revision) {
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::ChangeList list,
+                            co_await context_.meta.list_changes(audit_key_prefix, known_revision));
+  meta::Revision finished_revision = list.changes.revision;
+  std::vector<VersionedRecord> records;
+  for (const meta::KeyValue& entry : list.changes.entries) {
+    VARVE_CO_ASSIGN_OR_RETURN(auto record, meta::parse_versioned<admin::AuditRecord>(entry));
+    if (record.value.is_finished()) continue;
+    finished_revision = std::min(finished_revision, meta::Revision{get_value(entry.revision) - 1});
+    records.push_back(std::move(record));
+  }
+  VARVE_CO_RETURN_IF_ERROR(co_await for_each_concurrently(
+      records.size(), max_concurrent_record_count, [&](size_t index) -> Task<Status> {
+        co_return (co_await finish_if_abandoned(records[index], /*spares_up_node=*/true)).status();
+      }));
+  co_return finished_revision;
+}
+
+Task<> ChangeJournal::watch_for_abandoned_records() {
+  for (meta::Revision revision{};;) {
+    co_await sleep_for(abandonment_check_interval);
+    const Result<meta::Revision> finished_revision =
+        co_await finish_abandoned_records_after(revision);
+    if (!finished_revision.ok()) continue;
+    revision = *finished_revision;
+    co_await context_.meta.wait_for_change(audit_key_prefix, revision);
+  }
 }
 
 Task<Status> ChangeJournal::trim_records() {

@@ -100,11 +100,14 @@ Task<Result<BufferChain>> ControlPlane::handle_change(rpc::RpcRequest request) {
   *record.mutable_id() = message.id();
   record.set_description(describe_change(message.change()));
   record.set_peer_name(request.peer.name.empty() ? "anonymous" : request.peer.name);
-  VARVE_CO_ASSIGN_OR_RETURN(
-      const admin::ChangeResponse response,
-      co_await journal_.apply_once(std::move(record), [&](meta::ChangeClaim claim) {
-        return executor_.apply_change(message.change(), std::move(claim));
-      }));
+  const auto apply = [&](meta::ChangeClaim claim) {
+    return executor_.apply_change(message.change(), std::move(claim));
+  };
+  auto step = message.is_preparation()
+                  ? journal_.prepare_change(std::move(record))
+                  : journal_.apply_once(std::move(record), apply,
+                                        meta::Revision{message.prepared_revision()});
+  VARVE_CO_ASSIGN_OR_RETURN(const admin::ChangeResponse response, co_await std::move(step));
   co_return BufferChain{serialize_message(response)};
 }
 

@@ -56,6 +56,7 @@ Task<> Controller::run_leader_tasks() {
   tasks.spawn(failure_detector_.detect_failures());
   tasks.spawn(store::maintain_partition_table(context_, options_.block_layout));
   tasks.spawn(services_.clock.persist_uptime_periodically([this] { return is_in_outage(); }));
+  tasks.spawn(services_.journal.watch_for_abandoned_records());
   gc::GcScheduler gc_scheduler(context_, services_.gc_coordinator);
   tasks.spawn(run_periodic_task("recover_orphans", options_.orphan_recovery_interval, [this] {
     return services_.disks.call(&disk::DiskAdmin::recover_orphans);

@@ -28,6 +28,7 @@ class JournalCluster : public SimulatedCluster {
 
   Result<admin::ChangeResponse> apply_change() { return run(client->apply_change({})); }
 
+  bool supports_preparation = true;
   uint64_t apply_count = 0;
   Duration apply_duration = 1s;
   Status apply_status;
@@ -73,8 +74,11 @@ class JournalCluster : public SimulatedCluster {
         change_method, [this, &node, &journal](const admin::ChangeRequest& request) {
           admin::AuditRecord record;
           *record.mutable_id() = request.id();
+          if (request.is_preparation() && supports_preparation)
+            return journal.prepare_change(record);
           return journal.apply_once(
-              record, [this, &node](const meta::ChangeClaim&) { return increment_counter(node); });
+              record, [this, &node](const meta::ChangeClaim&) { return increment_counter(node); },
+              meta::Revision{request.prepared_revision()});
         });
     server.register_message_handler<admin::ChangeId>(
         change_progress_method, [&journal](admin::ChangeId id) -> Task<Result<admin::Activity>> {
@@ -90,6 +94,8 @@ TEST(ChangeJournalTest, DoesNotApplyARequestThatWaitedInAPausedNode) {
   expect_rule_is_necessary("control.claim_change_once", "apply_count=2", [] {
     JournalCluster cluster;
     simulator::Host* paused_host = nullptr;
+    // The request that waits is then one that applies the change.
+    cluster.supports_preparation = false;
     cluster.after_hello = [&](simulator::Host& host) { (paused_host = &host)->pause(); };
     VARVE_RETURN_IF_ERROR(cluster.apply_change().status());
     paused_host->resume();
@@ -136,6 +142,7 @@ TEST(ChangeJournalTest, RefusesARequestWhoseRecordHasBeenTrimmed) {
   JournalCluster cluster(
       1, {.max_change_age = 10s, .min_record_age = 20s, .retained_record_count = 0});
   simulator::Host* paused_host = nullptr;
+  cluster.supports_preparation = false;
   cluster.after_hello = [&](simulator::Host& host) { (paused_host = &host)->pause(); };
   ASSERT_OK(cluster.apply_change());
   SimulatedNode& node = cluster.get_node(paused_host == &cluster.get_host(0) ? 1 : 0);

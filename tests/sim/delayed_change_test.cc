@@ -5,7 +5,6 @@
 #include "nbd/nbd_client.h"
 #include "runtime/combinators.h"
 #include "sim_harness/node_cluster.h"
-#include "support/known_failure.h"
 #include "support/simulated_cluster.h"
 #include "support/status_matchers.h"
 
@@ -116,8 +115,15 @@ class ChangeCluster : public NodeCluster {
   }
 };
 
+// The first of these prepares a change.
 bool is_claim(const meta::Transaction& transaction) {
   return mutates_prefix(transaction, "audit/");
+}
+
+// The first of these begins a change.
+bool is_confirmed_claim(const meta::Transaction& transaction) {
+  return is_claim(transaction) &&
+         transaction.comparisons.front().expected_revision != meta::Revision{};
 }
 
 bool is_effect(const meta::Transaction& transaction) {
@@ -146,12 +152,14 @@ void delay_commit_of_paused_node(ChangeCluster& cluster) {
 class DelayedChangeTest : public testing::TestWithParam<ChangeCase> {};
 
 TEST_P(DelayedChangeTest, IsFinalDespiteAPausedCoordinator) {
-  EXPECT_OK(run_with_fault(GetParam(), [](ChangeCluster& cluster) {
-    cluster.set_fault(is_claim, [&](Host& host) {
-      cluster.schedule_after(5ms, [&host] { host.pause(); });
-      return CommitFault::none;
-    });
-  }));
+  for (const auto matches : {is_claim, is_confirmed_claim}) {
+    EXPECT_OK(run_with_fault(GetParam(), [&](ChangeCluster& cluster) {
+      cluster.set_fault(matches, [&](Host& host) {
+        cluster.schedule_after(5ms, [&host] { host.pause(); });
+        return CommitFault::none;
+      });
+    }));
+  }
 }
 
 TEST_P(DelayedChangeTest, IsFinalDespiteADelayedCommit) {
@@ -236,8 +244,7 @@ TEST(StaleChangeTest, SettlingCancelsAChangeThatNoNodeCouldEnd) {
 }
 
 // Kills the command while the transaction that matches is delayed and its node is paused.
-Status kill_command_and_read_audit_log(bool (*matches)(const meta::Transaction&)) {
-  ChangeCluster cluster;
+void kill_command(ChangeCluster& cluster, bool (*matches)(const meta::Transaction&)) {
   cluster.set_fault(matches, [&](Host& host) {
     cluster.schedule_after(0s, [&host] { host.pause(); });
     return CommitFault::hold;
@@ -246,6 +253,11 @@ Status kill_command_and_read_audit_log(bool (*matches)(const meta::Transaction&)
   change.set_drain_node(5);
   VARVE_CHECK(!cluster.run(run_with_timeout(500ms, cluster.apply_change(change))).ok(),
               "the command was not killed");
+}
+
+Status kill_command_and_read_audit_log(bool (*matches)(const meta::Transaction&)) {
+  ChangeCluster cluster;
+  kill_command(cluster, matches);
   admin::Query query;
   query.mutable_read_audit_log();
   VARVE_RETURN_IF_ERROR(cluster.run(cluster.get_admin().run_query(query)).status());
@@ -257,7 +269,20 @@ TEST(StaleChangeTest, AuditLogEndsTheChangeOfAKilledCommand) {
 }
 
 TEST(StaleChangeTest, UnclaimedChangeOfAKilledCommandIsNotAppliedLater) {
-  expect_known_failure("applied late", [] { return kill_command_and_read_audit_log(is_claim); });
+  EXPECT_OK(kill_command_and_read_audit_log(is_claim));
+}
+
+TEST(StaleChangeTest, AuditLogEndsTheConfirmationOfAKilledCommand) {
+  EXPECT_OK(kill_command_and_read_audit_log(is_confirmed_claim));
+}
+
+TEST(StaleChangeTest, ControllerEndsTheChangeOfAKilledCommand) {
+  for (const auto matches : {is_claim, is_confirmed_claim, is_effect}) {
+    ChangeCluster cluster;
+    kill_command(cluster, matches);
+    cluster.run_for(20s);
+    EXPECT_OK(cluster.check_state_is_final());
+  }
 }
 
 TEST(StaleChangeTest, DelayedCommitDoesNotRecreateAWithdrawnPin) {
