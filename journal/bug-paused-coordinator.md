@@ -12,10 +12,14 @@ and the operator repeated it and started the VM. The node resumed, and restored 
 request may also wait unclaimed in a paused node. The error then prescribes `cluster audit --settle ID`, which sends an empty change under the same id:
 it either takes the id first or waits for the outcome.
 
-**Remaining.** A command that is killed prints no id. If its request waits unclaimed in a paused node, it can begin until it is ten minutes old.
-Closing that needs a second round trip, in which the command confirms the claim; it was not built. `UnclaimedChangeOfAKilledCommandIsNotAppliedLater` is expected to fail.
+**A killed command** prints no id, and its request could wait unclaimed in a paused node for ten minutes. A command now first has the record written as prepared, and
+begins the change with a second request that replaces exactly that record. So a change that can still begin always has a record. `cluster audit` cancels a prepared record
+that is not confirmed within 5 s, and ends a begun one whose node does not run it. The controller did the latter only every ten minutes, and now does both within seconds.
+It spares a node that it cannot reach but that is recorded as up, so one cut link ends no long change. A node that resumes within those seconds still applies the change,
+as it would if the kill had come a moment later; `cluster audit` gives the final answer. Older nodes apply a change at the first request, and older commands send only one.
 
-**Tests.** `IsFinalDespiteAPausedCoordinator` and `SettlingCancelsAChangeThatNoNodeCouldEnd` in `tests/sim`.
+**Tests.** `IsFinalDespiteAPausedCoordinator`, `SettlingCancelsAChangeThatNoNodeCouldEnd`, `UnclaimedChangeOfAKilledCommandIsNotAppliedLater`,
+`AuditLogEndsTheConfirmationOfAKilledCommand` and `ControllerEndsTheChangeOfAKilledCommand` in `tests/sim`.
 
 **Cost.** A change whose node is unresponsive for 2 s is now ended, where it used to continue. A change that succeeded reports an unknown outcome if
-etcd fails before its record is finished.
+etcd fails before its record is finished. Each change takes one more round trip and etcd commit (not measured), and is cancelled if over 5 s pass between its two requests. The controller has one more watch.

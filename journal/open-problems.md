@@ -8,7 +8,6 @@ The [README](../README.md#known-issues) lists each with its test. Search this di
 
 | bug | what is left to try |
 |---|---|
-| A killed command's change begins later | a second round trip between the claim and the change |
 | A foreign resumption drops writes in flight | unguessable request numbers, with a new version of the replay buffer |
 | A reconnecting client is the newest writer | an identity for direct and TCP clients; remembering a reconnecting process across a gateway's restart |
 | `accept-loss` fences neither direct clients nor a removed owner | only argued so far |
