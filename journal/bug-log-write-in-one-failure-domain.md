@@ -1,15 +1,23 @@
-# A log write can have its three copies in one failure domain (open)
+# A write could have its three copies in one failure domain
 
 **Found by** a model reading the documented limits.
 
-**Symptom.** With five members in two domains, or three of them in one, a write is acknowledged inside that domain while the other members are late. Losing the domain before the fold loses the write. That is a loss of three nodes.
+**Symptom.** With three of a segment's five members in one domain, a write was acknowledged inside that domain while the other members were late. Losing the domain before the fold lost the write.
 
-**Cause.** The first three members span the domains, but a hedge goes to any member, and any three replies acknowledge.
+**Cause.** The first three members spanned the domains, but a hedge went to any member, and any three replies acknowledged. Four fragments could leave only one outside a domain. Recovery copied the tail
+without regard to domains. A segment that formed while a domain was down stayed as it was.
 
-**Why it stays.** Both fixes break a promise about two nodes to gain one about three. Requiring a reply from a second domain stops writes when the two nodes of the smaller domain fail. At most two members
-per domain leaves four members, or three, so two failures stop writes until etcd records a new segment, and I/O without etcd no longer survives them. The store follows the same rule: distinct domains whenever those respond.
+**Fix.** If three members share a domain, a batch also needs a copy or two fragments outside it, and so does the tail that a recovery adopts. Only when the membership shows no log node outside that domain
+that is up, has a sound device and is not draining do three copies inside it suffice: the other domains have then failed already, and I/O is promised to continue without two of five nodes.
+A segment rolls when a node of a less used domain is available, so three domains of two nodes leave at most two members in each, and the loss of one needs no administrator.
+Nothing changes where no three members share a domain, or where all nodes do.
 
-`drain` and `remove` may also leave three or four nodes. That loses nothing, since every object and batch still has three copies or their equivalent, and refusing would delay the repair after a death among five. The health is then
+**Rejected.** At most two members per domain leaves four members of five nodes in two domains, or three, so two failures would stop writes until etcd records a new segment.
+
+`drain` and `remove` may leave three or four nodes. That loses nothing, since every object and batch still has three copies or their equivalent, and refusing would delay the repair after a death among five. The health is then
 `degraded`, [now also for store nodes](bug-health-ok-without-fault-tolerance.md).
 
-**Test.** `WriteIsAcknowledgedOnlyInTwoFailureDomains`, expected to fail.
+**Tests.** `WriteIsAcknowledgedOnlyInTwoFailureDomains` and the rest of `FailureDomainsTest`.
+
+**Cost.** Only where three members share a domain. Each write waits for a member outside it. When all of those fail, writes and takeovers wait until others replace them or the controller marks them down, which needs etcd.
+A server that alone is cut off from them waits until the link returns or its disks move. When the first of them returns, writes wait until it has joined the segment. No format or protocol changed.

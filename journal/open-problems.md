@@ -11,8 +11,6 @@ The [README](../README.md#known-issues) lists each with its test. Search this di
 | A foreign resumption drops writes in flight | unguessable request numbers, with a new version of the replay buffer |
 | A reconnecting client is the newest writer | an identity for direct and TCP clients; remembering a reconnecting process across a gateway's restart |
 | `accept-loss` fences neither direct clients nor a removed owner | only argued so far |
-| A stale read after a stopped clock | a quorum round trip per read; only argued so far |
-| A write within one failure domain | waiting for a second domain where there are three or more |
 | A raw `.img` that is a valid image | requiring `--format`, which breaks the import of cloud images |
 
 With stripes, the fix that keeps undecodable stripes also keeps the fragments that a returning node has of dropped ones: 6 MiB of live data took 20 to 38 MB instead of 12.

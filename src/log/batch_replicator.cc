@@ -6,6 +6,7 @@
 
 #include "base/safety_rule.h"
 #include "log/batch_holders.h"
+#include "log/failure_domains.h"
 #include "log/log_node_client.h"
 
 namespace varve::log {
@@ -24,6 +25,11 @@ AppendOutcome parse_outcome(const Result<Buffer>& response) {
                                                                     : AppendOutcome::failed;
 }
 
+bool renews_lease(const Result<Buffer>& response) {
+  const AppendOutcome outcome = parse_outcome(response);
+  return outcome == AppendOutcome::accepted || (outcome == AppendOutcome::full && response.ok());
+}
+
 }  // namespace
 
 size_t BatchReplicator::InFlightBatch::count_durable_copies() const {
@@ -32,6 +38,10 @@ size_t BatchReplicator::InFlightBatch::count_durable_copies() const {
 
 size_t BatchReplicator::InFlightBatch::get_quorum() const {
   return is_coded && is_rule_enforced("log.four_fragments") ? coded_write_quorum : write_quorum;
+}
+
+size_t BatchReplicator::InFlightBatch::get_decodable_count() const {
+  return is_coded ? data_fragment_count : 1;
 }
 
 void BatchReplicator::InFlightBatch::fall_back_to_copies() {
@@ -82,7 +92,9 @@ void BatchReplicator::switch_segment(const SegmentRecord& segment) {
   requests_.cancel_all();
   members_ = SegmentMembers(segment, options_);
   update_demotions();
+  update_dominant_domain();
   lease_expiry_time_ = MonotonicTime::min();
+  confirmer_.reset_members();
   for (InFlightBatch& batch : window_) {
     // Members of two segments can have the same index, and recovery counts nodes as fragments.
     batch.fall_back_to_copies();
@@ -104,6 +116,7 @@ void BatchReplicator::request_high_priority_fold() {
 
 void BatchReplicator::mark_fenced() {
   is_fenced_ = true;
+  confirmer_.stop();
   has_progress_.notify_all();
 }
 
@@ -137,6 +150,11 @@ bool BatchReplicator::has_lease() const {
 Duration BatchReplicator::get_stall_duration() const {
   return context_.runtime.get_monotonic_time() -
          (is_idle() ? renewal_time_ : std::min(renewal_time_, progress_time_));
+}
+
+bool BatchReplicator::awaits_second_domain() const {
+  return !window_.empty() && window_.front().count_durable_copies() >= write_quorum &&
+         !survives_domain_loss(window_.front());
 }
 
 Task<> BatchReplicator::run_ticks() {
@@ -227,19 +245,34 @@ void BatchReplicator::send_missing_copies(MonotonicTime now) {
   for (size_t batch_index = 0; batch_index < window_.size(); ++batch_index) {
     InFlightBatch& batch = window_[batch_index];
     const SegmentMembers::Indexes usable_members = members_.list_usable_members();
-    if (usable_members.size() < coded_write_quorum) batch.fall_back_to_copies();
-    size_t expected_count = batch.count_durable_copies();
-    const size_t required_count = get_required_copy_count(batch_index);
+    SegmentMembers::Indexes outside_members;
+    for (const size_t member_index : usable_members) {
+      if (!members_[member_index].is_in_dominant_domain) outside_members.push_back(member_index);
+    }
+    if (usable_members.size() < coded_write_quorum ||
+        outside_members.size() < data_fragment_count) {
+      batch.fall_back_to_copies();
+    }
     has_batch_after_idle_mark_.notify_all();
-    for (const size_t member_index : usable_members) {
-      if (batch.copies[member_index].state == CopyState::pending) ++expected_count;
-    }
-    for (const size_t member_index : usable_members) {
-      if (expected_count >= std::max(required_count, write_quorum)) break;
-      if (batch.copies[member_index].state != CopyState::absent) continue;
-      requests_.spawn(send_copy(member_index, get_next(durable_through_, batch_index + 1), now));
-      ++expected_count;
-    }
+    send_copies(batch_index, outside_members, count_copies_outside_dominant_domain(batch),
+                batch.get_decodable_count(), now);
+    send_copies(batch_index, usable_members, batch.count_durable_copies(),
+                std::max(get_required_copy_count(batch_index), write_quorum), now);
+  }
+}
+
+void BatchReplicator::send_copies(size_t batch_index, const SegmentMembers::Indexes& candidates,
+                                  size_t durable_count, size_t required_count, MonotonicTime now) {
+  const InFlightBatch& batch = window_[batch_index];
+  size_t expected_count = durable_count;
+  for (const size_t member_index : candidates) {
+    if (batch.copies[member_index].state == CopyState::pending) ++expected_count;
+  }
+  for (const size_t member_index : candidates) {
+    if (expected_count >= required_count) break;
+    if (batch.copies[member_index].state != CopyState::absent) continue;
+    requests_.spawn(send_copy(member_index, get_next(durable_through_, batch_index + 1), now));
+    ++expected_count;
   }
 }
 
@@ -249,7 +282,9 @@ MonotonicTime BatchReplicator::get_hedge_time(const InFlightBatch& batch, size_t
     return MonotonicTime::max();
   }
   const size_t durable_count = batch.count_durable_copies();
-  if (durable_count == 0 || durable_count >= batch.get_quorum()) return MonotonicTime::max();
+  if (durable_count == 0 || (durable_count >= batch.get_quorum() && survives_domain_loss(batch))) {
+    return MonotonicTime::max();
+  }
   return std::max(copy.send_time, batch.first_reply_time) +
          std::max({options_.min_hedge_delay, hedge_latency_multiple * smoothed_latency_,
                    batch.first_latency});
@@ -313,8 +348,25 @@ size_t BatchReplicator::get_required_copy_count(size_t batch_index) const {
   return is_rule_enforced("log.three_copies") ? window_[batch_index].get_quorum() : 2;
 }
 
+size_t BatchReplicator::count_copies_outside_dominant_domain(const InFlightBatch& batch) const {
+  size_t copy_count = 0;
+  for (size_t member_index = 0; member_index < members_.size(); ++member_index) {
+    if (batch.copies[member_index].state == CopyState::durable &&
+        !members_[member_index].is_in_dominant_domain) {
+      ++copy_count;
+    }
+  }
+  return copy_count;
+}
+
+bool BatchReplicator::survives_domain_loss(const InFlightBatch& batch) const {
+  return count_copies_outside_dominant_domain(batch) >= batch.get_decodable_count() ||
+         !is_rule_enforced("log.two_failure_domains");
+}
+
 void BatchReplicator::advance_durable_batch(MonotonicTime now) {
-  while (!window_.empty() && window_.front().count_durable_copies() >= get_required_copy_count(0)) {
+  while (!window_.empty() && window_.front().count_durable_copies() >= get_required_copy_count(0) &&
+         survives_domain_loss(window_.front())) {
     in_flight_bytes_ -= get_total_size(window_.front().bytes);
     serial_writer_.record_completion(window_.front().immediate_entry_count);
     window_.pop_front();
@@ -331,6 +383,18 @@ void BatchReplicator::update_demotions() {
   }
 }
 
+bool BatchReplicator::update_dominant_domain() {
+  const auto domain = find_dominant_domain(context_, members_.list_node_ids());
+  bool has_changed = false;
+  for (size_t member_index = 0; member_index < members_.size(); ++member_index) {
+    const bool is_inside =
+        domain && is_in_domain(context_, members_.get_node_id(member_index), *domain);
+    has_changed |=
+        std::exchange(members_[member_index].is_in_dominant_domain, is_inside) != is_inside;
+  }
+  return has_changed;
+}
+
 Task<> BatchReplicator::run_heartbeats() {
   while (!is_fenced_) {
     const Duration interval = lease_period_ * 3 / 10;
@@ -339,6 +403,10 @@ Task<> BatchReplicator::run_heartbeats() {
     const Duration hedge_timeout =
         std::max(lease_period_ * 3 / 4, hedge_latency_multiple * smoothed_latency_);
     update_demotions();
+    if (update_dominant_domain()) {
+      advance_durable_batch(now);
+      has_work_.notify_all();
+    }
     for (size_t member_index = 0; member_index < members_.size(); ++member_index) {
       if (now - members_[member_index].heartbeat_send_time.value_or(now) >= hedge_timeout) {
         record_failure(member_index, now - hedge_timeout);
@@ -387,6 +455,14 @@ Task<> BatchReplicator::send_heartbeat(size_t member_index, MonotonicTime now) {
   }
 }
 
+Task<bool> BatchReplicator::send_confirmation(size_t member_index) {
+  const MonotonicTime now = context_.runtime.get_monotonic_time();
+  const Result<Buffer> response =
+      co_await send_request(member_index, append_method, {}, options_.short_request_timeout);
+  handle_response(member_index, response, now);
+  co_return renews_lease(response);
+}
+
 Task<Result<Buffer>> BatchReplicator::send_batch(size_t member_index, const InFlightBatch& batch) {
   const Duration timeout = options_.long_request_timeout;
   return send_request(
@@ -414,7 +490,7 @@ bool BatchReplicator::handle_response(size_t member_index, const Result<Buffer>&
                                       MonotonicTime send_time) {
   const AppendOutcome outcome = parse_outcome(response);
   MemberState& member = members_[member_index];
-  if (outcome == AppendOutcome::accepted || (outcome == AppendOutcome::full && response.ok())) {
+  if (renews_lease(response)) {
     member.renewal_time = std::max(member.renewal_time, send_time);
     const MonotonicTime renewal_time = members_.get_renewal_time();
     if (renewal_time + lease_period_ > lease_expiry_time_) {

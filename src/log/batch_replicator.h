@@ -3,6 +3,7 @@
 #include "base/metrics.h"
 #include "log/batch_builder.h"
 #include "log/log_protocol.h"
+#include "log/quorum_confirmer.h"
 #include "log/segment_members.h"
 #include "log/tick_schedule.h"
 #include "meta/node_context.h"
@@ -16,7 +17,7 @@ namespace varve::log {
 // has been stored, goes to the next best. When all members are slow, none times out.
 // A large batch goes to four members as fragments instead, while four are usable.
 // Invariant: the durable batch number covers only batches with three copies, or four fragments, in
-// one segment.
+// one segment. If it has a dominant failure domain, the members outside that can decode the batch.
 // Thread: one event loop.
 class BatchReplicator {
  public:
@@ -42,12 +43,15 @@ class BatchReplicator {
 
   BatchNumber get_durable_batch_number() const { return durable_through_; }
   bool has_lease() const;
+  QuorumConfirmer& get_confirmer() { return confirmer_; }
   bool is_fenced() const { return is_fenced_; }
   bool is_idle() const { return window_.empty() && builder_.is_empty(); }
   // The smoothed time in which three members respond.
   Duration get_quorum_latency() const;
   Duration get_smoothed_latency() const { return smoothed_latency_; }
   Duration get_stall_duration() const;
+  // True if the oldest batch lacks only its copy outside the dominant failure domain.
+  bool awaits_second_domain() const;
   bool is_fold_high_priority() const { return folded_through_ < high_priority_through_; }
   const SegmentMembers& get_members() const { return members_; }
   Waiter wait_for_progress() { return has_progress_.wait(); }
@@ -72,6 +76,8 @@ class BatchReplicator {
 
     size_t count_durable_copies() const;
     size_t get_quorum() const;
+    // The number of its copies or fragments that determine it.
+    size_t get_decodable_count() const;
     void fall_back_to_copies();
   };
 
@@ -83,6 +89,9 @@ class BatchReplicator {
   bool should_code_newest_batch() const;
   void mark_timed_out_members(MonotonicTime now);
   void send_missing_copies(MonotonicTime now);
+  // Sends to candidates, in order, until required_count copies are durable or pending.
+  void send_copies(size_t batch_index, const SegmentMembers::Indexes& candidates,
+                   size_t durable_count, size_t required_count, MonotonicTime now);
   // Returns when the copy times out, or MonotonicTime::max() if its timeout has not started.
   MonotonicTime get_hedge_time(const InFlightBatch& batch, size_t member_index);
   MonotonicTime get_next_hedge_time();
@@ -90,13 +99,18 @@ class BatchReplicator {
   void record_durable_copy(InFlightBatch& batch, size_t member_index);
 
   size_t get_required_copy_count(size_t batch_index) const;
+  size_t count_copies_outside_dominant_domain(const InFlightBatch& batch) const;
+  bool survives_domain_loss(const InFlightBatch& batch) const;
   void advance_durable_batch(MonotonicTime now);
 
   void update_demotions();
+  // Returns whether a member has entered or left the dominant domain.
+  bool update_dominant_domain();
   Task<> run_heartbeats();
   // Sends to the members that have not renewed the lease since threshold.
   void send_heartbeats(MonotonicTime threshold, bool include_spares);
   Task<> send_heartbeat(size_t member_index, MonotonicTime now);
+  Task<bool> send_confirmation(size_t member_index);
 
   Task<Result<Buffer>> send_request(size_t member_index, rpc::Method method,
                                     const BufferChain& batch, Duration timeout);
@@ -141,6 +155,8 @@ class BatchReplicator {
       get_counter("varve_log_batches_total", "Batches sent by stream writers.");
   prometheus::Counter& hedge_metric_ =
       get_counter("varve_log_hedges_total", "Appends that exceeded their hedge timeout.");
+  QuorumConfirmer confirmer_{context_.runtime, members_, options_.min_hedge_delay,
+                             std::bind_front(&BatchReplicator::send_confirmation, this)};
   TaskGroup requests_;  // To the current segment.
   TaskGroup tick_task_;
   TaskGroup tasks_;

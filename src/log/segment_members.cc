@@ -9,6 +9,12 @@ SegmentMembers::SegmentMembers(const SegmentRecord& segment, const StreamOptions
   for (const SegmentMember& member : segment.members()) members_.push_back({.identity = member});
 }
 
+std::vector<NodeId> SegmentMembers::list_node_ids() const {
+  std::vector<NodeId> node_ids(members_.size());
+  for (size_t index = 0; index < members_.size(); ++index) node_ids[index] = get_node_id(index);
+  return node_ids;
+}
+
 void SegmentMembers::mark_suspect(size_t member_index, MonotonicTime now) {
   MemberState& member = members_[member_index];
   if (!member.suspect_since) member.suspect_since = now;

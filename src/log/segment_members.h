@@ -13,7 +13,8 @@ struct MemberState {
   // Set after a timeout or failure. It then gets heartbeats, but no batches.
   std::optional<MonotonicTime> suspect_since;
   bool has_restarted = false;
-  bool is_demoted = false;  // PeerHealth advises against it, so it is a last resort.
+  bool is_demoted = false;             // PeerHealth advises against it, so it is a last resort.
+  bool is_in_dominant_domain = false;  // See find_dominant_domain.
   // The send time of the newest request by which the member renewed the lease.
   MonotonicTime renewal_time = MonotonicTime::min();
   std::optional<MonotonicTime> heartbeat_send_time;  // Of the pending heartbeat.
@@ -29,9 +30,12 @@ class SegmentMembers {
 
   size_t size() const { return members_.size(); }
   MemberState& operator[](size_t member_index) { return members_[member_index]; }
+  const MemberState& operator[](size_t member_index) const { return members_[member_index]; }
   NodeId get_node_id(size_t member_index) const {
     return NodeId{members_[member_index].identity.node_id()};
   }
+
+  std::vector<NodeId> list_node_ids() const;
 
   void mark_suspect(size_t member_index, MonotonicTime now);
   // Returns the members that are not suspect, best first. The order is stable while they are fast.

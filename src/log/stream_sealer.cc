@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/safety_rule.h"
+#include "log/failure_domains.h"
 #include "log/log_node_client.h"
 #include "log/log_node_registration.h"
 #include "log/member_selection.h"
@@ -180,17 +181,36 @@ class StreamSealer {
     return targets;
   }
 
+  // Returns the failure domain without which holders cannot decode their batch, if it is dominant.
+  std::optional<std::string> find_required_domain(BatchHolders holders) const {
+    std::optional<std::string> domain = find_dominant_domain(context_, holders.nodes);
+    if (!domain || !is_rule_enforced("log.tail_in_two_failure_domains")) return std::nullopt;
+    const auto is_inside = [&](NodeId node_id) { return is_in_domain(context_, node_id, *domain); };
+    std::erase_if(holders.nodes, is_inside);
+    std::erase_if(holders.copy_nodes, is_inside);
+    return holders.can_decode() ? std::nullopt : domain;
+  }
+
   Task<Status> replicate_batch(BatchNumber batch_number, BatchHolders holders) {
-    if (holders.has_full_redundancy()) co_return Status();
+    if (holders.has_full_redundancy() && !find_required_domain(holders)) co_return Status();
     const Duration hedge_delay = 2 * options_.min_hedge_delay;
     CopyBatchRequest request;
     Buffer fragment;
     VARVE_CO_RETURN_IF_ERROR(co_await call_nodes_with_hedging(
         holders.nodes, 1, hedge_delay,
         [&](NodeId node_id) { return read_batch(node_id, batch_number, fragment, request); }));
-    co_return co_await call_nodes_with_hedging(
-        list_copy_targets(holders.copy_nodes), write_quorum - holders.copy_nodes.size(),
-        hedge_delay, [&](NodeId node_id) { return copy_batch(node_id, request); });
+    const auto add_copy = [&](NodeId node_id) { return copy_batch(node_id, request, holders); };
+    if (!holders.has_full_redundancy()) {
+      VARVE_CO_RETURN_IF_ERROR(co_await call_nodes_with_hedging(
+          list_copy_targets(holders.copy_nodes), write_quorum - holders.copy_nodes.size(),
+          hedge_delay, add_copy));
+    }
+    const std::optional<std::string> domain = find_required_domain(holders);
+    if (!domain) co_return Status();
+    std::vector<NodeId> targets = list_copy_targets(holders.copy_nodes);
+    std::erase_if(targets,
+                  [&](NodeId node_id) { return is_in_domain(context_, node_id, *domain); });
+    co_return co_await call_nodes_with_hedging(std::move(targets), 1, hedge_delay, add_copy);
   }
 
   // The first call that receives a fragment fails, and leaves it in first_fragment for the second.
@@ -218,12 +238,14 @@ class StreamSealer {
     co_return Status();
   }
 
-  Task<Status> copy_batch(NodeId node_id, const CopyBatchRequest& request) {
+  Task<Status> copy_batch(NodeId node_id, const CopyBatchRequest& request, BatchHolders& holders) {
     VARVE_CO_ASSIGN_OR_RETURN(
         const auto response,
         co_await parse_log_response<CopyBatchResponse>(send_recovery_request(
             context_, node_id, id_, copy_batch_method, request, options_.long_request_timeout)));
     extra_holders_.try_emplace(node_id, response.start_count());
+    if (std::ranges::count(holders.nodes, node_id) == 0) holders.nodes.push_back(node_id);
+    holders.copy_nodes.push_back(node_id);
     co_return Status();
   }
 

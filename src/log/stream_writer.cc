@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/safety_rule.h"
+#include "log/failure_domains.h"
 #include "log/member_selection.h"
 
 namespace varve::log {
@@ -209,7 +210,8 @@ bool StreamWriter::can_improve_segment() const {
   const size_t usable_count = std::ranges::count_if(members, [&](const SegmentMember& member) {
     return !impaired_nodes.contains(NodeId{member.node_id()});
   });
-  return usable_count < max_member_count && size_t(members.size()) < candidate_count;
+  return (usable_count < max_member_count && size_t(members.size()) < candidate_count) ||
+         can_spread_members(context_, replicator_->get_members().list_node_ids());
 }
 
 // Appends continue in the old segment until the new one is recorded, so a roll never waits for etcd

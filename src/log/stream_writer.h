@@ -31,13 +31,22 @@ class StreamWriter {
   // This batch and all earlier ones are durable on three nodes.
   BatchNumber get_durable_batch_number() const { return replicator_->get_durable_batch_number(); }
   Duration get_smoothed_latency() const { return replicator_->get_smoothed_latency(); }
-  // Reads the clock. True if no successor can have acknowledged a write yet. False once fenced.
+  // Reads the clock. True if no successor can have acknowledged a write yet, unless that clock has
+  // stopped, so it is only a hint. False once fenced.
   bool has_lease() const { return replicator_->has_lease(); }
+  // Once the returned round is confirmed, no successor had served anything before this call.
+  ConfirmationRound request_confirmation() { return replicator_->get_confirmer().request_round(); }
+  // Returns false after the deadline, or if the stream is fenced first.
+  Task<bool> wait_until_confirmed(ConfirmationRound round,
+                                  MonotonicTime deadline = MonotonicTime::max()) {
+    return replicator_->get_confirmer().wait_until_confirmed(round, deadline);
+  }
   // True once the writer knows that the stream is fenced. It finds out within about a lease period.
   bool is_fenced() const { return replicator_->is_fenced(); }
   // How long the writer has been without a renewal of its lease or, with batches outstanding,
   // without an advance of the durable batch number.
   Duration get_stall_duration() const { return replicator_->get_stall_duration(); }
+  bool awaits_second_domain() const { return replicator_->awaits_second_domain(); }
   // True if unfolded entries are in a segment that has lost a member; a fold restores redundancy.
   bool is_fold_high_priority() const { return replicator_->is_fold_high_priority(); }
   // Resumes after the durable batch number advances, the lease is renewed, the stream is fenced,
@@ -76,8 +85,8 @@ class StreamWriter {
 
   Task<> run_rolls();
   const SegmentRecord& get_current_segment() const;
-  // True if a member is leaving or has an impaired device, or the segment is short of members that
-  // the cluster has.
+  // True if a member is leaving or has an impaired device, or the segment is short of members or
+  // failure domains that the cluster has.
   bool can_improve_segment() const;
   Task<Status> roll_segment(std::vector<SegmentMember> members);
 

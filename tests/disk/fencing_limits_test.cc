@@ -1,4 +1,4 @@
-// The known failures of fencing that need a stopped clock or the loss of three nodes.
+// The known failures of fencing that need the loss of three nodes.
 
 #include "disk/disk_cluster.h"
 #include "log/stream_loss.h"
@@ -6,24 +6,6 @@
 
 namespace varve::disk {
 namespace {
-
-TEST(FencingLimitsTest, FormerOwnerWhoseClockStoppedServesNoStaleRead) {
-  expect_known_failure("read text=old", []() -> Status {
-    DiskCluster cluster;
-    VARVE_RETURN_IF_ERROR(cluster.create_disk("a"));
-    VARVE_ASSIGN_OR_RETURN(const TestClient reader, cluster.attach(0, "a"));
-    VARVE_RETURN_IF_ERROR(cluster.write_text(reader, "old"));
-    const Duration pause_time = cluster.get_time();
-    cluster.get_host(0).pause();
-    cluster.get_network().isolate(cluster.get_host(0));
-    VARVE_ASSIGN_OR_RETURN(const TestClient writer, cluster.attach(1, "a"));
-    VARVE_RETURN_IF_ERROR(cluster.write_text(writer, "new"));
-    cluster.get_host(0).rewind_monotonic_clock(cluster.get_time() - pause_time);
-    cluster.get_host(0).resume();
-    const std::string text = cluster.read_text(reader, 0, 3).value_or("new");
-    return text == "new" ? Status() : make_error(StatusCode::kDataLoss, "read text={}", text);
-  });
-}
 
 Status accept_losses(DiskCluster& cluster) {
   for (int pass_count = 0; pass_count < 4; ++pass_count) {

@@ -121,7 +121,7 @@ TEST(DiskSafetyRulesTest, RestoreFencesAttachmentsAcrossFailover) {
 }
 
 TEST(DiskSafetyRulesTest, IsolatedOwnerServesNoStaleRead) {
-  expect_rule_is_necessary("disk.read_needs_lease", "stale read", []() -> Status {
+  expect_rule_is_necessary("disk.read_needs_confirmation", "stale read", []() -> Status {
     DiskCluster cluster;
     VARVE_ASSIGN_OR_RETURN(const TestClient client, create_written_disk(cluster));
     cluster.get_network().isolate(cluster.get_host(0));
@@ -131,7 +131,7 @@ TEST(DiskSafetyRulesTest, IsolatedOwnerServesNoStaleRead) {
 }
 
 TEST(DiskSafetyRulesTest, IsolatedOwnerServesNoStaleReadFromItsCache) {
-  expect_rule_is_necessary("disk.read_needs_lease", "stale read", []() -> Status {
+  expect_rule_is_necessary("disk.read_needs_confirmation", "stale read", []() -> Status {
     DiskCluster cluster;
     VARVE_RETURN_IF_ERROR(create_written_disk(cluster).status());
     // The first read after the fold caches the block.
@@ -139,7 +139,7 @@ TEST(DiskSafetyRulesTest, IsolatedOwnerServesNoStaleReadFromItsCache) {
     VARVE_RETURN_IF_ERROR(cluster.run_admin(cluster.get_admin().move_disk("a", NodeId{2})));
     VARVE_ASSIGN_OR_RETURN(const TestClient client, cluster.attach(1, "a"));
     VARVE_RETURN_IF_ERROR(cluster.read_text(client, 0, block_size).status());
-    EXPECT_TRUE(client.get_attachment().try_read_cached(0, block_size).has_value());
+    EXPECT_FALSE(client.get_attachment().try_read_cached(0, block_size).has_value());
     cluster.get_network().isolate(cluster.get_host(1));
     VARVE_RETURN_IF_ERROR(write_through_new_owner(cluster, 2));
     return check_no_stale_read(cluster, client);

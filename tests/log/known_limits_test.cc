@@ -64,25 +64,5 @@ TEST(LogKnownFailureTest, ThreeShortRollbacksAreNoticed) {
   });
 }
 
-TEST(LogKnownFailureTest, WriteIsAcknowledgedOnlyInTwoFailureDomains) {
-  expect_known_failure("only failure_domain=a has the write", [] {
-    TestStream stream;
-    LogCluster& cluster = stream.get_cluster();
-    for (size_t index = 0; index < max_member_count; ++index) {
-      cluster.get_node(stream.get_member(index)).update_record([index](auto& record) {
-        record.set_failure_domain(index % 2 == 0 ? "a" : "b");
-      });
-    }
-    cluster.run_for(1s);
-    stream.block_members(stream.get_writer_host(), {1, 3});
-    const bool is_acknowledged = stream.write_entries(1).ok();
-    const uint64_t other_domain_bytes = cluster.get_log_status(stream.get_member(1)).batch_bytes +
-                                        cluster.get_log_status(stream.get_member(3)).batch_bytes;
-    return is_acknowledged && other_domain_bytes == 0
-               ? absl::DataLossError("only failure_domain=a has the write")
-               : Status();
-  });
-}
-
 }  // namespace
 }  // namespace varve::log

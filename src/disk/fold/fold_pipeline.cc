@@ -103,6 +103,7 @@ Task<> FoldPipeline::run_folds() {
     last_error_ = status;
     last_fold_time_ = runtime.get_monotonic_time();
     has_client_request_ &= has_unserved_request();
+    stream_.admission.recount_recovered_entries(stream_.disks);
     stream_.admission.reset_fold_progress();
     fold_finished_.notify_all();
     if (!status.ok()) co_await sleep_for(retry_delay);

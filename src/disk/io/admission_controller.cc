@@ -77,6 +77,21 @@ bool AdmissionController::charge_guarantee(DiskAdmission& disk, uint64_t cost) {
   return true;
 }
 
+void AdmissionController::add_recovered_entries(OwnedDisk& disk) {
+  for (auto sequence = get_next(disk.unfolded.get_folded_sequence());
+       sequence <= disk.recovered.get_last_sequence(); sequence = get_next(sequence)) {
+    recovered_bytes_ += Backlog::compute_entry_bytes(disk.unfolded.get_entry(sequence).header);
+  }
+}
+
+void AdmissionController::recount_recovered_entries(
+    const std::map<DiskId, std::shared_ptr<OwnedDisk>>& disks) {
+  if (std::exchange(recovered_bytes_, 0) == 0) return;
+  for (const auto& [disk_id, disk] : disks) {
+    if (!disk->is_closed()) add_recovered_entries(*disk);
+  }
+}
+
 void AdmissionController::notify_capacity() {
   may_trims_proceed_.notify_all();
   if (!waiters_.empty()) waiters_.begin()->second->notify_all();
@@ -128,7 +143,7 @@ bool AdmissionController::has_backlog_capacity() const {
   const uint64_t max_bytes = get_max_unfolded_bytes();
   const uint64_t unavailable_bytes =
       max_bytes / reserve_divisor + subtract_saturating(get_max_fold_bytes(), fold_progress_bytes_);
-  return (backlog_.get_total_bytes() < max_bytes - unavailable_bytes &&
+  return (backlog_.get_total_bytes() + recovered_bytes_ < max_bytes - unavailable_bytes &&
           backlog_.get_in_flight_bytes() < context_.options.max_in_flight_bytes) ||
          writer_.is_fenced();
 }

@@ -26,6 +26,11 @@ class AdmissionController {
   // Adds the cost of the blocks that range covers in part, which the fold must read.
   void charge_partial_blocks(DiskAdmission& disk, ByteRange range);
 
+  // Entries that a disk has recovered count against the bound on unfolded bytes too.
+  void add_recovered_entries(OwnedDisk& disk);
+  // Call it with all disks of the stream after a fold.
+  void recount_recovered_entries(const std::map<DiskId, std::shared_ptr<OwnedDisk>>& disks);
+
   // Call it when bytes have become durable, or the stream has been fenced.
   void notify_capacity();
   // The running fold's progress frees backlog space at once, so admission follows its pace smoothly
@@ -61,6 +66,7 @@ class AdmissionController {
   uint64_t virtual_time_ = 0;
   uint64_t used_reserve_bytes_ = 0;
   uint64_t fold_progress_bytes_ = 0;
+  uint64_t recovered_bytes_ = 0;
   MonotonicTime last_guaranteed_time_ = MonotonicTime::min();
 };
 

@@ -199,17 +199,18 @@ class DiskAttachment final : public ReadingAttachment {
                     max_batch_delay + 2 * stream_.writer->get_smoothed_latency()});
   }
 
-  // A successor acknowledges nothing while the lease holds, so a version that was chosen before
-  // this check is not stale.
-  bool can_serve_read() const {
-    return local_.stream->has_lease() || !is_rule_enforced("disk.read_needs_lease");
-  }
+  bool is_immutable() const override { return false; }
 
-  bool is_block_map_current(ByteRange range) override {
-    return disk_.unfolded.find_patches(range, 1).empty() && can_serve_read();
+  // No successor had acknowledged a write when round was requested, so a version that was chosen
+  // after that request is not stale. A lease would not show this if the host's clock had stopped.
+  Task<Status> confirm_read(log::ConfirmationRound round) {
+    if (!is_rule_enforced("disk.read_needs_confirmation")) co_return Status();
+    const bool is_confirmed = co_await stream_.writer->wait_until_confirmed(round);
+    co_return is_confirmed ? Status() : absl::UnavailableError("this server has been fenced");
   }
 
   Task<Result<BufferChain>> try_read(ByteRange range) override {
+    const log::ConfirmationRound round = stream_.writer->request_confirmation();
     const size_t max_patch_count = max_patches_per_block * range.get_block_count();
     std::optional<Semaphore::Permit> fragmented_read_permit;
     std::vector<Patch> patches;
@@ -231,16 +232,17 @@ class DiskAttachment final : public ReadingAttachment {
     Result<BufferChain> bytes = co_await read_with_patches(range, std::move(patches));
     if (fragmented_read_permit && bytes.ok()) bytes = BufferChain{concatenate_buffers(*bytes)};
     fragmented_read_permit.reset();
-    if (!can_serve_read()) VARVE_CO_RETURN_IF_ERROR(co_await local_.stream->wait_for_lease());
+    VARVE_CO_RETURN_IF_ERROR(co_await confirm_read(round));
     co_return bytes;
   }
 
   Task<Result<std::vector<exports::AllocationExtent>>> try_get_allocation(
       ByteRange range) override {
+    const log::ConfirmationRound round = stream_.writer->request_confirmation();
     std::vector<Patch> patches = disk_.unfolded.find_patches(range, max_allocation_patch_count);
     if (patches.size() == max_allocation_patch_count) range.end = patches.back().range.end;
     auto extents = co_await read_allocation(get_block_map(), range, std::move(patches));
-    if (!can_serve_read()) VARVE_CO_RETURN_IF_ERROR(co_await local_.stream->wait_for_lease());
+    VARVE_CO_RETURN_IF_ERROR(co_await confirm_read(round));
     co_return extents;
   }
 

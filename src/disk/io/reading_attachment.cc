@@ -65,15 +65,15 @@ Task<Result<BufferChain>> ReadingAttachment::read_after_read_ahead(uint64_t offs
 }
 
 std::optional<Buffer> ReadingAttachment::try_read_cached(uint64_t offset, uint32_t length) {
-  if (offset % block_size + length > block_size || !check_range(offset, length).ok() ||
-      !get_close_reason().ok()) {
+  if (!is_immutable() || offset % block_size + length > block_size ||
+      !check_range(offset, length).ok() || !get_close_reason().ok()) {
     return std::nullopt;
   }
   const ByteRange range = ByteRange::from_length(offset, length);
   const std::optional<Hash> hash = get_block_map().find_cached_hash(range.get_first_block());
   if (!hash) return std::nullopt;
   std::optional<Buffer> block = store_.find_cached(*hash);
-  if (!block || !is_block_map_current(range)) return std::nullopt;
+  if (!block) return std::nullopt;
   record_read();
   read_ahead_.record_read(range, get_block_map());
   read_ahead_.release_range(range);

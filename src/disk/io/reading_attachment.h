@@ -9,7 +9,8 @@ class ReadingAttachment : public exports::Attachment {
  public:
   const exports::ExportInfo& get_info() const final { return info_; }
   Task<Result<BufferChain>> read(uint64_t offset, uint32_t length) final;
-  // Serves only ranges within one block; longer ones amortize the coroutines of read.
+  // Serves only ranges of an immutable state within one block; longer ones amortize the coroutines
+  // of read.
   std::optional<Buffer> try_read_cached(uint64_t offset, uint32_t length) final;
   Task<Result<std::vector<exports::AllocationExtent>>> get_allocation(uint64_t offset,
                                                                       uint64_t length) final;
@@ -29,8 +30,8 @@ class ReadingAttachment : public exports::Attachment {
   virtual const history::BlockMap& get_block_map() const = 0;
   // Not ok once the connection must close.
   virtual Status get_close_reason() const = 0;
-  // Called after a look-up of range in the block map. True if its result may be served at once.
-  virtual bool is_block_map_current(ByteRange range) = 0;
+  // True if a look-up in the block map may be served at once.
+  virtual bool is_immutable() const = 0;
   // One attempt each.
   virtual Task<Result<BufferChain>> try_read(ByteRange range) = 0;
   virtual Task<Result<std::vector<exports::AllocationExtent>>> try_get_allocation(

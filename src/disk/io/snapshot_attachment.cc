@@ -54,7 +54,7 @@ class SnapshotAttachment final : public ReadingAttachment {
   Status get_close_reason() const override {
     return holder_->is_fenced() ? absl::UnavailableError("this server has been fenced") : Status();
   }
-  bool is_block_map_current(ByteRange /*range*/) override { return true; }
+  bool is_immutable() const override { return true; }
   Task<Result<BufferChain>> try_read(ByteRange range) override {
     return read_with_patches(range, {});
   }

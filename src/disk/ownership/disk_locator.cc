@@ -13,8 +13,10 @@ Task<Result<DiskLocation>> DiskLocator::locate_disk(LocateRequest request) {
 Task<Result<DiskLocation>> DiskLocator::try_locate_disk(LocateRequest& request,
                                                         ReadMode read_mode) {
   if (const auto stream = streams_.find_stream(); stream && stream->find_disk(request.disk_id)) {
-    // Without a lease the disk may have a new owner already, which the record then shows.
-    if (stream->has_lease()) co_return LocalDisk{stream, stream->find_disk(request.disk_id)};
+    // Without a confirmation the disk may have a new owner already, which the record then shows.
+    const bool is_confirmed = co_await stream->confirm_ownership();
+    const std::shared_ptr<OwnedDisk> disk = stream->find_disk(request.disk_id);
+    if (is_confirmed && disk != nullptr) co_return LocalDisk{stream, disk};
   }
   VARVE_CO_ASSIGN_OR_RETURN(
       VersionedDisk record,

@@ -12,6 +12,7 @@ namespace {
 
 // With more detachments, a record is rewritten only periodically, and a fold drops them.
 constexpr size_t max_eager_detachment_count = 16;
+constexpr Duration lease_poll_interval = 20ms;
 
 bool has_folded_recovered_entries(const OwnedDisk& disk) {
   return !disk.record.value.fenced_streams().empty() &&
@@ -73,7 +74,9 @@ void OwnedStream::add_to_status(DiskServerStatus& status) const {
     status.has_unavailable_disks |= fold_pipeline_.is_failing_persistently();
   }
   if (state_.writer->get_stall_duration() > 1s) {
-    status.wait_reasons.emplace_back("writes wait for three log nodes");
+    status.wait_reasons.emplace_back(state_.writer->awaits_second_domain()
+                                         ? "writes wait for a log node in a second failure domain"
+                                         : "writes wait for three log nodes");
     status.has_unavailable_disks |= !state_.disks.empty();
   }
 }
@@ -112,6 +115,7 @@ Task<Status> OwnedStream::acquire_disk(std::shared_ptr<OwnedDisk> disk) {
   disk->attachments.reset_idle_duration(state_.context.runtime.get_monotonic_time());
   disk->attachments.set_detachment_condition(record_may_be_outdated_);
   state_.disks[disk->get_id()] = disk;
+  state_.admission.add_recovered_entries(*disk);
   if (!disk->unfolded.empty()) fold_pipeline_.request_fold();
   co_return Status();
 }
@@ -161,6 +165,15 @@ Task<Status> OwnedStream::wait_for_lease(MonotonicTime deadline) {
     }
   }
   co_return Status();
+}
+
+Task<bool> OwnedStream::confirm_ownership() {
+  const log::ConfirmationRound round = state_.writer->request_confirmation();
+  while (has_lease()) {
+    const MonotonicTime deadline = state_.context.get_deadline(lease_poll_interval);
+    if (co_await state_.writer->wait_until_confirmed(round, deadline)) co_return true;
+  }
+  co_return false;
 }
 
 Task<> OwnedStream::wait_until_fenced() {

@@ -38,7 +38,9 @@ class OwnedStream {
 
   bool has_lease() const { return state_.writer->has_lease(); }
   // kUnavailable after the deadline or once the stream is fenced.
-  Task<Status> wait_for_lease(MonotonicTime deadline = MonotonicTime::max());
+  Task<Status> wait_for_lease(MonotonicTime deadline);
+  // True if the stream had no successor at this call. It gives up once the lease has expired.
+  Task<bool> confirm_ownership();
   Task<> wait_until_fenced();
 
  private:

@@ -1,7 +1,6 @@
 #include <random>
 
 #include "disk/disk_cluster.h"
-#include "support/known_failure.h"
 
 namespace varve::disk {
 namespace {
@@ -9,9 +8,9 @@ namespace {
 constexpr uint64_t max_unfolded_bytes = 4 * mebibyte;
 constexpr uint64_t write_size = 64 * kibibyte;
 
-// A thread holds the recovered entries that a client has read, and admits a whole backlog too.
+// A thread holds the recovered entries that a client has read, so it admits a smaller backlog.
 TEST(RecoveredPayloadsTest, CountAgainstTheBoundOnUnfoldedBytes) {
-  expect_known_failure("unfolded_bytes=[0-9]+ exceeds", []() -> Status {
+  const auto run_scenario = []() -> Status {
     DiskCluster cluster(1, {.max_unfolded_bytes = max_unfolded_bytes, .max_fold_delay = 1h});
     VARVE_RETURN_IF_ERROR(cluster.create_disk("a", max_unfolded_bytes));
     std::string text(write_size, 0);
@@ -43,7 +42,8 @@ TEST(RecoveredPayloadsTest, CountAgainstTheBoundOnUnfoldedBytes) {
     if (unfolded_bytes <= max_unfolded_bytes) return {};
     return make_error(StatusCode::kInternal, "unfolded_bytes={} exceeds max_unfolded_bytes={}",
                       unfolded_bytes, max_unfolded_bytes);
-  });
+  };
+  EXPECT_OK(run_scenario());
 }
 
 }  // namespace
