@@ -16,12 +16,15 @@ exits before it registers, and renames `generation` to `superseded`. Deleting th
 Rejected: a new number at every start, which would refuse a rolled-back directory. A random id, which would refuse the replacement after a rollback of etcd.
 Refusing only while the replacement responds, which fails when both hosts boot together.
 
-**Limits.** The last start still wins if either host's directories have no generation (an older release ran them, or their devices were full), if the replacement
-began with a copy or a device of the former host, or if both start at the same moment.
-A model that tested this fix showed one more case, twice: the former host boots without its device, and the replacement uses another path. The replacement's start has dropped the record of that mount point,
-so the former host starts empty on its root file system. No fix was tried; keeping the records of former paths is the next attempt.
-Expected to fail: `test_former_host_without_its_device_does_not_evict_its_replacement`.
+**Two later cases.** A model that tested this fix showed that the former host still won if it booted without its device while the replacement used another path: the replacement's start
+had dropped the record of that mount point. The records of former paths are now kept. It also won if the replacement began with a copy of its directories.
+etcd now has the address beside the generation, and a start at another address takes the next one. There the directories are written first, since a higher generation is accepted.
 
-**Tests.** `test_former_host_that_was_off_does_not_evict_its_replacement`, `test_node_starts_after_a_crash_before_it_stored_its_generation`.
+**Limits.** The last start still wins if either host's directories have no generation, if a copy also got the same address, or if both start at the same moment.
+An older release neither reads nor writes a generation, so nothing stops its binary, and its directories look like those of a node that is being upgraded, or whose `superseded` was deleted.
+`test_former_host_of_an_older_release_does_not_evict_its_replacement` is expected to fail.
 
-**Cost.** A copy of a node's directories from before it last started empty needs `superseded` deleted. One file per directory, one etcd key per node, and two etcd requests per start. Not measured.
+**Tests.** `test_former_host_that_was_off_does_not_evict_its_replacement`, `test_node_starts_after_a_crash_before_it_stored_its_generation`,
+`test_former_host_without_its_device_does_not_evict_its_replacement`, `test_former_host_does_not_evict_a_replacement_with_a_copy_of_it`.
+
+**Cost.** A copy of a node's directories from before it last started empty or changed its address needs `superseded` deleted. A path that was once on its own file system must be on one again. One file per directory, one etcd key per node, and two etcd requests per start. Not measured.

@@ -284,6 +284,14 @@ Task<> EtcdClient::wait_for_watch(std::string body) {
   if (outcome.result && !outcome.result->ok()) co_await sleep_for(options_.hedge_delay);
 }
 
+Task<Result<std::vector<std::string>>> EtcdClient::list_member_urls() {
+  count_request("read");
+  const HttpResponse response = co_await http_.post_request(
+      {.url = member_urls_.front() + "/v3/cluster/member/list", .body = "{}"});
+  VARVE_CO_RETURN_IF_ERROR(response.status);
+  co_return decode_member_urls(response.body);
+}
+
 Task<> EtcdClient::probe_member_if_due(size_t member_index) {
   MemberHealth& health = member_healths_[member_index];
   if (get_current_time() - health.last_probe_time.load() < options_.watch_probe_interval) co_return;

@@ -39,6 +39,10 @@ class EtcdClient {
   Task<Result<EtcdResponse>> send_commit(const Transaction& transaction, MonotonicTime deadline);
   // Returns when the watch has fired or failed, or when its member has not responded to a probe.
   Task<> wait_for_watch(std::string body);
+  // Returns the client URLs of all members of the first endpoint's etcd. It has no timeout.
+  Task<Result<std::vector<std::string>>> list_member_urls();
+  // With the scheme, in the order of the endpoints.
+  const std::vector<std::string>& get_endpoint_urls() const { return member_urls_; }
 
  private:
   struct Outcome;

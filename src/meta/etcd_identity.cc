@@ -5,6 +5,7 @@
 #include <bit>
 
 #include "meta/membership.h"
+#include "runtime/combinators.h"
 
 namespace varve::meta {
 namespace {
@@ -23,6 +24,8 @@ struct MemberState {
   bool has_node_identity = false;
   Revision cluster_identity_revision{};
   Revision node_record_revision{};
+  // Of all members of that etcd. They are read only if it lacks cluster_identity_key.
+  std::vector<std::string> member_urls;
 };
 
 struct Member {
@@ -32,8 +35,12 @@ struct Member {
 
 class EtcdJoiner {
  public:
-  EtcdJoiner(std::vector<Member> members, NodeId id, bool has_local_state)
-      : members_(std::move(members)), id_(id), has_local_state_(has_local_state) {}
+  EtcdJoiner(std::vector<Member> members, NodeId id, bool has_local_state,
+             PeerFinder find_running_peer)
+      : members_(std::move(members)),
+        id_(id),
+        has_local_state_(has_local_state),
+        find_running_peer_(std::move(find_running_peer)) {}
 
   Task<> join_etcd() {
     TaskGroup polls;
@@ -79,10 +86,15 @@ class EtcdJoiner {
     const auto get_revision = [&](size_t index) {
       return response.ranges[index].empty() ? Revision{} : response.ranges[index].front().revision;
     };
-    co_return MemberState{.etcd_cluster_id = response.etcd_cluster_id,
-                          .has_node_identity = get_revision(0) != Revision{},
-                          .cluster_identity_revision = get_revision(1),
-                          .node_record_revision = get_revision(2)};
+    MemberState state{.etcd_cluster_id = response.etcd_cluster_id,
+                      .has_node_identity = get_revision(0) != Revision{},
+                      .cluster_identity_revision = get_revision(1),
+                      .node_record_revision = get_revision(2)};
+    if (state.cluster_identity_revision != Revision{}) co_return state;
+    const auto urls =
+        co_await run_with_timeout(minority_timeout, member.client->list_member_urls());
+    if (urls.ok()) state.member_urls = *urls;
+    co_return state;
   }
 
   Task<> poll_member(Member& member) {
@@ -90,6 +102,31 @@ class EtcdJoiner {
       member.state = co_await read_state(member);
       has_response_.notify_all();
     }
+  }
+
+  // Counts the endpoints that respond as that etcd, and those that are down but are its members.
+  size_t count_endpoints(const MemberState& etcd) const {
+    return std::ranges::count_if(members_, [&](const Member& member) {
+      if (member.state.ok()) return member.state->etcd_cluster_id == etcd.etcd_cluster_id;
+      return std::ranges::count(etcd.member_urls, member.client->get_endpoint_urls().front()) > 0;
+    });
+  }
+
+  // A node that runs has registered, so an etcd without any node has lost its data.
+  Task<Status> check_may_start_cluster(Member& member) const {
+    const EtcdOptions& options = member.client->get_options();
+    VARVE_CO_ASSIGN_OR_RETURN(
+        const EtcdResponse nodes,
+        co_await member.client->send_read(
+            encode_list_request(options.key_prefix, node_key_prefix, node_key_prefix, {}, 1),
+            compute_deadline(member)));
+    if (nodes.key_count > 0 || !find_running_peer_) co_return Status();
+    const std::optional<NodeId> peer_id = co_await find_running_peer_();
+    if (!peer_id) co_return Status();
+    co_return make_error(StatusCode::kUnavailable,
+                         "node {} is running, but etcd member={} has no record of any node; that "
+                         "etcd belongs to another cluster or has lost its data",
+                         *peer_id, options.endpoints.front());
   }
 
   // Selects the etcd that other nodes have joined, or else that of a majority of the endpoints.
@@ -102,15 +139,14 @@ class EtcdJoiner {
     const bool may_be_first_node =
         count_members(is_joined) == 0 &&
         (response_count == members_.size() || get_current_time() >= start_time_ + minority_timeout);
-    Status status = make_error(StatusCode::kUnavailable,
-                               "no responding etcd member has key={}, and no etcd cluster responds "
-                               "at a majority of the {} endpoints",
-                               cluster_identity_key, members_.size());
+    Status status = make_error(
+        StatusCode::kUnavailable,
+        "no responding etcd member has key={}, and no responding etcd cluster has members "
+        "at a majority of the {} endpoints",
+        cluster_identity_key, members_.size());
     for (Member& member : members_) {
       if (!member.state.ok()) continue;
-      const size_t endpoint_count = count_members([&](const MemberState& state) {
-        return state.etcd_cluster_id == member.state->etcd_cluster_id;
-      });
+      const size_t endpoint_count = count_endpoints(*member.state);
       if (!is_joined(*member.state) && !(may_be_first_node && 2 * endpoint_count > members_.size()))
         continue;
       if (!has_local_state_ || member.state->node_record_revision != Revision{}) return &member;
@@ -127,6 +163,7 @@ class EtcdJoiner {
     Transaction transaction;
     transaction.mutations.push_back({get_identity_key(id_), ""});
     if (state.cluster_identity_revision == Revision{}) {
+      VARVE_CO_RETURN_IF_ERROR(co_await check_may_start_cluster(member));
       transaction.mutations.push_back({cluster_identity_key, ""});
     } else {
       transaction.require_revision(cluster_identity_key, state.cluster_identity_revision);
@@ -145,6 +182,7 @@ class EtcdJoiner {
   std::vector<Member> members_;
   const NodeId id_;
   const bool has_local_state_;
+  const PeerFinder find_running_peer_;
   const MonotonicTime start_time_ = get_current_time();
   Condition has_response_;
 };
@@ -153,7 +191,8 @@ class EtcdJoiner {
 
 std::string get_identity_key(NodeId id) { return fmt::format("identity/nodes/{}", id); }
 
-Task<Status> join_etcd(EtcdOptions options, NodeId id, bool has_local_state) {
+Task<Status> join_etcd(EtcdOptions options, NodeId id, bool has_local_state,
+                       PeerFinder find_running_peer) {
   options.required_key.clear();
   std::vector<Member> members;
   for (std::string& endpoint : std::exchange(options.endpoints, {})) {
@@ -161,7 +200,7 @@ Task<Status> join_etcd(EtcdOptions options, NodeId id, bool has_local_state) {
     VARVE_CO_ASSIGN_OR_RETURN(members.emplace_back().client, EtcdClient::create(options));
   }
   if (members.empty()) co_return absl::InvalidArgumentError("etcd needs at least one endpoint");
-  EtcdJoiner joiner(std::move(members), id, has_local_state);
+  EtcdJoiner joiner(std::move(members), id, has_local_state, std::move(find_running_peer));
   co_await joiner.join_etcd();
   co_return Status();
 }

@@ -173,6 +173,21 @@ Result<EtcdResponse> decode_response(const std::string& key_prefix, const std::s
   }
 }
 
+Result<std::vector<std::string>> decode_member_urls(const std::string& body) {
+  try {
+    const Json document = Json::parse(body);
+    std::vector<std::string> urls;
+    for (const Json& member : document.at("members")) {
+      for (const Json& url : member.value("clientURLs", Json::array()))
+        urls.push_back(url.get<std::string>());
+    }
+    return urls;
+  } catch (const std::exception& error) {
+    return make_error(StatusCode::kUnavailable, "malformed member list '{:.100}': {}", body,
+                      error.what());
+  }
+}
+
 // Keys and values are Base64, so a quoted field name cannot occur inside one.
 bool has_watch_fired(std::string_view stream) {
   return stream.find(R"("events":)") != std::string_view::npos ||

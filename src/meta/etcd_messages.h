@@ -42,6 +42,8 @@ std::string encode_watch_request(const std::string& key_prefix, const std::strin
 // etcd's kInvalidArgument and kOutOfRange (a compacted or future revision) keep their code, since
 // every member would repeat them. Other errors, and malformed responses, are kUnavailable.
 Result<EtcdResponse> decode_response(const std::string& key_prefix, const std::string& body);
+// For /v3/cluster/member/list: the client URLs that the members advertise.
+Result<std::vector<std::string>> decode_member_urls(const std::string& body);
 // True if the stream of a watch reports a change, or that its revision has been compacted.
 bool has_watch_fired(std::string_view stream);
 // True if the stream of a watch has fired, or reports that it has failed.

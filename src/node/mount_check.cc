@@ -84,14 +84,13 @@ Task<Status> check_mount_points(meta::MetaStore& meta, NodeId id, std::vector<Pa
                                          : absl::FailedPreconditionError(record.start_error());
 }
 
-Task<Status> record_mount_points(meta::MetaStore& meta, NodeId id, std::vector<Path> directories,
-                                 std::vector<Path> failed_directories) {
+Task<Status> record_mount_points(meta::MetaStore& meta, NodeId id, std::vector<Path> directories) {
   co_await update_record(meta, id, [&](admin::MountRecord& record) {
     const admin::MountRecord previous_record = record;
     record.clear_start_error();
     record.clear_directories();
     for (const admin::MountRecord::Directory& directory : previous_record.directories()) {
-      if (std::ranges::count(failed_directories, Path(directory.path())) == 0) continue;
+      if (std::ranges::count(directories, Path(directory.path())) > 0) continue;
       *record.add_directories() = directory;
     }
     for (const Path& path : directories) {

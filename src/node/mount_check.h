@@ -14,10 +14,9 @@ namespace varve::node {
 // directories is empty.
 Task<Status> check_mount_points(meta::MetaStore& meta, NodeId id, std::vector<Path> directories);
 
-// Records the current mount points of directories, and keeps those of failed_directories. It waits
-// through an etcd outage.
-Task<Status> record_mount_points(meta::MetaStore& meta, NodeId id, std::vector<Path> directories,
-                                 std::vector<Path> failed_directories);
+// Records the current mount points of directories, and keeps those of other paths, which a failed
+// device or a former host may use again. It waits through an etcd outage.
+Task<Status> record_mount_points(meta::MetaStore& meta, NodeId id, std::vector<Path> directories);
 
 // True once record_mount_points has succeeded for directory.
 bool has_recorded_mount_point(const Path& directory);

@@ -20,12 +20,14 @@
 #include "node/mount_check.h"
 #include "node/node.h"
 #include "node/process_restart.h"
+#include "runtime/combinators.h"
 #include "runtime/loop_thread.h"
 #include "runtime/socket_address.h"
 
 namespace varve::node {
 namespace {
 
+constexpr Duration peer_ping_timeout = 2s;
 constexpr uint64_t rusage_block_size = 512;
 constexpr uint32_t server_threads_per_upload_thread = 4;
 
@@ -85,13 +87,13 @@ class NodeProcess {
     std::vector<std::string> device_faults = exclude_failed_devices();
     if (node_.data_directories.empty()) return absl::UnavailableError(device_faults.front());
     VARVE_RETURN_IF_ERROR(check_claimed_directories());
+    VARVE_ASSIGN_OR_RETURN(tls_, load_tls_context(config_));
     VARVE_RETURN_IF_ERROR(runtime_->run(check_unclaimed_directories()));
     VARVE_RETURN_IF_ERROR(acquire_locks());
     VARVE_ASSIGN_OR_RETURN(NodeOptions options, make_node_options(config_, node_));
     options.excluded_device_faults = std::move(device_faults);
     VARVE_ASSIGN_OR_RETURN(options.listens_on_wildcard, is_own_name_on_loopback(node_.host));
     const std::string metrics_host = options.listens_on_wildcard ? wildcard_host : node_.host;
-    VARVE_ASSIGN_OR_RETURN(tls_, load_tls_context(config_));
     VARVE_ASSIGN_OR_RETURN(NodeEnvironment environment, create_environment());
     spdlog::info("event=node_starting node_id={} pid={} roles={} server_threads={}", node_.id,
                  getpid(), fmt::join(node_.roles, ","), environment.server_runtimes.size());
@@ -137,7 +139,7 @@ class NodeProcess {
     VARVE_CO_RETURN_IF_ERROR(co_await check_mount_points(meta, node_.id, directories));
     // Older data below the mount point of a missing device is not a replaced host.
     VARVE_CO_RETURN_IF_ERROR(co_await check_directory_generation(meta, node_.id, directories));
-    co_return co_await record_mount_points(meta, node_.id, directories, failed_directories_);
+    co_return co_await record_mount_points(meta, node_.id, directories);
   }
 
   // The store keeps the packs of the other devices. It rebuilds its index without the first, but
@@ -155,7 +157,6 @@ class NodeProcess {
                                 ? Status()
                                 : probe_data_directory(directory);
       if (status.ok()) return false;
-      failed_directories_.push_back(directory);
       faults.push_back(fmt::format(
           "the device of '{}' has failed and is not used: {}; replace it and restart the node",
           directory.string(), status));
@@ -204,7 +205,26 @@ class NodeProcess {
 
   // Until this has returned at some start of the node, every other etcd request fails.
   Task<Status> join_etcd() const {
-    return meta::join_etcd(make_etcd_options(config_.etcd_endpoints), node_.id, has_local_state());
+    return meta::join_etcd(make_etcd_options(config_.etcd_endpoints), node_.id, has_local_state(),
+                           [this] { return find_running_peer(); });
+  }
+
+  // A node with empty directories does not listen before it has joined etcd.
+  Task<std::optional<NodeId>> find_running_peer() const {
+    rpc::RpcClient rpc(*runtime_, tls_.get(), {.cluster_id = config_.cluster_id});
+    std::vector<NodeId> ids;
+    std::vector<Task<Result<Buffer>>> pings;
+    for (const NodeConfig& peer : config_.nodes) {
+      if (peer.id == node_.id) continue;
+      ids.push_back(peer.id);
+      pings.push_back(
+          rpc.call(peer.get_address(Service::control), rpc::ping_method, {}, peer_ping_timeout));
+    }
+    const std::vector<Result<Buffer>> responses = co_await wait_for_all(std::move(pings));
+    for (size_t index = 0; index < ids.size(); ++index) {
+      if (responses[index].ok()) co_return ids[index];
+    }
+    co_return std::nullopt;
   }
 
   Result<MetaStoreFactory> connect_to_etcd(std::vector<std::string> endpoints) {
@@ -229,7 +249,8 @@ class NodeProcess {
     environment.create_meta_store = create_meta_store_;
     environment.check_devices = std::bind_front(&NodeProcess::check_and_record_mounts, this);
     environment.record_devices = [this](meta::MetaStore& meta) {
-      return record_directory_generation(meta, node_.id, node_.list_device_directories());
+      return record_directory_generation(meta, node_.id, node_.get_address(Service::control),
+                                         node_.list_device_directories());
     };
     for (const std::string& endpoint : config_.etcd_endpoints) {
       VARVE_ASSIGN_OR_RETURN(environment.etcd_member_factories[endpoint],
@@ -269,7 +290,6 @@ class NodeProcess {
 
   const ClusterConfig& config_;
   NodeConfig node_;  // Without the data directories that have failed.
-  std::vector<Path> failed_directories_;
   std::vector<HostFile> locks_;
   std::unique_ptr<rpc::TlsContext> tls_;
   std::unique_ptr<UringRuntime> runtime_;

@@ -6,8 +6,6 @@ import select
 import signal
 import subprocess
 
-import pytest
-
 from local_cluster import (MEBIBYTE, RESERVATION_PORT_OFFSET, TIMEOUT, is_listening, run_program,
                            wait_until)
 from nbd_client import NbdClient, read_export
@@ -114,8 +112,6 @@ def test_directory_of_another_node_is_refused_before_etcd_is_joined(cluster):
         assert "belongs to another node" in restart_node(cluster, cluster.nodes[1])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a node without files takes an empty etcd for that of a new cluster")
 def test_node_with_an_empty_device_does_not_join_an_empty_etcd(cluster):
     for member in cluster.get_status()["etcd_members"]:
         kill_member(member)
@@ -125,8 +121,6 @@ def test_node_with_an_empty_device_does_not_join_an_empty_etcd(cluster):
         assert "cluster_version_set" not in log
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the first node to join counts removed members among the endpoints")
 def test_first_upgraded_node_starts_with_a_quorum_of_the_remaining_members(cluster):
     members = cluster.get_status()["etcd_members"]
     addresses = get_member_addresses(cluster, range(5))

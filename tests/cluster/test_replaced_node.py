@@ -15,7 +15,7 @@ from test_node_start import read_start_error
 def start_replacement(cluster, port):
     """Runs node 1 from another directory, as on another host."""
     directory = cluster.scratch_directory / "replacement"
-    directory.mkdir()
+    directory.mkdir(exist_ok=True)
     head, table, tail = (cluster.directory / "cluster.toml").read_text().split("[[node]]\n", 2)
     table = re.sub("(?m)^(port|data_directories) = .*\n", "", table)
     table = f'port = {port}\ndata_directories = ["{directory}/data"]\n{table}'
@@ -78,6 +78,31 @@ def test_former_host_that_was_off_does_not_evict_its_replacement(cluster):
     assert read_export(cluster.nodes[1].address, "a") == contents
 
 
+def check_former_host_is_refused(cluster):
+    port, reservation = wait_until(try_reserve_ports, "a port range was free")
+    with reservation:
+        replacement = start_replacement(cluster, port)
+        former = cluster.spawn("former", "node", "run", "--id", 1)
+        wait_until(lambda: former.poll() is not None or replacement.poll() is not None,
+                   "one of the two processes had exited")
+        assert replacement.poll() is None, "the replacement was evicted"
+    return (cluster.scratch_directory / "former.log").read_text()
+
+
+def test_former_host_does_not_evict_a_replacement_with_a_copy_of_it(cluster):
+    cluster.nodes[1].kill()
+    shutil.copytree(cluster.nodes[1].directory, cluster.scratch_directory / "replacement/data")
+    assert "another process replaced" in check_former_host_is_refused(cluster)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="an older release leaves no generation in its directories")
+def test_former_host_of_an_older_release_does_not_evict_its_replacement(cluster):
+    cluster.nodes[1].kill()
+    (cluster.nodes[1].directory / "generation").unlink()
+    check_former_host_is_refused(cluster)
+
+
 def test_node_starts_after_a_crash_before_it_stored_its_generation(cluster):
     """etcd then has a generation that no directory has."""
     for remove_state in (shutil.rmtree, lambda directory: (directory / "generation").unlink()):
@@ -90,16 +115,21 @@ def test_node_starts_after_a_crash_before_it_stored_its_generation(cluster):
 
 
 @needs_mounts
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the replacement has dropped the record of the former mount point")
 def test_former_host_without_its_device_does_not_evict_its_replacement(cluster):
     with add_device(cluster, is_first=False) as device:
         cluster.nodes[1].destroy()  # Leaves no state outside the device.
         device.unmount()
-        port, reservation = wait_until(try_reserve_ports, "a port range was free")
-        with reservation:
-            replacement = start_replacement(cluster, port)
-            former = cluster.spawn("former", "node", "run", "--id", 1)
-            wait_until(lambda: former.poll() is not None or replacement.poll() is not None,
-                       "one of the two processes had exited")
-            assert replacement.poll() is None, "the replacement was evicted"
+        assert "is not mounted" in check_former_host_is_refused(cluster)
+
+
+def test_generation_that_is_briefly_unreadable_does_not_supersede_its_node(cluster):
+    path = cluster.nodes[1].directory / "generation"
+    cluster.nodes[1].kill()
+    generation = path.read_text()
+    path.unlink()
+    path.mkdir()  # Reads and writes of it fail.
+    assert str(path) in read_start_error(cluster)
+    path.rmdir()
+    path.write_text(generation)
+    cluster.start()
+    cluster.wait_until_healthy()
