@@ -22,4 +22,4 @@ as it would if the kill had come a moment later; `cluster audit` gives the final
 `AuditLogEndsTheConfirmationOfAKilledCommand` and `ControllerEndsTheChangeOfAKilledCommand` in `tests/sim`.
 
 **Cost.** A change whose node is unresponsive for 2 s is now ended, where it used to continue. A change that succeeded reports an unknown outcome if
-etcd fails before its record is finished. Each change takes one more round trip and etcd commit (not measured), and is cancelled if over 5 s pass between its two requests. The controller has one more watch.
+etcd fails before its record is finished. Each change takes one more round trip and etcd commit (not measured), and is prepared again if over 5 s pass between its two requests. The controller has one more watch.

@@ -147,6 +147,16 @@ Task<Result<admin::QueryResponse>> AdminClient::run_query(admin::Query query) {
 }
 
 Task<Result<admin::ChangeResponse>> AdminClient::apply_change(admin::Change change) {
+  for (int attempt_count = 1;; ++attempt_count) {
+    Result<admin::ChangeResponse> response = co_await prepare_and_apply_change(change);
+    // This process or its node was paused between the two requests.
+    const bool is_unconfirmed =
+        response.status() == absl::CancelledError(unconfirmed_change_message);
+    if (!is_unconfirmed || attempt_count == max_attempt_count) co_return response;
+  }
+}
+
+Task<Result<admin::ChangeResponse>> AdminClient::prepare_and_apply_change(admin::Change change) {
   VARVE_CO_ASSIGN_OR_RETURN(Peer peer, co_await select_peer());
   VARVE_CO_RETURN_IF_ERROR(
       co_await check_upgrade_restrictions(*this, change, peer.cluster_version));

@@ -60,6 +60,7 @@ class AdminClient {
   // Prefers a node that reaches etcd.
   Task<Result<Peer>> select_peer();
   Task<Result<Peer>> send_hello(std::string address, Duration timeout, bool probes_etcd);
+  Task<Result<admin::ChangeResponse>> prepare_and_apply_change(admin::Change change);
   // Both replace peer with the node that they fail over to.
   Task<Result<admin::ChangeResponse>> send_change(Peer& peer, admin::ChangeRequest request);
   Task<Result<Buffer>> call_with_failover(Peer& peer, rpc::Method method, Buffer body);

@@ -6,6 +6,7 @@
 #include "base/safety_rule.h"
 #include "control/admin_conversions.h"
 #include "control/control_methods.h"
+#include "meta/transaction_limits.h"
 #include "runtime/combinators.h"
 
 namespace varve::control {
@@ -14,6 +15,7 @@ namespace {
 constexpr const char* audit_key_prefix = "audit/";
 constexpr Duration outcome_poll_interval = 100ms;
 constexpr Duration abandonment_check_interval = 2s;
+constexpr Duration etcd_poll_interval = 5s;
 constexpr Duration commit_timeout = 10s;
 constexpr size_t max_concurrent_record_count = 64;
 
@@ -112,7 +114,16 @@ Task<Result<admin::ChangeResponse>> ChangeJournal::apply_once(admin::AuditRecord
   if (age < -options_.max_change_age) {
     outcome = absl::InvalidArgumentError("the request's issued_at_ns is in the future");
   } else if (age <= options_.max_change_age) {
-    outcome = co_await apply({key, revision});
+    std::optional<Result<admin::ChangeResponse>> result;
+    std::optional<Status> etcd_error;
+    Condition is_done;
+    TaskGroup tasks;
+    tasks.spawn(store_result(apply({key, revision}), result, is_done));
+    tasks.spawn(store_result(wait_for_loss_of_etcd(key), etcd_error, is_done));
+    while (!result && !etcd_error) co_await is_done.wait();
+    // The command then moves to a node that can finish the record.
+    if (!result) co_return *etcd_error;
+    outcome = *std::move(result);
   }
   if (absl::IsUnavailable(outcome.status()))
     outcome = make_unknown_outcome(std::string(outcome.status().message()));
@@ -123,6 +134,17 @@ Task<Result<admin::ChangeResponse>> ChangeJournal::apply_once(admin::AuditRecord
   VARVE_CO_ASSIGN_OR_RETURN(const VersionedRecord finished,
                             co_await finish_record(std::move(claimed), outcome));
   co_return outcome.ok() ? outcome : get_recorded_outcome(finished.value);
+}
+
+Task<Status> ChangeJournal::wait_for_loss_of_etcd(std::string key) {
+  for (MonotonicTime response_time = context_.runtime.get_monotonic_time();;) {
+    co_await sleep_for(etcd_poll_interval);
+    const Status status = (co_await context_.meta.get(key)).status();
+    const MonotonicTime now = context_.runtime.get_monotonic_time();
+    if (status.ok()) response_time = now;
+    if (now - response_time >= options_.etcd_outage_timeout)
+      co_return make_error(StatusCode::kUnavailable, "etcd does not respond: {}", status);
+  }
 }
 
 Task<Result<ChangeJournal::VersionedRecord>> ChangeJournal::finish_record(
@@ -157,8 +179,7 @@ Task<Result<ChangeJournal::VersionedRecord>> ChangeJournal::cancel_unless_confir
         context_.meta, get_audit_key(record.value.id()));
     if (current.ok() && current->revision > record.revision) co_return current;
   }
-  const Status outcome = absl::CancelledError(
-      "the change was cancelled before it began, because its command did not confirm it in time");
+  const Status outcome = absl::CancelledError(unconfirmed_change_message);
   co_return co_await finish_record(std::move(record), outcome);
 }
 
@@ -250,7 +271,7 @@ Task<Status> ChangeJournal::trim_records() {
     if (get_age(get_audit_time_ns(record)) < options_.min_record_age) break;
     if (!record.is_finished()) continue;
     transaction.remove(get_audit_key(record.id()), revision);
-    if (transaction.mutations.size() == meta::max_transaction_operation_count) {
+    if (transaction.mutations.size() == meta::max_guarded_operation_count) {
       VARVE_CO_RETURN_IF_ERROR(
           (co_await context_.meta.commit(std::exchange(transaction, {}))).status());
     }

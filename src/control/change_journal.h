@@ -22,6 +22,8 @@ struct ChangeJournalOptions {
   Duration outcome_timeout = 2s;
   // A prepared change is cancelled once its confirmation has been awaited this long.
   Duration confirmation_timeout = 5s;
+  // A node abandons a running change once it has lacked etcd this long.
+  Duration etcd_outage_timeout = 30s;
 };
 
 // The time at which the cluster recorded the change. A caller cannot choose it.
@@ -63,6 +65,8 @@ class ChangeJournal {
 
   void set_claimant(admin::AuditRecord& record) const;
   Task<Result<admin::ChangeResponse>> wait_for_outcome(VersionedRecord record);
+  // Polls key, and returns kUnavailable after etcd_outage_timeout without a response.
+  Task<Status> wait_for_loss_of_etcd(std::string key);
   // Returns the record afterwards, which is finished or has begun.
   Task<Result<VersionedRecord>> cancel_unless_confirmed(VersionedRecord record);
   // Returns the revision up to which all records are finished.

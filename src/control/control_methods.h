@@ -13,6 +13,10 @@ inline constexpr rpc::Method change_progress_method{0x0604};      // ChangeId, A
 inline constexpr rpc::Method node_report_method{0x0605};          // Empty, NodeReport
 inline constexpr rpc::Method controller_activity_method{0x0606};  // Empty, Activity
 
+// The outcome, with kCancelled, of a prepared change that never began.
+inline constexpr const char* unconfirmed_change_message =
+    "the change was cancelled before it began, because its command did not confirm it in time";
+
 // A hello reports lacks_etcd if its read of etcd takes longer.
 inline constexpr Duration etcd_probe_timeout = 500ms;
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "meta/transaction_limits.h"
 #include "meta/transactions.h"
 
 namespace varve::meta {
@@ -28,8 +29,7 @@ bool try_merge(Transaction& merged, const Transaction& addition) {
   }
   const size_t operation_count = std::max(merged.comparisons.size() + new_comparisons.size(),
                                           merged.mutations.size() + addition.mutations.size());
-  if (!merged.comparisons.empty() && operation_count >= max_transaction_operation_count)
-    return false;
+  if (!merged.comparisons.empty() && operation_count >= max_guarded_operation_count) return false;
   std::ranges::move(new_comparisons, std::back_inserter(merged.comparisons));
   std::ranges::copy(addition.mutations, std::back_inserter(merged.mutations));
   return true;

@@ -36,7 +36,7 @@ class Incarnation::GuardedStore final : public MetaStore {
 
   Task<Result<CommitResult>> commit(Transaction transaction) override {
     const Revision revision = incarnation_.revision_;
-    // Only bulk updates of records fill a transaction, and those publish no new object or stream.
+    // A transaction that writes has at most max_guarded_operation_count comparisons.
     if (revision == Revision{} || transaction.comparisons.size() >= max_transaction_operation_count)
       co_return co_await store_->commit(std::move(transaction));
     transaction.require_revision(incarnation_.key_, revision);

@@ -1,6 +1,7 @@
 #include "meta/transactions.h"
 
 #include "meta/commit_batcher.h"
+#include "meta/incarnation.h"
 #include "meta/membership.h"
 #include "meta/watch_hub.h"
 #include "runtime/combinators.h"
@@ -120,6 +121,35 @@ TEST_F(TransactionsTest, BatcherKeepsUncomparedMutationsWithinTheLimitsOfEtcd) {
   for (const auto& result : simulator_.run(wait_for_all(std::move(commits)))) {
     EXPECT_TRUE(result.value().is_applied);
   }
+}
+
+TEST_F(TransactionsTest, FullBatchHasRoomForTheIncarnationAndTheIdentityOfEtcd) {
+  Incarnation incarnation(NodeId{1});
+  simulator_.run(incarnation.register_process(*meta_));
+  const auto store =
+      incarnation.guard_commits(etcd_.create_client(simulator_.get_driver().get_host()));
+  CommitBatcher batcher([&](Transaction transaction) {
+    transaction.require_revision("stream", Revision{});
+    return store->commit(std::move(transaction));
+  });
+  size_t max_comparison_count = 0;
+  etcd_.set_commit_hook([&](const simulator::Host&, const Transaction& transaction) {
+    EXPECT_EQ(transaction.comparisons.back().key, "incarnations/1");
+    max_comparison_count = std::max(max_comparison_count, transaction.comparisons.size());
+    return simulator::CommitFault::none;
+  });
+  std::vector<Task<Result<CommitResult>>> commits;
+  for (int index = 0; index < 300; ++index) {
+    Transaction transaction;
+    transaction.put(fmt::format("key-{}", index), Revision{}, "value");
+    commits.push_back(batcher.commit(std::move(transaction)));
+  }
+  for (const auto& result : simulator_.run(wait_for_all(std::move(commits)))) {
+    EXPECT_TRUE(result.value().is_applied);
+  }
+  etcd_.set_commit_hook({});
+  // The client of a real etcd adds the identity.
+  EXPECT_EQ(max_comparison_count, max_transaction_operation_count - 1);
 }
 
 TEST_F(TransactionsTest, WatcherAppliesModificationsAndDeletions) {

@@ -285,6 +285,18 @@ TEST(StaleChangeTest, ControllerEndsTheChangeOfAKilledCommand) {
   }
 }
 
+TEST(StaleChangeTest, CommandThatWasPausedBetweenItsRequestsRepeatsItsChange) {
+  ChangeCluster cluster;
+  cluster.set_fault(is_claim, [&](Host&) {
+    Host& host = cluster.get_driver().get_host();
+    cluster.schedule_after(0s, [&host] { host.pause(); });
+    cluster.schedule_after(20s, [&host] { host.resume(); });
+    return CommitFault::none;
+  });
+  EXPECT_OK(cluster.apply_text(grant_change));
+  EXPECT_THAT(cluster.describe_state(), HasSubstr("grant_count=1"));
+}
+
 TEST(StaleChangeTest, DelayedCommitDoesNotRecreateAWithdrawnPin) {
   ChangeCluster cluster;
   cluster.set_fault([](const auto& transaction) { return mutates_prefix(transaction, "pins/"); },
@@ -298,6 +310,19 @@ TEST(StaleChangeTest, DelayedCommitDoesNotRecreateAWithdrawnPin) {
   cluster.get_etcd().release_held_commits();
   const simulator::RevisionedStore& store = cluster.get_etcd().get_store();
   EXPECT_EQ(store.list("pins/", store.get_revision()).entries.size(), 0);
+}
+
+TEST(CutOffNodeTest, CommandEndsIfItsNodeLosesOnlyEtcdAfterTheClaim) {
+  ChangeCluster cluster;
+  cluster.set_fault(is_effect, [&](Host& host) {
+    cluster.get_network().partition(host, cluster.get_etcd().get_host());
+    return CommitFault::hold;
+  });
+  admin::Change change;
+  ASSERT_TRUE(google::protobuf::TextFormat::ParseFromString(grant_change, &change));
+  const Status status = cluster.run(run_with_timeout(55s, cluster.apply_change(change)));
+  EXPECT_THAT(status.ToString(), HasSubstr("its outcome is already final"));
+  EXPECT_OK(cluster.check_state_is_final());
 }
 
 TEST(CutOffNodeTest, CommandsUseANodeThatReachesEtcd) {

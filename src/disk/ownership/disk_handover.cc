@@ -3,12 +3,13 @@
 #include "base/metrics.h"
 #include "base/safety_rule.h"
 #include "disk/ownership/owner_protocol.h"
+#include "meta/transaction_limits.h"
 
 namespace varve::disk {
 namespace {
 
 // The stream's record takes one operation.
-constexpr size_t max_group_size = meta::max_transaction_operation_count - 1;
+constexpr size_t max_group_size = meta::max_guarded_operation_count - 1;
 constexpr Duration record_poll_interval = 1s;
 
 // The new epoch voids every head of the disk that the stream's running fold may still publish.

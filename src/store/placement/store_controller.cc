@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/safety_rule.h"
+#include "meta/transaction_limits.h"
 #include "meta/transactions.h"
 #include "runtime/combinators.h"
 #include "runtime/cross_thread.h"
@@ -18,7 +19,7 @@ constexpr Duration update_retry_delay = 250ms;
 constexpr Duration min_update_interval = 100ms;
 constexpr Duration max_update_interval = 5s;
 // Each departure adds a comparison to the transaction that updates the table.
-constexpr size_t max_departure_count = meta::max_transaction_operation_count - 1;
+constexpr size_t max_departure_count = meta::max_guarded_operation_count - 1;
 constexpr Duration scrub_poll_timeout = 10s;
 
 using InventoryRecords = std::map<NodeId, meta::Versioned<InventoryRecord>>;
