@@ -9,8 +9,9 @@ history early, and a change without `--force` could miss a writer.
 
 **Fix.** The command refuses those changes while the cluster version is 1. It learns the version from the hello, or from the status of a node that sends none.
 
-**Open.** A binary of 0.1.0 that is paused between its check of the version and its registration can [register afterwards](cluster-version.md). Its transaction compares only its
-own record, which does not exist for a new node, so no later release can make it fail.
+**Open.** A binary of 0.1.0 that is paused between its check of the version and its registration can [register afterwards](cluster-version.md). No fix exists in a later release. After the pause that binary reads only `nodes/<id>`, and then writes it
+with a comparison of the revision that it has just read. So only that key's value can stop it: a record that is removed, or that does not parse. The key of a running node must hold a valid record, and
+an unused id can be any of 2^32, so no release can write such a value for each.
 
 **Tests.** `RefusesOnlyWhatAnOlderNodeWouldApplyWrongly`, and `OlderBinaryThatWasPausedAfterItsCheckCannotRegister`, expected to fail, in `tests/control`.
 
