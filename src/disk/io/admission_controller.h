@@ -41,6 +41,10 @@ class AdmissionController {
   // One fold takes at most about this much, so that memory is freed at short intervals.
   uint64_t get_max_fold_bytes() const { return get_max_unfolded_bytes() / 4; }
   bool is_congested() const;
+  // A takeover cannot refuse its entries, so it can cause this.
+  bool exceeds_unfolded_bound() const {
+    return backlog_.get_total_bytes() + recovered_bytes_ > get_max_unfolded_bytes();
+  }
   // True if a disk within its guaranteed rate has written in the past second.
   bool has_guaranteed_traffic() const {
     return last_guaranteed_time_ + 1s > context_.runtime.get_monotonic_time();

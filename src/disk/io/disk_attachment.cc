@@ -214,7 +214,10 @@ class DiskAttachment final : public ReadingAttachment {
     const size_t max_patch_count = max_patches_per_block * range.get_block_count();
     std::optional<Semaphore::Permit> fragmented_read_permit;
     std::vector<Patch> patches;
-    while (true) {
+    for (RecoveredPayloads::ReadHold hold(
+             disk_.recovered, disk_.unfolded,
+             [this] { return stream_.admission.exceeds_unfolded_bound(); });
+         ;) {
       if (!fragmented_read_permit &&
           disk_.unfolded.find_patches(range, max_patch_count + 1).size() > max_patch_count) {
         fragmented_read_permit = co_await disk_.admission.fragmented_read_mutex.acquire();
@@ -226,8 +229,7 @@ class DiskAttachment final : public ReadingAttachment {
         if (!patch.is_zero && patch.bytes.empty()) unloaded_sequences.push_back(patch.sequence);
       }
       if (unloaded_sequences.empty()) break;
-      VARVE_CO_RETURN_IF_ERROR(
-          co_await disk_.recovered.load_payloads(disk_.unfolded, std::move(unloaded_sequences)));
+      VARVE_CO_RETURN_IF_ERROR(co_await hold.load_payloads(std::move(unloaded_sequences)));
     }
     Result<BufferChain> bytes = co_await read_with_patches(range, std::move(patches));
     if (fragmented_read_permit && bytes.ok()) bytes = BufferChain{concatenate_buffers(*bytes)};

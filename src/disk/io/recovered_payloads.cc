@@ -11,6 +11,23 @@ bool lacks_payload(UnfoldedEntries& entries, SequenceNumber sequence) {
 
 }  // namespace
 
+RecoveredPayloads::ReadHold::~ReadHold() {
+  for (const SequenceNumber sequence : sequences_) {
+    // A fold may have reset payloads_.
+    const auto hold_count = payloads_.hold_counts_.find(sequence);
+    if (hold_count == payloads_.hold_counts_.end() || --hold_count->second > 0) continue;
+    payloads_.hold_counts_.erase(hold_count);
+    if (sequence <= std::max(payloads_.folding_sequence_, entries_.get_folded_sequence())) continue;
+    if (should_drop_()) entries_.get_entry(sequence).payload = {};
+  }
+}
+
+Task<Status> RecoveredPayloads::ReadHold::load_payloads(std::vector<SequenceNumber> sequences) {
+  for (const SequenceNumber sequence : sequences) ++payloads_.hold_counts_[sequence];
+  sequences_.insert(sequences_.end(), sequences.begin(), sequences.end());
+  return payloads_.load_payloads(entries_, std::move(sequences));
+}
+
 void RecoveredPayloads::add_entry(const std::shared_ptr<log::RecoveredStream>& stream,
                                   const log::RecoveredEntry& entry) {
   if (sources_.empty() || sources_.back().stream != stream) {
@@ -24,6 +41,7 @@ void RecoveredPayloads::add_entry(const std::shared_ptr<log::RecoveredStream>& s
 Task<Status> RecoveredPayloads::load_payloads_through(UnfoldedEntries& entries,
                                                       SequenceNumber last_sequence) {
   last_sequence = std::min(last_sequence, last_sequence_);
+  folding_sequence_ = std::max(folding_sequence_, last_sequence);
   std::vector<SequenceNumber> sequences;
   for (auto sequence = entries.get_folded_sequence(); sequence < last_sequence;) {
     sequences.push_back(sequence = get_next(sequence));

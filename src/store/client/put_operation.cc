@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "base/safety_rule.h"
+
 namespace varve::store {
 
 namespace {
@@ -50,7 +52,7 @@ Task<Status> PutOperation::run() {
       continue;
     }
     dispatch_slice();
-    if (!dispatch_queue_.empty()) co_await services_.runtime.wait_for_next_iteration();
+    if (!dispatch_queue_.empty()) co_await services_.context.runtime.wait_for_next_iteration();
   }
   deliveries_.cancel_all();
   co_return unstored_count_ == 0 ? Status() : result_;
@@ -79,7 +81,9 @@ PutOperation::Destination& PutOperation::get_destination(NodeId id) {
 }
 
 void PutOperation::add_targets(uint32_t object_index) {
-  const ObjectState& state = states_[object_index];
+  ObjectState& state = states_[object_index];
+  complete_if_stored(state);
+  if (state.is_complete) return;
   if (state.targets.empty()) {
     for (const NodeId owner : table_->get_entry(objects_[object_index].hash).owners) {
       if (owner != NodeId{} && get_destination(owner).preference == Preference::usable) {
@@ -92,14 +96,56 @@ void PutOperation::add_targets(uint32_t object_index) {
     if (id == NodeId{}) break;
     add_target(object_index, id);
   }
-  if (state.targets.size() - state.count_targets(TargetState::failed) >= copy_count) return;
+  if (state.targets.size() - state.count_targets(TargetState::failed) >= copy_count) {
+    return add_second_domain(object_index);
+  }
   result_.Update(make_error(
       absl::IsResourceExhausted(node_error_) ? node_error_.code() : StatusCode::kUnavailable,
       "fewer than {} of member_count={} store nodes accept hash={}: last_error={}", copy_count,
       table_->members.size(), format_hash(objects_[object_index].hash), node_error_));
 }
 
-NodeId PutOperation::select_fallback_node(uint32_t object_index) {
+const std::string* PutOperation::find_single_domain(
+    const ObjectState& object_state, std::initializer_list<TargetState> states) const {
+  const std::string* domain = nullptr;
+  for (const Target& target : object_state.targets) {
+    if (std::ranges::count(states, target.state) == 0) continue;
+    const std::string& target_domain = table_->members.at(target.node_id).failure_domain;
+    if (domain != nullptr && *domain != target_domain) return nullptr;
+    domain = &target_domain;
+  }
+  if (domain == nullptr || !is_rule_enforced("store.two_failure_domains")) return nullptr;
+  const bool has_other_domain = std::ranges::any_of(table_->members, [&](const auto& member) {
+    return member.second.failure_domain != *domain && is_node_available(member.first);
+  });
+  return has_other_domain ? domain : nullptr;
+}
+
+bool PutOperation::is_node_available(NodeId id) const {
+  const meta::NodeRecord* node = services_.context.membership.find_node(id);
+  return node != nullptr && node->state() == meta::NODE_STATE_UP && !node->is_draining() &&
+         !node->store_address().empty() && !services_.placement.is_node_full(id) &&
+         !services_.context.health.get_verdict().impaired_store_nodes.contains(id);
+}
+
+void PutOperation::add_second_domain(uint32_t object_index) {
+  const ObjectState& state = states_[object_index];
+  const std::string* domain =
+      find_single_domain(state, {TargetState::pending, TargetState::stored});
+  if (domain == nullptr) return;
+  if (const NodeId id = select_fallback_node(object_index, domain); id != NodeId{}) {
+    return add_target(object_index, id);
+  }
+  if (find_single_domain(state, {TargetState::pending, TargetState::stored, TargetState::late})) {
+    result_.Update(make_error(StatusCode::kUnavailable,
+                              "no store node outside failure_domain={} accepts hash={}: "
+                              "last_error={}",
+                              *domain, format_hash(objects_[object_index].hash), node_error_));
+  }
+}
+
+NodeId PutOperation::select_fallback_node(uint32_t object_index,
+                                          const std::string* excluded_domain) {
   const PartitionIndex partition = get_partition(objects_[object_index].hash);
   const auto& targets = states_[object_index].targets;
   absl::InlinedVector<std::string_view, copy_count> used_domains;
@@ -112,6 +158,10 @@ NodeId PutOperation::select_fallback_node(uint32_t object_index) {
   std::tuple<Preference, bool, bool, uint64_t> best_key;
   for (const auto& [id, member] : table_->members) {
     if (std::ranges::count(targets, id, &Target::node_id) > 0) continue;
+    if (excluded_domain != nullptr &&
+        (member.failure_domain == *excluded_domain || !is_node_available(id))) {
+      continue;
+    }
     const bool is_fallback = !table_->entries[partition].has_owner(id);
     Preference preference = get_destination(id).preference;
     if (is_fallback && member.is_draining) preference = std::max(preference, Preference::draining);
@@ -164,7 +214,7 @@ Task<Status> PutOperation::transfer_objects(NodeId id, const std::vector<uint32_
                                     .timestamp = timestamp_};
   std::vector<bool> is_present(object_indexes.size());
   if (services_.probe_policy.should_probe(size) ||
-      services_.runtime.should_inject_fault("store.probe_first")) {
+      services_.context.runtime.should_inject_fault("store.probe_first")) {
     std::vector<Hash> hashes;
     hashes.reserve(object_indexes.size());
     for (const uint32_t object_index : object_indexes)
@@ -187,13 +237,24 @@ void PutOperation::set_target_states(NodeId id, std::span<const uint32_t> object
   for (const uint32_t object_index : object_indexes) {
     ObjectState& object_state = states_[object_index];
     std::ranges::find(object_state.targets, id, &Target::node_id)->state = state;
-    if (state != TargetState::stored) {
+    if (state == TargetState::stored) ++object_state.stored_count;
+    complete_if_stored(object_state);
+    // Another domain may have become available since the targets were chosen.
+    if (!object_state.is_complete &&
+        (state != TargetState::stored || object_state.stored_count >= copy_count)) {
       dispatch_queue_.push_back(object_index);
-    } else if (++object_state.stored_count == copy_count) {
-      --unstored_count_;
     }
   }
   has_changed_.notify_all();
+}
+
+void PutOperation::complete_if_stored(ObjectState& object_state) {
+  if (object_state.is_complete || object_state.stored_count < copy_count ||
+      find_single_domain(object_state, {TargetState::stored}) != nullptr) {
+    return;
+  }
+  object_state.is_complete = true;
+  --unstored_count_;
 }
 
 }  // namespace varve::store

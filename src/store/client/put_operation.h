@@ -24,11 +24,13 @@ class ProbePolicy {
 
 // One attempt to bring objects to three nodes each, under one version of the partition table. An
 // object goes to its owners, and to a fallback node for each node that is avoided, late or failing.
+// Its copies span two failure domains, unless every node of the others is down, draining, full or
+// has an impaired device.
 // Thread: owned by one event loop.
 class PutOperation {
  public:
   struct Services {
-    Runtime& runtime;
+    meta::NodeContext& context;
     PlacementView& placement;
     StorePeers& peers;
     ProbePolicy& probe_policy;
@@ -42,9 +44,7 @@ class PutOperation {
   // Returns kFailedPrecondition if the table is stale, and kResourceExhausted or kUnavailable if an
   // object has run out of nodes. Call it once.
   Task<Status> run();
-  bool is_stored(size_t object_index) const {
-    return states_[object_index].stored_count >= copy_count;
-  }
+  bool is_stored(size_t object_index) const { return states_[object_index].is_complete; }
 
  private:
   enum class TargetState : uint8_t { pending, late, stored, failed };
@@ -59,6 +59,7 @@ class PutOperation {
 
     absl::InlinedVector<Target, 4> targets;  // Distinct nodes.
     size_t stored_count = 0;
+    bool is_complete = false;
   };
   // In the order in which nodes are chosen.
   enum class Preference : uint8_t { usable, full, draining, unresponsive };
@@ -71,7 +72,14 @@ class PutOperation {
   void dispatch_slice();
   Destination& get_destination(NodeId id);
   void add_targets(uint32_t object_index);
-  NodeId select_fallback_node(uint32_t object_index);
+  // Returns the failure domain of all targets in one of states, if another is available; else null.
+  const std::string* find_single_domain(const ObjectState& object_state,
+                                        std::initializer_list<TargetState> states) const;
+  bool is_node_available(NodeId id) const;
+  void add_second_domain(uint32_t object_index);
+  // With excluded_domain, it considers only the available nodes outside that domain.
+  NodeId select_fallback_node(uint32_t object_index, const std::string* excluded_domain = nullptr);
+  void complete_if_stored(ObjectState& object_state);
   void add_target(uint32_t object_index, NodeId id);
   void send_batch(NodeId id, Destination& destination);
   Task<> deliver_batch(NodeId id, std::vector<uint32_t> object_indexes, uint64_t size);

@@ -107,7 +107,7 @@ Task<Status> StoreClient::replicate_part(StorePeers::Request request,
   std::optional<MonotonicTime> deadline;
   while (true) {
     const TableVersion version = placement_.get_table()->version;
-    PutOperation operation({context_.runtime, placement_, peers_, probe_policy_, options_}, objects,
+    PutOperation operation({context_, placement_, peers_, probe_policy_, options_}, objects,
                            request.object_class, request.gc_epoch, request.priority);
     const Status status = co_await operation.run();
     if (status.ok() || absl::IsResourceExhausted(status)) co_return status;

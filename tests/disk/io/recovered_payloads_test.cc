@@ -1,6 +1,9 @@
+#include "disk/io/recovered_payloads.h"
+
 #include <random>
 
 #include "disk/disk_cluster.h"
+#include "log/stream_writer.h"
 
 namespace varve::disk {
 namespace {
@@ -44,6 +47,55 @@ TEST(RecoveredPayloadsTest, CountAgainstTheBoundOnUnfoldedBytes) {
                       unfolded_bytes, max_unfolded_bytes);
   };
   EXPECT_OK(run_scenario());
+}
+
+TEST(RecoveredPayloadsTest, AboveTheBoundStayOnlyWhileAReadOrAFoldNeedsThem) {
+  DiskCluster cluster;
+  SimulatedNode& node = cluster.get_node(0);
+  const auto run_scenario = [&]() -> Task<Status> {
+    const auto writer = co_await log::StreamWriter::create(node.get_context(), 7, {});
+    const std::string text(block_size, 't');
+    for (const uint64_t sequence : {1, 2, 3}) {
+      writer->append(
+          {.disk_id = DiskId{1}, .sequence = SequenceNumber{sequence}, .length = block_size},
+          to_bytes(text), log::WriteClass::synchronous);
+    }
+    co_await sleep_for(100ms);
+    VARVE_CO_ASSIGN_OR_RETURN(
+        const std::shared_ptr<log::RecoveredStream> stream,
+        co_await log::RecoveredStream::recover(node.get_context(), writer->get_id(), {}));
+    VARVE_CO_ASSIGN_OR_RETURN(const auto recovered_entries,
+                              co_await stream->read_entries(DiskId{1}));
+    UnfoldedEntries entries{SequenceNumber{}};
+    RecoveredPayloads payloads;
+    for (const log::RecoveredEntry& entry : recovered_entries) {
+      payloads.add_entry(stream, entry);
+      entries.append({.header = entry.header});
+    }
+    const auto count_payloads = [&] {
+      return std::ranges::count(entries.get_entries(), false, &UnfoldedEntry::lacks_payload);
+    };
+    bool exceeds_bound = true;
+    const auto read_entries = [&](uint64_t first, uint64_t last) -> Task<Status> {
+      RecoveredPayloads::ReadHold hold(payloads, entries, [&] { return exceeds_bound; });
+      co_return co_await hold.load_payloads({SequenceNumber{first}, SequenceNumber{last}});
+    };
+    {
+      RecoveredPayloads::ReadHold hold(payloads, entries, [] { return true; });
+      VARVE_CO_RETURN_IF_ERROR(co_await hold.load_payloads({SequenceNumber{2}}));
+      VARVE_CO_RETURN_IF_ERROR(co_await read_entries(2, 3));
+      EXPECT_EQ(count_payloads(), 1);
+    }
+    EXPECT_EQ(count_payloads(), 0);
+    VARVE_CO_RETURN_IF_ERROR(co_await payloads.load_payloads_through(entries, SequenceNumber{1}));
+    VARVE_CO_RETURN_IF_ERROR(co_await read_entries(1, 2));
+    EXPECT_EQ(count_payloads(), 1);
+    exceeds_bound = false;
+    VARVE_CO_RETURN_IF_ERROR(co_await read_entries(2, 3));
+    EXPECT_EQ(count_payloads(), 3);
+    co_return Status();
+  };
+  EXPECT_OK(cluster.run(node.call(run_scenario())));
 }
 
 }  // namespace
