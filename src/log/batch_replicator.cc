@@ -404,6 +404,8 @@ Task<> BatchReplicator::run_heartbeats() {
         std::max(lease_period_ * 3 / 4, hedge_latency_multiple * smoothed_latency_);
     update_demotions();
     if (update_dominant_domain()) {
+      // The durable batches may be in one domain, and later ones are useless without them.
+      request_high_priority_fold();
       advance_durable_batch(now);
       has_work_.notify_all();
     }

@@ -226,8 +226,10 @@ Task<Status> StreamWriter::roll_segment(std::vector<SegmentMember> members) {
     *record.add_segments() = create_segment(members, get_durable_batch_number());
   };
   VARVE_CO_RETURN_IF_ERROR((co_await update_record({}, add_segment)).status());
+  const bool had_dominant_domain =
+      find_dominant_domain(context_, replicator_->get_members().list_node_ids()).has_value();
   replicator_->switch_segment(get_current_segment());
-  if (loses_member) replicator_->request_high_priority_fold();
+  if (loses_member || had_dominant_domain) replicator_->request_high_priority_fold();
   spdlog::info("stream rolled: stream_id={} members={}", id_, list_distinct_nodes(members));
   const auto close_old_segment = [last_batch = get_durable_batch_number()](StreamRecord& record) {
     close_segments(record, record.segments_size() - 1, last_batch);

@@ -111,10 +111,14 @@ TEST(FailureDomainsTest, WritesContinueOnceTheOnlyOtherDomainIsMarkedDown) {
   for (const size_t index : {3, 4}) set_member_state(stream, index, meta::NODE_STATE_DOWN);
   EXPECT_TRUE(stream.wait_until_acknowledged(200ms));
   EXPECT_OK(stream.write_entries(2, coded_payload_size));
+  ASSERT_OK(stream.commit_fold());
+  EXPECT_OK(stream.write_entries(1));
+  EXPECT_FALSE(stream.get_writer().is_fold_high_priority());
 
   stream.get_cluster().restart_node(stream.get_member(3));
   set_member_state(stream, 3, meta::NODE_STATE_UP);
   stream.get_cluster().run_for(200ms);
+  EXPECT_TRUE(stream.get_writer().is_fold_high_priority());
   EXPECT_OK(stream.write_entries(1));
   EXPECT_GT(stream.get_cluster().get_log_status(stream.get_member(3)).batch_bytes, 0);
 }
