@@ -2,12 +2,11 @@
 
 **Found by** a review of the documents, and repeated by a model that recorded clients' requests.
 
-**How it shows.** While its node is paused or cut off, a direct client gets neither a reply nor a closed connection, even after its disk has a new owner. A node without file
-descriptors blocks writes as soon as it needs a new connection or file.
+**How it shows.** While its node is paused or cut off, a direct client gets neither a reply nor a closed connection, even after its disk has a new owner.
 
 **Cause.** Only the node can close the connection. A paused process runs no code while its kernel acknowledges the client's packets, and a node that is cut off from the client cannot reach it.
 
 **Not fixed.** NBD has no heartbeat, so only a timeout in the client or a gateway can end the wait. A node that still reaches its client, but no quorum, could close
-the connection; but it cannot tell that from an outage of the whole cluster, which clients are promised to outlast. A reserve of descriptors for the log was not attempted.
+the connection; but it cannot tell that from an outage of the whole cluster, which clients are promised to outlast.
 
-**Tests.** `test_direct_client_loses_its_connection_to_a_paused_node` and `test_node_without_descriptors_acknowledges_writes`, expected to fail.
+**Test.** `test_direct_client_loses_its_connection_to_a_paused_node`, expected to fail.

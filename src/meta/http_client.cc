@@ -7,6 +7,7 @@
 
 #include "base/metrics.h"
 #include "runtime/condition.h"
+#include "runtime/descriptor_reserve.h"
 #include "runtime/thread_pool.h"
 
 namespace varve::meta {
@@ -31,6 +32,16 @@ void export_certificate_expiry(CURL* handle, std::string_view url) {
               {{"member", std::string(url.substr(0, url.find('/')))}})
         .Set(static_cast<double>(curl_getdate(std::string(text).c_str(), nullptr)));
   }
+}
+
+curl_socket_t open_socket(void* /*context*/, curlsocktype /*purpose*/, curl_sockaddr* address) {
+  const int number = ::socket(address->family, address->socktype | SOCK_CLOEXEC, address->protocol);
+  if (number >= 0) {
+    add_spare_socket(address->family);
+    return number;
+  }
+  const SharedDescriptor spare_socket = take_spare_socket(address->family);
+  return spare_socket == nullptr ? CURL_SOCKET_BAD : spare_socket->release_number();
 }
 
 }  // namespace
@@ -157,6 +168,7 @@ void HttpClient::start_transfer(const std::shared_ptr<Transfer>& transfer) {
   curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
   curl_easy_setopt(handle, CURLOPT_TIMEOUT_MS, static_cast<long>(request.drain_timeout / 1ms));
   curl_easy_setopt(handle, CURLOPT_TCP_KEEPALIVE, 1L);
+  curl_easy_setopt(handle, CURLOPT_OPENSOCKETFUNCTION, open_socket);
   // Aborting a transfer must not wait for its name resolution.
   curl_easy_setopt(handle, CURLOPT_QUICK_EXIT, 1L);
   curl_easy_setopt(handle, CURLOPT_HTTPHEADER, transfer->headers);

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <memory>
+#include <utility>
 
 namespace varve {
 
@@ -17,6 +18,8 @@ class FileDescriptor {
 
   int get_number() const { return number_; }
   bool is_valid() const { return number_ >= 0; }
+  // The caller closes the result.
+  int release_number() { return std::exchange(number_, -1); }
 
  private:
   int number_;

@@ -11,6 +11,7 @@
 #include <filesystem>
 
 #include "runtime/chain_cursor.h"
+#include "runtime/descriptor_reserve.h"
 #include "runtime/nonblocking_sender.h"
 #include "runtime/tcp_state.h"
 #include "runtime/unix_peer.h"
@@ -39,13 +40,7 @@ void set_option(const FileDescriptor& descriptor, int level, int name, int value
 }
 
 // Accepted sockets inherit the options of their listener.
-Result<SharedDescriptor> create_socket(const SocketAddress& address) {
-  const int number = ::socket(address.get_family(), SOCK_STREAM | SOCK_CLOEXEC, 0);
-  if (const int error_number = errno; number < 0) {
-    return make_socket_error("socket for", format_address(address), error_number);
-  }
-  SharedDescriptor descriptor = adopt_descriptor(number);
-  if (address.get_family() == AF_UNIX) return descriptor;
+void set_tcp_options(const SharedDescriptor& descriptor, const SocketAddress& address) {
   set_option(*descriptor, SOL_SOCKET, SO_REUSEADDR, 1);
   set_option(*descriptor, SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(*descriptor, IPPROTO_TCP, TCP_NODELAY, 1);
@@ -55,8 +50,18 @@ Result<SharedDescriptor> create_socket(const SocketAddress& address) {
   // Loopback has no congestion, and BBR would pace it with a timer per segment. Linux permits Reno
   // to every user.
   if (constexpr std::string_view algorithm = "reno"; address.is_loopback()) {
-    ::setsockopt(number, IPPROTO_TCP, TCP_CONGESTION, algorithm.data(), algorithm.size());
+    ::setsockopt(descriptor->get_number(), IPPROTO_TCP, TCP_CONGESTION, algorithm.data(),
+                 algorithm.size());
   }
+}
+
+Result<SharedDescriptor> create_socket(const SocketAddress& address) {
+  const int number = ::socket(address.get_family(), SOCK_STREAM | SOCK_CLOEXEC, 0);
+  if (const int error_number = errno; number < 0) {
+    return make_socket_error("socket for", format_address(address), error_number);
+  }
+  SharedDescriptor descriptor = adopt_descriptor(number);
+  if (address.get_family() != AF_UNIX) set_tcp_options(descriptor, address);
   return descriptor;
 }
 
@@ -95,12 +100,36 @@ struct SendRequest : UringQueue::Request {
   msghdr message{};
 };
 
-struct ConnectRequest : UringQueue::Request {
+struct AddressRequest : UringQueue::Request {
   SharedDescriptor descriptor;
   SocketAddress address;
 };
 
-struct AcceptRequest : ConnectRequest {
+struct ConnectRequest : AddressRequest {
+  // It runs once the kernel has completed the request, even if that was cancelled.
+  ~ConnectRequest() override {
+    if (holds_spare_socket) return_spare_socket(address.get_family(), std::move(descriptor));
+  }
+
+  Status open_socket() {
+    const int family = address.get_family();
+    Result<SharedDescriptor> new_descriptor = create_socket(address);
+    if (new_descriptor.ok()) {
+      descriptor = *std::move(new_descriptor);
+      if (family != AF_UNIX) add_spare_socket(family);
+      return {};
+    }
+    descriptor = take_spare_socket(family);
+    if (descriptor == nullptr) return new_descriptor.status();
+    holds_spare_socket = true;
+    set_tcp_options(descriptor, address);
+    return {};
+  }
+
+  bool holds_spare_socket = false;
+};
+
+struct AcceptRequest : AddressRequest {
   void discard_result() override {
     if (result >= 0) ::close(result);
   }
@@ -242,6 +271,7 @@ class UringListener final : public Listener {
   Task<Result<std::unique_ptr<Socket>>> accept() override {
     UringOperation<AcceptRequest> operation(runtime_.get_queue());
     operation->descriptor = descriptor_;
+    co_await wait_for_unreserved_descriptor();
     for (bool has_warned = false;; has_warned = true) {
       SocketAddress& peer = operation->address = {};
       io_uring_sqe entry{};
@@ -263,6 +293,14 @@ class UringListener final : public Listener {
   std::string get_address() const override { return address_; }
 
  private:
+  // New connections wait in the backlog meanwhile.
+  Task<> wait_for_unreserved_descriptor() {
+    for (bool has_warned = false; !has_unreserved_descriptor(); has_warned = true) {
+      if (!has_warned) spdlog::warn("{}", make_socket_error("accept on", address_, EMFILE));
+      co_await sleep_for(accept_retry_delay);
+    }
+  }
+
   UringRuntime& runtime_;
   SharedDescriptor descriptor_;
   std::string address_;
@@ -283,8 +321,8 @@ void remove_stale_socket_file(const SocketAddress& address) {
 
 Task<Result<std::unique_ptr<Socket>>> connect_socket(UringRuntime& runtime, SocketAddress address) {
   UringOperation<ConnectRequest> operation(runtime.get_queue());
-  VARVE_CO_ASSIGN_OR_RETURN(operation->descriptor, create_socket(address));
   operation->address = address;
+  VARVE_CO_RETURN_IF_ERROR(operation->open_socket());
   io_uring_sqe entry{};
   io_uring_prep_connect(&entry, operation->descriptor->get_number(),
                         operation->address.get_pointer(), address.size);
@@ -296,6 +334,7 @@ Task<Result<std::unique_ptr<Socket>>> connect_socket(UringRuntime& runtime, Sock
   }
   if (operation->result < 0)
     co_return make_socket_error("connect to", peer_address, -operation->result);
+  operation->holds_spare_socket = false;
   co_return std::make_unique<UringSocket>(runtime, operation->descriptor, std::move(peer_address));
 }
 

@@ -175,8 +175,6 @@ def test_failed_device_of_the_log_is_left_out(cluster):
         assert process.poll() is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a node without descriptors cannot connect to the other nodes")
 def test_writes_complete_while_descriptors_have_run_out(cluster):
     cluster.create_disk("a", MEBIBYTE)
     node = cluster.nodes[1]

@@ -51,8 +51,6 @@ def test_request_outlasts_gateway_restarts_at_shorter_intervals(cluster):
             cluster.start_gateway(address=address)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a node without file descriptors cannot reconnect to its log's members")
 def test_node_without_descriptors_acknowledges_writes(cluster):
     cluster.create_disk("disk", MEBIBYTE)
     node = cluster.nodes[1]

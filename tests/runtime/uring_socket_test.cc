@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <sys/resource.h>
 
+#include "runtime/descriptor_reserve.h"
 #include "runtime/loop_thread.h"
 #include "runtime/socket_reader.h"
 #include "runtime/socket_writer.h"
@@ -15,7 +16,10 @@ Task<> send_chain(Socket& socket, BufferChain chain) {
   EXPECT_OK(co_await socket.send(std::move(chain)));
 }
 
+// Closes the spare sockets, which the process keeps deliberately.
 size_t count_open_descriptors() {
+  while (take_spare_socket(AF_INET) != nullptr) {
+  }
   return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {});
 }
 
@@ -131,7 +135,7 @@ TEST_F(UringSocketTest, ShutdownEndsTheStreamOnBothSides) {
 TEST_F(UringSocketTest, CompletesMoreOperationsInOneTurnThanTheQueuesHold) {
   rlimit limit{};
   ::getrlimit(RLIMIT_NOFILE, &limit);
-  const size_t pair_count = std::min<size_t>(6000, (limit.rlim_cur - 100) / 2);
+  const size_t pair_count = std::min<size_t>(6000, (limit.rlim_cur * 7 / 8 - 400) / 2);
   const auto listener = runtime_->listen(directory_.get_path("socket")).value();
   std::vector<SocketPair> pairs(pair_count);
   for (SocketPair& pair : pairs) {
