@@ -9,6 +9,7 @@
 #include "control/node_lifecycle.h"
 #include "control/role_change.h"
 #include "runtime/combinators.h"
+#include "runtime/listen_retry.h"
 
 namespace varve::node {
 namespace {
@@ -130,8 +131,8 @@ Task<Status> Node::start_control_loop() {
   server.register_message_handler<admin::Empty>(
       control::node_report_method,
       [this](const admin::Empty& /*request*/) { return collect_report(); });
-  VARVE_CO_RETURN_IF_ERROR(
-      server.listen(options_.get_listening_address(options_.record.control_address())));
+  VARVE_CO_RETURN_IF_ERROR(co_await start_listener(
+      server, options_.get_listening_address(options_.record.control_address())));
   if (environment_.check_devices) {
     VARVE_CO_RETURN_IF_ERROR(co_await environment_.check_devices(control_loop_.get_meta()));
   }
@@ -173,7 +174,8 @@ Task<Status> Node::start_log_role() {
   }
   VARVE_CO_ASSIGN_OR_RETURN(log_node_,
                             co_await log::LogNode::open(context, server, std::move(options)));
-  co_return server.listen(options_.get_listening_address(options_.record.log_address()));
+  co_return co_await start_listener(server,
+                                    options_.get_listening_address(options_.record.log_address()));
 }
 
 Task<Status> Node::start_store_role() {
@@ -189,7 +191,8 @@ Task<Status> Node::start_store_role() {
       store_loop_->create_store_client(context, object_cache_, client_options);
   store.open_connections();
   gc_service_.emplace(context, server, store, *store_node_, options_.control.gc);
-  co_return server.listen(options_.get_listening_address(options_.record.store_address()));
+  co_return co_await start_listener(
+      server, options_.get_listening_address(options_.record.store_address()));
 }
 
 // The client delegates its puts to upload_loop, unless that is null.
@@ -239,8 +242,8 @@ Task<Status> Node::start_server_role() {
   disk::DiskServerOptions disk_options = options_.disk;
   disk_options.lacks_etcd = [this] { return incarnation_.lacks_etcd(); };
   disk_service_.emplace(threads, server, disk_options);
-  VARVE_CO_RETURN_IF_ERROR(
-      server.listen(options_.get_listening_address(options_.record.server_address())));
+  VARVE_CO_RETURN_IF_ERROR(co_await start_listener(
+      server, options_.get_listening_address(options_.record.server_address())));
 
   std::vector<nbd::NbdThread> nbd_threads;
   const auto held_grants = std::make_shared<control::HeldGrants>();
@@ -253,8 +256,8 @@ Task<Status> Node::start_server_role() {
   nbd::NbdServerOptions nbd_options = options_.nbd;
   nbd_options.cluster_id = options_.cluster_id;
   nbd_server_.emplace(std::move(nbd_threads), environment_.tls, nbd_options);
-  co_return nbd_server_->listen(options_.get_listening_address(options_.record.nbd_address()))
-      .status();
+  co_return co_await start_listener(*nbd_server_,
+                                    options_.get_listening_address(options_.record.nbd_address()));
 }
 
 void Node::start_control_plane() {
