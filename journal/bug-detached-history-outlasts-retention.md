@@ -4,9 +4,11 @@
 
 **Symptom.** With a retention of 24 s, an overwritten state was still served after 75 s. It stays for up to `gc_interval` longer than the guarantees said.
 
-**Cause.** Only the start of a collection cycle expires a disk that has no owner.
+**Cause.** Only a collection cycle, or the estimate for one, expired a disk that has no owner. Their schedule follows the cluster's default retention, not the disk's.
 
-**Open.** Two designs were considered and not built. A frequent pass would read the whole catalog and every detached head each time, so it needs an index of due times in etcd.
-Refusing states by their age would have to apply the retention schedule, the holds and the uptime in every query, and a mistake would refuse a promised restore. The bug only keeps data longer.
+**Fix.** The controller scans the catalog every 10 s, pausing 5 ms per disk, and reads only the heads of disks without an owner. It expires those that are due, and drops deleted ones. A scan that finds none writes nothing.
+With `gc_interval = "0"` it does not run. Rejected: an index of due times in etcd, which older nodes would not maintain, and refusing states by their age, where a mistake would refuse a promised restore.
 
-**Tests.** `HistoryExpiresWithoutACollectionCycle`, expected to fail.
+**Tests.** `HistoryExpiresWithoutACollectionCycle`, which also checks that the state is kept until then.
+
+**Cost.** At most 200 records and heads per second; not measured. A scan of 40,000 disks computes to over 200 s, by which expiry can be late.

@@ -14,5 +14,6 @@ A cycle on a full cluster warns of what did not expire. A check in the sender wo
 
 **Cost.** Restores on a full cluster have 1% of a node beyond the reserve of folds, instead of 3%. Older store nodes keep one reserve until they are upgraded.
 
-**Open.** Merges do not get the last third: one that is too large for it would refill it with garbage before every expiry. So blocks that were trimmed from an older layer stay while restores hold the first third
-(`TrimmedBlocksOfAnOlderLayerAreFreedAfterRestoresHaveTakenTheirReserve`, expected to fail).
+**Merges.** Only a merge drops the blocks that were trimmed from an older layer, and restores left it no space. It must not get the last third, which one that is too large would refill with garbage before every expiry.
+So half of the first third is now for the merges of disks without history, after a refusal (`TrimmedBlocksOfAnOlderLayerAreFreedAfterRestoresHaveTakenTheirReserve`, attached and detached).
+That leaves restores 0.5% of a node. A merge writes 32 bytes per remaining block, and one that exceeds 0.5% of the nodes, or 170 MiB on each, still waits for other space.

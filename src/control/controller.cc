@@ -21,6 +21,7 @@ constexpr size_t max_concurrent_move_count = 16;
 constexpr size_t min_serving_node_count = 3;
 constexpr size_t tolerated_failure_count = 2;
 constexpr Duration version_join_delay = 2s;
+constexpr Duration unowned_expiry_interval = 10s;
 
 // Logs an error only when it differs from that of the previous run.
 Task<> run_periodic_task(std::string name, Duration interval, std::function<Task<Status>()> task,
@@ -61,6 +62,11 @@ Task<> Controller::run_leader_tasks() {
   tasks.spawn(run_periodic_task("recover_orphans", options_.orphan_recovery_interval, [this] {
     return services_.disks.call(&disk::DiskAdmin::recover_orphans);
   }));
+  if (services_.gc_coordinator.get_options().schedule.is_automatic) {
+    tasks.spawn(run_periodic_task("expire_unowned_history", unowned_expiry_interval, [this] {
+      return services_.disks.call(&disk::DiskAdmin::expire_unowned_history);
+    }));
+  }
   tasks.spawn(run_periodic_task("drain", options_.drain_interval,
                                 [this] { return move_disks_off_draining_nodes(); }));
   tasks.spawn(run_periodic_task("balance", options_.balance_interval, [this] {

@@ -34,16 +34,6 @@ bool is_flush_due(const DiskHead& head, const HistoryOptions& options, meta::Clu
   return is_overlay_full(head, options) || now.uptime - head.open_uptime > max_age;
 }
 
-// The oldest entry has the longest retention, so all earlier intervals have then expired too.
-bool has_open_interval_expired(const DiskHead& head, meta::ClusterTime now,
-                               RetentionPolicy policy) {
-  const Interval& interval = head.open_interval;
-  if (interval.chunks.empty() || head.last_timestamp >= policy.hold_timestamp) return false;
-  const Duration retention = head.retention_schedule.get_retention(get_next(head.oldest_sequence));
-  return has_expired({head.last_timestamp, interval.last_uptime}, now,
-                     std::max(retention, policy.duration));
-}
-
 Status validate_entry(const HistoryEntry& entry, SequenceNumber previous, uint64_t size_bytes) {
   const auto reject = [&](std::string_view problem) {
     return make_error(StatusCode::kInvalidArgument,
@@ -240,7 +230,7 @@ bool DiskHistory::is_maintenance_due(meta::ClusterTime now, RetentionPolicy rete
 }
 
 bool DiskHistory::has_expired_history(meta::ClusterTime now, RetentionPolicy retention) const {
-  return is_expiry_due(head_, now, retention) || has_open_interval_expired(head_, now, retention);
+  return has_expired_interval(head_, now, retention);
 }
 
 std::optional<MergePlan> DiskHistory::plan_merge(const ImagePredicate& is_image_live) const {

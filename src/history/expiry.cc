@@ -56,6 +56,20 @@ bool is_expiry_due(const DiskHead& head, meta::ClusterTime now, RetentionPolicy 
   return !head.index.empty() && has_oldest_interval_expired(head, now, policy);
 }
 
+// The oldest entry has the longest retention, so all earlier intervals have then expired too.
+bool has_open_interval_expired(const DiskHead& head, meta::ClusterTime now,
+                               RetentionPolicy policy) {
+  const Interval& interval = head.open_interval;
+  if (interval.chunks.empty() || head.last_timestamp >= policy.hold_timestamp) return false;
+  const Duration retention = head.retention_schedule.get_retention(get_next(head.oldest_sequence));
+  return has_expired({head.last_timestamp, interval.last_uptime}, now,
+                     std::max(retention, policy.duration));
+}
+
+bool has_expired_interval(const DiskHead& head, meta::ClusterTime now, RetentionPolicy policy) {
+  return is_expiry_due(head, now, policy) || has_open_interval_expired(head, now, policy);
+}
+
 Task<Status> update_history_index(HistoryContext& context, DiskHead& head,
                                   std::vector<Interval> closed_intervals, meta::ClusterTime now,
                                   WallTime hold_timestamp, store::ObjectWriter& writer) {

@@ -11,6 +11,9 @@ namespace varve::history {
 
 // True if the oldest closed interval has expired, by its own retention and by policy.
 bool is_expiry_due(const DiskHead& head, meta::ClusterTime now, RetentionPolicy policy);
+bool has_open_interval_expired(const DiskHead& head, meta::ClusterTime now, RetentionPolicy policy);
+// True if either of the above is.
+bool has_expired_interval(const DiskHead& head, meta::ClusterTime now, RetentionPolicy policy);
 
 // Appends closed_intervals to the index of head, and drops the expired intervals from both.
 Task<Status> update_history_index(HistoryContext& context, DiskHead& head,

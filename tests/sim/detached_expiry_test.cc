@@ -1,6 +1,5 @@
 #include "nbd/nbd_client.h"
 #include "sim_harness/node_cluster.h"
-#include "support/known_failure.h"
 #include "support/status_matchers.h"
 
 namespace varve {
@@ -28,15 +27,16 @@ TEST(DetachedExpiryTest, HistoryExpiresWithoutACollectionCycle) {
   disk.set_retention_ns(retention.count());
   ASSERT_OK(cluster.run(cluster.apply_change(change)));
   ASSERT_OK(cluster.run(overwrite_block(cluster)));
-  cluster.run_for(2 * retention);
-
-  expect_known_failure("the overwritten state is still retained", [&] {
+  const auto resolve_overwritten_state = [&] {
     admin::Query query;
     query.mutable_resolve_version()->set_name("a");
     query.mutable_resolve_version()->mutable_point()->set_sequence(1);
-    if (!cluster.run(cluster.get_admin().run_query(query)).ok()) return Status();
-    return absl::UnknownError("the overwritten state is still retained");
-  });
+    return cluster.run(cluster.get_admin().run_query(query)).status();
+  };
+  cluster.run_for(retention - 2s);
+  EXPECT_OK(resolve_overwritten_state());
+  cluster.run_for(retention);
+  EXPECT_EQ(resolve_overwritten_state().code(), StatusCode::kOutOfRange);
 }
 
 }  // namespace

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "history/stored_merge.h"
+
 namespace varve::disk {
 
 void LayerMerger::start_merge_if_due(const std::shared_ptr<OwnedDisk>& disk) {
@@ -37,11 +39,15 @@ Task<Status> LayerMerger::merge_disk(OwnedDisk& disk) {
   std::optional<history::MergePlan> plan = disk.plan_merge();
   if (!plan) co_return Status();
   std::shared_ptr<store::ObjectWriter> writer = stream_.create_object_writer(gc_epoch_);
-  VARVE_CO_ASSIGN_OR_RETURN(
-      history::MergeResult result,
-      co_await history::merge_layers(stream_.context.history, std::move(*plan), *writer));
-  VARVE_CO_RETURN_IF_ERROR(co_await writer->flush());
-  disk.merge.finish({std::move(result), std::move(writer)});
+  Result<history::MergeResult> result =
+      co_await store_merge(stream_.context.history, *plan, *writer);
+  if (absl::IsResourceExhausted(result.status()) && can_free_blocks(*plan)) {
+    writer = stream_.create_object_writer(gc_epoch_);
+    writer->use_merge_reserve();
+    result = co_await store_merge(stream_.context.history, std::move(*plan), *writer);
+  }
+  VARVE_CO_RETURN_IF_ERROR(result);
+  disk.merge.finish({*std::move(result), std::move(writer)});
   co_return Status();
 }
 

@@ -128,6 +128,10 @@ Task<Status> DiskAdmin::mark_log(GcEpoch gc_epoch, StreamId stream_id) {
   return mark_unfolded_blocks(context_, gc_epoch, stream_id);
 }
 
-Task<Status> DiskAdmin::expire_history() { return expire_all_history(context_); }
+Task<Status> DiskAdmin::expire_history() { return expire_all_history(context_, expiry_mutex_); }
+
+Task<Status> DiskAdmin::expire_unowned_history() {
+  return disk::expire_unowned_history(context_, expiry_mutex_);
+}
 
 }  // namespace varve::disk

@@ -93,6 +93,8 @@ class DiskAdmin {
   // For the controller, before a collection cycle. Flushes and expires every disk for which that is
   // due, and drops deleted disks whose retention has ended.
   Task<Status> expire_history();
+  // For the controller, between cycles. Owners expire their own disks.
+  Task<Status> expire_unowned_history();
   // Marks, for the cycle of gc_epoch, the blocks that only a stream's log refers to.
   Task<Status> mark_log(GcEpoch gc_epoch, StreamId stream_id);
 
@@ -104,6 +106,7 @@ class DiskAdmin {
   DiskCreator creator_;
   OrphanRecovery orphan_recovery_;
   IsolationPlanner isolation_planner_;
+  Semaphore expiry_mutex_{1};
 };
 
 }  // namespace varve::disk

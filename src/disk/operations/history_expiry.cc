@@ -8,7 +8,9 @@
 #include "disk/catalog/retention_holds.h"
 #include "disk/operations/loss_acceptance.h"
 #include "disk/ownership/owner_protocol.h"
+#include "history/expiry.h"
 #include "history/history_queries.h"
+#include "history/stored_merge.h"
 #include "meta/gc_epoch.h"
 #include "runtime/combinators.h"
 
@@ -21,11 +23,16 @@ constexpr size_t min_concurrent_stream_count = 32;
 constexpr size_t concurrent_stream_divisor = 8;
 constexpr size_t max_concurrent_disk_count = 16;
 constexpr Duration temporary_disk_lifetime = 1h;
+constexpr Duration scan_pause_per_disk = 5ms;
 
 // What is common to all disks of one pass.
 struct ExpiryPass {
   GcEpoch gc_epoch{};
   std::set<uint64_t> live_image_ids;
+
+  std::optional<history::MergePlan> plan_merge(const history::DiskHistory& history) const {
+    return history.plan_merge([this](DiskId id) { return live_image_ids.contains(get_value(id)); });
+  }
 };
 
 // It does not depend on a new head, for which a full store may have no space.
@@ -63,8 +70,7 @@ Task<Result<Hash>> write_maintained_head(ServerContext& context, const ExpiryPas
                                          const history::DiskHistory& history,
                                          history::HistoryChange change) {
   store::ObjectWriter writer(context.store, pass.gc_epoch);
-  const auto is_image_live = [&](DiskId id) { return pass.live_image_ids.contains(get_value(id)); };
-  if (std::optional<history::MergePlan> plan = history.plan_merge(is_image_live)) {
+  if (std::optional<history::MergePlan> plan = pass.plan_merge(history)) {
     VARVE_CO_ASSIGN_OR_RETURN(
         change.merge, co_await history::merge_layers(context.history, std::move(*plan), writer));
   } else if (!history.is_maintenance_due(change.now, change.retention)) {
@@ -73,7 +79,8 @@ Task<Result<Hash>> write_maintained_head(ServerContext& context, const ExpiryPas
   co_return co_await write_head(history, std::move(change), writer);
 }
 
-// Like write_maintained_head, but if the store is too full for that, it only expires history.
+// Like write_maintained_head, but if the store is too full for that, it only expires history, or
+// once none is left, merges away the blocks that are shadowed.
 Task<Result<Hash>> write_next_head(ServerContext& context, const ExpiryPass& pass,
                                    const history::DiskHistory& history, const DiskRecord& record) {
   const meta::ClusterTime now = context.get_cluster_time();
@@ -81,9 +88,14 @@ Task<Result<Hash>> write_next_head(ServerContext& context, const ExpiryPass& pas
                                 .now = now,
                                 .retention = get_retention_policy(record, now)};
   const Result<Hash> head_hash = co_await write_maintained_head(context, pass, history, change);
-  if (!absl::IsResourceExhausted(head_hash.status()) ||
-      !history.has_expired_history(now, change.retention)) {
-    co_return head_hash;
+  if (!absl::IsResourceExhausted(head_hash.status())) co_return head_hash;
+  if (!history.has_expired_history(now, change.retention)) {
+    std::optional<history::MergePlan> plan = pass.plan_merge(history);
+    if (!plan || !can_free_blocks(*plan)) co_return head_hash;
+    store::ObjectWriter merge_writer(context.store, pass.gc_epoch);
+    merge_writer.use_merge_reserve();
+    VARVE_CO_ASSIGN_OR_RETURN(
+        change.merge, co_await store_merge(context.history, std::move(*plan), merge_writer));
   }
   store::ObjectWriter writer(context.store, pass.gc_epoch);
   writer.use_expiry_reserve();
@@ -166,15 +178,64 @@ Task<Status> maintain_stream(ServerContext& context, const log::StreamRecord& st
       .status();
 }
 
-}  // namespace
-
-Task<Status> expire_all_history(ServerContext& context) {
-  ExpiryPass pass;
+// Fills in pass, and returns the catalog for it.
+Task<Result<CatalogSnapshot>> begin_pass(ServerContext& context, ExpiryPass& pass) {
   VARVE_CO_ASSIGN_OR_RETURN(pass.gc_epoch, co_await meta::read_gc_epoch(context.meta));
-  VARVE_CO_ASSIGN_OR_RETURN(const CatalogSnapshot catalog, co_await read_catalog(context.meta));
+  VARVE_CO_ASSIGN_OR_RETURN(CatalogSnapshot catalog, co_await read_catalog(context.meta));
   for (const auto& [record, revision] : catalog.disks) {
     if (record.is_image()) pass.live_image_ids.insert(record.id());
   }
+  co_return catalog;
+}
+
+// A head that cannot be read is left to the collection cycle, which reports it.
+Task<bool> has_expired_unowned_history(ServerContext& context, const DiskRecord& record) {
+  if (record.owner_stream_id() != 0 || record.is_temporary() ||
+      (record.is_image() && !record.is_deleted())) {
+    co_return false;
+  }
+  const Result<Hash> head_hash = parse_hash(record.head());
+  if (!head_hash.ok()) co_return false;
+  const auto head = co_await history::load_disk_head(context.history, *head_hash);
+  const meta::ClusterTime now = context.get_cluster_time();
+  co_return head.ok() &&
+      (has_deletion_expired(record, *head, now) ||
+       history::has_expired_interval(*head, now, get_retention_policy(record, now)));
+}
+
+// The result is only a hint. The pauses bound the rate of reads from etcd and from the store.
+Task<Result<std::set<uint64_t>>> find_expired_unowned_disks(ServerContext& context) {
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult listing,
+                            co_await context.meta.list(disk_key_prefix));
+  std::set<uint64_t> ids;
+  for (const meta::KeyValue& entry : listing.entries) {
+    VARVE_CO_ASSIGN_OR_RETURN(const VersionedDisk disk, meta::parse_versioned<DiskRecord>(entry));
+    if (co_await has_expired_unowned_history(context, disk.value)) ids.insert(disk.value.id());
+    co_await sleep_for(scan_pause_per_disk);
+  }
+  co_return ids;
+}
+
+}  // namespace
+
+Task<Status> expire_unowned_history(ServerContext& context, Semaphore& pass_mutex) {
+  VARVE_CO_ASSIGN_OR_RETURN(const std::set<uint64_t> ids,
+                            co_await find_expired_unowned_disks(context));
+  if (ids.empty()) co_return Status();
+  const Semaphore::Permit lock = co_await pass_mutex.acquire();
+  ExpiryPass pass;
+  VARVE_CO_ASSIGN_OR_RETURN(CatalogSnapshot catalog, co_await begin_pass(context, pass));
+  std::erase_if(catalog.disks,
+                [&](const VersionedDisk& disk) { return !ids.contains(disk.value.id()); });
+  co_return co_await attempt_each_concurrently(
+      catalog.disks.size(), max_concurrent_disk_count,
+      [&](size_t index) { return expire_disk(context, catalog.disks[index], pass); });
+}
+
+Task<Status> expire_all_history(ServerContext& context, Semaphore& pass_mutex) {
+  const Semaphore::Permit lock = co_await pass_mutex.acquire();
+  ExpiryPass pass;
+  VARVE_CO_ASSIGN_OR_RETURN(const CatalogSnapshot catalog, co_await begin_pass(context, pass));
   std::vector<const log::StreamRecord*> streams;
   for (const auto& [stream_id, stream] : catalog.streams) streams.push_back(&stream.value);
 

@@ -31,7 +31,13 @@ Task<Status> ObjectWriter::flush() {
 
 Task<Status> ObjectWriter::renew(GcEpoch gc_epoch) {
   if (gc_epoch == gc_epoch_) co_return Status();
-  VARVE_CO_RETURN_IF_ERROR(co_await store_.retain(stored_hashes_, gc_epoch));
+  const Status status = co_await store_.retain(stored_hashes_, gc_epoch);
+  if (absl::IsNotFound(status)) {
+    co_return make_error(status.code(),
+                         "unpublished objects of gc_epoch={} were collected by gc_epoch={}: {}",
+                         gc_epoch_, gc_epoch, status);
+  }
+  VARVE_CO_RETURN_IF_ERROR(status);
   gc_epoch_ = gc_epoch;
   co_return Status();
 }

@@ -15,6 +15,9 @@ class ObjectWriter {
   // Lets the puts use the last part of a full store's reserve. Only for work that expires history
   // or folds acknowledged requests, after a put without it has returned kResourceExhausted.
   void use_expiry_reserve() { priority_ = Priority::fold; }
+  // Lets the puts use a part of a full store's reserve that restores cannot take. Only for a merge
+  // that frees blocks, after a put without it has returned kResourceExhausted.
+  void use_merge_reserve() { priority_ = Priority::marking; }
   // Queues object and returns its hash.
   Hash add_object(Buffer object);
   // Includes objects that were put by other means, under the same epoch, in later renewals.

@@ -13,12 +13,13 @@ uint64_t compute_reserve_size(const SpaceReserve& reserve, uint64_t capacity_byt
   return std::min(static_cast<uint64_t>(reserve.fraction * capacity_bytes), reserve.max_bytes);
 }
 
-// Returns the thirds of the metadata reserve that a put must leave. The last is for folds and
-// expiry, and the one before for the compaction of stripes, since only these free space.
-uint64_t count_reserved_thirds(ObjectClass object_class, Priority priority) {
-  if (object_class != ObjectClass::metadata) return 3;
+// Returns the sixths of the metadata reserve that a put must leave. The last two are for folds and
+// expiry, two for the compaction of stripes and one for merges, since only these free space.
+uint64_t count_reserved_sixths(ObjectClass object_class, Priority priority) {
+  if (object_class != ObjectClass::metadata) return 6;
   if (priority == Priority::fold) return 0;
-  return priority == Priority::compaction ? 1 : 2;
+  if (priority == Priority::compaction) return 2;
+  return priority == Priority::marking ? 4 : 5;
 }
 
 }  // namespace
@@ -40,7 +41,7 @@ uint64_t SpaceManager::get_reserved_bytes(ObjectClass object_class, Priority pri
   return compute_reserve_size(options_.compaction_reserve, capacity_bytes) +
          capacity_bytes / capacity_per_index_byte / options_.index_shard_count +
          compute_reserve_size(options_.metadata_reserve, capacity_bytes) *
-             count_reserved_thirds(object_class, priority) / 3;
+             count_reserved_sixths(object_class, priority) / 6;
 }
 
 StoreUsage SpaceManager::get_usage() const {
@@ -80,7 +81,7 @@ Status SpaceManager::check_admission(ObjectClass object_class, Priority priority
 
 Status SpaceManager::admit_put(ObjectClass object_class, Priority priority, uint64_t byte_count) {
   Status status = check_admission(object_class, priority, byte_count);
-  if (status.ok() || count_reserved_thirds(object_class, priority) > 0 ||
+  if (status.ok() || count_reserved_sixths(object_class, priority) > 0 ||
       byte_count > std::min(expiry_allowance_bytes_.value_or(0), get_usage().available_bytes)) {
     return status;
   }
@@ -90,7 +91,7 @@ Status SpaceManager::admit_put(ObjectClass object_class, Priority priority, uint
 
 Task<Status> SpaceManager::prepare_put(ObjectClass object_class, Priority priority,
                                        uint64_t byte_count) {
-  if (count_reserved_thirds(object_class, priority) > 0 ||
+  if (count_reserved_sixths(object_class, priority) > 0 ||
       check_admission(object_class, priority, byte_count).ok()) {
     co_return Status();
   }
