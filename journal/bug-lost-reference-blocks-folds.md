@@ -11,7 +11,7 @@ collection was suspended, and neither the scrub nor the status named a disk.
 other lost block. `retain` cannot tell a lost block from a holder that is down, so a get of each block decides. A fold that fails for one disk, for example at a partial write
 to a lost block, now names it.
 
-Rejected: folding only the other disks, which frees no log space.
+[The other disks are folded](bug-unfoldable-write-stops-its-stream.md) without it.
 
 **Test.** `LostReferenceTest` in `tests/disk`.
 

@@ -17,7 +17,7 @@ With stripes, the fix that keeps undecodable stripes also keeps the fragments th
 It was kept, since the former behaviour lost blocks. Telling the two apart needs a durable time of each node's last loss, or a record of dropped stripes.
 
 Stalls with a fix left to try: a failed allocation, etcd's quota, a move's commit during an outage of etcd (a handover in two phases), a wrong clock at a start (serving on an unverified time),
-a gateway's frequent restarts, a shortage of descriptors, expiry without a cycle, and a command that releases a dead gateway's pin.
+a gateway's frequent restarts, and a command that releases a dead gateway's pin.
 
 ## Seen, but without a test
 
@@ -35,7 +35,7 @@ a gateway's frequent restarts, a shortage of descriptors, expiry without a cycle
 - One run of a model's load script printed nothing for 8 minutes around its final reads. Its logs were not kept, and the same seed then passed.
 - With stripes, a node that returned during a narrowing filled up too. The narrowing is fixed, but that was not explained.
 - With one lost node, `cluster gc` warned of 8 to 17 blocks "whose stripes need lost nodes". With three of five nodes full and the others down, `ENOSPC` came at once instead of after a minute, as on 6a6ba3d.
-- An immediate restart failed twice in 408 with "Address already in use", once as 6a6ba3d.
+-
 - With stripes, the memory of nodes [still grows](bug-soak-limits.md) by 5 to 12 MiB per minute after seven minutes.
 
 ## Suspected from reading
@@ -46,14 +46,14 @@ a gateway's frequent restarts, a shortage of descriptors, expiry without a cycle
 - A gateway or command verifies servers against its own `revoked_credentials` only.
 - Any peer can keep reopening all 16,384 connection slots of a port, or occupy the metrics port's four threads. Stalled trusted peers can hold an RPC listener's permits for 20 s per connection.
 - A command fails if the fold that it needs takes over 30 s.
-- A fold that hangs without an error does not make the health `unavailable`. The health does not report a gateway's pauses.
+- The health does not report a gateway's pauses.
 - The removal guard counts losses, not nodes, so it can ask for `--force` within two losses.
 - If the first directory's device is completely full, the pack list cannot be saved, and a restart reports a loss that did not happen.
 - After more than two losses, an undecodable stripe is still dropped if only parity or garbage is left, or its group is being narrowed. One that is kept makes every cycle check all locators.
 - A store's set of directories can change about 250 times, and directories that were numbered without each other can still have equal pack numbers.
 - A former host that boots [still evicts its replacement](bug-former-host-evicts-replacement.md) if either last ran an older release, if the replacement began with its copy at the same address, or if both start at once.
 - A takeover waits if other files have taken the log device's last 68 MiB on more than two members.
-- Restores can take the reserve of folds before the last acknowledged writes are folded. A full member that stays blocks all narrowing.
+- A full member that stays blocks all narrowing.
 - A partition that heals in the last 100 ms of an owner's check can fence a healthy owner.
 - An export can time out beside a dozen other readers of a disk with a very low rate limit, or if all four of its nodes restart after its state has expired.
 - `spec/log.pml` has no second process under one id. Lost flows are only in the simulation of NBD, not in that of the cluster or in a fault run.

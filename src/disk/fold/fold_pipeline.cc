@@ -4,8 +4,8 @@
 
 #include "base/metrics.h"
 #include "base/safety_rule.h"
-#include "disk/catalog/disk_point.h"
 #include "disk/catalog/retention_holds.h"
+#include "disk/fold/skipped_disks.h"
 #include "disk/fold/unfolded_marking.h"
 #include "disk/io/attachment_rules.h"
 #include "disk/io/stored_payload.h"
@@ -19,14 +19,8 @@ namespace {
 constexpr size_t max_concurrent_disk_count = 32;
 constexpr Duration retry_delay = 200ms;
 constexpr Duration persistent_failure_duration = 5s;
-
-// A missing object fails every fold of the stream until its disk is purged.
-Status name_damaged_disk(const OwnedDisk& disk, const Status& status) {
-  if (!absl::IsNotFound(status)) return status;
-  return make_error(status.code(), "disk '{}' needs a missing object: {}",
-                    format_qualified_name(disk.record.value.name(), disk.record.value.id()),
-                    status);
-}
+constexpr Duration stall_duration = 30s;
+constexpr Duration space_poll_interval = 1s;
 
 }  // namespace
 
@@ -50,11 +44,28 @@ void FoldPipeline::request_fold(Priority priority) {
 }
 
 Task<Status> FoldPipeline::wait_for_fold(MonotonicTime deadline, Priority priority) {
+  return wait_for_request(deadline, priority, nullptr);
+}
+
+Task<Status> FoldPipeline::wait_for_disk_fold(OwnedDisk& disk, MonotonicTime deadline) {
+  const SequenceNumber last_sequence = disk.unfolded.get_last_sequence();
+  disk.fold_failure.retry_time = MonotonicTime::min();
+  do {
+    VARVE_CO_RETURN_IF_ERROR(co_await wait_for_request(deadline, Priority::client, &disk));
+  } while (!disk.is_closed() && disk.unfolded.get_folded_sequence() < last_sequence);
+  co_return Status();
+}
+
+Task<Status> FoldPipeline::wait_for_request(MonotonicTime deadline, Priority priority,
+                                            const OwnedDisk* disk) {
   request_fold(priority);
   const uint64_t request_number = request_count_;
   const BatchNumber batch = requested_batch_;
   while (served_request_count_ < request_number || stream_.backlog.get_folded_batch() < batch) {
     if (stream_.writer->is_fenced()) co_return absl::AbortedError("the owner has been fenced");
+    // The caller may hold the disk's operation_mutex, which the copy of its entries needs.
+    if (disk != nullptr && !disk->fold_failure.error.ok() && !last_error_.ok())
+      co_return make_error(StatusCode::kUnavailable, "cannot fold: {}", disk->fold_failure.error);
     if (co_await fold_finished_.wait_until(deadline)) continue;
     if (!last_error_.ok())
       co_return make_error(StatusCode::kUnavailable, "cannot fold: {}", last_error_);
@@ -63,8 +74,25 @@ Task<Status> FoldPipeline::wait_for_fold(MonotonicTime deadline, Priority priori
   co_return Status();
 }
 
-bool FoldPipeline::is_failing_persistently() const {
-  return !last_error_.ok() && last_fold_time_ - first_failure_time_ >= persistent_failure_duration;
+void FoldPipeline::add_to_status(DiskServerStatus& status) const {
+  const MonotonicTime now = stream_.context.runtime.get_monotonic_time();
+  const auto add_error = [&](const Status& error, Duration duration) {
+    if (error.ok()) return;
+    std::string reason = fmt::format("cannot fold: {}", error);
+    if (std::ranges::count(status.wait_reasons, reason) == 0)
+      status.wait_reasons.push_back(std::move(reason));
+    status.has_unavailable_disks |= duration >= persistent_failure_duration;
+  };
+  add_error(last_error_, last_fold_time_ - first_failure_time_);
+  for (const auto& [disk_id, disk] : stream_.disks) {
+    if (!disk->is_closed())
+      add_error(disk->fold_failure.error, now - disk->fold_failure.first_time);
+  }
+  if (progress_time_ && now - *progress_time_ >= stall_duration) {
+    status.wait_reasons.push_back(
+        fmt::format("a fold has made no progress for over {} s", stall_duration / 1s));
+    status.has_unavailable_disks = true;
+  }
 }
 
 bool FoldPipeline::has_unserved_request() const {
@@ -88,14 +116,21 @@ MonotonicTime FoldPipeline::get_next_fold_time() const {
 Task<> FoldPipeline::run_folds() {
   Runtime& runtime = stream_.context.runtime;
   while (!stream_.writer->is_fenced()) {
-    wake_time_ = get_next_fold_time();
+    // Restores also use the reserve of a full store, so the last acknowledged writes go first.
+    const bool is_store_full = stream_.context.store.is_full();
+    const bool has_entries = stream_.backlog.get_total_bytes() > 0;
+    if (!std::exchange(was_store_full_, is_store_full) && is_store_full && has_entries)
+      request_fold();
+    wake_time_ = std::min(get_next_fold_time(), stream_.context.get_deadline(space_poll_interval));
     if (runtime.get_monotonic_time() < wake_time_) {
       co_await fold_may_be_due_.wait_until(wake_time_);
       continue;
     }
     // Requests of the same loop iteration share this fold.
     co_await runtime.wait_for_end_of_iteration();
+    progress_time_ = runtime.get_monotonic_time();
     const Status status = co_await fold_once();
+    progress_time_.reset();
     if (!status.ok() && last_error_.ok()) {
       spdlog::warn("fold failed stream_id={} error={}", stream_.writer->get_id(), status);
       first_failure_time_ = runtime.get_monotonic_time();
@@ -111,14 +146,15 @@ Task<> FoldPipeline::run_folds() {
   fold_finished_.notify_all();
 }
 
-// A disk's recovered entries precede its own, so the backlog waits until all of them fit.
+// A disk's recovered or skipped entries precede those in the backlog, so that waits until they fit.
 FoldCut FoldPipeline::select_cut() const {
   const uint64_t max_bytes = stream_.admission.get_max_fold_bytes();
   FoldCut recovered_cut{.last_batch = stream_.backlog.get_folded_batch()};
   for (const auto& [disk_id, disk] : stream_.disks) {
-    if (disk->is_closed()) continue;
+    if (disk->is_closed() || disk->fold_failure.is_skipped) continue;
     SequenceNumber sequence = disk->unfolded.get_folded_sequence();
-    while (sequence < disk->recovered.get_last_sequence()) {
+    while (sequence <
+           std::max(disk->recovered.get_last_sequence(), disk->fold_failure.skipped_sequence)) {
       if (recovered_cut.recovered_bytes >= max_bytes) {
         recovered_cut.omits_recovered_entries = true;
         return recovered_cut;
@@ -141,7 +177,7 @@ std::vector<FoldPipeline::DiskFold> FoldPipeline::select_disks(const FoldCut& cu
   const meta::ClusterTime now = stream_.context.get_cluster_time();
   std::vector<DiskFold> folds;
   for (const auto& [disk_id, disk] : stream_.disks) {
-    if (disk->is_closed()) continue;
+    if (disk->is_closed() || disk->fold_failure.is_skipped) continue;
     const SequenceNumber folded_sequence = disk->unfolded.get_folded_sequence();
     const auto disk_cut = cut.disks.find(disk_id);
     const SequenceNumber last_sequence =
@@ -157,10 +193,12 @@ std::vector<FoldPipeline::DiskFold> FoldPipeline::select_disks(const FoldCut& cu
 }
 
 Task<Status> FoldPipeline::fold_once() {
+  VARVE_CO_RETURN_IF_ERROR(co_await select_skipped_disks(stream_, last_error_.ok()));
   Status status = co_await try_fold(FoldScope::everything);
   if (absl::IsResourceExhausted(status)) status = co_await try_fold(FoldScope::entries_and_expiry);
   // Expiry must not wait for entries that fit only once it has freed space.
   if (absl::IsResourceExhausted(status)) (co_await try_fold(FoldScope::expiry)).IgnoreError();
+  if (status.ok()) resume_retried_disk(stream_);
   co_return status;
 }
 
@@ -180,6 +218,7 @@ Task<Status> FoldPipeline::try_fold(FoldScope scope) {
                               co_await meta::read_gc_epoch(stream_.context.meta));
     merger_.observe_gc_epoch(gc_epoch);
     const FoldCut cut = select_scope_cut();
+    VARVE_CO_RETURN_IF_ERROR(check_skipped_entries(cut));
     // Acquiring a disk with recovered entries is a request, so the next fold follows at once.
     if (cut.omits_recovered_entries) request_count = served_request_count_;
     std::vector<DiskFold> folds = select_disks(cut, scope);
@@ -187,6 +226,7 @@ Task<Status> FoldPipeline::try_fold(FoldScope scope) {
     if (scope != FoldScope::everything) publication.use_expiry_reserve();
     for (const DiskFold& fold : folds) publication.add_disk(*fold.disk);
     VARVE_CO_RETURN_IF_ERROR(co_await publish_disks(folds, publication, cut.last_batch));
+    record_skipped_entries(cut);
     stream_.backlog.drop_folded(cut);
     select_threshold(has_unserved_request() ? 0 : cut.bytes);
     fold_duration.Observe((stream_.context.runtime.get_monotonic_time() - start_time) / 1.0s);
@@ -221,13 +261,16 @@ Priority FoldPipeline::get_priority() const {
 }
 
 BlockUploader::Options FoldPipeline::get_uploader_options() {
-  return {
-      .get_priority = [this] { return get_priority(); },
-      .is_pipelined =
-          [this] {
-            return is_lagging() || has_unserved_request() || get_priority() == Priority::client;
-          },
-      .report_progress = [this](uint64_t bytes) { stream_.admission.add_fold_progress(bytes); }};
+  return {.get_priority = [this] { return get_priority(); },
+          .is_pipelined =
+              [this] {
+                return is_lagging() || has_unserved_request() || get_priority() == Priority::client;
+              },
+          .report_progress =
+              [this](uint64_t bytes) {
+                progress_time_ = stream_.context.runtime.get_monotonic_time();
+                stream_.admission.add_fold_progress(bytes);
+              }};
 }
 
 Task<Status> FoldPipeline::publish_disks(std::vector<DiskFold>& folds, HeadPublication& publication,
@@ -237,7 +280,7 @@ Task<Status> FoldPipeline::publish_disks(std::vector<DiskFold>& folds, HeadPubli
   VARVE_CO_RETURN_IF_ERROR(co_await for_each_concurrently(
       folds.size(), max_concurrent_disk_count, [&](size_t index) -> Task<Status> {
         DiskFold& fold = folds[index];
-        co_return name_damaged_disk(
+        co_return record_fold_result(
             *fold.disk, co_await convert_entries(fold, publication.get_writer(), uploader));
       }));
   VARVE_CO_RETURN_IF_ERROR(co_await uploader.finish());
@@ -245,7 +288,7 @@ Task<Status> FoldPipeline::publish_disks(std::vector<DiskFold>& folds, HeadPubli
   VARVE_CO_RETURN_IF_ERROR(co_await for_each_concurrently(
       folds.size(), max_concurrent_disk_count, [&](size_t index) -> Task<Status> {
         DiskFold& fold = folds[index];
-        co_return name_damaged_disk(
+        co_return record_fold_result(
             *fold.disk, co_await publication.prepare_head(*fold.disk, fold.converter.take_entries(),
                                                           std::move(fold.attachments)));
       }));

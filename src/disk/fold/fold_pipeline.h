@@ -3,6 +3,7 @@
 #include "disk/fold/entry_converter.h"
 #include "disk/fold/head_publication.h"
 #include "disk/fold/layer_merger.h"
+#include "disk/server_status.h"
 
 namespace varve::disk {
 
@@ -18,10 +19,13 @@ class FoldPipeline {
   void request_fold(Priority priority = Priority::client);
   // Does the same, and returns when a fold has covered it.
   Task<Status> wait_for_fold(MonotonicTime deadline, Priority priority = Priority::client);
+  // Like wait_for_fold, which does not wait for a disk that needs a missing object. This retries
+  // the fold of such a disk, and returns its error.
+  Task<Status> wait_for_disk_fold(OwnedDisk& disk, MonotonicTime deadline);
   // Not ok while folds fail.
   const Status& get_last_error() const { return last_error_; }
-  // True once every fold has failed for several seconds.
-  bool is_failing_persistently() const;
+  // Adds the folds that fail or make no progress.
+  void add_to_status(DiskServerStatus& status) const;
   LayerMerger& get_merger() { return merger_; }
 
  private:
@@ -35,6 +39,7 @@ class FoldPipeline {
     EntryConverter converter;
   };
 
+  Task<Status> wait_for_request(MonotonicTime deadline, Priority priority, const OwnedDisk* disk);
   bool has_unserved_request() const;
   MonotonicTime get_next_fold_time() const;
   Task<> run_folds();
@@ -63,6 +68,9 @@ class FoldPipeline {
   bool has_client_request_ = false;
   Status last_error_;
   MonotonicTime first_failure_time_;  // Since the last successful fold.
+  // Of the running fold's start or last progress.
+  std::optional<MonotonicTime> progress_time_;
+  bool was_store_full_ = false;
   Condition fold_may_be_due_;
   MonotonicTime wake_time_;
   Condition fold_finished_;

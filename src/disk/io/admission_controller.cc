@@ -88,7 +88,8 @@ void AdmissionController::recount_recovered_entries(
     const std::map<DiskId, std::shared_ptr<OwnedDisk>>& disks) {
   if (std::exchange(recovered_bytes_, 0) == 0) return;
   for (const auto& [disk_id, disk] : disks) {
-    if (!disk->is_closed()) add_recovered_entries(*disk);
+    // The entries of a disk that cannot be folded must not stop the writes of the others.
+    if (!disk->is_closed() && !disk->admission.awaits_missing_object) add_recovered_entries(*disk);
   }
 }
 

@@ -57,7 +57,8 @@ class AdmissionController {
   bool has_backlog_capacity() const;
   bool must_trims_wait() const;
   bool has_disk_capacity(const DiskAdmission& disk) const {
-    return disk.in_flight_bytes < context_.options.max_disk_in_flight_bytes;
+    return disk.in_flight_bytes < context_.options.max_disk_in_flight_bytes &&
+           !disk.awaits_missing_object;
   }
   // Returns true if disk is still within its guaranteed rate.
   bool charge_guarantee(DiskAdmission& disk, uint64_t cost);

@@ -12,11 +12,11 @@ namespace {
 
 constexpr Duration disconnect_timeout = 250ms;
 
-Task<Status> fold_entries(OwnedStream& stream, const OwnedDisk& disk) {
+Task<Status> fold_entries(OwnedStream& stream, OwnedDisk& disk) {
   if (disk.unfolded.empty()) co_return Status();
   const ServerContext& context = stream.get_state().context;
-  co_return co_await stream.get_fold_pipeline().wait_for_fold(
-      context.get_deadline(context.options.operation_timeout));
+  co_return co_await stream.get_fold_pipeline().wait_for_disk_fold(
+      disk, context.get_deadline(context.options.operation_timeout));
 }
 
 // One request, from the moment that it holds the disk's operation_mutex.

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "disk/catalog/catalog.h"
+#include "disk/fold/fold_failure.h"
 #include "disk/fold/merge_state.h"
 #include "disk/io/attachment_table.h"
 #include "disk/io/disk_admission.h"
@@ -73,6 +74,7 @@ class OwnedDisk {
   DiskAdmission admission;
   LoadMeter load;
   MergeState merge;
+  FoldFailure fold_failure;
   // Held by the operation that changes the record or writes to the history past the log.
   Semaphore operation_mutex{1};
 

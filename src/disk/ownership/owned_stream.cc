@@ -16,7 +16,8 @@ constexpr Duration lease_poll_interval = 20ms;
 
 bool has_folded_recovered_entries(const OwnedDisk& disk) {
   return !disk.record.value.fenced_streams().empty() &&
-         disk.recovered.get_last_sequence() == SequenceNumber{};
+         disk.recovered.get_last_sequence() == SequenceNumber{} &&
+         disk.fold_failure.copied_sequence <= disk.unfolded.get_folded_sequence();
 }
 
 // Nothing is lost with a fenced stream, so its callers start over, as they do after a conflict.
@@ -69,10 +70,7 @@ void OwnedStream::add_to_status(DiskServerStatus& status) const {
   status.unfolded_bytes += state_.backlog.get_total_bytes() + recovered_bytes;
 
   status.has_degraded_entries |= recovered_bytes > 0 || state_.writer->is_fold_high_priority();
-  if (!fold_pipeline_.get_last_error().ok()) {
-    status.wait_reasons.push_back(fmt::format("cannot fold: {}", fold_pipeline_.get_last_error()));
-    status.has_unavailable_disks |= fold_pipeline_.is_failing_persistently();
-  }
+  fold_pipeline_.add_to_status(status);
   if (state_.writer->get_stall_duration() > 1s) {
     status.wait_reasons.emplace_back(state_.writer->awaits_second_domain()
                                          ? "writes wait for a log node in a second failure domain"

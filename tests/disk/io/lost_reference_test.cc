@@ -4,6 +4,7 @@
 
 #include "disk/disk_cluster.h"
 #include "gc/cycle_record.h"
+#include "runtime/combinators.h"
 #include "store/object_encoding.h"
 #include "support/known_failure.h"
 
@@ -69,7 +70,143 @@ TEST_F(LostReferenceTest, PartialWriteToALostBlockNamesItsDisk) {
 TEST_F(LostReferenceTest, PartialWriteToALostBlockStopsNoOtherFold) {
   destroy_copies();
   ASSERT_OK(write_text(attach(0, "damaged").value(), "patch"));
-  expect_known_failure("cannot fold|timed out", [&] { return fold_disk("intact"); });
+  EXPECT_OK(fold_disk("intact"));
+}
+
+// Sequence 2 of "damaged" cannot be folded. A plain and a referenced block follow it.
+class UnfoldableDiskTest : public LostReferenceTest {
+ protected:
+  UnfoldableDiskTest() {
+    destroy_copies();
+    client = attach(0, "damaged").value();
+    EXPECT_OK(write_text(client, "patch"));
+    EXPECT_OK(run(submit_and_wait(
+        client, {.offset = block_size, .length = block_size, .payload = to_bytes(plain_text)})));
+    const Buffer reference = store_text(client, referenced_text);
+    EXPECT_OK(run(submit_and_wait(client, {.offset = uint64_t{2} * block_size,
+                                           .length = block_size,
+                                           .payload = to_bytes(referenced_text),
+                                           .reference = reference})));
+    EXPECT_OK(fold_disk("intact"));
+  }
+
+  // Lets the controller delete the streams that no record names, and collects.
+  void remove_unnamed_data() {
+    for (int pass = 0; pass < 15; ++pass) {
+      run_admin(get_admin().recover_orphans()).IgnoreError();
+      run_for(1s);
+    }
+    for (int cycle = 0; cycle < 2; ++cycle) EXPECT_OK(collect_garbage());
+  }
+
+  void expect_unfolded_writes(const TestClient& reader) {
+    EXPECT_EQ(read_text(reader, 0, 5).value_or(""), "patch");
+    EXPECT_FALSE(read_text(reader, 0, block_size).ok());
+    EXPECT_EQ(read_text(reader, block_size, 2 * block_size).value_or(""),
+              plain_text + referenced_text);
+  }
+
+  // Another disk stores the same contents.
+  void restore_lost_block(size_t node_index) {
+    ASSERT_OK(write_text(attach(node_index, "intact").value(), lost_text));
+    ASSERT_OK(fold_disk("intact"));
+  }
+
+  log::StreamRecord read_stream(StreamId id) {
+    meta::MetaStore& meta = get_node(node_count - 1).get_context().meta;
+    return run_admin(
+               read_record<log::StreamRecord>(meta, log::get_stream_key(id), ReadMode::current))
+        .value()
+        .value;
+  }
+
+  DiskRecord read_damaged_record() {
+    const auto catalog = run_admin(read_catalog(get_node(node_count - 1).get_context().meta));
+    for (const VersionedDisk& disk : catalog.value().disks) {
+      if (disk.value.name() == "damaged") return disk.value;
+    }
+    return {};
+  }
+
+  const std::string plain_text = std::string(block_size, 'b');
+  const std::string referenced_text = std::string(block_size, 'c');
+  const std::string patched_text = "patch" + lost_text.substr(5) + plain_text + referenced_text;
+  TestClient client;
+};
+
+TEST_F(UnfoldableDiskTest, KeepsItsWritesThroughTakeoversUntilTheBlockReturns) {
+  remove_unnamed_data();
+  expect_unfolded_writes(client);
+  for (const size_t node_index : {1, 2}) {
+    ASSERT_OK(run(start_node(node_index - 1)));
+    client = attach(node_index, "damaged").value();
+    ASSERT_OK(write_text(attach(node_index, "intact").value(), "more"));
+    ASSERT_OK(fold_disk("intact"));
+    remove_unnamed_data();
+    expect_unfolded_writes(client);
+    EXPECT_EQ(read_damaged_record().fenced_streams_size(), 1);
+  }
+  restore_lost_block(2);
+  ASSERT_OK(fold_disk("damaged"));
+  remove_unnamed_data();
+  EXPECT_OK(check_contents(2, "damaged", patched_text));
+  EXPECT_EQ(read_damaged_record().fenced_streams_size(), 0);
+}
+
+TEST_F(UnfoldableDiskTest, ItsWritesWaitUntilTheBlockReturns) {
+  std::optional<Status> status;
+  Condition has_status;
+  TaskGroup tasks;
+  tasks.spawn(store_result(submit_and_wait(client, {.length = 1, .payload = to_bytes("m")}), status,
+                           has_status));
+  run_for(1min);
+  EXPECT_FALSE(status.has_value());
+  restore_lost_block(0);
+  run_for(1min);
+  ASSERT_OK(write_text(attach(0, "intact").value(), "more"));
+  ASSERT_OK(fold_disk("intact"));
+  run_for(1s);
+  EXPECT_OK(status.value_or(absl::UnknownError("the write still waits")));
+  ASSERT_OK(fold_disk("damaged"));
+  EXPECT_FALSE(run(get_node(0).call(get_service(0).get_status())).has_unavailable_disks);
+  ASSERT_OK(run(start_node(0)));
+  EXPECT_OK(check_contents(1, "damaged", "m" + patched_text.substr(1)));
+}
+
+TEST_F(UnfoldableDiskTest, HoldsNoLogOfItsFormerOwnerAfterAMove) {
+  ASSERT_OK(run(start_node(0)));
+  for (const char* name : {"damaged", "intact"}) ASSERT_OK(attach(1, name));
+  remove_unnamed_data();
+  const StreamId stream_id{read_damaged_record().owner_stream_id()};
+  ASSERT_OK(run_admin(get_admin().move_disk("damaged", get_node(2).get_id())));
+  remove_unnamed_data();
+  const uint64_t folded_through = read_stream(stream_id).folded_through();
+  ASSERT_OK(write_text(attach(1, "intact").value(), "more"));
+  ASSERT_OK(fold_disk("intact"));
+  EXPECT_GT(read_stream(stream_id).folded_through(), folded_through);
+  expect_unfolded_writes(attach(2, "damaged").value());
+}
+
+using StalledFoldTest = LostReferenceTest;
+
+// A commit waits through an outage of etcd without an error.
+TEST_F(StalledFoldTest, FoldWithoutProgressMakesItsDisksUnavailable) {
+  const auto get_server_status = [&] { return run(get_node(0).call(get_service(0).get_status())); };
+  get_etcd().set_commit_hook(
+      [](const simulator::Host& /*client*/, const meta::Transaction& transaction) {
+        const bool changes_stream = std::ranges::any_of(
+            transaction.mutations,
+            [](const auto& mutation) { return mutation.key.starts_with(log::stream_key_prefix); });
+        return changes_stream ? simulator::CommitFault::lose_request : simulator::CommitFault::none;
+      });
+  ASSERT_FALSE(fold_disk("intact").ok());
+  run_for(5s);
+  EXPECT_TRUE(get_server_status().has_unavailable_disks);
+  EXPECT_THAT(get_server_status().wait_reasons,
+              testing::Contains(testing::HasSubstr("no progress")));
+  get_etcd().set_commit_hook({});
+  ASSERT_OK(fold_disk("intact"));
+  EXPECT_FALSE(get_server_status().has_unavailable_disks);
 }
 
 using LostTableTest = LostReferenceTest;

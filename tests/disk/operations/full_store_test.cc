@@ -74,6 +74,15 @@ class FullStoreTest : public testing::Test, public DiskCluster {
     }
   }
 
+  // Node 0 recovers its disks only after the store has filled, and restores have taken the rest.
+  void leave_write_without_space() {
+    ASSERT_OK(run(start_node(0)));
+    fill_devices(1536 * kibibyte);
+    exhaust_metadata_reserve();
+    large = attach(0, "large").value();
+    kept = attach(0, "kept").value();
+  }
+
   // All blocks of "large" are then garbage after short_retention.
   void create_trimmed_disk() {
     create_disks(short_retention);
@@ -238,11 +247,25 @@ TEST_F(FullStoreTest, DetachedDiskExpiresAfterRestoresHaveTakenTheirReserve) {
   expect_writes_after_collection();
 }
 
-TEST_F(FullStoreTest, HistoryExpiresBesideAWriteThatCannotBeFolded) {
-  create_trimmed_disk();
+TEST_F(FullStoreTest, LastWritesAreFoldedBeforeRestoresTakeTheirReserve) {
+  create_disks();
   ASSERT_OK(write_text(kept, "kept"));
   fill_devices(1536 * kibibyte);
   exhaust_metadata_reserve();
+  EXPECT_OK(fold_disk("kept"));
+}
+
+TEST_F(FullStoreTest, LastWritesOfAFailedOwnerAreFoldedAfterRestoresHaveTakenTheirReserve) {
+  create_disks();
+  ASSERT_OK(write_text(kept, "kept"));
+  leave_write_without_space();
+  expect_known_failure("cannot fold", [&] { return fold_disk("kept"); });
+}
+
+TEST_F(FullStoreTest, HistoryExpiresBesideAWriteThatCannotBeFolded) {
+  create_trimmed_disk();
+  ASSERT_OK(write_text(kept, "kept"));
+  leave_write_without_space();
   ASSERT_FALSE(fold_disk("kept").ok());
   run_for(short_retention);
   ASSERT_OK(check_expired("large"));
@@ -283,13 +306,18 @@ TEST_F(FullStoreTest, LiveDiskExpiresAfterOtherFilesHaveTakenEveryReserve) {
   expect_writes_after_collection();
 }
 
+// The parameter says whether the disk keeps its client.
+class FullStoreMergeTest : public FullStoreTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(IsAttached, FullStoreMergeTest, testing::Bool());
+
 // The checkpoint that follows the trim shadows the blocks, and only a merge drops them.
-TEST_F(FullStoreTest, TrimmedBlocksOfAnOlderLayerAreFreedAfterRestoresHaveTakenTheirReserve) {
+TEST_P(FullStoreMergeTest, TrimmedBlocksOfAnOlderLayerAreFreedAfterRestoresHaveTakenTheirReserve) {
   create_disks(short_retention);
   run_for(short_retention / 8);
   ASSERT_OK(fold_disk("large"));
   ASSERT_OK(trim_range(block_size, large_size - block_size));
   ASSERT_OK(fold_disk("large"));
+  if (!GetParam()) detach(large);
   const uint64_t initial_bytes = get_host(1).get_disk().get_used_bytes();
   fill_devices(1536 * kibibyte);
   exhaust_metadata_reserve();
@@ -298,12 +326,7 @@ TEST_F(FullStoreTest, TrimmedBlocksOfAnOlderLayerAreFreedAfterRestoresHaveTakenT
   ASSERT_OK(check_expired("large"));
   ASSERT_OK(collect_garbage());
   run_for(1min);
-  expect_known_failure("the trimmed blocks are still stored", [&] {
-    const uint64_t used_bytes = get_host(1).get_disk().get_used_bytes();
-    if (used_bytes + large_size / 4 < initial_bytes) return Status();
-    return make_error(StatusCode::kUnknown, "the trimmed blocks are still stored: used_bytes={}",
-                      used_bytes);
-  });
+  EXPECT_LT(get_host(1).get_disk().get_used_bytes() + large_size / 4, initial_bytes);
 }
 
 }  // namespace

@@ -1,0 +1,106 @@
+#include "disk/fold/entry_copy.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+
+#include "disk/fold/unfolded_marking.h"
+#include "disk/io/stored_payload.h"
+#include "log/payload_compression.h"
+#include "meta/gc_epoch.h"
+
+namespace varve::disk {
+
+namespace {
+
+Task<Status> wait_for_batch(log::StreamWriter& writer, BatchNumber batch) {
+  while (writer.get_durable_batch_number() < batch) {
+    if (writer.is_fenced()) co_return absl::AbortedError("the copy of the entries was fenced");
+    co_await writer.wait_for_progress();
+  }
+  co_return Status();
+}
+
+// Returns the id of a stream that has the entries through last_sequence durably, and no writer.
+Task<Result<StreamId>> write_copy(StreamState& stream, OwnedDisk& disk,
+                                  SequenceNumber last_sequence) {
+  ServerContext& context = stream.context;
+  const auto writer =
+      co_await log::StreamWriter::create(context, context.thread_index, context.options.stream);
+  stream.copy_stream_id = writer->get_id();
+  uint64_t in_flight_bytes = 0;
+  for (auto sequence = disk.unfolded.get_folded_sequence(); sequence < last_sequence;) {
+    sequence = get_next(sequence);
+    auto [header, payload] = disk.unfolded.get_entry(sequence);
+    header.disk_epoch = disk.get_epoch();
+    if (header.operation == Operation::write && !header.has_reference) {
+      payload = log::read_payload_range(payload, header.length, 0, header.length);
+    }
+    const BatchNumber batch =
+        writer->append(header, payload, log::WriteClass::synchronous).batch_number;
+    in_flight_bytes += Backlog::compute_entry_bytes(header);
+    if (in_flight_bytes >= context.options.max_disk_in_flight_bytes || sequence == last_sequence) {
+      VARVE_CO_RETURN_IF_ERROR(co_await wait_for_batch(*writer, batch));
+      in_flight_bytes = 0;
+    }
+  }
+  co_return writer->get_id();
+}
+
+// Returns the conditions under which a record may name the stream copy_id in place of the others.
+Task<Result<meta::Transaction>> prepare_transaction(ServerContext& context, const OwnedDisk& disk,
+                                                    StreamId copy_id) {
+  // A running cycle does not know the copy, and skips the streams that no record names any more.
+  VARVE_CO_ASSIGN_OR_RETURN(const GcEpoch gc_epoch, co_await meta::read_gc_epoch(context.meta));
+  std::vector<Hash> hashes;
+  for (const UnfoldedEntry& entry : disk.unfolded.get_entries()) {
+    if (entry.header.has_reference) append_unmarked_hashes(entry.payload, gc_epoch, hashes);
+  }
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await retain_referenced_blocks(context.store, std::move(hashes), gc_epoch));
+  // The controller deletes a stream that it has once seen fenced and unnamed.
+  VARVE_CO_ASSIGN_OR_RETURN(const auto copy,
+                            co_await read_record<log::StreamRecord>(
+                                context.meta, log::get_stream_key(copy_id), ReadMode::current));
+  if (!copy.exists() || copy.value.is_fenced()) {
+    co_return absl::AbortedError("the copy of the entries was fenced");
+  }
+  meta::Transaction transaction;
+  meta::require_gc_epoch(transaction, gc_epoch);
+  transaction.require_revision(log::get_stream_key(copy_id), copy.revision);
+  co_return transaction;
+}
+
+}  // namespace
+
+Task<Status> copy_unfolded_entries(StreamState& stream, std::shared_ptr<OwnedDisk> disk) {
+  ServerContext& context = stream.context;
+  // An operation may be waiting for a fold, so waiting for it here could last until its timeout.
+  const std::optional<Semaphore::Permit> lock = disk->operation_mutex.try_acquire();
+  if (!lock || disk->is_closed()) co_return absl::AbortedError("an operation runs on the disk");
+  const SequenceNumber last_sequence = disk->unfolded.get_visible_sequence();
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await disk->recovered.load_payloads_through(disk->unfolded, last_sequence));
+  const absl::Cleanup end_copy = [&] { stream.copy_stream_id = {}; };
+  VARVE_CO_ASSIGN_OR_RETURN(const StreamId copy_id,
+                            co_await write_copy(stream, *disk, last_sequence));
+  VARVE_CO_ASSIGN_OR_RETURN(meta::Transaction transaction,
+                            co_await prepare_transaction(context, *disk, copy_id));
+
+  DiskRecord record = disk->record.value;
+  record.clear_fenced_streams();
+  FencedStream& entries = *record.add_fenced_streams();
+  entries.set_stream_id(get_value(copy_id));
+  entries.set_epoch(record.epoch());
+  entries.set_last_sequence(get_value(last_sequence));
+  transaction.put(get_disk_key(disk->get_id()), disk->record.revision, record.SerializeAsString());
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::Revision revision,
+                            co_await stream.writer->commit(std::move(transaction), std::nullopt));
+  disk->record = {std::move(record), revision};
+  disk->fold_failure.copied_sequence = last_sequence;
+  spdlog::warn("copied the entries that cannot be folded disk={} stream_id={} last_sequence={}",
+               disk->record.value.name(), copy_id, last_sequence);
+  // The controller fences the copy, since the probes of its stream are denied from now on.
+  co_return Status();
+}
+
+}  // namespace varve::disk

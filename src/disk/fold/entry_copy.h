@@ -1,0 +1,13 @@
+#pragma once
+
+#include "disk/ownership/stream_state.h"
+
+namespace varve::disk {
+
+// Copies the durable unfolded entries of disk to a new stream, and names only that one among the
+// record's fenced streams. The log of stream, and those of former owners, then need not keep them,
+// and a later owner recovers them as after a takeover. Sets FoldFailure::copied_sequence.
+// Precondition: no fold is running. Fails with kAborted while an operation runs on the disk.
+Task<Status> copy_unfolded_entries(StreamState& stream, std::shared_ptr<OwnedDisk> disk);
+
+}  // namespace varve::disk
