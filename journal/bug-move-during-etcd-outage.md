@@ -9,7 +9,9 @@
 **Fix.** The owner completes a request through etcd's log before it blocks writes, and again before it closes the disk.
 
 **Still open.** An outage that begins between that request and the commit has the same effect. The commit may have been applied, and another node may then have acknowledged writes, so the owner cannot serve again.
-Closing this needs a handover in two phases, in which the next owner first has to revoke the former's lease: a new protocol for all nodes, which was not attempted.
+The owner sees the same silence whether its commit was lost, or was applied and only the owner is cut off. Asking the destination does not settle it, since any node may acquire a released disk. An outage between the release and the
+destination's own commit stalls the disk as well. So both commits must precede the stop: the destination records itself with the former stream's entries left open, the owner serves until the destination asks it directly to stop,
+and a later takeover fences both streams. Older nodes would misread such a record, so it needs a new cluster version, and folds and collection would have to allow for two owners. It was not built.
 
 **Tests.** `NoMoveBeginsWithoutEtcd`; `DiskSurvivesAnOutageThatBeginsAtTheCommitOfItsMove` is expected to fail.
 

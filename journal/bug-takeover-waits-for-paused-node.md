@@ -4,6 +4,7 @@
 
 **Symptom.** One node is wiped and two are paused. A takeover waits for one of the two, although three nodes run. The health is not `ok`, and names the nodes.
 
-**Why it must wait.** An acknowledged batch or object may have been on exactly those three, so its only copies are on the paused nodes. Ending the log would lose it. For a read, the only other answer is `EIO`, which a guest takes for lost data although it is intact.
+**Why it must wait.** In one execution the next batch was never sent. In another it was acknowledged on exactly those three while the other two were cut off, so its only copies are on the paused nodes.
+The running nodes and etcd are equal in both, and the second has one loss, so ending the log is wrong. The same holds for an object. For a read, the only other answer is `EIO`, which a guest takes for lost data although it is intact.
 
 **Test.** `RecoveryDoesNotWaitForPausedMembersBesideALostOne`, expected to fail.
