@@ -18,4 +18,4 @@ footer for damaged, since a restart or a full device leaves one too.
 **Test.** `LostPackTest` in `tests/store_cluster`. The cluster simulation also deletes and truncates store files.
 
 **Cost.** One small file and two syncs per publication of a new write mark, and an open of every pack at a start; neither is measured.
-If the list is lost, or a full device cannot save it, the next start compares all partitions. `WriteMarkRecord` has a new optional field.
+If the list is lost, or [cannot be saved](bug-full-device-loses-pack-list.md), the next start compares all partitions. `WriteMarkRecord` has a new optional field.

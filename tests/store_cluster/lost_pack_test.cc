@@ -185,5 +185,38 @@ TEST_F(LostPackTest, CompactionAndPowerLossesAreNoLoss) {
   EXPECT_FALSE(has_recorded_loss());
 }
 
+TEST_F(LostPackTest, RestartAfterTheDeviceHasFilledIsNoLoss) {
+  put_objects(20);
+  age_earlier_puts();
+  const size_t pack_count = disk_.list_files("pack-").size();
+  put_objects(200);
+  ASSERT_GT(disk_.list_files("pack-").size(), pack_count);
+  // Other files take all free space before the saved list has the new packs.
+  const uint64_t capacity_bytes =
+      std::exchange(disk_.get_options().capacity_bytes, disk_.get_used_bytes());
+  cluster_.run_for(15s);
+  for (int count = 0; count < 3; ++count) {
+    host_.cut_power();
+    disk_.get_options().capacity_bytes = count < 2 ? disk_.get_used_bytes() : capacity_bytes;
+    ASSERT_OK(cluster_.restart_node(victim_id));
+    cluster_.run_for(5s);
+  }
+  EXPECT_OK(cluster_.check_repair(objects_));
+  EXPECT_FALSE(has_recorded_loss());
+}
+
+// A start with directories that have equal pack numbers is refused.
+TEST_F(LostPackTest, DirectoriesThatWereNeverUsedTogetherHaveDistinctPackNumbers) {
+  std::set<std::string> paths;
+  for (int count = 0; count < 3; ++count) {
+    put_objects(20);
+    ASSERT_OK(cluster_.check_repair(objects_));
+    ASSERT_THAT(disk_.list_files("pack-"), testing::Not(testing::IsEmpty()));
+    for (const std::string& path : disk_.list_files("pack-"))
+      EXPECT_TRUE(paths.insert(path).second) << "path=" << path;
+    ASSERT_OK(cluster_.wipe_and_restart_node(victim_id));
+  }
+}
+
 }  // namespace
 }  // namespace varve::store

@@ -120,7 +120,6 @@ struct LocalStore::Components {
   StoreFiles files;
   DeviceScheduler device;
   PackTable table{files};
-  PackList pack_list{files, table};
   IndexState index_state{options};
   IndexWriter index_writer{options, files, table, index_state};
   IndexReader index_reader{options, files, table, index_state};
@@ -129,6 +128,7 @@ struct LocalStore::Components {
   PackWriter writer{options, files, table, index_writer, device};
   PutJournal journal{options, files, writer};
   SpaceManager space{options, files, table, index_writer, writer};
+  PackList pack_list{files, table, space};
   StoreRecovery recovery{files, table, pack_list, index_writer, reader};
   PutMarks put_marks{files, table, space};
   UnusedKeys& unused_keys = put_marks.get_unused_keys();
@@ -582,6 +582,10 @@ Task<Status> LocalStore::save_deletion_marks() {
 }
 
 StoreId LocalStore::get_store_id() const { return components_->files.get_store_id(); }
+
+void LocalStore::skip_to_pack(PackId pack_id) { components_->writer.skip_to_pack(pack_id); }
+
+PackId LocalStore::get_next_pack_id() const { return components_->writer.get_next_pack_id(); }
 
 WriteMark LocalStore::get_write_mark() const { return components_->writer.get_write_mark(); }
 

@@ -11,6 +11,7 @@
 #include "store/mark.h"
 #include "store/object_store.h"
 #include "store/pack/direct_read.h"
+#include "store/pack/pack_format.h"
 #include "store/placement/record_key.h"
 #include "store/put_timestamp.h"
 
@@ -120,6 +121,9 @@ class LocalStore {
   WriteMark get_write_mark() const;
   // Also false if the pack of write_mark is truncated and a newer one exists.
   bool has_reached_write_mark(WriteMark write_mark) const;
+  // No pack that is created later has a lower id. Call it before the first put.
+  void skip_to_pack(PackId pack_id);
+  PackId get_next_pack_id() const;
   // PackList documents these. A store that lacks a published token may have lost data.
   Task<PackListToken> prepare_pack_list_token(PackListToken published_token);
   bool has_pack_list_token(PackListToken token) const;

@@ -121,6 +121,15 @@ Task<Status> SpaceManager::release_reserve_file() {
   co_return co_await refresh();
 }
 
+Task<Status> SpaceManager::write_with_reserve(uint64_t byte_count, Task<Status> write) {
+  const Semaphore::Permit lock = co_await mutex_.acquire();
+  if (reserve_file_size_.value_or(0) > 0) {
+    VARVE_CO_RETURN_IF_ERROR(co_await resize_reserve_file(
+        subtract_saturating(reserve_file_size_.value_or(0), byte_count)));
+  }
+  co_return co_await write;
+}
+
 Task<Status> SpaceManager::resize_reserve_file(uint64_t size) {
   VARVE_CO_ASSIGN_OR_RETURN(const auto file,
                             co_await files_.create_file(FileKind::reserve_file, 0));

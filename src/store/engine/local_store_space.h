@@ -22,6 +22,8 @@ class SpaceManager {
   Task<Status> refresh();
   // The freed space admits no put.
   Task<Status> release_reserve_file();
+  // Runs write with byte_count freed from the reserve file, which a later refresh takes back.
+  Task<Status> write_with_reserve(uint64_t byte_count, Task<Status> write);
   // Lets the next refresh allocate the reserve file again.
   void end_reserve_file_release() {
     is_reserve_file_released_ = false;

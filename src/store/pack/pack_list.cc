@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "store/engine/local_store_space.h"
+
 namespace varve::store {
 
 namespace {
@@ -73,8 +75,13 @@ Task<Status> PackList::save_list(Tokens tokens) {
   for (const auto& [pack_id, length] : lengths) {
     writer.write(ListedPack{pack_id, static_cast<uint32_t>(length)});
   }
-  VARVE_CO_RETURN_IF_ERROR(
-      co_await files_.save_envelope(FileKind::pack_list, 0, writer.to_buffer()));
+  const Buffer payload = writer.to_buffer();
+  Status status = co_await files_.save_envelope(FileKind::pack_list, 0, payload);
+  if (absl::IsResourceExhausted(status)) {
+    status = co_await space_.write_with_reserve(
+        get_envelope_size(payload.size()), files_.save_envelope(FileKind::pack_list, 0, payload));
+  }
+  VARVE_CO_RETURN_IF_ERROR(status);
   tokens_ = tokens;
   saved_lengths_ = std::move(lengths);
   co_return Status();

@@ -4,6 +4,8 @@
 
 namespace varve::store {
 
+class SpaceManager;
+
 // The saved list of the packs that must exist, and of their synced lengths. etcd holds the list's
 // token beside the write mark, so a restart notices a lost pack, and also a directory that is older
 // than that mark or belongs to another history of the same store.
@@ -13,7 +15,8 @@ class PackList {
  public:
   using PackLengths = std::map<PackId, uint64_t>;
 
-  PackList(StoreFiles& files, PackTable& table) : files_(files), table_(table) {}
+  PackList(StoreFiles& files, PackTable& table, SpaceManager& space)
+      : files_(files), table_(table), space_(space) {}
 
   // A missing or damaged list is empty, and has no token.
   Task<Status> load();
@@ -38,6 +41,7 @@ class PackList {
 
   StoreFiles& files_;
   PackTable& table_;
+  SpaceManager& space_;
   Tokens tokens_;
   PackLengths saved_lengths_;
   // The list with which this process first saved tokens_.current.

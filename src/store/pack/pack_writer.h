@@ -36,6 +36,8 @@ class PackWriter {
 
   // Call it once, after recovery.
   void start(PackId next_pack_id);
+  // No pack that is created later has a lower id.
+  void skip_to_pack(PackId pack_id) { next_pack_id_ = std::max(next_pack_id_, pack_id); }
 
   // Queues object, unless a put of its hash is queued already. It is marked when it is durable.
   void append(const EncodedObject& object, Priority priority, CommitSet& commits);
@@ -54,6 +56,7 @@ class PackWriter {
   uint64_t get_target_pack_size() const;
   // The newest pack file and its object count, so that file is deleted only after rotate_pack.
   WriteMark get_write_mark() const { return to_write_mark({newest_pack_, newest_object_count_}); }
+  PackId get_next_pack_id() const { return next_pack_id_; }
   PackId get_newest_pack() const { return newest_pack_; }
 
  private:

@@ -20,6 +20,17 @@ constexpr PutTimestamp no_comparison{UINT64_MAX};
 // Exceeds every real version, so the loss counts as unrecorded.
 constexpr TableVersion unpublished_loss_version{UINT32_MAX};
 
+// The directories that published mark may join these later, so their packs must have other ids.
+PackId select_next_pack_id(const WriteMarkRecord& mark, bool has_same_store_id) {
+  // Exceeds the number of packs that a process creates between two publications.
+  constexpr uint64_t gap = 1 << 16;
+  // Beyond it, empty directories begin at zero again, so that a node never runs out of ids.
+  constexpr uint64_t max_skipped_id = UINT32_MAX / 2;
+  const uint64_t next_id = std::max<uint64_t>(mark.next_pack_id(), mark.write_mark() >> 32);
+  if (has_same_store_id) return PackId{mark.next_pack_id()};
+  return static_cast<PackId>(next_id > max_skipped_id ? 0 : next_id + gap);
+}
+
 }  // namespace
 
 InventoryPublisher::InventoryPublisher(meta::NodeContext context, LocalStore& store,
@@ -64,6 +75,7 @@ Task<Status> InventoryPublisher::load_records() {
   const bool lacks_token =
       published_token_ != PackListToken{} && !store_.has_pack_list_token(published_token_);
   const bool has_same_id = StoreId{mark.value.store_id()} == store_.get_store_id();
+  if (mark.exists()) store_.skip_to_pack(select_next_pack_id(mark.value, has_same_id));
   if (lacks_token && has_same_id) store_.distrust_put_marks(put_mark_epoch);
   // Repair requests must carry an epoch at least as new as any that this node has marked for.
   store_.observe_epoch(static_cast<GcEpoch>(entries[3].revision));
@@ -333,6 +345,7 @@ meta::Transaction InventoryPublisher::create_transaction(const PartitionTable& t
   mark.set_put_mark_epoch(get_value(publishing_mark_.second.epoch));
   mark.set_put_mark_count(publishing_mark_.second.mark_count);
   mark.set_pack_list_token(get_value(token));
+  mark.set_next_pack_id(get_value(store_.get_next_pack_id()));
   mark.set_comparison_start(get_value(comparison_start_));
   transaction.put(mark_key_, revisions_[mark_key_], mark.SerializeAsString());
   const meta::Revision full_revision = revisions_[full_key_];
