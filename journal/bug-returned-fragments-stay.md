@@ -1,17 +1,20 @@
-# Fragments that a lost node brings back are not collected (open)
+# Fragments that a lost node brought back were not collected
 
 **Found by** a model reviewing the store's fixes.
 
-**Symptom.** One of eight nodes was down for longer than `lost_after` while collection compacted stripes. After its return, 6 MiB of live data took 20 to 27 MB instead of 11 MB. Nothing is lost.
+**Symptom.** One of eight nodes was down for longer than `lost_after` while collection compacted stripes. After its return, 6 MiB of live data took 20 to 27 MB instead of 11 MB.
+On a nearly full cluster of five, the returned node filled up, accepted no repair, and the health stayed `degraded`, in 3 of 3 runs.
 
-**Cause.** The return changes the groups, so no member is synchronized, and each records the dropped stripe as unrecoverable. Collection [keeps such a stripe](bug-locators-dropped-beside-empty-nodes.md) while it has live blocks, and by reading copies them in each cycle.
+**Cause.** The return changes the groups, so no member is synchronized, and each records the dropped stripe as unrecoverable. Collection [kept such a stripe](bug-locators-dropped-beside-empty-nodes.md) while it had live blocks.
+It also widened the stripes that had been narrowed meanwhile, so the returned node held its share of those blocks twice.
 
-**Not fixed.** Nothing durable distinguishes a dropped stripe from one whose other holders run on empty directories. These tests were rejected by reading, since each can lose blocks in the second case:
+**Fix.** The stripe is dropped once [a cycle has found every live block readable](bug-undecodable-stripe-dropped.md). It stays if it has live blocks and the table has recorded the loss of all three copies of a partition since its group changed,
+because their other copies may then be on directories that are used by mistake.
 
-- The blocks have other copies: the first cycle makes those on the empty directories.
-- At most `parity_count` fragments are left: that is so with 3+2 and three empty nodes, and the locators go with the fragments.
-- No inventory records a loss: a node records one only for the partitions that it holds, and the record goes with them.
+A full returned node knows none of the new locators, so some of its blocks looked unique, and their put was refused as narrowing. In 1 of 3 runs it still stayed full. Two thirds of duplicates now count as freeing space.
 
-A fix needs a durable time of each node's last loss, to compare with the stripe's, or a record of the stripes that were dropped while a node was lost.
+Rejected: a time of each node's last loss, which keeps every stripe that is older than three replaced devices; and a member's memory that it has lost nothing, which ends with its process.
 
-**Test.** `StripeTest.ReturnedFragmentOfADroppedStripeIsCollected`, which is expected to fail.
+**Test.** `ReturnedFragmentOfADroppedStripeIsCollected`, `FragmentThatALostNodeBringsBackIsCollected` and `FullNodeThatReturnsDropsTheFragmentOfANarrowedStripe`. The first scenario now ends at 10 MB.
+
+**Cost.** That of the proof. The fragments stay for one or two cycles after the return.

@@ -13,9 +13,6 @@ The [README](../README.md#known-issues) lists each with its test. Search this di
 | `accept-loss` fences neither direct clients nor a removed owner | only argued so far |
 | A raw `.img` that is a valid image | requiring `--format`, which breaks the import of cloud images |
 
-With stripes, the fix that keeps undecodable stripes also keeps the fragments that a returning node has of dropped ones: 6 MiB of live data took 20 to 38 MB instead of 12.
-It was kept, since the former behaviour lost blocks. Telling the two apart needs a durable time of each node's last loss, or a record of dropped stripes.
-
 Stalls with a fix left to try: a failed allocation, etcd's quota, a move's commit during an outage of etcd (a handover in two phases), a wrong clock at a start (serving on an unverified time),
 a gateway's frequent restarts, and a command that releases a dead gateway's pin.
 
@@ -24,17 +21,14 @@ a gateway's frequent restarts, and a command that releases a dead gateway's pin.
 - **The fix of a gateway's restart without etcd is incomplete.** With TLS and a client credential, three etcd members paused, and the gateway killed and started 3 s later, a read had no reply for 60 s
   in 4 of 5 runs of 5a8ced5, and completed once etcd returned. The fix had passed that scenario when it was written. The cause is not established.
   It stalled in 11 of 20 fresh clusters, always at the first of 20 restarts. This one does have a test, expected to fail: `test_gateway_with_a_client_credential_restarts_without_etcd`.
-- With stripes, a full cluster whose lost node had returned accepted writes and trims, but was still `degraded` after six cycles, with 456 partitions short of copies, down from 1,429. That is one run of 5a8ced5 on a loaded machine; the scenario had passed before.
 - [Not reproduced](repeated-fault-runs.md): stalls of 31 to 108 s in fault runs, a divide error in `gc_test`, a node's exit without a message, and 11 checker violations on a sanitizer build.
   The repeated runs were smaller than the originals. `bench/fault_run` has not run at its default rate with its new stall limit.
 - `bench/fault_run --upgrade-from` af1c1a6 `--erasure-coding --rate 200 --seconds 90 --seed 453631869` exceeded its stall limit of 15 s in both runs of 89397b1 (25.5 and 16.5 s), and passed in one run before that commit (7.1 s),
   at load averages of 60 to 100. No data check failed. In the second, the owner was killed while the gateway kept restarting. The cause is not established.
 - A fold failed with `no store node has hash` on a node of af1c1a6 during an upgrade, and that run lost nothing. In clusters with older nodes, scrubs restored up to 355,000 copies at the health `ok`. They are presumed to be garbage.
 - Two seeds of the scheduled fault run [filled a cluster](bug-compaction-stalls-on-full-cluster.md) of rented machines. Three causes of that symptom are fixed, but one machine does not reproduce it.
-- With stripes and three briefly failed devices, the first scrub named readable disks as damaged in 3 of 6 runs, and in 0 of 4 on 6a6ba3d.
 - One run of a model's load script printed nothing for 8 minutes around its final reads. Its logs were not kept, and the same seed then passed.
-- With stripes, a node that returned during a narrowing filled up too. The narrowing is fixed, but that was not explained.
-- With one lost node, `cluster gc` warned of 8 to 17 blocks "whose stripes need lost nodes". With three of five nodes full and the others down, `ENOSPC` came at once instead of after a minute, as on 6a6ba3d.
+- With three of five nodes full and the others down, `ENOSPC` came at once instead of after a minute, as on 6a6ba3d.
 -
 - With stripes, the memory of nodes [still grows](bug-soak-limits.md) by 5 to 12 MiB per minute after seven minutes.
 
@@ -48,12 +42,10 @@ a gateway's frequent restarts, and a command that releases a dead gateway's pin.
 - A command fails if the fold that it needs takes over 30 s.
 - The health does not report a gateway's pauses.
 - The removal guard counts losses, not nodes, so it can ask for `--force` within two losses.
-- If the first directory's device is completely full, the pack list cannot be saved, and a restart reports a loss that did not happen.
-- After more than two losses, an undecodable stripe is still dropped if only parity or garbage is left, or its group is being narrowed. One that is kept makes every cycle check all locators.
-- A store's set of directories can change about 250 times, and directories that were numbered without each other can still have equal pack numbers.
+- An undecodable stripe that is kept makes every cycle check all locators.
+- A store's set of directories can change about 250 times.
 - A former host that boots [still evicts its replacement](bug-former-host-evicts-replacement.md) if either last ran an older release, if the replacement began with its copy at the same address, or if both start at once.
 - A takeover waits if other files have taken the log device's last 68 MiB on more than two members.
-- A full member that stays blocks all narrowing.
 - A partition that heals in the last 100 ms of an owner's check can fence a healthy owner.
 - An export can time out beside a dozen other readers of a disk with a very low rate limit, or if all four of its nodes restart after its state has expired.
 - `spec/log.pml` has no second process under one id. Lost flows are only in the simulation of NBD, not in that of the cluster or in a fault run.

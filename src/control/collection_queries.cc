@@ -59,10 +59,21 @@ Task<Status> check_references(meta::NodeContext context, uint64_t nonce,
       co_await wait_for_cycle(context, nonce, gc::RequestKind::check, std::move(find_controller)));
   if (record.has_failure()) report_error(gc::get_failure(record));
   if (!record.damage().check_error().empty()) report_error(record.damage().check_error());
+  size_t unconfirmed_count = 0;
   for (const gc::GcDamageReport::Disk& disk : record.damage().disks()) {
+    // Its objects may have returned since, and the operator purges the disks that a scrub names.
+    if (disk.is_unconfirmed()) {
+      ++unconfirmed_count;
+      continue;
+    }
     admin::DamagedDisk& damaged_disk = *summary.add_damaged_disks();
     damaged_disk.set_name(disk.name());
     damaged_disk.set_missing_object_count(disk.missing_object_count());
+  }
+  if (unconfirmed_count > 0) {
+    summary.add_node_errors(fmt::format(
+        "an earlier check found objects of disk_count={} missing, which this one could not verify",
+        unconfirmed_count));
   }
   if (const uint32_t count = record.damage().omitted_disk_count(); count > 0) {
     summary.add_node_errors(fmt::format("{} more disks have lost data", count));

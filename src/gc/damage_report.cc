@@ -56,9 +56,11 @@ void update_damage_report(const MarkPlanner& planner, const GcWorkRecord& work,
   if (!report.check_error().empty() || !errors.empty()) {
     suspect_partitions |= to_partition_set(report.suspect_partitions());
   }
+  std::set<std::string> unconfirmed_names;
   if (!report.check_error().empty() || !has_only_damage(errors)) {
     for (const GcDamageReport::Disk& disk : report.disks()) {
-      counts_by_disk.try_emplace(disk.name(), disk.missing_object_count());
+      if (counts_by_disk.try_emplace(disk.name(), disk.missing_object_count()).second)
+        unconfirmed_names.insert(disk.name());
     }
   }
   *report.mutable_suspect_partitions() = to_partition_list(suspect_partitions);
@@ -67,6 +69,7 @@ void update_damage_report(const MarkPlanner& planner, const GcWorkRecord& work,
     GcDamageReport::Disk& disk = *report.add_disks();
     disk.set_name(name);
     disk.set_missing_object_count(count);
+    disk.set_is_unconfirmed(unconfirmed_names.contains(name));
   }
   // The record must fit one etcd request.
   constexpr int max_reported_disk_count = 4000;

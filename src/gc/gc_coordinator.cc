@@ -123,6 +123,11 @@ Task<Status> GcCoordinator::begin_cycle(CycleRecordWriter& writer, const GcReque
   const UsageList usage = co_await read_usage(epoch, GcEpoch{});
   summary.set_initial_object_count(count_objects(usage));
   summary.set_unrecoverable_fragment_count(count_unrecoverable_fragments(usage));
+  if (summary.unrecoverable_fragment_count() > 0) {
+    *cycle.mutable_checked_partitions() =
+        to_partition_list(to_partition_set(cycle.checked_partitions()) |
+                          to_partition_set(record.unverified_partitions()));
+  }
   VARVE_CO_ASSIGN_OR_RETURN(const disk::DiskRoots roots,
                             co_await callbacks_.list_roots(static_cast<meta::Revision>(epoch)));
   // A stream that is created later reads an epoch that is at least this one.

@@ -61,7 +61,10 @@ Task<Status> GcCycle::mark_objects() {
   if (walk_errors_.empty()) {
     VARVE_CO_RETURN_IF_ERROR(co_await run_tasks(planner_.plan_restored_layers(work_.findings())));
   }
-  update_damage_report(planner_, work_, walk_errors_, *writer_.get_record().mutable_damage());
+  GcDamageReport& damage = *writer_.get_record().mutable_damage();
+  update_damage_report(planner_, work_, walk_errors_, damage);
+  damage.clear_check_revision();
+  if (!damage.disks().empty()) damage.set_check_revision(summary_.requests().check_revision());
   co_return walk_errors_.empty() ? Status() : describe_walk_errors(planner_, walk_errors_);
 }
 
@@ -102,7 +105,7 @@ Task<Status> GcCycle::sweep_nodes(std::function<bool()> awaits_deferred_nodes) {
   };
   VARVE_CO_RETURN_IF_ERROR(co_await nodes_.run_on_nodes(sweep_node));
 
-  store::PartitionSet swept_partitions;
+  store::PartitionSet swept_partitions, readable_partitions;
   store::PartitionSet intact_partitions = to_partition_set(cycle_.checked_partitions());
   for (const auto& [id, response] : responses) {
     if (response.deferred_partition_count() == 0) {
@@ -126,6 +129,8 @@ Task<Status> GcCycle::sweep_nodes(std::function<bool()> awaits_deferred_nodes) {
     summary_.set_deleted_bytes(summary_.deleted_bytes() + response.deleted_bytes());
     swept_partitions |= to_partition_set(response.swept_partitions());
     intact_partitions |= to_partition_set(response.intact_partitions());
+    if (response.has_checked_all_locators())
+      readable_partitions |= to_partition_set(response.intact_partitions());
   }
   // While objects are being copied, every holder may lack some. Checking such partitions would cost
   // a lookup for each of their references, so a later sweep decides.
@@ -135,6 +140,15 @@ Task<Status> GcCycle::sweep_nodes(std::function<bool()> awaits_deferred_nodes) {
   *damage.mutable_suspect_partitions() =
       to_partition_list(to_partition_set(damage.suspect_partitions()) |
                         (incomplete_partitions & ~pending_partitions));
+  GcCycleRecord& record = writer_.get_record();
+  record.clear_unverified_partitions();
+  // Beside a full node, the records of a partition can stay spread over its fallback nodes.
+  if (request.checks_all_locators())
+    *record.mutable_unverified_partitions() = to_partition_list(~readable_partitions);
+  if (damage.check_error().empty())
+    readable_partitions |= to_partition_set(cycle_.checked_partitions());
+  record.mutable_open_cycle()->set_has_all_live_blocks(readable_partitions.all() &&
+                                                       damage.disks().empty());
   co_return Status();
 }
 
@@ -160,6 +174,7 @@ Task<Status> GcCycle::collect_stripes() {
     GcJobRequest request;
     request.set_stripe_cursor(entry.cursor());
     request.set_table_version(summary_.table_version());
+    request.set_has_all_live_blocks(writer_.get_record().open_cycle().has_all_live_blocks());
     request.set_epoch(summary_.epoch());
     request.set_is_thorough(cycle_.is_thorough());
     VARVE_CO_ASSIGN_OR_RETURN(

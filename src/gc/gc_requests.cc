@@ -39,6 +39,12 @@ Task<Result<meta::Revision>> write_request(meta::MetaStore& meta, RequestKind ki
   co_return entry.revision;
 }
 
+// An attempt that fails before its walks end leaves the report of an earlier cycle.
+void flag_older_findings(meta::Revision check_revision, GcDamageReport& report) {
+  if (!report.has_check_revision() || report.check_revision() >= get_value(check_revision)) return;
+  for (GcDamageReport::Disk& disk : *report.mutable_disks()) disk.set_is_unconfirmed(true);
+}
+
 }  // namespace
 
 GcRequests parse_requests(const std::vector<meta::KeyValue>& entries) {
@@ -78,7 +84,10 @@ Task<Result<GcCycleRecord>> request_cycle(meta::MetaStore& meta, RequestKind kin
     VARVE_CO_RETURN_IF_ERROR(record);
     const bool has_ended = covers_request(record->last_summary().requests());
     if (has_ended) record->clear_failure();
-    if (has_ended || covers_request(record->failure().requests())) co_return record;
+    if (has_ended || covers_request(record->failure().requests())) {
+      if (kind == RequestKind::check) flag_older_findings(revision, *record->mutable_damage());
+      co_return record;
+    }
     if (co_await watcher.wait_for_change(controller_poll_interval)) continue;
     const bool is_active = co_await is_controller_active();
     failed_poll_count = is_active ? 0 : failed_poll_count + 1;

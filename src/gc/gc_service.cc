@@ -228,10 +228,11 @@ Task<Result<GcSweepResponse>> GcService::sweep_store(GcJobRequest request) {
     thorough_sweep_ = {epoch, local_store_.get_reclaimed_bytes()};
   }
   // It finds the locators of lost stripes, whose partitions check_swept_locators then reports.
-  if (request.checks_all_locators() && locator_check_epoch_ < epoch) {
-    VARVE_CO_RETURN_IF_ERROR(
-        co_await store_node_.get_stripe_node().locator_scrubber.scrub_locators());
-    locator_check_epoch_ = epoch;
+  store::LocatorScrubber& scrubber = store_node_.get_stripe_node().locator_scrubber;
+  if (request.checks_all_locators() && locator_check_.epoch < epoch) {
+    const uint64_t inconclusive_count = scrubber.get_inconclusive_check_count();
+    VARVE_CO_RETURN_IF_ERROR(co_await scrubber.scrub_locators());
+    locator_check_ = {epoch, inconclusive_count};
   }
   VARVE_CO_ASSIGN_OR_RETURN(const store::PartitionSet deferred_partitions,
                             co_await store_node_.list_unmerged_partitions(epoch));
@@ -245,6 +246,9 @@ Task<Result<GcSweepResponse>> GcService::sweep_store(GcJobRequest request) {
   GcSweepResponse response;
   response.set_undecodable_block_count(co_await store_node_.check_swept_locators(
       result, std::bind_front(&GcService::find_live_blocks, this, epoch)));
+  response.set_has_checked_all_locators(locator_check_.epoch == epoch &&
+                                        locator_check_.initial_inconclusive_count ==
+                                            scrubber.get_inconclusive_check_count());
   count_incomplete_partitions(result, *store_node_.get_stripe_node().placement.get_table(),
                               context_.node_id);
   response.set_retained_count(result.retained_count);
@@ -266,6 +270,11 @@ Task<Result<GcStripeResponse>> GcService::collect_stripes(GcJobRequest request) 
   const GcEpoch epoch{request.epoch()};
   const double max_garbage_ratio =
       store::select_max_garbage_ratio(local_store_.get_usage(), request.is_thorough());
+  const auto has_all_live_blocks = [&]() -> Task<bool> {
+    if (!request.has_all_live_blocks()) co_return false;
+    const store::TableVersion version{static_cast<uint32_t>(request.table_version())};
+    co_return (co_await is_store_unchanged(context_.meta, version)).value_or(false);
+  };
   store::StripeCollector collector(
       context_, node.placement, node.peers, cluster_store_,
       {.epoch = epoch,
@@ -273,7 +282,8 @@ Task<Result<GcStripeResponse>> GcService::collect_stripes(GcJobRequest request) 
        .max_garbage_ratio = max_garbage_ratio,
        .cursor = request.stripe_cursor(),
        .handle_cursor = [&](uint64_t cursor) { stripe_progress_ = {epoch, cursor}; },
-       .handle_pass_end = [&] { sampled_epoch_ = epoch; }});
+       .handle_pass_end = [&] { sampled_epoch_ = epoch; },
+       .has_all_live_blocks = has_all_live_blocks});
   const MonotonicTime start_time = context_.runtime.get_monotonic_time();
   const Status status = co_await collector.collect_stripes();
   const store::StripeCompactionResult& result = collector.get_result();

@@ -45,7 +45,11 @@ class GcService {
   GcTaskRequest last_task_;
   PolledJob<GcTaskResponse> task_job_;
   PolledJob<GcSweepResponse> sweep_job_;
-  GcEpoch locator_check_epoch_{};  // The last in which all locators were checked.
+  // The last check of all locators.
+  struct {
+    GcEpoch epoch{};
+    uint64_t initial_inconclusive_count = 0;
+  } locator_check_;
   PolledJob<GcStripeResponse> stripe_job_;
   struct {
     GcEpoch epoch{};

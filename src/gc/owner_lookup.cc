@@ -49,6 +49,23 @@ Task<std::vector<bool>> find_matches(meta::NodeContext context, const store::Par
   co_return is_match;
 }
 
+// Returns the partitions in which is_selected holds for some member of table.
+template <typename Predicate>
+Result<store::PartitionSet> select_partitions(std::span<const store::InventoryRecord> records,
+                                              const store::PartitionTable& table,
+                                              Predicate is_selected) {
+  store::PartitionSet partitions;
+  for (const store::InventoryRecord& record : records) {
+    const NodeId id{record.node_id()};
+    if (!table.members.contains(id)) continue;
+    VARVE_ASSIGN_OR_RETURN(const auto inventory, store::parse_inventory(record));
+    for (const auto& [partition, entry] : inventory) {
+      if (std::invoke(is_selected, entry, table.entries[partition], id)) partitions.set(partition);
+    }
+  }
+  return partitions;
+}
+
 }  // namespace
 
 Task<std::vector<bool>> find_live_objects(meta::NodeContext context,
@@ -77,16 +94,22 @@ Task<Result<store::PartitionSet>> list_pending_partitions(meta::MetaStore& meta)
       const auto records,
       co_await meta::list_messages<store::InventoryRecord>(meta, store::inventory_key_prefix));
   VARVE_CO_ASSIGN_OR_RETURN(const auto table, co_await read_partition_table(meta));
-  store::PartitionSet partitions;
-  for (const store::InventoryRecord& record : records) {
-    const NodeId id{record.node_id()};
-    if (!table.members.contains(id)) continue;
-    VARVE_CO_ASSIGN_OR_RETURN(const auto inventory, store::parse_inventory(record));
-    for (const auto& [partition, entry] : inventory) {
-      if (entry.is_pending(table.entries[partition], id)) partitions.set(partition);
-    }
-  }
-  co_return partitions;
+  co_return select_partitions(records, table, &store::InventoryEntry::is_pending);
+}
+
+Task<Result<bool>> is_store_unchanged(meta::MetaStore& meta, store::TableVersion version) {
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const auto records,
+      co_await meta::list_messages<store::InventoryRecord>(meta, store::inventory_key_prefix));
+  VARVE_CO_ASSIGN_OR_RETURN(const auto table, co_await read_partition_table(meta));
+  const auto is_unrecorded = [](const store::InventoryEntry& inventory_entry,
+                                const store::PartitionEntry& entry, NodeId /*id*/) {
+    return inventory_entry.has_unrecorded_loss(entry) ||
+           inventory_entry.has_unrecorded_restart(entry);
+  };
+  VARVE_CO_ASSIGN_OR_RETURN(const auto partitions,
+                            select_partitions(records, table, is_unrecorded));
+  co_return table.version == version&& partitions.none();
 }
 
 }  // namespace varve::gc

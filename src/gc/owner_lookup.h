@@ -24,4 +24,7 @@ Task<Result<store::PartitionTable>> read_partition_table(meta::MetaStore& meta);
 // Returns the partitions with outstanding repair, rebalancing or handoff.
 Task<Result<store::PartitionSet>> list_pending_partitions(meta::MetaStore& meta);
 
+// True if the table still has version, and no member has published a loss or a restart since.
+Task<Result<bool>> is_store_unchanged(meta::MetaStore& meta, store::TableVersion version);
+
 }  // namespace varve::gc

@@ -145,6 +145,40 @@ TEST_F(GcCoordinatorTest, ACheckNamesEveryDiskThatNeedsAMissingBlock) {
   EXPECT_EQ(call(request(RequestKind::collection)).value().damage().ShortDebugString(), "");
 }
 
+TEST_F(GcCoordinatorTest, AnIncompleteCheckDoesNotConfirmADiskWhoseBlockHasReturned) {
+  const Hash hash = disks.at(1)->get_state(SequenceNumber{1}).blocks.at(0);
+  const std::vector contents{call(create_client().get(hash)).value()};
+  drop_all_copies(hash);
+  drop_all_copies(disks.at(2)->get_state(SequenceNumber{1}).blocks.at(0));
+  start_controller();
+  ASSERT_EQ(call(request(RequestKind::check)).value().damage().disks_size(), 2);
+
+  ASSERT_OK(put(store::encode_objects(contents)));
+  get_store_host(NodeId{2}).kill();
+  const GcDamageReport damage = call(request(RequestKind::check)).value().damage();
+  ASSERT_NE(damage.check_error(), "");
+  ASSERT_EQ(damage.disks_size(), 2);
+  EXPECT_TRUE(damage.disks(0).is_unconfirmed());
+}
+
+TEST_F(GcCoordinatorTest, AFailedCheckDoesNotConfirmTheFindingsOfTheCycleThatItResumed) {
+  const Hash hash = disks.at(1)->get_state(SequenceNumber{1}).blocks.at(0);
+  const std::vector contents{call(create_client().get(hash)).value()};
+  drop_all_copies(hash);
+  stream_markers[StreamId{1}] = []() -> Task<Status> {
+    co_return absl::UnavailableError("the stream's server is down");
+  };
+  start_controller();
+  GcDamageReport damage = call(request(RequestKind::check)).value().damage();
+  ASSERT_EQ(damage.disks_size(), 1);
+  EXPECT_FALSE(damage.disks(0).is_unconfirmed());
+
+  ASSERT_OK(put(store::encode_objects(contents)));
+  damage = call(request(RequestKind::check)).value().damage();
+  ASSERT_EQ(damage.disks_size(), 1);
+  EXPECT_TRUE(damage.disks(0).is_unconfirmed());
+}
+
 TEST_F(GcCoordinatorTest, ScheduledCyclesFindAMissingBlock) {
   drop_all_copies(disks.at(2)->get_state(SequenceNumber{1}).blocks.at(0));
   start_controller();

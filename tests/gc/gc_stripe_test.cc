@@ -1,5 +1,7 @@
 // Whole cycles on a cluster with stripes.
 
+#include <gmock/gmock.h>
+
 #include "gc/gc_cluster.h"
 #include "gc/owner_lookup.h"
 #include "runtime/combinators.h"
@@ -128,6 +130,99 @@ TEST(GcStripeTest, BlocksAreReadableWhenTheirFragmentsReturnAfterCyclesHaveRepor
   for (int count = 0; count < 2; ++count) ASSERT_OK(cluster.run_cycle());
   EXPECT_OK(cluster.verify_all_disks());
   EXPECT_EQ(cluster.read_record().damage().disks_size(), 0);
+}
+
+// Takes the fragments of absent_indexes from their holders, which notice that at a restart, and
+// runs cycles. Only the first fragment returns, so the stripe needs both that were left.
+Status read_after_partial_return(const std::array<store::FragmentIndex, 3>& absent_indexes,
+                                 bool removes_last_holder) {
+  StripedGcCluster cluster;
+  const store::StripeId id = cluster.locator.fragment_id.stripe_id;
+  const std::vector<NodeId> members = cluster.read_table().groups[id.group_index].members;
+  std::vector<store::EncodedObject> fragments;
+  for (const store::FragmentIndex index : absent_indexes) {
+    const Hash key = store::encode_fragment_key({id, index});
+    auto& node = cluster.get_store_node(members[index]);
+    store::LocalStore& store = *cluster.find_store(members[index]);
+    fragments.push_back(cluster.run(node.call(store.get({key}))).value().front().value());
+    VARVE_RETURN_IF_ERROR(cluster.run(node.call(store.drop({key}, store.get_epoch()))));
+    VARVE_RETURN_IF_ERROR(cluster.run(node.call(store.save_deletion_marks())));
+  }
+  for (const store::FragmentIndex index : absent_indexes)
+    cluster.get_store_host(members[index]).kill();
+  for (const store::FragmentIndex index : absent_indexes) {
+    if (removes_last_holder && index == absent_indexes.back()) {
+      cluster.remove_node(members[index]);
+    } else {
+      VARVE_RETURN_IF_ERROR(cluster.restart_node(members[index]));
+    }
+  }
+  for (int count = 0; count < 3; ++count) {
+    cluster.run_for(30s);
+    VARVE_RETURN_IF_ERROR(cluster.run_cycle());
+  }
+  VARVE_RETURN_IF_ERROR(cluster.put_record(members[absent_indexes.front()], fragments.front()));
+  const auto state = cluster.disks.at(1)->get_state(SequenceNumber{1});
+  std::vector<Hash> hashes;
+  for (const auto& [block, hash] : state.blocks) hashes.push_back(hash);
+  return cluster.call(cluster.create_client().get_many(hashes, store::CachePolicy::bypass))
+      .status();
+}
+
+TEST(GcStripeTest, ParityOfALostStripeIsKept) {
+  EXPECT_OK(read_after_partial_return({0, 1, 2}, /*removes_last_holder=*/false));
+}
+
+TEST(GcStripeTest, LostStripeIsKeptWhileItsGroupIsNarrowed) {
+  EXPECT_OK(read_after_partial_return({1, 3, 2}, /*removes_last_holder=*/true));
+}
+
+TEST(GcStripeTest, FragmentThatALostNodeBringsBackIsCollected) {
+  StripedGcCluster cluster;
+  const store::FragmentId id = cluster.locator.fragment_id;
+  const NodeId holder_id = cluster.read_table().groups[id.stripe_id.group_index].members[id.index];
+  const auto has_fragment = [&] {
+    auto lookup = cluster.find_store(holder_id)->contains({store::encode_fragment_key(id)});
+    return bool{cluster.run(cluster.get_store_node(holder_id).call(std::move(lookup)))->front()};
+  };
+  cluster.get_store_host(holder_id).kill();
+  cluster.set_node_state(holder_id, meta::NODE_STATE_LOST);
+  for (int count = 0; count < 2; ++count) {
+    cluster.run_for(30s);
+    ASSERT_OK(cluster.run_cycle());
+  }
+  cluster.set_node_state(holder_id, meta::NODE_STATE_UP);
+  ASSERT_OK(cluster.restart_node(holder_id));
+  cluster.run_for(30s);
+  ASSERT_TRUE(has_fragment());
+  for (int count = 0; count < 2; ++count) ASSERT_OK(cluster.run_cycle());
+  EXPECT_FALSE(has_fragment());
+  EXPECT_OK(cluster.verify_all_disks());
+}
+
+// An owner that was full during a compaction has only the old locator.
+TEST(GcStripeTest, ObsoleteLocatorBesideALostNodeCausesNoWarning) {
+  StripedGcCluster cluster;
+  const NodeId owner_id = cluster.owners[0];
+  const auto is_no_owner = [&](NodeId id) { return std::ranges::count(cluster.owners, id) == 0; };
+  const std::vector<NodeId> ids = cluster.get_store_ids();
+  const NodeId lost_id = *std::ranges::find_if(ids, is_no_owner);
+  cluster.get_store_host(lost_id).kill();
+  cluster.set_node_state(lost_id, meta::NODE_STATE_LOST);
+  for (int count = 0; count < 2; ++count) {
+    cluster.run_for(30s);
+    ASSERT_OK(cluster.run_cycle());
+  }
+  const Hash old_key = store::encode_locator_key(cluster.hash, cluster.locator);
+  const std::vector<Hash> new_keys = cluster.list_keys(owner_id);
+  ASSERT_EQ(std::ranges::count(new_keys, old_key), 0);
+  store::LocalStore& store = *cluster.find_store(owner_id);
+  ASSERT_OK(
+      cluster.run(cluster.get_store_node(owner_id).call(store.drop(new_keys, store.get_epoch()))));
+  ASSERT_OK(cluster.put_record(owner_id, store::create_record(old_key)));
+  const GcSummary summary = cluster.run_cycle().value();
+  for (const std::string& warning : summary.warnings())
+    EXPECT_THAT(warning, testing::Not(testing::HasSubstr("need lost nodes")));
 }
 
 TEST(GcStripeTest, ScrubFindsALostStripeWhicheverHolderVerifiesLast) {

@@ -142,6 +142,39 @@ TEST(FullClusterTest, FullNodeThatLeavesDoesNotBlockNarrowing) {
   }
 }
 
+TEST(FullClusterTest, FullNodeThatStaysDoesNotBlockNarrowing) {
+  StripeCluster cluster;
+  const auto blocks = cluster.create_objects(60);
+  ASSERT_OK(cluster.put(blocks));
+  limit_free_space(cluster, NodeId{5}, 64 * kibibyte);
+  cluster.remove_node(NodeId{6});
+  cluster.run_for(70s);
+  ASSERT_TRUE(cluster.get_placement().has_full_nodes());
+  EXPECT_OK(cluster.run_cycle(blocks));
+  EXPECT_OK(cluster.check_redundancy(blocks));
+}
+
+TEST(FullClusterTest, FullNodeThatReturnsDropsTheFragmentOfANarrowedStripe) {
+  StripeCluster cluster(make_small_options());
+  const auto blocks = cluster.create_objects(300);
+  ASSERT_OK(cluster.put(blocks));
+  const FragmentId id = cluster.get_locator(blocks.front()).fragment_id;
+  const NodeId holder_id = cluster.get_members(blocks.front())[id.index];
+  cluster.get_store_host(holder_id).kill();
+  cluster.set_node_state(holder_id, meta::NODE_STATE_LOST);
+  cluster.run_for(70s);
+  ASSERT_OK(cluster.run_cycle(blocks));
+  limit_free_space(cluster, holder_id, 128 * kibibyte);
+  cluster.set_node_state(holder_id, meta::NODE_STATE_UP);
+  ASSERT_OK(cluster.restart_node(holder_id));
+  cluster.run_for(70s);
+  ASSERT_TRUE(cluster.get_placement().has_full_nodes());
+  ASSERT_EQ(cluster.find_records(encode_fragment_key(id)).size(), 1);
+  EXPECT_OK(cluster.run_cycle(blocks));
+  EXPECT_EQ(cluster.find_records(encode_fragment_key(id)).size(), 0);
+  EXPECT_OK(cluster.read_and_compare(blocks));
+}
+
 void expect_reserves_after_narrowing(size_t omitted_interval) {
   StripeCluster cluster(make_small_options());
   const auto blocks = omit_blocks(fill_to_ratio(cluster, 0.72), omitted_interval);

@@ -119,12 +119,18 @@ Task<Status> StripeCluster::collect_stripes(GcEpoch epoch, std::vector<Hash> liv
     }
     co_return is_live;
   };
+  const auto has_all_live_blocks = [&]() -> Task<bool> {
+    co_return (co_await destination.get_many(live_hashes, CachePolicy::bypass)).ok();
+  };
   Status status;
   meta::NodeContext context = collector_node_->get_context();
   for (const NodeId id : get_store_ids()) {
     context.node_id = id;
     StripeCollector collector(context, *placement_, *peers_, destination,
-                              {epoch, find_live_blocks, 0.2});
+                              {.epoch = epoch,
+                               .find_live_blocks = find_live_blocks,
+                               .max_garbage_ratio = 0.2,
+                               .has_all_live_blocks = has_all_live_blocks});
     status.Update(co_await collector.collect_stripes());
   }
   co_return status;

@@ -1,6 +1,5 @@
 #include "runtime/combinators.h"
 #include "store_cluster/stripe_cluster.h"
-#include "support/known_failure.h"
 #include "support/status_matchers.h"
 
 namespace varve::store {
@@ -249,30 +248,27 @@ TEST(StripeTest, UndecodableStripeIsKeptWhileItHasLiveBlocks) {
 }
 
 TEST(StripeTest, ReturnedFragmentOfADroppedStripeIsCollected) {
-  expect_known_failure("dropped stripe is still on", [] {
-    StripeCluster cluster({.store_node_count = 8});
-    const StoreCluster::Objects live_blocks{put_stripes(cluster, 1, 16).front()};
-    const FragmentId id = cluster.get_locator(live_blocks[0]).fragment_id;
-    const NodeId holder_id = cluster.get_members(live_blocks[0])[id.index];
-    const auto count_copies = [&] { return cluster.find_records(encode_fragment_key(id)).size(); };
-    cluster.get_store_host(holder_id).kill();
-    cluster.set_node_state(holder_id, meta::NODE_STATE_LOST);
-    VARVE_RETURN_IF_ERROR(cluster.wait_and_check_redundancy(live_blocks));
-    for (int count = 0; count < 2; ++count) {
-      cluster.run_for(30s);
-      VARVE_RETURN_IF_ERROR(cluster.run_cycle(live_blocks));
-    }
-    if (count_copies() > 0) return absl::InternalError("the stripe was not compacted");
-    cluster.set_node_state(holder_id, meta::NODE_STATE_UP);
-    VARVE_RETURN_IF_ERROR(cluster.restart_node(holder_id));
-    for (int count = 0; count < 3; ++count) {
-      cluster.run_for(30s);
-      VARVE_RETURN_IF_ERROR(cluster.run_cycle(live_blocks));
-    }
-    VARVE_RETURN_IF_ERROR(cluster.read_and_compare(live_blocks));
-    return count_copies() == 0 ? Status()
-                               : absl::InternalError("a dropped stripe is still on a store node");
-  });
+  StripeCluster cluster({.store_node_count = 8});
+  const StoreCluster::Objects live_blocks{put_stripes(cluster, 1, 16).front()};
+  const FragmentId id = cluster.get_locator(live_blocks[0]).fragment_id;
+  const NodeId holder_id = cluster.get_members(live_blocks[0])[id.index];
+  const auto count_copies = [&] { return cluster.find_records(encode_fragment_key(id)).size(); };
+  cluster.get_store_host(holder_id).kill();
+  cluster.set_node_state(holder_id, meta::NODE_STATE_LOST);
+  ASSERT_OK(cluster.wait_and_check_redundancy(live_blocks));
+  for (int count = 0; count < 2; ++count) {
+    cluster.run_for(30s);
+    ASSERT_OK(cluster.run_cycle(live_blocks));
+  }
+  ASSERT_EQ(count_copies(), 0);
+  cluster.set_node_state(holder_id, meta::NODE_STATE_UP);
+  ASSERT_OK(cluster.restart_node(holder_id));
+  for (int count = 0; count < 3; ++count) {
+    cluster.run_for(30s);
+    ASSERT_OK(cluster.run_cycle(live_blocks));
+  }
+  EXPECT_OK(cluster.read_and_compare(live_blocks));
+  EXPECT_EQ(count_copies(), 0);
 }
 
 TEST(StripeTest, PausedHoldersCostOneHedgeDelayEach) {

@@ -185,7 +185,11 @@ Task<uint64_t> StoreScrubber::check_swept_locators(SweepResult& sweep,
   if (!check.ok()) co_return 0;
   const auto lost_keys = co_await select_required_locators(check->lost_keys, find_live_blocks);
   for (const Hash& key : lost_keys) sweep.intact_partitions.reset(get_partition(key));
-  co_return (co_await select_required_locators(check->undecodable_keys, find_live_blocks)).size();
+  auto undecodable_keys =
+      co_await select_required_locators(check->undecodable_keys, find_live_blocks);
+  // Compaction puts no new locator on a full owner or a fallback node, which may keep the old one.
+  co_await scrubber.erase_keys_with_other_records(undecodable_keys);
+  co_return undecodable_keys.size();
 }
 
 // A deferred sweep overlaps the collection of stripes, which may have dropped the stripe of a

@@ -1,6 +1,9 @@
 #include "store/stripe/locator_scrubber.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/safety_rule.h"
+#include "base/slices.h"
 #include "runtime/combinators.h"
 
 namespace varve::store {
@@ -51,6 +54,7 @@ Task<Status> LocatorScrubber::scrub_locators() {
 
 Task<Result<LocatorCheck>> LocatorScrubber::check_locators(std::vector<Hash> keys,
                                                            std::vector<Hash> object_hashes) {
+  absl::Cleanup count_inconclusive_check = [this] { ++inconclusive_check_count_; };
   // Restarts can revive a dropped stripe after its listing, and a put can then rely on it.
   DropCandidates candidates;
   if (is_rule_enforced("stripe.locator_put_during_check_is_kept"))
@@ -93,7 +97,29 @@ Task<Result<LocatorCheck>> LocatorScrubber::check_locators(std::vector<Hash> key
       const std::vector<Hash> superseded_keys,
       co_await extract_superseded_keys(check.lost_keys, states, object_hashes));
   VARVE_CO_RETURN_IF_ERROR(co_await store_.drop_candidates(superseded_keys, candidates));
+  if (check.readable_keys.size() + check.lost_keys.size() + superseded_keys.size() == keys.size())
+    std::move(count_inconclusive_check).Cancel();
   co_return check;
+}
+
+Task<> LocatorScrubber::erase_keys_with_other_records(std::vector<Hash>& keys) {
+  absl::flat_hash_set<Hash> erased_keys;
+  for (const std::span<Hash> slice : split_into_slices(std::span(keys), max_list_length)) {
+    std::vector<Hash> prefixes(slice.size());
+    std::ranges::transform(slice, prefixes.begin(), get_key_prefix);
+    FragmentClient::KeysByNode prefixes_by_node;
+    for (const NodeId id : peers_.list_writable_nodes()) prefixes_by_node[id] = prefixes;
+    const FragmentClient::Request request{.priority = Priority::scrub};
+    const auto responses =
+        co_await fragments_.send_keys(request, find_copies_method, prefixes_by_node);
+    for (const auto& [id, response] : responses) {
+      const auto copies = parse_array<FoundCopy>(response.value_or(Buffer()));
+      for (const auto& [index, key] : copies.value_or(std::vector<FoundCopy>())) {
+        if (index < slice.size() && key != slice[index]) erased_keys.insert(slice[index]);
+      }
+    }
+  }
+  std::erase_if(keys, [&](const Hash& key) { return erased_keys.contains(key); });
 }
 
 bool LocatorScrubber::is_lost(const Hash& key) const {

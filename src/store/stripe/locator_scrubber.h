@@ -33,6 +33,8 @@ class LocatorScrubber {
   // object_hashes are of blocks that this node has as objects too.
   Task<Result<LocatorCheck>> check_locators(std::vector<Hash> keys,
                                             std::vector<Hash> object_hashes = {});
+  // Removes from keys the locators whose blocks have another record on some node.
+  Task<> erase_keys_with_other_records(std::vector<Hash>& keys);
   // True if the last check of key's fragment could not show it readable. Such a locator is no
   // evidence that its block exists.
   bool is_unconfirmed(const Hash& key) const {
@@ -42,6 +44,8 @@ class LocatorScrubber {
   bool is_lost(const Hash& key) const;
   // Of the last scrub_locators: a few of the lost_keys of each partition that has any.
   const std::vector<Hash>& get_lost_key_sample() const { return lost_key_sample_; }
+  // Counts the checks that have failed, or have left a locator neither readable nor lost.
+  uint64_t get_inconclusive_check_count() const { return inconclusive_check_count_; }
 
  private:
   enum class FragmentState : uint8_t { unknown, absent_from_member, readable, undecodable, lost };
@@ -65,6 +69,7 @@ class LocatorScrubber {
   StorePeers& peers_;
   FragmentClient fragments_;
   uint64_t check_count_ = 0;
+  uint64_t inconclusive_check_count_ = 0;
   std::map<FragmentId, UnconfirmedFragment> unconfirmed_fragments_;
   std::vector<Hash> lost_key_sample_;
 };

@@ -200,6 +200,17 @@ Task<> StripeCollector::select_victims(std::shared_ptr<const PartitionTable> tab
                                        const InventoryPage& page, std::span<const StripeId> ids) {
   std::vector<StripeCompactor::Victim> victims;
   const std::vector<Estimate> estimates = co_await estimate_stripes(*table, page, ids);
+  const auto may_be_lost = [&](StripeId id) {
+    const StripeInventory& inventory = page.stripes.at(id);
+    const StripeGroup& group = table->groups[id.group_index];
+    // A member that compared its group while every holder was empty does not know of its loss.
+    return !inventory.is_decodable(group.code) &&
+           (!inventory.is_partial || has_lost_all_copies(*table, group.change_version));
+  };
+  // It follows the listing, so it covers every loss that the listing shows.
+  bool has_all_live_blocks = false;
+  if (std::ranges::any_of(ids, may_be_lost))
+    has_all_live_blocks = co_await collection_.has_all_live_blocks();
   const double put_expansion = estimate_put_expansion(placement_, peers_);
   for (auto [id, garbage_ratio] : estimates) {
     const StripeGroup& group = table->groups[id.group_index];
@@ -210,7 +221,8 @@ Task<> StripeCollector::select_victims(std::shared_ptr<const PartitionTable> tab
     const StripeInventory& inventory = page.stripes.at(id);
     if (!inventory.is_decodable(group.code) || table->needs_narrowing(group) ||
         (garbage_ratio > collection_.max_garbage_ratio && freed_ratio > 0)) {
-      victims.push_back({table, id, inventory, garbage_ratio});
+      victims.push_back({table, id, inventory, garbage_ratio,
+                         /*may_hold_lost_blocks=*/may_be_lost(id) && !has_all_live_blocks});
     }
   }
   compactor_.add_victims(std::move(victims));

@@ -20,6 +20,9 @@ struct StripeCollection {
   std::function<void(uint64_t)> handle_cursor = [](uint64_t /*cursor*/) {};
   // Called when every group has been sampled or has failed, so that an early end starves none.
   std::function<void()> handle_pass_end = [] {};
+  // Returns true only if the cycle has found every live block readable, and no node has lost data
+  // since. Otherwise an undecodable stripe may be what is left of a live block.
+  std::function<Task<bool>()> has_all_live_blocks = []() -> Task<bool> { co_return false; };
 };
 
 // Returns the groups whose stripes node_id collects.

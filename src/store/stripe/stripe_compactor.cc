@@ -47,6 +47,12 @@ void add_fragment_keys(StripeId id, const StripeInventory& inventory,
 
 }  // namespace
 
+bool has_lost_all_copies(const PartitionTable& table, TableVersion first_version) {
+  return std::ranges::any_of(table.entries, [&](const PartitionEntry& entry) {
+    return entry.lost_copy_count >= copy_count && entry.loss_version >= first_version;
+  });
+}
+
 StripeCompactor::StripeCompactor(meta::NodeContext context, PlacementView& placement,
                                  StorePeers& peers, ObjectStore& store, ManifestReader& manifests,
                                  GcEpoch epoch, LiveBlockFinder find_live_blocks,
@@ -94,7 +100,7 @@ Task<> StripeCompactor::run_worker() {
 }
 
 Task<Status> StripeCompactor::compact_stripe(const Victim& victim) {
-  const auto& [table, id, inventory, garbage_ratio] = victim;
+  const auto& [table, id, inventory, garbage_ratio, may_hold_lost_blocks] = victim;
   const StripeCode code = table->groups[id.group_index].code;
   VARVE_CO_ASSIGN_OR_RETURN(const bool is_unused, co_await retire_stripe(*table, id, inventory));
   if (!is_unused) {
@@ -203,9 +209,10 @@ void StripeCompactor::add_to_batch(Batch& batch, const Victim& victim,
   if (!victim.inventory.is_decodable(group.code)) stripe.reason = "undecodable";
   // The holders of the other fragments may be running on empty directories. If they return to their
   // own, this stripe is whole again, and the new copies are lost.
-  const bool is_kept = !survivors.empty() && !victim.inventory.is_decodable(group.code) &&
-                       !victim.inventory.is_partial && !victim.table->needs_narrowing(group);
-  if (is_kept) {
+  const bool may_lose_new_copies =
+      !survivors.empty() && !victim.inventory.is_decodable(group.code) &&
+      !victim.inventory.is_partial && has_lost_all_copies(*victim.table, group.change_version);
+  if (victim.may_hold_lost_blocks || may_lose_new_copies) {
     batch.stripes.pop_back();
     std::ranges::move(survivors, std::back_inserter(batch.survivors));
     return;
@@ -237,7 +244,10 @@ void StripeCompactor::add_to_batch(Batch& batch, const Victim& victim,
       group.code.get_width(), std::ranges::count_if(stripe.holder_ids, is_put_target));
   batch.stored_bytes += byte_count * freed_fragment_count / group.code.data_count;
   // The estimate counts duplicates as garbage. A put that has failed leaves a stripe of them.
-  batch.has_duplicates |= victim.garbage_ratio >= 1 && stripe.copied_bytes > 0;
+  // So does a lost node that returns, but while it is full, it knows no new locator and hides some
+  // duplicates. Even as copies, the other blocks then take less space than their fragment.
+  const double min_ratio = victim.inventory.is_decodable(group.code) ? 1 : 1 - 1.0 / copy_count;
+  batch.has_duplicates |= victim.garbage_ratio >= min_ratio && stripe.copied_bytes > 0;
 }
 
 Task<Status> StripeCompactor::put_survivors(Batch& batch) {
@@ -250,7 +260,8 @@ Task<Status> StripeCompactor::put_survivors(Batch& batch) {
   const bool frees_space =
       batch.has_duplicates || static_cast<double>(batch.stored_bytes) > min_stored_bytes;
   Status status = absl::ResourceExhaustedError("a store node is too full for narrowing");
-  if (frees_space || !placement_.has_full_nodes()) {
+  if (frees_space || !placement_.has_full_nodes() ||
+      has_space_for_batches(placement_, peers_, /*is_narrowing=*/true)) {
     status = co_await store_.put(std::move(batch.survivors), ObjectClass::block, request_.gc_epoch,
                                  frees_space ? Priority::compaction : Priority::fold);
   }
