@@ -16,4 +16,5 @@ A round goes to three members, and to the others after 10 ms. Older log nodes an
 **Tests.** `FormerOwnerWhoseClockStoppedServesNoStaleRead` and the rest of `StoppedClockTest`; `QuorumConfirmerTest`, which also covers an idle stream without etcd and two members.
 
 **Cost.** Every read of a live disk takes one or two round trips to two other nodes, and a cached read no longer has a path without a coroutine. Past states and images are not affected.
+In one run on a heavily loaded machine, the median cached 4 KiB read at depth 1 took 221 µs instead of 35 µs, and the slowest 37 ms while etcd was paused and two nodes were killed.
 Reads need the same three members as the lease did, but stop at once without them instead of 200 ms later. A member that falls silent delays one round by 10 ms. No format or protocol changed.

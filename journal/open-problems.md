@@ -10,7 +10,7 @@ The [README](../README.md#known-issues) lists each with its test. Search this di
 |---|---|
 | A foreign resumption drops writes in flight | unguessable request numbers, with a new version of the replay buffer |
 | A reconnecting client is the newest writer | an identity for direct and TCP clients; remembering a reconnecting process across a gateway's restart |
-| `accept-loss` fences neither direct clients nor a removed owner | only argued so far |
+| `accept-loss` fences no direct client | only argued so far |
 | A raw `.img` that is a valid image | requiring `--format`, which breaks the import of cloud images |
 
 Stalls with a fix left to try: a failed allocation, etcd's quota, a move's commit during an outage of etcd (a handover in two phases), a wrong clock at a start (serving on an unverified time),
