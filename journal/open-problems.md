@@ -39,7 +39,6 @@ a gateway's frequent restarts, and a command that releases a dead gateway's pin.
 - If half of the reference nodes are missing for a minute at a cold start, three agreeing clocks suffice, even if all three are wrong.
 - A gateway or command verifies servers against its own `revoked_credentials` only.
 - Any peer can keep reopening all 16,384 connection slots of a port, or occupy the metrics port's four threads. Stalled trusted peers can hold an RPC listener's permits for 20 s per connection.
-- A command fails if the fold that it needs takes over 30 s.
 - The health does not report a gateway's pauses.
 - The removal guard counts losses, not nodes, so it can ask for `--force` within two losses.
 - An undecodable stripe that is kept makes every cycle check all locators.
