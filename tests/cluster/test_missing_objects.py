@@ -72,3 +72,27 @@ def test_health_reports_a_loss_without_a_scrub(start_cluster):
     wait_until(lambda: "'damaged:" in " ".join(cluster.get_status()["wait_reasons"]),
                "the status named the disk")
     assert cluster.get_status()["health"] != "ok"
+
+
+def test_partial_write_to_a_lost_block_waits_for_it_and_stops_no_other_disk(start_cluster):
+    cluster = start_cluster("--no-erasure-coding", thread_count=1)
+    address = cluster.nodes[1].address
+    lost_block = write_disk(cluster, address, "damaged")[:4096]
+    write_disk(cluster, address, "intact")
+    damage_every_copy(cluster, lost_block)
+    with NbdClient(address, "damaged") as damaged, NbdClient(address, "intact") as intact:
+        damaged.write(0, b"patch")
+        intact.write(0, b"other")
+        assert len(cluster.read_log("intact")) == 2
+        assert "needs a missing object" in str(cluster.get_status()["wait_reasons"])
+        assert damaged.read(0, 5) == b"patch"
+        cluster.nodes[1].kill()
+    cluster.start()
+    with NbdClient(cluster.nodes[2].address, "damaged") as damaged:
+        assert damaged.read(0, 5) == b"patch"
+        with NbdClient(cluster.nodes[2].address, "intact") as intact:
+            intact.write(0, lost_block)
+            cluster.read_log("intact")
+        wait_until(lambda: cluster.run("disk", "log", "damaged", check=False).returncode == 0,
+                   "the disk was folded")
+        assert damaged.read(0, 4096) == b"patch" + lost_block[5:]

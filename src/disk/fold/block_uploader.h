@@ -38,6 +38,7 @@ class BlockUploader {
   // slice.
   Task<Status> start_slice();
   Task<Status> finish();
+  bool has_failed() const { return !status_.ok(); }
 
  private:
   struct Destination {

@@ -109,8 +109,9 @@ MonotonicTime FoldPipeline::get_next_fold_time() const {
       (durable_bytes > 0 && stream_.writer->is_fold_high_priority())) {
     return MonotonicTime::min();
   }
-  return options.max_fold_delay +
-         (durable_bytes > 0 ? stream_.backlog.get_oldest_time() : last_fold_time_);
+  return std::min(next_retry_time_,
+                  options.max_fold_delay +
+                      (durable_bytes > 0 ? stream_.backlog.get_oldest_time() : last_fold_time_));
 }
 
 Task<> FoldPipeline::run_folds() {
@@ -131,6 +132,7 @@ Task<> FoldPipeline::run_folds() {
     progress_time_ = runtime.get_monotonic_time();
     const Status status = co_await fold_once();
     progress_time_.reset();
+    next_retry_time_ = get_next_retry_time(stream_);
     if (!status.ok() && last_error_.ok()) {
       spdlog::warn("fold failed stream_id={} error={}", stream_.writer->get_id(), status);
       first_failure_time_ = runtime.get_monotonic_time();
@@ -237,6 +239,17 @@ Task<Status> FoldPipeline::try_fold(FoldScope scope) {
   co_return Status();
 }
 
+// While a node is down, a lost object is only unavailable. But so is any object in a short outage,
+// through which the disk's writes should continue.
+Status FoldPipeline::check_read_result(OwnedDisk& disk, const Status& status) const {
+  const bool is_persistent =
+      !disk.fold_failure.error.ok() ||
+      (!last_error_.ok() && last_fold_time_ - first_failure_time_ >= persistent_failure_duration);
+  const bool is_missing =
+      absl::IsNotFound(status) || (absl::IsUnavailable(status) && is_persistent);
+  return is_missing ? record_fold_failure(disk, status) : status;
+}
+
 // Streams whose load begins together, or that fold together for a collection cycle, would keep
 // folding at the same times. One fold of a random size gives each a phase of its own.
 void FoldPipeline::select_threshold(uint64_t folded_bytes) {
@@ -279,16 +292,14 @@ Task<Status> FoldPipeline::publish_disks(std::vector<DiskFold>& folds, HeadPubli
                          get_uploader_options());
   VARVE_CO_RETURN_IF_ERROR(co_await for_each_concurrently(
       folds.size(), max_concurrent_disk_count, [&](size_t index) -> Task<Status> {
-        DiskFold& fold = folds[index];
-        co_return record_fold_result(
-            *fold.disk, co_await convert_entries(fold, publication.get_writer(), uploader));
+        return convert_entries(folds[index], publication.get_writer(), uploader);
       }));
   VARVE_CO_RETURN_IF_ERROR(co_await uploader.finish());
 
   VARVE_CO_RETURN_IF_ERROR(co_await for_each_concurrently(
       folds.size(), max_concurrent_disk_count, [&](size_t index) -> Task<Status> {
         DiskFold& fold = folds[index];
-        co_return record_fold_result(
+        co_return check_read_result(
             *fold.disk, co_await publication.prepare_head(*fold.disk, fold.converter.take_entries(),
                                                           std::move(fold.attachments)));
       }));
@@ -331,8 +342,9 @@ Task<Status> FoldPipeline::convert_entries(DiskFold& fold, store::ObjectWriter& 
     VARVE_CO_RETURN_IF_ERROR(co_await retain_referenced_blocks(
         stream_.context.store, std::move(unmarked_hashes), writer.get_gc_epoch()));
   }
-  co_return co_await fold.converter.convert_changes(stream_.context.store,
-                                                    disk.history->get_block_map(), uploader);
+  const Status status = co_await fold.converter.convert_changes(
+      stream_.context.store, disk.history->get_block_map(), uploader);
+  co_return uploader.has_failed() ? status : check_read_result(disk, status);
 }
 
 }  // namespace varve::disk

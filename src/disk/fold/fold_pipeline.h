@@ -52,6 +52,8 @@ class FoldPipeline {
                                BlockUploader& uploader);
   Task<Status> publish_disks(std::vector<DiskFold>& folds, HeadPublication& publication,
                              BatchNumber last_batch);
+  // Returns status, the result of reading the objects that disk needs, or an error that names disk.
+  Status check_read_result(OwnedDisk& disk, const Status& status) const;
   void select_threshold(uint64_t folded_bytes);
   bool is_lagging() const;
   Priority get_priority() const;
@@ -70,6 +72,7 @@ class FoldPipeline {
   MonotonicTime first_failure_time_;  // Since the last successful fold.
   // Of the running fold's start or last progress.
   std::optional<MonotonicTime> progress_time_;
+  MonotonicTime next_retry_time_ = MonotonicTime::max();
   bool was_store_full_ = false;
   Condition fold_may_be_due_;
   MonotonicTime wake_time_;

@@ -14,8 +14,7 @@ bool is_skipped(const OwnedDisk& disk) { return disk.fold_failure.is_skipped && 
 
 }  // namespace
 
-Status record_fold_result(OwnedDisk& disk, const Status& status) {
-  if (!absl::IsNotFound(status)) return status;
+Status record_fold_failure(OwnedDisk& disk, const Status& status) {
   FoldFailure& failure = disk.fold_failure;
   const MonotonicTime now = Runtime::get_current().get_monotonic_time();
   if (failure.error.ok()) failure.first_time = now;
@@ -25,6 +24,15 @@ Status record_fold_result(OwnedDisk& disk, const Status& status) {
                  format_qualified_name(disk.record.value.name(), disk.record.value.id()), status);
   disk.admission.awaits_missing_object = true;
   return failure.error;
+}
+
+MonotonicTime get_next_retry_time(const StreamState& stream) {
+  MonotonicTime time = MonotonicTime::max();
+  for (const auto& [disk_id, disk] : stream.disks) {
+    if (!disk->fold_failure.error.ok() && !disk->is_closed())
+      time = std::min(time, disk->fold_failure.retry_time);
+  }
+  return time;
 }
 
 Task<Status> select_skipped_disks(StreamState& stream, bool may_retry) {

@@ -6,8 +6,11 @@
 // stay unfolded and readable, and its writes wait, until the object returns or the disk is purged.
 namespace varve::disk {
 
-// Returns status, the result of a step of the fold of disk. kNotFound makes later folds skip disk.
-Status record_fold_result(OwnedDisk& disk, const Status& status);
+// Makes later folds skip disk, for which an object could not be read. Returns an error that names
+// it.
+Status record_fold_failure(OwnedDisk& disk, const Status& status);
+// MonotonicTime::max() if no disk is skipped.
+MonotonicTime get_next_retry_time(const StreamState& stream);
 
 // Sets FoldFailure::is_skipped for the next fold, which retries at most one disk and only if
 // may_retry, and copies the entries of the skipped disks out of the stream's log.

@@ -73,6 +73,13 @@ TEST_F(LostReferenceTest, PartialWriteToALostBlockStopsNoOtherFold) {
   EXPECT_OK(fold_disk("intact"));
 }
 
+TEST_F(LostReferenceTest, PartialWriteToALostBlockStopsNoOtherFoldWhileANodeIsDown) {
+  destroy_copies();
+  get_host(1).kill();
+  ASSERT_OK(write_text(attach(0, "damaged").value(), "patch"));
+  EXPECT_OK(fold_disk("intact"));
+}
+
 // Sequence 2 of "damaged" cannot be folded. A plain and a referenced block follow it.
 class UnfoldableDiskTest : public LostReferenceTest {
  protected:
@@ -163,9 +170,6 @@ TEST_F(UnfoldableDiskTest, ItsWritesWaitUntilTheBlockReturns) {
   EXPECT_FALSE(status.has_value());
   restore_lost_block(0);
   run_for(1min);
-  ASSERT_OK(write_text(attach(0, "intact").value(), "more"));
-  ASSERT_OK(fold_disk("intact"));
-  run_for(1s);
   EXPECT_OK(status.value_or(absl::UnknownError("the write still waits")));
   ASSERT_OK(fold_disk("damaged"));
   EXPECT_FALSE(run(get_node(0).call(get_service(0).get_status())).has_unavailable_disks);
