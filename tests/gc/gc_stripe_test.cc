@@ -164,6 +164,7 @@ Status read_after_partial_return(const std::array<store::FragmentIndex, 3>& abse
   VARVE_RETURN_IF_ERROR(cluster.put_record(members[absent_indexes.front()], fragments.front()));
   const auto state = cluster.disks.at(1)->get_state(SequenceNumber{1});
   std::vector<Hash> hashes;
+  hashes.reserve(state.blocks.size());
   for (const auto& [block, hash] : state.blocks) hashes.push_back(hash);
   return cluster.call(cluster.create_client().get_many(hashes, store::CachePolicy::bypass))
       .status();

@@ -1,6 +1,7 @@
 // One scenario for each safety rule of stripes. Each fails without its rule.
 
 #include "store/stripe/locator_scrubber.h"
+#include "store/stripe/stripe_node.h"
 #include "store_cluster/stripe_cluster.h"
 #include "support/status_matchers.h"
 
@@ -290,24 +291,29 @@ TEST(StripeRulesTest, FragmentsAreKeptAndReadsWaitForThreeLostMembers) {
     const auto blocks = cluster.create_objects(1);
     VARVE_RETURN_IF_ERROR(cluster.put(blocks));
     const std::vector<NodeId> members = cluster.get_members(blocks[0]);
+    const Hash key = encode_locator_key(blocks[0].hash, cluster.get_locator(blocks[0]));
     for (const NodeId id : std::span(members).first(3)) {
       cluster.get_store_host(id).kill();
       cluster.set_node_state(id, meta::NODE_STATE_LOST);
     }
     cluster.run_for(5s);
     VARVE_RETURN_IF_ERROR(cluster.run_cycle(blocks));
+    LocatorScrubber& scrubber =
+        cluster.find_store_role(members[3])->get_stripe_node().locator_scrubber;
+    VARVE_ASSIGN_OR_RETURN(
+        const LocatorCheck check,
+        cluster.run(cluster.get_store_node(members[3]).call(scrubber.check_locators({key}))));
     const Status read_status = cluster.read_and_compare(blocks);
     cluster.set_node_state(members[2], meta::NODE_STATE_UP);
     VARVE_RETURN_IF_ERROR(cluster.restart_node(members[2]));
     cluster.run_for(10s);
     VARVE_RETURN_IF_ERROR(cluster.check_redundancy(blocks));
     EXPECT_EQ(read_status.code(), StatusCode::kUnavailable);
+    if (!check.lost_keys.empty()) return absl::InternalError("a locator counted as lost");
     return cluster.read_and_compare(blocks);
   };
-  for (const char* rule :
-       {"stripe.absence_needs_every_node", "stripe.unrecoverable_stripe_is_kept"}) {
-    expect_rule_is_necessary(rule, "lacks redundancy", scenario);
-  }
+  expect_rule_is_necessary("stripe.absence_needs_every_node", "counted as lost", scenario);
+  expect_rule_is_necessary("stripe.unrecoverable_stripe_is_kept", "lacks redundancy", scenario);
 }
 
 // From hold_delay on, an owner that checks the locator of a dropped stripe gets no responses. The

@@ -205,7 +205,8 @@ Task<> StripeCollector::select_victims(std::shared_ptr<const PartitionTable> tab
     const StripeGroup& group = table->groups[id.group_index];
     // A member that compared its group while every holder was empty does not know of its loss.
     return !inventory.is_decodable(group.code) &&
-           (!inventory.is_partial || has_lost_all_copies(*table, group.change_version));
+           (!inventory.is_partial || has_lost_all_copies(*table, group.change_version)) &&
+           is_rule_enforced("stripe.unrecoverable_stripe_is_kept");
   };
   // It follows the listing, so it covers every loss that the listing shows.
   bool has_all_live_blocks = false;
