@@ -27,7 +27,6 @@ void set_member_state(TestStream& stream, size_t member_index, meta::NodeState s
 Status recover_without_first_domain(TestStream& stream) {
   LogCluster& cluster = stream.get_cluster();
   stream.kill_writer();
-  cluster.get_network().unblock_all();
   for (const size_t index : {0, 1, 2}) cluster.wipe_node(stream.get_member(index));
   SimulatedNode& client = cluster.get_client(2);
   VARVE_ASSIGN_OR_RETURN(
