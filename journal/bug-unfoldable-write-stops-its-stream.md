@@ -7,7 +7,7 @@
 **Cause.** A fold needs the previous version of a block that is written in part. A stream's log is dropped up to one batch, so one entry that stays keeps all later ones.
 
 **Fix.** Folds skip a disk that has needed a missing object, and its writes wait. Its unfolded entries are copied to a stream of their own, which its record then names as its only fenced stream.
-That is the state after a takeover, so no format changes, and an older node can acquire the disk. The entries stay readable, and the fold is retried after 1 to 30 s. So nothing is lost if the block returns.
+That is the state after a takeover, so no format changes, and an older node can acquire the disk, as one run with each release confirmed. The entries stay readable, and the fold is retried after 1 to 30 s. So nothing is lost if the block returns.
 While a node is down, a lost block is only unavailable, which a first version missed and a real cluster showed. That counts once folds have failed for 5 s.
 A new owner copies them again, which also releases the log of a live former owner.
 

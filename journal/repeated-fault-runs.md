@@ -18,7 +18,7 @@ The last four ran the code that this work landed first. Neither archive of the s
 
 It recurred once, on a node that still ran af1c1a6, 4.5 s after one cycle had ended and during the next. That stream failed no other fold. All histories passed, no sweep found an owner without a referenced object, and the scrub missed none.
 So nothing was lost in this run. That fits [a fold that outlasts a cycle](faults-on-real-machines.md): its unpublished objects are swept, their renewal fails with that message, and the fold is redone from the log.
-The log does not name the object's kind, so that cause is inferred. Nothing was changed.
+The log does not name the object's kind, so that cause was inferred. It has since been [reproduced](bug-unexplained-errors-in-mixed-clusters.md).
 
 ## Not reproduced
 
