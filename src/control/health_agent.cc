@@ -31,7 +31,7 @@ std::vector<std::string> HealthAgent::list_faults() const {
   }
   for (const health::DeviceReport& device : devices_.get_reports()) {
     const std::string subject = fmt::format("the device of '{}'", device.directory());
-    if (health::is_device_stalled(device)) {
+    if (health::is_device_stalled(device) && device.error().empty()) {
       faults.push_back(fmt::format("{} is stalled: a write has been pending for {} s", subject,
                                    Duration(device.pending_ns()) / 1s));
     } else if (!device.error().empty()) {

@@ -22,13 +22,17 @@ Task<Status> check_role_change(meta::MetaStore& meta, meta::NodeRecord record) {
   VARVE_CO_ASSIGN_OR_RETURN(const auto inventory,
                             meta::parse_versioned<store::InventoryRecord>((*entries)[1]));
   if (node.value.store_address().empty() || node.value.is_removed() ||
-      inventory.value.partitions().empty()) {
+      (inventory.value.partitions().empty() && !inventory.value.has_pending_stripes())) {
     co_return Status();
   }
+  const std::string contents =
+      inventory.value.partitions().empty()
+          ? "fragments of stripes"
+          : fmt::format("objects of {} partitions", inventory.value.partitions_size());
   co_return make_error(StatusCode::kFailedPrecondition,
-                       "'roles' lacks \"store\", but node {} holds objects of {} partitions; start "
+                       "'roles' lacks \"store\", but node {} holds {}; start "
                        "it with that role, and run `varve node drain {} --wait` first",
-                       id, inventory.value.partitions_size(), id);
+                       id, contents, id);
 }
 
 }  // namespace varve::control

@@ -41,6 +41,7 @@ Task<Result<GcTaskResponse>> run_mark_task(meta::NodeContext context, store::Obj
                                            const GcOptions& options, GcTaskRequest request) {
   ReferenceChecker::Scope scope{.context = context,
                                 .store = store,
+                                .epoch = GcEpoch{request.epoch()},
                                 .partitions = to_partition_set(request.checked_partitions())};
   if (scope.partitions.any()) {
     VARVE_CO_ASSIGN_OR_RETURN(scope.table, co_await read_partition_table(context.meta));

@@ -41,9 +41,13 @@ Task<> ReferenceChecker::check_objects() {
 // A get finds the copies of fallback nodes and of objects that move, and proves absence as for a
 // client.
 Task<Status> ReferenceChecker::search_all_nodes(Hash hash) {
-  std::vector<Hash> hashes{hash};
-  const Status status =
-      (co_await scope_.store.get_many(std::move(hashes), store::CachePolicy::bypass)).status();
+  const std::vector<Hash> hashes{hash};
+  Status status = (co_await scope_.store.get_many(hashes, store::CachePolicy::verify)).status();
+  // retain stores the object again if this node's cache has its last copy.
+  if (is_damage(status) && scope_.store.find_cached(hash) &&
+      (co_await scope_.store.retain(hashes, scope_.epoch)).ok()) {
+    status = (co_await scope_.store.get_many(hashes, store::CachePolicy::verify)).status();
+  }
   if (!is_damage(status)) co_return status;
   ++missing_object_count_;
   damaged_partitions_.set(store::get_partition(hash));

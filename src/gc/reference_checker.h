@@ -14,6 +14,7 @@ class ReferenceChecker final : public MarkSink {
   struct Scope {
     meta::NodeContext context;
     store::ObjectStore& store;
+    GcEpoch epoch;
     store::PartitionSet partitions;  // The objects of other partitions are not checked.
     store::PartitionTable table;
     // Why an object was neither found nor proved missing. It ends the checks of the task, since

@@ -3,12 +3,18 @@
 #include <spdlog/spdlog.h>
 
 #include "runtime/combinators.h"
+#include "runtime/read_failure.h"
 
 namespace varve::health {
 namespace {
 
 constexpr Duration probe_interval = 1s;
 constexpr size_t probe_size = Buffer::direct_io_alignment;
+
+void record_error(DeviceReport& report, const Status& status) {
+  if (report.error().empty()) spdlog::error("event=device_probe_failed error=\"{}\"", status);
+  report.set_error(std::string(status.message()));
+}
 
 }  // namespace
 
@@ -32,7 +38,7 @@ Task<> DeviceMonitor::probe_periodically(DeviceReport& report) {
     std::optional<Status> status;
     Condition is_done;
     TaskGroup probe;
-    probe.spawn(store_result(write_probe(report.directory(), file), status, is_done));
+    probe.spawn(store_result(run_probe(report, file), status, is_done));
     while (!status && !co_await is_done.wait_for(probe_interval)) {
       report.set_pending_ns(report.pending_ns() + probe_interval.count());
     }
@@ -44,21 +50,29 @@ Task<> DeviceMonitor::probe_periodically(DeviceReport& report) {
       report.clear_error();
       continue;
     }
-    if (report.error().empty()) spdlog::error("event=device_probe_failed error=\"{}\"", *status);
-    report.set_error(std::string(status->message()));
+    record_error(report, *status);
     file.reset();
   }
 }
 
-Task<Status> DeviceMonitor::write_probe(const std::string& directory, std::unique_ptr<File>& file) {
+Task<Status> DeviceMonitor::run_probe(DeviceReport& report, std::unique_ptr<File>& file) {
   if (file == nullptr) {
     VARVE_CO_ASSIGN_OR_RETURN(file, co_await runtime_.get_file_system().open_file(
-                                        directory + "/probe", OpenMode::create));
+                                        report.directory() + "/probe", OpenMode::create));
   }
   const Buffer block = Buffer::allocate_aligned(probe_size);
   std::ranges::fill(block, std::byte{0});
-  // Unlike write, this runs on a thread of the blocking pool, which a frozen file system may stop.
-  co_return co_await file->write_and_sync(0, block);
+  for (;; co_await sleep_for(probe_interval)) {
+    // Unlike write, this runs on a thread of the blocking pool, which a frozen file system may
+    // stop.
+    const Status status = co_await file->write_and_sync(0, block);
+    if (!status.ok() && !absl::IsResourceExhausted(status)) co_return status;
+    const Result<Buffer> bytes = co_await read_with_retries(*file, 0, probe_size);
+    if (bytes.ok()) co_return status;
+    // No role gives up a device that only fails reads. The probe stays pending, as in a stall, so
+    // that the node counts as lost after lost_after.
+    record_error(report, bytes.status());
+  }
 }
 
 }  // namespace varve::health

@@ -22,8 +22,8 @@ inline bool is_device_working(const DeviceReport& device) {
   return !is_device_stalled(device) && device.error().empty();
 }
 
-// Overwrites and syncs one block of the file "probe" in each data directory once a second. A probe
-// queues with the device's real work, and also finds the fault of a device that has none.
+// Overwrites, syncs and reads one block of the file "probe" in each data directory once a second. A
+// probe queues with the device's real work, and also finds the fault of a device that has none.
 // Thread: one event loop, which never blocks on a device.
 class DeviceMonitor {
  public:
@@ -33,7 +33,7 @@ class DeviceMonitor {
 
  private:
   Task<> probe_periodically(DeviceReport& report);
-  Task<Status> write_probe(const std::string& directory, std::unique_ptr<File>& file);
+  Task<Status> run_probe(DeviceReport& report, std::unique_ptr<File>& file);
 
   Runtime& runtime_;
   std::deque<DeviceReport> reports_;

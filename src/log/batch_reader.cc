@@ -71,8 +71,9 @@ std::vector<StoredRange> find_stored_ranges(const StoredBatch& batch,
 
 }  // namespace
 
-BatchReader::BatchReader(LogIndex& streams, LogNodeRegistration& registration)
-    : streams_(streams), registration_(registration) {}
+BatchReader::BatchReader(LogIndex& streams, LogNodeRegistration& registration,
+                         DeviceCheck check_device)
+    : streams_(streams), registration_(registration), check_device_(std::move(check_device)) {}
 
 Task<ReadEntriesResponse> BatchReader::read_entries(std::shared_ptr<IndexedStream> stream,
                                                     ReadEntriesRequest request) {
@@ -161,6 +162,11 @@ Task<Result<Buffer>> BatchReader::read_batch(std::shared_ptr<IndexedStream> stre
   const BatchHeader header = found->second.get_header();
   const BatchLocation pin = found->second.location;
   Result<Buffer> bytes = co_await pin.file->file->read(pin.offset, header.get_batch_size());
+  if (!bytes.ok()) {
+    bytes =
+        co_await reread_range(*pin.file->file, pin.offset, header.get_batch_size(), check_device_);
+    if (!bytes.ok() && !absl::IsDataLoss(bytes.status())) co_return bytes;
+  }
   const Result<BatchHeader> stored_header = bytes.ok() ? verify_batch(*bytes) : bytes.status();
   if (stored_header.ok() && stored_header->checksum == header.checksum) co_return bytes;
   damaged_batches_.try_emplace({header.stream_id, batch_number}, stream);

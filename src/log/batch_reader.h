@@ -3,15 +3,17 @@
 #include "log/log_index.h"
 #include "log/log_node_registration.h"
 #include "log/log_protocol.h"
+#include "runtime/read_failure.h"
 
 namespace varve::log {
 
 // Serves a log node's reads of sealed streams. A batch that is found to be damaged leaves the
-// index only after a loss mark is recorded, so its absence proves nothing.
+// index only after a loss mark is recorded, so its absence proves nothing. A batch on a device
+// that is unreadable as a whole stays.
 // Thread: one event loop.
 class BatchReader {
  public:
-  BatchReader(LogIndex& streams, LogNodeRegistration& registration);
+  BatchReader(LogIndex& streams, LogNodeRegistration& registration, DeviceCheck check_device);
 
   static Task<ReadEntriesResponse> read_entries(std::shared_ptr<IndexedStream> stream,
                                                 ReadEntriesRequest request);
@@ -34,6 +36,7 @@ class BatchReader {
 
   LogIndex& streams_;
   LogNodeRegistration& registration_;
+  const DeviceCheck check_device_;
   std::map<std::pair<StreamId, BatchNumber>, std::shared_ptr<IndexedStream>> damaged_batches_;
   TaskGroup tasks_;
 };

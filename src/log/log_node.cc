@@ -46,7 +46,9 @@ LogNode::LogNode(meta::NodeContext context, LogNodeOptions options)
       options_(std::move(options)),
       registration_(context),
       streams_(context, options_.maintenance_interval),
-      reader_(streams_, registration_) {}
+      reader_(streams_, registration_, [this] {
+        return check_log_device(context_.runtime.get_file_system(), options_.directory);
+      }) {}
 
 Task<Status> LogNode::start() {
   VARVE_CO_RETURN_IF_ERROR(co_await registration_.load_record());

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/safety_rule.h"
+#include "runtime/read_failure.h"
 
 namespace varve::log {
 namespace {
@@ -38,6 +39,7 @@ class LogScanner {
         co_await scan_unlisted_file(*file);
       }
     }
+    VARVE_CO_RETURN_IF_ERROR(device_status_);
     if (!listed_files.empty()) log_.has_damage = true;
     // A frame is written only after its predecessor is synced, so a gap is not a torn write.
     // Without this rule, a node that lost an acknowledged frame would falsely report its absence.
@@ -77,8 +79,17 @@ class LogScanner {
   }
 
   Task<Buffer> read_prefix(LogFile& file, uint64_t size) {
-    Result<Buffer> bytes = co_await file.file->read(0, std::min(size, max_log_file_size));
-    if (!bytes.ok()) log_.has_damage = true;
+    size = std::min(size, max_log_file_size);
+    Result<Buffer> bytes = co_await file.file->read(0, size);
+    if (!bytes.ok() && device_status_.ok()) {
+      bytes = co_await reread_range(*file.file, 0, size,
+                                    [this] { return check_log_device(file_system_, directory_); });
+    }
+    if (absl::IsDataLoss(bytes.status())) {
+      log_.has_damage = true;
+    } else {
+      device_status_.Update(bytes.status());
+    }
     co_return std::move(bytes).value_or(Buffer());
   }
 
@@ -127,6 +138,7 @@ class LogScanner {
   const std::string directory_;
   const uint64_t salt_;
   ScannedLog log_;
+  Status device_status_;  // The first read that failed with the whole device.
   LogFrame newest_manifest_;
   std::set<FramePosition> tail_positions_;  // Of the frames from the newest manifest on.
 };
@@ -137,6 +149,22 @@ Task<Result<ScannedLog>> scan_log_directory(FileSystem& file_system, std::string
                                             uint64_t salt) {
   LogScanner scanner(file_system, std::move(directory), salt);
   co_return co_await scanner.scan_directory();
+}
+
+Task<Status> check_log_device(FileSystem& file_system, std::string directory) {
+  const Result<std::vector<std::string>> names = co_await file_system.list_directory(directory);
+  Status status = names.status();
+  for (const std::string& name : names.value_or(std::vector<std::string>())) {
+    if (!name.starts_with(log_file_prefix)) continue;
+    const auto file =
+        co_await file_system.open_file(fmt::format("{}/{}", directory, name), OpenMode::existing);
+    Result<Buffer> bytes = Buffer();
+    if (file.ok()) bytes = co_await (*file)->read(0, log_frame_alignment);
+    if (bytes.ok() && !bytes->empty()) co_return Status();
+    status.Update(file.ok() ? bytes.status() : file.status());
+  }
+  co_return make_error(StatusCode::kUnavailable, "directory={} is unreadable: {}", directory,
+                       status);
 }
 
 }  // namespace varve::log

@@ -9,6 +9,7 @@ namespace varve::meta {
 namespace {
 
 constexpr std::string_view key_prefix = "incarnations/";
+constexpr char superseded_payload_type[] = "varve/superseded";
 constexpr Duration poll_interval = 500ms;
 
 }  // namespace
@@ -55,6 +56,16 @@ class Incarnation::GuardedStore final : public MetaStore {
   const std::unique_ptr<MetaStore> store_;
 };
 
+Status make_superseded_error(std::string_view message) {
+  Status status = absl::AlreadyExistsError(absl::string_view(message.data(), message.size()));
+  status.SetPayload(superseded_payload_type, {});
+  return status;
+}
+
+bool is_superseded_error(const Status& status) {
+  return status.GetPayload(superseded_payload_type).has_value();
+}
+
 Incarnation::Incarnation(NodeId node_id)
     : node_id_(node_id), key_(fmt::format("{}{}", key_prefix, node_id)) {}
 
@@ -93,8 +104,8 @@ Task<Status> Incarnation::wait_until_superseded(MetaStore& meta) {
       co_return make_error(StatusCode::kFailedPrecondition,
                            "etcd has lost the registration of node {}", node_id_);
     }
-    co_return make_error(StatusCode::kAlreadyExists,
-                         "another process has replaced this one as node {}", node_id_);
+    co_return make_superseded_error(
+        fmt::format("another process has replaced this one as node {}", node_id_));
   }
 }
 

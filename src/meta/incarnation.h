@@ -9,6 +9,10 @@
 
 namespace varve::meta {
 
+// The error of a process whose node id belongs to another. Its code alone does not show that.
+Status make_superseded_error(std::string_view message);
+bool is_superseded_error(const Status& status);
+
 // One process's tenure of a node id: the revision at which it wrote "incarnations/<id>". A later
 // process with that id supersedes it, and etcd then applies none of its transactions.
 // Thread: lacks_etcd, guard_commits, get_table and their results on any loop; everything else on
@@ -19,8 +23,8 @@ class Incarnation {
 
   // Supersedes every earlier process. Waits through an etcd outage.
   Task<> register_process(MetaStore& meta);
-  // Polls etcd, and returns kAlreadyExists once another process has registered. Meanwhile it adds
-  // the registrations of other nodes to the table.
+  // Polls etcd, and returns a superseded error once another process has registered. Meanwhile it
+  // adds the registrations of other nodes to the table.
   Task<Status> wait_until_superseded(MetaStore& meta);
   // True if the last poll of wait_until_superseded failed.
   bool lacks_etcd() const { return lacks_etcd_; }

@@ -40,6 +40,7 @@ Status check_identity_is_readable(const Path& directory) {
   const Path path = directory / "identity";
   const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
   char byte = 0;
+  posix_fadvise(file.get_number(), 0, 0, POSIX_FADV_DONTNEED);  // The read must reach the device.
   if (file.is_valid() && ::read(file.get_number(), &byte, 1) >= 0) return {};
   if (!is_device_error(errno)) return {};
   const Status status = make_errno_error("read", path);

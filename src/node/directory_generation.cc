@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
+#include "meta/incarnation.h"
 #include "meta/transactions.h"
 #include "node/data_directory.h"
 #include "runtime/scheduler.h"
@@ -74,7 +75,7 @@ Task<Status> check_directory_generation(meta::MetaStore& meta, NodeId id,
   if (generation == 0) co_return Status();
   const meta::KeyValue entry = co_await fetch_generation_entry(meta, id);
   if (generation >= parse_generation_entry(entry).first) co_return Status();
-  co_return absl::AlreadyExistsError(describe_superseded_directory(directories.front(), id));
+  co_return meta::make_superseded_error(describe_superseded_directory(directories.front(), id));
 }
 
 Task<Status> record_directory_generation(meta::MetaStore& meta, NodeId id, std::string address,

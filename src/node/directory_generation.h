@@ -10,8 +10,9 @@
 // directory record it, so directories that missed such a start are recognized.
 namespace varve::node {
 
-// Returns kAlreadyExists if the highest generation of directories is lower than the one in etcd.
-// Directories without any are accepted, unless one cannot be read. Waits through an etcd outage.
+// Returns a superseded error if the highest generation of directories is lower than the one in
+// etcd. Directories without any are accepted, unless one cannot be read. Waits through an etcd
+// outage.
 Task<Status> check_directory_generation(meta::MetaStore& meta, NodeId id,
                                         std::vector<Path> directories);
 

@@ -25,7 +25,7 @@ class Node {
   // Returns when every role serves, or with the reason why the node cannot start.
   Task<Status> wait_until_ready() const { return start_status_.wait_for_value(); }
   // Returns when the process should exit: the node failed to start, or was removed. kAborted
-  // asks for a restart, after an I/O error. kAlreadyExists forbids one: another process has its id.
+  // asks for a restart, after an I/O error. A superseded error forbids one.
   Task<Status> wait_for_failure();
   bool is_ready() const { return is_ready_; }
   // Fails if the loop of a role does not respond.

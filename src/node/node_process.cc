@@ -104,7 +104,7 @@ class NodeProcess {
     const Status status =
         metrics_server.ok() ? runtime_->run(node.wait_for_failure()) : metrics_server.status();
     spdlog::error("event=node_stopped node_id={} error=\"{}\"", node_.id, status);
-    if (absl::IsAlreadyExists(status)) {
+    if (meta::is_superseded_error(status)) {
       for (const Path& directory : node_.list_device_directories()) {
         const Status mark_status = mark_data_directory_superseded(directory);
         if (!mark_status.ok()) spdlog::error("event=mark_failed error=\"{}\"", mark_status);

@@ -32,7 +32,8 @@ std::vector<EncodedObject> encode_objects(std::span<const Buffer> objects,
 
 // prefetch caches like retain, but does not count as a use of the object.
 // bypass, for background work, and scan, for clients, do not cache.
-enum class CachePolicy { retain, prefetch, bypass, scan };
+// verify is like bypass, but ignores cached objects, so that its success shows a stored copy.
+enum class CachePolicy { retain, prefetch, bypass, scan, verify };
 
 struct ScannedBlocks {
   std::vector<Buffer> contents;       // Slices of larger allocations.

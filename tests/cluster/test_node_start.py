@@ -47,6 +47,15 @@ def test_store_role_can_be_dropped_only_after_a_drain(cluster):
     wait_for_reason(cluster, "4 store nodes are up")
 
 
+def test_start_before_the_host_has_its_address_can_be_repeated(cluster):
+    cluster.nodes[1].kill()
+    replace_node_setting(cluster, "host", "192.0.2.1")  # Reserved, so no interface has it.
+    assert "Cannot assign requested address" in read_start_error(cluster)
+    replace_node_setting(cluster, "host", "127.0.0.1")
+    cluster.start()
+    cluster.wait_until_healthy()
+
+
 @needs_mounts
 def test_older_data_below_a_mount_point_is_refused_but_moved_data_is_accepted(cluster):
     enter_mount_namespace()

@@ -123,6 +123,11 @@ std::pair<simulator::FileContents*, size_t> LogCluster::find_payload(size_t node
   return {};
 }
 
+void LogCluster::make_entry_unreadable(size_t node_index, uint64_t sequence) {
+  const auto [contents, offset] = find_payload(node_index, sequence);
+  contents->make_page_unreadable(offset);
+}
+
 void LogCluster::damage_entry(size_t node_index, uint64_t sequence) {
   const auto [contents, offset] = find_payload(node_index, sequence);
   contents->flip_bit(offset, 0);

@@ -43,6 +43,7 @@ class LogCluster : public SimulatedCluster {
   void restart_log_nodes();
   // Corrupts the payload of an entry in a node's files.
   void damage_entry(size_t node_index, uint64_t sequence);
+  void make_entry_unreadable(size_t node_index, uint64_t sequence);
   // Leaves the first sector of the frame that holds only that entry, and after it the payload of
   // stale_sequence, as if from an earlier use of the file.
   void tear_entry(size_t node_index, uint64_t sequence, uint64_t stale_sequence);

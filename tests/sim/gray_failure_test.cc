@@ -94,6 +94,18 @@ TEST_F(GrayFailureTest, StalledDeviceIsNamedAndItsNodeIsLostLater) {
   expect_owner_is_reported(" responds, but still counts as lost");
 }
 
+TEST_F(GrayFailureTest, UnreadableDeviceIsNamedAndItsNodeIsLostLater) {
+  get_owner().get_disk().get_options().read_error_probability = 1;
+  cluster_.run_for(6s);
+  expect_owner_is_reported(": the device of '/data' has failed");
+  is_writing_ = false;
+  cluster_.run_for(5min);
+  expect_owner_is_reported(" responds, but still counts as lost");
+  get_owner().get_disk().get_options() = {};
+  cluster_.run_for(1min);
+  EXPECT_OK(cluster_.run(cluster_.check_health()));
+}
+
 TEST_F(GrayFailureTest, SlowDeviceIsNamedUntilItRecovers) {
   get_owner().get_disk().get_options().latency = {200ms, 300ms};
   EXPECT_LT(measure_max_latency(8s), 30ms);

@@ -223,9 +223,13 @@ Task<Result<std::vector<Buffer>>> StoreClient::get_many(std::vector<Hash> hashes
     if (index > 0 && index % max_slice_hash_count == 0) {
       co_await context_.runtime.wait_for_next_iteration();
     }
+    std::optional<Buffer> contents;
     if (hashes[index].is_zero()) {
-      receiver->contents[index] = zero_block_;
-    } else if (auto contents = cache_.find(hashes[index], cache_policy != CachePolicy::prefetch)) {
+      contents = zero_block_;
+    } else if (cache_policy != CachePolicy::verify) {
+      contents = cache_.find(hashes[index], cache_policy != CachePolicy::prefetch);
+    }
+    if (contents) {
       receiver->contents[index] = *std::move(contents);
     } else {
       fetcher_.start_fetch(hashes[index], cache_policy, receiver, index);

@@ -11,7 +11,6 @@ namespace varve::store {
 
 namespace {
 
-constexpr int max_read_attempt_count = 3;
 // A device counts as unreadable if its identity and this many other files are.
 constexpr size_t max_checked_file_count = 8;
 // More packs than one device holds.
@@ -77,17 +76,6 @@ Buffer copy_to_aligned_buffer(ByteSpan bytes) {
   return buffer;
 }
 
-// Repeats an operation that has failed. An outage that all replicas share must not mark as deleted
-// their copies, so a failure is conclusive only between two reads of the same device that succeed.
-template <typename T, typename Operation>
-Task<Result<T>> confirm_failure(Operation start_operation, DeviceCheck check_device) {
-  VARVE_CO_RETURN_IF_ERROR(co_await check_device());
-  Result<T> result = co_await start_operation();
-  if (result.ok()) co_return result;
-  VARVE_CO_RETURN_IF_ERROR(co_await check_device());
-  co_return absl::DataLossError(result.status().message());
-}
-
 }  // namespace
 
 Buffer encode_envelope(FileKind kind, ByteSpan payload) {
@@ -117,20 +105,6 @@ Result<Buffer> decode_envelope(FileKind kind, const Buffer& bytes) {
                       header.version);
   }
   return bytes.slice(sizeof(header), header.payload_size);
-}
-
-Task<Result<Buffer>> read_with_retries(File& file, uint64_t offset, size_t size) {
-  for (int attempt_count = 1;; ++attempt_count) {
-    Result<Buffer> bytes = co_await file.read(offset, size);
-    if (bytes.ok() || attempt_count == max_read_attempt_count) co_return bytes;
-  }
-}
-
-Task<Result<Buffer>> reread_range(File& file, uint64_t offset, size_t size,
-                                  DeviceCheck check_device) {
-  return confirm_failure<Buffer>(
-      [&file, offset, size] { return read_with_retries(file, offset, size); },
-      std::move(check_device));
 }
 
 Task<Status> StoreFiles::open() {

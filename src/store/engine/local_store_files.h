@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/ids.h"
+#include "runtime/read_failure.h"
 #include "runtime/runtime.h"
 #include "store/pack/pack_format.h"
 
@@ -30,16 +31,6 @@ Buffer encode_envelope(FileKind kind, ByteSpan payload);
 uint64_t get_envelope_size(uint64_t payload_size);
 // Returns kDataLoss for damage, and kFailedPrecondition for an unknown version.
 Result<Buffer> decode_envelope(FileKind kind, const Buffer& bytes);
-
-// Retries a failed read a few times, since the caller treats a failure as the loss of the bytes.
-Task<Result<Buffer>> read_with_retries(File& file, uint64_t offset, size_t size);
-
-// Returns kUnavailable unless the device of some file can be read.
-using DeviceCheck = std::function<Task<Status>()>;
-// Repeats a read that has failed. Returns kDataLoss if the bytes are lost, and kUnavailable if the
-// whole device is unreadable.
-Task<Result<Buffer>> reread_range(File& file, uint64_t offset, size_t size,
-                                  DeviceCheck check_device);
 
 // Returns Status() for kResourceExhausted, for steps that may be skipped on a full device.
 inline Status ignore_full_device(const Status& status) {

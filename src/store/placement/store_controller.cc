@@ -190,7 +190,7 @@ Task<Result<StoreStatus>> get_store_status(meta::NodeContext context, Duration t
     if (!node.is_drained) continue;
     VARVE_CO_ASSIGN_OR_RETURN(const auto record, co_await meta::get_versioned<InventoryRecord>(
                                                      context.meta, get_inventory_key(id)));
-    node.is_drained = record.value.partitions().empty();
+    node.is_drained = record.value.partitions().empty() && !record.value.has_pending_stripes();
   }
   co_return status;
 }

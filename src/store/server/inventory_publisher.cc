@@ -34,11 +34,13 @@ PackId select_next_pack_id(const WriteMarkRecord& mark, bool has_same_store_id) 
 }  // namespace
 
 InventoryPublisher::InventoryPublisher(meta::NodeContext context, LocalStore& store,
-                                       PlacementView& placement, const StoreNodeOptions& options)
+                                       PlacementView& placement, const StoreNodeOptions& options,
+                                       std::function<bool()> has_pending_stripes)
     : context_(context),
       store_(store),
       placement_(placement),
       options_(options),
+      has_pending_stripes_(std::move(has_pending_stripes)),
       inventory_key_(get_inventory_key(context.node_id)),
       mark_key_(fmt::format("store/marks/{}", get_value(context.node_id))),
       full_key_(fmt::format("{}{}", full_node_key_prefix, get_value(context.node_id))) {}
@@ -138,6 +140,7 @@ InventoryRecord InventoryPublisher::create_record(const PartitionInventory& inve
   InventoryRecord record;
   record.set_node_id(get_value(context_.node_id));
   record.set_has_failed_device(has_failed_device_);
+  record.set_has_pending_stripes(had_pending_stripes_);
   serialize_inventory(inventory, record);
   return record;
 }
@@ -188,6 +191,10 @@ void InventoryPublisher::observe_store() {
   report_losses(store_.take_loss_report());
   if (store_.get_usage().is_full != is_full_) {
     is_full_ = !is_full_;
+    request_publication();
+  }
+  if (had_pending_stripes_ != (inventory_.empty() && has_pending_stripes_())) {
+    has_inventory_changed_ = true;
     request_publication();
   }
   if (!has_failed_device_ && !store_.get_device_status().ok()) {
@@ -371,6 +378,7 @@ Task<std::optional<meta::Revision>> InventoryPublisher::publish_records() {
   apply_pending_changes(table);
   unconfirmed_damage_ = std::exchange(damaged_partitions_, {});
   const bool includes_inventory = std::exchange(has_inventory_changed_, false);
+  if (includes_inventory) had_pending_stripes_ = inventory_.empty() && has_pending_stripes_();
   const PartitionSet published_partitions = get_held_partition_set();
   const uint64_t loss_count = reported_loss_count_;
   const meta::Transaction transaction = create_transaction(table, includes_inventory, token);

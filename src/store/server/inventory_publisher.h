@@ -19,7 +19,7 @@ namespace varve::store {
 class InventoryPublisher {
  public:
   InventoryPublisher(meta::NodeContext context, LocalStore& store, PlacementView& placement,
-                     const StoreNodeOptions& options);
+                     const StoreNodeOptions& options, std::function<bool()> has_pending_stripes);
 
   // Compares the store with what the previous process published, and publishes the outcome.
   // Returns the revision of that write.
@@ -92,6 +92,7 @@ class InventoryPublisher {
   LocalStore& store_;
   PlacementView& placement_;
   const StoreNodeOptions& options_;
+  const std::function<bool()> has_pending_stripes_;
   const std::string inventory_key_, mark_key_, full_key_;
   PartitionInventory inventory_;
   uint64_t addition_count_ = 0;
@@ -105,6 +106,7 @@ class InventoryPublisher {
   PartitionSet unconfirmed_damage_;    // Their loss is being published.
   bool has_inventory_changed_ = true;
   bool is_full_ = false;
+  bool had_pending_stripes_ = false;  // In the last record that was sent.
   bool has_failed_device_ = false;
   bool has_started_ = false;
   // Another process has published under this node's id, so this one publishes and admits nothing.

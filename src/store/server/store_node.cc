@@ -15,12 +15,18 @@ struct StoreNode::Components {
         options(std::move(node_options)),
         store(std::move(local_store)),
         placement(context.meta),
-        publisher(context, *store, placement, options),
+        publisher(context, *store, placement, options, [this] { return has_pending_stripes(); }),
         service(context, *store, placement, publisher),
         copier(context, *store, placement, options),
         repairer(context, *store, placement, publisher, service, copier, options),
         stripes(context, *store, placement, options),
         scrubber(context, *store, placement, publisher, copier, stripes, options) {}
+
+  bool has_pending_stripes() {
+    const StripeReport report = stripes.repairer.create_report();
+    return !report.moving_groups().empty() || !report.narrowing_groups().empty() ||
+           !report.incomplete_groups().empty();
+  }
 
   Task<Result<StoreReport>> create_report(StoreReportRequest /*request*/) {
     const uint64_t unique_bytes = co_await stripes.unique_bytes.estimate_unique_bytes();
