@@ -15,4 +15,4 @@ A removed owner that still runs with three removed log nodes can acknowledge wri
   They receive the same messages in both, so they acknowledge in both. A time limit on writes without etcd would end the first promise, and rely on the owner's clock. Stop a node before removing it.
 
 **Tests.** Expected to fail: `AcceptedLossReusesNoSequenceNumber`, `RemovedOwnerAcknowledgesNoWriteAfterAnAcceptedLoss`,
-`test_fenced_direct_client_stays_fenced_after_its_node_fails`.
+`test_superseded_direct_client_stays_fenced_after_its_node_fails`.

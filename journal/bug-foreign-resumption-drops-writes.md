@@ -14,14 +14,15 @@ and the verdict are in the replay buffer, so a restart changes neither.
 
 The lower bound also detects a log that has lost acknowledged writes of that gateway unnoticed, as after three rollbacks. No node holds evidence of that.
 
-**Still open.** A client with a grant for the disk can write under the number of a write that is in flight. The gateway's resends up to that number are then acknowledged
-without being applied. That client could overwrite those blocks anyway, but the history lacks the writes. Unguessable low bits in each request number would close this. They were
-not built: an older gateway that took such a connection over would send lower numbers, and lose every write, so they need a new version of the replay buffer.
+That left writes in flight: another client could write under their numbers, and the gateway's resends were then only acknowledged. So a resumption now needs a secret,
+which the owner derives from the attachment id and a random key in the disk's record. Every later owner derives the same, and the log and the heads are unchanged. The id
+tells whether it has a secret, so the attachments of older gateways still resume without one. They, and all attachments of an older owner, have only the first check.
 
-**Rejected.** Binding the id to the credential: a relay presents the node's credential, older relays cannot forward the client's, and a gateway may restart with a new one.
+**Rejected.** Binding the id to the credential: a relay presents the node's credential, and a gateway may restart with a new one. Unguessable request numbers: an older gateway that
+took over would lose every write. An encrypted id, which older gateways could keep: an older owner would refuse it after a takeover.
 
-**Tests.** `GatewayFailsIfAnotherClientRaisedItsRequestNumber`, `GatewayFailsIfTheOwnerLacksItsLastAcknowledgedWrite`,
-`test_gateway_acknowledges_no_write_after_a_foreign_resumption`. Expected to fail: `ForeignResumptionDropsNoWriteThatIsInFlight`.
+**Tests.** `ForeignResumptionDropsNoWriteThatIsInFlight`, `test_attachment_is_not_resumed_without_its_secret`. With a stolen secret: `GatewayFailsIfAnotherClientRaisedItsRequestNumber`,
+`GatewayFailsIfTheOwnerLacksItsLastAcknowledgedWrite`, `test_gateway_acknowledges_no_write_after_a_foreign_resumption`.
 
-**Cost.** One more handshake reply, which older gateways ignore, and 24 bytes in the replay buffer's header, whose version stays. The check needs a new gateway,
-owner and relay. Speed was not measured.
+**Cost.** One more option and two more replies in a handshake, 32 bytes in the replay buffer's header, whose version stays, and 10 in the disk's record. An attachment with a secret
+cannot resume through an older relay, and waits if a gateway of an older release takes its connection over. An ownership has 2^30 ids instead of 2^32. Speed was not measured.

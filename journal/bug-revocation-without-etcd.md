@@ -11,10 +11,11 @@
 **Rejected.** Closing connections after a time without etcd stops every VM in an etcd outage, during which nobody can revoke anything. A message from the
 revoking node is lost if that node fails or is cut off from the server.
 
-**Remaining.** A node that reaches neither etcd nor a server that does learns nothing. That includes a revocation in the last second before an outage of
-etcd. Such a node cannot tell this from an outage without a revocation, in which it must keep serving.
-`NoticesARevocationJustBeforeAnOutageOfEtcd` is expected to fail.
+**A revocation just before an outage** was confirmed although no server had polled since. The change now waits for 1 s after its commit, which covers two polls, and then reads etcd again. If that fails, so does the command.
 
-**Tests.** `NodeWithoutEtcdLearnsARevocationFromAPeer` in `tests/control`, and `test_revocation_closes_a_connection_on_a_node_without_etcd`.
+**Remaining.** A node that reaches neither etcd nor a server that does learns nothing. It cannot tell a revocation from an outage without one, in which it must keep serving.
+The same holds for a node that is stalled throughout that second.
 
-**Cost.** One request to a peer every few seconds for each thread without etcd.
+**Tests.** `NodeWithoutEtcdLearnsARevocationFromAPeer`, `NoticesARevocationJustBeforeAnOutageOfEtcd` and `RevocationSucceedsOnlyIfItsConnectionsClose` in `tests/control`, and `test_revocation_closes_a_connection_on_a_node_without_etcd`.
+
+**Cost.** One request to a peer every few seconds for each thread without etcd. `client revoke` takes 1 s longer.

@@ -8,19 +8,14 @@ The [README](../README.md#known-issues) lists each with its test. Search this di
 
 | bug | what is left to try |
 |---|---|
-| A foreign resumption drops writes in flight | unguessable request numbers, with a new version of the replay buffer |
-| A reconnecting client is the newest writer | an identity for direct and TCP clients; remembering a reconnecting process across a gateway's restart |
 | `accept-loss` fences no direct client | only argued so far |
 | A raw `.img` that is a valid image | requiring `--format`, which breaks the import of cloud images |
 
 Stalls with a fix left to try: a failed allocation, etcd's quota, a move's commit during an outage of etcd (a handover in two phases), a wrong clock at a start (serving on an unverified time),
-a gateway's frequent restarts, and a command that releases a dead gateway's pin.
+a gateway's frequent restarts, and a command that releases the pin of a gateway that never returns.
 
 ## Seen, but without a test
 
-- **The fix of a gateway's restart without etcd is incomplete.** With TLS and a client credential, three etcd members paused, and the gateway killed and started 3 s later, a read had no reply for 60 s
-  in 4 of 5 runs of 5a8ced5, and completed once etcd returned. The fix had passed that scenario when it was written. The cause is not established.
-  It stalled in 11 of 20 fresh clusters, always at the first of 20 restarts. This one does have a test, expected to fail: `test_gateway_with_a_client_credential_restarts_without_etcd`.
 - [Not reproduced](repeated-fault-runs.md): stalls of 31 to 108 s in fault runs, a divide error in `gc_test`, a node's exit without a message, and 11 checker violations on a sanitizer build.
   The repeated runs were smaller than the originals. `bench/fault_run` has not run at its default rate with its new stall limit.
 - `bench/fault_run --upgrade-from` af1c1a6 `--erasure-coding --rate 200 --seconds 90 --seed 453631869` exceeded its stall limit of 15 s in both runs of 89397b1 (25.5 and 16.5 s), and passed in one run before that commit (7.1 s),

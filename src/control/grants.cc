@@ -4,9 +4,13 @@
 
 #include "base/parse.h"
 #include "disk/catalog/catalog.h"
+#include "runtime/runtime.h"
 
 namespace varve::control {
 namespace {
+
+// Covers two polls of EtcdGrantChecker.
+constexpr Duration revocation_notice_delay = 1s;
 
 Task<Status> remove_entry(meta::MetaStore& meta, meta::KeyValue entry,
                           meta::ChangeClaim claim = {}) {
@@ -20,6 +24,17 @@ Task<Status> remove_entry(meta::MetaStore& meta, meta::KeyValue entry,
     entry = std::move(result.current_values.front());
   }
   co_return Status();
+}
+
+// A server that loses etcd before its next poll cannot tell that there was a revocation.
+Task<Status> wait_for_servers(meta::MetaStore& meta) {
+  co_await sleep_for(revocation_notice_delay);
+  const Status status = (co_await disk::read_current_revision(meta)).status();
+  if (status.ok()) co_return status;
+  co_return make_error(StatusCode::kUnknown,
+                       "the grant is revoked, but its connections may stay open until etcd "
+                       "responds again: {}",
+                       status);
 }
 
 }  // namespace
@@ -60,7 +75,7 @@ Task<Status> remove_grant(meta::MetaStore& meta, admin::Grant grant, meta::Chang
     is_found = true;
     VARVE_CO_RETURN_IF_ERROR(co_await remove_entry(meta, entry, claim));
   }
-  if (is_found) co_return Status();
+  if (is_found) co_return co_await wait_for_servers(meta);
   co_return make_error(StatusCode::kNotFound, "client '{}' has no grant for disk '{}'",
                        grant.client_name(), grant.disk_name());
 }

@@ -18,8 +18,9 @@ struct HeldGrants {
   std::multiset<Key> keys;
 };
 
-// Keeps watching a grant for a minute after its last connection has closed. Without etcd, a
-// gateway may resume under it, and is then subject to revocation as if it had stayed connected.
+// Keeps watching a grant for a minute after its last connection has closed, and throughout an
+// outage of etcd. Without etcd, a gateway may resume under it, and is then subject to revocation as
+// if it had stayed connected.
 // Thread: that of checker; the constructor starts no task, and may run on another.
 class HoldingGrantChecker final : public exports::GrantChecker {
  public:
@@ -52,6 +53,7 @@ class HoldingGrantChecker final : public exports::GrantChecker {
   const std::shared_ptr<HeldGrants> held_grants_;
   const std::function<bool()> lacks_etcd_;
   std::map<HeldGrants::Key, Hold> holds_;
+  std::set<HeldGrants::Key> unconfirmed_keys_;  // A connection has resumed without etcd.
   TaskGroup tasks_;
 };
 

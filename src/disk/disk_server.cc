@@ -142,9 +142,24 @@ Task<Result<exports::AttachResult>> DiskServer::attach_snapshot(NamedVersion ver
 Task<Result<exports::AttachResult>> DiskServer::resume_snapshot(exports::AttachRequest request) {
   const Duration timeout = context_.options.operation_timeout;
   VARVE_CO_ASSIGN_OR_RETURN(auto holder, co_await streams_.wait_for_stream(timeout));
-  Result<std::unique_ptr<HeadPins::Pin>> pin = co_await retry_with_backoff(timeout, [&](bool) {
-    return pins_.copy_pin(request.resumed_disk_id, request.resumed_attachment_id, holder->get_id());
-  });
+  const DiskId disk_id = request.resumed_disk_id;
+  Result<std::unique_ptr<HeadPins::Pin>> pin;
+  if (context_.options.lacks_etcd && context_.options.lacks_etcd()) {
+    pin = pins_.reclaim_pin(disk_id, request.resumed_attachment_id, holder->get_id());
+    if (*pin == nullptr) {
+      // Only the thread that last served the attachment has its pin. A gateway bounds its
+      // redirects.
+      const size_t thread_count = context_.thread_assignment.get_thread_count();
+      if (request.gateway_id == 0 || thread_count == 1)
+        co_return absl::UnavailableError("this node cannot reach etcd");
+      co_return exports::LocalOwner{
+          static_cast<uint32_t>((context_.thread_index + 1) % thread_count)};
+    }
+  } else {
+    pin = co_await retry_with_backoff(timeout, [&](bool) {
+      return pins_.copy_pin(disk_id, request.resumed_attachment_id, holder->get_id());
+    });
+  }
   if (absl::IsNotFound(pin.status())) {  // The state may still be inside its retention window.
     Result<NamedVersion> version = co_await find_export(request.export_name);
     if (!absl::IsNotFound(version.status())) VARVE_CO_RETURN_IF_ERROR(version.status());

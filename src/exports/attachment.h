@@ -22,6 +22,7 @@ struct ExportInfo {
   std::string canonical_name;
   // The last applied request number when the attachment was opened. Older nodes report none.
   std::optional<uint64_t> last_request_number;
+  uint64_t resumption_secret = 0;  // A resumption must present it. Zero if none is needed.
 };
 
 struct WriteRequest {

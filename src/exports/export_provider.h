@@ -15,6 +15,9 @@ struct AttachRequest {
   // To resume an attachment after a failover: its disk and id. The name is then ignored.
   DiskId resumed_disk_id{};
   AttachmentId resumed_attachment_id{};
+  // With any value, a new attachment of a live disk gets a secret. A resumption of such an
+  // attachment is kUnavailable without a value, which an older relay drops.
+  std::optional<uint64_t> resumption_secret;
   // How long the client has already waited for the owner, which shortens the check of its health.
   Duration owner_unresponsive_duration{};
   // If it is not zero and export_name denotes another disk, the result is kUnavailable.
@@ -50,8 +53,8 @@ using AttachResult = std::variant<std::unique_ptr<Attachment>, RemoteOwner, Loca
 
 // The disks of the cluster, as one server thread offers them. Errors are kNotFound (unknown name),
 // kInvalidArgument (malformed name), kOutOfRange (point outside the window), kPermissionDenied
-// (the resumed attachment is fenced), and kUnavailable (try again, perhaps on another node).
-// Calls may be cancelled. Thread: one event loop.
+// (the resumed attachment is fenced or another client's), and kUnavailable (try again, perhaps on
+// another node). Calls may be cancelled. Thread: one event loop.
 class ExportProvider {
  public:
   virtual ~ExportProvider() = default;

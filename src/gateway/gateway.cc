@@ -1,6 +1,5 @@
 #include "gateway/gateway.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
 
@@ -10,25 +9,28 @@
 namespace varve::gateway {
 namespace {
 
-bool identifies_process(std::string_view peer_address) {
-  return peer_address.starts_with(unix_peer_prefix) &&
-         peer_address.substr(unix_peer_prefix.size()) != "0";
-}
-
-bool is_closed(const FileDescriptor& socket) {
-  pollfd entry{.fd = socket.get_number()};
+bool has_event(const FileDescriptor& socket, short events) {
+  pollfd entry{.fd = socket.get_number(), .events = events};
   return ::poll(&entry, 1, 0) > 0;
 }
 
-// status has ended the client's session. A Unix socket has no timeout.
+// status has ended the client's session, and the client has not closed the connection.
 bool is_connection_lost(const Socket& socket, const Status& status) {
-  return !status.ok() && !socket.get_peer_address().starts_with(unix_peer_prefix) &&
-         !nbd::is_closed_by_peer(socket, status);
+  if (status.ok()) return false;
+  if (!socket.get_peer_address().starts_with(unix_peer_prefix))
+    return !nbd::is_closed_by_peer(socket, status);
+  const auto* replaying_socket = dynamic_cast<const ReplayingSocket*>(&socket);
+  return replaying_socket != nullptr && !has_event(*replaying_socket->get_descriptor(), POLLRDHUP);
 }
 
 // The owner gives these errors for every resumption of an attachment that has failed.
 bool is_attachment_failure(const Status& status) {
   return absl::IsPermissionDenied(status) || absl::IsNotFound(status) || absl::IsDataLoss(status);
+}
+
+// It is not the client that lacks TLS.
+Status make_credential_error(const Status& status) {
+  return make_error(StatusCode::kPermissionDenied, "the cluster refused the gateway: {}", status);
 }
 
 }  // namespace
@@ -42,10 +44,15 @@ Gateway::Gateway(Runtime& runtime, GatewayOptions options)
                 .close_connections = std::bind_front(&Gateway::close_connections, this)}},
               nullptr, router_.get_options().front_end) {}
 
-void Gateway::keep_connections(UringRuntime& runtime, KeeperNames names) {
-  keeper_.emplace(runtime, std::move(names), [this](std::unique_ptr<ReplayingSocket> socket) {
-    resumed_sessions_.spawn(resume_session(std::move(socket)));
-  });
+void Gateway::keep_connections(UringRuntime& runtime, KeeperNames names,
+                               const std::filesystem::path& state_directory) {
+  registry_.emplace(router_, state_directory, names.current);
+  keeper_.emplace(
+      runtime, std::move(names),
+      [this](std::unique_ptr<ReplayingSocket> socket) {
+        resumed_sessions_.spawn(resume_session(std::move(socket)));
+      },
+      [this] { registry_->end_recovery(); });
 }
 
 Task<Status> Gateway::start_session(nbd::NbdConnection& connection, nbd::ExportChoice choice,
@@ -62,16 +69,18 @@ Task<Status> Gateway::start_session(nbd::NbdConnection& connection, nbd::ExportC
 
 Task<> Gateway::resume_session(std::unique_ptr<ReplayingSocket> socket) {
   ReplayBuffer& buffer = socket->get_buffer();
-  const bool has_closed = is_closed(*socket->get_descriptor());
+  const bool has_closed = has_event(*socket->get_descriptor(), 0);
   nbd::NbdConnection connection(std::move(socket));
   GatewayAttachment attachment(router_, buffer.get_info(), {}, {}, buffer.get_server_address());
   attachment.set_replay_buffer(buffer);
+  attachment.set_file(registry_->open_file(connection.get_socket().get_peer_address(),
+                                           buffer.get_info(), buffer.get_number_bounds()));
   // The pending writes of a closed connection must not be applied now. The destructor detaches.
   if (has_closed) {
     // A TCP connection may have timed out under a running writer.
-    if (!connection.get_socket().get_peer_address().starts_with(unix_peer_prefix) &&
-        !buffer.get_info().is_read_only)
-      attachment.suspend();
+    attachment.set_suspended(
+        !connection.get_socket().get_peer_address().starts_with(unix_peer_prefix) &&
+        !buffer.get_info().is_read_only);
     co_return;
   }
   (co_await run_session(connection, buffer.get_choice(), attachment)).IgnoreError();
@@ -79,6 +88,8 @@ Task<> Gateway::resume_session(std::unique_ptr<ReplayingSocket> socket) {
 
 Task<Status> Gateway::run_session(nbd::NbdConnection& connection, nbd::ExportChoice choice,
                                   exports::Attachment& attachment) {
+  auto& gateway_attachment = static_cast<GatewayAttachment&>(attachment);
+  gateway_attachment.start_session();
   choice.extension.reset();
   nbd::NbdSession session(connection, std::move(choice), attachment, buffer_pool_,
                           router_.get_options().front_end);
@@ -93,16 +104,11 @@ Task<Status> Gateway::run_session(nbd::NbdConnection& connection, nbd::ExportCho
   nbd::SharedBufferPool::EvictionWatch eviction;
   buffer_pool_.watch_eviction(connection.get_socket(), eviction);
   const Status status = co_await session.run();
-  const std::string peer_address = connection.get_socket().get_peer_address();
   const bool is_reconnecting = status.ok() && entry.is_reconnecting;
-  if (attachment.get_info().is_read_only || !(is_reconnecting || eviction.has_occurred ||
-                                              is_connection_lost(connection.get_socket(), status)))
-    co_return status;
   // The client is still a writer of its disk, even if it can only return as a new attachment.
-  SuspendedAttachment suspended = static_cast<GatewayAttachment&>(attachment).suspend();
-  if (is_reconnecting && identifies_process(peer_address))
-    suspended_attachments_.emplace(std::pair(peer_address, entry.export_name),
-                                   std::move(suspended));
+  gateway_attachment.set_suspended(!attachment.get_info().is_read_only &&
+                                   (is_reconnecting || eviction.has_occurred ||
+                                    is_connection_lost(connection.get_socket(), status)));
   co_return status;
 }
 
@@ -130,42 +136,49 @@ Task<Result<exports::AttachResult>> Gateway::attach(exports::AttachRequest reque
         "a gateway cannot resume an attachment; connect to a node");
   }
 
-  // The client may have asked for NAME or for NAME:ID.
-  const std::string name = request.export_name.substr(0, request.export_name.find(':'));
-  const auto [begin, end] = suspended_attachments_.equal_range({request.client_address, name});
-  const auto match = std::find_if(begin, end, [&](const auto& entry) {
-    return request.export_name == name ||
-           request.export_name ==
-               fmt::format("{}:{:016x}", name, get_value(entry.second.info.disk_id));
-  });
-  decltype(suspended_attachments_)::node_type suspended;
-  if (match != end) suspended = suspended_attachments_.extract(match);
-  // A process whose attachment has failed must not get a new one by connecting again.
-  absl::Cleanup keep_suspended = [&] { suspended_attachments_.insert(std::move(suspended)); };
-  nbd::ExportChoice choice = suspended.empty() ? GatewayAttachment::make_choice(request.export_name)
-                                               : suspended.mapped().resumption;
-  Result<nbd::OpenedExport> opened = co_await router_.open_export(std::move(choice), false);
-  if (absl::IsUnauthenticated(opened.status())) {  // It is not the client that lacks TLS.
-    co_return make_error(StatusCode::kPermissionDenied, "the cluster refused the gateway: {}",
-                         opened.status());
+  // As a new attachment, a process that reconnects would escape its fence, and fence the
+  // destination of its migration.
+  if (registry_) {
+    if (auto file = co_await registry_->find_suspended(request.client_address, request.export_name))
+      co_return co_await resume_attachment(std::move(file));
   }
-  RequestNumberBounds number_bounds;
-  if (!suspended.empty()) {
-    SuspendedAttachment& former = suspended.mapped();
-    const Status status =
-        opened.ok() ? check_request_number(former.number_bounds, opened->info) : opened.status();
-    number_bounds = former.number_bounds;
-    // QEMU would repeat a refused handshake, and block its requests, until reconnect-delay ends.
-    if (is_attachment_failure(status)) {
-      co_return std::make_unique<GatewayAttachment>(router_, former.info, std::nullopt,
-                                                    number_bounds, "", status);
-    }
-  }
+  Result<nbd::OpenedExport> opened =
+      co_await router_.open_export(GatewayAttachment::make_choice(request.export_name), false);
+  if (absl::IsUnauthenticated(opened.status())) co_return make_credential_error(opened.status());
   VARVE_CO_RETURN_IF_ERROR(opened.status());
-  exports::ExportInfo info = opened->info;
-  std::move(keep_suspended).Cancel();
-  co_return std::make_unique<GatewayAttachment>(router_, std::move(info), *std::move(opened),
-                                                number_bounds);
+  const exports::ExportInfo info = opened->info;
+  auto attachment = std::make_unique<GatewayAttachment>(router_, info, *std::move(opened));
+  if (registry_) attachment->set_file(registry_->open_file(request.client_address, info, {}));
+  co_return std::move(attachment);
+}
+
+Task<Result<exports::AttachResult>> Gateway::resume_attachment(
+    std::shared_ptr<AttachmentFile> file) {
+  exports::ExportInfo info = file->get_info();
+  RequestNumberBounds bounds = file->get_number_bounds();
+  Result<nbd::OpenedExport> opened =
+      co_await router_.open_export(GatewayAttachment::make_resumption_choice(info), false);
+  if (absl::IsUnauthenticated(opened.status())) co_return make_credential_error(opened.status());
+  const Status status = opened.ok() ? check_request_number(bounds, opened->info) : opened.status();
+  std::unique_ptr<GatewayAttachment> attachment;
+  if (is_attachment_failure(status)) {
+    // QEMU would repeat a refused handshake, and block its requests, until reconnect-delay ends.
+    attachment =
+        std::make_unique<GatewayAttachment>(router_, info, std::nullopt, bounds, "", status);
+  } else {
+    VARVE_CO_RETURN_IF_ERROR(status);
+    // An older owner or relay reports no secret.
+    opened->info.resumption_secret = info.resumption_secret;
+    info = opened->info;
+    // The process is the disk's writer, and has itself fenced the other connections that it had.
+    if (!info.allows_multiple_connections && info.last_request_number > 0U)
+      registry_->close_older_attachments(file->get_record());
+    attachment = std::make_unique<GatewayAttachment>(router_, info, *std::move(opened), bounds);
+  }
+  file->save_resumption(info, bounds, !status.ok());
+  attachment->set_file(std::move(file));
+  attachment->set_suspended(true);  // Until a session has run.
+  co_return std::move(attachment);
 }
 
 Task<Result<exports::ExportInfo>> Gateway::describe_export(std::string export_name) {

@@ -1,7 +1,6 @@
 #pragma once
 
-#include <map>
-
+#include "gateway/attachment_registry.h"
 #include "gateway/gateway_attachment.h"
 #include "gateway/gateway_router.h"
 #include "gateway/keeper_client.h"
@@ -20,8 +19,10 @@ class Gateway : private exports::ExportProvider {
   Result<std::string> listen(const std::string& address) { return server_.listen(address); }
 
   // Makes client connections outlast this process, and resumes those of the previous gateway that
-  // had the same names. Call it before the event loop next runs.
-  void keep_connections(UringRuntime& runtime, KeeperNames names);
+  // had the same names. Call it before the event loop next runs. A process whose connection the
+  // gateway has closed or lost then also keeps its attachment, by a file in state_directory.
+  void keep_connections(UringRuntime& runtime, KeeperNames names,
+                        const std::filesystem::path& state_directory);
 
  private:
   struct OpenSession : ListHook {
@@ -36,6 +37,7 @@ class Gateway : private exports::ExportProvider {
   Task<Status> run_session(nbd::NbdConnection& connection, nbd::ExportChoice choice,
                            exports::Attachment& attachment);
   Task<Status> close_connections(std::string export_name);
+  Task<Result<exports::AttachResult>> resume_attachment(std::shared_ptr<AttachmentFile> file);
 
   Task<Result<exports::AttachResult>> attach(exports::AttachRequest request) override;
   Task<Result<exports::ExportInfo>> describe_export(std::string export_name) override;
@@ -45,9 +47,7 @@ class Gateway : private exports::ExportProvider {
 
   nbd::SharedBufferPool buffer_pool_;
   IntrusiveList<OpenSession> sessions_;
-  // Of the connections that close_connections has closed, by peer address and export name. As a new
-  // attachment, the client would escape its fence, and fence the destination of its migration.
-  std::multimap<std::pair<std::string, std::string>, SuspendedAttachment> suspended_attachments_;
+  std::optional<AttachmentRegistry> registry_;
   nbd::NbdServer server_;
   TaskGroup resumed_sessions_;
   std::optional<KeeperClient> keeper_;

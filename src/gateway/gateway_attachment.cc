@@ -45,7 +45,8 @@ Status check_request_number(RequestNumberBounds& bounds, const exports::ExportIn
 
 nbd::ExportChoice GatewayAttachment::make_choice(std::string export_name) {
   return {.export_name = std::move(export_name),
-          .extension = nbd::NbdAttachOption{.flags = nbd::nbd_attach_flag_numbered}};
+          .extension = nbd::NbdAttachOption{.flags = nbd::nbd_attach_flag_numbered},
+          .resumption_secret = 0};
 }
 
 GatewayAttachment::GatewayAttachment(GatewayRouter& router, exports::ExportInfo info,
@@ -72,18 +73,29 @@ GatewayAttachment::~GatewayAttachment() {
   connection_tasks_.cancel_all();
   router_.get_serial_writer().record_completion(writes_.size());
   if (!final_error_.ok()) router_.get_metrics().failed_attachment_count.Decrement();
-  if (!final_error_.ok() || is_suspended_) return;
-  if (is_connection_usable_ && writes_.empty()) {
-    router_.detach(std::move(client_), make_resumption_choice({}));
-  } else if (info_.attachment_id != AttachmentId{}) {
-    client_.reset();
-    router_.resume_and_detach(make_resumption_choice({}));
+  if (is_suspended_) {
+    if (file_ != nullptr) file_->save_number_bounds(*number_bounds_);
+    return;
+  }
+  if (file_ != nullptr && !file_->try_mark_closed()) return;
+  const auto remove_file = [file = file_] {
+    if (file != nullptr) file->remove();
+  };
+  if (!is_connection_usable_ || !writes_.empty()) client_.reset();
+  if (final_error_.ok()) {
+    router_.detach(std::move(client_), make_resumption_choice(info_), remove_file);
+  } else {
+    remove_file();
   }
 }
 
-SuspendedAttachment GatewayAttachment::suspend() {
-  is_suspended_ = true;
-  return {make_resumption_choice({}), *number_bounds_, info_};
+void GatewayAttachment::start_session() {
+  if (file_ != nullptr) file_->set_resuming(false);
+}
+
+// The end of the output follows, after which the next gateway would not learn of this.
+void GatewayAttachment::detach() {
+  if (file_ != nullptr) file_->try_mark_closed();
 }
 
 bool GatewayAttachment::try_admit(bool is_write, uint64_t payload_size) {
@@ -286,15 +298,16 @@ void GatewayAttachment::abandon_connection() {
   route_.needs_check.notify_all();
 }
 
-nbd::ExportChoice GatewayAttachment::make_resumption_choice(
-    Duration owner_unresponsive_duration) const {
-  nbd::ExportChoice choice = make_choice(info_.canonical_name);
+nbd::ExportChoice GatewayAttachment::make_resumption_choice(const exports::ExportInfo& info,
+                                                            Duration owner_unresponsive_duration) {
+  nbd::ExportChoice choice = make_choice(info.canonical_name);
   choice.extension->owner_unresponsive_duration_ms = owner_unresponsive_duration / 1ms;
   // As a new attachment, the gateway would apply resent writes a second time, and would fence a
   // writer that had replaced it. An export without an attachment id is opened again by name.
-  if (info_.attachment_id != AttachmentId{} && is_rule_enforced("nbd.resume_attachment")) {
-    choice.extension->resumed_disk_id = get_value(info_.disk_id);
-    choice.extension->resumed_attachment_id = get_value(info_.attachment_id);
+  if (info.attachment_id != AttachmentId{} && is_rule_enforced("nbd.resume_attachment")) {
+    choice.extension->resumed_disk_id = get_value(info.disk_id);
+    choice.extension->resumed_attachment_id = get_value(info.attachment_id);
+    choice.resumption_secret = info.resumption_secret;
   }
   return choice;
 }
@@ -349,7 +362,7 @@ std::optional<Duration> GatewayAttachment::poll_owner(Duration stall, bool has_c
 Task<Result<std::optional<nbd::OpenedExport>>> GatewayAttachment::check_owner(
     Duration unresponsive_duration) {
   const MonotonicTime start_time = runtime_.get_monotonic_time();
-  auto result = co_await router_.check_owner(make_resumption_choice(unresponsive_duration),
+  auto result = co_await router_.check_owner(make_resumption_choice(info_, unresponsive_duration),
                                              route_.server->get_address(), successor_index_);
   if (!absl::IsUnavailable(result.status())) {
     first_failed_check_time_.reset();
@@ -382,8 +395,8 @@ Task<Result<nbd::OpenedExport>> GatewayAttachment::find_next_connection() {
     co_return *std::move(opened);
   }
   if (route_.server == nullptr)
-    co_return co_await router_.resume_after_restart(make_resumption_choice({}), former_address_);
-  co_return co_await router_.resume_export(make_resumption_choice({}),
+    co_return co_await router_.resume_after_restart(make_resumption_choice(info_), former_address_);
+  co_return co_await router_.resume_export(make_resumption_choice(info_),
                                            route_.server->get_address());
 }
 

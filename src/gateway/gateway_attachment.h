@@ -2,18 +2,12 @@
 
 #include <deque>
 
+#include "gateway/attachment_file.h"
 #include "gateway/gateway_router.h"
 #include "gateway/replay_buffer.h"
 #include "nbd/nbd_client.h"
 
 namespace varve::gateway {
-
-// An attachment between two connections of one client process.
-struct SuspendedAttachment {
-  nbd::ExportChoice resumption;
-  RequestNumberBounds number_bounds;
-  exports::ExportInfo info;
-};
 
 // Fails, from then on, if the owner's last applied request number contradicts bounds.
 Status check_request_number(RequestNumberBounds& bounds, const exports::ExportInfo& owner_info);
@@ -29,6 +23,8 @@ Status check_request_number(RequestNumberBounds& bounds, const exports::ExportIn
 class GatewayAttachment : public exports::Attachment {
  public:
   static nbd::ExportChoice make_choice(std::string export_name);
+  static nbd::ExportChoice make_resumption_choice(const exports::ExportInfo& info,
+                                                  Duration owner_unresponsive_duration = {});
 
   // Without opened, it resumes the attachment that info describes, which former_address, if not
   // empty, has served last. If final_error is not ok, every request fails with it instead.
@@ -46,8 +42,11 @@ class GatewayAttachment : public exports::Attachment {
   }
 
   const RequestNumberBounds& get_number_bounds() const { return *number_bounds_; }
-  // The destructor then does not detach. The result is usable only if no write is pending.
-  SuspendedAttachment suspend();
+  // file may be null. The attachment keeps it up to date, and removes it after the detachment.
+  void set_file(std::shared_ptr<AttachmentFile> file) { file_ = std::move(file); }
+  void start_session();
+  // The destructor does not detach a suspended attachment, since its client may reconnect.
+  void set_suspended(bool is_suspended) { is_suspended_ = is_suspended; }
 
   const exports::ExportInfo& get_info() const override { return info_; }
   void set_client_probe(ClientProbe probe) override { probe_client_ = std::move(probe); }
@@ -62,6 +61,7 @@ class GatewayAttachment : public exports::Attachment {
   Task<Result<std::vector<exports::AllocationExtent>>> get_allocation(uint64_t offset,
                                                                       uint64_t length) override;
   Task<Status> prefetch(uint64_t offset, uint64_t length) override;
+  void detach() override;
   Task<Status> wait_until_closed() override;
 
  private:
@@ -92,7 +92,6 @@ class GatewayAttachment : public exports::Attachment {
   Task<Status> confirm_client();
   Task<> abandon_connection_after(Task<Status> task);
   void abandon_connection();
-  nbd::ExportChoice make_resumption_choice(Duration owner_unresponsive_duration) const;
   bool has_outlasted_outage();
   Duration measure_stall();
   std::optional<MonotonicTime> get_oldest_request_time() const;
@@ -108,6 +107,7 @@ class GatewayAttachment : public exports::Attachment {
   const std::string former_address_;
   ClientProbe probe_client_;
   ReplayBuffer* replay_buffer_ = nullptr;
+  std::shared_ptr<AttachmentFile> file_;
   Status final_error_;
   bool is_suspended_ = false;
   Future<Status> close_reason_;

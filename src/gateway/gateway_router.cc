@@ -32,7 +32,8 @@ Task<bool> disconnect(std::unique_ptr<nbd::NbdClient> client, Duration timeout) 
 
 // client may be null. A lost detachment would keep a past state pinned for as long as its disk.
 Task<> detach_until_confirmed(GatewayRouter& router, std::unique_ptr<nbd::NbdClient> client,
-                              nbd::ExportChoice resumption) {
+                              nbd::ExportChoice resumption,
+                              std::function<void()> handle_completion) {
   constexpr int max_resumption_count = 8;
   const Duration timeout = router.get_options().attempt_timeout;
   for (int resumption_count = 0;; ++resumption_count) {
@@ -45,6 +46,7 @@ Task<> detach_until_confirmed(GatewayRouter& router, std::unique_ptr<nbd::NbdCli
     if (!opened.ok()) break;
     client = std::make_unique<nbd::NbdClient>(*std::move(opened));
   }
+  handle_completion();
 }
 
 }  // namespace
@@ -332,13 +334,11 @@ Task<Result<std::vector<std::string>>> GatewayRouter::list_exports() {
       [](nbd::ClientHandshake& handshake) { return handshake.list_exports(); });
 }
 
-void GatewayRouter::detach(std::unique_ptr<nbd::NbdClient> client, nbd::ExportChoice resumption) {
-  client->discard_handlers();
-  tasks_.spawn(detach_until_confirmed(*this, std::move(client), std::move(resumption)));
-}
-
-void GatewayRouter::resume_and_detach(nbd::ExportChoice choice) {
-  tasks_.spawn(detach_until_confirmed(*this, nullptr, std::move(choice)));
+void GatewayRouter::detach(std::unique_ptr<nbd::NbdClient> client, nbd::ExportChoice resumption,
+                           std::function<void()> handle_completion) {
+  if (client != nullptr) client->discard_handlers();
+  tasks_.spawn(detach_until_confirmed(*this, std::move(client), std::move(resumption),
+                                      std::move(handle_completion)));
 }
 
 Task<> GatewayRouter::watch_routes() {

@@ -48,10 +48,10 @@ class GatewayRouter {
   // The route is watched until it is destroyed.
   void add_route(AttachmentRoute& route) { routes_.push_back(route); }
   // Tells the server of client that its attachment will not be resumed. If the server does not
-  // confirm that, it repeats it on another connection, which it opens with resumption.
-  void detach(std::unique_ptr<nbd::NbdClient> client, nbd::ExportChoice resumption);
-  // Does the same for an attachment without a connection, which it first resumes with choice.
-  void resume_and_detach(nbd::ExportChoice choice);
+  // confirm that, it repeats it on another connection, which it opens with resumption. client is
+  // null for an attachment without a connection. handle_completion is called last.
+  void detach(std::unique_ptr<nbd::NbdClient> client, nbd::ExportChoice resumption,
+              std::function<void()> handle_completion);
   // Bounds the checks of owners that respond to pings. Those of all disks at once would prolong the
   // overload that has made the owners slow.
   std::optional<Semaphore::Permit> try_acquire_check_slot() { return check_slots_.try_acquire(); }

@@ -10,6 +10,7 @@
 
 #include "base/units.h"
 #include "gateway/keeper_protocol.h"
+#include "gateway/replay_buffer.h"
 #include "runtime/uring_queue.h"
 
 namespace varve::gateway {
@@ -19,6 +20,7 @@ namespace {
 // one that has closed, so such a connection waits only this long for the next gateway. So does a
 // closed one, whose attachment that gateway detaches.
 constexpr std::chrono::milliseconds half_close_timeout = 10s;
+constexpr std::chrono::milliseconds session_poll_interval = 100ms;
 
 // Returns null unless the gateway has been given every connection.
 SharedDescriptor accept_gateway(int listener, const std::vector<KeptConnection>& connections) {
@@ -32,7 +34,9 @@ SharedDescriptor accept_gateway(int listener, const std::vector<KeptConnection>&
 }
 
 // Waits for an event, and drops the connections that have ended. It drops none before
-// half_close_delay, and afterwards the half-closed ones too. Returns a readable one of sockets.
+// half_close_delay, and afterwards the half-closed ones too. Without half_close_delay there is a
+// gateway, and a connection stays until that has ended its session, or else the next gateway could
+// not detach it. Returns a readable one of sockets.
 std::optional<int> wait_for_input(const std::vector<int>& sockets,
                                   std::vector<KeptConnection>& connections,
                                   std::optional<std::chrono::milliseconds> half_close_delay) {
@@ -46,12 +50,22 @@ std::optional<int> wait_for_input(const std::vector<int>& sockets,
   for (const int socket : sockets) entries.push_back({.fd = socket, .events = POLLIN});
   ::poll(entries.data(), entries.size(),
          drops_closed ? -1 : static_cast<int>(half_close_delay->count()));
+  bool has_open_session = false;
   for (size_t index = 0; index < connections.size(); ++index) {
-    if (entries[index].revents != 0) connections[index] = {};
+    if (entries[index].revents == 0) continue;
+    const FileDescriptor& memory_file = *connections[index].memory_file;
+    if (half_close_delay || ReplayBuffer::read_session_state(memory_file) != SessionState::open) {
+      connections[index] = {};
+    } else {
+      has_open_session = true;
+    }
   }
+  const std::span<pollfd> socket_entries = std::span(entries).last(sockets.size());
+  if (has_open_session)
+    ::poll(socket_entries.data(), socket_entries.size(), session_poll_interval.count());
   std::erase_if(connections,
                 [](const KeptConnection& connection) { return connection.socket == nullptr; });
-  for (const pollfd& entry : std::span(entries).last(sockets.size())) {
+  for (const pollfd& entry : socket_entries) {
     if (entry.revents != 0) return entry.fd;
   }
   return std::nullopt;

@@ -66,10 +66,12 @@ uint64_t get_socket_cookie(const FileDescriptor& socket) {
 }  // namespace
 
 KeeperClient::KeeperClient(UringRuntime& runtime, KeeperNames names,
-                           ConnectionHandler resume_connection)
+                           ConnectionHandler resume_connection,
+                           std::function<void()> end_resumption)
     : runtime_(runtime),
       names_(std::move(names)),
-      resume_connection_(std::move(resume_connection)) {
+      resume_connection_(std::move(resume_connection)),
+      end_resumption_(std::move(end_resumption)) {
   tasks_.spawn(maintain_keeper());
   tasks_.spawn(release_unused_memory());
 }
@@ -163,6 +165,8 @@ Task<Status> KeeperClient::resume_kept_connections(SharedDescriptor keeper) {
   for (KeptConnection& connection : connections) {
     if (!served_cookies.insert(get_socket_cookie(*connection.socket)).second) continue;
     std::unique_ptr<Socket> transport = adopt_socket(runtime_, std::move(connection.socket));
+    // Its end would pass for a close by the client, which may still reconnect.
+    if (ReplayBuffer::read_session_state(*connection.memory_file) == SessionState::ended) continue;
     auto buffer = ReplayBuffer::reopen(std::move(connection.memory_file));
     if (!buffer.ok()) {
       spdlog::error("closing a connection of the previous gateway reason=\"{}\"", buffer.status());
@@ -173,6 +177,7 @@ Task<Status> KeeperClient::resume_kept_connections(SharedDescriptor keeper) {
     kept_sockets_.push_back(*socket);
     resume_connection_(std::move(socket));
   }
+  end_resumption_();
   co_return Status();
 }
 

@@ -12,8 +12,10 @@ class KeeperClient {
  public:
   using ConnectionHandler = std::function<void(std::unique_ptr<ReplayingSocket>)>;
 
-  // resume_connection gets the connections of the previous gateway that had the same names.
-  KeeperClient(UringRuntime& runtime, KeeperNames names, ConnectionHandler resume_connection);
+  // resume_connection gets the connections of the previous gateway that had the same names, and
+  // end_resumption is called after the last one.
+  KeeperClient(UringRuntime& runtime, KeeperNames names, ConnectionHandler resume_connection,
+               std::function<void()> end_resumption);
 
   // Gives connection, which has just entered the transmission phase, a ReplayingSocket.
   Result<ReplayBuffer*> keep_connection(nbd::NbdConnection& connection,
@@ -34,6 +36,7 @@ class KeeperClient {
   UringRuntime& runtime_;
   const KeeperNames names_;
   const ConnectionHandler resume_connection_;
+  const std::function<void()> end_resumption_;
   const std::shared_ptr<Semaphore> blocked_input_budget_ =
       std::make_shared<Semaphore>(256 * mebibyte);
   std::vector<pid_t> started_pids_;

@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include "runtime/uring_queue.h"
 
@@ -71,6 +72,8 @@ struct ReplayBuffer::Header {
   // gateways do not update it, which shows once it is below first_number.
   uint64_t first_unparsed_number = 0;
   std::array<char, 512> server_address{};  // A hint, which older gateways do not update.
+  uint64_t resumption_secret = 0;
+  SessionState session_state = SessionState::unknown;
 };
 
 Result<std::unique_ptr<ReplayBuffer>> ReplayBuffer::create(const exports::ExportInfo& info,
@@ -87,7 +90,8 @@ Result<std::unique_ptr<ReplayBuffer>> ReplayBuffer::create(const exports::Export
                           .is_read_only = info.is_read_only,
                           .allows_multiple_connections = info.allows_multiple_connections,
                           .has_structured_replies = choice.has_structured_replies,
-                          .has_allocation_context = choice.has_allocation_context};
+                          .has_allocation_context = choice.has_allocation_context,
+                          .resumption_secret = info.resumption_secret};
   info.canonical_name.copy(header.canonical_name.data(), nbd::nbd_max_string_size);
   copy_bytes(early_input, buffer->input_);
   buffer->get_state().input_end = early_input.size();
@@ -144,8 +148,18 @@ exports::ExportInfo ReplayBuffer::get_info() const {
           .size_bytes = header_->size_bytes,
           .is_read_only = header_->is_read_only,
           .allows_multiple_connections = header_->allows_multiple_connections,
-          .canonical_name = header_->canonical_name.data()};
+          .canonical_name = header_->canonical_name.data(),
+          .resumption_secret = header_->resumption_secret};
 }
+
+SessionState ReplayBuffer::read_session_state(const FileDescriptor& memory_file) {
+  SessionState state{};
+  const ssize_t size =
+      ::pread(memory_file.get_number(), &state, sizeof(state), offsetof(Header, session_state));
+  return size == sizeof(state) ? state : SessionState::unknown;
+}
+
+void ReplayBuffer::set_session_state(SessionState state) { header_->session_state = state; }
 
 nbd::ExportChoice ReplayBuffer::get_choice() const {
   return {.export_name = header_->canonical_name.data(),

@@ -16,6 +16,13 @@ struct RequestNumberBounds {
   bool is_violated = false;  // An owner has reported a number outside the two.
 };
 
+// Whether the gateway that last had a connection has ended its session.
+enum class SessionState : uint8_t {
+  unknown,  // That gateway is of an older release.
+  open,
+  ended,
+};
+
 // Lies between a client's socket and its NbdSession, and keeps the pending requests and the unsent
 // replies in shared memory (docs/formats/gateway.md). The process may be killed at any instruction:
 // a ReplayBuffer that reopens the memory finishes the replies, and gives a new session the pending
@@ -36,6 +43,9 @@ class ReplayBuffer {
   const SharedDescriptor& get_memory_file() const { return memory_file_; }
   exports::ExportInfo get_info() const;
   nbd::ExportChoice get_choice() const;
+  // Does not map memory_file.
+  static SessionState read_session_state(const FileDescriptor& memory_file);
+  void set_session_state(SessionState state);
   // The node that last served the attachment, or empty. An address above 511 bytes is not stored.
   std::string get_server_address() const;
   void set_server_address(std::string_view address);

@@ -35,6 +35,7 @@ ReplayingSocket::ReplayingSocket(UringRuntime& runtime, std::unique_ptr<Socket> 
   constexpr int send_buffer_size = mebibyte;
   ::setsockopt(descriptor_->get_number(), SOL_SOCKET, SO_SNDBUF, &send_buffer_size,
                sizeof(send_buffer_size));
+  buffer_->set_session_state(SessionState::open);
   earlier_output_.spawn(finish_earlier_output());
 }
 
@@ -96,6 +97,7 @@ Task<> ReplayingSocket::finish_earlier_output() {
 }
 
 void ReplayingSocket::shutdown() {
+  buffer_->set_session_state(SessionState::ended);
   transport_->shutdown();
   is_shut_down_ = true;
   has_input_space_.notify_all();
@@ -103,6 +105,7 @@ void ReplayingSocket::shutdown() {
 
 Task<> ReplayingSocket::shutdown_output() {
   co_await earlier_output_.wait_until_empty();
+  buffer_->set_session_state(SessionState::ended);
   co_await transport_->shutdown_output();
 }
 

@@ -16,6 +16,7 @@ class ReplayingSocket final : public Socket, public ListHook {
   ReplayingSocket(UringRuntime& runtime, std::unique_ptr<Socket> transport,
                   std::unique_ptr<ReplayBuffer> buffer,
                   std::shared_ptr<Semaphore> blocked_input_budget);
+  ~ReplayingSocket() override { buffer_->set_session_state(SessionState::ended); }
 
   Task<Result<size_t>> receive(Buffer destination) override;
   Task<Status> send(BufferChain chain) override;

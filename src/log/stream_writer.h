@@ -23,6 +23,10 @@ class StreamWriter {
                                                     uint32_t thread_index, StreamOptions options);
 
   StreamId get_id() const { return id_; }
+  // Returns a value that no client can predict, and that differs for each label.
+  uint64_t derive_secret(uint64_t label) const {
+    return compute_keyed_checksum(checksum_key_, get_object_bytes(label));
+  }
 
   // Copies the entry into the open batch. It never refuses: the caller bounds the unfolded bytes.
   AppendedEntry append(const EntryHeader& header, ByteSpan payload, WriteClass write_class) {

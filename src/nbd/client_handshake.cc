@@ -24,6 +24,10 @@ std::vector<std::pair<NbdOption, Buffer>> encode_choice(const ExportChoice& choi
     options.emplace_back(NbdOption::varve_attach,
                          Buffer::copy_from(get_object_bytes(*choice.extension)));
   }
+  if (choice.resumption_secret) {
+    options.emplace_back(NbdOption::varve_resumption_secret,
+                         Buffer::copy_from(get_object_bytes(Big64(*choice.resumption_secret))));
+  }
   if (choice.has_structured_replies) options.emplace_back(NbdOption::structured_reply, Buffer());
   if (choice.has_structured_replies && choice.has_allocation_context) {
     ByteWriter writer;
@@ -48,6 +52,8 @@ Result<exports::ExportInfo> decode_export_info(std::string export_name,
       info.attachment_id = AttachmentId{ids.attachment_id.value()};
     } else if (type == NbdOptionReply::varve_last_request_number) {
       info.last_request_number = reader.read<Big64>().value();
+    } else if (type == NbdOptionReply::varve_resumption_secret) {
+      info.resumption_secret = reader.read<Big64>().value();
     } else if (type == NbdOptionReply::info) {
       const NbdInfo info_type{reader.read<Big16>().value()};
       if (info_type == NbdInfo::name) {
@@ -166,8 +172,12 @@ Task<Result<OpenResult>> ClientHandshake::enter_transmission(ExportChoice choice
   }
   std::vector<Reply> replies;
   for (const auto& [option, data] : options) {
-    VARVE_CO_ASSIGN_OR_RETURN(replies, co_await (is_multiplexed() ? receive_replies(option)
-                                                                  : exchange_option(option, data)));
+    Result<std::vector<Reply>> result =
+        co_await (is_multiplexed() ? receive_replies(option) : exchange_option(option, data));
+    // An older server does not know the option.
+    if (option == NbdOption::varve_resumption_secret && absl::IsUnimplemented(result.status()))
+      continue;
+    VARVE_CO_ASSIGN_OR_RETURN(replies, std::move(result));
   }
   if (choice.extension && !replies.empty()) {
     const auto& [type, data] = replies.back();

@@ -19,6 +19,7 @@ struct ExportChoice {
   bool has_structured_replies = true;
   bool has_allocation_context = true;
   std::optional<NbdAttachOption> extension;
+  std::optional<uint64_t> resumption_secret;  // Zero asks for that of a new attachment.
 
   bool has_extension_flag(uint32_t flag) const {
     return extension && (extension->flags & flag) != 0;

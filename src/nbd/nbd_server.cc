@@ -29,11 +29,23 @@ using Route =
 
 exports::AttachRequest make_attach_request(const ExportChoice& choice) {
   const NbdAttachOption extension = choice.extension.value_or(NbdAttachOption{});
+  const bool is_resumable = choice.has_extension_flag(nbd_attach_flag_numbered);
   return {.export_name = choice.export_name,
-          .is_resumable = choice.has_extension_flag(nbd_attach_flag_numbered),
+          .is_resumable = is_resumable,
           .resumed_disk_id = DiskId{extension.resumed_disk_id.value()},
           .resumed_attachment_id = AttachmentId{extension.resumed_attachment_id.value()},
+          // Only an older gateway resumes without a secret.
+          .resumption_secret = is_resumable ? choice.resumption_secret : 0,
           .owner_unresponsive_duration = extension.owner_unresponsive_duration_ms.value() * 1ms};
+}
+
+// Its gateway may not resume a revoked attachment to detach it, so a past state would stay pinned.
+// attachment is null for a relay.
+Task<Status> wait_for_revocation(ExportAccess access, DiskId disk_id,
+                                 exports::Attachment* attachment) {
+  Status reason = co_await access.wait_until_revoked(disk_id);
+  if (attachment != nullptr && attachment->get_info().is_read_only) attachment->detach();
+  co_return reason;
 }
 
 prometheus::Gauge& get_connection_gauge(const std::string& mode) {
@@ -153,7 +165,7 @@ class NbdServer::Worker {
     SharedBufferPool::EvictionWatch eviction;
     buffer_pool_.watch_eviction(handshake.get_connection().get_socket(), eviction);
     const Status status = co_await run_while_granted(
-        handshake.get_peer(), attachment.get_info().disk_id, "served", session.run());
+        handshake.get_peer(), attachment.get_info().disk_id, "served", session.run(), &attachment);
     // A client without request numbers cannot resume, so it detaches by closing its connection.
     if (!handshake.get_choice().has_extension_flag(nbd_attach_flag_numbered) &&
         !eviction.has_occurred &&
@@ -163,13 +175,13 @@ class NbdServer::Worker {
   }
 
   Task<Status> run_while_granted(const rpc::PeerIdentity& peer, DiskId disk_id, std::string mode,
-                                 Task<Status> transmission) {
+                                 Task<Status> transmission,
+                                 exports::Attachment* attachment = nullptr) {
     prometheus::Gauge& gauge = get_connection_gauge(mode);
     gauge.Increment();
     const absl::Cleanup decrement = [&gauge] { gauge.Decrement(); };
-    const ExportAccess access(thread_, peer);
     FirstResult close_reason;
-    close_reason.spawn(access.wait_until_revoked(disk_id));
+    close_reason.spawn(wait_for_revocation({thread_, peer}, disk_id, attachment));
     close_reason.spawn(std::move(transmission));
     co_return co_await close_reason.wait_for_status();
   }

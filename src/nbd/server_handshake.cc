@@ -160,6 +160,8 @@ Task<Status> ServerHandshake::handle_option(const NbdThread& thread, Buffer data
       co_return handle_meta_context(data);
     case NbdOption::varve_attach:
       co_return handle_attach_option(data);
+    case NbdOption::varve_resumption_secret:
+      co_return handle_resumption_secret(data);
     case NbdOption::varve_multiplex:
       co_return handle_multiplex_option(data);
     case NbdOption::varve_claim_home:
@@ -226,6 +228,14 @@ Status ServerHandshake::handle_attach_option(ByteSpan data) {
     return make_error(invalid, "resumed_disk_id and resumed_attachment_id must be set together");
   }
   choice_.extension = extension;
+  return {};
+}
+
+Status ServerHandshake::handle_resumption_secret(ByteSpan data) {
+  ByteReader reader(data);
+  const uint64_t secret = reader.read<Big64>();
+  VARVE_RETURN_IF_ERROR(validate_option_end(reader, option_));
+  choice_.resumption_secret = secret;
   return {};
 }
 
@@ -302,6 +312,10 @@ Task<Status> ServerHandshake::accept_choice(exports::ExportInfo info) {
     if (info.last_request_number) {
       queue_reply(NbdOptionReply::varve_last_request_number,
                   get_object_bytes(Big64(*info.last_request_number)));
+    }
+    if (choice_.resumption_secret && info.resumption_secret != 0) {
+      queue_reply(NbdOptionReply::varve_resumption_secret,
+                  get_object_bytes(Big64(info.resumption_secret)));
     }
     const NbdAttachmentIds ids{get_value(info.disk_id), get_value(info.attachment_id)};
     queue_reply(NbdOptionReply::varve_attachment, get_object_bytes(ids));

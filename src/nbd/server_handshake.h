@@ -63,6 +63,7 @@ class ServerHandshake {
   Status handle_start_tls() const;
   Status handle_meta_context(ByteSpan data);
   Status handle_attach_option(ByteSpan data);
+  Status handle_resumption_secret(ByteSpan data);
   Status handle_multiplex_option(ByteSpan data);
   Status handle_claim_home(ByteSpan data);
   Result<std::string> parse_info_request(ByteSpan data);

@@ -81,6 +81,7 @@ enum class NbdOption : uint32_t {
   varve_claim_home = 0x56560005,
   varve_close_connections = 0x56560006,
   varve_identify = 0x56560007,
+  varve_resumption_secret = 0x56560008,
 };
 
 inline constexpr uint32_t nbd_option_error_bit = 1U << 31;
@@ -93,6 +94,7 @@ enum class NbdOptionReply : uint32_t {
   varve_address = 0x56560002,
   varve_home_count = 0x56560003,
   varve_last_request_number = 0x56560004,
+  varve_resumption_secret = 0x56560005,
   error_unsupported = nbd_option_error_bit | 1,
   error_policy = nbd_option_error_bit | 2,
   error_invalid = nbd_option_error_bit | 3,

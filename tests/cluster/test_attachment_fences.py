@@ -1,6 +1,7 @@
 """A fence covers every attachment that saw the former state, and outlasts a gateway's restart."""
 
 import contextlib
+import re
 import signal
 import struct
 import time
@@ -11,6 +12,7 @@ from local_cluster import MEBIBYTE, wait_until, wait_until_stopped
 from nbd_client import OPTION_GO, WRITE, NbdClient, NbdError, encode_request, read_export
 
 OPTION_ATTACH = 0x56560001
+OPTION_RESUMPTION_SECRET = 0x56560008
 
 
 def restart_gateway(cluster, address):
@@ -19,15 +21,34 @@ def restart_gateway(cluster, address):
     cluster.start_gateway(address=address)
 
 
-def attach_numbered(client, disk_id=0, attachment_id=0):
-    """Opens "disk" as a gateway does. Returns the disk id and the attachment id."""
+def attach_numbered(client, disk_id=0, attachment_id=0, secret=0):
+    """Opens "disk" as a gateway does. Returns the secret, the disk id and the attachment id."""
     client.exchange_option(OPTION_ATTACH, struct.pack(">IIQQI", 1, 1, disk_id, attachment_id, 0))
+    if secret is not None:
+        client.exchange_option(OPTION_RESUMPTION_SECRET, struct.pack(">Q", secret))
     replies = client.exchange_option(OPTION_GO, struct.pack(">I4sH", 4, b"disk", 0))
-    return struct.unpack_from(">QQ", replies[-1])
+    return struct.unpack(">QQQ", replies[-2] + replies[-1])
+
+
+@pytest.mark.parametrize("uses_gateway", [False, True])
+def test_attachment_is_not_resumed_without_its_secret(cluster, uses_gateway):
+    cluster.create_disk("disk", MEBIBYTE, "--shared")
+    address = cluster.start_gateway() if uses_gateway else cluster.nodes[1].address
+    with NbdClient(address, "disk") as client:
+        client.write(0, b"old")
+        owner_address = cluster.get_owner("disk").address
+        with NbdClient(owner_address) as other:
+            own_secret, disk_id, own_id = attach_numbered(other)
+        for secret in (None, 0, own_secret):
+            with NbdClient(owner_address) as other, pytest.raises(NbdError, match="attachment_id"):
+                attach_numbered(other, disk_id, own_id - 2, secret)
+        client.write(0, b"new")
+    assert read_export(owner_address, "disk")[:3] == b"new"
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])
 def test_gateway_acknowledges_no_write_after_a_foreign_resumption(cluster, is_restarted):
+    """The other client has stolen the secret from the gateway's state directory."""
     cluster.create_disk("disk", MEBIBYTE, "--shared")
     address = cluster.start_gateway()
     with NbdClient(address, "disk") as client:
@@ -35,11 +56,14 @@ def test_gateway_acknowledges_no_write_after_a_foreign_resumption(cluster, is_re
         cluster.gateways[address].send_signal(signal.SIGSTOP)
         wait_until_stopped(cluster.gateways[address].pid)
         owner_address = cluster.get_owner("disk").address
-        with NbdClient(owner_address) as first, NbdClient(owner_address) as second:
-            disk_id, attachment_id = attach_numbered(first)
-            attach_numbered(second, disk_id, attachment_id - 1)
-            second.socket.sendall(encode_request(WRITE, 4096, 1, cookie=5) + b"x")
-            second.receive_reply()
+        [path] = cluster.directory.glob("varve-keeper-*/*")
+        disk_id, attachment_id = (int(text, 16) for text in path.name.split("-"))
+        # The protobuf field resumption_secret lies between these two tags.
+        secret = re.search(rb"(?s)\x31(.{8})\x3a\x04disk", path.read_bytes())[1]
+        with NbdClient(owner_address) as other:
+            attach_numbered(other, disk_id, attachment_id, int.from_bytes(secret, "little"))
+            other.socket.sendall(encode_request(WRITE, 4096, 1, cookie=5) + b"x")
+            other.receive_reply()
         if is_restarted:
             restart_gateway(cluster, address)
         else:

@@ -4,8 +4,6 @@ import os
 import signal
 import time
 
-import pytest
-
 from local_cluster import MEBIBYTE, wait_until
 from nbd_client import WRITE, NbdClient
 from test_gateway_restart import count_descriptors, list_keeper_pids
@@ -29,8 +27,6 @@ def test_relayed_writer_that_closes_with_pending_writes_is_detached(cluster):
     wait_until(lambda: try_restore(cluster), "a restore needed no --force", timeout=20)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the keeper drops a closed connection while a gateway is connected")
 def test_writer_that_closes_just_before_its_gateway_ends_is_detached(cluster):
     cluster.create_disk("disk", MEBIBYTE)
     address = cluster.start_gateway()

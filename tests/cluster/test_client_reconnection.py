@@ -1,16 +1,18 @@
-"""A client that reconnects keeps its position among the disk's writers only behind a gateway."""
+"""A client that reconnects does not escape its fence."""
 
 import contextlib
 import errno
 import json
+import os
 import signal
 import subprocess
 import time
 
 import pytest
 
-from local_cluster import MEBIBYTE, TIMEOUT
+from local_cluster import MEBIBYTE, TIMEOUT, is_listening, wait_until
 from nbd_client import NbdClient, NbdError, read_export
+from test_gateway_restart import count_descriptors, list_keeper_pids
 
 
 def try_write(address, data, export_name="disk"):
@@ -126,6 +128,93 @@ def test_fenced_client_reconnects_and_its_requests_fail(cluster):
     assert read_export(cluster.nodes[1].address, "disk")[:3] == bytes(3)
 
 
+def restart_gateway(cluster, address):
+    cluster.gateways[address].kill()
+    cluster.gateways[address].wait()
+    # The kernel closes the listener a moment after the process has ended.
+    wait_until(lambda: not is_listening(address), "the listener was closed")
+    cluster.start_gateway(address=address)
+
+
+def lose_connections(cluster, address):
+    """Kills the gateway with its keeper, and starts another."""
+    keeper_pid = wait_until(lambda: list_keeper_pids(cluster), "a keeper started")[-1]
+    gateway = cluster.gateways[address]
+    gateway.send_signal(signal.SIGSTOP)
+    os.waitid(os.P_PID, gateway.pid, os.WSTOPPED)
+    os.kill(keeper_pid, signal.SIGKILL)
+    wait_until(lambda: count_descriptors(keeper_pid) == 0, "the keeper ended")
+    restart_gateway(cluster, address)
+
+
+def end_connection(cluster, address, client, cause):
+    if cause == "crash":
+        return lose_connections(cluster, address)
+    if cause == "reconnect":
+        reconnect_disk(cluster, address)
+    else:
+        client.socket.sendall(bytes(28))
+    assert client.socket.recv(1) == b""
+    return restart_gateway(cluster, address)
+
+
+@pytest.mark.parametrize("cause", ["crash", "reconnect", "invalid request"])
+def test_fenced_process_stays_fenced_across_gateways(cluster, cause):
+    cluster.create_disk("disk", MEBIBYTE)
+    address = cluster.start_gateway()
+    with NbdClient(address, "disk") as client:
+        client.write(0, b"old")
+        cluster.run("disk", "restore", "disk", "--sequence", 0, "--in-place", "--force")
+        end_connection(cluster, address, client, cause)
+    assert not try_write(address, b"old")
+    restart_gateway(cluster, address)
+    assert not try_write(address, b"old")
+    assert read_export(cluster.nodes[1].address, "disk")[:3] == bytes(3)
+
+
+@pytest.mark.parametrize("cause", ["crash", "reconnect", "invalid request"])
+def test_source_that_reconnects_to_the_next_gateway_does_not_fence_the_destination(cluster, cause):
+    cluster.create_disk("disk", MEBIBYTE)
+    address = cluster.start_gateway()
+    with NbdClient(address, "disk") as source:
+        source.write(0, b"one")
+        with NbdClient(cluster.nodes[1].address, "disk") as destination:
+            end_connection(cluster, address, source, cause)
+            with NbdClient(address, "disk") as reconnected_source:
+                reconnected_source.write(0, b"two")
+                assert destination.read(0, 3) == b"two"
+                restart_gateway(cluster, address)
+                reconnected_source.write(0, b"six")
+                assert destination.read(0, 3) == b"six"
+                destination.write(0, b"new")
+                with pytest.raises(NbdError):
+                    reconnected_source.write(0, b"old")
+
+
+@pytest.mark.parametrize("is_idle_node_first", [False, True])
+def test_writer_with_an_older_idle_connection_writes_after_reconnecting(cluster,
+                                                                        is_idle_node_first):
+    cluster.create_disk("disk", MEBIBYTE)
+    address = cluster.start_gateway()
+    with NbdClient(address, "disk"), NbdClient(address, "disk") as writer:
+        writer.write(0, b"old")
+        reconnect_disk(cluster, address)
+    with NbdClient(address, "disk") if is_idle_node_first else contextlib.nullcontext():
+        assert try_write(address, b"new")
+
+
+def test_process_that_exits_without_reconnecting_is_detached(cluster):
+    cluster.create_disk("disk", MEBIBYTE)
+    address = cluster.start_gateway()
+    with run_qemu(address) as execute_command:
+        execute_command("human-monitor-command", {"command-line": 'qemu-io root "write 0 4k"'})
+        reconnect_disk(cluster, address)
+        assert_restore_needs_force(cluster)
+    wait_until(lambda: cluster.run("disk", "restore", "disk", "--sequence", 0, "--in-place",
+                                   check=False).returncode == 0, "a restore needed no --force")
+    wait_until(lambda: not list(cluster.directory.glob("varve-keeper-*/*")), "no file remained")
+
+
 def assert_restore_needs_force(cluster):
     time.sleep(2)  # A detachment would take effect meanwhile.
     result = cluster.run("disk", "restore", "disk", "--sequence", 0, "--in-place", check=False)
@@ -170,13 +259,38 @@ def test_reconnected_direct_source_does_not_fence_the_destination(cluster):
         assert destination.read(0, 3) == b"new"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a node cannot tell a client that reconnects from a new one")
 def test_fenced_direct_client_stays_fenced_after_its_node_fails(cluster):
     cluster.create_disk("disk", MEBIBYTE)
     node = cluster.nodes[1]
     with NbdClient(node.address, "disk") as client:
         client.write(0, b"old")
         cluster.run("disk", "restore", "disk", "--sequence", 0, "--in-place", "--force")
+        node.kill()
+    assert not try_write(cluster.nodes[2].address, b"old")
+    cluster.run("disk", "resize", "disk", "--size", "2M")
+    assert not try_write(cluster.nodes[3].address, b"old")
+    assert read_export(cluster.nodes[2].address, "disk")[:3] == bytes(3)
+    cluster.run("disk", "restore", "disk", "--sequence", 0, "--in-place")
+    assert try_write(cluster.nodes[2].address, b"new")
+
+
+def test_direct_client_writes_after_the_fenced_one_has_closed(cluster):
+    cluster.create_disk("disk", MEBIBYTE)
+    with NbdClient(cluster.nodes[1].address, "disk") as client:
+        client.write(0, b"old")
+        cluster.run("disk", "restore", "disk", "--sequence", 0, "--in-place", "--force")
+    time.sleep(3)  # The owner records the close.
+    cluster.nodes[1].kill()
+    assert try_write(cluster.nodes[2].address, b"new")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a node cannot tell a client that reconnects from a new one")
+def test_superseded_direct_client_stays_fenced_after_its_node_fails(cluster):
+    cluster.create_disk("disk", MEBIBYTE)
+    node = cluster.nodes[1]
+    with NbdClient(node.address, "disk") as client, NbdClient(node.address, "disk") as newer_client:
+        client.write(0, b"old")
+        newer_client.write(0, b"new")
         node.kill()
     assert not try_write(cluster.nodes[2].address, b"old")

@@ -10,7 +10,7 @@ from local_cluster import MEBIBYTE
 from nbd_client import NbdClient
 from secured_cluster import NODE_COUNT, SecuredCluster
 
-CLUSTER_COUNT = 16  # About half of the clusters stall.
+CLUSTER_COUNT = 16  # The outage races with the node's first reads of the grant.
 
 
 def is_read_completed_without_etcd():
@@ -40,8 +40,6 @@ def is_read_completed_without_etcd():
             return is_completed
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the restarted gateway often waits until etcd has returned")
-def test_gateway_with_a_client_credential_restarts_without_etcd():
-    for cluster_index in range(CLUSTER_COUNT):
-        assert is_read_completed_without_etcd(), f"the read waited: cluster_index={cluster_index}"
+@pytest.mark.parametrize("cluster_index", range(CLUSTER_COUNT))
+def test_gateway_with_a_client_credential_restarts_without_etcd(cluster_index):
+    assert is_read_completed_without_etcd(), f"the read waited: cluster_index={cluster_index}"

@@ -5,8 +5,6 @@ import json
 import time
 import urllib.request
 
-import pytest
-
 from local_cluster import MEBIBYTE, wait_until
 from nbd_client import NbdClient
 from test_gateway_restart import count_descriptors, list_keeper_pids
@@ -63,8 +61,6 @@ def test_past_state_that_is_closed_while_its_node_hangs_is_unpinned(cluster):
     wait_until(lambda: count_pins(cluster) == 0, "no pin remained", timeout=60)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the keeper drops a closed connection after 10 s without a gateway")
 def test_past_state_that_is_closed_during_a_long_gateway_outage_is_unpinned(cluster):
     address = cluster.start_gateway()
     keeper_pid = close_past_state_without_gateway(cluster, address)

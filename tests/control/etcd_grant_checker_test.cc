@@ -2,7 +2,7 @@
 
 #include "control/grants.h"
 #include "meta/transactions.h"
-#include "support/known_failure.h"
+#include "runtime/combinators.h"
 #include "support/simulated_cluster.h"
 #include "support/status_matchers.h"
 
@@ -122,18 +122,34 @@ TEST(EtcdGrantCheckerTest, NodeWithoutEtcdLearnsARevocationFromAPeer) {
 }
 
 TEST(EtcdGrantCheckerTest, NoticesARevocationJustBeforeAnOutageOfEtcd) {
-  expect_known_failure("the connection is still open", [] {
+  GrantCluster cluster;
+  cluster.grant_disk(DiskId{1});
+  TaskGroup watch;
+  watch.spawn(cluster.checker.wait_until_revoked("client", DiskId{1}));
+  cluster.run_for(2s);
+  ASSERT_OK(cluster.run(remove_grant(*cluster.meta, GrantCluster::make_grant(DiskId{1}))));
+  cluster.get_etcd().get_options().is_available = false;
+  cluster.run_for(1min);
+  EXPECT_TRUE(watch.empty());
+}
+
+TEST(EtcdGrantCheckerTest, RevocationSucceedsOnlyIfItsConnectionsClose) {
+  for (Duration delay = 0ms; delay < 1500ms; delay += delay / 2 + 1ms) {
     GrantCluster cluster;
     cluster.grant_disk(DiskId{1});
     TaskGroup watch;
     watch.spawn(cluster.checker.wait_until_revoked("client", DiskId{1}));
     cluster.run_for(2s);
-    VARVE_RETURN_IF_ERROR(
-        cluster.run(remove_grant(*cluster.meta, GrantCluster::make_grant(DiskId{1}))));
+    std::optional<Status> status;
+    Condition is_done;
+    TaskGroup revocation;
+    revocation.spawn(store_result(remove_grant(*cluster.meta, GrantCluster::make_grant(DiskId{1})),
+                                  status, is_done));
+    cluster.run_for(delay);
     cluster.get_etcd().get_options().is_available = false;
     cluster.run_for(1min);
-    return watch.empty() ? Status() : absl::InternalError("the connection is still open");
-  });
+    EXPECT_TRUE(watch.empty() || status != Status()) << "delay_ms=" << delay / 1ms;
+  }
 }
 
 }  // namespace

@@ -2,7 +2,6 @@
 
 #include "control/etcd_grant_checker.h"
 #include "control/grants.h"
-#include "support/known_failure.h"
 #include "support/simulated_cluster.h"
 #include "support/status_matchers.h"
 
@@ -54,9 +53,24 @@ TEST_F(HoldingGrantCheckerTest, OnlyARecentlyUsedGrantResumesWithoutEtcd) {
 
 TEST_F(HoldingGrantCheckerTest, GatewayResumesWithoutEtcdAfterALongAbsence) {
   cut_node_off();
+  run_for(1h);
+  EXPECT_TRUE(may_resume());
+}
+
+TEST_F(HoldingGrantCheckerTest, HoldEndsWhileEtcdResponds) {
   run_for(70s);
-  expect_known_failure("cannot reach etcd",
-                       [&] { return run(second_.may_resume("client", disk_id)).status(); });
+  cut_node_off();
+  EXPECT_FALSE(may_resume());
+}
+
+TEST_F(HoldingGrantCheckerTest, ConnectionThatOpensJustBeforeAnOutageResumes) {
+  run_for(70s);
+  ASSERT_TRUE(run(first_.is_granted("client", disk_id)).value());
+  cut_node_off();
+  TaskGroup connection;
+  connection.spawn(first_.wait_until_revoked("client", disk_id));
+  run_for(10s);
+  EXPECT_TRUE(may_resume());
 }
 
 TEST_F(HoldingGrantCheckerTest, RevocationBeforeTheOutageHolds) {

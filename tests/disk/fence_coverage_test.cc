@@ -1,22 +1,32 @@
 // A fence covers every attachment that saw the former state, and lasts.
 
+#include "disk/io/attachment_rules.h"
 #include "disk/nbd_disk_cluster.h"
 #include "runtime/combinators.h"
-#include "support/known_failure.h"
 
 namespace varve::disk {
 namespace {
 
 constexpr const char* gateway_address = NbdDiskCluster::gateway_address;
 
-// Resumes, as another client, the attachment that was opened last.
-Result<TestClient> resume_newest_attachment(DiskCluster& cluster) {
+// Resumes, as another client, the attachment that was opened last. make_secret gets the disk's
+// record and that attachment's id.
+template <typename Function>
+Result<TestClient> resume_newest_attachment(DiskCluster& cluster, Function make_secret) {
   VARVE_ASSIGN_OR_RETURN(const TestClient own, cluster.attach(0, "a"));
   const exports::ExportInfo& info = own.get_attachment().get_info();
-  return cluster.attach(0,
-                        {.is_resumable = true,
-                         .resumed_disk_id = info.disk_id,
-                         .resumed_attachment_id = AttachmentId{get_value(info.attachment_id) - 1}});
+  const AttachmentId id{get_value(info.attachment_id) - 1};
+  meta::MetaStore& meta = cluster.get_node(DiskCluster::node_count - 1).get_context().meta;
+  VARVE_ASSIGN_OR_RETURN(const VersionedDisk disk, cluster.run_admin(find_live_disk(meta, "a")));
+  return cluster.attach(0, {.is_resumable = true,
+                            .resumed_disk_id = info.disk_id,
+                            .resumed_attachment_id = id,
+                            .resumption_secret = make_secret(disk.value, id)});
+}
+
+// The other client has learnt the secret, or the attachment is an older gateway's and has none.
+Result<TestClient> resume_newest_attachment(DiskCluster& cluster) {
+  return resume_newest_attachment(cluster, derive_resumption_secret);
 }
 
 TEST(FenceCoverageTest, GatewayFailsIfAnotherClientRaisedItsRequestNumber) {
@@ -42,25 +52,36 @@ TEST(FenceCoverageTest, GatewayFailsIfAnotherClientRaisedItsRequestNumber) {
 }
 
 TEST(FenceCoverageTest, ForeignResumptionDropsNoWriteThatIsInFlight) {
-  expect_known_failure("acknowledged, but not applied", []() -> Status {
-    NbdDiskCluster cluster(true);
-    const auto client = cluster.connect(gateway_address);
-    VARVE_RETURN_IF_ERROR(cluster.write(*client, "old"));
-    cluster.get_network().block_one_way(cluster.get_gateway_host(), cluster.get_host(0));
-    std::optional<Status> status;
-    client->submit({nbd::NbdCommand::write, 0, 0, 3, Buffer::copy_from(to_bytes("new"))},
-                   [&](const Result<nbd::NbdReply>& reply) { status = reply.status(); });
-    cluster.run_for(10ms);
-    VARVE_ASSIGN_OR_RETURN(const TestClient other, resume_newest_attachment(cluster));
-    VARVE_RETURN_IF_ERROR(cluster.run(cluster.submit_and_wait(
-        other,
-        {.offset = block_size, .length = 1, .payload = to_bytes("x"), .request_number = 2})));
-    cluster.get_network().unblock_all();
-    cluster.run_for(5s);
-    return status == Status() && !cluster.check_contents(0, "a", "new").ok()
-               ? absl::DataLossError("the write was acknowledged, but not applied")
-               : Status();
-  });
+  for (const std::optional<uint64_t> secret : {std::optional<uint64_t>(), {0}, {1}}) {
+    expect_rule_is_necessary(
+        "disk.resumption_needs_secret", "acknowledged, but not applied", [&]() -> Status {
+          NbdDiskCluster cluster(true);
+          const auto client = cluster.connect(gateway_address);
+          VARVE_RETURN_IF_ERROR(cluster.write(*client, "old"));
+          cluster.get_network().block_one_way(cluster.get_gateway_host(), cluster.get_host(0));
+          std::optional<Status> status;
+          client->submit({nbd::NbdCommand::write, 0, 0, 3, Buffer::copy_from(to_bytes("new"))},
+                         [&](const Result<nbd::NbdReply>& reply) { status = reply.status(); });
+          cluster.run_for(10ms);
+          const Result<TestClient> other = resume_newest_attachment(
+              cluster, [&](const DiskRecord&, AttachmentId) { return secret; });
+          if (other.ok()) {
+            VARVE_RETURN_IF_ERROR(
+                cluster.run(cluster.submit_and_wait(*other, {.offset = block_size,
+                                                             .length = 1,
+                                                             .payload = to_bytes("x"),
+                                                             .request_number = 2})));
+          }
+          cluster.get_network().unblock_all();
+          cluster.run_for(5s);
+          VARVE_RETURN_IF_ERROR(status.value_or(absl::InternalError("the write has no reply")));
+          if (!cluster.check_contents(0, "a", "new").ok())
+            return absl::DataLossError("the write was acknowledged, but not applied");
+          EXPECT_EQ(other.status().code(),
+                    secret ? StatusCode::kPermissionDenied : StatusCode::kUnavailable);
+          return {};
+        });
+  }
 }
 
 TEST(FenceCoverageTest, GatewayFailsIfTheOwnerLacksItsLastAcknowledgedWrite) {

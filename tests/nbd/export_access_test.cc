@@ -125,6 +125,17 @@ TEST_P(ExportAccessTest, RevocationClosesConnectionsAndFailsClientsOfTheGateway)
               HasError(StatusCode::kPermissionDenied, "not granted"));
 }
 
+TEST_P(ExportAccessTest, RevocationDetachesAPastStateButNoWriter) {
+  cluster_.get_exports().serves_past_states_anywhere = true;
+  cluster_.start_gateway(client_.get());
+  const auto writer = cluster_.connect(NbdCluster::gateway_address);
+  const auto reader = cluster_.connect(NbdCluster::gateway_address, "disk@0");
+  cluster_.get_disk().is_granted = false;
+  cluster_.get_exports().has_changed.notify_all();
+  cluster_.run_for(1s);
+  EXPECT_EQ(cluster_.get_disk().detachment_count, 1);
+}
+
 TEST_P(ExportAccessTest, AdminUsesEveryDisk) {
   const auto admin = issue_credential(authority_, {rpc::PeerRole::admin, "admin"});
   EXPECT_OK(cluster_.try_connect(address_, "other", admin.get()));

@@ -24,6 +24,7 @@ struct MemoryDisk {
   uint64_t epoch = 0;
   uint64_t attachment_count = 0;
   uint64_t resumption_count = 0;
+  uint64_t detachment_count = 0;
   AttachmentId newest_writer{};
   std::map<AttachmentId, uint64_t> last_request_numbers;
   std::set<uint64_t> refused_offsets;  // A write at one of these gets kResourceExhausted.
@@ -81,6 +82,7 @@ class MemoryAttachment : public exports::Attachment {
       : exports_(exports), disk_(disk), info_(std::move(info)) {}
 
   const exports::ExportInfo& get_info() const override { return info_; }
+  void detach() override { ++disk_.detachment_count; }
   bool has_rate_limit() const override { return disk_.rate_limit_delay > 0s; }
   Task<Status> wait_for_rate_limit(uint64_t byte_count) override {
     disk_.rate_limit_charges.push_back(byte_count);

@@ -1,7 +1,6 @@
 #include "nbd/nbd_client.h"
 #include "sim_harness/node_cluster.h"
 #include "store/placement/partition_inventory.h"
-#include "support/known_failure.h"
 #include "support/status_matchers.h"
 
 namespace varve {
@@ -33,7 +32,7 @@ TEST(EtcdOutageTest, GatewayResumesAtItsOwnerAfterAReset) {
 }
 
 TEST(EtcdOutageTest, GatewayResumesAPastStateAfterAReset) {
-  expect_known_failure("2000 ms", [] { return read_after_reset(1, "a@0"); });
+  for (uint64_t seed = 1; seed <= 4; ++seed) EXPECT_OK(read_after_reset(seed, "a@0"));
 }
 
 // The node's next start, without the store role, is judged by its inventory in etcd.

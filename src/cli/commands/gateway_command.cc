@@ -85,16 +85,19 @@ bool is_local_address(std::string_view address) {
          host == "[::1]";
 }
 
+node::Path get_state_directory(const Session& session, const GatewayArguments& arguments) {
+  return arguments.state_directory.empty() ? session.config.directory
+                                           : node::Path(arguments.state_directory);
+}
+
 Result<gateway::GatewayOptions> make_gateway_options(const Session& session,
                                                      const GatewayArguments& arguments) {
   gateway::GatewayOptions options{
       .cluster_id = session.config.cluster_id,
       .seed_addresses = session.config.list_server_addresses(node::Service::nbd),
       .tls = session.tls};
-  const node::Path state_directory = arguments.state_directory.empty()
-                                         ? session.config.directory
-                                         : node::Path(arguments.state_directory);
-  use_server_list_file(state_directory / "known-servers", session.runtime, options);
+  use_server_list_file(get_state_directory(session, arguments) / "known-servers", session.runtime,
+                       options);
   if (!arguments.preferred_node_id) return options;
   const node::NodeConfig* node = session.config.find_node(NodeId{*arguments.preferred_node_id});
   if (node == nullptr || !node->has_role("server")) {
@@ -135,7 +138,8 @@ Task<Status> run_gateway(Session& session, const GatewayArguments& arguments) {
   VARVE_CO_RETURN_IF_ERROR(flush_output());
   // Nothing may fail from here on, since destroying the gateway would close the resumed
   // connections.
-  gateway.keep_connections(static_cast<UringRuntime&>(session.runtime), std::move(keeper_names));
+  gateway.keep_connections(static_cast<UringRuntime&>(session.runtime), std::move(keeper_names),
+                           get_state_directory(session, arguments));
   while (true) co_await sleep_until(MonotonicTime::max());
 }
 
@@ -210,7 +214,7 @@ void add_gateway_command(CommandLine& command_line) {
   app.add_option("--metrics", arguments.metrics_address, "Serve /metrics there, over HTTP")
       ->type_name("HOST:PORT");
   app.add_option("--state-dir", arguments.state_directory,
-                 "Where to remember the cluster's nodes (default: beside the configuration)")
+                 "Where to remember nodes and clients (default: beside the configuration)")
       ->type_name("DIR");
   app.add_flag("--plaintext", arguments.allows_remote_clients,
                "Allow an address beyond loopback, on a trusted network");

@@ -29,11 +29,16 @@ HeadPins::Pin::Pin(HeadPins& pins, PinRecord record)
       key_(fmt::format("{}{:016x}", get_pin_prefix(record_.attachment_id()),
                        Runtime::get_current().get_random())) {}
 
+HeadPins::Pin::Pin(HeadPins& pins, PinRecord record, std::string key)
+    : pins_(pins), record_(std::move(record)), key_(std::move(key)), is_published_(true) {}
+
 HeadPins::Pin::~Pin() {
-  const bool is_abandoned = record_.attachment_id() != 0 && !has_attachment_ended_;
-  record_.clear_stream_id();
-  pins_.withdrawals_.push_back(pins_.replace_pin(
-      key_, is_abandoned ? record_.SerializeAsString() : "", has_unanswered_commit_));
+  if (record_.attachment_id() != 0 && !has_attachment_ended_) {
+    if (is_published_) pins_.reclaimable_pins_[key_] = record_;
+    pins_.withdrawals_.push_back(pins_.abandon_pin(key_, record_, has_unanswered_commit_));
+  } else {
+    pins_.withdrawals_.push_back(pins_.replace_pin(key_, "", has_unanswered_commit_));
+  }
   if (record_.attachment_id() != 0 && has_attachment_ended_) {
     pins_.withdrawals_.push_back(pins_.remove_pins(get_pin_prefix(record_.attachment_id())));
   }
@@ -68,6 +73,28 @@ Task<Result<std::unique_ptr<HeadPins::Pin>>> HeadPins::copy_pin(DiskId disk_id,
   co_return make_error(StatusCode::kNotFound, "attachment_id={:#x} has no pin", attachment_id);
 }
 
+// An abandoned pin is still a root. The withdrawals run in order, so holder gets it back
+// afterwards.
+std::unique_ptr<HeadPins::Pin> HeadPins::reclaim_pin(DiskId disk_id, AttachmentId attachment_id,
+                                                     StreamId holder) {
+  const auto entry = std::ranges::find_if(reclaimable_pins_, [&](const auto& candidate) {
+    const PinRecord& record = candidate.second;
+    return AttachmentId{record.attachment_id()} == attachment_id &&
+           DiskId{record.disk_id()} == disk_id && StreamId{record.stream_id()} == holder;
+  });
+  if (entry == reclaimable_pins_.end()) return nullptr;
+  auto pin = std::make_unique<Pin>(*this, entry->second, entry->first);
+  reclaimable_pins_.erase(entry);
+  withdrawals_.push_back(replace_pin(pin->get_key(), pin->get_record().SerializeAsString()));
+  return pin;
+}
+
+Task<> HeadPins::abandon_pin(std::string key, PinRecord record, bool raises_barrier) {
+  record.clear_stream_id();
+  co_await replace_pin(key, record.SerializeAsString(), raises_barrier);
+  reclaimable_pins_.erase(key);
+}
+
 Task<Result<std::unique_ptr<HeadPins::Pin>>> HeadPins::publish_pin(PinRecord record,
                                                                    meta::Transaction transaction) {
   if (tasks_.empty()) tasks_.spawn(run_withdrawals());
@@ -85,7 +112,8 @@ Task<Result<std::unique_ptr<HeadPins::Pin>>> HeadPins::publish_pin(PinRecord rec
     } else {
       result = co_await meta::commit_until_settled(meta_, std::move(attempt));
     }
-    if (result->is_applied || result->current_values[pin_index].exists()) co_return pin;
+    pin->is_published_ = result->is_applied || result->current_values[pin_index].exists();
+    if (pin->is_published_) co_return pin;
     barrier_revision_ = std::max(barrier_revision_, result->current_values.back().revision);
     if (result->current_values.back().revision == barrier_revision)
       co_return absl::AbortedError("the head may have been collected meanwhile");

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "disk/catalog/catalog.h"
 #include "runtime/task_group.h"
@@ -20,6 +21,7 @@ class HeadPins {
   class Pin {
    public:
     Pin(HeadPins& pins, PinRecord record);
+    Pin(HeadPins& pins, PinRecord record, std::string key);
     Pin(const Pin&) = delete;
     ~Pin();
 
@@ -33,6 +35,7 @@ class HeadPins {
     HeadPins& pins_;
     PinRecord record_;
     std::string key_;
+    bool is_published_ = false;
     bool has_attachment_ended_ = false;
     // A copy of the transaction that creates the key may still reach etcd.
     bool has_unanswered_commit_ = false;
@@ -47,17 +50,22 @@ class HeadPins {
   // pin any more, and kAborted that the call must be repeated.
   Task<Result<std::unique_ptr<Pin>>> copy_pin(DiskId disk_id, AttachmentId attachment_id,
                                               StreamId holder);
+  // Needs no etcd. Returns null unless holder has abandoned a pin of the attachment, and etcd has
+  // not confirmed that yet.
+  std::unique_ptr<Pin> reclaim_pin(DiskId disk_id, AttachmentId attachment_id, StreamId holder);
 
  private:
   Task<Result<std::unique_ptr<Pin>>> publish_pin(PinRecord record, meta::Transaction transaction);
   // Removes the key if value is empty. An absent key stays absent. raises_barrier voids every
   // creation that is still in flight.
   Task<> replace_pin(std::string key, std::string value, bool raises_barrier = false);
+  Task<> abandon_pin(std::string key, PinRecord record, bool raises_barrier);
   Task<> remove_pins(std::string prefix);
   Task<> run_withdrawals();
 
   meta::MetaStore& meta_;
-  meta::Revision barrier_revision_{};  // As last seen.
+  meta::Revision barrier_revision_{};                  // As last seen.
+  std::map<std::string, PinRecord> reclaimable_pins_;  // By key.
   std::deque<Task<>> withdrawals_;
   Condition pin_withdrawn_;
   TaskGroup tasks_;

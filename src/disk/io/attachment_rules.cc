@@ -2,12 +2,41 @@
 
 #include <algorithm>
 
+#include "base/checksum.h"
 #include "base/safety_rule.h"
 
 namespace varve::disk {
 
 AttachmentId make_attachment_id(DiskEpoch epoch, uint32_t counter) {
   return AttachmentId{uint64_t{get_value(epoch)} << 32 | counter};
+}
+
+bool has_resumption_secret(AttachmentId id) {
+  const auto counter = static_cast<uint32_t>(get_value(id));
+  return counter > secret_counter_base && counter % 2 == 1;
+}
+
+uint64_t derive_resumption_secret(const DiskRecord& record, AttachmentId id) {
+  if (!has_resumption_secret(id)) return 0;
+  const std::array<uint64_t, 2> ids{record.id(), get_value(id)};
+  return std::max<uint64_t>(
+      compute_keyed_checksum(ChecksumKey{record.attachment_key()}, get_object_bytes(ids)), 1);
+}
+
+Status check_resumption_secret(const DiskRecord& record, AttachmentId id,
+                               std::optional<uint64_t> secret) {
+  if (!has_resumption_secret(id) || secret == derive_resumption_secret(record, id) ||
+      !is_rule_enforced("disk.resumption_needs_secret")) {
+    return {};
+  }
+  if (secret) {
+    return make_error(StatusCode::kPermissionDenied,
+                      "attachment_id={:#x} of '{}' belongs to another client", id, record.name());
+  }
+  return make_error(StatusCode::kUnavailable,
+                    "attachment_id={:#x} of '{}' is resumed only with its secret, which a gateway "
+                    "or relay of an older release does not send",
+                    id, record.name());
 }
 
 AttachmentId get_recorded_fence(const DiskRecord& record) {

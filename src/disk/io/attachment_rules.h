@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "disk/disk_record.pb.h"
 #include "history/disk_head.h"
 #include "log/entry.h"
@@ -16,6 +18,13 @@ inline constexpr size_t max_numbered_attachment_count = 1024;
 inline constexpr size_t max_detachment_count = 256;
 
 AttachmentId make_attachment_id(DiskEpoch epoch, uint32_t counter);
+// An attachment has a secret if its counter is odd and above this, which no older release reaches.
+inline constexpr uint32_t secret_counter_base = uint32_t{1} << 31;
+bool has_resumption_secret(AttachmentId id);
+// Zero if id has none. Every owner of the disk derives the same value.
+uint64_t derive_resumption_secret(const DiskRecord& record, AttachmentId id);
+Status check_resumption_secret(const DiskRecord& record, AttachmentId id,
+                               std::optional<uint64_t> secret);
 // Returns the id below which a deletion or an accepted loss has fenced every attachment.
 AttachmentId get_recorded_fence(const DiskRecord& record);
 // Returns the state of the head that record names, with the record's fence and detachments.

@@ -6,6 +6,13 @@
 #include "base/safety_rule.h"
 
 namespace varve::disk {
+namespace {
+
+bool is_direct_writer(const OpenAttachment& attachment) {
+  return !attachment.is_resumable && (attachment.has_written || attachment.may_be_fenced_writer);
+}
+
+}  // namespace
 
 AttachmentTable::AttachmentTable(const DiskRecord& record, history::AttachmentState head_state,
                                  Condition& disk_changed)
@@ -18,8 +25,10 @@ AttachmentTable::AttachmentTable(const DiskRecord& record, history::AttachmentSt
   }
 }
 
-AttachmentId AttachmentTable::allocate_id() {
+AttachmentId AttachmentTable::allocate_id(bool has_secret) {
+  if (has_secret) allocated_count_ = std::max(allocated_count_, secret_counter_base);
   ++allocated_count_;
+  if (has_resumption_secret(get_newest_id()) != has_secret) ++allocated_count_;
   return get_newest_id();
 }
 
@@ -60,6 +69,13 @@ void AttachmentTable::record_entry(const log::EntryHeader& entry, bool is_disk_s
 }
 
 void AttachmentTable::detach(AttachmentId id) {
+  const auto slot = open_.find(id);
+  if (slot != open_.end() && is_direct_writer(*slot->second)) {
+    closed_direct_ids_.insert(get_value(id));
+    if (closed_direct_ids_.size() > max_detachment_count)
+      closed_direct_ids_.erase(closed_direct_ids_.begin());
+    if (writer_detached_ != nullptr) writer_detached_->notify_all();
+  }
   const auto writer = state_.last_request_numbers.extract(id);
   if (writer.empty() || !is_rule_enforced("disk.record_detachments")) return;
   detachments_[id] = {writer.mapped(), last_writer_sequence_};
@@ -81,18 +97,44 @@ void AttachmentTable::drop_folded_detachments(const history::DiskHead& head) {
 }
 
 bool AttachmentTable::has_detachments_missing_from(const DiskRecord& record) const {
+  const auto is_closed = [this](uint64_t id) { return closed_direct_ids_.contains(id); };
+  if (std::ranges::any_of(record.fenced_direct_writer_ids(), is_closed)) return true;
   return !std::ranges::includes(
       record.detachments(), std::views::keys(detachments_), {},
       [](const Detachment& detachment) { return AttachmentId{detachment.attachment_id()}; });
 }
 
 void AttachmentTable::copy_detachments_to(DiskRecord& record) const {
+  auto& ids = *record.mutable_fenced_direct_writer_ids();
+  ids.erase(std::remove_if(ids.begin(), ids.end(),
+                           [this](uint64_t id) { return closed_direct_ids_.contains(id); }),
+            ids.end());
   record.clear_detachments();
   for (const auto& [id, writer] : detachments_) {
     Detachment& detachment = *record.add_detachments();
     detachment.set_attachment_id(get_value(id));
     detachment.set_last_request_number(writer.last_request_number);
   }
+}
+
+void AttachmentTable::copy_direct_writers_to(DiskRecord& record,
+                                             SequenceNumber last_sequence) const {
+  record.clear_fenced_direct_writer_ids();
+  record.clear_fenced_direct_writer_sequence();
+  for (const auto& [id, attachment] : open_) {
+    if (!is_direct_writer(*attachment) || closed_direct_ids_.contains(get_value(id))) continue;
+    record.add_fenced_direct_writer_ids(get_value(id));
+    record.set_fenced_direct_writer_sequence(get_value(last_sequence));
+    if (std::cmp_equal(record.fenced_direct_writer_ids_size(), max_detachment_count)) break;
+  }
+}
+
+bool AttachmentTable::has_lost_fenced_writer(const DiskRecord& record,
+                                             SequenceNumber last_sequence) const {
+  return SequenceNumber{record.fenced_direct_writer_sequence()} == last_sequence &&
+         std::ranges::any_of(record.fenced_direct_writer_ids(), [this](uint64_t id) {
+           return !open_.contains(AttachmentId{id}) && !closed_direct_ids_.contains(id);
+         });
 }
 
 bool AttachmentTable::has_writer() const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "disk/io/attachment_rules.h"
 #include "disk/io/block_range.h"
@@ -13,7 +14,8 @@ struct OpenAttachment {
   Status close_reason;  // Not ok once the connection must close.
   Condition is_closed;
   bool has_written = false;
-  bool is_resumable = false;  // The client is a gateway.
+  bool is_resumable = false;          // The client is a gateway.
+  bool may_be_fenced_writer = false;  // See has_lost_fenced_writer. It must not write.
   std::string client_name;
   std::string client_address;
   uint64_t gateway_id = 0;
@@ -36,7 +38,7 @@ class AttachmentTable {
                   Condition& disk_changed);
 
   // Returns an id that is newer than that of every attachment so far.
-  AttachmentId allocate_id();
+  AttachmentId allocate_id(bool has_secret = false);
   AttachmentId get_newest_id() const { return make_attachment_id(epoch_, allocated_count_); }
   bool has_allocated_id() const { return allocated_count_ > 0; }
 
@@ -69,6 +71,13 @@ class AttachmentTable {
   bool has_detachments_missing_from(const DiskRecord& record) const;
   void copy_detachments_to(DiskRecord& record) const;
 
+  // Precedes the commit of record, after which the disk ends at last_sequence, and every open
+  // attachment is fenced.
+  void copy_direct_writers_to(DiskRecord& record, SequenceNumber last_sequence) const;
+  // True if a writer without a gateway was fenced by a restore or replay, and has since lost its
+  // connection without closing it. Any new client without a gateway may then be its reconnection.
+  bool has_lost_fenced_writer(const DiskRecord& record, SequenceNumber last_sequence) const;
+
   // Of the entries that this owner has sequenced or recovered; zero if there is none.
   SequenceNumber get_last_sequence_of_others(AttachmentId id) const {
     return id == last_writer_ ? previous_writer_sequence_ : last_writer_sequence_;
@@ -99,6 +108,7 @@ class AttachmentTable {
   SequenceNumber previous_writer_sequence_{};
   IntrusiveList<RunningProbe> running_probes_;
   std::map<AttachmentId, DetachedWriter> detachments_;
+  std::set<uint64_t> closed_direct_ids_;  // The latest writers without a gateway that have closed.
   Condition* writer_detached_ = nullptr;
   SequenceNumber last_writer_sequence_{};
   MonotonicTime last_use_time_;

@@ -1,5 +1,7 @@
 #include "disk/io/disk_attachment.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/safety_rule.h"
 #include "disk/io/attachment_rules.h"
 #include "disk/io/client_confirmation.h"
@@ -33,6 +35,9 @@ class DiskAttachment final : public ReadingAttachment {
                       request.resumed_attachment_id != AttachmentId{}) {
     disk_.attachments.add(get_info().attachment_id, state_);
     state_.is_resumable = request.is_resumable;
+    state_.may_be_fenced_writer =
+        !request.is_resumable && disk_.attachments.has_lost_fenced_writer(
+                                     disk_.record.value, disk_.unfolded.get_last_sequence());
     state_.client_name = request.client_name;
     state_.client_address = request.client_address;
     state_.gateway_id = request.gateway_id;
@@ -113,6 +118,7 @@ class DiskAttachment final : public ReadingAttachment {
     VARVE_RETURN_IF_ERROR(state_.close_reason);
     VARVE_CHECK(disk_.accepts_writes(), "disk_id={} got a write without admission", disk_.get_id());
     if (disk_.attachments.is_fenced(id)) return make_fenced_error(disk_);
+    if (state_.may_be_fenced_writer) return refuse_possible_reconnection();
     // After the fence: a resent write may have been applied before a restore shrank the disk.
     VARVE_RETURN_IF_ERROR(check_range(request.offset, request.length));
     if (is_request_applied(disk_.attachments.get_state(), id, request.request_number)) {
@@ -169,6 +175,18 @@ class DiskAttachment final : public ReadingAttachment {
  private:
   const history::BlockMap& get_block_map() const override { return disk_.history->get_block_map(); }
   Status get_close_reason() const override { return state_.close_reason; }
+
+  // QEMU does not show the message of an error, so the first refusal is logged too.
+  Status refuse_possible_reconnection() {
+    Status status = make_error(
+        StatusCode::kPermissionDenied,
+        "this connection may be that of a writer that a restore or replay of '{}' has fenced; stop "
+        "that writer, and then use a gateway or restore the disk in place again",
+        get_info().canonical_name);
+    if (!std::exchange(has_logged_refusal_, true))
+      spdlog::warn("refusing writes peer={} reason=\"{}\"", state_.client_address, status);
+    return status;
+  }
 
   Task<Status> wait_until_writable() {
     while (state_.close_reason.ok()) {
@@ -255,6 +273,7 @@ class DiskAttachment final : public ReadingAttachment {
   WriteClassifier classifier_;
   log::WriteClass last_write_class_ = log::WriteClass::synchronous;
   uint64_t streamed_bytes_ = 0;
+  bool has_logged_refusal_ = false;
   SequenceNumber last_sequence_{};  // Of this connection's last entry.
   ClientConfirmation confirmation_;
 };
@@ -283,15 +302,18 @@ Task<Result<std::unique_ptr<exports::Attachment>>> open_disk_attachment(
   if (disk.record.value.is_deleted()) co_return absl::NotFoundError("the disk has been deleted");
   exports::ExportInfo info = make_export_info(disk.record.value);
   if (resumed_id == AttachmentId{}) {
-    info.attachment_id = disk.attachments.allocate_id();
+    info.attachment_id = disk.attachments.allocate_id(request.resumption_secret.has_value());
   } else if (resumed_id > disk.attachments.get_newest_id()) {
     co_return make_error(StatusCode::kPermissionDenied, "'{}' never had attachment_id={:#x}",
                          info.canonical_name, resumed_id);
   } else if (disk.attachments.is_fenced(resumed_id)) {
     co_return make_fenced_error(disk);
   } else {
+    VARVE_CO_RETURN_IF_ERROR(
+        check_resumption_secret(disk.record.value, resumed_id, request.resumption_secret));
     info.attachment_id = resumed_id;
   }
+  info.resumption_secret = derive_resumption_secret(disk.record.value, info.attachment_id);
   info.last_request_number =
       get_last_request_number(disk.attachments.get_state(), info.attachment_id);
   auto attachment = std::make_unique<DiskAttachment>(std::move(local), std::move(info), request);

@@ -44,6 +44,7 @@ Task<Status> publish_entries(OwnedStream& stream, OwnedDisk& disk, meta::ChangeC
     entry.sequence = sequence = get_next(sequence);
     entry.timestamp = timestamp;
   }
+  const size_t change_count = change.entries.size();
   history::AttachmentState attachments = disk.attachments.get_state();
   if (change.fences_attachments)
     fence_attachments_below(attachments, disk.attachments.allocate_id());
@@ -52,6 +53,12 @@ Task<Status> publish_entries(OwnedStream& stream, OwnedDisk& disk, meta::ChangeC
 
   DiskRecord record = disk.record.value;
   record.set_size_bytes(change.size_bytes);
+  if (change.fences_attachments) {
+    disk.attachments.copy_direct_writers_to(record, sequence);
+  } else if (!record.fenced_direct_writer_ids().empty() &&
+             record.fenced_direct_writer_sequence() + change_count == get_value(sequence)) {
+    record.set_fenced_direct_writer_sequence(get_value(sequence));  // A resize is no writer's.
+  }
   meta::Transaction transaction;
   transaction.put(get_disk_key(disk.get_id()), disk.record.revision, record.SerializeAsString());
   claim.add_comparison(transaction);

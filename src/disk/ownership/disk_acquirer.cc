@@ -71,6 +71,8 @@ Task<> DiskAcquirer::run_acquisition(std::shared_ptr<OwnedStream> stream, Versio
   const bool had_owner = record.value.owner_stream_id() != 0 || record.value.next_node_id() != 0;
   if (is_untracked) record.value.set_first_tracked_epoch(had_owner ? 1 : record.value.epoch() + 1);
   record.value.clear_next_node_id();
+  if (record.value.attachment_key() == 0)
+    record.value.set_attachment_key(stream->get_state().writer->derive_secret(record.value.id()));
   const Result<std::shared_ptr<OwnedDisk>> disk = co_await load_disk(std::move(record));
   Status status = disk.status();
   if (disk.ok()) {

@@ -1,0 +1,80 @@
+#include "gateway/attachment_file.h"
+
+#include <spdlog/spdlog.h>
+
+#include <fstream>
+
+#include "runtime/uring_queue.h"
+
+namespace varve::gateway {
+
+Result<AttachmentRecord> AttachmentFile::read_record(const std::filesystem::path& path) {
+  std::ifstream input(path, std::ios::binary);
+  AttachmentRecord record;
+  if (input && record.ParseFromIstream(&input)) return record;
+  return make_error(StatusCode::kDataLoss, "path={} has no attachment record", path.string());
+}
+
+exports::ExportInfo AttachmentFile::get_info() const {
+  return {.disk_id = DiskId{record_.disk_id()},
+          .attachment_id = AttachmentId{record_.attachment_id()},
+          .size_bytes = record_.size_bytes(),
+          .is_read_only = record_.is_read_only(),
+          .allows_multiple_connections = record_.allows_multiple_connections(),
+          .canonical_name = record_.canonical_name(),
+          .resumption_secret = record_.resumption_secret()};
+}
+
+RequestNumberBounds AttachmentFile::get_number_bounds() const {
+  return {.last_acknowledged = record_.last_acknowledged_number(),
+          .last_sent = record_.last_sent_number(),
+          .is_violated = record_.are_numbers_violated()};
+}
+
+void AttachmentFile::save_resumption(const exports::ExportInfo& info,
+                                     const RequestNumberBounds& bounds, bool has_failed) {
+  record_.set_disk_id(get_value(info.disk_id));
+  record_.set_attachment_id(get_value(info.attachment_id));
+  record_.set_size_bytes(info.size_bytes);
+  record_.set_is_read_only(info.is_read_only);
+  record_.set_allows_multiple_connections(info.allows_multiple_connections);
+  record_.set_canonical_name(info.canonical_name);
+  record_.set_resumption_secret(info.resumption_secret);
+  record_.set_has_failed(has_failed);
+  save_number_bounds(bounds);
+}
+
+void AttachmentFile::save_number_bounds(const RequestNumberBounds& bounds) {
+  record_.set_last_acknowledged_number(bounds.last_acknowledged);
+  record_.set_last_sent_number(bounds.last_sent);
+  record_.set_are_numbers_violated(bounds.is_violated);
+  write_record();
+}
+
+bool AttachmentFile::try_mark_closed() {
+  if (record_.has_failed() || record_.is_closed()) return record_.is_closed();
+  record_.set_is_closed(true);
+  write_record();
+  return true;
+}
+
+void AttachmentFile::remove() {
+  std::error_code error;  // The next gateway would only repeat the detachment.
+  std::filesystem::remove(path_, error);
+  is_removed_ = true;
+}
+
+void AttachmentFile::write_record() const {
+  const std::filesystem::path temporary_path =
+      std::filesystem::path(path_).replace_extension("new");
+  std::ofstream output(temporary_path, std::ios::binary);
+  output << record_.SerializeAsString();
+  output.close();
+  if (output && std::rename(temporary_path.c_str(), path_.c_str()) == 0) return;
+  spdlog::error(
+      "the next gateway cannot recognize a client of export={} that reconnects; check --state-dir: "
+      "cannot write path={}: {}",
+      record_.canonical_name(), path_.string(), format_errno(errno));
+}
+
+}  // namespace varve::gateway

@@ -1,0 +1,185 @@
+#include "gateway/attachment_registry.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+#include <sys/utsname.h>
+
+#include <csignal>
+#include <fstream>
+#include <ranges>
+
+#include "gateway/gateway_attachment.h"
+#include "runtime/unix_peer.h"
+
+namespace varve::gateway {
+namespace {
+
+constexpr Duration sweep_interval = 250ms;
+constexpr Duration handshake_poll_interval = 10ms;
+// No connection has this many requests, so the numbers of the next one are higher.
+constexpr uint64_t request_number_gap = uint64_t{1} << 48;
+
+std::string read_file(const std::string& path) {
+  std::ostringstream text;
+  text << std::ifstream(path).rdbuf();
+  return text.str();
+}
+
+// Hosts may share a state directory.
+std::string get_host_name() {
+  utsname names{};
+  ::uname(&names);
+  return names.nodename;
+}
+
+std::string get_pid_scope() {
+  std::error_code error;
+  return read_file("/proc/sys/kernel/random/boot_id") +
+         std::filesystem::read_symlink("/proc/self/ns/pid", error).string();
+}
+
+// Returns zero if peer_address identifies no process.
+pid_t parse_process_id(std::string_view peer_address) {
+  pid_t process_id = 0;
+  const bool is_valid =
+      peer_address.starts_with(unix_peer_prefix) &&
+      absl::SimpleAtoi(std::string(peer_address.substr(unix_peer_prefix.size())), &process_id);
+  return is_valid ? process_id : 0;
+}
+
+// Returns field 22 of proc_pid_stat(5), or zero. Field 2 is in parentheses, and may contain any.
+uint64_t read_start_time(pid_t process_id) {
+  constexpr size_t field_index = 22 - 2;
+  const std::string text = read_file(fmt::format("/proc/{}/stat", process_id));
+  const std::vector<std::string> fields =
+      absl::StrSplit(text.substr(std::min(text.rfind(')'), text.size())), ' ');
+  uint64_t start_time = 0;
+  return fields.size() > field_index && absl::SimpleAtoi(fields[field_index], &start_time)
+             ? start_time
+             : 0;
+}
+
+bool has_process_exited(const AttachmentRecord& record) {
+  if (::kill(record.process_id(), 0) != 0 && errno == ESRCH) return true;
+  const uint64_t start_time = read_start_time(record.process_id());
+  return start_time != 0 && record.process_start_time() != 0 &&
+         start_time != record.process_start_time();
+}
+
+// The client of a read-only export loses nothing as a new attachment.
+bool may_reconnect(const AttachmentRecord& record) {
+  return !record.is_closed() && !record.is_read_only() && !has_process_exited(record);
+}
+
+bool is_suspended(const std::shared_ptr<AttachmentFile>& file) {
+  return file.use_count() == 1 && !file->is_removed();
+}
+
+bool is_named(const AttachmentRecord& record, std::string_view export_name) {
+  return export_name == record.canonical_name() ||
+         export_name == fmt::format("{}:{:016x}", record.canonical_name(), record.disk_id());
+}
+
+}  // namespace
+
+AttachmentRegistry::AttachmentRegistry(GatewayRouter& router,
+                                       const std::filesystem::path& state_directory,
+                                       const std::string& keeper_name)
+    : router_(router),
+      directory_(state_directory / fmt::format("{}-{}", keeper_name, get_host_name())),
+      pid_scope_(get_pid_scope()) {
+  std::error_code error;  // Each write reports a directory that is unusable.
+  std::filesystem::create_directories(state_directory, error);
+  ::mkdir(directory_.c_str(), S_IRWXU);
+  for (std::filesystem::directory_iterator entry(directory_, error);
+       entry != std::filesystem::directory_iterator(); entry.increment(error)) {
+    load_file(entry->path());
+  }
+  tasks_.spawn(detach_abandoned_attachments());
+}
+
+void AttachmentRegistry::load_file(const std::filesystem::path& path) {
+  Result<AttachmentRecord> record = AttachmentFile::read_record(path);
+  // In another PID namespace, the process may still run.
+  if (!record.ok() || path.has_extension() || record->pid_scope() != pid_scope_)
+    return AttachmentFile(path, {}).remove();
+  record->set_last_sent_number(record->last_sent_number() + request_number_gap);
+  files_[path] = std::make_shared<AttachmentFile>(path, *std::move(record));
+}
+
+void AttachmentRegistry::end_recovery() { recovery_end_.set_value(true); }
+
+std::shared_ptr<AttachmentFile> AttachmentRegistry::open_file(std::string_view peer_address,
+                                                              const exports::ExportInfo& info,
+                                                              const RequestNumberBounds& bounds) {
+  const pid_t process_id = parse_process_id(peer_address);
+  if (info.attachment_id == AttachmentId{} || (process_id == 0 && !info.is_read_only))
+    return nullptr;
+  const std::filesystem::path path =
+      directory_ / fmt::format("{:016x}-{:016x}", info.disk_id, info.attachment_id);
+  std::shared_ptr<AttachmentFile>& file = files_[path];
+  if (file != nullptr && !file->is_removed()) return file;
+  AttachmentRecord record;
+  record.set_pid_scope(pid_scope_);
+  record.set_process_id(process_id);
+  record.set_process_start_time(read_start_time(process_id));
+  file = std::make_shared<AttachmentFile>(path, std::move(record));
+  file->save_resumption(info, bounds, false);
+  return file;
+}
+
+Task<std::shared_ptr<AttachmentFile>> AttachmentRegistry::find_suspended(std::string peer_address,
+                                                                         std::string export_name) {
+  const pid_t process_id = parse_process_id(peer_address);
+  const auto find_file = [&]() -> std::shared_ptr<AttachmentFile> {
+    // The newest comes first: a process's own write has fenced its older ones.
+    for (const auto& [path, file] : std::views::reverse(files_)) {
+      const AttachmentRecord& record = file->get_record();
+      if ((is_suspended(file) || file->is_resuming()) && record.process_id() == process_id &&
+          is_named(record, export_name) && may_reconnect(record)) {
+        return file;
+      }
+    }
+    return nullptr;
+  };
+  if (find_file() == nullptr) co_return nullptr;
+  co_await recovery_end_.wait_for_value();  // The keeper may hold that attachment's connection.
+  // The client may have given up an earlier handshake that is still running.
+  while (std::shared_ptr<AttachmentFile> file = find_file()) {
+    if (file.use_count() == 2) {
+      file->set_resuming(true);
+      co_return file;
+    }
+    file.reset();
+    co_await sleep_for(handshake_poll_interval);
+  }
+  co_return nullptr;
+}
+
+void AttachmentRegistry::close_older_attachments(const AttachmentRecord& newer) {
+  for (const auto& [path, file] : files_) {
+    const AttachmentRecord& record = file->get_record();
+    if (is_suspended(file) && record.process_id() == newer.process_id() &&
+        record.disk_id() == newer.disk_id() && record.attachment_id() < newer.attachment_id()) {
+      file->try_mark_closed();
+    }
+  }
+}
+
+Task<> AttachmentRegistry::detach_abandoned_attachments() {
+  co_await recovery_end_.wait_for_value();
+  while (true) {
+    std::erase_if(files_, [](const auto& entry) { return entry.second->is_removed(); });
+    for (const auto& [path, file] : files_) {
+      if (!is_suspended(file) || may_reconnect(file->get_record())) continue;
+      spdlog::info("detaching export={}, whose client is gone", file->get_info().canonical_name);
+      router_.detach(nullptr, GatewayAttachment::make_resumption_choice(file->get_info()),
+                     [held_file = file] { held_file->remove(); });
+    }
+    co_await sleep_for(sweep_interval);
+  }
+}
+
+}  // namespace varve::gateway
