@@ -11,7 +11,7 @@ The [README](../README.md#known-issues) lists each with its test. Search this di
 | `accept-loss` fences no direct client | only argued so far |
 | A raw `.img` that is a valid image | requiring `--format`, which breaks the import of cloud images |
 
-Stalls with a fix left to try: a failed allocation, etcd's quota, a move's commit during an outage of etcd (a handover in two phases), a wrong clock at a start (serving on an unverified time),
+Stalls with a fix left to try: etcd's quota, a move's commit during an outage of etcd (a handover in two phases), a wrong clock at a start (serving on an unverified time),
 a gateway's frequent restarts, and a command that releases the pin of a gateway that never returns.
 
 ## Seen, but without a test
@@ -20,15 +20,14 @@ a gateway's frequent restarts, and a command that releases the pin of a gateway 
   The repeated runs were smaller than the originals. `bench/fault_run` has not run at its default rate with its new stall limit.
 - `bench/fault_run --upgrade-from` af1c1a6 `--erasure-coding --rate 200 --seconds 90 --seed 453631869` exceeded its stall limit of 15 s in both runs of 89397b1 (25.5 and 16.5 s), and passed in one run before that commit (7.1 s),
   at load averages of 60 to 100. No data check failed. In the second, the owner was killed while the gateway kept restarting. The cause is not established.
-- A fold failed with `no store node has hash` on a node of af1c1a6 during an upgrade, and that run lost nothing. In clusters with older nodes, scrubs restored up to 355,000 copies at the health `ok`. They are presumed to be garbage.
 - Two seeds of the scheduled fault run [filled a cluster](bug-compaction-stalls-on-full-cluster.md) of rented machines. Three causes of that symptom are fixed, but one machine does not reproduce it.
 - One run of a model's load script printed nothing for 8 minutes around its final reads. Its logs were not kept, and the same seed then passed.
 - With three of five nodes full and the others down, `ENOSPC` came at once instead of after a minute, as on 6a6ba3d.
 -
-- With stripes, the memory of nodes [still grows](bug-soak-limits.md) by 5 to 12 MiB per minute after seven minutes.
 
 ## Suspected from reading
 
+- On a full cluster, a merge that exceeds 0.5% of the nodes still waits for other space. The copy of an unfoldable disk's entries is not repaired after the loss of a log node.
 - Nodes of an older release ignore the claims of changes, incarnations, cluster ids and the loss count, so those fixes hold only after the upgrade.
 - A proxy's FIN or reset looks like its client's, and ends the need for `--force`. So can a send that fails for another reason than a timeout. `src/nbd/peer_close.cc` tells a close from a timeout by the error's message.
 - If half of the reference nodes are missing for a minute at a cold start, three agreeing clocks suffice, even if all three are wrong.
@@ -98,7 +97,7 @@ a gateway's frequent restarts, and a command that releases the pin of a gateway 
 - A scrub [restores garbage](fault-runs-with-stripes.md#owners-that-keep-different-garbage) that compaction is just dropping, or that an owner has kept by missing the last sweep.
   The rate of a sweep has not been measured on quiet machines since owners exchange their filters.
 - With stripes, `bench/soak` [fails its space and memory limits](default-layout.md) at its shortest settings, where copies pass. In 20 minutes it passes,
-  but the two nodes that are never killed reach 565 and 762 MiB with caches of 8 MiB, and still grow by about 4 MiB per minute. A heap profile showed no leak.
+  but the two nodes that are never killed reach 565 and 762 MiB with caches of 8 MiB, and still grow by about 4 MiB per minute. That is [the allocator's peak](bug-soak-limits.md), not a leak.
 - A put sends look-ups and locators to every node, and a restart lists each of its groups on every node.
 - On five nodes, data that compresses 2× is [stored](small-locators.md#with-the-coded-log) 1.87 to 1.88 times, not 1.85. Device bytes miss their targets by 2% at 20,000 writes/s,
   and for unique data are 4.6, not 4, where some batches are coded.
