@@ -8,12 +8,10 @@ acknowledged writes.
 **Cause.** The median of any three hosts counted as synchronized.
 
 **Fix.** A cold start computes the range in which the median of all reference nodes must lie, whatever the missing ones read, and waits until that is at most
-a second wide. Configured nodes that have not registered count as missing. If half or more are missing, three or more hosts that all agree suffice after a
-minute, so that a cluster which has lost most of its nodes can still be repaired.
+a second wide. Configured nodes that have not registered count as missing. After 15 s they serve on [an unverified time](bug-wrong-clock-blocks-start.md), which they correct later.
 
-**Rejected.** A timeout for clocks that disagree readmits the bug.
+**Rejected.** A plain timeout for clocks that disagree readmits the bug.
 
 **Test.** `TwoWrongClocksThatStartFirstDoNotSetTheTime` in `tests/meta`.
 
-**Cost.** After a crash of all nodes, a cluster with a node down does not start while the other clocks disagree, until one is corrected or that node returns.
-The status [names the clock](bug-wrong-clock-blocks-start.md).
+**Cost.** After a crash of all nodes, a cluster with a node down starts 15 s later if the other clocks disagree.

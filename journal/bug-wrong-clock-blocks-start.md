@@ -1,21 +1,19 @@
-# One wrong clock keeps three of five nodes from starting
+# One wrong clock kept three of five nodes from starting
 
-**Found by** a model reviewing the fix for [a minority that set the time](bug-minority-sets-cluster-time.md). **Open:** the wait remains, and now says how to end it.
+**Found by** a model reviewing the fix for [a minority that set the time](bug-minority-sets-cluster-time.md), which caused it.
 
-**How it showed.** All nodes crashed, and three returned, one with a clock 2 s ahead. No disk served and no command worked. The guarantees said that only
-timestamps depend on wall clocks, and no page said what to do.
+**How it showed.** All nodes crashed, and three returned, one with a clock 2 s ahead. No disk served and no command worked.
 
-**Cause.** Two right clocks with a wrong one read the same as two wrong clocks with a right one. In the second case their median silently misdates every write.
+**Cause.** Two right clocks with a wrong one read the same as two wrong clocks with a right one. In the second case their median silently misdates every write, so the nodes waited.
 
-**Rejected, without building them.**
+**Fix.** After 15 s a node records [a period of doubt](bug-clock-error-has-no-bound.md) in etcd, and serves on the median. No peer adopts that time. Once the median is certain, the node
+steps to it if it was wrong, and closes the period, or deletes it if it was right. So the second case ends in the right time and refusals, not in wrong restores.
 
-| option | why |
-|---|---|
-| Start on the median after a timeout, if the spread is small | A restore by time can then be silently wrong by that spread. |
-| Start on the earliest clock, and step forward later | A host that boots in 1970 would make every earlier time ambiguous. |
-| Start on the median, and refuse restores to times until the clocks have been verified | It can be safe, but only with a record in etcd for each node, since nodes can start on different medians. A node that dies unverified leaves its record open, which disables restores by time from then on. |
+Three agreeing clocks used to suffice after a minute if half of the reference nodes were missing, even if all three were wrong. That start is now unverified too.
 
-**Change.** The error of every command and `/health` list each clock's offset and the missing nodes, and name the two remedies: correct the clock, or start one
-more node. Neither needs a restart. The guarantees and the operations page state the wait.
+**Rejected.** Starting on the earliest clock and stepping only forward: a host that boots in 1970 would make every earlier time ambiguous.
 
-**Tests.** `WaitNamesTheWrongClockAndEndsWithEitherRemedy`, and `StartsWithTwoNodesDownAndOneWrongClock`, expected to fail, in `tests/meta`.
+**Tests.** `StartsWithTwoNodesDownAndOneWrongClock` and `ThreeWrongClocksOfSevenDoNotSetTheTime` in `tests/meta`; `ThreeNodesServeWithOneWrongClockAndResolveTimesOnceVerified` and
+`TimesOfAStartOnTwoWrongClocksStayRefused` in `tests/sim`. `WaitNamesTheWrongClockAndEndsWithEitherRemedy` now looks at the wait after 5 s, since it no longer lasts five minutes.
+
+**Cost.** Such a start takes 15 s longer than in 0.2.0, and times since it are refused until the verification. They stay refused if a node restarts before it. Each unverified node writes to etcd every second.

@@ -11,7 +11,7 @@ The [README](../README.md#known-issues) lists each with its test. Search this di
 | `accept-loss` fences no direct client | only argued so far |
 | A raw `.img` that is a valid image | requiring `--format`, which breaks the import of cloud images |
 
-Stalls with a fix left to try: etcd's quota, a move's commit during an outage of etcd (a handover in two phases), a wrong clock at a start (serving on an unverified time),
+Stalls with a fix left to try: etcd's quota, a move's commit during an outage of etcd (a handover in two phases),
 a gateway's frequent restarts, and a command that releases the pin of a gateway that never returns.
 
 ## Seen, but without a test
@@ -30,7 +30,6 @@ a gateway's frequent restarts, and a command that releases the pin of a gateway 
 - On a full cluster, a merge that exceeds 0.5% of the nodes still waits for other space. The copy of an unfoldable disk's entries is not repaired after the loss of a log node.
 - Nodes of an older release ignore the claims of changes, incarnations, cluster ids and the loss count, so those fixes hold only after the upgrade.
 - A proxy's FIN or reset looks like its client's, and ends the need for `--force`. So can a send that fails for another reason than a timeout. `src/nbd/peer_close.cc` tells a close from a timeout by the error's message.
-- If half of the reference nodes are missing for a minute at a cold start, three agreeing clocks suffice, even if all three are wrong.
 - A gateway or command verifies servers against its own `revoked_credentials` only.
 - Any peer can keep reopening all 16,384 connection slots of a port, or occupy the metrics port's four threads. Stalled trusted peers can hold an RPC listener's permits for 20 s per connection.
 - The health does not report a gateway's pauses.

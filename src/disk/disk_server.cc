@@ -2,6 +2,7 @@
 
 #include "base/parse.h"
 #include "base/safety_rule.h"
+#include "disk/catalog/ambiguous_time.h"
 #include "disk/fold/unfolded_marking.h"
 #include "disk/io/disk_attachment.h"
 #include "disk/io/snapshot_attachment.h"
@@ -266,6 +267,8 @@ Task<Result<ResolvedVersion>> DiskServer::resolve_version(DiskRecord record, Dis
 
 Task<Result<ResolvedVersion>> DiskServer::try_resolve_version(DiskRecord record, DiskPoint point) {
   const WallTime start_time = context_.get_cluster_time().wall_time;
+  VARVE_CO_ASSIGN_OR_RETURN(const auto ambiguous_intervals,
+                            co_await read_ambiguous_intervals(context_.meta, point));
   // Without the fold, a clone or a restore would lack the writes that are only in the log.
   for (bool has_folded = !is_rule_enforced("disk.restore_folds_first");; has_folded = true) {
     VARVE_CO_ASSIGN_OR_RETURN(PublishedHead published,
@@ -275,10 +278,13 @@ Task<Result<ResolvedVersion>> DiskServer::try_resolve_version(DiskRecord record,
     VARVE_CO_ASSIGN_OR_RETURN(
         version.head,
         convert_missing_to_conflict(co_await history::load_disk_head(history_, version.head_hash)));
-    if (has_folded || record.owner_stream_id() == 0 || is_point_folded(version.head, point)) {
+    if (has_folded || record.owner_stream_id() == 0 ||
+        (is_point_folded(version.head, point) && ambiguous_intervals.empty())) {
       VARVE_CO_ASSIGN_OR_RETURN(version.sequence,
                                 convert_missing_to_conflict(
                                     co_await resolve_point(context_, version, point, start_time)));
+      VARVE_CO_RETURN_IF_ERROR(co_await check_time_is_unambiguous(
+          history_, version.head, record.name(), ambiguous_intervals));
       co_return version;
     }
     OwnerRequest request = make_owner_request(DiskId{record.id()});

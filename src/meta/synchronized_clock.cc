@@ -14,9 +14,9 @@ namespace {
 
 // With fewer hosts, the median does not mask one wrong clock. A write needs three nodes too.
 constexpr size_t min_initial_host_count = 3;
-constexpr Duration max_initial_uncertainty = 1s;
-// After this, hosts that all agree suffice, so that a cluster which has lost most nodes can start.
-constexpr Duration majority_timeout = 1min;
+// How far the median can be from the responding hosts' if they are no majority: about 73 years.
+constexpr Duration unbounded_error{int64_t{1} << 61};
+constexpr Duration max_peer_difference = 100ms;
 // Uptime runs slow by one part in this many, which exceeds the error of any oscillator.
 constexpr int64_t uptime_drift_divisor = 1000;
 // About the year 2116. Rejecting larger readings keeps all arithmetic from overflowing.
@@ -28,6 +28,8 @@ Duration compute_median(std::vector<Duration> offsets, Duration preferred_offset
   return std::clamp(preferred_offset, offsets[(offsets.size() - 1) / 2],
                     offsets[offsets.size() / 2]);
 }
+
+bool is_narrow(OffsetRange range) { return range.highest - range.lowest <= max_clock_error; }
 
 bool is_in_range(const ClockSampleResponse& response) {
   const std::array readings{response.host_time_ns(), response.cluster_time_ns(),
@@ -67,8 +69,8 @@ Task<> SynchronizedClock::wait_until_synchronized() {
 
 std::string SynchronizedClock::describe_wait() const {
   std::string text =
-      "waiting for the clocks of a majority of the nodes, which must agree within 1 s; start the "
-      "missing nodes, or correct the wrong clock";
+      "waiting for the clocks of three nodes, and briefly for a majority that agrees within 1 s; "
+      "start the missing nodes, or correct the wrong clock";
   const Duration median_offset = get_current_trajectory().start_offset;
   for (size_t index = 0; index < samples_.size(); ++index) {
     const std::optional<Sample>& sample = samples_[index];
@@ -89,6 +91,11 @@ Task<> SynchronizedClock::persist_uptime_periodically(std::function<Task<bool>()
     return Status();
   };
   for (;; co_await sleep_for(options_.uptime_persist_interval)) {
+    if (is_verified_ && !error_recorder_.has_open_period()) {
+      // After a failure, the periods stay open until the next attempt.
+      const WallTime now = get_time(runtime_.get_monotonic_time()).wall_time;
+      (co_await close_abandoned_periods(meta_, now)).IgnoreError();
+    }
     if (is_in_outage && co_await is_in_outage()) continue;
     // After a failure, uptime stops at max_unpersisted_uptime, which only delays expiry.
     (co_await update_versioned<UptimeRecord>(meta_, uptime_key, raise_record)).IgnoreError();
@@ -101,7 +108,7 @@ Task<Result<ClockSampleResponse>> SynchronizedClock::handle_sample_request() {
   response.set_host_time_ns(runtime_.get_wall_time().time_since_epoch().count());
   response.set_cluster_time_ns(
       (trajectory.start_time.time_since_epoch() + trajectory.start_offset).count());
-  response.set_is_synchronized(is_synchronized_);
+  response.set_is_synchronized(is_verified_);
   response.set_uptime_ns(trajectory.start_uptime.count());
   response.set_persisted_uptime_ns(trajectory.persisted_uptime.count());
   co_return response;
@@ -119,8 +126,9 @@ Task<> SynchronizedClock::sample_periodically() {
     sampled_node_ids_ = std::move(ids);
     apply_samples(samples_);
     offset_gauge.Set((get_host_offset() - get_current_trajectory().start_offset) / 1.0s);
-    co_await sleep_for(is_synchronized_ ? options_.sample_interval
-                                        : options_.initial_sample_interval);
+    co_await sleep_for(is_verified_       ? options_.sample_interval
+                       : is_synchronized_ ? options_.unverified_sample_interval
+                                          : options_.initial_sample_interval);
   }
 }
 
@@ -147,38 +155,37 @@ Task<std::optional<SynchronizedClock::Sample>> SynchronizedClock::sample_node(No
 
   // The peer read its clocks at an unknown point of the round trip. If the host's own offset is
   // consistent with that, it is the estimate, so latency adds no error to clocks that agree.
-  const auto estimate_offset = [&](int64_t reading_ns) {
+  const auto estimate_offset = [&](int64_t reading_ns, Duration own_offset) {
     const Duration min_offset = Duration(reading_ns) - receive_time;
     const Duration max_offset = Duration(reading_ns) - send_time;
-    return std::clamp(get_host_offset(), min_offset, max_offset);
+    return std::clamp(own_offset, min_offset, max_offset);
   };
-  Sample sample{.host_offset = estimate_offset(response->host_time_ns())};
+  Sample sample{.host_offset = estimate_offset(response->host_time_ns(), get_host_offset())};
   if (response->is_synchronized()) {
-    sample.cluster_offset = estimate_offset(response->cluster_time_ns());
+    sample.cluster_offset = estimate_offset(response->cluster_time_ns(), get_host_offset());
+    const Duration own_offset = get_current_trajectory().start_offset;
+    sample.min_lead = estimate_offset(response->cluster_time_ns(), own_offset) - own_offset;
   }
   co_return sample;
 }
 
-// The median of all reference nodes lies between lowest and highest, whatever the missing ones
-// read.
-bool SynchronizedClock::is_median_reliable(std::vector<Duration> host_offsets,
-                                           size_t reference_count) const {
-  if (host_offsets.size() < min_initial_host_count) return false;
+// The median of all reference nodes lies in the result, whatever the missing ones read.
+std::optional<OffsetRange> SynchronizedClock::compute_median_range(
+    std::vector<Duration> host_offsets, size_t reference_count) const {
+  if (host_offsets.size() < min_initial_host_count) return std::nullopt;
   const size_t registered_count = membership_.get_nodes().size();
   const size_t unregistered_count =
       std::max(options_.configured_node_count, registered_count) - registered_count;
   const size_t total_count =
       std::min(reference_count + unregistered_count, options_.reference_node_count);
   const size_t missing_count = total_count - host_offsets.size();
-  if (missing_count == 0) return true;
+  const Duration median = compute_median(host_offsets, get_current_trajectory().start_offset);
+  if (missing_count == 0) return OffsetRange{median, median};
+  if (host_offsets.size() <= missing_count)
+    return OffsetRange{median - unbounded_error, median + unbounded_error};
   std::ranges::sort(host_offsets);
-  if (host_offsets.size() <= missing_count) {
-    return runtime_.get_monotonic_time() - start_time_ >= majority_timeout &&
-           host_offsets.back() - host_offsets.front() <= max_initial_uncertainty;
-  }
-  const Duration lowest = host_offsets[(total_count - 1) / 2 - missing_count];
-  const Duration highest = host_offsets[total_count / 2];
-  return highest - lowest <= max_initial_uncertainty;
+  return OffsetRange{host_offsets[(total_count - 1) / 2 - missing_count],
+                     host_offsets[total_count / 2]};
 }
 
 void SynchronizedClock::apply_samples(const std::vector<std::optional<Sample>>& samples) {
@@ -188,24 +195,114 @@ void SynchronizedClock::apply_samples(const std::vector<std::optional<Sample>>& 
     if (sample && sample->cluster_offset) cluster_offsets.push_back(*sample->cluster_offset);
   }
   if (host_offsets.empty()) return;
-  Trajectory trajectory = get_current_trajectory();
-  const Duration median_offset = compute_median(host_offsets, trajectory.start_offset);
-  // Without this rule, a jump of most hosts' clocks misdates the writes that follow it.
-  if (!is_synchronized_ || !is_rule_enforced("meta.clock_only_slews")) {
-    const bool adopts_peer_time = !is_synchronized_ && !cluster_offsets.empty();
-    trajectory.start_offset =
-        adopts_peer_time ? compute_median(cluster_offsets, median_offset) : median_offset;
+  const Duration median_offset =
+      compute_median(host_offsets, get_current_trajectory().start_offset);
+  const std::optional<OffsetRange> range = compute_median_range(host_offsets, samples.size());
+  if (!is_verified_) {
+    std::optional<Duration> verified_offset;
+    if (range && is_narrow(*range)) verified_offset = median_offset;
+    if (!cluster_offsets.empty()) verified_offset = compute_median(cluster_offsets, median_offset);
+    advance_start(verified_offset, median_offset, range);
+  } else if (!is_rule_enforced("meta.clock_only_slews")) {
+    // Without this rule, a jump of most hosts' clocks misdates the writes that follow it.
+    step_to_offset(median_offset);
+  } else if (is_rule_enforced("meta.clock_follows_peers")) {
+    follow_peers(samples, median_offset);
   }
+  if (is_verified_ && range) record_disagreement(*range);
+  Trajectory trajectory = get_current_trajectory();
   const bool has_majority = 2 * host_offsets.size() > samples.size();
   trajectory.target_offset = has_majority ? median_offset : trajectory.start_offset;
   trajectory_.store(trajectory);
+}
 
-  if (is_synchronized_ || !uptime_watcher_.has_snapshot()) return;
-  if (cluster_offsets.empty() && !is_median_reliable(host_offsets, samples.size())) return;
+void SynchronizedClock::advance_start(std::optional<Duration> verified_offset,
+                                      Duration median_offset,
+                                      std::optional<OffsetRange> median_range) {
+  if (!error_recorder_.has_open_period()) {
+    step_to_offset(verified_offset.value_or(median_offset));
+    if (!uptime_watcher_.has_snapshot()) return;
+    const MonotonicTime now = runtime_.get_monotonic_time();
+    if (!verified_offset && median_range && now - start_time_ >= options_.verification_timeout)
+      error_recorder_.open_period(get_time(now).wall_time, /*begins_at_start=*/true);
+  }
+  if (error_recorder_.has_open_period()) {
+    add_period_reading();
+    if (verified_offset) {
+      const Duration error = *verified_offset - get_current_trajectory().start_offset;
+      if (std::chrono::abs(error) > max_clock_error) step_to_offset(*verified_offset);
+      add_period_reading();
+      error_recorder_.close_period(*verified_offset);
+    } else if (median_range && (is_synchronized_ || !error_recorder_.is_open_period_durable())) {
+      error_recorder_.update_period(*median_range);
+    }
+  }
+  is_verified_ = verified_offset.has_value();
+  if (is_synchronized_ || (!is_verified_ && !error_recorder_.is_open_period_durable())) return;
   is_synchronized_ = true;
   became_synchronized_.notify_all();
   spdlog::info("cluster clock synchronized: node_id={} host_offset_ms={}", node_id_,
-               (get_host_offset() - trajectory.start_offset) / 1ms);
+               (get_host_offset() - get_current_trajectory().start_offset) / 1ms);
+}
+
+// Slewing cannot compensate a monotonic clock that has stopped, or whose rate is far off.
+void SynchronizedClock::follow_peers(const std::vector<std::optional<Sample>>& samples,
+                                     Duration median_offset) {
+  std::vector<Duration> leads{Duration()};
+  for (const std::optional<Sample>& sample : samples) {
+    if (sample && sample->cluster_offset) leads.push_back(sample->min_lead);
+  }
+  const Duration lead = compute_median(std::move(leads), Duration());
+  const Duration offset = get_current_trajectory().start_offset;
+  const bool do_hosts_agree =
+      std::chrono::abs(offset + lead - median_offset) < std::chrono::abs(offset - median_offset);
+  if (std::chrono::abs(lead) <= max_peer_difference || !do_hosts_agree) return;
+  spdlog::warn("event=cluster_time_stepped step_ms={} cause=\"this host's monotonic clock\"",
+               lead / 1ms);
+  const bool needs_period =
+      std::chrono::abs(lead) > max_clock_error && !error_recorder_.has_open_period();
+  if (needs_period)
+    error_recorder_.open_period(get_previous_sample_time(), /*begins_at_start=*/false);
+  if (error_recorder_.has_open_period()) add_period_reading();
+  step_to_offset(offset + lead);
+  if (!needs_period) return;
+  add_period_reading();
+  error_recorder_.close_period(offset + lead);
+}
+
+WallTime SynchronizedClock::get_previous_sample_time() const {
+  return get_time(runtime_.get_monotonic_time()).wall_time - options_.sample_interval -
+         options_.sample_timeout;
+}
+
+void SynchronizedClock::record_disagreement(OffsetRange median_range) {
+  const Duration offset = get_current_trajectory().start_offset;
+  const bool is_disagreement = median_range.lowest - offset > max_clock_error ||
+                               offset - median_range.highest > max_clock_error;
+  if (!error_recorder_.has_open_period()) {
+    // The reference nodes suffice, since all nodes have the same time.
+    if (!is_disagreement || std::ranges::count(sampled_node_ids_, node_id_) == 0) return;
+    error_recorder_.open_period(get_previous_sample_time(), /*begins_at_start=*/false);
+  }
+  add_period_reading();
+  if (is_disagreement) {
+    error_recorder_.update_period(median_range);
+  } else if (is_narrow(median_range)) {
+    error_recorder_.close_period(std::clamp(offset, median_range.lowest, median_range.highest));
+  }
+}
+
+void SynchronizedClock::step_to_offset(Duration offset) {
+  Trajectory trajectory = get_current_trajectory();
+  trajectory.start_offset = trajectory.target_offset = offset;
+  trajectory_.store(trajectory);
+}
+
+void SynchronizedClock::add_period_reading() {
+  const Trajectory trajectory = get_current_trajectory();
+  error_recorder_.add_reading(
+      WallTime(trajectory.start_time.time_since_epoch() + trajectory.start_offset),
+      trajectory.start_offset);
 }
 
 void SynchronizedClock::handle_uptime_snapshot(const std::vector<KeyValue>& entries) {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/sequence_lock.h"
-#include "meta/clock_messages.pb.h"
+#include "meta/clock_errors.h"
 #include "meta/cluster_clock.h"
 #include "meta/membership.h"
 #include "rpc/rpc_client.h"
@@ -14,8 +14,11 @@ inline constexpr const char* uptime_key = "clock/uptime";
 
 struct ClockOptions {
   Duration sample_interval = 5s;
-  Duration initial_sample_interval = 50ms;  // Until the clock is synchronized.
+  Duration initial_sample_interval = 50ms;   // Until the clock is synchronized.
+  Duration unverified_sample_interval = 1s;  // Then until it is verified.
   Duration sample_timeout = 300ms;
+  // After this, a clock starts on the median of three hosts although it cannot verify it.
+  Duration verification_timeout = 15s;
   size_t reference_node_count = 7;
   // The nodes of the configuration. Those that have not registered yet count as unresponsive.
   size_t configured_node_count = 0;
@@ -27,9 +30,10 @@ struct ClockOptions {
 
 // The ClusterClock of one node. All nodes sample the same few reference nodes, at their
 // control_address. journal/cluster-time.md has the reasoning.
-// Invariants: once synchronized, wall_time never steps. uptime never decreases, never depends on a
-// wall clock, and never exceeds the time for which at least one node has run.
-// Thread: owned by the control loop; any thread may call get_time.
+// Invariants: once verified, wall_time steps only to that of most peers. Between synchronization
+// and verification, and while most hosts disagree with it, a ClockErrorPeriod is open. uptime never
+// decreases, never depends on a wall clock, and never exceeds the time for which at least one node
+// has run. Thread: owned by the control loop; any thread may call get_time.
 class SynchronizedClock : public ClusterClock {
  public:
   // server listens on the node's control_address, and is destroyed before this clock.
@@ -39,10 +43,13 @@ class SynchronizedClock : public ClusterClock {
   ClusterTime get_time(MonotonicTime monotonic_time) const override;
 
   // Returns once the clock has read the persisted uptime and has adopted either a running peer's
-  // time or a median that the unresponsive hosts cannot change by more than a second. Until then
+  // time or a median that the unresponsive hosts cannot change by more than a second, or, after
+  // verification_timeout, the unverified median of at least three hosts. Until then
   // readings may step, so a node awaits this before it accepts writes or expires history.
   Task<> wait_until_synchronized();
   bool is_synchronized() const { return is_synchronized_; }
+  // False while the clock is synchronized to a median that it could not verify.
+  bool is_verified() const { return is_verified_; }
   // Tells the operator what wait_until_synchronized waits for, with the latest readings.
   std::string describe_wait() const;
 
@@ -61,15 +68,25 @@ class SynchronizedClock : public ClusterClock {
   };
   struct Sample {
     Duration host_offset{};
-    std::optional<Duration> cluster_offset;  // Present if the peer is synchronized.
+    std::optional<Duration> cluster_offset;  // Present if the peer is verified.
+    Duration min_lead{};  // How far the peer's cluster time is certainly ahead, or behind.
   };
 
   Task<Result<ClockSampleResponse>> handle_sample_request();
   Task<> sample_periodically();
   std::vector<NodeId> select_reference_nodes() const;
   Task<std::optional<Sample>> sample_node(NodeId id);
-  bool is_median_reliable(std::vector<Duration> host_offsets, size_t reference_count) const;
+  std::optional<OffsetRange> compute_median_range(std::vector<Duration> host_offsets,
+                                                  size_t reference_count) const;
   void apply_samples(const std::vector<std::optional<Sample>>& samples);
+  // verified_offset is a running peer's, or a median that the missing hosts cannot change.
+  void advance_start(std::optional<Duration> verified_offset, Duration median_offset,
+                     std::optional<OffsetRange> median_range);
+  void follow_peers(const std::vector<std::optional<Sample>>& samples, Duration median_offset);
+  WallTime get_previous_sample_time() const;
+  void record_disagreement(OffsetRange median_range);
+  void step_to_offset(Duration offset);
+  void add_period_reading();
   void handle_uptime_snapshot(const std::vector<KeyValue>& entries);
   void raise_uptime(Duration uptime, Duration persisted_uptime);
   // Returns the current trajectory, restated to start now.
@@ -88,6 +105,8 @@ class SynchronizedClock : public ClusterClock {
   std::vector<NodeId> sampled_node_ids_;
   std::vector<std::optional<Sample>> samples_;  // Those of sampled_node_ids_.
   bool is_synchronized_ = false;
+  bool is_verified_ = false;
+  ClockErrorRecorder error_recorder_{meta_};
   Condition became_synchronized_;
   PrefixWatcher uptime_watcher_;
   TaskGroup tasks_;

@@ -1,6 +1,6 @@
 #include "meta/synchronized_clock.h"
 
-#include "support/known_failure.h"
+#include "meta/transactions.h"
 #include "support/simulated_cluster.h"
 #include "support/status_matchers.h"
 
@@ -16,7 +16,7 @@ class ClockCluster : public SimulatedCluster {
   void start_and_synchronize() {
     EXPECT_OK(run(start_stopped_nodes()));
     EXPECT_TRUE(run_until(
-        [&] { return std::ranges::all_of(clocks_, &SynchronizedClock::is_synchronized); }, 5s));
+        [&] { return std::ranges::all_of(clocks_, &SynchronizedClock::is_verified); }, 5s));
   }
   bool is_synchronized(size_t index) const { return clocks_[index]->is_synchronized(); }
   std::string describe_wait(size_t index) const { return clocks_[index]->describe_wait(); }
@@ -26,7 +26,12 @@ class ClockCluster : public SimulatedCluster {
     for (size_t index = 0; index < get_node_count(); ++index) get_host(index).cut_power();
     get_host(2).step_wall_clock(clock_error);
     for (const size_t index : {0, 1, 2}) EXPECT_OK(run(start_node(index)));
-    run_for(5min);
+    run_for(5s);
+  }
+  ClockErrorRecord read_errors() {
+    ClockErrorRecord record;
+    EXPECT_TRUE(record.ParseFromString(get_etcd().get_store().get(clock_errors_key).value));
+    return record;
   }
   void start_persisting(size_t index) {
     get_node(index).get_runtime().spawn(clocks_[index]->persist_uptime_periodically());
@@ -88,6 +93,27 @@ TEST(SynchronizedClockTest, TwoWrongClocksThatStartFirstDoNotSetTheTime) {
   cluster.run_for(5min);
   cluster.start_and_synchronize();
   EXPECT_LT(cluster.get_max_error(), 50ms);
+  cluster.run_for(1s);
+  const ClockErrorRecord record = cluster.read_errors();
+  EXPECT_EQ(record.periods_size(), 3);
+  for (const ClockErrorPeriod& period : record.periods()) {
+    EXPECT_TRUE(period.is_closed());
+    EXPECT_LT(std::chrono::abs(Duration(period.min_error_ns()) + 1h), 1s);
+  }
+}
+
+TEST(SynchronizedClockTest, ThreeWrongClocksOfSevenDoNotSetTheTime) {
+  ClockCluster cluster(7);
+  cluster.start_and_synchronize();
+  for (size_t index = 0; index < 7; ++index) cluster.get_host(index).cut_power();
+  for (const size_t index : {0, 1, 2}) {
+    cluster.get_host(index).step_wall_clock(1h);
+    ASSERT_OK(cluster.run(cluster.start_node(index)));
+  }
+  cluster.run_for(5min);
+  cluster.start_and_synchronize();
+  EXPECT_LT(cluster.get_max_error(), 50ms);
+  EXPECT_EQ(cluster.read_errors().periods_size(), 3);
 }
 
 TEST(SynchronizedClockTest, StartsWithThreeAgreeingClocks) {
@@ -102,11 +128,16 @@ TEST(SynchronizedClockTest, StartsWithThreeAgreeingClocks) {
 }
 
 TEST(SynchronizedClockTest, StartsWithTwoNodesDownAndOneWrongClock) {
-  expect_known_failure("waiting for the clocks", [] {
+  for (const Duration error : {Duration(2s), Duration(-1000h)}) {
     ClockCluster cluster;
-    cluster.restart_three_nodes(2s);
-    return cluster.is_synchronized(0) ? Status() : absl::UnavailableError(cluster.describe_wait(0));
-  });
+    cluster.restart_three_nodes(error);
+    cluster.run_for(ClockOptions().verification_timeout);
+    for (const size_t index : {0, 1, 2}) EXPECT_TRUE(cluster.is_synchronized(index));
+    EXPECT_EQ(cluster.read_errors().periods_size(), 3);
+    cluster.start_and_synchronize();
+    cluster.run_for(10s);
+    EXPECT_EQ(cluster.read_errors().periods_size(), 0);
+  }
 }
 
 TEST(SynchronizedClockTest, WaitNamesTheWrongClockAndEndsWithEitherRemedy) {
@@ -130,16 +161,19 @@ TEST(SynchronizedClockTest, WaitNamesTheWrongClockAndEndsWithEitherRemedy) {
   }
 }
 
-TEST(SynchronizedClockTest, FollowsCorrectedClocksWithinAMinute) {
-  expect_known_failure("error_ms=9[0-9]{3}$", [] {
-    ClockCluster cluster;
-    cluster.step_all_clocks(10s);
-    cluster.start_and_synchronize();
-    cluster.step_all_clocks(-10s);
-    cluster.run_for(1min);
-    if (cluster.get_max_error() < 1s) return Status();
-    return make_error(StatusCode::kInternal, "error_ms={}", cluster.get_max_error() / 1ms);
-  });
+TEST(SynchronizedClockTest, RecordsItsErrorUntilItHasFollowedCorrectedClocks) {
+  ClockCluster cluster;
+  cluster.step_all_clocks(1500ms);
+  cluster.start_and_synchronize();
+  cluster.step_all_clocks(-1500ms);
+  for (const bool is_closed : {false, true}) {
+    cluster.run_for(is_closed ? 30min : 10s);
+    const ClockErrorRecord record = cluster.read_errors();
+    EXPECT_GE(record.periods_size(), 5);
+    EXPECT_EQ(record.periods(0).is_closed(), is_closed);
+    EXPECT_LT(Duration(record.periods(0).min_error_ns()), -1400ms);
+    EXPECT_EQ(cluster.get_max_error() < 1s, is_closed);
+  }
 }
 
 TEST(SynchronizedClockTest, OnlySlewsAfterAllClocksJump) {
@@ -151,6 +185,28 @@ TEST(SynchronizedClockTest, OnlySlewsAfterAllClocksJump) {
       cluster.run_for(1min);
       if (cluster.get_max_error() < 50ms) return Status();
       return make_error(StatusCode::kInternal, "error_ms={}", cluster.get_max_error() / 1ms);
+    });
+  }
+}
+
+TEST(SynchronizedClockTest, FollowsItsPeersIfItsMonotonicClockLosesTime) {
+  // One stop, and a rate that is about 2% too low.
+  for (const Duration stop_duration : {Duration(29s), Duration(20ms)}) {
+    expect_rule_is_necessary("meta.clock_follows_peers", "error_ms=[0-9]+", [&] {
+      ClockCluster cluster;
+      cluster.start_and_synchronize();
+      for (Duration lost_time{}; lost_time < 2s; lost_time += stop_duration) {
+        cluster.get_host(0).pause();
+        cluster.run_for(stop_duration);
+        cluster.get_host(0).rewind_monotonic_clock(stop_duration);
+        cluster.get_host(0).resume();
+        cluster.run_for(1s);
+      }
+      cluster.run_for(6s);
+      if (cluster.get_max_error() > 110ms)
+        return make_error(StatusCode::kInternal, "error_ms={}", cluster.get_max_error() / 1ms);
+      EXPECT_EQ(cluster.read_errors().periods_size(), stop_duration > max_clock_error ? 1 : 0);
+      return Status();
     });
   }
 }

@@ -1,6 +1,7 @@
 #include "disk/operations/entry_range.h"
 
 #include "base/parse.h"
+#include "disk/catalog/ambiguous_time.h"
 #include "disk/operations/history_operations.h"
 #include "history/history_queries.h"
 
@@ -91,6 +92,10 @@ Task<Result<SequenceNumber>> replay_entry_range(DiskServer& server, std::string 
   const ResolvedVersion& source = pinned.version;
   VARVE_CO_ASSIGN_OR_RETURN(const SequenceNumber first_sequence,
                             co_await resolve_first_sequence(context, source, range.first));
+  VARVE_CO_ASSIGN_OR_RETURN(auto intervals,
+                            co_await read_ambiguous_intervals(context.meta, range.first));
+  VARVE_CO_RETURN_IF_ERROR(co_await check_time_is_unambiguous(
+      context.history, source.head, source.record.name(), std::move(intervals)));
   if (first_sequence > source.sequence) {
     co_return make_error(StatusCode::kInvalidArgument, "the range holds no entry of '{}'",
                          source_name);

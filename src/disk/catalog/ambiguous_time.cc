@@ -1,0 +1,58 @@
+#include "disk/catalog/ambiguous_time.h"
+
+#include "base/parse.h"
+#include "base/safety_rule.h"
+#include "disk/retry.h"
+#include "meta/clock_errors.h"
+
+namespace varve::disk {
+
+Task<Result<std::vector<AmbiguousInterval>>> read_ambiguous_intervals(meta::MetaStore& meta,
+                                                                      DiskPoint point) {
+  std::vector<AmbiguousInterval> intervals;
+  const auto* time = std::get_if<WallTime>(&point);
+  if (time == nullptr || !is_rule_enforced("disk.refuse_ambiguous_time")) co_return intervals;
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::ClockErrorRecord record,
+                            co_await meta::read_clock_errors(meta));
+  for (const meta::ClockErrorPeriod& period : record.periods()) {
+    const WallTime preceding_time{Duration(period.first_time_ns() - 1)};
+    // The bound on an open period keeps the differences below from overflowing.
+    const WallTime last_time{Duration(period.is_closed() ? period.last_time_ns() : 1LL << 62)};
+    if (*time < WallTime() || *time > last_time) continue;
+    AmbiguousInterval interval{
+        .time = *time,
+        .lower_bound = std::max(*time - Duration(period.max_error_ns()), preceding_time),
+        .upper_bound = *time + std::min(-Duration(period.min_error_ns()), last_time - *time)};
+    if (period.begins_at_start()) interval.verified_until = preceding_time;
+    if (interval.lower_bound < interval.upper_bound) intervals.push_back(interval);
+  }
+  co_return intervals;
+}
+
+Task<Status> check_time_is_unambiguous(history::HistoryContext& history, history::DiskHead head,
+                                       std::string name, std::vector<AmbiguousInterval> intervals) {
+  const auto find_sequence = [&](WallTime time) -> Task<Result<SequenceNumber>> {
+    co_return convert_missing_to_conflict(co_await history::find_sequence_at_time(
+        history, head, std::max(time, head.oldest_timestamp)));
+  };
+  for (const AmbiguousInterval& interval : intervals) {
+    VARVE_CO_ASSIGN_OR_RETURN(const SequenceNumber sequence, co_await find_sequence(interval.time));
+    VARVE_CO_ASSIGN_OR_RETURN(const SequenceNumber verified_sequence,
+                              co_await find_sequence(interval.verified_until.value_or(WallTime())));
+    VARVE_CO_ASSIGN_OR_RETURN(const SequenceNumber lowest,
+                              co_await find_sequence(interval.lower_bound));
+    VARVE_CO_ASSIGN_OR_RETURN(const SequenceNumber highest,
+                              co_await find_sequence(interval.upper_bound));
+    if (lowest == highest || sequence < verified_sequence) continue;
+    co_return make_error(
+        StatusCode::kFailedPrecondition,
+        "time {} is ambiguous in the history of '{}', because cluster time differed from the "
+        "hosts' clocks, or could not be verified against a majority of them: it is sequence {} by "
+        "the recorded timestamps, but can be any from {} to {}; specify a sequence instead",
+        format_time(interval.time), name, sequence, std::min(lowest, sequence),
+        std::max(highest, sequence));
+  }
+  co_return Status();
+}
+
+}  // namespace varve::disk

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "disk/catalog/disk_point.h"
+#include "history/history_queries.h"
+#include "meta/meta_store.h"
+
+namespace varve::disk {
+
+// A period in which cluster time may have been wrong, as it concerns one requested time: an entry
+// with a timestamp in (lower_bound, upper_bound] may have been written on either side of that time.
+struct AmbiguousInterval {
+  WallTime time;  // The requested one.
+  WallTime lower_bound;
+  WallTime upper_bound;
+  // An entry before this is known to precede the whole period.
+  std::optional<WallTime> verified_until;
+};
+
+// Returns nothing, without a request to etcd, unless point is a time.
+Task<Result<std::vector<AmbiguousInterval>>> read_ambiguous_intervals(meta::MetaStore& meta,
+                                                                      DiskPoint point);
+
+// Returns kFailedPrecondition if head, of the disk name, has an entry in one of intervals.
+Task<Status> check_time_is_unambiguous(history::HistoryContext& history, history::DiskHead head,
+                                       std::string name, std::vector<AmbiguousInterval> intervals);
+
+}  // namespace varve::disk
