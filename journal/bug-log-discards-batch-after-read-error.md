@@ -4,7 +4,7 @@
 
 **Cause.** One failed read counted as damage, in a running node and in the scan at a start. The store had a rule against that, and the log did not.
 
-**Fix.** Both use the store's rule, now in `src/runtime/read_failure.h`: a failure is conclusive only if it repeats between two successful reads of the same device. Otherwise the request or the start fails, and the batch stays.
+**Fix.** Both use the store's rule, now in `src/runtime/read_failure.h`: a failure is conclusive only if it repeats between [successful checks](bug-intermittent-read-errors-delete-copies.md) of the same device. Otherwise the request or the start fails, and the batch stays.
 Keeping every unreadable batch was rejected, since the only copy of an unacknowledged one would then block its recovery for good.
 
 **Test.** `LogReadErrorTest`.

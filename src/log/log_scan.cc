@@ -79,17 +79,27 @@ class LogScanner {
   }
 
   Task<Buffer> read_prefix(LogFile& file, uint64_t size) {
-    size = std::min(size, max_log_file_size);
-    Result<Buffer> bytes = co_await file.file->read(0, size);
-    if (!bytes.ok() && device_status_.ok()) {
-      bytes = co_await reread_range(*file.file, 0, size,
-                                    [this] { return check_log_device(file_system_, directory_); });
+    return read_range(*file.file, 0, std::min(size, max_log_file_size));
+  }
+
+  // A lost block reads as zeros, so that it costs only its own frame.
+  Task<Buffer> read_range(File& file, uint64_t offset, uint64_t size) {
+    if (!device_status_.ok()) co_return Buffer();
+    Result<Buffer> bytes = co_await file.read(offset, size);
+    if (bytes.ok()) co_return *std::move(bytes);
+    if (size > log_frame_alignment) {
+      const uint64_t first_size = align_up(size / 2, log_frame_alignment);
+      const Buffer first_half = co_await read_range(file, offset, first_size);
+      const Buffer second_half = co_await read_range(file, offset + first_size, size - first_size);
+      co_return concatenate_buffers({first_half, second_half});
     }
+    bytes = co_await reread_range(file, offset, size,
+                                  [this] { return check_log_device(file_system_, directory_); });
     if (absl::IsDataLoss(bytes.status())) {
       log_.has_damage = true;
-    } else {
-      device_status_.Update(bytes.status());
+      co_return Buffer::allocate_zeroed(size);
     }
+    device_status_.Update(bytes.status());
     co_return std::move(bytes).value_or(Buffer());
   }
 
@@ -153,16 +163,15 @@ Task<Result<ScannedLog>> scan_log_directory(FileSystem& file_system, std::string
 
 Task<Status> check_log_device(FileSystem& file_system, std::string directory) {
   const Result<std::vector<std::string>> names = co_await file_system.list_directory(directory);
-  Status status = names.status();
+  Status status = names.ok() ? absl::NotFoundError("it has no log file") : names.status();
+  constexpr int max_checked_file_count = 8;
+  int checked_count = 0;
   for (const std::string& name : names.value_or(std::vector<std::string>())) {
     if (!name.starts_with(log_file_prefix)) continue;
-    const auto file =
-        co_await file_system.open_file(fmt::format("{}/{}", directory, name), OpenMode::existing);
-    Result<Buffer> bytes = Buffer();
-    if (file.ok()) bytes = co_await (*file)->read(0, log_frame_alignment);
-    if (bytes.ok() && !bytes->empty()) co_return Status();
-    status.Update(file.ok() ? bytes.status() : file.status());
+    status = co_await check_file_readable(file_system, fmt::format("{}/{}", directory, name));
+    if (status.ok() || ++checked_count == max_checked_file_count) break;
   }
+  if (status.ok()) co_return status;
   co_return make_error(StatusCode::kUnavailable, "directory={} is unreadable: {}", directory,
                        status);
 }

@@ -17,7 +17,7 @@ struct ScannedLog {
 Task<Result<ScannedLog>> scan_log_directory(FileSystem& file_system, std::string directory,
                                             uint64_t salt);
 
-// A DeviceCheck: it reads the first block of each log file, until one is readable.
+// The DeviceCheck of the log files in directory.
 Task<Status> check_log_device(FileSystem& file_system, std::string directory);
 
 }  // namespace varve::log

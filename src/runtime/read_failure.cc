@@ -2,6 +2,18 @@
 
 namespace varve {
 
+Task<Status> check_file_readable(FileSystem& file_system, std::string path) {
+  constexpr int read_count = 10;
+  VARVE_CO_ASSIGN_OR_RETURN(const auto file,
+                            co_await file_system.open_file(path, OpenMode::existing));
+  for (int index = 0; index < read_count; ++index) {
+    VARVE_CO_ASSIGN_OR_RETURN(const Buffer bytes,
+                              co_await file->read(0, Buffer::direct_io_alignment));
+    if (bytes.empty()) co_return make_error(StatusCode::kNotFound, "path={} is empty", path);
+  }
+  co_return Status();
+}
+
 Task<Result<Buffer>> read_with_retries(File& file, uint64_t offset, size_t size) {
   constexpr int max_attempt_count = 3;
   for (int attempt_count = 1;; ++attempt_count) {

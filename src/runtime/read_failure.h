@@ -7,18 +7,25 @@
 // Tells the loss of some bytes from a transient error, and from an outage of their whole device.
 namespace varve {
 
-// Returns kUnavailable unless the device of some file can be read.
+// Returns kUnavailable unless check_file_readable succeeds for some file of a device.
 using DeviceCheck = std::function<Task<Status>()>;
 
+// Reads the first block of path several times, and fails if any read does, or if path is empty.
+Task<Status> check_file_readable(FileSystem& file_system, std::string path);
+
 // Repeats an operation that has failed. An outage that all replicas share must not discard their
-// copies, so a failure is conclusive only between two reads of the same device that succeed.
+// copies, so a failure is conclusive only if it recurs between checks of the same device that
+// succeed. With independent errors of any rate, that happens to under one operation in 10^5.
 template <typename T, typename Operation>
 Task<Result<T>> confirm_failure(Operation start_operation, DeviceCheck check_device) {
+  constexpr int max_round_count = 2;
   VARVE_CO_RETURN_IF_ERROR(co_await check_device());
-  Result<T> result = co_await start_operation();
-  if (result.ok()) co_return result;
-  VARVE_CO_RETURN_IF_ERROR(co_await check_device());
-  co_return absl::DataLossError(result.status().message());
+  for (int round_count = 1;; ++round_count) {
+    Result<T> result = co_await start_operation();
+    if (result.ok() || absl::IsUnavailable(result.status())) co_return result;
+    VARVE_CO_RETURN_IF_ERROR(co_await check_device());
+    if (round_count == max_round_count) co_return absl::DataLossError(result.status().message());
+  }
 }
 
 // Retries a failed read a few times.

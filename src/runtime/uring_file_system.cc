@@ -22,6 +22,7 @@ constexpr size_t max_transfer_size = gibibyte;
 Status make_file_error(std::string_view operation, std::string_view path, int error_number) {
   StatusCode code = StatusCode::kInternal;
   if (error_number == ENOENT) code = StatusCode::kNotFound;
+  if (error_number == EACCES || error_number == EPERM) code = StatusCode::kUnavailable;
   if (error_number == ENOSPC || error_number == EDQUOT) code = StatusCode::kResourceExhausted;
   return make_error(code, "{} path={} failed: {}", operation, path, format_errno(error_number));
 }

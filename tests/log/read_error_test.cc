@@ -41,6 +41,27 @@ TEST_F(LogReadErrorTest, OutageOfAllHoldersDevicesLosesNoBatch) {
   expect_no_loss();
 }
 
+TEST_F(LogReadErrorTest, IntermittentErrorsOfAnyRateLoseNoBatch) {
+  for (const double probability : {0.2, 0.4, 0.6, 0.85, 0.95}) {
+    set_read_error_probability(probability);
+    for (int count = 0; count < 5; ++count) stream_.recover().IgnoreError();
+  }
+  set_read_error_probability(0);
+  cluster_.run_for(1s);
+  expect_no_loss();
+}
+
+TEST_F(LogReadErrorTest, UnreadableSectorCostsOnlyItsBatchAtAStart) {
+  for (size_t index = 0; index < holder_count; ++index) {
+    cluster_.make_entry_unreadable(stream_.get_member(index), 3 + index);
+  }
+  for (size_t index = 0; index < holder_count; ++index) {
+    cluster_.restart_node(stream_.get_member(index));
+    EXPECT_GT(cluster_.get_log_status(stream_.get_member(index)).batch_bytes,
+              (entry_count - 1) * TestStream::default_payload_size);
+  }
+}
+
 TEST_F(LogReadErrorTest, StartDuringAnOutageOfTheDeviceFailsAndLosesNoBatch) {
   set_read_error_probability(1);
   for (size_t index = 0; index < holder_count; ++index) {

@@ -1,9 +1,11 @@
 #include "runtime/uring_file_system.h"
 
 #include <gmock/gmock.h>
+#include <unistd.h>
 
 #include <future>
 
+#include "runtime/read_failure.h"
 #include "support/uring_test.h"
 
 namespace varve {
@@ -42,6 +44,19 @@ TEST_P(UringFileSystemTest, ReadsAnyRangeAndStopsAtTheEndOfTheFile) {
   }
   EXPECT_EQ(run(file->read(0, SIZE_MAX)).value().size(), file_size);
   EXPECT_TRUE(run(file->read(UINT64_MAX, 1)).value().empty());
+}
+
+// As after a start under another user. A loss would make the store discard the file.
+TEST_P(UringFileSystemTest, FileWithoutPermissionIsNoLoss) {
+  create_file("data");
+  std::filesystem::permissions(root_.get_path("data"), perms::none);
+  const uid_t user_id = geteuid();
+  ASSERT_EQ(seteuid(user_id == 0 ? 65534 : user_id), 0);
+  const auto file = run(confirm_failure<std::unique_ptr<File>>(
+      [&] { return file_system_.open_file(root_.get_path("data"), OpenMode::existing); },
+      []() -> Task<Status> { co_return Status(); }));
+  ASSERT_EQ(seteuid(user_id), 0);
+  EXPECT_EQ(file.status().code(), StatusCode::kUnavailable);
 }
 
 TEST_P(UringFileSystemTest, WritesInPiecesAtTheGivenOffset) {

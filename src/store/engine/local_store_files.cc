@@ -313,7 +313,7 @@ Task<Result<std::unique_ptr<File>>> StoreFiles::open_required_file(FileKind kind
 
 Task<Status> StoreFiles::check_readable(size_t directory_index) {
   const std::string identity_path = get_path(FileKind::identity, 0, directory_index);
-  const Status status = (co_await read_file(identity_path, io_alignment)).status();
+  const Status status = co_await check_file_readable(file_system_, identity_path);
   if (status.ok()) co_return status;
   // The identity may be what is damaged. The reserve file has no written block to read.
   size_t checked_count = 0;
@@ -321,8 +321,8 @@ Task<Status> StoreFiles::check_readable(size_t directory_index) {
     const auto numbers = co_await list_directory(kind, directory_index);
     for (const uint64_t number : numbers.value_or(std::vector<uint64_t>())) {
       if (++checked_count > max_checked_file_count) break;
-      const auto bytes = co_await read_file(get_path(kind, number, directory_index), io_alignment);
-      if (bytes.ok() && !bytes->empty()) co_return Status();
+      const std::string path = get_path(kind, number, directory_index);
+      if ((co_await check_file_readable(file_system_, path)).ok()) co_return Status();
     }
   }
   co_return make_error(StatusCode::kUnavailable, "directory={} is unreadable: {}",

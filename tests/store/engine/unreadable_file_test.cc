@@ -78,6 +78,18 @@ TEST_F(UnreadableFileTest, StartOnAnUnreadableDeviceDiscardsNothing) {
   EXPECT_OK(verify_present({1, 2, 3}));
 }
 
+TEST_F(UnreadableFileTest, IntermittentErrorsOfAnyRateDeleteNothing) {
+  const ObjectNumbers numbers = make_number_range(0, 100);
+  ASSERT_OK(start());
+  ASSERT_OK(put(numbers));
+  for (const double probability : {0.2, 0.4, 0.6, 0.85, 0.95}) {
+    disk.get_options().read_error_probability = probability;
+    for (const uint64_t number : numbers) verify_present({number}).IgnoreError();
+    disk.get_options().read_error_probability = 0;
+    EXPECT_OK(verify_present(numbers)) << "probability=" << probability;
+  }
+}
+
 TEST_F(UnreadableFileTest, ScrubFindsThatTheFileOfAnOpenDescriptorIsDeleted) {
   ASSERT_OK(start());
   ASSERT_OK(put({1, 2, 3}));
