@@ -10,6 +10,7 @@
 
 **Still open.** By default the log is on the first device. Starting an empty log on another would turn a passing fault of several nodes' devices into the loss of their logs,
 and running without the log role is refused while a stream names the node. Setting `log_directory` avoids it.
+A fix is possible and was not tried: a node that runs its store while its log counts as down. Streams, the health and the removal guard would all need that new state. Meanwhile the failure costs one node, which the cluster tolerates.
 A stalled device receives no puts, but is left out only after `lost_after`, with its node: a process cannot end while its writes are stuck in the kernel.
 
 **Test.** `test_failed_first_device_is_left_out`. Its case with the log on that device is expected to fail.
