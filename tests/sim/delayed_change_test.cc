@@ -243,6 +243,14 @@ TEST(StaleChangeTest, SettlingCancelsAChangeThatNoNodeCouldEnd) {
   EXPECT_OK(cluster.check_state_is_final());
 }
 
+TEST(StaleChangeTest, SettlingAChangeWhoseRecordMayBeTrimmedDoesNotDenyIt) {
+  ChangeCluster cluster;
+  for (int attempt_count = 0; attempt_count < 2; ++attempt_count) {
+    const Status status = cluster.run(cluster.get_admin().settle_change("1-0123456789abcdef"));
+    EXPECT_EQ(status.code(), StatusCode::kUnknown) << status;
+  }
+}
+
 // Kills the command while the transaction that matches is delayed and its node is paused.
 void kill_command(ChangeCluster& cluster, bool (*matches)(const meta::Transaction&)) {
   cluster.set_fault(matches, [&](Host& host) {

@@ -9,6 +9,7 @@ struct StoreHolder {
   NodeId id{};
   bool is_member = false;
   bool is_usable = false;
+  bool has_pending_stripes = false;
   // An owner has an entry even if its published inventory lacks one.
   PartitionInventory inventory;
   TableVersion stripe_table_version{};
@@ -28,6 +29,7 @@ Result<StoreHolder> parse_holder(const PartitionTable& table, NodeId id,
   StoreHolder holder{.id = id, .is_member = table.members.contains(id)};
   holder.is_usable =
       holder.is_member && node.is_responsive && !node.report.inventory().has_failed_device();
+  holder.has_pending_stripes = node.report.inventory().has_pending_stripes();
   VARVE_ASSIGN_OR_RETURN(holder.inventory, parse_inventory(node.report.inventory()));
   for (PartitionIndex partition = 0; partition < partition_count; ++partition) {
     if (!table.entries[partition].has_owner(id)) continue;
@@ -108,7 +110,14 @@ void add_last_fragment_holders(const PartitionTable& table, GroupIndex index,
   for (const StoreHolder& holder : holders) {
     const bool is_former_holder = holder.is_usable && (holder.pending_groups.contains(index) ||
                                                        holder.stripe_table_version < table.version);
-    if (!group.has_member(holder.id) && !is_former_holder) continue;
+    if (!group.has_member(holder.id) && !is_former_holder) {
+      // It cannot say which groups it has fragments of, and no partition protects it.
+      if (!holder.is_usable && holder.has_pending_stripes && !incomplete_ids.empty() &&
+          unusable_ids.size() + incomplete_ids.size() > group.code.parity_count) {
+        ids.insert(holder.id);
+      }
+      continue;
+    }
     std::set<NodeId> lost_ids = unusable_ids;
     if (holder.is_usable) lost_ids.insert(incomplete_ids.begin(), incomplete_ids.end());
     lost_ids.insert(holder.id);
