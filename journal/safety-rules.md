@@ -77,6 +77,7 @@ build/sanitize/bin/varve_simulate 1 --count 20 --without-rule GUARD        # ran
 | No attachment opens while a restore commits. | `disk.attachment_waits_for_operation` | `disk`: `RestoreFencesAnAttachmentThatOpensWhileItCommits` | [bug-attachment-during-restore](bug-attachment-during-restore.md) |
 | A deletion fences. | `disk.deletion_fences_attachments` | `disk`: `DeletionFencesAfterAnUndeletion` | [bug-deletion-does-not-fence](bug-deletion-does-not-fence.md) |
 | A gateway resumes only at a request number of its own. | `nbd.check_last_request_number` | `disk`: `GatewayFailsIfAnotherClientRaisedItsRequestNumber` | [bug-foreign-resumption-drops-writes](bug-foreign-resumption-drops-writes.md) |
+| A resumption needs the attachment's secret. | `disk.resumption_needs_secret` | `disk`: `ForeignResumptionDropsNoWriteThatIsInFlight` | [bug-foreign-resumption-drops-writes](bug-foreign-resumption-drops-writes.md) |
 | A writer needs `--force` until it has detached. | `disk.writer_outlasts_connection` | `disk`: `RestoreNeedsForceUnderAnIdleWriterWhoseOwnerIsPaused` | [bug-unforced-change-under-writer](bug-unforced-change-under-writer.md) |
 | A detachment outlasts its owner. | `disk.record_detachments` | `disk`: `DisconnectedWritersOfASharedDiskFenceNobodyAfterChangesOfOwner` | [bug-disconnected-writers-fence-shared-disk](bug-disconnected-writers-fence-shared-disk.md) |
 | The pin of a gateway's export outlasts its server. | `disk.attachment_pin_outlasts_holder` | `disk`: `PastStateIsResumedAfterItsPurgeAndTheFailureOfItsServer` | [attachments-and-grants](attachments-and-grants.md) |
