@@ -6,6 +6,8 @@
 #include "disk/fold/unfolded_marking.h"
 #include "disk/io/disk_attachment.h"
 #include "disk/io/snapshot_attachment.h"
+#include "disk/io/snapshot_rate_limiter.h"
+#include "disk/io/snapshot_resumption.h"
 #include "disk/operations/owner_operations.h"
 #include "disk/ownership/owner_relay.h"
 #include "disk/retry.h"
@@ -107,7 +109,7 @@ Task<Result<exports::AttachResult>> DiskServer::attach(exports::AttachRequest re
       const bool has_id = request.is_resumable &&
                           context_.membership.get_cluster_version() >= meta::ClusterVersion::v2;
       const AttachmentId id{has_id ? context_.runtime.get_random() | snapshot_attachment_bit : 0};
-      co_return co_await attach_snapshot(std::move(version), id);
+      co_return co_await attach_snapshot(std::move(version), id, /*is_resumption=*/false);
     }
     locate_request.disk_id = DiskId{version.record.id()};
     locate_request.takes_idle_disk = true;
@@ -126,13 +128,16 @@ Task<Result<exports::AttachResult>> DiskServer::attach(exports::AttachRequest re
 }
 
 Task<Result<exports::AttachResult>> DiskServer::attach_snapshot(NamedVersion version,
-                                                                AttachmentId attachment_id) {
+                                                                AttachmentId attachment_id,
+                                                                bool is_resumption) {
   VARVE_CO_ASSIGN_OR_RETURN(
       PinnedVersion pinned,
       co_await pin_version(std::move(version.record), version.point, attachment_id));
-  VARVE_CO_ASSIGN_OR_RETURN(
-      std::unique_ptr<history::BlockMap> block_map,
-      co_await history::open_block_map_at(history_, pinned.version.head, pinned.version.sequence));
+  Result<std::unique_ptr<history::BlockMap>> opened_map = co_await snapshot_maps_.open_block_map(
+      DiskId{pinned.version.record.id()}, pinned.version.head, pinned.version.sequence);
+  // No gateway has learned the id of a new attachment, so none would ever detach it.
+  if (!opened_map.ok() && !is_resumption) pinned.pin->end_attachment();
+  VARVE_CO_ASSIGN_OR_RETURN(std::unique_ptr<history::BlockMap> block_map, std::move(opened_map));
   exports::ExportInfo info =
       make_snapshot_info(version.name, version.point, pinned.version, *block_map);
   info.attachment_id = attachment_id;
@@ -157,6 +162,10 @@ Task<Result<exports::AttachResult>> DiskServer::resume_snapshot(exports::AttachR
           static_cast<uint32_t>((context_.thread_index + 1) % thread_count)};
     }
   } else {
+    if (request.owner_unresponsive_duration == Duration::zero()) {
+      VARVE_CO_RETURN_IF_ERROR(co_await check_snapshot_is_not_throttled(
+          context_, disk_id, request.resumed_attachment_id, holder->get_id()));
+    }
     pin = co_await retry_with_backoff(timeout, [&](bool) {
       return pins_.copy_pin(disk_id, request.resumed_attachment_id, holder->get_id());
     });
@@ -169,16 +178,17 @@ Task<Result<exports::AttachResult>> DiskServer::resume_snapshot(exports::AttachR
         DiskId{version->record.id()} != request.resumed_disk_id) {
       co_return pin.status();
     }
-    co_return co_await attach_snapshot(*std::move(version), request.resumed_attachment_id);
+    co_return co_await attach_snapshot(*std::move(version), request.resumed_attachment_id,
+                                       /*is_resumption=*/true);
   }
   VARVE_CO_RETURN_IF_ERROR(pin.status());
   const PinRecord& record = (*pin)->get_record();
   VARVE_CO_ASSIGN_OR_RETURN(const Hash head_hash, parse_hash(record.head()));
   VARVE_CO_ASSIGN_OR_RETURN(history::DiskHead head,
                             co_await history::load_disk_head(history_, head_hash));
-  VARVE_CO_ASSIGN_OR_RETURN(auto block_map,
-                            co_await history::open_block_map_at(history_, std::move(head),
-                                                                SequenceNumber{record.sequence()}));
+  VARVE_CO_ASSIGN_OR_RETURN(
+      auto block_map, co_await snapshot_maps_.open_block_map(disk_id, std::move(head),
+                                                             SequenceNumber{record.sequence()}));
   exports::ExportInfo info{.disk_id = request.resumed_disk_id,
                            .attachment_id = request.resumed_attachment_id,
                            .size_bytes = block_map->get_size_bytes(),
@@ -193,8 +203,9 @@ Task<Result<exports::ExportInfo>> DiskServer::describe_export(std::string export
   if (std::holds_alternative<LatestPoint>(named.point)) co_return make_export_info(named.record);
   VARVE_CO_ASSIGN_OR_RETURN(const ResolvedVersion version,
                             co_await resolve_version(named.record, named.point));
-  VARVE_CO_ASSIGN_OR_RETURN(const auto block_map, co_await history::open_block_map_at(
-                                                      history_, version.head, version.sequence));
+  VARVE_CO_ASSIGN_OR_RETURN(const auto block_map,
+                            co_await snapshot_maps_.open_block_map(DiskId{version.record.id()},
+                                                                   version.head, version.sequence));
   co_return make_snapshot_info(named.name, named.point, version, *block_map);
 }
 
@@ -323,6 +334,12 @@ ProbeResponse DiskServer::handle_probe(const ProbeRequest& request) {
   response.set_is_stream_alive(true);
   response.set_stall_ns(stream->get_state().writer->get_stall_duration().count());
   response.set_lacks_etcd(stream->get_state().lacks_etcd());
+  const auto& limiters = stream->get_state().snapshot_rate_limiters;
+  if (const auto entry = limiters.find(DiskId{request.disk_id()}); entry != limiters.end()) {
+    const std::shared_ptr<SnapshotRateLimiter> limiter = entry->second.lock();
+    response.set_is_attachment_throttled(
+        limiter && limiter->is_attachment_throttled(AttachmentId{request.attachment_id()}));
+  }
   // A disk that was never attached here was just moved here, and its client is on the way.
   const std::shared_ptr<OwnedDisk> disk = stream->find_disk(DiskId{request.disk_id()});
   response.set_is_disk_idle(

@@ -2,6 +2,7 @@
 
 #include "disk/catalog/disk_point.h"
 #include "disk/catalog/head_pins.h"
+#include "disk/io/snapshot_map_loader.h"
 #include "disk/ownership/disk_locator.h"
 
 namespace varve::disk {
@@ -69,7 +70,8 @@ class DiskServer final : public exports::ExportProvider {
 
   Task<Result<NamedVersion>> find_export(std::string export_name);
   Task<Result<exports::AttachResult>> attach_snapshot(NamedVersion version,
-                                                      AttachmentId attachment_id);
+                                                      AttachmentId attachment_id,
+                                                      bool is_resumption);
   Task<Result<exports::AttachResult>> resume_snapshot(exports::AttachRequest request);
   Task<Result<OwnerResponse>> try_call_owner(OwnerRequest request);
   Task<Result<NodeId>> find_owner(DiskId disk_id);
@@ -81,6 +83,7 @@ class DiskServer final : public exports::ExportProvider {
 
   history::HistoryContext history_;
   ServerContext context_;
+  SnapshotMapLoader snapshot_maps_{history_, context_.options.history_cache_bytes};
   HeadPins pins_{context_.meta};
   StreamSupervisor streams_{context_};
   DiskAcquirer acquirer_{context_};

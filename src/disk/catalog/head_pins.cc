@@ -16,12 +16,12 @@ constexpr size_t max_abandoned_pin_count_per_disk = 4096;
 // copy of its creation could otherwise recreate it, and nobody would withdraw it.
 constexpr const char* pin_barrier_key = "pin_barrier";
 
+}  // namespace
+
 std::string get_pin_prefix(uint64_t attachment_id) {
   return attachment_id == 0 ? pin_key_prefix
                             : fmt::format("{}{:016x}/", pin_key_prefix, attachment_id);
 }
-
-}  // namespace
 
 HeadPins::Pin::Pin(HeadPins& pins, PinRecord record)
     : pins_(pins),

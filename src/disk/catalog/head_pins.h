@@ -12,6 +12,9 @@ namespace varve::disk {
 // record, and for at least this much cluster uptime.
 inline constexpr Duration abandoned_pin_lifetime = 1h;
 
+// The keys of an attachment's pins start with the result. Zero selects all pins.
+std::string get_pin_prefix(uint64_t attachment_id);
+
 // Publishes heads as temporary roots of garbage collection, and withdraws them. It outlives its
 // pins. Thread: one event loop.
 class HeadPins {

@@ -32,11 +32,11 @@ class RateLimiter {
     }
 
     // Charges the request at the first call, and again after reset_allowance.
-    bool try_start(const DiskSettings& settings, MonotonicTime now, uint64_t share_count = 1) {
+    bool try_start(const DiskSettings& settings, MonotonicTime now) {
       if (std::exchange(reset_count_, limiter_.reset_count_) != limiter_.reset_count_) {
         earlier_requests_used_until_ = limiter_.requests_used_until_.value_or(now);
         earlier_bytes_used_until_ = limiter_.bytes_used_until_.value_or(now);
-        start_time_ = limiter_.schedule_request(settings, payload_size_, now, share_count);
+        start_time_ = limiter_.schedule_request(settings, payload_size_, now);
         charge_count_ = limiter_.charge_count_;
       }
       return has_started_ = start_time_ <= now;
@@ -58,14 +58,12 @@ class RateLimiter {
     return settings.max_iops() != 0 || settings.max_bytes_per_second() != 0;
   }
 
-  // Accounts for a request and returns the time at which it may start. share_count limiters divide
-  // the limits equally.
+  // Accounts for a request and returns the time at which it may start.
   MonotonicTime schedule_request(const DiskSettings& settings, uint64_t payload_size,
-                                 MonotonicTime now, uint64_t share_count = 1) {
+                                 MonotonicTime now) {
     ++charge_count_;
-    return std::max(consume(requests_used_until_, share_count, settings.max_iops(), now),
-                    consume(bytes_used_until_, payload_size * share_count,
-                            settings.max_bytes_per_second(), now));
+    return std::max(consume(requests_used_until_, 1, settings.max_iops(), now),
+                    consume(bytes_used_until_, payload_size, settings.max_bytes_per_second(), now));
   }
 
   // Forgets all requests after a change of the limits. Those that wait must be scheduled again.

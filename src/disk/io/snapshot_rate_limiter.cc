@@ -1,5 +1,7 @@
 #include "disk/io/snapshot_rate_limiter.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <set>
 
 #include "disk/catalog/catalog.h"
@@ -16,21 +18,44 @@ SnapshotRateLimiter::SnapshotRateLimiter(meta::MetaStore& meta, DiskId disk_id)
   tasks_.spawn(follow_limits());
 }
 
+bool SnapshotRateLimiter::is_attachment_throttled(AttachmentId attachment_id) const {
+  return std::ranges::any_of(readers_, [&](const Reader& reader) {
+    return reader.attachment_id == attachment_id && reader.waiting_request_count > 0 &&
+           reader.running_request_count == 0;
+  });
+}
+
 bool SnapshotRateLimiter::has_limits() {
   has_request_.notify_all();
   return !has_tried_loading_ || RateLimiter::has_limits(settings_);
 }
 
-Task<> SnapshotRateLimiter::wait_for_allowance(uint64_t byte_count) {
+Task<> SnapshotRateLimiter::wait_for_allowance(Reader& reader, uint64_t byte_count) {
   while (!has_tried_loading_) co_await has_changed_.wait();
+  ++reader.waiting_request_count;
+  const absl::Cleanup remove_request = [&] { --reader.waiting_request_count; };
   RateLimiter::Reservation reservation(limiter_, byte_count);
   while (true) {
     const MonotonicTime now = Scheduler::get_current().get_monotonic_time();
-    if (reservation.try_start(settings_, now, share_count_)) co_return;
-    co_await has_changed_.wait_until(
-        std::min(reservation.get_start_time(), now + refresh_interval));
+    if (reservation.try_start(settings_, get_share_time(now))) co_return;
+    const MonotonicTime start_time =
+        base_time_ + (reservation.get_start_time() - base_share_time_) * share_count_;
+    co_await has_changed_.wait_until(std::min(start_time, now + refresh_interval));
     has_request_.notify_all();
   }
+}
+
+MonotonicTime SnapshotRateLimiter::get_share_time(MonotonicTime now) const {
+  return base_share_time_ + std::max<Duration>(now - base_time_, 0s) / share_count_;
+}
+
+void SnapshotRateLimiter::set_share_count(int64_t share_count) {
+  const MonotonicTime now = Scheduler::get_current().get_monotonic_time();
+  base_share_time_ = get_share_time(now);
+  // The other streams use the share of a new one until their next refresh.
+  const bool is_share_in_use = !has_tried_loading_ && share_count > 1;
+  base_time_ = std::max(base_time_, is_share_in_use ? now + refresh_interval : now);
+  share_count_ = share_count;
 }
 
 // A purged disk keeps its last limits.
@@ -55,7 +80,7 @@ Task<Status> SnapshotRateLimiter::load_limits() {
       stream_ids.insert(pin.value.stream_id());
     }
   }
-  share_count_ = std::max<uint64_t>(stream_ids.size(), 1);
+  set_share_count(std::max<int64_t>(std::ssize(stream_ids), 1));
   co_return Status();
 }
 

@@ -11,21 +11,40 @@ namespace varve::disk {
 // limits and the pins are read from etcd once a second. Thread: the stream's event loop.
 class SnapshotRateLimiter {
  public:
+  // The requests of one attachment.
+  struct Reader : ListHook {
+    AttachmentId attachment_id{};
+    size_t waiting_request_count = 0;
+    size_t running_request_count = 0;
+  };
+
   SnapshotRateLimiter(meta::MetaStore& meta, DiskId disk_id);
+
+  // reader is listed until it is destroyed.
+  void add_reader(Reader& reader) { readers_.push_back(reader); }
+  // Whether the limits alone keep the attachment from replying.
+  bool is_attachment_throttled(AttachmentId attachment_id) const;
 
   // Call it for each request.
   bool has_limits();
-  Task<> wait_for_allowance(uint64_t byte_count);
+  Task<> wait_for_allowance(Reader& reader, uint64_t byte_count);
 
  private:
+  // limiter_ has the disk's whole limits, and a clock that runs share_count_ times slower. A change
+  // of share_count_ thus applies to the requests that already wait.
+  MonotonicTime get_share_time(MonotonicTime now) const;
+  void set_share_count(int64_t share_count);
   Task<Status> load_limits();
   Task<> follow_limits();
 
   meta::MetaStore& meta_;
   const DiskId disk_id_;
   DiskSettings settings_;
-  uint64_t share_count_ = 1;
+  int64_t share_count_ = 1;
+  MonotonicTime base_time_ = Scheduler::get_current().get_monotonic_time();
+  MonotonicTime base_share_time_ = base_time_;  // The clock of limiter_ up to base_time_.
   RateLimiter limiter_;
+  IntrusiveList<Reader> readers_;
   bool has_tried_loading_ = false;
   Condition has_changed_;
   Condition has_request_;

@@ -38,6 +38,6 @@ std::vector<NodeId> list_successors(meta::NodeContext context, NodeId node_id);
 // Asks the writer of a stream about it.
 Task<Result<ProbeResponse>> probe_stream(meta::NodeContext context, StreamId stream_id,
                                          const log::StreamRecord& stream, DiskId disk_id,
-                                         Duration timeout);
+                                         Duration timeout, AttachmentId attachment_id = {});
 
 }  // namespace varve::disk

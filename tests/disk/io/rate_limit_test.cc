@@ -78,6 +78,55 @@ TEST_F(RateLimitTest, PastStatesOnAllNodesShareTheLimit) {
   EXPECT_NEAR(measure_requests(clients, 100, max_bytes_per_second / 50), 12, 0.5);
 }
 
+TEST_F(RateLimitTest, WaitingRequestOfAPastStateFollowsChangesOfItsShare) {
+  set_limit(max_bytes_per_second);
+  std::vector<std::optional<Status>> results(3);
+  Condition has_result;
+  TaskGroup requests;
+  const WallTime start_time = cluster_.get_wall_time();
+  for (size_t index = 0; index < results.size(); ++index) {
+    const TestClient client = cluster_.attach(index + 1, "a@1").value();
+    requests.spawn(
+        store_result(cluster_.get_node(index + 1).call(
+                         client.get_attachment().wait_for_rate_limit(8 * max_bytes_per_second)),
+                     results[index], has_result));
+    cluster_.run_for(100ms);
+  }
+  for (int second = 0; second < 27; ++second) {
+    cluster_.run_for(1s);
+    ASSERT_LE(8 * std::ranges::count(results, Status()),
+              (cluster_.get_wall_time() - start_time) / 1.0s);
+  }
+  EXPECT_TRUE(requests.empty());
+}
+
+// An older gateway tries to resume on another node whenever a reply takes more than a second.
+TEST_F(RateLimitTest, PastStateIsNotResumedElsewhereWhileItWaitsForItsLimit) {
+  set_limit(max_bytes_per_second);
+  const TestClient client =
+      cluster_.attach(1, {.export_name = "a@1", .is_resumable = true}).value();
+  const exports::ExportInfo& info = client.get_attachment().get_info();
+  exports::AttachRequest resumption{.export_name = "a@1", .is_resumable = true};
+  resumption.resumed_disk_id = info.disk_id;
+  resumption.resumed_attachment_id = info.attachment_id;
+  std::optional<Status> result;
+  Condition has_result;
+  TaskGroup requests;
+  requests.spawn(store_result(cluster_.get_node(1).call(client.get_attachment().wait_for_rate_limit(
+                                  8 * max_bytes_per_second)),
+                              result, has_result));
+  cluster_.run_for(1s);
+  EXPECT_THAT(cluster_.attach(2, resumption).status().ToString(),
+              testing::ContainsRegex("UNAVAILABLE.*rate limit"));
+
+  // A gateway that cannot reach node 1 is not refused.
+  exports::AttachRequest failover = resumption;
+  failover.owner_unresponsive_duration = 100ms;
+  EXPECT_OK(cluster_.attach(3, failover));
+  ASSERT_TRUE(cluster_.run_until([&] { return result.has_value(); }));
+  EXPECT_OK(cluster_.attach(2, resumption));
+}
+
 TEST_F(RateLimitTest, OpenPastStateFollowsChangesOfTheLimit) {
   const TestClient client = cluster_.attach(1, "a@1").value();
   EXPECT_LT(measure_requests({client}, 10, max_bytes_per_second), 0.1);
