@@ -63,14 +63,17 @@ Task<Result<bool>> EtcdGrantChecker::is_granted(std::string client_name, DiskId 
 
 Task<Result<std::vector<std::string>>> EtcdGrantChecker::list_granted_names(
     std::string client_name) {
-  VARVE_CO_ASSIGN_OR_RETURN(const meta::Revision revision,
-                            co_await disk::read_current_revision(meta_));
-  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult listing,
-                            co_await meta_.list(get_client_prefix(client_name), revision));
   std::vector<std::string> names;
-  for (const meta::KeyValue& entry : listing.entries) {
-    VARVE_CO_ASSIGN_OR_RETURN(const auto grant, meta::parse_versioned<admin::Grant>(entry));
-    names.push_back(grant.value.disk_name());
+  if (!validate_name(client_name).ok()) co_return names;
+  VARVE_CO_ASSIGN_OR_RETURN(const auto catalog, co_await disk::read_catalog(meta_));
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult listing,
+                            co_await meta_.list(get_client_prefix(client_name), catalog.revision));
+  std::set<std::string> grant_keys;
+  for (const meta::KeyValue& entry : listing.entries) grant_keys.insert(entry.key);
+  for (const auto& [record, revision] : catalog.disks) {
+    if (!record.is_deleted() &&
+        grant_keys.contains(get_grant_key(client_name, DiskId{record.id()})))
+      names.push_back(record.name());
   }
   co_return names;
 }

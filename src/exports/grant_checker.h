@@ -23,7 +23,7 @@ class GrantChecker {
   virtual Task<Result<bool>> may_resume(std::string client_name, DiskId disk_id) {
     return is_granted(std::move(client_name), disk_id);
   }
-  // The names may have passed to other disks since they were granted.
+  // Returns the names for which find_granted_disk would return an id.
   virtual Task<Result<std::vector<std::string>>> list_granted_names(std::string client_name) = 0;
   // Also returns if the grant was revoked before the call.
   virtual Task<> wait_until_revoked(std::string client_name, DiskId disk_id) = 0;

@@ -75,15 +75,9 @@ Task<Result<std::vector<std::string>>> ExportAccess::list_exports() const {
   VARVE_CO_ASSIGN_OR_RETURN(
       const auto grant_names,
       translate_grant_error(co_await thread_.grants->list_granted_names(peer_.name)));
-  const std::set<std::string> candidates(grant_names.begin(), grant_names.end());
-  std::vector<std::string> granted_names;
-  for (std::string& name : names) {
-    if (!candidates.contains(name)) continue;
-    const Status status = (co_await authorize_request({.export_name = name})).status();
-    if (absl::IsUnavailable(status)) co_return status;
-    if (status.ok()) granted_names.push_back(std::move(name));
-  }
-  co_return granted_names;
+  const std::set<std::string> granted_names(grant_names.begin(), grant_names.end());
+  std::erase_if(names, [&](const std::string& name) { return !granted_names.contains(name); });
+  co_return names;
 }
 
 }  // namespace varve::nbd

@@ -1,6 +1,7 @@
 #include "control/etcd_grant_checker.h"
 
 #include "control/grants.h"
+#include "disk/catalog/catalog.h"
 #include "meta/transactions.h"
 #include "runtime/combinators.h"
 #include "support/simulated_cluster.h"
@@ -44,6 +45,21 @@ TEST(EtcdGrantCheckerTest, RevokedGrantIsRefusedDespiteStaleReads) {
         }
         return {};
       });
+}
+
+TEST(EtcdGrantCheckerTest, ListsNoNameThatHasPassedToAnotherDisk) {
+  GrantCluster cluster;
+  meta::Transaction transaction;
+  for (const auto& [id, name] : {std::pair{1, "disk-1"}, {4, "disk-2"}}) {
+    disk::DiskRecord record;
+    record.set_id(id);
+    record.set_name(name);
+    transaction.put(disk::get_disk_key(DiskId{record.id()}), {}, record.SerializeAsString());
+  }
+  ASSERT_OK(cluster.run(cluster.meta->commit(transaction)));
+  for (const uint64_t id : {1, 2, 3}) cluster.grant_disk(DiskId{id});
+  EXPECT_THAT(cluster.run(cluster.checker.list_granted_names("client")).value(),
+              testing::ElementsAre("disk-1"));
 }
 
 TEST(EtcdGrantCheckerTest, ReportsOnlyTheRevokedGrants) {

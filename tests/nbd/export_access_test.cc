@@ -86,6 +86,13 @@ TEST_P(ExportAccessTest, ClientOpensOnlyGrantedDisk) {
   EXPECT_EQ(other_disk_.attachment_count, 0);
 }
 
+// Two reads of etcd for each of several hundred grants would outlast a gateway's attempt_timeout.
+TEST_P(ExportAccessTest, ListingLooksUpNoSingleGrant) {
+  ClientHandshake handshake = cluster_.start_handshake(address_, client_.get());
+  EXPECT_THAT(*cluster_.run(handshake.list_exports()), testing::ElementsAre("disk"));
+  EXPECT_EQ(cluster_.get_exports().grant_lookup_count, 0);
+}
+
 TEST_P(ExportAccessTest, ResumesOnlyAGrantedDiskId) {
   EXPECT_THAT(resume_attachment("disk", other_disk_.info.disk_id),
               HasError(StatusCode::kPermissionDenied, "not granted"));

@@ -69,6 +69,7 @@ struct MemoryExports {
   Duration owner_timeout = 400ms;
   Duration takeover_delay = 100ms;
   uint64_t attach_call_count = 0;
+  uint64_t grant_lookup_count = 0;
   // Runs at the start of each call of attach.
   std::function<void()> before_attach = [] {};
   // If set, every payload is stored before admission, which never completes, and is counted here.

@@ -8,6 +8,7 @@ class MemoryGrantChecker final : public exports::GrantChecker {
   explicit MemoryGrantChecker(MemoryExports& exports) : exports_(exports) {}
 
   Task<Result<DiskId>> find_granted_disk(std::string client_name, std::string disk_name) override {
+    ++exports_.grant_lookup_count;
     co_await sleep_for(1ms);
     co_return client_name == disk_name ? get_granted_id(client_name) : DiskId{};
   }
@@ -15,6 +16,7 @@ class MemoryGrantChecker final : public exports::GrantChecker {
     co_return get_granted_id(client_name) == disk_id;
   }
   Task<Result<std::vector<std::string>>> list_granted_names(std::string client_name) override {
+    if (get_granted_id(client_name) == DiskId{}) co_return std::vector<std::string>();
     co_return std::vector{client_name};
   }
   Task<> wait_until_revoked(std::string client_name, DiskId /*disk_id*/) override {
