@@ -77,7 +77,8 @@ NbdSession::NbdSession(NbdConnection& connection, ExportChoice choice,
       choice_(std::move(choice)),
       attachment_(attachment),
       buffer_pool_(buffer_pool),
-      quota_(buffer_pool.get_quota(attachment.get_info().disk_id)),
+      quota_(
+          buffer_pool.get_quota(attachment.get_info().disk_id, attachment.get_info().is_read_only)),
       options_(options),
       has_numbered_writes_(choice_.has_extension_flag(nbd_attach_flag_numbered)),
       output_(connection.get_socket()),
@@ -224,7 +225,8 @@ bool NbdSession::try_serve_without_disk(const NbdRequestHeader& request) {
 Task<> NbdSession::report_progress_periodically() {
   while (true) {
     co_await sleep_for(progress_report_interval);
-    channel_->report_progress();
+    // The reply of a running query is progress, and a report would hide that the query hangs.
+    if (queries_.empty()) channel_->report_progress();
   }
 }
 

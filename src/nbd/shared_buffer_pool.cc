@@ -13,16 +13,18 @@ constexpr uint64_t min_progress_size = 64 * kibibyte;
 
 }  // namespace
 
-std::shared_ptr<SharedBufferPool::DiskQuota> SharedBufferPool::get_quota(DiskId disk_id) {
-  std::shared_ptr<DiskQuota> quota = quotas_[disk_id].lock();
+std::shared_ptr<SharedBufferPool::DiskQuota> SharedBufferPool::get_quota(DiskId disk_id,
+                                                                         bool is_read_only) {
+  const std::pair key(disk_id, is_read_only);
+  std::shared_ptr<DiskQuota> quota = quotas_[key].lock();
   if (quota != nullptr) return quota;
   // NOLINTNEXTLINE(modernize-make-shared): it takes no deleter.
   quota = std::shared_ptr<DiskQuota>(new DiskQuota(2 * options_.max_connection_bytes),
-                                     [this, disk_id](DiskQuota* unused) {
-                                       quotas_.erase(disk_id);
+                                     [this, key](DiskQuota* unused) {
+                                       quotas_.erase(key);
                                        delete unused;
                                      });
-  quotas_[disk_id] = quota;
+  quotas_[key] = quota;
   return quota;
 }
 

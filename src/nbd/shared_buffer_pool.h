@@ -36,8 +36,9 @@ class SharedBufferPool {
         payload_bytes_(options.shared_buffer_bytes),
         total_bytes_(options.shared_buffer_bytes / 4 * 5) {}
 
-  // The id zero represents all handshakes.
-  std::shared_ptr<DiskQuota> get_quota(DiskId disk_id);
+  // The id zero represents all handshakes. A disk's read-only exports have a quota of their own,
+  // since in a gateway their requests hold it while they wait for their own rate limit.
+  std::shared_ptr<DiskQuota> get_quota(DiskId disk_id, bool is_read_only = false);
   Task<Permit> acquire_for_reply(DiskQuota& quota, uint64_t size);
   Task<Permit> acquire_for_payload(DiskQuota& quota, uint64_t size);
   std::optional<Permit> try_acquire_for_payload(DiskQuota& quota, uint64_t size);
@@ -79,7 +80,7 @@ class SharedBufferPool {
   const NbdServerOptions& options_;
   Semaphore payload_bytes_;
   Semaphore total_bytes_;
-  std::map<DiskId, std::weak_ptr<DiskQuota>> quotas_;
+  std::map<std::pair<DiskId, bool>, std::weak_ptr<DiskQuota>> quotas_;
   size_t pool_waiter_count_ = 0;
   size_t total_waiter_count_ = 0;  // With those that wait for a quota.
   IntrusiveList<EvictionWatch> eviction_watches_;

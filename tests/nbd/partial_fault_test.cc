@@ -1,5 +1,6 @@
 // One lost connection or link costs a pause, and a slow request is not restarted for ever.
 #include "nbd/nbd_cluster.h"
+#include "runtime/combinators.h"
 
 namespace varve::nbd {
 namespace {
@@ -147,6 +148,37 @@ TEST_F(PartialFaultTest, PastStateLeavesANodeThatOnlyRespondsToPings) {
   const auto client = cluster_.connect(NbdCluster::gateway_address, "disk@0");
   cluster_.get_exports().stalled_nodes = {0};
   EXPECT_OK(cluster_.run(client->read(0, 1), 3s));
+}
+
+TEST_F(PartialFaultTest, RateLimitedPastStateLeavesANodeWhoseReadsHang) {
+  const auto client = cluster_.connect(NbdCluster::gateway_address, "disk@0");
+  cluster_.get_exports().stalled_nodes = {0};
+  cluster_.get_disk().rate_limit_delay = 1s;
+  TaskGroup reads;
+  std::vector<std::optional<Result<Buffer>>> results(60);
+  Condition has_result;
+  for (auto& result : results) reads.spawn(store_result(client->read(0, 1), result, has_result));
+  cluster_.run_for(10s);
+  EXPECT_TRUE(results.front().has_value());
+}
+
+TEST_F(PartialFaultTest, WaitingReadsOfAPastStateDoNotDelayItsLiveDisk) {
+  const auto live_client = cluster_.connect(NbdCluster::gateway_address);
+  cluster_.get_exports().serves_past_states_anywhere = true;
+  std::vector<std::unique_ptr<NbdClient>> backup_clients(3);
+  for (auto& client : backup_clients)
+    client = cluster_.connect(NbdCluster::gateway_address, "disk@0");
+  cluster_.get_disk().rate_limit_delay = 1min;
+  TaskGroup reads;
+  std::vector<std::optional<Result<Buffer>>> results(32 * backup_clients.size());
+  Condition has_result;
+  for (size_t index = 0; index < results.size(); ++index) {
+    NbdClient& client = *backup_clients[index % backup_clients.size()];
+    reads.spawn(store_result(client.read(0, mebibyte), results[index], has_result));
+  }
+  cluster_.run_for(1s);
+  cluster_.get_disk().rate_limit_delay = 0s;  // The requests of the backup keep waiting.
+  EXPECT_OK(cluster_.run(live_client->read(0, mebibyte), 1s));
 }
 
 TEST_F(PartialFaultTest, RateLimitedWriteCompletesThroughARelay) {
