@@ -3,7 +3,7 @@
 import os
 import subprocess
 
-from local_cluster import BINARY, MEBIBYTE, TIMEOUT, run_program
+from local_cluster import BINARY, MEBIBYTE, TIMEOUT, run_program, wait_until
 from nbd_client import NbdClient
 
 
@@ -62,3 +62,25 @@ def test_export_waits_for_a_bandwidth_limit_beyond_its_timeout(cluster):
     path = cluster.scratch_directory / "limited.raw"
     cluster.run("disk", "export", "limited", path)
     assert path.read_bytes() == contents
+
+
+def test_export_waits_for_the_bandwidth_limit_of_a_purged_disk(cluster):
+    contents = os.urandom(2 * MEBIBYTE)
+    cluster.create_disk("limited", len(contents))
+    with NbdClient(cluster.nodes[1].address, "limited") as client:
+        client.write(0, contents[:4096])
+        client.write(MEBIBYTE, contents[MEBIBYTE:])
+    cluster.run("disk", "set", "limited", "--max-bandwidth", "31K")  # The second chunk takes 33 s.
+    path = cluster.scratch_directory / "limited.raw"
+
+    def has_first_chunk():
+        return any(partial_path.read_bytes().startswith(contents[:4096])
+                   for partial_path in path.parent.glob("limited.raw.partial-*"))
+
+    with subprocess.Popen([BINARY, "disk", "export", "limited", path],
+                          env=cluster.environment) as export:
+        wait_until(has_first_chunk, "the export had begun")
+        cluster.run("disk", "delete", "limited", "--force")
+        cluster.run("disk", "purge", "limited", "--yes")
+        assert export.wait(TIMEOUT) == 0
+    assert path.read_bytes() == contents[:4096].ljust(MEBIBYTE, b"\0") + contents[MEBIBYTE:]

@@ -17,6 +17,7 @@ constexpr uint64_t max_window_bytes = 256 * mebibyte;
 constexpr size_t max_window_chunk_count = 8192;
 constexpr Duration attach_timeout = 10s;
 constexpr Duration request_timeout = 30s;
+constexpr Duration limit_refresh_interval = 1s;
 constexpr size_t max_failure_count = 10;
 // One server thread fetches and verifies fewer blocks than the client can write.
 constexpr size_t max_export_connection_count = 4;
@@ -75,13 +76,21 @@ struct CopyEndpoints {
   size_t max_connection_count = 1;
 };
 
+std::vector<std::string> list_nbd_addresses(const Session& session,
+                                            const admin::DiskDetails& disk) {
+  if (disk.nbd_addresses().empty()) return session.config.list_server_addresses(node::Service::nbd);
+  return {disk.nbd_addresses().begin(), disk.nbd_addresses().end()};
+}
+
 // Copies the chunks that hold data, window by window. Repeating a window is harmless.
 class DiskCopy {
  public:
-  DiskCopy(Session& session, std::vector<std::string> addresses, std::string export_name,
+  DiskCopy(Session& session, const admin::DiskDetails& disk, std::string export_name,
            CopyEndpoints endpoints)
       : session_(session),
-        addresses_(std::move(addresses)),
+        addresses_(list_nbd_addresses(session, disk)),
+        disk_id_(disk.disk().id()),
+        max_bytes_per_second_(disk.disk().max_bytes_per_second()),
         export_name_(std::move(export_name)),
         endpoints_(std::move(endpoints)) {}
 
@@ -179,23 +188,37 @@ class DiskCopy {
     TaskGroup tasks;
     tasks.spawn(store_result(for_each_concurrently(chunks.size(), concurrency, copy_indexed_chunk),
                              status, has_progress));
+    tasks.spawn(follow_bandwidth_limit(last_progress_time));
     // On a slow link each chunk waits behind the others, so none has a deadline of its own.
     while (!status) {
       if (co_await has_progress.wait_for(request_timeout) || status) continue;
-      const Duration timeout = request_timeout + co_await query_rate_limit_delay();
-      if (status || session_.runtime.get_monotonic_time() - last_progress_time < timeout) continue;
+      const Duration timeout = get_request_timeout();
+      if (session_.runtime.get_monotonic_time() - last_progress_time < timeout) continue;
       co_return make_error(StatusCode::kDeadlineExceeded, "no chunk was copied for {} s",
                            timeout / 1s);
     }
     co_return *status;
   }
 
-  // Returns how long a chunk may wait for the disk's current bandwidth limit; zero if unknown.
-  Task<Duration> query_rate_limit_delay() {
-    const Result<admin::DiskDetails> details =
-        co_await session_.admin.describe_disk(export_name_.substr(0, export_name_.find('@')));
-    const uint64_t rate = details.ok() ? details->disk().max_bytes_per_second() : 0;
-    co_return std::chrono::seconds(rate == 0 ? 0 : max_limit_share_count * max_chunk_size / rate);
+  // Reads the limit while the copy makes no progress. Like the servers, it keeps the last one after
+  // a purge of the disk, and without etcd.
+  Task<> follow_bandwidth_limit(const MonotonicTime& last_progress_time) {
+    while (true) {
+      co_await sleep_for(limit_refresh_interval);
+      if (session_.runtime.get_monotonic_time() - last_progress_time < limit_refresh_interval)
+        continue;
+      const Result<admin::DiskDetails> details =
+          co_await session_.admin.describe_disk(export_name_.substr(0, export_name_.find('@')));
+      if (details.ok() && details->disk().id() == disk_id_)
+        max_bytes_per_second_ = details->disk().max_bytes_per_second();
+    }
+  }
+
+  // Any request may queue behind the chunks that wait for the disk's bandwidth limit.
+  Duration get_request_timeout() const {
+    if (max_bytes_per_second_ == 0) return request_timeout;
+    return request_timeout +
+           std::chrono::seconds(max_limit_share_count * max_chunk_size / max_bytes_per_second_);
   }
 
   Task<Result<Window>> plan_window(nbd::NbdClient& client) {
@@ -203,7 +226,7 @@ class DiskCopy {
     while (window.end_offset < size_ && !window.is_full()) {
       VARVE_CO_ASSIGN_OR_RETURN(
           const ExtentList extents,
-          co_await run_with_timeout(request_timeout,
+          co_await run_with_timeout(get_request_timeout(),
                                     endpoints_.get_allocation(client, window.end_offset)));
       uint64_t extent_end = window.end_offset;
       for (const exports::AllocationExtent& extent : extents) {
@@ -243,6 +266,8 @@ class DiskCopy {
 
   Session& session_;
   std::vector<std::string> addresses_;
+  uint64_t disk_id_;
+  uint64_t max_bytes_per_second_;  // The disk's last known limit.
   std::string export_name_;
   CopyEndpoints endpoints_;
   std::map<size_t, std::unique_ptr<nbd::NbdClient>> clients_;  // By index in addresses_.
@@ -251,17 +276,11 @@ class DiskCopy {
   uint64_t copied_offset_ = 0;
 };
 
-std::vector<std::string> list_nbd_addresses(const Session& session,
-                                            const admin::DiskDetails& disk) {
-  if (disk.nbd_addresses().empty()) return session.config.list_server_addresses(node::Service::nbd);
-  return {disk.nbd_addresses().begin(), disk.nbd_addresses().end()};
-}
-
 }  // namespace
 
 Task<Status> upload_image(Session& session, ImageSource& source, std::string disk_name) {
   VARVE_CO_ASSIGN_OR_RETURN(const auto disk, co_await session.admin.describe_disk(disk_name));
-  DiskCopy copy(session, list_nbd_addresses(session, disk), disk_name,
+  DiskCopy copy(session, disk, disk_name,
                 {.get_allocation = [&](nbd::NbdClient&,
                                        uint64_t offset) { return source.get_allocation(offset); },
                  .read = [&](nbd::NbdClient&, uint64_t offset,
@@ -284,8 +303,7 @@ Task<Result<ExportSummary>> export_disk(Session& session, admin::Version version
   const auto write_file = [&](nbd::NbdClient&, uint64_t offset, Buffer data) -> Task<Status> {
     co_return output->write_at(offset, std::move(data));
   };
-  DiskCopy copy(session, list_nbd_addresses(session, disk),
-                fmt::format("{}@{}", version.name(), resolved.sequence()),
+  DiskCopy copy(session, disk, fmt::format("{}@{}", version.name(), resolved.sequence()),
                 {.get_allocation = read_nbd_allocation,
                  .read = &nbd::NbdClient::read,
                  .write = write_file,
