@@ -34,6 +34,10 @@ bool is_etcd_authority_being_replaced(const node::ClusterConfig& config) {
   return node::is_existing_path(get_authority_paths(config, next_etcd_authority_name).first);
 }
 
+bool is_etcd_member_credential(const node::ClusterConfig& config, const node::Path& directory) {
+  return directory.parent_path().parent_path() == config.directory / "etcd";
+}
+
 // A credential that is written meanwhile would trust only one of the two authorities.
 Status check_etcd_authority_is_stable(const node::ClusterConfig& config) {
   if (!is_etcd_authority_being_replaced(config)) return {};
@@ -130,6 +134,7 @@ Result<std::vector<node::Path>> replace_etcd_authority(const node::ClusterConfig
   std::set<node::Path> candidates;
   VARVE_RETURN_IF_ERROR(find_credential_directories(config.directory, candidates));
   std::vector<node::Path> directories;
+  std::vector<node::Path> revoked_member_directories;
   for (const node::Path& directory : candidates) {
     const rpc::TlsFiles files = node::get_tls_files(directory);
     Status status = next.check_credential(files, config.revoked_credentials);
@@ -140,6 +145,8 @@ Result<std::vector<node::Path>> replace_etcd_authority(const node::ClusterConfig
                           directory.string());
       }
     }
+    if (absl::IsUnauthenticated(status) && is_etcd_member_credential(config, directory))
+      revoked_member_directories.push_back(directory);
     if (absl::IsNotFound(status) || absl::IsUnauthenticated(status)) continue;
     VARVE_RETURN_IF_ERROR(status);
     directories.push_back(directory);
@@ -152,6 +159,11 @@ Result<std::vector<node::Path>> replace_etcd_authority(const node::ClusterConfig
     if (step == 2) VARVE_RETURN_IF_ERROR(next.adopt_credential(files));
   }
   if (step != 3) return directories;
+  for (const node::Path& directory : revoked_member_directories) {
+    const rpc::TlsFiles files = node::get_tls_files(directory);
+    VARVE_RETURN_IF_ERROR(next.adopt_credential(files, /*should_replace_key=*/true));
+    VARVE_RETURN_IF_ERROR(rpc::CertificateAuthority::write_trusted_authorities(trusted, files));
+  }
   const auto [certificate_path, key_path] = get_authority_paths(config, etcd_authority_name);
   VARVE_RETURN_IF_ERROR(next.save(certificate_path, key_path));
   for (const node::Path& path : {next_certificate_path, next_key_path}) {

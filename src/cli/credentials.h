@@ -22,7 +22,8 @@ Result<std::vector<node::Path>> renew_credentials(const node::ClusterConfig& con
 // One of the three steps that replace etcd's authority while every process keeps its access: trust
 // a new authority too, sign the credentials with it, and stop trusting the former one. Each step
 // rewrites the credentials in config.directory that are not revoked, and returns their directories.
-// Steps 1 and 2 can be repeated.
+// Steps 1 and 2 can be repeated. Step 3 also gives each revoked etcd member a new key for its
+// replacement, and omits that directory, which must not reach the revoked host.
 Result<std::vector<node::Path>> replace_etcd_authority(const node::ClusterConfig& config, int step);
 
 // Returns nothing while expiry_time is more than 90 days away.

@@ -206,9 +206,18 @@ Status CertificateAuthority::check_credential(const TlsFiles& files,
   return {};
 }
 
-Status CertificateAuthority::adopt_credential(const TlsFiles& files) const {
+Status CertificateAuthority::adopt_credential(const TlsFiles& files,
+                                              bool should_replace_key) const {
   VARVE_ASSIGN_OR_RETURN(const auto certificate,
                          read_pem_file(files.certificate_path, PEM_read_bio_X509, X509_free));
+  if (should_replace_key) {
+    const std::shared_ptr<EVP_PKEY> key = generate_key();
+    if (X509_set_pubkey(certificate.get(), key.get()) != 1) {
+      return make_error(StatusCode::kInternal, "cannot replace the key of path={}: {}",
+                        files.certificate_path, take_openssl_error());
+    }
+    VARVE_RETURN_IF_ERROR(write_private_key(files.private_key_path, key.get()));
+  }
   VARVE_RETURN_IF_ERROR(set_validity(certificate.get(), certificate_.get()));
   X509_EXTENSION_free(X509_delete_ext(
       certificate.get(), X509_get_ext_by_NID(certificate.get(), NID_authority_key_identifier, -1)));

@@ -36,8 +36,9 @@ class CertificateAuthority {
   // Returns kUnauthenticated if the certificate in files is revoked, and otherwise kNotFound unless
   // this authority issued it.
   Status check_credential(const TlsFiles& files, std::span<const std::string> revoked_names) const;
-  // Signs the certificate in files again, as one of this authority. Its key stays.
-  Status adopt_credential(const TlsFiles& files) const;
+  // Signs the certificate in files again, as one of this authority. Its key stays, unless
+  // should_replace_key is set.
+  Status adopt_credential(const TlsFiles& files, bool should_replace_key = false) const;
   // Makes the holder of files trust exactly these authorities.
   static Status write_trusted_authorities(std::span<const CertificateAuthority> authorities,
                                           const TlsFiles& files);

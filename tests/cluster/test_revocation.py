@@ -1,6 +1,7 @@
 """A revoked credential stays revoked on every node, and a revoked node loses its access to etcd."""
 
 import re
+import shutil
 import signal
 import ssl
 import urllib.request
@@ -131,6 +132,62 @@ def test_replacing_the_etcd_authority_ends_the_access_of_a_revoked_node(cluster)
     assert count_accepting_members(cluster.directory / "nodes/1/etcd-credentials") == NODE_COUNT
     cluster.create_disk("disk", MEBIBYTE)
     assert str(credentials) not in cluster.run_json("cluster", "renew")["directories"]
+
+
+def test_etcd_member_of_a_revoked_host_is_replaced_with_a_new_key(cluster):
+    """Follows security.md, "Revoking a node", and then operations.md, "etcd members"."""
+    processes = start_processes(cluster)
+    revoked_credentials = shutil.copytree(cluster.directory / "etcd/3/credentials",
+                                          cluster.scratch_directory / "revoked-credentials")
+
+    def run_etcdctl(*arguments):
+        credentials = cluster.directory / "etcd/1/credentials"
+        return run_program(
+            "etcdctl", f"--endpoints=https://{cluster.get_etcd_address(1)}",
+            f"--cacert={credentials}/ca-cert.pem", f"--cert={credentials}/client-cert.pem",
+            f"--key={credentials}/client-key.pem", *arguments).stdout
+
+    def count_healthy_members():
+        return [member["state"] for member in cluster.get_status()["etcd_members"]].count("up")
+
+    def restart_processes(numbers):
+        for (start, number), process in processes.items():
+            if number in numbers:
+                process.kill()
+                process.wait()
+                processes[start, number] = start(number)
+
+    member = next(line for line in run_etcdctl("member", "list").splitlines() if "etcd-3" in line)
+    run_etcdctl("member", "remove", member.split(",")[0])
+    revoked_member = processes.pop((cluster.start_etcd_member, 3))
+    revoked_member.kill()
+    revoked_member.wait()
+    config_path = cluster.directory / "cluster.toml"
+    config = config_path.read_text()
+    config_path.write_text('revoked_credentials = ["etcd-3"]\n' + config)
+    replacement_credentials = cluster.directory / "etcd/3/credentials"
+    for step in (1, 2, 3):
+        result = cluster.run_json("cluster", "renew", "--replace-etcd-authority", step)
+        assert str(replacement_credentials) not in result["directories"]
+    # The preceding test covers the restarts between the steps.
+    restart_processes(NUMBERS)
+    wait_until(lambda: count_healthy_members() == NODE_COUNT - 1, "four etcd members were up")
+
+    config_path.write_text(config)
+    run_etcdctl("member", "add", "etcd-3", "--peer-urls",
+                f"https://{cluster.get_etcd_address(3, 1)}")
+    shutil.rmtree(cluster.scratch_directory / "host-etcd-3")
+    member_config_path = cluster.directory / "etcd/3/etcd.yaml"
+    member_config_path.write_text(member_config_path.read_text().replace('"new"', '"existing"'))
+    cluster.start_etcd_member(3)
+    wait_until(lambda: count_healthy_members() == NODE_COUNT, "every etcd member was up")
+    cluster.wait_until_healthy()
+
+    assert not any(fetch_page(cluster.get_etcd_address(number), "/version", revoked_credentials)
+                   for number in NUMBERS)
+    assert ((revoked_credentials / "client-key.pem").read_text()
+            != (replacement_credentials / "client-key.pem").read_text())
+    assert str(replacement_credentials) in cluster.run_json("cluster", "renew")["directories"]
 
 
 def test_certificate_expiry_of_each_etcd_member_is_exported(cluster):
