@@ -15,6 +15,8 @@ struct DiskAdmission {
   uint64_t finish_tag = 0;             // Of its last write in the fair queue.
   // The time at which the guaranteed rate has paid for all its writes.
   MonotonicTime guarantee_used_until;
+  // When the latest requested fold of a rate-limited disk began, or is to begin.
+  MonotonicTime requested_fold_time = MonotonicTime::min();
 };
 
 }  // namespace varve::disk

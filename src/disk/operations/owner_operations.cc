@@ -11,6 +11,16 @@ namespace varve::disk {
 namespace {
 
 constexpr Duration disconnect_timeout = 250ms;
+constexpr Duration min_limited_fold_interval = 1s;
+
+// Any client of a disk can request a fold of its whole stream by naming NAME@now. The requests that
+// wait share one fold.
+Task<> wait_for_fold_allowance(OwnedDisk& disk, MonotonicTime now) {
+  if (disk.unfolded.empty() || !RateLimiter::has_limits(disk.get_settings())) co_return;
+  MonotonicTime& fold_time = disk.admission.requested_fold_time;
+  if (fold_time <= now) fold_time = std::max(now, fold_time + min_limited_fold_interval);
+  co_await sleep_until(fold_time);
+}
 
 Task<Status> fold_entries(OwnedStream& stream, OwnedDisk& disk) {
   if (disk.unfolded.empty()) co_return Status();
@@ -206,6 +216,7 @@ Task<Result<OwnerResponse>> perform_owner_request(LocalDisk local, OwnerRequest 
   ServerContext& context = local.stream->get_state().context;
   OwnerResponse response;
   if (request.has_fold()) {
+    co_await wait_for_fold_allowance(disk, context.runtime.get_monotonic_time());
     VARVE_CO_RETURN_IF_ERROR(co_await fold_entries(*local.stream, disk));
     // A fold skips a disk that is handed over meanwhile.
     if (disk.is_closed() && is_rule_enforced("disk.fold_request_follows_handover")) {

@@ -127,6 +127,23 @@ TEST_F(RateLimitTest, PastStateIsNotResumedElsewhereWhileItWaitsForItsLimit) {
   EXPECT_OK(cluster_.attach(2, resumption));
 }
 
+TEST_F(RateLimitTest, ClientsOfALimitedDiskForceOneFoldASecond) {
+  set_limit(max_bytes_per_second);
+  const TestClient writer = cluster_.attach(0, "a").value();
+  const WallTime start_time = cluster_.get_wall_time();
+  for (size_t node_index = 0; node_index < DiskCluster::node_count; ++node_index) {
+    ASSERT_OK(cluster_.write_text(writer, "next"));
+    exports::ExportProvider& provider = cluster_.get_service(node_index).get_export_provider(0);
+    ASSERT_OK(cluster_.run(
+        cluster_.get_node(node_index).call(for_each_concurrently(8, 8, [&](size_t) -> Task<Status> {
+          co_return (co_await provider.describe_export("a@now")).status();
+        }))));
+  }
+  const double elapsed_seconds = (cluster_.get_wall_time() - start_time) / 1.0s;
+  EXPECT_GE(elapsed_seconds, 4);
+  EXPECT_LT(elapsed_seconds, 6);
+}
+
 TEST_F(RateLimitTest, OpenPastStateFollowsChangesOfTheLimit) {
   const TestClient client = cluster_.attach(1, "a@1").value();
   EXPECT_LT(measure_requests({client}, 10, max_bytes_per_second), 0.1);
