@@ -2,7 +2,7 @@
 
 **Found by** a model reading the limiter of past states, and confirmed in the simulator.
 
-**How it showed.** A client opened a state on three nodes in turn, and sent one large read to each. They ran at the whole limit, at a half and at a third of it.
+**How it showed.** A client opened a state on three nodes in turn, and sent one large read to each. They ran at the whole limit, at a half and at a third of it, so 44 MiB passed a limit of 1 MiB/s in 24 s.
 
 **Cause.** A request was charged once, with the number of shares that its server had last seen. Servers also learn of a new share only at their next refresh, up to a second later.
 

@@ -78,24 +78,26 @@ TEST_F(RateLimitTest, PastStatesOnAllNodesShareTheLimit) {
   EXPECT_NEAR(measure_requests(clients, 100, max_bytes_per_second / 50), 12, 0.5);
 }
 
+// At the share that it has on arrival, each request would take 24 s.
 TEST_F(RateLimitTest, WaitingRequestOfAPastStateFollowsChangesOfItsShare) {
   set_limit(max_bytes_per_second);
-  std::vector<std::optional<Status>> results(3);
-  Condition has_result;
+  uint64_t allowed_bytes = 0;
+  const auto send_request = [&](TestClient client, uint64_t byte_count) -> Task<> {
+    EXPECT_OK(co_await cluster_.get_node(client.node_index)
+                  .call(client.get_attachment().wait_for_rate_limit(byte_count)));
+    allowed_bytes += byte_count;
+  };
   TaskGroup requests;
   const WallTime start_time = cluster_.get_wall_time();
-  for (size_t index = 0; index < results.size(); ++index) {
-    const TestClient client = cluster_.attach(index + 1, "a@1").value();
-    requests.spawn(
-        store_result(cluster_.get_node(index + 1).call(
-                         client.get_attachment().wait_for_rate_limit(8 * max_bytes_per_second)),
-                     results[index], has_result));
+  for (const size_t share_count : {1, 2, 3}) {
+    requests.spawn(send_request(cluster_.attach(share_count, "a@1").value(),
+                                24 * max_bytes_per_second / share_count));
     cluster_.run_for(100ms);
   }
-  for (int second = 0; second < 27; ++second) {
+  for (int second = 0; second < 75; ++second) {
     cluster_.run_for(1s);
-    ASSERT_LE(8 * std::ranges::count(results, Status()),
-              (cluster_.get_wall_time() - start_time) / 1.0s);
+    ASSERT_LE(allowed_bytes,
+              max_bytes_per_second * ((cluster_.get_wall_time() - start_time) / 1.0s));
   }
   EXPECT_TRUE(requests.empty());
 }

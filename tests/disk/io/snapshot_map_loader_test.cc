@@ -21,6 +21,7 @@ class SnapshotMapLoaderTest : public testing::Test {
 
 TEST_F(SnapshotMapLoaderTest, AttachmentsOfOneStateShareItsOverlayAcrossFolds) {
   const TestClient writer = cluster_.attach(0, "a").value();
+  ASSERT_OK(cluster_.attach(1, "a@1"));  // No further overlay fits beside that of a@2.
   for (int count = 0; count < 10; ++count) {
     const Result<TestClient> client = cluster_.attach(1, "a@2");
     ASSERT_OK(client);
