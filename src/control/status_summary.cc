@@ -98,6 +98,8 @@ class StatusBuilder {
         if (!record.is_draining())
           ++(store_node->second.report.is_full() ? full_node_count_ : non_full_node_count_);
       } else if (!record.store_address().empty()) {
+        // It has returned after lost_after, or its device has failed, so repair may be incomplete.
+        holds_objects = observation_.store->under_replicated_partition_count > 0;
         add_reason(Health::degraded, "node {} is joining the partition table", record.id());
       }
     }

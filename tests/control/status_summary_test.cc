@@ -123,6 +123,17 @@ TEST(StatusSummaryTest, NodeIsDrainedOnlyOnceNoUnfoldedSegmentNamesIt) {
   EXPECT_FALSE(summarize_cluster(observation).nodes(0).is_drained());
 }
 
+TEST(StatusSummaryTest, NodeOutsideThePartitionTableIsDrainedOnlyAfterRepair) {
+  constexpr NodeId id{1};
+  ClusterObservation observation = observe_healthy_cluster();
+  observation.nodes[id].set_is_draining(true);
+  observation.store->nodes.erase(id);
+  observation.store->under_replicated_partition_count = 1;
+  EXPECT_FALSE(summarize_cluster(observation).nodes(0).is_drained());
+  observation.store->under_replicated_partition_count = 0;
+  EXPECT_TRUE(summarize_cluster(observation).nodes(0).is_drained());
+}
+
 TEST(StatusSummaryTest, WarnsBeforeANodeIsFull) {
   ClusterObservation observation = observe_healthy_cluster();
   store::StoreReport& report = observation.store->nodes[NodeId{3}].report;

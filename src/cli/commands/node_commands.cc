@@ -36,6 +36,9 @@ struct DrainArguments {
 };
 
 Task<Status> wait_until_drained(Session& session, NodeId id) {
+  // A status can come from a server whose view of the nodes precedes the drain.
+  constexpr int max_stale_poll_count = 10;
+  int in_service_poll_count = 0;
   const ProgressLine progress(fmt::format("Draining node {}", id));
   while (true) {
     VARVE_CO_ASSIGN_OR_RETURN(const auto status, co_await session.admin.get_status());
@@ -44,6 +47,11 @@ Task<Status> wait_until_drained(Session& session, NodeId id) {
     if (node == status.nodes().end() || node->state() == "lost") {
       co_return make_error(StatusCode::kFailedPrecondition, "node {} is lost, so it cannot drain",
                            id);
+    }
+    in_service_poll_count = node->state() == "up" ? in_service_poll_count + 1 : 0;
+    if (in_service_poll_count > max_stale_poll_count) {
+      co_return make_error(StatusCode::kFailedPrecondition,
+                           "the drain of node {} was cancelled by another command", id);
     }
     co_await sleep_for(500ms);
   }
