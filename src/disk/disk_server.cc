@@ -364,6 +364,8 @@ Task<Result<std::variant<OwnerResponse, exports::LocalOwner>>> DiskServer::serve
   // The caller cannot tell these codes from a failed connection, after which it knows nothing.
   if (is_retryable_error(response.status()))
     co_return absl::AbortedError(response.status().message());
+  if (response.ok() && local->stream->get_fold_pipeline().has_active_requested_fold())
+    response->set_has_active_requested_fold(true);
   co_return response;
 }
 

@@ -20,7 +20,11 @@ constexpr size_t max_concurrent_disk_count = 32;
 constexpr Duration retry_delay = 200ms;
 constexpr Duration persistent_failure_duration = 5s;
 constexpr Duration stall_duration = 30s;
+// The status names a stalled fold for stall_duration before the commands that await it fail.
+constexpr Duration stall_timeout = 2 * stall_duration;
+constexpr Duration stall_poll_interval = 1s;
 constexpr Duration space_poll_interval = 1s;
+constexpr const char* timeout_message = "timed out waiting for recent writes to be folded";
 
 }  // namespace
 
@@ -50,10 +54,22 @@ Task<Status> FoldPipeline::wait_for_fold(MonotonicTime deadline, Priority priori
 Task<Status> FoldPipeline::wait_for_disk_fold(OwnedDisk& disk, MonotonicTime deadline) {
   const SequenceNumber last_sequence = disk.unfolded.get_last_sequence();
   disk.fold_failure.retry_time = MonotonicTime::min();
-  do {
+  while (true) {
+    const SequenceNumber previous_sequence = disk.unfolded.get_folded_sequence();
     VARVE_CO_RETURN_IF_ERROR(co_await wait_for_request(deadline, Priority::client, &disk));
-  } while (!disk.is_closed() && disk.unfolded.get_folded_sequence() < last_sequence);
-  co_return Status();
+    if (disk.is_closed() || disk.unfolded.get_folded_sequence() >= last_sequence)
+      co_return Status();
+    if (disk.unfolded.get_folded_sequence() == previous_sequence &&
+        stream_.context.runtime.get_monotonic_time() >= deadline) {
+      co_return absl::UnavailableError(timeout_message);
+    }
+  }
+}
+
+bool FoldPipeline::has_active_requested_fold() const {
+  const MonotonicTime now = stream_.context.runtime.get_monotonic_time();
+  return has_unserved_request() && last_error_.ok() &&
+         now - progress_time_.value_or(last_fold_time_) < stall_timeout;
 }
 
 Task<Status> FoldPipeline::wait_for_request(MonotonicTime deadline, Priority priority,
@@ -69,7 +85,9 @@ Task<Status> FoldPipeline::wait_for_request(MonotonicTime deadline, Priority pri
     if (co_await fold_finished_.wait_until(deadline)) continue;
     if (!last_error_.ok())
       co_return make_error(StatusCode::kUnavailable, "cannot fold: {}", last_error_);
-    co_return absl::UnavailableError("timed out waiting for recent writes to be folded");
+    if (disk == nullptr || !disk->accepts_writes() || !has_active_requested_fold())
+      co_return absl::UnavailableError(timeout_message);
+    deadline = stream_.context.get_deadline(stall_poll_interval);
   }
   co_return Status();
 }

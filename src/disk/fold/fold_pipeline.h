@@ -21,7 +21,10 @@ class FoldPipeline {
   Task<Status> wait_for_fold(MonotonicTime deadline, Priority priority = Priority::client);
   // Like wait_for_fold, which does not wait for a disk that needs a missing object. This retries
   // the fold of such a disk, and returns its error.
+  // It waits past deadline while has_active_requested_fold, unless the disk's writes are blocked.
   Task<Status> wait_for_disk_fold(OwnedDisk& disk, MonotonicTime deadline);
+  // True if a request awaits a fold that has neither failed nor stopped making progress.
+  bool has_active_requested_fold() const;
   // Not ok while folds fail.
   const Status& get_last_error() const { return last_error_; }
   // Adds the folds that fail or make no progress.
