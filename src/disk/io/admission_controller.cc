@@ -47,6 +47,8 @@ Task<> AdmissionController::admit_write(OwnedDisk& disk, uint64_t payload_size) 
   const uint64_t cost = compute_write_cost(payload_size);
   const uint64_t start_tag = std::max(disk.admission.finish_tag, virtual_time_);
   disk.admission.finish_tag = start_tag + cost;
+  // A gateway withdraws and resends its waiting writes whenever it restarts or reconnects.
+  absl::Cleanup refund_cost = [&] { disk.admission.finish_tag -= cost; };
   Condition may_proceed;
   const auto position = waiters_.emplace(start_tag, &may_proceed);
   const absl::Cleanup leave_queue = [&] {
@@ -54,6 +56,7 @@ Task<> AdmissionController::admit_write(OwnedDisk& disk, uint64_t payload_size) 
     notify_capacity();
   };
   while (position != waiters_.begin() || !has_capacity()) co_await may_proceed.wait();
+  std::move(refund_cost).Cancel();
   virtual_time_ = start_tag;
   used_reserve_bytes_ = subtract_saturating(used_reserve_bytes_, cost);
 }

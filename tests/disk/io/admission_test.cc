@@ -1,6 +1,7 @@
 #include <random>
 
 #include "disk/disk_cluster.h"
+#include "runtime/combinators.h"
 
 namespace varve::disk {
 namespace {
@@ -90,6 +91,33 @@ TEST(AdmissionTest, SharesBytesEquallyAmongOverloadingDisks) {
 
 TEST(AdmissionTest, ChargesPartialBlocksTheirRealCost) {
   EXPECT_NEAR(measure_byte_ratio({{{}, {.offset = 512}}}, 0, 16 * mebibyte), 4.8, 0.5);
+}
+
+// A gateway that restarts withdraws its waiting writes, and its successor sends them again.
+TEST(AdmissionTest, WithdrawnWritesDoNotDelayTheNextWrite) {
+  constexpr size_t write_size = 32 * block_size;
+  const auto measure_overtaking_bytes = [](int withdrawal_count) {
+    DiskCluster cluster(1, DiskCluster::get_small_options());
+    EXPECT_OK(cluster.create_disk("loaded"));
+    EXPECT_OK(cluster.create_disk("resent"));
+    const TestClient loaded = cluster.attach(0, "loaded").value();
+    const TestClient resent = cluster.attach(0, "resent").value();
+    cluster.get_etcd().get_options().is_available = false;
+    uint64_t loaded_bytes = 0;
+    TaskGroup writers;
+    for (int request_index = 0; request_index < 32; ++request_index)
+      writers.spawn(write_repeatedly(cluster, loaded, std::string(block_size, 'a'), loaded_bytes));
+    cluster.run_for(2s);
+    for (int count = 0; count < withdrawal_count; ++count) {
+      auto admission = run_with_timeout(10ms, resent.get_attachment().admit(true, write_size));
+      EXPECT_FALSE(cluster.run(cluster.get_node(0).call(std::move(admission))).ok());
+    }
+    cluster.get_etcd().get_options().is_available = true;
+    loaded_bytes = 0;
+    EXPECT_OK(cluster.write_text(resent, std::string(write_size, 'b')));
+    return loaded_bytes;
+  };
+  EXPECT_LE(measure_overtaking_bytes(20), measure_overtaking_bytes(0) + write_size);
 }
 
 TEST(AdmissionTest, LowRateDiskPassesAFullBacklogWithinTheReserve) {
