@@ -9,6 +9,16 @@ Task<> send_buffer(Socket& socket, Buffer buffer) {
   (co_await socket.send({buffer})).IgnoreError();
 }
 
+Task<> send_repeatedly(Socket& socket, BufferChain chain) {
+  while ((co_await socket.send(chain)).ok()) {
+  }
+}
+
+Task<> count_input(Socket& socket, uint64_t& byte_count) {
+  const Buffer buffer = Buffer::allocate(mebibyte);
+  while (const size_t size = (co_await socket.receive(buffer)).value_or(0)) byte_count += size;
+}
+
 class MultiplexedConnectionTest : public testing::Test {
  protected:
   // Returns the client's end of the transport.
@@ -26,6 +36,26 @@ class MultiplexedConnectionTest : public testing::Test {
     std::unique_ptr<Channel> channel = client_->open_channel();
     simulator_.run_for(10ms);
     return channel;
+  }
+
+  // Saturates the connection with channel_count channels that send buffers of competing_size.
+  // Returns their mean bytes during the transfer of one buffer of size on another channel.
+  uint64_t measure_competing_bytes(size_t channel_count, size_t competing_size, size_t size) {
+    std::vector<std::unique_ptr<Channel>> channels;
+    for (size_t index = 0; index <= channel_count; ++index) channels.push_back(open_channel());
+    uint64_t competing_bytes = 0, received_bytes = 0;
+    const BufferChain chain(8, make_filled_buffer(competing_size, 1));
+    TaskGroup tasks;
+    for (size_t index = 0; index < channel_count; ++index) {
+      tasks.spawn(send_repeatedly(*channels[index], chain));
+      tasks.spawn(count_input(accepted_[index].get_socket(), competing_bytes));
+    }
+    EXPECT_TRUE(simulator_.run_until([&] { return competing_bytes > channel_count * mebibyte; }));
+    competing_bytes = 0;
+    tasks.spawn(send_buffer(*channels.back(), make_filled_buffer(size, 2)));
+    tasks.spawn(count_input(accepted_.back().get_socket(), received_bytes));
+    EXPECT_TRUE(simulator_.run_until([&] { return received_bytes == size; }));
+    return competing_bytes / channel_count;
   }
 
   simulator::Simulator simulator_;
@@ -49,6 +79,15 @@ TEST_F(MultiplexedConnectionTest, ChannelWithoutAReaderDelaysNoOther) {
     EXPECT_TRUE(std::ranges::equal(
         simulator_.run(accepted_[index].get_reader().read(data.size())).value(), data));
   }
+}
+
+// A gateway's restart discards a partial payload, so a slow transfer might never end.
+TEST_F(MultiplexedConnectionTest, LargeBufferWaitsForTheOtherSendersOnlyOnce) {
+  EXPECT_LT(measure_competing_bytes(64, 32 * kibibyte, mebibyte), 3 * 128 * kibibyte);
+}
+
+TEST_F(MultiplexedConnectionTest, HugeBuffersDelayAnotherSenderByBoundedParts) {
+  EXPECT_LT(measure_competing_bytes(8, 32 * mebibyte, 64 * kibibyte), 2 * mebibyte);
 }
 
 TEST_F(MultiplexedConnectionTest, WindowGrowsWithinTheBudgetAndShrinksAtALowRate) {
