@@ -20,7 +20,8 @@ Task<> send_ping(ClientHandshake handshake) { (co_await handshake.ping_server())
 }  // namespace
 
 Task<Result<ClientHandshake>> ConnectionPool::start_handshake(uint32_t thread_index) {
-  if (context_.runtime.get_monotonic_time() < next_multiplex_time_) co_return co_await connect();
+  if (context_.runtime.get_monotonic_time() < next_multiplex_time_)
+    co_return co_await connect_unmultiplexed();
   const auto is_open = [](const Entry& entry) {
     return entry.connection && entry.connection->get_status().ok();
   };
@@ -32,7 +33,7 @@ Task<Result<ClientHandshake>> ConnectionPool::start_handshake(uint32_t thread_in
     tasks_.spawn(run_connection(thread_index, entry));
   }
   const Status status = co_await entry->connect_status.wait_for_value();
-  if (absl::IsUnimplemented(status)) co_return co_await connect();
+  if (absl::IsUnimplemented(status)) co_return co_await connect_unmultiplexed();
   VARVE_CO_RETURN_IF_ERROR(status);
   if (!is_open(*entry))
     co_return make_error(StatusCode::kUnavailable, "address={} closed the connection", address_);
@@ -59,7 +60,7 @@ void ConnectionPool::retire_connections() {
 }
 
 MonotonicTime ConnectionPool::get_last_input_time() const {
-  MonotonicTime time = MonotonicTime::min();
+  MonotonicTime time = last_unmultiplexed_connect_time_;
   for (const auto& [thread_index, entry] : entries_) {
     if (entry->connection) time = std::max(time, entry->connection->get_last_input_time());
   }
@@ -70,6 +71,12 @@ Task<Result<ClientHandshake>> ConnectionPool::connect() {
   const Semaphore::Permit slot = co_await connect_slots_.acquire();
   co_return co_await ClientHandshake::connect(context_.runtime, address_, context_.tls,
                                               context_.cluster_id);
+}
+
+Task<Result<ClientHandshake>> ConnectionPool::connect_unmultiplexed() {
+  Result<ClientHandshake> handshake = co_await connect();
+  if (handshake.ok()) last_unmultiplexed_connect_time_ = context_.runtime.get_monotonic_time();
+  co_return handshake;
 }
 
 Task<Result<NbdConnection>> ConnectionPool::connect_multiplexed(uint32_t thread_index) {

@@ -32,10 +32,17 @@ class ConnectionPool {
   // Later channels get new connections. TCP may not retransmit on the present ones for as long as
   // an outage has lasted.
   void retire_connections();
-  // Of the connections that are not retired.
+  // Of the multiplexed connections that are not retired, and of the handshakes of the others.
   MonotonicTime get_last_input_time() const;
+  // True while a further connection, such as that of a ping, would wait for earlier handshakes.
+  bool has_handshake_backlog() const {
+    return connect_slots_.get_used_count() >= max_connect_count;
+  }
 
  private:
+  // Hundreds of TLS handshakes at once would occupy the loop until every server seems unresponsive.
+  static constexpr uint64_t max_connect_count = 16;
+
   struct Entry {
     std::optional<MultiplexedConnection> connection;
     Future<Status> connect_status;
@@ -43,6 +50,7 @@ class ConnectionPool {
 
   Task<Result<ClientHandshake>> start_handshake(uint32_t thread_index);
   Task<Result<ClientHandshake>> connect();
+  Task<Result<ClientHandshake>> connect_unmultiplexed();
   Task<Result<NbdConnection>> connect_multiplexed(uint32_t thread_index);
   Task<> close_when_flow_is_lost(uint32_t thread_index, MultiplexedConnection& connection);
   Task<> run_connection(uint32_t thread_index, std::shared_ptr<Entry> entry);
@@ -53,8 +61,8 @@ class ConnectionPool {
   uint32_t last_thread_index_ = 0;
   // The server has refused to multiplex, and is not asked again before this time.
   MonotonicTime next_multiplex_time_ = MonotonicTime::min();
-  // Hundreds of TLS handshakes at once would occupy the loop until every server seems unresponsive.
-  Semaphore connect_slots_{16};
+  MonotonicTime last_unmultiplexed_connect_time_ = MonotonicTime::min();
+  Semaphore connect_slots_{max_connect_count};
   TaskGroup tasks_;
 };
 
