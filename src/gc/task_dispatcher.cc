@@ -139,7 +139,10 @@ void TaskDispatcher::queue_if_needed(Entry& entry) {
   };
   if (entry.state != TaskState::idle || std::ranges::none_of(members_, needs_task)) return;
   entry.state = TaskState::queued;
-  queue_.push_back(&entry);
+  // A long task that is repeated last leaves the other workers idle. A failed walk still goes last,
+  // so that one outage does not use up its attempts.
+  const bool is_interrupted = entry.has_started && entry.failure_count == 0;
+  queue_.insert(is_interrupted ? queue_.begin() : queue_.end(), &entry);
 }
 
 GcTaskRequest TaskDispatcher::create_request(const Entry& entry) const {
@@ -181,6 +184,7 @@ Task<> TaskDispatcher::run_worker(Member& worker, Entry* adopted_entry) {
 
 Task<> TaskDispatcher::run_attempt(Member& worker, Entry& entry, GcTaskRequest request) {
   entry.state = TaskState::running;
+  entry.has_started = true;
   const Result<GcTaskResponse> response = co_await poll_task(worker, request);
   entry.state = TaskState::idle;
   if (response.ok()) {

@@ -26,6 +26,7 @@ class TaskDispatcher {
   struct Entry {
     MarkTask task;
     TaskState state = TaskState::idle;
+    bool has_started = false;
     bool is_finished = false;  // Some attempt has walked it and saved its findings.
     size_t failure_count = 0;
   };

@@ -95,7 +95,7 @@ TEST_P(GcRestartTest, FourRestartsPerCycleAtMostDoubleItAndStoredBytesStayLevel)
   EXPECT_OK(verify_all_disks());
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, GcRestartTest, testing::Range<uint64_t>(1, 3));
+INSTANTIATE_TEST_SUITE_P(Seeds, GcRestartTest, testing::Values<uint64_t>(1, 2, 29));
 
 TEST(GcResumptionTest, CycleEndsAlthoughNoControllerReachesAllStreams) {
   GcCluster cluster;
