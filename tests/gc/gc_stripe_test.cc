@@ -7,6 +7,7 @@
 #include "runtime/combinators.h"
 #include "store/object_encoding.h"
 #include "store/stripe/stripe_format.h"
+#include "support/known_failure.h"
 #include "support/status_matchers.h"
 
 namespace varve::gc {
@@ -364,6 +365,53 @@ TEST(GcStripeTest, NodeThatReturnsDuringTheCollectionOfStripesIsSwept) {
   ASSERT_TRUE(cluster.wait_for_cycle_after(0));
   EXPECT_EQ(cluster.read_record().last_summary().swept_node_count(), 5);
   EXPECT_THAT(cluster.list_keys(id), testing::IsEmpty());
+}
+
+// No outage is long enough for its node to be declared lost.
+TEST(GcStripeTest, DeadStripeIsDroppedWhileNodesAreDownInTurn) {
+  StripedGcCluster cluster;
+  const auto count_fragments = [&] {
+    const store::StripeId stripe_id = cluster.locator.fragment_id.stripe_id;
+    const std::vector<NodeId> members = cluster.read_table().groups[stripe_id.group_index].members;
+    size_t count = 0;
+    for (store::FragmentIndex index = 0; index < members.size(); ++index) {
+      auto lookup = cluster.find_store(members[index])
+                        ->contains({store::encode_fragment_key({stripe_id, index})});
+      count += cluster.run(cluster.get_store_node(members[index]).call(std::move(lookup)))->at(0);
+    }
+    return count;
+  };
+  ASSERT_EQ(count_fragments(), 5);
+  ASSERT_OK(cluster.call(cluster.delete_disk(1)));
+  const std::vector<NodeId> ids = cluster.get_store_ids();
+  cluster.get_store_host(ids[0]).kill();
+  const auto run_three_cycles = [&]() -> Task<Status> {
+    for (int count = 0; count < 3; ++count)
+      VARVE_CO_RETURN_IF_ERROR(co_await cluster.get_coordinator().run_cycles({}, true));
+    co_return Status();
+  };
+  const auto cycles = cluster.start_call(run_three_cycles());
+  size_t down_index = 0;
+  for (int outage_count = 0; outage_count < 100; ++outage_count) {
+    if (cluster.run_until([&] { return cycles.is_ready(); }, 8s)) break;
+    const size_t previous_index = std::exchange(down_index, (down_index + 1) % ids.size());
+    cluster.get_store_host(ids[down_index]).kill();
+    ASSERT_OK(cluster.restart_node(ids[previous_index]));
+  }
+  ASSERT_TRUE(cycles.is_ready());
+  ASSERT_OK(cluster.run(cycles.wait_for_value()));
+  ASSERT_OK(cluster.restart_node(ids[down_index]));
+  expect_known_failure("fragment_count=5", [&]() -> Status {
+    // The node that was down last may keep its fragment.
+    const size_t count = count_fragments();
+    if (count <= 1) return {};
+    return make_error(StatusCode::kInternal, "a dead stripe has fragment_count={}", count);
+  });
+
+  ASSERT_OK(cluster.wait_until_repaired());
+  ASSERT_OK(cluster.run_cycle());
+  EXPECT_EQ(count_fragments(), 0);
+  EXPECT_OK(cluster.verify_all_disks());
 }
 
 TEST(GcStripeTest, StripesAreCollectedBeforeARestartedNodeSweepsInTheSameCycle) {
