@@ -13,4 +13,4 @@ and [handoffs that waited for each other](bug-full-nodes-keep-surplus-copies.md)
 
 **Cost.** Compaction has 2% of a node beyond the reserve of folds, instead of 3%.
 
-**Open.** The two seeds of `bench/scheduled_fault_run` that got `ENOSPC` were not run again: one machine has never reproduced them.
+**Open.** The two seeds of `bench/scheduled_fault_run` that got `ENOSPC` were not run again. Another seed [filled a cluster on one machine](bug-collection-needs-every-member.md), for another reason.

@@ -13,7 +13,7 @@ caches. A failover took a TLS handshake per disk. Large writes to a rate-limited
 | Byte streams with credit, each a `Socket` under the unchanged handshake, session and relay | Chosen. An old node just gets a real socket. It costs one copy. |
 
 A channel cannot move between threads, so there is a connection per server thread in use. Windows grow from 256 KiB to 4 MiB
-within a budget. Frames of up to 16 KiB pass bulk senders, which alternate.
+within a budget. Frames of up to 16 KiB pass bulk senders, which alternate, [except within a large payload](bug-partial-payloads-under-gateway-restarts.md).
 
 A random home would spread ten gateways unevenly over five nodes. A gateway claims a node on condition that it has at most as
 many gateways as expected, so simultaneous starts spread evenly too.

@@ -12,7 +12,7 @@ The [README](../README.md#known-issues) lists each with its test. Search this di
 | A raw `.img` that is a valid image | requiring `--format`, which breaks the import of cloud images |
 
 Stalls with a fix left to try: etcd's quota, a move's commit during an outage of etcd (a handover in two phases),
-a gateway's frequent restarts, and a command that releases the pin of a gateway that never returns.
+a gateway's frequent restarts, [collection under frequent faults](bug-collection-needs-every-member.md) (retiring at only some members), and a command that releases the pin of a gateway that never returns.
 
 ## Seen, but without a test
 
@@ -20,7 +20,6 @@ a gateway's frequent restarts, and a command that releases the pin of a gateway 
   The repeated runs were smaller than the originals. `bench/fault_run` has not run at its default rate with its new stall limit.
 - `bench/fault_run --upgrade-from` af1c1a6 `--erasure-coding --rate 200 --seconds 90 --seed 453631869` exceeded its stall limit of 15 s in both runs of 89397b1 (25.5 and 16.5 s), and passed in one run before that commit (7.1 s),
   at load averages of 60 to 100. No data check failed. In the second, the owner was killed while the gateway kept restarting. The cause is not established.
-- Two seeds of the scheduled fault run [filled a cluster](bug-compaction-stalls-on-full-cluster.md) of rented machines. Three causes of that symptom are fixed, but one machine does not reproduce it.
 - One run of a model's load script printed nothing for 8 minutes around its final reads. Its logs were not kept, and the same seed then passed.
 - With three of five nodes full and the others down, `ENOSPC` came at once instead of after a minute, as on 6a6ba3d.
 -
@@ -56,7 +55,6 @@ a gateway's frequent restarts, and a command that releases the pin of a gateway 
 - A thread without writes between two outages of nodes with space does not wait in the second.
 - No Spin model covers the marks of a stripe's former holders. A simulator test does.
 - A sweep checks at most 1 M duplicate locators. Obsolete ones beyond that stay until later cycles, a scrub, or the death of their blocks, and a scrub counts a superseded one that it completes as restored.
-- `GcRestartTest` exceeds its time limit with seed 15 (2.02 times, against 2). That was not examined; the two seeds of CI pass.
 - Compaction can still exhaust a full cluster's reserves for a while. One run in 42 [stalled there](space-under-faults.md#a-full-cluster-without-a-way-out). None has since a second fix, but that fix is not shown to address its cause.
   While fewer than three nodes have space, a timeout of compaction's put is reported as a lack of space.
 - With stripes, a cycle [computes](collection-with-stripes.md) to 6.4 to 9.9 h, but **to 21 to 25 h, not 12, if every write causes one copy** of a survivor.
