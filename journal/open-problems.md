@@ -18,8 +18,8 @@ a gateway's frequent restarts, [collection under frequent faults](bug-collection
 
 - [Not reproduced](repeated-fault-runs.md): stalls of 31 to 108 s in fault runs, a divide error in `gc_test`, a node's exit without a message, and 11 checker violations on a sanitizer build.
   The repeated runs were smaller than the originals. `bench/fault_run` has not run at its default rate with its new stall limit.
-- `bench/fault_run --upgrade-from` af1c1a6 `--erasure-coding --rate 200 --seconds 90 --seed 453631869` exceeded its stall limit of 15 s in both runs of 89397b1 (25.5 and 16.5 s), and passed in one run before that commit (7.1 s),
-  at load averages of 60 to 100. No data check failed. In the second, the owner was killed while the gateway kept restarting. The cause is not established.
+- `bench/fault_run --tls --seed 3662085779` [still exceeds its stall limit](stalls-in-fault-runs.md) on an overloaded machine, behind the gateway that it saturates and restarts.
+  The upgrade run of seed 453631869 passed once after its fix, with 12.2 s of 15.
 - One run of a model's load script printed nothing for 8 minutes around its final reads. Its logs were not kept, and the same seed then passed.
 - With three of five nodes full and the others down, `ENOSPC` came at once instead of after a minute, as on 6a6ba3d.
 -

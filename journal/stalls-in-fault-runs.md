@@ -1,0 +1,21 @@
+# Stalls in two fault runs
+
+Both runs allow a stall of 15 s without an outage. These are all their repetitions, one at a time, each on a tmpfs of a shared machine with 32 cores. A traced build also logs long waits.
+Every run that reached its data checks passed them.
+
+`bench/fault_run --upgrade-from` af1c1a6 `--erasure-coding --rate 200 --seconds 90 --seed 453631869` had stalled for 25.5 and 16.5 s.
+
+| build | load average at its start | longest stall | result |
+|---|---|---|---|
+| before | 80 | 42.0 s | **failed** |
+| before, traced | 89 | 19.0 s | **failed**, by [a backlog of handshakes](bug-handshake-backlog-looks-unresponsive.md) |
+| fixed | 127 | 12.2 s | passed |
+
+One run is little evidence, and an older node still takes seconds for a hundred handshakes. In the first row, no disk was resumed for 10 s either, but two disks with 1 MiB requests then stalled on although they were resumed. That part was not traced.
+
+`bench/fault_run --tls --seed 3662085779` had passed with 14.7 s.
+
+| build | load average at its start | longest stall | result |
+|---|---|---|---|
+| before, traced | 63 | 120 s | **failed**, by [partial payloads](bug-partial-payloads-under-gateway-restarts.md) |
+| payloads are completed first | 35, and over 100 later | 24.4 s | **failed** |
