@@ -28,7 +28,7 @@ a gateway's frequent restarts, [collection under frequent faults](bug-collection
 
 - On a full cluster, a merge that exceeds 0.5% of the nodes still waits for other space. The copy of an unfoldable disk's entries is not repaired after the loss of a log node.
 - Nodes of an older release ignore the claims of changes, incarnations, cluster ids and the loss count, so those fixes hold only after the upgrade.
-- A proxy's FIN or reset looks like its client's, and ends the need for `--force`. So can a send that fails for another reason than a timeout. `src/nbd/peer_close.cc` tells a close from a timeout by the error's message.
+- A proxy's FIN or reset looks like its client's, and ends the need for `--force`. So can a send that fails for another reason than a timeout.
 - A gateway or command verifies servers against its own `revoked_credentials` only.
 - Any peer can keep reopening all 16,384 connection slots of a port, or occupy the metrics port's four threads. Stalled trusted peers can hold an RPC listener's permits for 20 s per connection.
 - The health does not report a gateway's pauses.

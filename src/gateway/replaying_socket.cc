@@ -2,6 +2,7 @@
 
 #include <poll.h>
 
+#include "runtime/socket_error.h"
 #include "runtime/tcp_state.h"
 #include "runtime/uring_socket.h"
 
@@ -11,8 +12,8 @@ namespace {
 constexpr uint64_t permit_size = 256 * kibibyte;
 
 Status make_transfer_error(const FileDescriptor& socket, int error_number) {
-  return make_error(StatusCode::kUnavailable, "the client's socket failed: {}",
-                    format_errno(resolve_socket_error(socket, error_number)));
+  return make_socket_error("the client's socket failed",
+                           resolve_socket_error(socket, error_number));
 }
 
 Result<size_t> get_end_of_input_result(const FileDescriptor& socket) {

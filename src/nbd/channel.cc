@@ -1,6 +1,7 @@
 #include "nbd/channel.h"
 
 #include "nbd/multiplexed_connection.h"
+#include "runtime/socket_error.h"
 
 namespace varve::nbd {
 namespace {
@@ -225,7 +226,7 @@ void Channel::close(Status reason) {
   unlink();
   // A reader must not take the end of the connection for the end of this channel's stream.
   // After end_of_output, every operation reports that end, as is_end_of_stream recognizes it.
-  status_ = has_input_ended_ ? absl::UnavailableError("connection closed by peer")
+  status_ = has_input_ended_ ? make_end_of_stream_error()
                              : make_error(reason.code(), "channel_id={} is closed: {}", id_,
                                           std::string(reason.message()));
   is_closed_.notify_all();

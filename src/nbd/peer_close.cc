@@ -1,22 +1,15 @@
 #include "nbd/peer_close.h"
 
-#include <cerrno>
-
 #include "nbd/channel.h"
-#include "runtime/uring_queue.h"
+#include "runtime/socket_error.h"
 
 namespace varve::nbd {
 
-// Every error of a Socket has one code, so only the message tells them apart.
-bool is_end_of_stream(const Status& status) {
-  return status.message() == "connection closed by peer";
-}
+bool is_end_of_stream(const Status& status) { return is_end_of_stream_error(status); }
 
 bool is_closed_by_peer(const Socket& socket, const Status& status) {
-  if (is_end_of_stream(status)) return true;
-  const std::string message(status.message());
-  return dynamic_cast<const Channel*>(&socket) == nullptr &&
-         (message.ends_with(format_errno(ECONNRESET)) || message.ends_with(format_errno(EPIPE)));
+  return is_end_of_stream(status) ||
+         (dynamic_cast<const Channel*>(&socket) == nullptr && is_connection_reset_error(status));
 }
 
 }  // namespace varve::nbd

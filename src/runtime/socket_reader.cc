@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "base/units.h"
+#include "runtime/socket_error.h"
 
 namespace varve {
 namespace {
@@ -22,7 +23,7 @@ Task<Status> SocketReader::fill(size_t size) {
     socket_.expect_input(size - (end_ - begin_));
     VARVE_CO_ASSIGN_OR_RETURN(const size_t received_size,
                               co_await socket_.receive(buffer_.slice(end_)));
-    if (received_size == 0) co_return absl::UnavailableError("connection closed by peer");
+    if (received_size == 0) co_return make_end_of_stream_error();
     end_ += received_size;
     expected_receive_size_ = std::max(received_size, expected_receive_size_ / 4 * 3);
   }

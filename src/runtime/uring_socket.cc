@@ -13,6 +13,7 @@
 #include "runtime/chain_cursor.h"
 #include "runtime/descriptor_reserve.h"
 #include "runtime/nonblocking_sender.h"
+#include "runtime/socket_error.h"
 #include "runtime/tcp_state.h"
 #include "runtime/unix_peer.h"
 #include "runtime/uring_runtime.h"
@@ -31,8 +32,8 @@ constexpr size_t max_low_water_mark = mebibyte;
 constexpr Duration accept_retry_delay = 50ms;
 
 Status make_socket_error(std::string_view operation, std::string_view address, int error_number) {
-  return make_error(StatusCode::kUnavailable, "{} address={} failed: {}", operation, address,
-                    format_errno(error_number));
+  return varve::make_socket_error(fmt::format("{} address={} failed", operation, address),
+                                  error_number);
 }
 
 void set_option(const FileDescriptor& descriptor, int level, int name, int value) {
