@@ -6,8 +6,10 @@
 
 **Fix.** A check needs ten successful reads of one file in a row, and the failure must recur twice between three checks. With independent errors of any rate, fewer than one intact copy in 100,000 is then taken for lost, by calculation,
 and that is reported and repaired. `EACCES` and `EPERM` are never a loss. A log node's start now also keeps the other batches of a file with an unreadable sector.
+A second model showed that this held only for errors per request: with 3% of all blocks failing, a read of 1 MiB nearly always fails while the check passes, and half of an image's stripes were lost.
+A failed range is now read by halves, and only the failure of one block is confirmed.
 Keeping an unreadable copy until its replacement is durable would need a third state in the index, and was not built.
 
-**Test.** `IntermittentErrorsOfAnyRateDeleteNothing`, `IntermittentErrorsOfAnyRateLoseNoBatch`, `FileWithoutPermissionIsNoLoss`, `UnreadableSectorCostsOnlyItsBatchAtAStart`.
+**Test.** `IntermittentErrorsOfAnyRateDeleteNothing`, `IntermittentErrorsOfAnyRateLoseNoBatch`, `LongRangeIsLostOnlyIfOneOfItsBlocksIs`, `FileWithoutPermissionIsNoLoss`, `UnreadableSectorCostsOnlyItsBatchAtAStart`.
 
-**Cost.** A bad sector is read nine times instead of six, and the check thirty times. On a device that keeps failing some reads at random, real damage is confirmed later.
+**Cost.** A bad sector is read about ten times instead of six, and up to eight more in a long record, and the check thirty times. On a device that keeps failing some reads at random, real damage is confirmed later.

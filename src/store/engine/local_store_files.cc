@@ -285,12 +285,14 @@ Task<Status> StoreFiles::write_and_rename(FileKind kind, uint64_t number, Buffer
 
 Task<Result<Buffer>> StoreFiles::load_envelope(FileKind kind, uint64_t number,
                                                size_t directory_index) {
-  const auto read_envelope = [&] {
-    return read_file(get_path(kind, number, directory_index), max_envelope_size);
-  };
-  Result<Buffer> bytes = co_await read_envelope();
+  Result<Buffer> bytes =
+      co_await read_file(get_path(kind, number, directory_index), max_envelope_size);
   if (!bytes.ok() && !absl::IsNotFound(bytes.status())) {
-    bytes = co_await confirm_failure<Buffer>(read_envelope, get_device_check(directory_index));
+    VARVE_CO_ASSIGN_OR_RETURN(const auto file,
+                              co_await open_required_file(kind, number, directory_index));
+    VARVE_CO_ASSIGN_OR_RETURN(const uint64_t size, co_await file->get_size());
+    bytes = co_await reread_range(*file, 0, std::min<uint64_t>(size, max_envelope_size),
+                                  get_device_check(directory_index));
   }
   VARVE_CO_RETURN_IF_ERROR(bytes.status());
   co_return decode_envelope(kind, *bytes);
