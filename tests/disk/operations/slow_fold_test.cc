@@ -1,19 +1,26 @@
 #include "disk/disk_cluster.h"
+#include "runtime/combinators.h"
 
 namespace varve::disk {
 namespace {
 
-// Leaves disk "a" with a write whose fold cannot commit for delay. The fold's reads succeed.
+// Loses the commit of every fold while is_lost returns true. The folds' reads succeed.
+void lose_fold_commits(DiskCluster& cluster, std::function<bool()> is_lost) {
+  cluster.get_etcd().set_commit_hook([is_lost](const auto&, const meta::Transaction& transaction) {
+    const bool is_fold = std::ranges::any_of(transaction.mutations, [](const auto& mutation) {
+      return mutation.key.starts_with("streams/");
+    });
+    return is_fold && is_lost() ? simulator::CommitFault::lose_request
+                                : simulator::CommitFault::none;
+  });
+}
+
+// Leaves disk "a" with a write whose fold cannot commit for delay.
 Status start_slow_fold(DiskCluster& cluster, Duration delay) {
   VARVE_RETURN_IF_ERROR(cluster.create_disk("a"));
   VARVE_ASSIGN_OR_RETURN(const TestClient client, cluster.attach(0, "a"));
   VARVE_RETURN_IF_ERROR(cluster.write_text(client, "first"));
-  cluster.get_etcd().set_commit_hook([](const auto&, const meta::Transaction& transaction) {
-    const bool is_fold = std::ranges::any_of(transaction.mutations, [](const auto& mutation) {
-      return mutation.key.starts_with("streams/");
-    });
-    return is_fold ? simulator::CommitFault::lose_request : simulator::CommitFault::none;
-  });
+  lose_fold_commits(cluster, [] { return true; });
   cluster.schedule_after(delay, [&] { cluster.get_etcd().set_commit_hook({}); });
   return {};
 }
@@ -36,6 +43,29 @@ TEST(SlowFoldTest, CommandFailsIfItsFoldMakesNoProgress) {
   ASSERT_OK(start_slow_fold(cluster, 70s));
   EXPECT_THAT(cluster.create_disk("b", DiskVersion{"a", LatestPoint{}}).message(),
               testing::HasSubstr("timed out waiting for recent writes to be folded"));
+}
+
+TEST(SlowFoldTest, CommandBlocksWritesForAtMostThirtySeconds) {
+  int permitted_commit_count = 0;
+  DiskCluster cluster;
+  ASSERT_OK(cluster.create_disk("a"));
+  const TestClient client = cluster.attach(0, "a").value();
+  ASSERT_OK(cluster.write_text(client, "first"));
+  lose_fold_commits(cluster, [&] { return std::exchange(permitted_commit_count, 0) == 0; });
+  std::optional<Result<SequenceNumber>> result;
+  Condition has_result;
+  TaskGroup tasks;
+  tasks.spawn(store_result(
+      cluster.get_node(4).call(cluster.get_admin().resize_disk("a", 2 * test_disk_size)), result,
+      has_result));
+  cluster.run_for(1s);
+  // This write needs a second fold, during which the resize blocks writes.
+  ASSERT_OK(cluster.write_text(client, "second"));
+  permitted_commit_count = 1;
+  cluster.run_for(40s);
+  ASSERT_TRUE(result);
+  EXPECT_THAT(result->status().message(), testing::HasSubstr("to be folded"));
+  EXPECT_OK(cluster.write_text(client, "third"));
 }
 
 }  // namespace
