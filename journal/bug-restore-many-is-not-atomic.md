@@ -1,16 +1,12 @@
-# `restore-many` left a list half applied
+# `restore-many` is not atomic after its checks
 
-**Found** by the model that wrote the command. If a line failed after all were checked, the others stayed applied.
+**Found** by the model that wrote the command. If a line fails after all were checked, the others stay applied. That path had no test.
 
 **Cause.** Each restore in place is a commit of its disk's owner, and an etcd transaction holds 128 operations, so no single commit covers a list.
 
-**Fix.** New disks are created before any disk is restored in place. The first failure stops the lines that have not begun, and the command reverts the applied ones:
-it restores the former state, or deletes the new disk. It never forces, and leaves a disk that has been written since, so it rewinds no VM that has started.
-It also leaves a new disk whose name a deleted one has, since that name would then denote the wrong history. Each disk that it leaves is reported.
+**Fix.** None. An automatic revert of the other lines was built and removed again, since it [discarded writes](bug-restore-many-revert-discards-writes.md) and [rewound running VMs](bug-restore-many-revert-rewinds-readers.md).
+It is also a second series of restores, which the same fault can stop. The command reports each line and how to undo it, which is now tested.
 
-**What no command can do.** It cannot revert if it is killed or the cluster is unavailable, nor a line whose outcome is unknown. Each applied line is printed with its undo for that case.
+**Test.** `test_restore_many_reports_a_late_failure_and_how_to_undo_the_rest`; expected to fail: `test_restore_many_applies_no_line_if_one_fails_after_the_checks`.
 
-**Tests.** `test_restore_many_applies_no_line_if_one_fails_after_the_checks`, `test_restore_many_reverts_restores_in_place_except_over_later_writes`.
-The second replaces a test that required the other lines to stay applied.
-
-**Cost.** One failed line undoes a whole list, which leaves two entries in each history, and deleted disks. A list with both kinds of line runs in two phases; not measured.
+**Cost.** None.

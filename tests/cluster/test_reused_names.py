@@ -4,7 +4,6 @@ import contextlib
 import fcntl
 import json
 import os
-import re
 import subprocess
 
 import nbd
@@ -78,66 +77,58 @@ def test_purge_of_a_damaged_disk_refuses_a_name_that_several_disks_have(cluster)
     assert qualified_name not in cluster.run("disk", "list", "--deleted").stdout
 
 
-@contextlib.contextmanager
-def block_restore_many(cluster, directory, lines):
-    """Blocks the command at its first result, before it has begun the last lines.
+def run_restore_many_with_a_late_failure(cluster, directory, prefix, before_failure=lambda: None):
+    """Calls before_failure after the checks, and then takes the last line's name.
 
-    Yields a list that afterwards has the results of the command, which must fail.
+    Returns the result of each line, by name.
     """
+    create_written_disk(cluster, prefix, b"first", b"later")
+    cluster.create_disk(f"{prefix}-source", MEBIBYTE)
+    lines = [f"{prefix}@1", *(f"{prefix}-{index}={prefix}-source@0" for index in range(60))]
     (directory / "list").write_text("\n".join(lines))
+    # A full pipe blocks the command at its first result, before it has begun the last lines.
     reader, writer = os.pipe()
     os.write(writer, b"\n" * fcntl.fcntl(writer, fcntl.F_GETPIPE_SZ))
-    results = []
     with open(reader) as output, subprocess.Popen(
             [BINARY, "disk", "restore-many", directory / "list", "--in-place", "--json"],
             stdout=writer, env=cluster.environment) as process:
         os.close(writer)
         try:
-            yield results
+            wait_until(lambda: len([disk for disk in cluster.run_json("disk", "list")
+                                    if disk["name"].startswith(prefix)]) > 2, "a line was applied")
+            before_failure()
+            cluster.create_disk(f"{prefix}-59", MEBIBYTE)
         finally:
-            results.extend(json.loads(line) for line in output.read().split("\n") if line)
+            results = [json.loads(line) for line in output.read().split("\n") if line]
         assert process.wait(TIMEOUT) == 1
+    return {result["name"]: result for result in results}
 
 
-def list_names(cluster, prefix):
-    return sorted(disk["name"] for disk in cluster.run_json("disk", "list")
-                  if disk["name"].startswith(prefix))
-
-
-def test_restore_many_applies_no_line_if_one_fails_after_the_checks(cluster, tmp_path):
-    create_written_disk(cluster, "atomic", b"first", b"later")
-    cluster.create_disk("atomic-source", MEBIBYTE)
-    lines = ["atomic@1", *(f"atomic-{index}=atomic-source@0" for index in range(60))]
-    with block_restore_many(cluster, tmp_path, lines) as results:
-        wait_until(lambda: len(list_names(cluster, "atomic")) > 2, "a line was applied")
-        cluster.create_disk("atomic-59", MEBIBYTE)
-    assert [result["name"] for result in results if "error" in result] == ["atomic-59"]
-    assert read_start(cluster, "atomic", 5) == b"later"
-    assert list_names(cluster, "atomic") == ["atomic", "atomic-59", "atomic-source"]
-
-
-def test_restore_many_reverts_restores_in_place_except_over_later_writes(cluster, tmp_path):
-    names = [f"undone-{index}" for index in range(44)]
-    for name in names:
-        create_written_disk(cluster, name, b"first", b"later")
-
-    def find_restored_name():
-        return next((re.search("undone-[0-9]+", record["change"])[0]
-                     for record in cluster.run_json("cluster", "audit")
-                     if re.match("restore.*undone", record["change"]) and record["result"] == "ok"),
-                    None)
-
-    with block_restore_many(cluster, tmp_path, [f"{name}@1" for name in names]) as results:
-        written_name = wait_until(find_restored_name, "a line was applied")
-        with NbdClient(cluster.nodes[1].address, written_name) as client:
-            client.write(0, b"guest")
-        cluster.run("disk", "delete", names[-1])
-    assert [result["name"] for result in results if "error" in result] == [names[-1], written_name]
-    assert any(result.get("reverted") for result in results)
-    for name in names[:-1]:
-        assert read_start(cluster, name, 5) == (b"guest" if name == written_name else b"later")
-
-    undo_line = next(result["undo"] for result in results if result["name"] == written_name)
-    (tmp_path / "undo").write_text(undo_line)
+def test_restore_many_reports_a_late_failure_and_how_to_undo_the_rest(cluster, tmp_path):
+    results = run_restore_many_with_a_late_failure(cluster, tmp_path, "undone")
+    assert len(results) == 61
+    assert [name for name, result in results.items() if "error" in result] == ["undone-59"]
+    (tmp_path / "undo").write_text(results["undone"]["undo"])
     cluster.run("disk", "restore-many", tmp_path / "undo", "--in-place")
-    assert read_start(cluster, written_name, 5) == b"later"
+    assert read_start(cluster, "undone", 5) == b"later"
+
+
+def test_restore_many_leaves_a_disk_with_an_attached_reader_after_a_late_failure(cluster, tmp_path):
+    clients = []
+    with contextlib.ExitStack() as stack:
+        def attach_reader():
+            name = next(disk["name"] for disk in cluster.run_json("disk", "list")
+                        if disk["name"].startswith("booted-") and disk["name"] != "booted-source")
+            clients.append(stack.enter_context(NbdClient(cluster.nodes[1].address, name)))
+            assert clients[0].read(0, 5) == bytes(5)
+
+        run_restore_many_with_a_late_failure(cluster, tmp_path, "booted", attach_reader)
+        clients[0].write(0, b"guest")
+        assert clients[0].read(0, 5) == b"guest"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="no transaction spans the owners of several disks")
+def test_restore_many_applies_no_line_if_one_fails_after_the_checks(cluster, tmp_path):
+    run_restore_many_with_a_late_failure(cluster, tmp_path, "atomic")
+    assert read_start(cluster, "atomic", 5) == b"later"

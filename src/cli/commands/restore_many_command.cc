@@ -64,26 +64,6 @@ admin::Change make_change(const Restore& restore, bool is_forced) {
   return change;
 }
 
-// Reverts restore, after which its disk had last_sequence, unless the disk has changed since.
-Task<Status> revert_restore(AdminClient& admin, const Restore& restore, uint64_t last_sequence) {
-  const std::string& name =
-      restore.is_in_place() ? restore.resolved_version.name() : restore.new_name;
-  VARVE_CO_ASSIGN_OR_RETURN(const admin::DiskDetails details, co_await admin.describe_disk(name));
-  if (details.last_sequence() !=
-      (restore.is_in_place() ? last_sequence : details.oldest_sequence()))
-    co_return absl::FailedPreconditionError("it has been written since");
-  admin::Change change;
-  if (restore.is_in_place()) {
-    admin::Version& version = *change.mutable_restore_in_place()->mutable_version();
-    version.set_name(name);
-    version.mutable_point()->set_sequence(last_sequence - 1);
-  } else {
-    change.mutable_delete_disks()->add_names(
-        details.qualified_name().empty() ? name : details.qualified_name());
-  }
-  co_return (co_await admin.apply_change(change)).status();
-}
-
 class RestoreBatch {
  public:
   RestoreBatch(Session& session, const RestoreManyArguments& arguments,
@@ -108,23 +88,15 @@ class RestoreBatch {
   }
 
   Task<Status> apply_all() {
-    // New disks come first, since their failure then touches no existing disk.
-    for (const bool is_in_place : {false, true}) {
-      VARVE_CO_RETURN_IF_ERROR(
-          co_await for_each_restore([&](AdminClient& admin, Restore& restore) -> Task<Status> {
-            if (restore.is_in_place() == is_in_place && failure_count_ == 0)
-              co_await apply_restore(admin, restore);
-            co_return Status();
-          }));
+    VARVE_CO_RETURN_IF_ERROR(
+        co_await for_each_restore(std::bind_front(&RestoreBatch::apply_restore, this)));
+    if (!undo_list_.empty() && !session_.is_json) {
+      print_line(
+          fmt::format("To undo:\nvarve disk restore-many - --in-place <<EOF\n{}EOF", undo_list_));
     }
-    if (failure_count_ > 0) VARVE_CO_RETURN_IF_ERROR(co_await revert_all());
-    print_undo_command();
     if (failure_count_ == 0) co_return Status();
-    co_return make_error(
-        StatusCode::kAborted, "{} of {} restores failed, and {}", failure_count_, restores_.size(),
-        applied_sequences_.empty() ? "the others were not begun or have been reverted"
-                                   : fmt::format("{} others could not be reverted and stay applied",
-                                                 applied_sequences_.size()));
+    co_return make_error(StatusCode::kAborted, "{} of {} restores failed", failure_count_,
+                         restores_.size());
   }
 
  private:
@@ -145,13 +117,12 @@ class RestoreBatch {
     co_return co_await for_each_concurrently(worker_count, worker_count, run_worker);
   }
 
-  Task<> apply_restore(AdminClient& admin, const Restore& restore) {
+  Task<Status> apply_restore(AdminClient& admin, const Restore& restore) {
     const auto response = co_await admin.apply_change(make_change(restore, arguments_.is_forced));
     const std::string& name = restore.get_target_name();
     Json value{{"name", name}};
     std::string text;
     if (response.ok()) {
-      applied_sequences_[restore.line_number] = response->last_sequence();
       value["last_sequence"] = response->last_sequence();
       text = fmt::format("Restored {}; its last sequence is {}", name, response->last_sequence());
     } else {
@@ -160,69 +131,22 @@ class RestoreBatch {
       text = fmt::format("Failed to restore {}: {}", name, response.status());
     }
     if (response.ok() && restore.is_in_place()) {
-      const std::string undo_line = format_undo_line(restore);
+      const std::string undo_line = fmt::format("{}@{}", name, response->last_sequence() - 1);
       value["undo"] = undo_line;
       text += ", and its former state " + undo_line;
+      undo_list_ += undo_line + "\n";
     }
-    print_progress(value, text);
-  }
-
-  Task<Status> revert_all() {
-    admin::ListDisks filter;
-    filter.set_are_deleted(true);
-    const auto deleted_disks = co_await session_.admin.list_disks(filter);
-    co_return co_await for_each_restore([&](AdminClient& admin, Restore& restore) -> Task<Status> {
-      if (!applied_sequences_.contains(restore.line_number)) co_return Status();
-      const std::string& name = restore.get_target_name();
-      Status status = restore.is_in_place() ? Status() : deleted_disks.status();
-      // Without an id, a name denotes the disk that was deleted last.
-      if (status.ok() && !restore.is_in_place() &&
-          std::ranges::count(*deleted_disks, name, &admin::Disk::name) > 0) {
-        status =
-            absl::FailedPreconditionError("its deletion would hide a deleted disk of that name");
-      }
-      if (status.ok())
-        status = co_await revert_restore(admin, restore, applied_sequences_[restore.line_number]);
-      Json value{{"name", name}, {"reverted", status.ok()}};
-      if (status.ok()) {
-        applied_sequences_.erase(restore.line_number);
-      } else {
-        value.update(convert_error_to_json(status));
-      }
-      print_progress(value, status.ok() ? fmt::format("Reverted {}", name)
-                                        : fmt::format("Failed to revert {}: {}", name, status));
-      co_return Status();
-    });
-  }
-
-  std::string format_undo_line(const Restore& restore) const {
-    return fmt::format("{}@{}", restore.get_target_name(),
-                       applied_sequences_.at(restore.line_number) - 1);
-  }
-
-  void print_undo_command() const {
-    std::string undo_list;
-    for (const Restore& restore : restores_) {
-      if (restore.is_in_place() && applied_sequences_.contains(restore.line_number))
-        undo_list += format_undo_line(restore) + "\n";
-    }
-    if (undo_list.empty() || session_.is_json) return;
-    print_line(
-        fmt::format("To undo:\nvarve disk restore-many - --in-place <<EOF\n{}EOF", undo_list));
-  }
-
-  void print_progress(const Json& value, const std::string& text) const {
     print_result(session_.is_json, value, text);
     // The command reports this error at its end; stopping now would leave the list half applied.
     flush_output().IgnoreError();
+    co_return Status();
   }
 
   Session& session_;
   const RestoreManyArguments& arguments_;
   std::vector<Restore> restores_;
   size_t failure_count_ = 0;
-  // The last_sequence after each restore that is in effect, by line number.
-  std::map<size_t, uint64_t> applied_sequences_;
+  std::string undo_list_;
 };
 
 Task<Status> run_restore_many(Session& session, const RestoreManyArguments& arguments) {
