@@ -13,7 +13,7 @@ A node that had missed those tasks could also time out before they ran.
 | always in the order of the plan; not kept | 1.29 | 1.93 | 1, 5 and 29, by their stored bytes |
 | interrupted tasks first | 1.28 | 1.86 | none |
 
-The stored bytes are sampled at one moment of each cycle, so any change of the schedule can move a seed over those limits. That the last row has no such seed may be chance.
+The stored bytes are sampled at one moment of each cycle, so any change of the schedule can move a seed over those limits. That the last row has no such seed is chance: of seeds 41 to 80, all kept the time limit, but 59 exceeded the limit of its peak bytes by 0.3%.
 
 **Test.** `GcRestartTest` with seed 29.
 

@@ -18,8 +18,8 @@ a gateway's frequent restarts, [collection under frequent faults](bug-collection
 
 - [Not reproduced](repeated-fault-runs.md): stalls of 31 to 108 s in fault runs, a divide error in `gc_test`, a node's exit without a message, and 11 checker violations on a sanitizer build.
   The repeated runs were smaller than the originals. `bench/fault_run` has not run at its default rate with its new stall limit.
-- `bench/fault_run --tls --seed 3662085779` [still exceeds its stall limit](stalls-in-fault-runs.md) on an overloaded machine, behind the gateway that it saturates and restarts.
-  The upgrade run of seed 453631869 passed once after its fix, with 12.2 s of 15.
+- `bench/fault_run --tls --seed 3662085779` [exceeded its stall limit](stalls-in-fault-runs.md) in one of two runs after a fix, with 24.4 s on an overloaded machine, behind the gateway that it saturates and restarts.
+  The upgrade run of seed 453631869 passed both runs after its fix, once with 12.2 s of 15.
 - One run of a model's load script printed nothing for 8 minutes around its final reads. Its logs were not kept, and the same seed then passed.
 - With three of five nodes full and the others down, `ENOSPC` came at once instead of after a minute, as on 6a6ba3d.
 -
@@ -54,6 +54,7 @@ a gateway's frequent restarts, [collection under frequent faults](bug-collection
 - `cluster gc` on nearly full nodes can end early after a restart. It warns, but the next cycle is not thorough.
 - A thread without writes between two outages of nodes with space does not wait in the second.
 - No Spin model covers the marks of a stripe's former holders. A simulator test does.
+- `GcRestartTest` [exceeds its limit of peak bytes](bug-interrupted-mark-tasks-ran-last.md) by 0.3% with seed 59, one of 80. The seeds of CI pass, but depend on the exact schedule.
 - A sweep checks at most 1 M duplicate locators. Obsolete ones beyond that stay until later cycles, a scrub, or the death of their blocks, and a scrub counts a superseded one that it completes as restored.
 - Compaction can still exhaust a full cluster's reserves for a while. One run in 42 [stalled there](space-under-faults.md#a-full-cluster-without-a-way-out). None has since a second fix, but that fix is not shown to address its cause.
   While fewer than three nodes have space, a timeout of compaction's put is reported as a lack of space.
