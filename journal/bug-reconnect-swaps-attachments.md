@@ -6,8 +6,8 @@
 
 **Cause.** A process's suspended attachments were handed out oldest first, and its own write had fenced the older one.
 
-**Fix.** The newest goes first. Once that has resumed unfenced, and has written, the process's older ones of an unshared disk are forgotten, so the order of the reconnections does not matter.
+**Fix.** Handing out the newest first only [moved the bug](bug-newer-reader-fails-writer.md). The connection that writes first now gets the attachment of the process's last writer.
 
 **Test.** `test_writer_with_an_older_idle_connection_writes_after_reconnecting`.
 
-**Cost.** The second of such a process's connections returns as a new attachment. No format changed.
+**Cost.** That of the later fix.

@@ -25,4 +25,4 @@ Expected to fail: `test_superseded_direct_client_stays_fenced_after_its_node_fai
 
 **Cost.** If the fenced direct connection is lost before its VM is stopped, or times out because its host is dead, a new direct VM cannot write until the restore is repeated. A process that closes a disk
 while no keeper holds its connection, and opens it again, gets the old attachment, and is refused if that was fenced meanwhile. The gateway writes a small file, without a sync, at each attachment and
-close, on its event loop. The disk's record has two more optional fields, which an older owner keeps and ignores. Speed was not measured.
+close. The disk's record has two more optional fields, which an older owner keeps and ignores. Speed was not measured.

@@ -17,5 +17,6 @@ revoking node is lost if that node fails or is cut off from the server.
 The same holds for a node that is stalled throughout that second.
 
 **Tests.** `NodeWithoutEtcdLearnsARevocationFromAPeer`, `NoticesARevocationJustBeforeAnOutageOfEtcd` and `RevocationSucceedsOnlyIfItsConnectionsClose` in `tests/control`, and `test_revocation_closes_a_connection_on_a_node_without_etcd`.
+Expected to fail: `RevocationWhoseCommandFailedClosesItsConnections`.
 
 **Cost.** One request to a peer every few seconds for each thread without etcd. `client revoke` takes 1 s longer.

@@ -51,6 +51,28 @@ void AttachmentFile::save_number_bounds(const RequestNumberBounds& bounds) {
   write_record();
 }
 
+void AttachmentFile::mark_written() {
+  if (record_.has_written()) return;
+  record_.set_has_written(true);
+  write_record();
+}
+
+void AttachmentFile::mark_failed() {
+  record_.set_has_failed(true);
+  write_record();
+}
+
+void AttachmentFile::mark_resumed_by_write() {
+  if (record_.is_resumed_by_write()) return;
+  record_.set_is_resumed_by_write(true);
+  write_record();
+}
+
+void AttachmentFile::mark_replaced() {
+  record_.set_is_closed(true);
+  write_record();
+}
+
 bool AttachmentFile::try_mark_closed() {
   if (record_.has_failed() || record_.is_closed()) return record_.is_closed();
   record_.set_is_closed(true);
@@ -59,22 +81,26 @@ bool AttachmentFile::try_mark_closed() {
 }
 
 void AttachmentFile::remove() {
-  std::error_code error;  // The next gateway would only repeat the detachment.
-  std::filesystem::remove(path_, error);
+  jobs_->run_job([path = path_] {
+    std::error_code error;  // The next gateway would only repeat the detachment.
+    std::filesystem::remove(path, error);
+  });
   is_removed_ = true;
 }
 
 void AttachmentFile::write_record() const {
-  const std::filesystem::path temporary_path =
-      std::filesystem::path(path_).replace_extension("new");
-  std::ofstream output(temporary_path, std::ios::binary);
-  output << record_.SerializeAsString();
-  output.close();
-  if (output && std::rename(temporary_path.c_str(), path_.c_str()) == 0) return;
-  spdlog::error(
-      "the next gateway cannot recognize a client of export={} that reconnects; check --state-dir: "
-      "cannot write path={}: {}",
-      record_.canonical_name(), path_.string(), format_errno(errno));
+  jobs_->run_job([path = path_, record = record_] {
+    const std::filesystem::path temporary_path =
+        std::filesystem::path(path).replace_extension("new");
+    std::ofstream output(temporary_path, std::ios::binary);
+    output << record.SerializeAsString();
+    output.close();
+    if (output && std::rename(temporary_path.c_str(), path.c_str()) == 0) return;
+    spdlog::error(
+        "the next gateway cannot recognize a client of export={} that reconnects; check "
+        "--state-dir: cannot write path={}: {}",
+        record.canonical_name(), path.string(), format_errno(errno));
+  });
 }
 
 }  // namespace varve::gateway

@@ -6,9 +6,9 @@
 #include <sys/stat.h>
 #include <sys/utsname.h>
 
+#include <algorithm>
 #include <csignal>
 #include <fstream>
-#include <ranges>
 
 #include "gateway/gateway_attachment.h"
 #include "runtime/unix_peer.h"
@@ -18,8 +18,13 @@ namespace {
 
 constexpr Duration sweep_interval = 250ms;
 constexpr Duration handshake_poll_interval = 10ms;
-// No connection has this many requests, so the numbers of the next one are higher.
-constexpr uint64_t request_number_gap = uint64_t{1} << 48;
+
+// Exceeds the request numbers of all earlier gateways, even if they could not write their files: a
+// number is a position in a stream, and no connection receives 16 bytes per nanosecond.
+uint64_t get_request_number_floor() {
+  const Duration uptime = std::chrono::steady_clock::now().time_since_epoch();
+  return (uint64_t{1} << 48) + 16 * static_cast<uint64_t>(uptime / 1ns);
+}
 
 std::string read_file(const std::string& path) {
   std::ostringstream text;
@@ -82,6 +87,17 @@ bool is_named(const AttachmentRecord& record, std::string_view export_name) {
          export_name == fmt::format("{}:{:016x}", record.canonical_name(), record.disk_id());
 }
 
+// Orders a process's attachments of one disk by their claim to be its writer's. Without a write,
+// the oldest has every fence of the others.
+bool is_less_likely_writer(const std::shared_ptr<AttachmentFile>* left,
+                           const std::shared_ptr<AttachmentFile>* right) {
+  const auto get_rank = [](const AttachmentRecord& record) {
+    return std::pair(record.has_written(),
+                     record.has_written() ? record.attachment_id() : ~record.attachment_id());
+  };
+  return get_rank((*left)->get_record()) < get_rank((*right)->get_record());
+}
+
 }  // namespace
 
 AttachmentRegistry::AttachmentRegistry(GatewayRouter& router,
@@ -90,9 +106,12 @@ AttachmentRegistry::AttachmentRegistry(GatewayRouter& router,
     : router_(router),
       directory_(state_directory / fmt::format("{}-{}", keeper_name, get_host_name())),
       pid_scope_(get_pid_scope()) {
-  std::error_code error;  // Each write reports a directory that is unusable.
-  std::filesystem::create_directories(state_directory, error);
-  ::mkdir(directory_.c_str(), S_IRWXU);
+  jobs_->run_job([directory = directory_] {
+    std::error_code error;  // Each write reports a directory that is unusable.
+    std::filesystem::create_directories(directory.parent_path(), error);
+    ::mkdir(directory.c_str(), S_IRWXU);
+  });
+  std::error_code error;
   for (std::filesystem::directory_iterator entry(directory_, error);
        entry != std::filesystem::directory_iterator(); entry.increment(error)) {
     load_file(entry->path());
@@ -100,32 +119,39 @@ AttachmentRegistry::AttachmentRegistry(GatewayRouter& router,
   tasks_.spawn(detach_abandoned_attachments());
 }
 
+std::filesystem::path AttachmentRegistry::get_path(DiskId disk_id,
+                                                   AttachmentId attachment_id) const {
+  return directory_ / fmt::format("{:016x}-{:016x}", disk_id, attachment_id);
+}
+
 void AttachmentRegistry::load_file(const std::filesystem::path& path) {
   Result<AttachmentRecord> record = AttachmentFile::read_record(path);
   // In another PID namespace, the process may still run.
   if (!record.ok() || path.has_extension() || record->pid_scope() != pid_scope_)
-    return AttachmentFile(path, {}).remove();
-  record->set_last_sent_number(record->last_sent_number() + request_number_gap);
-  files_[path] = std::make_shared<AttachmentFile>(path, *std::move(record));
+    return AttachmentFile(path, {}, jobs_).remove();
+  record->set_last_sent_number(std::max(record->last_sent_number(), get_request_number_floor()));
+  files_[path] = std::make_shared<AttachmentFile>(path, *std::move(record), jobs_);
 }
 
 void AttachmentRegistry::end_recovery() { recovery_end_.set_value(true); }
 
 std::shared_ptr<AttachmentFile> AttachmentRegistry::open_file(std::string_view peer_address,
                                                               const exports::ExportInfo& info,
-                                                              const RequestNumberBounds& bounds) {
+                                                              const RequestNumberBounds& bounds,
+                                                              AttachmentId writer_attachment_id) {
   const pid_t process_id = parse_process_id(peer_address);
   if (info.attachment_id == AttachmentId{} || (process_id == 0 && !info.is_read_only))
     return nullptr;
-  const std::filesystem::path path =
-      directory_ / fmt::format("{:016x}-{:016x}", info.disk_id, info.attachment_id);
+  const std::filesystem::path path = get_path(info.disk_id, info.attachment_id);
   std::shared_ptr<AttachmentFile>& file = files_[path];
   if (file != nullptr && !file->is_removed()) return file;
   AttachmentRecord record;
   record.set_pid_scope(pid_scope_);
   record.set_process_id(process_id);
   record.set_process_start_time(read_start_time(process_id));
-  file = std::make_shared<AttachmentFile>(path, std::move(record));
+  record.set_has_written(bounds.last_acknowledged > 0);  // Under a gateway of an older release.
+  record.set_writer_attachment_id(get_value(writer_attachment_id));
+  file = std::make_shared<AttachmentFile>(path, std::move(record), jobs_);
   file->save_resumption(info, bounds, false);
   return file;
 }
@@ -133,39 +159,55 @@ std::shared_ptr<AttachmentFile> AttachmentRegistry::open_file(std::string_view p
 Task<std::shared_ptr<AttachmentFile>> AttachmentRegistry::find_suspended(std::string peer_address,
                                                                          std::string export_name) {
   const pid_t process_id = parse_process_id(peer_address);
-  const auto find_file = [&]() -> std::shared_ptr<AttachmentFile> {
-    // The newest comes first: a process's own write has fenced its older ones.
-    for (const auto& [path, file] : std::views::reverse(files_)) {
+  while (true) {
+    // A copy of a pointer would end the suspension.
+    std::vector<const std::shared_ptr<AttachmentFile>*> candidates;
+    bool is_any_resuming = false;
+    for (const auto& [path, file] : files_) {
       const AttachmentRecord& record = file->get_record();
-      if ((is_suspended(file) || file->is_resuming()) && record.process_id() == process_id &&
-          is_named(record, export_name) && may_reconnect(record)) {
-        return file;
+      const bool is_failed_writer = record.is_resumed_by_write() && record.has_failed();
+      if ((is_suspended(file) || file->is_resuming() || is_failed_writer) &&
+          record.process_id() == process_id && is_named(record, export_name) &&
+          may_reconnect(record)) {
+        candidates.push_back(&file);
+        is_any_resuming |= file->is_resuming() && !is_suspended(file);
       }
     }
-    return nullptr;
-  };
-  if (find_file() == nullptr) co_return nullptr;
-  co_await recovery_end_.wait_for_value();  // The keeper may hold that attachment's connection.
-  // The client may have given up an earlier handshake that is still running.
-  while (std::shared_ptr<AttachmentFile> file = find_file()) {
-    if (file.use_count() == 2) {
-      file->set_resuming(true);
-      co_return file;
+    if (candidates.empty()) co_return nullptr;
+    // The keeper may hold those attachments' connections, and the client may have given up an
+    // earlier handshake that is still running.
+    if (!has_recovery_ended() || is_any_resuming) {
+      co_await sleep_for(handshake_poll_interval);
+      continue;
     }
-    file.reset();
-    co_await sleep_for(handshake_poll_interval);
+    const auto& writer = *std::ranges::max(candidates, is_less_likely_writer);
+    // A deleted disk may have had the same name.
+    std::erase_if(candidates, [&](const auto* file) {
+      return file == &writer || (*file)->get_record().disk_id() != writer->get_record().disk_id();
+    });
+    if (!candidates.empty()) writer->mark_resumed_by_write();
+    for (const auto* file : candidates) {
+      if (is_suspended(*file)) (*file)->mark_replaced();
+    }
+    writer->set_resuming(!writer->get_record().is_resumed_by_write());
+    co_return writer;
   }
-  co_return nullptr;
 }
 
-void AttachmentRegistry::close_older_attachments(const AttachmentRecord& newer) {
-  for (const auto& [path, file] : files_) {
-    const AttachmentRecord& record = file->get_record();
-    if (is_suspended(file) && record.process_id() == newer.process_id() &&
-        record.disk_id() == newer.disk_id() && record.attachment_id() < newer.attachment_id()) {
-      file->try_mark_closed();
-    }
-  }
+const AttachmentFile* AttachmentRegistry::find_file(DiskId disk_id,
+                                                    AttachmentId attachment_id) const {
+  const auto entry = files_.find(get_path(disk_id, attachment_id));
+  if (entry == files_.end() || entry->second->get_record().is_closed()) return nullptr;
+  return entry->second.get();
+}
+
+std::shared_ptr<AttachmentFile> AttachmentRegistry::try_acquire_file(DiskId disk_id,
+                                                                     AttachmentId attachment_id) {
+  if (find_file(disk_id, attachment_id) == nullptr) return nullptr;
+  const std::shared_ptr<AttachmentFile>& file = files_.at(get_path(disk_id, attachment_id));
+  if (!is_suspended(file)) return nullptr;
+  file->set_resuming(true);
+  return file;
 }
 
 Task<> AttachmentRegistry::detach_abandoned_attachments() {

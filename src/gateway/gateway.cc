@@ -73,7 +73,8 @@ Task<> Gateway::resume_session(std::unique_ptr<ReplayingSocket> socket) {
   nbd::NbdConnection connection(std::move(socket));
   GatewayAttachment attachment(router_, buffer.get_info(), {}, {}, buffer.get_server_address());
   attachment.set_replay_buffer(buffer);
-  attachment.set_file(registry_->open_file(connection.get_socket().get_peer_address(),
+  attachment.set_file(*registry_,
+                      registry_->open_file(connection.get_socket().get_peer_address(),
                                            buffer.get_info(), buffer.get_number_bounds()));
   // The pending writes of a closed connection must not be applied now. The destructor detaches.
   if (has_closed) {
@@ -138,17 +139,33 @@ Task<Result<exports::AttachResult>> Gateway::attach(exports::AttachRequest reque
 
   // As a new attachment, a process that reconnects would escape its fence, and fence the
   // destination of its migration.
-  if (registry_) {
-    if (auto file = co_await registry_->find_suspended(request.client_address, request.export_name))
+  std::shared_ptr<AttachmentFile> file;
+  if (registry_)
+    file = co_await registry_->find_suspended(request.client_address, request.export_name);
+  exports::ExportInfo writer;
+  RequestNumberBounds bounds;
+  if (file != nullptr) {
+    if (!file->get_record().is_resumed_by_write())
       co_return co_await resume_attachment(std::move(file));
+    writer = file->get_info();
+    bounds.last_sent = file->get_number_bounds().last_sent;
+    request.export_name = fmt::format("{}:{:016x}", writer.canonical_name, writer.disk_id);
+    file.reset();
   }
   Result<nbd::OpenedExport> opened =
       co_await router_.open_export(GatewayAttachment::make_choice(request.export_name), false);
   if (absl::IsUnauthenticated(opened.status())) co_return make_credential_error(opened.status());
+  if (registry_ && is_attachment_failure(opened.status())) {
+    file = registry_->try_acquire_file(writer.disk_id, writer.attachment_id);
+    if (file != nullptr) co_return co_await resume_attachment(std::move(file));
+  }
   VARVE_CO_RETURN_IF_ERROR(opened.status());
   const exports::ExportInfo info = opened->info;
-  auto attachment = std::make_unique<GatewayAttachment>(router_, info, *std::move(opened));
-  if (registry_) attachment->set_file(registry_->open_file(request.client_address, info, {}));
+  auto attachment = std::make_unique<GatewayAttachment>(router_, info, *std::move(opened), bounds);
+  if (registry_) {
+    attachment->set_file(*registry_, registry_->open_file(request.client_address, info, bounds,
+                                                          writer.attachment_id));
+  }
   co_return std::move(attachment);
 }
 
@@ -170,13 +187,11 @@ Task<Result<exports::AttachResult>> Gateway::resume_attachment(
     // An older owner or relay reports no secret.
     opened->info.resumption_secret = info.resumption_secret;
     info = opened->info;
-    // The process is the disk's writer, and has itself fenced the other connections that it had.
-    if (!info.allows_multiple_connections && info.last_request_number > 0U)
-      registry_->close_older_attachments(file->get_record());
     attachment = std::make_unique<GatewayAttachment>(router_, info, *std::move(opened), bounds);
   }
-  file->save_resumption(info, bounds, !status.ok());
-  attachment->set_file(std::move(file));
+  // The name of a deleted disk is free for another once the client has closed this connection.
+  file->save_resumption(info, bounds, !status.ok() && !absl::IsNotFound(status));
+  attachment->set_file(*registry_, std::move(file));
   attachment->set_suspended(true);  // Until a session has run.
   co_return std::move(attachment);
 }

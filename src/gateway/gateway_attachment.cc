@@ -15,6 +15,7 @@ constexpr Duration burst_duration = 20ms;
 constexpr Duration successor_timeout = 1s;
 constexpr Duration min_restart_timeout = 2s;
 constexpr int restart_timeout_factor = 4;
+constexpr Duration first_write_poll_interval = 10ms;
 
 nbd::NbdCommand get_command(Operation operation) {
   if (operation == Operation::write) return nbd::NbdCommand::write;
@@ -98,13 +99,63 @@ void GatewayAttachment::detach() {
   if (file_ != nullptr) file_->try_mark_closed();
 }
 
+bool GatewayAttachment::try_prepare_first_write() {
+  if (is_first_write_prepared_ || file_ == nullptr) return true;
+  const AttachmentId writer_id{file_->get_record().writer_attachment_id()};
+  const AttachmentFile* const writer = file_->get_record().has_written() || !final_error_.ok()
+                                           ? nullptr
+                                           : registry_->find_file(info_.disk_id, writer_id);
+  if (writer != nullptr) {
+    if (!registry_->has_recovery_ended()) return false;
+    if (writer->get_record().has_failed()) {
+      write_refusal_ = make_error(StatusCode::kPermissionDenied,
+                                  "attachment_id={:#x} of this process has failed", writer_id);
+      return is_first_write_prepared_ = true;
+    }
+    // Otherwise another connection has written on it since, with higher numbers.
+    if (writer->get_number_bounds().last_acknowledged <= number_bounds_->last_sent) {
+      if (auto file = registry_->try_acquire_file(info_.disk_id, writer_id)) {
+        exchange_attachment(std::move(file));
+      } else if (writer->is_resuming()) {
+        return false;
+      }
+    }
+  }
+  file_->mark_written();
+  return is_first_write_prepared_ = true;
+}
+
+// The registry detaches the former attachment, which has not written.
+void GatewayAttachment::exchange_attachment(std::shared_ptr<AttachmentFile> file) {
+  tasks_.cancel_all();
+  is_connection_usable_ = false;
+  info_.attachment_id = file->get_info().attachment_id;
+  info_.resumption_secret = file->get_info().resumption_secret;
+  if (replay_buffer_ != nullptr)
+    replay_buffer_->set_attachment(info_.attachment_id, info_.resumption_secret);
+  number_bounds_->last_acknowledged = file->get_number_bounds().last_acknowledged;
+  number_bounds_->is_violated |= file->get_number_bounds().is_violated;
+  std::exchange(file_, std::move(file))->mark_replaced();
+  tasks_.spawn(maintain_connection());
+}
+
+// The process's other connections share a failure, except that of a deleted disk.
+void GatewayAttachment::end_resumption() {
+  if (file_ == nullptr || !file_->get_record().is_resumed_by_write() || !file_->is_resuming())
+    return;
+  if (!final_error_.ok() && !absl::IsNotFound(final_error_)) file_->mark_failed();
+  file_->set_resuming(false);
+}
+
 bool GatewayAttachment::try_admit(bool is_write, uint64_t payload_size) {
+  if (is_write && !try_prepare_first_write()) return false;
   const uint64_t max_size = router_.get_options().front_end.max_connection_bytes;
   return !is_write || pending_payload_size_ == 0 ||
          pending_payload_size_ + payload_size <= max_size;
 }
 
 Task<Status> GatewayAttachment::admit(bool is_write, uint64_t payload_size) {
+  while (is_write && !try_prepare_first_write()) co_await sleep_for(first_write_poll_interval);
   while (!try_admit(is_write, payload_size)) co_await has_completed_write_.wait();
   co_return Status();
 }
@@ -113,6 +164,7 @@ Result<SequenceNumber> GatewayAttachment::submit_write(const exports::WriteReque
   const bool is_replayed = replay_buffer_ != nullptr && replay_buffer_->is_replayed(request.cookie);
   if (is_replayed) VARVE_RETURN_IF_ERROR(replay_buffer_->get_refusal(request.cookie));
   VARVE_RETURN_IF_ERROR(get_write_outcome(final_error_, is_replayed));
+  VARVE_RETURN_IF_ERROR(write_refusal_);
   last_write_number_ = replay_buffer_ != nullptr ? request.cookie : last_write_number_ + 1;
   pending_payload_size_ += request.payload.size();
   writes_.push_back({.request = {get_command(request.operation), 0, request.offset, request.length,
@@ -404,6 +456,7 @@ Task<> GatewayAttachment::maintain_connection() {
   while (final_error_.ok()) {
     Result<nbd::OpenedExport> opened = co_await find_next_connection();
     final_error_ = opened.ok() ? check_resumed_export(opened->info) : opened.status();
+    end_resumption();
     if (final_error_.ok()) {
       spdlog::info("resumed export={} address={} resent_count={}", info_.canonical_name,
                    opened->address, pending_request_count_);

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "gateway/attachment_file.h"
+#include "gateway/attachment_registry.h"
 #include "gateway/gateway_router.h"
 #include "gateway/replay_buffer.h"
 #include "nbd/nbd_client.h"
@@ -43,7 +43,10 @@ class GatewayAttachment : public exports::Attachment {
 
   const RequestNumberBounds& get_number_bounds() const { return *number_bounds_; }
   // file may be null. The attachment keeps it up to date, and removes it after the detachment.
-  void set_file(std::shared_ptr<AttachmentFile> file) { file_ = std::move(file); }
+  void set_file(AttachmentRegistry& registry, std::shared_ptr<AttachmentFile> file) {
+    registry_ = &registry;
+    file_ = std::move(file);
+  }
   void start_session();
   // The destructor does not detach a suspended attachment, since its client may reconnect.
   void set_suspended(bool is_suspended) { is_suspended_ = is_suspended; }
@@ -77,6 +80,11 @@ class GatewayAttachment : public exports::Attachment {
     Future<Result<nbd::NbdReply>> reply;
   };
 
+  // Returns false if the first write must wait.
+  bool try_prepare_first_write();
+  void exchange_attachment(std::shared_ptr<AttachmentFile> file);
+  void end_resumption();
+
   // These return the current time.
   MonotonicTime add_pending_request();
   MonotonicTime record_reply();
@@ -103,11 +111,14 @@ class GatewayAttachment : public exports::Attachment {
 
   GatewayRouter& router_;
   Runtime& runtime_;
-  const exports::ExportInfo info_;
+  exports::ExportInfo info_;
   const std::string former_address_;
   ClientProbe probe_client_;
   ReplayBuffer* replay_buffer_ = nullptr;
+  AttachmentRegistry* registry_ = nullptr;
   std::shared_ptr<AttachmentFile> file_;
+  bool is_first_write_prepared_ = false;
+  Status write_refusal_;  // Another connection has found the process's writer fenced.
   Status final_error_;
   bool is_suspended_ = false;
   Future<Status> close_reason_;

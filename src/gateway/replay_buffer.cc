@@ -227,6 +227,11 @@ uint64_t ReplayBuffer::find_last_received_number() const {
   return next_number - 1;
 }
 
+void ReplayBuffer::set_attachment(AttachmentId attachment_id, uint64_t resumption_secret) {
+  header_->attachment_id = attachment_id;
+  header_->resumption_secret = resumption_secret;
+}
+
 RequestNumberBounds& ReplayBuffer::get_number_bounds() { return header_->number_bounds; }
 
 void ReplayBuffer::continue_numbers(const RequestNumberBounds& bounds) {

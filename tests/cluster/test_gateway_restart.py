@@ -26,7 +26,10 @@ def restart_gateway(cluster, address, *arguments, signal_number=signal.SIGKILL):
 
 
 def read_gateway_logs(cluster):
-    return "".join(path.read_text() for path in cluster.scratch_directory.glob("gateway-*.log"))
+    """Returns them in the order of the gateways' starts."""
+    paths = sorted(cluster.scratch_directory.glob("gateway-*.log"),
+                   key=lambda path: (len(path.name), path.name))
+    return "".join(path.read_text() for path in paths)
 
 
 def list_keeper_pids(cluster):

@@ -4,6 +4,7 @@
 #include "disk/catalog/catalog.h"
 #include "meta/transactions.h"
 #include "runtime/combinators.h"
+#include "support/known_failure.h"
 #include "support/simulated_cluster.h"
 #include "support/status_matchers.h"
 
@@ -164,8 +165,34 @@ TEST(EtcdGrantCheckerTest, RevocationSucceedsOnlyIfItsConnectionsClose) {
     cluster.run_for(delay);
     cluster.get_etcd().get_options().is_available = false;
     cluster.run_for(1min);
+    ASSERT_TRUE(status) << "delay_ms=" << delay / 1ms;
     EXPECT_TRUE(watch.empty() || status != Status()) << "delay_ms=" << delay / 1ms;
   }
+}
+
+TEST(EtcdGrantCheckerTest, RevocationWhoseCommandFailedClosesItsConnections) {
+  expect_known_failure("a connection of a revoked grant is open", [] {
+    GrantCluster cluster;
+    cluster.grant_disk(DiskId{1});
+    const auto store = cluster.get_etcd().create_client(cluster.get_host(0));
+    EtcdGrantChecker checker(*store, [&] { return list_grants(*cluster.meta); });
+    TaskGroup watch;
+    watch.spawn(checker.wait_until_revoked("client", DiskId{1}));
+    cluster.run_for(2s);
+    // The watch misses the commit, and etcd is unavailable for the next check.
+    cluster.get_network().partition(cluster.get_host(0), cluster.get_etcd().get_host());
+    std::optional<Status> status;
+    Condition is_done;
+    TaskGroup revocation;
+    revocation.spawn(store_result(remove_grant(*cluster.meta, GrantCluster::make_grant(DiskId{1})),
+                                  status, is_done));
+    while (!cluster.run(list_grants(*cluster.meta))->empty()) cluster.run_for(1ms);
+    cluster.get_etcd().get_options().is_available = false;
+    cluster.run_for(1min);
+    if (!status || status->ok()) return absl::InternalError("the command did not fail");
+    return watch.empty() ? Status()
+                         : absl::InternalError("a connection of a revoked grant is open");
+  });
 }
 
 }  // namespace

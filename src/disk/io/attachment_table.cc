@@ -70,7 +70,7 @@ void AttachmentTable::record_entry(const log::EntryHeader& entry, bool is_disk_s
 
 void AttachmentTable::detach(AttachmentId id) {
   const auto slot = open_.find(id);
-  if (slot != open_.end() && is_direct_writer(*slot->second)) {
+  if (slot != open_.end() && !slot->second->is_resumable) {
     closed_direct_ids_.insert(get_value(id));
     if (closed_direct_ids_.size() > max_detachment_count)
       closed_direct_ids_.erase(closed_direct_ids_.begin());
@@ -119,10 +119,20 @@ void AttachmentTable::copy_detachments_to(DiskRecord& record) const {
 
 void AttachmentTable::copy_direct_writers_to(DiskRecord& record,
                                              SequenceNumber last_sequence) const {
+  // A direct writer whose connection was lost may be any direct connection that has only read
+  // since.
+  const bool has_lost_writer = std::ranges::any_of(
+      state_.last_request_numbers,
+      [this](const auto& writer) { return writer.second == 0 && !open_.contains(writer.first); });
+  const std::set<uint64_t> listed_ids(record.fenced_direct_writer_ids().begin(),
+                                      record.fenced_direct_writer_ids().end());
   record.clear_fenced_direct_writer_ids();
   record.clear_fenced_direct_writer_sequence();
   for (const auto& [id, attachment] : open_) {
-    if (!is_direct_writer(*attachment) || closed_direct_ids_.contains(get_value(id))) continue;
+    const bool may_be_writer = is_direct_writer(*attachment) ||
+                               listed_ids.contains(get_value(id)) ||
+                               (has_lost_writer && !attachment->is_resumable);
+    if (!may_be_writer || closed_direct_ids_.contains(get_value(id))) continue;
     record.add_fenced_direct_writer_ids(get_value(id));
     record.set_fenced_direct_writer_sequence(get_value(last_sequence));
     if (std::cmp_equal(record.fenced_direct_writer_ids_size(), max_detachment_count)) break;
