@@ -165,8 +165,12 @@ TEST(EtcdGrantCheckerTest, RevocationSucceedsOnlyIfItsConnectionsClose) {
     cluster.run_for(delay);
     cluster.get_etcd().get_options().is_available = false;
     cluster.run_for(1min);
-    ASSERT_TRUE(status) << "delay_ms=" << delay / 1ms;
     EXPECT_TRUE(watch.empty() || status != Status()) << "delay_ms=" << delay / 1ms;
+    // A commit is retried until its outcome is known.
+    cluster.get_etcd().get_options().is_available = true;
+    for (int count = 0; count < 6000 && !status; ++count) cluster.run_for(10ms);
+    ASSERT_TRUE(status) << "delay_ms=" << delay / 1ms;
+    EXPECT_TRUE(watch.empty() || !status->ok()) << "delay_ms=" << delay / 1ms;
   }
 }
 
