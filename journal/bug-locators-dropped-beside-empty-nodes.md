@@ -13,7 +13,7 @@ The live blocks of an undecodable stripe are still copied, but its fragments sta
 
 Rejected: a timeout, which [only postpones the loss](bug-missing-page-stops-collection.md). Also rejected: keeping locators only while a fragment is left, since collection drops what is left.
 
-**Still open, by reading.** Whatever is written to all three empty directories, by a fold or by ordinary compaction, is lost with them.
+**Still open.** Whatever is written to all three empty directories, by a fold or by [ordinary compaction](bug-compaction-onto-empty-directories.md), is lost with them.
 
 **Test.** `GcStripeTest.BlocksAreReadableWhenTheirFragmentsReturnAfterCyclesHaveReportedThem` and `StripeTest.UndecodableStripeIsKeptWhileItHasLiveBlocks`. `ScrubKeepsTheLocatorsOfLostBlocks` replaces the test that required the drop.
 

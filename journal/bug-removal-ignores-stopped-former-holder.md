@@ -9,3 +9,7 @@
 **Test.** `UnresponsiveFormerHolderMayHaveWhatNewMembersLack`.
 
 **Cost.** That record names no group, so such a node needs `--force` while any group lacks that many members.
+
+**A draining node with partitions left** was still unprotected, as a model found by reading that fix: a node publishes the record only after its last partition has left.
+Such a node now counts as a former holder (`UnresponsiveDrainingHolderWithPartitionsMayHaveWhatNewMembersLack`).
+Counting every unresponsive member was tried, and refused the removal of the second of two dead nodes. So, by reading, a node that has left a group through joins is protected only by its partitions and its other groups.

@@ -9,3 +9,6 @@
 **Test.** `SettlingAChangeWhoseRecordMayBeTrimmedDoesNotDenyIt`.
 
 **Cost.** A change that was never claimed gets that answer too, if it is settled after an hour.
+
+**A request issued in the future** was still denied, as a model found by reading that fix: its record can be trimmed 10 minutes sooner.
+The unknown outcome now begins at 50 minutes (`DoesNotDenyATrimmedChangeThatWasIssuedInTheFuture`).

@@ -9,7 +9,7 @@ A stripe whose holders had all been empty also counted as unfinished when its fi
 
 **Fix.** Such a stripe is dropped only by a cycle that has found a readable record of every live block of the cluster, and only if no node has published a loss or restart between that cycle's start and the stripe's listing.
 A partition is proved by a node that has all its marked objects and has checked all its locators, or else by a check of its references in the next cycle.
-An unfinished stripe needs that proof only if the table has recorded the loss of all three copies of a partition since its group changed.
+An unfinished stripe needs that proof only if the table has recorded the loss of all three copies of a partition since its group changed, or [as many nodes as it has members have ever lost data](bug-stripes-dropped-with-failure-domains.md).
 
 **Test.** `ParityOfALostStripeIsKept`, `LostStripeIsKeptWhileItsGroupIsNarrowed` and `FirstFragmentThatReturnsAfterTheLossOfAllIsKept`.
 

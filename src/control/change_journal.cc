@@ -113,7 +113,9 @@ Task<Result<admin::ChangeResponse>> ChangeJournal::apply_once(admin::AuditRecord
   Result<admin::ChangeResponse> outcome = make_expiry_error();
   if (age < -options_.max_change_age) {
     outcome = absl::InvalidArgumentError("the request's issued_at_ns is in the future");
-  } else if (age >= options_.min_record_age) {
+  } else if (age > options_.max_change_age &&
+             age >= options_.min_record_age - options_.max_change_age) {
+    // A record's age counts from its claim, which can precede issued_at_ns by max_change_age.
     outcome = make_unknown_outcome("the request has expired, and its record may have been trimmed");
   } else if (age <= options_.max_change_age) {
     std::optional<Result<admin::ChangeResponse>> result;

@@ -63,8 +63,8 @@ Task<Status> GcCycle::mark_objects() {
   }
   GcDamageReport& damage = *writer_.get_record().mutable_damage();
   update_damage_report(planner_, work_, walk_errors_, damage);
-  damage.clear_check_revision();
-  if (!damage.disks().empty()) damage.set_check_revision(summary_.requests().check_revision());
+  for (GcDamageReport::Disk& disk : *damage.mutable_disks())
+    disk.set_check_revision(summary_.requests().check_revision());
   co_return walk_errors_.empty() ? Status() : describe_walk_errors(planner_, walk_errors_);
 }
 

@@ -41,8 +41,10 @@ Task<Result<meta::Revision>> write_request(meta::MetaStore& meta, RequestKind ki
 
 // An attempt that fails before its walks end leaves the report of an earlier cycle.
 void flag_older_findings(meta::Revision check_revision, GcDamageReport& report) {
-  if (!report.has_check_revision() || report.check_revision() >= get_value(check_revision)) return;
-  for (GcDamageReport::Disk& disk : *report.mutable_disks()) disk.set_is_unconfirmed(true);
+  for (GcDamageReport::Disk& disk : *report.mutable_disks()) {
+    if (disk.has_check_revision() && disk.check_revision() < get_value(check_revision))
+      disk.set_is_unconfirmed(true);
+  }
 }
 
 }  // namespace

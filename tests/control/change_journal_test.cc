@@ -157,6 +157,25 @@ TEST(ChangeJournalTest, RefusesARequestWhoseRecordHasBeenTrimmed) {
   EXPECT_EQ(cluster.apply_count, 1);
 }
 
+TEST(ChangeJournalTest, DoesNotDenyATrimmedChangeThatWasIssuedInTheFuture) {
+  JournalCluster cluster(
+      1, {.max_change_age = 10s, .min_record_age = 30s, .retained_record_count = 0});
+  SimulatedNode& node = cluster.get_node(0);
+  ChangeJournal& journal = *cluster.journals[node.get_id()];
+  admin::AuditRecord record;
+  record.mutable_id()->set_issued_at_ns(
+      get_time_ns(node.get_context().get_cluster_time().wall_time + 8s));
+  const auto apply = [](const auto& /*claim*/) -> Task<Result<admin::ChangeResponse>> {
+    co_return admin::ChangeResponse();
+  };
+  ASSERT_OK(cluster.run(node.call(journal.apply_once(record, apply, {}))));
+  cluster.run_for(32s);
+  ASSERT_OK(cluster.run(node.call(journal.trim_records())));
+  ASSERT_TRUE(cluster.run(node.call(journal.read_records()))->empty());
+  EXPECT_EQ(cluster.run(node.call(journal.apply_once(record, apply, {}))).status().code(),
+            StatusCode::kUnknown);
+}
+
 TEST(ChangeJournalTest, CallerCannotChooseTheAuditTime) {
   JournalCluster cluster;
   SimulatedNode& node = cluster.get_node(0);

@@ -15,8 +15,9 @@ constexpr const char* head_key_prefix = "heads/";
 std::string get_head_key(size_t disk_id) { return fmt::format("{}{}", head_key_prefix, disk_id); }
 
 store::StoreClusterOptions get_store_options(uint64_t seed, const GcOptions& gc_options,
-                                             store::BlockLayout layout) {
+                                             store::BlockLayout layout, size_t store_node_count) {
   return {.seed = seed,
+          .store_node_count = store_node_count,
           .layout = layout,
           .client = {.min_stripe_block_count = 1},
           .add_services = [gc_options](SimulatedNode& node, store::StoreNode& store_node) {
@@ -38,8 +39,10 @@ GcOptions GcCluster::get_test_options() {
           .schedule = {.retention = 16min}};
 }
 
-GcCluster::GcCluster(uint64_t seed, GcOptions options, store::BlockLayout layout)
-    : store::StoreCluster(get_store_options(seed, options, layout)), gc_options_(options) {}
+GcCluster::GcCluster(uint64_t seed, GcOptions options, store::BlockLayout layout,
+                     size_t store_node_count)
+    : store::StoreCluster(get_store_options(seed, options, layout, store_node_count)),
+      gc_options_(options) {}
 
 GcCoordinator& GcCluster::create_coordinator(const meta::ClusterClock* clock) {
   const GcDiskCallbacks callbacks{

@@ -12,7 +12,8 @@ namespace varve::gc {
 class GcCluster : public store::StoreCluster {
  public:
   explicit GcCluster(uint64_t seed = 1, GcOptions options = get_test_options(),
-                     store::BlockLayout layout = store::BlockLayout::replicas);
+                     store::BlockLayout layout = store::BlockLayout::replicas,
+                     size_t store_node_count = 5);
 
   static GcOptions get_test_options();
 

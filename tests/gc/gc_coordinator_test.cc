@@ -5,6 +5,7 @@
 #include "gc/gc_requests.h"
 #include "gc/gc_scheduler.h"
 #include "gc/owner_lookup.h"
+#include "meta/transactions.h"
 #include "runtime/combinators.h"
 #include "store/placement/store_controller.h"
 #include "support/status_matchers.h"
@@ -136,8 +137,11 @@ TEST_F(GcCoordinatorTest, ACheckNamesEveryDiskThatNeedsAMissingBlock) {
   start_controller();
   GcDamageReport damage = call(request(RequestKind::check)).value().damage();
   ASSERT_EQ(damage.disks_size(), 2);
-  EXPECT_EQ(damage.disks(0).ShortDebugString(), R"(name: "heads/1" missing_object_count: 2)");
-  EXPECT_EQ(damage.disks(1).ShortDebugString(), R"(name: "heads/6" missing_object_count: 2)");
+  const std::string expected_suffix =
+      fmt::format(" missing_object_count: 2 check_revision: {}",
+                  read_record().last_summary().requests().check_revision());
+  EXPECT_EQ(damage.disks(0).ShortDebugString(), R"(name: "heads/1")" + expected_suffix);
+  EXPECT_EQ(damage.disks(1).ShortDebugString(), R"(name: "heads/6")" + expected_suffix);
 
   ASSERT_OK(call(delete_disk(1)));
   EXPECT_EQ(call(request(RequestKind::collection)).value().damage().disks_size(), 1);
@@ -177,6 +181,28 @@ TEST_F(GcCoordinatorTest, AFailedCheckDoesNotConfirmTheFindingsOfTheCycleThatItR
   damage = call(request(RequestKind::check)).value().damage();
   ASSERT_EQ(damage.disks_size(), 1);
   EXPECT_TRUE(damage.disks(0).is_unconfirmed());
+}
+
+TEST_F(GcCoordinatorTest, FindingsOfAnOlderControllerAreConfirmed) {
+  drop_all_copies(disks.at(1)->get_state(SequenceNumber{1}).blocks.at(0));
+  start_controller();
+  ASSERT_EQ(call(request(RequestKind::check)).value().damage().disks_size(), 1);
+  stop_controller();
+  const auto result = start_call(request(RequestKind::check, 1));
+  run_for(1s);
+
+  // An older release rebuilds each Disk, and preserves the unknown fields of the report.
+  meta::MetaStore& meta = get_client_node().get_context().meta;
+  const meta::KeyValue entry = get_etcd().get_store().get(cycle_key);
+  GcCycleRecord record = read_record();
+  GcDamageReport::Disk disk;
+  disk.set_name(record.damage().disks(0).name());
+  *record.mutable_damage()->mutable_disks(0) = disk;
+  record.mutable_last_summary()->mutable_requests()->set_check_revision(INT64_MAX);
+  meta::Transaction transaction;
+  transaction.put(cycle_key, entry.revision, record.SerializeAsString());
+  ASSERT_TRUE(call(meta::commit_until_settled(meta, transaction)).is_applied);
+  EXPECT_FALSE(run(result.wait_for_value()).value().damage().disks(0).is_unconfirmed());
 }
 
 TEST_F(GcCoordinatorTest, ScheduledCyclesFindAMissingBlock) {

@@ -179,8 +179,70 @@ TEST(GcStripeTest, LostStripeIsKeptWhileItsGroupIsNarrowed) {
   EXPECT_OK(read_after_partial_return({1, 3, 2}, /*removes_last_holder=*/true));
 }
 
-TEST(GcStripeTest, FragmentThatALostNodeBringsBackIsCollected) {
+// No partition has more than two of the three empty nodes as owners, and every cycle finds all live
+// blocks readable, since they are in a fragment that is left.
+TEST(GcStripeTest, UndecodableStripeIsKeptBesideEmptyNodesOfTwoFailureDomains) {
+  GcCluster cluster(1, GcCluster::get_test_options(), store::BlockLayout::stripes, 8);
+  const std::vector<NodeId> ids = cluster.get_store_ids();
+  for (size_t index = 0; index < ids.size(); ++index) {
+    cluster.get_store_node(ids[index]).update_record([&](meta::NodeRecord& record) {
+      record.set_failure_domain(std::to_string(std::max<size_t>(index / 2, 1)));
+    });
+  }
+  cluster.run_for(30s);
+  ASSERT_OK(cluster.wait_until_repaired());
+  ASSERT_OK(cluster.call(cluster.add_empty_disk(1)));
+  cluster.disks.at(0)->add_write(cluster.get_timestamp(), 0, block_size,
+                                 history::first_whole_block_content_id);
+  ASSERT_OK(cluster.call(cluster.fold_disk(0)));
+  const Hash hash = cluster.disks.at(0)->get_state(SequenceNumber{1}).blocks.at(0);
+  const auto contents =
+      cluster.call(cluster.get_client().get_many({hash}, store::CachePolicy::bypass));
+  cluster.drop_all_copies(hash);
+  GcCluster::Objects blocks = cluster.create_objects(40);
+  blocks.push_back(store::encode_objects(contents.value()).front());
+  ASSERT_OK(cluster.put(blocks));
+
+  const store::PartitionTable table = cluster.read_table();
+  const NodeId owner_id = table.get_entry(hash).owners[0];
+  const auto matches = cluster.run(
+      cluster.get_store_node(owner_id).call(cluster.find_store(owner_id)->find_by_prefix({hash})));
+  const store::FragmentId id = store::decode_locator_key(matches.value().at(0).key).fragment_id;
+  const store::StripeGroup& group = table.groups[id.stripe_id.group_index];
+  const NodeId holder_id = group.members[id.index];
+  std::map<NodeId, simulator::SimulatedDisk::Snapshot> snapshots;
+  for (const NodeId empty_id : std::span(ids).last(4)) {
+    if (empty_id == holder_id || snapshots.size() == 3) continue;
+    ASSERT_TRUE(group.has_member(empty_id));
+    simulator::Host& host = cluster.get_store_host(empty_id);
+    host.kill();
+    snapshots.emplace(empty_id, host.get_disk().take_snapshot());
+    host.get_disk().wipe();
+  }
+  ASSERT_OK(cluster.run(cluster.start_stopped_nodes()));
+  for (int count = 0; count < 3; ++count) {
+    cluster.run_for(70s);
+    ASSERT_OK(cluster.run_cycle());
+    ASSERT_THAT(cluster.read_record().damage().disks(), testing::IsEmpty());
+  }
+  auto lookup = cluster.find_store(holder_id)->contains({store::encode_fragment_key(id)});
+  EXPECT_TRUE(cluster.run(cluster.get_store_node(holder_id).call(std::move(lookup)))->front());
+
+  for (const auto& [empty_id, snapshot] : snapshots) {
+    cluster.get_store_host(empty_id).kill();
+    cluster.get_store_host(empty_id).get_disk().roll_back(snapshot);
+  }
+  ASSERT_OK(cluster.run(cluster.start_stopped_nodes()));
+  cluster.run_for(30s);
+  EXPECT_OK(cluster.call(cluster.create_client().get_many({hash}, store::CachePolicy::bypass)));
+}
+
+Status collect_returned_fragment(size_t replaced_device_count) {
   StripedGcCluster cluster;
+  for (size_t index = 0; index < replaced_device_count; ++index) {
+    VARVE_RETURN_IF_ERROR(cluster.wipe_and_restart_node(cluster.get_store_ids()[index]));
+    VARVE_RETURN_IF_ERROR(cluster.wait_until_repaired());
+  }
   const store::FragmentId id = cluster.locator.fragment_id;
   const NodeId holder_id = cluster.read_table().groups[id.stripe_id.group_index].members[id.index];
   const auto has_fragment = [&] {
@@ -191,15 +253,25 @@ TEST(GcStripeTest, FragmentThatALostNodeBringsBackIsCollected) {
   cluster.set_node_state(holder_id, meta::NODE_STATE_LOST);
   for (int count = 0; count < 2; ++count) {
     cluster.run_for(30s);
-    ASSERT_OK(cluster.run_cycle());
+    VARVE_RETURN_IF_ERROR(cluster.run_cycle());
   }
   cluster.set_node_state(holder_id, meta::NODE_STATE_UP);
-  ASSERT_OK(cluster.restart_node(holder_id));
+  VARVE_RETURN_IF_ERROR(cluster.restart_node(holder_id));
   cluster.run_for(30s);
-  ASSERT_TRUE(has_fragment());
-  for (int count = 0; count < 2; ++count) ASSERT_OK(cluster.run_cycle());
-  EXPECT_FALSE(has_fragment());
-  EXPECT_OK(cluster.verify_all_disks());
+  EXPECT_TRUE(has_fragment());
+  for (int count = 0; count < 2; ++count) VARVE_RETURN_IF_ERROR(cluster.run_cycle());
+  VARVE_RETURN_IF_ERROR(cluster.verify_all_disks());
+  return has_fragment() ? absl::InternalError("the returned fragment is kept") : Status();
+}
+
+TEST(GcStripeTest, FragmentThatALostNodeBringsBackIsCollected) {
+  for (const size_t replaced_device_count : {0, 2})
+    EXPECT_OK(collect_returned_fragment(replaced_device_count));
+}
+
+TEST(GcStripeTest, ReturnedFragmentIsCollectedAfterThreeReplacedDevices) {
+  expect_known_failure("the returned fragment is kept",
+                       [] { return collect_returned_fragment(3); });
 }
 
 // An owner that was full during a compaction has only the old locator.

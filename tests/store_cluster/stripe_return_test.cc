@@ -1,6 +1,7 @@
 // Stripes that lack more fragments than their code tolerates, until a holder returns.
 
 #include "store_cluster/stripe_cluster.h"
+#include "support/known_failure.h"
 #include "support/status_matchers.h"
 
 namespace varve::store {
@@ -49,6 +50,60 @@ TEST(StripeReturnTest, FirstFragmentThatReturnsAfterTheLossOfAllIsKept) {
     ASSERT_OK(cluster.run_cycle(blocks));
   }
   EXPECT_OK(cluster.read_and_compare(blocks));
+}
+
+// Three nodes run on empty directories, and then on their own again. Each live block is in a stripe
+// that stays decodable, and has an owner among the other nodes.
+Status read_after_use_of_empty_directories(bool runs_cycle) {
+  StripeCluster cluster({.store_node_count = 8});
+  std::vector<NodeId> empty_ids = cluster.get_store_ids();
+  empty_ids.resize(3);
+  const auto count_empty_nodes = [&](const auto& ids) {
+    return std::ranges::count_if(ids, [&](NodeId id) { return std::ranges::count(empty_ids, id); });
+  };
+  StoreCluster::Objects live_blocks;
+  for (int count = 0; count < 20; ++count) {
+    const auto blocks = cluster.create_objects(40);
+    VARVE_RETURN_IF_ERROR(cluster.put(blocks));
+    for (const EncodedObject& block : std::span(blocks).first(8)) {
+      if (count_empty_nodes(cluster.get_members(block)) < 3 &&
+          count_empty_nodes(cluster.get_owners(block)) < 3) {
+        live_blocks.push_back(block);
+      }
+    }
+  }
+  std::map<NodeId, simulator::SimulatedDisk::Snapshot> snapshots;
+  for (const NodeId id : empty_ids) {
+    simulator::Host& host = cluster.get_store_host(id);
+    host.kill();
+    snapshots.emplace(id, host.get_disk().take_snapshot());
+    host.get_disk().wipe();
+  }
+  VARVE_RETURN_IF_ERROR(cluster.run(cluster.start_stopped_nodes()));
+  cluster.run_for(70s);
+  // Each cycle halves the live blocks, so the next copies the rest to another group.
+  while (runs_cycle && live_blocks.size() > 8) {
+    VARVE_RETURN_IF_ERROR(cluster.run_cycle(live_blocks));
+    const auto has_three_empty_members = [&](const EncodedObject& block) {
+      return count_empty_nodes(cluster.get_members(block)) == 3;
+    };
+    if (std::ranges::any_of(live_blocks, has_three_empty_members)) break;
+    live_blocks.resize(live_blocks.size() / 2);
+    cluster.run_for(70s);
+  }
+  for (const auto& [id, snapshot] : snapshots) {
+    cluster.get_store_host(id).kill();
+    cluster.get_store_host(id).get_disk().roll_back(snapshot);
+  }
+  VARVE_RETURN_IF_ERROR(cluster.run(cluster.start_stopped_nodes()));
+  cluster.run_for(30s);
+  return cluster.read_and_compare(live_blocks);
+}
+
+TEST(StripeReturnTest, BlocksThatAreCompactedBesideThreeEmptyDirectoriesOutlastThem) {
+  EXPECT_OK(read_after_use_of_empty_directories(/*runs_cycle=*/false));
+  expect_known_failure("no (responsive )?store node has",
+                       [] { return read_after_use_of_empty_directories(/*runs_cycle=*/true); });
 }
 
 }  // namespace

@@ -111,8 +111,12 @@ void add_last_fragment_holders(const PartitionTable& table, GroupIndex index,
     const bool is_former_holder = holder.is_usable && (holder.pending_groups.contains(index) ||
                                                        holder.stripe_table_version < table.version);
     if (!group.has_member(holder.id) && !is_former_holder) {
-      // It cannot say which groups it has fragments of, and no partition protects it.
-      if (!holder.is_usable && holder.has_pending_stripes && !incomplete_ids.empty() &&
+      // It cannot say which groups it has fragments of, and publishes has_pending_stripes only
+      // after its last partition has left.
+      const bool is_draining = holder.is_member && table.members.at(holder.id).is_draining;
+      const bool may_have_fragments =
+          holder.has_pending_stripes || (is_draining && !holder.inventory.empty());
+      if (!holder.is_usable && may_have_fragments && !incomplete_ids.empty() &&
           unusable_ids.size() + incomplete_ids.size() > group.code.parity_count) {
         ids.insert(holder.id);
       }

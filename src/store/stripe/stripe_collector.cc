@@ -2,7 +2,9 @@
 
 #include "base/safety_rule.h"
 #include "base/slices.h"
+#include "meta/transactions.h"
 #include "runtime/combinators.h"
+#include "store/placement/partition_inventory.h"
 #include "store/stripe/stripe_writer.h"
 
 namespace varve::store {
@@ -16,6 +18,25 @@ constexpr size_t max_concurrent_estimate_count = 4;
 constexpr Duration retry_delay = 500ms;
 // A younger stripe may still be waiting for its locators, which makes it look like garbage.
 constexpr Duration min_age_of_used_stripe = 1min;
+
+// True if table has recorded, in first_version or later, that copy_count holders of one partition
+// have lost data without a complete repair between their losses. They may have been removed since.
+bool has_lost_all_copies(const PartitionTable& table, TableVersion first_version) {
+  return std::ranges::any_of(table.entries, [&](const PartitionEntry& entry) {
+    return entry.lost_copy_count >= copy_count && entry.loss_version >= first_version;
+  });
+}
+
+// Counts the nodes that have ever published a loss, as each does before it serves from a directory
+// other than its last. Repairs, failure domains and changes of a group do not lower the count.
+Task<Result<size_t>> count_nodes_with_losses(meta::MetaStore& meta) {
+  VARVE_CO_ASSIGN_OR_RETURN(const auto records, co_await meta::list_messages<InventoryRecord>(
+                                                    meta, inventory_key_prefix));
+  co_return static_cast<size_t>(std::ranges::count_if(records, [](const InventoryRecord& record) {
+    return std::ranges::any_of(record.loss_versions(),
+                               [](uint32_t version) { return version != 0; });
+  }));
+}
 
 }  // namespace
 
@@ -200,12 +221,18 @@ Task<> StripeCollector::select_victims(std::shared_ptr<const PartitionTable> tab
                                        const InventoryPage& page, std::span<const StripeId> ids) {
   std::vector<StripeCompactor::Victim> victims;
   const std::vector<Estimate> estimates = co_await estimate_stripes(*table, page, ids);
+  const auto is_undecodable = [&](StripeId id) {
+    return !page.stripes.at(id).is_decodable(table->groups[id.group_index].code);
+  };
+  size_t loss_node_count = 0;
+  if (std::ranges::any_of(ids, is_undecodable))
+    loss_node_count = (co_await count_nodes_with_losses(context_.meta)).value_or(SIZE_MAX);
   const auto may_be_lost = [&](StripeId id) {
-    const StripeInventory& inventory = page.stripes.at(id);
     const StripeGroup& group = table->groups[id.group_index];
     // A member that compared its group while every holder was empty does not know of its loss.
-    return !inventory.is_decodable(group.code) &&
-           (!inventory.is_partial || has_lost_all_copies(*table, group.change_version)) &&
+    return is_undecodable(id) &&
+           (!page.stripes.at(id).is_partial || loss_node_count >= group.code.get_width() ||
+            has_lost_all_copies(*table, group.change_version)) &&
            is_rule_enforced("stripe.unrecoverable_stripe_is_kept");
   };
   // It follows the listing, so it covers every loss that the listing shows.
@@ -223,7 +250,8 @@ Task<> StripeCollector::select_victims(std::shared_ptr<const PartitionTable> tab
     if (!inventory.is_decodable(group.code) || table->needs_narrowing(group) ||
         (garbage_ratio > collection_.max_garbage_ratio && freed_ratio > 0)) {
       victims.push_back({table, id, inventory, garbage_ratio,
-                         /*may_hold_lost_blocks=*/may_be_lost(id) && !has_all_live_blocks});
+                         /*may_hold_lost_blocks=*/may_be_lost(id) && !has_all_live_blocks,
+                         /*may_lose_new_copies=*/may_be_lost(id) && loss_node_count >= copy_count});
     }
   }
   compactor_.add_victims(std::move(victims));

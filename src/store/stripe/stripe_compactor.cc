@@ -47,12 +47,6 @@ void add_fragment_keys(StripeId id, const StripeInventory& inventory,
 
 }  // namespace
 
-bool has_lost_all_copies(const PartitionTable& table, TableVersion first_version) {
-  return std::ranges::any_of(table.entries, [&](const PartitionEntry& entry) {
-    return entry.lost_copy_count >= copy_count && entry.loss_version >= first_version;
-  });
-}
-
 StripeCompactor::StripeCompactor(meta::NodeContext context, PlacementView& placement,
                                  StorePeers& peers, ObjectStore& store, ManifestReader& manifests,
                                  GcEpoch epoch, LiveBlockFinder find_live_blocks,
@@ -100,7 +94,8 @@ Task<> StripeCompactor::run_worker() {
 }
 
 Task<Status> StripeCompactor::compact_stripe(const Victim& victim) {
-  const auto& [table, id, inventory, garbage_ratio, may_hold_lost_blocks] = victim;
+  const auto& [table, id, inventory, garbage_ratio, may_hold_lost_blocks, may_lose_new_copies] =
+      victim;
   const StripeCode code = table->groups[id.group_index].code;
   VARVE_CO_ASSIGN_OR_RETURN(const bool is_unused, co_await retire_stripe(*table, id, inventory));
   if (!is_unused) {
@@ -207,12 +202,7 @@ void StripeCompactor::add_to_batch(Batch& batch, const Victim& victim,
   stripe.reason = survivors.empty() ? "dead" : "garbage";
   if (!survivors.empty() && victim.table->needs_narrowing(group)) stripe.reason = "narrowing";
   if (!victim.inventory.is_decodable(group.code)) stripe.reason = "undecodable";
-  // The holders of the other fragments may be running on empty directories. If they return to their
-  // own, this stripe is whole again, and the new copies are lost.
-  const bool may_lose_new_copies =
-      !survivors.empty() && !victim.inventory.is_decodable(group.code) &&
-      !victim.inventory.is_partial && has_lost_all_copies(*victim.table, group.change_version);
-  if (victim.may_hold_lost_blocks || may_lose_new_copies) {
+  if (victim.may_hold_lost_blocks || (victim.may_lose_new_copies && !survivors.empty())) {
     batch.stripes.pop_back();
     std::ranges::move(survivors, std::back_inserter(batch.survivors));
     return;

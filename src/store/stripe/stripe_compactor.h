@@ -13,10 +13,6 @@ struct StripeCompactionResult {
   uint64_t copied_bytes = 0;
 };
 
-// True if table has recorded, in first_version or later, that copy_count holders of one partition
-// have lost data without a complete repair between their losses.
-bool has_lost_all_copies(const PartitionTable& table, TableVersion first_version);
-
 // Compacts stripes in the background, those with the most garbage first. Each is retired at its
 // holders, its marked blocks are put again, and its fragments are dropped.
 // Thread: owned by one event loop.
@@ -29,6 +25,9 @@ class StripeCompactor {
     double garbage_ratio = 0;
     // The absent fragments may have the only copy of a live block, so the others must stay.
     bool may_hold_lost_blocks = false;
+    // The holders of the absent fragments may be running on empty directories. If they return to
+    // their own, this stripe is whole again, and the new copies of its live blocks are lost.
+    bool may_lose_new_copies = false;
   };
   // Receives ok for a dropped stripe, and nothing for a used one.
   using OutcomeHandler = std::function<void(StripeId, const Status&)>;
