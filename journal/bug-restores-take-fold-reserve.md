@@ -12,6 +12,6 @@
 A store node admits by thresholds of free space, so whichever class has the lower threshold can take the other's share. Giving folds the lower one would refuse restores on a cluster that folds and trims have filled. That was not built.
 
 **Tests.** `LastWritesAreFoldedBeforeRestoresTakeTheirReserve`, and `LastWritesOfAFailedOwnerAreFoldedAfterRestoresHaveTakenTheirReserve`, which is expected to fail.
-`HistoryExpiresBesideAWriteThatCannotBeFolded` now gets its unfolded write from a failed owner.
+`HistoryExpiresBesideAWriteThatCannotBeFolded` now gets its unfolded write from a failed owner, and `HistoryExpiresBesideABacklogThatCannotBeFolded` covers that of a running one.
 
 **Cost.** One timer per second and server thread.

@@ -19,5 +19,5 @@ A new owner copies them again, which also releases the log of a live former owne
 
 **Tests.** `PartialWriteToALostBlockStopsNoOtherFold`, which had been expected to fail, its twin with a node down, `UnfoldableDiskTest` and `test_partial_write_to_a_lost_block_waits_for_it_and_stops_no_other_disk`.
 
-**Cost.** The damaged disk's writes wait at once, not at the bound. Its entries stay in memory outside that bound, and their copy is not repaired when a log node is lost. The other disks' folds pause for the copy, and at each retry: for 0.2 s, or for seconds while a node is down.
+**Cost.** The damaged disk's writes wait at once, not at the bound. Its entries stay in memory outside that bound. The other disks' folds pause for the copy, and at each retry: for 0.2 s, or for seconds while a node is down.
 After a long outage of all holders of a block, the writes of a disk that needed it can wait up to 30 s longer. Not measured.

@@ -38,6 +38,7 @@ a gateway's frequent restarts, [collection under frequent faults](bug-collection
 - A former host that boots [still evicts its replacement](bug-former-host-evicts-replacement.md) if either last ran an older release, if the replacement began with its copy at the same address, or if both start at once.
 - A takeover waits if other files have taken the log device's last 68 MiB on more than two members.
 - A partition that heals in the last 100 ms of an owner's check can fence a healthy owner.
+- `disk export` and the nodes each read a limit about once a second. One that is lowered below 35 KiB/s within about 2 s before a purge can be known to the node only, and [the export then fails](bug-export-forgets-rate-limit.md).
 - An export can time out beside a dozen other readers of a disk with a very low rate limit, or if all four of its nodes restart after its state has expired.
 - `spec/log.pml` has no second process under one id. Lost flows are only in the simulation of NBD, not in that of the cluster or in a fault run.
 

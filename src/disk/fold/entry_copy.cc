@@ -6,14 +6,25 @@
 #include "disk/fold/unfolded_marking.h"
 #include "disk/io/stored_payload.h"
 #include "log/payload_compression.h"
+#include "log/stream_redundancy.h"
 #include "meta/gc_epoch.h"
+#include "runtime/combinators.h"
 
 namespace varve::disk {
 
 namespace {
 
-Task<Status> wait_for_batch(log::StreamWriter& writer, BatchNumber batch) {
-  while (writer.get_durable_batch_number() < batch) {
+// The copy blocks its stream's folds, and only a fold may be able to free log space for it.
+constexpr Duration progress_timeout = 5s;
+
+Task<Result<std::unique_ptr<log::StreamWriter>>> create_writer(ServerContext& context) {
+  co_return co_await log::StreamWriter::create(context, context.thread_index,
+                                               context.options.stream);
+}
+
+Task<Status> wait_for_next_batch(log::StreamWriter& writer) {
+  const BatchNumber durable_batch = writer.get_durable_batch_number();
+  while (writer.get_durable_batch_number() == durable_batch) {
     if (writer.is_fenced()) co_return absl::AbortedError("the copy of the entries was fenced");
     co_await writer.wait_for_progress();
   }
@@ -24,8 +35,8 @@ Task<Status> wait_for_batch(log::StreamWriter& writer, BatchNumber batch) {
 Task<Result<StreamId>> write_copy(StreamState& stream, OwnedDisk& disk,
                                   SequenceNumber last_sequence) {
   ServerContext& context = stream.context;
-  const auto writer =
-      co_await log::StreamWriter::create(context, context.thread_index, context.options.stream);
+  VARVE_CO_ASSIGN_OR_RETURN(const auto writer,
+                            co_await run_with_timeout(progress_timeout, create_writer(context)));
   stream.copy_stream_id = writer->get_id();
   uint64_t in_flight_bytes = 0;
   for (auto sequence = disk.unfolded.get_folded_sequence(); sequence < last_sequence;) {
@@ -39,7 +50,10 @@ Task<Result<StreamId>> write_copy(StreamState& stream, OwnedDisk& disk,
         writer->append(header, payload, log::WriteClass::synchronous).batch_number;
     in_flight_bytes += Backlog::compute_entry_bytes(header);
     if (in_flight_bytes >= context.options.max_disk_in_flight_bytes || sequence == last_sequence) {
-      VARVE_CO_RETURN_IF_ERROR(co_await wait_for_batch(*writer, batch));
+      while (writer->get_durable_batch_number() < batch) {
+        VARVE_CO_RETURN_IF_ERROR(
+            co_await run_with_timeout(progress_timeout, wait_for_next_batch(*writer)));
+      }
       in_flight_bytes = 0;
     }
   }
@@ -101,6 +115,25 @@ Task<Status> copy_unfolded_entries(StreamState& stream, std::shared_ptr<OwnedDis
                disk->record.value.name(), copy_id, last_sequence);
   // The controller fences the copy, since the probes of its stream are denied from now on.
   co_return Status();
+}
+
+Task<Result<bool>> has_impaired_copy(ServerContext& context, const OwnedDisk& disk) {
+  VARVE_CO_ASSIGN_OR_RETURN(const auto log_nodes,
+                            co_await log::list_log_node_records(context.meta));
+  const auto fenced_streams = disk.record.value.fenced_streams();
+  for (const FencedStream& entries : fenced_streams) {
+    const std::string key = log::get_stream_key(StreamId{entries.stream_id()});
+    VARVE_CO_ASSIGN_OR_RETURN(const auto copy, co_await read_record<log::StreamRecord>(
+                                                   context.meta, key, ReadMode::current));
+    const auto& nodes = context.membership.get_nodes();
+    if (!log::find_impaired_holders(copy.value, nodes, log_nodes).empty()) co_return true;
+    // Every holder is in nodes, since an unknown one counts as impaired.
+    for (const log::SegmentMember& holder : log::list_batch_holders(copy.value)) {
+      const meta::NodeRecord& node = nodes.at(NodeId{holder.node_id()});
+      if (node.is_draining() || node.is_removed()) co_return true;
+    }
+  }
+  co_return false;
 }
 
 }  // namespace varve::disk

@@ -12,6 +12,8 @@ struct FoldFailure {
   Status error;
   MonotonicTime first_time;
   MonotonicTime retry_time;
+  MonotonicTime next_copy_time = MonotonicTime::min();  // No copy begins earlier.
+  MonotonicTime next_repair_time = MonotonicTime::min();
   bool is_skipped = false;  // By the running fold.
   // The entries through this one are also in a fenced stream that the disk's record names.
   SequenceNumber copied_sequence{};

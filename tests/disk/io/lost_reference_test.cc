@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "disk/disk_cluster.h"
+#include "disk/log_filler.h"
 #include "gc/cycle_record.h"
 #include "runtime/combinators.h"
 #include "store/object_encoding.h"
@@ -189,6 +190,59 @@ TEST_F(UnfoldableDiskTest, HoldsNoLogOfItsFormerOwnerAfterAMove) {
   ASSERT_OK(fold_disk("intact"));
   EXPECT_GT(read_stream(stream_id).folded_through(), folded_through);
   expect_unfolded_writes(attach(2, "damaged").value());
+}
+
+TEST_F(UnfoldableDiskTest, ItsCopyLeavesADrainingNode) {
+  get_node(3).update_record([](meta::NodeRecord& record) { record.set_is_draining(true); });
+  run_for(1min);
+  const DiskRecord record = read_damaged_record();
+  ASSERT_EQ(record.fenced_streams_size(), 1);
+  const log::StreamRecord copy = read_stream(StreamId{record.fenced_streams(0).stream_id()});
+  EXPECT_THAT(
+      log::list_distinct_nodes(log::list_batch_holders(copy)),
+      testing::AllOf(testing::SizeIs(4), testing::Not(testing::Contains(get_node(3).get_id()))));
+  run_for(1min);
+  EXPECT_EQ(read_damaged_record().fenced_streams(0).stream_id(),
+            record.fenced_streams(0).stream_id());
+}
+
+TEST_F(UnfoldableDiskTest, ItsCopyOutlastsTheLossOfEveryLogInTurn) {
+  for (const size_t index : {1, 2, 3, 4, 0}) {
+    get_host(index).kill();
+    // Without a store repair in this cluster, only the log can be lost.
+    simulator::SimulatedDisk& device = get_host(index).get_disk();
+    for (const std::string& path : device.list_files("/data/log")) device.get_contents(path) = {};
+    ASSERT_OK(run(start_node(index)));
+    run_for(1min);
+  }
+  expect_unfolded_writes(attach(1, "damaged").value());
+}
+
+// The log has no space for a copy of the entries of "damaged".
+class UncopyableDiskTest : public LostReferenceTest {
+ protected:
+  UncopyableDiskTest() {
+    destroy_copies();
+    client = attach(0, "damaged").value();
+    EXPECT_OK(write_text(client, "patch"));
+    std::string text(48 * block_size, 0);
+    std::ranges::generate(text, std::mt19937(get_node(0).get_context().runtime.get_random()));
+    EXPECT_OK(run(submit_and_wait(client, {.offset = block_size,
+                                           .length = static_cast<uint32_t>(text.size()),
+                                           .payload = to_bytes(text)})));
+    fill_log(*this);
+  }
+
+  TestClient client;
+};
+
+TEST_F(UncopyableDiskTest, FoldsResumeOnceTheBlockReturns) {
+  ASSERT_FALSE(fold_disk("damaged").ok());
+  run_for(2s);
+  store_text(client, lost_text);
+  ASSERT_OK(fold_disk("intact"));
+  EXPECT_OK(fold_disk("damaged"));
+  EXPECT_EQ(read_text(client, 0, block_size).value_or(""), "patch" + lost_text.substr(5));
 }
 
 using StalledFoldTest = LostReferenceTest;

@@ -274,6 +274,37 @@ TEST_F(FullStoreTest, HistoryExpiresBesideAWriteThatCannotBeFolded) {
   EXPECT_OK(check_contents(0, "kept", "kept"));
 }
 
+// The write stays in the backlog of its running owner, since the reserve of folds goes at once.
+TEST_F(FullStoreTest, HistoryExpiresBesideABacklogThatCannotBeFolded) {
+  create_trimmed_disk();
+  fill_devices(1536 * kibibyte);
+  exhaust_metadata_reserve();
+  constexpr uint64_t margin_bytes = 128 * kibibyte;  // Without it, a small fold still fits.
+  std::array<uint64_t, node_count> free_bytes{};
+  for (size_t index = 0; index < node_count; ++index) {
+    simulator::SimulatedDisk& device = get_host(index).get_disk();
+    free_bytes[index] = device.get_options().capacity_bytes - device.get_used_bytes();
+    device.get_options().capacity_bytes += 64 * mebibyte;
+  }
+  ASSERT_TRUE(run_until([&] { return !get_store(0).is_full(); }, 1min));
+  run_for(3s);
+  ASSERT_OK(write_text(kept, "kept"));
+  for (size_t index = 0; index < node_count; ++index) {
+    simulator::SimulatedDisk& device = get_host(index).get_disk();
+    device.get_options().capacity_bytes =
+        device.get_used_bytes() + free_bytes[index] - margin_bytes;
+  }
+  get_host(0).pause();  // Until the other store nodes have measured their space again.
+  run_for(3s);
+  get_host(0).resume();
+  ASSERT_FALSE(fold_disk("kept").ok());
+  run_for(short_retention);
+  ASSERT_OK(check_expired("large"));
+  expect_writes_after_collection();
+  EXPECT_OK(fold_disk("kept"));
+  EXPECT_OK(check_contents(0, "kept", "kept"));
+}
+
 TEST_F(FullStoreTest, DeletedDiskExpiresWithoutAnySpace) {
   create_disks(short_retention);
   detach(large);
