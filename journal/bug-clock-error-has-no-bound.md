@@ -13,7 +13,7 @@ The bounds are always computed from the latest estimate of the right time, so a 
 **Rejected.** Following the step: the expected-failure test asked for that, which `OnlySlewsAfterAllClocksJump` forbids, so the tests below replace it.
 Refusing all times during the difference would refuse earlier history and idle disks, and would forget the misdated writes once it ends.
 
-**Limits.** A step is noticed at the next sample, within about 5 s. Writes from before it are trusted, as the hosts then agreed with cluster time. Older nodes neither record periods nor refuse times.
+**Limits.** A step is noticed at the next sample, within about 5 s. Writes from before it are trusted, as the hosts then agreed with cluster time, except for [times that it repeats](bug-backward-correction-repeats-times.md). Older nodes neither record periods nor refuse times.
 
 **Tests.** `WrongClockTest` in `tests/sim`, and `RecordsItsErrorUntilItHasFollowedCorrectedClocks` in `tests/meta`.
 

@@ -95,7 +95,9 @@ Task<Status> close_abandoned_periods(MetaStore& meta, WallTime now) {
   for (ClockErrorPeriod& period : *record.value.mutable_periods()) {
     const WallTime last_time{Duration(period.last_time_ns())};
     if (period.is_closed() || std::chrono::abs(now - last_time) < abandonment_timeout) continue;
-    period.set_last_time_ns(std::max(now, last_time).time_since_epoch().count());
+    // The process issued timestamps after its last write of the period too.
+    const WallTime end_time = std::max(now, last_time + abandonment_timeout);
+    period.set_last_time_ns(end_time.time_since_epoch().count());
     period.set_is_closed(true);
     has_changed = true;
   }

@@ -88,6 +88,10 @@ Task<> SynchronizedClock::persist_uptime_periodically(std::function<Task<bool>()
   const auto raise_record = [this](Versioned<UptimeRecord>& record) {
     const Duration uptime = get_current_trajectory().start_uptime;
     record.value.set_uptime_ns(std::max(record.value.uptime_ns(), uptime.count()));
+    if (is_verified_) {
+      const WallTime now = get_time(runtime_.get_monotonic_time()).wall_time;
+      record.value.set_cluster_time_ns(now.time_since_epoch().count());
+    }
     return Status();
   };
   for (;; co_await sleep_for(options_.uptime_persist_interval)) {
@@ -238,6 +242,7 @@ void SynchronizedClock::advance_start(std::optional<Duration> verified_offset,
     }
   }
   is_verified_ = verified_offset.has_value();
+  if (is_verified_) record_regression();
   if (is_synchronized_ || (!is_verified_ && !error_recorder_.is_open_period_durable())) return;
   is_synchronized_ = true;
   became_synchronized_.notify_all();
@@ -292,6 +297,17 @@ void SynchronizedClock::record_disagreement(OffsetRange median_range) {
   }
 }
 
+// No running node observes a correction that is made while all are stopped.
+void SynchronizedClock::record_regression() {
+  const Trajectory trajectory = get_current_trajectory();
+  const WallTime now(trajectory.start_time.time_since_epoch() + trajectory.start_offset);
+  if (persisted_time_ <= now + max_clock_error) return;
+  const WallTime last_time = persisted_time_ + options_.max_unpersisted_uptime;
+  error_recorder_.open_period(last_time, /*begins_at_start=*/false);
+  error_recorder_.add_reading(last_time, trajectory.start_offset + (last_time - now));
+  error_recorder_.close_period(trajectory.start_offset);
+}
+
 void SynchronizedClock::step_to_offset(Duration offset) {
   Trajectory trajectory = get_current_trajectory();
   trajectory.start_offset = trajectory.target_offset = offset;
@@ -308,7 +324,9 @@ void SynchronizedClock::add_period_reading() {
 void SynchronizedClock::handle_uptime_snapshot(const std::vector<KeyValue>& entries) {
   for (const KeyValue& entry : entries) {
     const Result<UptimeRecord> record = parse_message<UptimeRecord>(to_bytes(entry.value));
-    if (record.ok()) raise_uptime(Duration(record->uptime_ns()), Duration(record->uptime_ns()));
+    if (!record.ok()) continue;
+    raise_uptime(Duration(record->uptime_ns()), Duration(record->uptime_ns()));
+    persisted_time_ = WallTime(Duration(record->cluster_time_ns()));
   }
 }
 

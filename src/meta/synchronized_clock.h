@@ -85,6 +85,8 @@ class SynchronizedClock : public ClusterClock {
   void follow_peers(const std::vector<std::optional<Sample>>& samples, Duration median_offset);
   WallTime get_previous_sample_time() const;
   void record_disagreement(OffsetRange median_range);
+  // Records a period if cluster time is now behind persisted_time_.
+  void record_regression();
   void step_to_offset(Duration offset);
   void add_period_reading();
   void handle_uptime_snapshot(const std::vector<KeyValue>& entries);
@@ -104,6 +106,7 @@ class SynchronizedClock : public ClusterClock {
   const MonotonicTime start_time_ = runtime_.get_monotonic_time();
   std::vector<NodeId> sampled_node_ids_;
   std::vector<std::optional<Sample>> samples_;  // Those of sampled_node_ids_.
+  WallTime persisted_time_;                     // UptimeRecord::cluster_time_ns.
   bool is_synchronized_ = false;
   bool is_verified_ = false;
   ClockErrorRecorder error_recorder_{meta_};

@@ -3,6 +3,7 @@
 #include "control/admin_conversions.h"
 #include "nbd/nbd_client.h"
 #include "sim_harness/node_cluster.h"
+#include "support/known_failure.h"
 #include "support/simulated_cluster.h"
 #include "support/status_matchers.h"
 
@@ -40,6 +41,9 @@ class WrongClockCluster : public NodeCluster {
   // The writes are folded first, so that any three nodes can serve the disk.
   void stop_all_nodes() {
     run_for(30s);
+    cut_all_power();
+  }
+  void cut_all_power() {
     for (size_t index = 0; index < get_node_count(); ++index) get_host(index).cut_power();
   }
 
@@ -156,6 +160,84 @@ TEST(WrongClockTest, TimesOfAStartOnTwoWrongClocksStayRefused) {
     EXPECT_OK(cluster.check_resolution(earlier_moment));
     EXPECT_OK(cluster.check_resolution(cluster.write_twice()));
   }
+}
+
+TEST(WrongClockTest, WritesThatAreClampedToTheCreationTimeMakeATimeAmbiguous) {
+  WrongClockCluster cluster;
+  cluster.run_for(2s);
+  const Moment earlier_moment{cluster.get_wall_time(), 0};
+  cluster.stop_all_nodes();
+  cluster.step_clocks({1, 2}, -24h);
+  cluster.start_nodes({0, 1, 2});
+  const Moment moment = cluster.write_twice();
+  cluster.start_nodes({3, 4});
+  EXPECT_OK(cluster.check_is_refused(earlier_moment));
+  EXPECT_OK(cluster.check_is_refused(moment));
+  EXPECT_OK(cluster.check_resolution(cluster.write_twice()));
+}
+
+TEST(WrongClockTest, TimesThatABackwardCorrectionRepeatsAreRefused) {
+  enum class Correction : uint8_t { without_restart, before_restart, while_stopped };
+  constexpr Duration error = 3min;
+  for (const Correction correction :
+       {Correction::without_restart, Correction::before_restart, Correction::while_stopped}) {
+    SCOPED_TRACE(static_cast<int>(correction));
+    WrongClockCluster cluster;
+    const Moment earlier_moment = cluster.write_twice();
+    cluster.stop_all_nodes();
+    cluster.step_clocks(all_nodes, error);
+    cluster.start_nodes(all_nodes);
+    const uint64_t sequence = cluster.write_twice().sequence + 1;
+    cluster.run_for(10s);
+    if (correction == Correction::while_stopped) cluster.stop_all_nodes();
+    cluster.step_clocks(all_nodes, -error);
+    if (correction == Correction::before_restart) cluster.stop_all_nodes();
+    cluster.start_nodes(all_nodes);
+    const Moment moment = correction == Correction::without_restart
+                              ? Moment{cluster.get_wall_time(), sequence}
+                              : cluster.write_twice();
+    // The second iteration runs after the true time has passed all timestamps.
+    for (const Duration delay : {Duration(1s), error + 1min}) {
+      cluster.run_for(delay);
+      EXPECT_OK(cluster.check_is_refused(moment));
+      EXPECT_OK(cluster.check_resolution(earlier_moment));
+    }
+    if (correction != Correction::without_restart)
+      EXPECT_OK(cluster.check_resolution(cluster.write_twice()));
+  }
+}
+
+TEST(WrongClockTest, SmallCorrectionDuringAShortOutageIsNoticed) {
+  expect_known_failure("resolved wrongly", [] {
+    // The outcome depends on the age of the persisted cluster time, which is up to 10 s.
+    for (const Duration delay : {0s, 3s, 6s}) {
+      WrongClockCluster cluster;
+      cluster.stop_all_nodes();
+      cluster.step_clocks(all_nodes, 4s);
+      cluster.start_nodes(all_nodes);
+      cluster.run_for(delay);
+      const uint64_t sequence = cluster.write_twice().sequence + 1;
+      const Moment moment{cluster.get_wall_time() + 2s, sequence};
+      cluster.cut_all_power();
+      cluster.step_clocks(all_nodes, -4s);
+      cluster.start_nodes(all_nodes);
+      if (!cluster.check_resolution(moment).ok())
+        VARVE_RETURN_IF_ERROR(cluster.check_is_refused(moment));
+    }
+    return Status();
+  });
+}
+
+TEST(WrongClockTest, StartOnTwoClocksThatAreBehindLeavesEarlierTimesExact) {
+  expect_known_failure("is ambiguous", [] {
+    WrongClockCluster cluster;
+    const Moment earlier_moment = cluster.write_twice();
+    cluster.stop_all_nodes();
+    cluster.step_clocks({1, 2}, -24h);
+    cluster.start_nodes({0, 1, 2});
+    cluster.start_nodes({3, 4});
+    return cluster.check_resolution(earlier_moment);
+  });
 }
 
 }  // namespace

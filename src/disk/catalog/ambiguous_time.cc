@@ -19,9 +19,15 @@ Task<Result<std::vector<AmbiguousInterval>>> read_ambiguous_intervals(meta::Meta
     // The bound on an open period keeps the differences below from overflowing.
     const WallTime last_time{Duration(period.is_closed() ? period.last_time_ns() : 1LL << 62)};
     if (*time < WallTime() || *time > last_time) continue;
+    // Times since a backward correction occur twice, so entries from before the period can
+    // precede such a time despite a later timestamp, as can the entries that are clamped to theirs.
+    const bool is_repeated_time =
+        !period.begins_at_start() && *time > preceding_time + Duration(period.min_error_ns());
+    const WallTime trusted_time =
+        is_repeated_time ? std::min(*time, preceding_time) : preceding_time;
     AmbiguousInterval interval{
         .time = *time,
-        .lower_bound = std::max(*time - Duration(period.max_error_ns()), preceding_time),
+        .lower_bound = std::max(*time - Duration(period.max_error_ns()), trusted_time),
         .upper_bound = *time + std::min(-Duration(period.min_error_ns()), last_time - *time)};
     if (period.begins_at_start()) interval.verified_until = preceding_time;
     if (interval.lower_bound < interval.upper_bound) intervals.push_back(interval);
@@ -32,8 +38,10 @@ Task<Result<std::vector<AmbiguousInterval>>> read_ambiguous_intervals(meta::Meta
 Task<Status> check_time_is_unambiguous(history::HistoryContext& history, history::DiskHead head,
                                        std::string name, std::vector<AmbiguousInterval> intervals) {
   const auto find_sequence = [&](WallTime time) -> Task<Result<SequenceNumber>> {
-    co_return convert_missing_to_conflict(co_await history::find_sequence_at_time(
-        history, head, std::max(time, head.oldest_timestamp)));
+    // Entries can be clamped to oldest_timestamp, and an earlier time excludes them.
+    if (time < head.oldest_timestamp) co_return head.oldest_sequence;
+    co_return convert_missing_to_conflict(
+        co_await history::find_sequence_at_time(history, head, time));
   };
   for (const AmbiguousInterval& interval : intervals) {
     VARVE_CO_ASSIGN_OR_RETURN(const SequenceNumber sequence, co_await find_sequence(interval.time));
