@@ -21,6 +21,6 @@ Nothing changes where no three members share a domain, or where all nodes do.
 
 **Tests.** `WriteIsAcknowledgedOnlyInTwoFailureDomains` and the rest of `FailureDomainsTest`; `StoreFailureDomainsTest`; `test_writes_and_folds_outlast_an_outage_of_the_smaller_domain`.
 
-**Cost.** Only where three members share a domain. Each write waits for a member outside it. When all of those fail, writes and takeovers wait until others replace them or the controller marks them down, which needs etcd.
-A server that alone is cut off from them waits until the link returns or its disks move. When the first of them returns, writes wait until it has joined the segment.
+**Cost.** Only where three members share a domain. Each write waits for a member outside it. When all of those fail, writes and takeovers wait until others replace them, the controller marks them down,
+or [two seconds have passed](bug-second-domain-stops-io.md). When the first of them returns, writes wait until it has joined the segment.
 With five nodes in domains of three and two on one loaded machine, killing the two stalled a write for 1.8 to 1.9 s instead of 20 ms, and their return for 0.2 to 0.5 s instead of 60 ms. No format or protocol changed.

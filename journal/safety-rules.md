@@ -137,6 +137,7 @@ build/sanitize/bin/varve_simulate 1 --count 20 --without-rule GUARD        # ran
 | | `stripe.restart_of_former_member_counts` | `store_cluster`: `DuplicateSurvivesRollbacksOfMembersThatAreThenReplaced` | [independent-check-version-2](independent-check-version-2.md) |
 | | `stripe.listing_needs_newest_table` | `store_cluster`: `ListingProvesNoAbsenceAcrossRollbacks` | [independent-check-version-2](independent-check-version-2.md) |
 | | `stripe.old_groups_obey_domain_limit` | `store_cluster`: `SecondFailureDomainNarrowsStripesUntilTheFirstCanBeLost` | [stripes-review](stripes-review.md) |
+| | `stripe.copies_if_no_code_fits_domains` | `store_cluster`: `BlocksSurviveTheLossOfADomainThatHasAllNodesButOne` | [stripes in one domain](bug-stripes-depend-on-one-failure-domain.md) |
 | | `stripe.transfer_passes_on_mark` | `store_cluster`: `HandoffPassesOnTheMark`, `RepairRestoresTheMark` | [space under faults](space-under-faults.md) |
 | | `store.probe_makes_key_used` | `store_cluster`: `DuplicateKeepsAStripeWhoseFragmentsHaveAllMoved` | [space under faults](space-under-faults.md) |
 | | `store.use_of_key_is_saved` | `store_cluster`: `DuplicateKeepsAMovedStripeThroughRestarts` | [space under faults](space-under-faults.md) |

@@ -197,6 +197,11 @@ class StatusBuilder {
       add_reason(Health::degraded, "{} partitions have fewer than three live copies",
                  store.under_replicated_partition_count);
     }
+    if (store.single_domain_partition_count > 0) {
+      add_reason(Health::degraded,
+                 "{} partitions may have objects that depend on one failure domain",
+                 store.single_domain_partition_count);
+    }
     for (const std::string& condition : store.blocking_conditions) {
       add_reason(Health::ok, "{}", condition);
     }

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/safety_rule.h"
+#include "health/second_domain_timeout.h"
 #include "log/batch_holders.h"
 #include "log/failure_domains.h"
 #include "log/log_node_client.h"
@@ -93,6 +94,7 @@ void BatchReplicator::switch_segment(const SegmentRecord& segment) {
   members_ = SegmentMembers(segment, options_);
   update_demotions();
   update_dominant_domain();
+  update_second_domain_timeout(context_.runtime.get_monotonic_time());
   lease_expiry_time_ = MonotonicTime::min();
   confirmer_.reset_members();
   for (InFlightBatch& batch : window_) {
@@ -314,7 +316,7 @@ Task<> BatchReplicator::send_copy(size_t member_index, BatchNumber batch_number,
   --members_[member_index].pending_append_count;
   const bool is_accepted = handle_response(member_index, response, now);
   if (is_accepted) {
-    members_[member_index].suspect_since.reset();
+    clear_suspicion(member_index);
     context_.health.record_response(members_.get_node_id(member_index), health::RequestKind::append,
                                     now);
   }
@@ -365,8 +367,11 @@ bool BatchReplicator::survives_domain_loss(const InFlightBatch& batch) const {
 }
 
 void BatchReplicator::advance_durable_batch(MonotonicTime now) {
-  while (!window_.empty() && window_.front().count_durable_copies() >= get_required_copy_count(0) &&
-         survives_domain_loss(window_.front())) {
+  while (!window_.empty() && window_.front().count_durable_copies() >= get_required_copy_count(0)) {
+    if (!survives_domain_loss(window_.front())) {
+      if (now < second_domain_deadline_) break;
+      single_domain_through_ = get_next(durable_through_);
+    }
     in_flight_bytes_ -= get_total_size(window_.front().bytes);
     serial_writer_.record_completion(window_.front().immediate_entry_count);
     window_.pop_front();
@@ -395,6 +400,26 @@ bool BatchReplicator::update_dominant_domain() {
   return has_changed;
 }
 
+void BatchReplicator::update_second_domain_timeout(MonotonicTime now) {
+  bool has_dominant_domain = false;
+  bool has_usable_outside_member = false;
+  for (size_t member_index = 0; member_index < members_.size(); ++member_index) {
+    const MemberState& member = members_[member_index];
+    has_dominant_domain |= member.is_in_dominant_domain;
+    has_usable_outside_member |= !member.is_in_dominant_domain && !member.suspect_since;
+  }
+  second_domain_deadline_ =
+      has_dominant_domain && !has_usable_outside_member
+          ? std::min(second_domain_deadline_, now + health::second_domain_timeout)
+          : MonotonicTime::max();
+}
+
+void BatchReplicator::clear_suspicion(size_t member_index) {
+  if (std::exchange(members_[member_index].suspect_since, std::nullopt)) {
+    update_second_domain_timeout(context_.runtime.get_monotonic_time());
+  }
+}
+
 Task<> BatchReplicator::run_heartbeats() {
   while (!is_fenced_) {
     const Duration interval = lease_period_ * 3 / 10;
@@ -403,9 +428,11 @@ Task<> BatchReplicator::run_heartbeats() {
     const Duration hedge_timeout =
         std::max(lease_period_ * 3 / 4, hedge_latency_multiple * smoothed_latency_);
     update_demotions();
-    if (update_dominant_domain()) {
-      // The durable batches may be in one domain, and later ones are useless without them.
-      request_high_priority_fold();
+    const bool has_domain_changed = update_dominant_domain();
+    update_second_domain_timeout(now);
+    // The durable batches may be in one domain, and later ones are useless without them.
+    if (has_domain_changed) request_high_priority_fold();
+    if (has_domain_changed || now >= second_domain_deadline_) {
       advance_durable_batch(now);
       has_work_.notify_all();
     }
@@ -452,7 +479,7 @@ Task<> BatchReplicator::send_heartbeat(size_t member_index, MonotonicTime now) {
   // A heartbeat touches no disk, so it does not clear a member whose append has timed out.
   if (handle_response(member_index, response, now) && member.suspect_since &&
       member.pending_append_count == 0) {
-    member.suspect_since.reset();
+    clear_suspicion(member_index);
     has_work_.notify_all();
   }
 }

@@ -17,7 +17,8 @@ namespace varve::log {
 // has been stored, goes to the next best. When all members are slow, none times out.
 // A large batch goes to four members as fragments instead, while four are usable.
 // Invariant: the durable batch number covers only batches with three copies, or four fragments, in
-// one segment. If it has a dominant failure domain, the members outside that can decode the batch.
+// one segment. If it has a dominant failure domain, the members outside that can decode the batch,
+// unless none of them has been usable for health::second_domain_timeout.
 // Thread: one event loop.
 class BatchReplicator {
  public:
@@ -52,6 +53,8 @@ class BatchReplicator {
   Duration get_stall_duration() const;
   // True if the oldest batch lacks only its copy outside the dominant failure domain.
   bool awaits_second_domain() const;
+  // True while a batch that became durable after health::second_domain_timeout is unfolded.
+  bool has_single_domain_batches() const { return folded_through_ < single_domain_through_; }
   bool is_fold_high_priority() const { return folded_through_ < high_priority_through_; }
   const SegmentMembers& get_members() const { return members_; }
   Waiter wait_for_progress() { return has_progress_.wait(); }
@@ -106,6 +109,9 @@ class BatchReplicator {
   void update_demotions();
   // Returns whether a member has entered or left the dominant domain.
   bool update_dominant_domain();
+  // Starts the timeout while no member outside the dominant domain is usable, and else resets it.
+  void update_second_domain_timeout(MonotonicTime now);
+  void clear_suspicion(size_t member_index);
   Task<> run_heartbeats();
   // Sends to the members that have not renewed the lease since threshold.
   void send_heartbeats(MonotonicTime threshold, bool include_spares);
@@ -140,6 +146,8 @@ class BatchReplicator {
   BatchNumber durable_through_{};
   BatchNumber folded_through_{};
   BatchNumber high_priority_through_{};
+  BatchNumber single_domain_through_{};
+  MonotonicTime second_domain_deadline_ = MonotonicTime::max();  // It outlasts a segment.
   bool is_fenced_ = false;
   BatchNumber batch_after_idle_mark_{};
   Condition has_batch_after_idle_mark_;

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/safety_rule.h"
+#include "health/second_domain_timeout.h"
 #include "log/failure_domains.h"
 #include "log/log_node_client.h"
 #include "log/log_node_registration.h"
@@ -17,6 +18,7 @@ namespace varve::log {
 namespace {
 
 constexpr size_t max_concurrent_copy_count = 8;
+constexpr Duration copy_retry_interval = 100ms;
 
 // One attempt to recover a stream.
 class StreamSealer {
@@ -183,6 +185,7 @@ class StreamSealer {
 
   // Returns the failure domain without which holders cannot decode their batch, if it is dominant.
   std::optional<std::string> find_required_domain(BatchHolders holders) const {
+    if (has_second_domain_timed_out_) return std::nullopt;
     std::optional<std::string> domain = find_dominant_domain(context_, holders.nodes);
     if (!domain || !is_rule_enforced("log.tail_in_two_failure_domains")) return std::nullopt;
     const auto is_inside = [&](NodeId node_id) { return is_in_domain(context_, node_id, *domain); };
@@ -210,7 +213,17 @@ class StreamSealer {
     std::vector<NodeId> targets = list_copy_targets(holders.copy_nodes);
     std::erase_if(targets,
                   [&](NodeId node_id) { return is_in_domain(context_, node_id, *domain); });
-    co_return co_await call_nodes_with_hedging(std::move(targets), 1, hedge_delay, add_copy);
+    const auto copy_to_second_domain = [&]() -> Task<Status> {
+      while (!(co_await call_nodes_with_hedging(targets, 1, hedge_delay, add_copy)).ok()) {
+        co_await sleep_for(copy_retry_interval);
+      }
+      co_return Status();
+    };
+    // The successor folds recovered entries at once, and the health is degraded until then.
+    const Status status =
+        co_await run_with_timeout(health::second_domain_timeout, copy_to_second_domain());
+    has_second_domain_timed_out_ |= !status.ok();
+    co_return Status();
   }
 
   // The first call that receives a fragment fails, and leaves it in first_fragment for the second.
@@ -284,6 +297,7 @@ class StreamSealer {
   SealReplies replies_;
   LossMarks loss_marks_;
   std::map<NodeId, uint64_t> extra_holders_;  // With their start counts.
+  bool has_second_domain_timed_out_ = false;
   Condition has_observations_;
   TaskGroup seals_;
   TaskGroup loss_mark_read_;

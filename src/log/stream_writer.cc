@@ -177,6 +177,7 @@ Task<> StreamWriter::run_rolls() {
     } else {
       co_await sleep_for(options_.member_failure_timeout / 20);
     }
+    if (has_single_domain_batches()) replicator_->request_high_priority_fold();
     if (!(co_await adapt_lease_period()).ok()) co_return;
     std::vector<SegmentMember> members =
         replicator_->get_members().list_healthy_members(context_.runtime.get_monotonic_time());

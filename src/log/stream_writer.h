@@ -51,6 +51,7 @@ class StreamWriter {
   // without an advance of the durable batch number.
   Duration get_stall_duration() const { return replicator_->get_stall_duration(); }
   bool awaits_second_domain() const { return replicator_->awaits_second_domain(); }
+  bool has_single_domain_batches() const { return replicator_->has_single_domain_batches(); }
   // True if unfolded entries are in a segment that has lost a member; a fold restores redundancy.
   bool is_fold_high_priority() const { return replicator_->is_fold_high_priority(); }
   // Resumes after the durable batch number advances, the lease is renewed, the stream is fenced,

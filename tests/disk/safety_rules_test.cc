@@ -139,11 +139,24 @@ TEST(DiskSafetyRulesTest, IsolatedOwnerServesNoStaleReadFromItsCache) {
     VARVE_RETURN_IF_ERROR(cluster.run_admin(cluster.get_admin().move_disk("a", NodeId{2})));
     VARVE_ASSIGN_OR_RETURN(const TestClient client, cluster.attach(1, "a"));
     VARVE_RETURN_IF_ERROR(cluster.read_text(client, 0, block_size).status());
+    EXPECT_TRUE(cluster.get_store(1).find_cached(compute_hash(to_bytes(old_text))).has_value());
     EXPECT_FALSE(client.get_attachment().try_read_cached(0, block_size).has_value());
     cluster.get_network().isolate(cluster.get_host(1));
     VARVE_RETURN_IF_ERROR(write_through_new_owner(cluster, 2));
     return check_no_stale_read(cluster, client);
   });
+}
+
+TEST(DiskSafetyRulesTest, PastStateIsServedFromTheCacheWithoutConfirmation) {
+  DiskCluster cluster;
+  const TestClient writer = create_written_disk(cluster).value();
+  ASSERT_OK(cluster.write_text(writer, new_text));
+  const TestClient client = cluster.attach(1, "a@1").value();
+  ASSERT_EQ(cluster.read_text(client, 0, block_size).value(), old_text);
+  cluster.get_network().isolate(cluster.get_host(1));
+  const std::optional<Buffer> bytes = client.get_attachment().try_read_cached(512, 1024);
+  ASSERT_TRUE(bytes.has_value());
+  EXPECT_TRUE(std::ranges::equal(*bytes, to_bytes(old_text).subspan(512, 1024)));
 }
 
 TEST(DiskSafetyRulesTest, OwnerStopsServingBeforeItReleases) {

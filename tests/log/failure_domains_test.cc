@@ -1,3 +1,4 @@
+#include "health/second_domain_timeout.h"
 #include "log/log_cluster.h"
 #include "log/stream_loss.h"
 #include "support/status_matchers.h"
@@ -44,10 +45,12 @@ TEST(FailureDomainsTest, WriteIsAcknowledgedOnlyInTwoFailureDomains) {
   LogCluster& cluster = stream.get_cluster();
   assign_domains(stream, "ababa");
   stream.block_members(stream.get_writer_host(), {1, 3});
-  EXPECT_FALSE(stream.write_entries(1).ok());
+  stream.append_entry();
+  EXPECT_FALSE(stream.wait_until_acknowledged(health::second_domain_timeout - 500ms));
   EXPECT_TRUE(stream.get_writer().awaits_second_domain());
   cluster.get_network().unblock_all();
   ASSERT_TRUE(stream.wait_until_acknowledged());
+  EXPECT_FALSE(stream.get_writer().has_single_domain_batches());
   EXPECT_GT(cluster.get_log_status(stream.get_member(1)).batch_bytes +
                 cluster.get_log_status(stream.get_member(3)).batch_bytes,
             0);
@@ -106,7 +109,7 @@ TEST(FailureDomainsTest, WritesContinueOnceTheOnlyOtherDomainIsMarkedDown) {
   assign_domains(stream, "aaabb");
   for (const size_t index : {3, 4}) stream.get_member_host(index).kill();
   stream.append_entry();
-  EXPECT_FALSE(stream.wait_until_acknowledged(3s));
+  EXPECT_FALSE(stream.wait_until_acknowledged(health::second_domain_timeout - 300ms));
   for (const size_t index : {3, 4}) set_member_state(stream, index, meta::NODE_STATE_DOWN);
   EXPECT_TRUE(stream.wait_until_acknowledged(200ms));
   EXPECT_OK(stream.write_entries(2, coded_payload_size));
@@ -120,6 +123,54 @@ TEST(FailureDomainsTest, WritesContinueOnceTheOnlyOtherDomainIsMarkedDown) {
   EXPECT_TRUE(stream.get_writer().is_fold_high_priority());
   EXPECT_OK(stream.write_entries(1));
   EXPECT_GT(stream.get_cluster().get_log_status(stream.get_member(3)).batch_bytes, 0);
+}
+
+// No node is marked down, as when etcd is away or only the writer's links are cut.
+TEST(FailureDomainsTest, WritesWaitForAnUnresponsiveDomainOnlyUntilTheTimeout) {
+  for (const bool has_etcd : {true, false}) {
+    SCOPED_TRACE(testing::Message() << "has_etcd=" << has_etcd);
+    TestStream stream;
+    LogCluster& cluster = stream.get_cluster();
+    assign_domains(stream, "aaabb");
+    ASSERT_OK(stream.write_entries(1));
+    cluster.run_for(1s);  // The idle mark is cleared.
+    if (!has_etcd) stream.block_writer_from_etcd();
+    // The second outage gets the whole timeout again.
+    for (int outage_index = 0; outage_index < 2; ++outage_index) {
+      stream.block_members(stream.get_writer_host(), {3, 4});
+      stream.append_entry();
+      EXPECT_FALSE(stream.wait_until_acknowledged(health::second_domain_timeout));
+      EXPECT_TRUE(stream.wait_until_acknowledged(500ms));
+      stream.append_entry(coded_payload_size);
+      EXPECT_TRUE(stream.wait_until_acknowledged(100ms));
+      cluster.run_for(1s);
+      EXPECT_TRUE(stream.get_writer().has_single_domain_batches());
+      EXPECT_TRUE(stream.get_writer().is_fold_high_priority());
+
+      cluster.get_network().unblock_all();
+      cluster.run_for(15s);
+      ASSERT_OK(stream.commit_fold());
+      EXPECT_OK(stream.write_entries(2));
+      EXPECT_FALSE(stream.get_writer().has_single_domain_batches());
+    }
+  }
+}
+
+TEST(FailureDomainsTest, RecoveryWaitsForAnUnresponsiveDomainOnlyUntilTheTimeout) {
+  for (const bool is_paused : {true, false}) {
+    TestStream stream;
+    assign_domains(stream, "aaabb");
+    for (const size_t index : {3, 4}) {
+      simulator::Host& host = stream.get_member_host(index);
+      is_paused ? host.pause() : host.kill();
+    }
+    stream.append_entry();
+    stream.get_cluster().run_for(100ms);
+    stream.kill_writer();
+    const Result<RecoveredRange> range = stream.recover();
+    ASSERT_OK(range);
+    EXPECT_EQ(range->entry_count, 1);
+  }
 }
 
 TEST(FailureDomainsTest, OneDomainNeedsNoSecond) {

@@ -1,3 +1,4 @@
+#include "health/second_domain_timeout.h"
 #include "store_cluster/store_cluster.h"
 #include "support/status_matchers.h"
 
@@ -35,7 +36,9 @@ TEST(StoreFailureDomainsTest, PutWaitsForASecondDomainThatIsLate) {
     }
     const Future<Status> put = cluster.start_call(
         cluster.get_client().put(objects, ObjectClass::block, {}, Priority::fold));
-    if (!cluster.run_until([&] { return put.is_ready(); }, 2s)) cluster.get_network().unblock_all();
+    if (!cluster.run_until([&] { return put.is_ready(); }, health::second_domain_timeout / 2)) {
+      cluster.get_network().unblock_all();
+    }
     VARVE_RETURN_IF_ERROR(cluster.run(put.wait_for_value()));
     for (const NodeId id : ids) cluster.get_store_host(id).kill();
     cluster.get_network().unblock_all();
@@ -57,10 +60,32 @@ TEST(StoreFailureDomainsTest, PutContinuesOnceTheOnlyOtherDomainIsMarkedDown) {
   TwoDomains domains;
   auto& [cluster, ids, objects] = domains;
   for (const size_t index : {3, 4}) cluster.get_store_host(ids[index]).kill();
-  EXPECT_EQ(cluster.put(objects).code(), StatusCode::kUnavailable);
+  const Future<Status> put =
+      cluster.start_call(cluster.get_client().put(objects, ObjectClass::block, {}, Priority::fold));
+  EXPECT_FALSE(cluster.run_until([&] { return put.is_ready(); }, 1s));
   for (const size_t index : {3, 4}) cluster.set_node_state(ids[index], meta::NODE_STATE_DOWN);
-  EXPECT_OK(cluster.put(objects));
+  EXPECT_TRUE(cluster.run_until([&] { return put.is_ready(); }, 500ms));
+  EXPECT_OK(cluster.run(put.wait_for_value()));
   EXPECT_OK(cluster.check_copy_counts(objects, copy_count, copy_count));
+}
+
+TEST(StoreFailureDomainsTest, PutWaitsForAnUnresponsiveDomainOnlyUntilTheTimeout) {
+  TwoDomains domains;
+  auto& [cluster, ids, objects] = domains;
+  EXPECT_EQ(cluster.read_status().single_domain_partition_count, 0);
+  for (const size_t index : {3, 4}) cluster.get_store_host(ids[index]).pause();
+  const Future<Status> put =
+      cluster.start_call(cluster.get_client().put(objects, ObjectClass::block, {}, Priority::fold));
+  EXPECT_FALSE(cluster.run_until([&] { return put.is_ready(); }, health::second_domain_timeout));
+  EXPECT_TRUE(cluster.run_until([&] { return put.is_ready(); }, 1s));
+  ASSERT_OK(cluster.run(put.wait_for_value()));
+  EXPECT_GT(cluster.read_status().single_domain_partition_count, 0);
+
+  for (const size_t index : {3, 4}) cluster.get_store_host(ids[index]).resume();
+  ASSERT_OK(cluster.wait_until_repaired());
+  EXPECT_EQ(cluster.read_status().single_domain_partition_count, 0);
+  for (const size_t index : {0, 1, 2}) cluster.get_store_host(ids[index]).kill();
+  EXPECT_OK(cluster.read_and_compare(objects));
 }
 
 }  // namespace

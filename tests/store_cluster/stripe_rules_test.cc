@@ -466,6 +466,32 @@ TEST(StripeRulesTest, SecondFailureDomainNarrowsStripesUntilTheFirstCanBeLost) {
       });
 }
 
+TEST(StripeRulesTest, BlocksSurviveTheLossOfADomainThatHasAllNodesButOne) {
+  expect_rule_is_necessary(
+      "stripe.copies_if_no_code_fits_domains", "no responsive store node has", [] {
+        StripeCluster cluster;
+        const std::vector<NodeId> ids = cluster.get_store_ids();
+        const auto first_domain_ids = std::span(ids).subspan(1);
+        auto blocks = cluster.create_objects(30);
+        VARVE_RETURN_IF_ERROR(cluster.put(blocks));
+        for (const NodeId id : first_domain_ids) {
+          cluster.get_store_node(id).update_record(
+              [](meta::NodeRecord& record) { record.set_failure_domain("first"); });
+        }
+        cluster.run_for(10s);
+        const uint32_t single_domain_count = cluster.read_status().single_domain_partition_count;
+        VARVE_RETURN_IF_ERROR(cluster.run_cycle(blocks));
+        VARVE_RETURN_IF_ERROR(cluster.wait_until_repaired());
+        EXPECT_EQ(cluster.read_status().single_domain_partition_count, 0);
+        const auto new_blocks = cluster.create_objects(30);
+        VARVE_RETURN_IF_ERROR(cluster.put(new_blocks));
+        for (const NodeId id : first_domain_ids) cluster.get_store_host(id).kill();
+        VARVE_RETURN_IF_ERROR(cluster.read_and_compare(new_blocks));
+        EXPECT_GT(single_domain_count, 0);
+        return cluster.read_and_compare(blocks);
+      });
+}
+
 // A member is draining, and its successor is cut off from the other store nodes.
 struct BlockedHandoff {
   BlockedHandoff() {

@@ -71,6 +71,10 @@ void OwnedStream::add_to_status(DiskServerStatus& status) const {
 
   status.has_degraded_entries |= recovered_bytes > 0 || state_.writer->is_fold_high_priority();
   fold_pipeline_.add_to_status(status);
+  if (state_.writer->has_single_domain_batches()) {
+    status.wait_reasons.emplace_back(
+        "unfolded writes are in one failure domain, since no log node outside it has responded");
+  }
   if (state_.writer->get_stall_duration() > 1s) {
     status.wait_reasons.emplace_back(state_.writer->awaits_second_domain()
                                          ? "writes wait for a log node in a second failure domain"

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "base/safety_rule.h"
+#include "health/second_domain_timeout.h"
 
 namespace varve::store {
 
@@ -48,7 +49,12 @@ PutOperation::PutOperation(Services services, std::span<const EncodedObject> obj
 Task<Status> PutOperation::run() {
   while (unstored_count_ > 0 && result_.ok()) {
     if (dispatch_queue_.empty()) {
-      co_await has_changed_.wait();
+      if (!has_awaited_second_domain_) {
+        co_await has_changed_.wait();
+      } else if (!co_await has_changed_.wait_for(services_.options.retry_delay)) {
+        // A node can become unavailable long before its pending request fails.
+        for (ObjectState& state : states_) complete_if_stored(state);
+      }
       continue;
     }
     dispatch_slice();
@@ -123,9 +129,15 @@ const std::string* PutOperation::find_single_domain(
 
 bool PutOperation::is_node_available(NodeId id) const {
   const meta::NodeRecord* node = services_.context.membership.find_node(id);
-  return node != nullptr && node->state() == meta::NODE_STATE_UP && !node->is_draining() &&
-         !node->store_address().empty() && !services_.placement.is_node_full(id) &&
-         !services_.context.health.get_verdict().impaired_store_nodes.contains(id);
+  const health::PeerHealth& peer_health = services_.context.health;
+  // Only a put resets the duration, whereas a successful probe makes the node healthy.
+  const bool has_timed_out = !peer_health.is_healthy(id, health::RequestKind::put) &&
+                             peer_health.get_unresponsive_duration(id, health::RequestKind::put) >=
+                                 health::second_domain_timeout;
+  return !has_timed_out && node != nullptr && node->state() == meta::NODE_STATE_UP &&
+         !node->is_draining() && !node->store_address().empty() &&
+         !services_.placement.is_node_full(id) &&
+         !peer_health.get_verdict().impaired_store_nodes.contains(id);
 }
 
 void PutOperation::add_second_domain(uint32_t object_index) {
@@ -249,8 +261,9 @@ void PutOperation::set_target_states(NodeId id, std::span<const uint32_t> object
 }
 
 void PutOperation::complete_if_stored(ObjectState& object_state) {
-  if (object_state.is_complete || object_state.stored_count < copy_count ||
-      find_single_domain(object_state, {TargetState::stored}) != nullptr) {
+  if (object_state.is_complete || object_state.stored_count < copy_count) return;
+  if (find_single_domain(object_state, {TargetState::stored}) != nullptr) {
+    has_awaited_second_domain_ = true;
     return;
   }
   object_state.is_complete = true;

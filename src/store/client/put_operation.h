@@ -24,8 +24,8 @@ class ProbePolicy {
 
 // One attempt to bring objects to three nodes each, under one version of the partition table. An
 // object goes to its owners, and to a fallback node for each node that is avoided, late or failing.
-// Its copies span two failure domains, unless every node of the others is down, draining, full or
-// has an impaired device.
+// Its copies span two failure domains, unless every node of the others is down, draining or full,
+// has an impaired device, or has been unresponsive for health::second_domain_timeout.
 // Thread: owned by one event loop.
 class PutOperation {
  public:
@@ -96,6 +96,7 @@ class PutOperation {
   PutTimestamp timestamp_ = services_.placement.get_newest_timestamp();
   std::vector<ObjectState> states_;
   size_t unstored_count_;
+  bool has_awaited_second_domain_ = false;
   std::deque<uint32_t> dispatch_queue_;         // Objects that may need another target.
   std::map<NodeId, Destination> destinations_;  // Empty while dispatch_queue_ is.
   Status node_error_;  // The most significant error that a node has returned.

@@ -39,9 +39,18 @@ class GroupAssigner {
       candidates_.emplace(id, Candidate{candidates_.size(), domain_index, weight});
     }
     are_domains_limited_ = fits_domains(fallback_code);
+    needs_copies_ = !are_domains_limited_ && domain_sizes_.size() > 1 &&
+                    candidates_.size() >= fallback_code.get_width() &&
+                    is_rule_enforced("stripe.copies_if_no_code_fits_domains");
+  }
+
+  // True if an older release has assigned groups that must give way to copies.
+  bool has_unmarked_groups() const {
+    return needs_copies_ && !std::ranges::all_of(groups_, &StripeGroup::exceeds_domain_limit);
   }
 
   void add_missing_groups() {
+    if (needs_copies_) return;
     for (const auto& [code, min_node_count] : code_choices) {
       if (candidates_.size() < min_node_count) continue;
       if (are_domains_limited_ && !fits_domains(code)) continue;
@@ -83,8 +92,10 @@ class GroupAssigner {
       for (size_t step = 0; step < members.size(); ++step) {
         if (try_replace_member(group_index, members[(group_index + step) % members.size()])) break;
       }
-      groups_[group_index].exceeds_domain_limit = std::ranges::any_of(
-          members, [&](NodeId id) { return exceeds_domain_limit(groups_[group_index], id); });
+      groups_[group_index].exceeds_domain_limit =
+          needs_copies_ || std::ranges::any_of(members, [&](NodeId id) {
+            return exceeds_domain_limit(groups_[group_index], id);
+          });
     }
   }
 
@@ -189,13 +200,17 @@ class GroupAssigner {
   std::vector<size_t> domain_sizes_;
   // False if there are so few failure domains that no code survives the loss of each.
   bool are_domains_limited_ = false;
+  // All nodes but one share a failure domain, whose loss three copies survive and no code does.
+  bool needs_copies_ = false;
 };
 
 }  // namespace
 
 void assign_stripe_groups(const PartitionTable& previous, PartitionTable& table) {
-  if (table.members == previous.members && table.layout == previous.layout) return;
   GroupAssigner assigner(table);
+  if (table.members == previous.members && table.layout == previous.layout &&
+      !assigner.has_unmarked_groups())
+    return;
   if (table.layout == BlockLayout::stripes) assigner.add_missing_groups();
   for (const CodeChoice& choice : code_choices) assigner.assign_members(choice.code);
   // A node that returns can make stripes decodable that the other members had given up.

@@ -61,6 +61,9 @@ class StatusBuilder {
     status_.under_replicated_partition_count = is_under_replicated_.count();
     status_.under_replicated_partitions = is_under_replicated_;
     status_.pending_partition_count = is_pending_.count();
+    for (const auto& [partition, ids] : non_owners_) {
+      status_.single_domain_partition_count += may_depend_on_one_domain(partition, ids) ? 1 : 0;
+    }
     status_.unreadable_partition_count = partition_count - has_usable_owner_.count();
     add_stripe_status(table_, status_);
     status_.is_writable = usable_node_count_ >= copy_count;
@@ -75,7 +78,21 @@ class StatusBuilder {
     const bool is_pending = inventory_entry.is_pending(entry, id);
     if (inventory_entry.is_damaged(entry)) is_under_replicated_.set(partition);
     if (is_pending) is_pending_.set(partition);
+    if (!entry.has_owner(id)) non_owners_[partition].push_back(id);
     return is_pending;
+  }
+
+  // True if three holders of partition share a failure domain, and an owner is outside it.
+  bool may_depend_on_one_domain(PartitionIndex partition,
+                                std::span<const NodeId> non_owners) const {
+    std::map<std::string_view, size_t> holder_counts;
+    for (const NodeId id : table_.entries[partition].owners) {
+      if (table_.members.contains(id)) ++holder_counts[table_.members.at(id).failure_domain];
+    }
+    if (holder_counts.size() < 2) return false;
+    return std::ranges::any_of(non_owners, [&](NodeId id) {
+      return ++holder_counts[table_.members.at(id).failure_domain] >= copy_count;
+    });
   }
 
   void add_usage(const StoreReport& report) {
@@ -110,6 +127,7 @@ class StatusBuilder {
   std::bitset<partition_count> is_under_replicated_, is_pending_, may_lack_objects_;
   std::bitset<partition_count> has_usable_owner_;
   std::vector<size_t> lost_holder_counts_ = std::vector<size_t>(partition_count);
+  std::map<PartitionIndex, std::vector<NodeId>> non_owners_;  // Members that hold the partition.
   size_t usable_node_count_ = 0;
 };
 

@@ -28,6 +28,9 @@ struct StoreStatus {
   PartitionSet under_replicated_partitions;
   // Partitions with outstanding repair, rebalancing or handoff.
   uint32_t pending_partition_count = 0;
+  // Partitions and stripe groups whose objects may depend on one failure domain until that work
+  // ends.
+  uint32_t single_domain_partition_count = 0;
   // Estimates of that work. The time is that of the slowest node, and unknown until it has a rate.
   uint64_t remaining_repair_bytes = 0;
   std::optional<uint64_t> remaining_repair_seconds;

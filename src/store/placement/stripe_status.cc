@@ -59,6 +59,9 @@ void add_stripe_status(const PartitionTable& table, StoreStatus& status) {
     pending_indexes.merge(node_indexes);
   }
   for (const GroupIndex index : narrowing_indexes) {
+    if (index < table.groups.size() && table.groups[index].exceeds_domain_limit) {
+      ++status.single_domain_partition_count;
+    }
     const auto is_present = [&](NodeId id) { return table.members.contains(id); };
     if (index < table.groups.size() && std::ranges::all_of(table.groups[index].members, is_present))
       continue;

@@ -84,8 +84,10 @@ std::optional<PartitionTable> compute_next_table(
     if (entry != previous_entry) entry.change_version = next.version;
     if (holders.comparison_start) record_restart(holders, next.version, entry);
   }
-  if (next.members == table.members && next.entries == table.entries && layout == table.layout)
+  if (next.members == table.members && next.entries == table.entries && layout == table.layout &&
+      next.groups == table.groups) {
     return std::nullopt;
+  }
   return next;
 }
 

@@ -116,6 +116,25 @@ TEST(GroupAssignmentTest, GroupsSpreadOverFailureDomainsThatJoinAtOnce) {
   }
 }
 
+TEST(GroupAssignmentTest, SingleNodeInASecondDomainLeavesNoUsableGroup) {
+  Members members = create_group_members(5, 1);
+  PartitionTable old_table = update_table({}, members);
+  members[NodeId{5}].failure_domain = "second";
+  EXPECT_TRUE(update_table({}, members).groups.empty());
+
+  old_table.members = members;  // As an older release has left it.
+  const PartitionTable table = update_table(old_table, members);
+  ASSERT_FALSE(table.groups.empty());
+  for (const StripeGroup& group : table.groups) EXPECT_TRUE(group.exceeds_domain_limit);
+  EXPECT_FALSE(compute_next_table(table, members, {}, BlockLayout::stripes).has_value());
+
+  members[NodeId{6}] = {"second", gibibyte};
+  const PartitionTable grown_table = update_table(table, members);
+  for (const StripeGroup& group : grown_table.groups) {
+    EXPECT_EQ(group.exceeds_domain_limit, group.code.get_width() > 4);
+  }
+}
+
 // It may have fragments of any group, and spec/stripe_listing.pml loses them without a comparison.
 TEST(GroupAssignmentTest, NodeThatReturnsMakesEveryGroupCompareAgain) {
   expect_rule_is_necessary("stripe.new_node_changes_every_group", "is unchanged", [] {
