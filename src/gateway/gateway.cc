@@ -91,6 +91,8 @@ Task<Status> Gateway::run_session(nbd::NbdConnection& connection, nbd::ExportCho
                                   exports::Attachment& attachment) {
   auto& gateway_attachment = static_cast<GatewayAttachment&>(attachment);
   gateway_attachment.start_session();
+  if (!connection.get_socket().get_peer_address().starts_with(unix_peer_prefix))
+    gateway_attachment.limit_probes();
   choice.extension.reset();
   nbd::NbdSession session(connection, std::move(choice), attachment, buffer_pool_,
                           router_.get_options().front_end);

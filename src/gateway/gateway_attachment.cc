@@ -15,6 +15,9 @@ constexpr Duration burst_duration = 20ms;
 constexpr Duration successor_timeout = 1s;
 constexpr Duration min_restart_timeout = 2s;
 constexpr int restart_timeout_factor = 4;
+// A probe sends one byte of the next reply's magic number.
+constexpr size_t max_probe_count = sizeof(nbd::nbd_simple_reply_magic);
+constexpr Duration last_probe_stall_timeout = 1min;
 constexpr Duration first_write_poll_interval = 10ms;
 
 nbd::NbdCommand get_command(Operation operation) {
@@ -242,6 +245,7 @@ MonotonicTime GatewayAttachment::add_pending_request() {
 }
 
 MonotonicTime GatewayAttachment::record_reply() {
+  probe_count_ = 0;
   route_.has_pending_requests = --pending_request_count_ > 0;
   route_.last_progress_time = runtime_.get_monotonic_time();
   route_.server->record_reply(route_.last_progress_time);
@@ -335,8 +339,12 @@ void GatewayAttachment::adopt_connection(nbd::OpenedExport opened) {
 }
 
 Task<Status> GatewayAttachment::confirm_client() {
+  ++probe_count_;
   Status status = co_await probe_client_();
-  if (!status.ok()) close_reason_.set_value(status);
+  if (!status.ok()) {
+    spdlog::info("closing the client of export={} reason=\"{}\"", info_.canonical_name, status);
+    close_reason_.set_value(status);
+  }
   co_return status;
 }
 
@@ -398,13 +406,22 @@ int64_t GatewayAttachment::get_timeout_factor() const {
              : 1;
 }
 
+// Each new owner probes the client, and a probe beyond max_probe_count closes it. A write that has
+// stalled several owners in a row, as on a full log, would probably stall the next one too.
+bool GatewayAttachment::may_replace_responsive_owner(Duration stall) const {
+  if (!has_limited_probes_ || probe_count_ + 1 < max_probe_count) return true;
+  return probe_count_ < max_probe_count && stall >= last_probe_stall_timeout;
+}
+
 // Any node serves a read-only export, and any node relays, so there a check restarts the requests.
 // Its timeouts grow with each restart of one request, until they cover it.
 std::optional<Duration> GatewayAttachment::poll_owner(Duration stall, bool has_check_slot) {
   const int64_t factor = get_timeout_factor();
   const bool is_overdue = !does_check_restart_requests_ || stall >= factor * min_restart_timeout;
-  const std::optional<Duration> unresponsive_duration = check_schedule_.poll_owner(
-      *route_.server, stall, has_check_slot && route_.has_pending_requests && is_overdue);
+  const std::optional<Duration> unresponsive_duration =
+      check_schedule_.poll_owner(*route_.server, stall,
+                                 has_check_slot && route_.has_pending_requests && is_overdue &&
+                                     may_replace_responsive_owner(stall));
   const Duration response_timeout = factor * router_.get_options().owner_watch.response_timeout;
   if (!is_overdue && unresponsive_duration < response_timeout) return std::nullopt;
   return unresponsive_duration;

@@ -48,6 +48,8 @@ class GatewayAttachment : public exports::Attachment {
     file_ = std::move(file);
   }
   void start_session();
+  // Each probe of the client takes a byte of its next reply, as on TCP.
+  void limit_probes() { has_limited_probes_ = true; }
   // The destructor does not detach a suspended attachment, since its client may reconnect.
   void set_suspended(bool is_suspended) { is_suspended_ = is_suspended; }
 
@@ -104,6 +106,7 @@ class GatewayAttachment : public exports::Attachment {
   Duration measure_stall();
   std::optional<MonotonicTime> get_oldest_request_time() const;
   int64_t get_timeout_factor() const;
+  bool may_replace_responsive_owner(Duration stall) const;
   std::optional<Duration> poll_owner(Duration stall, bool has_check_slot);
   Task<Result<std::optional<nbd::OpenedExport>>> check_owner(Duration unresponsive_duration);
   Task<Result<nbd::OpenedExport>> find_next_connection();
@@ -114,6 +117,8 @@ class GatewayAttachment : public exports::Attachment {
   exports::ExportInfo info_;
   const std::string former_address_;
   ClientProbe probe_client_;
+  bool has_limited_probes_ = false;
+  size_t probe_count_ = 0;  // Since the last reply.
   ReplayBuffer* replay_buffer_ = nullptr;
   AttachmentRegistry* registry_ = nullptr;
   std::shared_ptr<AttachmentFile> file_;

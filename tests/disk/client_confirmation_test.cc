@@ -1,7 +1,9 @@
 // A write whose client has closed its connection must not surface later, over any route.
 
+#include "disk/log_filler.h"
 #include "disk/nbd_disk_cluster.h"
 #include "runtime/combinators.h"
+#include "support/known_failure.h"
 
 namespace varve::disk {
 namespace {
@@ -138,6 +140,41 @@ TEST(ClientConfirmationRuleTest, WriteIsNotAppliedAfterAProbeThatSentNoByte) {
                            cluster.read(*cluster.connect(owner_address), 3));
     return text == "bad" ? absl::DataLossError("the write was applied") : Status();
   });
+}
+
+// A write of a gateway's TCP client stalls every owner, since the three remaining logs are full.
+class FullLogTest : public testing::Test, public NbdDiskCluster {
+ protected:
+  FullLogTest() : NbdDiskCluster(false), client(connect(gateway_address)) {
+    for (const size_t index : {3, 4}) get_host(index).kill();
+    filler_id = fill_log(*this);
+    std::string text(48 * block_size, 0);
+    std::ranges::generate(text, std::mt19937(get_driver().get_random()));
+    tasks.spawn(
+        store_result(client->write(0, Buffer::copy_from(to_bytes(text))), status, has_status));
+  }
+
+  std::unique_ptr<nbd::NbdClient> client;
+  StreamId filler_id{};
+  std::optional<Status> status;
+  Condition has_status;
+  TaskGroup tasks;
+};
+
+TEST_F(FullLogTest, GatewayKeepsItsTcpClientUntilTheLogHasSpace) {
+  run_for(3min);
+  ASSERT_FALSE(status.has_value()) << *status;
+  ASSERT_OK(delete_stream(*this, filler_id));
+  ASSERT_TRUE(run_until([&] { return status.has_value(); }, 1min));
+  EXPECT_OK(*status);
+}
+
+TEST_F(FullLogTest, TcpClientOutlastsFiveFailedOwnersOfOneWrite) {
+  for (size_t count = 0; count < 12 && !status; ++count) {
+    ASSERT_OK(restart_server(count % 3));
+    run_for(5s);
+  }
+  expect_known_failure("closed|reset", [&] { return status.value_or(Status()); });
 }
 
 }  // namespace

@@ -39,6 +39,11 @@ class NbdDiskCluster : public DiskCluster {
     VARVE_ASSIGN_OR_RETURN(const Buffer data, run(client.read(0, length)));
     return std::string(to_string_view(data));
   }
+  Status restart_server(size_t node_index) {
+    VARVE_RETURN_IF_ERROR(run(start_node(node_index)));
+    start_nbd_server(node_index);
+    return {};
+  }
   // Delays what the driver sends to address, or ends that delay.
   void set_delayed(std::string_view address, bool is_delayed) {
     if (address == owner_address) {

@@ -245,6 +245,10 @@ TEST_F(UncopyableDiskTest, FoldsResumeOnceTheBlockReturns) {
   EXPECT_EQ(read_text(client, 0, block_size).value_or(""), "patch" + lost_text.substr(5));
 }
 
+TEST_F(UncopyableDiskTest, DiskWhoseCopyDoesNotFitInTheLogStopsNoOtherFold) {
+  expect_known_failure("cannot fold.*needs a missing object", [&] { return fold_disk("intact"); });
+}
+
 using StalledFoldTest = LostReferenceTest;
 
 // A commit waits through an outage of etcd without an error.
