@@ -297,9 +297,6 @@ Task<Status> Node::wait_for_failure() {
 
 Task<Status> Node::find_recoverable_error() {
   Status error = health_agent_->get_probe_error();
-  if (environment_.has_log_device_recovered && environment_.has_log_device_recovered()) {
-    error.Update(absl::UnavailableError("the device of the log works again"));
-  }
   if (error.ok() && log_loop_) {
     error = co_await log_loop_->call(
         [this]() -> Task<Status> { co_return log_node_->get_device_status(); });

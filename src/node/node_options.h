@@ -63,8 +63,6 @@ struct NodeEnvironment {
   std::function<Task<Status>(meta::MetaStore&)> check_devices;
   // Optional. Likewise, but called once this process has superseded the node's earlier ones.
   std::function<Task<Status>(meta::MetaStore&)> record_devices;
-  // Set if the node runs without its log, whose device has failed. True restarts the node.
-  std::function<bool()> has_log_device_recovered;
 };
 
 }  // namespace varve::node

@@ -20,7 +20,6 @@
 #include "node/mount_check.h"
 #include "node/node.h"
 #include "node/process_restart.h"
-#include "node/recovery_probe.h"
 #include "runtime/combinators.h"
 #include "runtime/loop_thread.h"
 #include "runtime/socket_address.h"
@@ -86,6 +85,7 @@ class NodeProcess {
     VARVE_ASSIGN_OR_RETURN(runtime_, UringRuntime::create());
     VARVE_ASSIGN_OR_RETURN(create_meta_store_, connect_to_etcd(config_.etcd_endpoints));
     std::vector<std::string> device_faults = exclude_failed_devices();
+    if (node_.data_directories.empty()) return absl::UnavailableError(device_faults.front());
     VARVE_RETURN_IF_ERROR(check_claimed_directories());
     VARVE_ASSIGN_OR_RETURN(tls_, load_tls_context(config_));
     VARVE_RETURN_IF_ERROR(runtime_->run(check_unclaimed_directories()));
@@ -142,37 +142,27 @@ class NodeProcess {
     co_return co_await record_mount_points(meta, node_.id, directories);
   }
 
-  // The store keeps the packs of the other devices, and rebuilds its index without the first. The
-  // log must not start empty on another device, so the node runs without that role.
+  // The store keeps the packs of the other devices. It rebuilds its index without the first, but
+  // the log must not start empty on another.
   std::vector<std::string> exclude_failed_devices() {
-    std::map<Path, Status> errors;
-    const bool has_log = node_.has_role("log");
-    const Path log_device = node_.log_device_directory.empty() ? node_.data_directories.front()
-                                                               : node_.log_device_directory;
-    for (const Path& directory : node_.list_device_directories()) {
-      const Status status = probe_data_directory(directory);
-      if (!status.ok()) errors[directory] = status;
-    }
-    const auto has_failed = [&](const Path& directory) { return errors.contains(directory); };
-    const bool has_working_directory = !std::ranges::all_of(node_.data_directories, has_failed);
-    if (!has_working_directory) errors.erase(node_.data_directories.front());
-    if (!has_working_directory || (has_log && !node_.has_role("store"))) errors.erase(log_device);
-    if (!has_log) errors.erase(node_.log_device_directory);
-
-    if (has_log && has_failed(log_device)) {
-      excluded_log_device_ = log_device;
-      node_.log_device_directory.clear();
-      std::erase(node_.roles, "log");
-    }
-    std::erase_if(node_.data_directories, has_failed);
     std::vector<std::string> faults;
-    for (const auto& [directory, status] : errors) {
+    const Path first_directory = node_.data_directories.front();
+    const auto is_working = [](const Path& directory) {
+      return probe_data_directory(directory).ok();
+    };
+    const bool is_first_required = (node_.has_role("log") && node_.log_device_directory.empty()) ||
+                                   std::ranges::none_of(node_.data_directories, is_working);
+    std::erase_if(node_.data_directories, [&](const Path& directory) {
+      const Status status = directory == first_directory && is_first_required
+                                ? Status()
+                                : probe_data_directory(directory);
+      if (status.ok()) return false;
       faults.push_back(fmt::format(
-          "the device of '{}' has failed and is not used{}: {}; replace it and restart the node",
-          directory.string(), directory == excluded_log_device_ ? ", so the node has no log" : "",
-          status));
+          "the device of '{}' has failed and is not used: {}; replace it and restart the node",
+          directory.string(), status));
       spdlog::error("event=device_excluded error=\"{}\"", status);
-    }
+      return true;
+    });
     return faults;
   }
 
@@ -194,7 +184,6 @@ class NodeProcess {
     for (const std::string& directory : node_.get_store_directories()) {
       VARVE_RETURN_IF_ERROR(wait_for_earlier_file_operations(directory));
     }
-    if (excluded_log_device_) return {};
     VARVE_RETURN_IF_ERROR(claim_log_location(node_));
     return wait_for_earlier_file_operations(node_.get_log_directory());
   }
@@ -258,9 +247,6 @@ class NodeProcess {
         .tls = tls_.get(),
         .describe_process = std::bind_front(describe_process, node_, credential_expiry)};
     environment.create_meta_store = create_meta_store_;
-    if (excluded_log_device_) {
-      environment.has_log_device_recovered = start_recovery_probe(*excluded_log_device_);
-    }
     environment.check_devices = std::bind_front(&NodeProcess::check_and_record_mounts, this);
     environment.record_devices = [this](meta::MetaStore& meta) {
       return record_directory_generation(meta, node_.id, node_.get_address(Service::control),
@@ -303,8 +289,7 @@ class NodeProcess {
   }
 
   const ClusterConfig& config_;
-  NodeConfig node_;  // Without the directories that have failed, or the role of a failed log.
-  std::optional<Path> excluded_log_device_;
+  NodeConfig node_;  // Without the data directories that have failed.
   std::vector<HostFile> locks_;
   std::unique_ptr<rpc::TlsContext> tls_;
   std::unique_ptr<UringRuntime> runtime_;

@@ -1,5 +1,6 @@
 #include "disk/disk_cluster.h"
 #include "runtime/combinators.h"
+#include "support/known_failure.h"
 
 namespace varve::disk {
 namespace {
@@ -36,6 +37,25 @@ TEST(SlowFoldTest, CommandOutlastsTheTimeoutOfItsRequestToTheOwner) {
   ASSERT_OK(start_slow_fold(cluster, 40s));
   ASSERT_OK(cluster.create_disk("b", DiskVersion{"a", LatestPoint{}}));
   EXPECT_OK(cluster.check_contents(1, "b", "first"));
+}
+
+TEST(SlowFoldTest, FoldCompletesOverASlowLink) {
+  expect_known_failure("cannot fold: .*timed out", []() -> Status {
+    constexpr size_t write_size = 32 * kibibyte;
+    DiskCluster cluster;
+    VARVE_RETURN_IF_ERROR(cluster.create_disk("a"));
+    VARVE_ASSIGN_OR_RETURN(const TestClient client, cluster.attach(0, "a"));
+    std::mt19937_64 random(1);
+    std::string data(write_size, '\0');
+    for (size_t written_bytes = 0; written_bytes < 8 * mebibyte; written_bytes += write_size) {
+      std::ranges::generate(data, [&] { return static_cast<char>(random()); });
+      VARVE_RETURN_IF_ERROR(cluster.write_text(client, data));
+    }
+    // A connection carries one buffer per round trip.
+    cluster.get_network().get_options().buffer_size = 4 * kibibyte;
+    cluster.get_network().get_options().latency = {15ms, 15ms};
+    return cluster.create_disk("b", DiskVersion{"a", LatestPoint{}});
+  });
 }
 
 TEST(SlowFoldTest, CommandFailsIfItsFoldMakesNoProgress) {
