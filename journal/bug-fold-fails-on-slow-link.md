@@ -6,6 +6,6 @@
 
 **Fix.** None was tried. A window of puts that shrinks after a timeout should do.
 
-**Test.** `FoldCompletesOverASlowLink`, expected to fail.
+**Test.** `FoldCompletesAlthoughItsPutsTakeOverFiveSeconds`, expected to fail. It delays the puts by slow devices, not by a link.
 
 **Cost.** None.

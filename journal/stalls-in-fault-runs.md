@@ -24,3 +24,4 @@ Two runs are little evidence, and an older node still takes seconds for a hundre
 
 **The stall of 24.4 s is open.** Its disk was resumed by four gateway processes in a row, each time with a full queue, while its owner kept running. That fits
 [a request that outlasts each process](bug-gateway-restarts-starve-request.md), but that build had no trace. The last run was made to trace it, and had a quieter machine, so its pass shows no cure.
+Completing payloads first was then undone, since it starved other disks.

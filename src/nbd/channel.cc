@@ -7,8 +7,6 @@ namespace varve::nbd {
 namespace {
 
 constexpr size_t max_frame_size = 128 * kibibyte;
-// Of what a channel sends ahead of the other bulk senders to complete one buffer.
-constexpr size_t max_continuation_size = mebibyte;
 constexpr size_t max_window_size = 4 * mebibyte;
 // The window doubles if a quarter of it is consumed within the first, and halves after the second.
 constexpr Duration window_growth_interval = 20ms;
@@ -116,8 +114,7 @@ void Channel::write_output() {
     if (connection_->can_write_data(get_next_frame_size())) {
       write_data_frame();
     } else {
-      auto& senders = connection_->blocked_senders_;
-      senders.insert(continuation_size_ > 0 ? senders.begin() : senders.end(), *this);
+      connection_->blocked_senders_.push_back(*this);
       connection_->has_blocked_sender_.notify_all();
     }
   }
@@ -134,13 +131,9 @@ void Channel::write_data_frame() {
   size_t size = get_next_frame_size();
   start_data_frame(size);
   output_size_ -= size;
-  const bool is_continuation = continuation_size_ > 0;
-  continuation_size_ = subtract_saturating(continuation_size_, size);
   while (size > 0) {
     Buffer piece = std::move(output_[output_index_]);
     if (piece.size() > size) {
-      if (!is_continuation && piece.size() > max_frame_size)
-        continuation_size_ = std::min(piece.size() - size, max_continuation_size);
       output_[output_index_] = piece.slice(size);
       piece = piece.slice(0, size);
     } else {

@@ -89,9 +89,6 @@ class Channel final : public Socket, public ListHook {
   BufferChain output_;  // Of the pending send; the elements before output_index_ are written.
   size_t output_index_ = 0;
   size_t output_size_ = 0;
-  // The rest of a large buffer, which precedes the frames of the other bulk senders. A partial
-  // payload is lost with its connection, so it must not wait for all of them once per frame.
-  size_t continuation_size_ = 0;
   uint64_t sent_size_ = 0;
   uint64_t credit_ = initial_channel_credit;
   Condition is_written_;

@@ -1,6 +1,7 @@
 #include "nbd/multiplexed_connection.h"
 
 #include "nbd/nbd_cluster.h"
+#include "support/known_failure.h"
 
 namespace varve::nbd {
 namespace {
@@ -83,11 +84,16 @@ TEST_F(MultiplexedConnectionTest, ChannelWithoutAReaderDelaysNoOther) {
 
 // A gateway's restart discards a partial payload, so a slow transfer might never end.
 TEST_F(MultiplexedConnectionTest, LargeBufferWaitsForTheOtherSendersOnlyOnce) {
-  EXPECT_LT(measure_competing_bytes(64, 32 * kibibyte, mebibyte), 3 * 128 * kibibyte);
+  expect_known_failure("competing_bytes=", [&] {
+    const uint64_t competing_bytes = measure_competing_bytes(64, 32 * kibibyte, mebibyte);
+    return competing_bytes < 3 * 128 * kibibyte
+               ? Status()
+               : make_error(StatusCode::kDeadlineExceeded, "competing_bytes={}", competing_bytes);
+  });
 }
 
 TEST_F(MultiplexedConnectionTest, HugeBuffersDelayAnotherSenderByBoundedParts) {
-  EXPECT_LT(measure_competing_bytes(8, 32 * mebibyte, 64 * kibibyte), 2 * mebibyte);
+  EXPECT_LT(measure_competing_bytes(8, 32 * mebibyte, 64 * kibibyte), 3 * 128 * kibibyte);
 }
 
 TEST_F(MultiplexedConnectionTest, WindowGrowsWithinTheBudgetAndShrinksAtALowRate) {

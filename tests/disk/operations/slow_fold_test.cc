@@ -39,22 +39,22 @@ TEST(SlowFoldTest, CommandOutlastsTheTimeoutOfItsRequestToTheOwner) {
   EXPECT_OK(cluster.check_contents(1, "b", "first"));
 }
 
-TEST(SlowFoldTest, FoldCompletesOverASlowLink) {
-  expect_known_failure("cannot fold: .*timed out", []() -> Status {
-    constexpr size_t write_size = 32 * kibibyte;
+// Slow devices stand in for a slow link, which in the simulator would also carry the heartbeats.
+TEST(SlowFoldTest, FoldCompletesAlthoughItsPutsTakeOverFiveSeconds) {
+  expect_known_failure("store nodes accept hash=.*timed out", []() -> Status {
     DiskCluster cluster;
     VARVE_RETURN_IF_ERROR(cluster.create_disk("a"));
     VARVE_ASSIGN_OR_RETURN(const TestClient client, cluster.attach(0, "a"));
-    std::mt19937_64 random(1);
-    std::string data(write_size, '\0');
-    for (size_t written_bytes = 0; written_bytes < 8 * mebibyte; written_bytes += write_size) {
-      std::ranges::generate(data, [&] { return static_cast<char>(random()); });
-      VARVE_RETURN_IF_ERROR(cluster.write_text(client, data));
+    VARVE_RETURN_IF_ERROR(cluster.write_text(client, "first"));
+    for (size_t index = 0; index < cluster.get_node_count(); ++index) {
+      cluster.get_host(index).get_disk().get_options().latency = {6s, 6s};
     }
-    // A connection carries one buffer per round trip.
-    cluster.get_network().get_options().buffer_size = 4 * kibibyte;
-    cluster.get_network().get_options().latency = {15ms, 15ms};
-    return cluster.create_disk("b", DiskVersion{"a", LatestPoint{}});
+    cluster.fold_disk("a").IgnoreError();
+    cluster.run_for(5min);
+    const DiskServerStatus status =
+        cluster.run(cluster.get_node(0).call(cluster.get_service(0).get_status()));
+    if (status.unfolded_bytes == 0) return {};
+    return absl::DeadlineExceededError(testing::PrintToString(status.wait_reasons));
   });
 }
 
