@@ -94,18 +94,28 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [Attached disks waited for etcd on three paths](bug-attached-disks-wait-for-etcd.md)
 - [A connection that opened during a restore was not fenced](bug-attachment-during-restore.md)
 - [A caller chose the audit time](bug-audit-time.md)
+- [A backup stalled the running VM of a rate-limited disk](bug-backup-stalls-live-disk.md)
+- [After a backward correction of the clocks, a restore by time lacked writes](bug-backward-correction-repeats-times.md)
 - [Cache requests bypassed the buffer limits](bug-cache-requests-exhaust-memory.md)
 - [The canonical name of a past state denoted another disk](bug-canonical-name-of-past-state.md)
 - [Older nodes applied changes wrongly during the upgrade](bug-changes-during-upgrade.md)
-- [The clock error has no bound](bug-clock-error-has-no-bound.md)
-- [A writer that closes just as its gateway ends leaves its disk needing `--force` (open)](bug-close-at-gateway-exit-needs-force.md)
+- [After an unverified start, a restore by time contained later writes](bug-clamped-timestamps-hide-an-ambiguous-time.md)
+- [A restore by time was wrong while cluster time was off](bug-clock-error-has-no-bound.md)
+- [A client that closed as its gateway ended was never detached](bug-close-at-gateway-exit-needs-force.md)
+- [A client's close was recognized by an error's message](bug-close-recognized-by-message.md)
 - [A closed past state kept its disk's history from collection](bug-closed-past-state-stays-pinned.md)
+- [Frequent faults can fill a cluster with garbage (open)](bug-collection-needs-every-member.md)
+- [A command failed if its fold took over 30 s](bug-command-fails-on-slow-fold.md)
+- [A command waited for ever on a node that had lost etcd](bug-command-waits-on-node-without-etcd.md)
 - [One cut link made commands fail](bug-commands-over-cut-link.md)
 - [Commands stayed on a node that was cut off](bug-commands-stay-on-cut-off-node.md)
+- [Compaction moves blocks onto three directories that are then discarded (open)](bug-compaction-onto-empty-directories.md)
 - [Compaction could stall on a full cluster](bug-compaction-stalls-on-full-cluster.md)
 - [Concurrent `node add` commands gave several hosts one id](bug-concurrent-node-add.md)
 - [Connecting over one cut link fenced a healthy owner](bug-connecting-fences-live-owner.md)
 - [A running writer counted as closed if its connection timed out under a blocked reply](bug-consumed-timeout-detaches-writer.md)
+- [The copy of a skipped disk's entries was never repaired](bug-copy-of-skipped-disk-is-not-repaired.md)
+- [Writes never resumed after a store outage had filled the log (partly open)](bug-copy-of-skipped-disk-waits-for-log-space.md)
 - [A forced deletion did not fence](bug-deletion-does-not-fence.md)
 - [Deleting a disk failed while the store became full](bug-deletion-fails-as-store-fills.md)
 - [A node that was full when it left blocked the narrowing of stripes](bug-departed-full-node-blocks-narrowing.md)
@@ -115,34 +125,45 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [Requests before a disconnect were dropped if the gateway restarted](bug-disconnect-during-gateway-restart.md)
 - [Disconnected clients of a shared disk fenced a running VM](bug-disconnected-writers-fence-shared-disk.md)
 - [A drain was complete before etcd knew](bug-drain-ends-before-publication.md)
+- [`node drain --wait` outlived a cancellation, and could end before a repair](bug-drain-wait.md)
 - [A drain beside a down node throttled the writes of an empty cluster](bug-draining-node-throttles-writes.md)
-- [A node without files joins an etcd that has started without its data (open)](bug-empty-node-joins-empty-etcd.md)
+- [A node without files joined an etcd that had started without its data](bug-empty-node-joins-empty-etcd.md)
 - [A node did not start after its two devices had failed in turn](bug-equal-pack-numbers.md)
 - [etcd's quota and certificates](bug-etcd-quota-and-certificates.md)
+- [An export at a very low limit failed after a purge of its disk](bug-export-forgets-rate-limit.md)
 - [Overlapping exports published an incomplete file](bug-export-partial-file-collision.md)
-- [A failed allocation ends a process, and recovered entries are outside the bound (open)](bug-failed-allocation-aborts.md)
+- [A failed allocation ends a process (open)](bug-failed-allocation-aborts.md)
+- [A start without the host's address superseded the node's own directories](bug-failed-listen-marks-directory-superseded.md)
 - [Failed starts used up the pack numbers](bug-failed-starts-use-up-pack-numbers.md)
 - [A failed second XFS device made its node exit at every start](bug-failed-xfs-device-stops-node.md)
 - [The health was `degraded` while a disk could not be folded](bug-failing-fold-only-degraded.md)
 - [The fault run passed with stalls of 108 s](bug-fault-run-ignores-stalls.md)
 - [A fenced QEMU hung after `disk reconnect`](bug-fenced-client-hangs-after-reconnect.md)
+- [A fenced writer overwrote a restore through its reader's attachment](bug-fenced-writer-takes-reader-attachment.md)
 - [The failure of a node's first device stopped its whole store](bug-first-device-stops-store.md)
 - [Listing a new device first abandoned the log](bug-first-directory-abandons-log.md)
 - [A gateway asked only its first successor](bug-first-successor.md)
-- [The first upgraded node does not start although etcd has a quorum (open)](bug-first-upgraded-node-counts-removed-members.md)
+- [The first upgraded node did not start although etcd had a quorum](bug-first-upgraded-node-counts-removed-members.md)
+- [A fold over a very slow link never completes (open)](bug-fold-fails-on-slow-link.md)
+- [A client of a rate-limited disk forced folds without limit](bug-forced-folds-outside-limits.md)
 - [A plaintext cluster used another cluster's etcd, and dropped acknowledged writes](bug-foreign-etcd-member.md)
 - [Another client's resumption made a VM's writes vanish](bug-foreign-resumption-drops-writes.md)
 - [A client's bytes made every later gateway abort](bug-forged-replay-mark.md)
 - [A replaced host that booted again evicted its replacement](bug-former-host-evicts-replacement.md)
 - [Small reads of a fragmented write took gigabytes](bug-fragmented-reads-exhaust-memory.md)
+- [A restart after the device had filled reported a loss](bug-full-device-loses-pack-list.md)
 - [With full log devices, one large write blocked a takeover](bug-full-log-device-blocks-takeover.md)
+- [One full node blocked all narrowing](bug-full-member-blocks-narrowing.md)
 - [A cluster stayed full after a lost node had returned](bug-full-nodes-keep-surplus-copies.md)
+- [A full state directory failed a writer after two crashes](bug-full-state-directory-fails-writer.md)
+- [A full transaction was not guarded](bug-full-transaction-is-unguarded.md)
 - [Going back to an older gateway hung its clients](bug-gateway-downgrade-hangs.md)
 - [A gateway on its host's name listened on every interface, and its upgrade hung its clients](bug-gateway-listens-on-wildcard.md)
 - [Frequent gateway restarts starve a slow request (open)](bug-gateway-restarts-starve-request.md)
 - [A plaintext gateway served the disks of another cluster](bug-gateway-serves-other-cluster.md)
 - [A gateway took the clients of another that had the same path in another mount namespace](bug-gateways-share-keeper.md)
 - [The steps to grow a disk failed on an idle VM](bug-grow-steps-fail-on-idle-vm.md)
+- [A gateway took older nodes for unresponsive while it opened many disks](bug-handshake-backlog-looks-unresponsive.md)
 - [The health was `ok` although stripes or objects were short](bug-health-ok-with-short-stripes.md)
 - [The health was `ok` with three store nodes, at etcd's quota, and on a full cluster](bug-health-ok-without-fault-tolerance.md)
 - [The recovery commands failed beside a heavy writer](bug-history-commands-beside-heavy-writer.md)
@@ -151,12 +172,16 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [Two raw files that an import cannot recognize](bug-import-undecidable-raw-files.md)
 - [`image import` published wrong bytes for eight kinds of input](bug-import-wrong-bytes.md)
 - [An import published the text of a zip's symbolic link](bug-import-zip-symbolic-link.md)
+- [Intermittent read errors deleted intact copies](bug-intermittent-read-errors-delete-copies.md)
+- [Interrupted mark tasks ran last](bug-interrupted-mark-tasks-ran-last.md)
 - [With unequal capacities, acknowledged writes did not fit](bug-large-node-hides-full-nodes.md)
 - [Bit rot in a pack's last extent passed for a torn write](bug-last-extent-damage-unreported.md)
 - [An export of a disk with a low bandwidth limit never completed](bug-limited-export-times-out.md)
 - [A gateway restarted the reads of a rate-limited past state](bug-limited-past-state-restarts.md)
+- [A gateway could not list the exports of a credential with several hundred grants](bug-listing-many-grants.md)
 - [Locators were dropped while the holders of their stripes were only empty for a while](bug-locators-dropped-beside-empty-nodes.md)
-- [A log write can have its three copies in one failure domain (open)](bug-log-write-in-one-failure-domain.md)
+- [A log node discarded a batch after a transient read error](bug-log-discards-batch-after-read-error.md)
+- [A write could have its three copies in one failure domain](bug-log-write-in-one-failure-domain.md)
 - [`node remove` gave up last copies once another loss had been repaired](bug-loss-count-reset.md)
 - [A restore needed no `--force` after a server had closed a running writer's connection](bug-lost-connection-detaches-writer.md)
 - [One lost TCP flow stalled a gateway or a relay](bug-lost-flow.md)
@@ -166,65 +191,96 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [Two wrong clocks set the cluster's time](bug-minority-sets-cluster-time.md)
 - [A missing or truncated pack went unreported](bug-missing-pack-unreported.md)
 - [One missing page suspends collection until a purge](bug-missing-page-stops-collection.md)
+- [One node's monotonic clock misdated its writes](bug-monotonic-clock-misdates-writes.md)
 - [The balancer stalled a disk for a whole etcd outage](bug-move-during-etcd-outage.md)
 - [In a DNS outage, one dead node stopped all writes](bug-name-lookups-stall-devices.md)
 - [Narrowing counted a lost fragment as freed space](bug-narrowing-counts-lost-fragment.md)
 - [The compaction of stripes used up the reserves](bug-narrowing-takes-reserves.md)
+- [A newer reading node failed its process after a reconnection](bug-newer-reader-fails-writer.md)
+- [A node without file descriptors blocked its clients' writes](bug-node-without-descriptors.md)
+- [Collection warned of blocks that need lost nodes after a single loss](bug-obsolete-locator-warning.md)
 - [A node started on old data below the mount point of its missing device](bug-old-data-below-mount-point.md)
+- [Under an older controller, a scrub did not name a damaged disk](bug-older-controller-hides-damage.md)
+- [An older gateway never completed a read of a rate-limited past state](bug-older-gateway-limited-past-state.md)
 - [An open past state was unpinned after an hour](bug-open-past-state-is-unpinned.md)
 - [A plaintext cluster swept the store of another cluster](bug-other-cluster-on-reused-host.md)
 - [History could not expire once other files had taken the reserves](bug-other-files-block-expiry.md)
 - [History expired during an outage](bug-outage-counts-as-uptime.md)
 - [Nodes were unreachable on hosts with Debian's `127.0.1.1` line](bug-own-name-is-loopback.md)
 - [A node that alone lacked etcd kept its disks](bug-owner-without-etcd-keeps-disks.md)
+- [Directories that had never been used together had equal pack numbers](bug-pack-numbers-of-separate-directories.md)
+- [Large writes starved on a saturated gateway that restarts (open)](bug-partial-payloads-under-gateway-restarts.md)
 - [Unaligned trims stopped folds and expiry on a full cluster](bug-partial-trims-block-folds.md)
 - [A short partition disconnected a relay's clients](bug-partition-closes-relayed-clients.md)
+- [Idle connections to past states took a node's memory without bound](bug-past-state-overlay-memory.md)
 - [A paused node finished a change after its command had failed](bug-paused-coordinator.md)
 - [A restarted gateway confirmed a closed client](bug-probe-after-gateway-restart.md)
+- [Progress reports hid a server whose reads hung](bug-progress-reports-hide-hung-reads.md)
 - [`purge --damaged` destroyed an intact disk that reused a name](bug-purge-damaged-reused-name.md)
 - [A client of `NAME:ID` escaped its fence by `disk reconnect`](bug-qualified-name-escapes-fence.md)
 - [Three ways around a disk's rate limits](bug-rate-limits-bypassed.md)
 - [Small reads after a change of owner took gigabytes](bug-reads-after-move-exhaust-memory.md)
 - [Refused writes starved reads through a gateway](bug-reads-behind-refused-writes.md)
+- [A reconnecting writer got its own fenced attachment](bug-reconnect-swaps-attachments.md)
 - [A client that reconnects escapes its fence](bug-reconnecting-client-escapes-fence.md)
+- [Recovered entries did not count against the bound on unfolded data](bug-recovered-entries-outside-bound.md)
+- [A process could not open a new disk with a deleted disk's name](bug-recreated-disk-gets-old-attachment.md)
 - [A relayed client that closed with requests outstanding left its disk needing `--force`](bug-relayed-close-needs-force.md)
 - [A revoked client's relayed requests went on being applied](bug-relayed-requests-outlast-revocation.md)
 - [`node remove` deleted last copies while two nodes were refilled](bug-removal-during-refill.md)
 - [`node remove` and `node drain --wait` ignored the log](bug-removal-ignores-log.md)
+- [`node remove` ignored the fragments of a stopped former holder](bug-removal-ignores-stopped-former-holder.md)
 - [Replacing a host revived a revoked credential](bug-replaced-host-revives-credential.md)
 - [A former owner served stale reads after a cut-off node was replaced](bug-replaced-member-counts-as-seal.md)
 - [The former process of a replaced node kept serving, and counted its own store as a copy](bug-replaced-process-keeps-serving.md)
 - [The old process of a replaced node overwrote its successor's store record](bug-replaced-process-overwrites-mark.md)
 - [A gateway stored 192 MiB for each client that read no replies](bug-replay-buffers-of-stalled-clients.md)
 - [A replay failed with `not_found` during a partition](bug-replay-fails-during-partition.md)
+- [An immediate restart failed with "Address already in use"](bug-restart-finds-its-address-in-use.md)
 - [A gateway restarted slow requests for ever](bug-restarted-requests.md)
 - [Restarts filled the log's device, and the node never started again](bug-restarts-fill-log-device.md)
 - [`restore-many` is not atomic after its checks](bug-restore-many-is-not-atomic.md)
 - [`restore-many` restored another disk's state](bug-restore-many-resolves-names-twice.md)
+- [The revert of `restore-many` discarded acknowledged writes](bug-restore-many-revert-discards-writes.md)
+- [The revert of `restore-many` rewound the disk of a running VM](bug-restore-many-revert-rewinds-readers.md)
 - [Restores and checkpoints took the reserve that expiry needs](bug-restores-take-expiry-reserve.md)
+- [Restores could take the reserve of folds before the last writes were folded (partly open)](bug-restores-take-fold-reserve.md)
 - [Without etcd, a gateway asked every other node before the owner](bug-resumption-searched-without-etcd.md)
-- [Fragments that a lost node brings back are not collected (open)](bug-returned-fragments-stay.md)
+- [Fragments that a lost node brought back were not collected](bug-returned-fragments-stay.md)
 - [A node that returned from a partition fenced healthy owners](bug-returning-node-fences-owners.md)
 - [A node with another node's directory waited for ever, and blamed etcd](bug-reused-directory-blames-etcd.md)
 - [A revocation waited for a dead watch](bug-revocation-misses-dead-watch.md)
 - [A revoked grant stayed effective on a node without etcd](bug-revocation-without-etcd.md)
+- [After the revocation of a host, its etcd member could not be replaced](bug-revoked-etcd-member-not-replaceable.md)
 - [A revoked grant returned](bug-revoked-grant-returns.md)
 - [A revoked node kept its access to etcd](bug-revoked-node-keeps-etcd-access.md)
+- [A revocation left an open past state pinned](bug-revoked-past-state-stays-pinned.md)
 - [The health stayed `ok` when a node restarted without the role `log`](bug-role-removed-unnoticed.md)
 - [A scrub blamed intact parity fragments](bug-scrub-blames-intact-parity.md)
 - [A scrub passed although a pack's file was deleted](bug-scrub-misses-deleted-pack.md)
 - [A scrub passed after it had found a stripe undecodable](bug-scrub-passes-after-lost-stripe.md)
+- [A scrub named disks that only an earlier check had found damaged](bug-scrub-repeats-old-damage.md)
 - [A scrub restored copies while the health was `ok`](bug-scrub-restores-at-health-ok.md)
+- [A scrub took a cached block for a stored one](bug-scrub-trusts-cache.md)
+- [The wait for a second failure domain had no bound](bug-second-domain-stops-io.md)
 - [The return to a newer directory went unreported](bug-second-rollback-unreported.md)
+- [`cluster audit --settle` denied a change whose record had been trimmed](bug-settle-denies-trimmed-change.md)
 - [Large transfers on a slow link were evicted for ever](bug-slow-link-eviction.md)
 - [The soak's limits had been raised, and stripes exceed even those](bug-soak-limits.md)
 - [Saved marks and journals could contain frames of a deleted file](bug-stale-mark-frames.md)
 - [A stale request to a disk's owner was applied later](bug-stale-owner-request.md)
-- [A former owner whose clock stopped can serve a stale read](bug-stale-read-after-stopped-clock.md)
+- [Readers of past states on several servers exceeded their common limit](bug-stale-rate-limit-share.md)
+- [A former owner whose clock stopped served a stale read](bug-stale-read-after-stopped-clock.md)
 - [A device that stalled during its sweep stopped all collection](bug-stalled-device-stops-collection.md)
+- [A fold that hung without an error left the health `ok`](bug-stalled-fold-is-not-reported.md)
 - [Stalled readers delayed another client's small reads](bug-stalled-readers-delay-small-reads.md)
+- [A stalled state directory stopped every VM of a gateway](bug-stalled-state-directory-stops-gateway.md)
+- [A node dropped the role `store` while it held fragments](bug-store-role-dropped-with-fragments.md)
+- [Stripes depended on a domain that had all nodes but one](bug-stripes-depend-on-one-failure-domain.md)
+- [With failure domains, collection dropped undecodable stripes that had live blocks](bug-stripes-dropped-with-failure-domains.md)
 - [A takeover waits for one member after two others have restarted (open)](bug-takeover-waits-after-restarts.md)
 - [Beside a lost node, a takeover or read waits for paused nodes (open)](bug-takeover-waits-for-paused-node.md)
+- [A gateway closed its TCP client at the fifth takeover of one write (partly open)](bug-takeovers-use-up-client-probes.md)
 - [Three short rollbacks shorten the log unnoticed (open)](bug-three-short-log-rollbacks.md)
 - [Three short rollbacks of store nodes are reported only by a cycle](bug-three-store-rollbacks.md)
 - [`disk timeline` missed a burst beside compressible writes](bug-timeline-misses-mixed-burst.md)
@@ -235,18 +291,26 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [Exports and imports never completed on a slow link](bug-transfer-on-slow-link.md)
 - [A request to the metrics port took memory without bound](bug-unbounded-metrics-request.md)
 - [A history of the scheduled fault run ended `undecided`](bug-undecided-history.md)
+- [Collection dropped the last fragments of a lost stripe](bug-undecodable-stripe-dropped.md)
+- [Failed folds and restored copies in clusters with older nodes (no loss)](bug-unexplained-errors-in-mixed-clusters.md)
 - [A credential without grants could exhaust a node's memory through an RPC port](bug-unfinished-rpc-frames.md)
+- [One disk's unfoldable write stopped the folds of its whole stream](bug-unfoldable-write-stops-its-stream.md)
 - [A running VM's disk was deleted or restored without `--force`](bug-unforced-change-under-writer.md)
+- [A device that failed only reads stayed healthy](bug-unreadable-device-stays-healthy.md)
 - [A read did not report an unreadable fragment](bug-unreadable-fragment-unreported.md)
+- [A read error got a healthy node refused as replaced](bug-unreadable-generation.md)
 - [An unreadable `identity` file of a data directory stopped every start](bug-unreadable-node-identity.md)
 - [One unreadable sector failed every scrub and every start](bug-unreadable-sector-stops-node.md)
 - [The test of a failed device was unstable](bug-unstable-failed-device-test.md)
+- [An unverified start on two wrong clocks refuses times at which all clocks were right](bug-unverified-start-refuses-earlier-times.md)
 - [A command aborted if standard error was full or closed](bug-unwritable-standard-error.md)
+- [A fenced direct client escaped if it had only read since reconnecting](bug-unwritten-direct-client-escapes-fence.md)
 - [The fault run could not upgrade from 0.2.0](bug-upgrade-run-assumes-version-1.md)
 - [`disk info` printed the URI of another disk](bug-uri-of-deleted-disk.md)
 - [`LocatorThatIsPutDuringItsCheckIsKept` had been weakened](bug-weakened-test-of-locator-check.md)
 - [`GcRestartTest` had been weakened](bug-weakened-test-of-restarts.md)
 - [A withdrawn pin returned](bug-withdrawn-pin-returns.md)
+- [A withdrawn write delayed the next write of its disk](bug-withdrawn-writes-are-charged.md)
 - [A node without file descriptors blocks its clients' writes](bug-writes-without-descriptors.md)
-- [One wrong clock keeps three of five nodes from starting](bug-wrong-clock-blocks-start.md)
+- [One wrong clock kept three of five nodes from starting](bug-wrong-clock-blocks-start.md)
 - [`PRIVATE` and `live_bytes` were wrong](bug-wrong-space-figures.md)
