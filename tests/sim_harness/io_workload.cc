@@ -1,5 +1,7 @@
 #include "sim_harness/io_workload.h"
 
+#include <absl/strings/match.h>
+
 #include "runtime/combinators.h"
 #include "sim_harness/client_session.h"
 
@@ -58,14 +60,22 @@ void start_disk_clients(WorkloadState& state, TrackedDisk& disk) {
 }
 
 Task<Status> exercise_disk(WorkloadState& state, TrackedDisk& disk) {
+  Status direct_status;
   for (const bool uses_gateway : {false, true}) {
     VARVE_CO_ASSIGN_OR_RETURN(
         const auto session,
         co_await ClientSession::open(state, disk, state.cluster.draw_nbd_address(uses_gateway)));
     VARVE_CO_RETURN_IF_ERROR(co_await session->read_whole_disk());
-    if (!disk.is_image) VARVE_CO_RETURN_IF_ERROR(co_await session->send_requests({}, 2));
+    if (disk.is_image) continue;
+    const Status status = co_await session->send_requests({}, 2);
+    // This refusal prescribes a write through the gateway, after which a retry must succeed.
+    const bool may_be_fenced_writer =
+        !uses_gateway && disk.fence_count > 0 &&
+        absl::StrContains(status.message(), "may be that of a writer that a restore");
+    if (!may_be_fenced_writer) VARVE_CO_RETURN_IF_ERROR(status);
+    direct_status.Update(status);
   }
-  co_return Status();
+  co_return direct_status;
 }
 
 }  // namespace varve
