@@ -6,7 +6,7 @@
 
 **Cause.** The disk's last timestamp preceded the recorded period, and the next hour's writes were clamped to it. So no entry lay in the period. A correction while all nodes were stopped recorded no period at all.
 
-**Fix.** The times that a backward correction repeats are in doubt too: such a time is refused if the disk has a later timestamp within the error, up to the end of the period.
+**Fix.** The times that a backward correction repeats are in doubt too: such a time is refused if the disk has a later timestamp within the error, up to the end of the period, or [an earlier one](bug-repeated-time-has-later-writes.md).
 The controller stores cluster time in `clock/uptime`, and a node whose verified time starts over 1 s behind that value records a period.
 
 **Still open.** That value is up to 10 s old, and older if etcd or the cluster was unavailable. A correction while all nodes are stopped goes unnoticed if it exceeds their downtime by less than that age, and a restore is then off by up to that age.

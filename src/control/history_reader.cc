@@ -159,7 +159,9 @@ Task<Result<admin::QueryResponse>> HistoryReader::read_timeline_buckets(
   disk::EntryRange range = convert_range(request.range());
   if (first.has_time_ns()) range.first = disk::LatestPoint();
   Result<admin::HistoryCursor> cursor = co_await open_cursor(request.range().name(), range);
-  if (absl::IsOutOfRange(cursor.status()) && last.has_time_ns()) {
+  // Buckets are bounded by recorded timestamps, so the end may be an ambiguous time too.
+  if ((absl::IsOutOfRange(cursor.status()) || absl::IsFailedPrecondition(cursor.status())) &&
+      last.has_time_ns()) {
     range.last = disk::LatestPoint();
     cursor = co_await open_cursor(request.range().name(), range);
   }

@@ -22,7 +22,7 @@ struct Moment {
 
 class WrongClockCluster : public NodeCluster {
  public:
-  WrongClockCluster() : NodeCluster(1, 5) {
+  explicit WrongClockCluster(size_t node_count = 5) : NodeCluster(1, node_count) {
     run_for(5s);
     admin::Change change;
     admin::NewDisk& disk = *change.mutable_create_disks()->add_disks();
@@ -72,6 +72,16 @@ class WrongClockCluster : public NodeCluster {
     const Status status = check_resolution(moment);
     if (status.ok()) return absl::InternalError("the time was not refused");
     return testing::Value(status.ToString(), HasSubstr("is ambiguous")) ? Status() : status;
+  }
+
+  // Returns the entries from first_time on.
+  Result<std::vector<admin::LogEntry>> read_log(WallTime first_time) {
+    admin::Query query;
+    admin::Range& range = *query.mutable_read_log()->mutable_range();
+    range.set_name("a");
+    range.mutable_first()->set_time_ns(control::get_time_ns(first_time));
+    VARVE_ASSIGN_OR_RETURN(const auto response, run(get_admin().run_query(query)));
+    return std::vector(response.entries().begin(), response.entries().end());
   }
 
  private:
@@ -205,6 +215,86 @@ TEST(WrongClockTest, TimesThatABackwardCorrectionRepeatsAreRefused) {
     if (correction != Correction::without_restart)
       EXPECT_OK(cluster.check_resolution(cluster.write_twice()));
   }
+}
+
+TEST(WrongClockTest, TimestampThatLaterWritesAreClampedToIsRefused) {
+  WrongClockCluster cluster;
+  cluster.stop_all_nodes();
+  cluster.step_clocks({1, 2}, 1h);
+  cluster.start_nodes({0, 1, 2});
+  cluster.write_twice();
+  cluster.start_nodes({3, 4});
+  const uint64_t sequence = cluster.write_twice().sequence;
+  const auto entries = cluster.read_log(WallTime()).value();
+  ASSERT_EQ(entries.size(), sequence + 1);
+  const WallTime logged_time{Duration(entries[sequence - 1].time_ns())};
+  EXPECT_OK(cluster.check_is_refused({logged_time, sequence}));
+}
+
+TEST(WrongClockTest, FirstOccurrenceOfARepeatedTimeHasNoWriteOfTheSecond) {
+  // The writes after the correction are clamped, or else have their own, earlier timestamps.
+  for (const Duration idle_duration : {Duration(0s), Duration(3min)}) {
+    constexpr Duration error = 3min;
+    WrongClockCluster cluster;
+    cluster.stop_all_nodes();
+    cluster.step_clocks(all_nodes, error);
+    cluster.start_nodes(all_nodes);
+    const uint64_t sequence = cluster.write_twice().sequence + 1;
+    cluster.run_for(idle_duration + 3s);
+    const Moment moment{cluster.get_wall_time() + error, sequence};
+    cluster.run_for(10s);
+    cluster.step_clocks(all_nodes, -error);
+    cluster.stop_all_nodes();
+    cluster.start_nodes(all_nodes);
+    cluster.write_twice();
+    cluster.run_for(error);
+    EXPECT_OK(cluster.check_is_refused(moment));
+  }
+}
+
+TEST(WrongClockTest, LogFromAnAmbiguousTimeIsRefused) {
+  WrongClockCluster cluster;
+  cluster.write_twice();
+  cluster.stop_all_nodes();
+  cluster.step_clocks({1, 2}, -24h);
+  cluster.start_nodes({0, 1, 2});
+  const WallTime first_time = cluster.get_wall_time();
+  cluster.write_twice();
+  cluster.start_nodes({3, 4});
+  const Moment later_moment = cluster.write_twice();
+  EXPECT_THAT(cluster.read_log(first_time).status().ToString(), HasSubstr("is ambiguous"));
+  EXPECT_EQ(cluster.read_log(first_time - 1h).value().size(), 6);
+  EXPECT_EQ(cluster.read_log(later_moment.time).value().size(), 1);
+}
+
+TEST(WrongClockTest, RestartDuringAnUnverifiedStartOnRightClocksCausesNoRefusal) {
+  expect_known_failure("is ambiguous", [] {
+    WrongClockCluster cluster(6);
+    cluster.stop_all_nodes();
+    cluster.start_nodes({0, 1, 2});
+    cluster.get_host(2).cut_power();
+    cluster.start_nodes({2, 3, 4, 5});
+    const Moment moment = cluster.write_twice();
+    cluster.run_for(3min);
+    return cluster.check_resolution(moment);
+  });
+}
+
+TEST(WrongClockTest, FrozenNodeCausesNoRefusalForDisksOfOtherNodes) {
+  expect_known_failure("is ambiguous", [] {
+    WrongClockCluster cluster;
+    cluster.write_twice();
+    const WallTime pause_time = cluster.get_wall_time();
+    cluster.get_host(4).pause();
+    cluster.run_for(20s);
+    const Moment moment = cluster.write_twice();
+    cluster.run_for(20s);
+    EXPECT_OK(cluster.check_resolution(moment));
+    cluster.get_host(4).rewind_monotonic_clock(cluster.get_wall_time() - pause_time);
+    cluster.get_host(4).resume();
+    cluster.run_for(30s);
+    return cluster.check_resolution(moment);
+  });
 }
 
 TEST(WrongClockTest, SmallCorrectionDuringAShortOutageIsNoticed) {

@@ -117,17 +117,36 @@ Task<Result<Timeline>> read_timeline(Session& session, admin::Range range, uint3
   co_return Timeline(response.buckets().begin(), response.buckets().end());
 }
 
-// Selects the oldest state for a burst that starts too soon after it.
+// Selects the oldest state for a burst that starts too soon after it. While the time before the
+// burst is ambiguous, its distance doubles, which ends at the start of the history at the latest.
 Task<Status> set_restore_sequence(Session& session, std::string name, Burst& burst) {
   admin::Query query;
   query.mutable_resolve_version()->set_name(name);
-  query.mutable_resolve_version()->mutable_point()->set_time_ns(burst.start_time_ns -
-                                                                guest_write_back_delay.count());
-  const Result<admin::QueryResponse> response = co_await session.admin.run_query(query);
+  Result<admin::QueryResponse> response;
+  for (Duration distance = guest_write_back_delay;; distance *= 2) {
+    const int64_t time_ns = burst.start_time_ns - distance.count();
+    query.mutable_resolve_version()->mutable_point()->set_time_ns(time_ns);
+    response = co_await session.admin.run_query(query);
+    if (!absl::IsFailedPrecondition(response.status()) || time_ns < 0) break;
+  }
   if (response.ok()) burst.restore_sequence = response->sequence();
   if (!absl::IsOutOfRange(response.status())) co_return response.status();
   VARVE_CO_ASSIGN_OR_RETURN(const auto details, co_await session.admin.describe_disk(name));
   burst.restore_sequence = details.oldest_sequence();
+  co_return Status();
+}
+
+// The query for a timeline accepts any time, since its buckets follow the recorded timestamps.
+Task<Status> check_range_times(Session& session, admin::Range range, int64_t oldest_time_ns) {
+  const std::array points{range.first(), range.last()};
+  for (const admin::Point& point : points) {
+    if (!point.has_time_ns() || point.time_ns() <= oldest_time_ns) continue;
+    admin::Query query;
+    query.mutable_resolve_version()->set_name(range.name());
+    *query.mutable_resolve_version()->mutable_point() = point;
+    const Status status = (co_await session.admin.run_query(query)).status();
+    if (!absl::IsOutOfRange(status)) VARVE_CO_RETURN_IF_ERROR(status);
+  }
   co_return Status();
 }
 
@@ -137,6 +156,7 @@ Task<Status> run_timeline(Session& session, const TimelineArguments& arguments) 
   VARVE_CO_ASSIGN_OR_RETURN(const auto disk,
                             co_await session.admin.describe_disk(whole_range.name()));
   if (!disk.qualified_name().empty()) whole_range.set_name(disk.qualified_name());
+  VARVE_CO_RETURN_IF_ERROR(co_await check_range_times(session, whole_range, disk.oldest_time_ns()));
   VARVE_CO_ASSIGN_OR_RETURN(const Timeline timeline,
                             co_await read_timeline(session, whole_range, arguments.bucket_count));
   const auto read_interval = [&](int64_t from_time_ns, int64_t to_time_ns, uint32_t bucket_count) {

@@ -19,15 +19,15 @@ Task<Result<std::vector<AmbiguousInterval>>> read_ambiguous_intervals(meta::Meta
     // The bound on an open period keeps the differences below from overflowing.
     const WallTime last_time{Duration(period.is_closed() ? period.last_time_ns() : 1LL << 62)};
     if (*time < WallTime() || *time > last_time) continue;
-    // Times since a backward correction occur twice, so entries from before the period can
-    // precede such a time despite a later timestamp, as can the entries that are clamped to theirs.
-    const bool is_repeated_time =
-        !period.begins_at_start() && *time > preceding_time + Duration(period.min_error_ns());
-    const WallTime trusted_time =
-        is_repeated_time ? std::min(*time, preceding_time) : preceding_time;
+    // Times since a backward correction occur twice. An entry with a later timestamp can precede
+    // the second occurrence, and one with an earlier or clamped timestamp can follow the first.
+    const WallTime first_repeated_time = preceding_time + Duration(period.min_error_ns());
+    const bool is_repeated_time = !period.begins_at_start() && *time > first_repeated_time;
+    const WallTime trusted_time = is_repeated_time ? first_repeated_time : preceding_time;
+    const Duration max_error{std::max(period.max_error_ns(), -period.min_error_ns())};
     AmbiguousInterval interval{
         .time = *time,
-        .lower_bound = std::max(*time - Duration(period.max_error_ns()), trusted_time),
+        .lower_bound = std::max(*time - max_error, trusted_time),
         .upper_bound = *time + std::min(-Duration(period.min_error_ns()), last_time - *time)};
     if (period.begins_at_start()) interval.verified_until = preceding_time;
     if (interval.lower_bound < interval.upper_bound) intervals.push_back(interval);

@@ -42,6 +42,14 @@ Task<Result<SequenceNumber>> resolve_first_sequence(ServerContext& context,
       *sequence, version.record.name(), get_next(head.oldest_sequence), head.last_sequence);
 }
 
+// Returns kFailedPrecondition if first is a time that is ambiguous in the history of version.
+Task<Status> check_range_start(ServerContext& context, const ResolvedVersion& version,
+                               DiskPoint first) {
+  VARVE_CO_ASSIGN_OR_RETURN(auto intervals, co_await read_ambiguous_intervals(context.meta, first));
+  co_return co_await check_time_is_unambiguous(context.history, version.head, version.record.name(),
+                                               std::move(intervals));
+}
+
 Task<Status> check_replay_range(ServerContext& context, const ResolvedVersion& source,
                                 SequenceNumber first_sequence, const DiskRecord& target) {
   constexpr uint64_t max_entry_count = 4096;
@@ -70,6 +78,10 @@ Task<Result<ResolvedRange>> resolve_entry_range(DiskServer& server, std::string 
                             co_await server.resolve_version(disk.value, range.last));
   VARVE_CO_ASSIGN_OR_RETURN(const SequenceNumber first_sequence,
                             co_await resolve_first_sequence(context, version, range.first));
+  // A range that starts at the oldest entry omits none, whatever the timestamps are.
+  if (first_sequence > get_next(version.head.oldest_sequence)) {
+    VARVE_CO_RETURN_IF_ERROR(co_await check_range_start(context, version, range.first));
+  }
   if (first_sequence > get_next(version.sequence)) {
     co_return make_error(StatusCode::kInvalidArgument,
                          "the range ends at sequence {}, before it starts at sequence {}",
@@ -92,10 +104,7 @@ Task<Result<SequenceNumber>> replay_entry_range(DiskServer& server, std::string 
   const ResolvedVersion& source = pinned.version;
   VARVE_CO_ASSIGN_OR_RETURN(const SequenceNumber first_sequence,
                             co_await resolve_first_sequence(context, source, range.first));
-  VARVE_CO_ASSIGN_OR_RETURN(auto intervals,
-                            co_await read_ambiguous_intervals(context.meta, range.first));
-  VARVE_CO_RETURN_IF_ERROR(co_await check_time_is_unambiguous(
-      context.history, source.head, source.record.name(), std::move(intervals)));
+  VARVE_CO_RETURN_IF_ERROR(co_await check_range_start(context, source, range.first));
   if (first_sequence > source.sequence) {
     co_return make_error(StatusCode::kInvalidArgument, "the range holds no entry of '{}'",
                          source_name);
