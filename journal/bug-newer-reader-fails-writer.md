@@ -15,3 +15,6 @@ nobody while it only reads, and the first to write exchanges it for the kept one
 
 **Cost.** That first write waits for a resumption, and every attachment's first write for a rewrite of its file, which has three more fields. If such a process closes the disk without having written since its reconnection,
 the kept attachment lasts until it writes or exits: a restore needs `--force`, and a fence still applies to it. Speed was not measured.
+
+**Revised.** Never giving the kept attachment to a handshake caused [three](bug-closed-disk-keeps-attachment.md) [further](bug-two-connections-need-etcd.md) [bugs](bug-restored-grant-stays-refused.md).
+The first handshake [now resumes it](bug-new-node-takes-writer-attachment.md), and the cost of a close without a write remains only while a connection is missing.

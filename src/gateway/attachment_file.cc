@@ -57,14 +57,20 @@ void AttachmentFile::mark_written() {
   write_record();
 }
 
-void AttachmentFile::mark_failed() {
-  record_.set_has_failed(true);
+void AttachmentFile::set_awaits_writer(bool awaits_writer) {
+  record_.set_was_resumed(true);
+  record_.set_awaits_writer(awaits_writer);
+  record_.set_is_retained(false);
   write_record();
 }
 
-void AttachmentFile::mark_resumed_by_write() {
-  if (record_.is_resumed_by_write()) return;
-  record_.set_is_resumed_by_write(true);
+void AttachmentFile::mark_retained() {
+  record_.set_is_retained(true);
+  write_record();
+}
+
+void AttachmentFile::set_writer(AttachmentId writer_attachment_id) {
+  record_.set_writer_attachment_id(get_value(writer_attachment_id));
   write_record();
 }
 

@@ -8,6 +8,8 @@
 
 namespace varve::gateway {
 
+class GatewayAttachment;
+
 // What later gateways must know of an attachment if its connection is not kept. Each change
 // replaces the file atomically, without a sync, since no client outlasts the host. While the file
 // system stalls, and after a failed write, which is logged, only this process has the change.
@@ -23,18 +25,21 @@ class AttachmentFile {
   exports::ExportInfo get_info() const;
   RequestNumberBounds get_number_bounds() const;
   bool is_removed() const { return is_removed_; }
-  // From the client's request for the export until its session starts, or from the write that
-  // resumes the attachment until the owner's reply. It is not stored.
+  // From the client's request for the export until its session starts. It is not stored.
   bool is_resuming() const { return is_resuming_; }
   void set_resuming(bool is_resuming) { is_resuming_ = is_resuming; }
+  // The connection that uses the attachment, or null.
+  GatewayAttachment* get_holder() const { return holder_; }
+  void set_holder(GatewayAttachment* holder) { holder_ = holder; }
 
   // Precedes the first request of a connection.
   void save_resumption(const exports::ExportInfo& info, const RequestNumberBounds& bounds,
                        bool has_failed);
   void save_number_bounds(const RequestNumberBounds& bounds);
   void mark_written();
-  void mark_failed();
-  void mark_resumed_by_write();
+  void set_awaits_writer(bool awaits_writer);
+  void mark_retained();
+  void set_writer(AttachmentId writer_attachment_id);
   // Even if it has failed, since another attachment has taken its place.
   void mark_replaced();
   // Returns false if the attachment has failed: its process must not get a new one by closing its
@@ -50,6 +55,7 @@ class AttachmentFile {
   const std::shared_ptr<FileJobQueue> jobs_;
   bool is_removed_ = false;
   bool is_resuming_ = false;
+  GatewayAttachment* holder_ = nullptr;
 };
 
 }  // namespace varve::gateway

@@ -87,6 +87,11 @@ bool is_named(const AttachmentRecord& record, std::string_view export_name) {
          export_name == fmt::format("{}:{:016x}", record.canonical_name(), record.disk_id());
 }
 
+// No other writer fences it, so it must keep its own fence.
+bool is_shared_writer(const AttachmentFile& file) {
+  return file.get_record().has_written() && file.get_record().allows_multiple_connections();
+}
+
 // Orders a process's attachments of one disk by their claim to be its writer's. Without a write,
 // the oldest has every fence of the others.
 bool is_less_likely_writer(const std::shared_ptr<AttachmentFile>* left,
@@ -137,8 +142,7 @@ void AttachmentRegistry::end_recovery() { recovery_end_.set_value(true); }
 
 std::shared_ptr<AttachmentFile> AttachmentRegistry::open_file(std::string_view peer_address,
                                                               const exports::ExportInfo& info,
-                                                              const RequestNumberBounds& bounds,
-                                                              AttachmentId writer_attachment_id) {
+                                                              const RequestNumberBounds& bounds) {
   const pid_t process_id = parse_process_id(peer_address);
   if (info.attachment_id == AttachmentId{} || (process_id == 0 && !info.is_read_only))
     return nullptr;
@@ -150,30 +154,29 @@ std::shared_ptr<AttachmentFile> AttachmentRegistry::open_file(std::string_view p
   record.set_process_id(process_id);
   record.set_process_start_time(read_start_time(process_id));
   record.set_has_written(bounds.last_acknowledged > 0);  // Under a gateway of an older release.
-  record.set_writer_attachment_id(get_value(writer_attachment_id));
   file = std::make_shared<AttachmentFile>(path, std::move(record), jobs_);
   file->save_resumption(info, bounds, false);
   return file;
 }
 
-Task<std::shared_ptr<AttachmentFile>> AttachmentRegistry::find_suspended(std::string peer_address,
-                                                                         std::string export_name) {
+Task<AttachmentRegistry::Reconnection> AttachmentRegistry::find_reconnection(
+    std::string peer_address, std::string export_name) {
   const pid_t process_id = parse_process_id(peer_address);
   while (true) {
+    close_unused_retained_files();
     // A copy of a pointer would end the suspension.
     std::vector<const std::shared_ptr<AttachmentFile>*> candidates;
     bool is_any_resuming = false;
     for (const auto& [path, file] : files_) {
       const AttachmentRecord& record = file->get_record();
-      const bool is_failed_writer = record.is_resumed_by_write() && record.has_failed();
-      if ((is_suspended(file) || file->is_resuming() || is_failed_writer) &&
+      if ((is_suspended(file) || file->is_resuming() || record.was_resumed()) &&
           record.process_id() == process_id && is_named(record, export_name) &&
           may_reconnect(record)) {
         candidates.push_back(&file);
         is_any_resuming |= file->is_resuming() && !is_suspended(file);
       }
     }
-    if (candidates.empty()) co_return nullptr;
+    if (candidates.empty()) co_return Reconnection();
     // The keeper may hold those attachments' connections, and the client may have given up an
     // earlier handshake that is still running.
     if (!has_recovery_ended() || is_any_resuming) {
@@ -181,16 +184,69 @@ Task<std::shared_ptr<AttachmentFile>> AttachmentRegistry::find_suspended(std::st
       continue;
     }
     const auto& writer = *std::ranges::max(candidates, is_less_likely_writer);
-    // A deleted disk may have had the same name.
-    std::erase_if(candidates, [&](const auto* file) {
-      return file == &writer || (*file)->get_record().disk_id() != writer->get_record().disk_id();
-    });
-    if (!candidates.empty()) writer->mark_resumed_by_write();
-    for (const auto* file : candidates) {
-      if (is_suspended(*file)) (*file)->mark_replaced();
+    Reconnection reconnection;
+    if (is_suspended(writer)) {
+      if (writer->get_record().is_retained()) try_close_suspended_sibling(*writer);
+      writer->set_awaits_writer(true);
+      reconnection.file = writer;
+    } else {
+      reconnection.writer = writer->get_info();
+      reconnection.writer_last_sent = writer->get_number_bounds().last_sent;
+      for (const auto* file : list_siblings(*writer)) {
+        if (is_suspended(*file)) reconnection.file = *file;
+      }
+      if (reconnection.file != nullptr && is_shared_writer(*reconnection.file))
+        reconnection.writer.reset();
     }
-    writer->set_resuming(!writer->get_record().is_resumed_by_write());
-    co_return writer;
+    if (reconnection.file != nullptr) reconnection.file->set_resuming(true);
+    co_return reconnection;
+  }
+}
+
+std::vector<const std::shared_ptr<AttachmentFile>*> AttachmentRegistry::list_siblings(
+    const AttachmentFile& writer) const {
+  const AttachmentRecord& writer_record = writer.get_record();
+  std::vector<const std::shared_ptr<AttachmentFile>*> siblings;
+  for (const auto& [path, file] : files_) {
+    const AttachmentRecord& record = file->get_record();
+    if (file.get() != &writer && record.process_id() == writer_record.process_id() &&
+        record.disk_id() == writer_record.disk_id() && may_reconnect(record) &&
+        (is_suspended(file) || file->is_resuming() ||
+         record.writer_attachment_id() == writer_record.attachment_id())) {
+      siblings.push_back(&file);
+    }
+  }
+  return siblings;
+}
+
+bool AttachmentRegistry::try_close_suspended_sibling(const AttachmentFile& writer) {
+  for (const auto* file : list_siblings(writer)) {
+    if (!has_recovery_ended() || !is_suspended(*file)) continue;
+    (*file)->mark_replaced();
+    return true;
+  }
+  return false;
+}
+
+void AttachmentRegistry::close_unused_retained_files() {
+  for (const auto& [path, file] : files_) {
+    if (file->get_record().is_retained() && list_siblings(*file).empty()) file->try_mark_closed();
+  }
+}
+
+bool AttachmentRegistry::try_close_file(AttachmentFile& file) {
+  if (!file.get_record().awaits_writer() || list_siblings(file).empty())
+    return file.try_mark_closed();
+  // Either file stands for a missing connection from now on, or an open one may still write.
+  if (!try_close_suspended_sibling(file)) file.mark_retained();
+  return false;
+}
+
+void AttachmentRegistry::confirm_writer(AttachmentFile& file) {
+  file.set_awaits_writer(false);
+  for (const auto* sibling : list_siblings(file)) {
+    if (has_recovery_ended() && is_suspended(*sibling) && !is_shared_writer(**sibling))
+      (*sibling)->mark_replaced();
   }
 }
 
@@ -205,15 +261,14 @@ std::shared_ptr<AttachmentFile> AttachmentRegistry::try_acquire_file(DiskId disk
                                                                      AttachmentId attachment_id) {
   if (find_file(disk_id, attachment_id) == nullptr) return nullptr;
   const std::shared_ptr<AttachmentFile>& file = files_.at(get_path(disk_id, attachment_id));
-  if (!is_suspended(file)) return nullptr;
-  file->set_resuming(true);
-  return file;
+  return is_suspended(file) ? file : nullptr;
 }
 
 Task<> AttachmentRegistry::detach_abandoned_attachments() {
   co_await recovery_end_.wait_for_value();
   while (true) {
     std::erase_if(files_, [](const auto& entry) { return entry.second->is_removed(); });
+    close_unused_retained_files();
     for (const auto& [path, file] : files_) {
       if (!is_suspended(file) || may_reconnect(file->get_record())) continue;
       spdlog::info("detaching export={}, whose client is gone", file->get_info().canonical_name);

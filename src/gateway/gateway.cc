@@ -141,33 +141,66 @@ Task<Result<exports::AttachResult>> Gateway::attach(exports::AttachRequest reque
 
   // As a new attachment, a process that reconnects would escape its fence, and fence the
   // destination of its migration.
-  std::shared_ptr<AttachmentFile> file;
-  if (registry_)
-    file = co_await registry_->find_suspended(request.client_address, request.export_name);
-  exports::ExportInfo writer;
-  RequestNumberBounds bounds;
-  if (file != nullptr) {
-    if (!file->get_record().is_resumed_by_write())
-      co_return co_await resume_attachment(std::move(file));
-    writer = file->get_info();
-    bounds.last_sent = file->get_number_bounds().last_sent;
-    request.export_name = fmt::format("{}:{:016x}", writer.canonical_name, writer.disk_id);
-    file.reset();
+  if (registry_) {
+    AttachmentRegistry::Reconnection reconnection =
+        co_await registry_->find_reconnection(request.client_address, request.export_name);
+    if (reconnection.writer)
+      co_return co_await attach_beside_writer(request.client_address, std::move(reconnection));
+    if (reconnection.file != nullptr)
+      co_return co_await resume_attachment(std::move(reconnection.file));
   }
   Result<nbd::OpenedExport> opened =
       co_await router_.open_export(GatewayAttachment::make_choice(request.export_name), false);
   if (absl::IsUnauthenticated(opened.status())) co_return make_credential_error(opened.status());
-  if (registry_ && is_attachment_failure(opened.status())) {
-    file = registry_->try_acquire_file(writer.disk_id, writer.attachment_id);
-    if (file != nullptr) co_return co_await resume_attachment(std::move(file));
-  }
   VARVE_CO_RETURN_IF_ERROR(opened.status());
   const exports::ExportInfo info = opened->info;
-  auto attachment = std::make_unique<GatewayAttachment>(router_, info, *std::move(opened), bounds);
-  if (registry_) {
-    attachment->set_file(*registry_, registry_->open_file(request.client_address, info, bounds,
-                                                          writer.attachment_id));
+  auto attachment = std::make_unique<GatewayAttachment>(router_, info, *std::move(opened));
+  if (registry_)
+    attachment->set_file(*registry_, registry_->open_file(request.client_address, info, {}));
+  co_return std::move(attachment);
+}
+
+Task<Result<exports::AttachResult>> Gateway::attach_beside_writer(
+    std::string client_address, AttachmentRegistry::Reconnection reconnection) {
+  const exports::ExportInfo& writer = *reconnection.writer;
+  const std::shared_ptr<AttachmentFile> former = std::move(reconnection.file);
+  const RequestNumberBounds bounds{.last_sent = reconnection.writer_last_sent};
+  exports::ExportInfo info = former != nullptr ? former->get_info() : writer;
+  // A resumption needs no etcd, but the writer's next write would fence an older attachment.
+  Result<nbd::OpenedExport> opened = absl::NotFoundError("no attachment to resume");
+  if (info.attachment_id > writer.attachment_id && !former->get_record().has_written()) {
+    opened = co_await router_.open_export(GatewayAttachment::make_resumption_choice(info), false);
+    if (opened.ok()) opened->info.resumption_secret = info.resumption_secret;
   }
+  if (is_attachment_failure(opened.status())) {
+    opened = co_await router_.open_export(GatewayAttachment::make_choice(fmt::format(
+                                              "{}:{:016x}", writer.canonical_name, writer.disk_id)),
+                                          false);
+  }
+  const Status status = opened.status();
+  if (absl::IsUnauthenticated(status)) co_return make_credential_error(status);
+  std::unique_ptr<GatewayAttachment> attachment;
+  if (status.ok()) {
+    info = opened->info;
+    attachment = std::make_unique<GatewayAttachment>(router_, info, *std::move(opened), bounds);
+  } else {
+    // QEMU would repeat a refused handshake, and block its requests, until reconnect-delay ends.
+    if (former != nullptr ? !is_attachment_failure(status) : !absl::IsNotFound(status))
+      co_return status;
+    // The disk is deleted, so the id only names this connection's file. It requires a secret,
+    // which is wrong, in case the disk is undeleted.
+    if (former == nullptr) {
+      const Duration uptime = router_.get_runtime().get_monotonic_time().time_since_epoch();
+      info.attachment_id = AttachmentId{(static_cast<uint32_t>(uptime / 1us) << 1) | 0x80000001U};
+    }
+    attachment =
+        std::make_unique<GatewayAttachment>(router_, info, std::nullopt, bounds, "", status);
+  }
+  std::shared_ptr<AttachmentFile> file = registry_->open_file(client_address, info, bounds);
+  if (file != nullptr) file->set_writer(writer.attachment_id);
+  if (former != nullptr && former != file) former->mark_replaced();
+  attachment->set_file(*registry_, std::move(file));
+  attachment->set_suspended(former != nullptr);  // Until a session has run.
   co_return std::move(attachment);
 }
 

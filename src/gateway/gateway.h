@@ -37,6 +37,9 @@ class Gateway : private exports::ExportProvider {
   Task<Status> run_session(nbd::NbdConnection& connection, nbd::ExportChoice choice,
                            exports::Attachment& attachment);
   Task<Status> close_connections(std::string export_name);
+  // Opens a further connection of a process that has reconnected, on the same disk.
+  Task<Result<exports::AttachResult>> attach_beside_writer(
+      std::string client_address, AttachmentRegistry::Reconnection reconnection);
   Task<Result<exports::AttachResult>> resume_attachment(std::shared_ptr<AttachmentFile> file);
 
   Task<Result<exports::AttachResult>> attach(exports::AttachRequest request) override;

@@ -77,11 +77,12 @@ GatewayAttachment::~GatewayAttachment() {
   connection_tasks_.cancel_all();
   router_.get_serial_writer().record_completion(writes_.size());
   if (!final_error_.ok()) router_.get_metrics().failed_attachment_count.Decrement();
+  if (file_ != nullptr && file_->get_holder() == this) file_->set_holder(nullptr);
   if (is_suspended_) {
     if (file_ != nullptr) file_->save_number_bounds(*number_bounds_);
     return;
   }
-  if (file_ != nullptr && !file_->try_mark_closed()) return;
+  if (!try_close_file()) return;
   const auto remove_file = [file = file_] {
     if (file != nullptr) file->remove();
   };
@@ -98,38 +99,57 @@ void GatewayAttachment::start_session() {
 }
 
 // The end of the output follows, after which the next gateway would not learn of this.
-void GatewayAttachment::detach() {
-  if (file_ != nullptr) file_->try_mark_closed();
+void GatewayAttachment::detach() { try_close_file(); }
+
+bool GatewayAttachment::try_close_file() {
+  if (!is_file_closed_) is_file_closed_ = file_ == nullptr || registry_->try_close_file(*file_);
+  return *is_file_closed_;
 }
 
 bool GatewayAttachment::try_prepare_first_write() {
-  if (is_first_write_prepared_ || file_ == nullptr) return true;
+  if (is_first_write_prepared_ || file_ == nullptr || !final_error_.ok()) return true;
   const AttachmentId writer_id{file_->get_record().writer_attachment_id()};
-  const AttachmentFile* const writer = file_->get_record().has_written() || !final_error_.ok()
-                                           ? nullptr
-                                           : registry_->find_file(info_.disk_id, writer_id);
+  const AttachmentFile* const writer =
+      file_->get_record().has_written() ? nullptr : registry_->find_file(info_.disk_id, writer_id);
   if (writer != nullptr) {
     if (!registry_->has_recovery_ended()) return false;
-    if (writer->get_record().has_failed()) {
+    const GatewayAttachment* const holder = writer->get_holder();
+    if (writer->get_record().has_failed() ||
+        (writer->get_record().awaits_writer() && holder != nullptr && !holder->final_error_.ok())) {
       write_refusal_ = make_error(StatusCode::kPermissionDenied,
                                   "attachment_id={:#x} of this process has failed", writer_id);
       return is_first_write_prepared_ = true;
     }
-    // Otherwise another connection has written on it since, with higher numbers.
-    if (writer->get_number_bounds().last_acknowledged <= number_bounds_->last_sent) {
-      if (auto file = registry_->try_acquire_file(info_.disk_id, writer_id)) {
-        exchange_attachment(std::move(file));
-      } else if (writer->is_resuming()) {
-        return false;
-      }
-    }
+    if (!try_take_attachment(*writer)) return false;
   }
   file_->mark_written();
   return is_first_write_prepared_ = true;
 }
 
-// The registry detaches the former attachment, which has not written.
-void GatewayAttachment::exchange_attachment(std::shared_ptr<AttachmentFile> file) {
+// Returns false while it is unknown whether writer is fenced. Leaves writer to a connection that
+// has written on it, since that has used higher numbers.
+bool GatewayAttachment::try_take_attachment(const AttachmentFile& writer) {
+  if (auto file = registry_->try_acquire_file(info_.disk_id, writer.get_info().attachment_id)) {
+    if (file->get_number_bounds().last_acknowledged > number_bounds_->last_sent) return true;
+    file->set_awaits_writer(true);
+    file->set_resuming(false);
+    exchange_attachment(std::move(file))->mark_replaced();  // The registry detaches it.
+    return true;
+  }
+  if (!writer.get_record().awaits_writer()) return true;
+  GatewayAttachment* const holder = writer.get_holder();
+  if (holder == nullptr || writer.is_resuming() || !holder->is_connection_usable_ ||
+      holder->is_first_write_prepared_ || holder->is_file_closed_.has_value()) {
+    return false;
+  }
+  if (holder->number_bounds_->last_acknowledged > number_bounds_->last_sent) return true;
+  // In this order, a kill never leaves two connections with the attachment that has writes.
+  exchange_attachment(holder->exchange_attachment(file_));
+  return true;
+}
+
+std::shared_ptr<AttachmentFile> GatewayAttachment::exchange_attachment(
+    std::shared_ptr<AttachmentFile> file) {
   tasks_.cancel_all();
   is_connection_usable_ = false;
   info_.attachment_id = file->get_info().attachment_id;
@@ -138,16 +158,11 @@ void GatewayAttachment::exchange_attachment(std::shared_ptr<AttachmentFile> file
     replay_buffer_->set_attachment(info_.attachment_id, info_.resumption_secret);
   number_bounds_->last_acknowledged = file->get_number_bounds().last_acknowledged;
   number_bounds_->is_violated |= file->get_number_bounds().is_violated;
-  std::exchange(file_, std::move(file))->mark_replaced();
+  if (file_->get_holder() == this) file_->set_holder(nullptr);
+  file->set_holder(this);
+  file_.swap(file);
   tasks_.spawn(maintain_connection());
-}
-
-// The process's other connections share a failure, except that of a deleted disk.
-void GatewayAttachment::end_resumption() {
-  if (file_ == nullptr || !file_->get_record().is_resumed_by_write() || !file_->is_resuming())
-    return;
-  if (!final_error_.ok() && !absl::IsNotFound(final_error_)) file_->mark_failed();
-  file_->set_resuming(false);
+  return file;
 }
 
 bool GatewayAttachment::try_admit(bool is_write, uint64_t payload_size) {
@@ -271,6 +286,8 @@ void GatewayAttachment::handle_write_reply(PendingWrite& write, const Status& st
   // The owner ignores everything that follows a refused write on its connection.
   if (!status.ok()) abandon_connection();
   if (absl::IsUnavailable(status)) return;
+  if (file_ != nullptr && file_->get_record().awaits_writer() && !absl::IsPermissionDenied(status))
+    registry_->confirm_writer(*file_);
   // The next write is probably refused too, which would restart these queries again.
   if (!status.ok()) last_awaited_query_cookie_ = last_query_cookie_;
   router_.get_metrics().writes.record_reply(record_reply() - write.start_time,
@@ -473,8 +490,10 @@ Task<> GatewayAttachment::maintain_connection() {
   while (final_error_.ok()) {
     Result<nbd::OpenedExport> opened = co_await find_next_connection();
     final_error_ = opened.ok() ? check_resumed_export(opened->info) : opened.status();
-    end_resumption();
     if (final_error_.ok()) {
+      // The replay buffer of an older release does not say whether its client has written.
+      if (file_ != nullptr && opened->info.last_request_number.value_or(0) > 0)
+        file_->mark_written();
       spdlog::info("resumed export={} address={} resent_count={}", info_.canonical_name,
                    opened->address, pending_request_count_);
       router_.get_metrics().resumption_count.Increment();

@@ -46,6 +46,7 @@ class GatewayAttachment : public exports::Attachment {
   void set_file(AttachmentRegistry& registry, std::shared_ptr<AttachmentFile> file) {
     registry_ = &registry;
     file_ = std::move(file);
+    if (file_ != nullptr) file_->set_holder(this);
   }
   void start_session();
   // Each probe of the client takes a byte of its next reply, as on TCP.
@@ -84,8 +85,10 @@ class GatewayAttachment : public exports::Attachment {
 
   // Returns false if the first write must wait.
   bool try_prepare_first_write();
-  void exchange_attachment(std::shared_ptr<AttachmentFile> file);
-  void end_resumption();
+  bool try_take_attachment(const AttachmentFile& writer);
+  // Returns the former file.
+  std::shared_ptr<AttachmentFile> exchange_attachment(std::shared_ptr<AttachmentFile> file);
+  bool try_close_file();
 
   // These return the current time.
   MonotonicTime add_pending_request();
@@ -123,7 +126,8 @@ class GatewayAttachment : public exports::Attachment {
   AttachmentRegistry* registry_ = nullptr;
   std::shared_ptr<AttachmentFile> file_;
   bool is_first_write_prepared_ = false;
-  Status write_refusal_;  // Another connection has found the process's writer fenced.
+  std::optional<bool> is_file_closed_;  // Set once the client has closed the connection.
+  Status write_refusal_;                // Another connection has found the process's writer fenced.
   Status final_error_;
   bool is_suspended_ = false;
   Future<Status> close_reason_;

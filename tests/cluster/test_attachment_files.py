@@ -4,16 +4,38 @@ directory."""
 import contextlib
 import errno
 import os
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
-from local_cluster import MEBIBYTE
-from nbd_client import DISCONNECT, NbdClient, NbdError, encode_request, read_export
+from local_cluster import MEBIBYTE, wait_until
+from nbd_client import DISCONNECT, WRITE, NbdClient, NbdError, encode_request, read_export
+from secured_cluster import NODE_COUNT, SecuredCluster
 from test_client_reconnection import lose_connections, reconnect_disk, restart_gateway, try_write
+from test_gateway_restart import count_descriptors, list_keeper_pids
 
 
 def end_connections(cluster, address, cause):
     (reconnect_disk if cause == "reconnect" else lose_connections)(cluster, address)
+
+
+def wait_until_two_connections_are_kept(cluster):
+    """A keeper that is still starting has none."""
+    descriptor_count = 8  # Three standard ones, the gateway, and each client with its memory.
+    wait_until(lambda: any(count_descriptors(pid) >= descriptor_count
+                           for pid in list_keeper_pids(cluster)[-1:]), "the keeper held both")
+
+
+def restart_gateway_of_two_connections(cluster, address):
+    wait_until_two_connections_are_kept(cluster)
+    restart_gateway(cluster, address)
+
+
+def close_connection(client):
+    client.socket.sendall(encode_request(DISCONNECT, 0, 0))
+    assert client.socket.recv(1) == b""
 
 
 def open_connections(stack, address, is_reader_first):
@@ -37,7 +59,7 @@ def test_writer_and_reader_of_one_process_reconnect_in_any_order(cluster, cause,
             for data in (b"a-%d" % index, b"b-%d" % index):
                 writer.write(0, data)
                 assert reader.read(0, 3) == data
-                restart_gateway(cluster, address)
+                restart_gateway_of_two_connections(cluster, address)
         destination.write(0, b"new")
         with pytest.raises(NbdError):
             writer.write(0, b"old")
@@ -84,6 +106,18 @@ def test_shared_disk_has_two_writers_of_one_process_after_reconnecting(cluster):
                 client.write(2 * round_index + index, b"x")
             reconnect_disk(cluster, address)
     assert read_export(cluster.nodes[1].address, "disk")[:6] == b"xxxxxx"
+
+
+def test_late_second_writer_of_a_shared_disk_keeps_its_fence(cluster):
+    cluster.create_disk("disk", MEBIBYTE, "--shared")
+    address = cluster.start_gateway()
+    with contextlib.ExitStack() as stack:
+        for client in open_connections(stack, address, False):
+            client.write(0, b"old")
+        reconnect_disk(cluster, address)
+        stack.enter_context(NbdClient(address, "disk")).write(0, b"one")
+        cluster.run("disk", "restore", "disk", "--sequence", 0, "--in-place", "--force")
+        assert not try_write(address, b"old")
 
 
 def test_fenced_direct_client_that_has_only_read_since_reconnecting_stays_fenced(cluster):
@@ -143,8 +177,7 @@ def test_process_opens_a_recreated_disk_after_closing_the_deleted_one(cluster):
     with NbdClient(address, "disk") as client:
         with pytest.raises(NbdError):
             client.write(0, b"old")
-        client.socket.sendall(encode_request(DISCONNECT, 0, 0))
-        assert client.socket.recv(1) == b""
+        close_connection(client)
     with NbdClient(address, "disk") as client:
         assert (client.size_bytes, client.read(0, 3)) == (2 * MEBIBYTE, bytes(3))
         client.write(0, b"new")
@@ -154,3 +187,193 @@ def test_process_opens_a_recreated_disk_after_closing_the_deleted_one(cluster):
                    reason="a gateway cannot tell that connection from a reconnection")
 def test_first_connection_to_a_recreated_disk_is_not_taken_for_a_reconnection(cluster):
     assert try_write(recreate_disk_of_suspended_attachment(cluster), b"new")
+
+
+@pytest.mark.parametrize("cause", ["reconnect", "crash"])
+@pytest.mark.parametrize("is_first_closed", [False, True])
+def test_no_connection_of_a_process_reaches_a_recreated_disk(cluster, cause, is_first_closed):
+    cluster.create_disk("disk", MEBIBYTE)
+    address = cluster.start_gateway()
+    with contextlib.ExitStack() as stack:
+        open_connections(stack, address, False)[0].write(0, b"old")
+        end_connections(cluster, address, cause)
+        cluster.run("disk", "delete", "disk", "--force")
+        cluster.create_disk("disk", MEBIBYTE)
+        reader = stack.enter_context(NbdClient(address, "disk"))
+        if is_first_closed:
+            close_connection(reader)
+        for _ in range(2):  # The process did not have the last of these connections before.
+            with pytest.raises(NbdError):
+                stack.enter_context(NbdClient(address, "disk")).write(0, b"old")
+    assert read_export(cluster.nodes[1].address, "disk")[:3] == bytes(3)
+
+
+@pytest.mark.parametrize("cause", ["reconnect", "crash"])
+def test_new_reader_does_not_take_the_attachment_of_the_only_writer(cluster, cause):
+    cluster.create_disk("disk", MEBIBYTE)
+    address = cluster.start_gateway()
+    with contextlib.ExitStack() as stack:
+        stack.enter_context(NbdClient(address, "disk")).write(0, b"old")
+        destination = stack.enter_context(NbdClient(cluster.nodes[1].address, "disk"))
+        end_connections(cluster, address, cause)
+        writer, reader = open_connections(stack, address, True)
+        writer.write(0, b"one")
+        restart_gateway_of_two_connections(cluster, address)
+        assert reader.read(0, 3) == b"one"
+        destination.write(0, b"new")
+
+
+@pytest.mark.parametrize("is_reader_closed", [False, True])
+def test_new_reader_does_not_take_the_fence_of_the_only_writer(cluster, is_reader_closed):
+    cluster.create_disk("disk", MEBIBYTE)
+    address = cluster.start_gateway()
+    with NbdClient(address, "disk") as writer:
+        writer.write(0, b"old")
+        reconnect_disk(cluster, address)
+    cluster.run("disk", "restore", "disk", "--sequence", 0, "--in-place", "--force")
+    with NbdClient(address, "disk") as reader:
+        if is_reader_closed:
+            close_connection(reader)
+        assert not try_write(address, b"old")
+
+
+def check_fence_after_closing_a_new_reader(cluster, has_returned):
+    cluster.create_disk("disk", MEBIBYTE)
+    address = cluster.start_gateway()
+    with contextlib.ExitStack() as stack:
+        stack.enter_context(NbdClient(address, "disk")).write(0, b"old")
+        reconnect_disk(cluster, address)
+        reader = stack.enter_context(NbdClient(address, "disk"))
+        writer = stack.enter_context(NbdClient(address, "disk")) if has_returned else None
+        close_connection(reader)
+        cluster.run("disk", "restore", "disk", "--sequence", 0, "--in-place", "--force")
+        with contextlib.suppress(NbdError):
+            (writer or stack.enter_context(NbdClient(address, "disk"))).write(0, b"old")
+    assert read_export(cluster.nodes[1].address, "disk")[:3] == bytes(3)
+
+
+def test_new_reader_does_not_close_the_attachment_of_a_writer_that_has_returned(cluster):
+    check_fence_after_closing_a_new_reader(cluster, has_returned=True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a gateway cannot tell that reader from a writer that reads and closes")
+def test_new_reader_does_not_close_the_attachment_of_a_missing_writer(cluster):
+    check_fence_after_closing_a_new_reader(cluster, has_returned=False)
+
+
+def test_fence_outlasts_a_gateway_that_is_killed_during_the_first_write(cluster):
+    cluster.create_disk("disk", MEBIBYTE, "--shared")
+    address = cluster.start_gateway()
+    with contextlib.ExitStack() as stack:
+        for client in open_connections(stack, address, False):
+            client.write(0, b"old")
+        cluster.run("disk", "restore", "disk", "--sequence", 0, "--in-place", "--force")
+        reconnect_disk(cluster, address)
+        first, second = open_connections(stack, address, False)
+        wait_until_two_connections_are_kept(cluster)
+        for node in cluster.nodes.values():
+            node.pause()
+        first.send_request(WRITE, 0, 3, b"old")
+        time.sleep(0.2)
+        cluster.gateways[address].kill()
+        for node in cluster.nodes.values():
+            node.resume()
+        restart_gateway(cluster, address)
+        with pytest.raises(NbdError):
+            first.receive_reply()
+        with pytest.raises(NbdError):
+            second.write(0, b"old")
+    assert read_export(cluster.nodes[1].address, "disk")[:3] == bytes(3)
+
+
+@pytest.mark.parametrize("is_closed_in_order", [False, True])
+def test_process_that_closes_its_connections_without_writing_is_detached(cluster,
+                                                                         is_closed_in_order):
+    cluster.create_disk("disk", MEBIBYTE)
+    address = cluster.start_gateway()
+    with contextlib.ExitStack() as stack:
+        open_connections(stack, address, False)[0].write(0, b"old")
+        reconnect_disk(cluster, address)
+        for client in open_connections(stack, address, not is_closed_in_order):
+            close_connection(client)
+    assert try_write(cluster.nodes[1].address, b"one")
+    assert try_write(address, b"two")
+
+
+def test_writer_is_recognized_although_its_file_records_no_write(cluster):
+    """The same state follows an upgrade from a gateway without files."""
+    cluster.create_disk("disk", MEBIBYTE)
+    address = cluster.start_gateway()
+    with contextlib.ExitStack() as stack:
+        writer, _ = open_connections(stack, address, True)
+        paths = wait_until(lambda: sorted(cluster.directory.glob("varve-keeper-*/*[!w]"))[1:],
+                           "the writer had a file")
+        (paths[0].with_suffix(".new") / "child").mkdir(parents=True)
+        writer.write(0, b"old")
+        restart_gateway_of_two_connections(cluster, address)
+        assert writer.read(0, 3) == b"old"
+        reconnect_disk(cluster, address)
+        assert try_write(address, b"new")
+
+
+@contextlib.contextmanager
+def run_secured_cluster():
+    """Yields it with its etcd members, and the address of a gateway with a grant of "disk"."""
+    with SecuredCluster() as cluster:
+        cluster.initialize(cluster.directory)
+        members = [cluster.start_etcd_member(number) for number in range(1, NODE_COUNT + 1)]
+        for node_id in range(1, NODE_COUNT + 1):
+            cluster.start_node(node_id)
+        cluster.wait_until_healthy()
+        bundle = cluster.issue_client("hypervisor")
+        cluster.create_disk("disk", MEBIBYTE)
+        cluster.run("client", "grant", "hypervisor", "disk")
+        yield cluster, members, cluster.start_gateway("--cluster", bundle)
+
+
+def test_restored_grant_serves_a_process_that_had_two_connections():
+    with run_secured_cluster() as (cluster, _, address), contextlib.ExitStack() as stack:
+        open_connections(stack, address, False)[0].write(0, b"old")
+        reconnect_disk(cluster, address)
+        stack.enter_context(NbdClient(address, "disk")).write(0, b"one")
+        cluster.run("client", "revoke", "hypervisor", "disk")
+        reconnect_disk(cluster, address)
+        with pytest.raises(NbdError):
+            stack.enter_context(NbdClient(address, "disk")).write(0, b"two")
+        cluster.run("client", "grant", "hypervisor", "disk")
+        reconnect_disk(cluster, address)
+        assert try_write(address, b"new")
+
+
+def check_reconnections_without_etcd(is_reader_late, timeout):
+    with (ThreadPoolExecutor() as pool, run_secured_cluster() as (cluster, members, address),
+          contextlib.ExitStack() as stack):
+        def use_new_connections():
+            first = stack.enter_context(NbdClient(address, "disk"))
+            if is_reader_late:
+                first.write(0, b"new")
+            second = stack.enter_context(NbdClient(address, "disk"))
+            if not is_reader_late:
+                second.write(0, b"new")
+            return first.read(0, 3), second.read(0, 3)
+
+        open_connections(stack, address, False)[0].write(0, b"old")
+        for member in members[:3]:
+            member.send_signal(signal.SIGSTOP)
+        reconnect_disk(cluster, address)
+        reads = pool.submit(use_new_connections)
+        is_completed = not wait([reads], timeout=timeout).not_done
+        for member in members:
+            member.send_signal(signal.SIGCONT)
+        wait([reads])
+        assert is_completed and reads.result() == (b"new", b"new")
+
+
+def test_two_connections_of_one_process_return_without_etcd():
+    check_reconnections_without_etcd(is_reader_late=False, timeout=60)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="that reader needs a new attachment")
+def test_reader_returns_without_etcd_after_its_process_has_written():
+    check_reconnections_without_etcd(is_reader_late=True, timeout=5)

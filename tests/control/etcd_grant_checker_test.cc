@@ -171,6 +171,10 @@ TEST(EtcdGrantCheckerTest, RevocationSucceedsOnlyIfItsConnectionsClose) {
     for (int count = 0; count < 6000 && !status; ++count) cluster.run_for(10ms);
     ASSERT_TRUE(status) << "delay_ms=" << delay / 1ms;
     EXPECT_TRUE(watch.empty() || !status->ok()) << "delay_ms=" << delay / 1ms;
+    cluster.run_for(1min);
+    const bool is_revoked = cluster.run(list_grants(*cluster.meta)).value().empty();
+    EXPECT_TRUE(is_revoked || !status->ok()) << "delay_ms=" << delay / 1ms;
+    EXPECT_EQ(watch.empty(), is_revoked) << "delay_ms=" << delay / 1ms;
   }
 }
 
