@@ -103,6 +103,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [A restore by time was wrong while cluster time was off](bug-clock-error-has-no-bound.md)
 - [A client that closed as its gateway ended was never detached](bug-close-at-gateway-exit-needs-force.md)
 - [A client's close was recognized by an error's message](bug-close-recognized-by-message.md)
+- [A cleanly unplugged disk kept its attachment](bug-closed-disk-keeps-attachment.md)
 - [A closed past state kept its disk's history from collection](bug-closed-past-state-stays-pinned.md)
 - [Frequent faults can fill a cluster with garbage (open)](bug-collection-needs-every-member.md)
 - [A command failed if its fold took over 30 s](bug-command-fails-on-slow-fold.md)
@@ -151,6 +152,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [A client's bytes made every later gateway abort](bug-forged-replay-mark.md)
 - [A replaced host that booted again evicted its replacement](bug-former-host-evicts-replacement.md)
 - [Small reads of a fragmented write took gigabytes](bug-fragmented-reads-exhaust-memory.md)
+- [One frozen node has the times of its freeze refused for all disks](bug-frozen-node-refuses-times.md)
 - [A restart after the device had filled reported a loss](bug-full-device-loses-pack-list.md)
 - [With full log devices, one large write blocked a takeover](bug-full-log-device-blocks-takeover.md)
 - [One full node blocked all narrowing](bug-full-member-blocks-narrowing.md)
@@ -174,6 +176,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [An import published the text of a zip's symbolic link](bug-import-zip-symbolic-link.md)
 - [Intermittent read errors deleted intact copies](bug-intermittent-read-errors-delete-copies.md)
 - [Interrupted mark tasks ran last](bug-interrupted-mark-tasks-ran-last.md)
+- [A gateway kill during the first write let a second writer overwrite a restore](bug-kill-during-exchange-drops-fence.md)
 - [With unequal capacities, acknowledged writes did not fit](bug-large-node-hides-full-nodes.md)
 - [Bit rot in a pack's last extent passed for a torn write](bug-last-extent-damage-unreported.md)
 - [An export of a disk with a low bandwidth limit never completed](bug-limited-export-times-out.md)
@@ -181,6 +184,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [A gateway could not list the exports of a credential with several hundred grants](bug-listing-many-grants.md)
 - [Locators were dropped while the holders of their stripes were only empty for a while](bug-locators-dropped-beside-empty-nodes.md)
 - [A log node discarded a batch after a transient read error](bug-log-discards-batch-after-read-error.md)
+- [`disk log --from-time` omitted writes after an ambiguous time](bug-log-from-ambiguous-time-omits-writes.md)
 - [A write could have its three copies in one failure domain](bug-log-write-in-one-failure-domain.md)
 - [`node remove` gave up last copies once another loss had been repaired](bug-loss-count-reset.md)
 - [A restore needed no `--force` after a server had closed a running writer's connection](bug-lost-connection-detaches-writer.md)
@@ -196,6 +200,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [In a DNS outage, one dead node stopped all writes](bug-name-lookups-stall-devices.md)
 - [Narrowing counted a lost fragment as freed space](bug-narrowing-counts-lost-fragment.md)
 - [The compaction of stripes used up the reserves](bug-narrowing-takes-reserves.md)
+- [A node that was added before a VM's next request took the writer's attachment](bug-new-node-takes-writer-attachment.md)
 - [A newer reading node failed its process after a reconnection](bug-newer-reader-fails-writer.md)
 - [A node without file descriptors blocked its clients' writes](bug-node-without-descriptors.md)
 - [Collection warned of blocks that need lost nodes after a single loss](bug-obsolete-locator-warning.md)
@@ -230,6 +235,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [`node remove` deleted last copies while two nodes were refilled](bug-removal-during-refill.md)
 - [`node remove` and `node drain --wait` ignored the log](bug-removal-ignores-log.md)
 - [`node remove` ignored the fragments of a stopped former holder](bug-removal-ignores-stopped-former-holder.md)
+- [A restore to a repeated time included later writes](bug-repeated-time-has-later-writes.md)
 - [Replacing a host revived a revoked credential](bug-replaced-host-revives-credential.md)
 - [A former owner served stale reads after a cut-off node was replaced](bug-replaced-member-counts-as-seal.md)
 - [The former process of a replaced node kept serving, and counted its own store as a copy](bug-replaced-process-keeps-serving.md)
@@ -237,12 +243,14 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [A gateway stored 192 MiB for each client that read no replies](bug-replay-buffers-of-stalled-clients.md)
 - [A replay failed with `not_found` during a partition](bug-replay-fails-during-partition.md)
 - [An immediate restart failed with "Address already in use"](bug-restart-finds-its-address-in-use.md)
+- [A restart during an unverified start refuses times although all clocks are right](bug-restart-in-unverified-start-refuses-times.md)
 - [A gateway restarted slow requests for ever](bug-restarted-requests.md)
 - [Restarts filled the log's device, and the node never started again](bug-restarts-fill-log-device.md)
 - [`restore-many` is not atomic after its checks](bug-restore-many-is-not-atomic.md)
 - [`restore-many` restored another disk's state](bug-restore-many-resolves-names-twice.md)
 - [The revert of `restore-many` discarded acknowledged writes](bug-restore-many-revert-discards-writes.md)
 - [The revert of `restore-many` rewound the disk of a running VM](bug-restore-many-revert-rewinds-readers.md)
+- [A restored grant did not help a VM that once had two nodes](bug-restored-grant-stays-refused.md)
 - [Restores and checkpoints took the reserve that expiry needs](bug-restores-take-expiry-reserve.md)
 - [Restores could take the reserve of folds before the last writes were folded (partly open)](bug-restores-take-fold-reserve.md)
 - [Without etcd, a gateway asked every other node before the owner](bug-resumption-searched-without-etcd.md)
@@ -263,8 +271,10 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [A scrub restored copies while the health was `ok`](bug-scrub-restores-at-health-ok.md)
 - [A scrub took a cached block for a stored one](bug-scrub-trusts-cache.md)
 - [The wait for a second failure domain had no bound](bug-second-domain-stops-io.md)
+- [A second node wrote to a new disk of the same name](bug-second-node-reaches-recreated-disk.md)
 - [The return to a newer directory went unreported](bug-second-rollback-unreported.md)
 - [`cluster audit --settle` denied a change whose record had been trimmed](bug-settle-denies-trimmed-change.md)
+- [The simulation's liveness phase ignored the advice of a refusal](bug-simulated-operator-ignores-refusal.md)
 - [Large transfers on a slow link were evicted for ever](bug-slow-link-eviction.md)
 - [The soak's limits had been raised, and stripes exceed even those](bug-soak-limits.md)
 - [Saved marks and journals could contain frames of a deleted file](bug-stale-mark-frames.md)
@@ -283,12 +293,14 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [A gateway closed its TCP client at the fifth takeover of one write (partly open)](bug-takeovers-use-up-client-probes.md)
 - [Three short rollbacks shorten the log unnoticed (open)](bug-three-short-log-rollbacks.md)
 - [Three short rollbacks of store nodes are reported only by a cycle](bug-three-store-rollbacks.md)
+- [`disk timeline` failed for an ambiguous time that nobody had given](bug-timeline-fails-near-ambiguous-time.md)
 - [`disk timeline` missed a burst beside compressible writes](bug-timeline-misses-mixed-burst.md)
 - [`disk timeline` missed short bursts in long ranges](bug-timeline-misses-short-bursts.md)
 - [`disk timeline` listed bursts from outside its range](bug-timeline-outside-range.md)
 - [TLS 1.2 alerts took memory without bound, and RPC accepted TLS 1.2](bug-tls-alert-queue.md)
 - [Over TLS, replies before a disconnect were lost](bug-tls-disconnect-drops-replies.md)
 - [Exports and imports never completed on a slow link](bug-transfer-on-slow-link.md)
+- [Without etcd, a QEMU with two nodes hung after a reconnection](bug-two-connections-need-etcd.md)
 - [A request to the metrics port took memory without bound](bug-unbounded-metrics-request.md)
 - [A history of the scheduled fault run ended `undecided`](bug-undecided-history.md)
 - [Collection dropped the last fragments of a lost stripe](bug-undecodable-stripe-dropped.md)
@@ -305,6 +317,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [An unverified start on two wrong clocks refuses times at which all clocks were right](bug-unverified-start-refuses-earlier-times.md)
 - [A command aborted if standard error was full or closed](bug-unwritable-standard-error.md)
 - [A fenced direct client escaped if it had only read since reconnecting](bug-unwritten-direct-client-escapes-fence.md)
+- [After an upgrade, a reconnection failed a writer that had an older node](bug-upgrade-forgets-which-node-wrote.md)
 - [The fault run could not upgrade from 0.2.0](bug-upgrade-run-assumes-version-1.md)
 - [`disk info` printed the URI of another disk](bug-uri-of-deleted-disk.md)
 - [`LocatorThatIsPutDuringItsCheckIsKept` had been weakened](bug-weakened-test-of-locator-check.md)

@@ -6,7 +6,7 @@
 
 **Cause.** The node records a period that spans the freeze, with the whole error. A period names no node, and is recorded even if the node issued no timestamp.
 
-**Fix.** None was attempted, for lack of time. The node could record the period only if it has issued a timestamp since its previous sample, which the clock does not track.
+**Fix.** None was attempted. The node could record the period only if it has issued a timestamp since its previous sample, which the clock does not track.
 
 **Test.** Expected to fail: `FrozenNodeCausesNoRefusalForDisksOfOtherNodes`.
 

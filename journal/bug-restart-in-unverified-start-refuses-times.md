@@ -6,7 +6,7 @@
 
 **Cause.** With half of the nodes missing, the error has no bound. Only the process that opened a period can verify it, so the period of the stopped one is closed with its bounds.
 
-**Fix.** None was attempted, for lack of time. A period could record its offset from its host's clock, or its peers' periods, so that another process can verify it. Deleting it unverified could give wrong restores.
+**Fix.** None was attempted. A period could record its offset from its host's clock, or its peers' periods, so that another process can verify it. Deleting it unverified could give wrong restores.
 
 **Test.** Expected to fail: `RestartDuringAnUnverifiedStartOnRightClocksCausesNoRefusal`.
 

@@ -8,25 +8,36 @@ The [README](../README.md#known-issues) lists each with its test. Search this di
 
 | bug | what is left to try |
 |---|---|
-| `accept-loss` fences no direct client | only argued so far |
+| A node that is added and removed takes a disconnected writer's fence | [telling it from a clean unplug](bug-new-node-takes-writer-attachment.md) |
+| A small backward correction during an outage | a more recent record of the cluster's time |
+| `restore-many` leaves lines applied | a revert that the owner makes conditional; an unconditional one discarded writes, and was undone |
+| Compaction onto three empty directories | [refusing an empty directory](bug-compaction-onto-empty-directories.md) until the operator confirms it, which ends the automatic refill |
+| Three store rollbacks at the health `ok` | `degraded` until a cycle has swept, which is hours after each power loss |
 | A raw `.img` that is a valid image | requiring `--format`, which breaks the import of cloud images |
 
-Stalls with a fix left to try: etcd's quota, a move's commit during an outage of etcd (a handover in two phases),
-a gateway's frequent restarts, [collection under frequent faults](bug-collection-needs-every-member.md) (retiring at only some members), and a command that releases the pin of a gateway that never returns.
+The entries of the others argue that no fix exists: reconnecting direct and TCP clients, `accept-loss`, three short log rollbacks, a truncated raw image, and a paused 0.1.0 binary.
+
+Stalls and refusals with a fix left to try: etcd's quota, a move's commit during an outage of etcd (a handover in two phases, with a new cluster version),
+a gateway's frequent restarts, [collection under frequent faults](bug-collection-needs-every-member.md) (retiring at only some members), a command that releases the pin of a gateway that never returns,
+[a fold over a slow link](bug-fold-fails-on-slow-link.md), [the log's failed device](bug-first-device-stops-store.md), and the times that an unverified start or a frozen node gets refused.
 
 ## Seen, but without a test
 
 - [Not reproduced](repeated-fault-runs.md): stalls of 31 to 108 s in fault runs, a divide error in `gc_test`, a node's exit without a message, and 11 checker violations on a sanitizer build.
-  The repeated runs were smaller than the originals. `bench/fault_run` has not run at its default rate with its new stall limit.
+  The repeated runs were smaller than the originals.
 - `bench/fault_run --tls --seed 3662085779` [exceeded its stall limit](stalls-in-fault-runs.md) in one of two runs after a fix, with 24.4 s on an overloaded machine, behind the gateway that it saturates and restarts.
   The upgrade run of seed 453631869 passed both runs after its fix, once with 12.2 s of 15.
 - One run of a model's load script printed nothing for 8 minutes around its final reads. Its logs were not kept, and the same seed then passed.
 - With three of five nodes full and the others down, `ENOSPC` came at once instead of after a minute, as on 6a6ba3d.
--
+- With stripes, a nearly full cluster whose lost node had returned stayed `degraded` through six cycles in one of four runs of the latest code, on a loaded machine. It accepted writes.
+  Another node was full, and each cycle warned that a node was too full for narrowing. [An earlier cause](bug-returned-fragments-stay.md) is fixed; this one is not established.
+- In the [benchmark](cost-of-the-fixes.md), the p99 of a load with 30% reads is three times that of 6a6ba3d.
+- After an upgrade from af1c1a6, two shared disks needed `--force`. In another run, quiet disks stalled for 28 to 42 s on a saturated link to nodes of af1c1a6. Neither was examined.
+- A node stayed down once after its restart during a replacement of etcd's authority. Its log was not kept.
 
 ## Suspected from reading
 
-- On a full cluster, a merge that exceeds 0.5% of the nodes still waits for other space. The copy of an unfoldable disk's entries is not repaired after the loss of a log node.
+- On a full cluster, a merge that exceeds 0.5% of the nodes still waits for other space.
 - Nodes of an older release ignore the claims of changes, incarnations, cluster ids and the loss count, so those fixes hold only after the upgrade.
 - A proxy's FIN or reset looks like its client's, and ends the need for `--force`. So can a send that fails for another reason than a timeout.
 - A gateway or command verifies servers against its own `revoked_credentials` only.
@@ -40,6 +51,12 @@ a gateway's frequent restarts, [collection under frequent faults](bug-collection
 - A partition that heals in the last 100 ms of an owner's check can fence a healthy owner.
 - `disk export` and the nodes each read a limit about once a second. One that is lowered below 35 KiB/s within about 2 s before a purge can be known to the node only, and [the export then fails](bug-export-forgets-rate-limit.md).
 - An export can time out beside a dozen other readers of a disk with a very low rate limit, or if all four of its nodes restart after its state has expired.
+- A restore does not list a direct connection that has never written, so that client can write after it reconnects.
+- A QEMU node that is removed while disconnected keeps its attachment until the process writes or exits, so a restore needs `--force`. A gateway that is killed while two connections exchange an attachment can fail both.
+  A reader that returns after its process has written and closed the disk opens it by name.
+- `node remove` does not protect the fragments of an unresponsive node that left a stripe group because others joined.
+- Three nodes that have each left out a device after one passing fault deny its objects, so reads are `EIO` until they are restarted.
+- A node that keeps losing its marks could keep finished mark tasks ahead of unstarted ones.
 - `spec/log.pml` has no second process under one id. Lost flows are only in the simulation of NBD, not in that of the cluster or in a fault run.
 
 ## Reads
