@@ -167,9 +167,13 @@ TEST(FailureDomainsTest, RecoveryWaitsForAnUnresponsiveDomainOnlyUntilTheTimeout
     stream.append_entry();
     stream.get_cluster().run_for(100ms);
     stream.kill_writer();
+    const Duration start_time = stream.get_cluster().get_time();
     const Result<RecoveredRange> range = stream.recover();
+    const Duration duration = stream.get_cluster().get_time() - start_time;
     ASSERT_OK(range);
     EXPECT_EQ(range->entry_count, 1);
+    EXPECT_GE(duration, health::second_domain_timeout) << "is_paused=" << is_paused;
+    EXPECT_LT(duration, health::second_domain_timeout + 1s) << "is_paused=" << is_paused;
   }
 }
 

@@ -1,5 +1,6 @@
 #include "health/second_domain_timeout.h"
 #include "store_cluster/store_cluster.h"
+#include "support/known_failure.h"
 #include "support/status_matchers.h"
 
 namespace varve::store {
@@ -86,6 +87,85 @@ TEST(StoreFailureDomainsTest, PutWaitsForAnUnresponsiveDomainOnlyUntilTheTimeout
   EXPECT_EQ(cluster.read_status().single_domain_partition_count, 0);
   for (const size_t index : {0, 1, 2}) cluster.get_store_host(ids[index]).kill();
   EXPECT_OK(cluster.read_and_compare(objects));
+}
+
+// domains has one character for each node, from id 1. Nodes 1 to 4 are the members of a 2+2 group.
+PartitionTable create_table(std::string_view domains) {
+  PartitionTable table;
+  for (uint32_t index = 0; index < domains.size(); ++index) {
+    table.members[NodeId{index + 1}].failure_domain = std::string(1, domains[index]);
+  }
+  table.groups.push_back({.code = {2, 2}, .members = {NodeId{1}, NodeId{2}, NodeId{3}, NodeId{4}}});
+  return table;
+}
+
+std::map<NodeId, StoreNodeStatus> create_responsive_nodes(const PartitionTable& table) {
+  std::map<NodeId, StoreNodeStatus> nodes;
+  for (const auto& [id, member] : table.members) nodes[id].is_responsive = true;
+  return nodes;
+}
+
+// Node 5 has yet to hand off its fragments to node 4.
+uint32_t count_single_domain_groups_during_handoff(std::string_view domains) {
+  const PartitionTable table = create_table(domains);
+  auto nodes = create_responsive_nodes(table);
+  EXPECT_EQ(compute_store_status(table, nodes).value().single_domain_partition_count, 0);
+  for (const NodeId id : {NodeId{4}, NodeId{5}}) {
+    nodes[id].report.mutable_stripes()->add_moving_groups(0);
+  }
+  return compute_store_status(table, nodes).value().single_domain_partition_count;
+}
+
+TEST(StoreFailureDomainsTest, GroupDependsOnOneDomainUntilItsFragmentsAreHandedOff) {
+  EXPECT_EQ(count_single_domain_groups_during_handoff("aabba"), 1);
+  EXPECT_EQ(count_single_domain_groups_during_handoff("aabcb"), 0);
+  EXPECT_EQ(count_single_domain_groups_during_handoff("abcde"), 0);
+  EXPECT_EQ(count_single_domain_groups_during_handoff("aaaaa"), 0);
+}
+
+TEST(StoreFailureDomainsTest, StatusNamesASingleNodeThatCannotHoldEveryBlock) {
+  const auto get_conditions = [](uint64_t single_node_available_bytes) {
+    const PartitionTable table = create_table("aaaab");
+    auto nodes = create_responsive_nodes(table);
+    for (auto& [id, node] : nodes) {
+      node.report.set_unique_bytes(60);
+      node.report.set_live_bytes(100);
+      node.report.set_available_bytes(id == NodeId{5} ? single_node_available_bytes : 1000);
+      node.report.mutable_stripes()->add_narrowing_groups(0);
+    }
+    return compute_store_status(table, nodes).value().blocking_conditions;
+  };
+  EXPECT_THAT(get_conditions(250), testing::ElementsAre(testing::HasSubstr("that fits")));
+  EXPECT_THAT(get_conditions(150),
+              testing::ElementsAre(testing::HasSubstr("that may not fit"),
+                                   testing::HasSubstr("store node 5 is the only one outside")));
+}
+
+TEST(StoreFailureDomainsTest, RestartBesideAFullSingleNodeLeavesNoPartitionUnderReplicated) {
+  expect_known_failure("partitions stay under-replicated", [] {
+    StoreCluster cluster;
+    const std::vector<NodeId> ids = cluster.get_store_ids();
+    for (const NodeId id : ids) {
+      cluster.get_store_node(id).update_record(
+          [name = id == ids.back() ? "b" : "a"](meta::NodeRecord& record) {
+            record.set_failure_domain(name);
+          });
+    }
+    cluster.run_for(10s);
+    VARVE_RETURN_IF_ERROR(cluster.wait_until_repaired());
+    auto& disk = cluster.get_store_host(ids.back()).get_disk();
+    disk.get_options().capacity_bytes = disk.get_used_bytes();
+    cluster.run_for(10s);
+    const StoreCluster::Objects objects = cluster.create_objects(20);
+    VARVE_RETURN_IF_ERROR(cluster.put(objects));
+    cluster.get_store_host(ids.front()).kill();
+    VARVE_RETURN_IF_ERROR(cluster.restart_node(ids.front()));
+    cluster.run_for(2min);
+    VARVE_RETURN_IF_ERROR(cluster.check_copy_counts(objects, copy_count, ids.size()));
+    const uint32_t count = cluster.read_status().under_replicated_partition_count;
+    if (count == 0) return Status();
+    return make_error(StatusCode::kUnavailable, "{} partitions stay under-replicated", count);
+  });
 }
 
 }  // namespace
