@@ -157,6 +157,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [With full log devices, one large write blocked a takeover](bug-full-log-device-blocks-takeover.md)
 - [One full node blocked all narrowing](bug-full-member-blocks-narrowing.md)
 - [A cluster stayed full after a lost node had returned](bug-full-nodes-keep-surplus-copies.md)
+- [A full node that is alone in the second failure domain keeps the health `degraded`](bug-full-single-node-keeps-health-degraded.md)
 - [A full state directory failed a writer after two crashes](bug-full-state-directory-fails-writer.md)
 - [A full transaction was not guarded](bug-full-transaction-is-unguarded.md)
 - [Going back to an older gateway hung its clients](bug-gateway-downgrade-hangs.md)
@@ -166,6 +167,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [A gateway took the clients of another that had the same path in another mount namespace](bug-gateways-share-keeper.md)
 - [The steps to grow a disk failed on an idle VM](bug-grow-steps-fail-on-idle-vm.md)
 - [A gateway took older nodes for unresponsive while it opened many disks](bug-handshake-backlog-looks-unresponsive.md)
+- [The health was `ok` while moving stripes depended on one failure domain](bug-health-ok-during-fragment-handoff.md)
 - [The health was `ok` although stripes or objects were short](bug-health-ok-with-short-stripes.md)
 - [The health was `ok` with three store nodes, at etcd's quota, and on a full cluster](bug-health-ok-without-fault-tolerance.md)
 - [The recovery commands failed beside a heavy writer](bug-history-commands-beside-heavy-writer.md)
@@ -179,6 +181,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [A gateway kill during the first write let a second writer overwrite a restore](bug-kill-during-exchange-drops-fence.md)
 - [With unequal capacities, acknowledged writes did not fit](bug-large-node-hides-full-nodes.md)
 - [Bit rot in a pack's last extent passed for a torn write](bug-last-extent-damage-unreported.md)
+- [A second node that returns after its process has written escapes the fence (open)](bug-late-node-escapes-fence.md)
 - [An export of a disk with a low bandwidth limit never completed](bug-limited-export-times-out.md)
 - [A gateway restarted the reads of a rate-limited past state](bug-limited-past-state-restarts.md)
 - [A gateway could not list the exports of a credential with several hundred grants](bug-listing-many-grants.md)
@@ -240,6 +243,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [A former owner served stale reads after a cut-off node was replaced](bug-replaced-member-counts-as-seal.md)
 - [The former process of a replaced node kept serving, and counted its own store as a copy](bug-replaced-process-keeps-serving.md)
 - [The old process of a replaced node overwrote its successor's store record](bug-replaced-process-overwrites-mark.md)
+- [A replacement node is bound to the disk of an earlier reconnection (open)](bug-replacement-node-is-bound-to-old-disk.md)
 - [A gateway stored 192 MiB for each client that read no replies](bug-replay-buffers-of-stalled-clients.md)
 - [A replay failed with `not_found` during a partition](bug-replay-fails-during-partition.md)
 - [An immediate restart failed with "Address already in use"](bug-restart-finds-its-address-in-use.md)

@@ -8,6 +8,7 @@ The [README](../README.md#known-issues) lists each with its test. Search this di
 
 | bug | what is left to try |
 |---|---|
+| A second node that returns late escapes the fence | [keeping its attachment](bug-late-node-escapes-fence.md) |
 | A node that is added and removed takes a disconnected writer's fence | [telling it from a clean unplug](bug-new-node-takes-writer-attachment.md) |
 | A small backward correction during an outage | a more recent record of the cluster's time |
 | `restore-many` leaves lines applied | a revert that the owner makes conditional; an unconditional one discarded writes, and was undone |

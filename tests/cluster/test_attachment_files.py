@@ -377,3 +377,35 @@ def test_two_connections_of_one_process_return_without_etcd():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="that reader needs a new attachment")
 def test_reader_returns_without_etcd_after_its_process_has_written():
     check_reconnections_without_etcd(is_reader_late=True, timeout=5)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="the writer's first write closes the second connection's attachment")
+@pytest.mark.parametrize("is_writer_closed", [False, True])
+def test_second_connection_that_returns_after_a_write_keeps_its_fence(cluster, is_writer_closed):
+    cluster.create_disk("disk", MEBIBYTE)
+    address = cluster.start_gateway()
+    with contextlib.ExitStack() as stack:
+        open_connections(stack, address, False)[0].write(0, b"one")
+        reconnect_disk(cluster, address)
+        writer = stack.enter_context(NbdClient(address, "disk"))
+        writer.write(0, b"two")
+        if is_writer_closed:
+            close_connection(writer)
+        cluster.run("disk", "restore", "disk", "--sequence", 0, "--in-place", "--force")
+        try_write(address, b"old")
+    assert read_export(cluster.nodes[1].address, "disk")[:3] == bytes(3)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a resumed attachment binds its process's later connections to its disk")
+def test_new_connection_opens_a_disk_that_was_recreated_after_a_reconnection(cluster):
+    cluster.create_disk("disk", MEBIBYTE)
+    address = cluster.start_gateway()
+    with contextlib.ExitStack() as stack:
+        stack.enter_context(NbdClient(address, "disk")).write(0, b"one")
+        reconnect_disk(cluster, address)
+        stack.enter_context(NbdClient(address, "disk")).write(0, b"two")
+        cluster.run("disk", "delete", "disk", "--force")
+        cluster.create_disk("disk", MEBIBYTE)
+        assert try_write(address, b"new")
