@@ -127,6 +127,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [Disconnected clients of a shared disk fenced a running VM](bug-disconnected-writers-fence-shared-disk.md)
 - [A drain was complete before etcd knew](bug-drain-ends-before-publication.md)
 - [`node drain --wait` outlived a cancellation, and could end before a repair](bug-drain-wait.md)
+- [A draining member hid that stripes depended on one failure domain](bug-draining-member-hides-domain-dependence.md)
 - [A drain beside a down node throttled the writes of an empty cluster](bug-draining-node-throttles-writes.md)
 - [A node without files joined an etcd that had started without its data](bug-empty-node-joins-empty-etcd.md)
 - [A node did not start after its two devices had failed in turn](bug-equal-pack-numbers.md)

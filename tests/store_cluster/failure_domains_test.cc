@@ -1,5 +1,6 @@
 #include "health/second_domain_timeout.h"
 #include "store_cluster/store_cluster.h"
+#include "store_cluster/stripe_cluster.h"
 #include "support/known_failure.h"
 #include "support/status_matchers.h"
 
@@ -123,6 +124,25 @@ TEST(StoreFailureDomainsTest, GroupDependsOnOneDomainUntilItsFragmentsAreHandedO
   EXPECT_EQ(count_single_domain_groups_during_handoff("aaaaa"), 0);
 }
 
+TEST(StoreFailureDomainsTest, GroupDependsOnOneDomainWhileAMemberInItIsDraining) {
+  StripeCluster cluster;
+  const std::vector<NodeId> ids = cluster.get_store_ids();
+  ASSERT_OK(cluster.put(cluster.create_objects(30)));
+  for (size_t index = 0; index < ids.size(); ++index) {
+    cluster.get_store_node(ids[index])
+        .update_record([name = index < 3 ? "a" : "b"](meta::NodeRecord& record) {
+          record.set_failure_domain(name);
+        });
+  }
+  cluster.run_for(30s);
+  EXPECT_GT(cluster.read_status().single_domain_partition_count, 0);
+  cluster.get_store_node(ids.front()).update_record([](meta::NodeRecord& record) {
+    record.set_is_draining(true);
+  });
+  cluster.run_for(30s);
+  EXPECT_GT(cluster.read_status().single_domain_partition_count, 0);
+}
+
 TEST(StoreFailureDomainsTest, StatusNamesASingleNodeThatCannotHoldEveryBlock) {
   const auto get_conditions = [](uint64_t single_node_available_bytes) {
     const PartitionTable table = create_table("aaaab");
@@ -139,6 +159,42 @@ TEST(StoreFailureDomainsTest, StatusNamesASingleNodeThatCannotHoldEveryBlock) {
   EXPECT_THAT(get_conditions(150),
               testing::ElementsAre(testing::HasSubstr("that may not fit"),
                                    testing::HasSubstr("store node 5 is the only one outside")));
+}
+
+TEST(StoreFailureDomainsTest, CancelledDrainInAFullDomainLeavesNoGroupDependentOnIt) {
+  expect_known_failure("are counted in one domain, although its loss destroys no block", [] {
+    StripeCluster cluster({.store_node_count = 6});
+    const std::vector<NodeId> ids = cluster.get_store_ids();
+    const auto first_domain_ids = std::span(ids).first(3);
+    for (size_t index = 0; index < ids.size(); ++index) {
+      cluster.get_store_node(ids[index])
+          .update_record([name = index < 3 ? "a" : "b"](meta::NodeRecord& record) {
+            record.set_failure_domain(name);
+          });
+    }
+    cluster.run_for(30s);
+    const auto blocks = cluster.create_objects(30);
+    for (const EncodedObject& block : blocks) VARVE_RETURN_IF_ERROR(cluster.put({block}));
+    VARVE_RETURN_IF_ERROR(cluster.wait_and_check_redundancy(blocks));
+    for (const NodeId id : first_domain_ids) {
+      cluster.get_store_host(id).get_disk().get_options().capacity_bytes = 0;
+    }
+    cluster.run_for(61s);
+    for (const bool is_draining : {true, false}) {
+      cluster.get_store_node(ids.front()).update_record([=](meta::NodeRecord& record) {
+        record.set_is_draining(is_draining);
+      });
+      cluster.run_for(2min);
+    }
+    const uint32_t count = cluster.read_status().single_domain_partition_count;
+    for (const NodeId id : first_domain_ids) cluster.get_store_host(id).kill();
+    VARVE_RETURN_IF_ERROR(cluster.read_and_compare(blocks));
+    if (count == 0) return Status();
+    return make_error(
+        StatusCode::kUnavailable,
+        "{} groups or partitions are counted in one domain, although its loss destroys no block",
+        count);
+  });
 }
 
 TEST(StoreFailureDomainsTest, RestartBesideAFullSingleNodeLeavesNoPartitionUnderReplicated) {

@@ -13,12 +13,16 @@ double compute_expansion(StripeCode code) {
 // True if one failure domain may hold more fragments of a stripe than its code can lose, and a
 // member is outside it. holder_ids are the nodes that have work left in group.
 bool may_depend_on_one_domain(const PartitionTable& table, const StripeGroup& group,
-                              std::span<const NodeId> holder_ids) {
+                              std::span<const NodeId> holder_ids, bool is_narrowing) {
   std::map<std::string_view, size_t> holder_counts;
   for (const NodeId id : group.members) {
     if (table.members.contains(id)) ++holder_counts[table.members.at(id).failure_domain];
   }
   if (holder_counts.size() < 2) return false;
+  // exceeds_domain_limit omits draining members, which hold their fragments until the narrowing.
+  for (const auto& [domain, count] : holder_counts) {
+    if (is_narrowing && count > group.code.parity_count) return true;
+  }
   return std::ranges::any_of(holder_ids, [&](NodeId id) {
     return !group.has_member(id) &&
            ++holder_counts[table.members.at(id).failure_domain] > group.code.parity_count;
@@ -100,7 +104,9 @@ void add_stripe_status(const PartitionTable& table, StoreStatus& status) {
     pending_indexes.merge(node_indexes);
   }
   for (const auto& [index, ids] : holder_ids) {
-    if (index < table.groups.size() && may_depend_on_one_domain(table, table.groups[index], ids)) {
+    if (index < table.groups.size() &&
+        may_depend_on_one_domain(table, table.groups[index], ids,
+                                 narrowing_indexes.contains(index))) {
       single_domain_indexes.insert(index);
     }
   }
