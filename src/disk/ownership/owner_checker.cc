@@ -106,6 +106,7 @@ Task<OwnerState> OwnerChecker::run_check(StreamId stream_id, log::StreamRecord s
         co_await is_reachable_indirectly(stream_id, stream, min_timeout)) {
       co_return OwnerState::alive;
     }
+    if (probe && probe->ok()) continue;  // The response arrived during the indirect probes.
     const bool has_query_timed_out = now >= query_deadline;
     if (has_query_timed_out) contact_time = now;
     const MonotonicTime active_deadline =
@@ -115,7 +116,7 @@ Task<OwnerState> OwnerChecker::run_check(StreamId stream_id, log::StreamRecord s
   }
   spdlog::info("event=owner_failed node_id={} stream_id={} waited_ms={} is_refusing={} stall_ms={}",
                node_id, stream_id, (context_.runtime.get_monotonic_time() - start_time) / 1ms,
-               is_refusing, probe ? Duration((*probe)->stall_ns()) / 1ms : 0);
+               is_refusing, probe && probe->ok() ? Duration((*probe)->stall_ns()) / 1ms : 0);
   co_return is_refusing ? OwnerState::unreachable : OwnerState::unresponsive;
 }
 

@@ -76,6 +76,15 @@ TEST_F(OwnerCheckerTest, WaitsForAnOwnerThatItsLogNodesStillHear) {
   EXPECT_EQ(cluster_.attach(1, resumption_).status().code(), StatusCode::kAlreadyExists);
 }
 
+// The direct probe fails while the checker waits for the probes through the owner's successors.
+TEST_F(OwnerCheckerTest, SurvivesAProbeThatFailsDuringTheIndirectProbes) {
+  for (const size_t index : {0, 2, 3, 4}) {
+    cluster_.get_network().partition(cluster_.get_host(1), cluster_.get_host(index));
+  }
+  EXPECT_EQ(cluster_.attach(1, "a").status().code(), StatusCode::kUnavailable);
+  EXPECT_OK(cluster_.write_text(client_, "text"));
+}
+
 // After a partition, each connection resumes at its own next retransmission.
 TEST_F(OwnerCheckerTest, DoesNotCountTheTimeInWhichItWasCutOff) {
   ASSERT_OK(cluster_.create_disk("b"));
