@@ -5,10 +5,11 @@ that its guest has filled with a valid image is imported as that image. DMG and 
 
 **Cause.** Neither file differs, in name or bytes, from a correct input that needs the other answer: a smaller disk, and a cloud image such as Ubuntu's.
 
-**Fix.** None exists for the first. The second can be closed only by requiring `--format` for every cloud image named `.img`, which breaks documented commands to protect a guest
-from itself; an export named `.raw`, as the documents name it, is never converted. Both stay open. DMG and cloop now have a test, with files that it encodes itself.
+**Fix.** None exists for the first, which stays open. The second is refused: contents alone now select only raw. A file or block device with an image's signature needs an extension or
+`--format` that confirms it, also inside an archive, and a backing file needs its format in the overlay. Comparing the file's size with the image's, as before, does not tell them apart.
+DMG and cloop now have a test, with files that it encodes itself.
 
-**Test.** Expected to fail: `test_truncated_raw_disk_without_metadata_is_refused` and `test_raw_disk_named_img_that_is_filled_with_an_image_is_not_converted`.
-DMG and cloop: `test_read_only_format_is_exact_and_refused_if_truncated`.
+**Test.** `test_raw_disk_named_img_that_is_filled_with_an_image_is_not_converted`, which expected an import as raw and now expects the refusal and both exact imports, and `test_backing_file_of_unstated_format_is_not_converted`.
+Expected to fail: `test_truncated_raw_disk_without_metadata_is_refused`. DMG and cloop: `test_read_only_format_is_exact_and_refused_if_truncated`.
 
-**Cost.** None.
+**Cost.** A cloud image named `.img` needs `--format qcow2`.

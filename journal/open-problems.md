@@ -14,7 +14,6 @@ The [README](../README.md#known-issues) lists each with its test. Search this di
 | `restore-many` leaves lines applied | a revert that the owner makes conditional; an unconditional one discarded writes, and was undone |
 | Compaction onto three empty directories | [refusing an empty directory](bug-compaction-onto-empty-directories.md) until the operator confirms it, which ends the automatic refill |
 | Three store rollbacks at the health `ok` | `degraded` until a cycle has swept, which is hours after each power loss |
-| A raw `.img` that is a valid image | requiring `--format`, which breaks the import of cloud images |
 
 The entries of the others argue that no fix exists: reconnecting direct and TCP clients, `accept-loss`, three short log rollbacks, a truncated raw image, and a paused 0.1.0 binary.
 

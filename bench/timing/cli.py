@@ -39,7 +39,8 @@ class CommandTimer:
 
 def time_image_commands(timer: CommandTimer, directory: Path, mebibytes: int) -> None:
     """Each import has new incompressible contents. The empty disk has 8 GiB per mebibyte."""
-    raw_path, qcow2_path, export_path = (directory / name for name in ("raw", "qcow2", "export"))
+    raw_path, export_path = directory / "raw", directory / "export"
+    qcow2_path = directory / "disk.qcow2"
     for image_format, path in (("raw", raw_path), ("qcow2", qcow2_path)):
         with raw_path.open("wb") as file:
             for _ in range(mebibytes):

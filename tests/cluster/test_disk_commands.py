@@ -74,10 +74,11 @@ def test_import_converts_other_formats(cluster, tmp_path, image_format):
     contents = os.urandom(MEBIBYTE) + bytes(3 * MEBIBYTE) + os.urandom(MEBIBYTE)
     (tmp_path / "source").write_bytes(contents)
     run_program("qemu-img", "convert", "-O", image_format, tmp_path / "source", tmp_path / "image")
-    cluster.run("image", "import", tmp_path / "image", image_format)
+    command = ("image", "import", tmp_path / "image", "--format", image_format)
+    cluster.run(*command, image_format)
     assert read_export(get_address(cluster), image_format) == contents
     os.truncate(tmp_path / "image", MEBIBYTE)
-    assert "truncated" in get_error(cluster, "image", "import", tmp_path / "image", "partial")
+    assert "truncated" in get_error(cluster, *command, "partial")
 
 
 def test_import_and_export_name_what_is_wrong_with_a_file(cluster, tmp_path):

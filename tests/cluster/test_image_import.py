@@ -95,12 +95,13 @@ def rewrite_vhd_footers(path, offset, value):
 @pytest.mark.parametrize("name", CONVERSIONS)
 def test_complete_image_is_exact_and_truncated_one_is_refused(cluster, tmp_path, name):
     path = convert_image(tmp_path, name)
-    cluster.check_import(path)
+    options = ("--format", "qcow2") if name == "cloud.img" else ()
+    cluster.check_import(path, *options)
     # A stream-optimized VMDK ends with padding.
     size_bytes = len(path.read_bytes().rstrip(b"\0"))
     for remaining_bytes in (size_bytes - 1, size_bytes - 4096, size_bytes - MEBIBYTE, 4096, 100):
         os.truncate(path, remaining_bytes)
-        assert "is truncated" in cluster.get_refusal(path)
+        assert "is truncated" in cluster.get_refusal(path, *options)
 
 
 def test_vhd_keeps_the_sectors_beyond_its_last_cylinder(cluster, tmp_path):
@@ -153,9 +154,13 @@ def test_container_is_unpacked_unless_it_is_truncated(cluster, tmp_path, name, c
     (tmp_path / "vm.ovf").write_text('<?xml version="1.0"?>')
     run_program("sh", "-c", command, cwd=tmp_path)
     path = tmp_path / name
-    cluster.check_import(path)
+    options = ()
+    if "cloud.img" in command:
+        assert "is ambiguous" in cluster.get_refusal(path)
+        options = ("--format", "qcow2")
+    cluster.check_import(path, *options)
     os.truncate(path, path.stat().st_size // 2)
-    assert "is truncated" in cluster.get_refusal(path)
+    assert "is truncated" in cluster.get_refusal(path, *options)
 
 
 def test_compressed_file_with_a_wrong_checksum_is_refused(cluster, tmp_path):
@@ -407,8 +412,30 @@ def test_truncated_raw_disk_without_metadata_is_refused(cluster, tmp_path):
     cluster.get_refusal(tmp_path / "disk.raw")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="such a disk has the name and the bytes of a cloud image")
-def test_raw_disk_named_img_that_is_filled_with_an_image_is_not_converted(cluster, tmp_path):
-    path = convert_image(tmp_path, "disk.img", "-O qcow2")
-    cluster.check_import(path, expected=path.read_bytes())
+@pytest.mark.parametrize("name", ["disk.img", "sda", "disk.bin", "disk.qcow2.dd"])
+def test_raw_disk_named_img_that_is_filled_with_an_image_is_not_converted(cluster, tmp_path, name):
+    path = convert_image(tmp_path, name, "-O qcow2")
+    refusal = cluster.get_refusal(path)
+    assert "--format qcow2" in refusal and "--format raw" in refusal
+    cluster.check_import(path, "--format", "raw", expected=path.read_bytes())
+    cluster.check_import(path, "--format", "qcow2")
+
+
+def test_refusal_of_a_file_with_two_signatures_names_both_formats(cluster, tmp_path):
+    inner_path = convert_image(tmp_path, "plain.qcow2")
+    path = tmp_path / "disk.img"
+    run_program("qemu-img", "convert", "-f", "raw", *CONVERSIONS["fixed.vhd"].split(), inner_path,
+                path)
+    assert "--format qcow2 or --format vpc" in cluster.get_refusal(path)
+    cluster.check_import(path, "--format", "vpc", expected=inner_path.read_bytes())
+
+
+def test_backing_file_of_unstated_format_is_not_converted(cluster, tmp_path):
+    base = convert_image(tmp_path, "base.img", "-O qcow2")
+    path, _ = create_referring_image(tmp_path, "backing file", base)
+    # Readers skip a header extension of an unknown type.
+    backing_format_type = struct.pack(">I", 0xe2792aca)
+    path.write_bytes(path.read_bytes().replace(backing_format_type, b"none", 1))
+    assert "qemu-img rebase" in cluster.get_refusal(path, "--follow-references")
+    run_program("qemu-img", "rebase", "-u", "-F", "qcow2", "-b", base, path)
+    cluster.check_import(path, "--follow-references")

@@ -102,6 +102,20 @@ std::string suggest_fix(const FileFormat& detected) {
   return fmt::format("pass --format {} to convert it, or {}", detected.name, raw_fix);
 }
 
+Status make_ambiguity_error(const ImageFile& image) {
+  std::vector<std::string> options;
+  for (const FileFormat& format : formats) {
+    if (format.kind != Kind::disk_image) continue;
+    VARVE_ASSIGN_OR_RETURN(const bool is_match, has_signature(image, format));
+    if (is_match) options.push_back(fmt::format("--format {}", format.name));
+  }
+  return make_error(StatusCode::kInvalidArgument,
+                    "{} is ambiguous: its name states no format, and a raw disk can contain the "
+                    "signature of an image; pass {} to convert it, or --format raw if its bytes "
+                    "are those of a disk",
+                    image.description, fmt::join(options, " or "));
+}
+
 }  // namespace
 
 Result<ImageFile> ImageFile::open(const node::Path& path) {
@@ -185,6 +199,7 @@ Result<FormatChoice> choose_format(const ImageFile& image, const FileFormat* dec
     return make_error(StatusCode::kInvalidArgument, "the contents of {} are {}; {}",
                       image.description, detected->name, suggest_fix(*detected));
   }
+  if (named == nullptr && detected->kind != Kind::raw) return make_ambiguity_error(image);
   return FormatChoice{*detected, named != nullptr ? Basis::extension : Basis::contents};
 }
 

@@ -55,8 +55,9 @@ const FileFormat* find_format_by_extension(const node::Path& name);
 // Accepts raw and the formats of disk images.
 Result<const FileFormat*> parse_disk_format(std::string_view name);
 
-// Refuses a file whose name and contents disagree, since a guest can write any signature to a raw
-// disk. declared_format, which may be null, is that of the disk image inside any containers.
+// Refuses a signature that neither the file's name nor declared_format confirms, since a guest can
+// write any bytes to a raw disk. declared_format, which may be null, is that of the disk image
+// inside any containers.
 Result<FormatChoice> choose_format(const ImageFile& image, const FileFormat* declared_format);
 
 }  // namespace varve::cli

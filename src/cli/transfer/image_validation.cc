@@ -111,9 +111,8 @@ class QemuImageValidator {
     if (choice_.format.name == "vmdk") VARVE_RETURN_IF_ERROR(check_vmdk_descriptor(image_, info));
 
     constexpr int has_only_leaks = 3, format_has_no_check = 63;
-    VARVE_ASSIGN_OR_RETURN(const Json report,
-                           run_qemu_img("check", {0, has_only_leaks, format_has_no_check}));
-    VARVE_RETURN_IF_ERROR(check_data_files(details, report.value("image-end-offset", uint64_t{0})));
+    VARVE_RETURN_IF_ERROR(run_qemu_img("check", {0, has_only_leaks, format_has_no_check}).status());
+    VARVE_RETURN_IF_ERROR(check_data_files(details));
     if (!info.contains("full-backing-filename")) return {};
     return validate_referenced_file(info["full-backing-filename"],
                                     info.value("backing-filename-format", ""), std::nullopt);
@@ -150,7 +149,7 @@ class QemuImageValidator {
     return {};
   }
 
-  Status check_data_files(const Json& details, uint64_t allocated_end) const {
+  Status check_data_files(const Json& details) const {
     VARVE_ASSIGN_OR_RETURN(const Json map, run_qemu_img("map"));
     if (choice_.format.name == "vmdk" && !check_vmdk_has_no_extents(image_).ok())
       return check_vmdk_extents(details.value("extents", Json::array()), map);
@@ -159,14 +158,7 @@ class QemuImageValidator {
     VARVE_RETURN_IF_ERROR(check_size(image_, table_end));
     if (details.contains("data-file"))
       return validate_referenced_file(details["data-file"], "raw", mapped_end);
-    VARVE_RETURN_IF_ERROR(check_size(image_, mapped_end));
-    const uint64_t used_bytes = std::max({mapped_end, table_end, allocated_end});
-    if (choice_.basis != Basis::contents || used_bytes >= image_.size_bytes) return {};
-    return make_error(StatusCode::kInvalidArgument,
-                      "{0} is ambiguous: it has a {1} signature, but neither its name nor its size "
-                      "confirms that; pass --format {1}, or --format raw if its bytes are those of "
-                      "a disk",
-                      image_.description, choice_.format.name);
+    return check_size(image_, mapped_end);
   }
 
   // QEMU has opened the reference, so one that is not a file is a URL. A whole disk has no
@@ -175,8 +167,16 @@ class QemuImageValidator {
                                   std::optional<uint64_t> required_bytes) const {
     if (!node::is_existing_path(path)) return {};
     VARVE_ASSIGN_OR_RETURN(ImageFile image, ImageFile::open(path));
-    VARVE_ASSIGN_OR_RETURN(const FormatChoice choice,
-                           choose_format(image, parse_disk_format(format_name).value_or(nullptr)));
+    const Result<FormatChoice> result =
+        choose_format(image, parse_disk_format(format_name).value_or(nullptr));
+    if (absl::IsInvalidArgument(result.status()) && format_name.empty()) {
+      return make_error(StatusCode::kInvalidArgument,
+                        "{} does not state the format of its backing file {}, whose name does not "
+                        "confirm its contents; record it with `qemu-img rebase -u -F FORMAT -b`",
+                        image_.description, image.description);
+    }
+    VARVE_RETURN_IF_ERROR(result.status());
+    const FormatChoice& choice = *result;
     if (!required_bytes && choice.format.kind == FileFormat::Kind::raw) {
       VARVE_ASSIGN_OR_RETURN(required_bytes, read_required_size(image, choice.format));
     }
