@@ -29,8 +29,6 @@ a gateway's frequent restarts, [collection under frequent faults](bug-collection
   The upgrade run of seed 453631869 passed both runs after its fix, once with 12.2 s of 15.
 - One run of a model's load script printed nothing for 8 minutes around its final reads. Its logs were not kept, and the same seed then passed.
 - With three of five nodes full and the others down, `ENOSPC` came at once instead of after a minute, as on 6a6ba3d.
-- With stripes, a nearly full cluster whose lost node had returned stayed `degraded` through six cycles in one of four runs of the latest code, on a loaded machine. It accepted writes.
-  Another node was full, and each cycle warned that a node was too full for narrowing. [An earlier cause](bug-returned-fragments-stay.md) is fixed; this one is not established.
 - In the [benchmark](cost-of-the-fixes.md), the p99 of a load with 30% reads is three times that of 6a6ba3d.
 - After an upgrade from af1c1a6, two shared disks needed `--force`. In another run, quiet disks stalled for 28 to 42 s on a saturated link to nodes of af1c1a6. Neither was examined.
 - A node stayed down once after its restart during a replacement of etcd's authority. Its log was not kept.

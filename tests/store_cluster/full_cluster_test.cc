@@ -199,6 +199,31 @@ TEST(FullClusterTest, NarrowingDoesNotCountALostFragmentAsFreedSpace) {
   expect_reserves_after_narrowing(4);
 }
 
+// Every group of 3+2 includes the full node, so puts use 2+2 on the other four.
+TEST(FullClusterTest, OnlyFullNodeIsFreedOfNarrowStripesAfterALostNodeReturns) {
+  StripeCluster cluster(make_small_options());
+  cluster.get_store_host(NodeId{6}).kill();
+  cluster.set_node_state(NodeId{6}, meta::NODE_STATE_LOST);
+  cluster.run_for(5s);
+  const auto blocks = fill_to_ratio(cluster, 0.2);
+  cluster.set_node_state(NodeId{6}, meta::NODE_STATE_UP);
+  ASSERT_OK(cluster.restart_node(NodeId{6}));
+  cluster.run_for(70s);
+  const NodeId full_id = std::ranges::max(cluster.get_store_ids(), {}, [&](NodeId id) {
+    return cluster.find_store(id)->get_usage().stored_bytes;
+  });
+  for (uint64_t free_bytes = 4 * mebibyte; !cluster.find_store(full_id)->get_usage().is_full;) {
+    limit_free_space(cluster, full_id, free_bytes -= 64 * kibibyte);
+    cluster.run_for(1s);
+  }
+  cluster.run_for(5s);
+  ASSERT_TRUE(cluster.get_placement().is_node_full(full_id));
+  EXPECT_OK(cluster.run_cycle(blocks));
+  cluster.run_for(70s);
+  EXPECT_FALSE(cluster.get_placement().has_full_nodes());
+  EXPECT_OK(cluster.wait_and_check_redundancy(blocks));
+}
+
 TEST(FullClusterTest, CollectionDoesNotReplaceAStripeWithLargerReplicas) {
   StripeCluster cluster;
   const auto all_blocks = cluster.create_objects(400);

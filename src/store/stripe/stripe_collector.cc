@@ -248,6 +248,7 @@ Task<> StripeCollector::select_victims(std::shared_ptr<const PartitionTable> tab
     garbage_ratio = std::max(garbage_ratio, freed_ratio);
     const StripeInventory& inventory = page.stripes.at(id);
     if (!inventory.is_decodable(group.code) || table->needs_narrowing(group) ||
+        can_free_full_member(placement_, peers_, group) ||
         (garbage_ratio > collection_.max_garbage_ratio && freed_ratio > 0)) {
       victims.push_back({table, id, inventory, garbage_ratio,
                          /*may_hold_lost_blocks=*/may_be_lost(id) && !has_all_live_blocks,

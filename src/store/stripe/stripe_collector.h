@@ -32,8 +32,8 @@ std::vector<GroupIndex> list_led_groups(const PartitionTable& table, NodeId node
 double select_max_garbage_ratio(const StoreUsage& usage, bool is_thorough);
 
 // One node's part of one cycle: in the groups that the node leads, it has a StripeCompactor compact
-// the stripes with much garbage, and all that must be narrowed. Safety needs neither a single
-// leader nor an end. Thread: owned by one event loop.
+// the stripes with much garbage, all that must be narrowed, and the narrow ones of full nodes.
+// Safety needs neither a single leader nor an end. Thread: owned by one event loop.
 class StripeCollector {
  public:
   StripeCollector(meta::NodeContext context, PlacementView& placement, StorePeers& peers,

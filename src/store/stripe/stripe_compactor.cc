@@ -47,6 +47,29 @@ void add_fragment_keys(StripeId id, const StripeInventory& inventory,
 
 }  // namespace
 
+// Puts avoid a full node even at the cost of a narrower code, so widening alone cannot free it.
+bool can_free_full_member(const PlacementView& placement, const StorePeers& peers,
+                          const StripeGroup& group) {
+  const PartitionTable& table = *placement.get_table();
+  const auto is_full = [&](NodeId id) { return placement.is_node_full(id); };
+  if (table.layout != BlockLayout::stripes || std::ranges::none_of(group.members, is_full))
+    return false;
+  const auto is_wider = [&](GroupIndex index) {
+    return get_expansion(table.groups[index].code) < get_expansion(group.code);
+  };
+  const auto takes_no_space = [&](GroupIndex index) {
+    const StripeGroup& target = table.groups[index];
+    return get_expansion(target.code) <= get_expansion(group.code) &&
+           std::ranges::all_of(target.members, [&](NodeId id) {
+             return !is_full(id) ||
+                    (group.has_member(id) && target.code.data_count > group.code.data_count);
+           });
+  };
+  const absl::flat_hash_set<NodeId> writable_ids = peers.list_writable_nodes();
+  return std::ranges::any_of(list_usable_groups(table, writable_ids), is_wider) &&
+         std::ranges::all_of(list_preferred_groups(placement, writable_ids), takes_no_space);
+}
+
 StripeCompactor::StripeCompactor(meta::NodeContext context, PlacementView& placement,
                                  StorePeers& peers, ObjectStore& store, ManifestReader& manifests,
                                  GcEpoch epoch, LiveBlockFinder find_live_blocks,
@@ -82,9 +105,13 @@ Task<> StripeCompactor::run_worker() {
     victims_.pop_back();
     const GroupIndex group_index = victim.id.group_index;
     Status status = group_timeouts_[group_index];
-    if (victim.inventory.is_decodable(victim.table->groups[group_index].code)) {
+    const StripeGroup& group = victim.table->groups[group_index];
+    if (victim.inventory.is_decodable(group.code)) {
       if (victim.garbage_ratio < 1) status.Update(space_error_);
-      if (victim.garbage_ratio < min_freeing_ratio) status.Update(narrowing_error_);
+      if (victim.garbage_ratio < min_freeing_ratio &&
+          !can_free_full_member(placement_, peers_, group)) {
+        status.Update(narrowing_error_);
+      }
     }
     if (status.ok()) status = co_await compact_stripe(victim);
     if (absl::IsDeadlineExceeded(status)) group_timeouts_[group_index] = status;
@@ -250,7 +277,12 @@ Task<Status> StripeCompactor::put_survivors(Batch& batch) {
   const bool frees_space =
       batch.has_duplicates || static_cast<double>(batch.stored_bytes) > min_stored_bytes;
   Status status = absl::ResourceExhaustedError("a store node is too full for narrowing");
+  const auto frees_member = [&](const RetiredStripe& stripe) {
+    const StripeGroup& group = placement_.get_table()->groups[stripe.id.group_index];
+    return can_free_full_member(placement_, peers_, group);
+  };
   if (frees_space || !placement_.has_full_nodes() ||
+      (!batch.stripes.empty() && std::ranges::all_of(batch.stripes, frees_member)) ||
       has_space_for_batches(placement_, peers_, /*is_narrowing=*/true)) {
     status = co_await store_.put(std::move(batch.survivors), ObjectClass::block, request_.gc_epoch,
                                  frees_space ? Priority::compaction : Priority::fold);

@@ -13,6 +13,11 @@ struct StripeCompactionResult {
   uint64_t copied_bytes = 0;
 };
 
+// True if copying a stripe of group frees space on a full member, and takes none in total or on
+// another full node. It holds only for codes that could be widened, so that no copy is repeated.
+bool can_free_full_member(const PlacementView& placement, const StorePeers& peers,
+                          const StripeGroup& group);
+
 // Compacts stripes in the background, those with the most garbage first. Each is retired at its
 // holders, its marked blocks are put again, and its fragments are dropped.
 // Thread: owned by one event loop.
