@@ -183,7 +183,7 @@ Task<InventoryPage> FragmentClient::list_stripes(Request request, const Partitio
   request.table_version = table.version;
   InventoryPage page;
   InventoryRange listed_range = range;
-  std::set<NodeId> failed_ids;
+  std::set<NodeId>& failed_ids = page.failed_ids;
   std::vector<NodeId> ids;
   const auto ask_node = [&](size_t index) -> Task<Status> {
     if (failed_ids.contains(ids[index]) || !table.members.contains(ids[index])) co_return Status();
@@ -214,7 +214,6 @@ Task<InventoryPage> FragmentClient::list_stripes(Request request, const Partitio
     page.status.Update(
         make_error(StatusCode::kUnavailable, "table_version={} is stale", table.version));
   }
-  page.has_failed_node = !failed_ids.empty();
   page.proves_absence =
       page.status.ok() && failed_ids.empty() &&
       (list_possible_holders(table, context_.membership).size() == table.members.size() ||

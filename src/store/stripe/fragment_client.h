@@ -49,7 +49,7 @@ struct InventoryPage {
   Status status;
   // Every store node has responded or is removed, so that no fragment can return.
   bool proves_absence = false;
-  bool has_failed_node = false;  // A node of the table has not responded.
+  std::set<NodeId> failed_ids;  // The nodes of the table that have not responded.
 };
 
 inline InventoryRange get_group_range(GroupIndex group_index) {

@@ -224,7 +224,7 @@ Task<Result<StripeRepairer::Redundancy>> StripeRepairer::synchronize_group(
     range = page.remaining_range;
     if (!is_member) continue;
     add_unrecoverable_fragments(group, page, context_.node_id, unrecoverable.ids);
-    unrecoverable.has_failed_node |= page.has_failed_node;
+    unrecoverable.has_failed_node |= !page.failed_ids.empty();
     VARVE_CO_ASSIGN_OR_RETURN(const Redundancy page_redundancy,
                               co_await synchronize_page(table, group, page, scope));
     redundancy = std::max(redundancy, page_redundancy);
