@@ -68,7 +68,7 @@ Task<Status> FoldPipeline::wait_for_disk_fold(OwnedDisk& disk, MonotonicTime dea
 
 bool FoldPipeline::has_active_requested_fold() const {
   const MonotonicTime now = stream_.context.runtime.get_monotonic_time();
-  return has_unserved_request() && last_error_.ok() &&
+  return has_unserved_request() && (last_error_.ok() || has_stored_blocks_) &&
          now - progress_time_.value_or(last_fold_time_) < stall_timeout;
 }
 
@@ -77,17 +77,21 @@ Task<Status> FoldPipeline::wait_for_request(MonotonicTime deadline, Priority pri
   request_fold(priority);
   const uint64_t request_number = request_count_;
   const BatchNumber batch = requested_batch_;
+  bool is_extended = false;
   while (served_request_count_ < request_number || stream_.backlog.get_folded_batch() < batch) {
     if (stream_.writer->is_fenced()) co_return absl::AbortedError("the owner has been fenced");
     // The caller may hold the disk's operation_mutex, which the copy of its entries needs.
     if (disk != nullptr && !disk->fold_failure.error.ok() && !last_error_.ok())
       co_return make_error(StatusCode::kUnavailable, "cannot fold: {}", disk->fold_failure.error);
-    if (co_await fold_finished_.wait_until(deadline)) continue;
-    if (!last_error_.ok())
+    // Past the first deadline, a fold that fails ends the wait.
+    if (co_await fold_finished_.wait_until(deadline) && (last_error_.ok() || !is_extended))
+      continue;
+    if (!last_error_.ok() && !has_stored_blocks_)
       co_return make_error(StatusCode::kUnavailable, "cannot fold: {}", last_error_);
     if (disk == nullptr || !disk->accepts_writes() || !has_active_requested_fold())
       co_return absl::UnavailableError(timeout_message);
     deadline = stream_.context.get_deadline(stall_poll_interval);
+    is_extended = true;
   }
   co_return Status();
 }
@@ -150,6 +154,7 @@ Task<> FoldPipeline::run_folds() {
     progress_time_ = runtime.get_monotonic_time();
     const Status status = co_await fold_once();
     progress_time_.reset();
+    has_stored_blocks_ = false;
     next_retry_time_ = get_next_retry_time(stream_);
     if (!status.ok() && last_error_.ok()) {
       spdlog::warn("fold failed stream_id={} error={}", stream_.writer->get_id(), status);
@@ -300,6 +305,7 @@ BlockUploader::Options FoldPipeline::get_uploader_options() {
           .report_progress =
               [this](uint64_t bytes) {
                 progress_time_ = stream_.context.runtime.get_monotonic_time();
+                has_stored_blocks_ = true;
                 stream_.admission.add_fold_progress(bytes);
               }};
 }

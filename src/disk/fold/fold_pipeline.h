@@ -75,6 +75,7 @@ class FoldPipeline {
   MonotonicTime first_failure_time_;  // Since the last successful fold.
   // Of the running fold's start or last progress.
   std::optional<MonotonicTime> progress_time_;
+  bool has_stored_blocks_ = false;  // Of the running fold.
   MonotonicTime next_retry_time_ = MonotonicTime::max();
   bool was_store_full_ = false;
   Condition fold_may_be_due_;

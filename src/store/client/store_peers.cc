@@ -14,6 +14,14 @@ namespace {
 constexpr size_t max_direct_read_count = 8;
 // A range counts as one more object in flight for each multiple of this size.
 constexpr uint64_t range_unit_size = 256 * kibibyte;
+constexpr int write_latency_multiple = 2;
+constexpr Duration max_write_timeout = 1min;
+
+// Hedging diverts these from a failed node, so their timeout matters only if no other one is left.
+bool is_hedged_write(const StorePeers::Request& request, rpc::Method method) {
+  return request.handle_hedge_timeout && !is_background(request.priority) &&
+         method != get_objects_method && method != read_ranges_method;
+}
 
 bool is_large_read(const StorePeers::Request& request) {
   return request.response_size >= min_large_read_size && request.priority == Priority::client;
@@ -52,6 +60,24 @@ Task<Result<std::vector<bool>>> StorePeers::probe(Request request, std::vector<H
                                           hashes.size() * window_bytes_per_hash,
                                           probe_objects_method, std::move(payload)));
   co_return parse_presence_list(response, hashes.size());
+}
+
+Duration StorePeers::get_request_timeout(const Request& request, rpc::Method method) {
+  const Peer& peer = get_peer(request.node_id);
+  const bool is_extended = is_hedged_write(request, method) &&
+                           context_.runtime.get_monotonic_time() < peer.write_timeout_expiry_time;
+  return is_extended ? peer.write_timeout : options_.request_timeout;
+}
+
+// With a fixed timeout, every retry over a slow link or to a slow device would fail again.
+void StorePeers::record_write_latency(NodeId id, Duration latency) {
+  const Duration timeout = std::min(write_latency_multiple * latency, max_write_timeout);
+  if (timeout <= options_.request_timeout) return;
+  Peer& peer = get_peer(id);
+  const MonotonicTime now = context_.runtime.get_monotonic_time();
+  if (now < peer.write_timeout_expiry_time && timeout < peer.write_timeout) return;
+  peer.write_timeout = timeout;
+  peer.write_timeout_expiry_time = now + max_write_timeout;
 }
 
 // A direct read has no timeout and reveals no table version, so it cannot be the last resort.
@@ -245,11 +271,14 @@ Task<Result<Buffer>> StorePeers::exchange_messages(const Request& request, rpc::
       .timestamp = request.timestamp,
       .node_id = request.node_id};
   header.set_classes(request.object_class, request.priority);
-  VARVE_CO_ASSIGN_OR_RETURN(const Buffer body, co_await context_.rpc.call(
-                                                   record->store_address(), method,
-                                                   encode_store_message(header, std::move(payload)),
-                                                   options_.request_timeout));
-  VARVE_CO_ASSIGN_OR_RETURN(auto response, parse_store_message<StoreResponseHeader>(body));
+  const MonotonicTime send_time = context_.runtime.get_monotonic_time();
+  const Result<Buffer> body = co_await context_.rpc.call(
+      record->store_address(), method, encode_store_message(header, std::move(payload)),
+      get_request_timeout(request, method));
+  if (is_hedged_write(request, method) && (body.ok() || absl::IsDeadlineExceeded(body.status())))
+    record_write_latency(request.node_id, context_.runtime.get_monotonic_time() - send_time);
+  VARVE_CO_RETURN_IF_ERROR(body.status());
+  VARVE_CO_ASSIGN_OR_RETURN(auto response, parse_store_message<StoreResponseHeader>(*body));
   if (const uint64_t process_id = response.header.process_id; process_id != 0) {
     if (peer.process_id != 0 && peer.process_id != process_id) {
       ++peer.restart_count;

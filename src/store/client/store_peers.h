@@ -109,6 +109,9 @@ class StorePeers {
     uint64_t process_id = 0;
     uint64_t restart_count = 0;
     bool is_busy = false;
+    // Replaces request_timeout for hedged writes until write_timeout_expiry_time.
+    Duration write_timeout{};
+    MonotonicTime write_timeout_expiry_time = MonotonicTime::min();
   };
 
   Peer& get_peer(NodeId id) { return peers_.try_emplace(id, options_).first->second; }
@@ -118,6 +121,8 @@ class StorePeers {
   template <typename T>
   Task<Result<T>> track_exchange(const Request& request, Channel& channel, uint64_t unit_count,
                                  Task<Result<T>> exchange);
+  Duration get_request_timeout(const Request& request, rpc::Method method);
+  void record_write_latency(NodeId id, Duration latency);
   bool may_read_directly(const Request& request, uint64_t unit_count);
   // Sends the request only if direct_reads is empty or fails. It takes unit_count of the window.
   Task<Result<std::vector<EncodedObject>>> read(Request request, rpc::Method method, Buffer payload,

@@ -1,6 +1,5 @@
 #include "disk/disk_cluster.h"
 #include "runtime/combinators.h"
-#include "support/known_failure.h"
 
 namespace varve::disk {
 namespace {
@@ -41,21 +40,18 @@ TEST(SlowFoldTest, CommandOutlastsTheTimeoutOfItsRequestToTheOwner) {
 
 // Slow devices stand in for a slow link, which in the simulator would also carry the heartbeats.
 TEST(SlowFoldTest, FoldCompletesAlthoughItsPutsTakeOverFiveSeconds) {
-  expect_known_failure("store nodes accept hash=.*timed out", []() -> Status {
-    DiskCluster cluster;
-    VARVE_RETURN_IF_ERROR(cluster.create_disk("a"));
-    VARVE_ASSIGN_OR_RETURN(const TestClient client, cluster.attach(0, "a"));
-    VARVE_RETURN_IF_ERROR(cluster.write_text(client, "first"));
-    for (size_t index = 0; index < cluster.get_node_count(); ++index) {
-      cluster.get_host(index).get_disk().get_options().latency = {6s, 6s};
-    }
-    cluster.fold_disk("a").IgnoreError();
-    cluster.run_for(5min);
-    const DiskServerStatus status =
-        cluster.run(cluster.get_node(0).call(cluster.get_service(0).get_status()));
-    if (status.unfolded_bytes == 0) return {};
-    return absl::DeadlineExceededError(testing::PrintToString(status.wait_reasons));
-  });
+  DiskCluster cluster;
+  ASSERT_OK(cluster.create_disk("a"));
+  const TestClient client = cluster.attach(0, "a").value();
+  ASSERT_OK(cluster.write_text(client, "first"));
+  for (size_t index = 0; index < cluster.get_node_count(); ++index) {
+    cluster.get_host(index).get_disk().get_options().latency = {6s, 6s};
+  }
+  cluster.fold_disk("a").IgnoreError();
+  cluster.run_for(5min);
+  const DiskServerStatus status =
+      cluster.run(cluster.get_node(0).call(cluster.get_service(0).get_status()));
+  EXPECT_EQ(status.unfolded_bytes, 0) << testing::PrintToString(status.wait_reasons);
 }
 
 TEST(SlowFoldTest, CommandFailsIfItsFoldMakesNoProgress) {
