@@ -6,8 +6,11 @@
 
 **Cause.** The node records a period that spans the freeze, with the whole error. A period names no node, and is recorded even if the node issued no timestamp.
 
-**Fix.** None was attempted. The node could record the period only if it has issued a timestamp since its previous sample, which the clock does not track.
+**Fix.** Owners report to the clock, once a second per disk, the disks to which they give timestamps. The period lists those since the previous sample, and concerns no other disk.
+The times stay refused for a disk that the frozen node wrote in the seconds around its freeze, since a write after it may be misdated.
 
-**Test.** Expected to fail: `FrozenNodeCausesNoRefusalForDisksOfOtherNodes`.
+**Rejected.** Recording the period only if the node has issued any timestamp: a node with one busy disk would still affect all others.
 
-**Cost.** None.
+**Tests.** `FrozenNodeCausesNoRefusalForDisksOfOtherNodes`, `TimeIsRefusedForADiskThatANodeWroteAfterItsClockHadStopped`.
+
+**Cost.** One lock per written disk and second; not measured. `ClockErrorPeriod` has a new optional field, which older nodes ignore, so they refuse as before. If `clock/errors` exceeds 256 KiB, its longest lists are dropped, with the same effect.

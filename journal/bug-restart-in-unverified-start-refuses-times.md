@@ -6,8 +6,11 @@
 
 **Cause.** With half of the nodes missing, the error has no bound. Only the process that opened a period can verify it, so the period of the stopped one is closed with its bounds.
 
-**Fix.** None was attempted. A period could record its offset from its host's clock, or its peers' periods, so that another process can verify it. Deleting it unverified could give wrong restores.
+**Fix.** An open period names up to three sampled peers as witnesses, with its offset from the monotonic clock of each. A process that verifies its own time deletes the periods that were within 1 s of it by that offset.
+If the period's process and all its witnesses stop before the verification, it stays: nothing then relates its readings to the right time.
 
-**Test.** Expected to fail: `RestartDuringAnUnverifiedStartOnRightClocksCausesNoRefusal`.
+**Rejected.** An offset from the host's wall clock, which can step between two processes. Deleting the period unverified could give wrong restores.
 
-**Cost.** None.
+**Tests.** `RestartDuringAnUnverifiedStartOnRightClocksCausesNoRefusal`, `WitnessKeepsThePeriodOfAStoppedNodeWhoseTimeWasWrong`.
+
+**Cost.** New optional fields in `ClockSampleResponse` and `ClockErrorPeriod`, and one etcd read at each start. Older nodes are no witnesses.

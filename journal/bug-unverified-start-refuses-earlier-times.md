@@ -7,9 +7,11 @@ If they are a day ahead, times in the next day are refused for a disk that was w
 
 **Cause.** A disk's timestamps never decrease. Behind, a write takes its predecessor's timestamp, and looks like one from before the outage. Ahead, all writes of the next day take one timestamp, so their true times are lost.
 
-**Fix.** None. For clocks that are behind, a period could record its last wrong reading, and a time could be accepted if its entry lies outside every period's readings and is later than its predecessor.
-Trusting all entries before the outage's start is wrong, since clamped ones are among them. Removing the unverified start would end these refusals, but stop all disks for one wrong clock.
+**Fix.** At the verification, each period [lists the disks](bug-frozen-node-refuses-times.md) that its process wrote, with each one's preceding timestamp. Other disks are exact, and so are times before that timestamp.
+For a listed disk, the times from its last write before the outage stay refused, as does the next day if the clocks were ahead: its timestamps do not order those writes. The period of a process that stops before the verification has no list.
 
-**Test.** Expected to fail: `StartOnTwoClocksThatAreBehindLeavesEarlierTimesExact`.
+**Rejected.** Trusting all entries before the outage's start is wrong, since clamped ones are among them. Removing the unverified start would stop all disks for one wrong clock.
 
-**Cost.** None.
+**Test.** `StartOnTwoClocksThatAreBehindLeavesEarlierTimesExact`.
+
+**Cost.** That of the list.

@@ -16,4 +16,4 @@ Three agreeing clocks used to suffice after a minute if half of the reference no
 **Tests.** `StartsWithTwoNodesDownAndOneWrongClock` and `ThreeWrongClocksOfSevenDoNotSetTheTime` in `tests/meta`; `ThreeNodesServeWithOneWrongClockAndResolveTimesOnceVerified` and
 `TimesOfAStartOnTwoWrongClocksStayRefused` in `tests/sim`. `WaitNamesTheWrongClockAndEndsWithEitherRemedy` now looks at the wait after 5 s, since it no longer lasts five minutes.
 
-**Cost.** Such a start takes 15 s longer than in 0.2.0, and times since it are refused until the verification. They stay refused if a node restarts before it. Two wrong clocks also get [other times refused](bug-unverified-start-refuses-earlier-times.md). Each unverified node writes to etcd every second.
+**Cost.** Such a start takes 15 s longer than in 0.2.0, and times since it are refused until the verification. They stay refused if [all running nodes restart](bug-restart-in-unverified-start-refuses-times.md) before it. Two wrong clocks also get [other times of the written disks refused](bug-unverified-start-refuses-earlier-times.md). Each unverified node writes to etcd every second.

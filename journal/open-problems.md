@@ -10,7 +10,6 @@ The [README](../README.md#known-issues) lists each with its test. Search this di
 |---|---|
 | A second node that returns late escapes the fence | [keeping its attachment](bug-late-node-escapes-fence.md) |
 | A node that is added and removed takes a disconnected writer's fence | [telling it from a clean unplug](bug-new-node-takes-writer-attachment.md) |
-| A small backward correction during an outage | a more recent record of the cluster's time |
 | `restore-many` leaves lines applied | a revert that the owner makes conditional; an unconditional one discarded writes, and was undone |
 | Compaction onto three empty directories | [refusing an empty directory](bug-compaction-onto-empty-directories.md) until the operator confirms it, which ends the automatic refill |
 | Three store rollbacks at the health `ok` | `degraded` until a cycle has swept, which is hours after each power loss |
@@ -19,7 +18,7 @@ The entries of the others argue that no fix exists: reconnecting direct and TCP 
 
 Stalls and refusals with a fix left to try: etcd's quota, a move's commit during an outage of etcd (a handover in two phases, with a new cluster version),
 a gateway's frequent restarts, [collection under frequent faults](bug-collection-needs-every-member.md) (retiring at only some members), a command that releases the pin of a gateway that never returns,
-[a fold over a slow link](bug-fold-fails-on-slow-link.md), [the log's failed device](bug-first-device-stops-store.md), and the times that an unverified start or a frozen node gets refused.
+[the log's failed device](bug-first-device-stops-store.md).
 
 ## Seen, but without a test
 

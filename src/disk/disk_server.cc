@@ -278,8 +278,9 @@ Task<Result<ResolvedVersion>> DiskServer::resolve_version(DiskRecord record, Dis
 
 Task<Result<ResolvedVersion>> DiskServer::try_resolve_version(DiskRecord record, DiskPoint point) {
   const WallTime start_time = context_.get_cluster_time().wall_time;
-  VARVE_CO_ASSIGN_OR_RETURN(const auto ambiguous_intervals,
-                            co_await read_ambiguous_intervals(context_.meta, point));
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const auto ambiguous_intervals,
+      co_await read_ambiguous_intervals(context_.meta, DiskId{record.id()}, point));
   // Without the fold, a clone or a restore would lack the writes that are only in the log.
   for (bool has_folded = !is_rule_enforced("disk.restore_folds_first");; has_folded = true) {
     VARVE_CO_ASSIGN_OR_RETURN(PublishedHead published,

@@ -59,6 +59,10 @@ Task<Status> LogNode::start() {
   VARVE_CO_RETURN_IF_ERROR(
       co_await registration_.register_start(log.newest_position, log.has_damage));
   for (StoredBatch& batch : log.batches) {
+    for_each_entry_record(batch.prefix, [this](const EntryRecord& entry, PayloadOffsets) {
+      latest_scanned_timestamp_ =
+          std::max(latest_scanned_timestamp_, WallTime(Duration(entry.timestamp_ns)));
+    });
     const std::shared_ptr<IndexedStream> stream = streams_.get_stream(batch.get_header().stream_id);
     streams_.insert_batch(*stream, std::move(batch));
   }

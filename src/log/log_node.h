@@ -32,6 +32,8 @@ class LogNode {
 
   LogNodeStatus get_status() const;
   Status get_device_status() const { return frames_->get_device_status(); }
+  // Of the entries, folded or not, that the files held at the start.
+  WallTime get_latest_scanned_timestamp() const { return latest_scanned_timestamp_; }
 
  private:
   LogNode(meta::NodeContext context, LogNodeOptions options);
@@ -68,6 +70,7 @@ class LogNode {
   std::optional<FrameWriter> frames_;
   LogIndex streams_;
   BatchReader reader_;
+  WallTime latest_scanned_timestamp_;
   TaskGroup tasks_;
 };
 

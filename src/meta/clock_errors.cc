@@ -12,6 +12,8 @@ constexpr Duration etcd_retry_delay = 250ms;
 // A running process rewrites its open period after every sample of the clocks.
 constexpr Duration abandonment_timeout = 1min;
 constexpr int max_period_count = 256;
+// Far below the largest request that etcd accepts.
+constexpr size_t max_record_size = 256 * kibibyte;
 
 bool is_negligible(const ClockErrorPeriod& period) {
   return period.is_closed() &&
@@ -27,6 +29,8 @@ void merge_period(const ClockErrorPeriod& source, ClockErrorPeriod& target) {
   target.set_max_error_ns(std::max(target.max_error_ns(), source.max_error_ns()));
   target.set_is_closed(target.is_closed() && source.is_closed());
   target.set_begins_at_start(target.begins_at_start() && source.begins_at_start());
+  target.clear_witnesses();
+  target.clear_stamped_disks();
 }
 
 void replace_period(ClockErrorRecord& record, const ClockErrorPeriod& period) {
@@ -34,9 +38,26 @@ void replace_period(ClockErrorRecord& record, const ClockErrorPeriod& period) {
   const auto existing = std::ranges::find(periods, period.id(), &ClockErrorPeriod::id);
   if (existing != periods.end()) periods.erase(existing);
   if (!is_negligible(period)) *periods.Add() = period;
+  // Without its list, a period concerns all disks.
+  while (record.ByteSizeLong() > max_record_size) {
+    const auto longest = std::ranges::max_element(periods, {}, [](const ClockErrorPeriod& other) {
+      return other.stamped_disks().disks_size();
+    });
+    if (longest->stamped_disks().disks().empty()) break;
+    longest->clear_stamped_disks();
+  }
   if (periods.size() <= max_period_count) return;
   merge_period(periods[0], periods[1]);
   periods.erase(periods.begin());
+}
+
+// True if period accounts for a timestamp that was issued while the right time was at most time.
+bool explains_timestamp(const ClockErrorPeriod& period, WallTime timestamp, WallTime time) {
+  const WallTime first_time{Duration(period.first_time_ns())};
+  const bool repeats_earlier_times = !period.begins_at_start() && !period.has_stamped_disks();
+  return period.is_closed() && timestamp <= WallTime(Duration(period.last_time_ns())) &&
+         (timestamp >= first_time || repeats_earlier_times) &&
+         first_time + Duration(period.min_error_ns()) <= time + max_clock_error;
 }
 
 }  // namespace
@@ -64,12 +85,73 @@ void ClockErrorRecorder::update_period(OffsetRange right_offsets) {
   if (tasks_.empty()) tasks_.spawn(write_periods());
 }
 
-void ClockErrorRecorder::close_period(Duration right_offset) {
+void ClockErrorRecorder::set_witnesses(std::span<const ClockWitness> witnesses) {
+  const OffsetRange used = used_offsets_.value();
+  const int64_t slew_ns = (used.highest - used.lowest).count();
+  period_->mutable_witnesses()->Assign(witnesses.begin(), witnesses.end());
+  for (ClockWitness& witness : *period_->mutable_witnesses()) {
+    witness.set_min_offset_ns(witness.min_offset_ns() - slew_ns);
+    witness.set_max_offset_ns(witness.max_offset_ns() + slew_ns);
+  }
+}
+
+void ClockErrorRecorder::close_period(Duration right_offset,
+                                      std::optional<StampedDiskList> stamped_disks) {
   period_->set_is_closed(true);
+  period_->clear_witnesses();
+  if (stamped_disks) *period_->mutable_stamped_disks() = *std::move(stamped_disks);
   update_period({right_offset, right_offset});
   spdlog::info("event=cluster_time_verified min_error_ns={} max_error_ns={}",
                period_->min_error_ns(), period_->max_error_ns());
   period_.reset();
+}
+
+void ClockErrorRecorder::record_repeated_times(WallTime first_time, WallTime last_time,
+                                               std::optional<WallTime> wrong_timestamp) {
+  ClockErrorPeriod period;
+  period.set_id(Runtime::get_current().get_random() | 1);
+  period.set_first_time_ns(last_time.time_since_epoch().count());
+  period.set_last_time_ns(period.first_time_ns());
+  period.set_min_error_ns((first_time - last_time).count());
+  period.set_is_closed(true);
+  record_updates_.spawn(update_record([=](ClockErrorRecord& record) {
+    const auto is_explanation = [&](const ClockErrorPeriod& other) {
+      return wrong_timestamp && explains_timestamp(other, *wrong_timestamp, first_time);
+    };
+    if (std::ranges::none_of(record.periods(), is_explanation)) replace_period(record, period);
+  }));
+}
+
+void ClockErrorRecorder::delete_witnessed_periods(uint64_t process_id, Duration right_offset) {
+  const auto is_right = [=](const ClockWitness& witness) {
+    return witness.process_id() == process_id &&
+           Duration(witness.min_offset_ns()) >= right_offset - max_clock_error &&
+           Duration(witness.max_offset_ns()) <= right_offset + max_clock_error;
+  };
+  record_updates_.spawn(update_record([=](ClockErrorRecord& record) {
+    auto& periods = *record.mutable_periods();
+    const auto removed = std::ranges::remove_if(periods, [&](const ClockErrorPeriod& period) {
+      return std::ranges::any_of(period.witnesses(), is_right);
+    });
+    periods.erase(removed.begin(), removed.end());
+  }));
+}
+
+Task<> ClockErrorRecorder::wait_until_written() { return record_updates_.wait_until_empty(); }
+
+Task<> ClockErrorRecorder::update_record(std::function<void(ClockErrorRecord&)> mutate) {
+  const auto update = [&](Versioned<ClockErrorRecord>& record) {
+    const std::string previous_value = record.value.SerializeAsString();
+    mutate(record.value);
+    return record.value.SerializeAsString() == previous_value
+               ? absl::AlreadyExistsError("the record is unchanged")
+               : Status();
+  };
+  for (;; co_await sleep_for(etcd_retry_delay)) {
+    const auto result =
+        co_await update_versioned<ClockErrorRecord>(meta_, clock_errors_key, update);
+    if (result.ok() || absl::IsAlreadyExists(result.status())) co_return;
+  }
 }
 
 Task<> ClockErrorRecorder::write_periods() {

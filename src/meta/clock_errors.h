@@ -4,6 +4,7 @@
 // that a time in them is refused rather than resolved wrongly.
 
 #include <map>
+#include <span>
 
 #include "meta/clock_messages.pb.h"
 #include "meta/meta_store.h"
@@ -35,10 +36,25 @@ class ClockErrorRecorder {
   void add_reading(WallTime time, Duration offset);
   // Replaces the estimate of the right offset for the whole open period, and writes the period.
   void update_period(OffsetRange right_offsets);
-  // A period whose readings were all close to right_offset is deleted.
-  void close_period(Duration right_offset);
+  // Replaces the witnesses of the open period. Their offsets are those of the latest reading.
+  void set_witnesses(std::span<const ClockWitness> witnesses);
+  // A period whose readings were all close to right_offset is deleted. Without stamped_disks, it
+  // concerns all disks.
+  void close_period(Duration right_offset, std::optional<StampedDiskList> stamped_disks = {});
+
+  // Records that the times from first_time to last_time occur twice. With wrong_timestamp, it
+  // records nothing if a closed period explains why that timestamp is later than first_time.
+  void record_repeated_times(WallTime first_time, WallTime last_time,
+                             std::optional<WallTime> wrong_timestamp);
+  // Deletes the periods of other processes whose readings were all close to right_offset, according
+  // to their witness process_id.
+  void delete_witnessed_periods(uint64_t process_id, Duration right_offset);
+  // Returns once etcd has the changes of those two methods.
+  Task<> wait_until_written();
 
  private:
+  // Applies mutate to the record, retrying until etcd has the result.
+  Task<> update_record(std::function<void(ClockErrorRecord&)> mutate);
   Task<> write_periods();
 
   MetaStore& meta_;
@@ -47,6 +63,7 @@ class ClockErrorRecorder {
   std::map<uint64_t, ClockErrorPeriod> unwritten_periods_;  // By id.
   uint64_t durable_id_ = 0;
   TaskGroup tasks_;
+  TaskGroup record_updates_;
 };
 
 // Closes the periods whose processes have stopped. now is read from a clock that is known to be

@@ -17,6 +17,8 @@ constexpr size_t min_initial_host_count = 3;
 // How far the median can be from the responding hosts' if they are no majority: about 73 years.
 constexpr Duration unbounded_error{int64_t{1} << 61};
 constexpr Duration max_peer_difference = 100ms;
+constexpr Duration max_precise_round_trip = 20ms;
+constexpr size_t max_witness_count = 3;
 // Uptime runs slow by one part in this many, which exceeds the error of any oscillator.
 constexpr int64_t uptime_drift_divisor = 1000;
 // About the year 2116. Rejecting larger readings keeps all arithmetic from overflowing.
@@ -33,7 +35,8 @@ bool is_narrow(OffsetRange range) { return range.highest - range.lowest <= max_c
 
 bool is_in_range(const ClockSampleResponse& response) {
   const std::array readings{response.host_time_ns(), response.cluster_time_ns(),
-                            response.uptime_ns(), response.persisted_uptime_ns()};
+                            response.uptime_ns(), response.persisted_uptime_ns(),
+                            response.monotonic_time_ns()};
   return std::ranges::min(readings) >= 0 && std::ranges::max(readings) < max_reading_ns;
 }
 
@@ -63,8 +66,19 @@ ClusterTime SynchronizedClock::get_time(MonotonicTime monotonic_time) const {
   return evaluate_trajectory(trajectory_.load(), monotonic_time);
 }
 
+void SynchronizedClock::report_stamped_disk(DiskId disk_id, WallTime preceding_timestamp) const {
+  stamped_disks_.add_report(disk_id, preceding_timestamp,
+                            Runtime::get_current().get_monotonic_time());
+}
+
+void SynchronizedClock::add_earlier_timestamp(WallTime timestamp) {
+  past_readings_.push_back({timestamp, start_time_});
+  if (is_verified_) record_regression();
+}
+
 Task<> SynchronizedClock::wait_until_synchronized() {
   while (!is_synchronized_) co_await became_synchronized_.wait();
+  co_await error_recorder_.wait_until_written();
 }
 
 std::string SynchronizedClock::describe_wait() const {
@@ -115,6 +129,8 @@ Task<Result<ClockSampleResponse>> SynchronizedClock::handle_sample_request() {
   response.set_is_synchronized(is_verified_);
   response.set_uptime_ns(trajectory.start_uptime.count());
   response.set_persisted_uptime_ns(trajectory.persisted_uptime.count());
+  response.set_process_id(process_id_);
+  response.set_monotonic_time_ns(trajectory.start_time.time_since_epoch().count());
   co_return response;
 }
 
@@ -129,6 +145,10 @@ Task<> SynchronizedClock::sample_periodically() {
     samples_ = co_await wait_for_all(std::move(requests));
     sampled_node_ids_ = std::move(ids);
     apply_samples(samples_);
+    if (is_verified_) {
+      stamped_disks_.drop_reports_before(runtime_.get_monotonic_time() - options_.sample_interval -
+                                         stamped_disk_report_interval);
+    }
     offset_gauge.Set((get_host_offset() - get_current_trajectory().start_offset) / 1.0s);
     co_await sleep_for(is_verified_       ? options_.sample_interval
                        : is_synchronized_ ? options_.unverified_sample_interval
@@ -149,12 +169,22 @@ std::vector<NodeId> SynchronizedClock::select_reference_nodes() const {
 
 Task<std::optional<SynchronizedClock::Sample>> SynchronizedClock::sample_node(NodeId id) {
   if (id == node_id_) co_return Sample{.host_offset = get_host_offset()};
-  const Duration send_time = runtime_.get_monotonic_time().time_since_epoch();
-  const Result<ClockSampleResponse> response = co_await rpc_.call_with_message<ClockSampleResponse>(
-      membership_.find_node(id)->control_address(), sample_clock_method, ClockSampleRequest(),
-      options_.sample_timeout);
-  if (!response.ok() || !is_in_range(*response)) co_return std::nullopt;
-  const Duration receive_time = runtime_.get_monotonic_time().time_since_epoch();
+  std::optional<ClockSampleResponse> response;
+  Duration send_time{}, receive_time{};
+  // A starting clock steps to its estimate, which can be off by the round trip. That is longest
+  // for a new connection, so a slow request is repeated once.
+  for (int attempt = 0; attempt < (is_verified_ ? 1 : 2); ++attempt) {
+    const Duration start_time = runtime_.get_monotonic_time().time_since_epoch();
+    const Result<ClockSampleResponse> result = co_await rpc_.call_with_message<ClockSampleResponse>(
+        membership_.find_node(id)->control_address(), sample_clock_method, ClockSampleRequest(),
+        options_.sample_timeout);
+    if (!result.ok() || !is_in_range(*result)) break;
+    response = *result;
+    send_time = start_time;
+    receive_time = runtime_.get_monotonic_time().time_since_epoch();
+    if (receive_time - send_time <= max_precise_round_trip || !membership_.find_node(id)) break;
+  }
+  if (!response) co_return std::nullopt;
   raise_uptime(Duration(response->uptime_ns()), Duration(response->persisted_uptime_ns()));
 
   // The peer read its clocks at an unknown point of the round trip. If the host's own offset is
@@ -169,6 +199,12 @@ Task<std::optional<SynchronizedClock::Sample>> SynchronizedClock::sample_node(No
     sample.cluster_offset = estimate_offset(response->cluster_time_ns(), get_host_offset());
     const Duration own_offset = get_current_trajectory().start_offset;
     sample.min_lead = estimate_offset(response->cluster_time_ns(), own_offset) - own_offset;
+  }
+  if (response->process_id() != 0) {
+    ClockWitness& witness = sample.witness.emplace();
+    witness.set_process_id(response->process_id());
+    witness.set_min_offset_ns(send_time.count() - response->monotonic_time_ns());
+    witness.set_max_offset_ns(receive_time.count() - response->monotonic_time_ns());
   }
   co_return sample;
 }
@@ -236,13 +272,17 @@ void SynchronizedClock::advance_start(std::optional<Duration> verified_offset,
       const Duration error = *verified_offset - get_current_trajectory().start_offset;
       if (std::chrono::abs(error) > max_clock_error) step_to_offset(*verified_offset);
       add_period_reading();
-      error_recorder_.close_period(*verified_offset);
+      error_recorder_.close_period(*verified_offset, stamped_disks_.list_disks());
     } else if (median_range && (is_synchronized_ || !error_recorder_.is_open_period_durable())) {
+      error_recorder_.set_witnesses(select_witnesses());
       error_recorder_.update_period(*median_range);
     }
   }
   is_verified_ = verified_offset.has_value();
-  if (is_verified_) record_regression();
+  if (verified_offset) {
+    error_recorder_.delete_witnessed_periods(process_id_, *verified_offset);
+    record_regression();
+  }
   if (is_synchronized_ || (!is_verified_ && !error_recorder_.is_open_period_durable())) return;
   is_synchronized_ = true;
   became_synchronized_.notify_all();
@@ -272,7 +312,7 @@ void SynchronizedClock::follow_peers(const std::vector<std::optional<Sample>>& s
   step_to_offset(offset + lead);
   if (!needs_period) return;
   add_period_reading();
-  error_recorder_.close_period(offset + lead);
+  error_recorder_.close_period(offset + lead, stamped_disks_.list_disks());
 }
 
 WallTime SynchronizedClock::get_previous_sample_time() const {
@@ -297,15 +337,32 @@ void SynchronizedClock::record_disagreement(OffsetRange median_range) {
   }
 }
 
+std::vector<ClockWitness> SynchronizedClock::select_witnesses() const {
+  const int64_t offset_ns = get_current_trajectory().start_offset.count();
+  std::vector<ClockWitness> witnesses;
+  for (const std::optional<Sample>& sample : samples_) {
+    if (!sample || !sample->witness || witnesses.size() == max_witness_count) continue;
+    ClockWitness& witness = witnesses.emplace_back(*sample->witness);
+    witness.set_min_offset_ns(witness.min_offset_ns() + offset_ns);
+    witness.set_max_offset_ns(witness.max_offset_ns() + offset_ns);
+  }
+  return witnesses;
+}
+
 // No running node observes a correction that is made while all are stopped.
 void SynchronizedClock::record_regression() {
-  const Trajectory trajectory = get_current_trajectory();
-  const WallTime now(trajectory.start_time.time_since_epoch() + trajectory.start_offset);
-  if (persisted_time_ <= now + max_clock_error) return;
-  const WallTime last_time = persisted_time_ + options_.max_unpersisted_uptime;
-  error_recorder_.open_period(last_time, /*begins_at_start=*/false);
-  error_recorder_.add_reading(last_time, trajectory.start_offset + (last_time - now));
-  error_recorder_.close_period(trajectory.start_offset);
+  const Duration offset = get_current_trajectory().start_offset;
+  // The cluster may have run for this long, even if it issued no timestamp.
+  const WallTime stop_time = persisted_time_ + options_.max_unpersisted_uptime;
+  for (const PastReading& reading : std::exchange(past_readings_, {})) {
+    const WallTime right_time(reading.observation_time.time_since_epoch() + offset);
+    if (reading.time <= right_time + max_clock_error) continue;
+    spdlog::warn("event=cluster_time_regressed regression_ms={}",
+                 (reading.time - right_time) / 1ms);
+    error_recorder_.record_repeated_times(
+        right_time, std::max(reading.time, stop_time),
+        reading.is_verified ? std::nullopt : std::optional(reading.time));
+  }
 }
 
 void SynchronizedClock::step_to_offset(Duration offset) {
@@ -326,7 +383,11 @@ void SynchronizedClock::handle_uptime_snapshot(const std::vector<KeyValue>& entr
     const Result<UptimeRecord> record = parse_message<UptimeRecord>(to_bytes(entry.value));
     if (!record.ok()) continue;
     raise_uptime(Duration(record->uptime_ns()), Duration(record->uptime_ns()));
+    if (is_synchronized_) continue;
     persisted_time_ = WallTime(Duration(record->cluster_time_ns()));
+    const MonotonicTime now = runtime_.get_monotonic_time();
+    past_readings_.push_back({persisted_time_, now, /*is_verified=*/true});
+    past_readings_.push_back({WallTime(Duration(record->change_time_ns())), now});
   }
 }
 

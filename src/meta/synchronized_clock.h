@@ -1,16 +1,17 @@
 #pragma once
 
 #include "base/sequence_lock.h"
+#include "meta/change_time.h"
 #include "meta/clock_errors.h"
 #include "meta/cluster_clock.h"
 #include "meta/membership.h"
+#include "meta/stamped_disks.h"
 #include "rpc/rpc_client.h"
 #include "rpc/rpc_server.h"
 
 namespace varve::meta {
 
 inline constexpr rpc::Method sample_clock_method{0x0101};
-inline constexpr const char* uptime_key = "clock/uptime";
 
 struct ClockOptions {
   Duration sample_interval = 5s;
@@ -33,7 +34,7 @@ struct ClockOptions {
 // Invariants: once verified, wall_time steps only to that of most peers. Between synchronization
 // and verification, and while most hosts disagree with it, a ClockErrorPeriod is open. uptime never
 // decreases, never depends on a wall clock, and never exceeds the time for which at least one node
-// has run. Thread: owned by the control loop; any thread may call get_time.
+// has run. Thread: owned by the control loop; any thread may call the methods of ClusterClock.
 class SynchronizedClock : public ClusterClock {
  public:
   // server listens on the node's control_address, and is destroyed before this clock.
@@ -41,6 +42,11 @@ class SynchronizedClock : public ClusterClock {
                     Membership& membership, rpc::RpcServer& server, ClockOptions options = {});
 
   ClusterTime get_time(MonotonicTime monotonic_time) const override;
+  void report_stamped_disk(DiskId disk_id, WallTime preceding_timestamp) const override;
+
+  // timestamp was issued before this clock was constructed. If cluster time had not reached it by
+  // then, the times in between are recorded as ambiguous.
+  void add_earlier_timestamp(WallTime timestamp);
 
   // Returns once the clock has read the persisted uptime and has adopted either a running peer's
   // time or a median that the unresponsive hosts cannot change by more than a second, or, after
@@ -70,6 +76,13 @@ class SynchronizedClock : public ClusterClock {
     Duration host_offset{};
     std::optional<Duration> cluster_offset;  // Present if the peer is verified.
     Duration min_lead{};  // How far the peer's cluster time is certainly ahead, or behind.
+    std::optional<ClockWitness> witness{};  // Its offsets are those of this monotonic clock.
+  };
+  // Cluster time has read time no later than at observation_time.
+  struct PastReading {
+    WallTime time;
+    MonotonicTime observation_time;
+    bool is_verified = false;  // Otherwise it may stem from a recorded period.
   };
 
   Task<Result<ClockSampleResponse>> handle_sample_request();
@@ -85,7 +98,8 @@ class SynchronizedClock : public ClusterClock {
   void follow_peers(const std::vector<std::optional<Sample>>& samples, Duration median_offset);
   WallTime get_previous_sample_time() const;
   void record_disagreement(OffsetRange median_range);
-  // Records a period if cluster time is now behind persisted_time_.
+  std::vector<ClockWitness> select_witnesses() const;
+  // Records a period for each of past_readings_ that cluster time has gone back from.
   void record_regression();
   void step_to_offset(Duration offset);
   void add_period_reading();
@@ -106,7 +120,10 @@ class SynchronizedClock : public ClusterClock {
   const MonotonicTime start_time_ = runtime_.get_monotonic_time();
   std::vector<NodeId> sampled_node_ids_;
   std::vector<std::optional<Sample>> samples_;  // Those of sampled_node_ids_.
-  WallTime persisted_time_;                     // UptimeRecord::cluster_time_ns.
+  WallTime persisted_time_;                     // UptimeRecord::cluster_time_ns at the start.
+  std::vector<PastReading> past_readings_;      // Until the clock is verified.
+  const uint64_t process_id_ = runtime_.get_random() | 1;
+  mutable StampedDisks stamped_disks_;
   bool is_synchronized_ = false;
   bool is_verified_ = false;
   ClockErrorRecorder error_recorder_{meta_};

@@ -174,6 +174,11 @@ Task<Status> Node::start_log_role() {
   }
   VARVE_CO_ASSIGN_OR_RETURN(log_node_,
                             co_await log::LogNode::open(context, server, std::move(options)));
+  const WallTime timestamp = log_node_->get_latest_scanned_timestamp();
+  VARVE_CO_RETURN_IF_ERROR(co_await control_loop_.call([this, timestamp]() -> Task<Status> {
+    clock_->add_earlier_timestamp(timestamp);
+    co_return Status();
+  }));
   co_return co_await start_listener(server,
                                     options_.get_listening_address(options_.record.log_address()));
 }

@@ -1,9 +1,9 @@
 #include <gmock/gmock.h>
 
 #include "control/admin_conversions.h"
+#include "meta/change_time.h"
 #include "nbd/nbd_client.h"
 #include "sim_harness/node_cluster.h"
-#include "support/known_failure.h"
 #include "support/simulated_cluster.h"
 #include "support/status_matchers.h"
 
@@ -55,6 +55,15 @@ class WrongClockCluster : public NodeCluster {
     run_for(2s);
     EXPECT_OK(run(write_block()));
     return moment;
+  }
+
+  // Returns the sequence of the entry.
+  uint64_t resize_disk() {
+    admin::Change change;
+    change.mutable_resize()->set_name("a");
+    change.mutable_resize()->set_size_bytes(2 * mebibyte);
+    EXPECT_OK(run(apply_change(change)));
+    return ++write_count_;
   }
 
   Status check_resolution(Moment moment) {
@@ -268,66 +277,135 @@ TEST(WrongClockTest, LogFromAnAmbiguousTimeIsRefused) {
 }
 
 TEST(WrongClockTest, RestartDuringAnUnverifiedStartOnRightClocksCausesNoRefusal) {
-  expect_known_failure("is ambiguous", [] {
-    WrongClockCluster cluster(6);
+  WrongClockCluster cluster(6);
+  cluster.stop_all_nodes();
+  cluster.start_nodes({0, 1, 2});
+  cluster.get_host(2).cut_power();
+  cluster.start_nodes({2, 3, 4, 5});
+  const Moment moment = cluster.write_twice();
+  cluster.run_for(3min);
+  EXPECT_OK(cluster.check_resolution(moment));
+}
+
+TEST(WrongClockTest, WitnessKeepsThePeriodOfAStoppedNodeWhoseTimeWasWrong) {
+  for (const Duration error : {20s, -20s}) {
+    WrongClockCluster cluster;
     cluster.stop_all_nodes();
+    cluster.step_clocks({0, 1}, error);
     cluster.start_nodes({0, 1, 2});
-    cluster.get_host(2).cut_power();
-    cluster.start_nodes({2, 3, 4, 5});
     const Moment moment = cluster.write_twice();
+    cluster.run_for(30s);
+    // Node 0 has issued the timestamps, so no other period lists the disk.
+    cluster.get_host(0).cut_power();
+    cluster.start_nodes({0, 3, 4});
     cluster.run_for(3min);
-    return cluster.check_resolution(moment);
-  });
+    EXPECT_OK(cluster.check_is_refused(moment));
+  }
 }
 
 TEST(WrongClockTest, FrozenNodeCausesNoRefusalForDisksOfOtherNodes) {
-  expect_known_failure("is ambiguous", [] {
+  WrongClockCluster cluster;
+  cluster.write_twice();
+  const WallTime pause_time = cluster.get_wall_time();
+  cluster.get_host(4).pause();
+  cluster.run_for(20s);
+  const Moment moment = cluster.write_twice();
+  cluster.run_for(20s);
+  EXPECT_OK(cluster.check_resolution(moment));
+  cluster.get_host(4).rewind_monotonic_clock(cluster.get_wall_time() - pause_time);
+  cluster.get_host(4).resume();
+  cluster.run_for(30s);
+  EXPECT_OK(cluster.check_resolution(moment));
+}
+
+TEST(WrongClockTest, TimeIsRefusedForADiskThatANodeWroteAfterItsClockHadStopped) {
+  WrongClockCluster cluster;
+  cluster.write_twice();
+  cluster.run_for(30s);
+  const Moment moment{cluster.get_wall_time() - 1s, 2};
+  cluster.get_host(0).rewind_monotonic_clock(3s);
+  cluster.write_twice();
+  cluster.run_for(30s);
+  EXPECT_OK(cluster.check_is_refused(moment));
+}
+
+// Runs the cluster 4 s ahead, and corrects the clocks in a power cut just after add_entries, which
+// returns the last sequence. The time 2 s after the power cut must not lack that sequence.
+void check_small_correction(const std::function<uint64_t(WrongClockCluster&)>& add_entries) {
+  // The persisted cluster time is up to 10 s old.
+  for (const Duration delay : {0s, 3s, 6s}) {
     WrongClockCluster cluster;
-    cluster.write_twice();
-    const WallTime pause_time = cluster.get_wall_time();
-    cluster.get_host(4).pause();
-    cluster.run_for(20s);
-    const Moment moment = cluster.write_twice();
-    cluster.run_for(20s);
-    EXPECT_OK(cluster.check_resolution(moment));
-    cluster.get_host(4).rewind_monotonic_clock(cluster.get_wall_time() - pause_time);
-    cluster.get_host(4).resume();
-    cluster.run_for(30s);
-    return cluster.check_resolution(moment);
-  });
+    cluster.stop_all_nodes();
+    cluster.step_clocks(all_nodes, 4s);
+    cluster.start_nodes(all_nodes);
+    cluster.run_for(delay);
+    const uint64_t sequence = add_entries(cluster);
+    const Moment moment{cluster.get_wall_time() + 2s, sequence};
+    cluster.cut_all_power();
+    cluster.get_etcd().set_commit_hook({});
+    cluster.step_clocks(all_nodes, -4s);
+    cluster.start_nodes(all_nodes);
+    EXPECT_OK(cluster.check_is_refused(moment));
+    EXPECT_OK(cluster.check_resolution(cluster.write_twice()));
+  }
 }
 
 TEST(WrongClockTest, SmallCorrectionDuringAShortOutageIsNoticed) {
-  expect_known_failure("resolved wrongly", [] {
-    // The outcome depends on the age of the persisted cluster time, which is up to 10 s.
-    for (const Duration delay : {0s, 3s, 6s}) {
-      WrongClockCluster cluster;
-      cluster.stop_all_nodes();
-      cluster.step_clocks(all_nodes, 4s);
-      cluster.start_nodes(all_nodes);
-      cluster.run_for(delay);
-      const uint64_t sequence = cluster.write_twice().sequence + 1;
-      const Moment moment{cluster.get_wall_time() + 2s, sequence};
-      cluster.cut_all_power();
-      cluster.step_clocks(all_nodes, -4s);
-      cluster.start_nodes(all_nodes);
-      if (!cluster.check_resolution(moment).ok())
-        VARVE_RETURN_IF_ERROR(cluster.check_is_refused(moment));
-    }
-    return Status();
+  check_small_correction(
+      [](WrongClockCluster& cluster) { return cluster.write_twice().sequence + 1; });
+}
+
+TEST(WrongClockTest, SmallCorrectionIsNoticedAfterAFold) {
+  check_small_correction([](WrongClockCluster& cluster) {
+    const Moment moment = cluster.write_twice();
+    cluster.read_log(WallTime()).IgnoreError();
+    return moment.sequence + 1;
   });
 }
 
+TEST(WrongClockTest, SmallCorrectionIsNoticedAfterAnEtcdOutage) {
+  check_small_correction([](WrongClockCluster& cluster) {
+    cluster.write_twice();
+    cluster.get_etcd().set_commit_hook([](const auto&, const meta::Transaction& transaction) {
+      const bool is_uptime = std::ranges::any_of(transaction.mutations, [](const auto& mutation) {
+        return mutation.key == meta::uptime_key;
+      });
+      return is_uptime ? simulator::CommitFault::lose_request : simulator::CommitFault::none;
+    });
+    cluster.run_for(1min);
+    return cluster.write_twice().sequence + 1;
+  });
+}
+
+TEST(WrongClockTest, SmallCorrectionIsNoticedAfterAnEntryThatBypassedTheLog) {
+  check_small_correction([](WrongClockCluster& cluster) { return cluster.resize_disk(); });
+}
+
+TEST(WrongClockTest, ShortOutageOnRightClocksCausesNoRefusal) {
+  WrongClockCluster cluster;
+  const Moment earlier_moment = cluster.write_twice();
+  const Moment moment{cluster.get_wall_time() + 2s, earlier_moment.sequence + 1};
+  cluster.cut_all_power();
+  cluster.start_nodes(all_nodes);
+  EXPECT_OK(cluster.check_resolution(earlier_moment));
+  EXPECT_OK(cluster.check_resolution(moment));
+}
+
 TEST(WrongClockTest, StartOnTwoClocksThatAreBehindLeavesEarlierTimesExact) {
-  expect_known_failure("is ambiguous", [] {
+  for (const bool is_written : {false, true}) {
     WrongClockCluster cluster;
     const Moment earlier_moment = cluster.write_twice();
+    const Moment outage_moment{cluster.get_wall_time() + 10s, earlier_moment.sequence + 1};
     cluster.stop_all_nodes();
     cluster.step_clocks({1, 2}, -24h);
     cluster.start_nodes({0, 1, 2});
+    if (is_written) cluster.write_twice();
     cluster.start_nodes({3, 4});
-    return cluster.check_resolution(earlier_moment);
-  });
+    EXPECT_OK(cluster.check_resolution(earlier_moment));
+    // The later writes are clamped to the last timestamp before this time.
+    EXPECT_OK(is_written ? cluster.check_is_refused(outage_moment)
+                         : cluster.check_resolution(outage_moment));
+  }
 }
 
 }  // namespace

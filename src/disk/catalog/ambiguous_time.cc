@@ -6,8 +6,23 @@
 #include "meta/clock_errors.h"
 
 namespace varve::disk {
+namespace {
+
+// True if the list of period shows that none of its timestamps matters for the disk at time.
+bool is_excluded_by_stamped_disks(const meta::ClockErrorPeriod& period, DiskId disk_id,
+                                  WallTime time) {
+  if (!period.has_stamped_disks()) return false;
+  const auto& disks = period.stamped_disks().disks();
+  const auto disk = std::ranges::find(disks, get_value(disk_id), &meta::StampedDiskList::Disk::id);
+  // The period's entries follow one that is later than time.
+  return disk == disks.end() ||
+         (period.begins_at_start() && time < WallTime(Duration(disk->preceding_timestamp_ns())));
+}
+
+}  // namespace
 
 Task<Result<std::vector<AmbiguousInterval>>> read_ambiguous_intervals(meta::MetaStore& meta,
+                                                                      DiskId disk_id,
                                                                       DiskPoint point) {
   std::vector<AmbiguousInterval> intervals;
   const auto* time = std::get_if<WallTime>(&point);
@@ -15,6 +30,7 @@ Task<Result<std::vector<AmbiguousInterval>>> read_ambiguous_intervals(meta::Meta
   VARVE_CO_ASSIGN_OR_RETURN(const meta::ClockErrorRecord record,
                             co_await meta::read_clock_errors(meta));
   for (const meta::ClockErrorPeriod& period : record.periods()) {
+    if (is_excluded_by_stamped_disks(period, disk_id, *time)) continue;
     const WallTime preceding_time{Duration(period.first_time_ns() - 1)};
     // The bound on an open period keeps the differences below from overflowing.
     const WallTime last_time{Duration(period.is_closed() ? period.last_time_ns() : 1LL << 62)};

@@ -16,8 +16,9 @@ struct AmbiguousInterval {
   std::optional<WallTime> verified_until;
 };
 
-// Returns nothing, without a request to etcd, unless point is a time.
+// Returns those of one disk; none, without a request to etcd, unless point is a time.
 Task<Result<std::vector<AmbiguousInterval>>> read_ambiguous_intervals(meta::MetaStore& meta,
+                                                                      DiskId disk_id,
                                                                       DiskPoint point);
 
 // Returns kFailedPrecondition if head, of the disk name, has an entry in one of intervals.

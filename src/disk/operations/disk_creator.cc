@@ -60,6 +60,7 @@ Task<Status> DiskCreator::try_create_disk(NewDisk& disk, DiskRecord& record,
   store::ObjectWriter writer(context_.store, gc_epoch);
   VARVE_CO_ASSIGN_OR_RETURN(history::Checkpoint checkpoint,
                             co_await write_initial_checkpoint(disk, writer));
+  context_.clock.report_stamped_disk(DiskId{record.id()}, WallTime());
   const meta::ClusterTime now = context_.get_cluster_time();
   record.set_size_bytes(checkpoint.size_bytes);
   record.set_created_at_ns(now.wall_time.time_since_epoch().count());

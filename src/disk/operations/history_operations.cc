@@ -3,6 +3,7 @@
 #include "base/safety_rule.h"
 #include "disk/io/attachment_rules.h"
 #include "history/history_queries.h"
+#include "meta/change_time.h"
 #include "meta/gc_epoch.h"
 
 namespace varve::disk {
@@ -39,11 +40,14 @@ Task<Status> publish_entries(OwnedStream& stream, OwnedDisk& disk, meta::ChangeC
   VARVE_CO_ASSIGN_OR_RETURN(NewEntries change, co_await make_entries(publication.get_writer()));
 
   SequenceNumber sequence = disk.unfolded.get_last_sequence();
-  const WallTime timestamp = disk.get_next_timestamp(state.context.get_cluster_time().wall_time);
+  const WallTime timestamp =
+      disk.issue_timestamp(state.context.clock, state.context.runtime.get_monotonic_time());
   for (history::HistoryEntry& entry : change.entries) {
     entry.sequence = sequence = get_next(sequence);
     entry.timestamp = timestamp;
   }
+  VARVE_CO_RETURN_IF_ERROR(convert_retention_error(
+      co_await meta::persist_change_time(state.context.meta, state.context.get_cluster_time())));
   const size_t change_count = change.entries.size();
   history::AttachmentState attachments = disk.attachments.get_state();
   if (change.fences_attachments)

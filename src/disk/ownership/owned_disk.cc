@@ -18,6 +18,14 @@ void OwnedDisk::append_entry(UnfoldedEntry entry) {
   unfolded.append(std::move(entry));
 }
 
+WallTime OwnedDisk::issue_timestamp(const meta::ClusterClock& clock, MonotonicTime now) {
+  if (now >= next_clock_report_time_) {
+    clock.report_stamped_disk(get_id(), last_timestamp_);
+    next_clock_report_time_ = now + meta::stamped_disk_report_interval;
+  }
+  return std::max(clock.get_time(now).wall_time, last_timestamp_);
+}
+
 void OwnedDisk::apply_update(history::HistoryUpdate update) {
   history->apply_update(std::move(update));
   const history::DiskHead& head = history->get_head();

@@ -10,6 +10,7 @@
 #include "disk/io/load_meter.h"
 #include "disk/io/recovered_payloads.h"
 #include "history/disk_history.h"
+#include "meta/cluster_clock.h"
 #include "runtime/semaphore.h"
 
 namespace varve::disk {
@@ -53,7 +54,7 @@ class OwnedDisk {
   // Of the last entry, durable or not.
   WallTime get_last_timestamp() const { return last_timestamp_; }
   // Returns the timestamp for the next entry.
-  WallTime get_next_timestamp(WallTime now) const { return std::max(now, last_timestamp_); }
+  WallTime issue_timestamp(const meta::ClusterClock& clock, MonotonicTime now);
 
   // The caller holds operation_mutex. These have no effect on a closed disk.
   void block_writes() { change_state(DiskState::quiesced); }
@@ -84,6 +85,7 @@ class OwnedDisk {
   DiskState state_ = DiskState::serving;
   bool is_head_changing_ = false;
   WallTime last_timestamp_;
+  MonotonicTime next_clock_report_time_ = MonotonicTime::min();
   std::shared_ptr<const std::set<uint64_t>> live_image_ids_;
 };
 

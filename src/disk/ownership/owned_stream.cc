@@ -152,7 +152,7 @@ SequenceNumber OwnedStream::append_entry(OwnedDisk& disk, log::EntryHeader heade
   header.disk_id = disk.get_id();
   header.disk_epoch = disk.get_epoch();
   header.sequence = get_next(disk.unfolded.get_last_sequence());
-  header.timestamp = disk.get_next_timestamp(state_.context.clock.get_time(now).wall_time);
+  header.timestamp = disk.issue_timestamp(state_.context.clock, now);
   log::AppendedEntry appended = state_.writer->append(header, payload, write_class);
   state_.backlog.add_entry(disk, header, appended.batch_number, now);
   disk.append_entry({header, std::move(appended.payload)});
