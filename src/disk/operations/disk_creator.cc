@@ -7,6 +7,10 @@
 #include "meta/gc_epoch.h"
 
 namespace varve::disk {
+
+namespace {
+constexpr const char* commit_conflict_message = "a collection cycle or a purge intervened";
+}  // namespace
 namespace {
 
 constexpr uint64_t max_disk_size = uint64_t{1} << 50;
@@ -27,9 +31,14 @@ Task<Result<DiskRecord>> DiskCreator::create_disk(NewDisk disk, meta::ChangeClai
   record.set_is_image(disk.is_image);
   record.set_is_temporary(disk.is_temporary);
   *record.mutable_settings() = disk.settings;
+  const auto attempt_creation = [&](bool is_retry) -> Task<Status> {
+    const Status status = co_await try_create_disk(disk, record, claim);
+    // The first attempt can outlast operation_timeout while the source's fold makes progress.
+    if (is_retry || status.message() != commit_conflict_message) co_return status;
+    co_return co_await try_create_disk(disk, record, claim);
+  };
   VARVE_CO_RETURN_IF_ERROR(
-      co_await retry_with_backoff(context_.options.operation_timeout,
-                                  [&](bool) { return try_create_disk(disk, record, claim); }));
+      co_await retry_with_backoff(context_.options.operation_timeout, attempt_creation));
   co_return record;
 }
 
@@ -91,7 +100,7 @@ Task<Status> DiskCreator::try_create_disk(NewDisk& disk, DiskRecord& record,
   if (result.is_applied || result.current_values[1].exists()) co_return Status();
   VARVE_CO_RETURN_IF_ERROR(claim.check_result(result));
   if (result.current_values[0].exists()) co_return make_name_conflict(record.name());
-  co_return absl::AbortedError("a collection cycle or a purge intervened");
+  co_return absl::AbortedError(commit_conflict_message);
 }
 
 }  // namespace varve::disk

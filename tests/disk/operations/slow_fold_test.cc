@@ -1,4 +1,5 @@
 #include "disk/disk_cluster.h"
+#include "meta/gc_epoch.h"
 #include "runtime/combinators.h"
 
 namespace varve::disk {
@@ -34,6 +35,20 @@ TEST(SlowFoldTest, CommandOutlastsAFoldOfFortySeconds) {
 TEST(SlowFoldTest, CommandOutlastsTheTimeoutOfItsRequestToTheOwner) {
   DiskCluster cluster(1, {.operation_timeout = 5s});
   ASSERT_OK(start_slow_fold(cluster, 40s));
+  ASSERT_OK(cluster.create_disk("b", DiskVersion{"a", LatestPoint{}}));
+  EXPECT_OK(cluster.check_contents(1, "b", "first"));
+}
+
+TEST(SlowFoldTest, CloneIsRetriedIfACollectionCycleBeginsDuringItsFold) {
+  DiskCluster cluster;
+  ASSERT_OK(start_slow_fold(cluster, 40s));
+  const auto begin_cycle = [](meta::MetaStore& meta) -> Task<> {
+    co_await sleep_for(10s);
+    meta::Transaction transaction;
+    transaction.put(meta::gc_epoch_key, meta::Revision{}, "");
+    EXPECT_TRUE((co_await meta.commit(std::move(transaction))).value().is_applied);
+  };
+  cluster.get_node(1).get_runtime().spawn(begin_cycle(cluster.get_node(1).get_context().meta));
   ASSERT_OK(cluster.create_disk("b", DiskVersion{"a", LatestPoint{}}));
   EXPECT_OK(cluster.check_contents(1, "b", "first"));
 }
