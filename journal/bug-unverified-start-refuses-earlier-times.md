@@ -12,6 +12,8 @@ For a listed disk, the times from its last write before the outage stay refused,
 
 **Rejected.** Trusting all entries before the outage's start is wrong, since clamped ones are among them. Removing the unverified start would stop all disks for one wrong clock.
 
-**Test.** `StartOnTwoClocksThatAreBehindLeavesEarlierTimesExact`.
+**Left to try.** The list could hold each disk's preceding sequence, which would cap the result for a time before the period's true start. That makes a restore disagree with the timestamps that `disk log` prints, so it was not done.
+
+**Tests.** `StartOnTwoClocksThatAreBehindLeavesEarlierTimesExact`; expected to fail: `DiskThatIsWrittenOnTwoWrongClocksKeepsTheTimesBeforeTheOutage`.
 
 **Cost.** That of the list.
