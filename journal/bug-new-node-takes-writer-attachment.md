@@ -9,11 +9,16 @@
 **Fix.** One rule for any number of connections. The first handshake resumes the writer's attachment, but only provisionally, until the owner accepts a write on it. Every further connection of the process
 names that attachment. The first to write swaps attachments with its holder, or is refused if the attachment has failed. A close does not end it while another connection is open or missing.
 
-**Still open.** If the new node is also removed before the writer returns, the attachment is detached and the writer returns as the newest. The gateway sees the same bytes as from a writer that reconnects,
-reads and is unplugged, and keeping the attachment then was [a bug in plain use](bug-closed-disk-keeps-attachment.md). An attachment that was already fenced is kept.
+**Revised.** If the new node was also removed before the writer returned, the attachment was detached, and the writer returned as the newest. The gateway sees the same bytes as from a writer that reconnects,
+reads and is unplugged, and keeping the attachment then was [a bug in plain use](bug-closed-disk-keeps-attachment.md). The sockets differ, though: an idle QEMU keeps its lost socket open, and closes it just before it reconnects.
+The gateway now records the client's socket, which `sock_diag` shows even after a crash, and [a connection is missing](bug-late-node-escapes-fence.md) at least while that is open.
 
-**Tests.** `test_new_reader_does_not_take_the_attachment_of_the_only_writer`, `test_new_reader_does_not_take_the_fence_of_the_only_writer`, `test_new_reader_does_not_close_the_attachment_of_a_writer_that_has_returned`.
-Expected to fail: `test_new_reader_does_not_close_the_attachment_of_a_missing_writer`.
+**Still open.** A QEMU with a pending request has closed its socket, and waits up to 16 s between attempts. A node that is added and removed in such a pause still ends the attachment. Bytes and sockets are then those of a plain unplug.
+Keeping the fence for 20 s after each close would narrow that, but would fail a disk that is unplugged, restored and plugged in again in that time. A gateway that cannot see the socket, as in another network namespace, has the whole former window.
 
-**Cost.** Two more fields in the attachment file, and two more rewrites of it per reconnection. A swap resumes both attachments. It takes several stores to two replay buffers, and a kill between them can fail those connections (by reading).
+**Tests.** `test_new_reader_does_not_take_the_attachment_of_the_only_writer`, `test_new_reader_does_not_take_the_fence_of_the_only_writer`, `test_new_reader_does_not_close_the_attachment_of_a_writer_that_has_returned`,
+`test_new_reader_does_not_close_the_attachment_of_a_missing_writer`, `test_open_lost_socket_keeps_the_fence_across_gateways`. Expected to fail: `test_new_reader_does_not_close_the_attachment_of_a_writer_between_two_attempts`.
+`test_process_that_closes_its_connections_without_writing_is_detached` now closes its lost sockets before it returns, as QEMU does. With them open, it demanded this bug.
+
+**Cost.** Two more fields in the attachment file, and two more rewrites of it per reconnection. A swap resumes both attachments.
 A reader that returns first to a fenced attachment fails too. Speed was not measured.

@@ -8,8 +8,7 @@ The [README](../README.md#known-issues) lists each with its test. Search this di
 
 | bug | what is left to try |
 |---|---|
-| A second node that returns late escapes the fence | [keeping its attachment](bug-late-node-escapes-fence.md) |
-| A node that is added and removed takes a disconnected writer's fence | [telling it from a clean unplug](bug-new-node-takes-writer-attachment.md) |
+| A node that is added and removed between two attempts to reconnect takes the writer's fence | [a timer](bug-new-node-takes-writer-attachment.md), which would narrow it further |
 | `restore-many` leaves lines applied | a revert that the owner makes conditional; an unconditional one discarded writes, and was undone |
 | Compaction onto three empty directories | [refusing an empty directory](bug-compaction-onto-empty-directories.md) until the operator confirms it, which ends the automatic refill |
 | Three store rollbacks at the health `ok` | `degraded` until a cycle has swept, which is hours after each power loss |
@@ -49,8 +48,7 @@ a gateway's frequent restarts, [collection under frequent faults](bug-collection
 - `disk export` and the nodes each read a limit about once a second. One that is lowered below 35 KiB/s within about 2 s before a purge can be known to the node only, and [the export then fails](bug-export-forgets-rate-limit.md).
 - An export can time out beside a dozen other readers of a disk with a very low rate limit, or if all four of its nodes restart after its state has expired.
 - A restore does not list a direct connection that has never written, so that client can write after it reconnects.
-- A QEMU node that is removed while disconnected keeps its attachment until the process writes or exits, so a restore needs `--force`. A gateway that is killed while two connections exchange an attachment can fail both.
-  A reader that returns after its process has written and closed the disk opens it by name.
+- A resumption drops its attachment's recorded detachment. If a process [whose fence was kept](bug-removed-node-needs-force.md) opens the disk again and only reads, a restore can need `--force` after the next takeover.
 - `node remove` does not protect the fragments of an unresponsive node that left a stripe group because others joined.
 - Three nodes that have each left out a device after one passing fault deny its objects, so reads are `EIO` until they are restarted.
 - A node that keeps losing its marks could keep finished mark tasks ahead of unstarted ones.

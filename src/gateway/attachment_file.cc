@@ -2,8 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <fstream>
 
+#include "gateway/client_socket.h"
 #include "runtime/uring_queue.h"
 
 namespace varve::gateway {
@@ -26,7 +28,7 @@ exports::ExportInfo AttachmentFile::get_info() const {
 }
 
 RequestNumberBounds AttachmentFile::get_number_bounds() const {
-  return {.last_acknowledged = record_.last_acknowledged_number(),
+  return {.last_acknowledged = record_.is_detached() ? 0 : record_.last_acknowledged_number(),
           .last_sent = record_.last_sent_number(),
           .is_violated = record_.are_numbers_violated()};
 }
@@ -52,38 +54,52 @@ void AttachmentFile::save_number_bounds(const RequestNumberBounds& bounds) {
 }
 
 void AttachmentFile::mark_written() {
-  if (record_.has_written()) return;
+  if (record_.has_written() && !record_.awaits_writer()) return;
   record_.set_has_written(true);
+  record_.set_awaits_writer(false);
   write_record();
 }
 
-void AttachmentFile::set_awaits_writer(bool awaits_writer) {
-  record_.set_was_resumed(true);
-  record_.set_awaits_writer(awaits_writer);
-  record_.set_is_retained(false);
-  write_record();
-}
-
-void AttachmentFile::mark_retained() {
+void AttachmentFile::reserve_for_return() {
+  detachment_time.reset();
+  record_.set_awaits_writer(true);
   record_.set_is_retained(true);
   write_record();
 }
 
-void AttachmentFile::set_writer(AttachmentId writer_attachment_id) {
-  record_.set_writer_attachment_id(get_value(writer_attachment_id));
+void AttachmentFile::start_session(const ClientSocket& socket) {
+  *record_.mutable_client_socket() = socket;
+  record_.set_last_acknowledged_number(get_number_bounds().last_acknowledged);
+  record_.set_is_detached(false);
+  record_.set_is_retained(false);
   write_record();
 }
 
-void AttachmentFile::mark_replaced() {
-  record_.set_is_closed(true);
+void AttachmentFile::mark_retained(bool is_lost) {
+  if (is_lost) *record_.add_lost_sockets() = record_.client_socket();
+  record_.set_is_retained(true);
+  next_check_time = MonotonicTime::min();
+  detachment_time = is_lost ? std::nullopt : std::optional(MonotonicTime::min());
   write_record();
 }
 
-bool AttachmentFile::try_mark_closed() {
-  if (record_.has_failed() || record_.is_closed()) return record_.is_closed();
-  record_.set_is_closed(true);
+bool AttachmentFile::try_remove_lost_socket() {
+  const auto socket = std::ranges::find_if_not(record_.lost_sockets(), is_socket_open);
+  if (socket == record_.lost_sockets().end()) return false;
+  record_.mutable_lost_sockets()->erase(socket);
   write_record();
   return true;
+}
+
+void AttachmentFile::mark_detached() {
+  record_.set_is_detached(true);
+  write_record();
+}
+
+void AttachmentFile::mark_closed() {
+  if (record_.is_closed()) return;
+  record_.set_is_closed(true);
+  write_record();
 }
 
 void AttachmentFile::remove() {

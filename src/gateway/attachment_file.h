@@ -25,9 +25,6 @@ class AttachmentFile {
   exports::ExportInfo get_info() const;
   RequestNumberBounds get_number_bounds() const;
   bool is_removed() const { return is_removed_; }
-  // From the client's request for the export until its session starts. It is not stored.
-  bool is_resuming() const { return is_resuming_; }
-  void set_resuming(bool is_resuming) { is_resuming_ = is_resuming; }
   // The connection that uses the attachment, or null.
   GatewayAttachment* get_holder() const { return holder_; }
   void set_holder(GatewayAttachment* holder) { holder_ = holder; }
@@ -36,16 +33,23 @@ class AttachmentFile {
   void save_resumption(const exports::ExportInfo& info, const RequestNumberBounds& bounds,
                        bool has_failed);
   void save_number_bounds(const RequestNumberBounds& bounds);
+  // The first write of its session follows.
   void mark_written();
-  void set_awaits_writer(bool awaits_writer);
-  void mark_retained();
-  void set_writer(AttachmentId writer_attachment_id);
-  // Even if it has failed, since another attachment has taken its place.
-  void mark_replaced();
-  // Returns false if the attachment has failed: its process must not get a new one by closing its
-  // connection and connecting again.
-  bool try_mark_closed();
+  // A handshake that may be a return takes the attachment.
+  void reserve_for_return();
+  void start_session(const ClientSocket& socket);
+  // The session has ended. If is_lost, its client has not closed the connection.
+  void mark_retained(bool is_lost);
+  // Removes one lost socket that is not open. Returns false if there is none.
+  bool try_remove_lost_socket();
+  // Precedes the detachment of a retained attachment.
+  void mark_detached();
+  void mark_closed();
   void remove();
+
+  // When the registry next examines a retained writer, and may detach it. Neither is stored.
+  MonotonicTime next_check_time = MonotonicTime::min();
+  std::optional<MonotonicTime> detachment_time;
 
  private:
   void write_record() const;
@@ -54,7 +58,6 @@ class AttachmentFile {
   AttachmentRecord record_;
   const std::shared_ptr<FileJobQueue> jobs_;
   bool is_removed_ = false;
-  bool is_resuming_ = false;
   GatewayAttachment* holder_ = nullptr;
 };
 

@@ -10,6 +10,7 @@
 #include <csignal>
 #include <fstream>
 
+#include "gateway/client_socket.h"
 #include "gateway/gateway_attachment.h"
 #include "runtime/unix_peer.h"
 
@@ -18,12 +19,16 @@ namespace {
 
 constexpr Duration sweep_interval = 250ms;
 constexpr Duration handshake_poll_interval = 10ms;
+constexpr Duration lost_socket_check_interval = 2s;
+// QEMU closes its socket before it reconnects, and then waits up to 16 s between attempts.
+constexpr Duration return_timeout = 20s;
+
+Duration get_uptime() { return std::chrono::steady_clock::now().time_since_epoch(); }
 
 // Exceeds the request numbers of all earlier gateways, even if they could not write their files: a
 // number is a position in a stream, and no connection receives 16 bytes per nanosecond.
 uint64_t get_request_number_floor() {
-  const Duration uptime = std::chrono::steady_clock::now().time_since_epoch();
-  return (uint64_t{1} << 48) + 16 * static_cast<uint64_t>(uptime / 1ns);
+  return (uint64_t{1} << 48) + 16 * static_cast<uint64_t>(get_uptime() / 1ns);
 }
 
 std::string read_file(const std::string& path) {
@@ -87,9 +92,23 @@ bool is_named(const AttachmentRecord& record, std::string_view export_name) {
          export_name == fmt::format("{}:{:016x}", record.canonical_name(), record.disk_id());
 }
 
-// No other writer fences it, so it must keep its own fence.
-bool is_shared_writer(const AttachmentFile& file) {
-  return file.get_record().has_written() && file.get_record().allows_multiple_connections();
+// A handshake, a detachment or the end of a session is in progress.
+bool is_in_transition(const std::shared_ptr<AttachmentFile>* file) {
+  return (*file)->get_record().is_retained() && !is_suspended(*file);
+}
+
+bool is_unwritten_return(const std::shared_ptr<AttachmentFile>* file) {
+  return (*file)->get_record().awaits_writer() && !(*file)->get_record().is_retained();
+}
+
+bool has_missing_connection(const std::shared_ptr<AttachmentFile>* file) {
+  return !(*file)->get_record().lost_sockets().empty();
+}
+
+bool may_have_open_lost_socket(const std::shared_ptr<AttachmentFile>* file) {
+  return std::ranges::any_of((*file)->get_record().lost_sockets(), [](const ClientSocket& socket) {
+    return socket.inode() == 0 || is_socket_open(socket);
+  });
 }
 
 // Orders a process's attachments of one disk by their claim to be its writer's. Without a write,
@@ -135,6 +154,9 @@ void AttachmentRegistry::load_file(const std::filesystem::path& path) {
   if (!record.ok() || path.has_extension() || record->pid_scope() != pid_scope_)
     return AttachmentFile(path, {}, jobs_).remove();
   record->set_last_sent_number(std::max(record->last_sent_number(), get_request_number_floor()));
+  if (record->writer_attachment_id() != 0 && !record->has_written())
+    record->set_awaits_writer(true);
+  record->clear_writer_attachment_id();
   files_[path] = std::make_shared<AttachmentFile>(path, *std::move(record), jobs_);
 }
 
@@ -153,124 +175,155 @@ std::shared_ptr<AttachmentFile> AttachmentRegistry::open_file(std::string_view p
   record.set_pid_scope(pid_scope_);
   record.set_process_id(process_id);
   record.set_process_start_time(read_start_time(process_id));
+  record.set_created_at_uptime_ns(get_uptime() / 1ns);
   record.set_has_written(bounds.last_acknowledged > 0);  // Under a gateway of an older release.
   file = std::make_shared<AttachmentFile>(path, std::move(record), jobs_);
   file->save_resumption(info, bounds, false);
   return file;
 }
 
-Task<AttachmentRegistry::Reconnection> AttachmentRegistry::find_reconnection(
+// A kill during an exchange leaves two connections, neither of which has written, with the same
+// attachment, and none with the writer's.
+std::shared_ptr<AttachmentFile> AttachmentRegistry::recover_file(
+    std::string_view peer_address, const exports::ExportInfo& info,
+    const RequestNumberBounds& bounds) {
+  std::shared_ptr<AttachmentFile> file = open_file(peer_address, info, bounds);
+  if (file == nullptr || file->get_holder() == nullptr) return file;
+  return *std::ranges::max(list_group(*file), is_less_likely_writer);
+}
+
+Task<std::optional<AttachmentRegistry::Reconnection>> AttachmentRegistry::find_reconnection(
     std::string peer_address, std::string export_name) {
   const pid_t process_id = parse_process_id(peer_address);
   while (true) {
-    close_unused_retained_files();
-    // A copy of a pointer would end the suspension.
-    std::vector<const std::shared_ptr<AttachmentFile>*> candidates;
-    bool is_any_resuming = false;
+    // Of two disks that have had the name, the earlier is deleted, so a return to it fails safely.
+    const AttachmentFile* oldest = nullptr;
     for (const auto& [path, file] : files_) {
       const AttachmentRecord& record = file->get_record();
-      if ((is_suspended(file) || file->is_resuming() || record.was_resumed()) &&
-          record.process_id() == process_id && is_named(record, export_name) &&
-          may_reconnect(record)) {
-        candidates.push_back(&file);
-        is_any_resuming |= file->is_resuming() && !is_suspended(file);
+      if (record.process_id() == process_id && is_named(record, export_name) &&
+          (oldest == nullptr ||
+           record.created_at_uptime_ns() < oldest->get_record().created_at_uptime_ns()) &&
+          may_reconnect(record) && update_group(list_group(*file))) {
+        oldest = file.get();
       }
     }
-    if (candidates.empty()) co_return Reconnection();
-    // The keeper may hold those attachments' connections, and the client may have given up an
-    // earlier handshake that is still running.
-    if (!has_recovery_ended() || is_any_resuming) {
+    if (oldest == nullptr) co_return std::nullopt;
+    const Group group = list_group(*oldest);
+    // The keeper may hold the group's connections, and the client may have given up an earlier
+    // handshake that is still running.
+    if (!has_recovery_ended() || std::ranges::any_of(group, is_in_transition)) {
       co_await sleep_for(handshake_poll_interval);
       continue;
     }
-    const auto& writer = *std::ranges::max(candidates, is_less_likely_writer);
-    Reconnection reconnection;
-    if (is_suspended(writer)) {
-      if (writer->get_record().is_retained()) try_close_suspended_sibling(*writer);
-      writer->set_awaits_writer(true);
-      reconnection.file = writer;
-    } else {
-      reconnection.writer = writer->get_info();
-      reconnection.writer_last_sent = writer->get_number_bounds().last_sent;
-      for (const auto* file : list_siblings(*writer)) {
-        if (is_suspended(*file)) reconnection.file = *file;
+    const AttachmentFile& writer = find_writer(*oldest);
+    Reconnection reconnection{try_acquire_file(writer), writer.get_info(),
+                              writer.get_number_bounds().last_sent};
+    for (const auto* file : group) {
+      // The writer's next write would fence an older attachment.
+      if (reconnection.file == nullptr &&
+          (reconnection.writer.allows_multiple_connections ||
+           (*file)->get_info().attachment_id > reconnection.writer.attachment_id)) {
+        reconnection.file = try_acquire_file(**file);
       }
-      if (reconnection.file != nullptr && is_shared_writer(*reconnection.file))
-        reconnection.writer.reset();
     }
-    if (reconnection.file != nullptr) reconnection.file->set_resuming(true);
+    if (reconnection.file != nullptr) reconnection.file->reserve_for_return();
     co_return reconnection;
   }
 }
 
-std::vector<const std::shared_ptr<AttachmentFile>*> AttachmentRegistry::list_siblings(
-    const AttachmentFile& writer) const {
-  const AttachmentRecord& writer_record = writer.get_record();
-  std::vector<const std::shared_ptr<AttachmentFile>*> siblings;
-  for (const auto& [path, file] : files_) {
-    const AttachmentRecord& record = file->get_record();
-    if (file.get() != &writer && record.process_id() == writer_record.process_id() &&
-        record.disk_id() == writer_record.disk_id() && may_reconnect(record) &&
-        (is_suspended(file) || file->is_resuming() ||
-         record.writer_attachment_id() == writer_record.attachment_id())) {
-      siblings.push_back(&file);
+AttachmentRegistry::Group AttachmentRegistry::list_group(const AttachmentFile& file) const {
+  const AttachmentRecord& record = file.get_record();
+  Group group;
+  for (auto entry = files_.lower_bound(get_path(DiskId{record.disk_id()}, AttachmentId{}));
+       entry != files_.end() && entry->second->get_record().disk_id() == record.disk_id();
+       ++entry) {
+    const AttachmentRecord& other = entry->second->get_record();
+    if (&other == &record || (other.process_id() == record.process_id() && may_reconnect(other) &&
+                              !entry->second->is_removed())) {
+      group.push_back(&entry->second);
     }
   }
-  return siblings;
+  return group;
 }
 
-bool AttachmentRegistry::try_close_suspended_sibling(const AttachmentFile& writer) {
-  for (const auto* file : list_siblings(writer)) {
-    if (!has_recovery_ended() || !is_suspended(*file)) continue;
-    (*file)->mark_replaced();
+bool AttachmentRegistry::update_group(const Group& group) {
+  for (const auto* file : group) {
+    if (!is_suspended(*file) || (*file)->get_record().is_retained()) continue;
+    if (!has_recovery_ended()) return true;  // The keeper may hold its connection.
+    (*file)->mark_retained(/*is_lost=*/true);
+  }
+  if (std::ranges::any_of(group, has_missing_connection) ||
+      std::ranges::any_of(group, is_unwritten_return) ||
+      (*std::ranges::max(group, is_less_likely_writer))->get_record().has_failed()) {
     return true;
+  }
+  for (const auto* file : group) {
+    if (has_recovery_ended() && is_suspended(*file)) (*file)->mark_closed();
   }
   return false;
 }
 
-void AttachmentRegistry::close_unused_retained_files() {
-  for (const auto& [path, file] : files_) {
-    if (file->get_record().is_retained() && list_siblings(*file).empty()) file->try_mark_closed();
+void AttachmentRegistry::record_return(const AttachmentFile& file) {
+  for (const auto* member : list_group(file)) {
+    if ((*member)->try_remove_lost_socket()) return;
   }
 }
 
 bool AttachmentRegistry::try_close_file(AttachmentFile& file) {
-  if (!file.get_record().awaits_writer() || list_siblings(file).empty())
-    return file.try_mark_closed();
-  // Either file stands for a missing connection from now on, or an open one may still write.
-  if (!try_close_suspended_sibling(file)) file.mark_retained();
-  return false;
-}
-
-void AttachmentRegistry::confirm_writer(AttachmentFile& file) {
-  file.set_awaits_writer(false);
-  for (const auto* sibling : list_siblings(file)) {
-    if (has_recovery_ended() && is_suspended(*sibling) && !is_shared_writer(**sibling))
-      (*sibling)->mark_replaced();
+  if (may_reconnect(file.get_record())) {
+    file.mark_retained(/*is_lost=*/false);
+    if (update_group(list_group(file))) return false;
   }
+  file.mark_closed();
+  return true;
 }
 
-const AttachmentFile* AttachmentRegistry::find_file(DiskId disk_id,
-                                                    AttachmentId attachment_id) const {
-  const auto entry = files_.find(get_path(disk_id, attachment_id));
-  if (entry == files_.end() || entry->second->get_record().is_closed()) return nullptr;
-  return entry->second.get();
+const AttachmentFile& AttachmentRegistry::find_writer(const AttachmentFile& file) const {
+  return **std::ranges::max(list_group(file), is_less_likely_writer);
 }
 
-std::shared_ptr<AttachmentFile> AttachmentRegistry::try_acquire_file(DiskId disk_id,
-                                                                     AttachmentId attachment_id) {
-  if (find_file(disk_id, attachment_id) == nullptr) return nullptr;
-  const std::shared_ptr<AttachmentFile>& file = files_.at(get_path(disk_id, attachment_id));
-  return is_suspended(file) ? file : nullptr;
+std::shared_ptr<AttachmentFile> AttachmentRegistry::try_acquire_file(const AttachmentFile& file) {
+  const exports::ExportInfo info = file.get_info();
+  const std::shared_ptr<AttachmentFile>& pointer =
+      files_.at(get_path(info.disk_id, info.attachment_id));
+  return is_suspended(pointer) && file.get_record().is_retained() ? pointer : nullptr;
+}
+
+// The fence needs only the file. So a restore needs --force only while the writer may be running.
+void AttachmentRegistry::detach_retained_writer(const std::shared_ptr<AttachmentFile>& file) {
+  const AttachmentRecord& record = file->get_record();
+  const MonotonicTime now = router_.get_runtime().get_monotonic_time();
+  if (!record.has_written() || record.is_detached() || now < file->next_check_time) return;
+  file->next_check_time = now + lost_socket_check_interval;
+  const Group group = list_group(*file);
+  // A connection that has written and then closed was the writer, unless the disk has several.
+  const bool has_writer_closed = !record.awaits_writer() && !record.allows_multiple_connections() &&
+                                 file->detachment_time == MonotonicTime::min();
+  if (!has_writer_closed && (std::ranges::any_of(group, may_have_open_lost_socket) ||
+                             std::ranges::any_of(group, is_unwritten_return))) {
+    return file->detachment_time.reset();
+  }
+  file->detachment_time = file->detachment_time.value_or(now + return_timeout);
+  if (now < *file->detachment_time) return;
+  file->mark_detached();
+  router_.detach(nullptr, GatewayAttachment::make_resumption_choice(file->get_info()),
+                 [held_file = file] {});
 }
 
 Task<> AttachmentRegistry::detach_abandoned_attachments() {
   co_await recovery_end_.wait_for_value();
   while (true) {
     std::erase_if(files_, [](const auto& entry) { return entry.second->is_removed(); });
-    close_unused_retained_files();
     for (const auto& [path, file] : files_) {
-      if (!is_suspended(file) || may_reconnect(file->get_record())) continue;
+      if (!is_suspended(file)) continue;
+      if (may_reconnect(file->get_record())) {
+        if (update_group(list_group(*file))) detach_retained_writer(file);
+        continue;
+      }
+      if (file->get_record().is_detached()) {
+        file->remove();
+        continue;
+      }
       spdlog::info("detaching export={}, whose client is gone", file->get_info().canonical_name);
       router_.detach(nullptr, GatewayAttachment::make_resumption_choice(file->get_info()),
                      [held_file = file] { held_file->remove(); });

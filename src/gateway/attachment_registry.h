@@ -8,19 +8,20 @@
 namespace varve::gateway {
 
 // The files of a gateway's attachments (docs/formats/gateway.md). One that no caller holds is
-// suspended: it awaits the next connection of its process, and is detached once none can come.
+// suspended. The files of one process and disk are a group, and the attachment of the group's last
+// writer is its fence.
 //
-// The connections of one process cannot be told apart. The first to return resumes the attachment
-// of its last writer, and the later ones are bound to that attachment's disk and fence. Until the
-// owner accepts a write on it, the first of them to write takes it, and none can close it for the
-// others.
+// Invariant: a connection that may be the return of a lost one writes only while that fence holds.
+// A lost connection is missing until its client has closed its socket and a further connection has
+// arrived. A group is unsettled while one is missing, while one that may be a return has not
+// written, and once a return has found the fence failed. Then every handshake may be a return, and
+// no file of the group ends.
 // Thread: the event loop of router.
 class AttachmentRegistry {
  public:
   struct Reconnection {
-    std::shared_ptr<AttachmentFile> file;  // Was suspended, and has is_resuming. May be null.
-    // The attachment of the process's writer, unless file is to be resumed as a writer's.
-    std::optional<exports::ExportInfo> writer;
+    std::shared_ptr<AttachmentFile> file;  // A suspended attachment to resume. May be null.
+    exports::ExportInfo writer;
     uint64_t writer_last_sent = 0;
   };
 
@@ -28,32 +29,41 @@ class AttachmentRegistry {
   AttachmentRegistry(GatewayRouter& router, const std::filesystem::path& state_directory,
                      const std::string& keeper_name);
 
-  // Says that open_file has been called for every connection that the keeper held.
+  // Says that recover_file has been called for every connection that the keeper held.
   void end_recovery();
   bool has_recovery_ended() const { return recovery_end_.is_ready(); }
   // Returns the attachment's file, which it creates if necessary, or null if none is of use.
   std::shared_ptr<AttachmentFile> open_file(std::string_view peer_address,
                                             const exports::ExportInfo& info,
                                             const RequestNumberBounds& bounds);
-  Task<Reconnection> find_reconnection(std::string peer_address, std::string export_name);
+  // Like open_file, for a connection that the keeper held. The result can be another attachment's.
+  std::shared_ptr<AttachmentFile> recover_file(std::string_view peer_address,
+                                               const exports::ExportInfo& info,
+                                               const RequestNumberBounds& bounds);
+  // Returns nothing if the handshake cannot be a return.
+  Task<std::optional<Reconnection>> find_reconnection(std::string peer_address,
+                                                      std::string export_name);
+  // The handshake that may be a return has completed on file.
+  void record_return(const AttachmentFile& file);
   // The connection of file has closed. Returns false if the attachment must be kept.
   bool try_close_file(AttachmentFile& file);
-  // The owner has accepted a write on file, so its missing siblings are readers, unless they
-  // have written to a shared disk.
-  void confirm_writer(AttachmentFile& file);
-  // Returns null if the attachment has been closed.
-  const AttachmentFile* find_file(DiskId disk_id, AttachmentId attachment_id) const;
-  // Returns null unless the attachment is suspended.
-  std::shared_ptr<AttachmentFile> try_acquire_file(DiskId disk_id, AttachmentId attachment_id);
+  // Returns the fence of the group of file, which may be file itself.
+  const AttachmentFile& find_writer(const AttachmentFile& file) const;
+  // Returns null unless file is suspended.
+  std::shared_ptr<AttachmentFile> try_acquire_file(const AttachmentFile& file);
 
  private:
+  // A copy of a shared_ptr would end the suspension.
+  using Group = std::vector<const std::shared_ptr<AttachmentFile>*>;
+
   std::filesystem::path get_path(DiskId disk_id, AttachmentId attachment_id) const;
   void load_file(const std::filesystem::path& path);
-  // Returns the other attachments of the process and disk that are suspended or bound to writer.
-  std::vector<const std::shared_ptr<AttachmentFile>*> list_siblings(
-      const AttachmentFile& writer) const;
-  bool try_close_suspended_sibling(const AttachmentFile& writer);
-  void close_unused_retained_files();
+  // Includes file, and no other file that is closed.
+  Group list_group(const AttachmentFile& file) const;
+  // Records the lost connections, and closes the suspended files if the group is settled. Returns
+  // true if it is unsettled.
+  bool update_group(const Group& group);
+  void detach_retained_writer(const std::shared_ptr<AttachmentFile>& file);
   Task<> detach_abandoned_attachments();
 
   GatewayRouter& router_;

@@ -28,6 +28,16 @@ bool is_attachment_failure(const Status& status) {
   return absl::IsPermissionDenied(status) || absl::IsNotFound(status) || absl::IsDataLoss(status);
 }
 
+// The handshake succeeds, since QEMU would repeat a refused one, and block its requests, until
+// reconnect-delay ends.
+Status make_failed_return_error(const Status& status) {
+  return make_error(
+      status.code(), "this connection may be the return of one that its process has lost; {}: {}",
+      absl::IsNotFound(status) ? "close all of its connections to this name to open another disk"
+                               : "restart the process to attach the disk again",
+      std::string(status.message()));
+}
+
 // It is not the client that lacks TLS.
 Status make_credential_error(const Status& status) {
   return make_error(StatusCode::kPermissionDenied, "the cluster refused the gateway: {}", status);
@@ -63,19 +73,24 @@ Task<Status> Gateway::start_session(nbd::NbdConnection& connection, nbd::ExportC
     auto& gateway_attachment = static_cast<GatewayAttachment&>(attachment);
     buffer->continue_numbers(gateway_attachment.get_number_bounds());
     gateway_attachment.set_replay_buffer(*buffer);
+    gateway_attachment.start_session(
+        *static_cast<ReplayingSocket&>(connection.get_socket()).get_descriptor(), false);
   }
   co_return co_await run_session(connection, std::move(choice), attachment);
 }
 
 Task<> Gateway::resume_session(std::unique_ptr<ReplayingSocket> socket) {
   ReplayBuffer& buffer = socket->get_buffer();
-  const bool has_closed = has_event(*socket->get_descriptor(), 0);
+  const SharedDescriptor descriptor = socket->get_descriptor();
+  const bool has_closed = has_event(*descriptor, 0);
   nbd::NbdConnection connection(std::move(socket));
+  std::shared_ptr<AttachmentFile> file = registry_->recover_file(
+      connection.get_socket().get_peer_address(), buffer.get_info(), buffer.get_number_bounds());
+  if (file != nullptr)
+    buffer.set_attachment(file->get_info().attachment_id, file->get_info().resumption_secret);
   GatewayAttachment attachment(router_, buffer.get_info(), {}, {}, buffer.get_server_address());
   attachment.set_replay_buffer(buffer);
-  attachment.set_file(*registry_,
-                      registry_->open_file(connection.get_socket().get_peer_address(),
-                                           buffer.get_info(), buffer.get_number_bounds()));
+  attachment.set_file(*registry_, std::move(file));
   // The pending writes of a closed connection must not be applied now. The destructor detaches.
   if (has_closed) {
     // A TCP connection may have timed out under a running writer.
@@ -84,13 +99,13 @@ Task<> Gateway::resume_session(std::unique_ptr<ReplayingSocket> socket) {
         !buffer.get_info().is_read_only);
     co_return;
   }
+  attachment.start_session(*descriptor, true);
   (co_await run_session(connection, buffer.get_choice(), attachment)).IgnoreError();
 }
 
 Task<Status> Gateway::run_session(nbd::NbdConnection& connection, nbd::ExportChoice choice,
                                   exports::Attachment& attachment) {
   auto& gateway_attachment = static_cast<GatewayAttachment&>(attachment);
-  gateway_attachment.start_session();
   if (!connection.get_socket().get_peer_address().starts_with(unix_peer_prefix))
     gateway_attachment.limit_probes();
   choice.extension.reset();
@@ -142,12 +157,12 @@ Task<Result<exports::AttachResult>> Gateway::attach(exports::AttachRequest reque
   // As a new attachment, a process that reconnects would escape its fence, and fence the
   // destination of its migration.
   if (registry_) {
-    AttachmentRegistry::Reconnection reconnection =
+    std::optional<AttachmentRegistry::Reconnection> reconnection =
         co_await registry_->find_reconnection(request.client_address, request.export_name);
-    if (reconnection.writer)
-      co_return co_await attach_beside_writer(request.client_address, std::move(reconnection));
-    if (reconnection.file != nullptr)
-      co_return co_await resume_attachment(std::move(reconnection.file));
+    if (reconnection && reconnection->file != nullptr)
+      co_return co_await resume_attachment(*std::move(reconnection));
+    if (reconnection)
+      co_return co_await attach_beside_writer(request.client_address, *std::move(reconnection));
   }
   Result<nbd::OpenedExport> opened =
       co_await router_.open_export(GatewayAttachment::make_choice(request.export_name), false);
@@ -162,50 +177,34 @@ Task<Result<exports::AttachResult>> Gateway::attach(exports::AttachRequest reque
 
 Task<Result<exports::AttachResult>> Gateway::attach_beside_writer(
     std::string client_address, AttachmentRegistry::Reconnection reconnection) {
-  const exports::ExportInfo& writer = *reconnection.writer;
-  const std::shared_ptr<AttachmentFile> former = std::move(reconnection.file);
   const RequestNumberBounds bounds{.last_sent = reconnection.writer_last_sent};
-  exports::ExportInfo info = former != nullptr ? former->get_info() : writer;
-  // A resumption needs no etcd, but the writer's next write would fence an older attachment.
-  Result<nbd::OpenedExport> opened = absl::NotFoundError("no attachment to resume");
-  if (info.attachment_id > writer.attachment_id && !former->get_record().has_written()) {
-    opened = co_await router_.open_export(GatewayAttachment::make_resumption_choice(info), false);
-    if (opened.ok()) opened->info.resumption_secret = info.resumption_secret;
-  }
-  if (is_attachment_failure(opened.status())) {
-    opened = co_await router_.open_export(GatewayAttachment::make_choice(fmt::format(
-                                              "{}:{:016x}", writer.canonical_name, writer.disk_id)),
-                                          false);
-  }
-  const Status status = opened.status();
-  if (absl::IsUnauthenticated(status)) co_return make_credential_error(status);
+  exports::ExportInfo info = reconnection.writer;
+  Result<nbd::OpenedExport> opened = co_await router_.open_export(
+      GatewayAttachment::make_choice(fmt::format("{}:{:016x}", info.canonical_name, info.disk_id)),
+      false);
+  if (absl::IsUnauthenticated(opened.status())) co_return make_credential_error(opened.status());
   std::unique_ptr<GatewayAttachment> attachment;
-  if (status.ok()) {
-    info = opened->info;
-    attachment = std::make_unique<GatewayAttachment>(router_, info, *std::move(opened), bounds);
-  } else {
-    // QEMU would repeat a refused handshake, and block its requests, until reconnect-delay ends.
-    if (former != nullptr ? !is_attachment_failure(status) : !absl::IsNotFound(status))
-      co_return status;
+  if (absl::IsNotFound(opened.status())) {
     // The disk is deleted, so the id only names this connection's file. It requires a secret,
     // which is wrong, in case the disk is undeleted.
-    if (former == nullptr) {
-      const Duration uptime = router_.get_runtime().get_monotonic_time().time_since_epoch();
-      info.attachment_id = AttachmentId{(static_cast<uint32_t>(uptime / 1us) << 1) | 0x80000001U};
-    }
-    attachment =
-        std::make_unique<GatewayAttachment>(router_, info, std::nullopt, bounds, "", status);
+    const Duration uptime = router_.get_runtime().get_monotonic_time().time_since_epoch();
+    info.attachment_id = AttachmentId{(static_cast<uint32_t>(uptime / 1us) << 1) | 0x80000001U};
+    attachment = std::make_unique<GatewayAttachment>(router_, info, std::nullopt, bounds, "",
+                                                     make_failed_return_error(opened.status()));
+  } else {
+    VARVE_CO_RETURN_IF_ERROR(opened.status());
+    info = opened->info;
+    attachment = std::make_unique<GatewayAttachment>(router_, info, *std::move(opened), bounds);
   }
   std::shared_ptr<AttachmentFile> file = registry_->open_file(client_address, info, bounds);
-  if (file != nullptr) file->set_writer(writer.attachment_id);
-  if (former != nullptr && former != file) former->mark_replaced();
+  if (file != nullptr) file->reserve_for_return();
   attachment->set_file(*registry_, std::move(file));
-  attachment->set_suspended(former != nullptr);  // Until a session has run.
   co_return std::move(attachment);
 }
 
 Task<Result<exports::AttachResult>> Gateway::resume_attachment(
-    std::shared_ptr<AttachmentFile> file) {
+    AttachmentRegistry::Reconnection reconnection) {
+  std::shared_ptr<AttachmentFile> file = std::move(reconnection.file);
   exports::ExportInfo info = file->get_info();
   RequestNumberBounds bounds = file->get_number_bounds();
   Result<nbd::OpenedExport> opened =
@@ -214,14 +213,15 @@ Task<Result<exports::AttachResult>> Gateway::resume_attachment(
   const Status status = opened.ok() ? check_request_number(bounds, opened->info) : opened.status();
   std::unique_ptr<GatewayAttachment> attachment;
   if (is_attachment_failure(status)) {
-    // QEMU would repeat a refused handshake, and block its requests, until reconnect-delay ends.
-    attachment =
-        std::make_unique<GatewayAttachment>(router_, info, std::nullopt, bounds, "", status);
+    attachment = std::make_unique<GatewayAttachment>(router_, info, std::nullopt, bounds, "",
+                                                     make_failed_return_error(status));
   } else {
     VARVE_CO_RETURN_IF_ERROR(status);
     // An older owner or relay reports no secret.
     opened->info.resumption_secret = info.resumption_secret;
     info = opened->info;
+    // Its first write may take the writer's attachment.
+    bounds.last_sent = std::max(bounds.last_sent, reconnection.writer_last_sent);
     attachment = std::make_unique<GatewayAttachment>(router_, info, *std::move(opened), bounds);
   }
   // The name of a deleted disk is free for another once the client has closed this connection.

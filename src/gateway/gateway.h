@@ -37,10 +37,12 @@ class Gateway : private exports::ExportProvider {
   Task<Status> run_session(nbd::NbdConnection& connection, nbd::ExportChoice choice,
                            exports::Attachment& attachment);
   Task<Status> close_connections(std::string export_name);
-  // Opens a further connection of a process that has reconnected, on the same disk.
+  // These serve a handshake that may be a return: with a new attachment of the same disk, or with
+  // the suspended one.
   Task<Result<exports::AttachResult>> attach_beside_writer(
       std::string client_address, AttachmentRegistry::Reconnection reconnection);
-  Task<Result<exports::AttachResult>> resume_attachment(std::shared_ptr<AttachmentFile> file);
+  Task<Result<exports::AttachResult>> resume_attachment(
+      AttachmentRegistry::Reconnection reconnection);
 
   Task<Result<exports::AttachResult>> attach(exports::AttachRequest request) override;
   Task<Result<exports::ExportInfo>> describe_export(std::string export_name) override;

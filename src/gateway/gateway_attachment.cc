@@ -4,6 +4,7 @@
 
 #include "base/metrics.h"
 #include "base/safety_rule.h"
+#include "gateway/client_socket.h"
 
 namespace varve::gateway {
 namespace {
@@ -78,11 +79,10 @@ GatewayAttachment::~GatewayAttachment() {
   router_.get_serial_writer().record_completion(writes_.size());
   if (!final_error_.ok()) router_.get_metrics().failed_attachment_count.Decrement();
   if (file_ != nullptr && file_->get_holder() == this) file_->set_holder(nullptr);
-  if (is_suspended_) {
+  if (is_suspended_ || !try_close_file()) {
     if (file_ != nullptr) file_->save_number_bounds(*number_bounds_);
     return;
   }
-  if (!try_close_file()) return;
   const auto remove_file = [file = file_] {
     if (file != nullptr) file->remove();
   };
@@ -94,57 +94,84 @@ GatewayAttachment::~GatewayAttachment() {
   }
 }
 
-void GatewayAttachment::start_session() {
-  if (file_ != nullptr) file_->set_resuming(false);
+void GatewayAttachment::start_session(const FileDescriptor& socket, bool is_resumed) {
+  if (file_ == nullptr || info_.is_read_only) return;
+  client_socket_ = identify_client_socket(socket);
+  file_->start_session(client_socket_);
+  if (!is_resumed && file_->get_record().awaits_writer()) registry_->record_return(*file_);
 }
 
 // The end of the output follows, after which the next gateway would not learn of this.
 void GatewayAttachment::detach() { try_close_file(); }
 
 bool GatewayAttachment::try_close_file() {
-  if (!is_file_closed_) is_file_closed_ = file_ == nullptr || registry_->try_close_file(*file_);
-  return *is_file_closed_;
+  if (file_ != nullptr && !is_file_closed_) is_file_closed_ = registry_->try_close_file(*file_);
+  return is_file_closed_.value_or(true);
 }
 
 bool GatewayAttachment::try_prepare_first_write() {
   if (is_first_write_prepared_ || file_ == nullptr || !final_error_.ok()) return true;
-  const AttachmentId writer_id{file_->get_record().writer_attachment_id()};
-  const AttachmentFile* const writer =
-      file_->get_record().has_written() ? nullptr : registry_->find_file(info_.disk_id, writer_id);
-  if (writer != nullptr) {
-    if (!registry_->has_recovery_ended()) return false;
-    const GatewayAttachment* const holder = writer->get_holder();
-    if (writer->get_record().has_failed() ||
-        (writer->get_record().awaits_writer() && holder != nullptr && !holder->final_error_.ok())) {
-      write_refusal_ = make_error(StatusCode::kPermissionDenied,
-                                  "attachment_id={:#x} of this process has failed", writer_id);
-      return is_first_write_prepared_ = true;
-    }
-    if (!try_take_attachment(*writer)) return false;
-  }
+  if (file_->get_record().awaits_writer() && &registry_->find_writer(*file_) != file_.get())
+    return false;
   file_->mark_written();
   return is_first_write_prepared_ = true;
 }
 
-// Returns false while it is unknown whether writer is fenced. Leaves writer to a connection that
-// has written on it, since that has used higher numbers.
+// This connection may be a return, and its own attachment may be newer than a fence. It writes on
+// the writer's, which also does not fence a migration's destination, or else checks that one.
+Task<> GatewayAttachment::prepare_first_write() {
+  while (!try_prepare_first_write()) {
+    const AttachmentFile& writer = registry_->find_writer(*file_);
+    if (registry_->has_recovery_ended() && !can_take_attachment(writer)) {
+      write_refusal_ = co_await check_fence(writer.get_info());
+      if (write_refusal_.ok()) file_->mark_written();
+      is_first_write_prepared_ = true;
+    } else if (!registry_->has_recovery_ended() || !try_take_attachment(writer)) {
+      co_await sleep_for(first_write_poll_interval);
+    }
+  }
+}
+
+// A connection that holds the writer's attachment loses it to this resumption, and resumes it
+// again.
+Task<Status> GatewayAttachment::check_fence(exports::ExportInfo writer) {
+  const Result<nbd::OpenedExport> opened = co_await router_.resume_after_restart(
+      make_resumption_choice(writer),
+      route_.server != nullptr ? route_.server->get_address() : former_address_);
+  if (opened.ok()) co_return Status();
+  const Status status = make_error(
+      opened.status().code(),
+      "this connection may be the return of one that its process has lost; close the process's "
+      "connections to this disk before it opens another, or restart it: {}",
+      std::string(opened.status().message()));
+  spdlog::error("refusing writes of export={} reason=\"{}\"", info_.canonical_name, status);
+  co_return status;
+}
+
+// The owner would skip this connection's writes after others with higher numbers.
+bool GatewayAttachment::can_take_attachment(const AttachmentFile& writer) const {
+  if (info_.allows_multiple_connections || writer.get_record().has_failed()) return false;
+  const GatewayAttachment* const holder = writer.get_holder();
+  if (holder == nullptr)
+    return writer.get_record().last_acknowledged_number() <= number_bounds_->last_sent;
+  return writer.get_record().awaits_writer() && holder->final_error_.ok() &&
+         holder->number_bounds_->last_sent <= number_bounds_->last_sent;
+}
+
+// Returns false while writer is being resumed, closed or detached.
 bool GatewayAttachment::try_take_attachment(const AttachmentFile& writer) {
-  if (auto file = registry_->try_acquire_file(info_.disk_id, writer.get_info().attachment_id)) {
-    if (file->get_number_bounds().last_acknowledged > number_bounds_->last_sent) return true;
-    file->set_awaits_writer(true);
-    file->set_resuming(false);
-    exchange_attachment(std::move(file))->mark_replaced();  // The registry detaches it.
+  if (auto file = registry_->try_acquire_file(writer)) {
+    exchange_attachment(std::move(file))->mark_retained(/*is_lost=*/false);
+    file_->start_session(client_socket_);
     return true;
   }
-  if (!writer.get_record().awaits_writer()) return true;
   GatewayAttachment* const holder = writer.get_holder();
-  if (holder == nullptr || writer.is_resuming() || !holder->is_connection_usable_ ||
-      holder->is_first_write_prepared_ || holder->is_file_closed_.has_value()) {
+  if (holder == nullptr || writer.get_record().is_retained() || !holder->is_connection_usable_)
     return false;
-  }
-  if (holder->number_bounds_->last_acknowledged > number_bounds_->last_sent) return true;
   // In this order, a kill never leaves two connections with the attachment that has writes.
   exchange_attachment(holder->exchange_attachment(file_));
+  holder->file_->start_session(holder->client_socket_);
+  file_->start_session(client_socket_);
   return true;
 }
 
@@ -154,6 +181,8 @@ std::shared_ptr<AttachmentFile> GatewayAttachment::exchange_attachment(
   is_connection_usable_ = false;
   info_.attachment_id = file->get_info().attachment_id;
   info_.resumption_secret = file->get_info().resumption_secret;
+  // Zero is true of both attachments, wherever a kill interrupts these stores.
+  number_bounds_->last_acknowledged = 0;
   if (replay_buffer_ != nullptr)
     replay_buffer_->set_attachment(info_.attachment_id, info_.resumption_secret);
   number_bounds_->last_acknowledged = file->get_number_bounds().last_acknowledged;
@@ -173,7 +202,7 @@ bool GatewayAttachment::try_admit(bool is_write, uint64_t payload_size) {
 }
 
 Task<Status> GatewayAttachment::admit(bool is_write, uint64_t payload_size) {
-  while (is_write && !try_prepare_first_write()) co_await sleep_for(first_write_poll_interval);
+  if (is_write) co_await prepare_first_write();
   while (!try_admit(is_write, payload_size)) co_await has_completed_write_.wait();
   co_return Status();
 }
@@ -182,7 +211,7 @@ Result<SequenceNumber> GatewayAttachment::submit_write(const exports::WriteReque
   const bool is_replayed = replay_buffer_ != nullptr && replay_buffer_->is_replayed(request.cookie);
   if (is_replayed) VARVE_RETURN_IF_ERROR(replay_buffer_->get_refusal(request.cookie));
   VARVE_RETURN_IF_ERROR(get_write_outcome(final_error_, is_replayed));
-  VARVE_RETURN_IF_ERROR(write_refusal_);
+  VARVE_RETURN_IF_ERROR(get_write_outcome(write_refusal_, is_replayed));
   last_write_number_ = replay_buffer_ != nullptr ? request.cookie : last_write_number_ + 1;
   pending_payload_size_ += request.payload.size();
   writes_.push_back({.request = {get_command(request.operation), 0, request.offset, request.length,
@@ -286,8 +315,6 @@ void GatewayAttachment::handle_write_reply(PendingWrite& write, const Status& st
   // The owner ignores everything that follows a refused write on its connection.
   if (!status.ok()) abandon_connection();
   if (absl::IsUnavailable(status)) return;
-  if (file_ != nullptr && file_->get_record().awaits_writer() && !absl::IsPermissionDenied(status))
-    registry_->confirm_writer(*file_);
   // The next write is probably refused too, which would restart these queries again.
   if (!status.ok()) last_awaited_query_cookie_ = last_query_cookie_;
   router_.get_metrics().writes.record_reply(record_reply() - write.start_time,
@@ -492,8 +519,10 @@ Task<> GatewayAttachment::maintain_connection() {
     final_error_ = opened.ok() ? check_resumed_export(opened->info) : opened.status();
     if (final_error_.ok()) {
       // The replay buffer of an older release does not say whether its client has written.
-      if (file_ != nullptr && opened->info.last_request_number.value_or(0) > 0)
+      if (file_ != nullptr && !file_->get_record().has_written() &&
+          opened->info.last_request_number.value_or(0) > 0) {
         file_->mark_written();
+      }
       spdlog::info("resumed export={} address={} resent_count={}", info_.canonical_name,
                    opened->address, pending_request_count_);
       router_.get_metrics().resumption_count.Increment();

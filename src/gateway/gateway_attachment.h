@@ -48,7 +48,8 @@ class GatewayAttachment : public exports::Attachment {
     file_ = std::move(file);
     if (file_ != nullptr) file_->set_holder(this);
   }
-  void start_session();
+  // is_resumed means that an earlier gateway has served the connection.
+  void start_session(const FileDescriptor& socket, bool is_resumed);
   // Each probe of the client takes a byte of its next reply, as on TCP.
   void limit_probes() { has_limited_probes_ = true; }
   // The destructor does not detach a suspended attachment, since its client may reconnect.
@@ -83,8 +84,11 @@ class GatewayAttachment : public exports::Attachment {
     Future<Result<nbd::NbdReply>> reply;
   };
 
-  // Returns false if the first write must wait.
+  // Returns false if the first write needs prepare_first_write.
   bool try_prepare_first_write();
+  Task<> prepare_first_write();
+  Task<Status> check_fence(exports::ExportInfo writer);
+  bool can_take_attachment(const AttachmentFile& writer) const;
   bool try_take_attachment(const AttachmentFile& writer);
   // Returns the former file.
   std::shared_ptr<AttachmentFile> exchange_attachment(std::shared_ptr<AttachmentFile> file);
@@ -125,9 +129,10 @@ class GatewayAttachment : public exports::Attachment {
   ReplayBuffer* replay_buffer_ = nullptr;
   AttachmentRegistry* registry_ = nullptr;
   std::shared_ptr<AttachmentFile> file_;
+  ClientSocket client_socket_;
   bool is_first_write_prepared_ = false;
   std::optional<bool> is_file_closed_;  // Set once the client has closed the connection.
-  Status write_refusal_;                // Another connection has found the process's writer fenced.
+  Status write_refusal_;                // The fence of the process has failed.
   Status final_error_;
   bool is_suspended_ = false;
   Future<Status> close_reason_;

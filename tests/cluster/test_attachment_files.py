@@ -4,7 +4,9 @@ directory."""
 import contextlib
 import errno
 import os
+import pathlib
 import signal
+import struct
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
@@ -13,8 +15,9 @@ import pytest
 from local_cluster import MEBIBYTE, wait_until
 from nbd_client import DISCONNECT, WRITE, NbdClient, NbdError, encode_request, read_export
 from secured_cluster import NODE_COUNT, SecuredCluster
-from test_client_reconnection import lose_connections, reconnect_disk, restart_gateway, try_write
-from test_gateway_restart import count_descriptors, list_keeper_pids
+from test_client_reconnection import (assert_restore_needs_force, lose_connections, reconnect_disk,
+                                      restart_gateway, try_write)
+from test_gateway_restart import count_descriptors, list_keeper_pids, read_gateway_logs
 
 
 def end_connections(cluster, address, cause):
@@ -36,6 +39,11 @@ def restart_gateway_of_two_connections(cluster, address):
 def close_connection(client):
     client.socket.sendall(encode_request(DISCONNECT, 0, 0))
     assert client.socket.recv(1) == b""
+
+
+def wait_until_restored_without_force(cluster):
+    wait_until(lambda: cluster.run("disk", "restore", "disk", "--sequence", 0, "--in-place",
+                                   check=False).returncode == 0, "a restore needed no --force")
 
 
 def open_connections(stack, address, is_reader_first):
@@ -183,10 +191,10 @@ def test_process_opens_a_recreated_disk_after_closing_the_deleted_one(cluster):
         client.write(0, b"new")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a gateway cannot tell that connection from a reconnection")
-def test_first_connection_to_a_recreated_disk_is_not_taken_for_a_reconnection(cluster):
-    assert try_write(recreate_disk_of_suspended_attachment(cluster), b"new")
+def test_refusal_of_a_possible_return_to_a_deleted_disk_names_its_cause(cluster):
+    assert not try_write(recreate_disk_of_suspended_attachment(cluster), b"old")
+    assert read_export(cluster.nodes[1].address, "disk")[:3] == bytes(3)
+    assert "close all of its connections to this name" in read_gateway_logs(cluster)
 
 
 @pytest.mark.parametrize("cause", ["reconnect", "crash"])
@@ -237,12 +245,15 @@ def test_new_reader_does_not_take_the_fence_of_the_only_writer(cluster, is_reade
         assert not try_write(address, b"old")
 
 
-def check_fence_after_closing_a_new_reader(cluster, has_returned):
+def check_fence_after_closing_a_new_reader(cluster, has_returned, is_lost_socket_closed=False):
     cluster.create_disk("disk", MEBIBYTE)
     address = cluster.start_gateway()
     with contextlib.ExitStack() as stack:
-        stack.enter_context(NbdClient(address, "disk")).write(0, b"old")
+        lost_writer = stack.enter_context(NbdClient(address, "disk"))
+        lost_writer.write(0, b"old")
         reconnect_disk(cluster, address)
+        if is_lost_socket_closed:
+            lost_writer.socket.close()
         reader = stack.enter_context(NbdClient(address, "disk"))
         writer = stack.enter_context(NbdClient(address, "disk")) if has_returned else None
         close_connection(reader)
@@ -256,10 +267,152 @@ def test_new_reader_does_not_close_the_attachment_of_a_writer_that_has_returned(
     check_fence_after_closing_a_new_reader(cluster, has_returned=True)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a gateway cannot tell that reader from a writer that reads and closes")
 def test_new_reader_does_not_close_the_attachment_of_a_missing_writer(cluster):
     check_fence_after_closing_a_new_reader(cluster, has_returned=False)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a gateway cannot tell that reader from a writer that reads and closes")
+def test_new_reader_does_not_close_the_attachment_of_a_writer_between_two_attempts(cluster):
+    check_fence_after_closing_a_new_reader(cluster, has_returned=False, is_lost_socket_closed=True)
+
+
+@pytest.mark.parametrize("cause", ["reconnect", "crash"])
+def test_open_lost_socket_keeps_the_fence_across_gateways(cluster, cause):
+    cluster.create_disk("disk", MEBIBYTE)
+    address = cluster.start_gateway()
+    with NbdClient(address, "disk") as writer:
+        writer.write(0, b"old")
+        end_connections(cluster, address, cause)
+        for _ in range(2):
+            with NbdClient(address, "disk") as reader:
+                assert reader.read(0, 3) == b"old"
+                close_connection(reader)
+            restart_gateway(cluster, address)
+        assert_restore_needs_force(cluster)
+    with NbdClient(cluster.nodes[1].address, "disk") as destination:
+        assert try_write(address, b"one")
+        destination.write(0, b"new")
+    assert read_export(cluster.nodes[1].address, "disk")[:3] == b"new"
+
+
+@pytest.mark.parametrize("is_writer_closed", [False, True])
+def test_return_on_a_new_attachment_does_not_overwrite_a_newer_writer(cluster, is_writer_closed):
+    """The other process opens the disk before the return, and writes after it."""
+    cluster.create_disk("disk", MEBIBYTE)
+    address = cluster.start_gateway()
+    with contextlib.ExitStack() as stack:
+        open_connections(stack, address, True)[0].write(0, b"one")
+        reconnect_disk(cluster, address)
+        writer = stack.enter_context(NbdClient(address, "disk"))
+        newer_writer = stack.enter_context(NbdClient(cluster.nodes[1].address, "disk"))
+        second = stack.enter_context(NbdClient(address, "disk"))
+        writer.write(0, b"two")
+        if is_writer_closed:
+            close_connection(writer)
+        newer_writer.write(0, b"new")
+        with pytest.raises(NbdError):
+            second.write(0, b"old")
+        assert newer_writer.read(0, 3) == b"new"
+
+
+def test_replacement_of_a_return_that_has_only_read_writes_once_that_is_closed(cluster):
+    cluster.create_disk("disk", MEBIBYTE)
+    address = cluster.start_gateway()
+    with NbdClient(address, "disk") as writer:
+        writer.write(0, b"old")
+        reconnect_disk(cluster, address)
+    with NbdClient(address, "disk") as reader:
+        cluster.run("disk", "restore", "disk", "--sequence", 0, "--in-place", "--force")
+        with NbdClient(address, "disk") as replacement:
+            with pytest.raises(NbdError):
+                replacement.write(0, b"old")
+            close_connection(replacement)
+        close_connection(reader)
+    assert try_write(address, b"new")
+
+
+def test_late_reader_of_a_closed_writer_does_not_reach_a_recreated_disk(cluster):
+    cluster.create_disk("disk", MEBIBYTE)
+    address = cluster.start_gateway()
+    with contextlib.ExitStack() as stack:
+        open_connections(stack, address, False)[0].write(0, b"one")
+        reconnect_disk(cluster, address)
+        writer = stack.enter_context(NbdClient(address, "disk"))
+        writer.write(0, b"two")
+        close_connection(writer)
+        cluster.run("disk", "delete", "disk", "--force")
+        cluster.create_disk("disk", MEBIBYTE)
+        with pytest.raises(NbdError):
+            stack.enter_context(NbdClient(address, "disk")).read(0, 3)
+
+
+@pytest.mark.parametrize("has_returned", [False, True])
+def test_connection_that_is_closed_while_lost_keeps_its_fence_without_force(cluster, has_returned):
+    cluster.create_disk("disk", MEBIBYTE)
+    address = cluster.start_gateway()
+    with contextlib.ExitStack() as stack:
+        open_connections(stack, address, False)[0].write(0, b"one")
+        reconnect_disk(cluster, address)
+    if has_returned:
+        with NbdClient(address, "disk") as writer:
+            writer.write(0, b"two")
+            close_connection(writer)
+    wait_until_restored_without_force(cluster)
+    restart_gateway(cluster, address)
+    assert not try_write(address, b"old")
+    assert read_export(cluster.nodes[1].address, "disk")[:3] == bytes(3)
+
+
+def test_process_writes_again_on_an_attachment_that_only_its_fence_has_kept(cluster):
+    cluster.create_disk("disk", MEBIBYTE)
+    address = cluster.start_gateway()
+    with contextlib.ExitStack() as stack:
+        for client in open_connections(stack, address, False) + [
+                stack.enter_context(NbdClient(address, "disk")) for _ in range(2)]:
+            client.read(0, 3)
+        reconnect_disk(cluster, address)
+    for data in (b"one", b"two", b"six"):
+        with NbdClient(address, "disk") as writer:
+            writer.write(0, data)
+            assert_restore_needs_force(cluster)
+            close_connection(writer)
+        time.sleep(1)  # The gateway detaches it.
+        assert read_export(cluster.nodes[1].address, "disk")[:3] == data
+
+
+def interrupt_exchange(cluster):
+    """Stores the other attachment id in the writer's replay buffer, as an exchange first does."""
+    writer_ids, other_ids = (
+        struct.pack("=2Q", *(int(part, 16) for part in path.name.split("-")))
+        for path in sorted(cluster.directory.glob("varve-keeper-*/*[!w]")))
+    replacement_count = 0
+    for path in pathlib.Path(f"/proc/{list_keeper_pids(cluster)[-1]}/fd").iterdir():
+        if "memfd:" not in os.readlink(path):
+            continue
+        with open(path, "r+b", buffering=0) as memory_file:
+            if (offset := memory_file.read(4096).find(writer_ids)) >= 0:
+                replacement_count += bool(os.pwrite(memory_file.fileno(), other_ids, offset))
+    assert replacement_count == 1
+
+
+def test_both_connections_outlast_a_gateway_that_is_killed_during_their_exchange(cluster):
+    cluster.create_disk("disk", MEBIBYTE)
+    address = cluster.start_gateway()
+    with contextlib.ExitStack() as stack:
+        open_connections(stack, address, False)
+        destination = stack.enter_context(NbdClient(cluster.nodes[1].address, "disk"))
+        reconnect_disk(cluster, address)
+        writer, reader = open_connections(stack, address, True)
+        wait_until_two_connections_are_kept(cluster)
+        cluster.gateways[address].kill()
+        cluster.gateways[address].wait()
+        interrupt_exchange(cluster)
+        restart_gateway(cluster, address)
+        for data in (b"one", b"two"):
+            writer.write(0, data)
+            assert reader.read(0, 3) == data
+        destination.write(0, b"new")
 
 
 def test_fence_outlasts_a_gateway_that_is_killed_during_the_first_write(cluster):
@@ -295,6 +448,7 @@ def test_process_that_closes_its_connections_without_writing_is_detached(cluster
     with contextlib.ExitStack() as stack:
         open_connections(stack, address, False)[0].write(0, b"old")
         reconnect_disk(cluster, address)
+        stack.close()  # As QEMU does before it reconnects.
         for client in open_connections(stack, address, not is_closed_in_order):
             close_connection(client)
     assert try_write(cluster.nodes[1].address, b"one")
@@ -346,23 +500,28 @@ def test_restored_grant_serves_a_process_that_had_two_connections():
         assert try_write(address, b"new")
 
 
-def check_reconnections_without_etcd(is_reader_late, timeout):
+def check_reconnections_without_etcd(is_reader_late, timeout, is_reader_older=False):
     with (ThreadPoolExecutor() as pool, run_secured_cluster() as (cluster, members, address),
           contextlib.ExitStack() as stack):
-        def use_new_connections():
+        def open_first_connection():
             first = stack.enter_context(NbdClient(address, "disk"))
             if is_reader_late:
                 first.write(0, b"new")
+            return first
+
+        def use_second_connection(first):
             second = stack.enter_context(NbdClient(address, "disk"))
             if not is_reader_late:
                 second.write(0, b"new")
             return first.read(0, 3), second.read(0, 3)
 
-        open_connections(stack, address, False)[0].write(0, b"old")
+        open_connections(stack, address, is_reader_older)[0].write(0, b"old")
         for member in members[:3]:
             member.send_signal(signal.SIGSTOP)
         reconnect_disk(cluster, address)
-        reads = pool.submit(use_new_connections)
+        # The owner resumes nothing until it has noticed the outage, which takes over 5 s.
+        reads = pool.submit(use_second_connection,
+                            pool.submit(open_first_connection).result(timeout=60))
         is_completed = not wait([reads], timeout=timeout).not_done
         for member in members:
             member.send_signal(signal.SIGCONT)
@@ -374,13 +533,15 @@ def test_two_connections_of_one_process_return_without_etcd():
     check_reconnections_without_etcd(is_reader_late=False, timeout=60)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="that reader needs a new attachment")
 def test_reader_returns_without_etcd_after_its_process_has_written():
-    check_reconnections_without_etcd(is_reader_late=True, timeout=5)
+    check_reconnections_without_etcd(is_reader_late=True, timeout=30)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the writer's first write closes the second connection's attachment")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="that reader needs a new attachment")
+def test_reader_that_its_process_has_fenced_returns_without_etcd():
+    check_reconnections_without_etcd(is_reader_late=True, timeout=5, is_reader_older=True)
+
+
 @pytest.mark.parametrize("is_writer_closed", [False, True])
 def test_second_connection_that_returns_after_a_write_keeps_its_fence(cluster, is_writer_closed):
     cluster.create_disk("disk", MEBIBYTE)
@@ -397,14 +558,13 @@ def test_second_connection_that_returns_after_a_write_keeps_its_fence(cluster, i
     assert read_export(cluster.nodes[1].address, "disk")[:3] == bytes(3)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a resumed attachment binds its process's later connections to its disk")
 def test_new_connection_opens_a_disk_that_was_recreated_after_a_reconnection(cluster):
     cluster.create_disk("disk", MEBIBYTE)
     address = cluster.start_gateway()
     with contextlib.ExitStack() as stack:
         stack.enter_context(NbdClient(address, "disk")).write(0, b"one")
         reconnect_disk(cluster, address)
+        stack.close()  # As QEMU does before it reconnects.
         stack.enter_context(NbdClient(address, "disk")).write(0, b"two")
         cluster.run("disk", "delete", "disk", "--force")
         cluster.create_disk("disk", MEBIBYTE)
