@@ -14,6 +14,7 @@ import tarfile
 import zipfile
 import zlib
 from base64 import b64encode
+from pathlib import Path
 from unittest import mock
 
 import pytest
@@ -371,6 +372,42 @@ def test_file_that_changes_after_its_validation_is_refused(cluster, tmp_path, ch
     with mock.patch.dict(cluster.environment, PATH=f"{tmp_path}:{os.environ['PATH']}"):
         refusal = cluster.get_refusal(overlay, "--follow-references")
     assert f"{changed_name}' was modified during the import" in refusal
+
+
+@pytest.fixture
+def image_device(tmp_path):
+    """The path of a loop device that holds a qcow2 image."""
+    path = convert_image(tmp_path, "plain.qcow2")
+    result = run_program("/sbin/losetup", "--find", "--show", path, check=False)
+    if result.returncode != 0:
+        pytest.skip(f"no loop device is available: {result.stderr}")
+    device = Path(result.stdout.strip())
+    with open(device, "rb"):
+        run_program("/sbin/losetup", "--detach", device)  # Takes effect at the last close.
+        yield device
+
+
+def test_block_device_that_is_written_during_its_import_is_refused(cluster, tmp_path,
+                                                                   image_device):
+    assert "is ambiguous" in cluster.get_refusal(image_device)
+    cluster.check_import(image_device, "--format", "qcow2")
+    # Like a write of a mounted file system, this ioctl leaves the modification time unchanged.
+    wrapper = tmp_path / "qemu-nbd"
+    wrapper.write_text(
+        f'#!/bin/sh\nblkdiscard --zeroout --force --offset 1M --length 4K {image_device} 2>/dev/null\n'
+        f'exec {shutil.which("qemu-nbd")} "$@"\n')
+    wrapper.chmod(0o755)
+    with mock.patch.dict(cluster.environment, PATH=f"{tmp_path}:/sbin:{os.environ['PATH']}"):
+        refusal = cluster.get_refusal(image_device, "--format", "qcow2")
+    assert "was modified during the import" in refusal
+
+
+def test_fixed_vhd_whose_disk_starts_with_a_vhd_is_refused(cluster, tmp_path):
+    inner_image = convert_image(tmp_path, "dynamic.vhd").read_bytes()
+    path = convert_image(tmp_path, "fixed.vhd")
+    with open(path, "r+b") as file:
+        file.write(inner_image)
+    assert "starts with another VHD" in cluster.get_refusal(path)
 
 
 def encode_cloop(chunks):

@@ -4,9 +4,12 @@
 #include <fcntl.h>
 #include <fmt/ranges.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <iterator>
+#include <sstream>
 
 namespace varve::cli {
 namespace {
@@ -59,7 +62,25 @@ const std::vector<FileFormat> formats{
 struct FileVersion {
   uint64_t size_bytes = 0;
   int64_t modification_time_ns = 0;
+  uint64_t written_sector_count = 0;
 };
+
+// A device's modification time is that of one node, which a file system or another node bypasses.
+Result<uint64_t> count_written_sectors(const node::HostFile& file, dev_t device) {
+  // The kernel counts a write when it leaves the page cache. That cache can also be stale, since a
+  // mounted file system writes past it.
+  VARVE_RETURN_IF_ERROR(file.sync());
+  posix_fadvise(file.get_descriptor(), 0, 0, POSIX_FADV_DONTNEED);
+  VARVE_ASSIGN_OR_RETURN(
+      const std::string text,
+      node::read_text_file(fmt::format("/sys/dev/block/{}:{}/stat", major(device), minor(device))));
+  std::istringstream stream(text);
+  const std::vector<uint64_t> fields{std::istream_iterator<uint64_t>(stream), {}};
+  constexpr size_t written_index = 6, discarded_index = 13;
+  if (fields.size() > discarded_index) return fields[written_index] + fields[discarded_index];
+  return make_error(StatusCode::kInternal, "the statistics of '{}' have only field_count={}",
+                    file.get_path().string(), fields.size());
+}
 
 Result<FileVersion> read_file_version(const node::HostFile& file) {
   // st_size is zero for a block device.
@@ -67,8 +88,13 @@ Result<FileVersion> read_file_version(const node::HostFile& file) {
   struct stat attributes{};
   if (size_bytes < 0 || fstat(file.get_descriptor(), &attributes) != 0)
     return node::make_errno_error("read", file.get_path());
-  return FileVersion{static_cast<uint64_t>(size_bytes),
-                     attributes.st_mtim.tv_sec * std::nano::den + attributes.st_mtim.tv_nsec};
+  FileVersion version{static_cast<uint64_t>(size_bytes),
+                      attributes.st_mtim.tv_sec * std::nano::den + attributes.st_mtim.tv_nsec};
+  if (S_ISBLK(attributes.st_mode)) {
+    VARVE_ASSIGN_OR_RETURN(version.written_sector_count,
+                           count_written_sectors(file, attributes.st_rdev));
+  }
+  return version;
 }
 
 Result<bool> has_signature(const ImageFile& image, const FileFormat& format) {
@@ -135,14 +161,20 @@ Result<ImageFile> ImageFile::open(const node::Path& path) {
 Result<ImageFile> ImageFile::create(node::HostFile file, std::string name,
                                     std::string description) {
   VARVE_ASSIGN_OR_RETURN(const FileVersion version, read_file_version(file));
-  return ImageFile{std::move(file), version.size_bytes, version.modification_time_ns,
-                   std::move(name), std::move(description)};
+  return ImageFile{std::move(file),
+                   version.size_bytes,
+                   version.modification_time_ns,
+                   version.written_sector_count,
+                   std::move(name),
+                   std::move(description)};
 }
 
 Status ImageFile::check_unchanged() const {
   VARVE_ASSIGN_OR_RETURN(const FileVersion version, read_file_version(file));
-  if (version.size_bytes == size_bytes && version.modification_time_ns == modification_time_ns)
+  if (version.size_bytes == size_bytes && version.modification_time_ns == modification_time_ns &&
+      version.written_sector_count == written_sector_count) {
     return {};
+  }
   return make_error(StatusCode::kFailedPrecondition,
                     "{} was modified during the import; import it when nothing writes to it",
                     description);

@@ -14,7 +14,8 @@ struct ImageFile {
   static Result<ImageFile> open(const node::Path& path);
   static Result<ImageFile> create(node::HostFile file, std::string name, std::string description);
 
-  // Fails if the file's size or modification time has changed since it was opened.
+  // Fails if the file's size or modification time has changed since it was opened, or if this
+  // host has written to the block device.
   Status check_unchanged() const;
   // Bytes beyond the end of the file read as zeros.
   Result<std::string> read_bytes(uint64_t offset, size_t length) const;
@@ -24,8 +25,9 @@ struct ImageFile {
   node::HostFile file;
   uint64_t size_bytes = 0;
   int64_t modification_time_ns = 0;
-  std::string name;         // Only its extension matters.
-  std::string description;  // For messages, with quotes: 'disk.raw' in 'debian.tar'
+  uint64_t written_sector_count = 0;  // Of a block device.
+  std::string name;                   // Only its extension matters.
+  std::string description;            // For messages, with quotes: 'disk.raw' in 'debian.tar'
 };
 
 struct FileFormat {

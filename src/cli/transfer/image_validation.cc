@@ -57,12 +57,20 @@ Status check_vmdk_descriptor(const ImageFile& image, const Json& info) {
 
 // QEMU ignores the parent of a differencing VHD, and reads its blocks as zeros.
 Status check_vhd_footer(const ImageFile& image) {
-  constexpr char differencing_type = 4;
+  constexpr char fixed_type = 2, differencing_type = 4;
   VARVE_ASSIGN_OR_RETURN(const std::string footer,
                          image.read_bytes(image.size_bytes - header_bytes, header_bytes));
   if (!footer.starts_with("conectix")) {
     return make_error(StatusCode::kInvalidArgument, "{} is truncated: it lacks the footer of a VHD",
                       image.description);
+  }
+  VARVE_ASSIGN_OR_RETURN(const std::string header, image.read_bytes(0, header_bytes));
+  if (footer[63] == fixed_type && header.starts_with("conectix")) {
+    return make_error(
+        StatusCode::kInvalidArgument,
+        "{} is a fixed VHD whose disk starts with another VHD, which QEMU would read instead; "
+        "remove its last {} bytes, and pass --format raw",
+        image.description, header_bytes);
   }
   if (footer[63] != differencing_type) return {};
   return make_error(StatusCode::kInvalidArgument,
