@@ -122,10 +122,11 @@ class NbdServer::Worker {
     if (server_.workers_[thread_index].get() != this) co_return exports::LocalOwner{thread_index};
     VARVE_CO_RETURN_IF_ERROR(co_await handshake.accept_multiplexing());
     handshake.get_connection().get_socket().allow_deferred_input();
-    const auto origin =
-        std::make_shared<ChannelOrigin>(ChannelOrigin{.peer = handshake.get_peer(),
-                                                      .gateway_id = option.gateway_id,
-                                                      .server_home_token = server_.home_token_});
+    const auto origin = std::make_shared<ChannelOrigin>(
+        ChannelOrigin{.peer = handshake.get_peer(),
+                      .credential_expiry_time = handshake.get_credential_expiry_time(),
+                      .gateway_id = option.gateway_id,
+                      .server_home_token = server_.home_token_});
     MultiplexedConnection connection(std::move(handshake.get_connection()), window_budget_,
                                      std::bind_front(&Worker::accept_channel, this, origin));
     while (connection.get_status().ok()) {
@@ -194,6 +195,13 @@ class NbdServer::Worker {
     if (const ChannelOrigin* origin = handshake.get_channel_origin())
       request.gateway_id = origin->gateway_id;
     request.client_name = handshake.get_peer().name;
+    // A gateway's connection outlasts the TLS handshake that checked its certificate.
+    if (request.resumed_attachment_id == AttachmentId{} &&
+        handshake.get_peer().role != rpc::PeerRole::node &&
+        thread_.runtime.get_wall_time() > handshake.get_credential_expiry_time()) {
+      co_return make_error(StatusCode::kPermissionDenied, "the credential of name={} has expired",
+                           request.client_name);
+    }
     request.client_address = handshake.get_connection().get_socket().get_peer_address();
     Status last_error = absl::UnavailableError("the cluster did not respond");
     for (MonotonicTime now; (now = thread_.runtime.get_monotonic_time()) < deadline;) {

@@ -3,6 +3,7 @@
 #include "base/cluster_id.h"
 #include "nbd/export_access.h"
 #include "nbd/request_validation.h"
+#include "rpc/tls_socket.h"
 #include "runtime/combinators.h"
 
 namespace varve::nbd {
@@ -39,6 +40,7 @@ ServerHandshake::ServerHandshake(std::unique_ptr<Channel> channel,
     : ServerHandshake(std::unique_ptr<Socket>(std::move(channel)), nullptr, options) {
   has_greeted_ = true;
   peer_ = origin->peer;
+  credential_expiry_time_ = origin->credential_expiry_time;
   origin_ = std::move(origin);
 }
 
@@ -126,6 +128,8 @@ Task<Status> ServerHandshake::receive_choice(const NbdThread& thread,
 Task<Status> ServerHandshake::secure_connection() {
   VARVE_CO_ASSIGN_OR_RETURN(peer_,
                             co_await connection_.start_tls(*tls_, NbdConnection::Side::server));
+  credential_expiry_time_ =
+      static_cast<rpc::TlsSocket&>(connection_.get_socket()).get_peer_expiry_time();
   is_secured_ = true;
   co_return Status();
 }

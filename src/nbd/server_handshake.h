@@ -10,6 +10,7 @@ namespace varve::nbd {
 // What the channels of one multiplexed connection share.
 struct ChannelOrigin {
   rpc::PeerIdentity peer;
+  WallTime credential_expiry_time = WallTime::max();
   uint64_t gateway_id = 0;
   // A server has one token, and each connection of a gateway whose home it is holds a copy.
   std::weak_ptr<void> server_home_token;
@@ -46,6 +47,7 @@ class ServerHandshake {
   const ChannelOrigin* get_channel_origin() const { return origin_.get(); }
   MonotonicTime get_choice_time() const { return choice_time_; }
   const rpc::PeerIdentity& get_peer() const { return peer_; }
+  WallTime get_credential_expiry_time() const { return credential_expiry_time_; }
   NbdConnection& get_connection() { return connection_; }
 
  private:
@@ -86,6 +88,7 @@ class ServerHandshake {
   bool omits_zeroes_ = false;
   bool is_secured_ = false;
   rpc::PeerIdentity peer_;
+  WallTime credential_expiry_time_ = WallTime::max();
   std::shared_ptr<ChannelOrigin> origin_;
   NbdOption option_{};  // The one that is being handled.
   bool is_name_requested_ = false;

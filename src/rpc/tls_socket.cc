@@ -204,4 +204,11 @@ Task<Status> TlsSocket::send_ciphertext() {
   co_return co_await transport_->send(std::exchange(unsent_ciphertext_, {}));
 }
 
+WallTime TlsSocket::get_peer_expiry_time() const {
+  std::tm fields{};
+  ASN1_TIME_to_tm(X509_get0_notAfter(get_peer_certificate()), &fields);
+  // A certificate can last until the year 9999, which exceeds the range of WallTime.
+  return WallTime(std::min<time_t>(timegm(&fields), Duration::max() / 1s) * 1s);
+}
+
 }  // namespace varve::rpc

@@ -22,6 +22,8 @@ class TlsSocket final : public Socket {
   Task<Status> perform_handshake();
   // Precondition: the handshake succeeded.
   X509* get_peer_certificate() const { return SSL_get0_peer_certificate(session_.get()); }
+  // Precondition: the handshake has succeeded.
+  WallTime get_peer_expiry_time() const;
   int get_version() const { return SSL_version(session_.get()); }
 
   Task<Result<size_t>> receive(Buffer destination) override;
