@@ -6,10 +6,8 @@
 
 **Cause.** The command compared `last_sequence` in a query, and then sent an unconditional restore or deletion.
 
-**Fix.** The revert is removed, as the bug that it fixed loses nothing.
+**Fix.** That revert was removed. [Its successor](bug-restore-many-is-not-atomic.md) has a condition that the owner checks as it blocks the disk's writes.
 
-**Not built.** A condition that the owner checks while it holds the disk's writes. It needs a request that older owners refuse, a deletion that is conditional at the owner, and [a check for readers](bug-restore-many-revert-rewinds-readers.md).
+**Test.** `test_restore_many_keeps_a_disk_that_was_written_before_a_late_failure`.
 
-**Test.** `test_restore_many_reports_a_late_failure_and_how_to_undo_the_rest`.
-
-**Cost.** A late failure leaves the other lines applied, as in 0.2.0.
+**Cost.** A late failure leaves a written disk restored.

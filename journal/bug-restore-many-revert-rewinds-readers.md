@@ -6,8 +6,8 @@
 
 **Cause.** The revert relied on the check for writers, and an attachment that has not written is none.
 
-**Fix.** The revert is removed. A disk's head records only writers, so after a takeover no owner knows whether a reader is about to resume.
+**Fix.** That revert was removed, and [its successor](bug-restore-many-is-not-atomic.md) is refused after any attachment or takeover. A disk's head records only writers, so after a takeover no owner knows whether a reader is about to resume.
 
 **Test.** `test_restore_many_leaves_a_disk_with_an_attached_reader_after_a_late_failure`.
 
-**Cost.** A late failure leaves the other lines applied, as in 0.2.0.
+**Cost.** A late failure leaves such a disk restored.

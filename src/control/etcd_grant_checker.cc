@@ -55,9 +55,10 @@ Task<Result<bool>> EtcdGrantChecker::is_granted(std::string client_name, DiskId 
   const disk::ReadMode mode = is_rule_enforced("control.grant_reads_are_current")
                                   ? disk::ReadMode::current
                                   : disk::ReadMode::hint;
-  VARVE_CO_ASSIGN_OR_RETURN(
-      const auto grant,
-      co_await disk::read_record<admin::Grant>(meta_, get_grant_key(client_name, disk_id), mode));
+  const std::string key = get_grant_key(client_name, disk_id);
+  VARVE_CO_ASSIGN_OR_RETURN(const auto grant,
+                            co_await disk::read_record<admin::Grant>(meta_, key, mode));
+  if (grant.exists()) notices_.drop_superseded_notice(key, grant.revision);
   co_return grant.exists();
 }
 
@@ -124,8 +125,17 @@ Task<> EtcdGrantChecker::poll_revocations() {
       checked_revision = std::max(checked_revision, last_revocation->revision);
       next_check_time = runtime.get_monotonic_time() + max_check_interval;
     } else {
+      apply_notices();
       co_await check_grants_on_peer();
     }
+  }
+}
+
+void EtcdGrantChecker::apply_notices() {
+  for (WatchedGrant& grant : watched_grants_) {
+    if (!notices_.has_notice(grant.key)) continue;
+    grant.is_absent_on_peer = true;
+    grant.has_changed.notify_all();
   }
 }
 
@@ -155,7 +165,10 @@ Task<Result<meta::Revision>> EtcdGrantChecker::notify_absent_grants() {
   for (const std::string& prefix : client_prefixes) {
     VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult listing,
                               co_await meta_.list(prefix, revision));
-    for (const meta::KeyValue& entry : listing.entries) existing_keys.insert(entry.key);
+    for (const meta::KeyValue& entry : listing.entries) {
+      existing_keys.insert(entry.key);
+      notices_.drop_superseded_notice(entry.key, entry.revision);
+    }
   }
   for (WatchedGrant& grant : watched_grants_) {
     if (existing_keys.contains(grant.key)) continue;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "control/admin.pb.h"
+#include "control/revocation_notices.h"
 #include "exports/grant_checker.h"
 #include "meta/node_context.h"
 #include "runtime/task_group.h"
@@ -17,8 +18,8 @@ class EtcdGrantChecker final : public exports::GrantChecker {
  public:
   using PeerReader = std::function<Task<Result<std::vector<admin::Grant>>>()>;
 
-  EtcdGrantChecker(meta::MetaStore& meta, PeerReader read_from_peer)
-      : meta_(meta), read_from_peer_(std::move(read_from_peer)) {}
+  EtcdGrantChecker(meta::MetaStore& meta, PeerReader read_from_peer, RevocationNotices& notices)
+      : meta_(meta), read_from_peer_(std::move(read_from_peer)), notices_(notices) {}
 
   Task<Result<DiskId>> find_granted_disk(std::string client_name, std::string disk_name) override;
   Task<Result<bool>> is_granted(std::string client_name, DiskId disk_id) override;
@@ -36,12 +37,14 @@ class EtcdGrantChecker final : public exports::GrantChecker {
 
   Task<> watch_grants();
   Task<> poll_revocations();
+  void apply_notices();
   Task<> check_grants_on_peer();
   // Returns the revision at which it has read the watched grants.
   Task<Result<meta::Revision>> notify_absent_grants();
 
   meta::MetaStore& meta_;
   PeerReader read_from_peer_;
+  RevocationNotices& notices_;
   IntrusiveList<WatchedGrant> watched_grants_;
   TaskGroup watch_task_;
   TaskGroup poll_task_;

@@ -5,6 +5,7 @@
 #include "base/parse.h"
 #include "disk/catalog/catalog.h"
 #include "runtime/runtime.h"
+#include "runtime/task_group.h"
 
 namespace varve::control {
 namespace {
@@ -26,13 +27,26 @@ Task<Status> remove_entry(meta::MetaStore& meta, meta::KeyValue entry,
   co_return Status();
 }
 
-// A server that loses etcd before its next poll cannot tell that there was a revocation.
+// etcd can apply a commit and fail before its response, so this does not wait for the outcome.
+Task<> repeat_notice(const NoticeSender& send_notice, meta::KeyValue entry) {
+  admin::RevocationNotice notice;
+  notice.set_grant_key(entry.key);
+  notice.set_grant_revision(get_value(entry.revision));
+  while (true) {
+    co_await sleep_for(revocation_notice_delay / 2);
+    co_await send_notice(notice);
+  }
+}
+
+// A server that loses etcd before its next poll, and misses the notices, cannot tell that there was
+// a revocation.
 Task<Status> wait_for_servers(meta::MetaStore& meta) {
   co_await sleep_for(revocation_notice_delay);
   const Status status = (co_await disk::read_current_revision(meta)).status();
   if (status.ok()) co_return status;
   co_return make_error(StatusCode::kUnknown,
-                       "the grant is revoked, but its connections may stay open until etcd "
+                       "the grant is revoked, but on a node that this one cannot reach, its "
+                       "connections may stay open until etcd "
                        "responds again: {}",
                        status);
 }
@@ -61,18 +75,21 @@ Task<Status> add_grant(meta::MetaStore& meta, admin::Grant grant, meta::ChangeCl
   co_return (co_await meta::commit_under_claim(meta, std::move(transaction), claim)).status();
 }
 
-Task<Status> remove_grant(meta::MetaStore& meta, admin::Grant grant, meta::ChangeClaim claim) {
+Task<Status> remove_grant(meta::MetaStore& meta, admin::Grant grant, meta::ChangeClaim claim,
+                          NoticeSender send_notice) {
   VARVE_CO_RETURN_IF_ERROR(validate_name(grant.client_name()));
   VARVE_CO_ASSIGN_OR_RETURN(const meta::Revision revision,
                             co_await disk::read_current_revision(meta));
   VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult listing,
                             co_await meta.list(get_client_prefix(grant.client_name()), revision));
   bool is_found = false;
+  TaskGroup notices;
   // A deleted disk of the same name could be undeleted, so its grant goes too.
   for (const meta::KeyValue& entry : listing.entries) {
     VARVE_CO_ASSIGN_OR_RETURN(const auto record, meta::parse_versioned<admin::Grant>(entry));
     if (record.value.disk_name() != grant.disk_name()) continue;
     is_found = true;
+    if (send_notice) notices.spawn(repeat_notice(send_notice, entry));
     VARVE_CO_RETURN_IF_ERROR(co_await remove_entry(meta, entry, claim));
   }
   if (is_found) co_return co_await wait_for_servers(meta);

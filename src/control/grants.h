@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "control/admin.pb.h"
 #include "meta/change_claim.h"
 
@@ -15,7 +17,10 @@ std::string get_client_prefix(std::string_view client_name);
 std::string get_grant_key(std::string_view client_name, DiskId disk_id);
 
 Task<Status> add_grant(meta::MetaStore& meta, admin::Grant grant, meta::ChangeClaim claim = {});
-Task<Status> remove_grant(meta::MetaStore& meta, admin::Grant grant, meta::ChangeClaim claim = {});
+// Calls send_notice periodically from the commit on, for the servers that lose etcd meanwhile.
+using NoticeSender = std::function<Task<>(admin::RevocationNotice)>;
+Task<Status> remove_grant(meta::MetaStore& meta, admin::Grant grant, meta::ChangeClaim claim = {},
+                          NoticeSender send_notice = {});
 // Sorted by client name, and never stale.
 Task<Result<std::vector<admin::Grant>>> list_grants(meta::MetaStore& meta);
 

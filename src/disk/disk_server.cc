@@ -73,7 +73,8 @@ Task<Result<SequenceNumber>> resolve_point(ServerContext& context, const Resolve
 
 // A repeated resize could be refused, or applied again, after another change of the size.
 bool is_repeatable(const OwnerRequest& request) {
-  return !request.has_restore() && !request.has_replay() && !request.has_resize();
+  return !request.has_restore() && !request.has_revert_restore() && !request.has_replay() &&
+         !request.has_resize();
 }
 
 }  // namespace

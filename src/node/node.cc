@@ -23,9 +23,10 @@ constexpr size_t max_sibling_count = 4;
 
 nbd::NbdThread make_nbd_thread(meta::NodeContext context, exports::ExportProvider& provider,
                                std::shared_ptr<control::HeldGrants> held_grants,
+                               control::RevocationNotices& notices,
                                std::function<bool()> lacks_etcd) {
   auto checker = std::make_unique<control::EtcdGrantChecker>(
-      context.meta, std::bind_front(control::list_grants_on_peer, context));
+      context.meta, std::bind_front(control::list_grants_on_peer, context), notices);
   return {.runtime = context.runtime,
           .provider = provider,
           .grants = std::make_shared<control::HoldingGrantChecker>(
@@ -256,7 +257,7 @@ Task<Status> Node::start_server_role() {
   for (uint32_t index = 0; index < threads.size(); ++index) {
     nbd_threads.push_back(make_nbd_thread(threads[index].context,
                                           disk_service_->get_export_provider(index), held_grants,
-                                          disk_options.lacks_etcd));
+                                          revocation_notices_, disk_options.lacks_etcd));
   }
   nbd::NbdServerOptions nbd_options = options_.nbd;
   nbd_options.cluster_id = options_.cluster_id;
@@ -271,7 +272,8 @@ void Node::start_control_plane() {
   control::ControlPlane::Services services{
       .disks = {disk_service_->get_admin(), server_loop.get_runtime(), server_loop.get_tasks()},
       .store = control_loop_.create_store_client(context, object_cache_, options_.store_client),
-      .clock = *clock_};
+      .clock = *clock_,
+      .revocation_notices = revocation_notices_};
   if (environment_.tls != nullptr) services.revocations = &environment_.tls->get_revocations();
   for (const auto& [endpoint, create_member_store] : environment_.etcd_member_factories) {
     services.etcd_members[endpoint] = etcd_members_.emplace_back(create_member_store()).get();

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "control/health_agent.h"
+#include "control/revocation_notices.h"
 #include "control/revoked_credentials.h"
 #include "gc/gc_service.h"
 #include "log/log_node.h"
@@ -53,6 +54,7 @@ class Node {
   const NodeOptions options_;
   const NodeEnvironment environment_;
   store::ObjectCache object_cache_;
+  control::RevocationNotices revocation_notices_;
   meta::Incarnation incarnation_{get_id()};
   Status incarnation_status_;
   Future<Status> start_status_;

@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import json
 import os
+import re
 import subprocess
 
 import nbd
@@ -13,6 +14,8 @@ from local_cluster import BINARY, MEBIBYTE, TIMEOUT, LocalCluster, format_uri, w
 from nbd_client import NbdClient, read_export
 
 pytestmark = pytest.mark.xdist_group("reused_names")
+
+LINE_COUNT = 45  # More than `restore-many` applies at once.
 
 
 @pytest.fixture(scope="module")
@@ -77,58 +80,126 @@ def test_purge_of_a_damaged_disk_refuses_a_name_that_several_disks_have(cluster)
     assert qualified_name not in cluster.run("disk", "list", "--deleted").stdout
 
 
-def run_restore_many_with_a_late_failure(cluster, directory, prefix, before_failure=lambda: None):
-    """Calls before_failure after the checks, and then takes the last line's name.
+@contextlib.contextmanager
+def start_blocked_restore_many(cluster, directory):
+    """Yields the process, and its standard error, which blocks it at its first applied line."""
+    reader, writer = os.pipe()
+    os.write(writer, b"\n" * fcntl.fcntl(writer, fcntl.F_GETPIPE_SZ))
+    with open(directory / "output", "w") as output, subprocess.Popen(
+            [BINARY, "disk", "restore-many", directory / "list", "--in-place", "--json"],
+            stdout=output, stderr=writer, env=cluster.environment) as process:
+        os.close(writer)
+        with open(reader) as diagnostics:
+            yield process, diagnostics
+
+
+def run_restore_many_with_a_late_failure(cluster, directory, prefix, lines,
+                                         before_failure=lambda: None):
+    """Adds a last line, whose name it takes after the checks and after calling before_failure.
 
     Returns the result of each line, by name.
     """
-    create_written_disk(cluster, prefix, b"first", b"later")
     cluster.create_disk(f"{prefix}-source", MEBIBYTE)
-    lines = [f"{prefix}@1", *(f"{prefix}-{index}={prefix}-source@0" for index in range(60))]
+    lines = [*lines, f"{prefix}-last={prefix}-source@0"]
     (directory / "list").write_text("\n".join(lines))
-    # A full pipe blocks the command at its first result, before it has begun the last lines.
-    reader, writer = os.pipe()
-    os.write(writer, b"\n" * fcntl.fcntl(writer, fcntl.F_GETPIPE_SZ))
-    with open(reader) as output, subprocess.Popen(
-            [BINARY, "disk", "restore-many", directory / "list", "--in-place", "--json"],
-            stdout=writer, env=cluster.environment) as process:
-        os.close(writer)
+    with start_blocked_restore_many(cluster, directory) as (process, diagnostics):
         try:
-            wait_until(lambda: len([disk for disk in cluster.run_json("disk", "list")
-                                    if disk["name"].startswith(prefix)]) > 2, "a line was applied")
             before_failure()
-            cluster.create_disk(f"{prefix}-59", MEBIBYTE)
+            cluster.create_disk(f"{prefix}-last", MEBIBYTE)
         finally:
-            results = [json.loads(line) for line in output.read().split("\n") if line]
+            provisional_lines = diagnostics.read().split()
         assert process.wait(TIMEOUT) == 1
+    assert any("provisional" in line for line in provisional_lines)
+    results = [json.loads(line) for line in (directory / "output").read_text().splitlines()]
+    assert len(results) == len(lines) and results[-1]["code"] == "already_exists"
     return {result["name"]: result for result in results}
 
 
-def test_restore_many_reports_a_late_failure_and_how_to_undo_the_rest(cluster, tmp_path):
-    results = run_restore_many_with_a_late_failure(cluster, tmp_path, "undone")
-    assert len(results) == 61
-    assert [name for name, result in results.items() if "error" in result] == ["undone-59"]
-    (tmp_path / "undo").write_text(results["undone"]["undo"])
+def list_names(cluster, prefix):
+    return [disk["name"] for disk in cluster.run_json("disk", "list")
+            if re.fullmatch(rf"{prefix}-\d+", disk["name"])]
+
+
+def wait_for_created_disk(cluster, prefix):
+    return wait_until(lambda: list_names(cluster, prefix), "a line was applied")[0]
+
+
+def find_restored_disk(cluster, names):
+    """Reads each disk's past state, which attaches no client to the disk."""
+    return next((name for name in names if read_start(cluster, f"{name}@now", 5) == b"first"), None)
+
+
+def create_disks_to_restore(cluster, directory, prefix):
+    """Returns their names. Each has the states "first" and "later"."""
+    names = [f"{prefix}-{index}" for index in range(LINE_COUNT)]
+    create_written_disk(cluster, prefix, b"first")
+    (directory / "clones").write_text("\n".join(f"{name}={prefix}@1" for name in names))
+    cluster.run("disk", "restore-many", directory / "clones")
+    for name in names:
+        with NbdClient(cluster.nodes[1].address, name) as client:
+            client.write(0, b"later")
+    return names
+
+
+def test_restore_many_keeps_a_disk_that_was_written_before_a_late_failure(cluster, tmp_path):
+    names = create_disks_to_restore(cluster, tmp_path, "undone")
+    written_names = []
+
+    def write_restored_disk():
+        written_names.append(
+            wait_until(lambda: find_restored_disk(cluster, names), "a line was applied"))
+        with NbdClient(cluster.nodes[1].address, written_names[0]) as client:
+            client.write(5, b"guest")
+
+    results = run_restore_many_with_a_late_failure(
+        cluster, tmp_path, "undone", [f"{name}@0" for name in names], write_restored_disk)
+    assert [name for name, result in results.items() if "error" not in result] == written_names
+    [name] = written_names
+    assert "has changed" in results[name]["revert_error"]
+    assert read_start(cluster, name, 10) == b"firstguest"
+    (tmp_path / "undo").write_text(results[name]["undo"])
     cluster.run("disk", "restore-many", tmp_path / "undo", "--in-place")
-    assert read_start(cluster, "undone", 5) == b"later"
+    assert {read_start(cluster, name, 5) for name in names} == {b"later"}
 
 
 def test_restore_many_leaves_a_disk_with_an_attached_reader_after_a_late_failure(cluster, tmp_path):
-    clients = []
+    clients = {}
     with contextlib.ExitStack() as stack:
         def attach_reader():
-            name = next(disk["name"] for disk in cluster.run_json("disk", "list")
-                        if disk["name"].startswith("booted-") and disk["name"] != "booted-source")
-            clients.append(stack.enter_context(NbdClient(cluster.nodes[1].address, name)))
-            assert clients[0].read(0, 5) == bytes(5)
+            name = wait_for_created_disk(cluster, "booted")
+            clients[name] = stack.enter_context(NbdClient(cluster.nodes[1].address, name))
+            assert clients[name].read(0, 5) == bytes(5)
 
-        run_restore_many_with_a_late_failure(cluster, tmp_path, "booted", attach_reader)
-        clients[0].write(0, b"guest")
-        assert clients[0].read(0, 5) == b"guest"
+        lines = [f"booted-{index}=booted-source@0" for index in range(LINE_COUNT)]
+        results = run_restore_many_with_a_late_failure(cluster, tmp_path, "booted", lines,
+                                                       attach_reader)
+        [(name, client)] = clients.items()
+        client.write(0, b"guest")
+        assert client.read(0, 5) == b"guest"
+    assert [name for name, result in results.items() if "error" not in result] == [name]
+    assert list_names(cluster, "booted") == [name]
+
+
+def test_restore_many_applies_no_line_if_one_fails_after_the_checks(cluster, tmp_path):
+    names = create_disks_to_restore(cluster, tmp_path, "atomic")
+    lines = [line for index, name in enumerate(names)
+             for line in (f"{name}@0", f"atomic-new-{index}={name}@0")]
+    results = run_restore_many_with_a_late_failure(
+        cluster, tmp_path, "atomic", lines, lambda: wait_until(
+            lambda: list_names(cluster, "atomic-new") or find_restored_disk(cluster, names),
+            "a line was applied"))
+    assert all("error" in result for result in results.values())
+    assert {read_start(cluster, name, 5) for name in names} == {b"later"}
+    assert list_names(cluster, "atomic-new") == []
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="no transaction spans the owners of several disks")
-def test_restore_many_applies_no_line_if_one_fails_after_the_checks(cluster, tmp_path):
-    run_restore_many_with_a_late_failure(cluster, tmp_path, "atomic")
-    assert read_start(cluster, "atomic", 5) == b"later"
+                   reason="the command itself reverts its lines")
+def test_restore_many_that_is_killed_applies_all_lines_or_none(cluster, tmp_path):
+    cluster.create_disk("killed", MEBIBYTE)
+    (tmp_path / "list").write_text("\n".join(f"killed-{index}=killed@0"
+                                             for index in range(LINE_COUNT)))
+    with start_blocked_restore_many(cluster, tmp_path) as (process, _):
+        wait_for_created_disk(cluster, "killed")
+        process.kill()
+    assert len(list_names(cluster, "killed")) in (0, LINE_COUNT)

@@ -66,24 +66,29 @@ def test_added_node_and_renewal_honour_the_revocations_of_other_nodes(cluster):
     assert f"{leaked_bundle}/credentials" not in cluster.run_json("cluster", "renew")["directories"]
 
 
-def test_revocation_closes_a_connection_on_a_node_without_etcd(cluster):
+def is_closed(disk):
+    try:
+        disk.pread(512, 0)
+    except nbd.Error:
+        return True
+    return False
+
+
+def use_only_first_member_on_first_node(cluster):
     config_path = cluster.directory / "nodes/1/cluster.toml"
     config, count = re.subn(r"etcd_endpoints = \[[^]]*\]",
                             f'etcd_endpoints = ["https://{cluster.get_etcd_address(1)}"]',
                             config_path.read_text())
     assert count == 1
     config_path.write_text(config)
+
+
+def test_revocation_closes_a_connection_on_a_node_without_etcd(cluster):
+    use_only_first_member_on_first_node(cluster)
     only_member = start_processes(cluster)[cluster.start_etcd_member, 1]
     bundle = cluster.issue_client("vm")
     cluster.create_disk("disk", MEBIBYTE)
     cluster.run("client", "grant", "vm", "disk")
-
-    def is_closed(disk):
-        try:
-            disk.pread(512, 0)
-        except nbd.Error:
-            return True
-        return False
 
     with cluster.open_nbd(bundle, "disk@0", node_id=1) as disk:
         only_member.send_signal(signal.SIGSTOP)
@@ -95,6 +100,53 @@ def test_revocation_closes_a_connection_on_a_node_without_etcd(cluster):
             wait_until(lambda: is_closed(disk), "the connection was closed", timeout=60)
         finally:
             only_member.kill()
+
+
+def test_revocation_closes_a_connection_although_etcd_stops_after_the_commit(cluster):
+    use_only_first_member_on_first_node(cluster)
+    processes = start_processes(cluster)
+    members = [processes[cluster.start_etcd_member, number] for number in NUMBERS]
+    bundle = cluster.issue_client("vm")
+    cluster.create_disk("disk", MEBIBYTE)
+    cluster.run("client", "grant", "vm", "disk")
+    commands = []
+
+    def poll_revocation():
+        # The first attempts can meet an election in etcd.
+        if not commands or commands[-1].poll() is not None:
+            commands.append(cluster.spawn("revoke", "client", "revoke", "vm", "disk"))
+        result = cluster.run("client", "list", "--json", check=False)
+        return result.returncode == 0 and "disk" not in result.stdout
+
+    with cluster.open_nbd(bundle, "disk@0", node_id=1) as disk:
+        assert not is_closed(disk)
+        try:
+            members[0].send_signal(signal.SIGSTOP)
+            wait_until(poll_revocation, "the grant was gone")
+            for member in members:
+                member.kill()
+            wait_until(lambda: is_closed(disk), "the connection was closed", timeout=60)
+        finally:
+            members[0].kill()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="only nodes read the revoked names of other nodes")
+def test_command_refuses_a_node_that_another_node_has_revoked(cluster):
+    config_path = cluster.directory / "nodes/1/cluster.toml"
+    processes = start_processes(cluster)
+    processes[cluster.start_node, 1].kill()
+    processes[cluster.start_node, 1].wait()
+    config_path.write_text('revoked_credentials = ["node-5"]\n' + config_path.read_text())
+    processes[cluster.start_node, 1] = cluster.spawn("node-1", "node", "run", "--cluster",
+                                                     cluster.copy_bundle("nodes", 1))
+    metrics_address = cluster.get_node_address(2, METRICS_PORT_OFFSET)
+    revoked_credentials = cluster.directory / "nodes/5/credentials"
+    wait_until(lambda: not fetch_page(metrics_address, "/metrics", revoked_credentials),
+               "node 2 refused node 5")
+    for node_id in range(1, 5):
+        processes[cluster.start_node, node_id].kill()
+    assert all(cluster.run("disk", "list", check=False).returncode != 0 for _ in range(3))
 
 
 def test_replacing_the_etcd_authority_ends_the_access_of_a_revoked_node(cluster):

@@ -4,7 +4,6 @@
 #include "disk/catalog/catalog.h"
 #include "meta/transactions.h"
 #include "runtime/combinators.h"
-#include "support/known_failure.h"
 #include "support/simulated_cluster.h"
 #include "support/status_matchers.h"
 
@@ -26,9 +25,18 @@ struct GrantCluster : SimulatedCluster {
     transaction.put(get_grant_key("client", disk_id), {}, make_grant(disk_id).SerializeAsString());
     EXPECT_OK(run(meta->commit(transaction)));
   }
+  Task<> deliver_notice(admin::RevocationNotice notice) {
+    notices.add_notice(notice);
+    co_return;
+  }
+  Task<Status> revoke_with_notices(meta::MetaStore& store, DiskId disk_id) {
+    return remove_grant(store, make_grant(disk_id), {},
+                        std::bind_front(&GrantCluster::deliver_notice, this));
+  }
 
   std::unique_ptr<meta::MetaStore> meta = get_etcd().create_client(get_driver().get_host());
-  EtcdGrantChecker checker{*meta, [this] { return list_grants(*meta); }};
+  RevocationNotices notices;
+  EtcdGrantChecker checker{*meta, [this] { return list_grants(*meta); }, notices};
 };
 
 TEST(EtcdGrantCheckerTest, RevokedGrantIsRefusedDespiteStaleReads) {
@@ -106,7 +114,7 @@ class StoreWithDeadWatches final : public meta::MetaStore {
 TEST(EtcdGrantCheckerTest, NoticesARevocationDespiteADeadWatch) {
   GrantCluster cluster;
   StoreWithDeadWatches store(*cluster.meta);
-  EtcdGrantChecker checker(store, [&] { return list_grants(store); });
+  EtcdGrantChecker checker(store, [&] { return list_grants(store); }, cluster.notices);
   cluster.grant_disk(DiskId{1});
   TaskGroup watch;
   watch.spawn(checker.wait_until_revoked("client", DiskId{1}));
@@ -120,7 +128,7 @@ TEST(EtcdGrantCheckerTest, NoticesARevocationDespiteADeadWatch) {
 TEST(EtcdGrantCheckerTest, NodeWithoutEtcdLearnsARevocationFromAPeer) {
   GrantCluster cluster;
   const auto store = cluster.get_etcd().create_client(cluster.get_host(0));
-  EtcdGrantChecker checker(*store, [&] { return list_grants(*cluster.meta); });
+  EtcdGrantChecker checker(*store, [&] { return list_grants(*cluster.meta); }, cluster.notices);
   std::array<TaskGroup, 2> watches;
   for (const uint64_t index : {0, 1}) {
     cluster.grant_disk(DiskId{index});
@@ -179,28 +187,41 @@ TEST(EtcdGrantCheckerTest, RevocationSucceedsOnlyIfItsConnectionsClose) {
 }
 
 TEST(EtcdGrantCheckerTest, RevocationWhoseCommandFailedClosesItsConnections) {
-  expect_known_failure("a connection of a revoked grant is open", [] {
-    GrantCluster cluster;
-    cluster.grant_disk(DiskId{1});
-    const auto store = cluster.get_etcd().create_client(cluster.get_host(0));
-    EtcdGrantChecker checker(*store, [&] { return list_grants(*cluster.meta); });
-    TaskGroup watch;
-    watch.spawn(checker.wait_until_revoked("client", DiskId{1}));
-    cluster.run_for(2s);
-    // The watch misses the commit, and etcd is unavailable for the next check.
-    cluster.get_network().partition(cluster.get_host(0), cluster.get_etcd().get_host());
-    std::optional<Status> status;
-    Condition is_done;
-    TaskGroup revocation;
-    revocation.spawn(store_result(remove_grant(*cluster.meta, GrantCluster::make_grant(DiskId{1})),
-                                  status, is_done));
-    while (!cluster.run(list_grants(*cluster.meta))->empty()) cluster.run_for(1ms);
-    cluster.get_etcd().get_options().is_available = false;
-    cluster.run_for(1min);
-    if (!status || status->ok()) return absl::InternalError("the command did not fail");
-    return watch.empty() ? Status()
-                         : absl::InternalError("a connection of a revoked grant is open");
-  });
+  GrantCluster cluster;
+  const auto store = cluster.get_etcd().create_client(cluster.get_host(0));
+  EtcdGrantChecker checker(*store, [&] { return list_grants(*cluster.meta); }, cluster.notices);
+  std::array<TaskGroup, 2> watches;
+  for (const uint64_t index : {0, 1}) {
+    cluster.grant_disk(DiskId{index});
+    watches[index].spawn(checker.wait_until_revoked("client", DiskId{index}));
+  }
+  cluster.run_for(2s);
+  // The watch misses the commit, and etcd is unavailable for the next check.
+  cluster.get_network().partition(cluster.get_host(0), cluster.get_etcd().get_host());
+  std::optional<Status> status;
+  Condition is_done;
+  TaskGroup revocation;
+  revocation.spawn(
+      store_result(cluster.revoke_with_notices(*cluster.meta, DiskId{1}), status, is_done));
+  while (cluster.run(list_grants(*cluster.meta))->size() == 2) cluster.run_for(1ms);
+  cluster.get_etcd().get_options().is_available = false;
+  cluster.run_for(1min);
+  ASSERT_TRUE(status && !status->ok());
+  EXPECT_TRUE(watches[1].empty());
+  EXPECT_FALSE(watches[0].empty());
+}
+
+TEST(EtcdGrantCheckerTest, NoticeDoesNotCloseTheConnectionsOfALaterGrant) {
+  GrantCluster cluster;
+  cluster.grant_disk(DiskId{1});
+  ASSERT_OK(cluster.run(cluster.revoke_with_notices(*cluster.meta, DiskId{1})));
+  cluster.grant_disk(DiskId{1});
+  TaskGroup watch;
+  watch.spawn(cluster.checker.wait_until_revoked("client", DiskId{1}));
+  cluster.run_for(1s);
+  cluster.get_etcd().get_options().is_available = false;
+  cluster.run_for(1min);
+  EXPECT_FALSE(watch.empty());
 }
 
 }  // namespace

@@ -23,7 +23,8 @@ class HoldingGrantCheckerTest : public testing::Test, public SimulatedCluster {
   }
 
   HoldingGrantChecker create_checker() {
-    return {std::make_unique<EtcdGrantChecker>(*store_, [this] { return list_grants(*peer_); }),
+    return {std::make_unique<EtcdGrantChecker>(
+                *store_, [this] { return list_grants(*peer_); }, notices_),
             held_grants_, [this] { return lacks_etcd_; }};
   }
   void cut_node_off() {
@@ -38,6 +39,7 @@ class HoldingGrantCheckerTest : public testing::Test, public SimulatedCluster {
   bool lacks_etcd_ = false;
   std::unique_ptr<meta::MetaStore> peer_ = get_etcd().create_client(get_driver().get_host());
   std::unique_ptr<meta::MetaStore> store_ = get_etcd().create_client(get_host(0));
+  RevocationNotices notices_;
   std::shared_ptr<HeldGrants> held_grants_ = std::make_shared<HeldGrants>();
   HoldingGrantChecker first_ = create_checker();
   HoldingGrantChecker second_ = create_checker();

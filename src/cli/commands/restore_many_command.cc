@@ -6,6 +6,7 @@
 #include "cli/command.h"
 #include "cli/commands/restore_list.h"
 #include "cli/output.h"
+#include "disk/catalog/disk_point.h"
 #include "runtime/combinators.h"
 
 namespace varve::cli {
@@ -64,6 +65,35 @@ admin::Change make_change(const Restore& restore, bool is_forced) {
   return change;
 }
 
+// Returns the JSON and the text for a line that is applied.
+std::pair<Json, std::string> describe_restore(const Restore& restore, uint64_t last_sequence) {
+  const std::string& name = restore.get_target_name();
+  Json value{{"name", name}, {"last_sequence", last_sequence}};
+  std::string text = fmt::format("Restored {}; its last sequence is {}", name, last_sequence);
+  if (restore.is_in_place()) {
+    const std::string undo_line = fmt::format("{}@{}", name, last_sequence - 1);
+    value["undo"] = undo_line;
+    text += ", and its former state " + undo_line;
+  }
+  return {std::move(value), std::move(text)};
+}
+
+struct Outcome {
+  // Ok if the line is applied, and kUnknown if it may be.
+  Status get_error() const {
+    if (!response.ok() || !revert_status) return response.status();
+    if (revert_status->ok()) return absl::AbortedError("reverted, because another line failed");
+    if (!absl::IsUnknown(*revert_status) && !is_transient_error(*revert_status)) return {};
+    return make_error(StatusCode::kUnknown,
+                      "restored with last_sequence={}, and possibly reverted: {}",
+                      response->last_sequence(), *revert_status);
+  }
+
+  Result<admin::ChangeResponse> response =
+      absl::AbortedError("not attempted, because another line failed");
+  std::optional<Status> revert_status;
+};
+
 class RestoreBatch {
  public:
   RestoreBatch(Session& session, const RestoreManyArguments& arguments,
@@ -87,16 +117,16 @@ class RestoreBatch {
     co_return Status(errors.begin()->second.code(), message);
   }
 
+  // No result is printed before it is final, since a reader could start a VM on a reverted disk.
   Task<Status> apply_all() {
     VARVE_CO_RETURN_IF_ERROR(
         co_await for_each_restore(std::bind_front(&RestoreBatch::apply_restore, this)));
-    if (!undo_list_.empty() && !session_.is_json) {
-      print_line(
-          fmt::format("To undo:\nvarve disk restore-many - --in-place <<EOF\n{}EOF", undo_list_));
+    if (has_failure_) {
+      for (const Restore& restore : restores_) source_names_.insert(restore.version.name());
+      VARVE_CO_RETURN_IF_ERROR(
+          co_await for_each_restore(std::bind_front(&RestoreBatch::revert_restore, this)));
     }
-    if (failure_count_ == 0) co_return Status();
-    co_return make_error(StatusCode::kAborted, "{} of {} restores failed", failure_count_,
-                         restores_.size());
+    co_return print_outcomes();
   }
 
  private:
@@ -118,35 +148,80 @@ class RestoreBatch {
   }
 
   Task<Status> apply_restore(AdminClient& admin, const Restore& restore) {
-    const auto response = co_await admin.apply_change(make_change(restore, arguments_.is_forced));
-    const std::string& name = restore.get_target_name();
-    Json value{{"name", name}};
-    std::string text;
-    if (response.ok()) {
-      value["last_sequence"] = response->last_sequence();
-      text = fmt::format("Restored {}; its last sequence is {}", name, response->last_sequence());
+    if (has_failure_) co_return Status();
+    Outcome& outcome = outcomes_[restore.line_number];
+    outcome.response = co_await admin.apply_change(make_change(restore, arguments_.is_forced));
+    if (outcome.response.ok()) {
+      // Shows what an interrupted command has applied, and how to undo it.
+      const auto [value, text] = describe_restore(restore, outcome.response->last_sequence());
+      print_diagnostic(session_.is_json ? Json{{"provisional", value}}.dump()
+                                        : "varve: provisional: " + text);
     } else {
-      ++failure_count_;
-      value.update(convert_error_to_json(response.status()));
-      text = fmt::format("Failed to restore {}: {}", name, response.status());
+      has_failure_ = true;
     }
-    if (response.ok() && restore.is_in_place()) {
-      const std::string undo_line = fmt::format("{}@{}", name, response->last_sequence() - 1);
-      value["undo"] = undo_line;
-      text += ", and its former state " + undo_line;
-      undo_list_ += undo_line + "\n";
-    }
-    print_result(session_.is_json, value, text);
-    // The command reports this error at its end; stopping now would leave the list half applied.
-    flush_output().IgnoreError();
     co_return Status();
+  }
+
+  Task<Status> revert_restore(AdminClient& admin, const Restore& restore) {
+    Outcome& outcome = outcomes_[restore.line_number];
+    if (!outcome.response.ok()) co_return Status();
+    admin::Change change;
+    admin::RevertRestore& revert = *change.mutable_revert_restore();
+    revert.set_sequence(outcome.response->last_sequence());
+    revert.set_qualified_name(
+        restore.is_in_place()
+            ? restore.resolved_version.name()
+            : disk::format_qualified_name(restore.new_name, outcome.response->created_disk_id()));
+    if (!restore.is_in_place() && outcome.response->created_disk_id() == 0) {
+      outcome.revert_status = absl::UnimplementedError("a node of an older release created it");
+    } else if (source_names_.contains(restore.new_name)) {
+      outcome.revert_status = absl::FailedPreconditionError(
+          "its deletion would hide the deleted disk of that name, which the list reads");
+    } else {
+      outcome.revert_status = (co_await admin.apply_change(std::move(change))).status();
+    }
+    co_return Status();
+  }
+
+  Status print_outcomes() {
+    size_t applied_count = 0;
+    size_t unknown_count = 0;
+    std::string undo_list;
+    for (const Restore& restore : restores_) {
+      const Outcome& outcome = outcomes_[restore.line_number];
+      const std::string& name = restore.get_target_name();
+      if (const Status error = outcome.get_error(); !error.ok()) {
+        unknown_count += absl::IsUnknown(error) ? 1 : 0;
+        Json value{{"name", name}};
+        value.update(convert_error_to_json(error));
+        print_result(session_.is_json, value, fmt::format("Failed to restore {}: {}", name, error));
+        continue;
+      }
+      ++applied_count;
+      auto [value, text] = describe_restore(restore, outcome.response->last_sequence());
+      if (outcome.revert_status) {
+        value["revert_error"] = std::string(outcome.revert_status->message());
+        text += fmt::format("; not reverted, because {}", *outcome.revert_status);
+      }
+      if (value.contains("undo")) undo_list += value["undo"].get<std::string>() + "\n";
+      print_result(session_.is_json, value, text);
+    }
+    if (!undo_list.empty() && !session_.is_json) {
+      print_line(
+          fmt::format("To undo:\nvarve disk restore-many - --in-place <<EOF\n{}EOF", undo_list));
+    }
+    if (!has_failure_) return {};
+    return make_error(StatusCode::kAborted,
+                      "a restore failed; of {} lines, {} stay applied and {} may be applied",
+                      restores_.size(), applied_count, unknown_count);
   }
 
   Session& session_;
   const RestoreManyArguments& arguments_;
   std::vector<Restore> restores_;
-  size_t failure_count_ = 0;
-  std::string undo_list_;
+  std::map<size_t, Outcome> outcomes_;  // By line number.
+  std::set<std::string> source_names_;
+  bool has_failure_ = false;
 };
 
 Task<Status> run_restore_many(Session& session, const RestoreManyArguments& arguments) {

@@ -119,23 +119,17 @@ void AttachmentTable::copy_detachments_to(DiskRecord& record) const {
 
 void AttachmentTable::copy_direct_writers_to(DiskRecord& record,
                                              SequenceNumber last_sequence) const {
-  // A direct writer whose connection was lost may be any direct connection that has only read
-  // since.
-  const bool has_lost_writer = std::ranges::any_of(
-      state_.last_request_numbers,
-      [this](const auto& writer) { return writer.second == 0 && !open_.contains(writer.first); });
-  const std::set<uint64_t> listed_ids(record.fenced_direct_writer_ids().begin(),
-                                      record.fenced_direct_writer_ids().end());
+  // A client that has only read has cached the former state, and may write after it reconnects.
+  std::vector<AttachmentId> ids;
+  for (const auto& [id, attachment] : open_) {
+    if (!attachment->is_resumable && !closed_direct_ids_.contains(get_value(id))) ids.push_back(id);
+  }
+  std::ranges::partition(ids, [this](AttachmentId id) { return is_direct_writer(*open_.at(id)); });
   record.clear_fenced_direct_writer_ids();
   record.clear_fenced_direct_writer_sequence();
-  for (const auto& [id, attachment] : open_) {
-    const bool may_be_writer = is_direct_writer(*attachment) ||
-                               listed_ids.contains(get_value(id)) ||
-                               (has_lost_writer && !attachment->is_resumable);
-    if (!may_be_writer || closed_direct_ids_.contains(get_value(id))) continue;
+  for (const AttachmentId id : ids | std::views::take(max_detachment_count)) {
     record.add_fenced_direct_writer_ids(get_value(id));
     record.set_fenced_direct_writer_sequence(get_value(last_sequence));
-    if (std::cmp_equal(record.fenced_direct_writer_ids_size(), max_detachment_count)) break;
   }
 }
 
@@ -145,6 +139,12 @@ bool AttachmentTable::has_lost_fenced_writer(const DiskRecord& record,
          std::ranges::any_of(record.fenced_direct_writer_ids(), [this](uint64_t id) {
            return !open_.contains(AttachmentId{id}) && !closed_direct_ids_.contains(id);
          });
+}
+
+bool AttachmentTable::may_have_attached_since_fence(const DiskRecord& record) const {
+  if (has_allocated_id()) return get_newest_id() != state_.oldest_writable;
+  return record.last_unattached_epoch() == 0 ||
+         record.last_unattached_epoch() + 1 != get_value(epoch_);
 }
 
 bool AttachmentTable::has_writer() const {

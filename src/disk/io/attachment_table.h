@@ -78,6 +78,9 @@ class AttachmentTable {
   // connection without closing it. Any new client without a gateway may then be its reconnection.
   bool has_lost_fenced_writer(const DiskRecord& record, SequenceNumber last_sequence) const;
 
+  // False only if no attachment, under any owner, is newer than the fence.
+  bool may_have_attached_since_fence(const DiskRecord& record) const;
+
   // Of the entries that this owner has sequenced or recovered; zero if there is none.
   SequenceNumber get_last_sequence_of_others(AttachmentId id) const {
     return id == last_writer_ ? previous_writer_sequence_ : last_writer_sequence_;

@@ -65,6 +65,22 @@ Task<Result<SequenceNumber>> DiskAdmin::restore_in_place(DiskVersion version, bo
   co_return SequenceNumber{response.last_sequence()};
 }
 
+Task<Status> DiskAdmin::revert_restore(std::string qualified_name, SequenceNumber sequence,
+                                       meta::ChangeClaim claim) {
+  VARVE_CO_ASSIGN_OR_RETURN(const DiskName parsed, parse_disk_name(qualified_name));
+  if (!parsed.id) {
+    co_return make_error(StatusCode::kInvalidArgument, "qualified_name='{}' is not NAME:ID",
+                         qualified_name);
+  }
+  VARVE_CO_ASSIGN_OR_RETURN(const DiskRecord record,
+                            co_await find_writable_disk(context_.meta, qualified_name));
+  if (sequence == SequenceNumber{})
+    co_return co_await delete_unused_disk(server_, DiskId{record.id()}, claim);
+  OwnerRequest request = make_owner_request(DiskId{record.id()}, claim);
+  request.mutable_revert_restore()->set_sequence(get_value(sequence));
+  co_return (co_await server_.call_owner(request)).status();
+}
+
 Task<Result<SequenceNumber>> DiskAdmin::resize_disk(std::string name, uint64_t size_bytes,
                                                     meta::ChangeClaim claim) {
   VARVE_CO_RETURN_IF_ERROR(check_disk_size(size_bytes));

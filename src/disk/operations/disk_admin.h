@@ -53,6 +53,10 @@ class DiskAdmin {
 
   // Fails as a restore in place, a replay or a deletion does without is_forced.
   Task<Status> check_no_writer(std::string name);
+  // Undoes the restore in place at sequence, or with zero deletes the disk that a restore created.
+  // Returns kFailedPrecondition if the disk has changed, or a client may have opened it, since.
+  Task<Status> revert_restore(std::string qualified_name, SequenceNumber sequence,
+                              meta::ChangeClaim claim = {});
   // Each returns the disk's last sequence afterwards.
   Task<Result<SequenceNumber>> restore_in_place(DiskVersion version, bool is_forced,
                                                 meta::ChangeClaim claim = {});

@@ -20,7 +20,7 @@ Task<Status> check_unowned_disk_has_no_writer(ServerContext& context, const Disk
 }
 
 Task<Status> try_delete_disk(DiskServer& server, DiskId disk_id, bool is_forced,
-                             meta::ChangeClaim claim) {
+                             bool requires_unused, meta::ChangeClaim claim) {
   ServerContext& context = server.get_context();
   const std::string key = get_disk_key(disk_id);
   VARVE_CO_ASSIGN_OR_RETURN(VersionedDisk disk,
@@ -29,6 +29,10 @@ Task<Status> try_delete_disk(DiskServer& server, DiskId disk_id, bool is_forced,
   const bool keeps_history = !record.is_temporary();
   if (!disk.exists() || (record.is_deleted() && keeps_history)) co_return Status();
   if (record.is_deleted()) co_return co_await discard_disk_record(context, disk_id, claim);
+  if (requires_unused && record.epoch() != 0) {
+    co_return make_error(StatusCode::kFailedPrecondition,
+                         "'{}' has been opened or changed since its creation", record.name());
+  }
   if (record.owner_stream_id() != 0) {
     OwnerRequest request = make_owner_request(DiskId{record.id()}, claim);
     request.mutable_delete_disk()->set_is_forced(is_forced);
@@ -60,7 +64,14 @@ Task<Status> delete_disk(DiskServer& server, std::string name, bool is_forced,
   ServerContext& context = server.get_context();
   VARVE_CO_ASSIGN_OR_RETURN(const VersionedDisk disk, co_await find_live_disk(context.meta, name));
   co_return co_await retry_with_backoff(context.options.operation_timeout, [&](bool) {
-    return try_delete_disk(server, DiskId{disk.value.id()}, is_forced, claim);
+    return try_delete_disk(server, DiskId{disk.value.id()}, is_forced, /*requires_unused=*/false,
+                           claim);
+  });
+}
+
+Task<Status> delete_unused_disk(DiskServer& server, DiskId disk_id, meta::ChangeClaim claim) {
+  co_return co_await retry_with_backoff(server.get_context().options.operation_timeout, [&](bool) {
+    return try_delete_disk(server, disk_id, /*is_forced=*/false, /*requires_unused=*/true, claim);
   });
 }
 

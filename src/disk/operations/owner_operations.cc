@@ -41,6 +41,8 @@ class OwnerOperation {
     switch (request.operation_case()) {
       case OwnerRequest::kRestore:
         co_return co_await restore(request.restore());
+      case OwnerRequest::kRevertRestore:
+        co_return co_await revert_restore(SequenceNumber{request.revert_restore().sequence()});
       case OwnerRequest::kResize:
         VARVE_CO_RETURN_IF_ERROR(co_await quiesce_writes());
         co_return co_await resize_disk(stream_, disk_, request.resize().size_bytes(), claim_);
@@ -86,6 +88,23 @@ class OwnerOperation {
   Task<Status> restore(const OwnerRequest::Restore& request) {
     VARVE_CO_RETURN_IF_ERROR(co_await exclude_writers(request.is_forced()));
     co_return co_await restore_disk(stream_, disk_, SequenceNumber{request.sequence()}, claim_);
+  }
+
+  // The restore has fenced the earlier attachments, and new ones wait while writes are blocked.
+  Task<Status> revert_restore(SequenceNumber sequence) {
+    if (disk_.unfolded.get_last_sequence() != sequence || !disk_.unfolded.empty()) {
+      co_return make_error(StatusCode::kFailedPrecondition,
+                           "'{}' has changed since its sequence {}", disk_.record.value.name(),
+                           sequence);
+    }
+    if (disk_.attachments.may_have_attached_since_fence(disk_.record.value)) {
+      co_return make_error(StatusCode::kFailedPrecondition,
+                           "a client may have opened '{}' since its sequence {}",
+                           disk_.record.value.name(), sequence);
+    }
+    disk_.block_writes();
+    co_return co_await restore_disk(stream_, disk_, SequenceNumber{get_value(sequence) - 1},
+                                    claim_);
   }
 
   Task<Status> change_settings(const OwnerRequest::ChangeSettings& request) {

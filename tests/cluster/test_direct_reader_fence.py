@@ -1,0 +1,33 @@
+"""A restore also fences, across a reconnection, a client without a gateway that has only read."""
+
+import pytest
+
+from local_cluster import MEBIBYTE
+from nbd_client import NbdClient, NbdError, read_export
+
+
+def test_fenced_direct_client_that_has_never_written_stays_fenced(cluster):
+    cluster.create_disk("disk", MEBIBYTE)
+    with NbdClient(cluster.nodes[1].address, "disk") as former_client:
+        former_client.write(0, b"old")
+    with NbdClient(cluster.nodes[1].address, "disk") as client:
+        assert client.read(0, 3) == b"old"
+        cluster.run("disk", "restore", "disk", "--sequence", 0, "--in-place")
+        cluster.nodes[1].kill()
+    address = cluster.nodes[2].address
+    with NbdClient(address, "disk") as client, pytest.raises(NbdError):
+        client.write(0, b"old")
+    assert read_export(address, "disk")[:3] == bytes(3)
+    cluster.run("disk", "restore", "disk", "--sequence", 0, "--in-place")
+    with NbdClient(address, "disk") as client:
+        client.write(0, b"new")
+
+
+def test_direct_client_writes_after_a_fenced_reader_has_closed(cluster):
+    cluster.create_disk("disk", MEBIBYTE)
+    address = cluster.nodes[1].address
+    with NbdClient(address, "disk") as reader:
+        reader.read(0, 3)
+        cluster.run("disk", "restore", "disk", "--sequence", 0, "--in-place")
+    with NbdClient(address, "disk") as client:
+        client.write(0, b"new")
