@@ -9,7 +9,6 @@ The [README](../README.md#known-issues) lists each with its test. Search this di
 | bug | what is left to try |
 |---|---|
 | A node that is added and removed between two attempts to reconnect takes the writer's fence | [a timer](bug-new-node-takes-writer-attachment.md), which would narrow it further |
-| `restore-many` leaves lines applied | a revert that the owner makes conditional; an unconditional one discarded writes, and was undone |
 | Compaction onto three empty directories | [refusing an empty directory](bug-compaction-onto-empty-directories.md) until the operator confirms it, which ends the automatic refill |
 | Three store rollbacks at the health `ok` | `degraded` until a cycle has swept, which is hours after each power loss |
 
@@ -36,7 +35,6 @@ a gateway's frequent restarts, [collection under frequent faults](bug-collection
 - On a full cluster, a merge that exceeds 0.5% of the nodes still waits for other space.
 - Nodes of an older release ignore the claims of changes, incarnations, cluster ids and the loss count, so those fixes hold only after the upgrade.
 - A proxy's FIN or reset looks like its client's, and ends the need for `--force`. So can a send that fails for another reason than a timeout.
-- A gateway or command verifies servers against its own `revoked_credentials` only.
 - Any peer can keep reopening all 16,384 connection slots of a port, or occupy the metrics port's four threads. Stalled trusted peers can hold an RPC listener's permits for 20 s per connection.
 - The health does not report a gateway's pauses.
 - The removal guard counts losses, not nodes, so it can ask for `--force` within two losses.
@@ -47,7 +45,6 @@ a gateway's frequent restarts, [collection under frequent faults](bug-collection
 - A partition that heals in the last 100 ms of an owner's check can fence a healthy owner.
 - `disk export` and the nodes each read a limit about once a second. One that is lowered below 35 KiB/s within about 2 s before a purge can be known to the node only, and [the export then fails](bug-export-forgets-rate-limit.md).
 - An export can time out beside a dozen other readers of a disk with a very low rate limit, or if all four of its nodes restart after its state has expired.
-- A restore does not list a direct connection that has never written, so that client can write after it reconnects.
 - A resumption drops its attachment's recorded detachment. If a process [whose fence was kept](bug-removed-node-needs-force.md) opens the disk again and only reads, a restore can need `--force` after the next takeover.
 - `node remove` does not protect the fragments of an unresponsive node that left a stripe group because others joined.
 - Three nodes that have each left out a device after one passing fault deny its objects, so reads are `EIO` until they are restarted.

@@ -394,7 +394,7 @@ def test_block_device_that_is_written_during_its_import_is_refused(cluster, tmp_
     # Like a write of a mounted file system, this ioctl leaves the modification time unchanged.
     wrapper = tmp_path / "qemu-nbd"
     wrapper.write_text(
-        f'#!/bin/sh\nblkdiscard --zeroout --force --offset 1M --length 4K {image_device} 2>/dev/null\n'
+        f'#!/bin/sh\nblkdiscard --zeroout --force -o 1M -l 4K {image_device} 2>/dev/null\n'
         f'exec {shutil.which("qemu-nbd")} "$@"\n')
     wrapper.chmod(0o755)
     with mock.patch.dict(cluster.environment, PATH=f"{tmp_path}:/sbin:{os.environ['PATH']}"):
