@@ -15,7 +15,7 @@ The [README](../README.md#known-issues) lists each with its test. Search this di
 The entries of the others argue that no fix exists: reconnecting direct and TCP clients, `accept-loss`, three short log rollbacks, a truncated raw image, and a paused 0.1.0 binary.
 
 Stalls and refusals with a fix left to try: etcd's quota, a move's commit during an outage of etcd (a handover in two phases, with a new cluster version),
-a gateway's frequent restarts, [collection under frequent faults](bug-collection-needs-every-member.md) (retiring at only some members), a command that releases the pin of a gateway that never returns,
+a gateway's frequent restarts, [collection under frequent faults](bug-collection-needs-every-member.md) (without two members), a command that releases the pin of a gateway that never returns,
 [the log's failed device](bug-first-device-stops-store.md).
 
 ## Seen, but without a test

@@ -270,14 +270,15 @@ Task<Result<GcStripeResponse>> GcService::collect_stripes(GcJobRequest request) 
   const GcEpoch epoch{request.epoch()};
   const double max_garbage_ratio =
       store::select_max_garbage_ratio(local_store_.get_usage(), request.is_thorough());
+  const store::TableVersion version{static_cast<uint32_t>(request.table_version())};
   const auto has_all_live_blocks = [&]() -> Task<bool> {
     if (!request.has_all_live_blocks()) co_return false;
-    const store::TableVersion version{static_cast<uint32_t>(request.table_version())};
     co_return (co_await is_store_unchanged(context_.meta, version)).value_or(false);
   };
   store::StripeCollector collector(
       context_, node.placement, node.peers, cluster_store_,
       {.epoch = epoch,
+       .initial_table_version = version,
        .find_live_blocks = std::bind_front(&GcService::find_live_blocks, this, epoch),
        .max_garbage_ratio = max_garbage_ratio,
        .cursor = request.stripe_cursor(),

@@ -439,8 +439,9 @@ TEST(GcStripeTest, NodeThatReturnsDuringTheCollectionOfStripesIsSwept) {
   EXPECT_THAT(cluster.list_keys(id), testing::IsEmpty());
 }
 
-// No outage is long enough for its node to be declared lost.
-TEST(GcStripeTest, DeadStripeIsDroppedWhileNodesAreDownInTurn) {
+// Runs three cycles while down_count nodes at a time are down, none for long enough to be declared
+// lost. Sets fragment_count to what is then left of a dead stripe.
+void collect_during_outages(size_t down_count, size_t& fragment_count) {
   StripedGcCluster cluster;
   const auto count_fragments = [&] {
     const store::StripeId stripe_id = cluster.locator.fragment_id.stripe_id;
@@ -456,7 +457,7 @@ TEST(GcStripeTest, DeadStripeIsDroppedWhileNodesAreDownInTurn) {
   ASSERT_EQ(count_fragments(), 5);
   ASSERT_OK(cluster.call(cluster.delete_disk(1)));
   const std::vector<NodeId> ids = cluster.get_store_ids();
-  cluster.get_store_host(ids[0]).kill();
+  for (const NodeId id : std::span(ids).first(down_count)) cluster.get_store_host(id).kill();
   const auto run_three_cycles = [&]() -> Task<Status> {
     for (int count = 0; count < 3; ++count)
       VARVE_CO_RETURN_IF_ERROR(co_await cluster.get_coordinator().run_cycles({}, true));
@@ -467,23 +468,34 @@ TEST(GcStripeTest, DeadStripeIsDroppedWhileNodesAreDownInTurn) {
   for (int outage_count = 0; outage_count < 100; ++outage_count) {
     if (cluster.run_until([&] { return cycles.is_ready(); }, 8s)) break;
     const size_t previous_index = std::exchange(down_index, (down_index + 1) % ids.size());
-    cluster.get_store_host(ids[down_index]).kill();
+    cluster.get_store_host(ids[(previous_index + down_count) % ids.size()]).kill();
     ASSERT_OK(cluster.restart_node(ids[previous_index]));
   }
   ASSERT_TRUE(cycles.is_ready());
   ASSERT_OK(cluster.run(cycles.wait_for_value()));
-  ASSERT_OK(cluster.restart_node(ids[down_index]));
-  expect_known_failure("fragment_count=5", [&]() -> Status {
-    // The node that was down last may keep its fragment.
-    const size_t count = count_fragments();
-    if (count <= 1) return {};
-    return make_error(StatusCode::kInternal, "a dead stripe has fragment_count={}", count);
-  });
+  for (size_t step = 0; step < down_count; ++step)
+    ASSERT_OK(cluster.restart_node(ids[(down_index + step) % ids.size()]));
+  fragment_count = count_fragments();
 
   ASSERT_OK(cluster.wait_until_repaired());
   ASSERT_OK(cluster.run_cycle());
   EXPECT_EQ(count_fragments(), 0);
   EXPECT_OK(cluster.verify_all_disks());
+}
+
+TEST(GcStripeTest, DeadStripeIsDroppedWhileNodesAreDownInTurn) {
+  size_t fragment_count = SIZE_MAX;
+  collect_during_outages(/*down_count=*/1, fragment_count);
+  EXPECT_LE(fragment_count, 1);  // The node that was down may keep its fragment.
+}
+
+TEST(GcStripeTest, DeadStripeIsDroppedWhileTwoNodesAtATimeAreDown) {
+  size_t fragment_count = SIZE_MAX;
+  collect_during_outages(/*down_count=*/2, fragment_count);
+  expect_known_failure("fragment_count=5", [&]() -> Status {
+    if (fragment_count <= 2) return {};
+    return make_error(StatusCode::kInternal, "a dead stripe has fragment_count={}", fragment_count);
+  });
 }
 
 TEST(GcStripeTest, StripesAreCollectedBeforeARestartedNodeSweepsInTheSameCycle) {

@@ -51,6 +51,7 @@ class StripeCluster : public StoreCluster {
   bool is_stripe_complete(const PartitionTable& table, StripeId id);
 
   StoreClientOptions collector_options_;
+  TableVersion initial_table_version_{};  // Before the last begin_epoch.
   SimulatedNode* collector_node_ = nullptr;
   PlacementView* placement_ = nullptr;
   StorePeers* peers_ = nullptr;

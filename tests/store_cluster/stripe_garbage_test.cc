@@ -18,8 +18,9 @@ Task<Status> collect_scheduled(StripeCluster& cluster, GcEpoch epoch,
   for (const NodeId id : cluster.get_store_ids()) {
     context.node_id = id;
     const double ratio = select_max_garbage_ratio(cluster.find_store(id)->get_usage(), false);
-    StripeCollector collector(context, cluster.get_placement(), cluster.get_peers(),
-                              cluster.get_client(), {epoch, find_live_blocks, ratio});
+    StripeCollector collector(
+        context, cluster.get_placement(), cluster.get_peers(), cluster.get_client(),
+        {.epoch = epoch, .find_live_blocks = find_live_blocks, .max_garbage_ratio = ratio});
     VARVE_CO_RETURN_IF_ERROR(co_await collector.collect_stripes());
   }
   co_return Status();

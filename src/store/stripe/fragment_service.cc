@@ -306,7 +306,7 @@ FragmentService::Response FragmentService::drop_records(Request& request) {
     for (const Hash& key : fragment_keys) retirements_.erase(key);
     status = co_await store_.drop_unused(std::move(locator_keys), epoch);
   }
-  if (store_.get_usage().is_nearly_full) store_.request_cleanup();
+  if (keys.empty() || store_.get_usage().is_nearly_full) store_.request_cleanup();
   // An error would make the sender avoid this node.
   if (!absl::IsAborted(status)) VARVE_CO_RETURN_IF_ERROR(status);
   co_return BufferChain();

@@ -48,7 +48,7 @@ class FragmentService {
   // Retires the fragments, present or not, through the next cycle. Returns which are unused.
   Response retire_fragments(Request& request);
   // Drops the fragments that the sender has retired as unused, and the locators that were neither
-  // put nor probed during the epoch.
+  // put nor probed during the epoch. Without keys, it starts saving the earlier drops.
   Response drop_records(Request& request);
 
   GcEpoch get_collection_epoch(const Request& request) const;

@@ -38,6 +38,15 @@ Task<Result<size_t>> count_nodes_with_losses(meta::MetaStore& meta) {
   }));
 }
 
+// A put marks every member, so after two undetected rollbacks one of any three has its mark. A
+// fourth covers a put under an older table. spec/stripe_absent_member.pml has the argument.
+bool may_omit_failed_nodes(const StripeGroup& group, const std::set<NodeId>& failed_ids) {
+  const auto has_responded = [&](NodeId id) { return !failed_ids.contains(id); };
+  return (failed_ids.size() == 1 &&
+          std::cmp_greater(std::ranges::count_if(group.members, has_responded), copy_count)) ||
+         !is_rule_enforced("stripe.retirement_omits_at_most_one_of_five");
+}
+
 }  // namespace
 
 // Gives each group to the member that leads the fewest groups of its code so far.
@@ -101,9 +110,10 @@ Task<Status> StripeCollector::collect_stripes() {
       record_error(id, has_dropped ? absl::UnavailableError(status.message()) : status);
     }
     selections = take_failed_selections();
-    const Duration stall_duration = context_.runtime.get_monotonic_time() - progress_time_;
-    if (selections.empty() || stall_duration >= collection_.retry_timeout) break;
+    if (selections.empty() || is_last_pass_) break;
     co_await sleep_for(retry_delay);
+    is_last_pass_ =
+        context_.runtime.get_monotonic_time() - progress_time_ >= collection_.retry_timeout;
   }
   co_return permanent_error_.ok() ? transient_error_ : permanent_error_;
 }
@@ -149,6 +159,11 @@ Task<Status> StripeCollector::collect_selection(Selection selection) {
     // The nodes that have not responded may be the only ones that know of a stripe's use.
     if (!page.status.ok()) {
       transient_error_.Update(page.status);
+      if (is_last_pass_ && may_collect_without_failed_node(*table, *range, page)) {
+        co_await collect_without_failed_node(table, selection, page);
+        range = page.remaining_range;
+        continue;
+      }
       unlisted_selections_.push_back({*range, std::move(selection.ids)});
       break;
     }
@@ -167,6 +182,34 @@ Task<Status> StripeCollector::collect_selection(Selection selection) {
     range = page.remaining_range;
   }
   co_return Status();
+}
+
+bool StripeCollector::may_collect_without_failed_node(const PartitionTable& table,
+                                                      InventoryRange range,
+                                                      const InventoryPage& page) const {
+  const StripeGroup& group = table.groups[range.first_key / get_fragment_sort_key(1, 0)];
+  // After a change of the group, the failed node may be a former holder with the only mark.
+  return may_omit_failed_nodes(group, page.failed_ids) &&
+         group.change_version <= collection_.initial_table_version &&
+         table.version == placement_.get_newest_version() && !table.needs_narrowing(group);
+}
+
+Task<> StripeCollector::collect_without_failed_node(std::shared_ptr<const PartitionTable> table,
+                                                    const Selection& selection,
+                                                    const InventoryPage& page) {
+  std::vector<StripeId> ids;
+  for (const auto& [id, inventory] : page.stripes) {
+    if (inventory.is_used || (!selection.ids.empty() && !selection.ids.contains(id))) continue;
+    const std::vector<NodeId>& members = table->groups[id.group_index].members;
+    FragmentCopies expected_copies;
+    for (FragmentIndex index = 0; index < members.size(); ++index) {
+      if (!page.failed_ids.contains(members[index]))
+        expected_copies.insert({index, members[index]});
+    }
+    // A member without its fragment has no mark to report, and a handoff may be moving one.
+    if (inventory.copies == expected_copies) ids.push_back(id);
+  }
+  co_await select_victims(std::move(table), page, ids, page.failed_ids);
 }
 
 std::vector<StripeId> StripeCollector::list_candidates(const PartitionTable& table,
@@ -218,7 +261,8 @@ Task<std::vector<StripeCollector::Estimate>> StripeCollector::estimate_stripes(
 }
 
 Task<> StripeCollector::select_victims(std::shared_ptr<const PartitionTable> table,
-                                       const InventoryPage& page, std::span<const StripeId> ids) {
+                                       const InventoryPage& page, std::span<const StripeId> ids,
+                                       std::set<NodeId> omitted_ids) {
   std::vector<StripeCompactor::Victim> victims;
   const std::vector<Estimate> estimates = co_await estimate_stripes(*table, page, ids);
   const auto is_undecodable = [&](StripeId id) {
@@ -242,17 +286,22 @@ Task<> StripeCollector::select_victims(std::shared_ptr<const PartitionTable> tab
   const double put_expansion = estimate_put_expansion(placement_, peers_);
   for (auto [id, garbage_ratio] : estimates) {
     const StripeGroup& group = table->groups[id.group_index];
+    const StripeInventory& inventory = page.stripes.at(id);
+    // An omitted member keeps its fragment.
+    const double expansion =
+        omitted_ids.empty() ? get_expansion(group.code)
+                            : static_cast<double>(inventory.copies.size()) / group.code.data_count;
     // Negative if the survivors would take more space in their new layout than the stripe does.
-    const double freed_ratio = 1 - (1 - garbage_ratio) * put_expansion / get_expansion(group.code);
+    const double freed_ratio = 1 - (1 - garbage_ratio) * put_expansion / expansion;
     // The parity that a wider code would save counts as garbage.
     garbage_ratio = std::max(garbage_ratio, freed_ratio);
-    const StripeInventory& inventory = page.stripes.at(id);
     if (!inventory.is_decodable(group.code) || table->needs_narrowing(group) ||
-        can_free_full_member(placement_, peers_, group) ||
+        (omitted_ids.empty() && can_free_full_member(placement_, peers_, group)) ||
         (garbage_ratio > collection_.max_garbage_ratio && freed_ratio > 0)) {
       victims.push_back({table, id, inventory, garbage_ratio,
                          /*may_hold_lost_blocks=*/may_be_lost(id) && !has_all_live_blocks,
-                         /*may_lose_new_copies=*/may_be_lost(id) && loss_node_count >= copy_count});
+                         /*may_lose_new_copies=*/may_be_lost(id) && loss_node_count >= copy_count,
+                         omitted_ids});
     }
   }
   compactor_.add_victims(std::move(victims));

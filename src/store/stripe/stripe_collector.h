@@ -8,10 +8,14 @@ namespace varve::store {
 struct StripeCollection {
   // A cycle whose marking is complete.
   GcEpoch epoch{};
+  // Of a table that was read before the epoch began. Only the groups that have not changed since
+  // are collected while a node is down.
+  TableVersion initial_table_version{};
   LiveBlockFinder find_live_blocks;
   // A stripe is compacted if more than this share of its bytes is garbage.
   double max_garbage_ratio = 0;
-  // Failed groups and stripes are tried again until none has succeeded for this long.
+  // Failed groups and stripes are tried again until none has succeeded for this long. A last pass
+  // then leaves out a node that is still down.
   Duration retry_timeout = 12s;
   // The stripes below this value of get_fragment_sort_key are skipped.
   uint64_t cursor = 0;
@@ -57,6 +61,11 @@ class StripeCollector {
 
   // Fails only if the epoch has ended.
   Task<Status> collect_selection(Selection selection);
+  bool may_collect_without_failed_node(const PartitionTable& table, InventoryRange range,
+                                       const InventoryPage& page) const;
+  // Selects victims among the stripes of selection that can do without the failed node of page.
+  Task<> collect_without_failed_node(std::shared_ptr<const PartitionTable> table,
+                                     const Selection& selection, const InventoryPage& page);
   void record_outcome(StripeId id, const Status& status);
   // Ignores an ok status. After a transient error, the next pass tries the stripe again.
   void record_error(StripeId id, const Status& status);
@@ -68,7 +77,7 @@ class StripeCollector {
                                                const InventoryPage& page,
                                                std::span<const StripeId> ids);
   Task<> select_victims(std::shared_ptr<const PartitionTable> table, const InventoryPage& page,
-                        std::span<const StripeId> ids);
+                        std::span<const StripeId> ids, std::set<NodeId> omitted_ids = {});
 
   meta::NodeContext context_;
   PlacementView& placement_;
@@ -84,6 +93,7 @@ class StripeCollector {
   std::map<GroupIndex, std::set<StripeId>> failed_ids_;
   std::map<StripeId, Status> space_errors_;
   MonotonicTime progress_time_;
+  bool is_last_pass_ = false;
   size_t stripes_since_cursor_ = 0;
   uint64_t sampled_stripe_count_ = 0;
   StripeCompactor compactor_;

@@ -121,10 +121,10 @@ Task<> StripeCompactor::run_worker() {
 }
 
 Task<Status> StripeCompactor::compact_stripe(const Victim& victim) {
-  const auto& [table, id, inventory, garbage_ratio, may_hold_lost_blocks, may_lose_new_copies] =
-      victim;
+  const auto& [table, id, inventory, garbage_ratio, may_hold_lost_blocks, may_lose_new_copies,
+               omitted_ids] = victim;
   const StripeCode code = table->groups[id.group_index].code;
-  VARVE_CO_ASSIGN_OR_RETURN(const bool is_unused, co_await retire_stripe(*table, id, inventory));
+  VARVE_CO_ASSIGN_OR_RETURN(const bool is_unused, co_await retire_stripe(victim));
   if (!is_unused) {
     ++result_.used_stripe_count;
     co_return Status();
@@ -147,11 +147,13 @@ Task<Status> StripeCompactor::compact_stripe(const Victim& victim) {
 }
 
 // A member that lacked its fragment may receive it from a writer or a former holder at any time.
-Task<Result<bool>> StripeCompactor::retire_stripe(const PartitionTable& table, StripeId id,
-                                                  StripeInventory inventory) {
+Task<Result<bool>> StripeCompactor::retire_stripe(const Victim& victim) {
+  const PartitionTable& table = *victim.table;
+  const StripeId id = victim.id;
+  StripeInventory inventory = victim.inventory;
   const std::vector<NodeId>& members = table.groups[id.group_index].members;
   for (FragmentIndex index = 0; index < members.size(); ++index) {
-    if (table.members.contains(members[index]) &&
+    if (table.members.contains(members[index]) && !victim.omitted_ids.contains(members[index]) &&
         is_rule_enforced("stripe.retire_at_every_member")) {
       inventory.copies.insert({index, members[index]});
     }
@@ -235,6 +237,7 @@ void StripeCompactor::add_to_batch(Batch& batch, const Victim& victim,
     return;
   }
   add_fragment_keys(victim.id, victim.inventory, batch.dropped_keys);
+  batch.has_omitted_node |= !victim.omitted_ids.empty();
   // The sweep has removed the locators of the other blocks.
   auto entry = manifest.begin();
   for (EncodedObject& block : survivors) {
@@ -299,6 +302,11 @@ Task<> StripeCompactor::finish_batch(Batch batch) {
   if (put_status.ok()) {
     responses =
         co_await fragments_.send_keys(request_, drop_records_method, batch.dropped_keys, id_);
+  }
+  // Further crashes would undo unsaved drops, and with the omitted fragment revive the stripe.
+  if (put_status.ok() && batch.has_omitted_node) {
+    for (auto& [node_id, keys] : batch.dropped_keys) keys.clear();
+    co_await fragments_.send_keys(request_, drop_records_method, batch.dropped_keys, id_);
   }
   for (const RetiredStripe& stripe : batch.stripes) {
     Status status = put_status;

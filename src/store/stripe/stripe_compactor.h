@@ -33,6 +33,8 @@ class StripeCompactor {
     // The holders of the absent fragments may be running on empty directories. If they return to
     // their own, this stripe is whole again, and the new copies of its live blocks are lost.
     bool may_lose_new_copies = false;
+    // These nodes are left out of the retirement, and keep their fragments for a later cycle.
+    std::set<NodeId> omitted_ids{};
   };
   // Receives ok for a dropped stripe, and nothing for a used one.
   using OutcomeHandler = std::function<void(StripeId, const Status&)>;
@@ -62,13 +64,13 @@ class StripeCompactor {
     size_t block_count = 0;
     uint64_t stored_bytes = 0;    // Of the stripes, with their parity.
     bool has_duplicates = false;  // Survivors with another copy, whose put takes no space.
+    bool has_omitted_node = false;
   };
 
   Task<> run_worker();
   Task<Status> compact_stripe(const Victim& victim);
   // Returns whether no holder has used the stripe in this epoch.
-  Task<Result<bool>> retire_stripe(const PartitionTable& table, StripeId id,
-                                   StripeInventory inventory);
+  Task<Result<bool>> retire_stripe(const Victim& victim);
   Task<Result<std::vector<EncodedObject>>> load_survivors(const StripeManifest& manifest,
                                                           StripeCode code,
                                                           const StripeInventory& inventory);

@@ -1,0 +1,123 @@
+// The collection of a stripe while some of its members are down.
+
+#include "store_cluster/stripe_cluster.h"
+#include "support/status_matchers.h"
+
+namespace varve::store {
+namespace {
+
+// Has one stripe, which no put has used in the current epoch. No node publishes the count of its
+// marks, which would reveal their rollback.
+class SingleStripeCluster : public StripeCluster {
+ public:
+  explicit SingleStripeCluster(size_t node_count = 5)
+      : StripeCluster({.store_node_count = node_count,
+                       .node = {.publish_interval = 1h, .write_mark_interval = 1h}}) {
+    EXPECT_OK(put(blocks));
+    EXPECT_OK(wait_and_check_redundancy(blocks));
+    members = get_members(blocks[0]);
+    stripe_id = get_locator(blocks[0]).fragment_id.stripe_id;
+    run_for(61s);
+    epoch = begin_epoch();
+    // A node that has not saved the epoch counts everything as marked after a restart.
+    for (const NodeId id : members)
+      EXPECT_OK(run(get_store_node(id).call(find_store(id)->probe({}, epoch))));
+  }
+
+  // Counts those of the running nodes.
+  size_t count_fragments() {
+    size_t count = 0;
+    for (FragmentIndex index = 0; index < members.size(); ++index)
+      count += find_records(encode_fragment_key({stripe_id, index})).size();
+    return count;
+  }
+
+  Status collect_stripes(const Objects& live_blocks) {
+    return run(start_collection(epoch, live_blocks).wait_for_value());
+  }
+
+  const Objects blocks = create_objects(60);
+  std::vector<NodeId> members;
+  StripeId stripe_id;
+  GcEpoch epoch{};
+};
+
+// A put relies on the stripe. Then the first down_count members fail, and the last rollback_count
+// lose its mark, which they cannot regain. Fails if the collection drops a fragment.
+Status collect_used_stripe(size_t node_count, size_t down_count, size_t rollback_count) {
+  SingleStripeCluster cluster(node_count);
+  std::map<NodeId, simulator::SimulatedDisk::Snapshot> snapshots;
+  for (const NodeId id : std::span(cluster.members).last(rollback_count))
+    snapshots.emplace(id, cluster.get_store_host(id).get_disk().take_snapshot());
+  VARVE_RETURN_IF_ERROR(cluster.put(cluster.blocks, cluster.epoch));
+  for (const NodeId id : std::span(cluster.members).first(down_count))
+    cluster.get_store_host(id).kill();
+  for (const auto& [id, snapshot] : snapshots) {
+    simulator::Host& host = cluster.get_store_host(id);
+    host.kill();
+    host.get_disk().roll_back(snapshot);
+    for (const NodeId peer_id : cluster.get_running_store_ids())
+      cluster.get_network().block_one_way(host, cluster.get_store_host(peer_id));
+  }
+  for (const auto& [id, snapshot] : snapshots) VARVE_RETURN_IF_ERROR(cluster.restart_node(id));
+  cluster.run_for(1s);
+  cluster.collect_stripes({}).IgnoreError();
+  if (const size_t count = cluster.count_fragments(); count < node_count - down_count)
+    return make_error(StatusCode::kDataLoss, "a used stripe has fragment_count={}", count);
+  return {};
+}
+
+TEST(StripeAbsentMemberTest, OneMarkKeepsAStripeWhileAMemberIsDown) {
+  EXPECT_OK(collect_used_stripe(/*node_count=*/5, /*down_count=*/1, /*rollback_count=*/3));
+}
+
+TEST(StripeAbsentMemberTest, StripeIsKeptUnlessFourMembersRespond) {
+  const char* const rule = "stripe.retirement_omits_at_most_one_of_five";
+  expect_rule_is_necessary(rule, "a used stripe", [] {
+    return collect_used_stripe(/*node_count=*/4, /*down_count=*/2, /*rollback_count=*/2);
+  });
+  expect_rule_is_necessary(rule, "a used stripe", [] {
+    return collect_used_stripe(/*node_count=*/4, /*down_count=*/1, /*rollback_count=*/3);
+  });
+}
+
+TEST(StripeAbsentMemberTest, SurvivorsAreCopiedAndALaterCycleDropsTheLastFragment) {
+  for (const size_t down_index : {0, 4}) {
+    SingleStripeCluster cluster;
+    const StoreCluster::Objects survivors(cluster.blocks.begin(), cluster.blocks.begin() + 25);
+    const NodeId down_id = cluster.members[down_index];
+    cluster.get_store_host(down_id).kill();
+    EXPECT_FALSE(cluster.collect_stripes(survivors).ok());  // The error repeats the cycle.
+    EXPECT_EQ(cluster.count_fragments(), 0);
+    EXPECT_OK(cluster.check_redundancy(survivors));
+    ASSERT_OK(cluster.restart_node(down_id));
+    EXPECT_OK(cluster.wait_and_check_redundancy(survivors));
+    EXPECT_EQ(cluster.count_fragments(), 1);
+    EXPECT_OK(cluster.run_cycle(survivors));
+    EXPECT_EQ(cluster.count_fragments(), 0);
+    EXPECT_OK(cluster.wait_and_check_redundancy(survivors));
+  }
+}
+
+TEST(StripeAbsentMemberTest, StripeIsKeptIfAResponsiveMemberLacksItsFragment) {
+  SingleStripeCluster cluster;
+  cluster.get_store_host(cluster.members[0]).kill();
+  cluster.drop_fragment({cluster.stripe_id, 1});
+  EXPECT_FALSE(cluster.collect_stripes({}).ok());
+  EXPECT_GE(cluster.count_fragments(), 3);
+}
+
+TEST(StripeAbsentMemberTest, StripeIsKeptIfItsGroupHasChangedDuringTheCycle) {
+  SingleStripeCluster cluster;
+  ASSERT_OK(cluster.restart_node(cluster.add_node().get_id()));
+  ASSERT_OK(cluster.wait_and_check_redundancy(cluster.blocks));
+  cluster.get_store_host(cluster.get_members(cluster.blocks[0]).front()).kill();
+  EXPECT_FALSE(cluster.collect_stripes({}).ok());
+  EXPECT_EQ(cluster.count_fragments(), 4);
+  cluster.epoch = cluster.begin_epoch();
+  EXPECT_FALSE(cluster.collect_stripes({}).ok());
+  EXPECT_EQ(cluster.count_fragments(), 0);
+}
+
+}  // namespace
+}  // namespace varve::store
