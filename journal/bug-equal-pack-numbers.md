@@ -12,5 +12,5 @@ Rejected: renaming one of the packs, whose headers contain its number, and setti
 
 **Test.** `LocalStoreTest.KeepsObjectsOfDirectoriesThatWereUsedWithoutEachOther`.
 
-**Cost.** An optional field in the identity, added at the first start with all directories. The set of a store can change about 250 times instead of 4,000, after which a start is refused.
+**Cost.** An optional field in the identity, added at the first start with all directories. The set of a store can change about 250 times instead of 4,000, after which a start is refused until the store is emptied (`StartsAfterAThousandChangesOfItsDirectories`, expected to fail).
 Directories share a range if they were numbered without each other, or are more than 16; [the published pack number](bug-pack-numbers-of-separate-directories.md) separates those.

@@ -12,4 +12,4 @@
 
 **A draining node with partitions left** was still unprotected, as a model found by reading that fix: a node publishes the record only after its last partition has left.
 Such a node now counts as a former holder (`UnresponsiveDrainingHolderWithPartitionsMayHaveWhatNewMembersLack`).
-Counting every unresponsive member was tried, and refused the removal of the second of two dead nodes. So, by reading, a node that has left a group through joins is protected only by its partitions and its other groups.
+Counting every unresponsive member was tried, and refused the removal of the second of two dead nodes. A node that has left a group through joins is [protected from the third loss on](bug-removal-ignores-holder-replaced-by-join.md).

@@ -91,6 +91,7 @@ class NodeProcess {
     VARVE_RETURN_IF_ERROR(runtime_->run(check_unclaimed_directories()));
     VARVE_RETURN_IF_ERROR(acquire_locks());
     VARVE_ASSIGN_OR_RETURN(NodeOptions options, make_node_options(config_, node_));
+    options.store.has_excluded_device = !device_faults.empty();
     options.excluded_device_faults = std::move(device_faults);
     VARVE_ASSIGN_OR_RETURN(options.listens_on_wildcard, is_own_name_on_loopback(node_.host));
     const std::string metrics_host = options.listens_on_wildcard ? wildcard_host : node_.host;

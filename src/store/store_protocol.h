@@ -55,6 +55,10 @@ struct StoreRequestHeader {
 };
 static_assert(sizeof(StoreRequestHeader) == 40);
 
+// A bit of StoreResponseHeader::has_timestamp. The node runs without one of its devices, so its
+// responses do not prove that it lacks a record.
+inline constexpr uint8_t excluded_device_flag = 2;
+
 struct StoreResponseHeader {
   uint8_t version = store_protocol_version;
   uint8_t is_table_stale = 0;    // The request was refused and the response has no payload.

@@ -2,7 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include "store/placement/partition_inventory.h"
+#include "store/placement/table_update.h"
 #include "store_cluster/stripe_cluster.h"
+#include "support/status_matchers.h"
 
 namespace varve::store {
 namespace {
@@ -32,6 +35,99 @@ TEST(LastCopyHoldersTest, UnresponsiveFormerHolderMayHaveWhatNewMembersLack) {
 
 TEST(LastCopyHoldersTest, UnresponsiveDrainingHolderWithPartitionsMayHaveWhatNewMembersLack) {
   check_unresponsive_former_holder(/*has_pending_stripes=*/false);
+}
+
+// The former holders share no partition or group, so only their fragments can protect them.
+TEST(LastCopyHoldersTest, ThirdUnresponsiveNodeMayHaveWhatJoinedMembersLack) {
+  StripeCluster cluster({.store_node_count = 8});
+  PartitionTable table = cluster.read_table();
+  const auto index = static_cast<GroupIndex>(table.groups.size() - 1);
+  const StripeGroup& group = table.groups[index];
+  std::map<NodeId, StoreNodeStatus> nodes = cluster.read_status().nodes;
+  for (size_t position = 0; position <= group.code.parity_count; ++position) {
+    nodes[group.members[position]].report.mutable_stripes()->add_moving_groups(index);
+  }
+  for (uint32_t count = 1; count <= group.code.parity_count + 1; ++count) {
+    const NodeId former_id{100 + count};
+    table.members[former_id] = {};
+    serialize_inventory({{count, InventoryEntry{.synchronized_version = table.version}}},
+                        *nodes[former_id].report.mutable_inventory());
+    EXPECT_EQ(find_last_copy_holders(table, nodes).value().contains(former_id),
+              count > group.code.parity_count)
+        << "count=" << count;
+  }
+}
+
+TEST(LastCopyHoldersTest, LossThatIsPublishedDuringAnUpdateOfTheTableCounts) {
+  StoreCluster cluster;
+  const PartitionTable table = cluster.read_table();
+  const auto& owners = table.entries[0].owners;
+  std::map<NodeId, PartitionInventory> inventories;
+  for (const NodeId id : owners) inventories[id][0] = {.synchronized_version = table.version};
+  inventories[owners[0]][0].loss_version = table.version;
+  const PartitionTable next =
+      compute_next_table(table, table.members, inventories, table.layout).value();
+  ASSERT_EQ(next.entries[0].lost_copy_count, 1);
+  inventories[owners[1]][0].loss_version = table.version;
+
+  std::map<NodeId, StoreNodeStatus> nodes;
+  for (const auto& [id, member] : table.members) {
+    nodes[id].is_responsive = true;
+    serialize_inventory(inventories[id], *nodes[id].report.mutable_inventory());
+  }
+  EXPECT_TRUE(find_last_copy_holders(next, nodes).value().contains(owners[2]));
+  const auto last = compute_next_table(next, next.members, inventories, next.layout);
+  EXPECT_EQ(last.value_or(next).entries[0].lost_copy_count, 2);
+}
+
+// Two members lose their data in turn. Each has its partitions again before the next fault, and
+// restores its fragments slowly. Then a third member stops.
+void check_third_member_beside_two_refills(size_t node_count, bool is_rolled_back) {
+  StripeCluster cluster({.store_node_count = node_count});
+  std::map<NodeId, simulator::SimulatedDisk::Snapshot> snapshots;
+  for (const NodeId id : cluster.get_store_ids()) {
+    if (is_rolled_back) snapshots[id] = cluster.get_store_host(id).get_disk().take_snapshot();
+  }
+  StoreCluster::Objects blocks;
+  for (int count = 0; count < 200; ++count) {
+    const auto batch = cluster.create_objects(40);
+    ASSERT_OK(cluster.put(batch));
+    blocks.push_back(batch.front());
+  }
+  cluster.run_for(15s);  // The nodes publish their write marks.
+  const std::vector<NodeId> members = cluster.get_members(blocks.front());
+  cluster.get_network().get_options().latency = {10ms, 10ms};
+  cluster.get_network().get_options().buffer_size = kibibyte;
+  for (const NodeId id : {members[0], members[1]}) {
+    cluster.get_store_host(id).kill();
+    cluster.get_store_host(id).get_disk().roll_back(snapshots[id]);
+    ASSERT_OK(cluster.restart_node(id));
+    do {
+      cluster.run_for(500ms);
+    } while (cluster.read_status().under_replicated_partitions.any());
+  }
+  cluster.get_store_host(members[2]).kill();
+  cluster.get_network().get_options() = {};
+  cluster.run_for(30s);
+  ASSERT_FALSE(cluster.read_and_compare(blocks).ok());
+  EXPECT_TRUE(cluster.read_status().last_copy_holders.contains(members[2]));
+  cluster.set_node_state(members[2], meta::NODE_STATE_LOST);
+  cluster.run_for(2min);
+  EXPECT_TRUE(cluster.read_status().last_copy_holders.contains(members[2]));
+
+  cluster.set_node_state(members[2], meta::NODE_STATE_UP);
+  ASSERT_OK(cluster.restart_node(members[2]));
+  cluster.run_for(3min);
+  EXPECT_OK(cluster.read_and_compare(blocks));
+  EXPECT_TRUE(cluster.read_status().last_copy_holders.empty());
+}
+
+TEST(LastCopyHoldersTest, StoppedMemberIsNeededWhileTwoEmptyOnesRestoreTheirFragments) {
+  check_third_member_beside_two_refills(5, /*is_rolled_back=*/false);
+}
+
+TEST(LastCopyHoldersTest, ReplacedMemberIsNeededWhileTwoRolledBackOnesRestoreTheirFragments) {
+  check_third_member_beside_two_refills(8, /*is_rolled_back=*/true);
 }
 
 }  // namespace

@@ -1,9 +1,11 @@
 #include "store_cluster/store_cluster.h"
 
+#include <absl/strings/match.h>
 #include <spdlog/spdlog.h>
 
 #include "meta/gc_epoch.h"
 #include "store/object_encoding.h"
+#include "store/server/refill_guard.h"
 #include "support/status_matchers.h"
 #include "support/walk_marks.h"
 
@@ -41,9 +43,16 @@ StoreCluster::StoreCluster(StoreClusterOptions options)
 
 Task<Status> StoreCluster::open_store_node(SimulatedNode& node) {
   if (node.get_record().store_address().empty()) co_return Status();
-  VARVE_CO_ASSIGN_OR_RETURN(
-      std::unique_ptr<StoreNode> store_node,
-      co_await StoreNode::open(node.get_context(), node.get_rpc_server(), options_.node));
+  auto result = co_await StoreNode::open(node.get_context(), node.get_rpc_server(), options_.node);
+  if (options_.confirms_empty_directories &&
+      absl::StrContains(result.status().message(), empty_confirmation_file_name)) {
+    const std::string path = fmt::format("{}/{}", options_.node.local_store.directories.front(),
+                                         empty_confirmation_file_name);
+    FileSystem& file_system = node.get_context().runtime.get_file_system();
+    VARVE_CO_RETURN_IF_ERROR((co_await file_system.open_file(path, OpenMode::create)).status());
+    result = co_await StoreNode::open(node.get_context(), node.get_rpc_server(), options_.node);
+  }
+  VARVE_CO_ASSIGN_OR_RETURN(std::unique_ptr<StoreNode> store_node, std::move(result));
   const auto& shared_node = node.create_object<std::shared_ptr<StoreNode>>(std::move(store_node));
   store_nodes_[node.get_id()] = shared_node;
   if (options_.add_services) options_.add_services(node, *shared_node);

@@ -15,6 +15,8 @@ struct StoreClusterOptions {
   std::optional<uint64_t> cache_bytes;
   StoreNodeOptions node;
   StoreClientOptions client;
+  // Acts as an operator who confirms each empty directory that RefillGuard refuses.
+  bool confirms_empty_directories = true;
   // Adds the objects of a higher layer to each process of a store node.
   std::function<void(SimulatedNode&, StoreNode&)> add_services;
 };
@@ -30,6 +32,8 @@ class StoreCluster : public SimulatedCluster {
 
   SimulatedNode& get_client_node() { return get_node(0); }
   simulator::Host& get_client_host() { return get_host(0); }
+  // Changes apply to the nodes that start afterwards.
+  StoreClusterOptions& get_cluster_options() { return options_; }
   StoreClient& get_client() { return *client_; }
   // Returns another client on the client node, with an empty cache.
   StoreClient& create_client();

@@ -1,7 +1,6 @@
 // Stripes that lack more fragments than their code tolerates, until a holder returns.
 
 #include "store_cluster/stripe_cluster.h"
-#include "support/known_failure.h"
 #include "support/status_matchers.h"
 
 namespace varve::store {
@@ -52,10 +51,10 @@ TEST(StripeReturnTest, FirstFragmentThatReturnsAfterTheLossOfAllIsKept) {
   EXPECT_OK(cluster.read_and_compare(blocks));
 }
 
-// Three nodes run on empty directories, and then on their own again. Each live block is in a stripe
-// that stays decodable, and has an owner among the other nodes.
+// Three nodes are started on empty directories without a confirmation, and then on their own again.
+// Each live block is in a stripe that stays decodable, and has an owner among the other nodes.
 Status read_after_use_of_empty_directories(bool runs_cycle) {
-  StripeCluster cluster({.store_node_count = 8});
+  StripeCluster cluster({.store_node_count = 8, .confirms_empty_directories = false});
   std::vector<NodeId> empty_ids = cluster.get_store_ids();
   empty_ids.resize(3);
   const auto count_empty_nodes = [&](const auto& ids) {
@@ -79,7 +78,13 @@ Status read_after_use_of_empty_directories(bool runs_cycle) {
     snapshots.emplace(id, host.get_disk().take_snapshot());
     host.get_disk().wipe();
   }
-  VARVE_RETURN_IF_ERROR(cluster.run(cluster.start_stopped_nodes()));
+  for (const NodeId id : empty_ids) {
+    const Status status = cluster.restart_node(id);
+    if (status.ok()) continue;
+    if (!absl::IsFailedPrecondition(status)) return status;
+    cluster.get_store_host(id).kill();
+    cluster.set_node_state(id, meta::NODE_STATE_LOST);
+  }
   cluster.run_for(70s);
   // Each cycle halves the live blocks, so the next copies the rest to another group.
   while (runs_cycle && live_blocks.size() > 8) {
@@ -94,6 +99,7 @@ Status read_after_use_of_empty_directories(bool runs_cycle) {
   for (const auto& [id, snapshot] : snapshots) {
     cluster.get_store_host(id).kill();
     cluster.get_store_host(id).get_disk().roll_back(snapshot);
+    cluster.set_node_state(id, meta::NODE_STATE_UP);
   }
   VARVE_RETURN_IF_ERROR(cluster.run(cluster.start_stopped_nodes()));
   cluster.run_for(30s);
@@ -102,8 +108,7 @@ Status read_after_use_of_empty_directories(bool runs_cycle) {
 
 TEST(StripeReturnTest, BlocksThatAreCompactedBesideThreeEmptyDirectoriesOutlastThem) {
   EXPECT_OK(read_after_use_of_empty_directories(/*runs_cycle=*/false));
-  expect_known_failure("no (responsive )?store node has",
-                       [] { return read_after_use_of_empty_directories(/*runs_cycle=*/true); });
+  EXPECT_OK(read_after_use_of_empty_directories(/*runs_cycle=*/true));
 }
 
 }  // namespace

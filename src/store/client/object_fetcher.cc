@@ -231,7 +231,11 @@ Task<Status> ObjectFetcher::run_search_round(const FetchList& fetches) {
 }
 
 Task<> ObjectFetcher::ask_during_search(NodeId id, const FetchList& fetches, SearchRound& round) {
-  const Status status = co_await request_objects({.node_id = id}, fetches);
+  Status status = co_await request_objects({.node_id = id}, fetches);
+  if (peers_.has_excluded_device(id)) {
+    status.Update(
+        make_error(StatusCode::kUnavailable, "store node_id={} runs without a failed device", id));
+  }
   // A lost node can return with the object, so only its removal makes up for its response.
   const meta::NodeRecord* const record = context_.membership.find_node(id);
   const bool is_dispensable =

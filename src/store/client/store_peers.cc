@@ -288,6 +288,7 @@ Task<Result<Buffer>> StorePeers::exchange_messages(const Request& request, rpc::
   }
   if (response.header.has_timestamp != 0) placement_.observe_timestamp(response.header.timestamp);
   peer.is_busy = response.header.is_busy != 0;
+  peer.has_excluded_device = (response.header.has_timestamp & excluded_device_flag) != 0;
   record_headroom(request.node_id, response.header.headroom_bytes);
   placement_.observe_version(response.header.table_version);
   if (response.header.is_table_stale != 0) {

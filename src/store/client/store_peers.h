@@ -55,6 +55,8 @@ class StorePeers {
   // Grows whenever a response comes from another process than the previous one did.
   uint64_t get_restart_count(NodeId id) { return get_peer(id).restart_count; }
   uint64_t get_total_restart_count() const { return total_restart_count_; }
+  // From the node's last response; see excluded_device_flag.
+  bool has_excluded_device(NodeId id) { return get_peer(id).has_excluded_device; }
   // Bypasses the windows, and its failure does not make puts avoid the node.
   Task<Result<Buffer>> exchange_messages(const Request& request, rpc::Method method,
                                          BufferChain payload);
@@ -112,6 +114,7 @@ class StorePeers {
     // Replaces request_timeout for hedged writes until write_timeout_expiry_time.
     Duration write_timeout{};
     MonotonicTime write_timeout_expiry_time = MonotonicTime::min();
+    bool has_excluded_device = false;
   };
 
   Peer& get_peer(NodeId id) { return peers_.try_emplace(id, options_).first->second; }

@@ -581,6 +581,10 @@ Task<Status> LocalStore::save_deletion_marks() {
   co_return co_await components_->table.save();
 }
 
+bool LocalStore::has_replaced_directory() const {
+  return components_->files.has_replaced_directory();
+}
+
 StoreId LocalStore::get_store_id() const { return components_->files.get_store_id(); }
 
 void LocalStore::skip_to_pack(PackId pack_id) { components_->writer.skip_to_pack(pack_id); }

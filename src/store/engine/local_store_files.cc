@@ -167,14 +167,18 @@ Task<Status> StoreFiles::open() {
 
 Task<Result<StoreId>> StoreFiles::load_identity() {
   std::vector<StoreId> store_ids;
+  uint64_t empty_count = 0, former_count = 1;
   for (size_t index = 0; index < space_.size(); ++index) {
     const Result<Buffer> payload = co_await load_envelope(FileKind::identity, 0, index);
+    if (absl::IsNotFound(payload.status())) ++empty_count;
     if (absl::IsNotFound(payload.status()) || absl::IsDataLoss(payload.status())) continue;
     VARVE_CO_RETURN_IF_ERROR(payload.status());
     const Identity identity = decode_identity(*payload);
     first_pack_number_ = std::max({first_pack_number_, identity.first_pack_number, uint64_t{1}});
     if (identity.directory_count == space_.size()) store_ids.push_back(identity.store_id);
+    former_count = std::max(former_count, identity.directory_count);
   }
+  has_replaced_directory_ = empty_count > 0 && space_.size() - empty_count < former_count;
   const bool is_shared =
       !store_ids.empty() &&
       std::cmp_equal(std::ranges::count(store_ids, store_ids.front()), space_.size());

@@ -47,6 +47,8 @@ class StoreFiles {
   // Creates the directories, makes their entries durable and establishes the identity.
   Task<Status> open();
   StoreId get_store_id() const { return store_id_; }
+  // True if open has found a directory without an identity, unless it was added to a complete set.
+  bool has_replaced_directory() const { return has_replaced_directory_; }
   // No new pack has a lower id.
   PackId get_first_pack_id() const { return static_cast<PackId>(first_pack_number_); }
   // Maps the number of each file of kind to the index of its directory.
@@ -99,6 +101,7 @@ class StoreFiles {
   FileSystem& file_system_;
   const LocalStoreOptions& options_;
   StoreId store_id_{};
+  bool has_replaced_directory_ = false;
   uint64_t first_pack_number_ = 0;
   Status device_status_;
   std::vector<SpaceUsage> space_;

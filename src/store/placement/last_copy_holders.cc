@@ -1,6 +1,7 @@
 #include "store/placement/last_copy_holders.h"
 
 #include "store/placement/partition_inventory.h"
+#include "store/placement/unrepaired_losses.h"
 
 namespace varve::store {
 namespace {
@@ -13,7 +14,7 @@ struct StoreHolder {
   // An owner has an entry even if its published inventory lacks one.
   PartitionInventory inventory;
   TableVersion stripe_table_version{};
-  std::set<GroupIndex> incomplete_groups, pending_groups;
+  std::set<GroupIndex> incomplete_groups, pending_groups, lacking_groups, undecodable_groups;
 };
 
 // The losses of one partition.
@@ -22,6 +23,7 @@ struct PartitionLosses {
   uint32_t lost_holder_count = 0;  // Nodes that have left the table.
   bool is_repairing = false;       // After the losses that the table has.
   bool has_unrecorded_restart = false;
+  UnrepairedLosses unrepaired;
 };
 
 Result<StoreHolder> parse_holder(const PartitionTable& table, NodeId id,
@@ -39,7 +41,15 @@ Result<StoreHolder> parse_holder(const PartitionTable& table, NodeId id,
   holder.stripe_table_version = TableVersion{stripes.table_version()};
   holder.incomplete_groups = {stripes.incomplete_groups().begin(),
                               stripes.incomplete_groups().end()};
+  holder.lacking_groups = {stripes.lacking_groups().begin(), stripes.lacking_groups().end()};
+  // It may not have been able to compare them since it started on an empty directory.
+  if (node.report.is_refilling()) {
+    holder.lacking_groups.insert(holder.incomplete_groups.begin(), holder.incomplete_groups.end());
+  }
+  holder.undecodable_groups = {stripes.undecodable_groups().begin(),
+                               stripes.undecodable_groups().end()};
   holder.pending_groups = holder.incomplete_groups;
+  holder.pending_groups.insert(holder.lacking_groups.begin(), holder.lacking_groups.end());
   holder.pending_groups.insert(stripes.moving_groups().begin(), stripes.moving_groups().end());
   holder.pending_groups.insert(stripes.narrowing_groups().begin(),
                                stripes.narrowing_groups().end());
@@ -63,6 +73,7 @@ std::vector<PartitionLosses> count_partition_losses(const PartitionTable& table,
         continue;
       }
       if (!holder.is_usable || state.has_unrecorded_loss(entry)) ++losses.unrecorded_count;
+      losses.unrepaired.add_member(state, entry);
       losses.is_repairing |= state.synchronized_version < entry.loss_version ||
                              (has_incomplete_group && entry.loss_version == last_loss_version);
       losses.has_unrecorded_restart |= state.has_unrecorded_restart(entry);
@@ -73,9 +84,10 @@ std::vector<PartitionLosses> count_partition_losses(const PartitionTable& table,
 
 bool may_hold_last_copy(const StoreHolder& holder, const InventoryEntry& state,
                         const PartitionEntry& entry, const PartitionLosses& losses) {
+  const uint32_t lost_copy_count = std::max(entry.lost_copy_count, losses.unrepaired.get_count());
   if (!holder.is_member) {
     // A repair that has ended without this node has not copied what only this node holds.
-    return std::max(entry.lost_copy_count + (losses.is_repairing ? losses.unrecorded_count : 0),
+    return std::max(lost_copy_count + (losses.is_repairing ? losses.unrecorded_count : 0),
                     losses.lost_holder_count) >= copy_count;
   }
   if (holder.is_usable &&
@@ -84,23 +96,57 @@ bool may_hold_last_copy(const StoreHolder& holder, const InventoryEntry& state,
   }
   const bool is_counted = !holder.is_usable || state.has_unrecorded_loss(entry);
   return losses.unrecorded_count + (is_counted ? 0 : 1) +
-             (losses.is_repairing ? entry.lost_copy_count : 0) >=
+             (losses.is_repairing ? lost_copy_count : 0) >=
          copy_count;
 }
 
+bool has_reported_loss(const StoreHolder& holder) {
+  return std::ranges::any_of(holder.inventory, [](const auto& entry) {
+    return entry.second.loss_version != TableVersion{};
+  });
+}
+
+// The losses of the whole cluster whose repair is incomplete.
+size_t count_unrepaired_losses(const PartitionTable& table, std::span<const StoreHolder> holders,
+                               std::span<const PartitionLosses> losses) {
+  size_t recorded_count = std::ranges::count(holders, false, &StoreHolder::is_member);
+  for (PartitionIndex partition = 0; partition < partition_count; ++partition) {
+    if (!losses[partition].is_repairing) continue;
+    recorded_count = std::max<size_t>(recorded_count, table.entries[partition].lost_copy_count);
+  }
+  return recorded_count + std::ranges::count_if(holders, [](const StoreHolder& holder) {
+           return holder.is_member && !holder.is_usable;
+         });
+}
+
 void add_last_fragment_holders(const PartitionTable& table, GroupIndex index,
-                               std::span<const StoreHolder> holders, std::set<NodeId>& ids) {
+                               std::span<const StoreHolder> holders, size_t loss_count,
+                               std::set<NodeId>& ids) {
   const StripeGroup& group = table.groups[index];
   // The members whose fragments are unavailable, and the usable ones that may lack some.
   std::set<NodeId> unusable_ids(group.members.begin(), group.members.end());
   std::set<NodeId> incomplete_ids;
+  // No comparison ends while a member is down, so only these count against an unusable one.
+  std::set<NodeId> lacking_ids;
+  size_t undecodable_count = 0;
+  size_t damaged_count = 0;  // Those of them that have lost data, rather than replaced a lost node.
+  size_t pending_count = 0;  // Also the usable members that await a handoff.
   // A group keeps its departed members after narrowing has emptied it. Until then it is pending.
   bool may_have_stripes =
       std::ranges::all_of(group.members, [&](NodeId id) { return table.members.contains(id); });
   for (const StoreHolder& holder : holders) {
     if (!holder.is_usable) continue;
     const bool is_stale = holder.stripe_table_version < group.change_version;
-    may_have_stripes |= is_stale || holder.pending_groups.contains(index);
+    const bool is_pending = is_stale || holder.pending_groups.contains(index);
+    may_have_stripes |= is_pending;
+    if (group.has_member(holder.id)) {
+      if (is_pending) ++pending_count;
+      if (holder.lacking_groups.contains(index)) lacking_ids.insert(holder.id);
+      if (holder.undecodable_groups.contains(index)) {
+        ++undecodable_count;
+        if (has_reported_loss(holder)) ++damaged_count;
+      }
+    }
     if (unusable_ids.erase(holder.id) > 0 &&
         (is_stale || holder.incomplete_groups.contains(index))) {
       incomplete_ids.insert(holder.id);
@@ -116,13 +162,25 @@ void add_last_fragment_holders(const PartitionTable& table, GroupIndex index,
       const bool is_draining = holder.is_member && table.members.at(holder.id).is_draining;
       const bool may_have_fragments =
           holder.has_pending_stripes || (is_draining && !holder.inventory.empty());
-      if (!holder.is_usable && may_have_fragments && !incomplete_ids.empty() &&
-          unusable_ids.size() + incomplete_ids.size() > group.code.parity_count) {
+      const auto exceeds_parity = [&](size_t lacking_count) {
+        return lacking_count > 0 && unusable_ids.size() + lacking_count > group.code.parity_count;
+      };
+      // A join can have replaced any node in the group, but each loss takes only one fragment.
+      const bool may_be_last_loss = loss_count > group.code.parity_count &&
+                                    !holder.inventory.empty() && exceeds_parity(pending_count);
+      if (!holder.is_usable &&
+          (may_be_last_loss || (may_have_fragments && exceeds_parity(incomplete_ids.size())))) {
+        ids.insert(holder.id);
+      }
+      // The table replaces a lost member, whose fragments may complete the undecodable stripes.
+      if (!holder.is_member && undecodable_count > 0 &&
+          exceeds_parity(std::max(undecodable_count, damaged_count + 1))) {
         ids.insert(holder.id);
       }
       continue;
     }
     std::set<NodeId> lost_ids = unusable_ids;
+    lost_ids.insert(lacking_ids.begin(), lacking_ids.end());
     if (holder.is_usable) lost_ids.insert(incomplete_ids.begin(), incomplete_ids.end());
     lost_ids.insert(holder.id);
     if (lost_ids.size() > group.code.parity_count) ids.insert(holder.id);
@@ -146,8 +204,9 @@ Result<std::set<NodeId>> find_last_copy_holders(const PartitionTable& table,
       }
     }
   }
+  const size_t loss_count = count_unrepaired_losses(table, holders, losses);
   for (GroupIndex index = 0; index < table.groups.size(); ++index) {
-    add_last_fragment_holders(table, index, holders, ids);
+    add_last_fragment_holders(table, index, holders, loss_count, ids);
   }
   return ids;
 }

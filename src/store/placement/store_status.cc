@@ -57,6 +57,11 @@ class StatusBuilder {
       status_.blocking_conditions.push_back(fmt::format(
           "the store has {} of the {} nodes that it needs", table_.members.size(), copy_count));
     }
+    for (auto& [partition, versions] : loss_versions_) {
+      if (versions.size() < copy_count) continue;
+      std::ranges::sort(versions, std::greater());
+      status_.total_loss_versions[partition] = versions[copy_count - 1];
+    }
     status_.table_version = table_.version;
     status_.under_replicated_partition_count = is_under_replicated_.count();
     status_.under_replicated_partitions = is_under_replicated_;
@@ -79,6 +84,9 @@ class StatusBuilder {
     if (inventory_entry.is_damaged(entry)) is_under_replicated_.set(partition);
     if (is_pending) is_pending_.set(partition);
     if (!entry.has_owner(id)) non_owners_[partition].push_back(id);
+    if (entry.lost_copy_count >= copy_count && inventory_entry.loss_version != TableVersion{}) {
+      loss_versions_[partition].push_back(inventory_entry.loss_version);
+    }
     return is_pending;
   }
 
@@ -128,6 +136,7 @@ class StatusBuilder {
   std::bitset<partition_count> has_usable_owner_;
   std::vector<size_t> lost_holder_counts_ = std::vector<size_t>(partition_count);
   std::map<PartitionIndex, std::vector<NodeId>> non_owners_;  // Members that hold the partition.
+  std::map<PartitionIndex, std::vector<TableVersion>> loss_versions_;  // One for each member.
   size_t usable_node_count_ = 0;
 };
 
@@ -147,6 +156,16 @@ Result<StoreStatus> compute_store_status(const PartitionTable& table,
   }
   StoreStatus status = std::move(builder).finish();
   status.last_copy_holders = std::move(last_copy_holders);
+  status.is_repair_complete = status.under_replicated_partition_count == 0 &&
+                              std::ranges::all_of(status.last_copy_holders, [&](NodeId id) {
+                                return table.members.contains(id);
+                              });
+  // Otherwise a node could still count as empty after the health has been ok.
+  for (const auto& [id, node] : status.nodes) {
+    if (!status.is_repair_complete || !node.report.is_refilling()) continue;
+    status.under_replicated_partition_count =
+        std::max({status.under_replicated_partition_count, node.owned_partition_count, 1U});
+  }
   return status;
 }
 

@@ -37,10 +37,16 @@ struct StoreStatus {
   // Stripe groups that may lack fragments, and those with any outstanding work. The counts of
   // partitions include them.
   uint32_t degraded_group_count = 0, pending_group_count = 0;
+  // Nothing is under-replicated, and no lost node may hold a last copy. Until the refilled nodes
+  // have recorded that in etcd, their partitions still count as under-replicated.
+  bool is_repair_complete = false;
   // At least three nodes accept puts.
   bool is_writable = false;
   size_t unreadable_partition_count = 0;  // None of their owners is usable.
   std::set<NodeId> last_copy_holders;     // The result of find_last_copy_holders.
+  // The partitions of which three members have lost data without a complete repair in between, each
+  // with the version at which the first of those reported. Repair cannot tell what is gone.
+  std::map<PartitionIndex, TableVersion> total_loss_versions;
   // One line for each condition that repair is waiting for.
   std::vector<std::string> blocking_conditions;
   std::map<NodeId, StoreNodeStatus> nodes;  // The table's members.

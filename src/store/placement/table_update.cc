@@ -2,6 +2,7 @@
 
 #include "store/placement/group_assignment.h"
 #include "store/placement/partition_assignment.h"
+#include "store/placement/unrepaired_losses.h"
 
 namespace varve::store {
 
@@ -14,6 +15,7 @@ struct HolderSummary {
   bool is_repairing = false;                     // After the last loss that the table has.
   bool is_comparing = false;                     // After the last restart that the table has.
   bool has_lost_holder = false;                  // A node that left an earlier table.
+  UnrepairedLosses unrepaired;
 };
 
 std::vector<HolderSummary> summarize_holders(
@@ -29,6 +31,7 @@ std::vector<HolderSummary> summarize_holders(
       summary.has_lost_holder |= is_lost;
       if (is_lost) continue;
       if (!is_member || inventory_entry.has_unrecorded_loss(entry)) ++summary.loss_count;
+      summary.unrepaired.add_member(inventory_entry, entry);
       summary.is_repairing |= inventory_entry.synchronized_version < entry.loss_version;
       summary.is_comparing |= inventory_entry.synchronized_version < entry.restart_version;
       if (!inventory_entry.has_unrecorded_restart(entry)) continue;
@@ -74,6 +77,7 @@ std::optional<PartitionTable> compute_next_table(
         !is_first_table) {
       holders.loss_count = std::max(holders.loss_count, 1U);
     }
+    entry.lost_copy_count = std::max(entry.lost_copy_count, holders.unrepaired.get_count());
     if (holders.loss_count > 0) {
       entry.loss_version = next.version;
       // After the loss of every copy, no repair is complete while a lost holder may return.

@@ -45,9 +45,9 @@ InventoryPublisher::InventoryPublisher(meta::NodeContext context, LocalStore& st
       mark_key_(fmt::format("store/marks/{}", get_value(context.node_id))),
       full_key_(fmt::format("{}{}", full_node_key_prefix, get_value(context.node_id))) {}
 
-Task<Result<meta::Revision>> InventoryPublisher::start() {
+Task<Result<meta::Revision>> InventoryPublisher::start(RefillGuard& refill_guard) {
   Status status;
-  while (absl::IsUnavailable(status = co_await load_records())) {
+  while (absl::IsUnavailable(status = co_await load_records(refill_guard))) {
     co_await sleep_for(etcd_retry_delay);
   }
   if (!status.ok()) co_return status;
@@ -62,9 +62,10 @@ Task<Result<meta::Revision>> InventoryPublisher::start() {
   co_return *revision;
 }
 
-Task<Status> InventoryPublisher::load_records() {
+Task<Status> InventoryPublisher::load_records(RefillGuard& refill_guard) {
   VARVE_CO_RETURN_IF_ERROR(co_await placement_.refresh());
-  std::vector<std::string> keys{inventory_key_, mark_key_, full_key_, meta::gc_epoch_key};
+  std::vector<std::string> keys{inventory_key_, mark_key_, full_key_, meta::gc_epoch_key,
+                                refill_key};
   VARVE_CO_ASSIGN_OR_RETURN(const auto entries,
                             co_await meta::read_current_values(context_.meta, keys));
   VARVE_CO_ASSIGN_OR_RETURN(const auto record, meta::parse_versioned<InventoryRecord>(entries[0]));
@@ -77,6 +78,8 @@ Task<Status> InventoryPublisher::load_records() {
   const bool lacks_token =
       published_token_ != PackListToken{} && !store_.has_pack_list_token(published_token_);
   const bool has_same_id = StoreId{mark.value.store_id()} == store_.get_store_id();
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await refill_guard.admit_store(entries[4], !has_same_id && !inventory_.empty()));
   if (mark.exists()) store_.skip_to_pack(select_next_pack_id(mark.value, has_same_id));
   if (lacks_token && has_same_id) store_.distrust_put_marks(put_mark_epoch);
   // Repair requests must carry an epoch at least as new as any that this node has marked for.

@@ -6,6 +6,7 @@
 #include "store/engine/local_store.h"
 #include "store/placement/partition_inventory.h"
 #include "store/placement/placement_view.h"
+#include "store/server/refill_guard.h"
 #include "store/server/store_node_options.h"
 #include "store/store_protocol.h"
 
@@ -22,8 +23,8 @@ class InventoryPublisher {
                      const StoreNodeOptions& options, std::function<bool()> has_pending_stripes);
 
   // Compares the store with what the previous process published, and publishes the outcome.
-  // Returns the revision of that write.
-  Task<Result<meta::Revision>> start();
+  // Returns the revision of that write, or the refusal of refill_guard.
+  Task<Result<meta::Revision>> start(RefillGuard& refill_guard);
 
   const PartitionInventory& get_inventory() const { return inventory_; }
   std::vector<PartitionIndex> get_held_partitions() const;
@@ -67,7 +68,7 @@ class InventoryPublisher {
   DurableMark get_durable_mark() const {
     return {store_.get_write_mark(), store_.get_put_mark_position()};
   }
-  Task<Status> load_records();
+  Task<Status> load_records(RefillGuard& refill_guard);
   bool has_unpublished_loss(PartitionIndex partition) const {
     return damaged_partitions_[partition] || unconfirmed_damage_[partition];
   }

@@ -15,8 +15,9 @@ struct StoreNode::Components {
         options(std::move(node_options)),
         store(std::move(local_store)),
         placement(context.meta),
+        refill_guard(context, *store, options.local_store),
         publisher(context, *store, placement, options, [this] { return has_pending_stripes(); }),
-        service(context, *store, placement, publisher),
+        service(context, *store, placement, publisher, options.has_excluded_device),
         copier(context, *store, placement, options),
         repairer(context, *store, placement, publisher, service, copier, options),
         stripes(context, *store, placement, options),
@@ -42,6 +43,7 @@ struct StoreNode::Components {
     report.set_capacity_bytes(usage.capacity_bytes);
     report.set_available_bytes(usage.available_bytes);
     report.set_is_full(usage.is_full);
+    report.set_is_refilling(refill_guard.is_refilling());
     report.set_repaired_bytes(copier.get_sent_bytes());
     report.set_requested_object_count(service.get_requested_object_count());
     report.set_probed_object_count(copier.get_probed_object_count());
@@ -60,6 +62,7 @@ struct StoreNode::Components {
   StoreNodeOptions options;
   std::unique_ptr<LocalStore> store;
   PlacementView placement;
+  RefillGuard refill_guard;
   InventoryPublisher publisher;
   StoreService service;
   ObjectCopier copier;
@@ -78,7 +81,7 @@ Task<Result<std::unique_ptr<StoreNode>>> StoreNode::open(meta::NodeContext conte
                             co_await LocalStore::open(context.runtime, options.local_store));
   auto components = std::make_unique<Components>(context, std::move(options), std::move(store));
   VARVE_CO_ASSIGN_OR_RETURN(const meta::Revision start_revision,
-                            co_await components->publisher.start());
+                            co_await components->publisher.start(components->refill_guard));
   components->start_epoch = static_cast<GcEpoch>(start_revision);
   components->store->enable_collection(components->start_epoch);
   components->service.register_handlers(server);

@@ -8,6 +8,8 @@ namespace varve::store {
 struct StoreNodeOptions {
   LocalStoreOptions local_store;
   StoreClientOptions peers;  // For repair requests to other nodes.
+  // local_store.directories omits a failed device, which may return with its objects.
+  bool has_excluded_device = false;
 
   // Repair progress goes to etcd at this interval, which grows in proportion beyond 50 nodes.
   Duration publish_interval = 500ms;

@@ -21,8 +21,12 @@ Status check_space_for_repair(const LocalStore& store, Priority priority) {
 }
 
 StoreService::StoreService(meta::NodeContext context, LocalStore& store, PlacementView& placement,
-                           InventoryPublisher& publisher)
-    : context_(context), store_(store), placement_(placement), publisher_(publisher) {}
+                           InventoryPublisher& publisher, bool has_excluded_device)
+    : context_(context),
+      store_(store),
+      placement_(placement),
+      publisher_(publisher),
+      has_excluded_device_(has_excluded_device) {}
 
 void StoreService::register_handlers(rpc::RpcServer& server) {
   register_handler(server, put_objects_method, std::bind_front(&StoreService::put_objects, this));
@@ -66,9 +70,10 @@ Task<Result<BufferChain>> StoreService::handle_request(const PayloadHandler& han
   publisher_.observe_store();
   const bool is_table_stale = absl::IsFailedPrecondition(payload.status());
   if (!payload.ok() && !is_table_stale) co_return payload.status();
+  const uint8_t flags = has_excluded_device_ ? 1 | excluded_device_flag : 1;
   const StoreResponseHeader header{.is_table_stale = is_table_stale,
                                    .is_busy = store_.is_busy(),
-                                   .has_timestamp = publisher_.has_timestamps(),
+                                   .has_timestamp = publisher_.has_timestamps() ? flags : uint8_t{},
                                    .table_version = placement_.get_newest_version(),
                                    .process_id = process_id_,
                                    .timestamp = store_.get_newest_timestamp(),

@@ -25,7 +25,7 @@ class StoreService {
   using PayloadHandler = std::function<Task<Result<BufferChain>>(Request&)>;
 
   StoreService(meta::NodeContext context, LocalStore& store, PlacementView& placement,
-               InventoryPublisher& publisher);
+               InventoryPublisher& publisher, bool has_excluded_device);
 
   void register_handlers(rpc::RpcServer& server);
   void register_handler(rpc::RpcServer& server, rpc::Method method, PayloadHandler handler);
@@ -65,6 +65,7 @@ class StoreService {
   LocalStore& store_;
   PlacementView& placement_;
   InventoryPublisher& publisher_;
+  const bool has_excluded_device_;
   const uint64_t process_id_ = context_.runtime.get_random() | 1;
   uint64_t requested_object_count_ = 0;
   WriteNumber last_write_number_ = 0;

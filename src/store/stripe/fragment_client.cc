@@ -214,8 +214,12 @@ Task<InventoryPage> FragmentClient::list_stripes(Request request, const Partitio
     page.status.Update(
         make_error(StatusCode::kUnavailable, "table_version={} is stale", table.version));
   }
+  const auto has_excluded_device = [&](const auto& member) {
+    return peers_.has_excluded_device(member.first);
+  };
   page.proves_absence =
       page.status.ok() && failed_ids.empty() &&
+      std::ranges::none_of(table.members, has_excluded_device) &&
       (list_possible_holders(table, context_.membership).size() == table.members.size() ||
        !is_rule_enforced("stripe.absence_needs_every_node"));
   if (listed_range.last_key < range.last_key) {

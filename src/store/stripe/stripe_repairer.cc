@@ -46,7 +46,8 @@ void StripeRepairer::start(StoreService& service, rpc::RpcServer& server) {
 
 void StripeRepairer::invalidate_group(GroupIndex group_index) {
   GroupState& state = states_[group_index];
-  state = {.invalidation_count = state.invalidation_count + 1};
+  state = {.invalidation_count = state.invalidation_count + 1,
+           .lacks_fragments = state.lacks_fragments || state.missing_fragment_count > 0};
 }
 
 void StripeRepairer::observe_losses() {
@@ -101,6 +102,12 @@ StripeReport StripeRepairer::create_report() {
     if (redundancy == Redundancy::needs_narrowing) report.add_narrowing_groups(index);
     if (redundancy == Redundancy::awaits_handoff || needs_handoff(table, index)) {
       report.add_moving_groups(index);
+    }
+    const GroupState& state = states_[index];
+    if (table.groups[index].has_member(context_.node_id) &&
+        (state.lacks_fragments || state.missing_fragment_count > 0)) {
+      report.add_lacking_groups(index);
+      if (state.has_unrecoverable_fragments()) report.add_undecodable_groups(index);
     }
   }
   return report;
@@ -182,7 +189,14 @@ Task<Status> StripeRepairer::repair_group(const PartitionTable& table, GroupInde
       state.recheck_time = context_.runtime.get_monotonic_time() + recheck_interval;
     }
     state.redundancy = redundancy.value_or(Redundancy::incomplete);
-    if (state.redundancy != Redundancy::incomplete) state.missing_fragment_count = 0;
+    if (state.redundancy != Redundancy::incomplete) {
+      state.missing_fragment_count = 0;
+      const bool has_absent_node =
+          unrecoverable.has_failed_node ||
+          list_possible_holders(table, context_.membership).size() > table.members.size();
+      state.lacks_fragments &= has_absent_node && state.has_unrecoverable_fragments();
+    }
+    state.lacks_fragments |= state.missing_fragment_count > 0;
     status = redundancy.status();
   } else if (state.recheck_time && *state.recheck_time <= context_.runtime.get_monotonic_time()) {
     co_await recheck_unrecoverable_fragments(table, group_index);

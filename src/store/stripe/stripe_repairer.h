@@ -52,6 +52,8 @@ class StripeRepairer {
     }
 
     uint64_t invalidation_count = 0;
+    // A comparison has ended with missing fragments. Later ones may be unable to decode them.
+    bool lacks_fragments = false;
     TableVersion compared_version{};
     Redundancy redundancy = Redundancy::incomplete;
     bool has_merged_marks = false;

@@ -191,9 +191,11 @@ TEST_F(LossAcceptanceTest, ListsADiskWhoseHandedOverEntriesAreLostWhileTheirStre
 }
 
 TEST_F(LossAcceptanceTest, DiscardingADiskWithALostHeadLetsCollectionRun) {
+  const simulator::SimulatedDisk::Snapshot confirmed_empty_disk{
+      .directories = {"/data", "/data/store"}, .files = {{"/data/store/confirm_empty", {}}}};
   for (size_t index = 0; index < DiskCluster::node_count; ++index) {
     cluster_.get_host(index).kill();
-    cluster_.get_host(index).get_disk().wipe();
+    cluster_.get_host(index).get_disk().roll_back(confirmed_empty_disk);
   }
   ASSERT_OK(cluster_.run(cluster_.start_stopped_nodes()));
   recover_orphans();

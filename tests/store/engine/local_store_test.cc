@@ -2,6 +2,7 @@
 
 #include "store/local_store_harness.h"
 #include "store/object_encoding.h"
+#include "support/known_failure.h"
 #include "support/status_matchers.h"
 
 namespace varve::store {
@@ -359,6 +360,20 @@ TEST_F(LocalStoreTest, FailedStartsUseUpNoPackNumbers) {
   EXPECT_OK(verify_present({1, 2}));
   // One change of the set skips at most 16 ranges of 2^20 pack numbers.
   EXPECT_LT(get_value(store->get_write_mark()) >> 32, uint64_t{18} << 20);
+}
+
+TEST_F(LocalStoreTest, StartsAfterAThousandChangesOfItsDirectories) {
+  options.directories = {"/a", "/b"};
+  ASSERT_OK(start());
+  ASSERT_OK(put({1}));
+  expect_known_failure("has used all pack numbers", [&]() -> Status {
+    for (int count = 0; count < 1000; ++count) {
+      options.directories = {"/a"};
+      if (count % 2 == 1) options.directories.emplace_back("/b");
+      VARVE_RETURN_IF_ERROR(restart_after_power_loss());
+    }
+    return {};
+  });
 }
 
 TEST_F(LocalStoreTest, StopsAfterAFailedSync) {

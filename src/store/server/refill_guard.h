@@ -1,0 +1,42 @@
+#pragma once
+
+#include "meta/node_context.h"
+#include "runtime/task_group.h"
+#include "store/engine/local_store.h"
+
+namespace varve::store {
+
+inline constexpr const char* refill_key = "store/refills";
+// In the first store directory, this file permits one start that RefillGuard would refuse.
+inline constexpr const char* empty_confirmation_file_name = "confirm_empty";
+
+// An empty directory may be a replaced device, or a mistake that the operator later undoes, which
+// discards what was stored meanwhile.
+// Invariant: without a confirmation, at most two nodes start on empty directories before their
+// refill is complete, so no object depends on such directories alone.
+// Thread: owned by one event loop.
+class RefillGuard {
+ public:
+  RefillGuard(meta::NodeContext context, LocalStore& store, const LocalStoreOptions& options)
+      : context_(context), store_(store), options_(options) {}
+
+  // Call it before the store publishes its id. entry is the value of refill_key. has_other_store
+  // says that etcd lists partitions of this node under another store id. Returns
+  // kFailedPrecondition for a refused start, also on later attempts.
+  Task<Status> admit_store(meta::KeyValue entry, bool has_other_store);
+  // True while etcd counts this node as one of the two.
+  bool is_refilling() const { return is_refilling_; }
+
+ private:
+  bool has_empty_directory() const;
+  Task<Status> consume_confirmation();
+  Task<> record_end_of_refill();
+
+  meta::NodeContext context_;
+  LocalStore& store_;
+  const LocalStoreOptions& options_;
+  bool is_refilling_ = false;
+  TaskGroup tasks_;
+};
+
+}  // namespace varve::store
