@@ -13,7 +13,7 @@
 **Fix.** Such a member compares its group after every change of the table, and every 5 s while a node does not respond. It reports the number of those fragments; a new number starts a cycle, in which
 every node checks all its locators before it sweeps. Suspect partitions make the health `degraded`.
 
-**Still open.** Between the end of the repair and the end of that cycle the health is `ok`; see [three rollbacks](bug-three-store-rollbacks.md). A stripe that has lost every fragment is found only by the sample or a scrub.
+**Still open.** Between the end of the repair and the end of that cycle the health is `ok`, unless three holders of one partition have reported losses; see [three rollbacks](bug-three-store-rollbacks.md). A stripe that has lost every fragment is found only by the sample or a scrub.
 
 **Test.** `StripeReturnTest`, `GcStripeTest.UnrecoverableFragmentsStartACycleThatChecksEveryLocator` and `StatusSummaryTest.ExplainsEveryDepartureFromOk`.
 

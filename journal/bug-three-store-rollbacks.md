@@ -1,18 +1,23 @@
-# Three short rollbacks of store nodes are reported only by a cycle
+# The health is `ok` after all three holders of an object have lost it
 
-**Found by** the models that wrote the restart comparison, as a known limit. **Open.**
+**Found by** the models that wrote the restart comparison, as a known limit. **Fixed for losses that the nodes report; open for rollbacks of under about 10 s.**
 
-**Symptom.** If all three holders of an object lose their last 10 s, the object is gone. Reads of it are `EIO`, never wrong, but the health is `ok` from the end of the comparison until a cycle has swept.
+**Symptom.** If all three holders of an object lose it, reads are `EIO`, never wrong, but the health was `ok` from the end of the repair until a cycle had swept. That cycle waited for ten times the duration of the last, and never came with `gc_interval = "0"`.
 
-**Cause.** Such a start equals a restart in every file and in etcd. The only evidence is the reference to the object.
+**Cause.** A repair copies what is left. The only evidence of what is gone is the reference to it.
 
-**What was considered.** Publishing the write mark before each acknowledgement, or with each fold's commit, would let the nodes report a loss. That puts etcd on the path of a put or changes its protocol,
-and gains nothing: three reported losses are repaired as far as possible too, and only a walk of the references shows that some object is gone. So the only fix is a health that is `degraded` from
-any restart of three nodes until a whole cycle has run. That takes hours on a large cluster after every power loss, and never ends with `gc_interval = "0"`.
+**Fix.** A partition of which three members have reported losses, without a complete repair between them, makes the health `degraded` until a cycle has checked its references. That cycle starts at once, also with `gc_interval = "0"`.
+This covers empty directories, lost or damaged packs, and rollbacks behind the published write mark. Restarts, and any number of losses of two nodes, cause no check.
 
-Exactly: the same history with an ordinary power loss leaves the same records in etcd, and nodes that report the same marks, lists and comparisons. A health that is computed before the references are walked is therefore equal in both,
-and is either `ok` after the loss or `degraded` after every restart of three nodes. The second was not built. The test could not show it either, since it runs no controller and reads only the report of cycles.
+**Still open.** A rollback to a point after the published write mark equals a power loss in every file and in etcd, so a health that is computed before the references are walked is equal in both. These were considered:
 
-**What changed.** Every restart already schedules a cycle. The health is now [`degraded` after that cycle](bug-health-ok-with-short-stripes.md), and not only after the next.
+- `degraded` from any restart of three nodes until a cycle has run takes hours on a large cluster after every power loss.
+- Publishing the write mark before each acknowledgement would turn these into reported losses, but puts etcd on the path of every put, so that large writes stop during its outage. Publishing it with each fold's commit misses large writes, which the log references without a commit.
+- A client that remembers the marks that were acknowledged to it is no witness after its own restart, and the power loss of all nodes is when such rollbacks are likely.
+- Checking only the references that are newer than the comparison start would be cheap. It needs the pages to say when they were written, since merges rewrite old ones. This is what is left to try.
 
-**Test.** `ThreeRollbacksTest.StatusShowsTheLossBeforeACycle`, which is expected to fail.
+The check also waits for the next ordinary cycle if one of the three holders was removed, if a cycle began between the losses, or if three members of a stripe group share no partition.
+
+**Test.** `ReportedLossesStayUncheckedUntilACycleNamesTheDisk`, `RestartsAndRepeatedLossesOfTwoNodesNeedNoCheck` and `test_confirmed_empty_store_starts_and_the_health_names_the_damaged_disk`. `StatusShowsTheLossBeforeACycle` is expected to fail.
+
+**Cost.** After three reported losses the health stays `degraded` for a cycle, also if nothing is gone. Restarting three nodes of 0.1.0 together into this release counts as that. Not measured.

@@ -9,8 +9,7 @@ The [README](../README.md#known-issues) lists each with its test. Search this di
 | bug | what is left to try |
 |---|---|
 | A node that is added and removed between two attempts to reconnect takes the writer's fence | [a timer](bug-new-node-takes-writer-attachment.md), which would narrow it further |
-| Compaction onto three empty directories | [refusing an empty directory](bug-compaction-onto-empty-directories.md) until the operator confirms it, which ends the automatic refill |
-| Three store rollbacks at the health `ok` | `degraded` until a cycle has swept, which is hours after each power loss |
+| Three short store rollbacks at the health `ok` | [checking only the recent references](bug-three-store-rollbacks.md) |
 
 The entries of the others argue that no fix exists: reconnecting direct and TCP clients, `accept-loss`, three short log rollbacks, a truncated raw image, and a paused 0.1.0 binary.
 
@@ -39,15 +38,12 @@ a gateway's frequent restarts, [collection under frequent faults](bug-collection
 - The health does not report a gateway's pauses.
 - The removal guard counts losses, not nodes, so it can ask for `--force` within two losses.
 - An undecodable stripe that is kept makes every cycle check all locators.
-- A store's set of directories can change about 250 times.
 - A former host that boots [still evicts its replacement](bug-former-host-evicts-replacement.md) if either last ran an older release, if the replacement began with its copy at the same address, or if both start at once.
 - A takeover waits if other files have taken the log device's last 68 MiB on more than two members.
 - A partition that heals in the last 100 ms of an owner's check can fence a healthy owner.
 - `disk export` and the nodes each read a limit about once a second. One that is lowered below 35 KiB/s within about 2 s before a purge can be known to the node only, and [the export then fails](bug-export-forgets-rate-limit.md).
 - An export can time out beside a dozen other readers of a disk with a very low rate limit, or if all four of its nodes restart after its state has expired.
 - A resumption drops its attachment's recorded detachment. If a process [whose fence was kept](bug-removed-node-needs-force.md) opens the disk again and only reads, a restore can need `--force` after the next takeover.
-- `node remove` does not protect the fragments of an unresponsive node that left a stripe group because others joined.
-- Three nodes that have each left out a device after one passing fault deny its objects, so reads are `EIO` until they are restarted.
 - A node that keeps losing its marks could keep finished mark tasks ahead of unstarted ones.
 - `spec/log.pml` has no second process under one id. Lost flows are only in the simulation of NBD, not in that of the cluster or in a fault run.
 

@@ -5,6 +5,7 @@
 #include "gc/damage_report.h"
 #include "gc/gc_protocol.h"
 #include "gc/gc_requests.h"
+#include "gc/unchecked_losses.h"
 
 namespace varve::control {
 namespace {
@@ -231,9 +232,13 @@ class StatusBuilder {
       return add_reason(Health::degraded, "cannot read the last reference check from etcd: {}",
                         record.status());
     }
+    store::PartitionSet partitions = gc::to_partition_set(record->damage().suspect_partitions());
+    if (observation_.store.ok()) {
+      partitions |= gc::find_unchecked_losses(*observation_.store, *record);
+    }
     if (!record->damage().disks().empty()) {
       add_reason(Health::degraded, "{}", gc::describe_damage(record->damage()));
-    } else if (const int count = record->damage().suspect_partitions_size(); count > 0) {
+    } else if (const size_t count = partitions.count(); count > 0) {
       add_reason(Health::degraded,
                  "objects of {} partitions may be lost, and await a check of references", count);
     }

@@ -7,6 +7,7 @@
 #include "gc/gc_protocol.h"
 #include "gc/gc_requests.h"
 #include "gc/owner_lookup.h"
+#include "gc/unchecked_losses.h"
 #include "gc/work_records.h"
 #include "runtime/combinators.h"
 
@@ -116,6 +117,10 @@ Task<Status> GcCoordinator::begin_cycle(CycleRecordWriter& writer, const GcReque
   VARVE_CO_ASSIGN_OR_RETURN(const auto table, co_await read_partition_table(context_.meta));
   summary.set_table_version(get_value(table.version));
   cycle.set_worker_count(table.members.size());
+  VARVE_CO_ASSIGN_OR_RETURN(const store::PartitionSet unchecked_partitions,
+                            co_await read_unchecked_losses(context_, table, record));
+  *cycle.mutable_checked_partitions() =
+      to_partition_list(to_partition_set(cycle.checked_partitions()) | unchecked_partitions);
 
   VARVE_CO_ASSIGN_OR_RETURN(const GcEpoch epoch, co_await writer.begin_epoch(get_time_ns()));
   summary.set_epoch(get_value(epoch));

@@ -5,6 +5,7 @@
 #include "gc/cycle_nodes.h"
 #include "gc/gc_protocol.h"
 #include "gc/gc_requests.h"
+#include "gc/unchecked_losses.h"
 
 namespace varve::gc {
 
@@ -68,6 +69,10 @@ Task<Status> GcScheduler::run_due_cycles() {
 Task<Result<std::string_view>> GcScheduler::find_reason(const GcCycleRecord& record) {
   const GcEpoch ended_epoch{record.last_summary().epoch()};
   const UsageList usage = co_await coordinator_.read_usage(ended_epoch, ended_epoch);
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const store::PartitionSet unchecked_partitions,
+      co_await read_unchecked_losses(context_, *placement_.get_table(), record));
+  if (unchecked_partitions.any()) co_return "check";
   if (!options_.is_automatic) {
     // The health is degraded until they are checked. That cycle sweeps nothing.
     const Duration age = get_age(context_, record.last_summary().end_time_ns());

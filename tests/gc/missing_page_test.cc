@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "gc/gc_cluster.h"
+#include "gc/unchecked_losses.h"
 #include "store/object_encoding.h"
 #include "support/known_failure.h"
 #include "support/status_matchers.h"
@@ -69,6 +70,52 @@ TEST(SuspectPartitionTest, IsCheckedAlsoWithoutAutomaticCollection) {
   ASSERT_EQ(cluster.call(cluster.request(RequestKind::collection))->damage().disks_size(), 0);
   cluster.run_for(15s);
   EXPECT_EQ(cluster.read_record().damage().disks_size(), 1);
+}
+
+TEST(ThreeRollbacksTest, ReportedLossesStayUncheckedUntilACycleNamesTheDisk) {
+  GcOptions options = GcCluster::get_test_options();
+  options.schedule.is_automatic = false;
+  GcCluster cluster(1, options);
+  const auto count_unchecked_partitions = [&] {
+    return find_unchecked_losses(cluster.read_status(), cluster.read_record()).count();
+  };
+  std::map<NodeId, simulator::SimulatedDisk::Snapshot> snapshots;
+  for (const NodeId id : {NodeId{2}, NodeId{3}, NodeId{4}}) {
+    snapshots[id] = cluster.get_store_host(id).get_disk().take_snapshot();
+  }
+  cluster.add_full_disk(200);
+  cluster.run_for(15s);  // The nodes publish their write marks.
+  for (const auto& [id, snapshot] : snapshots) {
+    cluster.get_store_host(id).cut_power();
+    cluster.get_store_host(id).get_disk().roll_back(snapshot);
+  }
+  ASSERT_OK(cluster.run(cluster.start_stopped_nodes()));
+  ASSERT_OK(cluster.wait_until_repaired());
+  EXPECT_GT(count_unchecked_partitions(), 0);
+  cluster.start_controller();
+  cluster.run_for(15s);
+  EXPECT_EQ(cluster.read_record().damage().disks_size(), 1);
+  ASSERT_OK(cluster.call(cluster.delete_disk(0)));
+  ASSERT_OK(cluster.call(cluster.request(RequestKind::collection)));
+  EXPECT_EQ(count_unchecked_partitions(), 0);
+}
+
+TEST(ThreeRollbacksTest, RestartsAndRepeatedLossesOfTwoNodesNeedNoCheck) {
+  GcCluster cluster;
+  cluster.add_full_disk(200);
+  for (const NodeId id : cluster.get_store_ids()) cluster.get_store_host(id).cut_power();
+  for (int count = 0; count < 3; ++count) {
+    ASSERT_OK(cluster.wipe_and_restart_node(NodeId{2}));
+    ASSERT_OK(cluster.wipe_and_restart_node(NodeId{3}));
+    cluster.run_for(1s);
+  }
+  ASSERT_OK(cluster.run(cluster.start_stopped_nodes()));
+  ASSERT_OK(cluster.wait_until_repaired());
+  ASSERT_GE(
+      std::ranges::max(cluster.read_table().entries, {}, &store::PartitionEntry::lost_copy_count)
+          .lost_copy_count,
+      store::copy_count);
+  EXPECT_TRUE(find_unchecked_losses(cluster.read_status(), cluster.read_record()).none());
 }
 
 // Nobody holds evidence of the puts that followed the published write marks.
