@@ -25,4 +25,4 @@ The exchange of attachments stays. An owner orders fences by attachment id, so a
 **Cost.** A node that is removed while disconnected stays missing, and so does the socket of a client that connects again before it closes the old one. If the disk is later restored or written elsewhere,
 that process cannot write to it again through this gateway. The error says so. A second writing connection's first write costs a resumption, and makes the first connection resume again.
 A shared disk needs `--force` while a lost socket is open, even if its process has since written on another connection and closed that.
-The attachment file has four more fields, and one more rewrite per connection. Speed was not measured.
+The attachment file has four more fields, and one more rewrite per connection. Each connection costs two `sock_diag` queries, also at a restart. Speed was not measured.

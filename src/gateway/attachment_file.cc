@@ -68,6 +68,10 @@ void AttachmentFile::reserve_for_return() {
 }
 
 void AttachmentFile::start_session(const ClientSocket& socket) {
+  // A restart must not wait for a write per connection.
+  if (!record_.is_retained() && record_.has_client_socket() &&
+      record_.client_socket().cookie() == socket.cookie())
+    return;
   *record_.mutable_client_socket() = socket;
   record_.set_last_acknowledged_number(get_number_bounds().last_acknowledged);
   record_.set_is_detached(false);

@@ -33,6 +33,8 @@ class AttachmentFile {
   void save_resumption(const exports::ExportInfo& info, const RequestNumberBounds& bounds,
                        bool has_failed);
   void save_number_bounds(const RequestNumberBounds& bounds);
+  // start_session stores it.
+  void set_requested_name(const std::string& name) { record_.set_requested_name(name); }
   // The first write of its session follows.
   void mark_written();
   // A handshake that may be a return takes the attachment.
@@ -42,7 +44,7 @@ class AttachmentFile {
   void mark_retained(bool is_lost);
   // Removes one lost socket that is not open. Returns false if there is none.
   bool try_remove_lost_socket();
-  // Precedes the detachment of a retained attachment.
+  // Precedes the detachment of a retained writer, and follows that of a read-only export.
   void mark_detached();
   void mark_closed();
   void remove();

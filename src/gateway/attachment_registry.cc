@@ -78,7 +78,7 @@ bool has_process_exited(const AttachmentRecord& record) {
          start_time != record.process_start_time();
 }
 
-// The client of a read-only export loses nothing as a new attachment.
+// Only for members of a group.
 bool may_reconnect(const AttachmentRecord& record) {
   return !record.is_closed() && !record.is_read_only() && !has_process_exited(record);
 }
@@ -90,6 +90,10 @@ bool is_suspended(const std::shared_ptr<AttachmentFile>& file) {
 bool is_named(const AttachmentRecord& record, std::string_view export_name) {
   return export_name == record.canonical_name() ||
          export_name == fmt::format("{}:{:016x}", record.canonical_name(), record.disk_id());
+}
+
+std::string_view get_requested_name(const AttachmentRecord& record) {
+  return record.requested_name().empty() ? record.canonical_name() : record.requested_name();
 }
 
 // A handshake, a detachment or the end of a session is in progress.
@@ -135,6 +139,7 @@ AttachmentRegistry::AttachmentRegistry(GatewayRouter& router,
     std::filesystem::create_directories(directory.parent_path(), error);
     ::mkdir(directory.c_str(), S_IRWXU);
   });
+  move_files_of_former_host_names(keeper_name);
   std::error_code error;
   for (std::filesystem::directory_iterator entry(directory_, error);
        entry != std::filesystem::directory_iterator(); entry.increment(error)) {
@@ -146,6 +151,27 @@ AttachmentRegistry::AttachmentRegistry(GatewayRouter& router,
 std::filesystem::path AttachmentRegistry::get_path(DiskId disk_id,
                                                    AttachmentId attachment_id) const {
   return directory_ / fmt::format("{:016x}-{:016x}", disk_id, attachment_id);
+}
+
+// The boot id in pid_scope tells this host's files from those of others.
+void AttachmentRegistry::move_files_of_former_host_names(const std::string& keeper_name) {
+  using std::filesystem::directory_iterator;
+  std::error_code error;
+  for (directory_iterator sibling(directory_.parent_path(), error); sibling != directory_iterator();
+       sibling.increment(error)) {
+    if (sibling->path() == directory_ ||
+        !sibling->path().filename().string().starts_with(keeper_name + "-")) {
+      continue;
+    }
+    for (directory_iterator entry(sibling->path(), error); entry != directory_iterator();
+         entry.increment(error)) {
+      const Result<AttachmentRecord> record = AttachmentFile::read_record(entry->path());
+      // Gateways in several network namespaces can have the same TCP address.
+      if (!record.ok() || record->pid_scope() != pid_scope_ || record->process_id() == 0) continue;
+      std::filesystem::rename(entry->path(), directory_ / entry->path().filename(), error);
+      if (error) spdlog::error("cannot move path={}: {}", entry->path().string(), error.message());
+    }
+  }
 }
 
 void AttachmentRegistry::load_file(const std::filesystem::path& path) {
@@ -231,6 +257,36 @@ Task<std::optional<AttachmentRegistry::Reconnection>> AttachmentRegistry::find_r
   }
 }
 
+bool AttachmentRegistry::is_missing_reader(const std::shared_ptr<AttachmentFile>& file) {
+  const AttachmentRecord& record = file->get_record();
+  if (!record.is_read_only() || record.is_closed() || file->is_removed() ||
+      record.process_id() == 0 || has_process_exited(record)) {
+    return false;
+  }
+  if (is_suspended(file) && !record.is_retained()) {
+    if (!has_recovery_ended()) return true;  // The keeper may hold its connection.
+    file->mark_retained(/*is_lost=*/true);
+  }
+  // A possible return that has failed may be a new connection instead.
+  return has_missing_connection(&file) || is_unwritten_return(&file);
+}
+
+Task<std::vector<exports::ExportInfo>> AttachmentRegistry::find_missing_readers(
+    std::string peer_address, std::string export_name) {
+  const pid_t process_id = parse_process_id(peer_address);
+  while (true) {
+    std::vector<exports::ExportInfo> readers;
+    for (const auto& [path, file] : files_) {
+      if (file->get_record().process_id() == process_id &&
+          get_requested_name(file->get_record()) == export_name && is_missing_reader(file)) {
+        readers.push_back(file->get_info());
+      }
+    }
+    if (readers.empty() || has_recovery_ended()) co_return readers;
+    co_await recovery_end_.wait_for_value();
+  }
+}
+
 AttachmentRegistry::Group AttachmentRegistry::list_group(const AttachmentFile& file) const {
   const AttachmentRecord& record = file.get_record();
   Group group;
@@ -264,8 +320,19 @@ bool AttachmentRegistry::update_group(const Group& group) {
 }
 
 void AttachmentRegistry::record_return(const AttachmentFile& file) {
-  for (const auto* member : list_group(file)) {
-    if ((*member)->try_remove_lost_socket()) return;
+  const AttachmentRecord& record = file.get_record();
+  if (record.is_read_only()) {
+    for (const auto& [path, reader] : files_) {
+      if (reader->get_record().process_id() == record.process_id() &&
+          get_requested_name(reader->get_record()) == get_requested_name(record) &&
+          is_missing_reader(reader) && reader->try_remove_lost_socket()) {
+        return;
+      }
+    }
+  } else if (record.awaits_writer()) {
+    for (const auto* member : list_group(file)) {
+      if ((*member)->try_remove_lost_socket()) return;
+    }
   }
 }
 
@@ -320,13 +387,16 @@ Task<> AttachmentRegistry::detach_abandoned_attachments() {
         if (update_group(list_group(*file))) detach_retained_writer(file);
         continue;
       }
+      const bool is_missing = is_missing_reader(file);
       if (file->get_record().is_detached()) {
-        file->remove();
+        if (!is_missing) file->remove();
         continue;
       }
       spdlog::info("detaching export={}, whose client is gone", file->get_info().canonical_name);
       router_.detach(nullptr, GatewayAttachment::make_resumption_choice(file->get_info()),
-                     [held_file = file] { held_file->remove(); });
+                     [held_file = file, is_missing] {
+                       is_missing ? held_file->mark_detached() : held_file->remove();
+                     });
     }
     co_await sleep_for(sweep_interval);
   }

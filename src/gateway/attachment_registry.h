@@ -16,6 +16,9 @@ namespace varve::gateway {
 // arrived. A group is unsettled while one is missing, while one that may be a return has not
 // written, and once a return has found the fence failed. Then every handshake may be a return, and
 // no file of the group ends.
+//
+// Read-only exports are in no group. The file of a missing one outlasts its attachment, and names
+// the state that a possible return must get.
 // Thread: the event loop of router.
 class AttachmentRegistry {
  public:
@@ -43,6 +46,9 @@ class AttachmentRegistry {
   // Returns nothing if the handshake cannot be a return.
   Task<std::optional<Reconnection>> find_reconnection(std::string peer_address,
                                                       std::string export_name);
+  // Returns the read-only exports whose return the handshake may be.
+  Task<std::vector<exports::ExportInfo>> find_missing_readers(std::string peer_address,
+                                                              std::string export_name);
   // The handshake that may be a return has completed on file.
   void record_return(const AttachmentFile& file);
   // The connection of file has closed. Returns false if the attachment must be kept.
@@ -57,12 +63,15 @@ class AttachmentRegistry {
   using Group = std::vector<const std::shared_ptr<AttachmentFile>*>;
 
   std::filesystem::path get_path(DiskId disk_id, AttachmentId attachment_id) const;
+  void move_files_of_former_host_names(const std::string& keeper_name);
   void load_file(const std::filesystem::path& path);
   // Includes file, and no other file that is closed.
   Group list_group(const AttachmentFile& file) const;
   // Records the lost connections, and closes the suspended files if the group is settled. Returns
   // true if it is unsettled.
   bool update_group(const Group& group);
+  // Records the loss of its connection.
+  bool is_missing_reader(const std::shared_ptr<AttachmentFile>& file);
   void detach_retained_writer(const std::shared_ptr<AttachmentFile>& file);
   Task<> detach_abandoned_attachments();
 

@@ -33,7 +33,7 @@ bool is_attachment_failure(const Status& status) {
 Status make_failed_return_error(const Status& status) {
   return make_error(
       status.code(), "this connection may be the return of one that its process has lost; {}: {}",
-      absl::IsNotFound(status) ? "close all of its connections to this name to open another disk"
+      absl::IsNotFound(status) ? "close all of its connections to this name to open it anew"
                                : "restart the process to attach the disk again",
       std::string(status.message()));
 }
@@ -73,6 +73,8 @@ Task<Status> Gateway::start_session(nbd::NbdConnection& connection, nbd::ExportC
     auto& gateway_attachment = static_cast<GatewayAttachment&>(attachment);
     buffer->continue_numbers(gateway_attachment.get_number_bounds());
     gateway_attachment.set_replay_buffer(*buffer);
+    // The keeper gets the connection first, since a kill during the file's write would close it.
+    co_await router_.get_runtime().wait_for_next_iteration();
     gateway_attachment.start_session(
         *static_cast<ReplayingSocket&>(connection.get_socket()).get_descriptor(), false);
   }
@@ -90,6 +92,9 @@ Task<> Gateway::resume_session(std::unique_ptr<ReplayingSocket> socket) {
     buffer.set_attachment(file->get_info().attachment_id, file->get_info().resumption_secret);
   GatewayAttachment attachment(router_, buffer.get_info(), {}, {}, buffer.get_server_address());
   attachment.set_replay_buffer(buffer);
+  const bool was_served =
+      file != nullptr && !file->get_record().is_retained() &&
+      (file->get_record().has_client_socket() || !file->get_record().is_read_only());
   attachment.set_file(*registry_, std::move(file));
   // The pending writes of a closed connection must not be applied now. The destructor detaches.
   if (has_closed) {
@@ -99,7 +104,7 @@ Task<> Gateway::resume_session(std::unique_ptr<ReplayingSocket> socket) {
         !buffer.get_info().is_read_only);
     co_return;
   }
-  attachment.start_session(*descriptor, true);
+  attachment.start_session(*descriptor, was_served);
   (co_await run_session(connection, buffer.get_choice(), attachment)).IgnoreError();
 }
 
@@ -124,7 +129,8 @@ Task<Status> Gateway::run_session(nbd::NbdConnection& connection, nbd::ExportCho
   const Status status = co_await session.run();
   const bool is_reconnecting = status.ok() && entry.is_reconnecting;
   // The client is still a writer of its disk, even if it can only return as a new attachment.
-  gateway_attachment.set_suspended(!attachment.get_info().is_read_only &&
+  // The registry detaches a read-only export.
+  gateway_attachment.set_suspended((registry_ || !attachment.get_info().is_read_only) &&
                                    (is_reconnecting || eviction.has_occurred ||
                                     is_connection_lost(connection.get_socket(), status)));
   co_return status;
@@ -154,6 +160,41 @@ Task<Result<exports::AttachResult>> Gateway::attach(exports::AttachRequest reque
         "a gateway cannot resume an attachment; connect to a node");
   }
 
+  std::vector<exports::ExportInfo> readers;
+  if (registry_)
+    readers = co_await registry_->find_missing_readers(request.client_address, request.export_name);
+  Result<exports::AttachResult> result = co_await open_attachment(request);
+  // Either state would be wrong for one of a return and a new connection.
+  for (const exports::ExportInfo& reader : readers) {
+    if (is_attachment_failure(result.status()))
+      co_return make_failed_attachment(request, reader, result.status());
+    VARVE_CO_RETURN_IF_ERROR(result.status());
+    const exports::ExportInfo& info =
+        std::get<std::unique_ptr<exports::Attachment>>(*result)->get_info();
+    if (info.disk_id != reader.disk_id || info.canonical_name != reader.canonical_name) {
+      co_return make_failed_attachment(
+          request, reader, absl::NotFoundError("the name now denotes another image or state"));
+    }
+  }
+  co_return result;
+}
+
+std::unique_ptr<GatewayAttachment> Gateway::make_failed_attachment(
+    const exports::AttachRequest& request, exports::ExportInfo info, const Status& status) {
+  // The id only names this connection's file. It requires a secret, which is wrong, in case the
+  // disk exists or is undeleted.
+  const Duration uptime = router_.get_runtime().get_monotonic_time().time_since_epoch();
+  info.attachment_id = AttachmentId{(static_cast<uint32_t>(uptime / 1us) << 1) | 0x80000001U};
+  auto attachment = std::make_unique<GatewayAttachment>(
+      router_, info, std::nullopt, RequestNumberBounds(), "", make_failed_return_error(status));
+  std::shared_ptr<AttachmentFile> file = registry_->open_file(request.client_address, info, {});
+  if (info.is_read_only) file->set_requested_name(request.export_name);
+  file->reserve_for_return();
+  attachment->set_file(*registry_, std::move(file));
+  return attachment;
+}
+
+Task<Result<exports::AttachResult>> Gateway::open_attachment(exports::AttachRequest request) {
   // As a new attachment, a process that reconnects would escape its fence, and fence the
   // destination of its migration.
   if (registry_) {
@@ -161,8 +202,7 @@ Task<Result<exports::AttachResult>> Gateway::attach(exports::AttachRequest reque
         co_await registry_->find_reconnection(request.client_address, request.export_name);
     if (reconnection && reconnection->file != nullptr)
       co_return co_await resume_attachment(*std::move(reconnection));
-    if (reconnection)
-      co_return co_await attach_beside_writer(request.client_address, *std::move(reconnection));
+    if (reconnection) co_return co_await attach_beside_writer(request, *std::move(reconnection));
   }
   Result<nbd::OpenedExport> opened =
       co_await router_.open_export(GatewayAttachment::make_choice(request.export_name), false);
@@ -170,33 +210,28 @@ Task<Result<exports::AttachResult>> Gateway::attach(exports::AttachRequest reque
   VARVE_CO_RETURN_IF_ERROR(opened.status());
   const exports::ExportInfo info = opened->info;
   auto attachment = std::make_unique<GatewayAttachment>(router_, info, *std::move(opened));
-  if (registry_)
-    attachment->set_file(*registry_, registry_->open_file(request.client_address, info, {}));
+  if (registry_) {
+    std::shared_ptr<AttachmentFile> file = registry_->open_file(request.client_address, info, {});
+    if (file != nullptr && info.is_read_only) file->set_requested_name(request.export_name);
+    attachment->set_file(*registry_, std::move(file));
+  }
   co_return std::move(attachment);
 }
 
 Task<Result<exports::AttachResult>> Gateway::attach_beside_writer(
-    std::string client_address, AttachmentRegistry::Reconnection reconnection) {
+    exports::AttachRequest request, AttachmentRegistry::Reconnection reconnection) {
   const RequestNumberBounds bounds{.last_sent = reconnection.writer_last_sent};
   exports::ExportInfo info = reconnection.writer;
   Result<nbd::OpenedExport> opened = co_await router_.open_export(
       GatewayAttachment::make_choice(fmt::format("{}:{:016x}", info.canonical_name, info.disk_id)),
       false);
   if (absl::IsUnauthenticated(opened.status())) co_return make_credential_error(opened.status());
-  std::unique_ptr<GatewayAttachment> attachment;
-  if (absl::IsNotFound(opened.status())) {
-    // The disk is deleted, so the id only names this connection's file. It requires a secret,
-    // which is wrong, in case the disk is undeleted.
-    const Duration uptime = router_.get_runtime().get_monotonic_time().time_since_epoch();
-    info.attachment_id = AttachmentId{(static_cast<uint32_t>(uptime / 1us) << 1) | 0x80000001U};
-    attachment = std::make_unique<GatewayAttachment>(router_, info, std::nullopt, bounds, "",
-                                                     make_failed_return_error(opened.status()));
-  } else {
-    VARVE_CO_RETURN_IF_ERROR(opened.status());
-    info = opened->info;
-    attachment = std::make_unique<GatewayAttachment>(router_, info, *std::move(opened), bounds);
-  }
-  std::shared_ptr<AttachmentFile> file = registry_->open_file(client_address, info, bounds);
+  if (absl::IsNotFound(opened.status()))
+    co_return make_failed_attachment(request, info, opened.status());
+  VARVE_CO_RETURN_IF_ERROR(opened.status());
+  info = opened->info;
+  auto attachment = std::make_unique<GatewayAttachment>(router_, info, *std::move(opened), bounds);
+  std::shared_ptr<AttachmentFile> file = registry_->open_file(request.client_address, info, bounds);
   if (file != nullptr) file->reserve_for_return();
   attachment->set_file(*registry_, std::move(file));
   co_return std::move(attachment);

@@ -37,10 +37,15 @@ class Gateway : private exports::ExportProvider {
   Task<Status> run_session(nbd::NbdConnection& connection, nbd::ExportChoice choice,
                            exports::Attachment& attachment);
   Task<Status> close_connections(std::string export_name);
+  Task<Result<exports::AttachResult>> open_attachment(exports::AttachRequest request);
+  // Returns an attachment of a possible return to info, whose requests all fail with status.
+  std::unique_ptr<GatewayAttachment> make_failed_attachment(const exports::AttachRequest& request,
+                                                            exports::ExportInfo info,
+                                                            const Status& status);
   // These serve a handshake that may be a return: with a new attachment of the same disk, or with
   // the suspended one.
   Task<Result<exports::AttachResult>> attach_beside_writer(
-      std::string client_address, AttachmentRegistry::Reconnection reconnection);
+      exports::AttachRequest request, AttachmentRegistry::Reconnection reconnection);
   Task<Result<exports::AttachResult>> resume_attachment(
       AttachmentRegistry::Reconnection reconnection);
 

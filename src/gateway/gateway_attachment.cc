@@ -95,10 +95,10 @@ GatewayAttachment::~GatewayAttachment() {
 }
 
 void GatewayAttachment::start_session(const FileDescriptor& socket, bool is_resumed) {
-  if (file_ == nullptr || info_.is_read_only) return;
+  if (file_ == nullptr || file_->get_record().process_id() == 0) return;
   client_socket_ = identify_client_socket(socket);
   file_->start_session(client_socket_);
-  if (!is_resumed && file_->get_record().awaits_writer()) registry_->record_return(*file_);
+  if (!is_resumed) registry_->record_return(*file_);
 }
 
 // The end of the output follows, after which the next gateway would not learn of this.

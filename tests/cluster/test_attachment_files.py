@@ -569,3 +569,18 @@ def test_new_connection_opens_a_disk_that_was_recreated_after_a_reconnection(clu
         cluster.run("disk", "delete", "disk", "--force")
         cluster.create_disk("disk", MEBIBYTE)
         assert try_write(address, b"new")
+
+
+def test_fence_outlasts_a_change_of_the_host_name(cluster):
+    cluster.create_disk("disk", MEBIBYTE)
+    address = cluster.start_gateway()
+    with NbdClient(address, "disk") as client:
+        client.write(0, b"old")
+        reconnect_disk(cluster, address)
+    cluster.run("disk", "restore", "disk", "--sequence", 0, "--in-place", "--force")
+    cluster.gateways[address].kill()
+    cluster.gateways[address].wait()
+    [directory] = cluster.directory.glob("varve-keeper-*")
+    directory.rename(f"{directory}.former.example.org")
+    restart_gateway(cluster, address)
+    assert not try_write(address, b"old")
