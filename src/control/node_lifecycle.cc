@@ -49,7 +49,7 @@ Task<Status> update_node_serially(meta::NodeContext context, NodeId id, meta::Ch
 }
 
 Status check_remaining_nodes(const meta::Membership& membership,
-                             const meta::NodeRecord& leaving_node) {
+                             const meta::NodeRecord& leaving_node, bool counts_lost_nodes) {
   for (const RoleMinimum& role : role_minimums) {
     const auto has_role = [&](const meta::NodeRecord& node) {
       return !(node.*role.get_address)().empty();
@@ -58,7 +58,8 @@ Status check_remaining_nodes(const meta::Membership& membership,
         std::ranges::count_if(membership.get_nodes(), [&](const auto& entry) {
           const meta::NodeRecord& node = entry.second;
           return node.id() != leaving_node.id() && has_role(node) && !node.is_removed() &&
-                 !node.is_draining();
+                 !node.is_draining() &&
+                 (counts_lost_nodes || node.state() != meta::NODE_STATE_LOST);
         });
     if (has_role(leaving_node) && remaining_count < role.node_count) {
       return make_error(StatusCode::kFailedPrecondition,
@@ -134,7 +135,9 @@ Task<Status> set_node_draining(meta::NodeContext context, NodeId id, bool is_dra
       context, id, claim, [&](meta::NodeRecord& node) -> Task<Status> {
         if (node.is_removed()) co_return make_removed_node_error(id);
         node.set_is_draining(is_draining);
-        co_return is_draining ? check_remaining_nodes(context.membership, node) : Status();
+        co_return is_draining
+            ? check_remaining_nodes(context.membership, node, /*counts_lost_nodes=*/true)
+            : Status();
       });
 }
 
@@ -143,9 +146,11 @@ Task<Status> remove_node(meta::NodeContext context, NodeId id,
   co_return co_await update_node_serially(
       context, id, claim, [&](meta::NodeRecord& node) -> Task<Status> {
         if (check_redundancy) VARVE_CO_RETURN_IF_ERROR(co_await check_redundancy());
+        // Removing a node that is down leaves no fewer running ones.
+        const bool counts_lost_nodes = node.state() != meta::NODE_STATE_UP;
         node.set_is_removed(true);
         node.set_state(meta::NODE_STATE_LOST);
-        co_return check_remaining_nodes(context.membership, node);
+        co_return check_remaining_nodes(context.membership, node, counts_lost_nodes);
       });
 }
 

@@ -150,6 +150,22 @@ TEST(NodeLifecycleTest, KeepsThreeNodesAndNeverReadmitsARemovedOne) {
   }
 }
 
+TEST(NodeLifecycleTest, RemovalOfARunningNodeLeavesThreeThatAreNotLost) {
+  ElectionCluster cluster;
+  SimulatedNode& node = cluster.get_node(0);
+  const auto remove = [&](uint32_t id) {
+    return cluster.run(node.call(remove_node(node.get_context(), NodeId{id}))).code();
+  };
+  for (const size_t index : {3, 4}) {
+    cluster.get_host(index).kill();
+    cluster.get_node(index).update_record(
+        [](meta::NodeRecord& record) { record.set_state(meta::NODE_STATE_LOST); });
+  }
+  cluster.run_for(5s);
+  EXPECT_EQ(remove(3), StatusCode::kFailedPrecondition);
+  EXPECT_EQ(remove(4), StatusCode::kOk);
+}
+
 TEST(NodeLifecycleTest, ConcurrentRemovalsSeeEachOther) {
   expect_rule_is_necessary("control.departures_are_serial", "removed_count=[345]", [] {
     ElectionCluster cluster;

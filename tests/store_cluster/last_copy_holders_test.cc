@@ -80,6 +80,62 @@ TEST(LastCopyHoldersTest, LossThatIsPublishedDuringAnUpdateOfTheTableCounts) {
   EXPECT_EQ(last.value_or(next).entries[0].lost_copy_count, 2);
 }
 
+// The three have been drained of their partitions. A removed node sends no report.
+TEST(LastCopyHoldersTest, ThirdRunningFormerHolderIsNeededAfterTheRemovalOfTwo) {
+  StripeCluster cluster({.store_node_count = 8});
+  PartitionTable table = cluster.read_table();
+  const auto index = static_cast<GroupIndex>(table.groups.size() - 1);
+  const StripeGroup& group = table.groups[index];
+  std::map<NodeId, StoreNodeStatus> nodes = cluster.read_status().nodes;
+  const std::array former_ids{NodeId{101}, NodeId{102}, NodeId{103}};
+  for (size_t position = 0; position < former_ids.size(); ++position) {
+    table.members[former_ids[position]].is_draining = true;
+    nodes[former_ids[position]].is_responsive = true;
+    nodes[former_ids[position]].report.mutable_inventory()->set_has_pending_stripes(true);
+    for (const NodeId id : {former_ids[position], group.members[position]}) {
+      nodes[id].report.mutable_stripes()->set_table_version(get_value(table.version));
+      nodes[id].report.mutable_stripes()->add_moving_groups(index);
+    }
+  }
+  const auto is_third_needed = [&] {
+    return find_last_copy_holders(table, nodes).value().contains(former_ids[2]);
+  };
+  nodes[former_ids[0]].is_responsive = false;
+  EXPECT_FALSE(is_third_needed());
+  nodes[former_ids[1]].is_responsive = false;
+  EXPECT_TRUE(is_third_needed());
+  nodes[former_ids[2]].is_responsive = false;
+  EXPECT_TRUE(is_third_needed());
+
+  // The table has dropped the two, but the reports predate it.
+  nodes[former_ids[2]].is_responsive = true;
+  table.version = get_next(table.version);
+  for (const NodeId id : std::span(former_ids).first(2)) {
+    table.members.erase(id);
+    nodes.erase(id);
+  }
+  EXPECT_TRUE(is_third_needed());
+}
+
+TEST(LastCopyHoldersTest, OnlyRemainingNodeIsNeededUntilANewOneHasItsObjects) {
+  StoreCluster cluster({.store_node_count = 3});
+  ASSERT_OK(cluster.put(cluster.create_objects(2000)));
+  const std::vector<NodeId> ids = cluster.get_store_ids();
+  for (const NodeId id : std::span(ids).first(2)) {
+    cluster.remove_node(id);
+    cluster.run_for(30s);
+  }
+  EXPECT_TRUE(cluster.read_status().last_copy_holders.contains(ids[2]));
+  // The new node is in the table, and receives nothing.
+  const NodeId new_id = cluster.add_node().get_id();
+  cluster.run_for(10s);
+  ASSERT_TRUE(cluster.read_table().members.contains(new_id));
+  EXPECT_EQ(cluster.read_table().entries[0].lost_copy_count, 2);
+  ASSERT_OK(cluster.restart_node(new_id));
+  cluster.run_for(1min);
+  EXPECT_FALSE(cluster.read_status().last_copy_holders.contains(ids[2]));
+}
+
 // Two members lose their data in turn. Each has its partitions again before the next fault, and
 // restores its fragments slowly. Then a third member stops.
 void check_third_member_beside_two_refills(size_t node_count, bool is_rolled_back) {

@@ -95,9 +95,10 @@ bool may_hold_last_copy(const StoreHolder& holder, const InventoryEntry& state,
     return true;
   }
   const bool is_counted = !holder.is_usable || state.has_unrecorded_loss(entry);
-  return losses.unrecorded_count + (is_counted ? 0 : 1) +
-             (losses.is_repairing ? lost_copy_count : 0) >=
-         copy_count;
+  // A repair ends without the copies for which there is no owner.
+  const uint32_t missing_count = std::max<uint32_t>(losses.is_repairing ? lost_copy_count : 0,
+                                                    std::ranges::count(entry.owners, NodeId{}));
+  return losses.unrecorded_count + (is_counted ? 0 : 1) + missing_count >= copy_count;
 }
 
 bool has_reported_loss(const StoreHolder& holder) {
@@ -130,7 +131,7 @@ void add_last_fragment_holders(const PartitionTable& table, GroupIndex index,
   std::set<NodeId> lacking_ids;
   size_t undecodable_count = 0;
   size_t damaged_count = 0;  // Those of them that have lost data, rather than replaced a lost node.
-  size_t pending_count = 0;  // Also the usable members that await a handoff.
+  std::set<NodeId> pending_ids;  // Also the usable members that await a handoff.
   // A group keeps its departed members after narrowing has emptied it. Until then it is pending.
   bool may_have_stripes =
       std::ranges::all_of(group.members, [&](NodeId id) { return table.members.contains(id); });
@@ -140,19 +141,30 @@ void add_last_fragment_holders(const PartitionTable& table, GroupIndex index,
     const bool is_pending = is_stale || holder.pending_groups.contains(index);
     may_have_stripes |= is_pending;
     if (group.has_member(holder.id)) {
-      if (is_pending) ++pending_count;
+      if (is_pending) pending_ids.insert(holder.id);
       if (holder.lacking_groups.contains(index)) lacking_ids.insert(holder.id);
       if (holder.undecodable_groups.contains(index)) {
         ++undecodable_count;
         if (has_reported_loss(holder)) ++damaged_count;
       }
     }
+    // The handoff that it awaits may be from a node that has since left the table.
+    const bool is_outdated = is_pending && holder.stripe_table_version < table.version;
     if (unusable_ids.erase(holder.id) > 0 &&
-        (is_stale || holder.incomplete_groups.contains(index))) {
+        (is_outdated || holder.incomplete_groups.contains(index))) {
       incomplete_ids.insert(holder.id);
     }
   }
   if (!may_have_stripes && unusable_ids.size() < group.members.size()) return;
+  const size_t absent_count = std::ranges::count_if(holders, [&](const StoreHolder& holder) {
+    return holder.is_member && !holder.is_usable && !group.has_member(holder.id);
+  });
+  // Each absent node, such as one that was just removed, may have what a pending member awaits.
+  const auto count_with_handoffs = [&](const std::set<NodeId>& lost_ids) {
+    const size_t awaiting_count =
+        std::ranges::count_if(pending_ids, [&](NodeId id) { return !lost_ids.contains(id); });
+    return lost_ids.size() + std::min(absent_count, awaiting_count);
+  };
   for (const StoreHolder& holder : holders) {
     const bool is_former_holder = holder.is_usable && (holder.pending_groups.contains(index) ||
                                                        holder.stripe_table_version < table.version);
@@ -167,9 +179,10 @@ void add_last_fragment_holders(const PartitionTable& table, GroupIndex index,
       };
       // A join can have replaced any node in the group, but each loss takes only one fragment.
       const bool may_be_last_loss = loss_count > group.code.parity_count &&
-                                    !holder.inventory.empty() && exceeds_parity(pending_count);
+                                    !holder.inventory.empty() && exceeds_parity(pending_ids.size());
       if (!holder.is_usable &&
-          (may_be_last_loss || (may_have_fragments && exceeds_parity(incomplete_ids.size())))) {
+          (may_be_last_loss ||
+           (may_have_fragments && exceeds_parity(count_with_handoffs(incomplete_ids))))) {
         ids.insert(holder.id);
       }
       // The table replaces a lost member, whose fragments may complete the undecodable stripes.
@@ -183,7 +196,7 @@ void add_last_fragment_holders(const PartitionTable& table, GroupIndex index,
     lost_ids.insert(lacking_ids.begin(), lacking_ids.end());
     if (holder.is_usable) lost_ids.insert(incomplete_ids.begin(), incomplete_ids.end());
     lost_ids.insert(holder.id);
-    if (lost_ids.size() > group.code.parity_count) ids.insert(holder.id);
+    if (count_with_handoffs(lost_ids) > group.code.parity_count) ids.insert(holder.id);
   }
 }
 

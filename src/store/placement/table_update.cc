@@ -73,6 +73,10 @@ std::optional<PartitionTable> compute_next_table(
     const PartitionEntry& previous_entry = table.entries[partition];
     PartitionEntry& entry = next.entries[partition];
     HolderSummary holders = summaries[partition];
+    // A repair has ended without the copies for which there was no owner.
+    const uint32_t min_lost_count =
+        holders.loss_count +
+        (is_first_table ? 0 : std::ranges::count(previous_entry.owners, NodeId{}));
     if (previous_entry.has_unassigned_slot() && previous_entry.owners != entry.owners &&
         !is_first_table) {
       holders.loss_count = std::max(holders.loss_count, 1U);
@@ -83,7 +87,8 @@ std::optional<PartitionTable> compute_next_table(
       // After the loss of every copy, no repair is complete while a lost holder may return.
       const bool is_incomplete =
           holders.is_repairing || (holders.has_lost_holder && entry.lost_copy_count >= copy_count);
-      entry.lost_copy_count = holders.loss_count + (is_incomplete ? entry.lost_copy_count : 0);
+      entry.lost_copy_count = std::max(
+          min_lost_count, holders.loss_count + (is_incomplete ? entry.lost_copy_count : 0));
     }
     if (entry != previous_entry) entry.change_version = next.version;
     if (holders.comparison_start) record_restart(holders, next.version, entry);
