@@ -289,7 +289,6 @@ MonotonicTime GatewayAttachment::add_pending_request() {
 }
 
 MonotonicTime GatewayAttachment::record_reply() {
-  probe_count_ = 0;
   route_.has_pending_requests = --pending_request_count_ > 0;
   route_.last_progress_time = runtime_.get_monotonic_time();
   route_.server->record_reply(route_.last_progress_time);
@@ -300,9 +299,16 @@ void GatewayAttachment::send_writes() {
   if (!is_connection_usable_ ||
       (!queries_.empty() && queries_.begin()->first <= last_awaited_query_cookie_))
     return;
+  const auto is_complete = [](const PendingWrite& write) { return write.outcome.has_value(); };
   for (held_size_ = 0; held_write_count_ > 0; --held_write_count_) {
-    PendingWrite& write = writes_[writes_.size() - held_write_count_];
-    if (write.outcome) continue;
+    const auto position = writes_.end() - static_cast<ptrdiff_t>(held_write_count_);
+    PendingWrite& write = *position;
+    if (write.outcome) {
+      // The client gets this refusal only after the replies of earlier writes. Until then, each
+      // further refusal would cost a resumption, whose probe counts against max_probe_count.
+      if (!std::all_of(writes_.begin(), position, is_complete)) return;
+      continue;
+    }
     ++write.send_count;
     number_bounds_->last_sent = std::max(number_bounds_->last_sent, write.request.cookie);
     client_->submit(write.request, [this, &write](const Result<nbd::NbdReply>& reply) {
@@ -325,7 +331,9 @@ void GatewayAttachment::handle_write_reply(PendingWrite& write, const Status& st
         std::max(number_bounds_->last_acknowledged, write.request.cookie);
   }
   complete_write(write, status);
+  if (writes_.front().outcome) probe_count_ = 0;  // Otherwise no reply goes to the client yet.
   drop_durable_writes();
+  if (!writes_.empty() && writes_.front().outcome) send_writes();
 }
 
 void GatewayAttachment::complete_write(PendingWrite& write, Status status) {
@@ -349,6 +357,7 @@ void GatewayAttachment::send_query(const nbd::NbdRequest& request) {
   client_->submit(request, [this, cookie = request.cookie](Result<nbd::NbdReply> reply) {
     if (absl::IsUnavailable(reply.status())) return abandon_connection();
     const PendingQuery query = std::move(queries_.extract(cookie).mapped());
+    probe_count_ = 0;
     router_.get_metrics().reads.record_reply(record_reply() - query.start_time,
                                              reply.ok() ? reply->data.size() : 0, reply.status());
     if (cookie <= last_awaited_query_cookie_) send_writes();

@@ -142,6 +142,64 @@ TEST(ClientConfirmationRuleTest, WriteIsNotAppliedAfterAProbeThatSentNoByte) {
   });
 }
 
+// The store is full and the logs are slow, so each refusal overtakes the reply of a trim. Another
+// connection has opened, so the owner probes the gateway's TCP client after each resumption.
+class RefusalBehindPendingTrimTest : public testing::Test, public NbdDiskCluster {
+ protected:
+  static constexpr size_t write_count = 16;
+
+  RefusalBehindPendingTrimTest() : NbdDiskCluster(false), client(connect(gateway_address)) {
+    EXPECT_OK(write(*client, "one"));
+    connect(owner_address);
+    std::string text(8 * mebibyte, 0);
+    std::ranges::generate(text, std::mt19937(get_driver().get_random()));
+    EXPECT_OK(run_admin(get_admin().create_disk(make_new_disk("filler", text.size()))));
+    EXPECT_OK(write_text(attach(0, "filler").value(), text));
+    EXPECT_OK(fold_disk("filler"));
+    run_for(5s);
+    for (size_t index = 0; index < node_count; ++index) {
+      simulator::SimulatedDisk& device = get_host(index).get_disk();
+      device.get_options().capacity_bytes = device.get_used_bytes() + 1536 * kibibyte;
+    }
+    run_for(3s);
+    EXPECT_TRUE(get_store(0).is_full());
+    EXPECT_OK(read(*client, 3));  // Fills the cache.
+    for (size_t index = 0; index < node_count; ++index)
+      get_host(index).get_disk().get_options().latency = {100ms, 100ms};
+  }
+
+  void submit_trim_and_writes() {
+    const auto record_code = [this](const Result<nbd::NbdReply>& reply) {
+      codes.push_back(reply.status().code());
+    };
+    client->submit({nbd::NbdCommand::trim, 0, block_size, block_size, {}}, record_code);
+    expected_codes.push_back(StatusCode::kOk);
+    for (size_t count = 0; count < write_count; ++count) {
+      client->submit({nbd::NbdCommand::write, 0, 0, 3, Buffer::copy_from(to_bytes("bad"))},
+                     record_code);
+      expected_codes.push_back(StatusCode::kResourceExhausted);
+    }
+  }
+
+  std::vector<StatusCode> codes;
+  std::vector<StatusCode> expected_codes;
+  std::unique_ptr<nbd::NbdClient> client;
+};
+
+TEST_F(RefusalBehindPendingTrimTest, TcpClientGetsEveryRefusal) {
+  for (int count = 0; count < 3; ++count) submit_trim_and_writes();
+  run_for(10s);
+  EXPECT_EQ(codes, expected_codes);
+  EXPECT_EQ(read(*client, 3).value_or("failed"), "one");
+}
+
+TEST_F(RefusalBehindPendingTrimTest, ReadDoesNotWaitForTheTrim) {
+  submit_trim_and_writes();
+  run_for(20ms);
+  EXPECT_EQ(read(*client, 3).value_or("failed"), "one");
+  EXPECT_THAT(codes, testing::IsEmpty());
+}
+
 // A write of a gateway's TCP client stalls every owner, since the three remaining logs are full.
 class FullLogTest : public testing::Test, public NbdDiskCluster {
  protected:
