@@ -16,6 +16,10 @@ constexpr size_t max_direct_read_count = 8;
 constexpr uint64_t range_unit_size = 256 * kibibyte;
 constexpr int write_latency_multiple = 2;
 constexpr Duration max_write_timeout = 1min;
+// Outlasts a retry that waits for other nodes, up to max_write_timeout for each.
+constexpr Duration write_timeout_lifetime = 5min;
+// How long after a slow write its node counts as slow.
+constexpr Duration slow_node_duration = 1min;
 
 // Hedging diverts these from a failed node, so their timeout matters only if no other one is left.
 bool is_hedged_write(const StorePeers::Request& request, rpc::Method method) {
@@ -75,9 +79,9 @@ void StorePeers::record_write_latency(NodeId id, Duration latency) {
   if (timeout <= options_.request_timeout) return;
   Peer& peer = get_peer(id);
   const MonotonicTime now = context_.runtime.get_monotonic_time();
-  if (now < peer.write_timeout_expiry_time && timeout < peer.write_timeout) return;
-  peer.write_timeout = timeout;
-  peer.write_timeout_expiry_time = now + max_write_timeout;
+  if (now >= peer.write_timeout_expiry_time) peer.write_timeout = {};
+  peer.write_timeout = std::max(peer.write_timeout, timeout);
+  peer.write_timeout_expiry_time = now + write_timeout_lifetime;
 }
 
 // A direct read has no timeout and reveals no table version, so it cannot be the last resort.
@@ -236,6 +240,25 @@ Task<> StorePeers::detect_hedge_timeout(const Request& request, Channel& channel
       get_counter("varve_store_late_requests_total", "Store requests that were hedged.");
   timed_out_requests.Increment();
   if (send_time) suspect_node(request.node_id, channel.kind, *send_time);
+  // If most nodes have recently been this slow, a fallback node would only multiply the traffic.
+  const auto is_slow = [this](const Peer& peer) {
+    return context_.runtime.get_monotonic_time() + write_timeout_lifetime - slow_node_duration <
+           peer.write_timeout_expiry_time;
+  };
+  const auto are_most_nodes_slow = [&] {
+    const size_t slow_count =
+        std::ranges::count_if(peers_, [&](const auto& entry) { return is_slow(entry.second); });
+    return 2 * slow_count > placement_.get_table()->members.size();
+  };
+  const Peer& peer = get_peer(request.node_id);
+  const auto exceeds_recent_latencies = [&] {
+    return send_time && context_.runtime.get_monotonic_time() - *send_time >
+                            peer.write_timeout / write_latency_multiple + channel.min_hedge_delay;
+  };
+  while (channel.kind == health::RequestKind::put && is_slow(peer) && are_most_nodes_slow() &&
+         !exceeds_recent_latencies()) {
+    co_await sleep_for(channel.min_hedge_delay);
+  }
   request.handle_hedge_timeout();
 }
 

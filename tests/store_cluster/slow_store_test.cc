@@ -1,0 +1,36 @@
+#include "base/metrics.h"
+#include "store_cluster/store_cluster.h"
+#include "support/status_matchers.h"
+
+namespace varve::store {
+namespace {
+
+// Delays every request beyond the longest hedge delay, and lets the client measure that.
+void delay_client_requests(StoreCluster& cluster) {
+  EXPECT_OK(cluster.put(cluster.create_objects(100)));
+  cluster.get_network().set_send_delay(cluster.get_client_host(), {4500ms, 4500ms});
+  EXPECT_OK(cluster.put(cluster.create_objects(100)));
+}
+
+TEST(SlowStoreTest, PutOverASlowLinkSendsOneRequestPerNode) {
+  StoreCluster cluster;
+  delay_client_requests(cluster);
+  // Every request over this link is late.
+  const prometheus::Counter& late_requests =
+      get_counter("varve_store_late_requests_total", "Store requests that were hedged.");
+  const double initial_count = late_requests.Value();
+  ASSERT_OK(cluster.put(cluster.create_objects(100)));
+  EXPECT_EQ(late_requests.Value() - initial_count, cluster.get_store_ids().size());
+}
+
+TEST(SlowStoreTest, PutOverASlowLinkAvoidsAFailedNode) {
+  StoreCluster cluster;
+  delay_client_requests(cluster);
+  cluster.get_store_host(cluster.get_store_ids().front()).cut_power();
+  const StoreCluster::Objects objects = cluster.create_objects(100);
+  ASSERT_OK(cluster.put(objects));
+  EXPECT_OK(cluster.check_copy_counts(objects, copy_count, copy_count + 1));
+}
+
+}  // namespace
+}  // namespace varve::store
