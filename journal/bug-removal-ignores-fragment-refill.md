@@ -13,5 +13,8 @@ Rejected: counting every member that has not compared, which needs `--force` for
 
 **Test.** `StoppedMemberIsNeededWhileTwoEmptyOnesRestoreTheirFragments` and `ReplacedMemberIsNeededWhileTwoRolledBackOnesRestoreTheirFragments`.
 
-**Cost.** Two optional fields of the report. Nodes of an older release send neither. A member keeps this knowledge in memory, so after a rollback, or as a replacement, it forgets it if it restarts while the third node is down.
+**Cost.** Two optional fields of the report. Nodes of an older release send neither.
 A member that has restored everything while another is down counts until that one returns or is lost. Not measured.
+
+**Still open.** A member that was rolled back, or replaces a removed one, knows only in memory that it lacks fragments. If it restarts while the third node is down, the stripes look like unfinished ones, and the removal is accepted
+(`StoppedMemberIsNeededAfterTwoRolledBackOnesHaveRestarted`, expected to fail). Counting every undecodable stripe would ask for `--force` after one crash during a put. What is left to try is a record of such repairs in etcd, like that of empty nodes.

@@ -10,6 +10,7 @@ The [README](../README.md#known-issues) lists each with its test. Search this di
 |---|---|
 | A node that is added and removed between two attempts to reconnect takes the writer's fence | [a timer](bug-new-node-takes-writer-attachment.md), which would narrow it further |
 | Three short store rollbacks at the health `ok` | [checking only the recent references](bug-three-store-rollbacks.md) |
+| A removal after two repairing members have restarted | [recording their repair in etcd](bug-removal-ignores-fragment-refill.md) |
 
 The entries of the others argue that no fix exists: reconnecting direct and TCP clients, `accept-loss`, three short log rollbacks, a truncated raw image, and a paused 0.1.0 binary.
 
@@ -37,6 +38,7 @@ a gateway's frequent restarts, [collection under frequent faults](bug-collection
 - Any peer can keep reopening all 16,384 connection slots of a port, or occupy the metrics port's four threads. Stalled trusted peers can hold an RPC listener's permits for 20 s per connection.
 - The health does not report a gateway's pauses.
 - The removal guard counts losses, not nodes, so it can ask for `--force` within two losses.
+- A node with several store directories does not count as empty if its first start on a replaced one ends just after opening the store.
 - An undecodable stripe that is kept makes every cycle check all locators.
 - A former host that boots [still evicts its replacement](bug-former-host-evicts-replacement.md) if either last ran an older release, if the replacement began with its copy at the same address, or if both start at once.
 - A takeover waits if other files have taken the log device's last 68 MiB on more than two members.

@@ -5,6 +5,7 @@
 #include "store/placement/partition_inventory.h"
 #include "store/placement/table_update.h"
 #include "store_cluster/stripe_cluster.h"
+#include "support/known_failure.h"
 #include "support/status_matchers.h"
 
 namespace varve::store {
@@ -138,20 +139,20 @@ TEST(LastCopyHoldersTest, OnlyRemainingNodeIsNeededUntilANewOneHasItsObjects) {
 
 // Two members lose their data in turn. Each has its partitions again before the next fault, and
 // restores its fragments slowly. Then a third member stops.
-void check_third_member_beside_two_refills(size_t node_count, bool is_rolled_back) {
-  StripeCluster cluster({.store_node_count = node_count});
+void stop_third_member_beside_two_refills(StripeCluster& cluster, bool is_rolled_back,
+                                          StoreCluster::Objects& blocks,
+                                          std::vector<NodeId>& members) {
   std::map<NodeId, simulator::SimulatedDisk::Snapshot> snapshots;
   for (const NodeId id : cluster.get_store_ids()) {
     if (is_rolled_back) snapshots[id] = cluster.get_store_host(id).get_disk().take_snapshot();
   }
-  StoreCluster::Objects blocks;
   for (int count = 0; count < 200; ++count) {
     const auto batch = cluster.create_objects(40);
     ASSERT_OK(cluster.put(batch));
     blocks.push_back(batch.front());
   }
   cluster.run_for(15s);  // The nodes publish their write marks.
-  const std::vector<NodeId> members = cluster.get_members(blocks.front());
+  members = cluster.get_members(blocks.front());
   cluster.get_network().get_options().latency = {10ms, 10ms};
   cluster.get_network().get_options().buffer_size = kibibyte;
   for (const NodeId id : {members[0], members[1]}) {
@@ -166,6 +167,14 @@ void check_third_member_beside_two_refills(size_t node_count, bool is_rolled_bac
   cluster.get_network().get_options() = {};
   cluster.run_for(30s);
   ASSERT_FALSE(cluster.read_and_compare(blocks).ok());
+}
+
+void check_third_member_beside_two_refills(size_t node_count, bool is_rolled_back) {
+  StripeCluster cluster({.store_node_count = node_count});
+  StoreCluster::Objects blocks;
+  std::vector<NodeId> members;
+  ASSERT_NO_FATAL_FAILURE(
+      stop_third_member_beside_two_refills(cluster, is_rolled_back, blocks, members));
   EXPECT_TRUE(cluster.read_status().last_copy_holders.contains(members[2]));
   cluster.set_node_state(members[2], meta::NODE_STATE_LOST);
   cluster.run_for(2min);
@@ -184,6 +193,21 @@ TEST(LastCopyHoldersTest, StoppedMemberIsNeededWhileTwoEmptyOnesRestoreTheirFrag
 
 TEST(LastCopyHoldersTest, ReplacedMemberIsNeededWhileTwoRolledBackOnesRestoreTheirFragments) {
   check_third_member_beside_two_refills(8, /*is_rolled_back=*/true);
+}
+
+TEST(LastCopyHoldersTest, StoppedMemberIsNeededAfterTwoRolledBackOnesHaveRestarted) {
+  StripeCluster cluster;
+  StoreCluster::Objects blocks;
+  std::vector<NodeId> members;
+  ASSERT_NO_FATAL_FAILURE(
+      stop_third_member_beside_two_refills(cluster, /*is_rolled_back=*/true, blocks, members));
+  for (const NodeId id : {members[0], members[1]}) ASSERT_OK(cluster.restart_node(id));
+  cluster.run_for(30s);
+  expect_known_failure("is not protected", [&] {
+    return cluster.read_status().last_copy_holders.contains(members[2])
+               ? Status()
+               : absl::DataLossError("the stopped member is not protected");
+  });
 }
 
 }  // namespace
