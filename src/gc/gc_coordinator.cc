@@ -63,7 +63,8 @@ int64_t GcCoordinator::get_time_ns() const {
   return context_.get_cluster_time().wall_time.time_since_epoch().count();
 }
 
-Task<Result<GcCycleRecord>> GcCoordinator::run_cycles(GcRequests requests, bool is_cycle_due) {
+Task<Result<GcCycleRecord>> GcCoordinator::run_cycles(GcRequests requests, bool is_cycle_due,
+                                                      bool needs_narrowing) {
   const absl::Cleanup reset_phase = [this] {
     status_.set_phase(GcPhase::idle, context_.runtime.get_monotonic_time());
   };
@@ -76,7 +77,7 @@ Task<Result<GcCycleRecord>> GcCoordinator::run_cycles(GcRequests requests, bool 
   if (record.has_open_cycle()) status = co_await finish_cycle(writer);
   // The roots of a new cycle may no longer include the damaged ones.
   if (is_cycle_due && (status.ok() || is_damage(status))) {
-    status = co_await begin_cycle(writer, requests);
+    status = co_await begin_cycle(writer, requests, needs_narrowing);
     if (status.ok()) status = co_await finish_cycle(writer);
   }
   if (status.ok()) co_return record;
@@ -92,12 +93,13 @@ Task<Result<GcCycleRecord>> GcCoordinator::run_cycles(GcRequests requests, bool 
   co_return status;
 }
 
-Task<Status> GcCoordinator::begin_cycle(CycleRecordWriter& writer, const GcRequests& requests) {
+Task<Status> GcCoordinator::begin_cycle(CycleRecordWriter& writer, const GcRequests& requests,
+                                        bool needs_narrowing) {
   const GcCycleRecord& record = writer.get_record();
   const GcRequests& served_requests = record.last_summary().requests();
   GcOpenCycle cycle;
   cycle.set_is_thorough(requests.collection_revision() > served_requests.collection_revision());
-  cycle.set_is_sweeping(cycle.is_thorough() || options_.schedule.is_automatic);
+  cycle.set_is_sweeping(cycle.is_thorough() || options_.schedule.is_automatic || needs_narrowing);
   *cycle.mutable_checked_partitions() = requests.check_revision() > served_requests.check_revision()
                                             ? to_partition_list(~store::PartitionSet())
                                             : record.damage().suspect_partitions();

@@ -28,8 +28,10 @@ class GcCoordinator {
 
   // Finishes the open cycle, if there is one. Then runs a whole new one if is_cycle_due, or if
   // requests has one that is new. The outcome goes into the GcCycleRecord, which is returned. A
-  // node that is down keeps its garbage, which is a warning and not an error.
-  Task<Result<GcCycleRecord>> run_cycles(GcRequests requests, bool is_cycle_due);
+  // node that is down keeps its garbage, which is a warning and not an error. With
+  // needs_narrowing the new cycle sweeps even if the schedule is not automatic.
+  Task<Result<GcCycleRecord>> run_cycles(GcRequests requests, bool is_cycle_due,
+                                         bool needs_narrowing = false);
   // Expires history, and reads the heads.
   Task<Result<GcEstimate>> estimate_cycle();
   // Returns the usage of the nodes that respond.
@@ -38,7 +40,8 @@ class GcCoordinator {
   const GcStatus& get_status() const { return status_; }
 
  private:
-  Task<Status> begin_cycle(CycleRecordWriter& writer, const GcRequests& requests);
+  Task<Status> begin_cycle(CycleRecordWriter& writer, const GcRequests& requests,
+                           bool needs_narrowing);
   Task<Status> finish_cycle(CycleRecordWriter& writer);
   // Marks and sweeps on the nodes that have not done so, and saves the cycle's sweep_summary.
   Task<Status> mark_and_sweep(CycleRecordWriter& writer, GcStatus& status,

@@ -65,7 +65,7 @@ std::string_view find_immediate_reason(const GcScheduleOptions& options, const G
   if (baseline.age < options.min_interval) return {};
   if (const auto reason = find_space_reason(options, baseline, usage); !reason.empty())
     return reason;
-  if (std::ranges::any_of(usage, &GcUsage::needs_narrowing)) return "narrowing";
+  if (std::ranges::any_of(usage, &GcUsage::needs_narrowing)) return narrowing_reason;
   const Duration pause = pause_per_cycle_duration * baseline.get_duration();
   const uint64_t unrecoverable_count = count_unrecoverable_fragments(usage);
   has_lost_copies |= unrecoverable_count > 0 &&

@@ -26,6 +26,8 @@ struct GcEstimate {
   uint64_t object_count = 0;  // Over all copies.
 };
 
+inline constexpr std::string_view narrowing_reason = "narrowing";
+
 uint64_t count_unrecoverable_fragments(const UsageList& usage);
 
 // True if there are suspect partitions that no cycle has checked, or if is_repeat_due.

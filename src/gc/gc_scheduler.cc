@@ -61,7 +61,8 @@ Task<Status> GcScheduler::run_due_cycles() {
     }
   }
   if (!reason.empty()) spdlog::info("gc cycle is due reason={}", reason);
-  const auto result = co_await coordinator_.run_cycles(requests_, !reason.empty());
+  const auto result =
+      co_await coordinator_.run_cycles(requests_, !reason.empty(), reason == narrowing_reason);
   has_cycle_ended_early_ = result.ok() && result->last_summary().has_ended_early();
   co_return result.status();
 }
@@ -74,8 +75,11 @@ Task<Result<std::string_view>> GcScheduler::find_reason(const GcCycleRecord& rec
       co_await read_unchecked_losses(context_, *placement_.get_table(), record));
   if (unchecked_partitions.any()) co_return "check";
   if (!options_.is_automatic) {
-    // The health is degraded until they are checked. That cycle sweeps nothing.
     const Duration age = get_age(context_, record.last_summary().end_time_ns());
+    // Drains and repairs wait for it.
+    if (age >= options_.min_interval && std::ranges::any_of(usage, &GcUsage::needs_narrowing))
+      co_return narrowing_reason;
+    // The health is degraded until they are checked. That cycle sweeps nothing.
     co_return record.damage().disks().empty() &&
             is_check_due(record.damage(), age >= damage_retry_delay)
         ? "check"

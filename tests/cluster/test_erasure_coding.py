@@ -3,6 +3,7 @@
 import errno
 import itertools
 import os
+import re
 
 from local_cluster import MEBIBYTE, wait_until
 from nbd_client import TRIM, NbdClient, NbdError, read_export
@@ -54,6 +55,20 @@ def test_stripes_are_narrowed_after_a_removal_and_survive_two_more_losses(start_
         cluster.nodes[node_id].destroy()
     cluster.start()
     assert read_export(cluster.nodes[3].address, "disk") == contents
+
+
+def test_drain_narrows_stripes_without_automatic_collection(start_cluster):
+    cluster = start_cluster("--erasure-coding")
+    config_path = cluster.directory / "cluster.toml"
+    config_text = re.sub(r"(?m)^gc_interval.*\n", "", config_path.read_text())
+    config_path.write_text(f'gc_interval = "0"\n{config_text}')
+    switch_layout(cluster, "--erasure-coding")
+    contents = os.urandom(SIZE)
+    write_disk(cluster, "disk", contents)
+    cluster.run("node", "drain", 5, "--wait")
+    cluster.nodes[5].kill()
+    cluster.run("node", "remove", 5)
+    assert read_export(cluster.nodes[1].address, "disk") == contents
 
 
 def test_full_cluster_compacts_stripes_that_are_half_trimmed(start_cluster):
