@@ -100,17 +100,18 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [The canonical name of a past state denoted another disk](bug-canonical-name-of-past-state.md)
 - [Older nodes applied changes wrongly during the upgrade](bug-changes-during-upgrade.md)
 - [After an unverified start, a restore by time contained later writes](bug-clamped-timestamps-hide-an-ambiguous-time.md)
+- [A command or gateway trusts a node that only other nodes have revoked](bug-clients-trust-revoked-node.md)
 - [A restore by time was wrong while cluster time was off](bug-clock-error-has-no-bound.md)
 - [A client that closed as its gateway ended was never detached](bug-close-at-gateway-exit-needs-force.md)
 - [A client's close was recognized by an error's message](bug-close-recognized-by-message.md)
 - [A cleanly unplugged disk kept its attachment](bug-closed-disk-keeps-attachment.md)
 - [A closed past state kept its disk's history from collection](bug-closed-past-state-stays-pinned.md)
-- [Frequent faults can fill a cluster with garbage (open)](bug-collection-needs-every-member.md)
+- [Frequent faults can fill a cluster with garbage (partly open)](bug-collection-needs-every-member.md)
 - [A command failed if its fold took over 30 s](bug-command-fails-on-slow-fold.md)
 - [A command waited for ever on a node that had lost etcd](bug-command-waits-on-node-without-etcd.md)
 - [One cut link made commands fail](bug-commands-over-cut-link.md)
 - [Commands stayed on a node that was cut off](bug-commands-stay-on-cut-off-node.md)
-- [Compaction moves blocks onto three directories that are then discarded (open)](bug-compaction-onto-empty-directories.md)
+- [Compaction moved blocks onto three directories that were then discarded](bug-compaction-onto-empty-directories.md)
 - [Compaction could stall on a full cluster](bug-compaction-stalls-on-full-cluster.md)
 - [Concurrent `node add` commands gave several hosts one id](bug-concurrent-node-add.md)
 - [Connecting over one cut link fenced a healthy owner](bug-connecting-fences-live-owner.md)
@@ -123,6 +124,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [The history of a detached disk outlasts its retention](bug-detached-history-outlasts-retention.md)
 - [A lost wake-up deadlocked a store](bug-device-scheduler-deadlock.md)
 - [A client without a gateway hangs with its node (open)](bug-direct-client-hangs.md)
+- [A fenced direct client escaped if it had never written](bug-direct-reader-escapes-fence.md)
 - [Requests before a disconnect were dropped if the gateway restarted](bug-disconnect-during-gateway-restart.md)
 - [Disconnected clients of a shared disk fenced a running VM](bug-disconnected-writers-fence-shared-disk.md)
 - [A drain was complete before etcd knew](bug-drain-ends-before-publication.md)
@@ -132,6 +134,8 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [A node without files joined an etcd that had started without its data](bug-empty-node-joins-empty-etcd.md)
 - [A node did not start after its two devices had failed in turn](bug-equal-pack-numbers.md)
 - [etcd's quota and certificates](bug-etcd-quota-and-certificates.md)
+- [Nodes that ran without a device denied its objects](bug-excluded-device-proves-absence.md)
+- [A gateway with an expired credential opened disks for new clients](bug-expired-gateway-opens-disks.md)
 - [An export at a very low limit failed after a purge of its disk](bug-export-forgets-rate-limit.md)
 - [Overlapping exports published an incomplete file](bug-export-partial-file-collision.md)
 - [A failed allocation ends a process (open)](bug-failed-allocation-aborts.md)
@@ -146,7 +150,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [Listing a new device first abandoned the log](bug-first-directory-abandons-log.md)
 - [A gateway asked only its first successor](bug-first-successor.md)
 - [The first upgraded node did not start although etcd had a quorum](bug-first-upgraded-node-counts-removed-members.md)
-- [A fold over a very slow link never completes (open)](bug-fold-fails-on-slow-link.md)
+- [A fold over a very slow link never completed](bug-fold-fails-on-slow-link.md)
 - [A client of a rate-limited disk forced folds without limit](bug-forced-folds-outside-limits.md)
 - [A plaintext cluster used another cluster's etcd, and dropped acknowledged writes](bug-foreign-etcd-member.md)
 - [Another client's resumption made a VM's writes vanish](bug-foreign-resumption-drops-writes.md)
@@ -174,15 +178,18 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [The recovery commands failed beside a heavy writer](bug-history-commands-beside-heavy-writer.md)
 - [A long log or export failed after a collection or a crash](bug-history-read-loses-its-state.md)
 - [The first write of an idle stream waits without etcd and one log node (open)](bug-idle-stream-write-waits.md)
+- [A fixed VHD was imported as the VHD that its disk starts with](bug-import-of-a-nested-vhd.md)
+- [A block device that was being written was imported torn](bug-import-of-a-written-device.md)
 - [Two raw files that an import cannot recognize](bug-import-undecidable-raw-files.md)
 - [`image import` published wrong bytes for eight kinds of input](bug-import-wrong-bytes.md)
 - [An import published the text of a zip's symbolic link](bug-import-zip-symbolic-link.md)
 - [Intermittent read errors deleted intact copies](bug-intermittent-read-errors-delete-copies.md)
 - [Interrupted mark tasks ran last](bug-interrupted-mark-tasks-ran-last.md)
 - [A gateway kill during the first write let a second writer overwrite a restore](bug-kill-during-exchange-drops-fence.md)
+- [A gateway kill during an exchange could fail both connections](bug-kill-during-exchange-fails-both.md)
 - [With unequal capacities, acknowledged writes did not fit](bug-large-node-hides-full-nodes.md)
 - [Bit rot in a pack's last extent passed for a torn write](bug-last-extent-damage-unreported.md)
-- [A second node that returns after its process has written escapes the fence (open)](bug-late-node-escapes-fence.md)
+- [A second node that returns after its process has written escapes the fence](bug-late-node-escapes-fence.md)
 - [An export of a disk with a low bandwidth limit never completed](bug-limited-export-times-out.md)
 - [A gateway restarted the reads of a rate-limited past state](bug-limited-past-state-restarts.md)
 - [A gateway could not list the exports of a credential with several hundred grants](bug-listing-many-grants.md)
@@ -204,6 +211,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [In a DNS outage, one dead node stopped all writes](bug-name-lookups-stall-devices.md)
 - [Narrowing counted a lost fragment as freed space](bug-narrowing-counts-lost-fragment.md)
 - [The compaction of stripes used up the reserves](bug-narrowing-takes-reserves.md)
+- [A drain never ended with stripes and `gc_interval = "0"`](bug-narrowing-waits-for-manual-collection.md)
 - [A node that was added before a VM's next request took the writer's attachment](bug-new-node-takes-writer-attachment.md)
 - [A newer reading node failed its process after a reconnection](bug-newer-reader-fails-writer.md)
 - [A node without file descriptors blocked its clients' writes](bug-node-without-descriptors.md)
@@ -211,11 +219,13 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [A node started on old data below the mount point of its missing device](bug-old-data-below-mount-point.md)
 - [Under an older controller, a scrub did not name a damaged disk](bug-older-controller-hides-damage.md)
 - [An older gateway never completed a read of a rate-limited past state](bug-older-gateway-limited-past-state.md)
+- [The only full node stayed full after a lost node had returned](bug-only-full-node-keeps-narrow-stripes.md)
 - [An open past state was unpinned after an hour](bug-open-past-state-is-unpinned.md)
 - [A plaintext cluster swept the store of another cluster](bug-other-cluster-on-reused-host.md)
 - [History could not expire once other files had taken the reserves](bug-other-files-block-expiry.md)
 - [History expired during an outage](bug-outage-counts-as-uptime.md)
 - [Nodes were unreachable on hosts with Debian's `127.0.1.1` line](bug-own-name-is-loopback.md)
+- [A node that was cut off aborted while it checked an owner](bug-owner-check-reads-failed-probe.md)
 - [A node that alone lacked etcd kept its disks](bug-owner-without-etcd-keeps-disks.md)
 - [Directories that had never been used together had equal pack numbers](bug-pack-numbers-of-separate-directories.md)
 - [Large writes starved on a saturated gateway that restarts (open)](bug-partial-payloads-under-gateway-restarts.md)
@@ -234,17 +244,25 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [A client that reconnects escapes its fence](bug-reconnecting-client-escapes-fence.md)
 - [Recovered entries did not count against the bound on unfolded data](bug-recovered-entries-outside-bound.md)
 - [A process could not open a new disk with a deleted disk's name](bug-recreated-disk-gets-old-attachment.md)
+- [A full cluster closed a gateway's TCP client instead of refusing its writes](bug-refusals-use-up-client-probes.md)
 - [A relayed client that closed with requests outstanding left its disk needing `--force`](bug-relayed-close-needs-force.md)
 - [A revoked client's relayed requests went on being applied](bug-relayed-requests-outlast-revocation.md)
+- [`node remove` accepted the running node with the last copy of every block](bug-removal-below-three-members.md)
 - [`node remove` deleted last copies while two nodes were refilled](bug-removal-during-refill.md)
+- [`node remove` gave up a stopped node while two members restored their fragments](bug-removal-ignores-fragment-refill.md)
+- [`node remove` ignored the fragments of a node that joins had replaced in a group](bug-removal-ignores-holder-replaced-by-join.md)
 - [`node remove` and `node drain --wait` ignored the log](bug-removal-ignores-log.md)
 - [`node remove` ignored the fragments of a stopped former holder](bug-removal-ignores-stopped-former-holder.md)
+- [`node remove` missed a loss that was published during an update of the table](bug-removal-misses-concurrent-loss.md)
+- [Removing three draining nodes in a loop lost their fragments](bug-removal-of-draining-nodes-together.md)
+- [A node that was removed while disconnected made a restore need `--force`](bug-removed-node-needs-force.md)
+- [A fenced QEMU overwrote a restore after its host was renamed](bug-renamed-host-drops-fence.md)
 - [A restore to a repeated time included later writes](bug-repeated-time-has-later-writes.md)
 - [Replacing a host revived a revoked credential](bug-replaced-host-revives-credential.md)
 - [A former owner served stale reads after a cut-off node was replaced](bug-replaced-member-counts-as-seal.md)
 - [The former process of a replaced node kept serving, and counted its own store as a copy](bug-replaced-process-keeps-serving.md)
 - [The old process of a replaced node overwrote its successor's store record](bug-replaced-process-overwrites-mark.md)
-- [A replacement node is bound to the disk of an earlier reconnection (open)](bug-replacement-node-is-bound-to-old-disk.md)
+- [A replacement node is bound to the disk of an earlier reconnection](bug-replacement-node-is-bound-to-old-disk.md)
 - [A gateway stored 192 MiB for each client that read no replies](bug-replay-buffers-of-stalled-clients.md)
 - [A replay failed with `not_found` during a partition](bug-replay-fails-during-partition.md)
 - [An immediate restart failed with "Address already in use"](bug-restart-finds-its-address-in-use.md)
@@ -261,6 +279,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [Without etcd, a gateway asked every other node before the owner](bug-resumption-searched-without-etcd.md)
 - [Fragments that a lost node brought back were not collected](bug-returned-fragments-stay.md)
 - [A node that returned from a partition fenced healthy owners](bug-returning-node-fences-owners.md)
+- [A reader that reconnected got another image of the same name](bug-returning-reader-gets-another-image.md)
 - [A node with another node's directory waited for ever, and blamed etcd](bug-reused-directory-blames-etcd.md)
 - [A revocation waited for a dead watch](bug-revocation-misses-dead-watch.md)
 - [A revoked grant stayed effective on a node without etcd](bug-revocation-without-etcd.md)
@@ -281,6 +300,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [`cluster audit --settle` denied a change whose record had been trimmed](bug-settle-denies-trimmed-change.md)
 - [The simulation's liveness phase ignored the advice of a refusal](bug-simulated-operator-ignores-refusal.md)
 - [Large transfers on a slow link were evicted for ever](bug-slow-link-eviction.md)
+- [One slow sample put a starting clock 0.3 s off](bug-slow-sample-sets-start-time.md)
 - [The soak's limits had been raised, and stripes exceed even those](bug-soak-limits.md)
 - [Saved marks and journals could contain frames of a deleted file](bug-stale-mark-frames.md)
 - [A stale request to a disk's owner was applied later](bug-stale-owner-request.md)
@@ -297,7 +317,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [Beside a lost node, a takeover or read waits for paused nodes (open)](bug-takeover-waits-for-paused-node.md)
 - [A gateway closed its TCP client at the fifth takeover of one write (partly open)](bug-takeovers-use-up-client-probes.md)
 - [Three short rollbacks shorten the log unnoticed (open)](bug-three-short-log-rollbacks.md)
-- [Three short rollbacks of store nodes are reported only by a cycle](bug-three-store-rollbacks.md)
+- [The health is `ok` after all three holders of an object have lost it](bug-three-store-rollbacks.md)
 - [`disk timeline` failed for an ambiguous time that nobody had given](bug-timeline-fails-near-ambiguous-time.md)
 - [`disk timeline` missed a burst beside compressible writes](bug-timeline-misses-mixed-burst.md)
 - [`disk timeline` missed short bursts in long ranges](bug-timeline-misses-short-bursts.md)
