@@ -2,7 +2,7 @@
 
 import pytest
 
-from local_cluster import MEBIBYTE
+from local_cluster import MEBIBYTE, wait_until
 from nbd_client import NbdClient, NbdError, read_export
 
 
@@ -29,5 +29,20 @@ def test_direct_client_writes_after_a_fenced_reader_has_closed(cluster):
     with NbdClient(address, "disk") as reader:
         reader.read(0, 3)
         cluster.run("disk", "restore", "disk", "--sequence", 0, "--in-place")
+    with NbdClient(address, "disk") as client:
+        client.write(0, b"new")
+
+
+def test_move_does_not_close_a_fenced_direct_connection(cluster):
+    cluster.create_disk("disk", MEBIBYTE)
+    address = cluster.nodes[1].address
+    with NbdClient(address, "disk") as reader:
+        reader.read(0, 3)
+        cluster.run("disk", "restore", "disk", "--sequence", 0, "--in-place")
+        result = cluster.run("disk", "move", "disk", "--to", 3, check=False)
+        assert result.returncode == 1 and "stop that client first" in result.stderr
+        assert reader.read(0, 3) == bytes(3)
+    wait_until(lambda: cluster.run("disk", "move", "disk", "--to", 3, check=False).returncode == 0,
+               "the disk had moved")
     with NbdClient(address, "disk") as client:
         client.write(0, b"new")

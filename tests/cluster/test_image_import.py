@@ -476,3 +476,15 @@ def test_backing_file_of_unstated_format_is_not_converted(cluster, tmp_path):
     assert "qemu-img rebase" in cluster.get_refusal(path, "--follow-references")
     run_program("qemu-img", "rebase", "-u", "-F", "qcow2", "-b", base, path)
     cluster.check_import(path, "--follow-references")
+
+
+@pytest.mark.parametrize("overlay_format", ["qed", "qcow"])
+def test_advice_for_an_overlay_that_cannot_state_its_backing_format_works(cluster, tmp_path,
+                                                                          overlay_format):
+    base = convert_image(tmp_path, "base.img", "-O qcow2")
+    path = tmp_path / f"overlay.{overlay_format}"
+    run_program("qemu-img", "create", "-f", overlay_format, "-F", "qcow2", "-b", base, path)
+    refusal = cluster.get_refusal(path, "--follow-references")
+    assert "qemu-img convert" in refusal and "qemu-img rebase" not in refusal
+    run_program("qemu-img", "convert", path, tmp_path / "merged.raw")
+    cluster.check_import(tmp_path / "merged.raw")

@@ -5,6 +5,7 @@ import fcntl
 import json
 import os
 import re
+import signal
 import subprocess
 
 import nbd
@@ -191,6 +192,50 @@ def test_restore_many_applies_no_line_if_one_fails_after_the_checks(cluster, tmp
     assert all("error" in result for result in results.values())
     assert {read_start(cluster, name, 5) for name in names} == {b"later"}
     assert list_names(cluster, "atomic-new") == []
+
+
+def test_restore_many_keeps_a_line_whose_restore_has_fenced_a_client(cluster, tmp_path):
+    create_written_disk(cluster, "fenced", b"first", b"later")
+    lines = ["fenced@1", *(f"fenced-{index}=fenced-source@0" for index in range(LINE_COUNT))]
+    with NbdClient(cluster.nodes[1].address, "fenced") as client:
+        assert client.read(0, 5) == b"later"
+        results = run_restore_many_with_a_late_failure(
+            cluster, tmp_path, "fenced", lines, lambda: wait_for_created_disk(cluster, "fenced"))
+        assert [name for name, result in results.items() if "error" not in result] == ["fenced"]
+        assert "a client may have had" in results["fenced"]["revert_error"]
+        assert client.read(0, 5) == b"first"
+
+
+def test_revert_of_restore_many_hides_no_deleted_disk(cluster, tmp_path):
+    create_written_disk(cluster, "hidden", b"first")
+    cluster.run("disk", "delete", "hidden")
+    lines = ["hidden=hidden-source@0",
+             *(f"hidden-{index}=hidden-source@0" for index in range(LINE_COUNT))]
+    results = run_restore_many_with_a_late_failure(
+        cluster, tmp_path, "hidden", lines, lambda: wait_for_created_disk(cluster, "hidden"))
+    assert [name for name, result in results.items() if "error" not in result] == ["hidden"]
+    assert "would hide" in results["hidden"]["revert_error"]
+    assert cluster.run("disk", "undelete", "hidden", check=False).returncode == 1
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGHUP, signal.SIGINT, signal.SIGTERM])
+def test_interrupted_restore_many_reverts_its_lines(cluster, tmp_path, signal_number):
+    name = signal_number.name.lower()
+    cluster.create_disk(name, MEBIBYTE)
+    (tmp_path / "list").write_text("\n".join(f"{name}-{index}={name}@0"
+                                             for index in range(LINE_COUNT)))
+    # The command leaves a signal ignored if it inherits that, as in a shell's background job.
+    previous_handler = signal.signal(signal_number, signal.default_int_handler)
+    with start_blocked_restore_many(cluster, tmp_path) as (process, diagnostics):
+        signal.signal(signal_number, previous_handler)
+        wait_for_created_disk(cluster, name)
+        process.send_signal(signal_number)
+        assert "0 stay applied and 0 may be applied" in diagnostics.read()
+        assert process.wait(TIMEOUT) == 1
+    results = [json.loads(line) for line in (tmp_path / "output").read_text().splitlines()]
+    assert len(results) == LINE_COUNT
+    assert all("the command was interrupted" in result["error"] for result in results)
+    assert list_names(cluster, name) == []
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError,

@@ -1,5 +1,6 @@
 """A revoked credential stays revoked on every node, and a revoked node loses its access to etcd."""
 
+import contextlib
 import re
 import shutil
 import signal
@@ -128,6 +129,23 @@ def test_revocation_closes_a_connection_although_etcd_stops_after_the_commit(clu
             wait_until(lambda: is_closed(disk), "the connection was closed", timeout=60)
         finally:
             members[0].kill()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="the owner cannot tell another client from the revoked one")
+def test_other_direct_client_writes_after_a_fenced_reader_is_revoked(cluster):
+    start_processes(cluster)
+    bundle = cluster.issue_client("backup")
+    cluster.create_disk("disk", MEBIBYTE)
+    cluster.run("client", "grant", "backup", "disk")
+    with cluster.open_nbd(bundle, "disk") as reader:
+        cluster.run("disk", "restore", "disk", "--sequence", 0, "--in-place")
+        cluster.run("client", "revoke", "backup", "disk")
+        wait_until(lambda: is_closed(reader), "the connection was closed", timeout=60)
+    with cluster.open_nbd(cluster.directory, "disk") as disk:
+        with contextlib.suppress(nbd.Error):
+            disk.pwrite(b"n" * 512, 0)
+        assert disk.pread(512, 0) == b"n" * 512
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError,

@@ -1,5 +1,6 @@
 // `varve disk restore-many`: the restores of a list, spread over the servers.
 
+#include <atomic>
 #include <csignal>
 #include <set>
 
@@ -17,13 +18,28 @@ using control::AdminClient;
 constexpr size_t restores_per_server = 8;
 constexpr size_t max_server_count = 32;
 
+// A signal handler takes no context.
+std::atomic<bool> is_interrupted = false;
+
+// A second SIGINT ends the process. The other signals are often sent twice, as by timeout(1).
+void install_interruption_handlers() {
+  for (const int signal_number : {SIGHUP, SIGINT, SIGTERM}) {
+    struct sigaction action{};
+    ::sigaction(signal_number, nullptr, &action);
+    if (action.sa_handler == SIG_IGN) continue;  // By the parent, such as nohup.
+    action.sa_handler = [](int) { is_interrupted = true; };
+    action.sa_flags = static_cast<int>(SA_RESTART | (signal_number == SIGINT ? SA_RESETHAND : 0));
+    ::sigaction(signal_number, &action, nullptr);
+  }
+}
+
 struct RestoreManyArguments {
   std::string list_path;
   bool allows_in_place = false;
   bool is_forced = false;
 };
 
-// Finds what would make restore fail, and sets its resolved_version.
+// Finds what would make restore fail, and sets its resolved_version and reuses_deleted_name.
 // new_names has those of the disks that the list creates.
 Task<Status> check_restore(AdminClient& admin, Restore& restore,
                            const std::set<std::string>& new_names, bool is_forced) {
@@ -42,7 +58,12 @@ Task<Status> check_restore(AdminClient& admin, Restore& restore,
   *query.mutable_resolve_version() = version;
   VARVE_CO_ASSIGN_OR_RETURN(const auto resolved, co_await admin.run_query(query));
   version.mutable_point()->set_sequence(resolved.sequence());
-  if (!restore.is_in_place()) co_return co_await admin.check_name_is_free(restore.new_name);
+  if (!restore.is_in_place()) {
+    const Status status = (co_await admin.describe_disk(restore.new_name)).status();
+    if (!status.ok()) co_return absl::IsNotFound(status) ? Status() : status;
+    restore.reuses_deleted_name = true;
+    co_return co_await admin.check_name_is_free(restore.new_name);
+  }
   if (details.disk().is_image() || details.disk().has_deleted_at_ns()) {
     co_return make_error(StatusCode::kFailedPrecondition, "'{}' is {}, so it needs NEW_NAME=", name,
                          details.disk().is_image() ? "an image" : "deleted");
@@ -80,17 +101,20 @@ std::pair<Json, std::string> describe_restore(const Restore& restore, uint64_t l
 
 struct Outcome {
   // Ok if the line is applied, and kUnknown if it may be.
-  Status get_error() const {
+  Status get_error(std::string_view stop_reason) const {
+    if (!is_attempted)
+      return make_error(StatusCode::kAborted, "not attempted, because {}", stop_reason);
     if (!response.ok() || !revert_status) return response.status();
-    if (revert_status->ok()) return absl::AbortedError("reverted, because another line failed");
+    if (revert_status->ok())
+      return make_error(StatusCode::kAborted, "reverted, because {}", stop_reason);
     if (!absl::IsUnknown(*revert_status) && !is_transient_error(*revert_status)) return {};
     return make_error(StatusCode::kUnknown,
                       "restored with last_sequence={}, and possibly reverted: {}",
                       response->last_sequence(), *revert_status);
   }
 
-  Result<admin::ChangeResponse> response =
-      absl::AbortedError("not attempted, because another line failed");
+  bool is_attempted = false;
+  Result<admin::ChangeResponse> response;
   std::optional<Status> revert_status;
 };
 
@@ -119,17 +143,20 @@ class RestoreBatch {
 
   // No result is printed before it is final, since a reader could start a VM on a reverted disk.
   Task<Status> apply_all() {
+    install_interruption_handlers();
     VARVE_CO_RETURN_IF_ERROR(
         co_await for_each_restore(std::bind_front(&RestoreBatch::apply_restore, this)));
-    if (has_failure_) {
-      for (const Restore& restore : restores_) source_names_.insert(restore.version.name());
+    const bool is_stopped = should_stop();
+    if (is_stopped) {
       VARVE_CO_RETURN_IF_ERROR(
           co_await for_each_restore(std::bind_front(&RestoreBatch::revert_restore, this)));
     }
-    co_return print_outcomes();
+    co_return print_outcomes(is_stopped);
   }
 
  private:
+  bool should_stop() const { return has_failure_ || is_interrupted; }
+
   Task<Status> for_each_restore(std::function<Task<Status>(AdminClient&, Restore&)> function) {
     const std::vector<std::string> addresses =
         session_.config.list_server_addresses(node::Service::control);
@@ -148,11 +175,12 @@ class RestoreBatch {
   }
 
   Task<Status> apply_restore(AdminClient& admin, const Restore& restore) {
-    if (has_failure_) co_return Status();
+    if (should_stop()) co_return Status();
     Outcome& outcome = outcomes_[restore.line_number];
+    outcome.is_attempted = true;
     outcome.response = co_await admin.apply_change(make_change(restore, arguments_.is_forced));
     if (outcome.response.ok()) {
-      // Shows what an interrupted command has applied, and how to undo it.
+      // Shows what a killed command has applied, and how to undo it.
       const auto [value, text] = describe_restore(restore, outcome.response->last_sequence());
       print_diagnostic(session_.is_json ? Json{{"provisional", value}}.dump()
                                         : "varve: provisional: " + text);
@@ -174,23 +202,25 @@ class RestoreBatch {
             : disk::format_qualified_name(restore.new_name, outcome.response->created_disk_id()));
     if (!restore.is_in_place() && outcome.response->created_disk_id() == 0) {
       outcome.revert_status = absl::UnimplementedError("a node of an older release created it");
-    } else if (source_names_.contains(restore.new_name)) {
+    } else if (restore.reuses_deleted_name) {
       outcome.revert_status = absl::FailedPreconditionError(
-          "its deletion would hide the deleted disk of that name, which the list reads");
+          "its deletion would hide an earlier deleted disk or image of that name");
     } else {
       outcome.revert_status = (co_await admin.apply_change(std::move(change))).status();
     }
     co_return Status();
   }
 
-  Status print_outcomes() {
+  Status print_outcomes(bool is_stopped) {
+    const std::string_view stop_reason =
+        has_failure_ ? "another line failed" : "the command was interrupted";
     size_t applied_count = 0;
     size_t unknown_count = 0;
     std::string undo_list;
     for (const Restore& restore : restores_) {
       const Outcome& outcome = outcomes_[restore.line_number];
       const std::string& name = restore.get_target_name();
-      if (const Status error = outcome.get_error(); !error.ok()) {
+      if (const Status error = outcome.get_error(stop_reason); !error.ok()) {
         unknown_count += absl::IsUnknown(error) ? 1 : 0;
         Json value{{"name", name}};
         value.update(convert_error_to_json(error));
@@ -210,17 +240,17 @@ class RestoreBatch {
       print_line(
           fmt::format("To undo:\nvarve disk restore-many - --in-place <<EOF\n{}EOF", undo_list));
     }
-    if (!has_failure_) return {};
+    if (!is_stopped) return {};
     return make_error(StatusCode::kAborted,
-                      "a restore failed; of {} lines, {} stay applied and {} may be applied",
-                      restores_.size(), applied_count, unknown_count);
+                      "{}; of {} lines, {} stay applied and {} may be applied",
+                      has_failure_ ? "a restore failed" : stop_reason, restores_.size(),
+                      applied_count, unknown_count);
   }
 
   Session& session_;
   const RestoreManyArguments& arguments_;
   std::vector<Restore> restores_;
   std::map<size_t, Outcome> outcomes_;  // By line number.
-  std::set<std::string> source_names_;
   bool has_failure_ = false;
 };
 

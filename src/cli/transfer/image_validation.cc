@@ -178,10 +178,15 @@ class QemuImageValidator {
     const Result<FormatChoice> result =
         choose_format(image, parse_disk_format(format_name).value_or(nullptr));
     if (absl::IsInvalidArgument(result.status()) && format_name.empty()) {
+      // QED can record only the format raw, and qcow none.
       return make_error(StatusCode::kInvalidArgument,
                         "{} does not state the format of its backing file {}, whose name does not "
-                        "confirm its contents; record it with `qemu-img rebase -u -F FORMAT -b`",
-                        image_.description, image.description);
+                        "confirm its contents; {}",
+                        image_.description, image.description,
+                        choice_.format.name == "qcow2"
+                            ? "record it with `qemu-img rebase -u -F FORMAT -b`"
+                            : "if that file is an image and not a raw disk, merge both with "
+                              "`qemu-img convert` first");
     }
     VARVE_RETURN_IF_ERROR(result.status());
     const FormatChoice& choice = *result;

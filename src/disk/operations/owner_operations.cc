@@ -1,5 +1,7 @@
 #include "disk/operations/owner_operations.h"
 
+#include <algorithm>
+
 #include "base/safety_rule.h"
 #include "disk/catalog/retention_holds.h"
 #include "disk/io/attachment_rules.h"
@@ -90,7 +92,8 @@ class OwnerOperation {
     co_return co_await restore_disk(stream_, disk_, SequenceNumber{request.sequence()}, claim_);
   }
 
-  // The restore has fenced the earlier attachments, and new ones wait while writes are blocked.
+  // Requires that no client was attached at the restore or since. New attachments wait while writes
+  // are blocked.
   Task<Status> revert_restore(SequenceNumber sequence) {
     if (disk_.unfolded.get_last_sequence() != sequence || !disk_.unfolded.empty()) {
       co_return make_error(StatusCode::kFailedPrecondition,
@@ -99,7 +102,7 @@ class OwnerOperation {
     }
     if (disk_.attachments.may_have_attached_since_fence(disk_.record.value)) {
       co_return make_error(StatusCode::kFailedPrecondition,
-                           "a client may have opened '{}' since its sequence {}",
+                           "a client may have had '{}' open at or after its sequence {}",
                            disk_.record.value.name(), sequence);
     }
     disk_.block_writes();
@@ -137,7 +140,27 @@ class OwnerOperation {
     co_return (co_await context_.meta.get_current(std::move(keys))).status();
   }
 
+  // A release would close such a connection, after which no new client without a gateway could
+  // write: it could be the reconnection.
+  Status check_no_fenced_direct_connection() const {
+    const DiskRecord& record = disk_.record.value;
+    if (SequenceNumber{record.fenced_direct_writer_sequence()} !=
+        disk_.unfolded.get_last_sequence())
+      return {};
+    for (const auto& [id, attachment] : disk_.attachments.get_open()) {
+      if (std::ranges::count(record.fenced_direct_writer_ids(), get_value(id)) == 0) continue;
+      return make_error(StatusCode::kFailedPrecondition,
+                        "a restore or replay of '{}' has fenced the connection of peer={}, whose "
+                        "loss would stop new clients without a gateway from writing; stop that "
+                        "client first",
+                        record.name(), attachment->client_address);
+    }
+    return {};
+  }
+
   Task<Status> release(const OwnerRequest::Release& request) {
+    // Only `disk move` has a claim. A drain must not wait for a client.
+    if (!claim_.key.empty()) VARVE_CO_RETURN_IF_ERROR(check_no_fenced_direct_connection());
     VARVE_CO_RETURN_IF_ERROR(co_await check_release_can_commit());
     if (disk_.is_closed()) co_return absl::AbortedError("the disk has left this server");
     const bool is_handover = stream_.get_handover().can_hand_over(disk_);

@@ -85,6 +85,29 @@ TEST_F(RevertRestoreTest, RefusesForAReaderWhoseOwnerHasFailed) {
   expect_refusal();
 }
 
+TEST_F(RevertRestoreTest, RefusesIfTheRestoreHasFencedAClient) {
+  for (const bool is_resumable : {false, true}) {
+    wait_for_release();
+    const TestClient client =
+        cluster_.attach(0, {.export_name = "a", .is_resumable = is_resumable}).value();
+    const SequenceNumber sequence =
+        cluster_.run_admin(admin_.restore_in_place({"a", SequenceNumber{2}}, false)).value();
+    EXPECT_TRUE(absl::IsFailedPrecondition(revert_restore("a", sequence)));
+    cluster_.detach(client);
+    wait_for_release();
+    EXPECT_TRUE(absl::IsFailedPrecondition(revert_restore("a", sequence)));
+  }
+}
+
+TEST_F(RevertRestoreTest, RefusesIfTheRestoreHasFencedAWriterWhoseGatewayIsAway) {
+  const TestClient client = cluster_.attach(0, {.export_name = "a", .is_resumable = true}).value();
+  ASSERT_OK(cluster_.write_text(client, "guest", 1));
+  cluster_.detach(client);
+  const SequenceNumber sequence =
+      cluster_.run_admin(admin_.restore_in_place({"a", SequenceNumber{2}}, true)).value();
+  EXPECT_TRUE(absl::IsFailedPrecondition(revert_restore("a", sequence)));
+}
+
 TEST_F(RevertRestoreTest, DeletesOnlyACloneThatWasNeverOpened) {
   for (const char* name : {"unused", "opened"})
     ASSERT_OK(cluster_.create_disk(name, DiskVersion{"a", {}}));
