@@ -4,10 +4,13 @@
 
 namespace varve::node {
 
-// Replaces this process with a new run of its command line, as after a crash. Returns on failure.
-void restart_process();
+enum class RestartBackoff : uint8_t { unchanged, increased };
 
-// Zero at first. It grows with each restart, so that a device that keeps failing causes few.
+// Replaces this process with a new run of its command line, as after a crash. Returns on failure.
+void restart_process(RestartBackoff backoff);
+
+// Zero at first. It grows with each restart after an error, so that a device that keeps failing
+// causes few.
 Duration get_min_restart_uptime();
 
 }  // namespace varve::node
