@@ -34,8 +34,10 @@ Omitting a node at once would leave a fragment of every stripe behind at each sh
 With outages of 10 s, cycles took about 40 s, and 747 MiB were stored after 100 s. All reads and scrubs passed. The scheduled run was not part of this check.
 
 **Open.** Nothing more is collected while two nodes are down, and no 2+2 stripe while one of its members is. With two of five omitted, three losses would drop a live stripe, and the two fragments that are left of 2+2 are decodable.
+Nor are the groups that the absent node leads, about a fifth on five nodes. Another member could take them over, but the model has only one collector for a stripe.
+The fix also [copied duplicates until the cluster was full](bug-collection-copies-duplicates.md), which is fixed.
 
-**Tests.** `DeadStripeIsDroppedWhileNodesAreDownInTurn` and `StripeAbsentMemberTest`. `DeadStripeIsDroppedWhileTwoNodesAtATimeAreDown` is expected to fail.
+**Tests.** `DeadStripeIsDroppedWhileNodesAreDownInTurn` and `StripeAbsentMemberTest`. `DeadStripeIsDroppedWhileTwoNodesAtATimeAreDown`, `DeadStripeOfFourMembersIsDroppedWhileOneIsDown` and `DeadStripeIsDroppedWhileTheLeaderOfItsGroupIsDown` are expected to fail.
 
 **Cost.** While a node is down, a 3+2 stripe that a put has used in this cycle outlasts three undetected rollbacks instead of four. On five nodes its survivors go into 2+2.
 If all members restart before the last fragment is dropped, they count theirs as unrecoverable, and the next cycle checks every locator.

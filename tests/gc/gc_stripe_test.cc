@@ -6,6 +6,7 @@
 #include "gc/owner_lookup.h"
 #include "runtime/combinators.h"
 #include "store/object_encoding.h"
+#include "store/stripe/stripe_collector.h"
 #include "store/stripe/stripe_format.h"
 #include "support/known_failure.h"
 #include "support/status_matchers.h"
@@ -46,6 +47,19 @@ class StripedGcCluster : public GcCluster {
   Status put_record(NodeId id, const store::EncodedObject& record) {
     return run(
         get_store_node(id).call(find_store(id)->put({record}, store::ObjectClass::block, {})));
+  }
+
+  // Of locator's stripe. All its members must be running.
+  size_t count_fragments() {
+    const store::StripeId stripe_id = locator.fragment_id.stripe_id;
+    const std::vector<NodeId> members = read_table().groups[stripe_id.group_index].members;
+    size_t count = 0;
+    for (store::FragmentIndex index = 0; index < members.size(); ++index) {
+      auto lookup =
+          find_store(members[index])->contains({store::encode_fragment_key({stripe_id, index})});
+      count += run(get_store_node(members[index]).call(std::move(lookup)))->at(0);
+    }
+    return count;
   }
 
   // Flips a bit in three fragments of locator's stripe, and returns their holders.
@@ -443,18 +457,7 @@ TEST(GcStripeTest, NodeThatReturnsDuringTheCollectionOfStripesIsSwept) {
 // lost. Sets fragment_count to what is then left of a dead stripe.
 void collect_during_outages(size_t down_count, size_t& fragment_count) {
   StripedGcCluster cluster;
-  const auto count_fragments = [&] {
-    const store::StripeId stripe_id = cluster.locator.fragment_id.stripe_id;
-    const std::vector<NodeId> members = cluster.read_table().groups[stripe_id.group_index].members;
-    size_t count = 0;
-    for (store::FragmentIndex index = 0; index < members.size(); ++index) {
-      auto lookup = cluster.find_store(members[index])
-                        ->contains({store::encode_fragment_key({stripe_id, index})});
-      count += cluster.run(cluster.get_store_node(members[index]).call(std::move(lookup)))->at(0);
-    }
-    return count;
-  };
-  ASSERT_EQ(count_fragments(), 5);
+  ASSERT_EQ(cluster.count_fragments(), 5);
   ASSERT_OK(cluster.call(cluster.delete_disk(1)));
   const std::vector<NodeId> ids = cluster.get_store_ids();
   for (const NodeId id : std::span(ids).first(down_count)) cluster.get_store_host(id).kill();
@@ -475,11 +478,11 @@ void collect_during_outages(size_t down_count, size_t& fragment_count) {
   ASSERT_OK(cluster.run(cycles.wait_for_value()));
   for (size_t step = 0; step < down_count; ++step)
     ASSERT_OK(cluster.restart_node(ids[(down_index + step) % ids.size()]));
-  fragment_count = count_fragments();
+  fragment_count = cluster.count_fragments();
 
   ASSERT_OK(cluster.wait_until_repaired());
   ASSERT_OK(cluster.run_cycle());
-  EXPECT_EQ(count_fragments(), 0);
+  EXPECT_EQ(cluster.count_fragments(), 0);
   EXPECT_OK(cluster.verify_all_disks());
 }
 
@@ -496,6 +499,29 @@ TEST(GcStripeTest, DeadStripeIsDroppedWhileTwoNodesAtATimeAreDown) {
     if (fragment_count <= 2) return {};
     return make_error(StatusCode::kInternal, "a dead stripe has fragment_count={}", fragment_count);
   });
+}
+
+// Runs two cycles without one member of a dead stripe. Fails if another member keeps its fragment.
+Status collect_without_member(bool is_leader) {
+  StripedGcCluster cluster;
+  const store::PartitionTable table = cluster.read_table();
+  const store::GroupIndex group_index = cluster.locator.fragment_id.stripe_id.group_index;
+  const NodeId down_id = *std::ranges::find_if(table.groups[group_index].members, [&](NodeId id) {
+    return (std::ranges::count(store::list_led_groups(table, id), group_index) > 0) == is_leader;
+  });
+  VARVE_RETURN_IF_ERROR(cluster.call(cluster.delete_disk(1)));
+  cluster.get_store_host(down_id).kill();
+  for (int count = 0; count < 2; ++count) VARVE_RETURN_IF_ERROR(cluster.run_cycle().status());
+  VARVE_RETURN_IF_ERROR(cluster.restart_node(down_id));
+  if (const size_t count = cluster.count_fragments(); count > 1)
+    return make_error(StatusCode::kInternal, "a dead stripe has fragment_count={}", count);
+  return {};
+}
+
+TEST(GcStripeTest, DeadStripeIsDroppedWhileTheLeaderOfItsGroupIsDown) {
+  EXPECT_OK(collect_without_member(/*is_leader=*/false));
+  expect_known_failure("fragment_count=5",
+                       [] { return collect_without_member(/*is_leader=*/true); });
 }
 
 TEST(GcStripeTest, StripesAreCollectedBeforeARestartedNodeSweepsInTheSameCycle) {

@@ -1,6 +1,7 @@
 // The collection of a stripe while some of its members are down.
 
 #include "store_cluster/stripe_cluster.h"
+#include "support/known_failure.h"
 #include "support/status_matchers.h"
 
 namespace varve::store {
@@ -97,6 +98,56 @@ TEST(StripeAbsentMemberTest, SurvivorsAreCopiedAndALaterCycleDropsTheLastFragmen
     EXPECT_EQ(cluster.count_fragments(), 0);
     EXPECT_OK(cluster.wait_and_check_redundancy(survivors));
   }
+}
+
+TEST(StripeAbsentMemberTest, DuplicatesAreNotCopiedWhileAMemberOfBothStripesIsDown) {
+  SingleStripeCluster cluster;
+  cluster.get_store_host(cluster.members[0]).kill();
+  cluster.run_for(10s);
+  ASSERT_OK(cluster.put(cluster.blocks, cluster.epoch));
+  ASSERT_OK(cluster.restart_node(cluster.members[0]));
+  ASSERT_OK(cluster.wait_and_check_redundancy(cluster.blocks));
+  const FragmentRange duplicate_locator = cluster.get_locator(cluster.blocks[0]);
+  ASSERT_NE(duplicate_locator.fragment_id.stripe_id, cluster.stripe_id);
+  cluster.get_store_host(cluster.members[1]).kill();
+  cluster.run_for(61s);
+  cluster.epoch = cluster.begin_epoch();
+  EXPECT_FALSE(cluster.collect_stripes(cluster.blocks).ok());
+  EXPECT_EQ(cluster.count_fragments(), 4);
+  EXPECT_EQ(cluster.get_locator(cluster.blocks[0]), duplicate_locator);
+
+  ASSERT_OK(cluster.restart_node(cluster.members[1]));
+  ASSERT_OK(cluster.wait_and_check_redundancy(cluster.blocks));
+  EXPECT_OK(cluster.run_cycle(cluster.blocks));
+  EXPECT_EQ(cluster.count_fragments(), 0);
+  EXPECT_OK(cluster.wait_and_check_redundancy(cluster.blocks));
+}
+
+// The four fragments take the space of 80 blocks. The survivors take 70 in 2+2, and 105 as copies.
+TEST(StripeAbsentMemberTest, SurvivorsAreNotCopiedIfTheyTakeMoreSpaceThanEstimated) {
+  SingleStripeCluster cluster;
+  const StoreCluster::Objects survivors(cluster.blocks.begin(), cluster.blocks.begin() + 35);
+  cluster.get_store_host(cluster.members[0]).kill();
+  StripeCluster::Breakpoint breakpoint{StripeCluster::Breakpoint::Position::after_retirement};
+  const Future<Status> result = cluster.start_collection(cluster.epoch, survivors, breakpoint);
+  cluster.get_store_host(cluster.members[1]).kill();
+  cluster.run_for(10s);
+  breakpoint.may_continue.set_value(true);
+  EXPECT_FALSE(cluster.run(result.wait_for_value()).ok());
+  EXPECT_EQ(cluster.count_fragments(), 3);
+  EXPECT_FALSE(cluster.find_records(survivors[0].hash).contains(survivors[0].hash));
+  EXPECT_OK(cluster.read_and_compare(survivors));
+}
+
+TEST(StripeAbsentMemberTest, DeadStripeOfFourMembersIsDroppedWhileOneIsDown) {
+  SingleStripeCluster cluster(/*node_count=*/4);
+  cluster.get_store_host(cluster.members[0]).kill();
+  cluster.collect_stripes({}).IgnoreError();
+  expect_known_failure("fragment_count=3", [&]() -> Status {
+    const size_t count = cluster.count_fragments();
+    if (count == 0) return {};
+    return make_error(StatusCode::kInternal, "a dead stripe has fragment_count={}", count);
+  });
 }
 
 TEST(StripeAbsentMemberTest, StripeIsKeptIfAResponsiveMemberLacksItsFragment) {

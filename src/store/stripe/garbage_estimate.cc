@@ -39,7 +39,8 @@ std::vector<ManifestEntry> sample_manifest(std::span<const ManifestEntry> manife
 Task<std::vector<double>> estimate_garbage_ratios(std::span<const StripeSample> samples,
                                                   const LiveBlockFinder& find_live_blocks,
                                                   FragmentClient& fragments,
-                                                  FragmentClient::Request request) {
+                                                  FragmentClient::Request request,
+                                                  bool counts_duplicates) {
   std::vector<SampledBlock> blocks;
   std::vector<Hash> hashes;
   for (size_t sample_index = 0; sample_index < samples.size(); ++sample_index) {
@@ -82,7 +83,7 @@ Task<std::vector<double>> estimate_garbage_ratios(std::span<const StripeSample> 
   std::vector<double> total_bytes(samples.size()), ratios(samples.size());
   for (const SampledBlock& block : blocks) {
     total_bytes[block.sample_index] += block.entry->locator.size;
-    if (block.is_duplicate || !block.is_live)
+    if ((block.is_duplicate && counts_duplicates) || !block.is_live)
       ratios[block.sample_index] += block.entry->locator.size;
   }
   for (size_t index = 0; index < samples.size(); ++index) {

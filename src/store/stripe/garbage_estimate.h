@@ -18,11 +18,12 @@ struct StripeSample {
 std::vector<ManifestEntry> sample_manifest(std::span<const ManifestEntry> manifest,
                                            Runtime& runtime);
 
-// Returns each sample's share of bytes in blocks that are unmarked, or of which puts prefer another
-// copy.
+// Returns each sample's share of bytes in blocks that are unmarked, or, with counts_duplicates, of
+// which puts prefer another copy.
 Task<std::vector<double>> estimate_garbage_ratios(std::span<const StripeSample> samples,
                                                   const LiveBlockFinder& find_live_blocks,
                                                   FragmentClient& fragments,
-                                                  FragmentClient::Request request);
+                                                  FragmentClient::Request request,
+                                                  bool counts_duplicates);
 
 }  // namespace varve::store

@@ -246,8 +246,10 @@ Task<std::vector<StripeCollector::Estimate>> StripeCollector::estimate_stripes(
       co_return Status();
     };
     (co_await attempt_each_concurrently(slice.size(), slice.size(), add_sample)).IgnoreError();
-    const std::vector<double> garbage_ratios = co_await estimate_garbage_ratios(
-        samples, collection_.find_live_blocks, fragments_, request_);
+    // A put cannot reuse a stripe of the node that a failed listing omits, and stores a new copy.
+    const std::vector<double> garbage_ratios =
+        co_await estimate_garbage_ratios(samples, collection_.find_live_blocks, fragments_,
+                                         request_, /*counts_duplicates=*/page.status.ok());
     for (size_t index = 0; index < samples.size(); ++index) {
       estimates.push_back({samples[index].id, garbage_ratios[index]});
     }

@@ -38,6 +38,17 @@ std::vector<Hash> collect_entry_hashes(std::span<const ManifestEntry> entries) {
   return hashes;
 }
 
+// True if new copies of all survivors take no more space than the listed fragments of their stripe.
+bool has_net_gain(const StripeCompactor::Victim& victim, const StripeManifest& manifest,
+                  std::span<const EncodedObject> survivors, double put_expansion) {
+  uint64_t byte_count = 0, survivor_bytes = 0;
+  for (const auto& [hash, locator] : manifest) byte_count += locator.size;
+  for (const EncodedObject& block : survivors) survivor_bytes += block.bytes.size();
+  const uint64_t freed_bytes = byte_count * victim.inventory.copies.size() /
+                               victim.table->groups[victim.id.group_index].code.data_count;
+  return static_cast<double>(survivor_bytes) * put_expansion <= static_cast<double>(freed_bytes);
+}
+
 void add_fragment_keys(StripeId id, const StripeInventory& inventory,
                        FragmentClient::KeysByNode& keys_by_node) {
   for (const auto& [index, node_id] : inventory.copies) {
@@ -132,6 +143,11 @@ Task<Status> StripeCompactor::compact_stripe(const Victim& victim) {
   VARVE_CO_ASSIGN_OR_RETURN(const StripeManifest manifest,
                             co_await manifests_.read_manifests(id, code, inventory));
   VARVE_CO_ASSIGN_OR_RETURN(auto survivors, co_await load_survivors(manifest, code, inventory));
+  // Without a member, every survivor counts as a new copy. garbage_ratio is only of a sample.
+  if (!omitted_ids.empty() &&
+      !has_net_gain(victim, manifest, survivors, estimate_put_expansion(placement_, peers_))) {
+    co_return Status();
+  }
   // Without space for whole batches, each stripe is freed before the next is copied.
   const bool is_full = !has_space_for_batches(
       placement_, peers_, table->needs_narrowing(table->groups[id.group_index]));
@@ -267,7 +283,8 @@ void StripeCompactor::add_to_batch(Batch& batch, const Victim& victim,
   // So does a lost node that returns, but while it is full, it knows no new locator and hides some
   // duplicates. Even as copies, the other blocks then take less space than their fragment.
   const double min_ratio = victim.inventory.is_decodable(group.code) ? 1 : 1 - 1.0 / copy_count;
-  batch.has_duplicates |= victim.garbage_ratio >= min_ratio && stripe.copied_bytes > 0;
+  batch.has_duplicates |=
+      victim.omitted_ids.empty() && victim.garbage_ratio >= min_ratio && stripe.copied_bytes > 0;
 }
 
 Task<Status> StripeCompactor::put_survivors(Batch& batch) {
