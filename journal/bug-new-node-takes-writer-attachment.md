@@ -14,11 +14,11 @@ reads and is unplugged, and keeping the attachment then was [a bug in plain use]
 The gateway now records the client's socket, which `sock_diag` shows even after a crash, and [a connection is missing](bug-late-node-escapes-fence.md) at least while that is open.
 
 **Still open.** A QEMU with a pending request has closed its socket, and waits up to 16 s between attempts. A node that is added and removed in such a pause still ends the attachment. Bytes and sockets are then those of a plain unplug.
-Keeping the fence for 20 s after each close would narrow that, but would fail a disk that is unplugged, restored and plugged in again in that time. A gateway that cannot see the socket, as in another network namespace, has the whole former window.
+Keeping the fence for 20 s after each close would narrow that, but would fail a disk that is unplugged, restored and plugged in again in that time. A gateway that cannot see the socket, as [in another network namespace](bug-other-network-namespace-escapes-fence.md), has the whole former window.
 
 **Tests.** `test_new_reader_does_not_take_the_attachment_of_the_only_writer`, `test_new_reader_does_not_take_the_fence_of_the_only_writer`, `test_new_reader_does_not_close_the_attachment_of_a_writer_that_has_returned`,
 `test_new_reader_does_not_close_the_attachment_of_a_missing_writer`, `test_open_lost_socket_keeps_the_fence_across_gateways`. Expected to fail: `test_new_reader_does_not_close_the_attachment_of_a_writer_between_two_attempts`.
-`test_process_that_closes_its_connections_without_writing_is_detached` now closes its lost sockets before it returns, as QEMU does. With them open, it demanded this bug.
+`test_process_that_closes_its_connections_without_writing_is_detached` now closes its lost sockets before it returns, as QEMU does. With them open, it demands this bug, and is expected to fail as `test_process_that_reconnects_before_closing_its_lost_sockets_is_detached`.
 
 **Cost.** Two more fields in the attachment file, and two more rewrites of it per reconnection. A swap resumes both attachments.
 A reader that returns first to a fenced attachment fails too. Speed was not measured.

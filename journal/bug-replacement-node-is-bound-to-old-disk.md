@@ -8,6 +8,6 @@
 If it has only read, it may itself be a new node, and the next connection the old VM. That refusal stays, and the NBD page gives the remedy: remove the old node first.
 
 **Tests.** `test_new_connection_opens_a_disk_that_was_recreated_after_a_reconnection`, which now closes its lost socket as QEMU does; with it open, the third connection could be the first one's return.
-`test_replacement_of_a_return_that_has_only_read_writes_once_that_is_closed`.
+`test_replacement_of_a_return_that_has_only_read_writes_once_that_is_closed`. Expected to fail: `test_replacement_of_a_return_that_has_only_read_writes`.
 
 **Cost.** None.

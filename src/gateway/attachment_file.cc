@@ -28,7 +28,7 @@ exports::ExportInfo AttachmentFile::get_info() const {
 }
 
 RequestNumberBounds AttachmentFile::get_number_bounds() const {
-  return {.last_acknowledged = record_.is_detached() ? 0 : record_.last_acknowledged_number(),
+  return {.last_acknowledged = record_.last_acknowledged_number(),
           .last_sent = record_.last_sent_number(),
           .is_violated = record_.are_numbers_violated()};
 }
@@ -54,14 +54,16 @@ void AttachmentFile::save_number_bounds(const RequestNumberBounds& bounds) {
 }
 
 void AttachmentFile::mark_written() {
-  if (record_.has_written() && !record_.awaits_writer()) return;
+  if (record_.has_written() && !record_.awaits_writer() && !record_.has_writer_closed()) return;
   record_.set_has_written(true);
   record_.set_awaits_writer(false);
+  record_.set_has_writer_closed(false);
   write_record();
 }
 
 void AttachmentFile::reserve_for_return() {
   detachment_time.reset();
+  record_.set_is_detached(false);  // The resumption can take effect without a session.
   record_.set_awaits_writer(true);
   record_.set_is_retained(true);
   write_record();
@@ -73,7 +75,6 @@ void AttachmentFile::start_session(const ClientSocket& socket) {
       record_.client_socket().cookie() == socket.cookie())
     return;
   *record_.mutable_client_socket() = socket;
-  record_.set_last_acknowledged_number(get_number_bounds().last_acknowledged);
   record_.set_is_detached(false);
   record_.set_is_retained(false);
   write_record();
@@ -81,6 +82,8 @@ void AttachmentFile::start_session(const ClientSocket& socket) {
 
 void AttachmentFile::mark_retained(bool is_lost) {
   if (is_lost) *record_.add_lost_sockets() = record_.client_socket();
+  if (!is_lost && record_.has_written() && !record_.awaits_writer())
+    record_.set_has_writer_closed(true);
   record_.set_is_retained(true);
   next_check_time = MonotonicTime::min();
   detachment_time = is_lost ? std::nullopt : std::optional(MonotonicTime::min());
@@ -93,6 +96,11 @@ bool AttachmentFile::try_remove_lost_socket() {
   record_.mutable_lost_sockets()->erase(socket);
   write_record();
   return true;
+}
+
+void AttachmentFile::clear_acknowledged_number() {
+  record_.set_last_acknowledged_number(0);
+  write_record();
 }
 
 void AttachmentFile::mark_detached() {

@@ -44,7 +44,9 @@ class AttachmentFile {
   void mark_retained(bool is_lost);
   // Removes one lost socket that is not open. Returns false if there is none.
   bool try_remove_lost_socket();
-  // Precedes the detachment of a retained writer, and follows that of a read-only export.
+  // Precedes the detachment of a retained writer, at which the owner forgets its request number.
+  void clear_acknowledged_number();
+  // Follows the detachment.
   void mark_detached();
   void mark_closed();
   void remove();

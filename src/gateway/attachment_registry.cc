@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <csignal>
 #include <fstream>
+#include <set>
 
 #include "gateway/client_socket.h"
 #include "gateway/gateway_attachment.h"
@@ -78,9 +79,20 @@ bool has_process_exited(const AttachmentRecord& record) {
          start_time != record.process_start_time();
 }
 
-// Only for members of a group.
-bool may_reconnect(const AttachmentRecord& record) {
-  return !record.is_closed() && !record.is_read_only() && !has_process_exited(record);
+bool is_same_process(const AttachmentRecord& left, const AttachmentRecord& right) {
+  return left.process_id() == right.process_id() &&
+         (left.process_start_time() == right.process_start_time() ||
+          left.process_start_time() == 0 || right.process_start_time() == 0);
+}
+
+bool is_group_member(const AttachmentRecord& record) {
+  return !record.is_closed() && !record.is_read_only();
+}
+
+using GroupKey = std::tuple<pid_t, uint64_t, uint64_t>;
+
+GroupKey get_group_key(const AttachmentRecord& record) {
+  return {record.process_id(), record.process_start_time(), record.disk_id()};
 }
 
 bool is_suspended(const std::shared_ptr<AttachmentFile>& file) {
@@ -115,6 +127,10 @@ bool may_have_open_lost_socket(const std::shared_ptr<AttachmentFile>* file) {
   });
 }
 
+bool has_unclosed_writer(const std::shared_ptr<AttachmentFile>* file) {
+  return (*file)->get_record().has_written() && !(*file)->get_record().has_writer_closed();
+}
+
 // Orders a process's attachments of one disk by their claim to be its writer's. Without a write,
 // the oldest has every fence of the others.
 bool is_less_likely_writer(const std::shared_ptr<AttachmentFile>* left,
@@ -127,6 +143,20 @@ bool is_less_likely_writer(const std::shared_ptr<AttachmentFile>* left,
 }
 
 }  // namespace
+
+// Reads /proc once per process. Valid for one pass over the files.
+class AttachmentRegistry::ProcessCache {
+ public:
+  bool has_exited(const AttachmentRecord& record) {
+    const auto [entry, is_new] =
+        results_.try_emplace({record.process_id(), record.process_start_time()});
+    if (is_new) entry->second = has_process_exited(record);
+    return entry->second;
+  }
+
+ private:
+  std::map<std::pair<pid_t, uint64_t>, bool> results_;
+};
 
 AttachmentRegistry::AttachmentRegistry(GatewayRouter& router,
                                        const std::filesystem::path& state_directory,
@@ -224,12 +254,17 @@ Task<std::optional<AttachmentRegistry::Reconnection>> AttachmentRegistry::find_r
   while (true) {
     // Of two disks that have had the name, the earlier is deleted, so a return to it fails safely.
     const AttachmentFile* oldest = nullptr;
+    std::map<GroupKey, bool> is_unsettled;
     for (const auto& [path, file] : files_) {
       const AttachmentRecord& record = file->get_record();
-      if (record.process_id() == process_id && is_named(record, export_name) &&
-          (oldest == nullptr ||
-           record.created_at_uptime_ns() < oldest->get_record().created_at_uptime_ns()) &&
-          may_reconnect(record) && update_group(list_group(*file))) {
+      if (record.process_id() != process_id || !is_group_member(record) ||
+          !is_named(record, export_name)) {
+        continue;
+      }
+      const auto [entry, is_new] = is_unsettled.try_emplace(get_group_key(record));
+      if (is_new) entry->second = !has_process_exited(record) && update_group(list_group(*file));
+      if (entry->second && (oldest == nullptr || record.created_at_uptime_ns() <
+                                                     oldest->get_record().created_at_uptime_ns())) {
         oldest = file.get();
       }
     }
@@ -257,10 +292,11 @@ Task<std::optional<AttachmentRegistry::Reconnection>> AttachmentRegistry::find_r
   }
 }
 
-bool AttachmentRegistry::is_missing_reader(const std::shared_ptr<AttachmentFile>& file) {
+bool AttachmentRegistry::is_missing_reader(const std::shared_ptr<AttachmentFile>& file,
+                                           ProcessCache& processes) {
   const AttachmentRecord& record = file->get_record();
   if (!record.is_read_only() || record.is_closed() || file->is_removed() ||
-      record.process_id() == 0 || has_process_exited(record)) {
+      record.process_id() == 0 || processes.has_exited(record)) {
     return false;
   }
   if (is_suspended(file) && !record.is_retained()) {
@@ -276,9 +312,11 @@ Task<std::vector<exports::ExportInfo>> AttachmentRegistry::find_missing_readers(
   const pid_t process_id = parse_process_id(peer_address);
   while (true) {
     std::vector<exports::ExportInfo> readers;
+    ProcessCache processes;
     for (const auto& [path, file] : files_) {
       if (file->get_record().process_id() == process_id &&
-          get_requested_name(file->get_record()) == export_name && is_missing_reader(file)) {
+          get_requested_name(file->get_record()) == export_name &&
+          is_missing_reader(file, processes)) {
         readers.push_back(file->get_info());
       }
     }
@@ -294,7 +332,7 @@ AttachmentRegistry::Group AttachmentRegistry::list_group(const AttachmentFile& f
        entry != files_.end() && entry->second->get_record().disk_id() == record.disk_id();
        ++entry) {
     const AttachmentRecord& other = entry->second->get_record();
-    if (&other == &record || (other.process_id() == record.process_id() && may_reconnect(other) &&
+    if (&other == &record || (is_same_process(other, record) && is_group_member(other) &&
                               !entry->second->is_removed())) {
       group.push_back(&entry->second);
     }
@@ -308,9 +346,13 @@ bool AttachmentRegistry::update_group(const Group& group) {
     if (!has_recovery_ended()) return true;  // The keeper may hold its connection.
     (*file)->mark_retained(/*is_lost=*/true);
   }
+  // A new connection may have been counted as the return of a fenced writer, unless the client has
+  // closed that writer's connection.
+  const AttachmentRecord& fence = (*std::ranges::max(group, is_less_likely_writer))->get_record();
   if (std::ranges::any_of(group, has_missing_connection) ||
       std::ranges::any_of(group, is_unwritten_return) ||
-      (*std::ranges::max(group, is_less_likely_writer))->get_record().has_failed()) {
+      (fence.has_failed() &&
+       (!fence.has_written() || std::ranges::any_of(group, has_unclosed_writer)))) {
     return true;
   }
   for (const auto* file : group) {
@@ -322,10 +364,11 @@ bool AttachmentRegistry::update_group(const Group& group) {
 void AttachmentRegistry::record_return(const AttachmentFile& file) {
   const AttachmentRecord& record = file.get_record();
   if (record.is_read_only()) {
+    ProcessCache processes;
     for (const auto& [path, reader] : files_) {
       if (reader->get_record().process_id() == record.process_id() &&
           get_requested_name(reader->get_record()) == get_requested_name(record) &&
-          is_missing_reader(reader) && reader->try_remove_lost_socket()) {
+          is_missing_reader(reader, processes) && reader->try_remove_lost_socket()) {
         return;
       }
     }
@@ -337,7 +380,7 @@ void AttachmentRegistry::record_return(const AttachmentFile& file) {
 }
 
 bool AttachmentRegistry::try_close_file(AttachmentFile& file) {
-  if (may_reconnect(file.get_record())) {
+  if (is_group_member(file.get_record()) && !has_process_exited(file.get_record())) {
     file.mark_retained(/*is_lost=*/false);
     if (update_group(list_group(file))) return false;
   }
@@ -357,47 +400,67 @@ std::shared_ptr<AttachmentFile> AttachmentRegistry::try_acquire_file(const Attac
 }
 
 // The fence needs only the file. So a restore needs --force only while the writer may be running.
-void AttachmentRegistry::detach_retained_writer(const std::shared_ptr<AttachmentFile>& file) {
-  const AttachmentRecord& record = file->get_record();
+void AttachmentRegistry::detach_retained_writers(const Group& group) {
   const MonotonicTime now = router_.get_runtime().get_monotonic_time();
-  if (!record.has_written() || record.is_detached() || now < file->next_check_time) return;
-  file->next_check_time = now + lost_socket_check_interval;
-  const Group group = list_group(*file);
-  // A connection that has written and then closed was the writer, unless the disk has several.
-  const bool has_writer_closed = !record.awaits_writer() && !record.allows_multiple_connections() &&
-                                 file->detachment_time == MonotonicTime::min();
-  if (!has_writer_closed && (std::ranges::any_of(group, may_have_open_lost_socket) ||
-                             std::ranges::any_of(group, is_unwritten_return))) {
-    return file->detachment_time.reset();
+  std::optional<bool> may_writer_run;
+  for (const auto* member : group) {
+    const std::shared_ptr<AttachmentFile>& file = *member;
+    const AttachmentRecord& record = file->get_record();
+    if (!is_suspended(file) || !record.has_written() || record.is_detached() ||
+        now < file->next_check_time) {
+      continue;
+    }
+    file->next_check_time = now + lost_socket_check_interval;
+    // A connection that has written and then closed was the writer, unless the disk has several.
+    if (!record.has_writer_closed() || record.awaits_writer() ||
+        record.allows_multiple_connections()) {
+      if (!may_writer_run) {
+        may_writer_run = std::ranges::any_of(group, is_unwritten_return) ||
+                         std::ranges::any_of(group, may_have_open_lost_socket);
+      }
+      if (*may_writer_run) {
+        file->detachment_time.reset();
+        continue;
+      }
+      file->detachment_time = file->detachment_time.value_or(now + return_timeout);
+      if (now < *file->detachment_time) continue;
+    }
+    file->clear_acknowledged_number();
+    router_.detach(nullptr, GatewayAttachment::make_resumption_choice(file->get_info()),
+                   [held_file = file] { held_file->mark_detached(); });
   }
-  file->detachment_time = file->detachment_time.value_or(now + return_timeout);
-  if (now < *file->detachment_time) return;
-  file->mark_detached();
-  router_.detach(nullptr, GatewayAttachment::make_resumption_choice(file->get_info()),
-                 [held_file = file] {});
+}
+
+void AttachmentRegistry::sweep_files() {
+  std::erase_if(files_, [](const auto& entry) { return entry.second->is_removed(); });
+  ProcessCache processes;
+  std::set<GroupKey> visited_groups;
+  for (const auto& [path, file] : files_) {
+    if (!is_suspended(file)) continue;
+    const AttachmentRecord& record = file->get_record();
+    if (is_group_member(record) && !processes.has_exited(record)) {
+      if (!visited_groups.insert(get_group_key(record)).second) continue;
+      const Group group = list_group(*file);
+      if (update_group(group)) detach_retained_writers(group);
+      continue;
+    }
+    const bool is_missing = is_missing_reader(file, processes);
+    if (record.is_detached()) {
+      if (!is_missing) file->remove();
+      continue;
+    }
+    spdlog::info("detaching export={}, whose client is gone", file->get_info().canonical_name);
+    router_.detach(nullptr, GatewayAttachment::make_resumption_choice(file->get_info()),
+                   [held_file = file, is_missing] {
+                     is_missing ? held_file->mark_detached() : held_file->remove();
+                   });
+  }
 }
 
 Task<> AttachmentRegistry::detach_abandoned_attachments() {
   co_await recovery_end_.wait_for_value();
   while (true) {
-    std::erase_if(files_, [](const auto& entry) { return entry.second->is_removed(); });
-    for (const auto& [path, file] : files_) {
-      if (!is_suspended(file)) continue;
-      if (may_reconnect(file->get_record())) {
-        if (update_group(list_group(*file))) detach_retained_writer(file);
-        continue;
-      }
-      const bool is_missing = is_missing_reader(file);
-      if (file->get_record().is_detached()) {
-        if (!is_missing) file->remove();
-        continue;
-      }
-      spdlog::info("detaching export={}, whose client is gone", file->get_info().canonical_name);
-      router_.detach(nullptr, GatewayAttachment::make_resumption_choice(file->get_info()),
-                     [held_file = file, is_missing] {
-                       is_missing ? held_file->mark_detached() : held_file->remove();
-                     });
-    }
+    sweep_files();
     co_await sleep_for(sweep_interval);
   }
 }

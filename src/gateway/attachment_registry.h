@@ -14,8 +14,8 @@ namespace varve::gateway {
 // Invariant: a connection that may be the return of a lost one writes only while that fence holds.
 // A lost connection is missing until its client has closed its socket and a further connection has
 // arrived. A group is unsettled while one is missing, while one that may be a return has not
-// written, and once a return has found the fence failed. Then every handshake may be a return, and
-// no file of the group ends.
+// written, and once a return has found the fence failed, unless its writers have closed. Then every
+// handshake may be a return, and no file of the group ends.
 //
 // Read-only exports are in no group. The file of a missing one outlasts its attachment, and names
 // the state that a possible return must get.
@@ -59,20 +59,22 @@ class AttachmentRegistry {
   std::shared_ptr<AttachmentFile> try_acquire_file(const AttachmentFile& file);
 
  private:
+  class ProcessCache;
   // A copy of a shared_ptr would end the suspension.
   using Group = std::vector<const std::shared_ptr<AttachmentFile>*>;
 
   std::filesystem::path get_path(DiskId disk_id, AttachmentId attachment_id) const;
   void move_files_of_former_host_names(const std::string& keeper_name);
   void load_file(const std::filesystem::path& path);
-  // Includes file, and no other file that is closed.
+  // Includes file, and no other file that is closed. Does not check that the process still runs.
   Group list_group(const AttachmentFile& file) const;
   // Records the lost connections, and closes the suspended files if the group is settled. Returns
   // true if it is unsettled.
   bool update_group(const Group& group);
   // Records the loss of its connection.
-  bool is_missing_reader(const std::shared_ptr<AttachmentFile>& file);
-  void detach_retained_writer(const std::shared_ptr<AttachmentFile>& file);
+  bool is_missing_reader(const std::shared_ptr<AttachmentFile>& file, ProcessCache& processes);
+  void detach_retained_writers(const Group& group);
+  void sweep_files();
   Task<> detach_abandoned_attachments();
 
   GatewayRouter& router_;

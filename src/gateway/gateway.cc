@@ -166,7 +166,8 @@ Task<Result<exports::AttachResult>> Gateway::attach(exports::AttachRequest reque
   Result<exports::AttachResult> result = co_await open_attachment(request);
   // Either state would be wrong for one of a return and a new connection.
   for (const exports::ExportInfo& reader : readers) {
-    if (is_attachment_failure(result.status()))
+    // kPermissionDenied concerns the gateway's credential or grant, which can be renewed.
+    if (is_attachment_failure(result.status()) && !absl::IsPermissionDenied(result.status()))
       co_return make_failed_attachment(request, reader, result.status());
     VARVE_CO_RETURN_IF_ERROR(result.status());
     const exports::ExportInfo& info =

@@ -150,7 +150,9 @@ def get_temporary_path(cluster):
 def test_stalled_state_directory_stalls_no_client(cluster):
     cluster.create_disk("disk", MEBIBYTE)
     address = cluster.start_gateway()
-    with NbdClient(address, "disk"):
+    with NbdClient(address, "disk") as client:
+        client.read(0, 3)  # The start of the session replaces the file.
+        wait_until(lambda: not get_temporary_path(cluster).exists(), "the file was replaced")
         os.mkfifo(get_temporary_path(cluster))  # Opening it blocks.
         reconnect_disk(cluster, address)
     assert try_write(address, b"one") and try_write(address, b"two")
@@ -189,6 +191,12 @@ def test_process_opens_a_recreated_disk_after_closing_the_deleted_one(cluster):
     with NbdClient(address, "disk") as client:
         assert (client.size_bytes, client.read(0, 3)) == (2 * MEBIBYTE, bytes(3))
         client.write(0, b"new")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a gateway cannot tell that connection from a reconnection")
+def test_first_connection_to_a_recreated_disk_is_not_taken_for_a_reconnection(cluster):
+    assert try_write(recreate_disk_of_suspended_attachment(cluster), b"new")
 
 
 def test_refusal_of_a_possible_return_to_a_deleted_disk_names_its_cause(cluster):
@@ -455,6 +463,22 @@ def test_process_that_closes_its_connections_without_writing_is_detached(cluster
     assert try_write(address, b"two")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a lost connection whose socket is open may still return")
+@pytest.mark.parametrize("is_closed_in_order", [False, True])
+def test_process_that_reconnects_before_closing_its_lost_sockets_is_detached(cluster,
+                                                                             is_closed_in_order):
+    cluster.create_disk("disk", MEBIBYTE)
+    address = cluster.start_gateway()
+    with contextlib.ExitStack() as stack:
+        open_connections(stack, address, False)[0].write(0, b"old")
+        reconnect_disk(cluster, address)
+        for client in open_connections(stack, address, not is_closed_in_order):
+            close_connection(client)
+    assert try_write(cluster.nodes[1].address, b"one")
+    assert try_write(address, b"two")
+
+
 def test_writer_is_recognized_although_its_file_records_no_write(cluster):
     """The same state follows an upgrade from a gateway without files."""
     cluster.create_disk("disk", MEBIBYTE)
@@ -568,6 +592,25 @@ def test_new_connection_opens_a_disk_that_was_recreated_after_a_reconnection(clu
         stack.enter_context(NbdClient(address, "disk")).write(0, b"two")
         cluster.run("disk", "delete", "disk", "--force")
         cluster.create_disk("disk", MEBIBYTE)
+        assert try_write(address, b"new")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="the old connection may be a new node, and the new one the return")
+@pytest.mark.parametrize("is_recreated", [False, True])
+def test_replacement_of_a_return_that_has_only_read_writes(cluster, is_recreated):
+    cluster.create_disk("disk", MEBIBYTE)
+    address = cluster.start_gateway()
+    with NbdClient(address, "disk") as writer:
+        writer.write(0, b"old")
+        reconnect_disk(cluster, address)
+    with NbdClient(address, "disk") as reader:
+        reader.read(0, 3)
+        if is_recreated:
+            cluster.run("disk", "delete", "disk", "--force")
+            cluster.create_disk("disk", MEBIBYTE)
+        else:
+            cluster.run("disk", "restore", "disk", "--sequence", 0, "--in-place", "--force")
         assert try_write(address, b"new")
 
 

@@ -30,12 +30,12 @@ def reconnect_disk(cluster, address):
 
 
 @contextlib.contextmanager
-def run_qemu(socket_path):
+def run_qemu(socket_path, command_prefix=()):
     """Yields a function that executes a QMP command on a QEMU whose node "root" is "disk"."""
     options = (f"driver=nbd,node-name=root,server.type=unix,server.path={socket_path},"
                "export=disk,reconnect-delay=600")
-    with subprocess.Popen(["qemu-system-x86_64", "-machine", "none", "-nodefaults", "-display",
-                           "none", "-qmp", "stdio", "-blockdev", options],
+    with subprocess.Popen([*command_prefix, "qemu-system-x86_64", "-machine", "none", "-nodefaults",
+                           "-display", "none", "-qmp", "stdio", "-blockdev", options],
                           stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as process:
         def execute_command(name, arguments):
             print(json.dumps({"execute": name, "arguments": arguments}), file=process.stdin,

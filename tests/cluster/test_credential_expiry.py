@@ -1,12 +1,14 @@
 """A credential that expires while its gateway runs opens no further disk."""
 
+import pathlib
 import time
 
 import pytest
 
-from local_cluster import MEBIBYTE, run_program
+from local_cluster import MEBIBYTE, is_listening, run_program, wait_until
 from nbd_client import NbdClient, NbdError
 from secured_cluster import SecuredCluster
+from test_reader_reconnection import create_export
 
 LIFETIME_SECONDS = 25
 
@@ -44,3 +46,27 @@ def test_gateway_whose_credential_has_expired_serves_only_its_running_clients(tm
             with pytest.raises(NbdError, match="expired"):
                 NbdClient(address, "disk")
             client.write(0, b"new")
+
+
+def test_reader_that_returns_under_an_expired_credential_reads_after_its_renewal(tmp_path):
+    with SecuredCluster() as cluster:
+        cluster.start()
+        bundle = cluster.issue_client("vm")
+        create_export(cluster, "base", b"old")
+        cluster.run("client", "grant", "vm", "base")
+        certificate_path = pathlib.Path(bundle, "credentials/client-cert.pem")
+        valid_certificate = certificate_path.read_bytes()
+        expiry_time = shorten_certificate(cluster, bundle, tmp_path)
+        address = cluster.start_gateway("--cluster", bundle)
+        with NbdClient(address, "base"):
+            time.sleep(max(0, expiry_time + 1 - time.time()))
+            cluster.run("disk", "reconnect", "base", "--gateway", address)
+        with pytest.raises(NbdError, match="expired"):  # QEMU repeats a refused handshake.
+            NbdClient(address, "base")
+        certificate_path.write_bytes(valid_certificate)
+        cluster.gateways[address].kill()
+        cluster.gateways[address].wait()
+        wait_until(lambda: not is_listening(address), "the listener was closed")
+        cluster.start_gateway("--cluster", bundle, address=address)
+        with NbdClient(address, "base") as reader:
+            assert reader.read(0, 3) == b"old"
