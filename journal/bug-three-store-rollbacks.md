@@ -8,6 +8,8 @@
 
 **Fix.** A partition of which three members have reported losses, without a complete repair between them, makes the health `degraded` until a cycle has checked its references. That cycle starts at once, also with `gc_interval = "0"`.
 This covers empty directories, lost or damaged packs, and rollbacks behind the published write mark. Restarts, and any number of losses of two nodes, cause no check.
+At first a cycle that began after the first of the three losses counted as that check. The cluster test failed so on a loaded machine, and the cycle must now begin after the last.
+If a third member has ever lost data, repeated losses of two others within one repair therefore cause a check too.
 
 **Still open.** A rollback to a point after the published write mark equals a power loss in every file and in etcd, so a health that is computed before the references are walked is equal in both. These were considered:
 
@@ -16,8 +18,8 @@ This covers empty directories, lost or damaged packs, and rollbacks behind the p
 - A client that remembers the marks that were acknowledged to it is no witness after its own restart, and the power loss of all nodes is when such rollbacks are likely.
 - Checking only the references that are newer than the comparison start would be cheap. It needs the pages to say when they were written, since merges rewrite old ones. This is what is left to try.
 
-The check also waits for the next ordinary cycle if one of the three holders was removed, if a cycle began between the losses, or if three members of a stripe group share no partition.
+The check also waits for the next ordinary cycle if one of the three holders was removed, or if three members of a stripe group share no partition.
 
-**Test.** `ReportedLossesStayUncheckedUntilACycleNamesTheDisk`, `RestartsAndRepeatedLossesOfTwoNodesNeedNoCheck` and `test_confirmed_empty_store_starts_and_the_health_names_the_damaged_disk`. `StatusShowsTheLossBeforeACycle` is expected to fail.
+**Test.** `ReportedLossesStayUncheckedUntilACycleNamesTheDisk`, `CycleThatBeganBeforeTheThirdLossDoesNotCheckIt`, `RestartsAndRepeatedLossesOfTwoNodesNeedNoCheck` and `test_confirmed_empty_store_starts_and_the_health_names_the_damaged_disk`. `StatusShowsTheLossBeforeACycle` is expected to fail.
 
 **Cost.** After three reported losses the health stays `degraded` for a cycle, also if nothing is gone. Restarting three nodes of 0.1.0 together into this release counts as that. Not measured.

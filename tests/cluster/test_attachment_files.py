@@ -147,13 +147,22 @@ def get_temporary_path(cluster):
     return name
 
 
+def block_replacement(temporary_path,
+                      create_obstacle=lambda path: (path / "child").mkdir(parents=True)):
+    """Creates an obstacle at temporary_path, which the gateway may be using at that moment."""
+    def try_create_obstacle():
+        with contextlib.suppress(FileExistsError, NotADirectoryError):
+            create_obstacle(temporary_path)
+            return True
+    wait_until(try_create_obstacle, "the temporary path was free")
+
+
 def test_stalled_state_directory_stalls_no_client(cluster):
     cluster.create_disk("disk", MEBIBYTE)
     address = cluster.start_gateway()
     with NbdClient(address, "disk") as client:
         client.read(0, 3)  # The start of the session replaces the file.
-        wait_until(lambda: not get_temporary_path(cluster).exists(), "the file was replaced")
-        os.mkfifo(get_temporary_path(cluster))  # Opening it blocks.
+        block_replacement(get_temporary_path(cluster), os.mkfifo)  # Opening it blocks.
         reconnect_disk(cluster, address)
     assert try_write(address, b"one") and try_write(address, b"two")
 
@@ -163,7 +172,7 @@ def test_writer_outlasts_gateways_that_cannot_replace_its_file(cluster):
     address = cluster.start_gateway()
     with contextlib.ExitStack() as stack:
         stack.enter_context(NbdClient(address, "disk")).write(0, b"old")
-        (get_temporary_path(cluster) / "child").mkdir(parents=True)
+        block_replacement(get_temporary_path(cluster))
         for data in (b"one", b"two", b"six"):
             lose_connections(cluster, address)
             stack.enter_context(NbdClient(address, "disk")).write(0, data)
@@ -487,7 +496,7 @@ def test_writer_is_recognized_although_its_file_records_no_write(cluster):
         writer, _ = open_connections(stack, address, True)
         paths = wait_until(lambda: sorted(cluster.directory.glob("varve-keeper-*/*[!w]"))[1:],
                            "the writer had a file")
-        (paths[0].with_suffix(".new") / "child").mkdir(parents=True)
+        block_replacement(paths[0].with_suffix(".new"))
         writer.write(0, b"old")
         restart_gateway_of_two_connections(cluster, address)
         assert writer.read(0, 3) == b"old"

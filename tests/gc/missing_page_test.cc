@@ -100,6 +100,19 @@ TEST(ThreeRollbacksTest, ReportedLossesStayUncheckedUntilACycleNamesTheDisk) {
   EXPECT_EQ(count_unchecked_partitions(), 0);
 }
 
+TEST(ThreeRollbacksTest, CycleThatBeganBeforeTheThirdLossDoesNotCheckIt) {
+  GcCluster cluster;
+  cluster.add_full_disk(200);
+  cluster.get_store_host(NodeId{4}).cut_power();
+  for (const NodeId id : {NodeId{2}, NodeId{3}}) ASSERT_OK(cluster.wipe_and_restart_node(id));
+  cluster.run_for(5s);
+  GcCycleRecord record;
+  record.mutable_last_summary()->set_table_version(get_value(cluster.read_table().version));
+  ASSERT_OK(cluster.wipe_and_restart_node(NodeId{4}));
+  ASSERT_OK(cluster.wait_until_repaired());
+  EXPECT_TRUE(find_unchecked_losses(cluster.read_status(), record).any());
+}
+
 TEST(ThreeRollbacksTest, RestartsAndRepeatedLossesOfTwoNodesNeedNoCheck) {
   GcCluster cluster;
   cluster.add_full_disk(200);

@@ -57,10 +57,9 @@ class StatusBuilder {
       status_.blocking_conditions.push_back(fmt::format(
           "the store has {} of the {} nodes that it needs", table_.members.size(), copy_count));
     }
-    for (auto& [partition, versions] : loss_versions_) {
+    for (const auto& [partition, versions] : loss_versions_) {
       if (versions.size() < copy_count) continue;
-      std::ranges::sort(versions, std::greater());
-      status_.total_loss_versions[partition] = versions[copy_count - 1];
+      status_.total_loss_versions[partition] = std::ranges::max(versions);
     }
     status_.table_version = table_.version;
     status_.under_replicated_partition_count = is_under_replicated_.count();

@@ -45,7 +45,7 @@ struct StoreStatus {
   size_t unreadable_partition_count = 0;  // None of their owners is usable.
   std::set<NodeId> last_copy_holders;     // The result of find_last_copy_holders.
   // The partitions of which three members have lost data without a complete repair in between, each
-  // with the version at which the first of those reported. Repair cannot tell what is gone.
+  // with the version at which the last of those reported. Repair cannot tell what is gone.
   std::map<PartitionIndex, TableVersion> total_loss_versions;
   // One line for each condition that repair is waiting for.
   std::vector<std::string> blocking_conditions;
