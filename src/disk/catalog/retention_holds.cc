@@ -38,6 +38,10 @@ void change_retention(DiskRecord& record, Duration retention, WallTime last_time
   hold.set_end_uptime_ns(std::max(hold.end_uptime_ns(), (now.uptime + former_retention).count()));
 }
 
+void hold_earlier_states(DiskRecord& record) {
+  record.mutable_retention_holds()->rbegin()->set_last_timestamp_ns(0);
+}
+
 history::RetentionPolicy get_retention_policy(const DiskRecord& record, meta::ClusterTime now) {
   history::RetentionPolicy policy{.duration = Duration(record.settings().retention_ns())};
   for (const RetentionHold& hold : record.retention_holds()) {

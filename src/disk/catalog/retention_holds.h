@@ -11,6 +11,8 @@ namespace varve::disk {
 // last_timestamp is that of the disk's last entry. Also drops the holds that have ended.
 void change_retention(DiskRecord& record, Duration retention, WallTime last_timestamp,
                       meta::ClusterTime now);
+// Extends the newest hold, which must exist, to the states before the disk's last entry.
+void hold_earlier_states(DiskRecord& record);
 history::RetentionPolicy get_retention_policy(const DiskRecord& record, meta::ClusterTime now);
 bool has_active_hold(const DiskRecord& record, meta::ClusterTime now);
 

@@ -1,5 +1,8 @@
 #include "disk/fold/head_publication.h"
 
+#include <algorithm>
+#include <ranges>
+
 #include "base/safety_rule.h"
 #include "disk/catalog/retention_holds.h"
 #include "disk/catalog/stream_table.h"
@@ -35,9 +38,46 @@ Task<Status> HeadPublication::prepare_head(OwnedDisk& disk,
   change.merge = co_await take_finished_merge(disk);
   change.now = stream_.context.get_cluster_time();
   change.retention = get_retention_policy(disk.record.value, change.now);
-  VARVE_CO_ASSIGN_OR_RETURN(heads_.at(disk.get_id()).update,
+  PendingHead& head = heads_.at(disk.get_id());
+  if (disk.history->has_expired_history(change.now, change.retention))
+    head.expiring_change = change;
+  VARVE_CO_ASSIGN_OR_RETURN(head.update,
                             co_await disk.history->prepare_update(std::move(change), writer_));
   co_return co_await writer_.flush_if_full();
+}
+
+bool HeadPublication::has_outdated_expiry(const PendingHead& head) const {
+  if (!head.expiring_change) return false;
+  const history::RetentionPolicy& applied = head.expiring_change->retention;
+  const history::RetentionPolicy current =
+      get_retention_policy(head.disk->record.value, head.expiring_change->now);
+  return current.duration > applied.duration || current.hold_timestamp < applied.hold_timestamp;
+}
+
+Task<Status> HeadPublication::cancel_outdated_expiries() {
+  for (auto& [disk_id, head] : heads_) {
+    if (!has_outdated_expiry(head)) continue;
+    history::HistoryChange change = *std::exchange(head.expiring_change, std::nullopt);
+    change.retention.hold_timestamp = WallTime::min();
+    table_hash_.reset();
+    VARVE_CO_ASSIGN_OR_RETURN(
+        head.update, co_await head.disk->history->prepare_update(std::move(change), writer_));
+  }
+  co_return Status();
+}
+
+Task<Result<Hash>> HeadPublication::store_table_and_lock(std::optional<Semaphore::Permit>& lock) {
+  const auto is_outdated = [this](const PendingHead& head) { return has_outdated_expiry(head); };
+  do {
+    lock.reset();
+    VARVE_CO_RETURN_IF_ERROR(co_await cancel_outdated_expiries());
+    if (!table_hash_) {
+      table_hash_ = writer_.add_object(encode_table());
+      VARVE_CO_RETURN_IF_ERROR(co_await writer_.flush());
+    }
+    lock.emplace(co_await stream_.head_commit_mutex.acquire());
+  } while (std::ranges::any_of(std::views::values(heads_), is_outdated));
+  co_return *table_hash_;
 }
 
 Buffer HeadPublication::encode_table() const {
@@ -54,15 +94,15 @@ Buffer HeadPublication::encode_table() const {
 Task<Result<meta::Revision>> HeadPublication::commit(BatchNumber folded_through,
                                                      meta::Transaction transaction) {
   constexpr int max_attempt_count = 8;
-  const log::FoldPoint fold_point{folded_through, writer_.add_object(encode_table())};
-  VARVE_CO_RETURN_IF_ERROR(co_await writer_.flush());
   for (int attempt_count = 1;; ++attempt_count) {
+    std::optional<Semaphore::Permit> lock;
+    VARVE_CO_ASSIGN_OR_RETURN(const Hash table_hash, co_await store_table_and_lock(lock));
+    const log::FoldPoint fold_point{folded_through, table_hash};
     meta::Transaction attempt = transaction;
     // A cycle that began after the puts has not marked their objects, and its roots lack them.
     if (is_rule_enforced("disk.fold_requires_gc_epoch")) {
       meta::require_gc_epoch(attempt, writer_.get_gc_epoch());
     }
-    std::optional lock(co_await stream_.head_commit_mutex.acquire());
     const Result<meta::Revision> revision = co_await stream_.writer->commit(attempt, fold_point);
     if (revision.ok()) co_await install_heads();
     lock.reset();

@@ -34,9 +34,17 @@ class HeadPublication {
     std::shared_ptr<OwnedDisk> disk;
     std::optional<history::HistoryUpdate> update;
     bool installs_merge = false;
+    // Set if update expires history, so that it can be prepared again without the expiry.
+    std::optional<history::HistoryChange> expiring_change;
   };
 
   Task<std::optional<history::MergeResult>> take_finished_merge(OwnedDisk& disk);
+  // True if head expires history, and its disk's record has since come to retain more.
+  bool has_outdated_expiry(const PendingHead& head) const;
+  // Prepares each such head again without expiry, so that it cannot become outdated twice.
+  Task<Status> cancel_outdated_expiries();
+  // Stores the table, and returns its hash with head_commit_mutex in lock and no outdated expiry.
+  Task<Result<Hash>> store_table_and_lock(std::optional<Semaphore::Permit>& lock);
   Buffer encode_table() const;
   Task<> install_heads();
 
@@ -44,6 +52,7 @@ class HeadPublication {
   std::shared_ptr<store::ObjectWriter> shared_writer_;
   store::ObjectWriter& writer_ = *shared_writer_;
   std::map<DiskId, PendingHead> heads_;
+  std::optional<Hash> table_hash_;  // Set while the stored table has the current heads.
   bool uses_expiry_reserve_ = false;
 };
 

@@ -110,15 +110,30 @@ class OwnerOperation {
                                     claim_);
   }
 
+  // Precondition: the disk has no unfolded entry.
+  void apply_retention(DiskRecord& record, Duration retention) const {
+    const Duration former_retention(record.settings().retention_ns());
+    change_retention(record, retention, disk_.get_last_timestamp(), context_.get_cluster_time());
+    // Only a new head records a raise, and a full store may have no space for one.
+    const history::DiskHead& head = disk_.history->get_head();
+    if (retention < former_retention && head.oldest_sequence != head.last_sequence &&
+        head.retention_schedule.get_retention(head.last_sequence) < former_retention) {
+      hold_earlier_states(record);
+    }
+  }
+
   Task<Status> change_settings(const OwnerRequest::ChangeSettings& request) {
-    // The fold applies the retention that it finds, so earlier writes are folded first.
-    if (request.has_retention_ns()) VARVE_CO_RETURN_IF_ERROR(co_await quiesce_writes());
+    Semaphore::Permit lock;
+    if (request.has_retention_ns()) {
+      // The fold applies the retention that it finds, so earlier writes are folded first.
+      VARVE_CO_RETURN_IF_ERROR(co_await quiesce_writes());
+      // A running fold either commits before this change, or compares its expiry with the result.
+      lock = co_await stream_.get_state().head_commit_mutex.acquire();
+      if (disk_.is_closed()) co_return absl::AbortedError("the owner has been fenced");
+    }
     DiskRecord record = disk_.record.value;
     DiskSettings& settings = *record.mutable_settings();
-    if (request.has_retention_ns()) {
-      change_retention(record, Duration(request.retention_ns()), disk_.get_last_timestamp(),
-                       context_.get_cluster_time());
-    }
+    if (request.has_retention_ns()) apply_retention(record, Duration(request.retention_ns()));
     if (request.has_max_iops()) settings.set_max_iops(request.max_iops());
     if (request.has_max_bytes_per_second()) {
       settings.set_max_bytes_per_second(request.max_bytes_per_second());

@@ -48,7 +48,7 @@ struct StreamState {
   AdmissionController admission{context, *writer, backlog};
   // Held from preparing new heads until they are installed.
   Semaphore head_mutex{1};
-  // Held from committing new heads until they are installed.
+  // Held from committing new heads until they are installed, and while a retention is changed.
   Semaphore head_commit_mutex{1};
 };
 
