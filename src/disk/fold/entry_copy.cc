@@ -3,8 +3,11 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 #include "disk/fold/unfolded_marking.h"
 #include "disk/io/stored_payload.h"
+#include "log/failure_domains.h"
 #include "log/payload_compression.h"
 #include "log/stream_redundancy.h"
 #include "meta/gc_epoch.h"
@@ -31,10 +34,17 @@ Task<Status> wait_for_next_batch(log::StreamWriter& writer) {
   co_return Status();
 }
 
-// Returns the id of a stream that has the entries through last_sequence durably, and no writer.
-Task<Result<StreamId>> write_copy(StreamState& stream, OwnedDisk& disk,
-                                  SequenceNumber last_sequence) {
+struct EntryCopy {
+  StreamId stream_id{};
+  bool is_in_one_domain = false;
+};
+
+// Returns a stream that has the entries through last_sequence durably, and no writer.
+Task<Result<EntryCopy>> write_copy(StreamState& stream, OwnedDisk& disk,
+                                   SequenceNumber last_sequence) {
   ServerContext& context = stream.context;
+  // A writer requires a second failure domain only while one is available.
+  bool lacked_second_domain = !log::has_two_available_domains(context);
   VARVE_CO_ASSIGN_OR_RETURN(const auto writer,
                             co_await run_with_timeout(progress_timeout, create_writer(context)));
   stream.copy_stream_id = writer->get_id();
@@ -53,11 +63,13 @@ Task<Result<StreamId>> write_copy(StreamState& stream, OwnedDisk& disk,
       while (writer->get_durable_batch_number() < batch) {
         VARVE_CO_RETURN_IF_ERROR(
             co_await run_with_timeout(progress_timeout, wait_for_next_batch(*writer)));
+        lacked_second_domain |= !log::has_two_available_domains(context);
       }
       in_flight_bytes = 0;
     }
   }
-  co_return writer->get_id();
+  co_return EntryCopy{writer->get_id(),
+                      lacked_second_domain || writer->has_single_domain_batches()};
 }
 
 // Returns the conditions under which a record may name the stream copy_id in place of the others.
@@ -95,8 +107,9 @@ Task<Status> copy_unfolded_entries(StreamState& stream, std::shared_ptr<OwnedDis
   VARVE_CO_RETURN_IF_ERROR(
       co_await disk->recovered.load_payloads_through(disk->unfolded, last_sequence));
   const absl::Cleanup end_copy = [&] { stream.copy_stream_id = {}; };
-  VARVE_CO_ASSIGN_OR_RETURN(const StreamId copy_id,
+  VARVE_CO_ASSIGN_OR_RETURN(const EntryCopy copy,
                             co_await write_copy(stream, *disk, last_sequence));
+  const StreamId copy_id = copy.stream_id;
   VARVE_CO_ASSIGN_OR_RETURN(meta::Transaction transaction,
                             co_await prepare_transaction(context, *disk, copy_id));
 
@@ -111,6 +124,7 @@ Task<Status> copy_unfolded_entries(StreamState& stream, std::shared_ptr<OwnedDis
                             co_await stream.writer->commit(std::move(transaction), std::nullopt));
   disk->record = {std::move(record), revision};
   disk->fold_failure.copied_sequence = last_sequence;
+  disk->fold_failure.is_copy_in_one_domain = copy.is_in_one_domain;
   spdlog::warn("copied the entries that cannot be folded disk={} stream_id={} last_sequence={}",
                disk->record.value.name(), copy_id, last_sequence);
   // The controller fences the copy, since the probes of its stream are denied from now on.
@@ -118,6 +132,9 @@ Task<Status> copy_unfolded_entries(StreamState& stream, std::shared_ptr<OwnedDis
 }
 
 Task<Result<bool>> has_impaired_copy(ServerContext& context, const OwnedDisk& disk) {
+  if (disk.fold_failure.is_copy_in_one_domain && log::has_two_available_domains(context)) {
+    co_return true;
+  }
   VARVE_CO_ASSIGN_OR_RETURN(const auto log_nodes,
                             co_await log::list_log_node_records(context.meta));
   const auto fenced_streams = disk.record.value.fenced_streams();
@@ -134,6 +151,18 @@ Task<Result<bool>> has_impaired_copy(ServerContext& context, const OwnedDisk& di
     }
   }
   co_return false;
+}
+
+bool has_single_domain_copy(const ServerContext& context, const OwnedDisk& disk) {
+  if (!disk.fold_failure.is_copy_in_one_domain ||
+      disk.fold_failure.copied_sequence <= disk.unfolded.get_folded_sequence()) {
+    return false;
+  }
+  std::set<std::string> domains;
+  for (const auto& [node_id, node] : context.membership.get_nodes()) {
+    if (!node.log_address().empty() && !node.is_removed()) domains.insert(node.failure_domain());
+  }
+  return domains.size() > 1;
 }
 
 }  // namespace varve::disk

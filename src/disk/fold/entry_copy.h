@@ -11,7 +11,11 @@ namespace varve::disk {
 // with kDeadlineExceeded if the log takes no batch for some seconds.
 Task<Status> copy_unfolded_entries(StreamState& stream, std::shared_ptr<OwnedDisk> disk);
 
-// True if a holder of one of the fenced streams of disk is down, has restarted or is leaving.
+// True if a holder of one of the fenced streams of disk is down, has restarted or is leaving, or if
+// the copy is in one failure domain and a second one is available.
 Task<Result<bool>> has_impaired_copy(ServerContext& context, const OwnedDisk& disk);
+
+// True if disk has unfolded entries whose copy is in one of the cluster's several failure domains.
+bool has_single_domain_copy(const ServerContext& context, const OwnedDisk& disk);
 
 }  // namespace varve::disk

@@ -17,6 +17,8 @@ struct FoldFailure {
   bool is_skipped = false;  // By the running fold.
   // The entries through this one are also in a fenced stream that the disk's record names.
   SequenceNumber copied_sequence{};
+  // That stream was written while no second failure domain was available, or none responded.
+  bool is_copy_in_one_domain = false;
   // The entries through this one have left the backlog without being folded.
   SequenceNumber skipped_sequence{};
 };

@@ -38,6 +38,22 @@ class LostReferenceTest : public testing::Test, public DiskCluster {
     ASSERT_EQ(run_admin(get_store(node_count - 1).get(hash)).status().code(),
               StatusCode::kNotFound);
   }
+
+  log::StreamRecord read_stream(StreamId id) {
+    meta::MetaStore& meta = get_node(node_count - 1).get_context().meta;
+    return run_admin(
+               read_record<log::StreamRecord>(meta, log::get_stream_key(id), ReadMode::current))
+        .value()
+        .value;
+  }
+
+  DiskRecord read_damaged_record() {
+    const auto catalog = run_admin(read_catalog(get_node(node_count - 1).get_context().meta));
+    for (const VersionedDisk& disk : catalog.value().disks) {
+      if (disk.value.name() == "damaged") return disk.value;
+    }
+    return {};
+  }
 };
 
 TEST_F(LostReferenceTest, BlocksNeitherCollectionNorFolds) {
@@ -120,22 +136,6 @@ class UnfoldableDiskTest : public LostReferenceTest {
     ASSERT_OK(fold_disk("intact"));
   }
 
-  log::StreamRecord read_stream(StreamId id) {
-    meta::MetaStore& meta = get_node(node_count - 1).get_context().meta;
-    return run_admin(
-               read_record<log::StreamRecord>(meta, log::get_stream_key(id), ReadMode::current))
-        .value()
-        .value;
-  }
-
-  DiskRecord read_damaged_record() {
-    const auto catalog = run_admin(read_catalog(get_node(node_count - 1).get_context().meta));
-    for (const VersionedDisk& disk : catalog.value().disks) {
-      if (disk.value.name() == "damaged") return disk.value;
-    }
-    return {};
-  }
-
   const std::string plain_text = std::string(block_size, 'b');
   const std::string referenced_text = std::string(block_size, 'c');
   const std::string patched_text = "patch" + lost_text.substr(5) + plain_text + referenced_text;
@@ -216,6 +216,70 @@ TEST_F(UnfoldableDiskTest, ItsCopyOutlastsTheLossOfEveryLogInTurn) {
     run_for(1min);
   }
   expect_unfolded_writes(attach(1, "damaged").value());
+}
+
+// Nodes 0 to 2 are in one failure domain, and nodes 3 and 4 in another.
+class SingleDomainCopyTest : public LostReferenceTest {
+ protected:
+  SingleDomainCopyTest() {
+    for (size_t index = 0; index < node_count; ++index) {
+      get_node(index).update_record(
+          [&](meta::NodeRecord& record) { record.set_failure_domain(index < 3 ? "a" : "b"); });
+    }
+    run_for(1s);
+    destroy_copies();
+    EXPECT_OK(write_text(attach(0, "damaged").value(), "patch"));
+    EXPECT_OK(write_text(attach(0, "intact").value(), "more"));
+  }
+
+  // Makes a fold copy the entries of "damaged". The administering node may be unreachable.
+  void trigger_copy() {
+    EXPECT_OK(run(get_node(0).call(get_admin(0).resolve_range("intact", {}))));
+  }
+
+  void set_second_domain_state(meta::NodeState state) {
+    for (const size_t index : {3, 4}) {
+      get_node(index).update_record([&](meta::NodeRecord& record) { record.set_state(state); });
+    }
+    run_for(100ms);
+  }
+
+  bool is_single_domain_reported() {
+    const DiskServerStatus status = run(get_node(0).call(get_service(0).get_status()));
+    return std::ranges::count(
+               status.wait_reasons,
+               "the unfolded writes of disk 'damaged' may be in one failure domain") > 0;
+  }
+
+  StreamId get_copy_id() { return StreamId{read_damaged_record().fenced_streams(0).stream_id()}; }
+
+  void expect_one_replacement() {
+    const StreamId former_id = get_copy_id();
+    run_for(1min);
+    const StreamId copy_id = get_copy_id();
+    EXPECT_NE(copy_id, former_id);
+    EXPECT_THAT(log::list_distinct_nodes(log::list_batch_holders(read_stream(copy_id))),
+                testing::SizeIs(node_count));
+    EXPECT_FALSE(is_single_domain_reported());
+    run_for(2min);
+    EXPECT_EQ(get_copy_id(), copy_id);
+  }
+};
+
+TEST_F(SingleDomainCopyTest, IsReportedAndReplacedAfterAPartition) {
+  for (const size_t index : {3, 4}) get_network().partition(get_host(0), get_host(index));
+  trigger_copy();
+  EXPECT_TRUE(is_single_domain_reported());
+  get_network().unblock_all();
+  expect_one_replacement();
+}
+
+TEST_F(SingleDomainCopyTest, IsReportedAndReplacedAfterADomainWasMarkedDown) {
+  set_second_domain_state(meta::NODE_STATE_DOWN);
+  trigger_copy();
+  EXPECT_TRUE(is_single_domain_reported());
+  set_second_domain_state(meta::NODE_STATE_UP);
+  expect_one_replacement();
 }
 
 // The log has no space for a copy of the entries of "damaged".
