@@ -32,5 +32,21 @@ TEST(SlowStoreTest, PutOverASlowLinkAvoidsAFailedNode) {
   EXPECT_OK(cluster.check_copy_counts(objects, copy_count, copy_count + 1));
 }
 
+TEST(SlowStoreTest, PauseOfTheClientDoesNotDelayLaterFallbackPuts) {
+  StoreCluster cluster;
+  ASSERT_OK(cluster.put(cluster.create_objects(100)));
+  // The client pauses while it has a request in flight to every node.
+  cluster.get_network().set_send_delay(cluster.get_client_host(), {20ms, 20ms});
+  cluster.schedule_after(10ms, [&] { cluster.get_client_host().pause(); });
+  cluster.schedule_after(35s, [&] { cluster.get_client_host().resume(); });
+  ASSERT_OK(cluster.put(cluster.create_objects(100)));
+  cluster.run_for(10s);
+
+  cluster.get_store_host(cluster.get_store_ids().front()).pause();
+  const WallTime start_time = cluster.get_wall_time();
+  ASSERT_OK(cluster.put(cluster.create_objects(100)));
+  EXPECT_LT((cluster.get_wall_time() - start_time) / 1ms, 3000);
+}
+
 }  // namespace
 }  // namespace varve::store

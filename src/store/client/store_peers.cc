@@ -20,6 +20,12 @@ constexpr Duration max_write_timeout = 1min;
 constexpr Duration write_timeout_lifetime = 5min;
 // How long after a slow write its node counts as slow.
 constexpr Duration slow_node_duration = 1min;
+// A pause of this process adds at most twice this to the measured latency of a write.
+constexpr Duration latency_tick_interval = 500ms;
+
+Task<> count_latency_ticks(int64_t& tick_count) {
+  for (;; ++tick_count) co_await sleep_for(latency_tick_interval);
+}
 
 // Hedging diverts these from a failed node, so their timeout matters only if no other one is left.
 bool is_hedged_write(const StorePeers::Request& request, rpc::Method method) {
@@ -295,11 +301,18 @@ Task<Result<Buffer>> StorePeers::exchange_messages(const Request& request, rpc::
       .node_id = request.node_id};
   header.set_classes(request.object_class, request.priority);
   const MonotonicTime send_time = context_.runtime.get_monotonic_time();
+  // Ticks stop while this process is paused, which would otherwise make every node count as slow.
+  int64_t tick_count = 0;
+  TaskGroup tick_task;
+  if (is_hedged_write(request, method)) tick_task.spawn(count_latency_ticks(tick_count));
   const Result<Buffer> body = co_await context_.rpc.call(
       record->store_address(), method, encode_store_message(header, std::move(payload)),
       get_request_timeout(request, method));
-  if (is_hedged_write(request, method) && (body.ok() || absl::IsDeadlineExceeded(body.status())))
-    record_write_latency(request.node_id, context_.runtime.get_monotonic_time() - send_time);
+  if (is_hedged_write(request, method) && (body.ok() || absl::IsDeadlineExceeded(body.status()))) {
+    const Duration elapsed = context_.runtime.get_monotonic_time() - send_time;
+    record_write_latency(request.node_id,
+                         std::min<Duration>(elapsed, (tick_count + 1) * latency_tick_interval));
+  }
   VARVE_CO_RETURN_IF_ERROR(body.status());
   VARVE_CO_ASSIGN_OR_RETURN(auto response, parse_store_message<StoreResponseHeader>(*body));
   if (const uint64_t process_id = response.header.process_id; process_id != 0) {
