@@ -11,6 +11,8 @@ namespace {
 constexpr Duration etcd_retry_delay = 250ms;
 // A running process rewrites its open period after every sample of the clocks.
 constexpr Duration abandonment_timeout = 1min;
+// A running process closes its period at its first sample of a verified clock.
+constexpr Duration period_close_timeout = 10s;
 constexpr int max_period_count = 256;
 // Far below the largest request that etcd accepts.
 constexpr size_t max_record_size = 256 * kibibyte;
@@ -58,6 +60,27 @@ bool explains_timestamp(const ClockErrorPeriod& period, WallTime timestamp, Wall
   return period.is_closed() && timestamp <= WallTime(Duration(period.last_time_ns())) &&
          (timestamp >= first_time || repeats_earlier_times) &&
          first_time + Duration(period.min_error_ns()) <= time + max_clock_error;
+}
+
+// Waits, for at most period_close_timeout, until no open period of an unverified start can contain
+// timestamp. Only the closed period shows whether its clock was wrong, and explains timestamp.
+Task<> wait_for_containing_periods(MetaStore& meta, WallTime timestamp) {
+  const auto may_contain_timestamp = [&](const ClockErrorPeriod& period) {
+    return !period.is_closed() && period.begins_at_start() &&
+           timestamp >= WallTime(Duration(period.first_time_ns())) &&
+           timestamp <= WallTime(Duration(period.last_time_ns())) + period_close_timeout;
+  };
+  Runtime& runtime = Runtime::get_current();
+  const MonotonicTime deadline = runtime.get_monotonic_time() + period_close_timeout;
+  for (; runtime.get_monotonic_time() < deadline; co_await sleep_for(etcd_retry_delay)) {
+    const Result<ClockErrorRecord> record = co_await read_clock_errors(meta);
+    if (record.ok() && std::ranges::none_of(record->periods(), may_contain_timestamp)) co_return;
+  }
+}
+
+Task<> run_in_sequence(Task<> first, Task<> second) {
+  co_await first;
+  co_await second;
 }
 
 }  // namespace
@@ -114,12 +137,17 @@ void ClockErrorRecorder::record_repeated_times(WallTime first_time, WallTime las
   period.set_last_time_ns(period.first_time_ns());
   period.set_min_error_ns((first_time - last_time).count());
   period.set_is_closed(true);
-  record_updates_.spawn(update_record([=](ClockErrorRecord& record) {
+  Task<> update = update_record([=](ClockErrorRecord& record) {
     const auto is_explanation = [&](const ClockErrorPeriod& other) {
       return wrong_timestamp && explains_timestamp(other, *wrong_timestamp, first_time);
     };
     if (std::ranges::none_of(record.periods(), is_explanation)) replace_period(record, period);
-  }));
+  });
+  if (wrong_timestamp) {
+    update =
+        run_in_sequence(wait_for_containing_periods(meta_, *wrong_timestamp), std::move(update));
+  }
+  record_updates_.spawn(std::move(update));
 }
 
 void ClockErrorRecorder::delete_witnessed_periods(uint64_t process_id, Duration right_offset) {

@@ -409,6 +409,23 @@ TEST(WrongClockTest, StartOnTwoClocksThatAreBehindLeavesEarlierTimesExact) {
   }
 }
 
+TEST(WrongClockTest, ResizeOnTwoWrongClocksCausesNoRefusalForOtherDisks) {
+  WrongClockCluster cluster;
+  admin::Change creation, resize;
+  admin::NewDisk& disk = *creation.mutable_create_disks()->add_disks();
+  disk.set_name("b");
+  disk.set_size_bytes(mebibyte);
+  ASSERT_OK(cluster.run(cluster.apply_change(creation)));
+  cluster.stop_all_nodes();
+  cluster.step_clocks({1, 2}, 1h);
+  cluster.start_nodes({0, 1, 2});
+  resize.mutable_resize()->set_name("b");
+  resize.mutable_resize()->set_size_bytes(2 * mebibyte);
+  ASSERT_OK(cluster.run(cluster.apply_change(resize)));
+  cluster.start_nodes({3, 4});
+  EXPECT_OK(cluster.check_resolution(cluster.write_twice()));
+}
+
 TEST(WrongClockTest, DiskThatIsWrittenOnTwoWrongClocksKeepsTheTimesBeforeTheOutage) {
   expect_known_failure("is ambiguous", [] {
     WrongClockCluster cluster;
