@@ -9,7 +9,7 @@ While most nodes have been that slow in the last minute, a late put to one of th
 A retry resends only the objects that lack copies. A command keeps waiting after a failed fold while the next one stores blocks. The same scenario now folds in 67 to 103 s.
 A clone then still failed, because a collection cycle had begun during the fold and the time for retries had passed. That conflict is now always retried once.
 
-**Limits.** With 8 MiB at 3 Mbit/s the fold took 170 s, and the commands failed after 60 s, since an attempt failed while the timeouts were still growing. A fold that spans a whole collection cycle loses its blocks to it, and puts them again; the commands that await it can then fail, and work when repeated.
+**Limits.** With 8 MiB at 3 Mbit/s the fold took 170 s, and the commands failed after 60 s, since an attempt failed while the timeouts were still growing. A fold that loses its blocks to a collection cycle [is repeated](bug-cycle-fails-slow-fold.md).
 
 **Rejected.** A smaller window of puts: it is at its minimum already, and does not help a slow device.
 

@@ -1,8 +1,8 @@
 #include "disk/disk_cluster.h"
 
+#include "disk/delayed_store_client.h"
 #include "gc/gc_service.h"
 #include "log/log_node.h"
-#include "store/client/store_client.h"
 #include "store/placement/store_controller.h"
 
 namespace varve::disk {
@@ -40,7 +40,7 @@ Task<Status> DiskCluster::start_roles(SimulatedNode& node) {
   VARVE_CO_ASSIGN_OR_RETURN(auto opened,
                             co_await store::StoreNode::open(context, server, store_options));
   store::StoreNode& store_node = node.adopt_object(std::move(opened));
-  auto& store = node.create_object<store::StoreClient>(
+  auto& store = node.create_object<DelayedStoreClient>(
       context, node.create_object<store::ObjectCache>(cache_bytes_));
   node.create_object<gc::GcService>(context, server, store, store_node);
 

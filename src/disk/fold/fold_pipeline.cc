@@ -225,7 +225,13 @@ std::vector<FoldPipeline::DiskFold> FoldPipeline::select_disks(const FoldCut& cu
 
 Task<Status> FoldPipeline::fold_once() {
   VARVE_CO_RETURN_IF_ERROR(co_await select_skipped_disks(stream_, last_error_.ok()));
+  const GcEpoch previous_epoch = stream_.retained_epoch;
   Status status = co_await try_fold(FoldScope::everything);
+  // A cycle can sweep the objects of a slow put or retention. That must not fail the commands that
+  // await this fold.
+  if (absl::IsNotFound(status) && stream_.retained_epoch != previous_epoch) {
+    status = co_await try_fold(FoldScope::everything);
+  }
   if (absl::IsResourceExhausted(status)) status = co_await try_fold(FoldScope::entries_and_expiry);
   // Expiry must not wait for entries that fit only once it has freed space.
   if (absl::IsResourceExhausted(status)) (co_await try_fold(FoldScope::expiry)).IgnoreError();

@@ -1,3 +1,4 @@
+#include "disk/delayed_store_client.h"
 #include "disk/disk_cluster.h"
 #include "meta/gc_epoch.h"
 #include "runtime/combinators.h"
@@ -67,6 +68,37 @@ TEST(SlowFoldTest, FoldCompletesAlthoughItsPutsTakeOverFiveSeconds) {
   const DiskServerStatus status =
       cluster.run(cluster.get_node(0).call(cluster.get_service(0).get_status()));
   EXPECT_EQ(status.unfolded_bytes, 0) << testing::PrintToString(status.wait_reasons);
+}
+
+// A whole collection cycle runs between the arrival of a put's objects and the end of that put.
+void check_fold_beside_cycle(store::ObjectClass object_class) {
+  DiskCluster cluster(1, {.max_fold_delay = 1h});
+  ASSERT_OK(cluster.create_disk("a"));
+  const TestClient client = cluster.attach(0, "a").value();
+  ASSERT_OK(cluster.write_text(client, "first"));
+  auto& store = dynamic_cast<DelayedStoreClient&>(cluster.get_store(0));
+  store.delay_next_put(object_class, 35s);
+  std::optional<Result<SequenceNumber>> result;
+  Condition has_result;
+  TaskGroup tasks;
+  tasks.spawn(store_result(
+      cluster.get_node(4).call(cluster.get_admin().resize_disk("a", 2 * test_disk_size)), result,
+      has_result));
+  cluster.run_for(1s);
+  ASSERT_OK(cluster.collect_garbage());
+  ASSERT_FALSE(result);
+  cluster.run_for(1min);
+  ASSERT_TRUE(result);
+  EXPECT_OK(*result);
+  EXPECT_OK(cluster.check_contents(0, "a", "first"));
+}
+
+TEST(SlowFoldTest, CommandOutlastsAPutOfBlocksThatSpansACollectionCycle) {
+  check_fold_beside_cycle(store::ObjectClass::block);
+}
+
+TEST(SlowFoldTest, CommandOutlastsAPutOfMetadataThatSpansACollectionCycle) {
+  check_fold_beside_cycle(store::ObjectClass::metadata);
 }
 
 TEST(SlowFoldTest, CommandFailsIfItsFoldMakesNoProgress) {
