@@ -82,11 +82,13 @@ Task<std::vector<FragmentClient::KnownCopies>> FragmentClient::find_copies(
     for (bool has_full_request = false; next_index < hashes.size() && !has_full_request;
          ++next_index) {
       const Hash& hash = hashes[next_index];
-      // All writers ask the same owner, so that they see each other's claims.
-      const auto& owners = table.get_entry(hash).owners;
+      // All writers ask the same owner, so that they see each other's claims. A full one lacks the
+      // new locators, and the probe of an obsolete one would keep its stripe for another cycle.
       const auto* owner =
-          std::ranges::find_if(owners, [&](NodeId id) { return writable_ids.contains(id); });
-      if (owner == owners.end()) continue;
+          std::ranges::min_element(table.get_entry(hash).owners, {}, [&](NodeId id) {
+            return std::pair(!writable_ids.contains(id), placement_.is_node_full(id));
+          });
+      if (!writable_ids.contains(*owner)) continue;
       std::vector<Hash>& node_hashes = hashes_by_node[*owner];
       node_hashes.push_back(hash);
       results_by_node[*owner].push_back(&copies[next_index]);
