@@ -23,5 +23,5 @@ Rejected:
 
 **Cost.** A new etcd key and an optional field of the report. Nodes of an older release neither count nor are refused. The third empty node, with all its roles, stays down until the operator acts.
 A node that is being refilled asks all stores for their reports every 0.2 to 30 s, which prolongs `degraded` by as much. Not measured.
-A node with several directories does not count if its first start on a replaced one ends between opening the store and that write to etcd.
+A node with several directories [keeps a flag](bug-refill-guard-misses-interrupted-start.md) until that write to etcd.
 Three directories that were confirmed, or refilled in turn, hold the cluster's data like any others, and discarding them together is a loss of three nodes.

@@ -98,5 +98,42 @@ TEST_F(RefillGuardTest, AddedDirectoriesNeedNoConfirmationButReplacedOnesDo) {
   EXPECT_OK(restart_node(ids_[2]));
 }
 
+TEST_F(RefillGuardTest, ReplacedDirectoryCountsAfterAStartThatOnlyOpenedTheStore) {
+  LocalStoreOptions& options = get_cluster_options().node.local_store;
+  for (const NodeId id : ids_) get_store_host(id).kill();
+  options.directories.emplace_back("/data/added");
+  ASSERT_OK(run(start_stopped_nodes()));
+  ASSERT_OK(check_repair(objects_));
+
+  for (const NodeId id : ids_) get_store_host(id).kill();
+  options.directories.back() = "/data/replacement";
+  ASSERT_OK(restart_node(ids_[0]));
+  ASSERT_OK(restart_node(ids_[1]));
+  simulator::SimulatedRuntime& runtime = get_store_host(ids_[2]).get_runtime();
+  const auto open_store = [&]() -> Task<> {
+    EXPECT_OK(co_await LocalStore::open(runtime, options));
+  };
+  runtime.spawn(open_store());
+  run_for(1s);
+  get_store_host(ids_[2]).kill();
+  expect_refusal(ids_[2]);
+  options.directories.back() = "/data/added";
+  ASSERT_OK(run(start_stopped_nodes()));
+  EXPECT_OK(check_repair(objects_));
+}
+
+TEST_F(RefillGuardTest, DirectoryThatIsAddedToSeveralNeedsNoConfirmationAfterAReplacement) {
+  std::vector<std::string>& directories = get_cluster_options().node.local_store.directories;
+  directories.emplace_back("/data/second");
+  for (const NodeId id : ids_) {
+    ASSERT_OK(wipe_and_restart_node(id));
+    ASSERT_OK(wait_until_repaired());
+  }
+  for (const NodeId id : ids_) get_store_host(id).kill();
+  directories.emplace_back("/data/third");
+  ASSERT_OK(run(start_stopped_nodes()));
+  EXPECT_OK(check_repair(objects_));
+}
+
 }  // namespace
 }  // namespace varve::store

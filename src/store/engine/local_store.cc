@@ -585,6 +585,10 @@ bool LocalStore::has_replaced_directory() const {
   return components_->files.has_replaced_directory();
 }
 
+Task<Status> LocalStore::clear_replacement_flag() {
+  return components_->files.clear_replacement_flag();
+}
+
 StoreId LocalStore::get_store_id() const { return components_->files.get_store_id(); }
 
 void LocalStore::skip_to_pack(PackId pack_id) { components_->writer.skip_to_pack(pack_id); }

@@ -119,7 +119,9 @@ class LocalStore {
   // Compare before the first put.
   StoreId get_store_id() const;
   WriteMark get_write_mark() const;
-  bool has_replaced_directory() const;  // As in StoreFiles.
+  // As in StoreFiles.
+  bool has_replaced_directory() const;
+  Task<Status> clear_replacement_flag();
   // Also false if the pack of write_mark is truncated and a newer one exists.
   bool has_reached_write_mark(WriteMark write_mark) const;
   // No pack that is created later has a lower id. Call it before the first put.

@@ -65,8 +65,8 @@ uint64_t select_first_pack_number(uint64_t highest_number,
 }
 
 std::string format_file_name(FileKind kind, uint64_t number) {
-  constexpr std::array prefixes{"identity", "ballast", "temporary", "manifest", "table",
-                                "run",      "pack",    "journal",   "marks",    "list"};
+  constexpr std::array prefixes{"identity", "ballast", "temporary", "manifest", "table",      "run",
+                                "pack",     "journal", "marks",     "list",     "replacement"};
   return fmt::format("{}-{:010}", prefixes.at(get_value(kind)), number);
 }
 
@@ -113,7 +113,9 @@ Task<Status> StoreFiles::open() {
     // A killed process may have left entries that are visible and not durable.
     VARVE_CO_RETURN_IF_ERROR(co_await file_system_.sync_directory(directory));
   }
-  VARVE_CO_ASSIGN_OR_RETURN(store_id_, co_await load_identity());
+  std::vector<size_t> empty_indexes;
+  VARVE_CO_ASSIGN_OR_RETURN(store_id_, co_await load_identity(empty_indexes));
+  VARVE_CO_RETURN_IF_ERROR(co_await synchronize_replacement_flag(empty_indexes));
   const bool is_new = store_id_ == StoreId{};
   if (is_new) store_id_ = StoreId{Runtime::get_current().get_random() | 1};
   std::vector<uint64_t> directory_numbers(space_.size());
@@ -165,12 +167,12 @@ Task<Status> StoreFiles::open() {
   co_return co_await refresh_space();
 }
 
-Task<Result<StoreId>> StoreFiles::load_identity() {
+Task<Result<StoreId>> StoreFiles::load_identity(std::vector<size_t>& empty_indexes) {
   std::vector<StoreId> store_ids;
-  uint64_t empty_count = 0, former_count = 1;
+  uint64_t former_count = 1;
   for (size_t index = 0; index < space_.size(); ++index) {
     const Result<Buffer> payload = co_await load_envelope(FileKind::identity, 0, index);
-    if (absl::IsNotFound(payload.status())) ++empty_count;
+    if (absl::IsNotFound(payload.status())) empty_indexes.push_back(index);
     if (absl::IsNotFound(payload.status()) || absl::IsDataLoss(payload.status())) continue;
     VARVE_CO_RETURN_IF_ERROR(payload.status());
     const Identity identity = decode_identity(*payload);
@@ -178,11 +180,35 @@ Task<Result<StoreId>> StoreFiles::load_identity() {
     if (identity.directory_count == space_.size()) store_ids.push_back(identity.store_id);
     former_count = std::max(former_count, identity.directory_count);
   }
-  has_replaced_directory_ = empty_count > 0 && space_.size() - empty_count < former_count;
+  if (space_.size() - empty_indexes.size() >= former_count) empty_indexes.clear();
   const bool is_shared =
       !store_ids.empty() &&
       std::cmp_equal(std::ranges::count(store_ids, store_ids.front()), space_.size());
   co_return is_shared ? store_ids.front() : StoreId{};
+}
+
+// The flag precedes the new identities, after which a replaced directory looks like the others.
+Task<Status> StoreFiles::synchronize_replacement_flag(std::span<const size_t> empty_indexes) {
+  has_replaced_directory_ = !empty_indexes.empty();
+  if (space_.size() == 1) co_return Status();  // Its object count shows that it is empty.
+  for (const size_t index : empty_indexes) {
+    VARVE_CO_RETURN_IF_ERROR(co_await remove_files(FileKind::temporary, index));
+    VARVE_CO_RETURN_IF_ERROR(co_await save_envelope(FileKind::replacement, 0, Buffer(), index));
+  }
+  for (size_t index = 0; index < space_.size(); ++index) {
+    VARVE_CO_ASSIGN_OR_RETURN(const auto numbers,
+                              co_await list_directory(FileKind::replacement, index));
+    has_replaced_directory_ |= !numbers.empty();
+  }
+  co_return Status();
+}
+
+Task<Status> StoreFiles::clear_replacement_flag() {
+  if (!std::exchange(has_replaced_directory_, false) || space_.size() == 1) co_return Status();
+  for (size_t index = 0; index < space_.size(); ++index) {
+    VARVE_CO_RETURN_IF_ERROR(co_await remove_files(FileKind::replacement, index));
+  }
+  co_return Status();
 }
 
 std::string StoreFiles::get_path(FileKind kind, uint64_t number, size_t directory_index) const {

@@ -22,7 +22,8 @@ enum class FileKind : uint32_t {
   pack,
   journal,
   marks,
-  pack_list
+  pack_list,
+  replacement
 };
 
 // Wraps the contents of an identity, manifest or table file in a versioned, checksummed envelope,
@@ -48,7 +49,9 @@ class StoreFiles {
   Task<Status> open();
   StoreId get_store_id() const { return store_id_; }
   // True if open has found a directory without an identity, unless it was added to a complete set.
+  // With several directories, it stays true in later processes until clear_replacement_flag.
   bool has_replaced_directory() const { return has_replaced_directory_; }
+  Task<Status> clear_replacement_flag();
   // No new pack has a lower id.
   PackId get_first_pack_id() const { return static_cast<PackId>(first_pack_number_); }
   // Maps the number of each file of kind to the index of its directory.
@@ -94,7 +97,9 @@ class StoreFiles {
   Task<Status> remove_files(FileKind kind, size_t directory_index);
   Task<Result<Buffer>> read_file(std::string path, uint64_t max_size);
   // Returns StoreId{} unless all directories have the same identity.
-  Task<Result<StoreId>> load_identity();
+  // Appends the index of each directory without an identity to empty_indexes, if they replace any.
+  Task<Result<StoreId>> load_identity(std::vector<size_t>& empty_indexes);
+  Task<Status> synchronize_replacement_flag(std::span<const size_t> empty_indexes);
   Task<Status> write_and_rename(FileKind kind, uint64_t number, Buffer envelope,
                                 size_t directory_index, uint64_t temporary_number);
 

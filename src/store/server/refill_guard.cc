@@ -56,6 +56,8 @@ Task<Status> RefillGuard::admit_store(meta::KeyValue entry, bool has_other_store
     }
     entry = result.current_values.front();
   }
+  // A failed device is reported elsewhere, and a flag that remains only errs towards a refusal.
+  (co_await store_.clear_replacement_flag()).IgnoreError();
   if (is_refilling_) tasks_.spawn(record_end_of_refill());
   co_return Status();
 }
