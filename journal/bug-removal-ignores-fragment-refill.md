@@ -16,5 +16,17 @@ Rejected: counting every member that has not compared, which needs `--force` for
 **Cost.** Two optional fields of the report. Nodes of an older release send neither.
 A member that has restored everything while another is down counts until that one returns or is lost. Not measured.
 
-**Still open.** A member that was rolled back, or replaces a removed one, knows only in memory that it lacks fragments. If it restarts while the third node is down, the stripes look like unfinished ones, and the removal is accepted
-(`StoppedMemberIsNeededAfterTwoRolledBackOnesHaveRestarted`, expected to fail). Counting every undecodable stripe would ask for `--force` after one crash during a put. What is left to try is a record of such repairs in etcd, like that of empty nodes.
+## After a restart of the two
+
+**Found by** the model that made the fix above, in the simulator. If both members restarted while the third node was down, the removal was accepted.
+
+**Cause.** A member knew only in memory that it lacked fragments, and with the third node down their stripes look like unfinished ones.
+
+**Fix.** The node publishes those groups with its write mark, and its next process starts with them. A start that reports a loss of unknown extent lists all its groups, in the same write.
+
+Rejected: counting every member that has not compared since its start, or every undecodable stripe. The first needs `--force` for one dead node after any restart of two others, and the second after one crash during a put.
+
+**Test.** `StoppedMemberIsNeededAfterTwoRolledBackOnesHaveRestarted` and `ReplacedMemberIsNeededAfterTwoRolledBackOnesHaveRestartedTwice`.
+
+**Cost.** An optional field of `WriteMarkRecord`, which is written up to once per publish interval during a repair. Not measured. A node that crashes within that interval after its repair counts until it has compared again.
+A rollback that leaves the store at its published write mark is not a reported loss, so it counts only once a comparison has found a fragment missing.

@@ -11,7 +11,6 @@ The [README](../README.md#known-issues) lists each with its test. Search this di
 | A node that is added and removed between two attempts to reconnect takes the writer's fence | [a timer](bug-new-node-takes-writer-attachment.md), which would narrow it further |
 | An idle QEMU in another network namespace escapes its fence | [keeping the gateway's end of the lost connection](bug-other-network-namespace-escapes-fence.md) |
 | Three short store rollbacks at the health `ok` | [checking only the recent references](bug-three-store-rollbacks.md) |
-| A removal after two repairing members have restarted | [recording their repair in etcd](bug-removal-ignores-fragment-refill.md) |
 
 The entries of the others argue that no fix exists: reconnecting direct and TCP clients, `accept-loss`, three short log rollbacks, a truncated raw image, and a paused 0.1.0 binary.
 

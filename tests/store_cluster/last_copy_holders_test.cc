@@ -5,7 +5,6 @@
 #include "store/placement/partition_inventory.h"
 #include "store/placement/table_update.h"
 #include "store_cluster/stripe_cluster.h"
-#include "support/known_failure.h"
 #include "support/status_matchers.h"
 
 namespace varve::store {
@@ -169,22 +168,27 @@ void stop_third_member_beside_two_refills(StripeCluster& cluster, bool is_rolled
   ASSERT_FALSE(cluster.read_and_compare(blocks).ok());
 }
 
+void check_third_member_is_needed_until_it_returns(StripeCluster& cluster,
+                                                   const StoreCluster::Objects& blocks, NodeId id) {
+  EXPECT_TRUE(cluster.read_status().last_copy_holders.contains(id));
+  cluster.set_node_state(id, meta::NODE_STATE_LOST);
+  cluster.run_for(2min);
+  EXPECT_TRUE(cluster.read_status().last_copy_holders.contains(id));
+
+  cluster.set_node_state(id, meta::NODE_STATE_UP);
+  ASSERT_OK(cluster.restart_node(id));
+  cluster.run_for(3min);
+  EXPECT_OK(cluster.read_and_compare(blocks));
+  EXPECT_TRUE(cluster.read_status().last_copy_holders.empty());
+}
+
 void check_third_member_beside_two_refills(size_t node_count, bool is_rolled_back) {
   StripeCluster cluster({.store_node_count = node_count});
   StoreCluster::Objects blocks;
   std::vector<NodeId> members;
   ASSERT_NO_FATAL_FAILURE(
       stop_third_member_beside_two_refills(cluster, is_rolled_back, blocks, members));
-  EXPECT_TRUE(cluster.read_status().last_copy_holders.contains(members[2]));
-  cluster.set_node_state(members[2], meta::NODE_STATE_LOST);
-  cluster.run_for(2min);
-  EXPECT_TRUE(cluster.read_status().last_copy_holders.contains(members[2]));
-
-  cluster.set_node_state(members[2], meta::NODE_STATE_UP);
-  ASSERT_OK(cluster.restart_node(members[2]));
-  cluster.run_for(3min);
-  EXPECT_OK(cluster.read_and_compare(blocks));
-  EXPECT_TRUE(cluster.read_status().last_copy_holders.empty());
+  check_third_member_is_needed_until_it_returns(cluster, blocks, members[2]);
 }
 
 TEST(LastCopyHoldersTest, StoppedMemberIsNeededWhileTwoEmptyOnesRestoreTheirFragments) {
@@ -203,11 +207,71 @@ TEST(LastCopyHoldersTest, StoppedMemberIsNeededAfterTwoRolledBackOnesHaveRestart
       stop_third_member_beside_two_refills(cluster, /*is_rolled_back=*/true, blocks, members));
   for (const NodeId id : {members[0], members[1]}) ASSERT_OK(cluster.restart_node(id));
   cluster.run_for(30s);
-  expect_known_failure("is not protected", [&] {
-    return cluster.read_status().last_copy_holders.contains(members[2])
-               ? Status()
-               : absl::DataLossError("the stopped member is not protected");
-  });
+  check_third_member_is_needed_until_it_returns(cluster, blocks, members[2]);
+}
+
+TEST(LastCopyHoldersTest, ReplacedMemberIsNeededAfterTwoRolledBackOnesHaveRestartedTwice) {
+  StripeCluster cluster({.store_node_count = 8});
+  StoreCluster::Objects blocks;
+  std::vector<NodeId> members;
+  ASSERT_NO_FATAL_FAILURE(
+      stop_third_member_beside_two_refills(cluster, /*is_rolled_back=*/true, blocks, members));
+  for (int count = 0; count < 2; ++count) {
+    for (const NodeId id : {members[0], members[1]}) ASSERT_OK(cluster.restart_node(id));
+  }
+  cluster.run_for(30s);
+  check_third_member_is_needed_until_it_returns(cluster, blocks, members[2]);
+}
+
+void check_third_member_beside_two_replacements(bool restarts_new_nodes) {
+  StripeCluster cluster;
+  const auto blocks = cluster.create_objects(200);
+  ASSERT_OK(cluster.put(blocks));
+  const std::vector<NodeId> members = cluster.get_members(blocks.front());
+  // No node can replace the two in the group.
+  for (const NodeId id : {members[0], members[1]}) {
+    cluster.remove_node(id);
+    cluster.run_for(1min);
+  }
+  cluster.get_store_host(members[2]).kill();
+  const std::array new_ids{cluster.add_node().get_id(), cluster.add_node().get_id()};
+  // The table then assigns the groups to nodes that are down.
+  if (restarts_new_nodes) cluster.run_for(10s);
+  for (const NodeId id : new_ids) ASSERT_OK(cluster.restart_node(id));
+  cluster.run_for(30s);
+  for (const NodeId id : new_ids) {
+    if (restarts_new_nodes) ASSERT_OK(cluster.restart_node(id));
+  }
+  cluster.run_for(30s);
+  ASSERT_FALSE(cluster.read_and_compare(blocks).ok());
+  check_third_member_is_needed_until_it_returns(cluster, blocks, members[2]);
+}
+
+TEST(LastCopyHoldersTest, StoppedMemberIsNeededAfterNewNodesHaveReplacedTwoRemovedOnes) {
+  check_third_member_beside_two_replacements(/*restarts_new_nodes=*/false);
+}
+
+TEST(LastCopyHoldersTest, StoppedMemberIsNeededAfterTwoReplacementsHaveRestarted) {
+  check_third_member_beside_two_replacements(/*restarts_new_nodes=*/true);
+}
+
+TEST(LastCopyHoldersTest, TwoStoppedMembersAreNotNeededAfterRepairedOnesHaveRestarted) {
+  StripeCluster cluster;
+  const auto blocks = cluster.create_objects(200);
+  ASSERT_OK(cluster.put(blocks));
+  const std::vector<NodeId> members = cluster.get_members(blocks.front());
+  for (const NodeId id : {members[0], members[1]}) {
+    ASSERT_OK(cluster.wipe_and_restart_node(id));
+    ASSERT_OK(cluster.wait_until_repaired());
+  }
+  cluster.run_for(5s);
+  for (const NodeId id : members) cluster.get_store_host(id).kill();
+  for (const NodeId id : std::span(members).first(members.size() - 2)) {
+    ASSERT_OK(cluster.restart_node(id));
+  }
+  cluster.run_for(30s);
+  const std::set<NodeId> needed_ids = cluster.read_status().last_copy_holders;
+  for (const NodeId id : std::span(members).last(2)) EXPECT_FALSE(needed_ids.contains(id));
 }
 
 }  // namespace

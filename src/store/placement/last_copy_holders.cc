@@ -13,7 +13,7 @@ struct StoreHolder {
   bool has_pending_stripes = false;
   // An owner has an entry even if its published inventory lacks one.
   PartitionInventory inventory;
-  TableVersion stripe_table_version{};
+  TableVersion stripe_table_version{}, repaired_loss_version{};
   std::set<GroupIndex> incomplete_groups, pending_groups, lacking_groups, undecodable_groups;
 };
 
@@ -39,6 +39,7 @@ Result<StoreHolder> parse_holder(const PartitionTable& table, NodeId id,
   }
   const StripeReport& stripes = node.report.stripes();
   holder.stripe_table_version = TableVersion{stripes.table_version()};
+  holder.repaired_loss_version = TableVersion{stripes.repaired_loss_version()};
   holder.incomplete_groups = {stripes.incomplete_groups().begin(),
                               stripes.incomplete_groups().end()};
   holder.lacking_groups = {stripes.lacking_groups().begin(), stripes.lacking_groups().end()};
@@ -59,11 +60,13 @@ Result<StoreHolder> parse_holder(const PartitionTable& table, NodeId id,
 std::vector<PartitionLosses> count_partition_losses(const PartitionTable& table,
                                                     std::span<const StoreHolder> holders) {
   std::vector<PartitionLosses> all_losses(partition_count);
-  // Stripe repair can outlast the repair of the partitions, which alone record the loss.
-  const bool has_incomplete_group = std::ranges::any_of(
-      holders, [](const StoreHolder& holder) { return !holder.incomplete_groups.empty(); });
-  const TableVersion last_loss_version =
-      std::ranges::max(table.entries, {}, &PartitionEntry::loss_version).loss_version;
+  const TableVersion last_loss_version = table.get_last_loss_version();
+  // Stripe repair can outlast the repair of the partitions, which alone record the loss. A mere
+  // restart after that repair also leaves groups incomplete while a member is down.
+  const bool has_incomplete_group = std::ranges::any_of(holders, [&](const StoreHolder& holder) {
+    return !holder.incomplete_groups.empty() &&
+           (holder.repaired_loss_version < last_loss_version || !holder.lacking_groups.empty());
+  });
   for (const StoreHolder& holder : holders) {
     for (const auto& [partition, state] : holder.inventory) {
       const PartitionEntry& entry = table.entries[partition];

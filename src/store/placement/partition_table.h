@@ -93,6 +93,11 @@ struct PartitionTable {
 
   const PartitionEntry& get_entry(const Hash& hash) const { return entries[get_partition(hash)]; }
 
+  // Zero if no node has ever lost data or been lost.
+  TableVersion get_last_loss_version() const {
+    return std::ranges::max(entries, {}, &PartitionEntry::loss_version).loss_version;
+  }
+
   // Returns kUnavailable if this table has no such group or index.
   Result<const StripeGroup*> find_group(const FragmentId& id) const;
   // True if a member has left or is draining, or the group exceeds_domain_limit, so that the

@@ -5,6 +5,7 @@
 #include "base/safety_rule.h"
 #include "meta/gc_epoch.h"
 #include "meta/transactions.h"
+#include "store/stripe/stripe_repairer.h"
 
 namespace varve::store {
 
@@ -45,13 +46,21 @@ InventoryPublisher::InventoryPublisher(meta::NodeContext context, LocalStore& st
       mark_key_(fmt::format("store/marks/{}", get_value(context.node_id))),
       full_key_(fmt::format("{}{}", full_node_key_prefix, get_value(context.node_id))) {}
 
-Task<Result<meta::Revision>> InventoryPublisher::start(RefillGuard& refill_guard) {
+Task<Result<meta::Revision>> InventoryPublisher::start(RefillGuard& refill_guard,
+                                                       StripeRepairer& stripe_repairer) {
+  stripe_repairer_ = &stripe_repairer;
   Status status;
   while (absl::IsUnavailable(status = co_await load_records(refill_guard))) {
     co_await sleep_for(etcd_retry_delay);
   }
   if (!status.ok()) co_return status;
   observe_store();
+  // While another member is down, no comparison can tell lost fragments from unfinished stripes.
+  if (damaged_partitions_.all() && !inventory_.empty()) {
+    for (GroupIndex index = 0; index < placement_.get_table()->groups.size(); ++index) {
+      stripe_repairer.add_lacking_group(index);
+    }
+  }
   std::optional<meta::Revision> revision;
   while (!(revision = co_await publish_records())) co_await sleep_for(conflict_retry_delay);
   has_started_ = true;
@@ -80,6 +89,8 @@ Task<Status> InventoryPublisher::load_records(RefillGuard& refill_guard) {
   const bool has_same_id = StoreId{mark.value.store_id()} == store_.get_store_id();
   VARVE_CO_RETURN_IF_ERROR(
       co_await refill_guard.admit_store(entries[4], !has_same_id && !inventory_.empty()));
+  for (const auto index : mark.value.lacking_groups()) stripe_repairer_->add_lacking_group(index);
+  stripe_repairer_->set_repaired_loss_version(TableVersion{mark.value.repaired_loss_version()});
   if (mark.exists()) store_.skip_to_pack(select_next_pack_id(mark.value, has_same_id));
   if (lacks_token && has_same_id) store_.distrust_put_marks(put_mark_epoch);
   // Repair requests must carry an epoch at least as new as any that this node has marked for.
@@ -198,6 +209,10 @@ void InventoryPublisher::observe_store() {
   }
   if (had_pending_stripes_ != (inventory_.empty() && has_pending_stripes_())) {
     has_inventory_changed_ = true;
+    request_publication();
+  }
+  if (publishing_lacking_groups_ != stripe_repairer_->list_lacking_groups() ||
+      publishing_repaired_loss_version_ != stripe_repairer_->get_repaired_loss_version()) {
     request_publication();
   }
   if (!has_failed_device_ && !store_.get_device_status().ok()) {
@@ -357,6 +372,8 @@ meta::Transaction InventoryPublisher::create_transaction(const PartitionTable& t
   mark.set_pack_list_token(get_value(token));
   mark.set_next_pack_id(get_value(store_.get_next_pack_id()));
   mark.set_comparison_start(get_value(comparison_start_));
+  for (const GroupIndex index : publishing_lacking_groups_) mark.add_lacking_groups(index);
+  mark.set_repaired_loss_version(get_value(publishing_repaired_loss_version_));
   transaction.put(mark_key_, revisions_[mark_key_], mark.SerializeAsString());
   const meta::Revision full_revision = revisions_[full_key_];
   if (is_full_ && full_revision == meta::Revision{}) transaction.put(full_key_, full_revision, "1");
@@ -382,6 +399,8 @@ Task<std::optional<meta::Revision>> InventoryPublisher::publish_records() {
   unconfirmed_damage_ = std::exchange(damaged_partitions_, {});
   const bool includes_inventory = std::exchange(has_inventory_changed_, false);
   if (includes_inventory) had_pending_stripes_ = inventory_.empty() && has_pending_stripes_();
+  publishing_lacking_groups_ = stripe_repairer_->list_lacking_groups();
+  publishing_repaired_loss_version_ = stripe_repairer_->get_repaired_loss_version();
   const PartitionSet published_partitions = get_held_partition_set();
   const uint64_t loss_count = reported_loss_count_;
   const meta::Transaction transaction = create_transaction(table, includes_inventory, token);

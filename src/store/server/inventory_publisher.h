@@ -12,8 +12,10 @@
 
 namespace varve::store {
 
+class StripeRepairer;
+
 // Keeps etcd informed of which partitions a store node holds, of its losses and restarts, of its
-// write mark and of whether it is full.
+// write mark, of the groups in which it lacks fragments and of whether it is full.
 // Invariant: a node acknowledges a copy only in a partition that its record in etcd lists, so the
 // record tells what must be repaired when the node is lost, even if it was only a fallback node.
 // Thread: owned by one event loop.
@@ -23,8 +25,9 @@ class InventoryPublisher {
                      const StoreNodeOptions& options, std::function<bool()> has_pending_stripes);
 
   // Compares the store with what the previous process published, and publishes the outcome.
-  // Returns the revision of that write, or the refusal of refill_guard.
-  Task<Result<meta::Revision>> start(RefillGuard& refill_guard);
+  // Returns the revision of that write, or the refusal of refill_guard. stripe_repairer, which must
+  // not have started, receives the groups in which the store lacks fragments.
+  Task<Result<meta::Revision>> start(RefillGuard& refill_guard, StripeRepairer& stripe_repairer);
 
   const PartitionInventory& get_inventory() const { return inventory_; }
   std::vector<PartitionIndex> get_held_partitions() const;
@@ -94,6 +97,7 @@ class InventoryPublisher {
   PlacementView& placement_;
   const StoreNodeOptions& options_;
   const std::function<bool()> has_pending_stripes_;
+  StripeRepairer* stripe_repairer_ = nullptr;  // Set by start.
   const std::string inventory_key_, mark_key_, full_key_;
   PartitionInventory inventory_;
   uint64_t addition_count_ = 0;
@@ -116,6 +120,9 @@ class InventoryPublisher {
   DurableMark publishing_mark_{};  // Of the last attempt, which is repeated until it succeeds.
   DurableMark published_mark_{};
   PackListToken published_token_{};
+  // Of the last attempt.
+  std::vector<GroupIndex> publishing_lacking_groups_;
+  TableVersion publishing_repaired_loss_version_{};
   MonotonicTime publication_time_;
   PutTimestamp comparison_start_{1};  // Of the last attempt.
   PutTimestamp published_comparison_start_{};

@@ -80,8 +80,9 @@ Task<Result<std::unique_ptr<StoreNode>>> StoreNode::open(meta::NodeContext conte
   VARVE_CO_ASSIGN_OR_RETURN(std::unique_ptr<LocalStore> store,
                             co_await LocalStore::open(context.runtime, options.local_store));
   auto components = std::make_unique<Components>(context, std::move(options), std::move(store));
-  VARVE_CO_ASSIGN_OR_RETURN(const meta::Revision start_revision,
-                            co_await components->publisher.start(components->refill_guard));
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const meta::Revision start_revision,
+      co_await components->publisher.start(components->refill_guard, components->stripes.repairer));
   components->start_epoch = static_cast<GcEpoch>(start_revision);
   components->store->enable_collection(components->start_epoch);
   components->service.register_handlers(server);

@@ -47,13 +47,43 @@ void StripeRepairer::start(StoreService& service, rpc::RpcServer& server) {
 void StripeRepairer::invalidate_group(GroupIndex group_index) {
   GroupState& state = states_[group_index];
   state = {.invalidation_count = state.invalidation_count + 1,
-           .lacks_fragments = state.lacks_fragments || state.missing_fragment_count > 0};
+           .lacks_fragments = state.is_lacking(),
+           .is_new_member = state.is_new_member};
 }
 
 void StripeRepairer::observe_losses() {
   if (std::exchange(observed_loss_count_, store_.get_loss_count()) == store_.get_loss_count())
     return;
   for (const auto& [group_index, state] : states_) invalidate_group(group_index);
+}
+
+void StripeRepairer::observe_membership() {
+  const std::shared_ptr<const PartitionTable> table = placement_.get_table();
+  const std::shared_ptr<const PartitionTable> previous = std::exchange(observed_table_, table);
+  if (!previous || previous == table || table->get_last_loss_version() == TableVersion{}) return;
+  const auto get_own_index = [&](const StripeGroup& group) {
+    return std::ranges::find(group.members, context_.node_id) - group.members.begin();
+  };
+  const size_t group_count = std::min(previous->groups.size(), table->groups.size());
+  for (GroupIndex index = 0; index < group_count; ++index) {
+    const StripeGroup& group = table->groups[index];
+    if (!group.has_member(context_.node_id)) continue;
+    if (get_own_index(group) == get_own_index(previous->groups[index])) continue;
+    invalidate_group(index);
+    states_[index].is_new_member = true;
+  }
+}
+
+// This node may have become their member while it was down, or just before.
+Task<> StripeRepairer::treat_empty_groups_as_new() {
+  const std::shared_ptr<const PartitionTable> table = placement_.get_table();
+  if (table->get_last_loss_version() == TableVersion{}) co_return;
+  for (GroupIndex index = 0; index < table->groups.size(); ++index) {
+    if (!table->groups[index].has_member(context_.node_id)) continue;
+    const auto [first_key, last_key] = get_group_range(index);
+    const Result<uint64_t> stored_bytes = co_await store_.sum_fragment_sizes(first_key, last_key);
+    if (stored_bytes.value_or(0) == 0) states_[index].is_new_member = true;
+  }
 }
 
 StripeRepairer::Redundancy StripeRepairer::get_redundancy(const PartitionTable& table,
@@ -91,9 +121,11 @@ std::shared_ptr<const std::vector<FragmentId>> StripeRepairer::find_unrecoverabl
 
 StripeReport StripeRepairer::create_report() {
   observe_losses();
+  observe_membership();
   const PartitionTable& table = *placement_.get_table();
   StripeReport report;
   report.set_table_version(get_value(table.version));
+  report.set_repaired_loss_version(get_value(repaired_loss_version_));
   for (GroupIndex index = 0; index < table.groups.size(); ++index) {
     const Redundancy redundancy = get_redundancy(table, index);
     if (redundancy == Redundancy::incomplete || states_[index].recheck_time) {
@@ -104,13 +136,36 @@ StripeReport StripeRepairer::create_report() {
       report.add_moving_groups(index);
     }
     const GroupState& state = states_[index];
-    if (table.groups[index].has_member(context_.node_id) &&
-        (state.lacks_fragments || state.missing_fragment_count > 0)) {
+    if (!table.groups[index].has_member(context_.node_id)) continue;
+    if (state.is_new_member && !state.unrecoverable_ids) {
+      report.add_lacking_groups(index);
+      report.add_undecodable_groups(index);
+    } else if (state.is_lacking()) {
       report.add_lacking_groups(index);
       if (state.has_unrecoverable_fragments()) report.add_undecodable_groups(index);
     }
   }
   return report;
+}
+
+std::vector<GroupIndex> StripeRepairer::list_lacking_groups() const {
+  const std::vector<StripeGroup>& groups = placement_.get_table()->groups;
+  std::vector<GroupIndex> indexes;
+  for (const auto& [index, state] : states_) {
+    if (state.is_lacking() && index < groups.size() && groups[index].has_member(context_.node_id)) {
+      indexes.push_back(index);
+    }
+  }
+  return indexes;
+}
+
+void StripeRepairer::advance_repaired_loss_version() {
+  const TableVersion version = placement_.get_table()->get_last_loss_version();
+  if (version <= repaired_loss_version_) return;
+  const StripeReport report = create_report();
+  if (report.incomplete_groups().empty() && report.lacking_groups().empty()) {
+    repaired_loss_version_ = version;
+  }
 }
 
 RepairProgress StripeRepairer::estimate_progress() const {
@@ -153,8 +208,11 @@ Task<Status> StripeRepairer::check_group(GroupIndex group_index) {
 }
 
 Task<> StripeRepairer::repair_continuously() {
+  observe_membership();
+  co_await treat_empty_groups_as_new();
   while (true) {
     observe_losses();
+    observe_membership();
     const std::shared_ptr<const PartitionTable> table = placement_.get_table();
     last_progress_time_ = context_.runtime.get_monotonic_time();
     for (const Scope scope : {Scope::critical_stripes, Scope::all_stripes}) {
@@ -163,6 +221,7 @@ Task<> StripeRepairer::repair_continuously() {
           [&](size_t index) { return repair_group(*table, index, scope); });
       if (!status.ok()) spdlog::debug("stripe repair is unfinished: error={}", status);
     }
+    advance_repaired_loss_version();
     if (placement_.get_table() != table) continue;
     co_await placement_.wait_for_change(options_.repair_retry_interval);
   }
@@ -189,8 +248,10 @@ Task<Status> StripeRepairer::repair_group(const PartitionTable& table, GroupInde
       state.recheck_time = context_.runtime.get_monotonic_time() + recheck_interval;
     }
     state.redundancy = redundancy.value_or(Redundancy::incomplete);
+    state.lacks_fragments |= state.is_new_member && state.has_unrecoverable_fragments();
     if (state.redundancy != Redundancy::incomplete) {
       state.missing_fragment_count = 0;
+      state.is_new_member = false;
       const bool has_absent_node =
           unrecoverable.has_failed_node ||
           list_possible_holders(table, context_.membership).size() > table.members.size();

@@ -10,8 +10,8 @@ namespace varve::store {
 
 // Keeps on a store node exactly the fragments that the table assigns to it: it decodes those that
 // the node lacks, and hands off the others. A group is compared with the inventories of all nodes
-// after every start, local loss and change of its members, so nothing about it is kept in etcd, and
-// a rollback needs no detection. Thread: owned by one event loop.
+// after every start, local loss and change of its members, so a rollback needs no detection.
+// Thread: owned by one event loop.
 class StripeRepairer {
  public:
   StripeRepairer(meta::NodeContext context, LocalStore& store, PlacementView& placement,
@@ -25,6 +25,13 @@ class StripeRepairer {
   std::shared_ptr<const std::vector<FragmentId>> find_unrecoverable_fragments(
       GroupIndex group_index);
   StripeReport create_report();
+  // The groups in which this node is a member, and has yet to restore fragments of its own.
+  std::vector<GroupIndex> list_lacking_groups() const;
+  // Makes the group count as lacking until a comparison has ended. Call it before start.
+  void add_lacking_group(GroupIndex group_index) { states_[group_index].lacks_fragments = true; }
+  // See StripeReport.
+  TableVersion get_repaired_loss_version() const { return repaired_loss_version_; }
+  void set_repaired_loss_version(TableVersion version) { repaired_loss_version_ = version; }
   RepairProgress estimate_progress() const;
   // Compares a group that counts as complete, in case a loss has gone unnoticed.
   Task<Status> check_group(GroupIndex group_index);
@@ -50,10 +57,14 @@ class StripeRepairer {
     bool has_unrecoverable_fragments() const {
       return unrecoverable_ids && !unrecoverable_ids->empty();
     }
+    bool is_lacking() const { return lacks_fragments || missing_fragment_count > 0; }
 
     uint64_t invalidation_count = 0;
-    // A comparison has ended with missing fragments. Later ones may be unable to decode them.
+    // Fragments were lost or found missing. Later comparisons may be unable to decode them.
     bool lacks_fragments = false;
+    // This node may replace a lost member, and no comparison has ended since. So an undecodable
+    // stripe without its fragment need not be an unfinished one.
+    bool is_new_member = false;
     TableVersion compared_version{};
     Redundancy redundancy = Redundancy::incomplete;
     bool has_merged_marks = false;
@@ -66,6 +77,9 @@ class StripeRepairer {
   };
 
   void observe_losses();
+  void observe_membership();
+  Task<> treat_empty_groups_as_new();
+  void advance_repaired_loss_version();
   Redundancy get_redundancy(const PartitionTable& table, GroupIndex group_index);
   bool needs_handoff(const PartitionTable& table, GroupIndex group_index);
   Task<> repair_continuously();
@@ -92,6 +106,8 @@ class StripeRepairer {
   FragmentClient fragments_;
   FragmentDecoder decoder_;
   std::map<GroupIndex, GroupState> states_;
+  std::shared_ptr<const PartitionTable> observed_table_;
+  TableVersion repaired_loss_version_{};
   uint64_t observed_loss_count_ = 0;
   uint64_t restored_fragment_count_ = 0;
   uint64_t restored_bytes_ = 0;
