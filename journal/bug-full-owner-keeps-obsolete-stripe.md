@@ -4,10 +4,11 @@
 
 **Symptom.** The fragment of a narrowed stripe stayed on the full node until the second cycle.
 
-**Cause.** The put of the stripe's survivors asked that node for their locators. It had become full before it received the new ones, so the put probed the retired stripe, which marked it as used.
+**Cause.** The same cycle compacted the blocks' new stripe first. That put probed their obsolete stripe, which marked its one fragment as used. It found the obsolete locator in two ways:
+as the only one on the full node, and as the next one after the retired stripe had failed its probe.
 
-**Fix.** A lookup asks the first writable owner that is not full, if there is one.
+**Fix.** A lookup asks the first writable owner that is not full, if there is one. Before a put probes any stripe but a block's newest, it checks without marking that every member has its fragment. Neither change sufficed alone.
 
-**Test.** That one, unchanged.
+**Test.** That one, which now runs nine more seeds.
 
-**Cost.** While a node's fullness changes, or beside an older release, two writers may ask different owners and store a duplicate, which collection removes. Not measured.
+**Cost.** One more round trip for a put that falls back to an older locator. While a node's fullness changes, or beside an older release, two writers may ask different owners and store a duplicate, which collection removes. Not measured.

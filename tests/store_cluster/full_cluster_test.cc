@@ -154,8 +154,11 @@ TEST(FullClusterTest, FullNodeThatStaysDoesNotBlockNarrowing) {
   EXPECT_OK(cluster.check_redundancy(blocks));
 }
 
-TEST(FullClusterTest, FullNodeThatReturnsDropsTheFragmentOfANarrowedStripe) {
-  StripeCluster cluster(make_small_options());
+void check_return_of_full_node(uint64_t seed) {
+  SCOPED_TRACE(fmt::format("seed={}", seed));
+  StoreClusterOptions options = make_small_options();
+  options.seed = seed;
+  StripeCluster cluster(options);
   const auto blocks = cluster.create_objects(300);
   ASSERT_OK(cluster.put(blocks));
   const FragmentId id = cluster.get_locator(blocks.front()).fragment_id;
@@ -173,6 +176,11 @@ TEST(FullClusterTest, FullNodeThatReturnsDropsTheFragmentOfANarrowedStripe) {
   EXPECT_OK(cluster.run_cycle(blocks));
   EXPECT_EQ(cluster.find_records(encode_fragment_key(id)).size(), 0);
   EXPECT_OK(cluster.read_and_compare(blocks));
+}
+
+// The seed decides whether the narrowed stripe is compacted before the obsolete one is retired.
+TEST(FullClusterTest, FullNodeThatReturnsDropsTheFragmentOfANarrowedStripe) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) check_return_of_full_node(seed);
 }
 
 void expect_reserves_after_narrowing(size_t omitted_interval) {

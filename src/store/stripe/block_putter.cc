@@ -1,5 +1,7 @@
 #include "store/stripe/block_putter.h"
 
+#include <ranges>
+
 #include "base/safety_rule.h"
 #include "runtime/combinators.h"
 #include "store/object_encoding.h"
@@ -13,6 +15,36 @@ constexpr size_t max_probed_locator_count = 3;
 constexpr Duration min_claim_poll_interval = 2ms;
 constexpr size_t cache_prefetch_distance = 16;
 constexpr size_t blocks_per_claim_wait = 4096;
+
+// Omits the stripes of which a writable member lacks its fragment. Unlike a probe, it marks none.
+Task<std::set<StripeId>> omit_incomplete_stripes(FragmentClient& fragments,
+                                                 FragmentClient::Request request,
+                                                 std::shared_ptr<const PartitionTable> table,
+                                                 absl::flat_hash_set<NodeId> writable_ids,
+                                                 std::set<StripeId> ids) {
+  request.table_version = table->version;
+  FragmentClient::KeysByNode keys_by_node;
+  for (const StripeId& id : ids | std::views::take(max_list_length)) {
+    if (id.group_index >= table->groups.size()) continue;
+    const StripeGroup& group = table->groups[id.group_index];
+    if (!group.is_within(writable_ids)) continue;
+    for (FragmentIndex index = 0; index < group.members.size(); ++index) {
+      keys_by_node[group.members[index]].push_back(encode_fragment_key({id, index}));
+    }
+  }
+  const auto responses = co_await fragments.send_keys(request, find_copies_method, keys_by_node);
+  for (const auto& [node_id, keys] : keys_by_node) {
+    const auto matches = parse_array<FoundCopy>(responses.at(node_id).value_or(Buffer()));
+    absl::flat_hash_set<Hash> present_keys;
+    for (const FoundCopy& match : matches.value_or(std::vector<FoundCopy>())) {
+      present_keys.insert(match.key);
+    }
+    for (const Hash& key : keys) {
+      if (!present_keys.contains(key)) ids.erase(decode_fragment_key(key).stripe_id);
+    }
+  }
+  co_return ids;
+}
 
 }  // namespace
 
@@ -141,6 +173,11 @@ Task<BlockPutter::Locators> BlockPutter::select_locators(const Request& request,
     }
     if (ids.empty()) break;
     if (is_rule_enforced("stripe.put_probes_every_fragment")) {
+      // An older locator may name a dropped stripe, of which a lost node has brought back a part.
+      if (rank > 0) {
+        ids = co_await omit_incomplete_stripes(fragments_, request, placement_.get_table(),
+                                               peers_.list_writable_nodes(), std::move(ids));
+      }
       ids = co_await fragments_.probe_stripes(request, ids);
     }
     for (const size_t index : indexes) {
