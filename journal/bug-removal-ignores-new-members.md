@@ -4,6 +4,8 @@
 
 **Symptom.** With stripes, two of five nodes were removed, and a third stopped before the stripes were repaired. Its removal was refused. After two nodes were added it was accepted without `--force`, and 40% of the blocks were lost.
 
+With racks it needed no addition: once `lost_after` had passed, other nodes replaced the stopped ones.
+
 **Cause.** The new nodes replaced the removed ones in every group. They could decode no stripe, so they found no fragment missing, and [did not count](bug-removal-ignores-fragment-refill.md).
 
 **Fix.** In a cluster that has ever had a loss, a node that becomes a member of a group, or starts without any fragment of one, reports it as lacking until its first listing.

@@ -255,6 +255,23 @@ TEST(LastCopyHoldersTest, StoppedMemberIsNeededAfterTwoReplacementsHaveRestarted
   check_third_member_beside_two_replacements(/*restarts_new_nodes=*/true);
 }
 
+TEST(LastCopyHoldersTest, ThreeNodesWithExcludedDevicesAreNeededUntilOneHasItAgain) {
+  StoreCluster cluster({.store_node_count = 6});
+  const std::vector<NodeId> ids = cluster.get_store_ids();
+  const auto restart_node = [&](NodeId id, bool has_excluded_device) {
+    cluster.get_cluster_options().node.has_excluded_device = has_excluded_device;
+    EXPECT_OK(cluster.restart_node(id));
+    cluster.run_for(1min);
+    return cluster.read_status().last_copy_holders;
+  };
+  EXPECT_TRUE(restart_node(ids[0], true).empty());
+  EXPECT_TRUE(restart_node(ids[1], true).empty());
+  EXPECT_EQ(restart_node(ids[2], true), std::set(ids.begin(), ids.begin() + 3));
+  cluster.get_store_host(ids[0]).kill();
+  EXPECT_TRUE(cluster.read_status().last_copy_holders.contains(ids[0]));
+  EXPECT_TRUE(restart_node(ids[0], false).empty());
+}
+
 TEST(LastCopyHoldersTest, TwoStoppedMembersAreNotNeededAfterRepairedOnesHaveRestarted) {
   StripeCluster cluster;
   const auto blocks = cluster.create_objects(200);

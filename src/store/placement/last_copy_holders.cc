@@ -11,6 +11,7 @@ struct StoreHolder {
   bool is_member = false;
   bool is_usable = false;
   bool has_pending_stripes = false;
+  bool has_excluded_device = false;
   // An owner has an entry even if its published inventory lacks one.
   PartitionInventory inventory;
   TableVersion stripe_table_version{}, repaired_loss_version{};
@@ -32,6 +33,7 @@ Result<StoreHolder> parse_holder(const PartitionTable& table, NodeId id,
   holder.is_usable =
       holder.is_member && node.is_responsive && !node.report.inventory().has_failed_device();
   holder.has_pending_stripes = node.report.inventory().has_pending_stripes();
+  holder.has_excluded_device = node.report.inventory().has_excluded_device();
   VARVE_ASSIGN_OR_RETURN(holder.inventory, parse_inventory(node.report.inventory()));
   for (PartitionIndex partition = 0; partition < partition_count; ++partition) {
     if (!table.entries[partition].has_owner(id)) continue;
@@ -203,6 +205,24 @@ void add_last_fragment_holders(const PartitionTable& table, GroupIndex index,
   }
 }
 
+// A repair that has ended without a device has not copied what only such devices hold.
+void add_holders_of_excluded_devices(const PartitionTable& table,
+                                     std::span<const StoreHolder> holders, std::set<NodeId>& ids) {
+  const size_t absent_count = std::ranges::count_if(holders, [](const StoreHolder& holder) {
+    return holder.has_excluded_device || !holder.is_usable;
+  });
+  const auto has_lost_all_copies = [&](const auto& entry) {
+    return table.entries[entry.first].lost_copy_count >= copy_count;
+  };
+  for (const StoreHolder& holder : holders) {
+    if (holder.has_excluded_device &&
+        (absent_count >= copy_count ||
+         std::ranges::any_of(holder.inventory, has_lost_all_copies))) {
+      ids.insert(holder.id);
+    }
+  }
+}
+
 }  // namespace
 
 Result<std::set<NodeId>> find_last_copy_holders(const PartitionTable& table,
@@ -220,6 +240,7 @@ Result<std::set<NodeId>> find_last_copy_holders(const PartitionTable& table,
       }
     }
   }
+  add_holders_of_excluded_devices(table, holders, ids);
   const size_t loss_count = count_unrepaired_losses(table, holders, losses);
   for (GroupIndex index = 0; index < table.groups.size(); ++index) {
     add_last_fragment_holders(table, index, holders, loss_count, ids);

@@ -154,6 +154,7 @@ InventoryRecord InventoryPublisher::create_record(const PartitionInventory& inve
   InventoryRecord record;
   record.set_node_id(get_value(context_.node_id));
   record.set_has_failed_device(has_failed_device_);
+  record.set_has_excluded_device(options_.has_excluded_device);
   record.set_has_pending_stripes(had_pending_stripes_);
   serialize_inventory(inventory, record);
   return record;
