@@ -14,6 +14,7 @@ using MountRecord = meta::Versioned<admin::MountRecord>;
 
 constexpr Duration etcd_retry_delay = 100ms;
 constexpr const char* mount_point_file_name = "mount_point";
+constexpr std::string_view missing_mount_prefix = "the device of";
 
 bool is_mount_point(const Path& path) {
   struct statx attributes{};
@@ -43,9 +44,9 @@ std::string describe_missing_mount(const admin::MountRecord& record,
         !has_mount_point_file(directory.path(), directory.mount_point()) &&
         !find_mount_point(directory.path()).native().starts_with(directory.mount_point() + "/")) {
       return fmt::format(
-          "the device of '{}' is not mounted at '{}'; mount it or an empty replacement there, or "
-          "configure another directory",
-          directory.path(), directory.mount_point());
+          "{} '{}' is not mounted at '{}'; mount it or an empty replacement there, or configure "
+          "another directory",
+          missing_mount_prefix, directory.path(), directory.mount_point());
     }
   }
   return {};
@@ -77,11 +78,20 @@ bool has_recorded_mount_point(const Path& directory) {
 
 Task<Status> check_mount_points(meta::MetaStore& meta, NodeId id, std::vector<Path> directories) {
   if (directories.empty()) co_return Status();
-  const admin::MountRecord record = co_await update_record(meta, id, [&](auto& value) {
-    value.set_start_error(describe_missing_mount(value, directories));
+  std::string error;
+  co_await update_record(meta, id, [&](admin::MountRecord& record) {
+    error = describe_missing_mount(record, directories);
+    // The error of a later check stays in the status while a supervisor restarts the node.
+    if (!error.empty() || record.start_error().starts_with(missing_mount_prefix)) {
+      record.set_start_error(error);
+    }
   });
-  co_return record.start_error().empty() ? Status()
-                                         : absl::FailedPreconditionError(record.start_error());
+  co_return error.empty() ? Status() : absl::FailedPreconditionError(error);
+}
+
+Task<> record_start_error(meta::MetaStore& meta, NodeId id, std::string error) {
+  co_await update_record(meta, id,
+                         [&](admin::MountRecord& record) { record.set_start_error(error); });
 }
 
 Task<Status> record_mount_points(meta::MetaStore& meta, NodeId id, std::vector<Path> directories) {

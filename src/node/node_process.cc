@@ -24,6 +24,7 @@
 #include "runtime/combinators.h"
 #include "runtime/loop_thread.h"
 #include "runtime/socket_address.h"
+#include "store/server/refill_guard.h"
 
 namespace varve::node {
 namespace {
@@ -91,6 +92,7 @@ class NodeProcess {
     VARVE_RETURN_IF_ERROR(runtime_->run(check_unclaimed_directories()));
     VARVE_RETURN_IF_ERROR(acquire_locks());
     VARVE_ASSIGN_OR_RETURN(NodeOptions options, make_node_options(config_, node_));
+    VARVE_RETURN_IF_ERROR(runtime_->run(check_empty_store(options.store.local_store)));
     options.store.has_excluded_device = has_excluded_data_directory_;
     options.excluded_device_faults = std::move(device_faults);
     VARVE_ASSIGN_OR_RETURN(options.listens_on_wildcard, is_own_name_on_loopback(node_.host));
@@ -102,6 +104,7 @@ class NodeProcess {
     const auto metrics_server = MetricsServer::start(
         config_, metrics_host, node_.port + get_value(Service::metrics),
         [&] { return check_health(node); }, tls_ ? &tls_->get_revocations() : nullptr);
+    runtime_->post([this, &node] { tasks_.spawn(remove_unused_confirmation(node)); });
     if (excluded_log_device_)
       runtime_->post([this] { tasks_.spawn(restart_with_recovered_log()); });
     const Status status =
@@ -136,13 +139,45 @@ class NodeProcess {
     co_return co_await check_mount_points(*meta, node_.id, std::move(directories));
   }
 
-  Task<Status> check_and_record_mounts(meta::MetaStore& meta) {
+  Task<Status> check_directories(meta::MetaStore& meta) {
     VARVE_CO_RETURN_IF_ERROR(co_await join_etcd());
     const std::vector<Path> directories = node_.list_device_directories();
     VARVE_CO_RETURN_IF_ERROR(co_await check_mount_points(meta, node_.id, directories));
     // Older data below the mount point of a missing device is not a replaced host.
-    VARVE_CO_RETURN_IF_ERROR(co_await check_directory_generation(meta, node_.id, directories));
-    co_return co_await record_mount_points(meta, node_.id, directories);
+    co_return co_await check_directory_generation(meta, node_.id, directories);
+  }
+
+  Task<Status> check_and_record_mounts(meta::MetaStore& meta) {
+    VARVE_CO_RETURN_IF_ERROR(co_await check_directories(meta));
+    co_return co_await record_mount_points(meta, node_.id, node_.list_device_directories());
+  }
+
+  // This precedes the Node, which would answer probes, register as up, supersede the former
+  // directories and record the loss of its log before its store refused the start.
+  Task<Status> check_empty_store(store::LocalStoreOptions options) {
+    FileSystem& file_system = runtime_->get_file_system();
+    if (!node_.has_role("store")) co_return Status();
+    if (!co_await store::has_empty_store_directory(file_system, options)) co_return Status();
+    const std::unique_ptr<meta::MetaStore> meta = create_meta_store_();
+    VARVE_CO_RETURN_IF_ERROR(co_await check_directories(*meta));
+    const std::string& directory = options.directories.front();
+    // A refusal asks the operator to create a file in it.
+    VARVE_CO_RETURN_IF_ERROR(co_await file_system.create_directories(directory));
+    const Status status =
+        co_await store::admit_empty_store(*meta, file_system, node_.id, directory);
+    if (!status.ok()) co_await record_start_error(*meta, node_.id, std::string(status.message()));
+    co_return status;
+  }
+
+  // A confirmation that this start did not need must not permit a later one.
+  Task<> remove_unused_confirmation(const Node& node) const {
+    if (!(co_await node.wait_until_ready()).ok()) co_return;
+    for (const std::string& directory : node_.get_store_directories()) {
+      const Status status =
+          co_await runtime_->get_file_system().remove_file(store::get_confirmation_path(directory));
+      if (status.ok() || absl::IsNotFound(status)) continue;
+      spdlog::warn("event=confirmation_removal_failed error=\"{}\"", status);
+    }
   }
 
   // The store keeps the packs of the other devices, and rebuilds its index without the first. The

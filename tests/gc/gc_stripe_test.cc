@@ -197,6 +197,7 @@ TEST(GcStripeTest, LostStripeIsKeptWhileItsGroupIsNarrowed) {
 // blocks readable, since they are in a fragment that is left.
 TEST(GcStripeTest, UndecodableStripeIsKeptBesideEmptyNodesOfTwoFailureDomains) {
   GcCluster cluster(1, GcCluster::get_test_options(), store::BlockLayout::stripes, 8);
+  cluster.get_cluster_options().confirms_empty_directories = true;
   const std::vector<NodeId> ids = cluster.get_store_ids();
   for (size_t index = 0; index < ids.size(); ++index) {
     cluster.get_store_node(ids[index]).update_record([&](meta::NodeRecord& record) {

@@ -102,6 +102,7 @@ TEST(ThreeRollbacksTest, ReportedLossesStayUncheckedUntilACycleNamesTheDisk) {
 
 TEST(ThreeRollbacksTest, CycleThatBeganBeforeTheThirdLossDoesNotCheckIt) {
   GcCluster cluster;
+  cluster.get_cluster_options().confirms_empty_directories = true;
   cluster.add_full_disk(200);
   cluster.get_store_host(NodeId{4}).cut_power();
   for (const NodeId id : {NodeId{2}, NodeId{3}}) ASSERT_OK(cluster.wipe_and_restart_node(id));

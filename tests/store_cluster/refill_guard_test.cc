@@ -10,9 +10,7 @@ namespace {
 
 class RefillGuardTest : public testing::Test, public StoreCluster {
  protected:
-  RefillGuardTest() : StoreCluster({.confirms_empty_directories = false}) {
-    EXPECT_OK(put(objects_));
-  }
+  RefillGuardTest() { EXPECT_OK(put(objects_)); }
 
   void wipe_nodes(std::span<const NodeId> ids) {
     for (const NodeId id : ids) {

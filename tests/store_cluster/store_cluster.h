@@ -16,7 +16,7 @@ struct StoreClusterOptions {
   StoreNodeOptions node;
   StoreClientOptions client;
   // Acts as an operator who confirms each empty directory that RefillGuard refuses.
-  bool confirms_empty_directories = true;
+  bool confirms_empty_directories = false;
   // Adds the objects of a higher layer to each process of a store node.
   std::function<void(SimulatedNode&, StoreNode&)> add_services;
 };

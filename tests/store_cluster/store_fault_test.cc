@@ -12,6 +12,8 @@ class FaultScenario {
  public:
   explicit FaultScenario(uint64_t seed, size_t node_count)
       : cluster_({.seed = seed, .store_node_count = node_count}) {
+    // The victims of one round can still be listed as refilling in the next.
+    cluster_.get_cluster_options().confirms_empty_directories = true;
     cluster_.enable_random_fault_points();
     simulator::SimulatedEtcdOptions& etcd_options = cluster_.get_etcd().get_options();
     etcd_options.stale_read_probability = random_.draw_one_of({0.0, 0.2});

@@ -1,5 +1,7 @@
 // Stripes that lack more fragments than their code tolerates, until a holder returns.
 
+#include <absl/strings/match.h>
+
 #include "store_cluster/stripe_cluster.h"
 #include "support/status_matchers.h"
 
@@ -8,6 +10,7 @@ namespace {
 
 TEST(StripeReturnTest, StripeIsRepairedOnceARestartBringsBackAFragment) {
   StripeCluster cluster;
+  cluster.get_cluster_options().confirms_empty_directories = true;
   const auto blocks = cluster.create_objects(40);
   ASSERT_OK(cluster.put(blocks));
   const std::vector<NodeId> members = cluster.get_members(blocks.front());
@@ -28,6 +31,7 @@ TEST(StripeReturnTest, StripeIsRepairedOnceARestartBringsBackAFragment) {
 
 TEST(StripeReturnTest, FirstFragmentThatReturnsAfterTheLossOfAllIsKept) {
   StripeCluster cluster;
+  cluster.get_cluster_options().confirms_empty_directories = true;
   const auto blocks = cluster.create_objects(40);
   ASSERT_OK(cluster.put(blocks));
   const std::vector<NodeId> members = cluster.get_members(blocks.front());
@@ -54,7 +58,7 @@ TEST(StripeReturnTest, FirstFragmentThatReturnsAfterTheLossOfAllIsKept) {
 // Three nodes are started on empty directories without a confirmation, and then on their own again.
 // Each live block is in a stripe that stays decodable, and has an owner among the other nodes.
 Status read_after_use_of_empty_directories(bool runs_cycle) {
-  StripeCluster cluster({.store_node_count = 8, .confirms_empty_directories = false});
+  StripeCluster cluster({.store_node_count = 8});
   std::vector<NodeId> empty_ids = cluster.get_store_ids();
   empty_ids.resize(3);
   const auto count_empty_nodes = [&](const auto& ids) {
@@ -78,13 +82,13 @@ Status read_after_use_of_empty_directories(bool runs_cycle) {
     snapshots.emplace(id, host.get_disk().take_snapshot());
     host.get_disk().wipe();
   }
-  for (const NodeId id : empty_ids) {
-    const Status status = cluster.restart_node(id);
-    if (status.ok()) continue;
-    if (!absl::IsFailedPrecondition(status)) return status;
-    cluster.get_store_host(id).kill();
-    cluster.set_node_state(id, meta::NODE_STATE_LOST);
-  }
+  VARVE_RETURN_IF_ERROR(cluster.restart_node(empty_ids[0]));
+  VARVE_RETURN_IF_ERROR(cluster.restart_node(empty_ids[1]));
+  const Status refusal = cluster.restart_node(empty_ids[2]);
+  EXPECT_EQ(refusal.code(), StatusCode::kFailedPrecondition);
+  EXPECT_TRUE(absl::StrContains(refusal.message(), "is the third with an empty")) << refusal;
+  cluster.get_store_host(empty_ids[2]).kill();
+  cluster.set_node_state(empty_ids[2], meta::NODE_STATE_LOST);
   cluster.run_for(70s);
   // Each cycle halves the live blocks, so the next copies the rest to another group.
   while (runs_cycle && live_blocks.size() > 8) {

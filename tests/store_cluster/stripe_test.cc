@@ -223,6 +223,7 @@ TEST(StripeTest, ScrubKeepsTheLocatorsOfLostBlocks) {
 // The new copies may be on directories that their nodes use only by mistake.
 TEST(StripeTest, UndecodableStripeIsKeptWhileItHasLiveBlocks) {
   StripeCluster cluster;
+  cluster.get_cluster_options().confirms_empty_directories = true;
   const auto blocks = put_stripes(cluster, 1, 9);
   const FragmentId id = cluster.get_locator(blocks[0]).fragment_id;
   const NodeId holder_id = cluster.get_members(blocks[0])[id.index];

@@ -167,6 +167,12 @@ Task<Status> StoreFiles::open() {
   co_return co_await refresh_space();
 }
 
+Task<Result<bool>> StoreFiles::detect_replaced_directory() {
+  std::vector<size_t> empty_indexes;
+  VARVE_CO_RETURN_IF_ERROR((co_await load_identity(empty_indexes)).status());
+  co_return !empty_indexes.empty();
+}
+
 Task<Result<StoreId>> StoreFiles::load_identity(std::vector<size_t>& empty_indexes) {
   std::vector<StoreId> store_ids;
   uint64_t former_count = 1;

@@ -47,6 +47,8 @@ class StoreFiles {
 
   // Creates the directories, makes their entries durable and establishes the identity.
   Task<Status> open();
+  // Instead of open: returns whether that would find a replaced directory, and changes no file.
+  Task<Result<bool>> detect_replaced_directory();
   StoreId get_store_id() const { return store_id_; }
   // True if open has found a directory without an identity, unless it was added to a complete set.
   // With several directories, it stays true in later processes until clear_replacement_flag.

@@ -3,12 +3,22 @@
 #include "meta/node_context.h"
 #include "runtime/task_group.h"
 #include "store/engine/local_store.h"
+#include "store/server/store_node_options.h"
 
 namespace varve::store {
 
 inline constexpr const char* refill_key = "store/refills";
 // In the first store directory, this file permits one start that RefillGuard would refuse.
 inline constexpr const char* empty_confirmation_file_name = "confirm_empty";
+std::string get_confirmation_path(std::string_view directory);
+
+// True if a directory lacks an identity, unless it was added to a complete set. It changes no file,
+// and leaves I/O errors to LocalStore::open.
+Task<bool> has_empty_store_directory(FileSystem& file_system, const LocalStoreOptions& options);
+// Makes the decision of RefillGuard::admit_store for such a store before it is opened, so that a
+// refused node has not yet registered. Writes only refill_key. Waits through an etcd outage.
+Task<Status> admit_empty_store(meta::MetaStore& meta, FileSystem& file_system, NodeId id,
+                               std::string first_directory);
 
 // An empty directory may be a replaced device, or a mistake that the operator later undoes, which
 // discards what was stored meanwhile.
@@ -17,7 +27,7 @@ inline constexpr const char* empty_confirmation_file_name = "confirm_empty";
 // Thread: owned by one event loop.
 class RefillGuard {
  public:
-  RefillGuard(meta::NodeContext context, LocalStore& store, const LocalStoreOptions& options)
+  RefillGuard(meta::NodeContext context, LocalStore& store, const StoreNodeOptions& options)
       : context_(context), store_(store), options_(options) {}
 
   // Call it before the store publishes its id. entry is the value of refill_key. has_other_store
@@ -29,12 +39,11 @@ class RefillGuard {
 
  private:
   bool has_empty_directory() const;
-  Task<Status> consume_confirmation();
   Task<> record_end_of_refill();
 
   meta::NodeContext context_;
   LocalStore& store_;
-  const LocalStoreOptions& options_;
+  const StoreNodeOptions& options_;
   bool is_refilling_ = false;
   TaskGroup tasks_;
 };

@@ -15,7 +15,7 @@ struct StoreNode::Components {
         options(std::move(node_options)),
         store(std::move(local_store)),
         placement(context.meta),
-        refill_guard(context, *store, options.local_store),
+        refill_guard(context, *store, options),
         publisher(context, *store, placement, options, [this] { return has_pending_stripes(); }),
         service(context, *store, placement, publisher, options.has_excluded_device),
         copier(context, *store, placement, options),
