@@ -4,30 +4,21 @@
 
 **Symptom.** A node left out any failed device but its first. With that one it stayed down, and the data of all its devices was rebuilt elsewhere.
 
-**Cause.** The first directory holds the index, and by default the log, and counted as required. But a store rebuilds its index whenever its set of directories changes.
+**Cause.** The first directory holds the index, and counted as required. But a store rebuilds its index whenever its set of directories changes.
 
-**Fix.** The first device is left out like any other, unless no other works. If a failed device holds the log, the node runs without the log role.
-Streams, the health and the removal guard already treat such a log as lost, and a recovery waits if more than two of a segment's members are. The log's files stay untouched,
-and the node restarts itself after five successful probes of their device.
+**Fix.** The first device is left out like any other, unless it holds the log or no other works.
 
-A first version, 6e1ec9f, was undone. A model that tested it failed three first devices for 12 s. The stores came back without those devices and denied their objects, so guests got `EIO` for a minute,
-and the backoff of restarts stalled writes for 56 s and then 414 s, against 6 s before. Three things differ now:
+**Still open.** By default the log is on the first device. Starting an empty log on another would turn a passing fault of several nodes' devices into the loss of their logs,
+and running without the log role is refused while a stream names the node. Setting `log_directory` avoids it.
+A node that runs its store without the log role, and restarts when the device works again, was built in 6e1ec9f and undone. A model that tested it failed three first devices for 12 s: the stores came back
+without those devices and denied their objects, so guests got `EIO` for a minute, and the backoff of restarts stalled writes for 56 s and then 414 s, against 6 s before. That is worse than the loss of one node, which the cluster tolerates.
+A second version, b07b1e0, removed both causes: its store [proved no absence](bug-excluded-device-proves-absence.md), the restart that took the log back bypassed the backoff, and a running node first waited for half of `lost_after`.
+Those outages then gave no error, and writes resumed after 6 s and 5 s. It was undone too, because another model that tested it lost an acknowledged write. A recovery counts a node without the log role as lost at once.
+So after a fault of two log devices for 12 s at a start, it trusted a third member that had been rolled back by 0.1 s, and ended the log early. Without the change it waits, and keeps the write.
+Another attempt can start from b07b1e0, but a log that is left out must then be unknown to a recovery, not lost, until its device has failed for `lost_after`.
+The same attempt showed that [the guard against a third empty store](bug-compaction-onto-empty-directories.md) took a remaining directory without objects for an empty replacement.
+A stalled device receives no puts, but is left out only after `lost_after`, with its node: a process cannot end while its writes are stuck in the kernel.
 
-- A store [proves no absence](bug-excluded-device-proves-absence.md) while a device is left out.
-- The restart that takes the log back neither waits for the backoff nor increases it, and does not wait for the node's start to end.
-- A running node waits for the log's device for half of `lost_after` before it leaves it out, so a shorter fault costs no rebuild of the index.
+**Test.** `test_failed_first_device_is_left_out`. Its case with the log on that device is expected to fail.
 
-| rejected | why |
-|---|---|
-| Start an empty log on another device | A passing fault of several nodes' devices would lose their logs. |
-| Keep the role registered without serving it | The node would never count as lost, and a recovery that needs it would wait for ever. |
-| Reset the backoff after a long uptime | The log's return no longer depends on it, and it limits how fast a device uses up the [changes of a store's directories](bug-equal-pack-numbers.md). |
-
-**Still open.** A stalled device receives no puts, but is left out only after `lost_after`, with its node: a process cannot end while its writes are stuck in the kernel.
-
-**Tests.** `test_failed_first_device_is_left_out`, `test_failed_device_of_the_log_is_left_out`, `test_running_node_keeps_its_store_when_the_device_of_the_log_fails`,
-`test_running_node_first_waits_for_the_device_of_the_log` and `test_node_takes_its_log_back_when_the_device_returns`. `test_stalled_device_is_left_out_without_its_node` is expected to fail.
-
-**Cost.** A fault of the log's device that outlasts the wait, or that a start meets, takes one more restart. If the device is a data directory too, it also takes two rebuilds of the index (not measured) and two changes of the store's directories.
-A log that is left out counts as lost at once. Nodes of 6a6ba3d ignore that a store lacks a device, so during an upgrade their reads can fail while three first devices are left out, as with any three others.
-By reading, their recoveries also do not count a log that is left out as lost.
+**Cost.** None.

@@ -16,7 +16,7 @@ The entries of the others argue that no fix exists: reconnecting direct and TCP 
 
 Stalls and refusals with a fix left to try: etcd's quota, a move's commit during an outage of etcd (a handover in two phases, with a new cluster version),
 a gateway's frequent restarts, [collection under frequent faults](bug-collection-needs-every-member.md) (without two members), a command that releases the pin of a gateway that never returns,
-[a stalled device](bug-first-device-stops-store.md).
+[the log's failed device](bug-first-device-stops-store.md).
 
 ## Seen, but without a test
 

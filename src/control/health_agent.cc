@@ -68,12 +68,7 @@ bool HealthAgent::can_restart_node() const {
   const auto is_usable = [&](const health::DeviceReport& device) {
     return health::is_device_working(device) && (device.has_store() || &device == &reports.front());
   };
-  // The failure of a device that holds only the log leaves the store running.
-  const auto prevents_restart = [](const health::DeviceReport& device) {
-    return device.has_log() && !health::is_device_working(device) &&
-           (!device.has_store() || health::is_device_stalled(device));
-  };
-  return std::ranges::any_of(reports, is_usable) && std::ranges::none_of(reports, prevents_restart);
+  return std::ranges::any_of(reports, is_usable) && is_log_device_working();
 }
 
 Task<Result<health::ExchangeResponse>> HealthAgent::handle_exchange(

@@ -19,7 +19,7 @@ class HealthAgent {
   bool are_devices_working() const;
   bool is_log_device_working() const;
   Status get_probe_error() const;
-  // A node starts without its failed devices, as long as a data directory works.
+  // A node starts without any failed device but that of its log, as long as another works.
   bool can_restart_node() const;
 
  private:

@@ -287,10 +287,6 @@ Task<Status> Node::wait_for_failure() {
   meta::Membership& membership = control_loop_.get_membership();
   Runtime& runtime = control_loop_.get_runtime();
   MonotonicTime restart_time = runtime.get_monotonic_time() + options_.min_restart_uptime;
-  // Leaving the log's device out and taking it back each rebuild the store's index, so a node first
-  // waits for that device, but not until its whole store counts as lost.
-  const Duration log_exclusion_delay = options_.control.controller.failure_detector.lost_after / 2;
-  MonotonicTime log_exclusion_time = runtime.get_monotonic_time() + log_exclusion_delay;
   while (true) {
     VARVE_CO_RETURN_IF_ERROR(incarnation_status_);
     const meta::NodeRecord* record = membership.find_node(get_id());
@@ -298,12 +294,9 @@ Task<Status> Node::wait_for_failure() {
       co_return control::make_removed_node_error(get_id());
     co_await membership.wait_for_change(1s);
     const Status error = co_await run_with_timeout(1s, find_recoverable_error());
-    const MonotonicTime now = runtime.get_monotonic_time();
-    const bool is_log_device_working = health_agent_->is_log_device_working();
-    if (is_log_device_working) log_exclusion_time = now + log_exclusion_delay;
-    if (!absl::IsAborted(error) || (!is_log_device_working && now < log_exclusion_time)) {
-      restart_time = std::max(restart_time, now + device_recovery_period);
-    } else if (now >= restart_time) {
+    if (!absl::IsAborted(error)) {
+      restart_time = std::max(restart_time, runtime.get_monotonic_time() + device_recovery_period);
+    } else if (runtime.get_monotonic_time() >= restart_time) {
       co_return error;
     }
   }

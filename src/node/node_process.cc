@@ -20,7 +20,6 @@
 #include "node/mount_check.h"
 #include "node/node.h"
 #include "node/process_restart.h"
-#include "node/recovery_probe.h"
 #include "runtime/combinators.h"
 #include "runtime/loop_thread.h"
 #include "runtime/socket_address.h"
@@ -87,13 +86,14 @@ class NodeProcess {
     VARVE_ASSIGN_OR_RETURN(runtime_, UringRuntime::create());
     VARVE_ASSIGN_OR_RETURN(create_meta_store_, connect_to_etcd(config_.etcd_endpoints));
     std::vector<std::string> device_faults = exclude_failed_devices();
+    if (node_.data_directories.empty()) return absl::UnavailableError(device_faults.front());
     VARVE_RETURN_IF_ERROR(check_claimed_directories());
     VARVE_ASSIGN_OR_RETURN(tls_, load_tls_context(config_));
     VARVE_RETURN_IF_ERROR(runtime_->run(check_unclaimed_directories()));
     VARVE_RETURN_IF_ERROR(acquire_locks());
     VARVE_ASSIGN_OR_RETURN(NodeOptions options, make_node_options(config_, node_));
     VARVE_RETURN_IF_ERROR(runtime_->run(check_empty_store(options.store.local_store)));
-    options.store.has_excluded_device = has_excluded_data_directory_;
+    options.store.has_excluded_device = !device_faults.empty();
     options.excluded_device_faults = std::move(device_faults);
     VARVE_ASSIGN_OR_RETURN(options.listens_on_wildcard, is_own_name_on_loopback(node_.host));
     const std::string metrics_host = options.listens_on_wildcard ? wildcard_host : node_.host;
@@ -105,8 +105,6 @@ class NodeProcess {
         config_, metrics_host, node_.port + get_value(Service::metrics),
         [&] { return check_health(node); }, tls_ ? &tls_->get_revocations() : nullptr);
     runtime_->post([this, &node] { tasks_.spawn(remove_unused_confirmation(node)); });
-    if (excluded_log_device_)
-      runtime_->post([this] { tasks_.spawn(restart_with_recovered_log()); });
     const Status status =
         metrics_server.ok() ? runtime_->run(node.wait_for_failure()) : metrics_server.status();
     spdlog::error("event=node_stopped node_id={} error=\"{}\"", node_.id, status);
@@ -116,7 +114,7 @@ class NodeProcess {
         if (!mark_status.ok()) spdlog::error("event=mark_failed error=\"{}\"", mark_status);
       }
     }
-    if (absl::IsAborted(status) && node.is_ready()) restart_process(RestartBackoff::increased);
+    if (absl::IsAborted(status) && node.is_ready()) restart_process();
     std::_Exit(EXIT_FAILURE);
   }
 
@@ -180,47 +178,28 @@ class NodeProcess {
     }
   }
 
-  // The store keeps the packs of the other devices, and rebuilds its index without the first. The
-  // log must not start empty on another device, so the node runs without that role.
+  // The store keeps the packs of the other devices. It rebuilds its index without the first, but
+  // the log must not start empty on another.
   std::vector<std::string> exclude_failed_devices() {
-    std::map<Path, Status> errors;
-    for (const Path& directory : node_.list_device_directories()) {
-      const Status status = probe_data_directory(directory);
-      if (!status.ok()) errors[directory] = status;
-    }
-    const auto has_failed = [&](const Path& directory) { return errors.contains(directory); };
-    const bool has_log = node_.has_role("log");
-    const Path log_device = node_.log_device_directory.empty() ? node_.data_directories.front()
-                                                               : node_.log_device_directory;
-    // A required device stays in use, so that the start fails with its error.
-    const bool has_working_directory = !std::ranges::all_of(node_.data_directories, has_failed);
-    if (!has_working_directory) errors.erase(node_.data_directories.front());
-    if (!has_working_directory || (has_log && !node_.has_role("store"))) errors.erase(log_device);
-    if (!has_log) errors.erase(node_.log_device_directory);
-
-    if (has_log && has_failed(log_device)) {
-      excluded_log_device_ = log_device;
-      node_.log_device_directory.clear();
-      std::erase(node_.roles, "log");
-    }
-    has_excluded_data_directory_ = std::erase_if(node_.data_directories, has_failed) > 0;
     std::vector<std::string> faults;
-    for (const auto& [directory, status] : errors) {
+    const Path first_directory = node_.data_directories.front();
+    const auto is_working = [](const Path& directory) {
+      return probe_data_directory(directory).ok();
+    };
+    const bool is_first_required = (node_.has_role("log") && node_.log_device_directory.empty()) ||
+                                   std::ranges::none_of(node_.data_directories, is_working);
+    std::erase_if(node_.data_directories, [&](const Path& directory) {
+      const Status status = directory == first_directory && is_first_required
+                                ? Status()
+                                : probe_data_directory(directory);
+      if (status.ok()) return false;
       faults.push_back(fmt::format(
-          "the device of '{}' has failed and is not used{}: {}; replace it and restart the node",
-          directory.string(), directory == excluded_log_device_ ? ", so the node has no log" : "",
-          status));
+          "the device of '{}' has failed and is not used: {}; replace it and restart the node",
+          directory.string(), status));
       spdlog::error("event=device_excluded error=\"{}\"", status);
-    }
+      return true;
+    });
     return faults;
-  }
-
-  // Writes may wait for this log, so the restart awaits neither the backoff nor the node's start.
-  Task<> restart_with_recovered_log() const {
-    co_await wait_until_device_recovers(*excluded_log_device_);
-    spdlog::info("event=log_device_recovered node_id={}", node_.id);
-    restart_process(RestartBackoff::unchanged);
-    std::_Exit(EXIT_FAILURE);
   }
 
   Status acquire_process_lock() {
@@ -241,7 +220,6 @@ class NodeProcess {
     for (const std::string& directory : node_.get_store_directories()) {
       VARVE_RETURN_IF_ERROR(wait_for_earlier_file_operations(directory));
     }
-    if (excluded_log_device_) return {};
     VARVE_RETURN_IF_ERROR(claim_log_location(node_));
     return wait_for_earlier_file_operations(node_.get_log_directory());
   }
@@ -347,9 +325,7 @@ class NodeProcess {
   }
 
   const ClusterConfig& config_;
-  NodeConfig node_;  // Without the directories that have failed, or the role of a failed log.
-  std::optional<Path> excluded_log_device_;
-  bool has_excluded_data_directory_ = false;
+  NodeConfig node_;  // Without the data directories that have failed.
   std::vector<HostFile> locks_;
   std::unique_ptr<rpc::TlsContext> tls_;
   std::unique_ptr<UringRuntime> runtime_;

@@ -22,7 +22,7 @@ uint32_t get_restart_count() {
 
 }  // namespace
 
-void restart_process(RestartBackoff backoff) {
+void restart_process() {
   std::ifstream file("/proc/self/cmdline");
   std::string command_line(std::istreambuf_iterator<char>(file), {});
   std::vector<char*> arguments;
@@ -31,9 +31,8 @@ void restart_process(RestartBackoff backoff) {
     arguments.push_back(&command_line[offset]);
   }
   arguments.push_back(nullptr);
-  const uint32_t count = get_restart_count() + (backoff == RestartBackoff::increased ? 1 : 0);
   // Other threads may read the environment, so it is copied instead of changed.
-  std::string count_entry = fmt::format("{}={}", restart_count_variable, count);
+  std::string count_entry = fmt::format("{}={}", restart_count_variable, get_restart_count() + 1);
   std::vector<char*> environment{count_entry.data()};
   for (char** entry = environ; *entry != nullptr; ++entry) {
     if (!std::string_view(*entry).starts_with(restart_count_variable))

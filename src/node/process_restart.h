@@ -4,13 +4,10 @@
 
 namespace varve::node {
 
-enum class RestartBackoff : uint8_t { unchanged, increased };
-
 // Replaces this process with a new run of its command line, as after a crash. Returns on failure.
-void restart_process(RestartBackoff backoff);
+void restart_process();
 
-// Zero at first. It grows with each restart after an error, so that a device that keeps failing
-// causes few.
+// Zero at first. It grows with each restart, so that a device that keeps failing causes few.
 Duration get_min_restart_uptime();
 
 }  // namespace varve::node

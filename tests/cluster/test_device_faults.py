@@ -8,7 +8,6 @@ import re
 import resource
 import shutil
 import struct
-import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
@@ -172,6 +171,8 @@ def test_failed_first_device_is_left_out(cluster):
 
 
 @needs_mounts
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="the failure of the log's device stops the store on the other devices")
 def test_failed_device_of_the_log_is_left_out(cluster):
     with add_device(cluster, is_first=True) as device:
         cluster.nodes[1].kill()
@@ -181,63 +182,6 @@ def test_failed_device_of_the_log_is_left_out(cluster):
         wait_until(lambda: process.poll() or "event=device_excluded" in log_path.read_text(),
                    "the node exited or left the device out")
         assert process.poll() is None
-
-
-@needs_mounts
-def test_running_node_keeps_its_store_when_the_device_of_the_log_fails(cluster):
-    set_lost_after(cluster, "10s")
-    with add_device(cluster, is_first=True) as device:
-        contents = write_new_disk(cluster, "a")
-        device.fail()
-        wait_for_reason(cluster, "so the node has no log")
-        # The other reason is that four log nodes are usable.
-        wait_until(lambda: len(cluster.get_status()["wait_reasons"]) == 2, "the repair ended")
-        assert cluster.get_status()["nodes"][0]["state"] == "up"
-        assert read_export(cluster.nodes[1].address, "a") == contents
-
-
-@needs_mounts
-def test_running_node_first_waits_for_the_device_of_the_log(cluster):
-    set_lost_after(cluster, "1h")
-    with add_device(cluster, is_first=True) as device:
-        device.fail()
-        wait_for_reason(cluster, f"node 1: the device of '{device.mount_point}/varve' has failed")
-        time.sleep(10)  # Twice the delay after which another device is left out.
-        assert "event=node_stopped" not in (cluster.directory / "logs/node-1.log").read_text()
-
-
-@needs_mounts
-def test_node_takes_its_log_back_when_the_device_returns(cluster):
-    with add_device(cluster, is_first=True) as device:
-        contents = {"a": write_new_disk(cluster, "a")}
-        cluster.nodes[1].kill()
-        device.fail()
-        # After so many restarts, the next one for an error would wait for 17 hours.
-        cluster.environment["VARVE_RESTART_COUNT"] = "10"
-        cluster.spawn("restarted", "node", "run", "--id", 1)
-        wait_for_reason(cluster, "so the node has no log")
-        contents["b"] = write_new_disk(cluster, "b")
-        device.unmount()
-        device.mount()
-        cluster.wait_until_healthy()
-        for node_id in (2, 3):
-            cluster.nodes[node_id].destroy()
-        for name, expected_contents in contents.items():
-            assert read_export(cluster.nodes[1].address, name) == expected_contents
-
-
-@needs_mounts
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a process with a write to a stalled device cannot restart without it")
-def test_stalled_device_is_left_out_without_its_node(cluster):
-    set_lost_after(cluster, "5s")
-    with add_device(cluster, is_first=False) as device:
-        run_program("fsfreeze", "--freeze", device.mount_point)
-
-        def find_outcome():
-            reasons = "; ".join(cluster.get_status()["wait_reasons"])
-            return re.search("is not used|node 1 responds, but still counts as lost", reasons)
-        assert wait_until(find_outcome, "the device or its node was left out")[0] == "is not used"
 
 
 def test_writes_complete_while_descriptors_have_run_out(cluster):
