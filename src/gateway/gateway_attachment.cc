@@ -152,8 +152,7 @@ Task<Status> GatewayAttachment::check_fence(exports::ExportInfo writer) {
 bool GatewayAttachment::can_take_attachment(const AttachmentFile& writer) const {
   if (info_.allows_multiple_connections || writer.get_record().has_failed()) return false;
   const GatewayAttachment* const holder = writer.get_holder();
-  if (holder == nullptr)
-    return writer.get_record().last_acknowledged_number() <= number_bounds_->last_sent;
+  if (holder == nullptr) return writer.get_record().last_sent_number() <= number_bounds_->last_sent;
   return writer.get_record().awaits_writer() && holder->final_error_.ok() &&
          holder->number_bounds_->last_sent <= number_bounds_->last_sent;
 }

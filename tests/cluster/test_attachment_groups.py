@@ -9,7 +9,7 @@ import time
 
 import pytest
 
-from local_cluster import MEBIBYTE
+from local_cluster import MEBIBYTE, wait_until
 from nbd_client import NbdClient, NbdError, read_export
 from test_attachment_files import (close_connection, end_connections, open_connections,
                                    wait_until_restored_without_force,
@@ -108,6 +108,47 @@ def test_next_gateway_detaches_a_retained_writer(cluster, is_interrupted):
         restart_gateway(cluster, address)
         assert reader.read(0, 3) == b"two"
         wait_until_restored_without_force(cluster)
+
+
+def test_detached_writer_stays_detached_after_a_reader_resumes_its_attachment(cluster):
+    cluster.create_disk("disk", MEBIBYTE)
+    address = cluster.start_gateway()
+    with contextlib.ExitStack() as stack:
+        with contextlib.ExitStack() as lost_stack:
+            open_connections(lost_stack, address, False)
+            end_connections(cluster, address, "reconnect")
+        writer = stack.enter_context(NbdClient(address, "disk"))
+        writer.write(0, b"one")
+        close_connection(writer)
+        time.sleep(0.6)  # The gateway detaches the writer. A longer delay would allow a fold.
+        reader = stack.enter_context(NbdClient(address, "disk"))
+        reader.read(0, 3)
+        close_connection(reader)
+    time.sleep(0.6)  # The gateway detaches the reader.
+    [destination, *_] = cluster.list_other_nodes(cluster.get_owner("disk"))
+    cluster.run("disk", "move", "disk", "--to", destination.id)
+    wait_until(lambda: cluster.run("disk", "restore", "disk", "--sequence", 0, "--in-place",
+                                   check=False).returncode == 0,
+               "the restore needed no --force", timeout=10)
+
+
+def test_writer_that_follows_a_detached_one_outlasts_a_move(cluster):
+    cluster.create_disk("disk", MEBIBYTE)
+    address = cluster.start_gateway()
+    with contextlib.ExitStack() as stack:
+        with contextlib.ExitStack() as lost_stack:
+            open_connections(lost_stack, address, False)
+            end_connections(cluster, address, "reconnect")
+        writer, second_writer = open_connections(stack, address, False)
+        [destination, *_] = cluster.list_other_nodes(cluster.get_owner("disk"))
+        for _ in range(12):
+            writer.write(0, b"one")
+        close_connection(writer)
+        time.sleep(0.6)  # The gateway detaches the writer. A longer delay would allow a fold.
+        second_writer.write(0, b"two")
+        cluster.run("disk", "move", "disk", "--to", destination.id)
+        second_writer.write(0, b"six")
+        assert second_writer.read(0, 3) == b"six"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError,

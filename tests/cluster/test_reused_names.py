@@ -13,6 +13,7 @@ import pytest
 
 from local_cluster import BINARY, MEBIBYTE, TIMEOUT, LocalCluster, format_uri, wait_until
 from nbd_client import NbdClient, read_export
+from test_client_reconnection import try_write
 
 pytestmark = pytest.mark.xdist_group("reused_names")
 
@@ -206,6 +207,22 @@ def test_restore_many_keeps_a_line_whose_restore_has_fenced_a_client(cluster, tm
         assert client.read(0, 5) == b"first"
 
 
+def test_reverted_line_keeps_the_fence_of_an_earlier_restore(start_cluster, tmp_path):
+    cluster = start_cluster(thread_count=1)
+    create_written_disk(cluster, "disk", b"first")
+    [relay, node, *_] = cluster.list_other_nodes(cluster.get_owner("disk"))
+    with NbdClient(relay.address, "disk") as client:
+        client.write(0, b"later")
+        cluster.run("disk", "restore", "disk", "--sequence", 1, "--in-place", "--force")
+        relay.kill()
+    cluster.start()
+    assert not try_write(node.address, b"stale")
+    lines = ["disk@0", *(f"disk-{index}=disk-source@0" for index in range(LINE_COUNT))]
+    results = run_restore_many_with_a_late_failure(
+        cluster, tmp_path, "disk", lines, lambda: wait_for_created_disk(cluster, "disk"))
+    assert "error" not in results["disk"] or not try_write(node.address, b"stale")
+
+
 def test_revert_of_restore_many_hides_no_deleted_disk(cluster, tmp_path):
     create_written_disk(cluster, "hidden", b"first")
     cluster.run("disk", "delete", "hidden")
@@ -236,6 +253,24 @@ def test_interrupted_restore_many_reverts_its_lines(cluster, tmp_path, signal_nu
     assert len(results) == LINE_COUNT
     assert all("the command was interrupted" in result["error"] for result in results)
     assert list_names(cluster, name) == []
+
+
+def test_sigterm_ends_restore_many_during_an_etcd_outage(start_cluster, tmp_path):
+    cluster = start_cluster(thread_count=1)
+    cluster.create_disk("source", MEBIBYTE)
+    (tmp_path / "list").write_text("\n".join(f"new-{index}=source@0" for index in range(3000)))
+    etcd_pids = [member["pid"] for member in cluster.get_status()["etcd_members"]]
+    process = cluster.spawn("restore", "disk", "restore-many", tmp_path / "list")
+    log_path = cluster.scratch_directory / "restore.log"
+    wait_until(lambda: log_path.read_text().count("\n") >= 400, "400 lines were applied")
+    try:
+        for pid in etcd_pids:
+            os.kill(pid, signal.SIGSTOP)
+        process.terminate()
+        process.wait(60)  # Four times the duration of one failed change.
+    finally:
+        for pid in etcd_pids:
+            os.kill(pid, signal.SIGCONT)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError,

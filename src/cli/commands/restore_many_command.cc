@@ -205,8 +205,13 @@ class RestoreBatch {
     } else if (restore.reuses_deleted_name) {
       outcome.revert_status = absl::FailedPreconditionError(
           "its deletion would hide an earlier deleted disk or image of that name");
+    } else if (is_interrupted && has_unanswered_revert_) {
+      outcome.revert_status =
+          absl::FailedPreconditionError("the cluster did not answer an earlier revert");
     } else {
-      outcome.revert_status = (co_await admin.apply_change(std::move(change))).status();
+      const Status status = (co_await admin.apply_change(std::move(change))).status();
+      has_unanswered_revert_ |= absl::IsUnknown(status) || absl::IsUnavailable(status);
+      outcome.revert_status = status;
     }
     co_return Status();
   }
@@ -252,6 +257,7 @@ class RestoreBatch {
   std::vector<Restore> restores_;
   std::map<size_t, Outcome> outcomes_;  // By line number.
   bool has_failure_ = false;
+  bool has_unanswered_revert_ = false;
 };
 
 Task<Status> run_restore_many(Session& session, const RestoreManyArguments& arguments) {

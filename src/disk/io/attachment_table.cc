@@ -33,7 +33,6 @@ AttachmentId AttachmentTable::allocate_id(bool has_secret) {
 }
 
 void AttachmentTable::add(AttachmentId id, OpenAttachment& attachment) {
-  detachments_.erase(id);
   // A resumed attachment may have written under an earlier owner.
   attachment.has_written = state_.last_request_numbers.contains(id);
   if (OpenAttachment* previous = std::exchange(open_[id], &attachment)) {
@@ -63,9 +62,12 @@ void AttachmentTable::record_entry(const log::EntryHeader& entry, bool is_disk_s
   last_writer_sequence_ = entry.sequence;
   // Only a recovered entry can belong to a detached writer.
   const auto detached = detachments_.find(entry.attachment_id);
-  if (detached != detachments_.end() &&
-      detached->second.last_request_number == entry.request_number)
+  if (detached == detachments_.end()) return;
+  if (entry.request_number == detached->second.last_request_number) {
     detach(entry.attachment_id);
+  } else if (entry.request_number > detached->second.last_request_number) {
+    detachments_.erase(detached);  // The attachment was resumed, and writes again.
+  }
 }
 
 void AttachmentTable::detach(AttachmentId id) {
