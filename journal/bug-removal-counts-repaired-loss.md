@@ -11,3 +11,6 @@
 **Test.** `TwoStoppedMembersAreNotNeededAfterRepairedOnesHaveRestarted`.
 
 **Cost.** An optional field of the report and of `WriteMarkRecord`, and one write to etcd per node and loss. A node of an older release counts as before.
+
+**Still open.** If nodes are added while the two are down, their removal is still refused (`TwoStoppedNodesAreNotNeededAfterARepairedLossAndTwoAdditions`, expected to fail).
+By reading, the new nodes have incomplete groups and have repaired no loss, so the old one counts. Left to try: ignoring a node that joined after that loss, unless it lacks fragments.

@@ -5,6 +5,7 @@
 #include "store/placement/partition_inventory.h"
 #include "store/placement/table_update.h"
 #include "store_cluster/stripe_cluster.h"
+#include "support/known_failure.h"
 #include "support/status_matchers.h"
 
 namespace varve::store {
@@ -270,6 +271,25 @@ TEST(LastCopyHoldersTest, ThreeNodesWithExcludedDevicesAreNeededUntilOneHasItAga
   cluster.get_store_host(ids[0]).kill();
   EXPECT_TRUE(cluster.read_status().last_copy_holders.contains(ids[0]));
   EXPECT_TRUE(restart_node(ids[0], false).empty());
+}
+
+TEST(LastCopyHoldersTest, TwoStoppedNodesAreNotNeededAfterARepairedLossAndTwoAdditions) {
+  StripeCluster cluster;
+  ASSERT_OK(cluster.put(cluster.create_objects(200)));
+  const std::vector<NodeId> ids = cluster.get_store_ids();
+  ASSERT_OK(cluster.wipe_and_restart_node(ids[0]));
+  ASSERT_OK(cluster.wait_until_repaired());
+  cluster.run_for(5s);
+  for (const NodeId id : {ids[1], ids[2]}) cluster.get_store_host(id).kill();
+  for (int count = 0; count < 2; ++count) {
+    ASSERT_OK(cluster.restart_node(cluster.add_node().get_id()));
+  }
+  cluster.run_for(30s);
+  expect_known_failure("is protected", [&] {
+    return cluster.read_status().last_copy_holders.contains(ids[1])
+               ? absl::FailedPreconditionError("one of two stopped nodes is protected")
+               : Status();
+  });
 }
 
 TEST(LastCopyHoldersTest, TwoStoppedMembersAreNotNeededAfterRepairedOnesHaveRestarted) {
