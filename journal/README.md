@@ -105,8 +105,11 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [A client that closed as its gateway ended was never detached](bug-close-at-gateway-exit-needs-force.md)
 - [A client's close was recognized by an error's message](bug-close-recognized-by-message.md)
 - [A cleanly unplugged disk kept its attachment](bug-closed-disk-keeps-attachment.md)
+- [The server's own close of a fenced direct reader blocked new direct writers](bug-closed-fenced-reader-blocks-writers.md)
 - [A closed past state kept its disk's history from collection](bug-closed-past-state-stays-pinned.md)
+- [Collection without a member filled the cluster with copies of duplicates](bug-collection-copies-duplicates.md)
 - [Frequent faults can fill a cluster with garbage (partly open)](bug-collection-needs-every-member.md)
+- [A command fails over a very slow link although its fold later completes](bug-command-fails-before-put-timeouts-have-grown.md)
 - [A command failed if its fold took over 30 s](bug-command-fails-on-slow-fold.md)
 - [A command waited for ever on a node that had lost etcd](bug-command-waits-on-node-without-etcd.md)
 - [One cut link made commands fail](bug-commands-over-cut-link.md)
@@ -118,6 +121,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [A running writer counted as closed if its connection timed out under a blocked reply](bug-consumed-timeout-detaches-writer.md)
 - [The copy of a skipped disk's entries was never repaired](bug-copy-of-skipped-disk-is-not-repaired.md)
 - [Writes never resumed after a store outage had filled the log (partly open)](bug-copy-of-skipped-disk-waits-for-log-space.md)
+- [A collection cycle failed the commands that awaited a slow fold](bug-cycle-fails-slow-fold.md)
 - [A forced deletion did not fence](bug-deletion-does-not-fence.md)
 - [Deleting a disk failed while the store became full](bug-deletion-fails-as-store-fills.md)
 - [A node that was full when it left blocked the narrowing of stripes](bug-departed-full-node-blocks-narrowing.md)
@@ -135,6 +139,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [A node did not start after its two devices had failed in turn](bug-equal-pack-numbers.md)
 - [etcd's quota and certificates](bug-etcd-quota-and-certificates.md)
 - [Nodes that ran without a device denied its objects](bug-excluded-device-proves-absence.md)
+- [An expired gateway credential failed a returning reader for good](bug-expired-credential-fails-reader.md)
 - [A gateway with an expired credential opened disks for new clients](bug-expired-gateway-opens-disks.md)
 - [An export at a very low limit failed after a purge of its disk](bug-export-forgets-rate-limit.md)
 - [Overlapping exports published an incomplete file](bug-export-partial-file-collision.md)
@@ -162,6 +167,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [With full log devices, one large write blocked a takeover](bug-full-log-device-blocks-takeover.md)
 - [One full node blocked all narrowing](bug-full-member-blocks-narrowing.md)
 - [A cluster stayed full after a lost node had returned](bug-full-nodes-keep-surplus-copies.md)
+- [A full node that returned kept an obsolete fragment for another cycle](bug-full-owner-keeps-obsolete-stripe.md)
 - [A full node that is alone in the second failure domain keeps the health `degraded`](bug-full-single-node-keeps-health-degraded.md)
 - [A full state directory failed a writer after two crashes](bug-full-state-directory-fails-writer.md)
 - [A full transaction was not guarded](bug-full-transaction-is-unguarded.md)
@@ -178,13 +184,16 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [The recovery commands failed beside a heavy writer](bug-history-commands-beside-heavy-writer.md)
 - [A long log or export failed after a collection or a crash](bug-history-read-loses-its-state.md)
 - [The first write of an idle stream waits without etcd and one log node (open)](bug-idle-stream-write-waits.md)
+- [The advice for a backing file of unstated format failed for QED and qcow](bug-import-advice-for-qed-overlays.md)
 - [A fixed VHD was imported as the VHD that its disk starts with](bug-import-of-a-nested-vhd.md)
 - [A block device that was being written was imported torn](bug-import-of-a-written-device.md)
 - [Two raw files that an import cannot recognize](bug-import-undecidable-raw-files.md)
 - [`image import` published wrong bytes for eight kinds of input](bug-import-wrong-bytes.md)
 - [An import published the text of a zip's symbolic link](bug-import-zip-symbolic-link.md)
 - [Intermittent read errors deleted intact copies](bug-intermittent-read-errors-delete-copies.md)
+- [A gateway's restart during a detachment left the disk needing `--force`](bug-interrupted-detachment-needs-force.md)
 - [Interrupted mark tasks ran last](bug-interrupted-mark-tasks-ran-last.md)
+- [SIGTERM did not end `restore-many` during an outage of etcd](bug-interrupted-restore-many-waits-for-etcd.md)
 - [A gateway kill during the first write let a second writer overwrite a restore](bug-kill-during-exchange-drops-fence.md)
 - [A gateway kill during an exchange could fail both connections](bug-kill-during-exchange-fails-both.md)
 - [With unequal capacities, acknowledged writes did not fit](bug-large-node-hides-full-nodes.md)
@@ -202,6 +211,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [One lost TCP flow stalled a gateway or a relay](bug-lost-flow.md)
 - [`accept-loss` did not list a disk whose handed-over entries were lost](bug-lost-handover-is-not-listed.md)
 - [A lost block of an unfolded write blocked folds and collection](bug-lost-reference-blocks-folds.md)
+- [One process's connections to one disk stalled a gateway's other clients](bug-many-connections-stall-gateway.md)
 - [A reconnecting source fenced the destination of its migration](bug-migration-destination-is-fenced.md)
 - [Two wrong clocks set the cluster's time](bug-minority-sets-cluster-time.md)
 - [A missing or truncated pack went unreported](bug-missing-pack-unreported.md)
@@ -223,8 +233,10 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [An open past state was unpinned after an hour](bug-open-past-state-is-unpinned.md)
 - [A plaintext cluster swept the store of another cluster](bug-other-cluster-on-reused-host.md)
 - [History could not expire once other files had taken the reserves](bug-other-files-block-expiry.md)
+- [An idle QEMU in another network namespace escapes its fence (open)](bug-other-network-namespace-escapes-fence.md)
 - [History expired during an outage](bug-outage-counts-as-uptime.md)
 - [Nodes were unreachable on hosts with Debian's `127.0.1.1` line](bug-own-name-is-loopback.md)
+- [A node counted its own pause as slowness of the store nodes](bug-own-pause-delays-fallback-puts.md)
 - [A node that was cut off aborted while it checked an owner](bug-owner-check-reads-failed-probe.md)
 - [A node that alone lacked etcd kept its disks](bug-owner-without-etcd-keeps-disks.md)
 - [Directories that had never been used together had equal pack numbers](bug-pack-numbers-of-separate-directories.md)
@@ -237,6 +249,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [Progress reports hid a server whose reads hung](bug-progress-reports-hide-hung-reads.md)
 - [`purge --damaged` destroyed an intact disk that reused a name](bug-purge-damaged-reused-name.md)
 - [A client of `NAME:ID` escaped its fence by `disk reconnect`](bug-qualified-name-escapes-fence.md)
+- [A retention that was raised and shortened between two folds was forgotten](bug-raised-retention-is-forgotten.md)
 - [Three ways around a disk's rate limits](bug-rate-limits-bypassed.md)
 - [Small reads after a change of owner took gigabytes](bug-reads-after-move-exhaust-memory.md)
 - [Refused writes starved reads through a gateway](bug-reads-behind-refused-writes.md)
@@ -244,14 +257,19 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [A client that reconnects escapes its fence](bug-reconnecting-client-escapes-fence.md)
 - [Recovered entries did not count against the bound on unfolded data](bug-recovered-entries-outside-bound.md)
 - [A process could not open a new disk with a deleted disk's name](bug-recreated-disk-gets-old-attachment.md)
+- [A third empty directory was accepted after an interrupted start](bug-refill-guard-misses-interrupted-start.md)
 - [A full cluster closed a gateway's TCP client instead of refusing its writes](bug-refusals-use-up-client-probes.md)
+- [The refused start of a third empty node changed the cluster](bug-refused-empty-node-registers.md)
 - [A relayed client that closed with requests outstanding left its disk needing `--force`](bug-relayed-close-needs-force.md)
 - [A revoked client's relayed requests went on being applied](bug-relayed-requests-outlast-revocation.md)
 - [`node remove` accepted the running node with the last copy of every block](bug-removal-below-three-members.md)
+- [A loss that was long repaired made two dead nodes need `--force`](bug-removal-counts-repaired-loss.md)
 - [`node remove` deleted last copies while two nodes were refilled](bug-removal-during-refill.md)
+- [`node remove` accepted running nodes whose left-out devices held last copies](bug-removal-ignores-excluded-device.md)
 - [`node remove` gave up a stopped node while two members restored their fragments](bug-removal-ignores-fragment-refill.md)
 - [`node remove` ignored the fragments of a node that joins had replaced in a group](bug-removal-ignores-holder-replaced-by-join.md)
 - [`node remove` and `node drain --wait` ignored the log](bug-removal-ignores-log.md)
+- [`node remove` gave up a stopped node after two nodes had been added](bug-removal-ignores-new-members.md)
 - [`node remove` ignored the fragments of a stopped former holder](bug-removal-ignores-stopped-former-holder.md)
 - [`node remove` missed a loss that was published during an update of the table](bug-removal-misses-concurrent-loss.md)
 - [Removing three draining nodes in a loop lost their fragments](bug-removal-of-draining-nodes-together.md)
@@ -265,6 +283,8 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [A replacement node is bound to the disk of an earlier reconnection](bug-replacement-node-is-bound-to-old-disk.md)
 - [A gateway stored 192 MiB for each client that read no replies](bug-replay-buffers-of-stalled-clients.md)
 - [A replay failed with `not_found` during a partition](bug-replay-fails-during-partition.md)
+- [A cleanly unplugged disk could not be plugged in again until its QEMU exited](bug-replugged-disk-stays-refused.md)
+- [A resize during a start on wrong clocks got the times of other disks refused](bug-resize-on-wrong-clocks-refuses-other-disks.md)
 - [An immediate restart failed with "Address already in use"](bug-restart-finds-its-address-in-use.md)
 - [A restart during an unverified start refuses times although all clocks are right](bug-restart-in-unverified-start-refuses-times.md)
 - [A gateway restarted slow requests for ever](bug-restarted-requests.md)
@@ -276,11 +296,16 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [A restored grant did not help a VM that once had two nodes](bug-restored-grant-stays-refused.md)
 - [Restores and checkpoints took the reserve that expiry needs](bug-restores-take-expiry-reserve.md)
 - [Restores could take the reserve of folds before the last writes were folded (partly open)](bug-restores-take-fold-reserve.md)
+- [A cleanly closed disk needed `--force` after a reader had resumed its attachment](bug-resumption-erases-detachment.md)
 - [Without etcd, a gateway asked every other node before the owner](bug-resumption-searched-without-etcd.md)
 - [Fragments that a lost node brought back were not collected](bug-returned-fragments-stay.md)
 - [A node that returned from a partition fenced healthy owners](bug-returning-node-fences-owners.md)
 - [A reader that reconnected got another image of the same name](bug-returning-reader-gets-another-image.md)
 - [A node with another node's directory waited for ever, and blamed etcd](bug-reused-directory-blames-etcd.md)
+- [The revert of `restore-many` hid an earlier deleted disk from `undelete`](bug-revert-hides-deleted-disk.md)
+- [The revert of `restore-many` lifted the fence of a direct client](bug-revert-lifts-direct-fence.md)
+- [A reverted line lifted the fence of an earlier restore](bug-revert-lifts-earlier-fence.md)
+- [A reverted line of `restore-many` left a running client fenced](bug-reverted-line-leaves-client-fenced.md)
 - [A revocation waited for a dead watch](bug-revocation-misses-dead-watch.md)
 - [A revoked grant stayed effective on a node without etcd](bug-revocation-without-etcd.md)
 - [After the revocation of a host, its etcd member could not be replaced](bug-revoked-etcd-member-not-replaceable.md)
@@ -288,6 +313,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [A revoked node kept its access to etcd](bug-revoked-node-keeps-etcd-access.md)
 - [A revocation left an open past state pinned](bug-revoked-past-state-stays-pinned.md)
 - [The health stayed `ok` when a node restarted without the role `log`](bug-role-removed-unnoticed.md)
+- [A running fold expired history after the retention had been raised](bug-running-fold-ignores-raised-retention.md)
 - [A scrub blamed intact parity fragments](bug-scrub-blames-intact-parity.md)
 - [A scrub passed although a pack's file was deleted](bug-scrub-misses-deleted-pack.md)
 - [A scrub passed after it had found a stripe undecodable](bug-scrub-passes-after-lost-stripe.md)
@@ -297,8 +323,10 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [The wait for a second failure domain had no bound](bug-second-domain-stops-io.md)
 - [A second node wrote to a new disk of the same name](bug-second-node-reaches-recreated-disk.md)
 - [The return to a newer directory went unreported](bug-second-rollback-unreported.md)
+- [A process's second writer had writes acknowledged and never applied](bug-second-writer-takes-lower-numbers.md)
 - [`cluster audit --settle` denied a change whose record had been trimmed](bug-settle-denies-trimmed-change.md)
 - [The simulation's liveness phase ignored the advice of a refusal](bug-simulated-operator-ignores-refusal.md)
+- [The copy of a skipped disk's entries stayed in one failure domain](bug-skipped-entries-stay-in-one-domain.md)
 - [Large transfers on a slow link were evicted for ever](bug-slow-link-eviction.md)
 - [One slow sample put a starting clock 0.3 s off](bug-slow-sample-sets-start-time.md)
 - [The soak's limits had been raised, and stripes exceed even those](bug-soak-limits.md)

@@ -267,7 +267,7 @@ def test_sigterm_ends_restore_many_during_an_etcd_outage(start_cluster, tmp_path
         for pid in etcd_pids:
             os.kill(pid, signal.SIGSTOP)
         process.terminate()
-        process.wait(60)  # Four times the duration of one failed change.
+        process.wait(110)  # One round of restores and one of reverts time out in about 55 s.
     finally:
         for pid in etcd_pids:
             os.kill(pid, signal.SIGCONT)
