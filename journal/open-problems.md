@@ -10,12 +10,13 @@ The [README](../README.md#known-issues) lists each with its test. Search this di
 |---|---|
 | A node that is added and removed between two attempts to reconnect takes the writer's fence | [a timer](bug-new-node-takes-writer-attachment.md), which would narrow it further |
 | An idle QEMU in another network namespace escapes its fence | [keeping the gateway's end of the lost connection](bug-other-network-namespace-escapes-fence.md) |
+| `restore-many` that is killed | [a stored list and a prepare phase](bug-restore-many-is-not-atomic.md), which need a new cluster version |
 | Three short store rollbacks at the health `ok` | [checking only the recent references](bug-three-store-rollbacks.md) |
 
 The entries of the others argue that no fix exists: reconnecting direct and TCP clients, `accept-loss`, three short log rollbacks, a truncated raw image, and a paused 0.1.0 binary.
 
 Stalls and refusals with a fix left to try: etcd's quota, a move's commit during an outage of etcd (a handover in two phases, with a new cluster version),
-a gateway's frequent restarts, [collection under frequent faults](bug-collection-needs-every-member.md) (without two members), a command that releases the pin of a gateway that never returns,
+a gateway's frequent restarts, [collection under frequent faults](bug-collection-needs-every-member.md) (without two members, a member of 2+2, or a group's leader), a command that releases the pin of a gateway that never returns,
 [the log's failed device](bug-first-device-stops-store.md).
 
 ## Seen, but without a test
@@ -29,6 +30,12 @@ a gateway's frequent restarts, [collection under frequent faults](bug-collection
 - In the [benchmark](cost-of-the-fixes.md), the p99 of a load with 30% reads is three times that of 6a6ba3d.
 - After an upgrade from af1c1a6, two shared disks needed `--force`. In another run, quiet disks stalled for 28 to 42 s on a saturated link to nodes of af1c1a6. Neither was examined.
 - A node stayed down once after its restart during a replacement of etcd's authority. Its log was not kept.
+- After two removals, an added directory and a change of domains, the removal of the only dead node was twice refused for over a minute. It was not traced, and passed twice after the later fixes of that guard.
+- If most store nodes were paused, they count as slow for a minute, and a fold then waited 5.8 s for a stalled device; the code allows 30 s.
+- During an upgrade from 6a6ba3d whose nodes had lost data three times, the health alternated between `ok` and `degraded`, since the older controller starts no check.
+- A gateway in its own PID namespace leaks pins at its restarts. 250 connections of one process that returned at once took 81 to 105 s of its CPU time.
+- Under continuous faults on a loaded machine, `cluster scrub` three times exceeded a script's 150 s. One scrub during a sweep restored 562 copies, presumably garbage.
+- `test_layouts_deduplicate_against_each_other` failed once at a load average of 120 with 3.24 stored bytes per byte, not 3.11. That equals a fourth copy of one 4 MiB put, as a slow node causes. Its limit is unchanged.
 
 ## Suspected from reading
 
@@ -38,14 +45,21 @@ a gateway's frequent restarts, [collection under frequent faults](bug-collection
 - Any peer can keep reopening all 16,384 connection slots of a port, or occupy the metrics port's four threads. Stalled trusted peers can hold an RPC listener's permits for 20 s per connection.
 - The health does not report a gateway's pauses.
 - The removal guard counts losses, not nodes, so it can ask for `--force` within two losses.
-- A node with several store directories does not count as empty if its first start on a replaced one ends just after opening the store.
+- A left-out device is not protected from `node remove` if its stripes lost two other fragments to emptied nodes that share no partition with it. The status does not name undecodable stripes.
+- An empty store that an interrupted start of an older release gave an identity is refused as the third only after it has registered. A start that is admitted and then fails counts as one of the two until that node has run.
+- A device that keeps reporting damage after three losses starts a check of references with each report.
+- A revert of `restore-many` leaves a reader fenced, unreported, if its gateway was disconnected during the restore.
+- The import of a block device misses writes by other hosts, beneath the device, and on devices without statistics.
+- A revocation's notice is lost if the revoking node fails together with etcd, or cannot reach the server.
+- A clock correction that is shorter than the downtime of the last writes' log nodes leaves no evidence. Times stay refused if a period's process and its three witnesses all stop unverified, and for the disks that a frozen node wrote around its freeze.
+- Commands that await a slow fold fail if a second whole cycle falls into its repetition.
+- [Collection can copy duplicates](bug-collection-copies-duplicates.md) into a narrower code beside a full node while their other stripe has a member down.
 - An undecodable stripe that is kept makes every cycle check all locators.
 - A former host that boots [still evicts its replacement](bug-former-host-evicts-replacement.md) if either last ran an older release, if the replacement began with its copy at the same address, or if both start at once.
 - A takeover waits if other files have taken the log device's last 68 MiB on more than two members.
 - A partition that heals in the last 100 ms of an owner's check can fence a healthy owner.
 - `disk export` and the nodes each read a limit about once a second. One that is lowered below 35 KiB/s within about 2 s before a purge can be known to the node only, and [the export then fails](bug-export-forgets-rate-limit.md).
 - An export can time out beside a dozen other readers of a disk with a very low rate limit, or if all four of its nodes restart after its state has expired.
-- A resumption drops its attachment's recorded detachment. If a process [whose fence was kept](bug-removed-node-needs-force.md) opens the disk again and only reads, a restore can need `--force` after the next takeover.
 - A node that keeps losing its marks could keep finished mark tasks ahead of unstarted ones.
 - `spec/log.pml` has no second process under one id. Lost flows are only in the simulation of NBD, not in that of the cluster or in a fault run.
 
