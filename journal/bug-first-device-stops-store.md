@@ -20,5 +20,6 @@ The same attempt showed that [the guard against a third empty store](bug-compact
 A stalled device receives no puts, but is left out only after `lost_after`, with its node: a process cannot end while its writes are stuck in the kernel.
 
 **Test.** `test_failed_first_device_is_left_out`. Its case with the log on that device is expected to fail.
+`test_short_failure_of_two_log_devices_beside_one_rollback_loses_no_write` shows the loss that b07b1e0 caused, and must pass with another attempt.
 
 **Cost.** None.

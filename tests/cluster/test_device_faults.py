@@ -8,6 +8,7 @@ import re
 import resource
 import shutil
 import struct
+import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
@@ -182,6 +183,40 @@ def test_failed_device_of_the_log_is_left_out(cluster):
         wait_until(lambda: process.poll() or "event=device_excluded" in log_path.read_text(),
                    "the node exited or left the device out")
         assert process.poll() is None
+
+
+@needs_mounts
+def test_short_failure_of_two_log_devices_beside_one_rollback_loses_no_write(cluster):
+    enter_mount_namespace()
+    config_path = cluster.directory / "cluster.toml"
+    config_path.write_text(re.sub(r'"node-([12])"\]', r'"node-\1", "node-\1-second"]',
+                                  config_path.read_text()))
+    set_lost_after(cluster, "1h")
+    cluster.wait_until_healthy()
+    cluster.create_disk("a", MEBIBYTE)
+    nodes, snapshot_path = cluster.nodes, cluster.scratch_directory / "snapshot"
+    with NbdClient(nodes[1].address, "a") as client:
+        client.write(0, b"old" * 512)
+        for node_id in (4, 5):
+            nodes[node_id].pause()
+        nodes[3].copy_directory(snapshot_path)
+        client.write(0, b"new" * 512)
+        for node in nodes.values():
+            node.kill()
+    nodes[3].roll_back(snapshot_path)
+
+    with contextlib.ExitStack() as read_only_mounts:
+        for directory in (nodes[1].directory, nodes[2].directory):
+            run_program("mount", "--bind", "-o", "ro", directory, directory)
+            read_only_mounts.callback(run_program, "umount", "--lazy", directory)
+        processes = [cluster.spawn(f"restarted-{node_id}", "node", "run", "--id", node_id)
+                     for node_id in nodes]
+        time.sleep(15)  # A recovery that does not wait for nodes 1 and 2 ends within this time.
+        for process in processes[:2]:
+            process.kill()
+            process.wait()
+    cluster.start()
+    assert read_export(cluster.nodes[3].address, "a")[:3] == b"new"
 
 
 def test_writes_complete_while_descriptors_have_run_out(cluster):
