@@ -91,6 +91,7 @@ class NodeProcess {
     VARVE_ASSIGN_OR_RETURN(tls_, load_tls_context(config_));
     VARVE_RETURN_IF_ERROR(runtime_->run(check_unclaimed_directories()));
     VARVE_RETURN_IF_ERROR(acquire_locks());
+    VARVE_RETURN_IF_ERROR(probe_required_devices());
     VARVE_ASSIGN_OR_RETURN(NodeOptions options, make_node_options(config_, node_));
     VARVE_RETURN_IF_ERROR(runtime_->run(check_empty_store(options.store.local_store)));
     options.store.has_excluded_device = !device_faults.empty();
@@ -200,6 +201,15 @@ class NodeProcess {
       return true;
     });
     return faults;
+  }
+
+  // This precedes the Node, which would answer probes and register as up before its first write
+  // failed. A node that a supervisor restarts would then never reach lost_after.
+  Status probe_required_devices() const {
+    for (const Path& directory : node_.list_device_directories()) {
+      VARVE_RETURN_IF_ERROR(probe_data_directory(directory));
+    }
+    return {};
   }
 
   Status acquire_process_lock() {

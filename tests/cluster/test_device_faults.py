@@ -12,7 +12,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
-from local_cluster import MEBIBYTE, run_program, wait_until
+from local_cluster import MEBIBYTE, TIMEOUT, run_program, wait_until
 from nbd_client import NbdClient, read_export
 
 # From linux/ext4.h. Afterwards every operation on the file system fails with EIO.
@@ -34,10 +34,10 @@ def enter_mount_namespace():
 
 
 class LoopDevice:
-    def __init__(self, image_path, mount_point):
+    def __init__(self, image_path, mount_point, *mkfs_options):
         self.image_path = image_path
         self.mount_point = mount_point
-        run_program("mkfs.ext4", "-q", image_path, "1G")
+        run_program("mkfs.ext4", "-q", *mkfs_options, image_path, "1G")
 
     def mount(self):
         self.mount_point.mkdir(exist_ok=True)
@@ -217,6 +217,57 @@ def test_short_failure_of_two_log_devices_beside_one_rollback_loses_no_write(clu
             process.wait()
     cluster.start()
     assert read_export(cluster.nodes[3].address, "a")[:3] == b"new"
+
+
+@needs_mounts
+@pytest.mark.parametrize("has_log_directory", [False, True])
+def test_node_that_restarts_on_a_failed_log_device_becomes_lost(cluster, has_log_directory):
+    enter_mount_namespace()
+    set_lost_after(cluster, "10s")
+    with contextlib.ExitStack() as stack:
+        image = stack.enter_context(open(os.memfd_create("image", os.MFD_ALLOW_SEALING), "rb"))
+        # Without a journal, the file system stays writable after its device has failed a write.
+        device = LoopDevice(f"/proc/{os.getpid()}/fd/{image.fileno()}",
+                            cluster.scratch_directory / "device", "-O", "^has_journal")
+        device.mount()
+        stack.callback(device.unmount)
+        cluster.nodes[1].destroy()
+        config_path = cluster.directory / "cluster.toml"
+        directory = f'"{device.mount_point}/varve"'
+        config_path.write_text(config_path.read_text().replace(
+            '["node-1"]',
+            f'["node-1"]\nlog_directory = {directory}' if has_log_directory else f"[{directory}]"))
+        cluster.start()
+        cluster.wait_until_healthy()
+        cluster.nodes[1].kill()
+        fcntl.fcntl(image, fcntl.F_ADD_SEALS, fcntl.F_SEAL_WRITE)
+
+        def restart_and_check_loss():
+            assert cluster.spawn("restarted", "node", "run", "--id", 1).wait(TIMEOUT) == 1
+            log_text = (cluster.scratch_directory / "restarted.log").read_text()
+            assert "Input/output error" in log_text and "event=node_starting" not in log_text
+            return any(node["id"] == 1 and node["state"] == "lost"
+                       for node in cluster.get_status()["nodes"])
+        wait_until(restart_and_check_loss, "node 1 was lost")
+
+
+@needs_mounts
+def test_node_starts_on_a_log_device_without_space_for_the_probe(cluster):
+    with add_device(cluster, is_first=True) as device:
+        cluster.nodes[1].kill()
+        (device.mount_point / "varve/probe").unlink(missing_ok=True)
+        with open(device.mount_point / "filler", "wb") as filler:
+            for size_bytes in (MEBIBYTE, 4096):
+                with contextlib.suppress(OSError):
+                    while True:
+                        os.posix_fallocate(filler.fileno(), filler.seek(0, os.SEEK_END), size_bytes)
+            with pytest.raises(OSError, match="No space left"):
+                os.write(filler.fileno(), b"x")
+        process = cluster.spawn("restarted", "node", "run", "--id", 1)
+        log_path = cluster.scratch_directory / "restarted.log"
+        wait_until(lambda: process.poll() or "event=node_ready" in log_path.read_text(),
+                   "the node exited or was ready")
+        assert process.poll() is None and "event=device_excluded" not in log_path.read_text()
 
 
 def test_writes_complete_while_descriptors_have_run_out(cluster):
