@@ -114,6 +114,22 @@ TEST(ThreeRollbacksTest, CycleThatBeganBeforeTheThirdLossDoesNotCheckIt) {
   EXPECT_TRUE(find_unchecked_losses(cluster.read_status(), record).any());
 }
 
+// The third node is empty, so its part of the repair of the first two losses ends at once.
+TEST(ThreeRollbacksTest, ThirdLossIsCountedAlthoughTheControllerIsLate) {
+  GcCluster cluster;
+  cluster.get_cluster_options().confirms_empty_directories = true;
+  cluster.add_full_disk(200);
+  cluster.get_store_host(NodeId{4}).cut_power();
+  for (const NodeId id : {NodeId{2}, NodeId{3}}) ASSERT_OK(cluster.wipe_and_restart_node(id));
+  cluster.run_for(5s);
+  cluster.get_client_host().pause();
+  ASSERT_OK(cluster.wipe_and_restart_node(NodeId{4}));
+  cluster.run_for(10s);
+  cluster.get_client_host().resume();
+  ASSERT_OK(cluster.wait_until_repaired());
+  EXPECT_TRUE(find_unchecked_losses(cluster.read_status(), GcCycleRecord()).any());
+}
+
 TEST(ThreeRollbacksTest, RestartsAndRepeatedLossesOfTwoNodesNeedNoCheck) {
   GcCluster cluster;
   cluster.add_full_disk(200);

@@ -198,6 +198,13 @@ void InventoryPublisher::release_partition(PartitionIndex partition) {
 
 void InventoryPublisher::set_synchronized_version(PartitionIndex partition, TableVersion version) {
   InventoryEntry& inventory_entry = inventory_.at(partition);
+  // A node that has lost its own copies has not repaired the earlier losses. The next table must
+  // see that repair as incomplete, or lost_copy_count would restart at one.
+  const PartitionEntry& entry = placement_.get_table()->entries[partition];
+  if (inventory_entry.synchronized_version < entry.loss_version &&
+      (has_unpublished_loss(partition) || inventory_entry.has_unrecorded_loss(entry))) {
+    return;
+  }
   has_inventory_changed_ |= inventory_entry.synchronized_version < version;
   inventory_entry.synchronized_version = std::max(inventory_entry.synchronized_version, version);
 }
