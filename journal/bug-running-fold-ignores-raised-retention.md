@@ -15,4 +15,4 @@ a restore, resize or replay commits like a fold, and collection reads no disk's 
 
 **Test.** `RetentionChangeTest.RunningFoldExpiresNothingAfterARaise`, `RunningFoldExpiresNothingAfterARaiseAndAShortening` and `FrequentRaisesStarveNoFold`.
 
-**Cost.** A fold that expires a disk's history copies that disk's list of entries, and a change during it adds one round of puts. The retention changes of one stream commit one at a time. Not measured.
+**Cost.** A fold that expires a disk's history copies that disk's list of entries, and a change during it adds one round of puts. Not measured. The retention changes of one stream at first committed one at a time, which [stalled writes](bug-concurrent-retention-changes-stall-writes.md).

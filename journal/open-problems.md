@@ -32,10 +32,13 @@ a gateway's frequent restarts, [collection under frequent faults](bug-collection
 - A node stayed down once after its restart during a replacement of etcd's authority. Its log was not kept.
 - After two removals, an added directory and a change of domains, the removal of the only dead node was twice refused for over a minute. It was not traced, and passed twice after the later fixes of that guard.
 - If most store nodes were paused, they count as slow for a minute, and a fold then waited 5.8 s for a stalled device; the code allows 30 s.
+  After a node's links to the other store ports were cut for 8 or 25 s during a fold, a resize likewise waited 5.5 s in 3 of 3 runs, against 0.4 s without the cut.
 - During an upgrade from 6a6ba3d whose nodes had lost data three times, the health alternated between `ok` and `degraded`, since the older controller starts no check.
 - A gateway in its own PID namespace leaks pins at its restarts. 250 connections of one process that returned at once took 81 to 105 s of its CPU time.
 - Under continuous faults on a loaded machine, `cluster scrub` three times exceeded a script's 150 s. One scrub during a sweep restored 562 copies, presumably garbage.
 - `test_layouts_deduplicate_against_each_other` failed once at a load average of 120 with 3.24 stored bytes per byte, not 3.11. That equals a fourth copy of one 4 MiB put, as a slow node causes. Its limit is unchanged.
+- At 12 Mbit/s, a clone that awaited a slow fold failed with "a collection cycle or a purge intervened", in one run each with a `gc_interval` of 5 s and 12 s; 20 s and the default passed.
+  A cycle became due 0.3 s before the error, and presumably met the clone's only further attempt. The cause is not established.
 
 ## Suspected from reading
 

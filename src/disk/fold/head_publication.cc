@@ -75,7 +75,7 @@ Task<Result<Hash>> HeadPublication::store_table_and_lock(std::optional<Semaphore
       table_hash_ = writer_.add_object(encode_table());
       VARVE_CO_RETURN_IF_ERROR(co_await writer_.flush());
     }
-    lock.emplace(co_await stream_.head_commit_mutex.acquire());
+    lock.emplace(co_await stream_.head_commit_mutex.acquire(StreamState::exclusive_unit_count));
   } while (std::ranges::any_of(std::views::values(heads_), is_outdated));
   co_return *table_hash_;
 }

@@ -85,7 +85,7 @@ Task<Status> DiskHandover::commit_group(const Group& group) {
   // A head that a fold has just replaced may be collected, so it must not become a root again.
   std::optional<Semaphore::Permit> lock;
   if (is_rule_enforced("disk.handover_records_current_head")) {
-    lock.emplace(co_await stream_.head_commit_mutex.acquire());
+    lock.emplace(co_await stream_.head_commit_mutex.acquire(StreamState::exclusive_unit_count));
   }
   const BatchNumber first_batch =
       get_next(std::max(group.front().held_after, stream_.writer->get_recorded_fold_point()));

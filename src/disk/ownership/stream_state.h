@@ -48,8 +48,10 @@ struct StreamState {
   AdmissionController admission{context, *writer, backlog};
   // Held from preparing new heads until they are installed.
   Semaphore head_mutex{1};
-  // Held from committing new heads until they are installed, and while a retention is changed.
-  Semaphore head_commit_mutex{1};
+  // Held exclusively from committing new heads until they are installed. Retention changes share
+  // it with one unit each, because the writes of their disks are blocked while they wait.
+  static constexpr uint64_t exclusive_unit_count = uint64_t{1} << 32;
+  Semaphore head_commit_mutex{exclusive_unit_count};
 };
 
 }  // namespace varve::disk

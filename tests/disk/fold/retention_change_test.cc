@@ -102,5 +102,33 @@ TEST_F(RetentionChangeTest, RaiseOutlastsAShorteningBeforeTheNextFold) {
   EXPECT_EQ(check_contents(1, "a@1", "old").code(), StatusCode::kOutOfRange);
 }
 
+TEST_F(RetentionChangeTest, ConcurrentChangesBlockWritesOnlyBriefly) {
+  constexpr size_t disk_count = 60;
+  std::vector<TestClient> clients;
+  for (size_t index = 0; index < disk_count; ++index) {
+    ASSERT_OK(create_disk(fmt::format("vm{}", index)));
+    clients.push_back(attach(0, fmt::format("vm{}", index)).value());
+  }
+  get_etcd().get_options().latency = {25ms, 25ms};
+  size_t changed_count = 0;
+  const auto raise_retention = [&](std::string name) -> Task<> {
+    EXPECT_OK(co_await get_node(node_count - 1)
+                  .call(get_admin().change_settings(std::move(name), {.retention = 720h})));
+    ++changed_count;
+  };
+  for (size_t index = 0; index < disk_count; ++index) {
+    tasks.spawn(raise_retention(fmt::format("vm{}", index)));
+  }
+  Duration max_latency{};
+  size_t write_count = 0;
+  while (changed_count < disk_count) {
+    run_for(50ms);
+    const WallTime start_time = get_wall_time();
+    EXPECT_OK(write_text(clients[disk_count - 1 - write_count++ % disk_count], "data"));
+    max_latency = std::max(max_latency, get_wall_time() - start_time);
+  }
+  EXPECT_LT(max_latency / 1ms, 500);
+}
+
 }  // namespace
 }  // namespace varve::disk
