@@ -176,3 +176,22 @@ def test_idle_qemu_in_another_network_namespace_keeps_its_fence(cluster):
         cluster.run("disk", "restore", "disk", "--sequence", 0, "--in-place", "--force")
         write_pattern(2)
     assert read_export(cluster.nodes[1].address, "disk")[0] == 0
+
+
+@pytest.mark.xfail(strict=True, raises=NbdError,
+                   reason="a restart raises last_sent_number of the retained writer's attachment")
+def test_returned_source_does_not_fence_the_destination_after_a_gateway_restart(cluster):
+    cluster.create_disk("disk", MEBIBYTE)
+    address = cluster.start_gateway()
+    with contextlib.ExitStack() as stack:
+        with contextlib.ExitStack() as lost_stack:
+            open_connections(lost_stack, address, True)[0].write(0, b"one")
+            destination = stack.enter_context(NbdClient(cluster.nodes[1].address, "disk"))
+            end_connections(cluster, address, "reconnect")
+        source, reader = open_connections(stack, address, True)
+        assert source.read(0, 3) == reader.read(0, 3) == b"one"
+        wait_until_two_connections_are_kept(cluster)
+        close_connection(reader)
+        restart_gateway(cluster, address)
+        source.write(0, b"two")
+        destination.write(0, b"new")

@@ -1,0 +1,93 @@
+"""`node remove` of nodes whose left-out devices hold the last copies of blocks."""
+
+import os
+import re
+import shutil
+import time
+
+import pytest
+
+from local_cluster import MEBIBYTE, run_program, wait_until
+from test_device_faults import enter_mount_namespace, needs_mounts
+
+pytestmark = needs_mounts
+
+
+def get_second_directory(cluster, node_id):
+    return cluster.scratch_directory / f"second-{node_id}"
+
+
+def wait_until_repaired(cluster):
+    time.sleep(5)  # The status shows a loss only after the next table has recorded it.
+    wait_until(lambda: cluster.get_status()["pending_partitions"] == 0, "the repair ended")
+
+
+def destroy_node(cluster, node_id):
+    cluster.nodes[node_id].destroy()
+    shutil.rmtree(get_second_directory(cluster, node_id))
+
+
+def exclude_devices_beside_an_empty_node(cluster, excluded_ids, emptied_id, has_racks=False):
+    enter_mount_namespace()
+    config_path = cluster.directory / "cluster.toml"
+    text = config_path.read_text()
+    for node in cluster.nodes.values():
+        node.kill()
+        entry = f'"{node.directory.relative_to(cluster.directory)}"'
+        new_text = f'[{entry}, "{get_second_directory(cluster, node.id)}"]'
+        if has_racks:
+            new_text += f'\nfailure_domain = "rack-{node.id % 3}"'
+        text = re.sub(re.escape(f"[{entry}]"), new_text, text)
+    config_path.write_text(text)
+    cluster.start()
+    cluster.wait_until_healthy()
+    image_path = cluster.scratch_directory / "image.raw"
+    image_path.write_bytes(os.urandom(120 * MEBIBYTE))
+    cluster.run("image", "import", image_path, "base")
+    for node_id in excluded_ids:
+        cluster.nodes[node_id].kill()
+    destroy_node(cluster, emptied_id)
+    directories = [get_second_directory(cluster, node_id) for node_id in excluded_ids]
+    for directory in directories:
+        run_program("mount", "--bind", "--read-only", directory, directory)
+    try:
+        cluster.start()
+        wait_until_repaired(cluster)
+    finally:
+        for directory in directories:  # The running nodes continue without them.
+            run_program("umount", "--lazy", directory)
+
+
+def assert_one_removal_is_refused(cluster, node_ids):
+    for node_id in node_ids:
+        cluster.nodes[node_id].is_killed = True  # A removed node exits.
+        result = cluster.run("node", "remove", node_id, check=False)
+        if result.returncode != 0 and "without a failed device" in result.stderr:
+            return
+        result.check_returncode()
+        wait_until_repaired(cluster)
+    raise AssertionError(f"node_ids={node_ids} were all removed without --force")
+
+
+def test_drained_nodes_with_left_out_devices_are_not_removed(start_cluster):
+    cluster = start_cluster("--nodes", 6, "--no-erasure-coding", thread_count=1)
+    exclude_devices_beside_an_empty_node(cluster, (1, 2), 3)
+    for node_id in (1, 2):
+        cluster.run("node", "drain", node_id)
+    wait_until_repaired(cluster)
+    assert_one_removal_is_refused(cluster, (1, 2))
+
+
+def test_nodes_with_left_out_devices_are_not_removed_after_a_later_loss(start_cluster):
+    cluster = start_cluster("--nodes", 6, "--no-erasure-coding", thread_count=1)
+    exclude_devices_beside_an_empty_node(cluster, (1, 2), 3)
+    destroy_node(cluster, 3)
+    cluster.start()
+    wait_until_repaired(cluster)
+    assert_one_removal_is_refused(cluster, (1, 2))
+
+
+def test_nodes_whose_left_out_devices_have_last_fragments_are_not_removed(start_cluster):
+    cluster = start_cluster("--nodes", 7, "--erasure-coding", thread_count=1)
+    exclude_devices_beside_an_empty_node(cluster, (1, 4), 2, has_racks=True)
+    assert_one_removal_is_refused(cluster, (1, 4))
