@@ -117,6 +117,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [Compaction moved blocks onto three directories that were then discarded](bug-compaction-onto-empty-directories.md)
 - [Compaction could stall on a full cluster](bug-compaction-stalls-on-full-cluster.md)
 - [Concurrent `node add` commands gave several hosts one id](bug-concurrent-node-add.md)
+- [Concurrent retention changes stalled the writes of their disks](bug-concurrent-retention-changes-stall-writes.md)
 - [Connecting over one cut link fenced a healthy owner](bug-connecting-fences-live-owner.md)
 - [A running writer counted as closed if its connection timed out under a blocked reply](bug-consumed-timeout-detaches-writer.md)
 - [The copy of a skipped disk's entries was never repaired](bug-copy-of-skipped-disk-is-not-repaired.md)
@@ -135,6 +136,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [`node drain --wait` outlived a cancellation, and could end before a repair](bug-drain-wait.md)
 - [A draining member hid that stripes depended on one failure domain](bug-draining-member-hides-domain-dependence.md)
 - [A drain beside a down node throttled the writes of an empty cluster](bug-draining-node-throttles-writes.md)
+- [A third loss was counted as the first, and the health was `ok`](bug-empty-node-completes-repair.md)
 - [A node without files joined an etcd that had started without its data](bug-empty-node-joins-empty-etcd.md)
 - [A node did not start after its two devices had failed in turn](bug-equal-pack-numbers.md)
 - [etcd's quota and certificates](bug-etcd-quota-and-certificates.md)
@@ -272,6 +274,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [`node remove` gave up a stopped node after two nodes had been added](bug-removal-ignores-new-members.md)
 - [`node remove` ignored the fragments of a stopped former holder](bug-removal-ignores-stopped-former-holder.md)
 - [`node remove` missed a loss that was published during an update of the table](bug-removal-misses-concurrent-loss.md)
+- [A drain or a later loss ended the protection of left-out devices](bug-removal-of-drained-excluded-devices.md)
 - [Removing three draining nodes in a loop lost their fragments](bug-removal-of-draining-nodes-together.md)
 - [A node that was removed while disconnected made a restore need `--force`](bug-removed-node-needs-force.md)
 - [A fenced QEMU overwrote a restore after its host was renamed](bug-renamed-host-drops-fence.md)
@@ -287,6 +290,8 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [A resize during a start on wrong clocks got the times of other disks refused](bug-resize-on-wrong-clocks-refuses-other-disks.md)
 - [An immediate restart failed with "Address already in use"](bug-restart-finds-its-address-in-use.md)
 - [A restart during an unverified start refuses times although all clocks are right](bug-restart-in-unverified-start-refuses-times.md)
+- [A node that restarted on a failed log device never became lost](bug-restart-loop-prevents-loss.md)
+- [A returned source fences its migration's destination after a gateway's restart (open)](bug-restart-prevents-taking-attachment.md)
 - [A gateway restarted slow requests for ever](bug-restarted-requests.md)
 - [Restarts filled the log's device, and the node never started again](bug-restarts-fill-log-device.md)
 - [`restore-many` is not atomic after its checks](bug-restore-many-is-not-atomic.md)
