@@ -5,8 +5,6 @@ import re
 import shutil
 import time
 
-import pytest
-
 from local_cluster import MEBIBYTE, run_program, wait_until
 from test_device_faults import enter_mount_namespace, needs_mounts
 
