@@ -31,7 +31,8 @@ It has one epoch and one collector, and assumes that such a put misses only one 
 Omitting a node at once would leave a fragment of every stripe behind at each short restart. Restarting the collectors that gave up was rejected from the logs: it adds about 50 MB in the second cycle and nothing in the fourth.
 
 **Result.** Five nodes held 100 MiB under overwrites, while four of them were killed in turn for 20 s each. After 200 s the running nodes stored 573 MiB before the fix, and 234 and 248 MiB with it.
-With outages of 10 s, cycles took about 40 s, and 747 MiB were stored after 100 s. All reads and scrubs passed. The scheduled run was not part of this check.
+With outages of 10 s, cycles took about 40 s, and 747 MiB were stored after 100 s. All reads and scrubs passed.
+The scheduled run of seed 890598802 failed again with `ENOSPC` on c67f487. It passed once on b03ec22 and once on 4f6be2f, with peaks of 4.5 and 4.6 GB against 5.3. All three ran at load averages of about 100.
 
 **Open.** Nothing more is collected while two nodes are down, and no 2+2 stripe while one of its members is. With two of five omitted, three losses would drop a live stripe, and the two fragments that are left of 2+2 are decodable.
 Nor are the groups that the absent node leads, about a fifth on five nodes. Another member could take them over, but the model has only one collector for a stripe.

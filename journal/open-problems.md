@@ -35,6 +35,8 @@ a gateway's frequent restarts, [collection under frequent faults](bug-collection
   After a node's links to the other store ports were cut for 8 or 25 s during a fold, a resize likewise waited 5.5 s in 3 of 3 runs, against 0.4 s without the cut.
 - During an upgrade from 6a6ba3d whose nodes had lost data three times, the health alternated between `ok` and `degraded`, since the older controller starts no check.
 - A gateway in its own PID namespace leaks pins at its restarts. 250 connections of one process that returned at once took 81 to 105 s of its CPU time.
+- The scheduled run has no stall limit. On 4f6be2f, at a load average of about 100, its disks stalled for up to 99 s, against 46 s on b03ec22. That was not examined.
+- With stripes, one run with two losses and damage on a third node had not finished its drain or repair after 80 s. With a scrub between its steps it passed.
 - Under continuous faults on a loaded machine, `cluster scrub` three times exceeded a script's 150 s. One scrub during a sweep restored 562 copies, presumably garbage.
 - `test_layouts_deduplicate_against_each_other` failed once at a load average of 120 with 3.24 stored bytes per byte, not 3.11. That equals a fourth copy of one 4 MiB put, as a slow node causes. Its limit is unchanged.
 - At 12 Mbit/s, a clone that awaited a slow fold failed with "a collection cycle or a purge intervened", in one run each with a `gc_interval` of 5 s and 12 s; 20 s and the default passed.

@@ -270,6 +270,24 @@ def test_node_starts_on_a_log_device_without_space_for_the_probe(cluster):
         assert process.poll() is None and "event=device_excluded" not in log_path.read_text()
 
 
+@needs_mounts
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="one fixed probe file decides whether a device has failed")
+def test_node_starts_with_a_corrupt_probe_file(cluster):
+    with add_device(cluster, is_first=True) as device:
+        cluster.nodes[1].kill()
+        run_program("umount", device.mount_point)
+        # This clears the extent header, so every lookup of that file fails with EUCLEAN.
+        run_program("debugfs", "-w", "-R", "set_inode_field /varve/probe block[0] 0",
+                    device.image_path)
+        device.mount()
+        process = cluster.spawn("restarted", "node", "run", "--id", 1)
+        log_path = cluster.scratch_directory / "restarted.log"
+        wait_until(lambda: process.poll() or "event=node_ready" in log_path.read_text(),
+                   "the node exited or was ready")
+        assert process.poll() is None
+
+
 def test_writes_complete_while_descriptors_have_run_out(cluster):
     cluster.create_disk("a", MEBIBYTE)
     node = cluster.nodes[1]
