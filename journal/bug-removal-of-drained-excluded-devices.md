@@ -4,8 +4,8 @@
 
 **Cause.** The guard looked for three losses in the partitions that the node still held. A drain empties those, a later loss resets their count, and with racks no partition has all three nodes.
 
-**Fix.** A node with a left-out device is protected if two other nodes have one, are unusable or have ever reported a loss, or if any partition has lost three copies. By reading, it is still unprotected if those others have since left the cluster and a later loss has reset the count.
+**Fix.** `node remove` refuses every node with a left-out device. A first fix, cabdfe3, counted the other nodes' losses instead. A second model showed that a drain of the emptied node erased that evidence, and that the wider rule kept refills from ending.
 
 **Test.** `test_excluded_device_removal.py`.
 
-**Cost.** In a cluster whose other nodes have lost data before, as all have after an upgrade from 0.1.0, the removal of such a node is refused until the operator gives up its device.
+**Cost.** Such a node is removed only after its device is restored or dropped from `data_directories`, or with `--force` once it has stopped.

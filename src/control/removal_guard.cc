@@ -32,18 +32,21 @@ Status check_removal(const ClusterObservation& observation, NodeId id, bool is_f
                       "cannot determine whether node {} holds the last copy of some data: {}", id,
                       status);
   }
+  // A repair that has ended without a device has not copied what only that device holds, and no
+  // record of the other copies' losses is permanent.
+  const auto store_node = observation.store->nodes.find(id);
+  if (store_node != observation.store->nodes.end() &&
+      store_node->second.report.inventory().has_excluded_device()) {
+    return make_error(
+        StatusCode::kFailedPrecondition,
+        "node {} has started without a failed device, which may hold the last copy of some "
+        "stored blocks; restore that device, or if its "
+        "data is gone, drain and stop the node and pass --force",
+        id);
+  }
   const bool has_last_object = observation.store->last_copy_holders.contains(id);
   if (!has_last_object && !may_hold_last_batch_copy(observation, id)) return {};
   const char* data_name = has_last_object ? "stored blocks" : "unfolded writes";
-  const auto store_node = observation.store->nodes.find(id);
-  if (is_running && has_last_object && store_node != observation.store->nodes.end() &&
-      store_node->second.report.inventory().has_excluded_device()) {
-    return make_error(StatusCode::kFailedPrecondition,
-                      "node {} runs without a failed device, and may hold the last copy of some "
-                      "stored blocks; restore that device or wait for the other nodes, or if its "
-                      "data is gone, drain and stop the node and pass --force",
-                      id);
-  }
   if (is_running) {
     return make_error(StatusCode::kFailedPrecondition,
                       "node {} is running and may hold the last copy of some {}; drain it, or wait "

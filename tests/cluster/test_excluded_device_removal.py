@@ -89,3 +89,6 @@ def test_nodes_whose_left_out_devices_have_last_fragments_are_not_removed(start_
     cluster = start_cluster("--nodes", 7, "--erasure-coding", thread_count=1)
     exclude_devices_beside_an_empty_node(cluster, (1, 4), 2, has_racks=True)
     assert_one_removal_is_refused(cluster, (1, 4))
+    cluster.run("node", "drain", 2)  # This erases the record of its loss.
+    wait_until_repaired(cluster)
+    assert_one_removal_is_refused(cluster, (1, 4))

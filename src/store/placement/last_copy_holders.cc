@@ -205,18 +205,19 @@ void add_last_fragment_holders(const PartitionTable& table, GroupIndex index,
   }
 }
 
-// A repair that has ended without a device has not copied what only such devices hold. Nothing
-// dates a loss relative to the exclusion, so every earlier loss counts.
+// A repair that has ended without a device has not copied what only such devices hold.
 void add_holders_of_excluded_devices(const PartitionTable& table,
                                      std::span<const StoreHolder> holders, std::set<NodeId>& ids) {
-  const size_t damaged_count = std::ranges::count_if(holders, [](const StoreHolder& holder) {
-    return holder.has_excluded_device || !holder.is_usable || has_reported_loss(holder);
+  const size_t absent_count = std::ranges::count_if(holders, [](const StoreHolder& holder) {
+    return holder.has_excluded_device || !holder.is_usable;
   });
-  const bool has_lost_all_copies = std::ranges::any_of(
-      table.entries,
-      [](const PartitionEntry& entry) { return entry.lost_copy_count >= copy_count; });
+  const auto has_lost_all_copies = [&](const auto& entry) {
+    return table.entries[entry.first].lost_copy_count >= copy_count;
+  };
   for (const StoreHolder& holder : holders) {
-    if (holder.has_excluded_device && (damaged_count >= copy_count || has_lost_all_copies)) {
+    if (holder.has_excluded_device &&
+        (absent_count >= copy_count ||
+         std::ranges::any_of(holder.inventory, has_lost_all_copies))) {
       ids.insert(holder.id);
     }
   }
