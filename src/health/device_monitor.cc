@@ -16,6 +16,18 @@ void record_error(DeviceReport& report, const Status& status) {
   report.set_error(std::string(status.message()));
 }
 
+// If neither file opens, the error is that of probe_file_name.
+Task<Result<std::unique_ptr<File>>> open_probe_file(FileSystem& file_system,
+                                                    std::string directory) {
+  auto file = co_await file_system.open_file(directory + "/" + probe_file_name, OpenMode::create);
+  if (file.ok() || absl::IsResourceExhausted(file.status())) co_return file;
+  auto fallback_file =
+      co_await file_system.open_file(directory + "/" + fallback_probe_file_name, OpenMode::create);
+  if (!fallback_file.ok()) co_return file;
+  spdlog::warn("event=probe_file_unusable error=\"{}\"", file.status());
+  co_return fallback_file;
+}
+
 }  // namespace
 
 DeviceMonitor::DeviceMonitor(Runtime& runtime, const std::vector<Device>& devices)
@@ -57,8 +69,8 @@ Task<> DeviceMonitor::probe_periodically(DeviceReport& report) {
 
 Task<Status> DeviceMonitor::run_probe(DeviceReport& report, std::unique_ptr<File>& file) {
   if (file == nullptr) {
-    VARVE_CO_ASSIGN_OR_RETURN(file, co_await runtime_.get_file_system().open_file(
-                                        report.directory() + "/probe", OpenMode::create));
+    VARVE_CO_ASSIGN_OR_RETURN(
+        file, co_await open_probe_file(runtime_.get_file_system(), report.directory()));
   }
   const Buffer block = Buffer::allocate_aligned(probe_size);
   std::ranges::fill(block, std::byte{0});

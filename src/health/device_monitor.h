@@ -8,6 +8,10 @@
 
 namespace varve::health {
 
+inline constexpr const char* probe_file_name = "probe";
+// Used if probe_file_name cannot be opened: a file with a corrupt inode cannot be deleted either.
+inline constexpr const char* fallback_probe_file_name = "fallback_probe";
+
 struct Device {
   std::string directory;
   bool has_log = false;

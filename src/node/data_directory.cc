@@ -8,6 +8,7 @@
 
 #include <map>
 
+#include "health/device_monitor.h"
 #include "runtime/file_descriptor.h"
 
 namespace varve::node {
@@ -33,6 +34,10 @@ Result<NodeConfig> read_previous_log_location(const NodeConfig& node, const Path
 bool is_device_error(int error_number) {
   return error_number == EIO || error_number == EROFS || error_number == EUCLEAN ||
          error_number == ENXIO;
+}
+
+int open_probe_file(const Path& path) {
+  return ::open(path.c_str(), O_WRONLY | O_CREAT | O_SYNC | O_CLOEXEC, 0600);
 }
 
 // Without it, nothing shows which node the directory belongs to.
@@ -122,8 +127,15 @@ bool is_data_directory_claimed(const Path& directory) {
 }
 
 Status probe_data_directory(const Path& directory) {
-  const Path path = directory / "probe";
-  const FileDescriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_SYNC | O_CLOEXEC, 0600));
+  Path path = directory / health::probe_file_name;
+  int descriptor = open_probe_file(path);
+  if (descriptor < 0 && is_device_error(errno)) {
+    Status status = make_errno_error("write", path);
+    path = directory / health::fallback_probe_file_name;
+    descriptor = open_probe_file(path);
+    if (descriptor < 0) return status;
+  }
+  const FileDescriptor file(descriptor);
   if (file.is_valid() && ::write(file.get_number(), "", 1) == 1) {
     return check_identity_is_readable(directory);
   }

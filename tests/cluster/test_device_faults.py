@@ -271,8 +271,6 @@ def test_node_starts_on_a_log_device_without_space_for_the_probe(cluster):
 
 
 @needs_mounts
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="one fixed probe file decides whether a device has failed")
 def test_node_starts_with_a_corrupt_probe_file(cluster):
     with add_device(cluster, is_first=True) as device:
         cluster.nodes[1].kill()
@@ -286,6 +284,10 @@ def test_node_starts_with_a_corrupt_probe_file(cluster):
         wait_until(lambda: process.poll() or "event=node_ready" in log_path.read_text(),
                    "the node exited or was ready")
         assert process.poll() is None
+        wait_until(lambda: re.search("event=(probe_file_unusable|device_probe_failed)",
+                                     log_path.read_text()), "the node had probed its device")
+        assert "event=device_probe_failed" not in log_path.read_text()
+        cluster.wait_until_healthy()
 
 
 def test_writes_complete_while_descriptors_have_run_out(cluster):
