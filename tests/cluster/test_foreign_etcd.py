@@ -6,8 +6,8 @@ import select
 import signal
 import subprocess
 
-from local_cluster import (MEBIBYTE, RESERVATION_PORT_OFFSET, TIMEOUT, is_listening, run_program,
-                           wait_until)
+from etcd_client import remove_member, run_etcdctl
+from local_cluster import MEBIBYTE, RESERVATION_PORT_OFFSET, TIMEOUT, is_listening, wait_until
 from nbd_client import NbdClient, read_export
 from test_node_start import replace_node_setting
 
@@ -25,13 +25,8 @@ def get_member_addresses(cluster, indexes):
             for index in indexes]
 
 
-def run_etcdctl(address, *arguments, check=True):
-    return run_program("etcdctl", f"--endpoints={address}", f"--command-timeout={TIMEOUT}s",
-                       *arguments, check=check)
-
-
 def list_keys(address):
-    return run_etcdctl(address, "get", "", "--from-key", "--keys-only").stdout.split()
+    return run_etcdctl([f"--endpoints={address}"], "get", "", "--from-key", "--keys-only").split()
 
 
 @contextlib.contextmanager
@@ -124,20 +119,13 @@ def test_node_with_an_empty_device_does_not_join_an_empty_etcd(cluster):
 def test_first_upgraded_node_starts_with_a_quorum_of_the_remaining_members(cluster):
     members = cluster.get_status()["etcd_members"]
     addresses = get_member_addresses(cluster, range(5))
+    options = [f"--endpoints={addresses[0]}"]
     for index in (4, 3):
-        def remove_member():
-            lines = run_etcdctl(addresses[0], "member", "list", check=False).stdout.splitlines()
-            for line in lines:
-                if addresses[index] in line:
-                    run_etcdctl(addresses[0], "member", "remove", line.split(",")[0], check=False)
-            return len(lines) == index
-
-        # etcd refuses a removal until its members have been connected for 5 s.
-        wait_until(remove_member, f"the member with index={index} was removed")
+        remove_member(options, addresses[index])
     kill_member(members[2])
     cluster.nodes[1].kill()
     # An older release writes neither key.
     for key in list_keys(addresses[0]):
         if key.endswith(("/identity/cluster", "/identity/nodes/1")):
-            run_etcdctl(addresses[0], "del", key)
+            run_etcdctl(options, "del", key)
     assert "node_ready" in restart_node(cluster, cluster.nodes[1])

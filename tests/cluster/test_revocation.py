@@ -11,6 +11,7 @@ from pathlib import Path
 import nbd
 import pytest
 
+from etcd_client import add_member, remove_member
 from local_cluster import MEBIBYTE, run_program, wait_until
 from secured_cluster import NODE_COUNT, SecuredCluster
 
@@ -209,13 +210,11 @@ def test_etcd_member_of_a_revoked_host_is_replaced_with_a_new_key(cluster):
     processes = start_processes(cluster)
     revoked_credentials = shutil.copytree(cluster.directory / "etcd/3/credentials",
                                           cluster.scratch_directory / "revoked-credentials")
-
-    def run_etcdctl(*arguments):
-        credentials = cluster.directory / "etcd/1/credentials"
-        return run_program(
-            "etcdctl", f"--endpoints=https://{cluster.get_etcd_address(1)}",
-            f"--cacert={credentials}/ca-cert.pem", f"--cert={credentials}/client-cert.pem",
-            f"--key={credentials}/client-key.pem", *arguments).stdout
+    credentials = cluster.directory / "etcd/1/credentials"
+    etcdctl_options = [f"--endpoints=https://{cluster.get_etcd_address(1)}",
+                       f"--cacert={credentials}/ca-cert.pem",
+                       f"--cert={credentials}/client-cert.pem",
+                       f"--key={credentials}/client-key.pem"]
 
     def count_healthy_members():
         return [member["state"] for member in cluster.get_status()["etcd_members"]].count("up")
@@ -227,8 +226,7 @@ def test_etcd_member_of_a_revoked_host_is_replaced_with_a_new_key(cluster):
                 process.wait()
                 processes[start, number] = start(number)
 
-    member = next(line for line in run_etcdctl("member", "list").splitlines() if "etcd-3" in line)
-    run_etcdctl("member", "remove", member.split(",")[0])
+    remove_member(etcdctl_options, cluster.get_etcd_address(3))
     revoked_member = processes.pop((cluster.start_etcd_member, 3))
     revoked_member.kill()
     revoked_member.wait()
@@ -244,8 +242,7 @@ def test_etcd_member_of_a_revoked_host_is_replaced_with_a_new_key(cluster):
     wait_until(lambda: count_healthy_members() == NODE_COUNT - 1, "four etcd members were up")
 
     config_path.write_text(config)
-    run_etcdctl("member", "add", "etcd-3", "--peer-urls",
-                f"https://{cluster.get_etcd_address(3, 1)}")
+    add_member(etcdctl_options, "etcd-3", cluster.get_etcd_address(3, 1))
     shutil.rmtree(cluster.scratch_directory / "host-etcd-3")
     member_config_path = cluster.directory / "etcd/3/etcd.yaml"
     member_config_path.write_text(member_config_path.read_text().replace('"new"', '"existing"'))

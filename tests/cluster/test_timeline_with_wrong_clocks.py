@@ -2,10 +2,10 @@
 
 import datetime
 import os
-import subprocess
 import time
 
-from local_cluster import MEBIBYTE, TIMEOUT
+from etcd_client import run_etcdctl
+from local_cluster import MEBIBYTE
 from nbd_client import NbdClient
 from test_foreign_etcd import get_member_addresses, list_keys
 
@@ -23,12 +23,10 @@ def record_clock_error(cluster):
     period = b"".join(encode_varint(number << 3) + encode_varint(value)
                       for number, value in values_by_field_number.items())
     [address] = get_member_addresses(cluster, [0])
-    etcdctl = ["etcdctl", f"--endpoints={address}",
-               f"--command-timeout={TIMEOUT}s"]
     suffix = "identity/cluster"
     prefix = next(key for key in list_keys(address) if key.endswith(suffix)).removesuffix(suffix)
-    subprocess.run([*etcdctl, "put", f"{prefix}clock/errors"], check=True, timeout=TIMEOUT,
-                   input=b"\x0a" + encode_varint(len(period)) + period)
+    run_etcdctl([f"--endpoints={address}"], "put", f"{prefix}clock/errors",
+                input_bytes=b"\x0a" + encode_varint(len(period)) + period)
 
 
 def test_timeline_lists_a_burst_near_an_ambiguous_time(cluster):
