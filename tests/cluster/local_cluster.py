@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import random
+import re
 import select
 import shutil
 import signal
@@ -86,6 +87,14 @@ def connect_socket(address):
         connection.connect(address)
         stack.pop_all()
         return connection
+
+
+def has_keeper_accepted(log_path):
+    """Whether the gateway of log_path has started a keeper, and that has accepted the gateway."""
+    match = re.search(r"started a keeper pid=(\d+)\n", log_path.read_text())
+    with contextlib.suppress(OSError):  # The first descriptor after the three standard ones.
+        return bool(match) and os.readlink(f"/proc/{match[1]}/fd/3").startswith("socket:")
+    return False
 
 
 def format_uri(address, export_name):
@@ -213,11 +222,15 @@ class LocalCluster:
         """Returns the address of a new gateway."""
         index = len(self._children)
         port = self.base_port + RESERVATION_PORT_OFFSET + 1 + index
+        starts_keeper = address is None
         if address is None:
             address = f"127.0.0.1:{port}" if uses_tcp else f"{self.scratch_directory}/{index}.sock"
         process = self.spawn(f"gateway-{index}", "gateway", "--listen", address, *arguments)
         wait_until(lambda: is_listening(address) or process.poll() is not None, "the gateway ran")
         assert process.poll() is None, f"the gateway exited with {process.returncode}"
+        if starts_keeper:  # Until then, a kill of the gateway closes its connections.
+            wait_until(lambda: has_keeper_accepted(self.scratch_directory / f"gateway-{index}.log"),
+                       "the keeper had accepted the gateway")
         self.gateways[address] = process
         return address
 
