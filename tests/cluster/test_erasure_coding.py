@@ -5,7 +5,7 @@ import itertools
 import os
 import re
 
-from local_cluster import MEBIBYTE, wait_until
+from local_cluster import MEBIBYTE, LocalCluster, wait_until
 from nbd_client import TRIM, NbdClient, NbdError, read_export
 
 SIZE = 32 * MEBIBYTE
@@ -30,17 +30,34 @@ def switch_layout(cluster, flag):
     cluster.wait_until_healthy()
 
 
-def test_layouts_deduplicate_against_each_other(cluster):
+def try_measure_layouts():
+    """Returns the growth of each write, or None if a store request was hedged during one.
+
+    A hedged request puts its objects on a fallback node too, whether or not they are duplicates.
+    """
     replicated, striped = os.urandom(SIZE), os.urandom(SIZE)
-    switch_layout(cluster, "--no-erasure-coding")
-    assert 3 < write_disk(cluster, "replicated", replicated) < 3.2
-    switch_layout(cluster, "--erasure-coding")
-    assert 5 / 3 < write_disk(cluster, "striped", striped) < 2.3
-    assert write_disk(cluster, "replicated-again", replicated) < 0.2
-    switch_layout(cluster, "--no-erasure-coding")
-    assert write_disk(cluster, "striped-again", striped) < 0.2
-    assert read_export(cluster.nodes[2].address, "replicated-again") == replicated
-    assert read_export(cluster.nodes[2].address, "striped-again") == striped
+    phases = [("--no-erasure-coding", {"replicated": replicated}),
+              ("--erasure-coding", {"striped": striped, "replicated-again": replicated}),
+              ("--no-erasure-coding", {"striped-again": striped})]
+    growths, hedged_count = {}, 0
+    with LocalCluster("--threads", 2) as cluster:
+        cluster.start()
+        for flag, disks in phases:
+            switch_layout(cluster, flag)
+            for name, contents in disks.items():
+                growths[name] = write_disk(cluster, name, contents)
+            hedged_count += cluster.sum_metric("varve_store_late_requests_total")
+        assert read_export(cluster.nodes[2].address, "replicated-again") == replicated
+        assert read_export(cluster.nodes[2].address, "striped-again") == striped
+    return None if hedged_count else growths
+
+
+def test_layouts_deduplicate_against_each_other():
+    growths = wait_until(try_measure_layouts, "no store request was hedged")
+    assert 3 < growths["replicated"] < 3.2
+    assert 5 / 3 < growths["striped"] < 2.3
+    assert growths["replicated-again"] < 0.2
+    assert growths["striped-again"] < 0.2
 
 
 def test_stripes_are_narrowed_after_a_removal_and_survive_two_more_losses(start_cluster):
