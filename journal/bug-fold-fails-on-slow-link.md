@@ -7,7 +7,7 @@
 **Fix.** The timeout of hedged writes to a node is twice their longest latency or timeout, from 5 s to 60 s, until none has taken 2.5 s for five minutes. Pings, reads and background requests keep their timeouts, and a late node is suspected as early as before.
 While most nodes have been that slow in the last minute, a late put to one of them goes to a fallback node only once it exceeds that longest latency, since that traffic fed the delay.
 A retry resends only the objects that lack copies. A command keeps waiting after a failed fold while the next one stores blocks. The same scenario now folds in 67 to 103 s.
-A clone then still failed, because a collection cycle had begun during the fold and the time for retries had passed. That conflict is now always retried once.
+A clone then still failed, because a collection cycle had begun during the fold and the time for retries had passed. That conflict now [renews that time](bug-second-cycle-fails-clone.md).
 
 **Limits.** With 8 MiB at 3 Mbit/s the fold took 170 s, and the commands failed after 60 s, since an attempt failed while the timeouts were still growing. A fold that loses its blocks to a collection cycle [is repeated](bug-cycle-fails-slow-fold.md).
 

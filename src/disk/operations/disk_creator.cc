@@ -31,14 +31,13 @@ Task<Result<DiskRecord>> DiskCreator::create_disk(NewDisk disk, meta::ChangeClai
   record.set_is_image(disk.is_image);
   record.set_is_temporary(disk.is_temporary);
   *record.mutable_settings() = disk.settings;
-  const auto attempt_creation = [&](bool is_retry) -> Task<Status> {
-    const Status status = co_await try_create_disk(disk, record, claim);
-    // The first attempt can outlast operation_timeout while the source's fold makes progress.
-    if (is_retry || status.message() != commit_conflict_message) co_return status;
-    co_return co_await try_create_disk(disk, record, claim);
-  };
-  VARVE_CO_RETURN_IF_ERROR(
-      co_await retry_with_backoff(context_.options.operation_timeout, attempt_creation));
+  const Duration timeout = context_.options.operation_timeout;
+  const auto attempt_creation = [&](bool) { return try_create_disk(disk, record, claim); };
+  Status status = co_await retry_with_backoff(timeout, attempt_creation);
+  // The source's fold can use up timeout, so the attempts that need no fold get their own.
+  if (status.message() == commit_conflict_message)
+    status = co_await retry_with_backoff(timeout, attempt_creation);
+  VARVE_CO_RETURN_IF_ERROR(status);
   co_return record;
 }
 

@@ -2,6 +2,7 @@
 #include "disk/disk_cluster.h"
 #include "meta/gc_epoch.h"
 #include "runtime/combinators.h"
+#include "support/known_failure.h"
 
 namespace varve::disk {
 namespace {
@@ -40,17 +41,45 @@ TEST(SlowFoldTest, CommandOutlastsTheTimeoutOfItsRequestToTheOwner) {
   EXPECT_OK(cluster.check_contents(1, "b", "first"));
 }
 
+void schedule_gc_epoch(DiskCluster& cluster, Duration delay) {
+  const auto begin_epoch = [](meta::MetaStore& meta, Duration start_delay) -> Task<> {
+    co_await sleep_for(start_delay);
+    const meta::Revision revision = (co_await meta.get(meta::gc_epoch_key)).value().revision;
+    meta::Transaction transaction;
+    transaction.put(meta::gc_epoch_key, revision, "");
+    EXPECT_TRUE((co_await meta.commit(std::move(transaction))).value().is_applied);
+  };
+  SimulatedNode& node = cluster.get_node(1);
+  node.get_runtime().spawn(begin_epoch(node.get_context().meta, delay));
+}
+
 TEST(SlowFoldTest, CloneIsRetriedIfACollectionCycleBeginsDuringItsFold) {
   DiskCluster cluster;
   ASSERT_OK(start_slow_fold(cluster, 40s));
-  const auto begin_cycle = [](meta::MetaStore& meta) -> Task<> {
-    co_await sleep_for(10s);
-    meta::Transaction transaction;
-    transaction.put(meta::gc_epoch_key, meta::Revision{}, "");
-    EXPECT_TRUE((co_await meta.commit(std::move(transaction))).value().is_applied);
-  };
-  cluster.get_node(1).get_runtime().spawn(begin_cycle(cluster.get_node(1).get_context().meta));
+  schedule_gc_epoch(cluster, 10s);
   ASSERT_OK(cluster.create_disk("b", DiskVersion{"a", LatestPoint{}}));
+  EXPECT_OK(cluster.check_contents(1, "b", "first"));
+}
+
+TEST(SlowFoldTest, CloneIsRetriedIfAnotherCollectionCycleBeginsJustAfterItsFold) {
+  int commit_count = 0;
+  DiskCluster cluster;
+  ASSERT_OK(start_slow_fold(cluster, 40s));
+  schedule_gc_epoch(cluster, 10s);
+  // The second epoch begins during the put of the attempt that follows the first conflict.
+  const auto observe_commit = [&](const auto&, const meta::Transaction& transaction) {
+    const bool is_creation = std::ranges::count(transaction.mutations, get_name_key("b"),
+                                                &meta::Transaction::Mutation::key) > 0;
+    if (is_creation && ++commit_count == 1) {
+      dynamic_cast<DelayedStoreClient&>(cluster.get_store(4))
+          .delay_next_put(store::ObjectClass::metadata, 2s);
+      schedule_gc_epoch(cluster, 1s);
+    }
+    return simulator::CommitFault::none;
+  };
+  cluster.schedule_after(40s + 1ns, [&] { cluster.get_etcd().set_commit_hook(observe_commit); });
+  ASSERT_OK(cluster.create_disk("b", DiskVersion{"a", LatestPoint{}}));
+  EXPECT_EQ(commit_count, 3);
   EXPECT_OK(cluster.check_contents(1, "b", "first"));
 }
 
@@ -99,6 +128,30 @@ TEST(SlowFoldTest, CommandOutlastsAPutOfBlocksThatSpansACollectionCycle) {
 
 TEST(SlowFoldTest, CommandOutlastsAPutOfMetadataThatSpansACollectionCycle) {
   check_fold_beside_cycle(store::ObjectClass::metadata);
+}
+
+TEST(SlowFoldTest, CommandOutlastsTwoPutsThatEachSpanACollectionCycle) {
+  expect_known_failure("cannot fold: unpublished objects .* were collected", []() -> Status {
+    DiskCluster cluster(1, {.max_fold_delay = 1h});
+    VARVE_RETURN_IF_ERROR(cluster.create_disk("a"));
+    VARVE_ASSIGN_OR_RETURN(const TestClient client, cluster.attach(0, "a"));
+    VARVE_RETURN_IF_ERROR(cluster.write_text(client, "first"));
+    auto& store = dynamic_cast<DelayedStoreClient&>(cluster.get_store(0));
+    store.delay_next_put(store::ObjectClass::block, 35s);
+    std::optional<Result<SequenceNumber>> result;
+    Condition has_result;
+    TaskGroup tasks;
+    tasks.spawn(store_result(
+        cluster.get_node(4).call(cluster.get_admin().resize_disk("a", 2 * test_disk_size)), result,
+        has_result));
+    cluster.run_for(1s);
+    VARVE_RETURN_IF_ERROR(cluster.collect_garbage());
+    store.delay_next_put(store::ObjectClass::block, 20s);  // The put of the repeated fold.
+    cluster.run_for(40s);
+    VARVE_RETURN_IF_ERROR(cluster.collect_garbage());
+    cluster.run_for(1min);
+    return result ? result->status() : absl::InternalError("the resize has not ended");
+  });
 }
 
 TEST(SlowFoldTest, CommandFailsIfItsFoldMakesNoProgress) {
