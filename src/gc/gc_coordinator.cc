@@ -141,6 +141,11 @@ Task<Status> GcCoordinator::begin_cycle(CycleRecordWriter& writer, const GcReque
   for (const StreamId id : roots.stream_ids) cycle.add_unmarked_stream_ids(get_value(id));
   VARVE_CO_RETURN_IF_ERROR(co_await save_work(context_.meta, epoch, create_work_record(roots)));
   *writer.get_record().mutable_open_cycle() = std::move(cycle);
+  // The end of this cycle clears unchecked_partitions, but only a conclusive check clears these.
+  if (unchecked_partitions.any()) {
+    *writer.get_record().mutable_damage()->mutable_suspect_partitions() = to_partition_list(
+        to_partition_set(record.damage().suspect_partitions()) | unchecked_partitions);
+  }
   co_return co_await writer.save();
 }
 

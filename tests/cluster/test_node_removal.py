@@ -1,6 +1,8 @@
 """The removal of a node after more than two have failed."""
 
 import os
+import re
+import shutil
 
 from local_cluster import MEBIBYTE, wait_until
 from nbd_client import NbdClient
@@ -17,3 +19,27 @@ def test_third_unresponsive_node_is_removed_only_with_force(cluster):
                "the removal was refused for its last copies")
     cluster.run("node", "remove", 5, "--force")
     assert cluster.get_status()["nodes"][4]["state"] == "lost"
+
+
+def test_status_names_a_disk_whose_third_holder_was_removed(start_cluster):
+    cluster = start_cluster("--no-erasure-coding")
+    config_path = cluster.directory / "cluster.toml"
+    config_path.write_text(
+        re.sub(r"(?m)^gc_interval.*", 'gc_interval = "0"', config_path.read_text()))
+    for node in cluster.nodes.values():
+        node.kill()
+    cluster.start()
+    cluster.create_disk("a", MEBIBYTE)
+    with NbdClient(cluster.nodes[1].address, "a") as client:
+        client.write(0, os.urandom(MEBIBYTE))
+    cluster.wait_until_folded()
+    cluster.wait_until_healthy()
+    for node_id in (3, 4, 5):
+        cluster.nodes[node_id].kill()
+    for node_id in (3, 4):
+        shutil.rmtree(cluster.nodes[node_id].directory / "store")
+    wait_until(lambda: cluster.run("node", "remove", 5, "--force", check=False).returncode == 0,
+               "node 5 was removed")
+    cluster.start()
+    wait_until(lambda: "'a:" in " ".join(cluster.get_status()["wait_reasons"]),
+               "the status named the disk")

@@ -148,6 +148,109 @@ TEST(ThreeRollbacksTest, RestartsAndRepeatedLossesOfTwoNodesNeedNoCheck) {
   EXPECT_TRUE(find_unchecked_losses(cluster.read_status(), cluster.read_record()).none());
 }
 
+GcOptions get_manual_collection_options() {
+  GcOptions options = GcCluster::get_test_options();
+  options.schedule.is_automatic = false;
+  return options;
+}
+
+TEST(ThreeRollbacksTest, RemovedHolderCountsAsOneOfThreeLosses) {
+  for (size_t removed_count = 1; removed_count <= store::copy_count; ++removed_count) {
+    SCOPED_TRACE(removed_count);
+    GcCluster cluster(1, get_manual_collection_options(), store::BlockLayout::replicas, 6);
+    cluster.get_cluster_options().confirms_empty_directories = true;
+    cluster.add_full_disk(200);
+    ASSERT_OK(cluster.run_cycle());
+    const std::vector ids{NodeId{2}, NodeId{3}, NodeId{4}};
+    for (const NodeId id : ids) cluster.get_store_host(id).cut_power();
+    for (const NodeId id : std::span(ids).subspan(removed_count))
+      ASSERT_OK(cluster.wipe_and_restart_node(id));
+    for (const NodeId id : std::span(ids).first(removed_count)) {
+      cluster.run_for(5s);
+      cluster.remove_node(id);
+    }
+    ASSERT_OK(cluster.wait_until_repaired());
+    ASSERT_EQ(cluster.verify_all_disks().code(), StatusCode::kNotFound);
+    EXPECT_TRUE(find_unchecked_losses(cluster.read_status(), cluster.read_record()).any());
+    cluster.start_controller();
+    cluster.run_for(15s);
+    EXPECT_EQ(cluster.read_record().damage().disks_size(), 1);
+    ASSERT_OK(cluster.call(cluster.delete_disk(0)));
+    ASSERT_OK(cluster.call(cluster.request(RequestKind::collection)));
+    EXPECT_TRUE(find_unchecked_losses(cluster.read_status(), cluster.read_record()).none());
+  }
+}
+
+TEST(ThreeRollbacksTest, RemovalsWithinTwoLossesNeedNoCheck) {
+  GcCluster cluster(1, GcCluster::get_test_options(), store::BlockLayout::replicas, 7);
+  cluster.add_full_disk(200);
+  for (const uint32_t first_id : {2U, 4U}) {
+    cluster.remove_node(NodeId{first_id});
+    cluster.remove_node(NodeId{first_id + 1});
+    ASSERT_OK(cluster.wait_until_repaired());
+    cluster.run_for(10s);  // The nodes record the end of the repair in etcd.
+    EXPECT_TRUE(find_unchecked_losses(cluster.read_status(), cluster.read_record()).none());
+  }
+}
+
+// A stopped node may hold the block, so the first check cannot prove its absence.
+TEST(ThreeRollbacksTest, InconclusiveCheckOfThreeLossesIsRepeated) {
+  GcCluster cluster(1, get_manual_collection_options());
+  cluster.add_full_disk(10);
+  const Hash hash = cluster.disks.at(0)->get_state(SequenceNumber{1}).blocks.at(0);
+  const store::StoreCluster::Owners owners = cluster.read_table().get_entry(hash).owners;
+  std::map<NodeId, simulator::SimulatedDisk::Snapshot> snapshots;
+  for (const NodeId id : owners) {
+    snapshots[id] = cluster.get_store_host(id).get_disk().take_snapshot();
+  }
+  ASSERT_OK(cluster.put(cluster.create_objects(100)));
+  cluster.run_for(15s);  // The nodes publish their write marks.
+  for (const auto& [id, snapshot] : snapshots) {
+    cluster.get_store_host(id).cut_power();
+    cluster.get_store_host(id).get_disk().roll_back(snapshot);
+  }
+  ASSERT_OK(cluster.run(cluster.start_stopped_nodes()));
+  ASSERT_OK(cluster.wait_until_repaired());
+  cluster.drop_all_copies(hash);
+  cluster.get_store_host(cluster.get_non_owners({.hash = hash}).front()).cut_power();
+  cluster.start_controller();
+  ASSERT_TRUE(cluster.wait_for_cycle_after(0));
+  ASSERT_THAT(cluster.read_record().damage().check_error(), testing::Not(testing::IsEmpty()));
+  EXPECT_THAT(cluster.read_record().damage().suspect_partitions(),
+              testing::Not(testing::IsEmpty()));
+  ASSERT_OK(cluster.run(cluster.start_stopped_nodes()));
+  cluster.run_for(90s);
+  EXPECT_EQ(cluster.read_record().damage().disks_size(), 1);
+}
+
+// No partition has more than two of the three empty nodes as owners.
+TEST(ThreeRollbacksTest, StatusShowsThreeLossesOfAStripeGroupBeforeACycle) {
+  expect_known_failure("no loss is reported", []() -> Status {
+    GcCluster cluster(1, get_manual_collection_options(), store::BlockLayout::stripes, 6);
+    cluster.get_cluster_options().confirms_empty_directories = true;
+    const std::vector<NodeId> ids = cluster.get_store_ids();
+    for (size_t index = 0; index < ids.size(); ++index) {
+      cluster.get_store_node(ids[index]).update_record([&](meta::NodeRecord& record) {
+        record.set_failure_domain(std::to_string(index / 2));
+      });
+    }
+    cluster.run_for(30s);
+    VARVE_RETURN_IF_ERROR(cluster.wait_until_repaired());
+    const GcCluster::Objects blocks = cluster.create_objects(200);
+    VARVE_RETURN_IF_ERROR(cluster.put(blocks));
+    for (const NodeId id : std::span(ids).first(3)) {
+      cluster.get_store_host(id).kill();
+      cluster.get_store_host(id).get_disk().wipe();
+    }
+    VARVE_RETURN_IF_ERROR(cluster.run(cluster.start_stopped_nodes()));
+    VARVE_RETURN_IF_ERROR(cluster.wait_until_repaired());
+    if (cluster.read_and_compare(blocks).ok()) return absl::InternalError("nothing is lost");
+    const bool is_reported =
+        find_unchecked_losses(cluster.read_status(), cluster.read_record()).any();
+    return is_reported ? Status() : absl::DataLossError("no loss is reported after the repair");
+  });
+}
+
 // Nobody holds evidence of the puts that followed the published write marks.
 TEST(ThreeRollbacksTest, StatusShowsTheLossBeforeACycle) {
   expect_known_failure("no loss is reported", []() -> Status {

@@ -184,7 +184,12 @@ Task<Result<StoreStatus>> get_store_status(meta::NodeContext context, Duration t
                             co_await meta::read_current_values(context.meta, std::move(keys)));
   VARVE_CO_ASSIGN_OR_RETURN(const PartitionTable table, PartitionTable::parse(entries.front()));
   VARVE_CO_RETURN_IF_ERROR(co_await add_unresponsive_nodes(context, table, nodes));
-  VARVE_CO_ASSIGN_OR_RETURN(StoreStatus status, compute_store_status(table, std::move(nodes)));
+  const size_t removed_node_count =
+      std::ranges::count_if(context.membership.get_nodes(), [](const auto& entry) {
+        return entry.second.is_removed() && !entry.second.store_address().empty();
+      });
+  VARVE_CO_ASSIGN_OR_RETURN(StoreStatus status,
+                            compute_store_status(table, std::move(nodes), removed_node_count));
   // A report is ahead of etcd, by which a drained node is judged once it has stopped.
   for (auto& [id, node] : status.nodes) {
     if (!node.is_drained) continue;

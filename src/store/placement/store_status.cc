@@ -45,7 +45,7 @@ class StatusBuilder {
     return {};
   }
 
-  StoreStatus finish() && {
+  StoreStatus finish(size_t removed_node_count) && {
     if (may_lack_objects_.any()) {
       is_under_replicated_ |= may_lack_objects_;
       status_.blocking_conditions.push_back(fmt::format(
@@ -57,10 +57,7 @@ class StatusBuilder {
       status_.blocking_conditions.push_back(fmt::format(
           "the store has {} of the {} nodes that it needs", table_.members.size(), copy_count));
     }
-    for (const auto& [partition, versions] : loss_versions_) {
-      if (versions.size() < copy_count) continue;
-      status_.total_loss_versions[partition] = std::ranges::max(versions);
-    }
+    add_total_losses(removed_node_count);
     status_.table_version = table_.version;
     status_.under_replicated_partition_count = is_under_replicated_.count();
     status_.under_replicated_partitions = is_under_replicated_;
@@ -75,6 +72,20 @@ class StatusBuilder {
   }
 
  private:
+  // Repeated losses of two nodes also raise lost_copy_count, so this counts distinct nodes too.
+  void add_total_losses(size_t removed_node_count) {
+    for (PartitionIndex partition = 0; partition < partition_count; ++partition) {
+      const PartitionEntry& entry = table_.entries[partition];
+      if (entry.lost_copy_count < copy_count || entry.loss_version == TableVersion{}) continue;
+      std::vector<TableVersion>& versions = loss_versions_[partition];
+      // Each removed node may have been a holder, whose departure caused entry.loss_version.
+      versions.insert(versions.end(), std::min(removed_node_count, copy_count),
+                      TableVersion{get_value(entry.loss_version) - 1});
+      if (versions.size() >= copy_count)
+        status_.total_loss_versions[partition] = std::ranges::max(versions);
+    }
+  }
+
   // Returns whether the node has work left in the partition.
   bool add_inventory_entry(NodeId id, PartitionIndex partition,
                            const InventoryEntry& inventory_entry) {
@@ -142,7 +153,8 @@ class StatusBuilder {
 }  // namespace
 
 Result<StoreStatus> compute_store_status(const PartitionTable& table,
-                                         std::map<NodeId, StoreNodeStatus> nodes) {
+                                         std::map<NodeId, StoreNodeStatus> nodes,
+                                         size_t removed_node_count) {
   for (const auto& [id, member] : table.members) nodes.try_emplace(id);
   VARVE_ASSIGN_OR_RETURN(std::set<NodeId> last_copy_holders, find_last_copy_holders(table, nodes));
   StatusBuilder builder(table);
@@ -153,7 +165,7 @@ Result<StoreStatus> compute_store_status(const PartitionTable& table,
     if (!table.members.contains(id))
       VARVE_RETURN_IF_ERROR(builder.add_lost_node(node.report.inventory()));
   }
-  StoreStatus status = std::move(builder).finish();
+  StoreStatus status = std::move(builder).finish(removed_node_count);
   status.last_copy_holders = std::move(last_copy_holders);
   status.is_repair_complete = status.under_replicated_partition_count == 0 &&
                               std::ranges::all_of(status.last_copy_holders, [&](NodeId id) {

@@ -44,8 +44,8 @@ struct StoreStatus {
   bool is_writable = false;
   size_t unreadable_partition_count = 0;  // None of their owners is usable.
   std::set<NodeId> last_copy_holders;     // The result of find_last_copy_holders.
-  // The partitions of which three members have lost data without a complete repair in between, each
-  // with the version at which the last of those reported. Repair cannot tell what is gone.
+  // The partitions of which three holders have lost data or been removed without a complete repair
+  // in between, each with the version at the last of those losses. Repair cannot tell what is gone.
   std::map<PartitionIndex, TableVersion> total_loss_versions;
   // One line for each condition that repair is waiting for.
   std::vector<std::string> blocking_conditions;
@@ -53,8 +53,10 @@ struct StoreStatus {
 };
 
 // nodes has is_responsive and report of each member of table, and the inventory of the lost nodes
-// that may still return. Read table after the reports.
+// that may still return. Read table after the reports. removed_node_count is the number of store
+// nodes that have ever been removed.
 Result<StoreStatus> compute_store_status(const PartitionTable& table,
-                                         std::map<NodeId, StoreNodeStatus> nodes);
+                                         std::map<NodeId, StoreNodeStatus> nodes,
+                                         size_t removed_node_count = 0);
 
 }  // namespace varve::store
