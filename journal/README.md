@@ -240,6 +240,8 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [History expired during an outage](bug-outage-counts-as-uptime.md)
 - [Nodes were unreachable on hosts with Debian's `127.0.1.1` line](bug-own-name-is-loopback.md)
 - [A node counted its own pause as slowness of the store nodes](bug-own-pause-delays-fallback-puts.md)
+- [A node counts a partition from the store nodes as their slowness (open)](bug-partition-delays-fallback-puts.md)
+- [A clone failed if a collection cycle began just after its slow fold](bug-second-cycle-fails-clone.md)
 - [A node that was cut off aborted while it checked an owner](bug-owner-check-reads-failed-probe.md)
 - [A node that alone lacked etcd kept its disks](bug-owner-without-etcd-keeps-disks.md)
 - [Directories that had never been used together had equal pack numbers](bug-pack-numbers-of-separate-directories.md)
@@ -352,6 +354,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [A gateway closed its TCP client at the fifth takeover of one write (partly open)](bug-takeovers-use-up-client-probes.md)
 - [Three short rollbacks shorten the log unnoticed (open)](bug-three-short-log-rollbacks.md)
 - [The health is `ok` after all three holders of an object have lost it](bug-three-store-rollbacks.md)
+- [The health was `ok` after an inconclusive check of three losses](bug-inconclusive-check-is-forgotten.md)
 - [`disk timeline` failed for an ambiguous time that nobody had given](bug-timeline-fails-near-ambiguous-time.md)
 - [`disk timeline` missed a burst beside compressible writes](bug-timeline-misses-mixed-burst.md)
 - [`disk timeline` missed short bursts in long ranges](bug-timeline-misses-short-bursts.md)

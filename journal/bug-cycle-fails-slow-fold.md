@@ -12,4 +12,8 @@ Rejected: repeating only the puts in progress, which passed in the simulator and
 
 **Test.** `CommandOutlastsAPutOfBlocksThatSpansACollectionCycle` and `CommandOutlastsAPutOfMetadataThatSpansACollectionCycle`.
 
-**Cost.** The swept blocks are sent again. By reading, the commands still fail if a second whole cycle falls into the repetition.
+**Cost.** The swept blocks are sent again.
+
+**Still open.** The commands fail if a second whole cycle falls into the repetition. With 32 MiB at 12 Mbit/s and a `gc_interval` of 5 s or 7 s, a clone failed so after 134 s and 163 s, and the fold had not completed after 300 s.
+The fold itself is retried without a limit, so more repetitions would only have replaced the error by a command that hangs, and hidden it from the status. A fix must make the cycle wait for the retention, or make the fold publish smaller cuts after such a failure; neither was built.
+`CommandOutlastsTwoPutsThatEachSpanACollectionCycle` is expected to fail.

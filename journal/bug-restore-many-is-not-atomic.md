@@ -22,6 +22,10 @@ At 6a6ba3d the changelog said that the command "restores nothing unless every li
 A list of only `NEW_NAME=` lines could then always end applied, if its names were reserved and its states pinned. A line in place would be applied after the command has ended, and would fence or rewind a VM that
 the operator has started since; skipping that line leaves the list partial again. So all or none also needs the rejected prepare phase, and a new cluster version.
 
+**Repeating a killed list** was tried on real processes, with 45 lines in place and 45 that create disks. The repetition changed nothing, and named exactly the lines whose disks existed. Without those, the list completed, and all 90 disks had the right states.
+docs/cli.md now describes that. Accepting the existing names instead was rejected: a disk does not record its source, so the command would report an unrelated disk as restored, and the released command refuses such a list.
+A relative time cannot be kept either, since nothing outlasts the command.
+
 **Tests.** `RevertRestoreTest`, `test_restore_many_applies_no_line_if_one_fails_after_the_checks`, `test_restore_many_keeps_a_disk_that_was_written_before_a_late_failure` and
 `test_restore_many_leaves_a_disk_with_an_attached_reader_after_a_late_failure`. For signals, `test_interrupted_restore_many_reverts_its_lines`. Expected to fail: `test_restore_many_that_is_killed_applies_all_lines_or_none`.
 

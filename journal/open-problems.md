@@ -11,13 +11,13 @@ The [README](../README.md#known-issues) lists each with its test. Search this di
 | A node that is added and removed between two attempts to reconnect takes the writer's fence | [a timer](bug-new-node-takes-writer-attachment.md), which would narrow it further |
 | An idle QEMU in another network namespace escapes its fence | [keeping the gateway's end of the lost connection](bug-other-network-namespace-escapes-fence.md) |
 | `restore-many` that is killed | [a stored list and a prepare phase](bug-restore-many-is-not-atomic.md), which need a new cluster version |
-| Three short store rollbacks at the health `ok` | [checking only the recent references](bug-three-store-rollbacks.md) |
+| Three short store rollbacks, or three losses in a stripe group, at the health `ok` | [checking only the recent references, and a count of each group's losses](bug-three-store-rollbacks.md), which need new formats |
 
 The entries of the others argue that no fix exists: reconnecting direct and TCP clients, `accept-loss`, three short log rollbacks, a truncated raw image, and a paused 0.1.0 binary.
 
 Stalls and refusals with a fix left to try: etcd's quota, a move's commit during an outage of etcd (a handover in two phases, with a new cluster version),
 a gateway's frequent restarts, [collection under frequent faults](bug-collection-needs-every-member.md) (without two members, a member of 2+2, or a group's leader), a command that releases the pin of a gateway that never returns,
-[the log's failed device](bug-first-device-stops-store.md).
+[cycles during a slow fold](bug-cycle-fails-slow-fold.md), [the log's failed device](bug-first-device-stops-store.md).
 
 ## Seen, but without a test
 
@@ -31,16 +31,12 @@ a gateway's frequent restarts, [collection under frequent faults](bug-collection
 - After an upgrade from af1c1a6, two shared disks needed `--force`. In another run, quiet disks stalled for 28 to 42 s on a saturated link to nodes of af1c1a6. Neither was examined.
 - A node stayed down once after its restart during a replacement of etcd's authority. Its log was not kept.
 - After two removals, an added directory and a change of domains, the removal of the only dead node was twice refused for over a minute. It was not traced, and passed twice after the later fixes of that guard.
-- If most store nodes were paused, they count as slow for a minute, and a fold then waited 5.8 s for a stalled device; the code allows 30 s.
-  After a node's links to the other store ports were cut for 8 or 25 s during a fold, a resize likewise waited 5.5 s in 3 of 3 runs, against 0.4 s without the cut.
 - During an upgrade from 6a6ba3d whose nodes had lost data three times, the health alternated between `ok` and `degraded`, since the older controller starts no check.
 - A gateway in its own PID namespace leaks pins at its restarts. 250 connections of one process that returned at once took 81 to 105 s of its CPU time.
 - The scheduled run has no stall limit. On 4f6be2f, at a load average of about 100, its disks stalled for up to 99 s, against 46 s on b03ec22. That was not examined.
 - With stripes, one run with two losses and damage on a third node had not finished its drain or repair after 80 s. With a scrub between its steps it passed.
 - Under continuous faults on a loaded machine, `cluster scrub` three times exceeded a script's 150 s. One scrub during a sweep restored 562 copies, presumably garbage.
 - `test_layouts_deduplicate_against_each_other` failed once at a load average of 120 with 3.24 stored bytes per byte, not 3.11. That equals a fourth copy of one 4 MiB put, as a slow node causes. Its limit is unchanged.
-- At 12 Mbit/s, a clone that awaited a slow fold failed with "a collection cycle or a purge intervened", in one run each with a `gc_interval` of 5 s and 12 s; 20 s and the default passed.
-  A cycle became due 0.3 s before the error, and presumably met the clone's only further attempt. The cause is not established.
 
 ## Suspected from reading
 
@@ -58,7 +54,6 @@ a gateway's frequent restarts, [collection under frequent faults](bug-collection
 - The import of a block device misses writes by other hosts, beneath the device, and on devices without statistics.
 - A revocation's notice is lost if the revoking node fails together with etcd, or cannot reach the server.
 - A clock correction that is shorter than the downtime of the last writes' log nodes leaves no evidence. Times stay refused if a period's process and its three witnesses all stop unverified, and for the disks that a frozen node wrote around its freeze.
-- Commands that await a slow fold fail if a second whole cycle falls into its repetition.
 - [Collection can copy duplicates](bug-collection-copies-duplicates.md) into a narrower code beside a full node while their other stripe has a member down.
 - An undecodable stripe that is kept makes every cycle check all locators.
 - A former host that boots [still evicts its replacement](bug-former-host-evicts-replacement.md) if either last ran an older release, if the replacement began with its copy at the same address, or if both start at once.

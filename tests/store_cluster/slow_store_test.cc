@@ -1,5 +1,6 @@
 #include "base/metrics.h"
 #include "store_cluster/store_cluster.h"
+#include "support/known_failure.h"
 #include "support/status_matchers.h"
 
 namespace varve::store {
@@ -46,6 +47,27 @@ TEST(SlowStoreTest, PauseOfTheClientDoesNotDelayLaterFallbackPuts) {
   const WallTime start_time = cluster.get_wall_time();
   ASSERT_OK(cluster.put(cluster.create_objects(100)));
   EXPECT_LT((cluster.get_wall_time() - start_time) / 1ms, 3000);
+}
+
+TEST(SlowStoreTest, PartitionOfTheClientDoesNotDelayLaterFallbackPuts) {
+  expect_known_failure("the put took", []() -> Status {
+    StoreCluster cluster;
+    VARVE_RETURN_IF_ERROR(cluster.put(cluster.create_objects(100)));
+    for (const NodeId id : cluster.get_store_ids()) {
+      cluster.get_network().partition(cluster.get_client_host(), cluster.get_store_host(id));
+    }
+    cluster.schedule_after(8s, [&] { cluster.get_network().unblock_all(); });
+    cluster.put(cluster.create_objects(100)).IgnoreError();
+    cluster.run_for(10s);
+    VARVE_RETURN_IF_ERROR(cluster.put(cluster.create_objects(100)));
+
+    cluster.get_store_host(cluster.get_store_ids().front()).pause();
+    const WallTime start_time = cluster.get_wall_time();
+    VARVE_RETURN_IF_ERROR(cluster.put(cluster.create_objects(100)));
+    const Duration duration = cluster.get_wall_time() - start_time;
+    if (duration < 3s) return {};
+    return make_error(StatusCode::kDeadlineExceeded, "the put took duration_ms={}", duration / 1ms);
+  });
 }
 
 }  // namespace
