@@ -21,7 +21,7 @@ def test_third_unresponsive_node_is_removed_only_with_force(cluster):
     assert cluster.get_status()["nodes"][4]["state"] == "lost"
 
 
-def test_status_names_a_disk_whose_third_holder_was_removed(start_cluster):
+def test_status_reports_an_object_whose_third_holder_was_removed(start_cluster):
     cluster = start_cluster("--no-erasure-coding")
     config_path = cluster.directory / "cluster.toml"
     config_path.write_text(
@@ -38,8 +38,15 @@ def test_status_names_a_disk_whose_third_holder_was_removed(start_cluster):
         cluster.nodes[node_id].kill()
     for node_id in (3, 4):
         shutil.rmtree(cluster.nodes[node_id].directory / "store")
-    wait_until(lambda: cluster.run("node", "remove", 5, "--force", check=False).returncode == 0,
-               "node 5 was removed")
-    cluster.start()
-    wait_until(lambda: "'a:" in " ".join(cluster.get_status()["wait_reasons"]),
-               "the status named the disk")
+        cluster.spawn(f"empty-{node_id}", "node", "run", "--id", node_id)
+
+    def have_empty_nodes_started():
+        nodes = cluster.get_status().get("nodes", [])
+        return [node["state"] for node in nodes] == ["up"] * 4 + ["down"]
+    wait_until(have_empty_nodes_started, "nodes 3 and 4 were up")
+    cluster.run("node", "remove", 5, "--force")
+
+    def is_missing_object_reported():
+        """The object is a block or a page of the disk, or a table of heads."""
+        return re.search("no (store )?node has", " ".join(cluster.get_status()["wait_reasons"]))
+    wait_until(is_missing_object_reported, "the status reported a missing object")
