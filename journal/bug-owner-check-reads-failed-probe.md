@@ -6,6 +6,6 @@
 
 **Fix.** The checker evaluates a response that arrived meanwhile, and reads only a successful one. Four other places that race two results were read, and return the result unopened.
 
-**Test.** `SurvivesAProbeThatFailsDuringTheIndirectProbes` aborts without the fix. The seed passes. No test covers the late success.
+**Test.** `SurvivesAProbeThatFailsDuringTheIndirectProbes` aborts without the fix. The seed passes. `AcceptsAResponseThatArrivesDuringTheLastIndirectProbes` fails without the evaluation of the late success.
 
 **Cost.** None.

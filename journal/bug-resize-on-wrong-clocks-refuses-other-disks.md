@@ -10,6 +10,6 @@
 
 **Rejected.** Letting an open period explain the timestamp: if that period turns out right, it is deleted, and a real correction goes unrecorded. Not storing an unverified `change_time_ns` loses the same evidence.
 
-**Test.** `ResizeOnTwoWrongClocksCausesNoRefusalForOtherDisks`.
+**Test.** `ResizeOnTwoWrongClocksCausesNoRefusalForOtherDisks`. `OpenClockPeriodTest` checks the 10 s, and fails without that timeout.
 
 **Cost.** A node that finds such a timestamp starts up to about 1 s later, or 10 s if the period's process has stopped; computed, not measured.

@@ -235,5 +235,33 @@ TEST_F(FullLogTest, TcpClientOutlastsFiveFailedOwnersOfOneWrite) {
   expect_known_failure("closed|reset", [&] { return status.value_or(Status()); });
 }
 
+// Three takeovers of a stalled trim, and the resumption after a refused write, use all four probes.
+// The gateway holds that refusal behind the trim, so a further takeover would close the client.
+TEST(ProbeCountTest, HeldRefusalDoesNotResetTheProbeCount) {
+  std::vector<StatusCode> codes;
+  NbdDiskCluster cluster(false);
+  const auto client = cluster.connect(NbdDiskCluster::gateway_address);
+  for (const size_t index : {3, 4}) cluster.get_host(index).kill();
+  const StreamId filler_id = fill_log(cluster);
+  const auto record_code = [&](const Result<nbd::NbdReply>& reply) {
+    codes.push_back(reply.status().code());
+  };
+  client->submit({nbd::NbdCommand::trim, 0, 0, block_size, {}}, record_code);
+  cluster.run_for(30s);
+  for (size_t index = 0; index < 3; ++index) {
+    simulator::SimulatedDisk& device = cluster.get_host(index).get_disk();
+    device.get_options().capacity_bytes = device.get_used_bytes() + 6 * mebibyte;
+  }
+  cluster.run_for(3s);
+  EXPECT_TRUE(cluster.get_store(0).is_full());
+  client->submit({nbd::NbdCommand::write, 0, 0, 3, Buffer::copy_from(to_bytes("bad"))},
+                 record_code);
+  cluster.run_for(2min);
+  EXPECT_THAT(codes, testing::IsEmpty());
+  EXPECT_OK(delete_stream(cluster, filler_id));
+  cluster.run_until([&] { return codes.size() == 2; }, 1min);
+  EXPECT_THAT(codes, testing::ElementsAre(StatusCode::kOk, StatusCode::kResourceExhausted));
+}
+
 }  // namespace
 }  // namespace varve::disk

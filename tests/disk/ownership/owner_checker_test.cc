@@ -1,7 +1,50 @@
+#include "disk/ownership/owner_checker.h"
+
+#include "disk/catalog/catalog.h"
 #include "disk/disk_cluster.h"
 
 namespace varve::disk {
 namespace {
+
+Task<OwnerState> check_disk_owner(meta::NodeContext node, store::ObjectStore& store,
+                                  DiskId disk_id) {
+  const auto disk = co_await meta::get_versioned<DiskRecord>(node.meta, get_disk_key(disk_id));
+  const StreamId stream_id{disk.value().value.owner_stream_id()};
+  const auto stream =
+      co_await meta::get_versioned<log::StreamRecord>(node.meta, log::get_stream_key(stream_id));
+  history::HistoryContext history(store, mebibyte);
+  ThreadAssignment thread_assignment(1);
+  ServerContext context{node, 0, store, history, thread_assignment, {}};
+  context.options.owner_timeout = 200ms;  // The deadline then precedes the RPC client's timeouts.
+  OwnerChecker checker(context);
+  co_return co_await checker.check_owner(stream_id, stream.value().value, disk_id);
+}
+
+// Node 1 is cut off from all nodes, and checks node 0 as the owner of a disk. It reaches only node
+// 0 again after partition_duration. Returns the verdict and the duration of the check.
+std::pair<OwnerState, Duration> check_partitioned_owner(Duration partition_duration) {
+  DiskCluster cluster;
+  EXPECT_OK(cluster.create_disk("a"));
+  const TestClient client = cluster.attach(0, "a").value();
+  EXPECT_OK(cluster.write_text(client, "text"));
+  for (const size_t index : {0, 2, 3, 4}) {
+    const auto id = cluster.get_network().partition(cluster.get_host(1), cluster.get_host(index));
+    if (index == 0)
+      cluster.schedule_after(partition_duration, [&, id] { cluster.get_network().unblock(id); });
+  }
+  const Duration start_time = cluster.get_time();
+  SimulatedNode& node = cluster.get_node(1);
+  const OwnerState state = cluster.run(node.call(check_disk_owner(
+      node.get_context(), cluster.get_store(1), client.get_attachment().get_info().disk_id)));
+  return {state, cluster.get_time() - start_time};
+}
+
+// The check ends with the probes through the owner's successors, which time out after 200 ms.
+TEST(OwnerCheckerPartitionTest, AcceptsAResponseThatArrivesDuringTheLastIndirectProbes) {
+  const auto [state, duration] = check_partitioned_owner(1h);
+  ASSERT_EQ(state, OwnerState::unresponsive);
+  EXPECT_EQ(check_partitioned_owner(duration - 100ms).first, OwnerState::alive);
+}
 
 // Node 0 owns a disk, whose gateway resumes at node 1.
 class OwnerCheckerTest : public testing::Test {
