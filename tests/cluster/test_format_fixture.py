@@ -1,12 +1,15 @@
-"""This version opens the cluster directories that write_format_fixture.py wrote earlier."""
+"""This version opens the cluster directories that the write_*_fixture.py scripts wrote earlier."""
 
+import contextlib
 import hashlib
 import json
 import os
+import subprocess
 from pathlib import Path
 
 import pytest
 
+from etcd_records import read_records
 from local_cluster import FIXTURE_BASE_PORT, MEBIBYTE, LocalCluster, run_program, wait_until
 from nbd_client import NbdClient, read_export
 
@@ -14,18 +17,37 @@ FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"
 ARCHIVE_PATHS = sorted(FIXTURE_DIRECTORY.glob("*.tar.xz"))
 BLOCK_SIZE = 4096
 
+# These tests need the same ports, so on separate workers they would wait for each other.
+pytestmark = pytest.mark.xdist_group("format_fixture")
+
 
 def read_digest(cluster, export_name):
     return hashlib.sha256(read_export(cluster.nodes[3].address, export_name)).hexdigest()
 
 
-def start_fixture(cluster, archive_path):
+def extract_fixture(cluster, archive_path):
     """Returns the digest of each state, by disk name."""
     cluster.directory.mkdir(0o700)
     run_program("tar", "--extract", "--no-same-owner", "--file", archive_path, "-C",
                 cluster.directory)
-    cluster.start()
     return json.loads((cluster.directory / "digests.json").read_text())
+
+
+def start_fixture(cluster, archive_path):
+    digests = extract_fixture(cluster, archive_path)
+    cluster.start()
+    return digests
+
+
+@contextlib.contextmanager
+def run_etcd_members(cluster):
+    """Runs etcd without the nodes, which would change its records."""
+    with contextlib.ExitStack() as stack:
+        for directory in cluster.directory.glob("etcd-*"):
+            process = stack.enter_context(subprocess.Popen(
+                ["etcd", "--config-file", "etcd.yaml"], cwd=directory, stderr=subprocess.DEVNULL))
+            stack.callback(process.kill)
+        yield
 
 
 def read_all_blocks(cluster, digests):
@@ -99,3 +121,36 @@ def test_stripes_deduplicate_against_blocks_of_format_1():
         cluster.nodes = {}
         cluster.start()
         assert read_export(cluster.nodes[2].address, "mixed") == contents
+
+
+def test_records_of_refill_fixture_are_read_and_honoured():
+    with LocalCluster(base_ports=[FIXTURE_BASE_PORT]) as cluster:
+        digests = extract_fixture(cluster, FIXTURE_DIRECTORY / "format-2-refills.tar.xz")
+        with run_etcd_members(cluster):
+            assert read_records(cluster, "store/refills").split() == (
+                "refilling_ids: 1 refilling_ids: 2 refused_store_ids { key: 3 value: 0 }".split())
+            for key_prefix, text in (("store/marks/1", "lacking_groups: "),
+                                     ("store/marks/1", "repaired_loss_version: "),
+                                     ("store/holdings/4", "has_excluded_device: true"),
+                                     ("disks/", "last_unattached_epoch: 1"),
+                                     ("clock/uptime", "change_time_ns: "),
+                                     ("clock/errors", "preceding_timestamp_ns: ")):
+                assert text in read_records(cluster, key_prefix), key_prefix
+
+            # Only store/refills shows that two other nodes have started on empty directories.
+            store_directory = cluster.directory / "node-5/store"
+            saved_directory = store_directory.rename(cluster.scratch_directory / "store")
+            result = cluster.run("node", "run", "--id", 5, check=False)
+            assert result.returncode == 1 and "is the third with an empty store" in result.stderr
+            saved_directory.replace(store_directory)
+
+        cluster.start()
+        cluster.wait_until_healthy()
+        wait_until(lambda: not read_records(cluster, "store/refills")
+                   and "lacking_groups" not in read_records(cluster, "store/marks/"),
+                   "the refill had ended")
+        # Both disks have timestamps in a period of wrong clocks, which lists only "skewed".
+        time = cluster.get_disk_info("verified")["last_time"]
+        assert read_digest(cluster, f"verified@{time}") == digests["verified"][-1]
+        result = cluster.run("disk", "restore", "skewed", "--time", time, "--as", "a", check=False)
+        assert result.returncode == 1 and "is ambiguous" in result.stderr

@@ -131,9 +131,23 @@ def write_disks(cluster):
             "stream": stream, "striped": striped, "duplicate": duplicate}
 
 
+def create_cluster():
+    return LocalCluster("--threads", 1, "--retention", "36500d", "--erasure-coding",
+                        base_ports=[FIXTURE_BASE_PORT])
+
+
+def archive_cluster(cluster, models, archive_path):
+    digests = {name: [hashlib.sha256(state).hexdigest() for state in model.states]
+               for name, model in models.items()}
+    (cluster.directory / "digests.json").write_text(json.dumps(digests, indent=1))
+    run_program("tar", "--create", "--use-compress-program=xz -9", "--sparse", "--owner=0",
+                "--group=0", "--numeric-owner", "--exclude=./logs", "--exclude=./run",
+                "--exclude=*.tmp", "--exclude=ballast-*", "--file", archive_path, "-C",
+                cluster.directory, ".")
+
+
 def write_fixture(archive_path):
-    with LocalCluster("--threads", 1, "--retention", "36500d", "--erasure-coding",
-                      base_ports=[FIXTURE_BASE_PORT]) as cluster:
+    with create_cluster() as cluster:
         cluster.start()
         models = write_disks(cluster)
         for node in cluster.nodes.values():
@@ -142,12 +156,7 @@ def write_fixture(archive_path):
             node.kill()
         cluster.run("cluster", "down")
         check_formats(cluster)
-        digests = {name: [hashlib.sha256(state).hexdigest() for state in model.states]
-                   for name, model in models.items()}
-        (cluster.directory / "digests.json").write_text(json.dumps(digests, indent=1))
-        run_program("tar", "--create", "--xz", "--sparse", "--owner=0", "--group=0",
-                    "--numeric-owner", "--exclude=./logs", "--exclude=./run", "--exclude=*.tmp",
-                    "--exclude=ballast-*", "--file", archive_path, "-C", cluster.directory, ".")
+        archive_cluster(cluster, models, archive_path)
 
 
 if __name__ == "__main__":
