@@ -13,12 +13,18 @@ names that attachment. The first to write swaps attachments with its holder, or 
 reads and is unplugged, and keeping the attachment then was [a bug in plain use](bug-closed-disk-keeps-attachment.md). The sockets differ, though: an idle QEMU keeps its lost socket open, and closes it just before it reconnects.
 The gateway now records the client's socket, which `sock_diag` shows even after a crash, and [a connection is missing](bug-late-node-escapes-fence.md) at least while that is open.
 
-**Still open.** A QEMU with a pending request has closed its socket, and waits up to 16 s between attempts. A node that is added and removed in such a pause still ends the attachment. Bytes and sockets are then those of a plain unplug.
-Keeping the fence for 20 s after each close would narrow that, but would fail a disk that is unplugged, restored and plugged in again in that time. A gateway that cannot see the socket, as [in another network namespace](bug-other-network-namespace-escapes-fence.md), has the whole former window.
+**Revised again.** A QEMU with a pending request has closed its socket, and waits up to 16 s between attempts. A node that was added and removed in such a pause still ended the attachment, and a real QEMU then overwrote a forced restore.
+A pause follows only a failed attempt, and the gateway knows when one was possible: it has failed a handshake, or finds at its start that a lost socket is already closed. The group then stays unsettled for 20 s, or until its fence is written.
+The attachment is still detached at once, and a refusal in that time does not outlast it. A timeout after every close was rejected, since it would fail each disk that is unplugged, restored and plugged in again quickly.
+
+**Still open.** The timeout does not cover a node that is added and removed before the first attempt, which follows the close at once, a process that stalls past the timeout, or an added node that writes.
+Bytes and sockets are then those of a plain unplug, which `test_process_that_closes_its_connections_without_writing_is_detached` requires to end the fence. [Another network namespace](bug-other-network-namespace-escapes-fence.md) has a longer window after a crash.
 
 **Tests.** `test_new_reader_does_not_take_the_attachment_of_the_only_writer`, `test_new_reader_does_not_take_the_fence_of_the_only_writer`, `test_new_reader_does_not_close_the_attachment_of_a_writer_that_has_returned`,
-`test_new_reader_does_not_close_the_attachment_of_a_missing_writer`, `test_open_lost_socket_keeps_the_fence_across_gateways`. Expected to fail: `test_new_reader_does_not_close_the_attachment_of_a_writer_between_two_attempts`.
+`test_new_reader_does_not_close_the_attachment_of_a_missing_writer`, `test_open_lost_socket_keeps_the_fence_across_gateways`, `test_qemu_that_waits_to_retry_after_a_crash_keeps_its_fence`,
+`test_process_that_waits_to_retry_a_refused_handshake_keeps_its_fence`, `test_fence_of_a_process_that_may_retry_ends_after_the_timeout`. Expected to fail: `test_new_reader_does_not_close_the_attachment_of_a_writer_between_two_attempts`.
 `test_process_that_closes_its_connections_without_writing_is_detached` now closes its lost sockets before it returns, as QEMU does. With them open, it demands this bug, and is expected to fail as `test_process_that_reconnects_before_closing_its_lost_sockets_is_detached`.
 
-**Cost.** Two more fields in the attachment file, and two more rewrites of it per reconnection. A swap resumes both attachments.
-A reader that returns first to a fenced attachment fails too. Speed was not measured.
+**Cost.** Three more fields in the attachment file, and two more rewrites of it per reconnection. A swap resumes both attachments.
+A reader that returns first to a fenced attachment fails too. During the timeout, a disk whose node has not written since its return is refused if it is unplugged, restored and plugged in again, and the error says to retry after 20 s.
+In random histories of real QEMUs that hit none of 256 disks, and 33 of 192 with QEMUs in other network namespaces, all after a crash; every retry succeeded. Speed was not measured.

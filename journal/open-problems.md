@@ -8,8 +8,8 @@ The [README](../README.md#known-issues) lists each with its test. Search this di
 
 | bug | what is left to try |
 |---|---|
-| A node that is added and removed between two attempts to reconnect takes the writer's fence | [a timer](bug-new-node-takes-writer-attachment.md), which would narrow it further |
-| An idle QEMU in another network namespace escapes its fence | [keeping the gateway's end of the lost connection](bug-other-network-namespace-escapes-fence.md) |
+| A node that is added and removed before a stalled client's attempt to reconnect takes the writer's fence | nothing: [bytes and sockets are those of a plain unplug](bug-new-node-takes-writer-attachment.md) |
+| An idle QEMU in another network namespace escapes its fence after the loss of the gateway with its keeper | [a privileged query in that namespace](bug-other-network-namespace-escapes-fence.md) |
 | `restore-many` that is killed | [a stored list and a prepare phase](bug-restore-many-is-not-atomic.md), which need a new cluster version |
 | Three short store rollbacks, or three losses in a stripe group, at the health `ok` | [checking only the recent references, and a count of each group's losses](bug-three-store-rollbacks.md), which need new formats |
 

@@ -54,6 +54,8 @@ void AttachmentFile::save_number_bounds(const RequestNumberBounds& bounds) {
 }
 
 void AttachmentFile::mark_written() {
+  retry_deadline = MonotonicTime::min();
+  set_close_deferred(false);
   if (record_.has_written() && !record_.awaits_writer() && !record_.has_writer_closed()) return;
   record_.set_has_written(true);
   record_.set_awaits_writer(false);
@@ -77,6 +79,11 @@ void AttachmentFile::start_session(const ClientSocket& socket) {
   *record_.mutable_client_socket() = socket;
   record_.set_is_detached(false);
   record_.set_is_retained(false);
+  write_record();
+}
+
+void AttachmentFile::save_client_socket(const ClientSocket& socket) {
+  *record_.mutable_client_socket() = socket;
   write_record();
 }
 
@@ -105,6 +112,12 @@ void AttachmentFile::clear_acknowledged_number() {
 
 void AttachmentFile::mark_detached() {
   record_.set_is_detached(true);
+  write_record();
+}
+
+void AttachmentFile::set_close_deferred(bool is_deferred) {
+  if (record_.is_close_deferred() == is_deferred) return;
+  record_.set_is_close_deferred(is_deferred);
   write_record();
 }
 

@@ -40,6 +40,7 @@ class AttachmentFile {
   // A handshake that may be a return takes the attachment.
   void reserve_for_return();
   void start_session(const ClientSocket& socket);
+  void save_client_socket(const ClientSocket& socket);
   // The session has ended. If is_lost, its client has not closed the connection.
   void mark_retained(bool is_lost);
   // Removes one lost socket that is not open. Returns false if there is none.
@@ -48,12 +49,16 @@ class AttachmentFile {
   void clear_acknowledged_number();
   // Follows the detachment.
   void mark_detached();
+  void set_close_deferred(bool is_deferred);
   void mark_closed();
   void remove();
 
   // When the registry next examines a retained writer, and may detach it. Neither is stored.
   MonotonicTime next_check_time = MonotonicTime::min();
   std::optional<MonotonicTime> detachment_time;
+  // Until then, its process may be between two attempts to reconnect. It is not stored, and only
+  // that of a group's fence counts.
+  MonotonicTime retry_deadline = MonotonicTime::min();
 
  private:
   void write_record() const;

@@ -127,6 +127,14 @@ bool may_have_open_lost_socket(const std::shared_ptr<AttachmentFile>* file) {
   });
 }
 
+// The client has noticed a loss, so it may have tried to reconnect while no gateway listened.
+bool may_have_failed_to_return(const std::shared_ptr<AttachmentFile>& file) {
+  const AttachmentRecord& record = file->get_record();
+  return !std::ranges::all_of(record.lost_sockets(), is_socket_open) ||
+         (record.is_retained() ? record.is_close_deferred()
+                               : is_suspended(file) && !is_socket_open(record.client_socket()));
+}
+
 bool has_unclosed_writer(const std::shared_ptr<AttachmentFile>* file) {
   return (*file)->get_record().has_written() && !(*file)->get_record().has_writer_closed();
 }
@@ -163,7 +171,8 @@ AttachmentRegistry::AttachmentRegistry(GatewayRouter& router,
                                        const std::string& keeper_name)
     : router_(router),
       directory_(state_directory / fmt::format("{}-{}", keeper_name, get_host_name())),
-      pid_scope_(get_pid_scope()) {
+      pid_scope_(get_pid_scope()),
+      number_floor_(get_request_number_floor()) {
   jobs_->run_job([directory = directory_] {
     std::error_code error;  // Each write reports a directory that is unusable.
     std::filesystem::create_directories(directory.parent_path(), error);
@@ -209,14 +218,26 @@ void AttachmentRegistry::load_file(const std::filesystem::path& path) {
   // In another PID namespace, the process may still run.
   if (!record.ok() || path.has_extension() || record->pid_scope() != pid_scope_)
     return AttachmentFile(path, {}, jobs_).remove();
-  record->set_last_sent_number(std::max(record->last_sent_number(), get_request_number_floor()));
+  record->set_last_sent_number(std::max(record->last_sent_number(), number_floor_));
   if (record->writer_attachment_id() != 0 && !record->has_written())
     record->set_awaits_writer(true);
   record->clear_writer_attachment_id();
   files_[path] = std::make_shared<AttachmentFile>(path, *std::move(record), jobs_);
 }
 
-void AttachmentRegistry::end_recovery() { recovery_end_.set_value(true); }
+void AttachmentRegistry::end_recovery() {
+  if (has_recovery_ended()) return;
+  std::set<GroupKey> retrying_groups;
+  for (const auto& [path, file] : files_) {
+    if (is_group_member(file->get_record()) && may_have_failed_to_return(file))
+      retrying_groups.insert(get_group_key(file->get_record()));
+  }
+  for (const auto& [path, file] : files_) {
+    if (retrying_groups.contains(get_group_key(file->get_record())))
+      file->retry_deadline = router_.get_runtime().get_monotonic_time() + return_timeout;
+  }
+  recovery_end_.set_value(true);
+}
 
 std::shared_ptr<AttachmentFile> AttachmentRegistry::open_file(std::string_view peer_address,
                                                               const exports::ExportInfo& info,
@@ -345,20 +366,46 @@ bool AttachmentRegistry::update_group(const Group& group) {
     if (!is_suspended(*file) || (*file)->get_record().is_retained()) continue;
     if (!has_recovery_ended()) return true;  // The keeper may hold its connection.
     (*file)->mark_retained(/*is_lost=*/true);
+    for (const auto* member : group) (*member)->set_close_deferred(false);
   }
   // A new connection may have been counted as the return of a fenced writer, unless the client has
   // closed that writer's connection.
-  const AttachmentRecord& fence = (*std::ranges::max(group, is_less_likely_writer))->get_record();
+  AttachmentFile& fence_file = **std::ranges::max(group, is_less_likely_writer);
+  const AttachmentRecord& fence = fence_file.get_record();
   if (std::ranges::any_of(group, has_missing_connection) ||
       std::ranges::any_of(group, is_unwritten_return) ||
-      (fence.has_failed() &&
+      (fence.has_failed() && !fence.is_close_deferred() &&
        (!fence.has_written() || std::ranges::any_of(group, has_unclosed_writer)))) {
+    return true;
+  }
+  // A new connection may also have been counted as the return of one that is waiting to retry.
+  if (router_.get_runtime().get_monotonic_time() < fence_file.retry_deadline) {
+    fence_file.set_close_deferred(true);
     return true;
   }
   for (const auto* file : group) {
     if (has_recovery_ended() && is_suspended(*file)) (*file)->mark_closed();
   }
   return false;
+}
+
+void AttachmentRegistry::record_failed_handshake(std::string_view peer_address,
+                                                 std::string_view export_name) {
+  const pid_t process_id = parse_process_id(peer_address);
+  Group files;
+  bool may_be_return = false;
+  for (const auto& [path, file] : files_) {
+    const AttachmentRecord& record = file->get_record();
+    if (record.process_id() != process_id || !is_group_member(record) ||
+        !is_named(record, export_name)) {
+      continue;
+    }
+    files.push_back(&file);
+    may_be_return |= has_missing_connection(&file) || record.awaits_writer();
+  }
+  if (!may_be_return) return;
+  for (const auto* file : files)
+    (*file)->retry_deadline = router_.get_runtime().get_monotonic_time() + return_timeout;
 }
 
 void AttachmentRegistry::record_return(const AttachmentFile& file) {

@@ -15,7 +15,8 @@ namespace varve::gateway {
 // A lost connection is missing until its client has closed its socket and a further connection has
 // arrived. A group is unsettled while one is missing, while one that may be a return has not
 // written, and once a return has found the fence failed, unless its writers have closed. Then every
-// handshake may be a return, and no file of the group ends.
+// handshake may be a return, and no file of the group ends. After an attempt to reconnect may have
+// failed, a group also stays unsettled until the next attempt is overdue or its fence is written.
 //
 // Read-only exports are in no group. The file of a missing one outlasts its attachment, and names
 // the state that a possible return must get.
@@ -35,6 +36,8 @@ class AttachmentRegistry {
   // Says that recover_file has been called for every connection that the keeper held.
   void end_recovery();
   bool has_recovery_ended() const { return recovery_end_.is_ready(); }
+  // Exceeds the request numbers of all earlier gateways.
+  uint64_t get_number_floor() const { return number_floor_; }
   // Returns the attachment's file, which it creates if necessary, or null if none is of use.
   std::shared_ptr<AttachmentFile> open_file(std::string_view peer_address,
                                             const exports::ExportInfo& info,
@@ -49,6 +52,8 @@ class AttachmentRegistry {
   // Returns the read-only exports whose return the handshake may be.
   Task<std::vector<exports::ExportInfo>> find_missing_readers(std::string peer_address,
                                                               std::string export_name);
+  // The client may repeat the handshake after a delay.
+  void record_failed_handshake(std::string_view peer_address, std::string_view export_name);
   // The handshake that may be a return has completed on file.
   void record_return(const AttachmentFile& file);
   // The connection of file has closed. Returns false if the attachment must be kept.
@@ -80,6 +85,7 @@ class AttachmentRegistry {
   GatewayRouter& router_;
   const std::filesystem::path directory_;
   const std::string pid_scope_;
+  const uint64_t number_floor_;
   const std::shared_ptr<FileJobQueue> jobs_ = std::make_shared<FileJobQueue>();
   std::map<std::filesystem::path, std::shared_ptr<AttachmentFile>> files_;
   Future<bool> recovery_end_;

@@ -6,7 +6,9 @@
 #include <sys/socket.h>
 #include <sys/stat.h>
 
+#include <array>
 #include <cerrno>
+#include <cstring>
 
 namespace varve::gateway {
 namespace {
@@ -68,6 +70,29 @@ bool is_socket_open(const ClientSocket& socket) {
   DiagReply reply{};
   const int error = query_socket(socket.inode(), socket.cookie(), reply);
   return error != ENOENT && error != ESTALE;  // Another error does not show a close.
+}
+
+ClientSocket send_proxy_socket(const FileDescriptor& accepted_socket, char byte) {
+  std::array<int, 2> numbers{};
+  if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, numbers.data()) != 0) return {};
+  const FileDescriptor proxy(numbers[0]);
+  const FileDescriptor proxy_peer(numbers[1]);
+  const ClientSocket socket = identify_client_socket(proxy_peer);
+  if (socket.inode() == 0) return {};
+  iovec vector{&byte, sizeof(byte)};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
+  const msghdr message{.msg_iov = &vector,
+                       .msg_iovlen = 1,
+                       .msg_control = control.data(),
+                       .msg_controllen = control.size()};
+  cmsghdr* const rights = CMSG_FIRSTHDR(&message);
+  rights->cmsg_len = CMSG_LEN(sizeof(int));
+  rights->cmsg_level = SOL_SOCKET;
+  rights->cmsg_type = SCM_RIGHTS;
+  std::memcpy(CMSG_DATA(rights), numbers.data(), sizeof(int));
+  const bool is_sent =
+      ::sendmsg(accepted_socket.get_number(), &message, MSG_DONTWAIT | MSG_NOSIGNAL) > 0;
+  return is_sent ? socket : ClientSocket();
 }
 
 }  // namespace varve::gateway

@@ -11,5 +11,9 @@ namespace varve::gateway {
 ClientSocket identify_client_socket(const FileDescriptor& accepted_socket);
 // False if the inode is zero.
 bool is_socket_open(const ClientSocket& socket);
+// Sends one byte with a new socket of this network namespace, and returns that proxy socket. It is
+// open until the client reads the byte or closes its end. The inode is zero if nothing was sent.
+// Precondition: the byte cannot complete a reply, and no output follows it.
+ClientSocket send_proxy_socket(const FileDescriptor& accepted_socket, char byte);
 
 }  // namespace varve::gateway

@@ -1,5 +1,6 @@
 #include "gateway/gateway.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
 
@@ -30,12 +31,15 @@ bool is_attachment_failure(const Status& status) {
 
 // The handshake succeeds, since QEMU would repeat a refused one, and block its requests, until
 // reconnect-delay ends.
-Status make_failed_return_error(const Status& status) {
-  return make_error(
-      status.code(), "this connection may be the return of one that its process has lost; {}: {}",
-      absl::IsNotFound(status) ? "close all of its connections to this name to open it anew"
-                               : "restart the process to attach the disk again",
-      std::string(status.message()));
+Status make_failed_return_error(const Status& status, bool is_close_deferred = false) {
+  std::string_view remedy = absl::IsNotFound(status)
+                                ? "close all of its connections to this name to open it anew"
+                                : "restart the process to attach the disk again";
+  if (is_close_deferred)
+    remedy = "close all of its connections to this name, and open it again after 20 s";
+  return make_error(status.code(),
+                    "this connection may be the return of one that its process has lost; {}: {}",
+                    remedy, std::string(status.message()));
 }
 
 // It is not the client that lacks TLS.
@@ -90,6 +94,11 @@ Task<> Gateway::resume_session(std::unique_ptr<ReplayingSocket> socket) {
       connection.get_socket().get_peer_address(), buffer.get_info(), buffer.get_number_bounds());
   if (file != nullptr)
     buffer.set_attachment(file->get_info().attachment_id, file->get_info().resumption_secret);
+  // Its first write may take the writer's attachment, whose recorded number the start has raised.
+  if (file != nullptr && file->get_record().awaits_writer() &&
+      &registry_->find_writer(*file) != file.get()) {
+    buffer.raise_numbers(registry_->get_number_floor());
+  }
   GatewayAttachment attachment(router_, buffer.get_info(), {}, {}, buffer.get_server_address());
   attachment.set_replay_buffer(buffer);
   const bool was_served =
@@ -116,7 +125,8 @@ Task<Status> Gateway::run_session(nbd::NbdConnection& connection, nbd::ExportCho
   choice.extension.reset();
   nbd::NbdSession session(connection, std::move(choice), attachment, buffer_pool_,
                           router_.get_options().front_end);
-  if (auto* socket = dynamic_cast<ReplayingSocket*>(&connection.get_socket())) {
+  auto* const socket = dynamic_cast<ReplayingSocket*>(&connection.get_socket());
+  if (socket != nullptr) {
     socket->set_session(session);
     session.repeat_bytes_sent_ahead(socket->get_buffer().get_sent_ahead_size());
   }
@@ -128,6 +138,7 @@ Task<Status> Gateway::run_session(nbd::NbdConnection& connection, nbd::ExportCho
   buffer_pool_.watch_eviction(connection.get_socket(), eviction);
   const Status status = co_await session.run();
   const bool is_reconnecting = status.ok() && entry.is_reconnecting;
+  if (is_reconnecting && socket != nullptr) gateway_attachment.replace_hidden_socket(*socket);
   // The client is still a writer of its disk, even if it can only return as a new attachment.
   // The registry detaches a read-only export.
   gateway_attachment.set_suspended((registry_ || !attachment.get_info().is_read_only) &&
@@ -163,7 +174,12 @@ Task<Result<exports::AttachResult>> Gateway::attach(exports::AttachRequest reque
   std::vector<exports::ExportInfo> readers;
   if (registry_)
     readers = co_await registry_->find_missing_readers(request.client_address, request.export_name);
+  // A timeout of the handshake cancels this task.
+  absl::Cleanup record_failure = [&] {
+    if (registry_) registry_->record_failed_handshake(request.client_address, request.export_name);
+  };
   Result<exports::AttachResult> result = co_await open_attachment(request);
+  if (result.ok()) std::move(record_failure).Cancel();
   // Either state would be wrong for one of a return and a new connection.
   for (const exports::ExportInfo& reader : readers) {
     // kPermissionDenied concerns the gateway's credential or grant, which can be renewed.
@@ -249,8 +265,9 @@ Task<Result<exports::AttachResult>> Gateway::resume_attachment(
   const Status status = opened.ok() ? check_request_number(bounds, opened->info) : opened.status();
   std::unique_ptr<GatewayAttachment> attachment;
   if (is_attachment_failure(status)) {
-    attachment = std::make_unique<GatewayAttachment>(router_, info, std::nullopt, bounds, "",
-                                                     make_failed_return_error(status));
+    attachment = std::make_unique<GatewayAttachment>(
+        router_, info, std::nullopt, bounds, "",
+        make_failed_return_error(status, file->get_record().is_close_deferred()));
   } else {
     VARVE_CO_RETURN_IF_ERROR(status);
     // An older owner or relay reports no secret.

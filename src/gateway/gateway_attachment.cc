@@ -101,6 +101,19 @@ void GatewayAttachment::start_session(const FileDescriptor& socket, bool is_resu
   if (!is_resumed) registry_->record_return(*file_);
 }
 
+void GatewayAttachment::replace_hidden_socket(ReplayingSocket& socket) {
+  ReplayBuffer& buffer = socket.get_buffer();
+  const bool sends_proxy = file_ != nullptr && file_->get_record().process_id() != 0 &&
+                           client_socket_.inode() == 0 && !buffer.has_output() &&
+                           buffer.get_sent_ahead_size() == 0;
+  if (!sends_proxy) return;
+  buffer.set_session_state(SessionState::ended);  // The next gateway must not continue the output.
+  const ClientSocket proxy = send_proxy_socket(
+      *socket.get_descriptor(), static_cast<char>(nbd::nbd_simple_reply_magic >> 24));
+  socket.shutdown();
+  if (proxy.inode() != 0) file_->save_client_socket(proxy);
+}
+
 // The end of the output follows, after which the next gateway would not learn of this.
 void GatewayAttachment::detach() { try_close_file(); }
 

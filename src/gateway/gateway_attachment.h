@@ -5,6 +5,7 @@
 #include "gateway/attachment_registry.h"
 #include "gateway/gateway_router.h"
 #include "gateway/replay_buffer.h"
+#include "gateway/replaying_socket.h"
 #include "nbd/nbd_client.h"
 
 namespace varve::gateway {
@@ -50,6 +51,9 @@ class GatewayAttachment : public exports::Attachment {
   }
   // is_resumed means that an earlier gateway has served the connection.
   void start_session(const FileDescriptor& socket, bool is_resumed);
+  // The session has ended for a reconnection. If sock_diag does not show the client's socket, this
+  // shuts down socket and records a proxy socket instead.
+  void replace_hidden_socket(ReplayingSocket& socket);
   // Each probe of the client takes a byte of its next reply, as on TCP.
   void limit_probes() { has_limited_probes_ = true; }
   // The destructor does not detach a suspended attachment, since its client may reconnect.

@@ -227,6 +227,17 @@ uint64_t ReplayBuffer::find_last_received_number() const {
   return next_number - 1;
 }
 
+bool ReplayBuffer::has_whole_write() const {
+  for (uint64_t offset = get_state().input_begin;
+       offset + request_header_size <= get_input_end();) {
+    const nbd::NbdRequestHeader& header = get_request_header(offset);
+    offset += request_header_size + get_payload_size(header);
+    if (is_write_command(nbd::NbdCommand{header.command.value()}) && offset <= get_input_end())
+      return true;
+  }
+  return false;
+}
+
 void ReplayBuffer::set_attachment(AttachmentId attachment_id, uint64_t resumption_secret) {
   header_->attachment_id = attachment_id;
   header_->resumption_secret = resumption_secret;
@@ -237,6 +248,17 @@ RequestNumberBounds& ReplayBuffer::get_number_bounds() { return header_->number_
 void ReplayBuffer::continue_numbers(const RequestNumberBounds& bounds) {
   header_->number_bounds = bounds;
   header_->first_unparsed_number = next_number_ = get_state().first_number = bounds.last_sent + 1;
+}
+
+// A kill between the stores leaves the state of an older gateway's buffer.
+void ReplayBuffer::raise_numbers(uint64_t number_floor) {
+  if (header_->number_bounds.last_sent >= number_floor || has_whole_write()) return;
+  const uint64_t increment = number_floor + 1 - next_number_;
+  get_state().first_number = next_number_ += increment;
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  if (first_unmarked_number_ != max_marked_number)
+    header_->first_unparsed_number = first_unmarked_number_ += increment;
+  header_->number_bounds.last_sent = find_last_received_number();
 }
 
 bool ReplayBuffer::has_input_space() const { return pending_size_ < max_pending_size; }

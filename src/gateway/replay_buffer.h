@@ -87,6 +87,9 @@ class ReplayBuffer {
   RequestNumberBounds& get_number_bounds();
   // Numbers the requests after those of an earlier connection. Precondition: none is parsed yet.
   void continue_numbers(const RequestNumberBounds& bounds);
+  // Numbers the stored and later requests above number_floor, unless one is a whole write, which
+  // may have been forwarded. Precondition: this process has parsed none yet.
+  void raise_numbers(uint64_t number_floor);
 
   void end_usage_period();
   // Frees a small part of the memory that neither this usage period nor the previous one has used.
@@ -116,6 +119,7 @@ class ReplayBuffer {
   nbd::NbdRequestHeader& get_request_header(uint64_t offset) const;
   Request* find_pending_request(uint64_t number);
   uint64_t find_last_received_number() const;
+  bool has_whole_write() const;
   nbd::NbdRequestHeader make_numbered_header(const Request& request) const;
 
   // These return false if they need more input.

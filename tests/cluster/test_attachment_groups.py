@@ -151,8 +151,6 @@ def test_writer_that_follows_a_detached_one_outlasts_a_move(cluster):
         assert second_writer.read(0, 3) == b"six"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="sock_diag does not show that the lost socket is still open")
 @pytest.mark.skipif(subprocess.run(["unshare", "--net", "true"], capture_output=True).returncode,
                     reason="creating a network namespace is not permitted")
 def test_idle_qemu_in_another_network_namespace_keeps_its_fence(cluster):
@@ -178,8 +176,6 @@ def test_idle_qemu_in_another_network_namespace_keeps_its_fence(cluster):
     assert read_export(cluster.nodes[1].address, "disk")[0] == 0
 
 
-@pytest.mark.xfail(strict=True, raises=NbdError,
-                   reason="a restart raises last_sent_number of the retained writer's attachment")
 def test_returned_source_does_not_fence_the_destination_after_a_gateway_restart(cluster):
     cluster.create_disk("disk", MEBIBYTE)
     address = cluster.start_gateway()
