@@ -122,7 +122,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [A running writer counted as closed if its connection timed out under a blocked reply](bug-consumed-timeout-detaches-writer.md)
 - [The copy of a skipped disk's entries was never repaired](bug-copy-of-skipped-disk-is-not-repaired.md)
 - [Writes never resumed after a store outage had filled the log (partly open)](bug-copy-of-skipped-disk-waits-for-log-space.md)
-- [A corrupt file `probe` keeps a node from starting (open)](bug-corrupt-probe-file-stops-node.md)
+- [A corrupt file `probe` kept a node from starting](bug-corrupt-probe-file-stops-node.md)
 - [A collection cycle failed the commands that awaited a slow fold](bug-cycle-fails-slow-fold.md)
 - [A forced deletion did not fence](bug-deletion-does-not-fence.md)
 - [Deleting a disk failed while the store became full](bug-deletion-fails-as-store-fills.md)

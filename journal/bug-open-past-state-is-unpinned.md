@@ -12,4 +12,4 @@ so repeated resumptions no longer push other attachments past the limit of 4,096
 **Test.** `AbandonedPinStaysUntilItsDiskIsPurged`. It replaces a test of the expiry, whose second half is now `PastStateWithoutAPinIsResumedByName`.
 
 **Cost.** Nothing tells a dead gateway from one that is cut off. So a hypervisor that crashes with a past state open keeps the history that the disk had then from
-collection, until the disk is purged or expires after its deletion. No command lists or releases such a pin.
+collection, until the disk is purged or expires after its deletion. No command lists or releases such a pin. That breaks the promise that collection eventually removes everything else: `PinOfAGatewayThatNeverReturnsIsRemoved` is expected to fail.

@@ -1,7 +1,9 @@
 #include "disk/catalog/head_pins.h"
 #include "disk/disk_cluster.h"
 #include "disk/io/attachment_rules.h"
+#include "disk/nbd_disk_cluster.h"
 #include "runtime/combinators.h"
+#include "support/known_failure.h"
 
 namespace varve::disk {
 namespace {
@@ -101,6 +103,23 @@ TEST(AttachmentLifetimeTest, AbandonedPinStaysUntilItsDiskIsPurged) {
   ASSERT_OK(cluster.run_admin(cluster.get_admin().purge_disk("a")));
   EXPECT_EQ(count_remaining_pins(cluster, abandoned_pin_lifetime / 2), 1);
   EXPECT_EQ(count_remaining_pins(cluster, abandoned_pin_lifetime), 0);
+}
+
+TEST(AttachmentLifetimeTest, PinOfAGatewayThatNeverReturnsIsRemoved) {
+  NbdDiskCluster cluster(false);
+  ASSERT_OK(cluster.write(*cluster.connect(NbdDiskCluster::gateway_address), text));
+  auto client = cluster.run(
+      nbd::NbdClient::connect(cluster.get_driver(), NbdDiskCluster::gateway_address, "a@1"));
+  ASSERT_OK(client.status());
+  ASSERT_EQ(count_remaining_pins(cluster, 0s), 1);
+  cluster.get_gateway_host().kill();
+  client->reset();
+  cluster.run_for(1min);
+  expect_known_failure("the pin remains", [&] {
+    return count_remaining_pins(cluster, 1000 * abandoned_pin_lifetime) == 0
+               ? Status()
+               : absl::InternalError("the pin remains");
+  });
 }
 
 TEST(AttachmentLifetimeTest, PastStateWithoutAPinIsResumedByName) {
