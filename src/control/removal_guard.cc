@@ -34,9 +34,7 @@ Status check_removal(const ClusterObservation& observation, NodeId id, bool is_f
   }
   // A repair that has ended without a device has not copied what only that device holds, and no
   // record of the other copies' losses is permanent.
-  const auto store_node = observation.store->nodes.find(id);
-  if (store_node != observation.store->nodes.end() &&
-      store_node->second.report.inventory().has_excluded_device()) {
+  if (observation.store->excluded_device_node_ids.contains(id)) {
     return make_error(
         StatusCode::kFailedPrecondition,
         "node {} has started without a failed device, which may hold the last copy of some "

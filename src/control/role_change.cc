@@ -21,8 +21,15 @@ Task<Status> check_role_change(meta::MetaStore& meta, meta::NodeRecord record) {
                             meta::parse_versioned<meta::NodeRecord>((*entries)[0]));
   VARVE_CO_ASSIGN_OR_RETURN(const auto inventory,
                             meta::parse_versioned<store::InventoryRecord>((*entries)[1]));
-  if (node.value.store_address().empty() || node.value.is_removed() ||
-      (inventory.value.partitions().empty() && !inventory.value.has_pending_stripes())) {
+  if (node.value.store_address().empty() || node.value.is_removed()) co_return Status();
+  if (inventory.value.has_excluded_device()) {
+    co_return make_error(StatusCode::kFailedPrecondition,
+                         "'roles' lacks \"store\", but node {} has left out a failed device, which "
+                         "may hold the last copy of some stored blocks; first start it with that "
+                         "role, and with the device restored or removed from 'data_directories'",
+                         id);
+  }
+  if (inventory.value.partitions().empty() && !inventory.value.has_pending_stripes()) {
     co_return Status();
   }
   const std::string contents =

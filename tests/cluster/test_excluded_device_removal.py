@@ -6,7 +6,8 @@ import shutil
 import time
 
 from local_cluster import MEBIBYTE, run_program, wait_until
-from test_device_faults import enter_mount_namespace, needs_mounts
+from test_device_faults import enter_mount_namespace, needs_mounts, set_lost_after
+from test_node_start import read_start_error, replace_node_setting
 
 pytestmark = needs_mounts
 
@@ -92,3 +93,35 @@ def test_nodes_whose_left_out_devices_have_last_fragments_are_not_removed(start_
     cluster.run("node", "drain", 2)  # This erases the record of its loss.
     wait_until_repaired(cluster)
     assert_one_removal_is_refused(cluster, (1, 4))
+
+
+def exclude_device_and_drain(cluster):
+    """Leaves node 1 stopped, with a left-out device and an empty inventory."""
+    exclude_devices_beside_an_empty_node(cluster, (1,), 3)
+    cluster.run("node", "drain", 1, "--wait")
+    cluster.nodes[1].kill()
+
+
+def test_lost_node_with_a_left_out_device_is_removed_only_by_force(start_cluster):
+    cluster = start_cluster("--nodes", 6, "--no-erasure-coding", thread_count=1)
+    set_lost_after(cluster, "10s")
+    exclude_device_and_drain(cluster)
+    wait_until(lambda: cluster.get_status()["nodes"][0]["state"] == "lost", "node 1 was lost")
+    wait_until_repaired(cluster)
+    assert_one_removal_is_refused(cluster, (1,))
+    cluster.run("node", "remove", 1, "--force")
+
+
+def test_store_role_is_dropped_only_after_a_left_out_device_has_returned(start_cluster):
+    cluster = start_cluster("--nodes", 6, "--no-erasure-coding", thread_count=1)
+    exclude_device_and_drain(cluster)
+    replace_node_setting(cluster, "roles", ["server", "log"])
+    assert "has left out a failed device" in read_start_error(cluster)
+
+    replace_node_setting(cluster, "roles", ["server", "log", "store"])
+    cluster.start()
+    wait_until_repaired(cluster)
+    cluster.run("node", "drain", 1, "--wait")
+    cluster.nodes[1].kill()
+    replace_node_setting(cluster, "roles", ["server", "log"])
+    cluster.start()

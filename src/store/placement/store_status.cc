@@ -157,6 +157,10 @@ Result<StoreStatus> compute_store_status(const PartitionTable& table,
                                          size_t removed_node_count) {
   for (const auto& [id, member] : table.members) nodes.try_emplace(id);
   VARVE_ASSIGN_OR_RETURN(std::set<NodeId> last_copy_holders, find_last_copy_holders(table, nodes));
+  std::set<NodeId> excluded_device_node_ids;
+  for (const auto& [id, node] : nodes) {
+    if (node.report.inventory().has_excluded_device()) excluded_device_node_ids.insert(id);
+  }
   StatusBuilder builder(table);
   for (const auto& [id, member] : table.members) {
     VARVE_RETURN_IF_ERROR(builder.add_node(id, std::move(nodes[id])));
@@ -167,6 +171,7 @@ Result<StoreStatus> compute_store_status(const PartitionTable& table,
   }
   StoreStatus status = std::move(builder).finish(removed_node_count);
   status.last_copy_holders = std::move(last_copy_holders);
+  status.excluded_device_node_ids = std::move(excluded_device_node_ids);
   status.is_repair_complete = status.under_replicated_partition_count == 0 &&
                               std::ranges::all_of(status.last_copy_holders, [&](NodeId id) {
                                 return table.members.contains(id);
