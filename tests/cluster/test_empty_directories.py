@@ -69,15 +69,20 @@ def test_third_empty_store_is_refused_and_the_former_ones_return(cluster):
 
 
 def test_confirmed_empty_store_starts_and_the_health_names_the_damaged_disk(cluster):
-    start_three_nodes_on_empty_stores(cluster)
-    (cluster.nodes[3].directory / "store/confirm_empty").touch()
-    cluster.start()
-
     def is_disk_named():
         status = cluster.get_status()
         assert status["health"] != "ok"
         return "'a:" in " ".join(status["wait_reasons"])
-    wait_until(is_disk_named, "the status named the disk")
+
+    cluster.create_disk("a", MEBIBYTE)
+    # The client stays attached, since a missing table of heads names only disks that are owned.
+    with NbdClient(cluster.nodes[5].address, "a") as client:
+        client.write(0, os.urandom(MEBIBYTE))
+        cluster.read_log("a")  # Forces a fold.
+        stop_processes(start_three_nodes_on_empty_directories(cluster, "store"))
+        (cluster.nodes[3].directory / "store/confirm_empty").touch()
+        cluster.start()
+        wait_until(is_disk_named, "the status named the disk")
 
 
 def test_refused_start_keeps_the_former_data_directory_and_its_log_usable(cluster):
