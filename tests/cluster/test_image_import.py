@@ -3,6 +3,7 @@
 import bz2
 import contextlib
 import itertools
+import mmap
 import os
 import random
 import select
@@ -14,6 +15,7 @@ import tarfile
 import zipfile
 import zlib
 from base64 import b64encode
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from unittest import mock
 
@@ -372,6 +374,72 @@ def test_file_that_changes_after_its_validation_is_refused(cluster, tmp_path, ch
     with mock.patch.dict(cluster.environment, PATH=f"{tmp_path}:{os.environ['PATH']}"):
         refusal = cluster.get_refusal(overlay, "--follow-references")
     assert f"{changed_name}' was modified during the import" in refusal
+
+
+@pytest.mark.parametrize("is_in_memory", [False, True])
+def test_file_that_is_written_through_a_shared_mapping_is_refused(cluster, tmp_path, is_in_memory):
+    descriptor = (os.memfd_create("base") if is_in_memory
+                  else os.open(tmp_path / "base", os.O_RDWR | os.O_CREAT))
+    os.ftruncate(descriptor, len(CONTENTS))
+    path, _ = create_referring_image(tmp_path, "backing file",
+                                     f"/proc/{os.getpid()}/fd/{descriptor}")
+    wrapper = tmp_path / "qemu-nbd"
+    wrapper.write_text(f'#!/bin/sh\ntouch "{tmp_path}/validated"\n'
+                       f'until [ -e "{tmp_path}/written" ]; do sleep 0.05; done\n'
+                       f'exec {shutil.which("qemu-nbd")} "$@"\n')
+    wrapper.chmod(0o755)
+    with open(descriptor, "rb"), mmap.mmap(descriptor, 0) as mapping:
+        mapping[-1] = 1
+        cluster.check_import(path, "--follow-references", expected=bytes(len(CONTENTS) - 1) + b"\1")
+        mapping[-1] = 2  # The page is dirty when the next import starts.
+        os.utime(descriptor, (0, 0))
+        with (mock.patch.dict(cluster.environment, PATH=f"{tmp_path}:{os.environ['PATH']}"),
+              ThreadPoolExecutor() as executor):
+            refusal = executor.submit(cluster.get_refusal, path, "--follow-references")
+            wait_until((tmp_path / "validated").exists, "the import had validated its files")
+            mapping[-1] = 3
+            (tmp_path / "written").touch()
+            assert "was modified during the import" in refusal.result()
+
+
+@pytest.mark.parametrize("name, command, has_data_file", [
+    ("a.qcow2", "qemu-img convert -O qcow2 -o data_file=data disk.raw a.qcow2", True),
+    ("b.qcow2", "qemu-img convert -O qcow2 -o data_file=data disk.raw a.qcow2 && "
+                "qemu-img create -f qcow2 -F qcow2 -b a.qcow2 b.qcow2", True),
+    ("a.qcow2", "qemu-img create -f qcow2 -F raw -b disk.raw a.qcow2", False),
+    ("a.qed", "qemu-img create -f qed -F raw -b disk.raw a.qed", False),
+    ("b.vmdk", "qemu-img convert -O vmdk -o subformat=monolithicFlat disk.raw a.vmdk && "
+               "qemu-img create -f vmdk -o subformat=twoGbMaxExtentSparse -F vmdk -b a.vmdk b.vmdk",
+     False),
+], ids=["data-file", "data-file-of-backing-file", "qcow2", "qed", "vmdk"])
+def test_relative_reference_is_not_taken_from_the_working_directory(cluster, tmp_path, name,
+                                                                    command, has_data_file):
+    for directory, contents in ((tmp_path / "own", CONTENTS), (tmp_path / "other", SECRET)):
+        directory.mkdir()
+        (directory / "disk.raw").write_bytes(contents)
+        run_program("sh", "-c", command, cwd=directory)
+    path = tmp_path / "own" / name
+    with contextlib.chdir(tmp_path / "other"):
+        if has_data_file:
+            assert "relative data file" in cluster.get_refusal(path, "--follow-references")
+        else:
+            cluster.check_import(path, "--follow-references")
+    with contextlib.chdir(tmp_path / "own"):
+        cluster.check_import(path, "--follow-references")
+
+
+def test_data_file_in_another_directory_needs_an_absolute_path(cluster, tmp_path):
+    (tmp_path / "disk.raw").write_bytes(CONTENTS)
+    (tmp_path / "images").mkdir()
+    path = tmp_path / "images/a.qcow2"
+    with contextlib.chdir(tmp_path):
+        run_program("qemu-img", "convert", "-O", "qcow2", "-o", "data_file=images/data", "disk.raw",
+                    path)
+        cluster.check_import(path, "--follow-references")
+        run_program("qemu-img", "convert", "-O", "qcow2", "-o", "data_file=other", "disk.raw", path)
+        assert "qemu-img amend" in cluster.get_refusal(path, "--follow-references")
+        run_program("qemu-img", "amend", "-o", f"data_file={tmp_path}/other", path)
+    cluster.check_import(path, "--follow-references")
 
 
 @pytest.fixture

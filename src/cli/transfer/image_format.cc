@@ -3,13 +3,17 @@
 #include <absl/strings/ascii.h>
 #include <fcntl.h>
 #include <fmt/ranges.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <iterator>
 #include <sstream>
+
+#include "base/checksum.h"
 
 namespace varve::cli {
 namespace {
@@ -97,6 +101,40 @@ Result<FileVersion> read_file_version(const node::HostFile& file) {
   return version;
 }
 
+// Omits chunks of zeros, since a load from a mapping allocates a hole.
+Result<uint64_t> compute_content_checksum(const ImageFile& image) {
+  constexpr uint64_t chunk_bytes = 64 * kibibyte;
+  uint64_t checksum = 0;
+  for (uint64_t offset = 0; offset < image.size_bytes; offset += chunk_bytes) {
+    const off_t data_offset = lseek(image.file.get_descriptor(), offset, SEEK_DATA);
+    if (data_offset < 0 && errno == ENXIO) break;
+    if (data_offset > 0) offset = data_offset / chunk_bytes * chunk_bytes;
+    VARVE_ASSIGN_OR_RETURN(const std::string chunk, image.read_bytes(offset, chunk_bytes));
+    const ByteSpan bytes = std::as_bytes(std::span(chunk));
+    if (!is_all_zero(bytes))
+      checksum = compute_keyed_checksum(ChecksumKey{offset}, bytes, checksum);
+  }
+  return checksum;
+}
+
+// A store to a shared mapping updates the modification time only if its page is clean, so this
+// cleans all pages. It must follow read_file_version, or a store between the two would hide the
+// later ones. A file system without writeback has no clean pages.
+Status track_mapped_writes(ImageFile& image) {
+  const int descriptor = image.file.get_descriptor();
+  struct statfs file_system{};
+  if (fstatfs(descriptor, &file_system) != 0)
+    return node::make_errno_error("read", image.file.get_path());
+  const auto type = static_cast<uint32_t>(file_system.f_type);
+  if (type == TMPFS_MAGIC || type == RAMFS_MAGIC || type == HUGETLBFS_MAGIC) {
+    VARVE_ASSIGN_OR_RETURN(image.content_checksum, compute_content_checksum(image));
+    return {};
+  }
+  // Read-only file systems give these errors.
+  if (fdatasync(descriptor) == 0 || errno == EINVAL || errno == EROFS) return {};
+  return node::make_errno_error("sync", image.file.get_path());
+}
+
 Result<bool> has_signature(const ImageFile& image, const FileFormat& format) {
   for (const auto& [offset, expected_bytes] : format.signatures) {
     VARVE_ASSIGN_OR_RETURN(
@@ -155,7 +193,9 @@ Result<ImageFile> ImageFile::open(const node::Path& path) {
   if (!std::filesystem::is_regular_file(path) && !std::filesystem::is_block_file(path))
     return make_error(StatusCode::kInvalidArgument, "{} is not a file or a block device",
                       description);
-  return create(std::move(file), path, description);
+  VARVE_ASSIGN_OR_RETURN(ImageFile image, create(std::move(file), path, description));
+  if (std::filesystem::is_regular_file(path)) VARVE_RETURN_IF_ERROR(track_mapped_writes(image));
+  return image;
 }
 
 Result<ImageFile> ImageFile::create(node::HostFile file, std::string name,
@@ -166,14 +206,17 @@ Result<ImageFile> ImageFile::create(node::HostFile file, std::string name,
                    version.modification_time_ns,
                    version.written_sector_count,
                    std::move(name),
-                   std::move(description)};
+                   std::move(description),
+                   std::nullopt};
 }
 
 Status ImageFile::check_unchanged() const {
   VARVE_ASSIGN_OR_RETURN(const FileVersion version, read_file_version(file));
   if (version.size_bytes == size_bytes && version.modification_time_ns == modification_time_ns &&
       version.written_sector_count == written_sector_count) {
-    return {};
+    if (!content_checksum) return {};
+    VARVE_ASSIGN_OR_RETURN(const uint64_t checksum, compute_content_checksum(*this));
+    if (checksum == *content_checksum) return {};
   }
   return make_error(StatusCode::kFailedPrecondition,
                     "{} was modified during the import; import it when nothing writes to it",

@@ -14,8 +14,8 @@ struct ImageFile {
   static Result<ImageFile> open(const node::Path& path);
   static Result<ImageFile> create(node::HostFile file, std::string name, std::string description);
 
-  // Fails if the file's size or modification time has changed since it was opened, or if this
-  // host has written to the block device.
+  // Fails if the file's size or modification time has changed since it was opened, or its
+  // content_checksum, or if this host has written to the block device.
   Status check_unchanged() const;
   // Bytes beyond the end of the file read as zeros.
   Result<std::string> read_bytes(uint64_t offset, size_t length) const;
@@ -28,6 +28,8 @@ struct ImageFile {
   uint64_t written_sector_count = 0;  // Of a block device.
   std::string name;                   // Only its extension matters.
   std::string description;            // For messages, with quotes: 'disk.raw' in 'debian.tar'
+  // Only of a file in memory, whose modification time misses stores to a shared mapping.
+  std::optional<uint64_t> content_checksum;
 };
 
 struct FileFormat {

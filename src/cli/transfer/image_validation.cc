@@ -77,6 +77,26 @@ Status check_vhd_footer(const ImageFile& image) {
                     "{} is a differencing VHD; merge it into its parent first", image.description);
 }
 
+// QEMU resolves a relative data file against the working directory, unlike the other references.
+// That is accepted if it finds the file of that path, or else of that name, beside the image.
+Status check_data_file_path(const ImageFile& image, const node::Path& data_path) {
+  if (data_path.empty() || data_path.is_absolute()) return {};
+  const bool has_protocol = data_path.begin()->string().find(':') != std::string::npos;
+  if (has_protocol) return {};
+  const node::Path directory = image.file.get_path().parent_path();
+  node::Path expected_path = directory / data_path;
+  if (!node::is_existing_path(expected_path)) expected_path = directory / data_path.filename();
+  const bool is_unpacked = !node::is_existing_path(image.file.get_path());
+  std::error_code error;
+  if (!is_unpacked && std::filesystem::equivalent(data_path, expected_path, error)) return {};
+  return make_error(
+      StatusCode::kFailedPrecondition,
+      "{} has the relative data file '{}', which QEMU would open in the working "
+      "directory and not beside the image; {}run the import in that image's directory, or record "
+      "the path with `qemu-img amend -o data_file=ABSOLUTE_PATH`",
+      image.description, data_path.string(), is_unpacked ? "unpack it, and " : "");
+}
+
 // Returns where the uncompressed data of a range of the disk ends in its file. map is the output of
 // `qemu-img map`.
 uint64_t find_mapped_end(const Json& map, uint64_t range_start, uint64_t range_end) {
@@ -116,6 +136,7 @@ class QemuImageValidator {
       return make_reference_error(image_, "the backing file " + info["backing-filename"].dump());
     if (!follows_references_ && details.contains("data-file"))
       return make_reference_error(image_, "the data file " + details["data-file"].dump());
+    VARVE_RETURN_IF_ERROR(check_data_file_path(image_, details.value("data-file", "")));
     if (choice_.format.name == "vmdk") VARVE_RETURN_IF_ERROR(check_vmdk_descriptor(image_, info));
 
     constexpr int has_only_leaks = 3, format_has_no_check = 63;
@@ -210,7 +231,7 @@ class QemuImageValidator {
 
 std::string get_qemu_file_name(const ImageFile& image, const FileFormat& format,
                                bool follows_references) {
-  // Relative references resolve against the directory of the file.
+  // Relative backing files and extents resolve against the directory of the file.
   const bool needs_path = follows_references && node::is_existing_path(image.file.get_path());
   const std::string path = needs_path ? std::filesystem::absolute(image.file.get_path()).string()
                                       : image.get_descriptor_path();
