@@ -46,3 +46,15 @@ def test_move_does_not_close_a_fenced_direct_connection(cluster):
                "the disk had moved")
     with NbdClient(address, "disk") as client:
         client.write(0, b"new")
+
+
+def test_refusal_of_a_move_says_that_its_peer_may_be_a_relay(cluster):
+    cluster.create_disk("disk", MEBIBYTE)
+    with NbdClient(cluster.nodes[1].address, "disk") as first_client:
+        first_client.read(0, 3)
+        relayed_client = NbdClient(cluster.nodes[2].address, "disk")
+    with relayed_client:
+        relayed_client.read(0, 3)
+        cluster.run("disk", "restore", "disk", "--sequence", 0, "--in-place")
+        result = cluster.run("disk", "move", "disk", "--to", 3, check=False)
+        assert result.returncode == 1 and "or a node that relays for one" in result.stderr

@@ -165,9 +165,9 @@ class OwnerOperation {
     for (const auto& [id, attachment] : disk_.attachments.get_open()) {
       if (std::ranges::count(record.fenced_direct_writer_ids(), get_value(id)) == 0) continue;
       return make_error(StatusCode::kFailedPrecondition,
-                        "a restore or replay of '{}' has fenced the connection of peer={}, whose "
-                        "loss would stop new clients without a gateway from writing; stop that "
-                        "client first",
+                        "a restore or replay of '{}' has fenced the connection of peer={} (a "
+                        "client, or a node that relays for one), whose loss would stop new clients "
+                        "without a gateway from writing; stop that client first",
                         record.name(), attachment->client_address);
     }
     return {};
