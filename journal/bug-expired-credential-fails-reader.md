@@ -8,4 +8,4 @@
 
 **Test.** `test_reader_that_returns_under_an_expired_credential_reads_after_its_renewal`.
 
-**Cost.** A reader that returns after its grant was revoked waits for `reconnect-delay`, as before 4cf9e0d, instead of failing at once.
+**Cost.** A reader that returned after its grant was revoked waited for `reconnect-delay` instead of failing, until [a later fix](bug-reader-of-deleted-image-waits.md).

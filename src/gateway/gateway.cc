@@ -4,6 +4,7 @@
 #include <poll.h>
 #include <spdlog/spdlog.h>
 
+#include "nbd/export_access.h"
 #include "nbd/peer_close.h"
 #include "runtime/unix_peer.h"
 
@@ -182,7 +183,11 @@ Task<Result<exports::AttachResult>> Gateway::attach(exports::AttachRequest reque
   if (result.ok()) std::move(record_failure).Cancel();
   // Either state would be wrong for one of a return and a new connection.
   for (const exports::ExportInfo& reader : readers) {
-    // kPermissionDenied concerns the gateway's credential or grant, which can be renewed.
+    // For a client credential, a deleted name is not granted.
+    if (nbd::is_grant_refusal(result.status()))
+      co_return make_failed_attachment(request, reader,
+                                       absl::NotFoundError(result.status().message()));
+    // Any other kPermissionDenied concerns the gateway's credential, which can be renewed.
     if (is_attachment_failure(result.status()) && !absl::IsPermissionDenied(result.status()))
       co_return make_failed_attachment(request, reader, result.status());
     VARVE_CO_RETURN_IF_ERROR(result.status());

@@ -1,9 +1,14 @@
 #include "nbd/export_access.h"
 
+#include <absl/strings/match.h>
+
 #include <set>
 
 namespace varve::nbd {
 namespace {
+
+// Gateways of other releases match this text.
+constexpr const char* grant_refusal_text = "is not granted disk=";
 
 // The protocol has one error for every export that cannot be opened by its name.
 Status translate_provider_error(const Status& status) {
@@ -19,8 +24,13 @@ Result<T> translate_grant_error(Result<T> result) {
 
 }  // namespace
 
+bool is_grant_refusal(const Status& status) {
+  return absl::IsPermissionDenied(status) &&
+         absl::StrContains(status.message(), grant_refusal_text);
+}
+
 Status ExportAccess::make_refusal(std::string_view disk_name) const {
-  return make_error(StatusCode::kPermissionDenied, "client={} is not granted disk={}", peer_.name,
+  return make_error(StatusCode::kPermissionDenied, "client={} {}{}", peer_.name, grant_refusal_text,
                     disk_name);
 }
 

@@ -8,7 +8,7 @@ import pytest
 from local_cluster import MEBIBYTE, is_listening, run_program, wait_until
 from nbd_client import NbdClient, NbdError
 from secured_cluster import SecuredCluster
-from test_reader_reconnection import create_export
+from test_reader_reconnection import assert_read_fails, create_export
 
 LIFETIME_SECONDS = 25
 
@@ -70,3 +70,18 @@ def test_reader_that_returns_under_an_expired_credential_reads_after_its_renewal
         cluster.start_gateway("--cluster", bundle, address=address)
         with NbdClient(address, "base") as reader:
             assert reader.read(0, 3) == b"old"
+
+
+def test_reader_that_returns_to_a_deleted_image_under_a_client_credential_fails():
+    with SecuredCluster() as cluster:
+        cluster.start()
+        bundle = cluster.issue_client("vm")
+        create_export(cluster, "base", b"old")
+        cluster.run("client", "grant", "vm", "base")
+        address = cluster.start_gateway("--cluster", bundle)
+        with NbdClient(address, "base") as reader:
+            assert reader.read(0, 3) == b"old"
+            cluster.run("image", "delete", "base")
+            cluster.run("disk", "reconnect", "base", "--gateway", address)
+        with NbdClient(address, "base") as reader:  # QEMU would repeat a refused handshake.
+            assert_read_fails(reader)
