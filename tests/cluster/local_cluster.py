@@ -21,6 +21,9 @@ BINARY = Path(os.environ.get("VARVE_BINARY", REPOSITORY / "build/release/bin/var
 # Tests assert no speed, so one timeout in seconds, long enough for a slow machine, serves them all.
 TIMEOUT = 240
 MEBIBYTE = 1 << 20
+# A child inherits the signals that the tests were started with ignored. signal.signal cannot reset
+# them, since pytest-xdist runs a worker outside the main thread now and then.
+DEFAULT_SIGNALS_PREFIX = ("env", "--default-signal")
 
 PORT_COUNT = 1000
 # Below the ephemeral range, and apart from a cluster on the default port 10809.
@@ -210,12 +213,12 @@ class LocalCluster:
     def run_json(self, *arguments):
         return json.loads(self.run(*arguments, "--json").stdout)
 
-    def spawn(self, name, *arguments):
+    def spawn(self, name, *arguments, command_prefix=()):
         """Starts a varve command whose output goes to NAME.log. It ends with the cluster."""
         with open(self.scratch_directory / f"{name}.log", "ab") as log_file:
             self._children.append(subprocess.Popen(
-                [BINARY, *map(str, arguments)], env=self.environment, stdout=log_file,
-                stderr=log_file))
+                [*command_prefix, BINARY, *map(str, arguments)], env=self.environment,
+                stdout=log_file, stderr=log_file))
         return self._children[-1]
 
     def start_gateway(self, *arguments, uses_tcp=False, address=None):

@@ -7,7 +7,8 @@ import signal
 
 import pytest
 
-from local_cluster import BINARY, MEBIBYTE, TIMEOUT, LocalCluster, run_program, wait_until
+from local_cluster import (BINARY, DEFAULT_SIGNALS_PREFIX, MEBIBYTE, TIMEOUT, LocalCluster,
+                           run_program, wait_until)
 from nbd_client import TRIM, WRITE, NbdClient, NbdError, read_export
 
 BLOCK_SIZE = 4096
@@ -243,10 +244,8 @@ def test_signal_during_export_leaves_no_file(cluster, tmp_path, signal_number):
     """The export of 1 PiB takes 262,000 requests, so the signal arrives long before its end."""
     name = f"interrupted-{signal_number.name}"
     cluster.create_disk(name, 1 << 50)
-    # The tests may have been started with the signal ignored, which a child inherits.
-    previous_handler = signal.signal(signal_number, signal.SIG_DFL)
-    export = cluster.spawn(name, "disk", "export", name, tmp_path / "output")
-    signal.signal(signal_number, previous_handler)
+    export = cluster.spawn(name, "disk", "export", name, tmp_path / "output",
+                           command_prefix=DEFAULT_SIGNALS_PREFIX)
     wait_until(lambda: list(tmp_path.iterdir()), "the partial file exists")
     export.send_signal(signal_number)
     assert export.wait(TIMEOUT) == -signal_number

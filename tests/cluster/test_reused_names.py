@@ -11,7 +11,8 @@ import subprocess
 import nbd
 import pytest
 
-from local_cluster import BINARY, MEBIBYTE, TIMEOUT, LocalCluster, format_uri, wait_until
+from local_cluster import (BINARY, DEFAULT_SIGNALS_PREFIX, MEBIBYTE, TIMEOUT, LocalCluster,
+                           format_uri, wait_until)
 from nbd_client import NbdClient, read_export
 from test_client_reconnection import try_write
 
@@ -88,7 +89,8 @@ def start_blocked_restore_many(cluster, directory):
     reader, writer = os.pipe()
     os.write(writer, b"\n" * fcntl.fcntl(writer, fcntl.F_GETPIPE_SZ))
     with open(directory / "output", "w") as output, subprocess.Popen(
-            [BINARY, "disk", "restore-many", directory / "list", "--in-place", "--json"],
+            [*DEFAULT_SIGNALS_PREFIX, BINARY, "disk", "restore-many", directory / "list",
+             "--in-place", "--json"],
             stdout=output, stderr=writer, env=cluster.environment) as process:
         os.close(writer)
         with open(reader) as diagnostics:
@@ -241,10 +243,7 @@ def test_interrupted_restore_many_reverts_its_lines(cluster, tmp_path, signal_nu
     cluster.create_disk(name, MEBIBYTE)
     (tmp_path / "list").write_text("\n".join(f"{name}-{index}={name}@0"
                                              for index in range(LINE_COUNT)))
-    # The command leaves a signal ignored if it inherits that, as in a shell's background job.
-    previous_handler = signal.signal(signal_number, signal.default_int_handler)
     with start_blocked_restore_many(cluster, tmp_path) as (process, diagnostics):
-        signal.signal(signal_number, previous_handler)
         wait_for_created_disk(cluster, name)
         process.send_signal(signal_number)
         assert "0 stay applied and 0 may be applied" in diagnostics.read()
