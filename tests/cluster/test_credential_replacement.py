@@ -1,0 +1,39 @@
+"""Runs the commands with which docs/security.md replaces a revoked credential."""
+
+import os
+import re
+
+from local_cluster import BINARY, MEBIBYTE, REPOSITORY, is_listening, run_program, wait_until
+from nbd_client import NbdClient
+from secured_cluster import SecuredCluster
+from test_reader_reconnection import create_export
+
+
+def test_running_client_continues_under_the_replacement_credential():
+    section = (REPOSITORY / "docs/security.md").read_text().split("## Revoking a credential")[1]
+    [script] = re.findall(r"^```sh\n(.*?)^```", section.split("\n#")[0], re.MULTILINE | re.DOTALL)
+    with SecuredCluster() as cluster:
+        cluster.start()
+        bundle = cluster.issue_client("hypervisor-1")
+        for name in ("web", "reused"):
+            cluster.create_disk(name, MEBIBYTE)
+            cluster.run("client", "grant", "hypervisor-1", name)
+        create_export(cluster, "base", b"image")
+        cluster.run("client", "grant", "hypervisor-1", "base")
+        cluster.run("disk", "delete", "reused")
+        cluster.create_disk("reused", MEBIBYTE)
+        address = cluster.start_gateway("--cluster", bundle)
+        with NbdClient(address, "web") as client:
+            client.write(0, b"old")
+            run_program("bash", "-e", "-c", script, env={
+                **cluster.environment, "PATH": f"{BINARY.parent}:{os.environ['PATH']}"})
+            assert sorted(grant["disk"] for grant in cluster.run_json("client", "list")
+                          if grant["client"] == "hypervisor-2") == ["base", "web"]
+
+            cluster.gateways[address].kill()
+            cluster.gateways[address].wait()
+            wait_until(lambda: not is_listening(address), "the listener was closed")
+            cluster.start_gateway("--cluster", cluster.directory / "clients/hypervisor-2",
+                                  address=address)
+            client.write(3, b"new")
+            assert client.read(0, 6) == b"oldnew"
