@@ -191,7 +191,7 @@ class StatusBuilder {
     }
     if (store.unreadable_partition_count > 0) {
       add_reason(Health::partly_unavailable,
-                 "{} partitions have no usable owner, so reads of their blocks wait",
+                 "{} partitions may have blocks only on unusable nodes, so reads of those wait",
                  store.unreadable_partition_count);
     }
     if (store.under_replicated_partition_count > 0) {

@@ -26,7 +26,10 @@ class StatusBuilder {
     }
     for (const auto& [partition, inventory_entry] : inventory) {
       node.pending_partition_count += add_inventory_entry(id, partition, inventory_entry) ? 1 : 0;
-      if (!is_usable) is_under_replicated_.set(partition);
+      if (is_usable) continue;
+      is_under_replicated_.set(partition);
+      if (inventory_entry.synchronized_version < table_.entries[partition].loss_version)
+        ++unusable_source_counts_[partition];
     }
     node.is_drained = table_.members.at(id).is_draining && node.owned_partition_count == 0 &&
                       inventory.empty() && is_usable;
@@ -37,7 +40,8 @@ class StatusBuilder {
     return {};
   }
 
-  Status add_lost_node(const InventoryRecord& record) {
+  Status add_lost_node(NodeId id, const InventoryRecord& record) {
+    lost_ids_.insert(id);
     VARVE_ASSIGN_OR_RETURN(const PartitionInventory inventory, parse_inventory(record));
     for (const auto& [partition, inventory_entry] : inventory) {
       if (++lost_holder_counts_[partition] == copy_count) may_lack_objects_.set(partition);
@@ -65,13 +69,25 @@ class StatusBuilder {
     for (const auto& [partition, ids] : non_owners_) {
       status_.single_domain_partition_count += may_depend_on_one_domain(partition, ids) ? 1 : 0;
     }
-    status_.unreadable_partition_count = partition_count - has_usable_owner_.count();
-    add_stripe_status(table_, status_);
+    for (PartitionIndex partition = 0; partition < partition_count; ++partition) {
+      status_.unreadable_partition_count += may_be_unreadable(partition) ? 1 : 0;
+    }
+    add_stripe_status(table_, lost_ids_, status_);
     status_.is_writable = usable_node_count_ >= copy_count;
     return std::move(status_);
   }
 
  private:
+  // The owners that replace lost nodes are usable, but empty until the repair. A lost node keeps
+  // its inventory after that repair, so only lost_copy_count tells whether its loss still counts.
+  bool may_be_unreadable(PartitionIndex partition) const {
+    const size_t unrepaired_count =
+        std::min<size_t>(lost_holder_counts_[partition], table_.entries[partition].lost_copy_count);
+    return !has_usable_owner_[partition] ||
+           (unrepaired_count > 0 &&
+            unrepaired_count + unusable_source_counts_[partition] >= copy_count);
+  }
+
   // Repeated losses of two nodes also raise lost_copy_count, so this counts distinct nodes too.
   void add_total_losses(size_t removed_node_count) {
     for (PartitionIndex partition = 0; partition < partition_count; ++partition) {
@@ -145,6 +161,9 @@ class StatusBuilder {
   std::bitset<partition_count> is_under_replicated_, is_pending_, may_lack_objects_;
   std::bitset<partition_count> has_usable_owner_;
   std::vector<size_t> lost_holder_counts_ = std::vector<size_t>(partition_count);
+  // The unusable members that have not copied the partition since its last loss.
+  std::vector<size_t> unusable_source_counts_ = std::vector<size_t>(partition_count);
+  std::set<NodeId> lost_ids_;
   std::map<PartitionIndex, std::vector<NodeId>> non_owners_;  // Members that hold the partition.
   std::map<PartitionIndex, std::vector<TableVersion>> loss_versions_;  // One for each member.
   size_t usable_node_count_ = 0;
@@ -167,7 +186,7 @@ Result<StoreStatus> compute_store_status(const PartitionTable& table,
   }
   for (const auto& [id, node] : nodes) {
     if (!table.members.contains(id))
-      VARVE_RETURN_IF_ERROR(builder.add_lost_node(node.report.inventory()));
+      VARVE_RETURN_IF_ERROR(builder.add_lost_node(id, node.report.inventory()));
   }
   StoreStatus status = std::move(builder).finish(removed_node_count);
   status.last_copy_holders = std::move(last_copy_holders);

@@ -42,8 +42,9 @@ struct StoreStatus {
   bool is_repair_complete = false;
   // At least three nodes accept puts.
   bool is_writable = false;
-  size_t unreadable_partition_count = 0;  // None of their owners is usable.
-  std::set<NodeId> last_copy_holders;     // The result of find_last_copy_holders.
+  // Partitions and stripe groups of which some objects may need a node that is unusable or lost.
+  size_t unreadable_partition_count = 0;
+  std::set<NodeId> last_copy_holders;  // The result of find_last_copy_holders.
   // The nodes, lost ones included, whose last start left out a failed device.
   std::set<NodeId> excluded_device_node_ids;
   // The partitions of which three holders have lost data or been removed without a complete repair

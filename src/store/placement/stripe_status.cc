@@ -29,6 +29,29 @@ bool may_depend_on_one_domain(const PartitionTable& table, const StripeGroup& gr
   });
 }
 
+// True if a stripe of the group may lack more fragments than its code can lose, until an unusable
+// node or one of lost_ids returns. is_pending: some usable node has work left in the group.
+bool may_be_undecodable(const PartitionTable& table, GroupIndex index, bool is_pending,
+                        const std::set<NodeId>& lost_ids, const StoreStatus& status) {
+  const StripeGroup& group = table.groups[index];
+  size_t unusable_count = 0, lost_member_count = 0, lacking_count = 0;
+  for (const NodeId id : group.members) {
+    if (!table.members.contains(id)) {
+      // A group keeps its departed members after narrowing has emptied it.
+      if (!is_pending) return false;
+      lost_member_count += lost_ids.count(id);
+    } else if (const StoreNodeStatus& node = status.nodes.at(id);
+               !node.is_responsive || node.report.inventory().has_failed_device()) {
+      ++unusable_count;
+    } else {
+      lacking_count += std::ranges::count(node.report.stripes().undecodable_groups(), index);
+    }
+  }
+  // Each other lost node may have the fragments of the member that has replaced it.
+  const size_t replaced_count = std::min(lacking_count, lost_ids.size() - lost_member_count);
+  return unusable_count + lost_member_count + replaced_count > group.code.parity_count;
+}
+
 // Returns the only node outside the failure domain of all others, if it has no space for the copy
 // of every block that it must hold.
 std::optional<NodeId> find_undersized_single_node(const PartitionTable& table,
@@ -76,7 +99,8 @@ std::string describe_narrowing(const PartitionTable& table, const std::set<Group
 
 }  // namespace
 
-void add_stripe_status(const PartitionTable& table, StoreStatus& status) {
+void add_stripe_status(const PartitionTable& table, const std::set<NodeId>& lost_ids,
+                       StoreStatus& status) {
   std::set<GroupIndex> degraded_indexes, narrowing_indexes, pending_indexes, single_domain_indexes;
   std::map<GroupIndex, std::vector<NodeId>> holder_ids;
   for (auto& [id, node] : status.nodes) {
@@ -102,6 +126,10 @@ void add_stripe_status(const PartitionTable& table, StoreStatus& status) {
     node.pending_partition_count += node_indexes.size();
     node.is_drained &= node_indexes.empty();
     pending_indexes.merge(node_indexes);
+  }
+  for (GroupIndex index = 0; index < table.groups.size(); ++index) {
+    if (may_be_undecodable(table, index, holder_ids.contains(index), lost_ids, status))
+      ++status.unreadable_partition_count;
   }
   for (const auto& [index, ids] : holder_ids) {
     if (index < table.groups.size() &&
