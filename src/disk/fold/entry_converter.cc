@@ -1,5 +1,6 @@
 #include "disk/fold/entry_converter.h"
 
+#include "base/compression.h"
 #include "log/payload_compression.h"
 #include "runtime/runtime.h"
 
@@ -145,8 +146,10 @@ void EntryConverter::convert_written_block(Change& change, uint64_t block,
   Hash& hash = change.entry.block_hashes[block - range.get_first_block()];
   if (!range.covers_block(block)) {
     const Buffer bytes = get_written_bytes(change, block);
+    const ByteSpan encoding = try_compress_bytes(bytes, compression_scratch_);
+    change.stored_bytes += encoding.empty() ? bytes.size() : encoding.size();
     uploader.add_block({disk_index_, block}, patch_block(block, range, bytes), hash,
-                       change.stored_bytes);
+                       change.patched_stored_bytes);
     return;
   }
   if (const auto partial = partial_blocks_.find(block);
@@ -167,7 +170,7 @@ void EntryConverter::convert_zeroing(Change& change, BlockUploader& uploader) {
   change.entry.block_hashes.resize(edges.size());
   for (size_t index = 0; index < edges.size(); ++index) {
     uploader.add_block({disk_index_, edges[index]}, patch_block(edges[index], range, {}),
-                       change.entry.block_hashes[index], change.stored_bytes);
+                       change.entry.block_hashes[index], change.patched_stored_bytes);
   }
   for (auto partial = partial_blocks_.lower_bound(divide_rounding_up(range.begin, block_size));
        partial != partial_blocks_.end() && range.covers_block(partial->first); ++partial) {
@@ -181,7 +184,7 @@ std::vector<history::HistoryEntry> EntryConverter::take_entries() {
   for (Change& change : changes_) {
     if (change.entry.operation == Operation::write && change.payload != nullptr) {
       change.entry.compressed_percent =
-          uint64_t{100} * change.stored_bytes / (change.entry.block_hashes.size() * block_size);
+          uint64_t{100} * change.stored_bytes / std::max<uint64_t>(change.entry.length, 1);
     }
     entries.push_back(std::move(change.entry));
   }

@@ -30,7 +30,9 @@ class EntryConverter {
   struct Change {
     history::HistoryEntry entry;
     const Buffer* payload = nullptr;
-    uint32_t stored_bytes = 0;
+    uint32_t stored_bytes = 0;  // The compressed size of the written bytes.
+    // The uploader's output for partly covered blocks, which includes their former bytes.
+    uint32_t patched_stored_bytes = 0;
 
     ByteRange get_range() const { return ByteRange::from_length(entry.offset, entry.length); }
   };
@@ -58,6 +60,7 @@ class EntryConverter {
   uint32_t disk_index_ = 0;
   absl::flat_hash_map<Hash, Buffer> replayed_blocks_;
   Buffer zero_block_;
+  std::string compression_scratch_;
 };
 
 }  // namespace varve::disk

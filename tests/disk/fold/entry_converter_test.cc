@@ -71,6 +71,32 @@ struct RecordingStore : MemoryObjectStore {
   std::vector<Hash> put_hashes;
 };
 
+TEST(EntryConverterTest, CompressedPercentOfAnUnalignedWriteCoversOnlyItsBytes) {
+  simulator::Simulator simulator;
+  RecordingStore store;
+  history::HistoryContext context(store, mebibyte);
+  const history::BlockMap block_map(context, {});
+  store::ObjectWriter writer(store, {});
+  UploadWindow window;
+  BlockUploader uploader(store, writer, window, {});
+  std::string random_text(block_size, 0);
+  std::ranges::generate(
+      random_text, [random = std::mt19937(1)]() mutable { return static_cast<char>(random()); });
+  const Buffer aligned_payload = Buffer::copy_from(to_bytes(std::string(2 * block_size, 'a')));
+  const Buffer random_payload = Buffer::copy_from(to_bytes(random_text));
+  const Buffer constant_payload = aligned_payload.slice(0, 1024);
+  EntryConverter converter;
+  converter.add_change({.offset = 0, .length = aligned_payload.size()}, &aligned_payload);
+  converter.add_change({.offset = 512, .length = random_payload.size()}, &random_payload);
+  converter.add_change({.offset = 1024, .length = constant_payload.size()}, &constant_payload);
+  ASSERT_OK(simulator.run(converter.convert_changes(store, block_map, uploader)));
+  ASSERT_OK(simulator.run(uploader.finish()));
+  const std::vector<history::HistoryEntry> entries = converter.take_entries();
+  EXPECT_LT(entries[0].compressed_percent, 5);
+  EXPECT_EQ(entries[1].compressed_percent, 100);
+  EXPECT_LT(entries[2].compressed_percent, 5);
+}
+
 TEST(BlockUploaderTest, PutsBlocksInDiskAndAddressOrder) {
   simulator::Simulator simulator;
   RecordingStore store;
