@@ -92,6 +92,12 @@ Status issue_credential(const node::ClusterConfig& config, std::string_view auth
   return status;
 }
 
+bool is_etcd_member_name(const node::ClusterConfig& config, std::string_view name) {
+  constexpr std::string_view prefix = "etcd-";
+  return name.starts_with(prefix) && name != prefix &&
+         node::is_existing_path(config.directory / "etcd" / name.substr(prefix.size()));
+}
+
 Result<std::vector<node::Path>> renew_credentials(const node::ClusterConfig& config,
                                                   std::vector<std::string> other_directories) {
   VARVE_RETURN_IF_ERROR(check_etcd_authority_is_stable(config));

@@ -14,6 +14,9 @@ Status issue_credential(const node::ClusterConfig& config, std::string_view auth
                         const rpc::PeerIdentity& identity, const std::vector<std::string>& hosts,
                         const node::Path& credentials_directory);
 
+// True if name is that of the etcd member of a directory in config.directory, such as etcd/3.
+bool is_etcd_member_name(const node::ClusterConfig& config, std::string_view name);
+
 // Extends both authorities, and renews their credentials that are in config.directory or in
 // other_directories and are not revoked. Returns the directories of those credentials.
 Result<std::vector<node::Path>> renew_credentials(const node::ClusterConfig& config,

@@ -5,6 +5,7 @@ import re
 import shutil
 import signal
 import ssl
+import tomllib
 import urllib.request
 from pathlib import Path
 
@@ -255,6 +256,19 @@ def test_etcd_member_of_a_revoked_host_is_replaced_with_a_new_key(cluster):
     assert ((revoked_credentials / "client-key.pem").read_text()
             != (replacement_credentials / "client-key.pem").read_text())
     assert str(replacement_credentials) in cluster.run_json("cluster", "renew")["directories"]
+
+
+def test_added_node_does_not_revoke_an_etcd_member_and_renewal_names_one_that_it_omits(cluster):
+    start_processes(cluster)
+    config_path = cluster.directory / "cluster.toml"
+    config_path.write_text('revoked_credentials = ["etcd-backup", "etcd-3"]\n'
+                           + config_path.read_text())
+    bundle = Path(cluster.run_json("node", "add", cluster.describe_node(6))["directory"])
+    bundle_config = tomllib.loads((bundle / "cluster.toml").read_text())
+    assert bundle_config["revoked_credentials"] == ["etcd-backup"]
+    result = cluster.run("cluster", "renew")
+    assert str(cluster.directory / "etcd/3") not in result.stdout
+    assert re.findall("etcd member '(.*)'", result.stderr) == ["etcd-3"]
 
 
 def test_certificate_expiry_of_each_etcd_member_is_exported(cluster):

@@ -117,6 +117,9 @@ node::ClusterConfig relocate_config(node::ClusterConfig config, const node::Path
 Status write_node_bundle(const node::ClusterConfig& config, const node::NodeConfig& node) {
   node::ClusterConfig bundle = relocate_config(config, get_node_bundle_directory(config, node.id));
   bundle.default_node_id = node.id;
+  // The node would record the name in etcd for good, but the member's replacement reuses it.
+  std::erase_if(bundle.revoked_credentials,
+                [&](const std::string& name) { return is_etcd_member_name(config, name); });
   if (!config.is_plaintext)
     bundle.etcd_credentials_directory = bundle.directory / "etcd-credentials";
   const rpc::PeerIdentity identity{rpc::PeerRole::node, node::get_node_name(node.id)};

@@ -1,3 +1,5 @@
+#include <set>
+
 #include "cli/command.h"
 #include "cli/credentials.h"
 #include "cli/output.h"
@@ -37,6 +39,12 @@ Status run_renew(const GlobalOptions& options, const RenewArguments& arguments) 
   VARVE_ASSIGN_OR_RETURN(const auto directories,
                          step == 0 ? renew_credentials(config, arguments.other_directories)
                                    : replace_etcd_authority(config, step));
+  for (const std::string& name :
+       std::set(config.revoked_credentials.begin(), config.revoked_credentials.end())) {
+    if (!is_etcd_member_name(config, name)) continue;
+    print_warning(options.is_json,
+                  fmt::format("omitting the etcd member '{}', whose name is revoked", name));
+  }
   std::string text = step == 0 ? "Renewed these credentials for ten years."
                                : fmt::format("Wrote step {} of 3 to these credentials.", step);
   text += " Copy each to its host, and restart the processes one at a time:";
