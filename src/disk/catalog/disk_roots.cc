@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <set>
+
 #include "base/safety_rule.h"
 #include "disk/catalog/catalog.h"
 #include "disk/catalog/disk_point.h"
@@ -37,19 +39,23 @@ Task<Result<DiskRoots>> list_disk_roots(meta::MetaStore& meta, store::ObjectStor
   DiskRoots roots;
   // An unowned disk resolves through the empty table of stream 0.
   std::map<StreamId, StreamTable> tables{{StreamId{}, StreamTable()}};
-  std::vector<StreamId> unloaded_stream_ids;
+  std::set<StreamId> owner_stream_ids;
+  for (const VersionedDisk& disk : catalog.disks)
+    owner_stream_ids.insert(StreamId{disk.value.owner_stream_id()});
+  std::vector<std::pair<StreamId, Hash>> unloaded_tables;
   for (const auto& [stream_id, stream] : catalog.streams) {
     VARVE_CO_ASSIGN_OR_RETURN(const Hash root, parse_hash(stream.value.root()));
     tables.try_emplace(stream_id);
     roots.stream_ids.push_back(stream_id);
     if (root.is_zero()) continue;
     roots.table_hashes.push_back(root);
-    unloaded_stream_ids.push_back(stream_id);
+    // No head in the table of another stream counts, so its loss must not suspend collection.
+    if (owner_stream_ids.contains(stream_id)) unloaded_tables.emplace_back(stream_id, root);
   }
   VARVE_CO_RETURN_IF_ERROR(co_await for_each_concurrently(
-      unloaded_stream_ids.size(), max_concurrent_table_loads, [&](size_t index) -> Task<Status> {
-        const StreamId stream_id = unloaded_stream_ids[index];
-        Result<StreamTable> table = co_await StreamTable::load(store, roots.table_hashes[index]);
+      unloaded_tables.size(), max_concurrent_table_loads, [&](size_t index) -> Task<Status> {
+        const auto [stream_id, root] = unloaded_tables[index];
+        Result<StreamTable> table = co_await StreamTable::load(store, root);
         if (!table.ok()) co_return describe_table_error(catalog, stream_id, table.status());
         tables[stream_id] = *std::move(table);
         co_return Status();

@@ -337,6 +337,27 @@ TEST_F(StalledFoldTest, FoldWithoutProgressMakesItsDisksUnavailable) {
 
 using LostTableTest = LostReferenceTest;
 
+TEST_F(LostTableTest, TableOfAStreamWithoutDisksDoesNotSuspendCollection) {
+  ASSERT_OK(create_disk("released"));
+  const TestClient client = attach(1, "released").value();
+  ASSERT_OK(write_text(client, "released"));
+  ASSERT_OK(fold_disk("released"));
+  const auto catalog = run_admin(read_catalog(get_node(node_count - 1).get_context().meta));
+  const auto disk =
+      std::ranges::find(catalog.value().disks, "released",
+                        [](const VersionedDisk& other) { return other.value.name(); });
+  const StreamId stream_id{disk->value.owner_stream_id()};
+  detach(client);
+  run_for(30s);
+  const Hash root = parse_hash(read_stream(stream_id).root()).value();
+  ASSERT_FALSE(root.is_zero());
+  const auto table =
+      run(get_node(1).call(get_store(1).get_many({root}, store::CachePolicy::bypass)));
+  destroy_copies(table.value().front());
+  EXPECT_OK(collect_garbage());
+  EXPECT_OK(check_contents(2, "released", "released"));
+}
+
 TEST_F(LostTableTest, CollectionResumesWithoutAPurge) {
   ASSERT_OK(fold_disk("intact"));
   const auto streams =
