@@ -29,7 +29,6 @@ a gateway's frequent restarts, [collection under frequent faults](bug-collection
 - With three of five nodes full and the others down, `ENOSPC` came at once instead of after a minute, as on 6a6ba3d.
 - In the [benchmark](cost-of-the-fixes.md), the p99 of a load with 30% reads is three times that of 6a6ba3d.
 - After an upgrade from af1c1a6, two shared disks needed `--force`. In another run, quiet disks stalled for 28 to 42 s on a saturated link to nodes of af1c1a6. Neither was examined.
-- After three losses, a missing table of heads suspends collection and the check also if its stream owns no disk any more. The health is `degraded`, but names no disk.
 - A node stayed down once after its restart during a replacement of etcd's authority. Its log was not kept.
 - After two removals, an added directory and a change of domains, the removal of the only dead node was twice refused for over a minute. It was not traced, and passed twice after the later fixes of that guard.
 - During an upgrade from 6a6ba3d whose nodes had lost data three times, the health alternated between `ok` and `degraded`, since the older controller starts no check.
