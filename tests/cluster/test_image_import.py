@@ -442,6 +442,21 @@ def test_data_file_in_another_directory_needs_an_absolute_path(cluster, tmp_path
     cluster.check_import(path, "--follow-references")
 
 
+@pytest.mark.parametrize("name, template", [
+    ("base.raw", "file:%s"),
+    ("base.raw", 'json:{"driver": "raw", "file": {"driver": "file", "filename": "%s"}}'),
+    (os.fsdecode(b"base\xff.raw"), "%s"),
+], ids=["file", "json", "not-utf-8"])
+def test_reference_that_cannot_be_validated_is_refused(cluster, tmp_path, name, template):
+    base, path = tmp_path / name, tmp_path / "overlay.qcow2"
+    base.write_bytes(CONTENTS)
+    run_program("/sbin/mke2fs", "-qF", "-t", "ext4", base)
+    os.truncate(base, MEBIBYTE)
+    run_program("qemu-img", "create", "-q", "-f", "qcow2", "-u", "-F", "raw", "-b", template % base,
+                path, len(CONTENTS))
+    assert "cannot be validated" in cluster.get_refusal(path, "--follow-references")
+
+
 @pytest.fixture
 def image_device(tmp_path):
     """The path of a loop device that holds a qcow2 image."""

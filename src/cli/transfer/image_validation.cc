@@ -77,12 +77,23 @@ Status check_vhd_footer(const ImageFile& image) {
                     "{} is a differencing VHD; merge it into its parent first", image.description);
 }
 
+// QEMU takes a colon before any slash for the end of a protocol. Returns "nbd" for "nbd+unix:".
+std::optional<std::string> find_protocol(const std::string& reference) {
+  const size_t index = reference.find_first_of(":/");
+  if (index == std::string::npos || reference[index] != ':') return std::nullopt;
+  return reference.substr(0, reference.find_first_of("+:"));
+}
+
+bool is_network_protocol(const std::string& protocol) {
+  const std::set<std::string> protocols{"nbd", "http", "https",   "ftp",   "ftps", "ssh",
+                                        "nfs", "rbd",  "gluster", "iscsi", "iser"};
+  return protocols.contains(protocol);
+}
+
 // QEMU resolves a relative data file against the working directory, unlike the other references.
 // That is accepted if it finds the file of that path, or else of that name, beside the image.
 Status check_data_file_path(const ImageFile& image, const node::Path& data_path) {
-  if (data_path.empty() || data_path.is_absolute()) return {};
-  const bool has_protocol = data_path.begin()->string().find(':') != std::string::npos;
-  if (has_protocol) return {};
+  if (data_path.empty() || data_path.is_absolute() || find_protocol(data_path)) return {};
   const node::Path directory = image.file.get_path().parent_path();
   node::Path expected_path = directory / data_path;
   if (!node::is_existing_path(expected_path)) expected_path = directory / data_path.filename();
@@ -190,11 +201,20 @@ class QemuImageValidator {
     return check_size(image_, mapped_end);
   }
 
-  // QEMU has opened the reference, so one that is not a file is a URL. A whole disk has no
-  // required_bytes, since it may be shorter than its overlay; its own metadata gives its size.
+  // A whole disk has no required_bytes, since it may be shorter than its overlay; its own metadata
+  // gives its size.
   Status validate_referenced_file(const std::string& path, const std::string& format_name,
                                   std::optional<uint64_t> required_bytes) const {
-    if (!node::is_existing_path(path)) return {};
+    const std::optional<std::string> protocol = find_protocol(path);
+    if (protocol && is_network_protocol(*protocol)) return {};
+    // QEMU has opened the reference, but replaces bytes that are not UTF-8 in its reports.
+    if (protocol || !node::is_existing_path(path)) {
+      return make_error(
+          StatusCode::kInvalidArgument,
+          "{} refers to '{}', which cannot be validated: it is neither a plain path in UTF-8 nor a "
+          "server's URL; merge the files with `qemu-img convert` first",
+          image_.description, path);
+    }
     VARVE_ASSIGN_OR_RETURN(ImageFile image, ImageFile::open(path));
     const Result<FormatChoice> result =
         choose_format(image, parse_disk_format(format_name).value_or(nullptr));
