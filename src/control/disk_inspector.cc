@@ -35,6 +35,28 @@ Task<Result<disk::CatalogSnapshot>> read_candidates(meta::MetaStore& meta,
   return filter.are_images() ? disk::read_image_catalog(meta) : disk::read_catalog(meta);
 }
 
+Task<Result<history::DiskUsage>> measure_usage(history::HistoryContext& history, Hash head_hash) {
+  VARVE_CO_ASSIGN_OR_RETURN(const history::DiskHead head,
+                            co_await history::load_disk_head(history, head_hash));
+  co_return co_await history::measure_disk_usage(history, head);
+}
+
+// Nothing pins disk.head_hash, so its objects can be collected once a newer head replaces it.
+Task<Result<history::DiskUsage>> measure_current_usage(DiskAdminProxy disks,
+                                                       history::HistoryContext& history,
+                                                       disk::DiskDescription disk) {
+  const std::string qualified_name =
+      disk::format_qualified_name(disk.listing.record.name(), disk.listing.record.id());
+  while (true) {
+    const Hash head_hash = disk.head_hash;
+    Result<history::DiskUsage> usage = co_await measure_usage(history, head_hash);
+    if (!absl::IsNotFound(usage.status())) co_return usage;
+    VARVE_CO_ASSIGN_OR_RETURN(disk,
+                              co_await disks.call(&disk::DiskAdmin::describe_disk, qualified_name));
+    if (disk.head_hash == head_hash) co_return usage;
+  }
+}
+
 }  // namespace
 
 Task<Result<std::vector<admin::Disk>>> read_all_disks(meta::MetaStore& meta) {
@@ -103,10 +125,8 @@ Task<Result<admin::DiskDetails>> DiskInspector::describe_disk(std::string name,
   details.set_oldest_time_ns(get_time_ns(disk.oldest_timestamp));
   details.set_last_time_ns(get_time_ns(disk.last_timestamp));
   if (measures_usage) {
-    VARVE_CO_ASSIGN_OR_RETURN(const history::DiskHead head,
-                              co_await history::load_disk_head(history_, disk.head_hash));
     VARVE_CO_ASSIGN_OR_RETURN(const history::DiskUsage usage,
-                              co_await history::measure_disk_usage(history_, head));
+                              co_await measure_current_usage(disks_, history_, disk));
     details.set_live_bytes(usage.live_bytes);
     details.set_is_live_bytes_estimate(usage.is_estimate);
     details.set_history_bytes(usage.history_bytes);
