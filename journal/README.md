@@ -91,6 +91,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [A killed VM's write surfaced between two reads of its successor](bug-abandoned-write-surfaces-between-reads.md)
 - [An accepted loss reuses sequence numbers, and does not fence every client](bug-accepted-loss-reuses-sequences.md)
 - [An added node accepted revoked credentials](bug-added-node-accepts-revoked-credential.md)
+- [An added node revoked the name of an etcd member](bug-added-node-revokes-etcd-member.md)
 - [Attached disks waited for etcd on three paths](bug-attached-disks-wait-for-etcd.md)
 - [A connection that opened during a restore was not fenced](bug-attachment-during-restore.md)
 - [A caller chose the audit time](bug-audit-time.md)
@@ -133,6 +134,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [A fenced direct client escaped if it had never written](bug-direct-reader-escapes-fence.md)
 - [Requests before a disconnect were dropped if the gateway restarted](bug-disconnect-during-gateway-restart.md)
 - [Disconnected clients of a shared disk fenced a running VM](bug-disconnected-writers-fence-shared-disk.md)
+- [`disk info` reported `not_found` for an intact disk](bug-disk-info-reports-not-found.md)
 - [A drain was complete before etcd knew](bug-drain-ends-before-publication.md)
 - [`node drain --wait` outlived a cancellation, and could end before a repair](bug-drain-wait.md)
 - [A draining member hid that stripes depended on one failure domain](bug-draining-member-hides-domain-dependence.md)
@@ -141,6 +143,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [A node without files joined an etcd that had started without its data](bug-empty-node-joins-empty-etcd.md)
 - [A node did not start after its two devices had failed in turn](bug-equal-pack-numbers.md)
 - [etcd's quota and certificates](bug-etcd-quota-and-certificates.md)
+- [A test waited for an etcd leader that it had removed](bug-etcdctl-waits-for-removed-leader.md)
 - [Nodes that ran without a device denied its objects](bug-excluded-device-proves-absence.md)
 - [An expired gateway credential failed a returning reader for good](bug-expired-credential-fails-reader.md)
 - [A gateway with an expired credential opened disks for new clients](bug-expired-gateway-opens-disks.md)
@@ -188,11 +191,15 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [A long log or export failed after a collection or a crash](bug-history-read-loses-its-state.md)
 - [The first write of an idle stream waits without etcd and one log node (open)](bug-idle-stream-write-waits.md)
 - [The advice for a backing file of unstated format failed for QED and qcow](bug-import-advice-for-qed-overlays.md)
+- [A file that was written through a shared mapping was imported torn](bug-import-misses-mapped-writes.md)
 - [A fixed VHD was imported as the VHD that its disk starts with](bug-import-of-a-nested-vhd.md)
 - [A block device that was being written was imported torn](bug-import-of-a-written-device.md)
+- [A backing file with an unusual name escaped an import's validation](bug-import-skips-validation-of-references.md)
+- [An import took a qcow2's data file from the working directory](bug-import-takes-other-data-file.md)
 - [Two raw files that an import cannot recognize](bug-import-undecidable-raw-files.md)
 - [`image import` published wrong bytes for eight kinds of input](bug-import-wrong-bytes.md)
 - [An import published the text of a zip's symbolic link](bug-import-zip-symbolic-link.md)
+- [The health was `ok` after a check of three losses that a stopped node had made inconclusive](bug-inconclusive-check-is-forgotten.md)
 - [Intermittent read errors deleted intact copies](bug-intermittent-read-errors-delete-copies.md)
 - [A gateway's restart during a detachment left the disk needing `--force`](bug-interrupted-detachment-needs-force.md)
 - [Interrupted mark tasks ran last](bug-interrupted-mark-tasks-ran-last.md)
@@ -221,6 +228,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [One missing page suspends collection until a purge](bug-missing-page-stops-collection.md)
 - [One node's monotonic clock misdated its writes](bug-monotonic-clock-misdates-writes.md)
 - [The balancer stalled a disk for a whole etcd outage](bug-move-during-etcd-outage.md)
+- [The refusal of `disk move` named a relaying node as the client to stop](bug-move-refusal-names-relay.md)
 - [In a DNS outage, one dead node stopped all writes](bug-name-lookups-stall-devices.md)
 - [Narrowing counted a lost fragment as freed space](bug-narrowing-counts-lost-fragment.md)
 - [The compaction of stripes used up the reserves](bug-narrowing-takes-reserves.md)
@@ -236,18 +244,18 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [An open past state was unpinned after an hour](bug-open-past-state-is-unpinned.md)
 - [A plaintext cluster swept the store of another cluster](bug-other-cluster-on-reused-host.md)
 - [History could not expire once other files had taken the reserves](bug-other-files-block-expiry.md)
-- [An idle QEMU in another network namespace escapes its fence (open)](bug-other-network-namespace-escapes-fence.md)
+- [An idle QEMU in another network namespace escapes its fence (open after a crash)](bug-other-network-namespace-escapes-fence.md)
 - [History expired during an outage](bug-outage-counts-as-uptime.md)
+- [An outage counted as uptime once its nodes were lost](bug-outage-ends-at-lost-after.md)
 - [Nodes were unreachable on hosts with Debian's `127.0.1.1` line](bug-own-name-is-loopback.md)
 - [A node counted its own pause as slowness of the store nodes](bug-own-pause-delays-fallback-puts.md)
-- [A node counts a partition from the store nodes as their slowness (open)](bug-partition-delays-fallback-puts.md)
-- [A clone failed if a collection cycle began just after its slow fold](bug-second-cycle-fails-clone.md)
 - [A node that was cut off aborted while it checked an owner](bug-owner-check-reads-failed-probe.md)
 - [A node that alone lacked etcd kept its disks](bug-owner-without-etcd-keeps-disks.md)
 - [Directories that had never been used together had equal pack numbers](bug-pack-numbers-of-separate-directories.md)
 - [Large writes starved on a saturated gateway that restarts (open)](bug-partial-payloads-under-gateway-restarts.md)
 - [Unaligned trims stopped folds and expiry on a full cluster](bug-partial-trims-block-folds.md)
 - [A short partition disconnected a relay's clients](bug-partition-closes-relayed-clients.md)
+- [A node counts a partition from the store nodes as their slowness](bug-partition-delays-fallback-puts.md)
 - [Idle connections to past states took a node's memory without bound](bug-past-state-overlay-memory.md)
 - [A paused node finished a change after its command had failed](bug-paused-coordinator.md)
 - [A restarted gateway confirmed a closed client](bug-probe-after-gateway-restart.md)
@@ -256,6 +264,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [A client of `NAME:ID` escaped its fence by `disk reconnect`](bug-qualified-name-escapes-fence.md)
 - [A retention that was raised and shortened between two folds was forgotten](bug-raised-retention-is-forgotten.md)
 - [Three ways around a disk's rate limits](bug-rate-limits-bypassed.md)
+- [A returning reader of a deleted image got no reply](bug-reader-of-deleted-image-waits.md)
 - [Small reads after a change of owner took gigabytes](bug-reads-after-move-exhaust-memory.md)
 - [Refused writes starved reads through a gateway](bug-reads-behind-refused-writes.md)
 - [A reconnecting writer got its own fenced attachment](bug-reconnect-swaps-attachments.md)
@@ -286,6 +295,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [A former owner served stale reads after a cut-off node was replaced](bug-replaced-member-counts-as-seal.md)
 - [The former process of a replaced node kept serving, and counted its own store as a copy](bug-replaced-process-keeps-serving.md)
 - [The old process of a replaced node overwrote its successor's store record](bug-replaced-process-overwrites-mark.md)
+- [The documented replacement of a credential failed running VMs](bug-replacement-credential-lacks-grants.md)
 - [A replacement node is bound to the disk of an earlier reconnection](bug-replacement-node-is-bound-to-old-disk.md)
 - [A gateway stored 192 MiB for each client that read no replies](bug-replay-buffers-of-stalled-clients.md)
 - [A replay failed with `not_found` during a partition](bug-replay-fails-during-partition.md)
@@ -294,7 +304,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [An immediate restart failed with "Address already in use"](bug-restart-finds-its-address-in-use.md)
 - [A restart during an unverified start refuses times although all clocks are right](bug-restart-in-unverified-start-refuses-times.md)
 - [A node that restarted on a failed log device never became lost](bug-restart-loop-prevents-loss.md)
-- [A returned source fences its migration's destination after a gateway's restart (open)](bug-restart-prevents-taking-attachment.md)
+- [A returned source fences its migration's destination after a gateway's restart (open for a queued write)](bug-restart-prevents-taking-attachment.md)
 - [A gateway restarted slow requests for ever](bug-restarted-requests.md)
 - [Restarts filled the log's device, and the node never started again](bug-restarts-fill-log-device.md)
 - [`restore-many` is not atomic after its checks](bug-restore-many-is-not-atomic.md)
@@ -328,6 +338,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [A scrub named disks that only an earlier check had found damaged](bug-scrub-repeats-old-damage.md)
 - [A scrub restored copies while the health was `ok`](bug-scrub-restores-at-health-ok.md)
 - [A scrub took a cached block for a stored one](bug-scrub-trusts-cache.md)
+- [A clone failed if a collection cycle began just after its slow fold](bug-second-cycle-fails-clone.md)
 - [The wait for a second failure domain had no bound](bug-second-domain-stops-io.md)
 - [A second node wrote to a new disk of the same name](bug-second-node-reaches-recreated-disk.md)
 - [The return to a newer directory went unreported](bug-second-rollback-unreported.md)
@@ -354,10 +365,10 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [A gateway closed its TCP client at the fifth takeover of one write (partly open)](bug-takeovers-use-up-client-probes.md)
 - [Three short rollbacks shorten the log unnoticed (open)](bug-three-short-log-rollbacks.md)
 - [The health is `ok` after all three holders of an object have lost it](bug-three-store-rollbacks.md)
-- [The health was `ok` after an inconclusive check of three losses](bug-inconclusive-check-is-forgotten.md)
 - [`disk timeline` failed for an ambiguous time that nobody had given](bug-timeline-fails-near-ambiguous-time.md)
 - [`disk timeline` missed a burst beside compressible writes](bug-timeline-misses-mixed-burst.md)
 - [`disk timeline` missed short bursts in long ranges](bug-timeline-misses-short-bursts.md)
+- [The timeline omitted a burst of unaligned writes](bug-timeline-misses-unaligned-burst.md)
 - [`disk timeline` listed bursts from outside its range](bug-timeline-outside-range.md)
 - [TLS 1.2 alerts took memory without bound, and RPC accepted TLS 1.2](bug-tls-alert-queue.md)
 - [Over TLS, replies before a disconnect were lost](bug-tls-disconnect-drops-replies.md)
@@ -376,6 +387,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [An unreadable `identity` file of a data directory stopped every start](bug-unreadable-node-identity.md)
 - [One unreadable sector failed every scrub and every start](bug-unreadable-sector-stops-node.md)
 - [The test of a failed device was unstable](bug-unstable-failed-device-test.md)
+- [A missing table of heads that no disk needed suspended collection](bug-unused-table-stops-collection.md)
 - [An unverified start on two wrong clocks refuses times at which all clocks were right](bug-unverified-start-refuses-earlier-times.md)
 - [A command aborted if standard error was full or closed](bug-unwritable-standard-error.md)
 - [A fenced direct client escaped if it had only read since reconnecting](bug-unwritten-direct-client-escapes-fence.md)

@@ -25,7 +25,7 @@ a gateway's frequent restarts, [collection under frequent faults](bug-collection
   The repeated runs were smaller than the originals.
 - `bench/fault_run --tls --seed 3662085779` [exceeded its stall limit](stalls-in-fault-runs.md) in one of two runs after a fix, with 24.4 s on an overloaded machine, behind the gateway that it saturates and restarts.
   The upgrade run of seed 453631869 passed both runs after its fix, once with 12.2 s of 15.
-- One run of a model's load script printed nothing for 8 minutes around its final reads. Its logs were not kept, and the same seed then passed.
+- One run of a model's load script printed nothing for 8 minutes around its final reads. Its logs were not kept, and the same seed then passed. A similar hang was later traced to that script's own worker pool.
 - With three of five nodes full and the others down, `ENOSPC` came at once instead of after a minute, as on 6a6ba3d.
 - In the [benchmark](cost-of-the-fixes.md), the p99 of a load with 30% reads is three times that of 6a6ba3d.
 - After an upgrade from af1c1a6, two shared disks needed `--force`. In another run, quiet disks stalled for 28 to 42 s on a saturated link to nodes of af1c1a6. Neither was examined.
@@ -51,6 +51,8 @@ a gateway's frequent restarts, [collection under frequent faults](bug-collection
 - A device that passes the probe at a start but fails the log's writes lets each start of its node reset `lost_after`.
 - A device that keeps reporting damage after three losses starts a check of references with each report.
 - A revert of `restore-many` leaves a reader fenced, unreported, if its gateway was disconnected during the restore.
+- An import of a file on tmpfs misses mapped writes that are all undone before it ends. Elsewhere it can miss a writer whose last page faults fall in one clock tick around its sync.
+- A corrupt `probe` on a device that is too full for `fallback_probe` still stops the start.
 - The import of a block device misses writes by other hosts, beneath the device, and on devices without statistics.
 - A revocation's notice is lost if the revoking node fails together with etcd, or cannot reach the server.
 - A clock correction that is shorter than the downtime of the last writes' log nodes leaves no evidence. Times stay refused if a period's process and its three witnesses all stop unverified, and for the disks that a frozen node wrote around its freeze.
