@@ -111,7 +111,7 @@ Task<bool> Controller::is_in_outage() {
   }
   if (up_count < min_serving_node_count) co_return true;
   if (failed_count > tolerated_failure_count &&
-      (co_await services_.status_collector.collect_status()).health() == "unavailable") {
+      (co_await services_.status_collector.collect_status()).is_waiting_for_nodes()) {
     co_return true;
   }
   // Without a majority, the controller records no node as down.

@@ -32,6 +32,7 @@ class StatusBuilder {
     check_collection();
     constexpr const char* health_names[] = {"ok", "degraded", "unavailable", "unavailable"};
     status_.set_is_partly_available(health_ == Health::partly_unavailable);
+    status_.set_is_waiting_for_nodes(health_ >= Health::partly_unavailable && needs_absent_nodes());
     status_.set_health(health_names[get_value(health_)]);
     return std::move(status_);
   }
@@ -42,6 +43,12 @@ class StatusBuilder {
                   Arguments&&... arguments) {
     health_ = std::max(health_, health);
     status_.add_wait_reasons(fmt::format(format, std::forward<Arguments>(arguments)...));
+  }
+
+  bool needs_absent_nodes() const {
+    return !observation_.store.ok() || !observation_.log.ok() || !observation_.store->is_writable ||
+           observation_.store->unreadable_partition_count > 0 || server_count_ == 0 ||
+           running_log_node_count_ < write_quorum || absent_log_holder_count_ >= write_quorum;
   }
 
   void add_node(NodeId id, const meta::NodeRecord& record) {
@@ -78,6 +85,7 @@ class StatusBuilder {
     admin::NodeReport& report = *node.mutable_report();
     status_.set_unfolded_bytes(status_.unfolded_bytes() + report.unfolded_bytes());
     log_node_count_ += report.accepts_appends() ? 1 : 0;
+    running_log_node_count_ += record.log_address().empty() ? 0 : 1;
     store_node_count_ += record.store_address().empty() ? 0 : 1;
     server_count_ += record.server_address().empty() ? 0 : 1;
     if (report.has_degraded_entries()) {
@@ -220,6 +228,8 @@ class StatusBuilder {
           log::find_impaired_holders(stream, observation_.nodes, records->log_nodes);
       holders.insert(ids.begin(), ids.end());
     }
+    for (const NodeId id : holders)
+      absent_log_holder_count_ += observation_.reports.contains(id) ? 0 : 1;
     if (!holders.empty()) {
       add_reason(Health::degraded, "log segments on nodes {} have yet to be folded",
                  fmt::join(holders, ", "));
@@ -262,6 +272,8 @@ class StatusBuilder {
   admin::ClusterStatus status_;
   Health health_ = Health::ok;
   int log_node_count_ = 0;
+  int running_log_node_count_ = 0;   // Includes those that accept no appends.
+  int absent_log_holder_count_ = 0;  // Nodes that have unfolded segments and sent no report.
   int store_node_count_ = 0;
   int full_node_count_ = 0;
   int non_full_node_count_ = 0;

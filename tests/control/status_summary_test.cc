@@ -102,6 +102,39 @@ TEST(StatusSummaryTest, ExplainsEveryDepartureFromOk) {
   }
 }
 
+TEST(StatusSummaryTest, FullClusterWaitsForLostNodesOnlyIfItNeedsTheirDataOrRoles) {
+  ClusterObservation full_cluster = observe_healthy_cluster(8);
+  for (auto& [id, node] : full_cluster.store->nodes) node.report.set_is_full(true);
+  for (auto& [id, report] : full_cluster.reports) report.set_accepts_appends(false);
+  const NodeId lost_ids[] = {NodeId{6}, NodeId{7}, NodeId{8}};
+  for (const NodeId id : lost_ids) {
+    full_cluster.nodes[id].set_state(meta::NODE_STATE_LOST);
+    full_cluster.reports.erase(id);
+    full_cluster.store->nodes.erase(id);
+  }
+  EXPECT_EQ(summarize_cluster(full_cluster).health(), "unavailable");
+  EXPECT_FALSE(summarize_cluster(full_cluster).is_waiting_for_nodes());
+
+  const std::function<void(ClusterObservation&)> changes[] = {
+      [](auto& observation) { observation.store->unreadable_partition_count = 1; },
+      [](auto& observation) { observation.store->is_writable = false; },
+      [&](auto& observation) {
+        for (const NodeId id : lost_ids) add_segment_on_node(observation, id);
+      },
+      [](auto& observation) {
+        for (auto& [id, node] : observation.nodes) node.clear_server_address();
+      },
+      [](auto& observation) {
+        for (const uint32_t number : {1, 2, 3})
+          observation.nodes[NodeId{number}].clear_log_address();
+      }};
+  for (size_t index = 0; index < std::size(changes); ++index) {
+    ClusterObservation observation = full_cluster;
+    changes[index](observation);
+    EXPECT_TRUE(summarize_cluster(observation).is_waiting_for_nodes()) << "index=" << index;
+  }
+}
+
 TEST(StatusSummaryTest, IsOkAgainOnceARemovedNodeIsReplaced) {
   ClusterObservation observation = observe_healthy_cluster(6);
   observation.nodes[NodeId{1}].set_is_removed(true);
