@@ -3,15 +3,22 @@
 import os
 import re
 
+import pytest
+
 from local_cluster import BINARY, MEBIBYTE, REPOSITORY, is_listening, run_program, wait_until
-from nbd_client import NbdClient
+from nbd_client import NbdClient, NbdError
 from secured_cluster import SecuredCluster
 from test_reader_reconnection import create_export
 
 
-def test_running_client_continues_under_the_replacement_credential():
+def run_documented_commands(cluster):
     section = (REPOSITORY / "docs/security.md").read_text().split("## Revoking a credential")[1]
     [script] = re.findall(r"^```sh\n(.*?)^```", section.split("\n#")[0], re.MULTILINE | re.DOTALL)
+    return run_program("bash", "-e", "-c", script, env={
+        **cluster.environment, "PATH": f"{BINARY.parent}:{os.environ['PATH']}"})
+
+
+def test_running_client_continues_under_the_replacement_credential():
     with SecuredCluster() as cluster:
         cluster.start()
         bundle = cluster.issue_client("hypervisor-1")
@@ -25,8 +32,8 @@ def test_running_client_continues_under_the_replacement_credential():
         address = cluster.start_gateway("--cluster", bundle)
         with NbdClient(address, "web") as client:
             client.write(0, b"old")
-            run_program("bash", "-e", "-c", script, env={
-                **cluster.environment, "PATH": f"{BINARY.parent}:{os.environ['PATH']}"})
+            errors = run_documented_commands(cluster).stderr
+            assert re.findall(r"not granted: (\S+)", errors) == ["reused"]
             assert sorted(grant["disk"] for grant in cluster.run_json("client", "list")
                           if grant["client"] == "hypervisor-2") == ["base", "web"]
 
@@ -37,3 +44,24 @@ def test_running_client_continues_under_the_replacement_credential():
                                   address=address)
             client.write(3, b"new")
             assert client.read(0, 6) == b"oldnew"
+
+
+@pytest.mark.xfail(strict=True, raises=NbdError, reason="a deleted image cannot be granted")
+def test_reader_of_a_replaced_image_continues_under_the_replacement_credential():
+    with SecuredCluster() as cluster:
+        cluster.start()
+        bundle = cluster.issue_client("hypervisor-1")
+        create_export(cluster, "base", b"old")
+        cluster.run("client", "grant", "hypervisor-1", "base")
+        address = cluster.start_gateway("--cluster", bundle)
+        with NbdClient(address, "base") as reader:
+            cluster.run("image", "delete", "base")
+            create_export(cluster, "base", b"new")
+            assert reader.read(0, 3) == b"old"
+            run_documented_commands(cluster)
+            cluster.gateways[address].kill()
+            cluster.gateways[address].wait()
+            wait_until(lambda: not is_listening(address), "the listener was closed")
+            cluster.start_gateway("--cluster", cluster.directory / "clients/hypervisor-2",
+                                  address=address)
+            assert reader.read(0, 3) == b"old"

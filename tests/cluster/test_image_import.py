@@ -23,6 +23,7 @@ import pytest
 
 from local_cluster import MEBIBYTE, LocalCluster, is_listening, run_program, wait_until
 from nbd_client import NbdClient, read_export
+from test_device_faults import needs_mounts
 
 pytestmark = pytest.mark.xdist_group("image_import")
 
@@ -571,3 +572,136 @@ def test_advice_for_an_overlay_that_cannot_state_its_backing_format_works(cluste
     assert "qemu-img convert" in refusal and "qemu-img rebase" not in refusal
     run_program("qemu-img", "convert", path, tmp_path / "merged.raw")
     cluster.check_import(tmp_path / "merged.raw")
+
+
+@needs_mounts
+@pytest.mark.parametrize("setup, options", [("mount -t tmpfs tmpfs layers", ""),
+                                            ("true", ",volatile")], ids=["tmpfs", "volatile"])
+def test_mapped_write_on_an_overlay_is_refused(cluster, tmp_path, setup, options):
+    script = (f"mkdir layers merged; {setup}; cd layers; mkdir lower upper work; mount -t overlay "
+              f"-o lowerdir=lower,upperdir=upper,workdir=work{options} overlay ../merged; "
+              "echo mounted; read line")
+    with subprocess.Popen(["unshare", "--mount", "sh", "-ec", script], cwd=tmp_path,
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as namespace:
+        if not namespace.stdout.readline():
+            pytest.skip("an overlay cannot be mounted")
+        base = Path(f"/proc/{namespace.pid}/root{tmp_path}/merged/base")
+        base.write_bytes(CONTENTS)
+        path, _ = create_referring_image(tmp_path, "backing file", base)
+        wrapper = tmp_path / "qemu-nbd"
+        wrapper.write_text(f'#!/bin/sh\ntouch "{tmp_path}/validated"\n'
+                           f'until [ -e "{tmp_path}/written" ]; do sleep 0.05; done\n'
+                           f'exec {shutil.which("qemu-nbd")} "$@"\n')
+        wrapper.chmod(0o755)
+        with (open(base, "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping,
+              mock.patch.dict(cluster.environment, PATH=f"{tmp_path}:{os.environ['PATH']}"),
+              ThreadPoolExecutor() as executor):
+            mapping[-1] = 1
+            refusal = executor.submit(cluster.get_refusal, path, "--follow-references")
+            wait_until((tmp_path / "validated").exists, "the import had validated its files")
+            mapping[-1] = 2
+            (tmp_path / "written").touch()
+            assert "was modified during the import" in refusal.result()
+
+
+def test_linked_image_does_not_take_the_data_file_beside_its_link(cluster, tmp_path):
+    for directory, contents in ((tmp_path / "own", CONTENTS), (tmp_path / "other", SECRET)):
+        directory.mkdir()
+        (directory / "disk.raw").write_bytes(contents)
+        run_program(*"qemu-img convert -O qcow2 -o data_file=data disk.raw a.qcow2".split(),
+                    cwd=directory)
+    link = tmp_path / "other/link.qcow2"
+    link.symlink_to("../own/a.qcow2")
+    with contextlib.chdir(link.parent):
+        assert "relative data file" in cluster.get_refusal(link, "--follow-references")
+    with contextlib.chdir(tmp_path / "own"):
+        cluster.check_import(link, "--follow-references")
+
+
+def test_first_segment_of_a_dmg_is_refused(cluster, tmp_path):
+    raw_type, sector_count = 1, len(CONTENTS) // 512
+    table = b"mish".ljust(204, b"\0") + struct.pack(">I4xQQQQ", raw_type, 0, sector_count, 0,
+                                                    len(CONTENTS))
+    plist = b"<plist><data>" + b64encode(table) + b"</data></plist>"
+
+    def write_segment(data, segment_count):
+        trailer = struct.pack(">4sII20xQ16xII152xQQ260xQ12x", b"koly", 4, 512, len(data), 1,
+                              segment_count, len(data), len(plist), sector_count)
+        (tmp_path / "disk.dmg").write_bytes(data + plist + trailer)
+        return tmp_path / "disk.dmg"
+
+    cluster.check_import(write_segment(CONTENTS, 1))
+    assert "segment_count=2" in cluster.get_refusal(write_segment(CONTENTS[:MEBIBYTE], 2))
+
+
+def write_descriptor(extent, create_type, extent_type, size):
+    path = extent.with_name("disk.vmdk")
+    path.write_text('# Disk DescriptorFile\nversion=1\nCID=1\nparentCID=ffffffff\n'
+                    f'createType="{create_type}"\nRW {size // 512} {extent_type} "{extent.name}"\n')
+    return path
+
+
+def test_cowd_extent_that_ends_before_a_grain_table_is_refused(cluster, tmp_path):
+    data, table_sector = CONTENTS[:MEBIBYTE], 5
+    sector_count, first_grain = len(data) // 512, table_sector + 32
+    header = struct.pack("<4s7I", b"COWD", 1, 3, sector_count, 1, 4, 1, first_grain + sector_count)
+    table = struct.pack(f"<{sector_count}I", *range(first_grain, first_grain + sector_count))
+    extent = tmp_path / "disk-delta.vmdk"
+    extent.write_bytes(header.ljust(2048, b"\0") + struct.pack("<I508x", table_sector)
+                       + table.ljust(32 * 512, b"\0") + data)
+    path = write_descriptor(extent, "vmfsSparse", "VMFSSPARSE", len(data))
+    cluster.check_import(path, "--follow-references", expected=data)
+    for size in (table_sector * 512, 2048):
+        os.truncate(extent, size)
+        assert "is truncated" in cluster.get_refusal(path, "--follow-references")
+
+    # The same bytes in a flat extent are a guest's data.
+    data = extent.read_bytes()[:1024].replace(struct.pack("<2I", 4, 1), struct.pack("<2I", 99, 1))
+    extent.write_bytes(data.ljust(4096, b"\0"))
+    cluster.check_import(write_descriptor(extent, "vmfs", "VMFS", 4096), "--follow-references",
+                         expected=extent.read_bytes())
+
+
+def test_sesparse_extent_that_ends_before_its_grain_tables_is_refused(cluster, tmp_path):
+    data, table_sector, table_sector_count = CONTENTS[:MEBIBYTE], 3, 64
+    header = struct.pack("<5Q40x2Q32x4Q32xQ312x", 0xcafebabe, 0x200000001, len(data) // 512, 8,
+                         table_sector_count, 1, 1, 2, 1, table_sector, table_sector_count,
+                         table_sector + table_sector_count)
+    table = b"".join(struct.pack("<Q", 3 << 60 | index << 48) for index in range(len(data) // 4096))
+    extent = tmp_path / "disk-sesparse.vmdk"
+    extent.write_bytes(header + struct.pack("<Q504xQ504x", 0xcafecafe, 1 << 60)
+                       + table.ljust(table_sector_count * 512, b"\0") + data)
+    path = write_descriptor(extent, "seSparse", "SESPARSE", len(data))
+    cluster.check_import(path, "--follow-references", expected=data)
+    os.truncate(extent, table_sector * 512)
+    assert "is truncated" in cluster.get_refusal(path, "--follow-references")
+
+
+@contextlib.contextmanager
+def serve_backing_file(cluster, base, format_name):
+    """Yields an overlay that names base by the URL of a qemu-nbd."""
+    path = base.with_name("overlay.qcow2")
+    address = f"{cluster.scratch_directory}/{format_name}.sock"
+    with subprocess.Popen(["qemu-nbd", "-rt", "-f", "raw", "-k", address, base],
+                          stderr=subprocess.DEVNULL) as server, contextlib.ExitStack() as stack:
+        stack.callback(server.kill)
+        wait_until(lambda: is_listening(address), "qemu-nbd listened")
+        run_program("qemu-img", "create", "-f", "qcow2", "-F", format_name, "-b",
+                    f"nbd+unix://?socket={address}", path, len(CONTENTS))
+        yield path
+
+
+def test_truncated_backing_file_on_a_server_is_refused(cluster, tmp_path):
+    base = convert_image(tmp_path, "plain.qcow2")
+    os.truncate(base, MEBIBYTE)
+    with serve_backing_file(cluster, base, "qcow2") as path:
+        assert "stated format is raw" in cluster.get_refusal(path, "--follow-references")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a server's raw disk is not read")
+def test_truncated_raw_backing_file_on_a_server_is_refused(cluster, tmp_path):
+    partition = struct.pack("<4xB3xII", 0x83, 1, len(CONTENTS) // 512 - 1)
+    base = tmp_path / "base.raw"
+    base.write_bytes((bytes(446) + partition + bytes(48) + b"\x55\xaa").ljust(MEBIBYTE, b"\0"))
+    with serve_backing_file(cluster, base, "raw") as path:
+        cluster.get_refusal(path, "--follow-references")

@@ -119,20 +119,22 @@ Result<uint64_t> compute_content_checksum(const ImageFile& image) {
 
 // A store to a shared mapping updates the modification time only if its page is clean, so this
 // cleans all pages. It must follow read_file_version, or a store between the two would hide the
-// later ones. A file system without writeback has no clean pages.
+// later ones. Checksums cover the file systems where that fails: those without writeback, an
+// overlay, which can hide one or ignore syncs, and FUSE, which updates the time at writeback.
 Status track_mapped_writes(ImageFile& image) {
   const int descriptor = image.file.get_descriptor();
+  // Read-only file systems give these errors.
+  if (fdatasync(descriptor) != 0 && errno != EINVAL && errno != EROFS)
+    return node::make_errno_error("sync", image.file.get_path());
   struct statfs file_system{};
   if (fstatfs(descriptor, &file_system) != 0)
     return node::make_errno_error("read", image.file.get_path());
   const auto type = static_cast<uint32_t>(file_system.f_type);
-  if (type == TMPFS_MAGIC || type == RAMFS_MAGIC || type == HUGETLBFS_MAGIC) {
+  if (type == TMPFS_MAGIC || type == RAMFS_MAGIC || type == HUGETLBFS_MAGIC ||
+      type == OVERLAYFS_SUPER_MAGIC || type == FUSE_SUPER_MAGIC) {
     VARVE_ASSIGN_OR_RETURN(image.content_checksum, compute_content_checksum(image));
-    return {};
   }
-  // Read-only file systems give these errors.
-  if (fdatasync(descriptor) == 0 || errno == EINVAL || errno == EROFS) return {};
-  return node::make_errno_error("sync", image.file.get_path());
+  return {};
 }
 
 Result<bool> has_signature(const ImageFile& image, const FileFormat& format) {

@@ -101,11 +101,35 @@ Result<uint64_t> read_qcow_size(const ImageFile& image) {
   return end;
 }
 
+// A missing grain table reads as unallocated grains. A COWD extent appends its tables, and an
+// seSparse extent reserves a region for them. QEMU itself checks that region of a KDMV extent.
+Result<uint64_t> read_vmdk_size(const ImageFile& image) {
+  constexpr uint64_t sesparse_magic = 0xcafebabe, cowd_table_bytes = 16 * kibibyte;
+  VARVE_ASSIGN_OR_RETURN(const std::string header, image.read_bytes(0, sector_bytes));
+  if (load_integer<order::little, 8>(header, 0) == sesparse_magic) {
+    const uint64_t first_table_sector = load_integer<order::little, 8>(header, 144);
+    return (first_table_sector + load_integer<order::little, 8>(header, 152)) * sector_bytes;
+  }
+  if (!header.starts_with("COWD")) return 0;
+  const uint64_t directory_offset = load_integer<order::little, 4>(header, 20) * sector_bytes;
+  const uint64_t directory_bytes = load_integer<order::little, 4>(header, 24) * 4;
+  uint64_t end = directory_offset + directory_bytes;
+  if (end > image.size_bytes) return end;
+  VARVE_ASSIGN_OR_RETURN(const std::string directory,
+                         image.read_bytes(directory_offset, directory_bytes));
+  for (size_t position = 0; position < directory.size(); position += 4) {
+    const uint64_t table_sector = load_integer<order::little, 4>(directory, position);
+    if (table_sector != 0) end = std::max(end, table_sector * sector_bytes + cowd_table_bytes);
+  }
+  return end;
+}
+
 }  // namespace
 
 Result<uint64_t> read_required_size(const ImageFile& image, const FileFormat& format) {
   if (format.name == "raw") return read_raw_size(image);
   if (format.name.starts_with("qcow")) return read_qcow_size(image);
+  if (format.name == "vmdk") return read_vmdk_size(image);
   // Every structure of a VHDX is a multiple of 1 MiB.
   return format.name == "vhdx" ? align_up(image.size_bytes, mebibyte) : 0;
 }

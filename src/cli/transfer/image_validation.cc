@@ -2,6 +2,8 @@
 
 #include <absl/strings/str_replace.h>
 
+#include <boost/endian/conversion.hpp>
+
 #include "cli/output.h"
 #include "cli/transfer/image_length.h"
 #include "cli/transfer/vmdk_descriptor.h"
@@ -77,6 +79,19 @@ Status check_vhd_footer(const ImageFile& image) {
                     "{} is a differencing VHD; merge it into its parent first", image.description);
 }
 
+// QEMU ignores the other segments of a DMG, and reads their uncompressed chunks as zeros.
+Status check_dmg_trailer(const ImageFile& image) {
+  VARVE_ASSIGN_OR_RETURN(const std::string trailer,
+                         image.read_bytes(image.size_bytes - header_bytes, header_bytes));
+  const uint32_t segment_count =
+      boost::endian::load_big_u32(reinterpret_cast<const unsigned char*>(trailer.data()) + 60);
+  if (segment_count <= 1) return {};
+  return make_error(StatusCode::kInvalidArgument,
+                    "{} is one segment of a DMG with segment_count={}; join them with "
+                    "`hdiutil convert` first",
+                    image.description, segment_count);
+}
+
 // QEMU takes a colon before any slash for the end of a protocol. Returns "nbd" for "nbd+unix:".
 std::optional<std::string> find_protocol(const std::string& reference) {
   const size_t index = reference.find_first_of(":/");
@@ -91,21 +106,23 @@ bool is_network_protocol(const std::string& protocol) {
 }
 
 // QEMU resolves a relative data file against the working directory, unlike the other references.
-// That is accepted if it finds the file of that path, or else of that name, beside the image.
+// That is accepted if it finds the file of that path, or else of that name, beside the image,
+// which for a symbolic link is its target.
 Status check_data_file_path(const ImageFile& image, const node::Path& data_path) {
   if (data_path.empty() || data_path.is_absolute() || find_protocol(data_path)) return {};
-  const node::Path directory = image.file.get_path().parent_path();
+  std::error_code error;
+  const node::Path directory =
+      std::filesystem::canonical(image.file.get_path(), error).parent_path();
   node::Path expected_path = directory / data_path;
   if (!node::is_existing_path(expected_path)) expected_path = directory / data_path.filename();
-  const bool is_unpacked = !node::is_existing_path(image.file.get_path());
-  std::error_code error;
+  const bool is_unpacked = directory.empty();
   if (!is_unpacked && std::filesystem::equivalent(data_path, expected_path, error)) return {};
-  return make_error(
-      StatusCode::kFailedPrecondition,
-      "{} has the relative data file '{}', which QEMU would open in the working "
-      "directory and not beside the image; {}run the import in that image's directory, or record "
-      "the path with `qemu-img amend -o data_file=ABSOLUTE_PATH`",
-      image.description, data_path.string(), is_unpacked ? "unpack it, and " : "");
+  return make_error(StatusCode::kFailedPrecondition,
+                    "{} has the relative data file '{}', which QEMU would open in the working "
+                    "directory and not beside the image; {}run the import in {}, or record "
+                    "the path with `qemu-img amend -o data_file=ABSOLUTE_PATH`",
+                    image.description, data_path.string(), is_unpacked ? "unpack it, and " : "",
+                    is_unpacked ? "its directory" : fmt::format("'{}'", directory.string()));
 }
 
 // Returns where the uncompressed data of a range of the disk ends in its file. map is the output of
@@ -133,6 +150,7 @@ class QemuImageValidator {
 
   Status validate_image() const {
     if (choice_.format.name == "vpc") VARVE_RETURN_IF_ERROR(check_vhd_footer(image_));
+    if (choice_.format.name == "dmg") VARVE_RETURN_IF_ERROR(check_dmg_trailer(image_));
     if (choice_.format.name == "vmdk" && !follows_references_)
       VARVE_RETURN_IF_ERROR(check_vmdk_has_no_extents(image_));
     // Unlike the other commands, this one opens no backing file or data file.
@@ -184,6 +202,12 @@ class QemuImageValidator {
       const uint64_t end = start + extent["virtual-size"].get<uint64_t>();
       VARVE_RETURN_IF_ERROR(
           validate_referenced_file(extent["filename"], "raw", find_mapped_end(map, start, end)));
+      const std::string type = extent.value("format", "");
+      if (type.ends_with("SPARSE")) {
+        const ImageFile& file = referenced_files_.back();
+        VARVE_ASSIGN_OR_RETURN(const uint64_t table_end, read_required_size(file, choice_.format));
+        VARVE_RETURN_IF_ERROR(check_size(file, table_end));
+      }
       start = end;
     }
     return {};
@@ -202,11 +226,18 @@ class QemuImageValidator {
   }
 
   // A whole disk has no required_bytes, since it may be shorter than its overlay; its own metadata
-  // gives its size.
+  // gives its size. On success, any file but a raw disk on a server is last in referenced_files_.
   Status validate_referenced_file(const std::string& path, const std::string& format_name,
                                   std::optional<uint64_t> required_bytes) const {
     const std::optional<std::string> protocol = find_protocol(path);
-    if (protocol && is_network_protocol(*protocol)) return {};
+    if (protocol && is_network_protocol(*protocol)) {
+      if (format_name == "raw" && !required_bytes) return {};
+      return make_error(StatusCode::kInvalidArgument,
+                        "{} refers to '{}', which cannot be validated: a server's URL is accepted "
+                        "only for a backing file whose stated format is raw; copy that file to "
+                        "this host, and refer to the copy",
+                        image_.description, path);
+    }
     // QEMU has opened the reference, but replaces bytes that are not UTF-8 in its reports.
     if (protocol || !node::is_existing_path(path)) {
       return make_error(
