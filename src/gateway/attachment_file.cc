@@ -54,7 +54,7 @@ void AttachmentFile::save_number_bounds(const RequestNumberBounds& bounds) {
 }
 
 void AttachmentFile::mark_written() {
-  retry_deadline = MonotonicTime::min();
+  clear_retry_deadline();
   set_close_deferred(false);
   if (record_.has_written() && !record_.awaits_writer() && !record_.has_writer_closed()) return;
   record_.set_has_written(true);
@@ -118,6 +118,14 @@ void AttachmentFile::mark_detached() {
 void AttachmentFile::set_close_deferred(bool is_deferred) {
   if (record_.is_close_deferred() == is_deferred) return;
   record_.set_is_close_deferred(is_deferred);
+  write_record();
+}
+
+void AttachmentFile::set_retry_deadline(MonotonicTime deadline) {
+  retry_deadline_ = deadline;
+  const bool is_pending = deadline != MonotonicTime::min();
+  if (record_.is_retry_pending() == is_pending || is_removed_) return;
+  record_.set_is_retry_pending(is_pending);
   write_record();
 }
 

@@ -50,15 +50,20 @@ class AttachmentFile {
   // Follows the detachment.
   void mark_detached();
   void set_close_deferred(bool is_deferred);
+  // Until deadline, its process may be between two attempts to reconnect. Only that of a group's
+  // fence counts. The file stores only whether there is one.
+  void set_retry_deadline(MonotonicTime deadline);
+  void clear_retry_deadline() { set_retry_deadline(MonotonicTime::min()); }
+  MonotonicTime get_retry_deadline() const { return retry_deadline_; }
+  // A handshake that may be a return holds this token of its fence while it has no file.
+  std::shared_ptr<const void> get_handshake_token() const { return handshake_token_; }
+  bool has_pending_handshake() const { return handshake_token_.use_count() > 1; }
   void mark_closed();
   void remove();
 
   // When the registry next examines a retained writer, and may detach it. Neither is stored.
   MonotonicTime next_check_time = MonotonicTime::min();
   std::optional<MonotonicTime> detachment_time;
-  // Until then, its process may be between two attempts to reconnect. It is not stored, and only
-  // that of a group's fence counts.
-  MonotonicTime retry_deadline = MonotonicTime::min();
 
  private:
   void write_record() const;
@@ -66,6 +71,8 @@ class AttachmentFile {
   const std::filesystem::path path_;
   AttachmentRecord record_;
   const std::shared_ptr<FileJobQueue> jobs_;
+  const std::shared_ptr<const void> handshake_token_ = std::make_shared<bool>();
+  MonotonicTime retry_deadline_ = MonotonicTime::min();
   bool is_removed_ = false;
   GatewayAttachment* holder_ = nullptr;
 };

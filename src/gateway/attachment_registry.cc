@@ -51,6 +51,11 @@ std::string get_pid_scope() {
          std::filesystem::read_symlink("/proc/self/ns/pid", error).string();
 }
 
+std::string get_network_namespace() {
+  std::error_code error;
+  return std::filesystem::read_symlink("/proc/self/ns/net", error).string();
+}
+
 // Returns zero if peer_address identifies no process.
 pid_t parse_process_id(std::string_view peer_address) {
   pid_t process_id = 0;
@@ -117,6 +122,10 @@ bool is_unwritten_return(const std::shared_ptr<AttachmentFile>* file) {
   return (*file)->get_record().awaits_writer() && !(*file)->get_record().is_retained();
 }
 
+bool has_pending_handshake(const std::shared_ptr<AttachmentFile>* file) {
+  return (*file)->has_pending_handshake();
+}
+
 bool has_missing_connection(const std::shared_ptr<AttachmentFile>* file) {
   return !(*file)->get_record().lost_sockets().empty();
 }
@@ -172,6 +181,7 @@ AttachmentRegistry::AttachmentRegistry(GatewayRouter& router,
     : router_(router),
       directory_(state_directory / fmt::format("{}-{}", keeper_name, get_host_name())),
       pid_scope_(get_pid_scope()),
+      network_namespace_(get_network_namespace()),
       number_floor_(get_request_number_floor()) {
   jobs_->run_job([directory = directory_] {
     std::error_code error;  // Each write reports a directory that is unusable.
@@ -218,6 +228,14 @@ void AttachmentRegistry::load_file(const std::filesystem::path& path) {
   // In another PID namespace, the process may still run.
   if (!record.ok() || path.has_extension() || record->pid_scope() != pid_scope_)
     return AttachmentFile(path, {}, jobs_).remove();
+  if (!record->network_namespace().empty() && record->network_namespace() != network_namespace_) {
+    // A gateway with the same TCP address may still serve this reader in that network namespace.
+    if (record->process_id() == 0) return;
+    // sock_diag would report the sockets of that namespace as closed.
+    if (record->has_client_socket()) record->mutable_client_socket()->Clear();
+    for (ClientSocket& socket : *record->mutable_lost_sockets()) socket.Clear();
+  }
+  record->set_network_namespace(network_namespace_);
   record->set_last_sent_number(std::max(record->last_sent_number(), number_floor_));
   if (record->writer_attachment_id() != 0 && !record->has_written())
     record->set_awaits_writer(true);
@@ -229,12 +247,16 @@ void AttachmentRegistry::end_recovery() {
   if (has_recovery_ended()) return;
   std::set<GroupKey> retrying_groups;
   for (const auto& [path, file] : files_) {
-    if (is_group_member(file->get_record()) && may_have_failed_to_return(file))
-      retrying_groups.insert(get_group_key(file->get_record()));
+    const AttachmentRecord& record = file->get_record();
+    if (is_group_member(record) &&
+        (may_have_failed_to_return(file) ||
+         (record.is_retry_pending() && &find_writer(*file) == file.get()))) {
+      retrying_groups.insert(get_group_key(record));
+    }
   }
   for (const auto& [path, file] : files_) {
     if (retrying_groups.contains(get_group_key(file->get_record())))
-      file->retry_deadline = router_.get_runtime().get_monotonic_time() + return_timeout;
+      file->set_retry_deadline(router_.get_runtime().get_monotonic_time() + return_timeout);
   }
   recovery_end_.set_value(true);
 }
@@ -250,6 +272,7 @@ std::shared_ptr<AttachmentFile> AttachmentRegistry::open_file(std::string_view p
   if (file != nullptr && !file->is_removed()) return file;
   AttachmentRecord record;
   record.set_pid_scope(pid_scope_);
+  record.set_network_namespace(network_namespace_);
   record.set_process_id(process_id);
   record.set_process_start_time(read_start_time(process_id));
   record.set_created_at_uptime_ns(get_uptime() / 1ns);
@@ -299,7 +322,7 @@ Task<std::optional<AttachmentRegistry::Reconnection>> AttachmentRegistry::find_r
     }
     const AttachmentFile& writer = find_writer(*oldest);
     Reconnection reconnection{try_acquire_file(writer), writer.get_info(),
-                              writer.get_number_bounds().last_sent};
+                              writer.get_number_bounds().last_sent, nullptr};
     for (const auto* file : group) {
       // The writer's next write would fence an older attachment.
       if (reconnection.file == nullptr &&
@@ -308,7 +331,11 @@ Task<std::optional<AttachmentRegistry::Reconnection>> AttachmentRegistry::find_r
         reconnection.file = try_acquire_file(**file);
       }
     }
-    if (reconnection.file != nullptr) reconnection.file->reserve_for_return();
+    if (reconnection.file != nullptr) {
+      reconnection.file->reserve_for_return();
+    } else {
+      reconnection.handshake_token = writer.get_handshake_token();
+    }
     co_return reconnection;
   }
 }
@@ -374,12 +401,13 @@ bool AttachmentRegistry::update_group(const Group& group) {
   const AttachmentRecord& fence = fence_file.get_record();
   if (std::ranges::any_of(group, has_missing_connection) ||
       std::ranges::any_of(group, is_unwritten_return) ||
+      std::ranges::any_of(group, has_pending_handshake) ||
       (fence.has_failed() && !fence.is_close_deferred() &&
        (!fence.has_written() || std::ranges::any_of(group, has_unclosed_writer)))) {
     return true;
   }
   // A new connection may also have been counted as the return of one that is waiting to retry.
-  if (router_.get_runtime().get_monotonic_time() < fence_file.retry_deadline) {
+  if (router_.get_runtime().get_monotonic_time() < fence_file.get_retry_deadline()) {
     fence_file.set_close_deferred(true);
     return true;
   }
@@ -405,7 +433,7 @@ void AttachmentRegistry::record_failed_handshake(std::string_view peer_address,
   }
   if (!may_be_return) return;
   for (const auto* file : files)
-    (*file)->retry_deadline = router_.get_runtime().get_monotonic_time() + return_timeout;
+    (*file)->set_retry_deadline(router_.get_runtime().get_monotonic_time() + return_timeout);
 }
 
 void AttachmentRegistry::record_return(const AttachmentFile& file) {
@@ -482,7 +510,10 @@ void AttachmentRegistry::sweep_files() {
   std::erase_if(files_, [](const auto& entry) { return entry.second->is_removed(); });
   ProcessCache processes;
   std::set<GroupKey> visited_groups;
+  const MonotonicTime now = router_.get_runtime().get_monotonic_time();
   for (const auto& [path, file] : files_) {
+    if (now >= file->get_retry_deadline() && !file->has_pending_handshake())
+      file->clear_retry_deadline();
     if (!is_suspended(file)) continue;
     const AttachmentRecord& record = file->get_record();
     if (is_group_member(record) && !processes.has_exited(record)) {

@@ -27,6 +27,7 @@ class AttachmentRegistry {
     std::shared_ptr<AttachmentFile> file;  // A suspended attachment to resume. May be null.
     exports::ExportInfo writer;
     uint64_t writer_last_sent = 0;
+    std::shared_ptr<const void> handshake_token;  // Keeps the group unsettled if file is null.
   };
 
   // Loads the files that earlier gateways of this host and keeper_name have left.
@@ -85,6 +86,7 @@ class AttachmentRegistry {
   GatewayRouter& router_;
   const std::filesystem::path directory_;
   const std::string pid_scope_;
+  const std::string network_namespace_;
   const uint64_t number_floor_;
   const std::shared_ptr<FileJobQueue> jobs_ = std::make_shared<FileJobQueue>();
   std::map<std::filesystem::path, std::shared_ptr<AttachmentFile>> files_;

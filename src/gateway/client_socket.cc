@@ -78,7 +78,11 @@ ClientSocket send_proxy_socket(const FileDescriptor& accepted_socket, char byte)
   const FileDescriptor proxy(numbers[0]);
   const FileDescriptor proxy_peer(numbers[1]);
   const ClientSocket socket = identify_client_socket(proxy_peer);
-  if (socket.inode() == 0) return {};
+  // With an unbound socket, the client could bind any abstract name of this network namespace. An
+  // address without a path requests an unused name; see "Autobind feature" in unix(7).
+  const sockaddr address{.sa_family = AF_UNIX};
+  if (socket.inode() == 0 || ::bind(proxy.get_number(), &address, sizeof(sa_family_t)) != 0)
+    return {};
   iovec vector{&byte, sizeof(byte)};
   alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
   const msghdr message{.msg_iov = &vector,

@@ -165,9 +165,14 @@ Task<Status> GatewayAttachment::check_fence(exports::ExportInfo writer) {
 bool GatewayAttachment::can_take_attachment(const AttachmentFile& writer) const {
   if (info_.allows_multiple_connections || writer.get_record().has_failed()) return false;
   const GatewayAttachment* const holder = writer.get_holder();
-  if (holder == nullptr) return writer.get_record().last_sent_number() <= number_bounds_->last_sent;
+  // After a start, last_sent includes the stored requests, which may include this write.
+  const uint64_t max_number =
+      replay_buffer_ == nullptr
+          ? number_bounds_->last_sent
+          : std::min(number_bounds_->last_sent, replay_buffer_->get_first_number() - 1);
+  if (holder == nullptr) return writer.get_record().last_sent_number() <= max_number;
   return writer.get_record().awaits_writer() && holder->final_error_.ok() &&
-         holder->number_bounds_->last_sent <= number_bounds_->last_sent;
+         holder->number_bounds_->last_sent <= max_number;
 }
 
 // Returns false while writer is being resumed, closed or detached.

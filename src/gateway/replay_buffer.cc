@@ -261,6 +261,8 @@ void ReplayBuffer::raise_numbers(uint64_t number_floor) {
   header_->number_bounds.last_sent = find_last_received_number();
 }
 
+uint64_t ReplayBuffer::get_first_number() const { return get_state().first_number; }
+
 bool ReplayBuffer::has_input_space() const { return pending_size_ < max_pending_size; }
 
 bool ReplayBuffer::may_have_more_input() const {

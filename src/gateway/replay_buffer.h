@@ -90,6 +90,8 @@ class ReplayBuffer {
   // Numbers the stored and later requests above number_floor, unless one is a whole write, which
   // may have been forwarded. Precondition: this process has parsed none yet.
   void raise_numbers(uint64_t number_floor);
+  // No stored or later request has a lower number.
+  uint64_t get_first_number() const;
 
   void end_usage_period();
   // Frees a small part of the memory that neither this usage period nor the previous one has used.

@@ -1,15 +1,18 @@
 """A writer that returns to a gateway keeps its attachment, whatever other nodes its process has."""
 
+import concurrent.futures
 import contextlib
 import json
 import os
 import signal
 import subprocess
+import sys
 import time
 
 import pytest
 
-from local_cluster import MEBIBYTE, is_listening, wait_until
+import network_namespace
+from local_cluster import BINARY, MEBIBYTE, RESERVATION_PORT_OFFSET, is_listening, wait_until
 from nbd_client import READ, WRITE, NbdClient, NbdError, encode_request, read_export
 from test_attachment_files import (close_connection, open_connections, run_secured_cluster,
                                    wait_until_restored_without_force,
@@ -63,6 +66,30 @@ def kill_gateway_and_keeper(cluster, address):
     gateway.wait()
 
 
+@needs_network_namespace
+def test_client_in_another_network_namespace_cannot_bind_a_name_in_that_of_the_gateway(cluster):
+    client_program = """if True:
+        import contextlib, socket, sys
+        from nbd_client import NbdClient
+        client = NbdClient(sys.argv[1], "disk")
+        print(flush=True)
+        with contextlib.suppress(OSError, IndexError):
+            proxy = socket.socket(fileno=socket.recv_fds(client.socket, 1, 1)[1][0])
+            proxy.bind("\\0" + sys.argv[1])
+        print(flush=True)
+        sys.stdin.read()"""
+    cluster.create_disk("disk", MEBIBYTE)
+    address = cluster.start_gateway()
+    with subprocess.Popen(["unshare", "--net", sys.executable, "-c", client_program, address],
+                          cwd=os.path.dirname(__file__), stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE) as client:
+        client.stdout.readline()
+        reconnect_disk(cluster, address)
+        client.stdout.readline()
+        with open("/proc/net/unix", errors="replace") as sockets:
+            assert f"@{address}" not in sockets.read()
+
+
 def check_fence_in_another_network_namespace(cluster, end_connection):
     cluster.create_disk("disk", MEBIBYTE)
     address = cluster.start_gateway()
@@ -111,6 +138,34 @@ def test_qemu_in_another_network_namespace_plugs_in_a_restored_disk(cluster, req
         add_node(execute_command, address, "root", is_read_only=False)
         run_request(execute_command, "write -P 2 0 4k")
     assert read_first_byte(cluster) == 2
+
+
+@needs_network_namespace
+def test_restore_needs_force_after_the_gateway_has_changed_its_network_namespace(cluster):
+    def start_gateway_in_namespace():
+        process = subprocess.Popen(
+            [sys.executable, network_namespace.__file__, str(cluster.base_port),
+             str(cluster.base_port + RESERVATION_PORT_OFFSET), BINARY, "gateway", "--listen",
+             address],
+            env=cluster.environment)
+        stack.callback(process.wait)
+        stack.callback(process.kill)
+        wait_until(lambda: is_listening(address), "the gateway ran")
+        return process
+
+    cluster.create_disk("disk", MEBIBYTE)
+    address = f"{cluster.scratch_directory}/namespace.sock"
+    with contextlib.ExitStack() as stack:
+        gateway = start_gateway_in_namespace()
+        stack.enter_context(NbdClient(address, "disk")).write(0, b"one")
+        reconnect_disk(cluster, address)
+        time.sleep(1)  # The gateway writes the attachment file.
+        gateway.kill()
+        wait_until(lambda: not is_listening(address), "the listener was closed")
+        start_gateway_in_namespace()
+        time.sleep(27)  # The gateway's return_timeout expires.
+        assert cluster.run("disk", "restore", "disk", "--sequence", 0, "--in-place",
+                           check=False).returncode != 0
 
 
 def test_qemu_that_waits_to_retry_after_a_crash_keeps_its_fence(cluster):
@@ -180,6 +235,20 @@ def close_socket_during_a_crash(cluster):
     return address
 
 
+def test_process_that_waits_to_retry_keeps_its_fence_across_a_restart(cluster):
+    address = close_socket_during_a_crash(cluster)
+    with NbdClient(address, "disk") as reader:
+        reader.read(0, 3)
+        descriptor_count = 6  # Three standard ones, the gateway, and the client with its memory.
+        wait_until(lambda: any(count_descriptors(pid) >= descriptor_count
+                               for pid in list_keeper_pids(cluster)[-1:]), "the keeper held it")
+        restart_gateway(cluster, address)
+        reader.read(0, 3)
+        close_reader_and_restore(cluster, address, reader)
+    restart_gateway(cluster, address)
+    assert not try_write(address, b"old")
+
+
 def test_fence_of_a_process_that_may_retry_ends_after_the_timeout(cluster):
     address = close_socket_during_a_crash(cluster)
     with NbdClient(address, "disk") as reader:
@@ -191,6 +260,20 @@ def test_fence_of_a_process_that_may_retry_ends_after_the_timeout(cluster):
     assert try_write(address, b"new")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a loss clears is_close_deferred")
+def test_refusal_during_the_retry_timeout_ends_although_the_failed_node_reconnects(cluster):
+    address = close_socket_during_a_crash(cluster)
+    with NbdClient(address, "disk") as client:
+        close_reader_and_restore(cluster, address, client)
+    restart_gateway(cluster, address)
+    with NbdClient(address, "disk"):
+        reconnect_disk(cluster, address)
+    with NbdClient(address, "disk") as client:
+        close_connection(client)
+    time.sleep(21)  # The gateway's return_timeout expires.
+    assert try_write(address, b"new")
+
+
 def test_fence_of_a_process_that_may_retry_ends_with_its_writer(cluster):
     address = close_socket_during_a_crash(cluster)
     with NbdClient(address, "disk") as writer:
@@ -198,6 +281,42 @@ def test_fence_of_a_process_that_may_retry_ends_with_its_writer(cluster):
         close_connection(writer)
     wait_until_restored_without_force(cluster)
     assert try_write(address, b"new")
+
+
+@pytest.mark.parametrize("is_queued", [False, True])
+def test_write_that_is_stored_across_a_restart_is_applied_after_another_writer(cluster, is_queued):
+    read_count = 100 * is_queued  # The gateway starts no request behind that many unread MiB.
+    cluster.create_disk("disk", MEBIBYTE)
+    address = cluster.start_gateway()
+    # A detachment of the first writer within the 250 ms sweep interval hides the bug.
+    for offset in range(512, 4 * 512, 512):
+        with contextlib.ExitStack() as stack:
+            with contextlib.ExitStack() as lost_stack:
+                open_connections(lost_stack, address, False)[0].write(0, b"one")
+                reconnect_disk(cluster, address)
+            first, second = open_connections(stack, address, False)
+            assert first.read(0, 3) == second.read(0, 3) == b"one"
+            wait_until_two_connections_are_kept(cluster)
+            for _ in range(read_count):  # Both writes get the same number.
+                first.read(0, 3)
+            if not is_queued:
+                close_connection(first)
+            second.socket.sendall(read_count * encode_request(READ, 0, MEBIBYTE)
+                                  + encode_request(WRITE, offset, 3, cookie=1)
+                                  + (b"six" if is_queued else b"si"))
+            time.sleep(1)  # The gateway stores the request.
+            restart_gateway(cluster, address)
+            if not is_queued:
+                first = stack.enter_context(NbdClient(address, "disk"))
+            first.write(0, b"two")
+            close_connection(first)
+            second.socket.sendall((not is_queued) * b"x")
+            for _ in range(read_count + 1):
+                cookie, _ = second.receive_reply()  # Raises NbdError for a failed write.
+                if cookie == 0:
+                    second.receive_bytes(MEBIBYTE)
+            assert second.read(offset, 3) == b"six"
+            close_connection(second)
 
 
 def check_destination_after_a_restart(cluster, has_queued_write):
@@ -234,3 +353,24 @@ def test_returned_source_that_reads_across_a_restart_does_not_fence_the_destinat
                    reason="the next gateway cannot raise the number of a stored write")
 def test_returned_source_with_a_queued_write_does_not_fence_the_destination(cluster):
     check_destination_after_a_restart(cluster, has_queued_write=True)
+
+
+def test_process_whose_handshake_waits_for_the_cluster_keeps_its_fence(cluster):
+    address = close_socket_during_a_crash(cluster)
+    gateway = cluster.gateways[address]
+    executor = concurrent.futures.ThreadPoolExecutor()
+    with NbdClient(address, "disk") as reader, NbdClient(address) as writer:
+        for node in cluster.nodes.values():
+            node.kill()
+        option_go, data = 7, b"\0\0\0\4disk\0\0"
+        handshake = executor.submit(writer.exchange_option, option_go, data)
+        time.sleep(21)  # The gateway's return_timeout expires.
+        close_connection(reader)
+        gateway.send_signal(signal.SIGSTOP)  # The restore precedes the end of the handshake.
+        cluster.start()
+        restore_by_force(cluster)
+        gateway.send_signal(signal.SIGCONT)
+        handshake.result()
+        with contextlib.suppress(NbdError):
+            writer.write(0, b"old")
+    assert read_first_byte(cluster) == 0

@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
+#include <csignal>
 #include <future>
 
 #include "cli/command.h"
@@ -145,6 +146,7 @@ Task<Status> run_gateway(Session& session, const GatewayArguments& arguments) {
 
 // The heap of the main thread already has small pages.
 Status run_gateway_thread(const GlobalOptions& options, const GatewayArguments& arguments) {
+  std::signal(SIGPIPE, SIG_IGN);  // The reader of the log may exit.
   node::install_crash_handler();
   node::reserve_huge_page_heap();
   const auto run_loop = [&] {
