@@ -12,5 +12,5 @@
 
 **Test.** `CompressedPercentOfAnUnalignedWriteCoversOnlyItsBytes` in `tests/disk`.
 
-**Cost.** One more compression of under 4 KiB for each partly covered block, on the event loop; not measured. Prose compresses badly in pieces of 512 bytes, so many such writes can be listed as a burst.
+**Cost.** One more compression of under 4 KiB for each partly covered block, on the event loop; not measured. It first [listed sectors of prose as a burst](bug-timeline-lists-text-sectors.md).
 Entries that are already folded keep their values.

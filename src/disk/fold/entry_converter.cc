@@ -1,5 +1,8 @@
 #include "disk/fold/entry_converter.h"
 
+#include <bitset>
+#include <cmath>
+
 #include "base/compression.h"
 #include "log/payload_compression.h"
 #include "runtime/runtime.h"
@@ -11,6 +14,19 @@ namespace {
 constexpr size_t max_loaded_block_count = 512;  // Per request.
 constexpr size_t blocks_per_step = 32;
 constexpr size_t payload_prefetch_distance = 8;
+constexpr size_t min_lz4_sample_size = 1024;
+
+// LZ4 finds too few matches in less than min_lz4_sample_size bytes of prose. Those count with the
+// bits that their alphabet needs, if it is at most half as large as random bytes can have.
+size_t estimate_compressed_size(ByteSpan bytes, std::string& scratch) {
+  const ByteSpan encoding = try_compress_bytes(bytes, scratch);
+  if (!encoding.empty()) return encoding.size();
+  if (bytes.empty() || bytes.size() >= min_lz4_sample_size) return bytes.size();
+  std::bitset<256> alphabet;
+  for (const std::byte value : bytes) alphabet.set(std::to_integer<size_t>(value));
+  if (2 * alphabet.count() > std::min(bytes.size(), alphabet.size())) return bytes.size();
+  return static_cast<size_t>(static_cast<double>(bytes.size()) * std::log2(alphabet.count()) / 8);
+}
 
 }  // namespace
 
@@ -146,8 +162,7 @@ void EntryConverter::convert_written_block(Change& change, uint64_t block,
   Hash& hash = change.entry.block_hashes[block - range.get_first_block()];
   if (!range.covers_block(block)) {
     const Buffer bytes = get_written_bytes(change, block);
-    const ByteSpan encoding = try_compress_bytes(bytes, compression_scratch_);
-    change.stored_bytes += encoding.empty() ? bytes.size() : encoding.size();
+    change.stored_bytes += estimate_compressed_size(bytes, compression_scratch_);
     uploader.add_block({disk_index_, block}, patch_block(block, range, bytes), hash,
                        change.patched_stored_bytes);
     return;

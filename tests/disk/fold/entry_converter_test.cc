@@ -97,6 +97,30 @@ TEST(EntryConverterTest, CompressedPercentOfAnUnalignedWriteCoversOnlyItsBytes) 
   EXPECT_LT(entries[2].compressed_percent, 5);
 }
 
+TEST(EntryConverterTest, SectorOfTextWithoutRepetitionsIsCompressible) {
+  simulator::Simulator simulator;
+  RecordingStore store;
+  history::HistoryContext context(store, mebibyte);
+  const history::BlockMap block_map(context, {});
+  store::ObjectWriter writer(store, {});
+  UploadWindow window;
+  BlockUploader uploader(store, writer, window, {});
+  std::mt19937 random(1);
+  std::string text(512, 0), ciphertext(512, 0);
+  std::ranges::generate(text, [&] { return static_cast<char>('A' + random() % 58); });
+  std::ranges::generate(ciphertext, [&] { return static_cast<char>(random()); });
+  const Buffer text_payload = Buffer::copy_from(to_bytes(text));
+  const Buffer random_payload = Buffer::copy_from(to_bytes(ciphertext));
+  EntryConverter converter;
+  converter.add_change({.offset = 0, .length = text_payload.size()}, &text_payload);
+  converter.add_change({.offset = 512, .length = random_payload.size()}, &random_payload);
+  ASSERT_OK(simulator.run(converter.convert_changes(store, block_map, uploader)));
+  ASSERT_OK(simulator.run(uploader.finish()));
+  const std::vector<history::HistoryEntry> entries = converter.take_entries();
+  EXPECT_LT(entries[0].compressed_percent, 80);
+  EXPECT_EQ(entries[1].compressed_percent, 100);
+}
+
 TEST(BlockUploaderTest, PutsBlocksInDiskAndAddressOrder) {
   simulator::Simulator simulator;
   RecordingStore store;
