@@ -34,11 +34,11 @@ bool may_depend_on_one_domain(const PartitionTable& table, const StripeGroup& gr
 bool may_be_undecodable(const PartitionTable& table, GroupIndex index, bool is_pending,
                         const std::set<NodeId>& lost_ids, const StoreStatus& status) {
   const StripeGroup& group = table.groups[index];
+  // A group keeps its members after narrowing has emptied it.
+  if (!is_pending && table.needs_narrowing(group)) return false;
   size_t unusable_count = 0, lost_member_count = 0, lacking_count = 0;
   for (const NodeId id : group.members) {
     if (!table.members.contains(id)) {
-      // A group keeps its departed members after narrowing has emptied it.
-      if (!is_pending) return false;
       lost_member_count += lost_ids.count(id);
     } else if (const StoreNodeStatus& node = status.nodes.at(id);
                !node.is_responsive || node.report.inventory().has_failed_device()) {

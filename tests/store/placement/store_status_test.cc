@@ -113,6 +113,15 @@ TEST_F(UnreadableGroupTest, LostMembersCountUntilNarrowingHasEmptiedIt) {
   EXPECT_EQ(count_unreadable_partitions(), 0);
 }
 
+TEST_F(UnreadableGroupTest, GroupThatExceedsTheDomainLimitCountsUntilNarrowingHasEmptiedIt) {
+  table_.groups[0].exceeds_domain_limit = true;
+  down_ids_ = {NodeId{4}, NodeId{5}, NodeId{6}};
+  stripe_reports_[NodeId{7}].add_narrowing_groups(0);
+  EXPECT_EQ(count_unreadable_partitions(), 1);
+  complete_repair();
+  EXPECT_EQ(count_unreadable_partitions(), 0);
+}
+
 TEST_F(UnreadableGroupTest, ReplacementsCountWhileTheyCannotDecodeAndTheLostNodesMayReturn) {
   for (const uint32_t id : {9, 10, 11}) erase_member(NodeId{id});
   for (const uint32_t id : {4, 5, 6}) {
