@@ -15,7 +15,7 @@ The gateway now records the client's socket, which `sock_diag` shows even after 
 
 **Revised again.** A QEMU with a pending request has closed its socket, and waits up to 16 s between attempts. A node that was added and removed in such a pause still ended the attachment, and a real QEMU then overwrote a forced restore.
 A pause follows only a failed attempt, and the gateway knows when one was possible: it has failed a handshake, or finds at its start that a lost socket is already closed. The group then stays unsettled for 20 s, or until its fence is written.
-The attachment is still detached at once, and a refusal in that time does not outlast it. A timeout after every close was rejected, since it would fail each disk that is unplugged, restored and plugged in again quickly.
+The attachment is still detached at once, and a refusal in that time outlasts it only [if the failed node loses its connection](bug-refusal-outlasts-retry-timeout.md). A timeout after every close was rejected, since it would fail each disk that is unplugged, restored and plugged in again quickly.
 
 **Still open.** The timeout does not cover a node that is added and removed before the first attempt, which follows the close at once, a process that stalls past the timeout, or an added node that writes.
 Bytes and sockets are then those of a plain unplug, which `test_process_that_closes_its_connections_without_writing_is_detached` requires to end the fence. [Another network namespace](bug-other-network-namespace-escapes-fence.md) has a longer window after a crash.
