@@ -33,11 +33,22 @@ Result<NodeConfig> read_previous_log_location(const NodeConfig& node, const Path
 
 bool is_device_error(int error_number) {
   return error_number == EIO || error_number == EROFS || error_number == EUCLEAN ||
-         error_number == ENXIO;
+         error_number == ENXIO || error_number == EBADMSG;
 }
 
 int open_probe_file(const Path& path) {
   return ::open(path.c_str(), O_WRONLY | O_CREAT | O_SYNC | O_CLOEXEC, 0600);
+}
+
+// Neighboring inodes share a sector with that of the probe file, and the start needs their files.
+bool has_other_corrupt_inode(const Path& directory) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
+       entry.increment(error)) {
+    if (entry->path().filename() == health::probe_file_name) continue;
+    if (::access(entry->path().c_str(), F_OK) != 0 && is_device_error(errno)) return true;
+  }
+  return is_device_error(error.value());
 }
 
 // Without it, nothing shows which node the directory belongs to.
@@ -131,6 +142,7 @@ Status probe_data_directory(const Path& directory) {
   int descriptor = open_probe_file(path);
   if (descriptor < 0 && is_device_error(errno)) {
     Status status = make_errno_error("write", path);
+    if (has_other_corrupt_inode(directory)) return status;
     path = directory / health::fallback_probe_file_name;
     descriptor = open_probe_file(path);
     if (descriptor < 0) return status;

@@ -290,6 +290,24 @@ def test_node_starts_with_a_corrupt_probe_file(cluster):
         cluster.wait_until_healthy()
 
 
+@needs_mounts
+@pytest.mark.parametrize("file_name", ["lock", "mount_point"])
+def test_second_device_with_two_corrupt_inodes_is_left_out(cluster, file_name):
+    with add_device(cluster, is_first=False) as device:
+        cluster.nodes[1].kill()
+        run_program("umount", device.mount_point)
+        for name in ("probe", file_name):
+            run_program("debugfs", "-w", "-R", f"set_inode_field /varve/{name} block[0] 0",
+                        device.image_path)
+        device.mount()
+        process = cluster.spawn("restarted", "node", "run", "--id", 1)
+        log_path = cluster.scratch_directory / "restarted.log"
+        wait_until(lambda: process.poll() or "event=node_ready" in log_path.read_text(),
+                   "the node exited or was ready")
+        assert process.poll() is None
+        assert "event=device_excluded" in log_path.read_text()
+
+
 def test_writes_complete_while_descriptors_have_run_out(cluster):
     cluster.create_disk("a", MEBIBYTE)
     node = cluster.nodes[1]
