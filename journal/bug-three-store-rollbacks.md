@@ -26,7 +26,7 @@ Both reported the loss in the simulator. But nothing records whether a group was
 That is a check of all references, about 14 h of `degraded` at full scale, for maintenance within the assumptions. Undecodable fragments do not tell the cases apart, since a writer's crash leaves some too. Neither was kept.
 A count of losses for each group in the partition table is left to try. Older controllers would drop it.
 
-By reading, the table can also record only two losses if a removal is followed by two reports, of which the second falls into the table's update for the first.
+The table could also record only two losses if a removal was followed by two reports, which [has been fixed](bug-removal-and-two-empty-nodes-hide-loss.md).
 
 **Test.** `ReportedLossesStayUncheckedUntilACycleNamesTheDisk`, `CycleThatBeganBeforeTheThirdLossDoesNotCheckIt`, `RestartsAndRepeatedLossesOfTwoNodesNeedNoCheck` and `test_confirmed_empty_store_starts_and_the_health_names_the_damaged_disk`.
 For removals, `RemovedHolderCountsAsOneOfThreeLosses`, `RemovalsWithinTwoLossesNeedNoCheck` and `test_status_reports_an_object_whose_third_holder_was_removed`.

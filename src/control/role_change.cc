@@ -29,6 +29,13 @@ Task<Status> check_role_change(meta::MetaStore& meta, meta::NodeRecord record) {
                          "role, and with the device restored or removed from 'data_directories'",
                          id);
   }
+  if (inventory.value.has_returned_device()) {
+    co_return make_error(
+        StatusCode::kFailedPrecondition,
+        "'roles' lacks \"store\", but node {} has not finished its repair since it left out a "
+        "failed device; start it with that role, and run `varve node drain {} --wait` first",
+        id, id);
+  }
   if (inventory.value.partitions().empty() && !inventory.value.has_pending_stripes()) {
     co_return Status();
   }

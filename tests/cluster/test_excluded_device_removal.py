@@ -26,7 +26,7 @@ def destroy_node(cluster, node_id):
     shutil.rmtree(get_second_directory(cluster, node_id))
 
 
-def exclude_devices_beside_an_empty_node(cluster, excluded_ids, emptied_id, has_racks=False):
+def exclude_devices_beside_an_empty_node(cluster, excluded_ids, emptied_ids, has_racks=False):
     enter_mount_namespace()
     config_path = cluster.directory / "cluster.toml"
     text = config_path.read_text()
@@ -45,7 +45,8 @@ def exclude_devices_beside_an_empty_node(cluster, excluded_ids, emptied_id, has_
     cluster.run("image", "import", image_path, "base")
     for node_id in excluded_ids:
         cluster.nodes[node_id].kill()
-    destroy_node(cluster, emptied_id)
+    for node_id in emptied_ids:
+        destroy_node(cluster, node_id)
     directories = [get_second_directory(cluster, node_id) for node_id in excluded_ids]
     for directory in directories:
         run_program("mount", "--bind", "--read-only", directory, directory)
@@ -70,7 +71,7 @@ def assert_one_removal_is_refused(cluster, node_ids):
 
 def test_drained_nodes_with_left_out_devices_are_not_removed(start_cluster):
     cluster = start_cluster("--nodes", 6, "--no-erasure-coding", thread_count=1)
-    exclude_devices_beside_an_empty_node(cluster, (1, 2), 3)
+    exclude_devices_beside_an_empty_node(cluster, (1, 2), (3,))
     for node_id in (1, 2):
         cluster.run("node", "drain", node_id)
     wait_until_repaired(cluster)
@@ -79,7 +80,7 @@ def test_drained_nodes_with_left_out_devices_are_not_removed(start_cluster):
 
 def test_nodes_with_left_out_devices_are_not_removed_after_a_later_loss(start_cluster):
     cluster = start_cluster("--nodes", 6, "--no-erasure-coding", thread_count=1)
-    exclude_devices_beside_an_empty_node(cluster, (1, 2), 3)
+    exclude_devices_beside_an_empty_node(cluster, (1, 2), (3,))
     destroy_node(cluster, 3)
     cluster.start()
     wait_until_repaired(cluster)
@@ -88,7 +89,7 @@ def test_nodes_with_left_out_devices_are_not_removed_after_a_later_loss(start_cl
 
 def test_nodes_whose_left_out_devices_have_last_fragments_are_not_removed(start_cluster):
     cluster = start_cluster("--nodes", 7, "--erasure-coding", thread_count=1)
-    exclude_devices_beside_an_empty_node(cluster, (1, 4), 2, has_racks=True)
+    exclude_devices_beside_an_empty_node(cluster, (1, 4), (2,), has_racks=True)
     assert_one_removal_is_refused(cluster, (1, 4))
     cluster.run("node", "drain", 2)  # This erases the record of its loss.
     wait_until_repaired(cluster)
@@ -97,7 +98,7 @@ def test_nodes_whose_left_out_devices_have_last_fragments_are_not_removed(start_
 
 def exclude_device_and_drain(cluster):
     """Leaves node 1 stopped, with a left-out device and an empty inventory."""
-    exclude_devices_beside_an_empty_node(cluster, (1,), 3)
+    exclude_devices_beside_an_empty_node(cluster, (1,), (3,))
     cluster.run("node", "drain", 1, "--wait")
     cluster.nodes[1].kill()
 
@@ -125,3 +126,17 @@ def test_store_role_is_dropped_only_after_a_left_out_device_has_returned(start_c
     cluster.nodes[1].kill()
     replace_node_setting(cluster, "roles", ["server", "log"])
     cluster.start()
+
+
+def test_node_is_not_removed_before_its_restored_device_has_been_copied(start_cluster):
+    cluster = start_cluster("--nodes", 6, "--no-erasure-coding", thread_count=1)
+    exclude_devices_beside_an_empty_node(cluster, (1,), (2, 3))
+    time.sleep(10)  # The nodes record the end of the repair in etcd.
+    cluster.nodes[1].kill()
+    cluster.spawn("restored", "node", "run", "--id", 1)
+    log_path = cluster.scratch_directory / "restored.log"
+    wait_until(lambda: "event=node_ready" in log_path.read_text(), "node 1 was ready")
+    wait_until(lambda: cluster.run("node", "remove", 1, check=False).returncode == 0,
+               "node 1 was removed")
+    wait_until_repaired(cluster)
+    assert "no node has" not in cluster.run("cluster", "scrub", check=False).stderr

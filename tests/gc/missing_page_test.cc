@@ -181,6 +181,24 @@ TEST(ThreeRollbacksTest, RemovedHolderCountsAsOneOfThreeLosses) {
   }
 }
 
+// The removal of a lost node does not change loss_version, which the scrub's cycle has passed.
+TEST(ThreeRollbacksTest, RemovalAfterAnInconclusiveScrubIsChecked) {
+  GcCluster cluster(1, get_manual_collection_options(), store::BlockLayout::replicas, 6);
+  cluster.add_full_disk(10);
+  const Hash hash = cluster.disks.at(0)->get_state(SequenceNumber{1}).blocks.at(0);
+  const store::StoreCluster::Owners owners = cluster.read_table().get_entry(hash).owners;
+  for (const NodeId id : owners) cluster.get_store_host(id).cut_power();
+  for (const NodeId id : owners) cluster.set_node_state(id, meta::NODE_STATE_LOST);
+  cluster.run_for(30s);
+  cluster.start_controller();
+  ASSERT_OK(cluster.call(cluster.request(RequestKind::check)));
+  ASSERT_THAT(cluster.read_record().damage().check_error(), testing::Not(testing::IsEmpty()));
+  for (const NodeId id : owners) cluster.remove_node(id);
+  ASSERT_OK(cluster.wait_until_repaired());
+  cluster.run_for(90s);
+  EXPECT_EQ(cluster.read_record().damage().disks_size(), 1);
+}
+
 TEST(ThreeRollbacksTest, RemovalsWithinTwoLossesNeedNoCheck) {
   GcCluster cluster(1, GcCluster::get_test_options(), store::BlockLayout::replicas, 7);
   cluster.add_full_disk(200);
@@ -191,6 +209,48 @@ TEST(ThreeRollbacksTest, RemovalsWithinTwoLossesNeedNoCheck) {
     cluster.run_for(10s);  // The nodes record the end of the repair in etcd.
     EXPECT_TRUE(find_unchecked_losses(cluster.read_status(), cluster.read_record()).none());
   }
+}
+
+// The second report can fall between the read and the commit of the table's update for the first.
+TEST(ThreeRollbacksTest, RemovalThatPrecedesTwoReportsCountsAsThreeLosses) {
+  for (uint64_t seed = 1; seed <= 100; ++seed) {
+    GcCluster cluster(seed, get_manual_collection_options(), store::BlockLayout::replicas, 6);
+    cluster.add_full_disk(1);
+    const Hash hash = cluster.disks.at(0)->get_state(SequenceNumber{1}).blocks.at(0);
+    const store::StoreCluster::Owners owners = cluster.read_table().get_entry(hash).owners;
+    for (const NodeId id : owners) cluster.get_store_host(id).cut_power();
+    cluster.remove_node(owners[0]);
+    cluster.run_for(seed * 3ms);
+    for (const NodeId id : {owners[1], owners[2]}) ASSERT_OK(cluster.wipe_and_restart_node(id));
+    ASSERT_OK(cluster.wait_until_repaired());
+    EXPECT_TRUE(find_unchecked_losses(cluster.read_status(), cluster.read_record()).any())
+        << "seed=" << seed;
+  }
+}
+
+// A drain releases the inventory entries in which the nodes have reported their losses.
+TEST(ThreeRollbacksTest, ReportedLossesOfDrainedNodesCountBesideARemoval) {
+  GcCluster cluster(1, get_manual_collection_options(), store::BlockLayout::replicas, 6);
+  cluster.add_full_disk(1);
+  const Hash hash = cluster.disks.at(0)->get_state(SequenceNumber{1}).blocks.at(0);
+  const store::StoreCluster::Owners owners = cluster.read_table().get_entry(hash).owners;
+  for (const NodeId id : owners) cluster.get_store_host(id).cut_power();
+  for (const NodeId id : {owners[1], owners[2]}) {
+    ASSERT_OK(cluster.wipe_and_restart_node(id));
+    cluster.get_store_node(id).update_record(
+        [](meta::NodeRecord& record) { record.set_is_draining(true); });
+    cluster.run_for(10s);
+  }
+  cluster.remove_node(owners[0]);
+  ASSERT_OK(cluster.wait_until_repaired());
+  ASSERT_EQ(cluster.verify_all_disks().code(), StatusCode::kNotFound);
+  EXPECT_TRUE(find_unchecked_losses(cluster.read_status(), cluster.read_record()).any());
+
+  cluster.get_store_host(owners[1]).kill();
+  cluster.get_store_node(owners[1]).update_record(
+      [](meta::NodeRecord& record) { record.clear_store_address(); });
+  cluster.run_for(10s);
+  EXPECT_TRUE(find_unchecked_losses(cluster.read_status(), cluster.read_record()).any());
 }
 
 // A stopped node may hold the block, so the first check cannot prove its absence.

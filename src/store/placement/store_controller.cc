@@ -19,7 +19,7 @@ constexpr Duration update_retry_delay = 250ms;
 constexpr Duration min_update_interval = 100ms;
 constexpr Duration max_update_interval = 5s;
 // Each departure adds a comparison to the transaction that updates the table.
-constexpr size_t max_departure_count = meta::max_guarded_operation_count - 1;
+constexpr size_t max_departure_count = meta::max_guarded_operation_count - 2;
 constexpr Duration scrub_poll_timeout = 10s;
 
 using InventoryRecords = std::map<NodeId, meta::Versioned<InventoryRecord>>;
@@ -76,6 +76,23 @@ Task<Status> add_unresponsive_nodes(meta::NodeContext context, const PartitionTa
   co_return Status();
 }
 
+// Includes the nodes that have dropped the role store after a loss, if that can affect the status.
+Task<Result<size_t>> count_removed_nodes(meta::NodeContext context, const PartitionTable& table) {
+  InventoryRecords records;
+  if (std::ranges::any_of(table.entries, [](const PartitionEntry& entry) {
+        return entry.lost_copy_count >= copy_count;
+      })) {
+    VARVE_CO_ASSIGN_OR_RETURN(records, co_await read_inventory_records(context.meta));
+  }
+  size_t count = 0;
+  for (const auto& [id, node] : context.membership.get_nodes()) {
+    if (node.store_address().empty() ? records[id].value.released_loss_version() > 0
+                                     : node.is_removed())
+      ++count;
+  }
+  co_return count;
+}
+
 Task<Result<StoreScrubResponse>> run_scrub_phase(meta::NodeContext context, NodeId id,
                                                  std::string address, ScrubPhase phase) {
   StoreScrubRequest request;
@@ -97,8 +114,10 @@ Task<Result<StoreScrubResponse>> run_scrub_phase(meta::NodeContext context, Node
 }  // namespace
 
 Task<Status> update_partition_table(meta::NodeContext context, BlockLayout layout) {
-  VARVE_CO_ASSIGN_OR_RETURN(const meta::KeyValue entry,
-                            co_await context.meta.get(partition_table_key));
+  std::vector<std::string> keys{partition_table_key, last_loss_report_key};
+  VARVE_CO_ASSIGN_OR_RETURN(const auto entries, co_await context.meta.get_many(std::move(keys)));
+  const meta::KeyValue& entry = entries[0];
+  const meta::KeyValue& last_loss_report = entries[1];
   VARVE_CO_ASSIGN_OR_RETURN(PartitionTable table, PartitionTable::parse(entry));
   VARVE_CO_ASSIGN_OR_RETURN(InventoryRecords records,
                             co_await read_inventory_records(context.meta));
@@ -126,12 +145,23 @@ Task<Status> update_partition_table(meta::NodeContext context, BlockLayout layou
       is_rule_enforced("stripe.layout_needs_version_2")) {
     layout = table.layout;
   }
+  // A node without partitions reports no loss. Only a new version makes the members of a group
+  // compare again, and so restore the stripes that the returned fragments have made decodable.
+  const bool needs_new_version = std::ranges::any_of(table.members, [&](const auto& member) {
+    const meta::Versioned<InventoryRecord>& record = records[member.first];
+    return record.revision > entry.revision && record.value.has_returned_device() &&
+           record.value.has_pending_stripes();
+  });
   const std::optional<PartitionTable> next =
-      co_await run_in_worker([layout, table = std::move(table), members = std::move(members),
-                              inventory = std::move(inventory)] {
-        return compute_next_table(table, members, inventory, layout);
+      co_await run_in_worker([layout, needs_new_version, table = std::move(table),
+                              members = std::move(members), inventory = std::move(inventory)] {
+        std::optional<PartitionTable> result =
+            compute_next_table(table, members, inventory, layout);
+        if (!result && needs_new_version) result.emplace(table).version = get_next(table.version);
+        return result;
       });
   if (!next) co_return Status();
+  transaction.require_revision(last_loss_report_key, last_loss_report.revision);
   transaction.put(partition_table_key, entry.revision, next->serialize());
   VARVE_CO_ASSIGN_OR_RETURN(const meta::CommitResult result,
                             co_await context.meta.commit(std::move(transaction)));
@@ -184,10 +214,8 @@ Task<Result<StoreStatus>> get_store_status(meta::NodeContext context, Duration t
                             co_await meta::read_current_values(context.meta, std::move(keys)));
   VARVE_CO_ASSIGN_OR_RETURN(const PartitionTable table, PartitionTable::parse(entries.front()));
   VARVE_CO_RETURN_IF_ERROR(co_await add_unresponsive_nodes(context, table, nodes));
-  const size_t removed_node_count =
-      std::ranges::count_if(context.membership.get_nodes(), [](const auto& entry) {
-        return entry.second.is_removed() && !entry.second.store_address().empty();
-      });
+  VARVE_CO_ASSIGN_OR_RETURN(const size_t removed_node_count,
+                            co_await count_removed_nodes(context, table));
   VARVE_CO_ASSIGN_OR_RETURN(StoreStatus status,
                             compute_store_status(table, std::move(nodes), removed_node_count));
   // A report is ahead of etcd, by which a drained node is judged once it has stopped.
@@ -195,7 +223,8 @@ Task<Result<StoreStatus>> get_store_status(meta::NodeContext context, Duration t
     if (!node.is_drained) continue;
     VARVE_CO_ASSIGN_OR_RETURN(const auto record, co_await meta::get_versioned<InventoryRecord>(
                                                      context.meta, get_inventory_key(id)));
-    node.is_drained = record.value.partitions().empty() && !record.value.has_pending_stripes();
+    node.is_drained = record.value.partitions().empty() && !record.value.has_pending_stripes() &&
+                      !record.value.has_returned_device();
   }
   co_return status;
 }

@@ -32,8 +32,10 @@ class StatusBuilder {
         ++unusable_source_counts_[partition];
     }
     node.is_drained = table_.members.at(id).is_draining && node.owned_partition_count == 0 &&
-                      inventory.empty() && is_usable;
+                      inventory.empty() && is_usable &&
+                      !node.report.inventory().has_returned_device();
     if (is_usable) ++usable_node_count_;
+    add_released_losses(node.report.inventory(), inventory);
     add_usage(node.report);
     describe_node(id, node);
     status_.nodes.emplace(id, std::move(node));
@@ -46,6 +48,7 @@ class StatusBuilder {
     for (const auto& [partition, inventory_entry] : inventory) {
       if (++lost_holder_counts_[partition] == copy_count) may_lack_objects_.set(partition);
     }
+    add_released_losses(record, inventory);
     return {};
   }
 
@@ -88,14 +91,29 @@ class StatusBuilder {
             unrepaired_count + unusable_source_counts_[partition] >= copy_count);
   }
 
+  // A node may have lost the objects of any partition that it has since released.
+  void add_released_losses(const InventoryRecord& record, const PartitionInventory& inventory) {
+    if (record.released_loss_version() == 0) return;
+    for (PartitionIndex partition = 0; partition < partition_count; ++partition) {
+      const PartitionEntry& entry = table_.entries[partition];
+      if (entry.lost_copy_count < copy_count || entry.loss_version == TableVersion{}) continue;
+      const auto held = inventory.find(partition);
+      if (held != inventory.end() && held->second.loss_version != TableVersion{}) continue;
+      loss_versions_[partition].push_back(TableVersion{
+          std::min(record.released_loss_version(), get_value(entry.loss_version) - 1)});
+    }
+  }
+
   // Repeated losses of two nodes also raise lost_copy_count, so this counts distinct nodes too.
   void add_total_losses(size_t removed_node_count) {
     for (PartitionIndex partition = 0; partition < partition_count; ++partition) {
       const PartitionEntry& entry = table_.entries[partition];
       if (entry.lost_copy_count < copy_count || entry.loss_version == TableVersion{}) continue;
       std::vector<TableVersion>& versions = loss_versions_[partition];
-      // Each removed node may have been a holder, whose departure caused entry.loss_version.
-      versions.insert(versions.end(), std::min(removed_node_count, copy_count),
+      // Each removed node may have been a holder, whose departure caused entry.loss_version. Lost
+      // holders count too, since their later removal does not change that version.
+      versions.insert(versions.end(),
+                      std::min(removed_node_count + lost_holder_counts_[partition], copy_count),
                       TableVersion{get_value(entry.loss_version) - 1});
       if (versions.size() >= copy_count)
         status_.total_loss_versions[partition] = std::ranges::max(versions);
@@ -176,9 +194,10 @@ Result<StoreStatus> compute_store_status(const PartitionTable& table,
                                          size_t removed_node_count) {
   for (const auto& [id, member] : table.members) nodes.try_emplace(id);
   VARVE_ASSIGN_OR_RETURN(std::set<NodeId> last_copy_holders, find_last_copy_holders(table, nodes));
-  std::set<NodeId> excluded_device_node_ids;
+  std::set<NodeId> excluded_device_node_ids, returned_device_node_ids;
   for (const auto& [id, node] : nodes) {
     if (node.report.inventory().has_excluded_device()) excluded_device_node_ids.insert(id);
+    if (node.report.inventory().has_returned_device()) returned_device_node_ids.insert(id);
   }
   StatusBuilder builder(table);
   for (const auto& [id, member] : table.members) {
@@ -191,6 +210,7 @@ Result<StoreStatus> compute_store_status(const PartitionTable& table,
   StoreStatus status = std::move(builder).finish(removed_node_count);
   status.last_copy_holders = std::move(last_copy_holders);
   status.excluded_device_node_ids = std::move(excluded_device_node_ids);
+  status.returned_device_node_ids = std::move(returned_device_node_ids);
   status.is_repair_complete = status.under_replicated_partition_count == 0 &&
                               std::ranges::all_of(status.last_copy_holders, [&](NodeId id) {
                                 return table.members.contains(id);

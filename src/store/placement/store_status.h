@@ -47,6 +47,7 @@ struct StoreStatus {
   std::set<NodeId> last_copy_holders;  // The result of find_last_copy_holders.
   // The nodes, lost ones included, whose last start left out a failed device.
   std::set<NodeId> excluded_device_node_ids;
+  std::set<NodeId> returned_device_node_ids;  // See InventoryRecord.has_returned_device.
   // The partitions of which three holders have lost data or been removed without a complete repair
   // in between, each with the version at the last of those losses. Repair cannot tell what is gone.
   std::map<PartitionIndex, TableVersion> total_loss_versions;

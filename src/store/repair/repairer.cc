@@ -50,7 +50,11 @@ Repairer::Repairer(meta::NodeContext context, LocalStore& store, PlacementView& 
       options_(options) {}
 
 void Repairer::start() {
-  if (store_.get_usage().object_count > 0) tasks_.spawn(adopt_unlisted_partitions());
+  if (store_.get_usage().object_count > 0) {
+    tasks_.spawn(adopt_unlisted_partitions());
+  } else {
+    publisher_.finish_adoption();
+  }
   tasks_.spawn(repair_continuously());
 }
 
@@ -66,11 +70,12 @@ uint64_t Repairer::estimate_remaining_bytes() const {
 Task<> Repairer::adopt_unlisted_partitions() {
   for (PartitionIndex partition = 0; partition < partition_count; ++partition) {
     if (publisher_.get_inventory().contains(partition)) continue;
-    if ((co_await has_objects(store_, partition)).value_or(false)) {
+    if ((co_await has_objects(store_, partition)).value_or(publisher_.has_returned_device())) {
       publisher_.adopt_partition(partition);
     }
     co_await yield_if_due(Priority::repair);
   }
+  publisher_.finish_adoption();
 }
 
 Task<> Repairer::repair_continuously() {

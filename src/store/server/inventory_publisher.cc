@@ -73,14 +73,17 @@ Task<Result<meta::Revision>> InventoryPublisher::start(RefillGuard& refill_guard
 
 Task<Status> InventoryPublisher::load_records(RefillGuard& refill_guard) {
   VARVE_CO_RETURN_IF_ERROR(co_await placement_.refresh());
-  std::vector<std::string> keys{inventory_key_, mark_key_, full_key_, meta::gc_epoch_key,
-                                refill_key};
+  std::vector<std::string> keys{inventory_key_,     mark_key_,  full_key_,
+                                meta::gc_epoch_key, refill_key, last_loss_report_key};
   VARVE_CO_ASSIGN_OR_RETURN(const auto entries,
                             co_await meta::read_current_values(context_.meta, keys));
   VARVE_CO_ASSIGN_OR_RETURN(const auto record, meta::parse_versioned<InventoryRecord>(entries[0]));
   VARVE_CO_ASSIGN_OR_RETURN(const auto mark, meta::parse_versioned<WriteMarkRecord>(entries[1]));
   VARVE_CO_ASSIGN_OR_RETURN(inventory_, parse_inventory(record.value));
-  for (size_t index = 0; index < 3; ++index) revisions_[keys[index]] = entries[index].revision;
+  has_returned_device_ = !options_.has_excluded_device &&
+                         (record.value.has_excluded_device() || record.value.has_returned_device());
+  released_loss_version_ = TableVersion{record.value.released_loss_version()};
+  for (const size_t index : {0, 1, 2, 5}) revisions_[keys[index]] = entries[index].revision;
   const GcEpoch put_mark_epoch{mark.value.put_mark_epoch()};
   store_.check_put_marks({put_mark_epoch, mark.value.put_mark_count()});
   published_token_ = PackListToken{mark.value.pack_list_token()};
@@ -155,6 +158,8 @@ InventoryRecord InventoryPublisher::create_record(const PartitionInventory& inve
   record.set_node_id(get_value(context_.node_id));
   record.set_has_failed_device(has_failed_device_);
   record.set_has_excluded_device(options_.has_excluded_device);
+  record.set_has_returned_device(has_returned_device_);
+  record.set_released_loss_version(get_value(released_loss_version_));
   record.set_has_pending_stripes(had_pending_stripes_);
   serialize_inventory(inventory, record);
   return record;
@@ -191,6 +196,7 @@ void InventoryPublisher::release_partition(PartitionIndex partition) {
       inventory_entry.has_unrecorded_restart(entry)) {
     return;
   }
+  released_loss_version_ = std::max(released_loss_version_, inventory_entry.loss_version);
   inventory_.erase(partition);
   admitted_partitions_.reset(partition);
   has_inventory_changed_ = true;
@@ -227,6 +233,24 @@ void InventoryPublisher::observe_store() {
     has_failed_device_ = has_inventory_changed_ = true;
     request_publication();
   }
+  if (has_returned_device_ && !has_failed_device_ && !has_pending_repair()) {
+    has_returned_device_ = false;
+    has_inventory_changed_ = true;
+    request_publication();
+  }
+}
+
+bool InventoryPublisher::has_pending_repair() {
+  if (!is_adoption_finished_) return true;
+  for (const auto& [partition, inventory_entry] : inventory_) {
+    const PartitionEntry& entry = placement_.get_table()->entries[partition];
+    if (has_unpublished_loss(partition) || inventory_entry.is_damaged(entry) ||
+        inventory_entry.needs_synchronization(entry)) {
+      return true;
+    }
+  }
+  const StripeReport stripes = stripe_repairer_->create_report();
+  return !stripes.incomplete_groups().empty() || !stripes.moving_groups().empty();
 }
 
 void InventoryPublisher::report_losses(const LossReport& report) {
@@ -326,10 +350,12 @@ void InventoryPublisher::handle_foreign_mark(const meta::KeyValue& record) {
 
 void InventoryPublisher::apply_pending_changes(const PartitionTable& table) {
   has_inventory_changed_ |= damaged_partitions_.any() || requested_partitions_.any();
+  // The node has no object of a new partition to copy, unless that partition awaits its adoption.
+  const TableVersion initial_version =
+      has_returned_device_ && !is_adoption_finished_ ? TableVersion{} : table.version;
   for (PartitionIndex partition = 0; partition < partition_count; ++partition) {
-    // The node has no object of a new partition, so it has none to copy.
     if (requested_partitions_[partition]) {
-      inventory_.try_emplace(partition, InventoryEntry{.synchronized_version = table.version});
+      inventory_.try_emplace(partition, InventoryEntry{.synchronized_version = initial_version});
       ++addition_count_;
     }
     if (damaged_partitions_[partition] && inventory_.contains(partition)) {
@@ -371,6 +397,11 @@ meta::Transaction InventoryPublisher::create_transaction(const PartitionTable& t
                     create_record(inventory_).SerializeAsString());
     // Orders this write against the table update that declares this node lost, and dates losses.
     transaction.require_revision(partition_table_key, table.revision);
+  }
+  // The reports of a running node could be frequent enough to abort every update of the table.
+  if (!has_started_ && unconfirmed_damage_.any()) {
+    transaction.put(last_loss_report_key, revisions_[last_loss_report_key],
+                    std::to_string(get_value(context_.node_id)));
   }
   WriteMarkRecord mark;
   mark.set_store_id(get_value(store_.get_store_id()));

@@ -53,6 +53,10 @@ class InventoryPublisher {
   }
   // Holds a partition in which the store has objects that a restart has brought back.
   void adopt_partition(PartitionIndex partition);
+  // Follows the last call of adopt_partition.
+  void finish_adoption() { is_adoption_finished_ = true; }
+  // See InventoryRecord.
+  bool has_returned_device() const { return has_returned_device_; }
   // Stops holding a partition that is empty and has no write in progress.
   void release_partition(PartitionIndex partition);
   void set_synchronized_version(PartitionIndex partition, TableVersion version);
@@ -75,6 +79,8 @@ class InventoryPublisher {
   bool has_unpublished_loss(PartitionIndex partition) const {
     return damaged_partitions_[partition] || unconfirmed_damage_[partition];
   }
+  // Whether the node has yet to find, copy or hand off some of the objects that it started with.
+  bool has_pending_repair();
   void report_restart(PutTimestamp comparison_start);
   void advance_comparison_start();
   void report_unknown_losses(std::string_view cause);
@@ -100,6 +106,7 @@ class InventoryPublisher {
   StripeRepairer* stripe_repairer_ = nullptr;  // Set by start.
   const std::string inventory_key_, mark_key_, full_key_;
   PartitionInventory inventory_;
+  TableVersion released_loss_version_{};  // See InventoryRecord.
   uint64_t addition_count_ = 0;
   uint64_t damaged_copy_count_ = 0;
   std::deque<Hash> damaged_hashes_;
@@ -113,6 +120,8 @@ class InventoryPublisher {
   bool is_full_ = false;
   bool had_pending_stripes_ = false;  // In the last record that was sent.
   bool has_failed_device_ = false;
+  bool has_returned_device_ = false;
+  bool is_adoption_finished_ = false;
   bool has_started_ = false;
   // Another process has published under this node's id, so this one publishes and admits nothing.
   bool is_superseded_ = false;
@@ -131,7 +140,7 @@ class InventoryPublisher {
   PutTimestamp next_comparison_start_{1};
   MonotonicTime next_start_time_;
   std::optional<PutTimestamp> unpublished_restart_;  // Its comparison start.
-  std::map<std::string, meta::Revision> revisions_;  // Of this node's three keys.
+  std::map<std::string, meta::Revision> revisions_;  // Of the keys that this node writes.
   Condition has_request_, was_published_;
   TaskGroup tasks_;
 };
