@@ -15,4 +15,4 @@ applies it while it recovers the log. Each element has the last request number, 
 **Test.** `DisconnectedWritersOfASharedDiskFenceNobodyAfterChangesOfOwner`.
 
 **Cost.** One optional field, and one etcd commit per disconnect of a writer. Above 16 elements the record is written once a second, and the owner folds. A detachment is
-lost if the owner fails before the commit, or if 256 later ones precede a fold; that writer then counts like one that crashed. Speed was not measured.
+lost if the owner fails before the commit; that writer then counts like one that crashed. [More than 256](bug-many-disconnects-leave-writers.md) were lost too at first. Speed was not measured.

@@ -291,5 +291,61 @@ TEST(AttachmentLifetimeTest, DisconnectedWritersOfASharedDiskFenceNobodyAfterCha
   });
 }
 
+// client_count writers disconnect at once, and change_owner takes the disk from node 0. Then the
+// disk gets as many writers as it takes, so that one stale writer fences the oldest.
+Status write_after_disconnects(size_t client_count, bool is_folded,
+                               const std::function<Status(DiskCluster&)>& change_owner) {
+  DiskCluster cluster;
+  VARVE_RETURN_IF_ERROR(create_shared_disk(cluster));
+  VARVE_ASSIGN_OR_RETURN(TestClient oldest, attach_gateway(cluster, 0, "a"));
+  VARVE_RETURN_IF_ERROR(cluster.write_text(oldest, "first", 1));
+  const exports::AttachRequest resumption = make_resumption(oldest);
+  const auto add_writers = [&](size_t node_index, size_t count) -> Result<std::vector<TestClient>> {
+    std::vector<TestClient> clients;
+    while (clients.size() < count) {
+      VARVE_ASSIGN_OR_RETURN(const TestClient client, attach_gateway(cluster, node_index, "a"));
+      VARVE_RETURN_IF_ERROR(cluster.write_text(client, "other", 1));
+      clients.push_back(client);
+    }
+    return clients;
+  };
+  VARVE_ASSIGN_OR_RETURN(const std::vector<TestClient> clients, add_writers(0, client_count));
+  if (is_folded) VARVE_RETURN_IF_ERROR(cluster.fold_disk("a"));
+  cluster.get_node(0).get_runtime().run_in_scope([&] {
+    for (const TestClient& client : clients) client.get_attachment().detach();
+  });
+  VARVE_RETURN_IF_ERROR(change_owner(cluster));
+  VARVE_ASSIGN_OR_RETURN(oldest, cluster.attach(1, resumption));
+  VARVE_RETURN_IF_ERROR(add_writers(1, max_numbered_attachment_count - 1));
+  return cluster.write_text(oldest, "second", 2);
+}
+
+TEST(AttachmentLifetimeTest, MoreDisconnectsThanTheRecordCarriesLeaveNoWriterAfterAMove) {
+  for (const bool is_folded : {false, true}) {
+    EXPECT_OK(write_after_disconnects(1000, is_folded, [](DiskCluster& cluster) {
+      return cluster.run_admin(cluster.get_admin().move_disk("a", NodeId{2}));
+    }));
+  }
+}
+
+TEST(AttachmentLifetimeTest, MoreDisconnectsThanTheRecordCarriesLeaveNoWriterAfterATakeover) {
+  for (const bool is_folded : {false, true}) {
+    EXPECT_OK(write_after_disconnects(1000, is_folded, [](DiskCluster& cluster) {
+      cluster.run_for(500ms);
+      cluster.get_host(0).kill();
+      return Status();
+    }));
+  }
+}
+
+TEST(AttachmentLifetimeTest, DisconnectJustBeforeTheOwnerFailsLeavesNoWriter) {
+  expect_known_failure("is fenced", [] {
+    return write_after_disconnects(1, true, [](DiskCluster& cluster) {
+      cluster.get_host(0).kill();
+      return Status();
+    });
+  });
+}
+
 }  // namespace
 }  // namespace varve::disk

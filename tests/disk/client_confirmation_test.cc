@@ -71,6 +71,17 @@ TEST_P(ClientConfirmationTest, AbandonedWriteDoesNotReplaceThatOfAnOlderConnecti
   }
 }
 
+TEST_P(ClientConfirmationTest, AbandonedWriteIsNotAppliedBetweenTwoResolutionsOfNow) {
+  NbdDiskCluster cluster(false);
+  auto client = cluster.connect(GetParam());
+  ASSERT_OK(cluster.write(*client, "one"));
+  abandon_writes(cluster, std::move(client));
+  ASSERT_OK(cluster.check_contents(0, "a@now", "one"));
+  cluster.set_delayed(GetParam(), false);
+  cluster.run_for(10s);
+  expect_known_failure("differs", [&] { return cluster.check_contents(0, "a@now", "one"); });
+}
+
 TEST_P(ClientConfirmationTest, WriterContinuesWhileOtherConnectionsKeepOpening) {
   for (const bool is_shared : {false, true}) {
     NbdDiskCluster cluster(is_shared);

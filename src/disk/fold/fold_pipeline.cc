@@ -215,7 +215,8 @@ std::vector<FoldPipeline::DiskFold> FoldPipeline::select_disks(const FoldCut& cu
         disk_cut != cut.disks.end() ? disk_cut->second.last_sequence : folded_sequence;
     const history::RetentionPolicy retention = get_retention_policy(disk->record.value, now);
     if (last_sequence > folded_sequence || disk->merge.get_finished() ||
-        (scope == FoldScope::everything ? disk->history->is_maintenance_due(now, retention)
+        (scope == FoldScope::everything ? disk->history->is_maintenance_due(now, retention) ||
+                                              disk->attachments.has_excess_detachments()
                                         : disk->history->has_expired_history(now, retention))) {
       folds.push_back({disk.get(), last_sequence, disk->history->get_head().attachments, {}});
     }

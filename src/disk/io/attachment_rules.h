@@ -14,7 +14,7 @@ namespace varve::disk {
 // does not number its requests, or else fences the oldest.
 inline constexpr size_t max_numbered_attachment_count = 1024;
 
-// Bounds a disk's record. A writer whose detachment is dropped counts as attached after a takeover.
+// Bounds a disk's record. Further detachments become durable only through a new head.
 inline constexpr size_t max_detachment_count = 256;
 
 AttachmentId make_attachment_id(DiskEpoch epoch, uint32_t counter);

@@ -82,7 +82,6 @@ void AttachmentTable::detach(AttachmentId id) {
   if (writer.empty() || !is_rule_enforced("disk.record_detachments")) return;
   detachments_[id] = {writer.mapped(), last_writer_sequence_};
   if (writer_detached_ != nullptr) writer_detached_->notify_all();
-  if (detachments_.size() > max_detachment_count) detachments_.erase(detachments_.begin());
 }
 
 void AttachmentTable::detach_unnumbered_writers() {
@@ -102,8 +101,8 @@ bool AttachmentTable::has_detachments_missing_from(const DiskRecord& record) con
   const auto is_closed = [this](uint64_t id) { return closed_direct_ids_.contains(id); };
   if (std::ranges::any_of(record.fenced_direct_writer_ids(), is_closed)) return true;
   return !std::ranges::includes(
-      record.detachments(), std::views::keys(detachments_), {},
-      [](const Detachment& detachment) { return AttachmentId{detachment.attachment_id()}; });
+      record.detachments(), std::views::keys(detachments_) | std::views::take(max_detachment_count),
+      {}, [](const Detachment& detachment) { return AttachmentId{detachment.attachment_id()}; });
 }
 
 void AttachmentTable::copy_detachments_to(DiskRecord& record) const {
@@ -112,7 +111,7 @@ void AttachmentTable::copy_detachments_to(DiskRecord& record) const {
                            [this](uint64_t id) { return closed_direct_ids_.contains(id); }),
             ids.end());
   record.clear_detachments();
-  for (const auto& [id, writer] : detachments_) {
+  for (const auto& [id, writer] : detachments_ | std::views::take(max_detachment_count)) {
     Detachment& detachment = *record.add_detachments();
     detachment.set_attachment_id(get_value(id));
     detachment.set_last_request_number(writer.last_request_number);

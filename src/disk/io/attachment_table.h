@@ -68,6 +68,9 @@ class AttachmentTable {
   void set_detachment_condition(Condition& condition) { writer_detached_ = &condition; }
   void drop_folded_detachments(const history::DiskHead& head);
   size_t get_detachment_count() const { return detachments_.size(); }
+  // True if the record cannot carry every detachment, so that the disk needs a new head.
+  bool has_excess_detachments() const { return detachments_.size() > max_detachment_count; }
+  // These cover the max_detachment_count oldest attachments.
   bool has_detachments_missing_from(const DiskRecord& record) const;
   void copy_detachments_to(DiskRecord& record) const;
 

@@ -173,6 +173,24 @@ class OwnerOperation {
     return {};
   }
 
+  // The next owner would count a writer as attached if the record omits its detachment. Writes are
+  // blocked, so only the remaining writers can cause another excess during a fold.
+  Task<Status> fold_excess_detachments() {
+    constexpr size_t max_fold_count = max_numbered_attachment_count / max_detachment_count;
+    const MonotonicTime deadline = context_.get_deadline(context_.options.operation_timeout);
+    for (size_t fold_count = 0; disk_.attachments.has_excess_detachments(); ++fold_count) {
+      if (fold_count == max_fold_count) {
+        co_return make_error(StatusCode::kUnavailable,
+                             "cannot store the disconnects of {} writers of '{}': the store is "
+                             "full, or the disk cannot be folded",
+                             disk_.attachments.get_detachment_count(), disk_.record.value.name());
+      }
+      VARVE_CO_RETURN_IF_ERROR(co_await stream_.get_fold_pipeline().wait_for_fold(deadline));
+      VARVE_CO_RETURN_IF_ERROR(co_await check_release_can_commit());
+    }
+    co_return Status();
+  }
+
   Task<Status> release(const OwnerRequest::Release& request) {
     // Only `disk move` has a claim. A drain must not wait for a client.
     if (!claim_.key.empty()) VARVE_CO_RETURN_IF_ERROR(check_no_fenced_direct_connection());
@@ -182,6 +200,7 @@ class OwnerOperation {
     if (!is_handover) {
       VARVE_CO_RETURN_IF_ERROR(co_await quiesce_writes());
       VARVE_CO_RETURN_IF_ERROR(co_await check_release_can_commit());
+      VARVE_CO_RETURN_IF_ERROR(co_await fold_excess_detachments());
     }
     if ((request.condition() == OwnerRequest::Release::NOTHING_ATTACHED &&
          !disk_.attachments.empty()) ||

@@ -213,6 +213,7 @@ Task<> OwnedStream::follow_log_progress() {
 
 bool OwnedStream::is_release_due(const OwnedDisk& disk) const {
   return disk.attachments.empty() && disk.unfolded.empty() &&
+         !disk.attachments.has_excess_detachments() &&
          disk.attachments.get_idle_duration(state_.context.runtime.get_monotonic_time()) >=
              state_.context.options.idle_release_delay;
 }
@@ -229,7 +230,9 @@ Task<> OwnedStream::maintain_records() {
       const bool has_new_detachments =
           disk->attachments.has_detachments_missing_from(disk->record.value);
       const bool is_eager = disk->attachments.get_detachment_count() <= max_eager_detachment_count;
-      if (has_new_detachments && !is_eager && is_periodic)
+      const bool needs_head =
+          disk->attachments.has_excess_detachments() && !disk->fold_failure.is_skipped;
+      if (needs_head || (has_new_detachments && !is_eager && is_periodic))
         fold_pipeline_.request_fold(Priority::fold);
       if (is_periodic
               ? has_new_detachments || has_folded_recovered_entries(*disk) || is_release_due(*disk)
