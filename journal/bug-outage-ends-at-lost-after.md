@@ -15,5 +15,5 @@ members, its lost ones and the replacements of lost nodes that may be unable to 
 
 **Tests.** `UptimeStaysStoppedOnceTheNodesAreLost` in `tests/sim`; `UnreadablePartitionTest` and `UnreadableGroupTest` in `tests/store`.
 
-**Cost.** The status knows partitions, not objects. With three or more nodes absent, it can be `unavailable` although every block is readable, for example if one of three lost nodes has returned and another
-is then lost. Nothing expires until one of them returns or is removed. A removed node never counts.
+**Cost.** The status knows partitions, not objects. With three or more nodes absent, it can be `unavailable` although every block is readable. Nothing expires until one of them returns or is removed.
+See [a lost rack](bug-lost-rack-counts-as-outage.md), [emptied groups](bug-emptied-group-counts-as-unreadable.md) and [ended outages](bug-ended-outage-stops-expiry.md). [A removed node never counts](bug-outage-with-a-removed-node.md).

@@ -44,14 +44,16 @@ std::map<NodeId, meta::NodeRecord> get_store_nodes(const meta::Membership& membe
   return nodes;
 }
 
+std::string get_failure_domain(NodeId id, const meta::NodeRecord& record) {
+  return record.failure_domain().empty() ? meta::get_node_key(id) : record.failure_domain();
+}
+
 std::map<NodeId, TableMember> select_members(const meta::Membership& membership,
                                              InventoryRecords& records) {
   std::map<NodeId, TableMember> members;
   for (const auto& [id, node] : get_store_nodes(membership)) {
     if (records[id].value.has_failed_device()) continue;
-    const std::string& domain = node.failure_domain();
-    members[id] = {domain.empty() ? meta::get_node_key(id) : domain, node.capacity_bytes(),
-                   node.is_draining()};
+    members[id] = {get_failure_domain(id, node), node.capacity_bytes(), node.is_draining()};
   }
   return members;
 }
@@ -214,6 +216,9 @@ Task<Result<StoreStatus>> get_store_status(meta::NodeContext context, Duration t
                             co_await meta::read_current_values(context.meta, std::move(keys)));
   VARVE_CO_ASSIGN_OR_RETURN(const PartitionTable table, PartitionTable::parse(entries.front()));
   VARVE_CO_RETURN_IF_ERROR(co_await add_unresponsive_nodes(context, table, nodes));
+  for (const auto& [id, record] : context.membership.get_nodes()) {
+    if (nodes.contains(id)) nodes[id].failure_domain = get_failure_domain(id, record);
+  }
   VARVE_CO_ASSIGN_OR_RETURN(const size_t removed_node_count,
                             co_await count_removed_nodes(context, table));
   VARVE_CO_ASSIGN_OR_RETURN(StoreStatus status,

@@ -28,8 +28,10 @@ class StatusBuilder {
       node.pending_partition_count += add_inventory_entry(id, partition, inventory_entry) ? 1 : 0;
       if (is_usable) continue;
       is_under_replicated_.set(partition);
-      if (inventory_entry.synchronized_version < table_.entries[partition].loss_version)
+      if (inventory_entry.synchronized_version < table_.entries[partition].loss_version) {
         ++unusable_source_counts_[partition];
+        absent_domains_[partition].insert(table_.members.at(id).failure_domain);
+      }
     }
     node.is_drained = table_.members.at(id).is_draining && node.owned_partition_count == 0 &&
                       inventory.empty() && is_usable &&
@@ -42,13 +44,16 @@ class StatusBuilder {
     return {};
   }
 
-  Status add_lost_node(NodeId id, const InventoryRecord& record) {
+  Status add_lost_node(NodeId id, const StoreNodeStatus& node) {
     lost_ids_.insert(id);
-    VARVE_ASSIGN_OR_RETURN(const PartitionInventory inventory, parse_inventory(record));
+    VARVE_ASSIGN_OR_RETURN(const PartitionInventory inventory,
+                           parse_inventory(node.report.inventory()));
     for (const auto& [partition, inventory_entry] : inventory) {
+      lost_holder_versions_[partition].push_back(inventory_entry.synchronized_version);
+      absent_domains_[partition].insert(node.failure_domain);
       if (++lost_holder_counts_[partition] == copy_count) may_lack_objects_.set(partition);
     }
-    add_released_losses(record, inventory);
+    add_released_losses(node.report.inventory(), inventory);
     return {};
   }
 
@@ -81,14 +86,37 @@ class StatusBuilder {
   }
 
  private:
-  // The owners that replace lost nodes are usable, but empty until the repair. A lost node keeps
-  // its inventory after that repair, so only lost_copy_count tells whether its loss still counts.
+  // The owners that replace lost nodes are usable, but empty until the repair.
   bool may_be_unreadable(PartitionIndex partition) const {
-    const size_t unrepaired_count =
-        std::min<size_t>(lost_holder_counts_[partition], table_.entries[partition].lost_copy_count);
-    return !has_usable_owner_[partition] ||
-           (unrepaired_count > 0 &&
-            unrepaired_count + unusable_source_counts_[partition] >= copy_count);
+    if (!has_usable_owner_[partition]) return true;
+    const size_t unrepaired_count = count_unrepaired_lost_holders(partition);
+    return unrepaired_count > 0 &&
+           unrepaired_count + unusable_source_counts_[partition] >= copy_count &&
+           !is_one_domain_absent(partition);
+  }
+
+  // A lost node keeps its inventory after the repair, so lost_copy_count tells whether it counts.
+  size_t count_unrepaired_lost_holders(PartitionIndex partition) const {
+    const std::vector<TableVersion>& versions = lost_holder_versions_[partition];
+    const size_t lost_copy_count = table_.entries[partition].lost_copy_count;
+    if (lost_copy_count <= versions.size()) return lost_copy_count;
+    // It includes a holder that may have returned, and has not restarted at one since. The holders
+    // that failed without a repair in between have the same synchronized_version.
+    size_t max_count = 0;
+    for (const TableVersion version : versions)
+      max_count = std::max<size_t>(max_count, std::ranges::count(versions, version));
+    return max_count;
+  }
+
+  // Fallback nodes hold a partition too, so one failure domain can have three of its holders. The
+  // owner in another domain has the objects.
+  bool is_one_domain_absent(PartitionIndex partition) const {
+    const std::set<std::string>& domains = absent_domains_[partition];
+    return domains.size() == 1 &&
+           std::ranges::any_of(table_.entries[partition].owners, [&](NodeId id) {
+             return table_.members.contains(id) &&
+                    !domains.contains(table_.members.at(id).failure_domain);
+           });
   }
 
   // A node may have lost the objects of any partition that it has since released.
@@ -181,6 +209,10 @@ class StatusBuilder {
   std::vector<size_t> lost_holder_counts_ = std::vector<size_t>(partition_count);
   // The unusable members that have not copied the partition since its last loss.
   std::vector<size_t> unusable_source_counts_ = std::vector<size_t>(partition_count);
+  // The synchronized_version of each lost holder.
+  std::vector<std::vector<TableVersion>> lost_holder_versions_{partition_count};
+  // The failure domains of the lost holders and the unusable sources.
+  std::vector<std::set<std::string>> absent_domains_{partition_count};
   std::set<NodeId> lost_ids_;
   std::map<PartitionIndex, std::vector<NodeId>> non_owners_;  // Members that hold the partition.
   std::map<PartitionIndex, std::vector<TableVersion>> loss_versions_;  // One for each member.
@@ -204,8 +236,7 @@ Result<StoreStatus> compute_store_status(const PartitionTable& table,
     VARVE_RETURN_IF_ERROR(builder.add_node(id, std::move(nodes[id])));
   }
   for (const auto& [id, node] : nodes) {
-    if (!table.members.contains(id))
-      VARVE_RETURN_IF_ERROR(builder.add_lost_node(id, node.report.inventory()));
+    if (!table.members.contains(id)) VARVE_RETURN_IF_ERROR(builder.add_lost_node(id, node));
   }
   StoreStatus status = std::move(builder).finish(removed_node_count);
   status.last_copy_holders = std::move(last_copy_holders);

@@ -16,6 +16,7 @@ struct StoreNodeStatus {
   uint32_t pending_partition_count = 0;
   // The node is draining, and neither owns nor holds a partition.
   bool is_drained = false;
+  std::string failure_domain;  // The table has it only for the nodes that are not lost.
 };
 
 struct StoreStatus {

@@ -1,6 +1,7 @@
 #include "store/placement/store_status.h"
 
 #include "store/placement/table_update.h"
+#include "support/known_failure.h"
 #include "support/status_matchers.h"
 
 namespace varve::store {
@@ -29,8 +30,19 @@ class UnreadablePartitionTest : public testing::Test {
   }
 
   void declare_lost(NodeId id) {
+    lost_domains_[id] = members_.at(id).failure_domain;
     members_.erase(id);
     update_table();
+  }
+
+  // Loses the three owners of partition 0, and repairs it after the return of the first.
+  void run_outage_with_one_return() {
+    const auto owner_ids = table_.entries[0].owners;
+    for (const NodeId id : owner_ids) declare_lost(id);
+    complete_repair();
+    members_[owner_ids[0]] = {fmt::to_string(get_value(owner_ids[0])), gibibyte};
+    update_table();
+    complete_repair();
   }
 
   size_t count_unreadable_partitions() {
@@ -38,6 +50,7 @@ class UnreadablePartitionTest : public testing::Test {
     for (const auto& [id, inventory] : inventory_) {
       StoreNodeStatus& node = nodes[id];
       node.is_responsive = members_.contains(id) && !down_ids_.contains(id);
+      node.failure_domain = lost_domains_[id];
       serialize_inventory(inventory, *node.report.mutable_inventory());
       if (!node.is_responsive) continue;
       *node.report.mutable_stripes() = stripe_reports_[id];
@@ -47,6 +60,7 @@ class UnreadablePartitionTest : public testing::Test {
   }
 
   std::map<NodeId, TableMember> members_;
+  std::map<NodeId, std::string> lost_domains_;
   std::set<NodeId> down_ids_;
   std::map<NodeId, PartitionInventory> inventory_;
   std::map<NodeId, StripeReport> stripe_reports_;
@@ -80,6 +94,65 @@ TEST_F(UnreadablePartitionTest, RepairedLossesDoNotCount) {
     EXPECT_EQ(count_unreadable_partitions(), 0);
     complete_repair();
   }
+}
+
+TEST_F(UnreadablePartitionTest, OutageThatHasEndedDoesNotCountWithLaterLosses) {
+  run_outage_with_one_return();
+  for (size_t loss_count = 0; loss_count < 3; ++loss_count) {
+    declare_lost(table_.entries[0].owners[0]);
+    complete_repair();
+    EXPECT_EQ(count_unreadable_partitions(), 0) << "loss_count=" << loss_count;
+  }
+}
+
+TEST_F(UnreadablePartitionTest, FallbackHoldersOfOneLostDomainDoNotCount) {
+  for (auto& [id, member] : members_) member.failure_domain = fmt::to_string(get_value(id) % 4);
+  update_table();
+  complete_repair();
+  const NodeId rack_ids[] = {NodeId{4}, NodeId{8}, NodeId{12}};
+  for (const NodeId id : rack_ids)
+    inventory_[id].try_emplace(0, InventoryEntry{.synchronized_version = table_.version});
+  down_ids_ = {std::begin(rack_ids), std::end(rack_ids)};
+  for (const NodeId id : rack_ids) {
+    declare_lost(id);
+    EXPECT_EQ(count_unreadable_partitions(), 0);
+  }
+  EXPECT_EQ(table_.entries[0].lost_copy_count, copy_count);
+  complete_repair();
+  EXPECT_EQ(count_unreadable_partitions(), 0);
+}
+
+TEST_F(UnreadablePartitionTest, SecondOutageCounts) {
+  run_outage_with_one_return();
+  const auto owner_ids = table_.entries[0].owners;
+  down_ids_ = {owner_ids.begin(), owner_ids.end()};
+  const size_t expected_count = count_unreadable_partitions();
+  for (const NodeId id : owner_ids) declare_lost(id);
+  complete_repair();
+  EXPECT_GE(count_unreadable_partitions(), expected_count);
+}
+
+TEST_F(UnreadablePartitionTest, OutageThatHasEndedDoesNotCountWithAnEarlierLoss) {
+  declare_lost(table_.entries[0].owners[0]);
+  complete_repair();
+  run_outage_with_one_return();
+  expect_known_failure("count as unreadable", [&]() -> Status {
+    const size_t count = count_unreadable_partitions();
+    if (count == 0) return {};
+    return make_error(StatusCode::kInternal, "{} repaired partitions count as unreadable", count);
+  });
+}
+
+TEST_F(UnreadablePartitionTest, TwoLostOwnersCountAfterTheThirdIsRemoved) {
+  const auto owner_ids = table_.entries[0].owners;
+  for (const NodeId id : owner_ids) declare_lost(id);
+  complete_repair();
+  ASSERT_GT(count_unreadable_partitions(), 0);
+  inventory_.erase(owner_ids[0]);
+  expect_known_failure("counts as readable", [&]() -> Status {
+    if (count_unreadable_partitions() > 0) return {};
+    return make_error(StatusCode::kInternal, "partition 0 counts as readable");
+  });
 }
 
 // No partition has an owner here that is down or lost, so only stripe groups count.
