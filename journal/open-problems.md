@@ -11,6 +11,7 @@ The [README](../README.md#known-issues) lists each with its test. Search this di
 | A node that is added and removed before a stalled client's attempt to reconnect takes the writer's fence | nothing: [bytes and sockets are those of a plain unplug](bug-new-node-takes-writer-attachment.md) |
 | An idle QEMU in another network namespace escapes its fence after the loss of the gateway with its keeper | [a privileged query in that namespace](bug-other-network-namespace-escapes-fence.md) |
 | `restore-many` that is killed | [a stored list and a prepare phase](bug-restore-many-is-not-atomic.md), which need a new cluster version |
+| [An outage with a removed node](bug-outage-with-a-removed-node.md) is missed, and [an ended one](bug-ended-outage-stops-expiry.md) can still count | recording in the table which nodes each partition has lost since its last complete repair |
 | Three short store rollbacks, or three losses in a stripe group, at the health `ok` | [checking only the recent references, and a count of each group's losses](bug-three-store-rollbacks.md), which need new formats |
 
 The entries of the others argue that no fix exists: reconnecting direct and TCP clients, `accept-loss`, three short log rollbacks, a truncated raw image, and a paused 0.1.0 binary.
