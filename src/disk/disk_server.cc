@@ -11,6 +11,7 @@
 #include "disk/operations/owner_operations.h"
 #include "disk/ownership/owner_relay.h"
 #include "disk/retry.h"
+#include "exports/snapshot_attachment_id.h"
 #include "history/history_queries.h"
 #include "meta/gc_epoch.h"
 #include "runtime/combinators.h"
@@ -19,9 +20,7 @@ namespace varve::disk {
 
 namespace {
 
-// Tells the random id of a read-only attachment from those of live disks, which start with an
-// epoch.
-constexpr uint64_t snapshot_attachment_bit = uint64_t{1} << 63;
+using exports::snapshot_attachment_bit;
 
 exports::ExportInfo make_snapshot_info(const std::string& name, const DiskPoint& point,
                                        const ResolvedVersion& version,

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include "exports/snapshot_attachment_id.h"
 #include "health/successors.h"
 #include "nbd/peer_close.h"
 
@@ -170,8 +171,12 @@ Task<Result<nbd::OpenResult>> GatewayRouter::open_on_server(std::string address,
     co_return make_error(StatusCode::kUnavailable, "a resumption at address={} is pending",
                          address);
   const absl::Cleanup erase_resumption = [&] { pending_resumptions_.erase(resumption); };
-  co_return co_await run_attempt(address, response_timeout,
-                                 get_server(address).open_export(std::move(choice)));
+  nbd::RemoteServer& server = get_server(address);
+  if ((attachment_id & exports::snapshot_attachment_bit) != 0) {
+    co_return co_await server.run_while_responsive(
+        response_timeout, resumption_limiter_.resume_snapshot(server, std::move(choice)));
+  }
+  co_return co_await run_attempt(address, response_timeout, server.open_export(std::move(choice)));
 }
 
 Task<Result<std::optional<nbd::OpenedExport>>> GatewayRouter::follow_redirects(
@@ -349,6 +354,7 @@ Task<> GatewayRouter::watch_routes() {
     if (now >= ping_time) {
       ping_time = now + idle_ping_interval;
       ping_servers_and_update_metrics();
+      resumption_limiter_.remove_unused_limits(now);
     }
     std::set<std::string> stalled_addresses;
     for (AttachmentRoute& route : routes_) {
