@@ -87,6 +87,7 @@ record their time; [docs](../README.md#documentation) describe the present, and 
 
 One entry per bug, fixed or open. Models found, fixed and retested them. [What the fixes cost together](cost-of-the-fixes.md).
 
+- [A dead client's writes are applied between two clones of `@now` (open)](bug-abandoned-write-between-two-clones.md)
 - [An abandoned write replaced an acknowledged one on a shared disk](bug-abandoned-write-on-shared-disk.md)
 - [A killed VM's write surfaced between two reads of its successor](bug-abandoned-write-surfaces-between-reads.md)
 - [An accepted loss reuses sequence numbers, and does not fence every client](bug-accepted-loss-reuses-sequences.md)
@@ -139,8 +140,10 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [`node drain --wait` outlived a cancellation, and could end before a repair](bug-drain-wait.md)
 - [A draining member hid that stripes depended on one failure domain](bug-draining-member-hides-domain-dependence.md)
 - [A drain beside a down node throttled the writes of an empty cluster](bug-draining-node-throttles-writes.md)
+- [Emptied stripe groups made the loss of one rack unavailable](bug-emptied-group-counts-as-unreadable.md)
 - [A third loss was counted as the first, and the health was `ok`](bug-empty-node-completes-repair.md)
 - [A node without files joined an etcd that had started without its data](bug-empty-node-joins-empty-etcd.md)
+- [A repaired loss after an ended outage stopped expiry](bug-ended-outage-stops-expiry.md)
 - [A node did not start after its two devices had failed in turn](bug-equal-pack-numbers.md)
 - [etcd's quota and certificates](bug-etcd-quota-and-certificates.md)
 - [A test waited for an etcd leader that it had removed](bug-etcdctl-waits-for-removed-leader.md)
@@ -154,6 +157,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [Failed starts used up the pack numbers](bug-failed-starts-use-up-pack-numbers.md)
 - [A failed second XFS device made its node exit at every start](bug-failed-xfs-device-stops-node.md)
 - [The health was `degraded` while a disk could not be folded](bug-failing-fold-only-degraded.md)
+- [`fallback_probe` kept a node from leaving out a corrupt device](bug-fallback-probe-keeps-corrupt-device.md)
 - [The fault run passed with stalls of 108 s](bug-fault-run-ignores-stalls.md)
 - [A fenced QEMU hung after `disk reconnect`](bug-fenced-client-hangs-after-reconnect.md)
 - [A fenced writer overwrote a restore through its reader's attachment](bug-fenced-writer-takes-reader-attachment.md)
@@ -169,6 +173,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [A replaced host that booted again evicted its replacement](bug-former-host-evicts-replacement.md)
 - [Small reads of a fragmented write took gigabytes](bug-fragmented-reads-exhaust-memory.md)
 - [One frozen node has the times of its freeze refused for all disks](bug-frozen-node-refuses-times.md)
+- [A full cluster with three repaired losses stopped expiring](bug-full-cluster-counts-as-outage.md)
 - [A restart after the device had filled reported a loss](bug-full-device-loses-pack-list.md)
 - [With full log devices, one large write blocked a takeover](bug-full-log-device-blocks-takeover.md)
 - [One full node blocked all narrowing](bug-full-member-blocks-narrowing.md)
@@ -179,6 +184,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [A full transaction was not guarded](bug-full-transaction-is-unguarded.md)
 - [Going back to an older gateway hung its clients](bug-gateway-downgrade-hangs.md)
 - [A gateway on its host's name listened on every interface, and its upgrade hung its clients](bug-gateway-listens-on-wildcard.md)
+- [A pipe as the log ends or stalls the gateway (open for the stall)](bug-gateway-log-pipe.md)
 - [Frequent gateway restarts starve a slow request (open)](bug-gateway-restarts-starve-request.md)
 - [A plaintext gateway served the disks of another cluster](bug-gateway-serves-other-cluster.md)
 - [A gateway took the clients of another that had the same path in another mount namespace](bug-gateways-share-keeper.md)
@@ -191,10 +197,15 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [A long log or export failed after a collection or a crash](bug-history-read-loses-its-state.md)
 - [The first write of an idle stream waits without etcd and one log node (open)](bug-idle-stream-write-waits.md)
 - [The advice for a backing file of unstated format failed for QED and qcow](bug-import-advice-for-qed-overlays.md)
+- [An import missed mapped writes on FUSE and on some overlays](bug-import-misses-mapped-writes-on-overlays.md)
 - [A file that was written through a shared mapping was imported torn](bug-import-misses-mapped-writes.md)
+- [The first segment of a DMG was imported alone](bug-import-of-a-dmg-segment.md)
 - [A fixed VHD was imported as the VHD that its disk starts with](bug-import-of-a-nested-vhd.md)
+- [A truncated backing file behind a URL was imported](bug-import-of-a-truncated-file-on-a-server.md)
 - [A block device that was being written was imported torn](bug-import-of-a-written-device.md)
+- [An ESXi snapshot that ended before a grain table was imported](bug-import-of-an-extent-without-grain-tables.md)
 - [A backing file with an unusual name escaped an import's validation](bug-import-skips-validation-of-references.md)
+- [An import through a symbolic link took another image's data file](bug-import-takes-data-file-beside-a-link.md)
 - [An import took a qcow2's data file from the working directory](bug-import-takes-other-data-file.md)
 - [Two raw files that an import cannot recognize](bug-import-undecidable-raw-files.md)
 - [`image import` published wrong bytes for eight kinds of input](bug-import-wrong-bytes.md)
@@ -220,8 +231,11 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [A restore needed no `--force` after a server had closed a running writer's connection](bug-lost-connection-detaches-writer.md)
 - [One lost TCP flow stalled a gateway or a relay](bug-lost-flow.md)
 - [`accept-loss` did not list a disk whose handed-over entries were lost](bug-lost-handover-is-not-listed.md)
+- [The loss of one rack stopped expiry](bug-lost-rack-counts-as-outage.md)
 - [A lost block of an unfolded write blocked folds and collection](bug-lost-reference-blocks-folds.md)
 - [One process's connections to one disk stalled a gateway's other clients](bug-many-connections-stall-gateway.md)
+- [More than 256 disconnects from a shared disk later fenced its running VM](bug-many-disconnects-leave-writers.md)
+- [Thousands of simultaneous resumptions made no progress](bug-mass-resumption-never-ends.md)
 - [A reconnecting source fenced the destination of its migration](bug-migration-destination-is-fenced.md)
 - [Two wrong clocks set the cluster's time](bug-minority-sets-cluster-time.md)
 - [A missing or truncated pack went unreported](bug-missing-pack-unreported.md)
@@ -233,6 +247,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [Narrowing counted a lost fragment as freed space](bug-narrowing-counts-lost-fragment.md)
 - [The compaction of stripes used up the reserves](bug-narrowing-takes-reserves.md)
 - [A drain never ended with stripes and `gc_interval = "0"`](bug-narrowing-waits-for-manual-collection.md)
+- [A new network namespace of the gateway ends the need for `--force`](bug-new-gateway-namespace-needs-no-force.md)
 - [A node that was added before a VM's next request took the writer's attachment](bug-new-node-takes-writer-attachment.md)
 - [A newer reading node failed its process after a reconnection](bug-newer-reader-fails-writer.md)
 - [A node without file descriptors blocked its clients' writes](bug-node-without-descriptors.md)
@@ -247,6 +262,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [An idle QEMU in another network namespace escapes its fence (open after a crash)](bug-other-network-namespace-escapes-fence.md)
 - [History expired during an outage](bug-outage-counts-as-uptime.md)
 - [An outage counted as uptime once its nodes were lost](bug-outage-ends-at-lost-after.md)
+- [An outage ends when one of its three nodes is removed](bug-outage-with-a-removed-node.md)
 - [Nodes were unreachable on hosts with Debian's `127.0.1.1` line](bug-own-name-is-loopback.md)
 - [A node counted its own pause as slowness of the store nodes](bug-own-pause-delays-fallback-puts.md)
 - [A node that was cut off aborted while it checked an owner](bug-owner-check-reads-failed-probe.md)
@@ -260,6 +276,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [A paused node finished a change after its command had failed](bug-paused-coordinator.md)
 - [A restarted gateway confirmed a closed client](bug-probe-after-gateway-restart.md)
 - [Progress reports hid a server whose reads hung](bug-progress-reports-hide-hung-reads.md)
+- [A client can bind a name in the gateway's network namespace](bug-proxy-socket-can-be-bound.md)
 - [`purge --damaged` destroyed an intact disk that reused a name](bug-purge-damaged-reused-name.md)
 - [A client of `NAME:ID` escaped its fence by `disk reconnect`](bug-qualified-name-escapes-fence.md)
 - [A retention that was raised and shortened between two folds was forgotten](bug-raised-retention-is-forgotten.md)
@@ -272,10 +289,13 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [Recovered entries did not count against the bound on unfolded data](bug-recovered-entries-outside-bound.md)
 - [A process could not open a new disk with a deleted disk's name](bug-recreated-disk-gets-old-attachment.md)
 - [A third empty directory was accepted after an interrupted start](bug-refill-guard-misses-interrupted-start.md)
+- [A refusal of the retry timeout can last until QEMU exits (open)](bug-refusal-outlasts-retry-timeout.md)
 - [A full cluster closed a gateway's TCP client instead of refusing its writes](bug-refusals-use-up-client-probes.md)
 - [The refused start of a third empty node changed the cluster](bug-refused-empty-node-registers.md)
 - [A relayed client that closed with requests outstanding left its disk needing `--force`](bug-relayed-close-needs-force.md)
 - [A revoked client's relayed requests went on being applied](bug-relayed-requests-outlast-revocation.md)
+- [`node remove` accepted a node seconds after its left-out device had returned](bug-removal-after-device-returns.md)
+- [One removal and two empty nodes left the health `ok`](bug-removal-and-two-empty-nodes-hide-loss.md)
 - [`node remove` accepted the running node with the last copy of every block](bug-removal-below-three-members.md)
 - [A loss that was long repaired made two dead nodes need `--force`](bug-removal-counts-repaired-loss.md)
 - [`node remove` deleted last copies while two nodes were refilled](bug-removal-during-refill.md)
@@ -296,12 +316,14 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [The former process of a replaced node kept serving, and counted its own store as a copy](bug-replaced-process-keeps-serving.md)
 - [The old process of a replaced node overwrote its successor's store record](bug-replaced-process-overwrites-mark.md)
 - [The documented replacement of a credential failed running VMs](bug-replacement-credential-lacks-grants.md)
+- [Replacing a credential silently skipped a deleted image](bug-replacement-credential-skips-deleted-images.md)
 - [A replacement node is bound to the disk of an earlier reconnection](bug-replacement-node-is-bound-to-old-disk.md)
 - [A gateway stored 192 MiB for each client that read no replies](bug-replay-buffers-of-stalled-clients.md)
 - [A replay failed with `not_found` during a partition](bug-replay-fails-during-partition.md)
 - [A cleanly unplugged disk could not be plugged in again until its QEMU exited](bug-replugged-disk-stays-refused.md)
 - [A resize during a start on wrong clocks got the times of other disks refused](bug-resize-on-wrong-clocks-refuses-other-disks.md)
 - [An immediate restart failed with "Address already in use"](bug-restart-finds-its-address-in-use.md)
+- [A gateway's restart forgets the retry timeout](bug-restart-forgets-retry-timeout.md)
 - [A restart during an unverified start refuses times although all clocks are right](bug-restart-in-unverified-start-refuses-times.md)
 - [A node that restarted on a failed log device never became lost](bug-restart-loop-prevents-loss.md)
 - [A returned source fences its migration's destination after a gateway's restart (open for a queued write)](bug-restart-prevents-taking-attachment.md)
@@ -332,6 +354,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [A revocation left an open past state pinned](bug-revoked-past-state-stays-pinned.md)
 - [The health stayed `ok` when a node restarted without the role `log`](bug-role-removed-unnoticed.md)
 - [A running fold expired history after the retention had been raised](bug-running-fold-ignores-raised-retention.md)
+- [A scrub before the removal of three lost nodes left the health `ok`](bug-scrub-before-removal-hides-loss.md)
 - [A scrub blamed intact parity fragments](bug-scrub-blames-intact-parity.md)
 - [A scrub passed although a pack's file was deleted](bug-scrub-misses-deleted-pack.md)
 - [A scrub passed after it had found a stripe undecodable](bug-scrub-passes-after-lost-stripe.md)
@@ -358,6 +381,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [Stalled readers delayed another client's small reads](bug-stalled-readers-delay-small-reads.md)
 - [A stalled state directory stopped every VM of a gateway](bug-stalled-state-directory-stops-gateway.md)
 - [A node dropped the role `store` while it held fragments](bug-store-role-dropped-with-fragments.md)
+- [A write that is stored across a gateway's restart is acknowledged and lost](bug-stored-write-is-skipped.md)
 - [Stripes depended on a domain that had all nodes but one](bug-stripes-depend-on-one-failure-domain.md)
 - [With failure domains, collection dropped undecodable stripes that had live blocks](bug-stripes-dropped-with-failure-domains.md)
 - [A takeover waits for one member after two others have restarted (open)](bug-takeover-waits-after-restarts.md)
@@ -366,6 +390,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [Three short rollbacks shorten the log unnoticed (open)](bug-three-short-log-rollbacks.md)
 - [The health is `ok` after all three holders of an object have lost it](bug-three-store-rollbacks.md)
 - [`disk timeline` failed for an ambiguous time that nobody had given](bug-timeline-fails-near-ambiguous-time.md)
+- [The timeline listed sectors of prose as a burst](bug-timeline-lists-text-sectors.md)
 - [`disk timeline` missed a burst beside compressible writes](bug-timeline-misses-mixed-burst.md)
 - [`disk timeline` missed short bursts in long ranges](bug-timeline-misses-short-bursts.md)
 - [The timeline omitted a burst of unaligned writes](bug-timeline-misses-unaligned-burst.md)
@@ -374,6 +399,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [Over TLS, replies before a disconnect were lost](bug-tls-disconnect-drops-replies.md)
 - [Exports and imports never completed on a slow link](bug-transfer-on-slow-link.md)
 - [Without etcd, a QEMU with two nodes hung after a reconnection](bug-two-connections-need-etcd.md)
+- [A gateway unpins the readers of another with the same address](bug-two-gateways-share-state.md)
 - [A request to the metrics port took memory without bound](bug-unbounded-metrics-request.md)
 - [A history of the scheduled fault run ended `undecided`](bug-undecided-history.md)
 - [Collection dropped the last fragments of a lost stripe](bug-undecodable-stripe-dropped.md)
@@ -394,6 +420,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [After an upgrade, a reconnection failed a writer that had an older node](bug-upgrade-forgets-which-node-wrote.md)
 - [The fault run could not upgrade from 0.2.0](bug-upgrade-run-assumes-version-1.md)
 - [`disk info` printed the URI of another disk](bug-uri-of-deleted-disk.md)
+- [A handshake that waits for the cluster escapes its fence](bug-waiting-handshake-escapes-fence.md)
 - [`LocatorThatIsPutDuringItsCheckIsKept` had been weakened](bug-weakened-test-of-locator-check.md)
 - [`GcRestartTest` had been weakened](bug-weakened-test-of-restarts.md)
 - [A withdrawn pin returned](bug-withdrawn-pin-returns.md)

@@ -8,17 +8,18 @@ The [README](../README.md#known-issues) lists each with its test. Search this di
 
 | bug | what is left to try |
 |---|---|
-| A node that is added and removed before a stalled client's attempt to reconnect takes the writer's fence | nothing: [bytes and sockets are those of a plain unplug](bug-new-node-takes-writer-attachment.md) |
 | An idle QEMU in another network namespace escapes its fence after the loss of the gateway with its keeper | [a privileged query in that namespace](bug-other-network-namespace-escapes-fence.md) |
+| A dead TCP client's unacknowledged writes land between two clones of `@now` | [a probe after each resolution](bug-abandoned-write-between-two-clones.md), which would delay live writers |
+| An import misses the truncation of a raw backing file on a server | refusing every URL, which would also refuse the exact import of an overlay on an export |
 | `restore-many` that is killed | [a stored list and a prepare phase](bug-restore-many-is-not-atomic.md), which need a new cluster version |
 | [An outage with a removed node](bug-outage-with-a-removed-node.md) is missed, and [an ended one](bug-ended-outage-stops-expiry.md) can still count | recording in the table which nodes each partition has lost since its last complete repair |
 | Three short store rollbacks, or three losses in a stripe group, at the health `ok` | [checking only the recent references, and a count of each group's losses](bug-three-store-rollbacks.md), which need new formats |
 
-The entries of the others argue that no fix exists: reconnecting direct and TCP clients, `accept-loss`, three short log rollbacks, a truncated raw image, and a paused 0.1.0 binary.
+The entries of the others argue that no fix exists: reconnecting direct and TCP clients, [a node that a stalled QEMU adds and removes](bug-new-node-takes-writer-attachment.md), `accept-loss`, three short log rollbacks, a truncated raw image, and a paused 0.1.0 binary.
 
 Stalls and refusals with a fix left to try: etcd's quota, a move's commit during an outage of etcd (a handover in two phases, with a new cluster version),
 a gateway's frequent restarts, [collection under frequent faults](bug-collection-needs-every-member.md) (without two members, a member of 2+2, or a group's leader), a command that releases the pin of a gateway that never returns,
-[cycles during a slow fold](bug-cycle-fails-slow-fold.md), [the log's failed device](bug-first-device-stops-store.md).
+[cycles during a slow fold](bug-cycle-fails-slow-fold.md), [readers of many disks that resume at once](bug-mass-resumption-never-ends.md), [a full log pipe](bug-gateway-log-pipe.md), [a disconnect just before a takeover](bug-many-disconnects-leave-writers.md), [the log's failed device](bug-first-device-stops-store.md).
 
 ## Seen, but without a test
 
@@ -32,12 +33,14 @@ a gateway's frequent restarts, [collection under frequent faults](bug-collection
 - After an upgrade from af1c1a6, two shared disks needed `--force`. In another run, quiet disks stalled for 28 to 42 s on a saturated link to nodes of af1c1a6. Neither was examined.
 - A node stayed down once after its restart during a replacement of etcd's authority. Its log was not kept.
 - After two removals, an added directory and a change of domains, the removal of the only dead node was twice refused for over a minute. It was not traced, and passed twice after the later fixes of that guard.
-- During an upgrade from 6a6ba3d whose nodes had lost data three times, the health alternated between `ok` and `degraded`, since the older controller starts no check.
+- During an upgrade from 6a6ba3d whose nodes had lost data three times, the health alternated between `ok` and `degraded` for up to 100 s, since the older controller starts no check. Three removals and repeated losses of two nodes suffice.
 - A gateway in its own PID namespace leaks pins at its restarts. 250 connections of one process that returned at once took 81 to 105 s of its CPU time.
 - The scheduled run has no stall limit. On 4f6be2f, at a load average of about 100, its disks stalled for up to 99 s, against 46 s on b03ec22. That was not examined.
 - With stripes, one run with two losses and damage on a third node had not finished its drain or repair after 80 s. With a scrub between its steps it passed.
 - Under continuous faults on a loaded machine, `cluster scrub` three times exceeded a script's 150 s. One scrub during a sweep restored 562 copies, presumably garbage.
-- `test_layouts_deduplicate_against_each_other` failed once at a load average of 120 with 3.24 stored bytes per byte, not 3.11. That equals a fourth copy of one 4 MiB put, as a slow node causes. Its limit is unchanged.
+- With a node paused for 0.5 s about once a second, `test_same_upgrade_on_64_disks_stores_little_more_than_on_one` and the scrub test of `test_cluster_commands.py` fail. Neither failed without such pauses.
+- A gateway that is killed before its first keeper has started loses its connections.
+- On 14 nodes at a load average of 200, the health was still `degraded` 120 s after a wiped domain had returned, and `ok` once the load had ended.
 
 ## Suspected from reading
 
@@ -53,6 +56,10 @@ a gateway's frequent restarts, [collection under frequent faults](bug-collection
 - A device that keeps reporting damage after three losses starts a check of references with each report.
 - A revert of `restore-many` leaves a reader fenced, unreported, if its gateway was disconnected during the restore.
 - An import of a file on tmpfs misses mapped writes that are all undone before it ends. Elsewhere it can miss a writer whose last page faults fall in one clock tick around its sync.
+- `store/last_loss_report` orders only the losses that a start reports. A running node's report can still fall into an update of the table.
+- A TCP gateway that restarts in a new network namespace leaves the pins of its former readers.
+- Nodes of 0.1.0 read grants from any etcd member, so a lagging one could fail a returning reader for good.
+- A lost table of heads that no disk uses keeps the health `degraded` until its stream folds again or ends.
 - A corrupt `probe` on a device that is too full for `fallback_probe` still stops the start.
 - The import of a block device misses writes by other hosts, beneath the device, and on devices without statistics.
 - A revocation's notice is lost if the revoking node fails together with etcd, or cannot reach the server.
