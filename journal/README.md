@@ -207,6 +207,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [A backing file with an unusual name escaped an import's validation](bug-import-skips-validation-of-references.md)
 - [An import through a symbolic link took another image's data file](bug-import-takes-data-file-beside-a-link.md)
 - [An import took a qcow2's data file from the working directory](bug-import-takes-other-data-file.md)
+- [An import through a symbolic link resolves references beside the link (open)](bug-import-through-links.md)
 - [Two raw files that an import cannot recognize](bug-import-undecidable-raw-files.md)
 - [`image import` published wrong bytes for eight kinds of input](bug-import-wrong-bytes.md)
 - [An import published the text of a zip's symbolic link](bug-import-zip-symbolic-link.md)
@@ -274,6 +275,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [A node counts a partition from the store nodes as their slowness](bug-partition-delays-fallback-puts.md)
 - [Idle connections to past states took a node's memory without bound](bug-past-state-overlay-memory.md)
 - [A paused node finished a change after its command had failed](bug-paused-coordinator.md)
+- [The retry timeout expires while a gateway is paused (open)](bug-paused-gateway-ends-retry-timeout.md)
 - [A restarted gateway confirmed a closed client](bug-probe-after-gateway-restart.md)
 - [Progress reports hid a server whose reads hung](bug-progress-reports-hide-hung-reads.md)
 - [A client can bind a name in the gateway's network namespace](bug-proxy-socket-can-be-bound.md)
@@ -295,6 +297,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [A relayed client that closed with requests outstanding left its disk needing `--force`](bug-relayed-close-needs-force.md)
 - [A revoked client's relayed requests went on being applied](bug-relayed-requests-outlast-revocation.md)
 - [`node remove` accepted a node seconds after its left-out device had returned](bug-removal-after-device-returns.md)
+- [`node remove` accepted a node whose device had just been listed again](bug-removal-after-relisted-device.md)
 - [One removal and two empty nodes left the health `ok`](bug-removal-and-two-empty-nodes-hide-loss.md)
 - [`node remove` accepted the running node with the last copy of every block](bug-removal-below-three-members.md)
 - [A loss that was long repaired made two dead nodes need `--force`](bug-removal-counts-repaired-loss.md)
@@ -336,6 +339,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [A restored grant did not help a VM that once had two nodes](bug-restored-grant-stays-refused.md)
 - [Restores and checkpoints took the reserve that expiry needs](bug-restores-take-expiry-reserve.md)
 - [Restores could take the reserve of folds before the last writes were folded (partly open)](bug-restores-take-fold-reserve.md)
+- [A handshake that resumed a retained attachment escaped its fence](bug-resumed-handshake-escapes-fence.md)
 - [A cleanly closed disk needed `--force` after a reader had resumed its attachment](bug-resumption-erases-detachment.md)
 - [Without etcd, a gateway asked every other node before the owner](bug-resumption-searched-without-etcd.md)
 - [Fragments that a lost node brought back were not collected](bug-returned-fragments-stay.md)
@@ -387,6 +391,7 @@ One entry per bug, fixed or open. Models found, fixed and retested them. [What t
 - [A takeover waits for one member after two others have restarted (open)](bug-takeover-waits-after-restarts.md)
 - [Beside a lost node, a takeover or read waits for paused nodes (open)](bug-takeover-waits-for-paused-node.md)
 - [A gateway closed its TCP client at the fifth takeover of one write (partly open)](bug-takeovers-use-up-client-probes.md)
+- [Most readers did not resume after a gateway's restart without etcd](bug-thread-without-stream-awaits-etcd.md)
 - [Three short rollbacks shorten the log unnoticed (open)](bug-three-short-log-rollbacks.md)
 - [The health is `ok` after all three holders of an object have lost it](bug-three-store-rollbacks.md)
 - [`disk timeline` failed for an ambiguous time that nobody had given](bug-timeline-fails-near-ambiguous-time.md)

@@ -11,3 +11,5 @@
 **Test.** `GroupThatExceedsTheDomainLimitCountsUntilNarrowingHasEmptiedIt` in `tests/store`.
 
 **Cost.** None.
+
+**Still open.** A model found that a restarted member reports an emptied group as incomplete until all others respond, so it counts again. `EmptiedGroupDoesNotCountAfterAMemberRestarts` is expected to fail.

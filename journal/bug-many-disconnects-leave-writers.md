@@ -21,3 +21,5 @@ An owner of an older release still forgets detachments, and the writers that it 
 **Still open.** A detachment is lost if its owner fails before it is durable: one etcd commit for up to 16, otherwise up to a second or a fold, and longer while etcd is away or the store is full.
 Each such writer counts like one that crashed. `DisconnectJustBeforeTheOwnerFailsLeavesNoWriter` shows it. Left to try: the owner confirms a durable detachment, and the gateway
 repeats it on the next owner until then. That needs a new message, since `NBD_CMD_DISC` has no reply.
+
+**Open, caused by the fix.** A model found that after more than 256 disconnects, a disk cannot be moved while its owner cannot fold. The writer continues, and the former bug fenced it, so the fix stays. `MoveAfterManyDisconnectsDoesNotWaitForAStalledFold` is expected to fail.

@@ -1,21 +1,21 @@
 # What the bug fixes cost together
 
 `bench/production DIRECTORY --scenarios writes reads cold-reads --rates 20000 --warmup-seconds 6 --seconds 10 --rounds 1`, with TLS and three copies,
-on an otherwise idle 32-core AMD EPYC VM. The two commits alternated, three runs each. c986df0 has most of the fixes, including the [confirmation of reads](bug-stale-read-after-stopped-clock.md).
+on an otherwise idle 32-core AMD EPYC VM. The two commits alternated, three runs each. The fixes after c72635a do not touch the path of a read or write.
 
-| scenario | figure | 6a6ba3d | c986df0 |
+| scenario | figure | 6a6ba3d | c72635a |
 |---|---|---|---|
-| writes | writes per server CPU second | 10,377, 9,980, 10,400 | 10,198, 9,582, 9,164 |
-| | p99, ms | 8.0, 7.6, 7.6 | 7.2, 7.6, 8.1 |
-| 30% reads | server µs per request | 173, 170, 169 | 253, 269, 270 |
-| | read p50, ms | 0.64, 0.64, 0.65 | 0.88, 0.98, 0.95 |
-| | read p99, ms | 3.2, 3.0, 3.0 | 9.3, 17, 8.8 |
-| | write p99, ms | 7.3, 6.6, 6.5 | 13, 48, 23 |
-| cold reads at depth 1 | reads per server CPU second | 4,995, 5,070, 5,178 | 2,884, 2,978, 3,097 |
-| | p50, ms | 0.62, 0.62, 0.63 | 0.80, 0.80, 0.75 |
+| writes | writes per server CPU second | 9,446, 10,939, 8,906 | 9,125, 8,836, 9,296 |
+| | p99, ms | 10.0, 7.5, 7.9 | 7.2, 7.8, 8.0 |
+| 30% reads | server µs per request | 171, 169, 184 | 239, 248, 265 |
+| | read p50, ms | 0.67, 0.62, 0.83 | 0.81, 0.91, 1.14 |
+| | read p99, ms | 10, 3.2, 12 | 4.3, 22, 64 |
+| | write p99, ms | 30, 7.1, 44 | 8.7, 127, 262 |
+| cold reads at depth 1 | reads per server CPU second | 4,843, 5,232, 4,551 | 3,197, 3,120, 2,784 |
+| | p50, ms | 0.65, 0.63, 0.70 | 0.67, 0.75, 0.78 |
 
-By the medians, a write takes 8% more CPU time, and a cold read 70% more, with a latency that is 0.18 ms higher. An earlier run of writes alone, at 7ec450d, gave 7%.
-Nothing was tuned, and the cost was not attributed to single fixes. Stripes were not measured, and the figures in `docs/performance.md` precede the fixes.
+By the medians, a write takes 4% more CPU time, which is within the range of 6a6ba3d. A cold read takes 55% more, presumably for [its confirmation](bug-stale-read-after-stopped-clock.md), and 0.1 ms longer.
+The same comparison with c986df0 gave 8% and 70%. Nothing was tuned, and the cost was not attributed to single fixes. Stripes were not measured, and the figures in `docs/performance.md` precede the fixes.
 
-**The higher p99 beside reads is not explained.** etcd also took three times the CPU time there, and the host stole more time from those runs. In one repetition on a loaded machine,
-no disk changed its owner, and a collection cycle began near the measurement.
+**The higher p99 beside reads is not explained.** It showed with c986df0 too, at three times that of 6a6ba3d. etcd takes two to three times the CPU time there, and the host stole time from the last run of each commit.
+In one repetition on a loaded machine, no disk changed its owner, and a collection cycle began near the measurement.

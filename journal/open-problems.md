@@ -9,6 +9,8 @@ The [README](../README.md#known-issues) lists each with its test. Search this di
 | bug | what is left to try |
 |---|---|
 | An idle QEMU in another network namespace escapes its fence after the loss of the gateway with its keeper | [a privileged query in that namespace](bug-other-network-namespace-escapes-fence.md) |
+| A QEMU escapes its fence while a gateway is paused after a crash | [restarting the timeout after a stall](bug-paused-gateway-ends-retry-timeout.md) |
+| An import through a link takes the backing file beside the link | [a refusal if the target has another](bug-import-through-links.md) |
 | A dead TCP client's unacknowledged writes land between two clones of `@now` | [a probe after each resolution](bug-abandoned-write-between-two-clones.md), which would delay live writers |
 | An import misses the truncation of a raw backing file on a server | refusing every URL, which would also refuse the exact import of an overlay on an export |
 | `restore-many` that is killed | [a stored list and a prepare phase](bug-restore-many-is-not-atomic.md), which need a new cluster version |
@@ -29,7 +31,7 @@ a gateway's frequent restarts, [collection under frequent faults](bug-collection
   The upgrade run of seed 453631869 passed both runs after its fix, once with 12.2 s of 15.
 - One run of a model's load script printed nothing for 8 minutes around its final reads. Its logs were not kept, and the same seed then passed. A similar hang was later traced to that script's own worker pool.
 - With three of five nodes full and the others down, `ENOSPC` came at once instead of after a minute, as on 6a6ba3d.
-- In the [benchmark](cost-of-the-fixes.md), the p99 of a load with 30% reads is three times that of 6a6ba3d.
+- In the [benchmark](cost-of-the-fixes.md), the p99 of a load with 30% reads is two to four times that of 6a6ba3d, and varies widely.
 - After an upgrade from af1c1a6, two shared disks needed `--force`. In another run, quiet disks stalled for 28 to 42 s on a saturated link to nodes of af1c1a6. Neither was examined.
 - A node stayed down once after its restart during a replacement of etcd's authority. Its log was not kept.
 - After two removals, an added directory and a change of domains, the removal of the only dead node was twice refused for over a minute. It was not traced, and passed twice after the later fixes of that guard.

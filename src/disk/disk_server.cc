@@ -147,11 +147,19 @@ Task<Result<exports::AttachResult>> DiskServer::attach_snapshot(NamedVersion ver
 
 Task<Result<exports::AttachResult>> DiskServer::resume_snapshot(exports::AttachRequest request) {
   const Duration timeout = context_.options.operation_timeout;
-  VARVE_CO_ASSIGN_OR_RETURN(auto holder, co_await streams_.wait_for_stream(timeout));
+  const auto lacks_etcd = [&] {
+    return context_.options.lacks_etcd && context_.options.lacks_etcd();
+  };
+  // A thread without a stream has no pin to reclaim, and cannot create a stream without etcd.
+  std::shared_ptr<OwnedStream> holder;
+  if (!lacks_etcd() || streams_.find_stream() != nullptr) {
+    VARVE_CO_ASSIGN_OR_RETURN(holder, co_await streams_.wait_for_stream(timeout));
+  }
   const DiskId disk_id = request.resumed_disk_id;
-  Result<std::unique_ptr<HeadPins::Pin>> pin;
-  if (context_.options.lacks_etcd && context_.options.lacks_etcd()) {
-    pin = pins_.reclaim_pin(disk_id, request.resumed_attachment_id, holder->get_id());
+  Result<std::unique_ptr<HeadPins::Pin>> pin = nullptr;
+  if (holder == nullptr || lacks_etcd()) {
+    if (holder != nullptr)
+      pin = pins_.reclaim_pin(disk_id, request.resumed_attachment_id, holder->get_id());
     if (*pin == nullptr) {
       // Only the thread that last served the attachment has its pin. A gateway bounds its
       // redirects.

@@ -64,6 +64,7 @@ void AttachmentFile::mark_written() {
 }
 
 void AttachmentFile::reserve_for_return() {
+  is_reserved_ = true;
   detachment_time.reset();
   record_.set_is_detached(false);  // The resumption can take effect without a session.
   record_.set_awaits_writer(true);
@@ -72,6 +73,7 @@ void AttachmentFile::reserve_for_return() {
 }
 
 void AttachmentFile::start_session(const ClientSocket& socket) {
+  is_reserved_ = false;
   // A restart must not wait for a write per connection.
   if (!record_.is_retained() && record_.has_client_socket() &&
       record_.client_socket().cookie() == socket.cookie())
@@ -88,6 +90,7 @@ void AttachmentFile::save_client_socket(const ClientSocket& socket) {
 }
 
 void AttachmentFile::mark_retained(bool is_lost) {
+  is_reserved_ = false;
   if (is_lost) *record_.add_lost_sockets() = record_.client_socket();
   if (!is_lost && record_.has_written() && !record_.awaits_writer())
     record_.set_has_writer_closed(true);

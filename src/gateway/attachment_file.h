@@ -55,9 +55,11 @@ class AttachmentFile {
   void set_retry_deadline(MonotonicTime deadline);
   void clear_retry_deadline() { set_retry_deadline(MonotonicTime::min()); }
   MonotonicTime get_retry_deadline() const { return retry_deadline_; }
-  // A handshake that may be a return holds this token of its fence while it has no file.
+  // A handshake that may be a return holds this token of its fence.
   std::shared_ptr<const void> get_handshake_token() const { return handshake_token_; }
   bool has_pending_handshake() const { return handshake_token_.use_count() > 1; }
+  // No session has begun or ended since reserve_for_return. It is not stored.
+  bool is_reserved() const { return is_reserved_; }
   void mark_closed();
   void remove();
 
@@ -73,6 +75,7 @@ class AttachmentFile {
   const std::shared_ptr<FileJobQueue> jobs_;
   const std::shared_ptr<const void> handshake_token_ = std::make_shared<bool>();
   MonotonicTime retry_deadline_ = MonotonicTime::min();
+  bool is_reserved_ = false;
   bool is_removed_ = false;
   GatewayAttachment* holder_ = nullptr;
 };

@@ -123,7 +123,7 @@ bool is_unwritten_return(const std::shared_ptr<AttachmentFile>* file) {
 }
 
 bool has_pending_handshake(const std::shared_ptr<AttachmentFile>* file) {
-  return (*file)->has_pending_handshake();
+  return (*file)->has_pending_handshake() || ((*file)->is_reserved() && !is_suspended(*file));
 }
 
 bool has_missing_connection(const std::shared_ptr<AttachmentFile>* file) {
@@ -322,7 +322,7 @@ Task<std::optional<AttachmentRegistry::Reconnection>> AttachmentRegistry::find_r
     }
     const AttachmentFile& writer = find_writer(*oldest);
     Reconnection reconnection{try_acquire_file(writer), writer.get_info(),
-                              writer.get_number_bounds().last_sent, nullptr};
+                              writer.get_number_bounds().last_sent, writer.get_handshake_token()};
     for (const auto* file : group) {
       // The writer's next write would fence an older attachment.
       if (reconnection.file == nullptr &&
@@ -331,11 +331,7 @@ Task<std::optional<AttachmentRegistry::Reconnection>> AttachmentRegistry::find_r
         reconnection.file = try_acquire_file(**file);
       }
     }
-    if (reconnection.file != nullptr) {
-      reconnection.file->reserve_for_return();
-    } else {
-      reconnection.handshake_token = writer.get_handshake_token();
-    }
+    if (reconnection.file != nullptr) reconnection.file->reserve_for_return();
     co_return reconnection;
   }
 }

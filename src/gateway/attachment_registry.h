@@ -27,7 +27,7 @@ class AttachmentRegistry {
     std::shared_ptr<AttachmentFile> file;  // A suspended attachment to resume. May be null.
     exports::ExportInfo writer;
     uint64_t writer_last_sent = 0;
-    std::shared_ptr<const void> handshake_token;  // Keeps the group unsettled if file is null.
+    std::shared_ptr<const void> handshake_token;  // Keeps the group unsettled.
   };
 
   // Loads the files that earlier gateways of this host and keeper_name have left.

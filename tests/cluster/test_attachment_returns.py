@@ -274,6 +274,24 @@ def test_refusal_during_the_retry_timeout_ends_although_the_failed_node_reconnec
     assert try_write(address, b"new")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="return_timeout also expires while the gateway is paused")
+def test_process_that_connects_to_a_paused_gateway_keeps_its_fence(cluster):
+    address = close_socket_during_a_crash(cluster)
+    gateway = cluster.gateways[address]
+    executor = concurrent.futures.ThreadPoolExecutor()
+    with NbdClient(address, "disk") as reader:
+        reader.read(0, 3)
+        gateway.send_signal(signal.SIGSTOP)
+        handshake = executor.submit(NbdClient, address, "disk")
+        restore_by_force(cluster)
+        time.sleep(21)  # The gateway's return_timeout expires.
+    gateway.send_signal(signal.SIGCONT)
+    with handshake.result() as writer, contextlib.suppress(NbdError):
+        writer.write(0, b"old")
+    assert read_first_byte(cluster) == 0
+
+
 def test_fence_of_a_process_that_may_retry_ends_with_its_writer(cluster):
     address = close_socket_during_a_crash(cluster)
     with NbdClient(address, "disk") as writer:
@@ -353,6 +371,24 @@ def test_returned_source_that_reads_across_a_restart_does_not_fence_the_destinat
                    reason="the next gateway cannot raise the number of a stored write")
 def test_returned_source_with_a_queued_write_does_not_fence_the_destination(cluster):
     check_destination_after_a_restart(cluster, has_queued_write=True)
+
+
+def test_process_whose_handshake_resumes_a_newer_attachment_keeps_its_fence(cluster):
+    address = close_socket_during_a_crash(cluster)
+    executor = concurrent.futures.ThreadPoolExecutor()
+    with NbdClient(address, "disk") as reader:
+        restore_by_force(cluster)
+        with NbdClient(address, "disk") as second_reader:
+            close_connection(second_reader)
+        for node in cluster.nodes.values():
+            node.kill()
+        handshake = executor.submit(NbdClient, address, "disk")
+        time.sleep(21)  # The gateway's return_timeout expires.
+        close_connection(reader)
+    cluster.start()
+    with handshake.result() as writer, contextlib.suppress(NbdError):
+        writer.write(0, b"old")
+    assert read_first_byte(cluster) == 0
 
 
 def test_process_whose_handshake_waits_for_the_cluster_keeps_its_fence(cluster):

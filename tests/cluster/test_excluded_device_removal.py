@@ -140,3 +140,24 @@ def test_node_is_not_removed_before_its_restored_device_has_been_copied(start_cl
                "node 1 was removed")
     wait_until_repaired(cluster)
     assert "no node has" not in cluster.run("cluster", "scrub", check=False).stderr
+
+
+def test_node_is_not_removed_before_a_device_that_is_listed_again_has_been_copied(start_cluster):
+    cluster = start_cluster("--nodes", 6, "--no-erasure-coding", thread_count=1)
+    exclude_devices_beside_an_empty_node(cluster, (1,), (2, 3))
+    config_path = cluster.directory / "cluster.toml"
+    text = config_path.read_text()
+    cluster.nodes[1].kill()
+    config_path.write_text(text.replace(f', "{get_second_directory(cluster, 1)}"', ""))
+    cluster.start()
+    wait_until_repaired(cluster)
+    time.sleep(10)  # The nodes record the end of the repair in etcd.
+    cluster.nodes[1].kill()
+    config_path.write_text(text)
+    cluster.spawn("restored", "node", "run", "--id", 1)
+    log_path = cluster.scratch_directory / "restored.log"
+    wait_until(lambda: "event=node_ready" in log_path.read_text(), "node 1 was ready")
+    wait_until(lambda: cluster.run("node", "remove", 1, check=False).returncode == 0,
+               "node 1 was removed")
+    wait_until_repaired(cluster)
+    assert "no node has" not in cluster.run("cluster", "scrub", check=False).stderr

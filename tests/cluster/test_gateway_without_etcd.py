@@ -1,5 +1,7 @@
-"""A gateway with a client credential restarts while etcd has no quorum."""
+"""A gateway restarts while etcd has no quorum."""
 
+import contextlib
+import os
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -43,3 +45,28 @@ def is_read_completed_without_etcd():
 @pytest.mark.parametrize("cluster_index", range(CLUSTER_COUNT))
 def test_gateway_with_a_client_credential_restarts_without_etcd(cluster_index):
     assert is_read_completed_without_etcd(), f"the read waited: cluster_index={cluster_index}"
+
+
+def test_readers_on_all_nodes_resume_after_a_gateway_restart_without_etcd(cluster):
+    cluster.create_disk("vm", MEBIBYTE)
+    address = cluster.start_gateway()
+    member_pids = [member["pid"] for member in cluster.get_status()["etcd_members"]]
+    with ThreadPoolExecutor() as pool, contextlib.ExitStack() as stack:
+        stack.enter_context(NbdClient(address, "vm")).write(0, b"data")
+        # A gateway uses the next node after 128 attachments.
+        readers = [stack.enter_context(NbdClient(address, "vm@1")) for _ in range(600)]
+        assert all(reader.read(0, 4) == b"data" for reader in readers)
+        try:
+            for pid in member_pids:
+                os.kill(pid, signal.SIGSTOP)
+            time.sleep(12)  # The nodes have noticed the outage.
+            cluster.gateways[address].kill()
+            cluster.gateways[address].wait()
+            cluster.start_gateway(address=address)
+            reads = pool.submit(lambda: [reader.read(0, 4) for reader in readers])
+            is_completed = not wait([reads], timeout=40).not_done
+        finally:
+            for pid in member_pids:
+                os.kill(pid, signal.SIGCONT)
+        assert reads.result() == [b"data"] * len(readers)
+        assert is_completed, "the readers waited for etcd"

@@ -604,6 +604,18 @@ def test_mapped_write_on_an_overlay_is_refused(cluster, tmp_path, setup, options
             assert "was modified during the import" in refusal.result()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="the data file is expected only beside the link's target")
+def test_image_and_data_file_that_are_both_links_are_imported(cluster, tmp_path):
+    (tmp_path / "objects").mkdir()
+    (tmp_path / "disk.raw").write_bytes(CONTENTS)
+    with contextlib.chdir(tmp_path):
+        run_program(*"qemu-img convert -O qcow2 -o data_file=data disk.raw a.qcow2".split())
+        for index, name in enumerate(("a.qcow2", "data")):
+            Path(name).symlink_to(Path(name).rename(f"objects/{index}"))
+        cluster.check_import(tmp_path / "a.qcow2", "--follow-references")
+
+
 def test_linked_image_does_not_take_the_data_file_beside_its_link(cluster, tmp_path):
     for directory, contents in ((tmp_path / "own", CONTENTS), (tmp_path / "other", SECRET)):
         directory.mkdir()
@@ -616,6 +628,19 @@ def test_linked_image_does_not_take_the_data_file_beside_its_link(cluster, tmp_p
         assert "relative data file" in cluster.get_refusal(link, "--follow-references")
     with contextlib.chdir(tmp_path / "own"):
         cluster.check_import(link, "--follow-references")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="QEMU resolves a relative backing file in the link's directory")
+def test_linked_image_does_not_take_the_backing_file_beside_its_link(cluster, tmp_path):
+    for directory, contents in ((tmp_path / "own", CONTENTS), (tmp_path / "other", SECRET)):
+        directory.mkdir()
+        (directory / "base.raw").write_bytes(contents)
+    run_program(*"qemu-img create -f qcow2 -F raw -b base.raw a.qcow2".split(),
+                cwd=tmp_path / "own")
+    link = tmp_path / "other/link.qcow2"
+    link.symlink_to("../own/a.qcow2")
+    cluster.get_refusal(link, "--follow-references")
 
 
 def test_first_segment_of_a_dmg_is_refused(cluster, tmp_path):

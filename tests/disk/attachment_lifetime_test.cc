@@ -1,4 +1,5 @@
 #include "disk/catalog/head_pins.h"
+#include "disk/delayed_store_client.h"
 #include "disk/disk_cluster.h"
 #include "disk/io/attachment_rules.h"
 #include "disk/nbd_disk_cluster.h"
@@ -336,6 +337,20 @@ TEST(AttachmentLifetimeTest, MoreDisconnectsThanTheRecordCarriesLeaveNoWriterAft
       return Status();
     }));
   }
+}
+
+// Only the owner's puts stall, so the destination could fold.
+Status move_during_stalled_fold(size_t client_count) {
+  return write_after_disconnects(client_count, false, [](DiskCluster& cluster) {
+    static_cast<DelayedStoreClient&>(cluster.get_store(0))
+        .delay_next_put(store::ObjectClass::block, 1h);
+    return cluster.run_admin(cluster.get_admin().move_disk("a", NodeId{2}));
+  });
+}
+
+TEST(AttachmentLifetimeTest, MoveAfterManyDisconnectsDoesNotWaitForAStalledFold) {
+  EXPECT_OK(move_during_stalled_fold(max_detachment_count));
+  expect_known_failure("fold", [] { return move_during_stalled_fold(max_detachment_count + 1); });
 }
 
 TEST(AttachmentLifetimeTest, DisconnectJustBeforeTheOwnerFailsLeavesNoWriter) {

@@ -55,6 +55,9 @@ Task<Result<meta::Revision>> InventoryPublisher::start(RefillGuard& refill_guard
   }
   if (!status.ok()) co_return status;
   observe_store();
+  // The directories may include one that the previous process did not list, or left out unrecorded.
+  has_returned_device_ |= damaged_partitions_.all() && !options_.has_excluded_device &&
+                          store_.get_usage().object_count > 0;
   // While another member is down, no comparison can tell lost fragments from unfinished stripes.
   if (damaged_partitions_.all() && !inventory_.empty()) {
     for (GroupIndex index = 0; index < placement_.get_table()->groups.size(); ++index) {

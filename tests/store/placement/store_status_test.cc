@@ -195,6 +195,18 @@ TEST_F(UnreadableGroupTest, GroupThatExceedsTheDomainLimitCountsUntilNarrowingHa
   EXPECT_EQ(count_unreadable_partitions(), 0);
 }
 
+// A restarted member reports a group as incomplete until all other members respond.
+TEST_F(UnreadableGroupTest, EmptiedGroupDoesNotCountAfterAMemberRestarts) {
+  table_.groups[0].exceeds_domain_limit = true;
+  down_ids_ = {NodeId{4}, NodeId{5}, NodeId{6}};
+  ASSERT_EQ(count_unreadable_partitions(), 0);
+  stripe_reports_[NodeId{7}].add_incomplete_groups(0);
+  expect_known_failure("counts as unreadable", [&]() -> Status {
+    if (count_unreadable_partitions() == 0) return {};
+    return absl::InternalError("the emptied group 0 counts as unreadable");
+  });
+}
+
 TEST_F(UnreadableGroupTest, ReplacementsCountWhileTheyCannotDecodeAndTheLostNodesMayReturn) {
   for (const uint32_t id : {9, 10, 11}) erase_member(NodeId{id});
   for (const uint32_t id : {4, 5, 6}) {
