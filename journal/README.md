@@ -78,6 +78,7 @@ record their time; [docs](../README.md#documentation) describe the present, and 
 - [Safety rules](safety-rules.md)
 - [The simulator, the history checker and what they found](simulator.md)
 - [Repeating the failed fault runs](repeated-fault-runs.md)
+- [Checks of 8f637b3](checks-of-8f637b3.md)
 - [Faults on real machines](faults-on-real-machines.md)
 - [Independent check](independent-check.md)
 - [Independent check of cluster version 2](independent-check-version-2.md)

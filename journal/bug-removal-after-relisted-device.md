@@ -6,6 +6,6 @@
 
 **Fix.** Every start that reports unknown losses with a store that is not empty sets it too. That model wrote the change.
 
-**Test.** `test_node_is_not_removed_before_a_device_that_is_listed_again_has_been_copied`. The two `ReturnedDeviceIsRecorded` tests now await the repair of their added directory before they expect no flag.
+**Test.** `test_node_is_not_removed_before_a_device_that_is_listed_again_has_been_copied`. The two `ReturnedDeviceIsRecorded` tests now expect no flag after a plain restart instead of after an added directory, as a reviewing model proposed. They no longer tell the two causes of the flag apart.
 
-**Cost.** After a change of directories, a rollback or an upgrade from 0.1.0, a node is not drained or removed until its repair has ended, or needs `--force` if it stops before that.
+**Cost.** After a change of directories, a rollback or an upgrade from 0.1.0, a node is not drained or removed until its repair has ended, or needs `--force` if it stops before that. `test_only_dead_node_is_removed_without_force_after_its_rollback` is expected to fail for that refusal.

@@ -28,7 +28,7 @@ a gateway's frequent restarts, [collection under frequent faults](bug-collection
 - [Not reproduced](repeated-fault-runs.md): stalls of 31 to 108 s in fault runs, a divide error in `gc_test`, a node's exit without a message, and 11 checker violations on a sanitizer build.
   The repeated runs were smaller than the originals.
 - `bench/fault_run --tls --seed 3662085779` [exceeded its stall limit](stalls-in-fault-runs.md) in one of two runs after a fix, with 24.4 s on an overloaded machine, behind the gateway that it saturates and restarts.
-  The upgrade run of seed 453631869 passed both runs after its fix, once with 12.2 s of 15.
+  Seed 437216989 stalled there for 120 s at a load average of over 100, and for 10.6 s on a quiet machine. The upgrade run of seed 453631869 passed both runs after its fix, once with 12.2 s of 15.
 - One run of a model's load script printed nothing for 8 minutes around its final reads. Its logs were not kept, and the same seed then passed. A similar hang was later traced to that script's own worker pool.
 - With three of five nodes full and the others down, `ENOSPC` came at once instead of after a minute, as on 6a6ba3d.
 - In the [benchmark](cost-of-the-fixes.md), the p99 of a load with 30% reads is two to four times that of 6a6ba3d, and varies widely.
@@ -37,11 +37,11 @@ a gateway's frequent restarts, [collection under frequent faults](bug-collection
 - After two removals, an added directory and a change of domains, the removal of the only dead node was twice refused for over a minute. It was not traced, and passed twice after the later fixes of that guard.
 - During an upgrade from 6a6ba3d whose nodes had lost data three times, the health alternated between `ok` and `degraded` for up to 100 s, since the older controller starts no check. Three removals and repeated losses of two nodes suffice.
 - A gateway in its own PID namespace leaks pins at its restarts. 250 connections of one process that returned at once took 81 to 105 s of its CPU time.
-- The scheduled run has no stall limit. On 4f6be2f, at a load average of about 100, its disks stalled for up to 99 s, against 46 s on b03ec22. That was not examined.
+- The scheduled run has no stall limit. On 8f637b3 its disks stalled for up to 33 s. On 4f6be2f, at a load average of about 100, its disks stalled for up to 99 s, against 46 s on b03ec22. That was not examined.
 - With stripes, one run with two losses and damage on a third node had not finished its drain or repair after 80 s. With a scrub between its steps it passed.
 - Under continuous faults on a loaded machine, `cluster scrub` three times exceeded a script's 150 s. One scrub during a sweep restored 562 copies, presumably garbage.
 - With a node paused for 0.5 s about once a second, `test_same_upgrade_on_64_disks_stores_little_more_than_on_one` and the scrub test of `test_cluster_commands.py` fail. Neither failed without such pauses.
-- A gateway that is killed before its first keeper has started loses its connections.
+- A gateway that is killed before its first keeper has started loses its connections. One that is killed just after a handshake lost that connection in 2 of 30 tries, and in none 0.3 s later. Both are races.
 - On 14 nodes at a load average of 200, the health was still `degraded` 120 s after a wiped domain had returned, and `ok` once the load had ended.
 
 ## Suspected from reading

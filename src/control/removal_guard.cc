@@ -43,12 +43,13 @@ Status check_removal(const ClusterObservation& observation, NodeId id, bool is_f
         id);
   }
   if (observation.store->returned_device_node_ids.contains(id)) {
-    return make_error(StatusCode::kFailedPrecondition,
-                      "node {} had left out a failed device, and may hold the last copy of some "
-                      "stored blocks until its repair ends; {}",
-                      id,
-                      is_running ? "drain it, or wait for the repair"
-                                 : "start it, or pass --force if its data is gone");
+    return make_error(
+        StatusCode::kFailedPrecondition,
+        "node {} has started with a returned device or with changed, damaged or older data, and "
+        "may hold the last copy of some stored blocks until its repair ends; {}",
+        id,
+        is_running ? "drain it, or wait for the repair"
+                   : "start it, or pass --force if its data is gone");
   }
   const bool has_last_object = observation.store->last_copy_holders.contains(id);
   if (!has_last_object && !may_hold_last_batch_copy(observation, id)) return {};

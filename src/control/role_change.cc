@@ -32,8 +32,9 @@ Task<Status> check_role_change(meta::MetaStore& meta, meta::NodeRecord record) {
   if (inventory.value.has_returned_device()) {
     co_return make_error(
         StatusCode::kFailedPrecondition,
-        "'roles' lacks \"store\", but node {} has not finished its repair since it left out a "
-        "failed device; start it with that role, and run `varve node drain {} --wait` first",
+        "'roles' lacks \"store\", but node {} has not finished its repair since it started with a "
+        "returned device or with changed, damaged or older data; start it with that role, and run "
+        "`varve node drain {} --wait` first",
         id, id);
   }
   if (inventory.value.partitions().empty() && !inventory.value.has_pending_stripes()) {

@@ -5,6 +5,8 @@ import re
 import shutil
 import time
 
+import pytest
+
 from local_cluster import MEBIBYTE, run_program, wait_until
 from test_device_faults import enter_mount_namespace, needs_mounts, set_lost_after
 from test_node_start import read_start_error, replace_node_setting
@@ -161,3 +163,27 @@ def test_node_is_not_removed_before_a_device_that_is_listed_again_has_been_copie
                "node 1 was removed")
     wait_until_repaired(cluster)
     assert "no node has" not in cluster.run("cluster", "scrub", check=False).stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a detected rollback counts as a returned device until its repair ends")
+def test_only_dead_node_is_removed_without_force_after_its_rollback(start_cluster):
+    cluster = start_cluster("--nodes", 6, "--no-erasure-coding", thread_count=1)
+    image_path = cluster.scratch_directory / "image.raw"
+    for name in ("first", "second"):
+        image_path.write_bytes(os.urandom(8 * MEBIBYTE))
+        cluster.run("image", "import", image_path, name)
+        if name == "first":
+            cluster.nodes[1].copy_directory(cluster.scratch_directory / "backup")
+    time.sleep(12)  # Node 1 publishes its write mark.
+    cluster.nodes[1].roll_back(cluster.scratch_directory / "backup")
+    cluster.nodes[2].pause()  # The repair cannot end without it.
+    process = cluster.spawn("restored", "node", "run", "--id", 1)
+    log_path = cluster.scratch_directory / "restored.log"
+    wait_until(lambda: "event=node_ready" in log_path.read_text(), "node 1 was ready")
+    process.kill()
+    process.wait()
+    cluster.nodes[2].resume()
+    time.sleep(10)  # Node 2 reports again.
+    result = cluster.run("node", "remove", 1, check=False)
+    assert result.returncode == 0, result.stderr

@@ -56,6 +56,7 @@ void check_returned_device_is_recorded_until_its_repair(StoreCluster& cluster, b
   restart_node({"/data/added", "/data/store"});
   ASSERT_OK(cluster.wait_until_repaired());
   cluster.run_for(2s);
+  restart_node({"/data/added", "/data/store"});
   EXPECT_FALSE(is_recorded());
   restart_node({"/data/added"});
   cluster.get_store_node(id).update_record(
