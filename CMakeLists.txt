@@ -34,12 +34,19 @@ find_package(Protobuf REQUIRED)
 find_package(spdlog REQUIRED)
 
 enable_testing()
-include(cmake/layers.cmake)
+include(cmake/libraries.cmake)
 
-# Each layer depends only on layers before it.
-foreach(layer base checker runtime health rpc meta simulator log store history exports disk gc nbd gateway control node bench cli)
-  add_subdirectory(src/${layer})
+# Each directory is a library that declares its dependencies. scripts/check-layout enforces them.
+file(GLOB_RECURSE library_lists CONFIGURE_DEPENDS src/CMakeLists.txt)
+foreach(library_list ${library_lists})
+  get_filename_component(library_directory ${library_list} DIRECTORY)
+  add_subdirectory(${library_directory})
 endforeach()
+
+add_executable(varve src/main.cc)
+target_link_libraries(varve PRIVATE varve_cli_commands)
+install(TARGETS varve)
+
 add_subdirectory(tests)
 add_subdirectory(bench/history)
 add_subdirectory(bench/micro)

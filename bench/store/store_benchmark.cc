@@ -9,14 +9,14 @@
 #include <random>
 
 #include "base/slices.h"
-#include "meta/etcd_store.h"
-#include "meta/synchronized_clock.h"
+#include "meta/etcd/etcd_store.h"
+#include "meta/time/synchronized_clock.h"
 #include "meta/transactions.h"
 #include "runtime/combinators.h"
 #include "runtime/loop_thread.h"
 #include "store/client/store_client.h"
-#include "store/placement/store_controller.h"
-#include "store/server/store_node.h"
+#include "store/controller/store_controller.h"
+#include "store/node/store_node.h"
 
 namespace varve::store {
 namespace {

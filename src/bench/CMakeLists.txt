@@ -1,1 +1,1 @@
-varve_add_layer(bench varve_checker varve_control varve_nbd)
+varve_add_library(varve_checker varve_control varve_meta_etcd varve_nbd)

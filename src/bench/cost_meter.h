@@ -4,7 +4,7 @@
 
 #include "bench/bench_context.h"
 #include "bench/bench_result.pb.h"
-#include "meta/http_client.h"
+#include "meta/etcd/http_client.h"
 
 namespace varve::bench {
 

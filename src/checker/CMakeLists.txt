@@ -1,1 +1,1 @@
-varve_add_layer(checker varve_base)
+varve_add_library(varve_base)

@@ -2,7 +2,7 @@
 
 #include "disk/catalog/catalog_index.h"
 #include "disk/operations/disk_activity.h"
-#include "disk/ownership/owner_protocol.h"
+#include "disk/protocol/owner_protocol.h"
 #include "history/history_queries.h"
 #include "runtime/combinators.h"
 

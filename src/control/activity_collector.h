@@ -5,9 +5,9 @@
 #include <set>
 
 #include "control/admin.pb.h"
-#include "disk/disk_record.pb.h"
+#include "disk/catalog/disk_record.pb.h"
 #include "history/history_context.h"
-#include "meta/node_context.h"
+#include "meta/cluster/node_context.h"
 
 namespace varve::control {
 

@@ -5,7 +5,7 @@
 
 #include "control/admin.pb.h"
 #include "meta/change_claim.h"
-#include "meta/node_context.h"
+#include "meta/cluster/node_context.h"
 #include "meta/transactions.h"
 
 namespace varve::control {

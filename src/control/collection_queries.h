@@ -3,7 +3,7 @@
 #include <functional>
 
 #include "control/admin.pb.h"
-#include "meta/node_context.h"
+#include "meta/cluster/node_context.h"
 
 // The queries that wait for a cycle of garbage collection, which the controller runs.
 namespace varve::control {

@@ -4,7 +4,7 @@
 #include "control/control_methods.h"
 #include "control/grants.h"
 #include "control/usage_estimate.h"
-#include "store/placement/store_controller.h"
+#include "store/controller/store_controller.h"
 
 namespace varve::control {
 namespace {

@@ -12,7 +12,7 @@
 #include "disk/catalog/head_pins.h"
 #include "gc/gc_scheduler.h"
 #include "runtime/combinators.h"
-#include "store/placement/store_controller.h"
+#include "store/controller/store_controller.h"
 
 namespace varve::control {
 namespace {

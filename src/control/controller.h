@@ -6,7 +6,7 @@
 #include "control/failure_detector.h"
 #include "control/status_collector.h"
 #include "gc/gc_coordinator.h"
-#include "meta/synchronized_clock.h"
+#include "meta/time/synchronized_clock.h"
 #include "store/placement/partition_table.h"
 
 namespace varve::control {

@@ -3,7 +3,7 @@
 #include <functional>
 
 #include "control/admin.pb.h"
-#include "meta/node_context.h"
+#include "meta/cluster/node_context.h"
 #include "meta/transactions.h"
 
 namespace varve::control {

@@ -3,7 +3,7 @@
 #include "control/admin.pb.h"
 #include "control/disk_admin_proxy.h"
 #include "history/history_context.h"
-#include "meta/node_context.h"
+#include "meta/cluster/node_context.h"
 
 namespace varve::control {
 

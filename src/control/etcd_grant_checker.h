@@ -3,7 +3,7 @@
 #include "control/admin.pb.h"
 #include "control/revocation_notices.h"
 #include "exports/grant_checker.h"
-#include "meta/node_context.h"
+#include "meta/cluster/node_context.h"
 #include "runtime/task_group.h"
 
 namespace varve::control {

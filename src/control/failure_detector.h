@@ -3,7 +3,7 @@
 #include <map>
 
 #include "control/slow_node_detector.h"
-#include "meta/node_context.h"
+#include "meta/cluster/node_context.h"
 
 namespace varve::control {
 

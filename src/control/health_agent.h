@@ -1,7 +1,7 @@
 #pragma once
 
 #include "health/device_monitor.h"
-#include "meta/node_context.h"
+#include "meta/cluster/node_context.h"
 #include "rpc/rpc_server.h"
 
 namespace varve::control {

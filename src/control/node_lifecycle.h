@@ -3,7 +3,7 @@
 #include <functional>
 
 #include "meta/change_claim.h"
-#include "meta/node_context.h"
+#include "meta/cluster/node_context.h"
 
 // The changes to a node's record. Each is a compare-and-swap, so any node may make them.
 namespace varve::control {

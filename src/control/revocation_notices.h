@@ -4,7 +4,7 @@
 #include <mutex>
 
 #include "control/admin.pb.h"
-#include "meta/node_context.h"
+#include "meta/cluster/node_context.h"
 
 namespace varve::control {
 

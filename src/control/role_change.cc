@@ -1,6 +1,6 @@
 #include "control/role_change.h"
 
-#include "meta/membership.h"
+#include "meta/cluster/membership.h"
 #include "meta/transactions.h"
 #include "runtime/scheduler.h"
 #include "store/placement/partition_inventory.h"

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "meta/cluster/node_record.pb.h"
 #include "meta/meta_store.h"
-#include "meta/node_record.pb.h"
 
 namespace varve::control {
 

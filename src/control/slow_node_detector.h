@@ -3,7 +3,7 @@
 #include <set>
 
 #include "health/verdict.h"
-#include "meta/node_context.h"
+#include "meta/cluster/node_context.h"
 #include "runtime/task_group.h"
 
 namespace varve::control {

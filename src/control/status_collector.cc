@@ -9,7 +9,7 @@
 #include "disk/catalog/catalog.h"
 #include "gc/cycle_record.h"
 #include "runtime/combinators.h"
-#include "store/placement/store_controller.h"
+#include "store/controller/store_controller.h"
 
 namespace varve::control {
 namespace {

@@ -6,7 +6,7 @@
 #include "control/status.pb.h"
 #include "gc/gc_records.pb.h"
 #include "log/stream_redundancy.h"
-#include "meta/node_context.h"
+#include "meta/cluster/node_context.h"
 #include "runtime/task_group.h"
 #include "store/placement/store_status.h"
 

@@ -1,6 +1,6 @@
 #include "control/upgrade_restrictions.h"
 
-#include "meta/cluster_version.h"
+#include "meta/cluster/cluster_version.h"
 
 namespace varve::control {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "meta/membership.h"
+#include "meta/cluster/membership.h"
 #include "meta/transactions.h"
 #include "runtime/runtime.h"
 

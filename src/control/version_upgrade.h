@@ -1,6 +1,6 @@
 #pragma once
 
-#include "meta/cluster_version.h"
+#include "meta/cluster/cluster_version.h"
 
 namespace varve::control {
 

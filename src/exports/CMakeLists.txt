@@ -1,1 +1,1 @@
-varve_add_layer(exports varve_runtime)
+varve_add_library(varve_runtime)

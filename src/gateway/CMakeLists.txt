@@ -1,1 +1,1 @@
-varve_add_layer(gateway varve_nbd)
+varve_add_library(varve_nbd)

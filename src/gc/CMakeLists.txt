@@ -1,1 +1,1 @@
-varve_add_layer(gc varve_disk absl::flat_hash_set)
+varve_add_library(varve_disk_catalog varve_store_node)

@@ -6,7 +6,7 @@
 
 #include "gc/gc_options.h"
 #include "gc/gc_records.pb.h"
-#include "meta/node_context.h"
+#include "meta/cluster/node_context.h"
 
 namespace varve::gc {
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "gc/gc_messages.pb.h"
-#include "meta/node_context.h"
+#include "meta/cluster/node_context.h"
 #include "store/engine/saved_marks.h"
 #include "store/placement/partition_table.h"
 

@@ -6,7 +6,7 @@
 #include "gc/cycle_record.h"
 #include "gc/gc_schedule.h"
 #include "gc/gc_status.h"
-#include "meta/node_context.h"
+#include "meta/cluster/node_context.h"
 
 namespace varve::gc {
 

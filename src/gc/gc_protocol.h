@@ -2,7 +2,7 @@
 
 #include "gc/gc_messages.pb.h"
 #include "rpc/method.h"
-#include "store/placement/partition.h"
+#include "store/partition.h"
 
 // The methods that a GcService serves on its node's store address. All are idempotent.
 // 0x0501 to 0x0506 belong to cluster version 1, whose cycles this release does not join.

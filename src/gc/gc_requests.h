@@ -3,7 +3,7 @@
 #include <functional>
 
 #include "gc/gc_records.pb.h"
-#include "meta/node_context.h"
+#include "meta/cluster/node_context.h"
 
 // An administrator's requests for a cycle. They are keys in etcd, so any node can accept one, and
 // it outlives the controller that serves it.

@@ -4,7 +4,7 @@
 #include "gc/gc_protocol.h"
 #include "gc/polled_job.h"
 #include "rpc/rpc_server.h"
-#include "store/server/store_node.h"
+#include "store/node/store_node.h"
 
 namespace varve::gc {
 

@@ -2,7 +2,7 @@
 
 #include "gc/gc_messages.pb.h"
 #include "gc/gc_options.h"
-#include "meta/node_context.h"
+#include "meta/cluster/node_context.h"
 #include "store/object_store.h"
 
 namespace varve::gc {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "meta/node_context.h"
+#include "meta/cluster/node_context.h"
 #include "store/placement/partition_table.h"
 
 // Queries about objects, served by the owners of their partitions. Neither marks an object.

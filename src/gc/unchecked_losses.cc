@@ -1,6 +1,6 @@
 #include "gc/unchecked_losses.h"
 
-#include "store/placement/store_controller.h"
+#include "store/controller/store_controller.h"
 
 namespace varve::gc {
 

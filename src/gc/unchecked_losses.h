@@ -1,7 +1,7 @@
 #pragma once
 
 #include "gc/gc_records.pb.h"
-#include "meta/node_context.h"
+#include "meta/cluster/node_context.h"
 #include "store/placement/store_status.h"
 
 namespace varve::gc {

@@ -1,1 +1,1 @@
-varve_add_layer(health varve_runtime)
+varve_add_library(varve_runtime)

@@ -1,1 +1,1 @@
-varve_add_layer(history varve_store absl::flat_hash_map absl::inlined_vector absl::time)
+varve_add_library(varve_store_client)

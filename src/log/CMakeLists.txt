@@ -1,1 +1,1 @@
-varve_add_layer(log varve_meta lz4)
+varve_add_library(varve_meta_cluster)

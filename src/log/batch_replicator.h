@@ -6,7 +6,7 @@
 #include "log/quorum_confirmer.h"
 #include "log/segment_members.h"
 #include "log/tick_schedule.h"
-#include "meta/node_context.h"
+#include "meta/cluster/node_context.h"
 #include "runtime/serial_writer_detector.h"
 #include "runtime/task_group.h"
 

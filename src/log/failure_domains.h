@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "log/stream_record.h"
-#include "meta/node_context.h"
+#include "meta/cluster/node_context.h"
 
 // Keeps a batch from depending on one failure domain. These functions read the cached membership.
 // A log node is available unless it is down, lost, draining or has an impaired device.

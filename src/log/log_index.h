@@ -7,7 +7,7 @@
 
 #include "log/commit_barrier.h"
 #include "log/log_file.h"
-#include "meta/node_context.h"
+#include "meta/cluster/node_context.h"
 #include "runtime/task_group.h"
 
 namespace varve::log {

@@ -2,7 +2,7 @@
 
 #include "log/batch_reader.h"
 #include "log/frame_writer.h"
-#include "meta/node_context.h"
+#include "meta/cluster/node_context.h"
 #include "rpc/rpc_server.h"
 #include "runtime/serial_writer_detector.h"
 

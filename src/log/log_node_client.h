@@ -1,7 +1,7 @@
 #pragma once
 
 #include "log/log_protocol.h"
-#include "meta/node_context.h"
+#include "meta/cluster/node_context.h"
 #include "runtime/task_group.h"
 
 // Requests to log nodes, addressed by node id.

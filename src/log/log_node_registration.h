@@ -2,7 +2,7 @@
 
 #include "log/frame_format.h"
 #include "log/log_node_record.pb.h"
-#include "meta/node_context.h"
+#include "meta/cluster/node_context.h"
 #include "meta/transactions.h"
 #include "runtime/semaphore.h"
 

@@ -2,7 +2,7 @@
 
 #include "log/stream_options.h"
 #include "log/stream_record.h"
-#include "meta/node_context.h"
+#include "meta/cluster/node_context.h"
 
 namespace varve::log {
 

@@ -3,7 +3,7 @@
 #include "log/stream_options.h"
 #include "log/stream_record.h"
 #include "meta/change_claim.h"
-#include "meta/node_context.h"
+#include "meta/cluster/node_context.h"
 #include "meta/transactions.h"
 
 // Ends a stream that has lost more members than recovery tolerates. Only an administrator's command

@@ -5,7 +5,7 @@
 #include "log/log_protocol.h"
 #include "log/stream_options.h"
 #include "log/stream_record.h"
-#include "meta/node_context.h"
+#include "meta/cluster/node_context.h"
 #include "runtime/task_group.h"
 
 namespace varve::log {

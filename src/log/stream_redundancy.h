@@ -4,7 +4,7 @@
 
 #include "log/log_node_record.pb.h"
 #include "log/stream_record.h"
-#include "meta/node_record.pb.h"
+#include "meta/cluster/node_record.pb.h"
 
 namespace varve::log {
 

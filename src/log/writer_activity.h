@@ -1,7 +1,7 @@
 #pragma once
 
 #include "log/stream_record.h"
-#include "meta/node_context.h"
+#include "meta/cluster/node_context.h"
 
 namespace varve::log {
 

@@ -1,1 +1,1 @@
-varve_add_layer(meta varve_health varve_rpc curl)
+varve_add_library(varve_runtime)

@@ -1,1 +1,1 @@
-varve_add_layer(nbd varve_exports varve_health varve_rpc absl::cord)
+varve_add_library(varve_exports varve_health varve_rpc absl::cord)

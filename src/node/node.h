@@ -10,7 +10,7 @@
 #include "nbd/nbd_server.h"
 #include "node/node_loop.h"
 #include "store/client/object_cache.h"
-#include "store/server/store_node.h"
+#include "store/node/store_node.h"
 
 namespace varve::node {
 

@@ -2,8 +2,8 @@
 
 #include <optional>
 
-#include "meta/incarnation.h"
-#include "meta/node_context.h"
+#include "meta/cluster/incarnation.h"
+#include "meta/cluster/node_context.h"
 #include "meta/watch_hub.h"
 #include "node/node_options.h"
 #include "rpc/rpc_server.h"

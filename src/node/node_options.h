@@ -3,10 +3,10 @@
 #include <functional>
 
 #include "control/control_plane.h"
-#include "disk/disk_service.h"
+#include "disk/service/disk_service.h"
 #include "health/device_monitor.h"
 #include "log/log_node_options.h"
-#include "meta/synchronized_clock.h"
+#include "meta/time/synchronized_clock.h"
 #include "nbd/nbd_options.h"
 #include "store/server/store_node_options.h"
 

@@ -8,8 +8,8 @@
 #include <csignal>
 #include <fstream>
 
-#include "meta/etcd_identity.h"
-#include "meta/etcd_store.h"
+#include "meta/etcd/etcd_identity.h"
+#include "meta/etcd/etcd_store.h"
 #include "node/allocator.h"
 #include "node/configured_options.h"
 #include "node/crash_report.h"

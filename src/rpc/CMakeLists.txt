@@ -1,1 +1,1 @@
-varve_add_layer(rpc varve_runtime OpenSSL::SSL absl::node_hash_map)
+varve_add_library(varve_runtime OpenSSL::SSL absl::node_hash_map)

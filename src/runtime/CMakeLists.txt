@@ -1,1 +1,1 @@
-varve_add_layer(runtime varve_base uring)
+varve_add_library(varve_base uring)

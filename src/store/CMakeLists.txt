@@ -1,1 +1,1 @@
-varve_add_layer(store varve_meta)
+varve_add_library(varve_runtime)

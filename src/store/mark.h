@@ -1,6 +1,6 @@
 #pragma once
 
-#include "store/placement/partition.h"
+#include "store/partition.h"
 
 namespace varve::store {
 

@@ -3,7 +3,7 @@
 #include "base/checksum.h"
 #include "base/compression.h"
 #include "base/encoding.h"
-#include "store/placement/record_key.h"
+#include "store/record_key.h"
 
 namespace varve::store {
 

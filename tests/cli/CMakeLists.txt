@@ -1,1 +1,1 @@
-varve_add_tests(cli varve_cli varve_test_support)
+varve_add_tests(cli varve_cli_commands varve_test_support)

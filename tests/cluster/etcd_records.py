@@ -9,12 +9,12 @@ from local_cluster import REPOSITORY, TIMEOUT
 from test_foreign_etcd import get_member_addresses
 
 SCHEMAS_BY_KEY_PREFIX = {
-    "clock/errors": ("meta/clock_messages.proto", "varve.meta.ClockErrorRecord"),
-    "clock/uptime": ("meta/clock_messages.proto", "varve.meta.UptimeRecord"),
-    "disks/": ("disk/disk_record.proto", "varve.disk.DiskRecord"),
-    "store/holdings/": ("store/store_records.proto", "varve.store.InventoryRecord"),
-    "store/marks/": ("store/store_records.proto", "varve.store.WriteMarkRecord"),
-    "store/refills": ("store/store_records.proto", "varve.store.RefillRecord"),
+    "clock/errors": ("meta/time/clock_messages.proto", "varve.meta.ClockErrorRecord"),
+    "clock/uptime": ("meta/time/clock_messages.proto", "varve.meta.UptimeRecord"),
+    "disks/": ("disk/catalog/disk_record.proto", "varve.disk.DiskRecord"),
+    "store/holdings/": ("store/placement/store_records.proto", "varve.store.InventoryRecord"),
+    "store/marks/": ("store/placement/store_records.proto", "varve.store.WriteMarkRecord"),
+    "store/refills": ("store/placement/store_records.proto", "varve.store.RefillRecord"),
 }
 
 

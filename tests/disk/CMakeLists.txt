@@ -1,1 +1,1 @@
-varve_add_tests(disk varve_control varve_gateway varve_gc varve_test_support)
+varve_add_tests(disk varve_control varve_disk_service varve_gateway varve_gc varve_test_support)

@@ -1,8 +1,8 @@
 #include "disk/catalog/head_pins.h"
 #include "disk/delayed_store_client.h"
 #include "disk/disk_cluster.h"
-#include "disk/io/attachment_rules.h"
 #include "disk/nbd_disk_cluster.h"
+#include "disk/state/attachment_rules.h"
 #include "runtime/combinators.h"
 #include "support/known_failure.h"
 

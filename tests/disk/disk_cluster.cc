@@ -3,7 +3,7 @@
 #include "disk/delayed_store_client.h"
 #include "gc/gc_service.h"
 #include "log/log_node.h"
-#include "store/placement/store_controller.h"
+#include "store/controller/store_controller.h"
 
 namespace varve::disk {
 

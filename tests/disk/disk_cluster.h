@@ -1,6 +1,6 @@
 #pragma once
 
-#include "disk/disk_service.h"
+#include "disk/service/disk_service.h"
 #include "gc/gc_coordinator.h"
 #include "support/simulated_cluster.h"
 #include "support/status_matchers.h"

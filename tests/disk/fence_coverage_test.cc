@@ -1,7 +1,7 @@
 // A fence covers every attachment that saw the former state, and lasts.
 
-#include "disk/io/attachment_rules.h"
 #include "disk/nbd_disk_cluster.h"
+#include "disk/state/attachment_rules.h"
 #include "runtime/combinators.h"
 
 namespace varve::disk {

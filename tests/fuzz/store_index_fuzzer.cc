@@ -1,5 +1,5 @@
 #include "base/checksum.h"
-#include "store/index/index_format.h"
+#include "store/pack/index_format.h"
 #include "store/pack/pack_table.h"
 
 namespace varve {

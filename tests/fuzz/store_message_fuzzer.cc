@@ -3,7 +3,7 @@
 #include "base/message.h"
 #include "store/object_encoding.h"
 #include "store/placement/partition_inventory.h"
-#include "store/store_protocol.h"
+#include "store/protocol/store_protocol.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace varve;

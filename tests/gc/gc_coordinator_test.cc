@@ -7,7 +7,7 @@
 #include "gc/owner_lookup.h"
 #include "meta/transactions.h"
 #include "runtime/combinators.h"
-#include "store/placement/store_controller.h"
+#include "store/controller/store_controller.h"
 #include "support/status_matchers.h"
 
 namespace varve::gc {

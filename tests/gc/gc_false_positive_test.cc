@@ -5,7 +5,7 @@
 #include "gc/gc_protocol.h"
 #include "gc/owner_lookup.h"
 #include "store/object_encoding.h"
-#include "store/stripe/stripe_format.h"
+#include "store/protocol/stripe_format.h"
 #include "support/status_matchers.h"
 #include "support/walk_marks.h"
 

@@ -6,8 +6,8 @@
 #include "gc/owner_lookup.h"
 #include "runtime/combinators.h"
 #include "store/object_encoding.h"
+#include "store/protocol/stripe_format.h"
 #include "store/stripe/stripe_collector.h"
-#include "store/stripe/stripe_format.h"
 #include "support/known_failure.h"
 #include "support/status_matchers.h"
 

@@ -1,1 +1,1 @@
-varve_add_layer(history_model varve_history varve_test_support)
+varve_add_test_library(history_model varve_history varve_test_support)

@@ -1,8 +1,8 @@
 #include "meta/transactions.h"
 
+#include "meta/cluster/incarnation.h"
+#include "meta/cluster/membership.h"
 #include "meta/commit_batcher.h"
-#include "meta/incarnation.h"
-#include "meta/membership.h"
 #include "meta/watch_hub.h"
 #include "runtime/combinators.h"
 #include "support/simulated_cluster.h"

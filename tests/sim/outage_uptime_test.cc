@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "meta/synchronized_clock.h"
+#include "meta/time/synchronized_clock.h"
 #include "nbd/nbd_client.h"
 #include "sim_harness/node_cluster.h"
 #include "support/status_matchers.h"

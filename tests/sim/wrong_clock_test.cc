@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "control/admin_conversions.h"
-#include "meta/change_time.h"
+#include "meta/time/change_time.h"
 #include "nbd/nbd_client.h"
 #include "sim_harness/node_cluster.h"
 #include "support/known_failure.h"

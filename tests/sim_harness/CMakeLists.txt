@@ -1,5 +1,4 @@
-varve_add_layer(sim_harness varve_checker varve_gateway varve_node varve_simulator)
-target_include_directories(varve_sim_harness PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+varve_add_test_library(sim_harness varve_checker varve_gateway varve_node varve_simulator)
 
 add_executable(varve_simulate main.cc)
 target_link_libraries(varve_simulate PRIVATE varve_sim_harness)

@@ -1,6 +1,6 @@
 #include "sim_harness/log_auditor.h"
 
-#include "meta/synchronized_clock.h"
+#include "meta/time/synchronized_clock.h"
 #include "runtime/combinators.h"
 #include "sim_harness/disk_audit.h"
 

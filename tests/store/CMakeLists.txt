@@ -1,1 +1,1 @@
-varve_add_tests(store varve_store varve_test_support)
+varve_add_tests(store varve_store_node varve_test_support)

@@ -1,1 +1,1 @@
-varve_add_tests(store_cluster varve_control varve_store varve_test_support)
+varve_add_tests(store_cluster varve_control varve_store_node varve_test_support)

@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "store/controller/table_update.h"
 #include "store/placement/partition_inventory.h"
-#include "store/placement/table_update.h"
 #include "store_cluster/stripe_cluster.h"
 #include "support/known_failure.h"
 #include "support/status_matchers.h"

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "store/client/store_client.h"
-#include "store/placement/store_controller.h"
-#include "store/server/store_node.h"
+#include "store/controller/store_controller.h"
+#include "store/node/store_node.h"
 #include "support/simulated_cluster.h"
 
 namespace varve::store {

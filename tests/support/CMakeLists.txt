@@ -1,2 +1,1 @@
-varve_add_layer(test_support varve_simulator GTest::gmock)
-target_include_directories(varve_test_support PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+varve_add_test_library(test_support varve_meta_cluster varve_simulator GTest::gmock)

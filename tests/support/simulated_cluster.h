@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "meta/node_context.h"
+#include "meta/cluster/node_context.h"
 #include "rpc/rpc_server.h"
 #include "simulator/simulator.h"
 

@@ -4,9 +4,9 @@
 
 #include <thread>
 
+#include "cli/cluster/cluster_status.h"
 #include "cli/cluster/local_etcd.h"
 #include "cli/output.h"
-#include "cli/report/cluster_status.h"
 #include "runtime/uring_runtime.h"
 
 namespace varve::cli {

@@ -2,11 +2,11 @@
 
 #include <set>
 
+#include "cli/cluster/cluster_status.h"
 #include "cli/cluster/deployment.h"
 #include "cli/cluster/local_cluster.h"
 #include "cli/command.h"
 #include "cli/output.h"
-#include "cli/report/cluster_status.h"
 #include "control/change_journal.h"
 #include "disk/catalog/disk_point.h"
 

@@ -2,8 +2,8 @@
 
 #include "base/parse.h"
 #include "base/safety_rule.h"
-#include "disk/retry.h"
-#include "meta/clock_errors.h"
+#include "disk/catalog/retry.h"
+#include "meta/time/clock_errors.h"
 
 namespace varve::disk {
 namespace {

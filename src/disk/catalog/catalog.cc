@@ -2,8 +2,8 @@
 
 #include "base/parse.h"
 #include "disk/catalog/disk_point.h"
+#include "disk/catalog/retry.h"
 #include "disk/catalog/stream_table.h"
-#include "disk/retry.h"
 #include "log/stream_recovery.h"
 
 namespace varve::disk {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "disk/disk_record.pb.h"
+#include "disk/catalog/disk_record.pb.h"
 #include "log/stream_record.pb.h"
 #include "meta/change_claim.h"
 #include "meta/cluster_clock.h"

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "disk/disk_record.pb.h"
+#include "disk/catalog/disk_record.pb.h"
 #include "history/retention.h"
 
 // The state at time T stays restorable until T plus the retention in force at T. A state ends with

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "disk/disk_record.pb.h"
+#include "disk/catalog/disk_record.pb.h"
 #include "store/object_store.h"
 
 namespace varve::disk {

@@ -6,7 +6,7 @@
 #include <deque>
 
 #include "disk/fold/block_uploader.h"
-#include "disk/io/block_range.h"
+#include "disk/state/block_range.h"
 #include "history/block_map.h"
 
 namespace varve::disk {

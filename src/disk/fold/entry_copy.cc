@@ -5,8 +5,8 @@
 
 #include <set>
 
+#include "disk/fold/stored_payload.h"
 #include "disk/fold/unfolded_marking.h"
-#include "disk/io/stored_payload.h"
 #include "log/failure_domains.h"
 #include "log/payload_compression.h"
 #include "log/stream_redundancy.h"

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "disk/ownership/stream_state.h"
+#include "disk/state/stream_state.h"
 
 namespace varve::disk {
 

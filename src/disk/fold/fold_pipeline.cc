@@ -7,9 +7,9 @@
 #include "disk/catalog/retention_holds.h"
 #include "disk/fold/entry_copy.h"
 #include "disk/fold/skipped_disks.h"
+#include "disk/fold/stored_payload.h"
 #include "disk/fold/unfolded_marking.h"
-#include "disk/io/attachment_rules.h"
-#include "disk/io/stored_payload.h"
+#include "disk/state/attachment_rules.h"
 #include "meta/gc_epoch.h"
 #include "runtime/combinators.h"
 

@@ -3,7 +3,7 @@
 #include "disk/fold/entry_converter.h"
 #include "disk/fold/head_publication.h"
 #include "disk/fold/layer_merger.h"
-#include "disk/server_status.h"
+#include "disk/state/server_status.h"
 
 namespace varve::disk {
 

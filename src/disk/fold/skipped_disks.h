@@ -1,6 +1,6 @@
 #pragma once
 
-#include "disk/ownership/stream_state.h"
+#include "disk/state/stream_state.h"
 
 // Keeps a disk whose fold needs a missing object from stopping the folds of its stream. Its entries
 // stay unfolded and readable, and its writes wait, until the object returns or the disk is purged.

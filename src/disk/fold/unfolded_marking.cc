@@ -3,9 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include "base/safety_rule.h"
-#include "disk/io/stored_payload.h"
-#include "disk/ownership/owner_protocol.h"
-#include "disk/retry.h"
+#include "disk/catalog/retry.h"
+#include "disk/fold/stored_payload.h"
+#include "disk/protocol/owner_protocol.h"
 #include "runtime/combinators.h"
 
 namespace varve::disk {

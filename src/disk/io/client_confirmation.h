@@ -1,6 +1,6 @@
 #pragma once
 
-#include "disk/ownership/owned_disk.h"
+#include "disk/state/owned_disk.h"
 #include "exports/attachment.h"
 
 namespace varve::disk {

@@ -3,11 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include "base/safety_rule.h"
-#include "disk/io/attachment_rules.h"
+#include "disk/fold/stored_payload.h"
 #include "disk/io/client_confirmation.h"
 #include "disk/io/reading_attachment.h"
-#include "disk/io/stored_payload.h"
 #include "disk/io/write_classifier.h"
+#include "disk/state/attachment_rules.h"
 #include "runtime/combinators.h"
 
 namespace varve::disk {

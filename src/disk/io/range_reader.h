@@ -1,7 +1,7 @@
 #pragma once
 
 #include "disk/io/read_ahead.h"
-#include "disk/io/unfolded_entries.h"
+#include "disk/state/unfolded_entries.h"
 #include "exports/attachment.h"
 #include "history/block_map.h"
 

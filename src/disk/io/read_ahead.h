@@ -2,7 +2,7 @@
 
 #include <list>
 
-#include "disk/io/block_range.h"
+#include "disk/state/block_range.h"
 #include "history/block_map.h"
 #include "runtime/task_group.h"
 

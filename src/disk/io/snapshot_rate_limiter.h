@@ -1,6 +1,6 @@
 #pragma once
 
-#include "disk/io/rate_limiter.h"
+#include "disk/state/rate_limiter.h"
 #include "meta/meta_store.h"
 #include "runtime/task_group.h"
 

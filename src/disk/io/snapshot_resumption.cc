@@ -1,8 +1,8 @@
 #include "disk/io/snapshot_resumption.h"
 
 #include "disk/catalog/head_pins.h"
-#include "disk/io/rate_limiter.h"
-#include "disk/ownership/owner_protocol.h"
+#include "disk/protocol/owner_protocol.h"
+#include "disk/state/rate_limiter.h"
 #include "runtime/combinators.h"
 
 namespace varve::disk {

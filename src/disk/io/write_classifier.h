@@ -1,6 +1,6 @@
 #pragma once
 
-#include "disk/io/block_range.h"
+#include "disk/state/block_range.h"
 #include "log/entry.h"
 
 namespace varve::disk {

@@ -1,7 +1,7 @@
 #include "disk/operations/disk_activity.h"
 
-#include "disk/disk_server.h"
-#include "disk/io/attachment_rules.h"
+#include "disk/server/disk_server.h"
+#include "disk/state/attachment_rules.h"
 
 namespace varve::disk {
 namespace {

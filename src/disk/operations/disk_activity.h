@@ -1,6 +1,6 @@
 #pragma once
 
-#include "disk/disk_activity.pb.h"
+#include "disk/protocol/disk_activity.pb.h"
 #include "history/disk_head.h"
 #include "rpc/method.h"
 #include "runtime/task.h"

@@ -2,10 +2,10 @@
 
 #include <fmt/ranges.h>
 
+#include "disk/balance/disk_mover.h"
+#include "disk/catalog/retry.h"
 #include "disk/fold/unfolded_marking.h"
 #include "disk/operations/history_expiry.h"
-#include "disk/ownership/disk_mover.h"
-#include "disk/retry.h"
 #include "history/history_queries.h"
 
 namespace varve::disk {

@@ -2,15 +2,15 @@
 
 #include <optional>
 
+#include "disk/balance/isolation_planner.h"
+#include "disk/balance/orphan_recovery.h"
+#include "disk/catalog/disk_record.pb.h"
 #include "disk/catalog/disk_roots.h"
-#include "disk/disk_record.pb.h"
 #include "disk/operations/disk_creator.h"
 #include "disk/operations/disk_deletion.h"
 #include "disk/operations/entry_range.h"
 #include "disk/operations/loss_acceptance.h"
-#include "disk/ownership/isolation_planner.h"
-#include "disk/ownership/orphan_recovery.h"
-#include "disk/server_context.h"
+#include "disk/state/server_context.h"
 
 namespace varve::disk {
 

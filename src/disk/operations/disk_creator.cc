@@ -2,7 +2,7 @@
 
 #include "base/parse.h"
 #include "base/safety_rule.h"
-#include "disk/retry.h"
+#include "disk/catalog/retry.h"
 #include "history/history_queries.h"
 #include "meta/gc_epoch.h"
 

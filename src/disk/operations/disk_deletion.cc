@@ -1,8 +1,8 @@
 #include "disk/operations/disk_deletion.h"
 
-#include "disk/io/attachment_rules.h"
+#include "disk/catalog/retry.h"
 #include "disk/operations/loss_acceptance.h"
-#include "disk/retry.h"
+#include "disk/state/attachment_rules.h"
 #include "history/history_queries.h"
 
 namespace varve::disk {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "disk/disk_server.h"
+#include "disk/server/disk_server.h"
 #include "meta/change_claim.h"
 
 namespace varve::disk {

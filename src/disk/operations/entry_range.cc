@@ -2,7 +2,7 @@
 
 #include "base/parse.h"
 #include "disk/catalog/ambiguous_time.h"
-#include "disk/operations/history_operations.h"
+#include "disk/server/history_operations.h"
 #include "history/history_queries.h"
 
 namespace varve::disk {

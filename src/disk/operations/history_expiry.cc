@@ -7,7 +7,7 @@
 #include "disk/catalog/catalog.h"
 #include "disk/catalog/retention_holds.h"
 #include "disk/operations/loss_acceptance.h"
-#include "disk/ownership/owner_protocol.h"
+#include "disk/protocol/owner_protocol.h"
 #include "history/expiry.h"
 #include "history/history_queries.h"
 #include "history/stored_merge.h"

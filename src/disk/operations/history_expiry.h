@@ -1,6 +1,6 @@
 #pragma once
 
-#include "disk/server_context.h"
+#include "disk/state/server_context.h"
 #include "runtime/semaphore.h"
 
 namespace varve::disk {

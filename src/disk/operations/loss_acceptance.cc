@@ -3,7 +3,7 @@
 #include <set>
 
 #include "disk/catalog/catalog.h"
-#include "disk/retry.h"
+#include "disk/catalog/retry.h"
 #include "log/stream_loss.h"
 #include "runtime/combinators.h"
 

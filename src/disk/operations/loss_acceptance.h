@@ -1,7 +1,7 @@
 #pragma once
 
-#include "disk/disk_record.pb.h"
-#include "disk/server_context.h"
+#include "disk/catalog/disk_record.pb.h"
+#include "disk/state/server_context.h"
 #include "meta/change_claim.h"
 
 // What an administrator can give up after the cluster has lost more than two nodes.

@@ -4,7 +4,7 @@
 
 #include "base/metrics.h"
 #include "base/safety_rule.h"
-#include "disk/io/attachment_rules.h"
+#include "disk/state/attachment_rules.h"
 
 namespace varve::disk {
 

@@ -2,7 +2,7 @@
 
 #include "base/metrics.h"
 #include "base/safety_rule.h"
-#include "disk/ownership/owner_protocol.h"
+#include "disk/protocol/owner_protocol.h"
 #include "meta/transaction_limits.h"
 
 namespace varve::disk {

@@ -1,6 +1,6 @@
 #include "disk/ownership/disk_locator.h"
 
-#include "disk/retry.h"
+#include "disk/catalog/retry.h"
 
 namespace varve::disk {
 

@@ -2,8 +2,8 @@
 
 #include "disk/ownership/disk_acquirer.h"
 #include "disk/ownership/owner_checker.h"
-#include "disk/ownership/owner_protocol.h"
 #include "disk/ownership/stream_supervisor.h"
+#include "disk/protocol/owner_protocol.h"
 #include "exports/export_provider.h"
 
 namespace varve::disk {

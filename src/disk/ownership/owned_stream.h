@@ -2,7 +2,7 @@
 
 #include "disk/fold/fold_pipeline.h"
 #include "disk/ownership/disk_handover.h"
-#include "disk/server_status.h"
+#include "disk/state/server_status.h"
 #include "meta/commit_batcher.h"
 
 namespace varve::disk {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "disk/ownership/owner_protocol.h"
-#include "disk/server_context.h"
+#include "disk/protocol/owner_protocol.h"
+#include "disk/state/server_context.h"
 
 namespace varve::disk {
 

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "disk/owner_relay.pb.h"
-#include "disk/ownership/owner_protocol.h"
-#include "disk/server_context.h"
+#include "disk/protocol/owner_protocol.h"
+#include "disk/protocol/owner_relay.pb.h"
+#include "disk/state/server_context.h"
 
 namespace varve::disk {
 

@@ -3,7 +3,7 @@
 #include <cmath>
 #include <numeric>
 
-#include "disk/fold/backlog.h"
+#include "disk/state/backlog.h"
 
 namespace varve::disk {
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "disk/owner_protocol.pb.h"
 #include "disk/ownership/owned_stream.h"
+#include "disk/protocol/owner_protocol.pb.h"
 
 namespace varve::disk {
 

@@ -6,9 +6,9 @@
 #include <vector>
 
 #include "base/hash.h"
+#include "store/client/duplicate_filter.h"
+#include "store/client/locator_cache.h"
 #include "store/client/scan_filter.h"
-#include "store/stripe/duplicate_filter.h"
-#include "store/stripe/locator_cache.h"
 
 namespace varve::store {
 

@@ -8,7 +8,7 @@
 #include "store/client/object_cache.h"
 #include "store/client/object_verifier.h"
 #include "store/client/store_peers.h"
-#include "store/stripe/stripe_reader.h"
+#include "store/client/stripe_reader.h"
 
 namespace varve::store {
 

@@ -1,6 +1,6 @@
 #include "store/client/object_writer.h"
 
-#include "store/store_protocol.h"
+#include "store/protocol/store_protocol.h"
 
 namespace varve::store {
 

@@ -1,8 +1,8 @@
 #pragma once
 
+#include "store/client/block_putter.h"
 #include "store/client/object_fetcher.h"
 #include "store/client/put_operation.h"
-#include "store/stripe/block_putter.h"
 
 namespace varve::store {
 

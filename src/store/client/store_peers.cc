@@ -3,7 +3,7 @@
 #include "base/metrics.h"
 #include "base/safety_rule.h"
 #include "runtime/combinators.h"
-#include "store/stripe/stripe_protocol.h"
+#include "store/protocol/stripe_protocol.h"
 
 namespace varve::store {
 

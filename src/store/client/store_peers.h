@@ -1,12 +1,12 @@
 #pragma once
 
-#include "meta/node_context.h"
+#include "meta/cluster/node_context.h"
 #include "runtime/semaphore.h"
 #include "store/client/headroom_estimator.h"
 #include "store/client/store_client_options.h"
 #include "store/pack/direct_read.h"
 #include "store/placement/placement_view.h"
-#include "store/store_protocol.h"
+#include "store/protocol/store_protocol.h"
 
 namespace varve::store {
 

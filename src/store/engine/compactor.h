@@ -3,7 +3,7 @@
 #include "base/metrics.h"
 #include "store/engine/hole_puncher.h"
 #include "store/engine/local_store_space.h"
-#include "store/pack/pack_list.h"
+#include "store/engine/pack_list.h"
 #include "store/pack/pack_reader.h"
 
 namespace varve::store {

@@ -6,14 +6,14 @@
 #include <memory>
 
 #include "runtime/runtime.h"
-#include "store/engine/local_store_types.h"
 #include "store/engine/mark_filter.h"
+#include "store/local_store_types.h"
 #include "store/mark.h"
 #include "store/object_store.h"
 #include "store/pack/direct_read.h"
 #include "store/pack/pack_format.h"
-#include "store/placement/record_key.h"
 #include "store/put_timestamp.h"
+#include "store/record_key.h"
 
 namespace varve::store {
 

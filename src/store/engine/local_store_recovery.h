@@ -1,8 +1,8 @@
 #pragma once
 
-#include "store/pack/pack_list.h"
+#include "store/engine/pack_list.h"
+#include "store/engine/pack_writer.h"
 #include "store/pack/pack_reader.h"
-#include "store/pack/pack_writer.h"
 
 namespace varve::store {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "store/pack/pack_writer.h"
+#include "store/engine/pack_writer.h"
 
 namespace varve::store {
 

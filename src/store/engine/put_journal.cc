@@ -1,7 +1,7 @@
 #include "store/engine/put_journal.h"
 
 #include "runtime/runtime.h"
-#include "store/placement/record_key.h"
+#include "store/record_key.h"
 
 namespace varve::store {
 

@@ -2,8 +2,8 @@
 
 #include <deque>
 
+#include "store/engine/pack_writer.h"
 #include "store/pack/pack_reader.h"
-#include "store/pack/pack_writer.h"
 #include "store/put_timestamp.h"
 
 namespace varve::store {

@@ -3,7 +3,7 @@
 #include "store/index/index_reader.h"
 #include "store/pack/direct_read.h"
 #include "store/pack/pack_reader.h"
-#include "store/placement/record_key.h"
+#include "store/record_key.h"
 
 namespace varve::store {
 

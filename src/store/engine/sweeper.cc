@@ -5,7 +5,7 @@
 #include "base/safety_rule.h"
 #include "runtime/combinators.h"
 #include "runtime/cross_thread.h"
-#include "store/placement/record_key.h"
+#include "store/record_key.h"
 
 namespace varve::store {
 

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "store/index/index_format.h"
 #include "store/mark.h"
-#include "store/placement/record_key.h"
+#include "store/pack/index_format.h"
+#include "store/record_key.h"
 
 namespace varve::store {
 

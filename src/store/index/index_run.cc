@@ -4,7 +4,7 @@
 
 #include "base/checksum.h"
 #include "runtime/cross_thread.h"
-#include "store/placement/record_key.h"
+#include "store/record_key.h"
 
 namespace varve::store {
 

@@ -3,9 +3,9 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/container/node_hash_map.h>
 
-#include "store/engine/local_store_files.h"
 #include "store/index/index_filter.h"
-#include "store/index/index_format.h"
+#include "store/pack/index_format.h"
+#include "store/pack/local_store_files.h"
 
 namespace varve::store {
 

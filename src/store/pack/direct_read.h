@@ -3,9 +3,9 @@
 #include <functional>
 
 #include "runtime/file_system.h"
-#include "store/index/index_format.h"
 #include "store/object_store.h"
-#include "store/placement/record_key.h"
+#include "store/pack/index_format.h"
+#include "store/record_key.h"
 
 namespace varve::store {
 

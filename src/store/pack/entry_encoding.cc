@@ -1,6 +1,6 @@
 #include "store/pack/entry_encoding.h"
 
-#include "store/placement/record_key.h"
+#include "store/record_key.h"
 
 namespace varve::store {
 

@@ -5,7 +5,7 @@
 
 #include "base/encoding.h"
 #include "base/ids.h"
-#include "store/engine/local_store_types.h"
+#include "store/local_store_types.h"
 #include "store/object_store.h"
 
 // The bytes of a pack file: data extents, one per group commit, and then a footer extent. See

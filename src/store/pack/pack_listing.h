@@ -1,6 +1,6 @@
 #pragma once
 
-#include "store/engine/local_store_files.h"
+#include "store/pack/local_store_files.h"
 
 namespace varve::store {
 

@@ -4,7 +4,7 @@
 
 #include "runtime/combinators.h"
 #include "store/object_encoding.h"
-#include "store/placement/record_key.h"
+#include "store/record_key.h"
 
 namespace varve::store {
 

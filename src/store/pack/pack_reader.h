@@ -3,7 +3,7 @@
 #include <absl/container/node_hash_map.h>
 
 #include "runtime/semaphore.h"
-#include "store/index/index_format.h"
+#include "store/pack/index_format.h"
 #include "store/pack/pack_listing.h"
 #include "store/pack/pack_table.h"
 

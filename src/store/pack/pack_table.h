@@ -7,7 +7,7 @@
 #include "base/metrics.h"
 #include "base/slices.h"
 #include "runtime/semaphore.h"
-#include "store/engine/local_store_files.h"
+#include "store/pack/local_store_files.h"
 
 namespace varve::store {
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "store/placement/partition_table.h"
-#include "store/store_records.pb.h"
+#include "store/placement/store_records.pb.h"
 
 namespace varve::store {
 

@@ -2,7 +2,7 @@
 
 #include "base/message.h"
 #include "store/mark.h"
-#include "store/store_records.pb.h"
+#include "store/placement/store_records.pb.h"
 
 namespace varve::store {
 

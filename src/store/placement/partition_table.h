@@ -7,9 +7,9 @@
 
 #include "base/ids.h"
 #include "meta/meta_store.h"
-#include "store/placement/partition.h"
-#include "store/placement/record_key.h"
+#include "store/partition.h"
 #include "store/put_timestamp.h"
+#include "store/record_key.h"
 
 namespace varve::store {
 

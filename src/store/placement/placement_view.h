@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "meta/membership.h"
+#include "meta/cluster/membership.h"
 #include "store/placement/partition_table.h"
 
 namespace varve::store {

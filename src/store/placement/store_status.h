@@ -3,7 +3,7 @@
 #include <set>
 
 #include "store/placement/partition_table.h"
-#include "store/store_records.pb.h"
+#include "store/placement/store_records.pb.h"
 
 namespace varve::store {
 

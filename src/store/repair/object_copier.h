@@ -2,7 +2,7 @@
 
 #include "store/client/store_peers.h"
 #include "store/engine/local_store.h"
-#include "store/repair/repair_progress.h"
+#include "store/server/repair_progress.h"
 #include "store/server/store_node_options.h"
 
 namespace varve::store {

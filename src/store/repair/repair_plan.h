@@ -1,7 +1,7 @@
 #pragma once
 
 #include "runtime/runtime.h"
-#include "store/index/index_format.h"
+#include "store/pack/index_format.h"
 #include "store/placement/partition_inventory.h"
 
 // The order in which a node repairs its partitions. These types perform no I/O.

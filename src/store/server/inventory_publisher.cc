@@ -5,7 +5,7 @@
 #include "base/safety_rule.h"
 #include "meta/gc_epoch.h"
 #include "meta/transactions.h"
-#include "store/stripe/stripe_repairer.h"
+#include "store/server/stripe_repairer.h"
 
 namespace varve::store {
 

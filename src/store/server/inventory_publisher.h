@@ -2,13 +2,13 @@
 
 #include <deque>
 
-#include "meta/node_context.h"
+#include "meta/cluster/node_context.h"
 #include "store/engine/local_store.h"
 #include "store/placement/partition_inventory.h"
 #include "store/placement/placement_view.h"
+#include "store/protocol/store_protocol.h"
 #include "store/server/refill_guard.h"
 #include "store/server/store_node_options.h"
-#include "store/store_protocol.h"
 
 namespace varve::store {
 

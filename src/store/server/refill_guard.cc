@@ -1,9 +1,9 @@
 #include "store/server/refill_guard.h"
 
 #include "meta/transactions.h"
-#include "store/engine/local_store_files.h"
+#include "store/controller/store_controller.h"
+#include "store/pack/local_store_files.h"
 #include "store/placement/partition_inventory.h"
-#include "store/placement/store_controller.h"
 
 namespace varve::store {
 namespace {

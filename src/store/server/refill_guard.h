@@ -1,6 +1,6 @@
 #pragma once
 
-#include "meta/node_context.h"
+#include "meta/cluster/node_context.h"
 #include "runtime/task_group.h"
 #include "store/engine/local_store.h"
 #include "store/server/store_node_options.h"

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "store/client/store_client_options.h"
-#include "store/engine/local_store_types.h"
+#include "store/local_store_types.h"
 
 namespace varve::store {
 

@@ -4,7 +4,7 @@
 
 #include "base/metrics.h"
 #include "base/safety_rule.h"
-#include "store/repair/repair_progress.h"
+#include "store/server/repair_progress.h"
 
 namespace varve::store {
 

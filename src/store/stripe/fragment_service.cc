@@ -2,7 +2,7 @@
 
 #include "base/safety_rule.h"
 #include "base/slices.h"
-#include "store/stripe/stripe_format.h"
+#include "store/protocol/stripe_format.h"
 
 namespace varve::store {
 

@@ -2,10 +2,10 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "store/protocol/stripe_format.h"
+#include "store/protocol/stripe_protocol.h"
 #include "store/server/store_service.h"
-#include "store/stripe/stripe_format.h"
-#include "store/stripe/stripe_protocol.h"
-#include "store/stripe/stripe_repairer.h"
+#include "store/server/stripe_repairer.h"
 
 namespace varve::store {
 

@@ -1,8 +1,8 @@
 #pragma once
 
+#include "store/client/fragment_client.h"
 #include "store/engine/mark_filter.h"
-#include "store/stripe/fragment_client.h"
-#include "store/stripe/stripe_format.h"
+#include "store/protocol/stripe_format.h"
 
 // Estimates the garbage of stripes from samples of their blocks. Safety does not depend on it.
 namespace varve::store {

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "store/client/fragment_client.h"
 #include "store/engine/local_store.h"
-#include "store/stripe/fragment_client.h"
 
 namespace varve::store {
 

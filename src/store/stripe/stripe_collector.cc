@@ -4,8 +4,8 @@
 #include "base/slices.h"
 #include "meta/transactions.h"
 #include "runtime/combinators.h"
+#include "store/client/stripe_writer.h"
 #include "store/placement/partition_inventory.h"
-#include "store/stripe/stripe_writer.h"
 
 namespace varve::store {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "store/engine/local_store_types.h"
+#include "store/local_store_types.h"
 #include "store/stripe/stripe_compactor.h"
 
 namespace varve::store {

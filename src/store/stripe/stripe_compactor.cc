@@ -4,8 +4,8 @@
 #include "base/safety_rule.h"
 #include "runtime/combinators.h"
 #include "runtime/cross_thread.h"
-#include "store/stripe/restart_detector.h"
-#include "store/stripe/stripe_writer.h"
+#include "store/client/restart_detector.h"
+#include "store/client/stripe_writer.h"
 
 namespace varve::store {
 

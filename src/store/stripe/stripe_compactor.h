@@ -1,8 +1,8 @@
 #pragma once
 
 #include "runtime/semaphore.h"
+#include "store/client/manifest_reader.h"
 #include "store/stripe/garbage_estimate.h"
-#include "store/stripe/manifest_reader.h"
 
 namespace varve::store {
 

@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "runtime/cross_thread.h"
-#include "store/stripe/erasure_code.h"
-#include "store/stripe/stripe_format.h"
+#include "store/protocol/erasure_code.h"
+#include "store/protocol/stripe_format.h"
 
 namespace varve::store {
 

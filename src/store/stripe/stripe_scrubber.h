@@ -1,7 +1,7 @@
 #pragma once
 
-#include "store/stripe/range_reader.h"
-#include "store/stripe/stripe_repairer.h"
+#include "store/client/range_reader.h"
+#include "store/server/stripe_repairer.h"
 
 namespace varve::store {
 

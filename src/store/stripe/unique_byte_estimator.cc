@@ -1,6 +1,6 @@
 #include "store/stripe/unique_byte_estimator.h"
 
-#include "store/stripe/fragment_client.h"
+#include "store/client/fragment_client.h"
 
 namespace varve::store {
 

@@ -1,7 +1,7 @@
 // Folds and merges beside collection cycles.
 
 #include "disk/disk_cluster.h"
-#include "store/placement/store_controller.h"
+#include "store/controller/store_controller.h"
 
 namespace varve::disk {
 namespace {

@@ -1,7 +1,7 @@
 // Faults that leave an owner with its log, but without etcd or without one other server.
 
 #include "disk/disk_cluster.h"
-#include "disk/ownership/owner_protocol.h"
+#include "disk/protocol/owner_protocol.h"
 #include "support/known_failure.h"
 
 namespace varve::disk {

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "disk/owner_protocol.pb.h"
+#include "disk/protocol/owner_protocol.pb.h"
 
 namespace varve::disk {
 

@@ -1,5 +1,5 @@
 #include "store/local_store_harness.h"
-#include "store/stripe/stripe_format.h"
+#include "store/protocol/stripe_format.h"
 #include "support/status_matchers.h"
 
 namespace varve::store {

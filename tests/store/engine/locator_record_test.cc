@@ -2,7 +2,7 @@
 
 #include "store/local_store_harness.h"
 #include "store/object_encoding.h"
-#include "store/store_protocol.h"
+#include "store/protocol/store_protocol.h"
 #include "support/status_matchers.h"
 
 namespace varve::store {

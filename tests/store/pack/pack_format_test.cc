@@ -2,11 +2,11 @@
 
 #include <absl/strings/escaping.h>
 
-#include "store/index/index_format.h"
 #include "store/mark.h"
 #include "store/object_encoding.h"
+#include "store/pack/index_format.h"
 #include "store/pack/pack_table.h"
-#include "store/placement/record_key.h"
+#include "store/record_key.h"
 #include "support/status_matchers.h"
 
 namespace varve::store {

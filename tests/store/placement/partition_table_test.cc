@@ -1,7 +1,7 @@
 #include <set>
 
+#include "store/controller/table_update.h"
 #include "store/placement/store_status.h"
-#include "store/placement/table_update.h"
 #include "support/status_matchers.h"
 
 namespace varve::store {

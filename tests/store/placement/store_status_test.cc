@@ -1,6 +1,6 @@
 #include "store/placement/store_status.h"
 
-#include "store/placement/table_update.h"
+#include "store/controller/table_update.h"
 #include "support/known_failure.h"
 #include "support/status_matchers.h"
 

@@ -1,0 +1,1 @@
+varve_add_library(varve_bench varve_cli_cluster varve_cli_report varve_cli_transfer varve_gateway)

@@ -1,1 +1,0 @@
-varve_add_layer(disk varve_exports varve_history varve_log)

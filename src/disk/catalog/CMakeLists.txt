@@ -1,0 +1,1 @@
+varve_add_library(varve_history varve_log varve_meta_time)

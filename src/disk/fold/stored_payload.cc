@@ -1,0 +1,43 @@
+#include "disk/fold/stored_payload.h"
+
+#include "base/encoding.h"
+#include "disk/fold/block_uploader.h"
+
+namespace varve::disk {
+
+Task<Result<Buffer>> store_payload(store::ObjectStore& store, Buffer payload, GcEpoch gc_epoch,
+                                   bool is_pipelined) {
+  std::vector<Hash> hashes(payload.size() / block_size);
+  uint32_t stored_bytes = 0;
+  store::ObjectWriter writer(store, gc_epoch);
+  UploadWindow window;
+  BlockUploader uploader(store, writer, window, {.is_pipelined = [=] { return is_pipelined; }});
+  for (size_t index = 0; index < hashes.size(); ++index) {
+    uploader.add_block({0, index}, payload.slice(index * block_size, block_size), hashes[index],
+                       stored_bytes);
+    if (uploader.has_full_slice()) VARVE_CO_RETURN_IF_ERROR(co_await uploader.start_slice());
+  }
+  VARVE_CO_RETURN_IF_ERROR(co_await uploader.finish());
+
+  ByteWriter reference;
+  reference.write(ReferenceHeader{gc_epoch, uint64_t{100} * stored_bytes / payload.size()});
+  reference.write_bytes(std::as_bytes(std::span(hashes)));
+  co_return reference.to_buffer();
+}
+
+ReferenceHeader get_reference_header(ByteSpan reference) {
+  return ByteReader(reference).read<ReferenceHeader>();
+}
+
+std::span<const Hash> get_reference_hashes(ByteSpan reference) {
+  static_assert(alignof(Hash) == 1);
+  const ByteSpan bytes = reference.subspan(sizeof(ReferenceHeader));
+  return {reinterpret_cast<const Hash*>(bytes.data()), bytes.size() / sizeof(Hash)};
+}
+
+void append_unmarked_hashes(ByteSpan reference, GcEpoch gc_epoch, std::vector<Hash>& hashes) {
+  if (get_reference_header(reference).gc_epoch >= gc_epoch) return;
+  std::ranges::remove_copy(get_reference_hashes(reference), std::back_inserter(hashes), Hash{});
+}
+
+}  // namespace varve::disk

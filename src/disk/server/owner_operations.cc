@@ -1,0 +1,323 @@
+#include "disk/server/owner_operations.h"
+
+#include <algorithm>
+
+#include "base/safety_rule.h"
+#include "disk/catalog/retention_holds.h"
+#include "disk/protocol/owner_protocol.h"
+#include "disk/server/history_operations.h"
+#include "disk/state/attachment_rules.h"
+
+namespace varve::disk {
+
+namespace {
+
+constexpr Duration disconnect_timeout = 250ms;
+constexpr Duration min_limited_fold_interval = 1s;
+
+// Any client of a disk can request a fold of its whole stream by naming NAME@now. The requests that
+// wait share one fold.
+Task<> wait_for_fold_allowance(OwnedDisk& disk, MonotonicTime now) {
+  if (disk.unfolded.empty() || !RateLimiter::has_limits(disk.get_settings())) co_return;
+  MonotonicTime& fold_time = disk.admission.requested_fold_time;
+  if (fold_time <= now) fold_time = std::max(now, fold_time + min_limited_fold_interval);
+  co_await sleep_until(fold_time);
+}
+
+Task<Status> fold_entries(OwnedStream& stream, OwnedDisk& disk) {
+  if (disk.unfolded.empty()) co_return Status();
+  const ServerContext& context = stream.get_state().context;
+  co_return co_await stream.get_fold_pipeline().wait_for_disk_fold(
+      disk, context.get_deadline(context.options.operation_timeout));
+}
+
+// One request, from the moment that it holds the disk's operation_mutex.
+class OwnerOperation {
+ public:
+  OwnerOperation(const LocalDisk& local, meta::ChangeClaim claim)
+      : stream_(*local.stream), disk_(*local.disk), claim_(std::move(claim)) {}
+  OwnerOperation(const OwnerOperation&) = delete;
+  ~OwnerOperation() { disk_.unblock_writes(); }
+
+  Task<Status> perform(const OwnerRequest& request, OwnerResponse& response) {
+    switch (request.operation_case()) {
+      case OwnerRequest::kRestore:
+        co_return co_await restore(request.restore());
+      case OwnerRequest::kRevertRestore:
+        co_return co_await revert_restore(SequenceNumber{request.revert_restore().sequence()});
+      case OwnerRequest::kResize:
+        VARVE_CO_RETURN_IF_ERROR(co_await quiesce_writes());
+        co_return co_await resize_disk(stream_, disk_, request.resize().size_bytes(), claim_);
+      case OwnerRequest::kReplay:
+        co_return co_await replay(request.replay(), response);
+      case OwnerRequest::kChangeSettings:
+        co_return co_await change_settings(request.change_settings());
+      case OwnerRequest::kRelease:
+        co_return co_await release(request.release());
+      case OwnerRequest::kDeleteDisk:
+        co_return co_await delete_disk(request.delete_disk());
+      case OwnerRequest::kCheckNoWriter:
+        co_return co_await check_no_writer();
+      default:
+        co_return absl::InvalidArgumentError("the owner request has no known operation");
+    }
+  }
+
+ private:
+  // The first fold takes most entries while writes go on, so they are blocked only briefly.
+  Task<Status> quiesce_writes() {
+    VARVE_CO_RETURN_IF_ERROR(co_await fold_entries(stream_, disk_));
+    disk_.block_writes();
+    co_return co_await fold_entries(stream_, disk_);
+  }
+
+  // A command can overtake the disconnect of a client that has just exited, so this waits a moment.
+  Task<Status> check_no_writer() {
+    const MonotonicTime deadline = context_.get_deadline(disconnect_timeout);
+    while (disk_.attachments.has_writer() && context_.runtime.get_monotonic_time() < deadline)
+      co_await sleep_for(disconnect_timeout / 25);
+    co_return disk_.attachments.has_writer() ? make_attached_writer_error(disk_.record.value)
+                                             : Status();
+  }
+
+  // For an operation after which the attachments can no longer write.
+  Task<Status> exclude_writers(bool is_forced) {
+    if (!is_forced) VARVE_CO_RETURN_IF_ERROR(co_await check_no_writer());
+    VARVE_CO_RETURN_IF_ERROR(co_await quiesce_writes());
+    co_return is_forced ? Status() : co_await check_no_writer();
+  }
+
+  Task<Status> restore(const OwnerRequest::Restore& request) {
+    VARVE_CO_RETURN_IF_ERROR(co_await exclude_writers(request.is_forced()));
+    co_return co_await restore_disk(stream_, disk_, SequenceNumber{request.sequence()}, claim_);
+  }
+
+  // Requires that no client was attached at the restore or since. New attachments wait while writes
+  // are blocked.
+  Task<Status> revert_restore(SequenceNumber sequence) {
+    if (disk_.unfolded.get_last_sequence() != sequence || !disk_.unfolded.empty()) {
+      co_return make_error(StatusCode::kFailedPrecondition,
+                           "'{}' has changed since its sequence {}", disk_.record.value.name(),
+                           sequence);
+    }
+    if (disk_.attachments.may_have_attached_since_fence(disk_.record.value)) {
+      co_return make_error(StatusCode::kFailedPrecondition,
+                           "a client may have had '{}' open at or after its sequence {}",
+                           disk_.record.value.name(), sequence);
+    }
+    disk_.block_writes();
+    co_return co_await restore_disk(stream_, disk_, SequenceNumber{get_value(sequence) - 1},
+                                    claim_);
+  }
+
+  // Precondition: the disk has no unfolded entry.
+  void apply_retention(DiskRecord& record, Duration retention) const {
+    const Duration former_retention(record.settings().retention_ns());
+    change_retention(record, retention, disk_.get_last_timestamp(), context_.get_cluster_time());
+    // Only a new head records a raise, and a full store may have no space for one.
+    const history::DiskHead& head = disk_.history->get_head();
+    if (retention < former_retention && head.oldest_sequence != head.last_sequence &&
+        head.retention_schedule.get_retention(head.last_sequence) < former_retention) {
+      hold_earlier_states(record);
+    }
+  }
+
+  Task<Status> change_settings(const OwnerRequest::ChangeSettings& request) {
+    Semaphore::Permit lock;
+    if (request.has_retention_ns()) {
+      // The fold applies the retention that it finds, so earlier writes are folded first.
+      VARVE_CO_RETURN_IF_ERROR(co_await quiesce_writes());
+      // A running fold either commits before this change, or compares its expiry with the result.
+      lock = co_await stream_.get_state().head_commit_mutex.acquire();
+      if (disk_.is_closed()) co_return absl::AbortedError("the owner has been fenced");
+    }
+    DiskRecord record = disk_.record.value;
+    DiskSettings& settings = *record.mutable_settings();
+    if (request.has_retention_ns()) apply_retention(record, Duration(request.retention_ns()));
+    if (request.has_max_iops()) settings.set_max_iops(request.max_iops());
+    if (request.has_max_bytes_per_second()) {
+      settings.set_max_bytes_per_second(request.max_bytes_per_second());
+    }
+    meta::Transaction transaction;
+    claim_.add_comparison(transaction);
+    VARVE_CO_RETURN_IF_ERROR(
+        co_await stream_.update_record(disk_, std::move(record), std::move(transaction)));
+    disk_.admission.rate_limiter.reset_allowance();
+    disk_.changed.notify_all();
+    co_return Status();
+  }
+
+  // A release blocks writes and closes the disk before its commit, so it must not begin during an
+  // outage. A comparison of the claim in that commit would be too late too.
+  Task<Status> check_release_can_commit() {
+    if (!claim_.key.empty()) co_return co_await claim_.check_is_current(context_.meta);
+    std::vector<std::string> keys{get_disk_key(disk_.get_id())};
+    co_return (co_await context_.meta.get_current(std::move(keys))).status();
+  }
+
+  // A release would close such a connection, after which no new client without a gateway could
+  // write: it could be the reconnection.
+  Status check_no_fenced_direct_connection() const {
+    const DiskRecord& record = disk_.record.value;
+    if (SequenceNumber{record.fenced_direct_writer_sequence()} !=
+        disk_.unfolded.get_last_sequence())
+      return {};
+    for (const auto& [id, attachment] : disk_.attachments.get_open()) {
+      if (std::ranges::count(record.fenced_direct_writer_ids(), get_value(id)) == 0) continue;
+      return make_error(StatusCode::kFailedPrecondition,
+                        "a restore or replay of '{}' has fenced the connection of peer={} (a "
+                        "client, or a node that relays for one), whose loss would stop new clients "
+                        "without a gateway from writing; stop that client first",
+                        record.name(), attachment->client_address);
+    }
+    return {};
+  }
+
+  // The next owner would count a writer as attached if the record omits its detachment. Writes are
+  // blocked, so only the remaining writers can cause another excess during a fold.
+  Task<Status> fold_excess_detachments() {
+    constexpr size_t max_fold_count = max_numbered_attachment_count / max_detachment_count;
+    const MonotonicTime deadline = context_.get_deadline(context_.options.operation_timeout);
+    for (size_t fold_count = 0; disk_.attachments.has_excess_detachments(); ++fold_count) {
+      if (fold_count == max_fold_count) {
+        co_return make_error(StatusCode::kUnavailable,
+                             "cannot store the disconnects of {} writers of '{}': the store is "
+                             "full, or the disk cannot be folded",
+                             disk_.attachments.get_detachment_count(), disk_.record.value.name());
+      }
+      VARVE_CO_RETURN_IF_ERROR(co_await stream_.get_fold_pipeline().wait_for_fold(deadline));
+      VARVE_CO_RETURN_IF_ERROR(co_await check_release_can_commit());
+    }
+    co_return Status();
+  }
+
+  Task<Status> release(const OwnerRequest::Release& request) {
+    // Only `disk move` has a claim. A drain must not wait for a client.
+    if (!claim_.key.empty()) VARVE_CO_RETURN_IF_ERROR(check_no_fenced_direct_connection());
+    VARVE_CO_RETURN_IF_ERROR(co_await check_release_can_commit());
+    if (disk_.is_closed()) co_return absl::AbortedError("the disk has left this server");
+    const bool is_handover = stream_.get_handover().can_hand_over(disk_);
+    if (!is_handover) {
+      VARVE_CO_RETURN_IF_ERROR(co_await quiesce_writes());
+      VARVE_CO_RETURN_IF_ERROR(co_await check_release_can_commit());
+      VARVE_CO_RETURN_IF_ERROR(co_await fold_excess_detachments());
+    }
+    if ((request.condition() == OwnerRequest::Release::NOTHING_ATTACHED &&
+         !disk_.attachments.empty()) ||
+        (request.condition() == OwnerRequest::Release::ONLY_GATEWAYS_ATTACHED &&
+         !disk_.attachments.are_all_resumable())) {
+      co_return absl::FailedPreconditionError(
+          "the disk has clients that would lose their connection");
+    }
+    if (is_handover) {
+      co_return co_await stream_.get_handover().hand_over_disk(disk_,
+                                                               NodeId{request.next_node_id()});
+    }
+    DiskRecord record = disk_.record.value;
+    record.set_next_node_id(request.next_node_id());
+    co_return co_await stream_.release_disk(disk_, std::move(record));
+  }
+
+  // A replay adds layers faster than merges remove them, and each checkpoint keeps the depth that
+  // it had. A step that applies no entry makes the caller repeat it.
+  Task<Status> replay(const OwnerRequest::Replay& request, OwnerResponse& response) {
+    if (disk_.is_merge_lagging()) {
+      co_await sleep_for(20ms);
+      co_return Status();
+    }
+    const SequenceNumber expected_sequence{request.expected_target_sequence()};
+    const bool is_continuation = expected_sequence != SequenceNumber{};
+    VARVE_CO_RETURN_IF_ERROR(co_await exclude_writers(request.is_forced() || is_continuation));
+    if (is_continuation && disk_.unfolded.get_last_sequence() != expected_sequence &&
+        is_rule_enforced("disk.replay_is_contiguous")) {
+      co_return make_error(StatusCode::kFailedPrecondition,
+                           "another client has changed '{}' after its sequence {}",
+                           disk_.record.value.name(), expected_sequence);
+    }
+    VARVE_CO_ASSIGN_OR_RETURN(const uint64_t entry_count,
+                              co_await replay_entries(stream_, disk_, request, claim_));
+    response.set_replayed_entry_count(entry_count);
+    if (const auto disk = stream_.find_disk(disk_.get_id()))
+      stream_.get_fold_pipeline().get_merger().start_merge_if_due(disk);
+    co_return Status();
+  }
+
+  Task<Status> delete_disk(const OwnerRequest::Delete& request) {
+    bool is_release_deferred = co_await lacks_space_to_fold();
+    if (!is_release_deferred) {
+      const Status status = co_await exclude_writers(request.is_forced());
+      // The store may have become full during the fold.
+      if (!status.ok()) is_release_deferred = co_await lacks_space_to_fold();
+      if (!is_release_deferred) VARVE_CO_RETURN_IF_ERROR(status);
+    }
+    if (is_release_deferred && !request.is_forced()) {
+      VARVE_CO_RETURN_IF_ERROR(co_await check_no_writer());
+    }
+    disk_.block_writes();
+    DiskRecord record = disk_.record.value;
+    VARVE_CO_ASSIGN_OR_RETURN(
+        meta::Transaction transaction,
+        co_await prepare_deletion(context_.meta, record, context_.get_cluster_time()));
+    claim_.add_comparison(transaction);
+    if (!is_release_deferred) {
+      co_return co_await stream_.release_disk(disk_, std::move(record), std::move(transaction));
+    }
+    // The disk stays owned until its entries are folded, or until a purge frees the space.
+    VARVE_CO_RETURN_IF_ERROR(
+        co_await stream_.update_record(disk_, std::move(record), std::move(transaction)));
+    disk_.attachments.close_all(absl::UnavailableError("the disk has been deleted"));
+    co_return Status();
+  }
+
+  Task<bool> lacks_space_to_fold() {
+    if (disk_.unfolded.empty() || !context_.store.is_full() ||
+        context_.membership.get_cluster_version() < meta::ClusterVersion::v2) {
+      co_return false;
+    }
+    FoldPipeline& pipeline = stream_.get_fold_pipeline();
+    (co_await pipeline.wait_for_fold(context_.get_deadline(1s))).IgnoreError();
+    co_return absl::IsResourceExhausted(pipeline.get_last_error());
+  }
+
+  OwnedStream& stream_;
+  OwnedDisk& disk_;
+  const meta::ChangeClaim claim_;
+  ServerContext& context_ = stream_.get_state().context;
+};
+
+}  // namespace
+
+Task<Result<OwnerResponse>> perform_owner_request(LocalDisk local, OwnerRequest request) {
+  OwnedDisk& disk = *local.disk;
+  ServerContext& context = local.stream->get_state().context;
+  OwnerResponse response;
+  if (request.has_fold()) {
+    co_await wait_for_fold_allowance(disk, context.runtime.get_monotonic_time());
+    VARVE_CO_RETURN_IF_ERROR(co_await fold_entries(*local.stream, disk));
+    // A fold skips a disk that is handed over meanwhile.
+    if (disk.is_closed() && is_rule_enforced("disk.fold_request_follows_handover")) {
+      co_return absl::AbortedError("the disk has left this server");
+    }
+  } else if (!request.has_describe()) {
+    const Semaphore::Permit lock = co_await disk.operation_mutex.acquire();
+    // A stale request must not block or disconnect clients. Its commit compares the claim again.
+    const meta::ChangeClaim claim = get_claim(request);
+    VARVE_CO_RETURN_IF_ERROR(co_await claim.check_is_current(context.meta));
+    if (disk.is_closed()) co_return absl::AbortedError("the disk has left this server");
+    if (disk.record.value.is_deleted()) co_return absl::NotFoundError("the disk has been deleted");
+    OwnerOperation operation(local, claim);
+    VARVE_CO_RETURN_IF_ERROR(co_await operation.perform(request, response));
+  }
+
+  const SequenceNumber sequence = disk.unfolded.get_visible_sequence();
+  const WallTime timestamp = sequence > disk.unfolded.get_folded_sequence()
+                                 ? disk.unfolded.get_entry(sequence).header.timestamp
+                                 : disk.history->get_head().last_timestamp;
+  response.set_node_id(get_value(context.node_id));
+  response.set_head(serialize_hash(disk.history->get_head_hash()));
+  response.set_last_sequence(get_value(sequence));
+  response.set_last_timestamp_ns(timestamp.time_since_epoch().count());
+  co_return response;
+}
+
+}  // namespace varve::disk

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <map>
+
+#include "disk/state/backlog.h"
+#include "disk/state/server_context.h"
+
+namespace varve::disk {
+
+// Decides when a write may enter the log of one stream. While the unfolded or the unacknowledged
+// bytes are at their bound, writes wait in start-time fair queueing, which gives every disk the
+// same cost per second. A disk that stays within a guaranteed rate passes that queue. Invariant:
+// while writes wait, those that pass them get at most the reserve, and beyond it as much as the
+// queue does. Thread: the stream's event loop.
+class AdmissionController {
+ public:
+  AdmissionController(ServerContext& context, const log::StreamWriter& writer,
+                      const Backlog& backlog)
+      : context_(context), writer_(writer), backlog_(backlog) {}
+
+  // Call admit_write only after try_admit_write has returned false.
+  bool try_admit_write(DiskAdmission& disk, uint64_t payload_size);
+  Task<> admit_write(OwnedDisk& disk, uint64_t payload_size);
+  // False if the store is too full for a request that has been admitted.
+  bool has_space_for(Operation operation, ByteRange range = {}) const;
+  // Adds the cost of the blocks that range covers in part, which the fold must read.
+  void charge_partial_blocks(DiskAdmission& disk, ByteRange range);
+
+  // Entries that a disk has recovered count against the bound on unfolded bytes too.
+  void add_recovered_entries(OwnedDisk& disk);
+  // Call it with all disks of the stream after a fold.
+  void recount_recovered_entries(const std::map<DiskId, std::shared_ptr<OwnedDisk>>& disks);
+
+  // Call it when bytes have become durable, or the stream has been fenced.
+  void notify_capacity();
+  // The running fold's progress frees backlog space at once, so admission follows its pace smoothly
+  // and does not stop and start with each commit.
+  void add_fold_progress(uint64_t bytes);
+  void reset_fold_progress();
+
+  // One fold takes at most about this much, so that memory is freed at short intervals.
+  uint64_t get_max_fold_bytes() const { return get_max_unfolded_bytes() / 4; }
+  bool is_congested() const;
+  // A takeover cannot refuse its entries, so it can cause this.
+  bool exceeds_unfolded_bound() const {
+    return backlog_.get_total_bytes() + recovered_bytes_ > get_max_unfolded_bytes();
+  }
+  // True if a disk within its guaranteed rate has written in the past second.
+  bool has_guaranteed_traffic() const {
+    return last_guaranteed_time_ + 1s > context_.runtime.get_monotonic_time();
+  }
+
+ private:
+  uint64_t estimate_thread_headroom() const;
+  uint64_t get_max_unfolded_bytes() const;
+  bool has_capacity() const;
+  bool has_backlog_capacity() const;
+  bool must_trims_wait() const;
+  bool has_disk_capacity(const DiskAdmission& disk) const {
+    return disk.in_flight_bytes < context_.options.max_disk_in_flight_bytes &&
+           !disk.awaits_missing_object;
+  }
+  // Returns true if disk is still within its guaranteed rate.
+  bool charge_guarantee(DiskAdmission& disk, uint64_t cost);
+
+  ServerContext& context_;
+  const log::StreamWriter& writer_;
+  const Backlog& backlog_;
+  std::multimap<uint64_t, Condition*> waiters_;  // By start tag.
+  Condition may_trims_proceed_;
+  uint64_t virtual_time_ = 0;
+  uint64_t used_reserve_bytes_ = 0;
+  uint64_t fold_progress_bytes_ = 0;
+  uint64_t recovered_bytes_ = 0;
+  MonotonicTime last_guaranteed_time_ = MonotonicTime::min();
+};
+
+}  // namespace varve::disk

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+
+#include "base/ids.h"
+#include "meta/cluster/cluster_version.h"
+#include "meta/cluster/node_record.pb.h"
+#include "meta/prefix_watcher.h"
+
+namespace varve::meta {
+
+inline constexpr const char* node_key_prefix = "nodes/";
+std::string get_node_key(NodeId id);
+
+// True if the node is up and may be given more disks.
+inline bool is_available_server(const NodeRecord& node) {
+  return !node.server_address().empty() && node.state() == NODE_STATE_UP && !node.is_draining();
+}
+
+// A cached view of all node records that follows etcd. It is a hint. Thread: one event loop.
+class Membership {
+ public:
+  explicit Membership(MetaStore& meta);
+
+  // Rereads the records now.
+  Task<Status> refresh() { return watcher_.refresh(); }
+  Revision get_revision() const { return watcher_.get_revision(); }
+  // References and pointers into the view are valid until the next suspension.
+  const std::map<NodeId, NodeRecord>& get_nodes() const { return nodes_; }
+  const NodeRecord* find_node(NodeId id) const;
+  // Only rises. Other loops and nodes can see a higher version earlier.
+  ClusterVersion get_cluster_version() const { return cluster_version_; }
+  Waiter wait_for_change() { return watcher_.wait_for_change(); }
+  Waiter wait_for_change(Duration timeout) { return watcher_.wait_for_change(timeout); }
+
+ private:
+  void replace_nodes(const std::vector<KeyValue>& entries);
+
+  std::map<NodeId, NodeRecord> nodes_;
+  ClusterVersion cluster_version_ = ClusterVersion::v1;
+  PrefixWatcher watcher_;
+};
+
+}  // namespace varve::meta

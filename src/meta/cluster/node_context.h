@@ -1,0 +1,25 @@
+#pragma once
+
+#include "health/peer_health.h"
+#include "meta/cluster/membership.h"
+#include "meta/cluster_clock.h"
+#include "meta/meta_store.h"
+#include "rpc/rpc_client.h"
+#include "runtime/runtime.h"
+
+namespace varve::meta {
+
+// The services of one event loop of a node. They outlive everything that holds a copy.
+struct NodeContext {
+  NodeId node_id;
+  Runtime& runtime;
+  MetaStore& meta;
+  rpc::RpcClient& rpc;
+  Membership& membership;
+  const ClusterClock& clock;
+  health::PeerHealth& health;  // Shared by all event loops of the node.
+
+  ClusterTime get_cluster_time() const { return clock.get_time(runtime.get_monotonic_time()); }
+};
+
+}  // namespace varve::meta

@@ -1,0 +1,202 @@
+#include "meta/etcd/etcd_messages.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/ids.h"
+
+namespace varve::meta {
+namespace {
+
+using Json = nlohmann::json;
+
+std::string encode_bytes(const std::string& bytes) { return absl::Base64Escape(bytes); }
+
+// Returns the least key that is greater than every key with prefix.
+std::string get_prefix_end(std::string prefix) {
+  while (!prefix.empty() && prefix.back() == '\xff') prefix.pop_back();
+  if (prefix.empty()) return {'\0'};
+  prefix.back() = static_cast<char>(static_cast<uint8_t>(prefix.back()) + 1);
+  return prefix;
+}
+
+Json encode_range_operation(const std::string& key) {
+  return {{"request_range", {{"key", encode_bytes(key)}}}};
+}
+
+Json encode_existence_comparison(const std::string& key) {
+  return {
+      {"key", encode_bytes(key)}, {"target", "MOD"}, {"result", "GREATER"}, {"mod_revision", "0"}};
+}
+
+std::string encode_range_request(Json range, const std::string& first_key,
+                                 const std::string& prefix, size_t limit) {
+  range["key"] = encode_bytes(first_key);
+  range["range_end"] = encode_bytes(get_prefix_end(prefix));
+  range["limit"] = std::to_string(limit);
+  return Json{{"success", Json::array({{{"request_range", std::move(range)}}})}}.dump();
+}
+
+// The gateway omits fields that have their default value, and writes 64-bit integers as strings.
+// The decoders throw std::exception on malformed input.
+template <typename Integer = int64_t>
+Integer decode_integer(const Json& object, const char* name) {
+  Integer value = 0;
+  if (!absl::SimpleAtoi(object.value(name, "0"), &value)) throw std::invalid_argument(name);
+  return value;
+}
+
+std::string decode_bytes(const Json& object, const char* name) {
+  std::string bytes;
+  if (!absl::Base64Unescape(object.value(name, ""), &bytes)) throw std::invalid_argument(name);
+  return bytes;
+}
+
+std::vector<KeyValue> decode_range(const std::string& key_prefix, const Json& range) {
+  std::vector<KeyValue> entries;
+  if (!range.contains("kvs")) return entries;
+  for (const Json& entry : range.at("kvs")) {
+    entries.push_back({.key = decode_bytes(entry, "key").substr(key_prefix.size()),
+                       .value = decode_bytes(entry, "value"),
+                       .revision = Revision{decode_integer(entry, "mod_revision")}});
+  }
+  return entries;
+}
+
+Result<EtcdResponse> decode_document(const std::string& key_prefix, const Json& document) {
+  // Since etcd 3.5.16, an error has "message" but no "error".
+  if (document.contains("code") || document.contains("error")) {
+    const auto code = static_cast<StatusCode>(document.value("code", 0));
+    const std::string message = document.value("message", document.value("error", ""));
+    // Every revision that is asked for has been committed, so only a stale member lacks it.
+    const bool is_final =
+        code == StatusCode::kInvalidArgument ||
+        (code == StatusCode::kOutOfRange && !message.ends_with("future revision"));
+    return Status(is_final ? code : StatusCode::kUnavailable, message);
+  }
+  const Json& header = document.at("header");
+  EtcdResponse response{.revision = Revision{decode_integer(header, "revision")},
+                        .raft_term = decode_integer(header, "raft_term"),
+                        .etcd_cluster_id = decode_integer<uint64_t>(header, "cluster_id"),
+                        .has_succeeded = document.value("succeeded", false)};
+  if (!document.contains("responses")) return response;
+  for (const Json& result : document.at("responses")) {
+    const auto range = result.find("response_range");
+    if (range == result.end()) continue;
+    response.ranges.push_back(decode_range(key_prefix, *range));
+    response.has_more = range->value("more", false);
+    response.key_count = decode_integer(*range, "count");
+  }
+  return response;
+}
+
+}  // namespace
+
+std::string encode_get_request(const std::string& key_prefix,
+                               const std::vector<std::string>& keys) {
+  Json operations = Json::array();
+  for (const std::string& key : keys)
+    operations.push_back(encode_range_operation(key_prefix + key));
+  return Json{{"success", std::move(operations)}}.dump();
+}
+
+std::string encode_commit_request(const std::string& key_prefix, const Transaction& transaction,
+                                  const std::string& required_key) {
+  Json request = Json::object();
+  for (const auto& [key, expected_revision] : transaction.comparisons) {
+    request["compare"].push_back({{"key", encode_bytes(key_prefix + key)},
+                                  {"target", "MOD"},
+                                  {"result", "EQUAL"},
+                                  {"mod_revision", std::to_string(get_value(expected_revision))}});
+    request["failure"].push_back(encode_range_operation(key_prefix + key));
+  }
+  if (!required_key.empty()) {
+    request["compare"].push_back(encode_existence_comparison(key_prefix + required_key));
+    request["failure"].push_back(encode_range_operation(key_prefix + required_key));
+  }
+  for (const auto& [key, value] : transaction.mutations) {
+    Json operation = {{"key", encode_bytes(key_prefix + key)}};
+    if (value) operation["value"] = encode_bytes(*value);
+    request["success"].push_back(
+        {{value ? "request_put" : "request_delete_range", std::move(operation)}});
+  }
+  return request.dump();
+}
+
+std::string encode_list_request(const std::string& key_prefix, const std::string& prefix,
+                                const std::string& first_key, Revision revision, size_t limit) {
+  return encode_range_request({{"revision", std::to_string(get_value(revision))}},
+                              key_prefix + first_key, key_prefix + prefix, limit);
+}
+
+std::string encode_change_list_request(const std::string& key_prefix, const std::string& prefix,
+                                       Revision known_revision, size_t limit) {
+  return encode_range_request({{"min_mod_revision", std::to_string(get_value(known_revision) + 1)}},
+                              key_prefix + prefix, key_prefix + prefix, limit);
+}
+
+// etcd logs a transaction if either branch writes. Without comparisons, "failure" never runs.
+std::string convert_to_logged_read(const std::string& request) {
+  Json transaction = Json::parse(request);
+  transaction["failure"].push_back({{"request_delete_range", {{"key", encode_bytes("unused")}}}});
+  return transaction.dump();
+}
+
+std::string add_required_key(const std::string& key_prefix, const std::string& request,
+                             const std::string& required_key) {
+  Json transaction = Json::parse(request);
+  transaction["compare"].push_back(encode_existence_comparison(key_prefix + required_key));
+  // "failure" can now run, in another cluster's etcd, so it deletes only the absent key.
+  if (transaction.contains("failure")) {
+    for (Json& operation : transaction["failure"])
+      operation["request_delete_range"]["key"] = encode_bytes(key_prefix + required_key);
+  }
+  return transaction.dump();
+}
+
+std::string encode_watch_request(const std::string& key_prefix, const std::string& prefix,
+                                 Revision revision) {
+  const Json watch = {{"key", encode_bytes(key_prefix + prefix)},
+                      {"range_end", encode_bytes(get_prefix_end(key_prefix + prefix))},
+                      {"start_revision", std::to_string(get_value(revision) + 1)}};
+  return Json{{"create_request", watch}}.dump();
+}
+
+Result<EtcdResponse> decode_response(const std::string& key_prefix, const std::string& body) {
+  try {
+    return decode_document(key_prefix, Json::parse(body));
+  } catch (const std::exception& error) {
+    return make_error(StatusCode::kUnavailable, "malformed response '{:.100}': {}", body,
+                      error.what());
+  }
+}
+
+Result<std::vector<std::string>> decode_member_urls(const std::string& body) {
+  try {
+    const Json document = Json::parse(body);
+    std::vector<std::string> urls;
+    for (const Json& member : document.at("members")) {
+      for (const Json& url : member.value("clientURLs", Json::array()))
+        urls.push_back(url.get<std::string>());
+    }
+    return urls;
+  } catch (const std::exception& error) {
+    return make_error(StatusCode::kUnavailable, "malformed member list '{:.100}': {}", body,
+                      error.what());
+  }
+}
+
+// Keys and values are Base64, so a quoted field name cannot occur inside one.
+bool has_watch_fired(std::string_view stream) {
+  return stream.find(R"("events":)") != std::string_view::npos ||
+         stream.find(R"("compact_revision":)") != std::string_view::npos;
+}
+
+bool has_watch_ended(std::string_view stream) {
+  return has_watch_fired(stream) || stream.find(R"("error":)") != std::string_view::npos ||
+         stream.find(R"("cancel_reason":)") != std::string_view::npos;
+}
+
+}  // namespace varve::meta

@@ -1,0 +1,127 @@
+#include "meta/etcd/etcd_store.h"
+
+#include "base/slices.h"
+
+namespace varve::meta {
+namespace {
+
+// Returns one element per key, from a response that has one range per key.
+Result<std::vector<KeyValue>> take_values(EtcdResponse& response,
+                                          const std::vector<std::string>& keys) {
+  if (response.ranges.size() != keys.size()) {
+    return make_error(StatusCode::kUnavailable, "etcd returned range_count={} for key_count={}",
+                      response.ranges.size(), keys.size());
+  }
+  std::vector<KeyValue> values;
+  for (size_t index = 0; index < keys.size(); ++index) {
+    std::vector<KeyValue>& range = response.ranges[index];
+    values.push_back(range.empty() ? KeyValue{.key = keys[index]} : std::move(range.front()));
+  }
+  return values;
+}
+
+}  // namespace
+
+MonotonicTime EtcdStore::compute_deadline(MonotonicTime start_time) const {
+  return std::max(start_time, last_response_time_) + client_.get_options().request_timeout;
+}
+
+Task<Result<std::vector<KeyValue>>> EtcdStore::get_many(std::vector<std::string> keys) {
+  std::vector<KeyValue> values;
+  for (const auto slice : split_into_slices(std::span(keys), max_transaction_operation_count)) {
+    VARVE_CO_ASSIGN_OR_RETURN(auto slice_values, co_await get_in_batch(plain_gets_, slice));
+    std::ranges::move(slice_values, std::back_inserter(values));
+  }
+  co_return values;
+}
+
+Task<Result<std::vector<KeyValue>>> EtcdStore::get_current(std::vector<std::string> keys) {
+  co_return co_await get_in_batch(logged_gets_, keys);
+}
+
+Task<Result<std::vector<KeyValue>>> EtcdStore::get_in_batch(GetQueue& queue,
+                                                            std::span<std::string> keys) {
+  if (queue.open_batch == nullptr ||
+      queue.open_batch->keys.size() + keys.size() > max_transaction_operation_count) {
+    queue.open_batch = std::make_shared<GetBatch>();
+    tasks_.spawn(send_batch(queue, queue.open_batch));
+  }
+  const std::shared_ptr<GetBatch> batch = queue.open_batch;
+  const size_t first_index = batch->keys.size();
+  std::ranges::move(keys, std::back_inserter(batch->keys));
+  while (!batch->values) co_await batch->has_values.wait();
+  VARVE_CO_RETURN_IF_ERROR(batch->values->status());
+  const std::span values = std::span(**batch->values).subspan(first_index, keys.size());
+  co_return std::vector(std::move_iterator(values.begin()), std::move_iterator(values.end()));
+}
+
+Task<> EtcdStore::send_batch(GetQueue& queue, std::shared_ptr<GetBatch> batch) {
+  Runtime& runtime = Runtime::get_current();
+  const MonotonicTime start_time = runtime.get_monotonic_time();
+  co_await runtime.wait_for_end_of_iteration();
+  const Semaphore::Permit slot = co_await queue.slot.acquire();
+  // A get that joined after this point could miss a write that completed before it began.
+  if (queue.open_batch == batch) queue.open_batch = nullptr;
+  const std::string request = encode_get_request(get_key_prefix(), batch->keys);
+  Result<EtcdResponse> response = co_await client_.send_read(
+      queue.is_logged ? convert_to_logged_read(request) : request, compute_deadline(start_time));
+  if (response.ok()) last_response_time_ = runtime.get_monotonic_time();
+  batch->values = response.ok() ? take_values(*response, batch->keys) : response.status();
+  batch->has_values.notify_all();
+}
+
+Task<Result<ListResult>> EtcdStore::list(std::string prefix, Revision revision) {
+  const size_t page_size = client_.get_options().list_page_size;
+  ListResult result{.revision = revision};
+  while (true) {
+    const std::string first_key =
+        result.entries.empty() ? prefix : result.entries.back().key + '\0';
+    VARVE_CO_ASSIGN_OR_RETURN(
+        EtcdResponse page,
+        co_await client_.send_read(
+
+            encode_list_request(get_key_prefix(), prefix, first_key, result.revision, page_size),
+            compute_deadline(Runtime::get_current().get_monotonic_time())));
+    if (result.revision == Revision{}) result.revision = page.revision;
+    for (std::vector<KeyValue>& range : page.ranges)
+      std::ranges::move(range, std::back_inserter(result.entries));
+    if (!page.has_more) co_return result;
+  }
+}
+
+Task<Result<ChangeList>> EtcdStore::list_changes(std::string prefix, Revision known_revision) {
+  VARVE_CO_ASSIGN_OR_RETURN(EtcdResponse page,
+                            co_await client_.send_read(
+                                encode_change_list_request(get_key_prefix(), prefix, known_revision,
+                                                           client_.get_options().list_page_size),
+                                compute_deadline(Runtime::get_current().get_monotonic_time())));
+  if (page.has_more) co_return co_await MetaStore::list_changes(std::move(prefix), known_revision);
+  if (page.ranges.size() != 1) {
+    co_return make_error(StatusCode::kUnavailable, "etcd returned range_count={} for one range",
+                         page.ranges.size());
+  }
+  co_return ChangeList{{std::move(page.ranges.front()), page.revision}, page.key_count};
+}
+
+Task<Result<CommitResult>> EtcdStore::commit(Transaction transaction) {
+  Runtime& runtime = Runtime::get_current();
+  const MonotonicTime start_time = runtime.get_monotonic_time();
+  const Semaphore::Permit slot = co_await commit_slots_.acquire();
+  VARVE_CO_ASSIGN_OR_RETURN(EtcdResponse response, co_await client_.send_commit(
+                                                       transaction, compute_deadline(start_time)));
+  last_response_time_ = runtime.get_monotonic_time();
+  CommitResult result{.is_applied = response.has_succeeded, .revision = response.revision};
+  if (result.is_applied) co_return result;
+  std::vector<std::string> keys;
+  keys.reserve(transaction.comparisons.size());
+  for (Transaction::Comparison& comparison : transaction.comparisons)
+    keys.push_back(std::move(comparison.key));
+  VARVE_CO_ASSIGN_OR_RETURN(result.current_values, take_values(response, keys));
+  co_return result;
+}
+
+Task<> EtcdStore::wait_for_change(std::string prefix, Revision revision) {
+  return client_.wait_for_watch(encode_watch_request(get_key_prefix(), prefix, revision));
+}
+
+}  // namespace varve::meta

@@ -1,0 +1,154 @@
+#include "store/client/range_reader.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include "base/metrics.h"
+#include "store/protocol/erasure_code.h"
+
+namespace varve::store {
+
+struct RangeReader::Read {
+  size_t count_requests(RequestState state) const { return std::ranges::count(states, state); }
+
+  FragmentRange range;
+  const StripeGroup* group = nullptr;                   // Null once the read has its result.
+  std::array<RequestState, max_stripe_width> states{};  // By FragmentIndex.
+  FragmentMap sources;                                  // The same range of other fragments.
+};
+
+struct RangeReader::Call {
+  void finish_read(size_t read_index, Result<Buffer> result) {
+    reads[read_index] = {};
+    results[read_index] = std::move(result);
+    if (--unfinished_count == 0) is_done.notify_all();
+  }
+
+  std::shared_ptr<const PartitionTable> table;
+  absl::InlinedVector<Read, 1> reads;
+  Results results;
+  size_t unfinished_count = 0;
+  Condition is_done;
+};
+
+Task<Result<Buffer>> RangeReader::read_range(FragmentRange range) {
+  co_return std::move((co_await run_reads(std::span(&range, 1), true)).front());
+}
+
+Task<Result<Buffer>> RangeReader::decode_range(FragmentRange range) {
+  co_return std::move((co_await run_reads(std::span(&range, 1), false)).front());
+}
+
+Task<RangeReader::Results> RangeReader::run_reads(std::span<const FragmentRange> ranges,
+                                                  bool may_ask_holder) {
+  const auto call = std::make_shared<Call>();
+  call->table = placement_.get_table();
+  call->reads.resize(ranges.size());
+  call->results.resize(ranges.size(), Buffer());
+  call->unfinished_count = ranges.size();
+  for (size_t index = 0; index < ranges.size(); ++index) {
+    const Result<const StripeGroup*> group = call->table->find_group(ranges[index].fragment_id);
+    if (!group.ok()) {
+      call->finish_read(index, group.status());
+      continue;
+    }
+    Read& read = call->reads[index];
+    read.range = ranges[index];
+    read.group = *group;
+    if (!may_ask_holder) read.states[read.range.fragment_id.index] = RequestState::failed;
+    advance_read(call, index);
+  }
+  while (call->unfinished_count > 0) co_await call->is_done.wait();
+  co_return std::move(call->results);
+}
+
+void RangeReader::advance_read(const std::shared_ptr<Call>& call, size_t read_index) {
+  const Read& read = call->reads[read_index];
+  const StripeCode code = read.group->code;
+  if (read.sources.size() == code.data_count) {
+    static prometheus::Counter& decoded_bytes = get_counter(
+        "varve_store_decoded_bytes_total", "Bytes that reads decoded from other fragments.");
+    decoded_bytes.Increment(read.range.size);
+    return call->finish_read(read_index,
+                             compute_fragment(code, read.sources, read.range.fragment_id.index));
+  }
+  request_fragments(call, read_index);
+  // If the stripe seems to be gone, another locator is more promising than a late holder.
+  if (read.count_requests(RequestState::pending) == 0 &&
+      read.count_requests(RequestState::late) + read.sources.size() < code.data_count) {
+    call->finish_read(read_index,
+                      make_error(StatusCode::kUnavailable, "too few members have fragment_key={}",
+                                 format_hash(encode_fragment_key(read.range.fragment_id))));
+  }
+}
+
+// Queues requests until those that are not late suffice. Unresponsive members come last.
+void RangeReader::request_fragments(const std::shared_ptr<Call>& call, size_t read_index) {
+  Read& read = call->reads[read_index];
+  const StripeGroup& group = *read.group;
+  const FragmentIndex target_index = read.range.fragment_id.index;
+  const size_t width = group.code.get_width();
+  for (size_t step = 0; step < 2 * width; ++step) {
+    if (read.states[target_index] == RequestState::pending && step < width) return;
+    if (read.count_requests(RequestState::pending) + read.sources.size() >= group.code.data_count) {
+      return;
+    }
+    const FragmentIndex index = (target_index + step) % width;
+    if (read.states[index] != RequestState::unsent) continue;
+    if (step < width && !peers_.is_readable(group.members[index])) continue;
+    read.states[index] = RequestState::pending;
+    if (queue_.empty()) tasks_.spawn(send_queued_ranges());
+    const Hash key = encode_fragment_key({read.range.fragment_id.stripe_id, index});
+    queue_.push_back(
+        {group.members[index], {key, read.range.offset, read.range.size}, call, read_index, index});
+  }
+}
+
+// A large range has a request of its own, so that it delays no other.
+Task<> RangeReader::send_queued_ranges() {
+  co_await runtime_.wait_for_end_of_iteration();
+  std::vector<QueuedRange> queue = std::exchange(queue_, {});
+  if (queue.size() == 1) co_return co_await send_batch(std::move(queue));
+  std::map<NodeId, std::vector<QueuedRange>> batches;
+  for (QueuedRange& queued : queue) {
+    std::vector<QueuedRange> own_batch;
+    auto& batch = queued.range.size >= min_large_read_size ? own_batch : batches[queued.node_id];
+    batch.push_back(std::move(queued));
+    if (!own_batch.empty() || batch.size() == max_get_count) {
+      tasks_.spawn(send_batch(std::exchange(batch, {})));
+    }
+  }
+  for (auto& [id, batch] : batches) {
+    if (!batch.empty()) tasks_.spawn(send_batch(std::move(batch)));
+  }
+}
+
+Task<> RangeReader::send_batch(std::vector<QueuedRange> batch) {
+  std::vector<RecordRange> ranges(batch.size());
+  std::ranges::transform(batch, ranges.begin(), &QueuedRange::range);
+  StorePeers::Request request{.node_id = batch.front().node_id, .priority = priority_};
+  request.handle_hedge_timeout = [&] {
+    for (const QueuedRange& queued : batch) update_request(queued, RequestState::late, {});
+  };
+  auto records = co_await peers_.read_ranges(std::move(request), std::move(ranges));
+  const bool is_valid = records.ok() && records->size() == batch.size();
+  for (size_t index = 0; index < batch.size(); ++index) {
+    Buffer bytes = is_valid ? std::move((*records)[index].bytes) : Buffer();
+    const RequestState state = bytes.empty() ? RequestState::failed : RequestState::received;
+    update_request(batch[index], state, std::move(bytes));
+  }
+}
+
+void RangeReader::update_request(const QueuedRange& queued, RequestState state, Buffer bytes) {
+  Read& read = queued.call->reads[queued.read_index];
+  if (read.group == nullptr) return;
+  read.states[queued.fragment_index] = state;
+  if (state == RequestState::received) {
+    if (queued.fragment_index == read.range.fragment_id.index) {
+      return queued.call->finish_read(queued.read_index, std::move(bytes));
+    }
+    read.sources[queued.fragment_index] = std::move(bytes);
+  }
+  advance_read(queued.call, queued.read_index);
+}
+
+}  // namespace varve::store

@@ -1,0 +1,265 @@
+#include "store/controller/store_controller.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/safety_rule.h"
+#include "meta/transaction_limits.h"
+#include "meta/transactions.h"
+#include "runtime/combinators.h"
+#include "runtime/cross_thread.h"
+#include "store/controller/table_update.h"
+#include "store/placement/placement_view.h"
+#include "store/protocol/store_protocol.h"
+
+namespace varve::store {
+
+namespace {
+
+constexpr Duration update_retry_delay = 250ms;
+constexpr Duration min_update_interval = 100ms;
+constexpr Duration max_update_interval = 5s;
+// Each departure adds a comparison to the transaction that updates the table.
+constexpr size_t max_departure_count = meta::max_guarded_operation_count - 2;
+constexpr Duration scrub_poll_timeout = 10s;
+
+using InventoryRecords = std::map<NodeId, meta::Versioned<InventoryRecord>>;
+
+Task<Result<InventoryRecords>> read_inventory_records(meta::MetaStore& meta) {
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult list, co_await meta.list(inventory_key_prefix));
+  InventoryRecords records;
+  for (const meta::KeyValue& entry : list.entries) {
+    VARVE_CO_ASSIGN_OR_RETURN(auto record, meta::parse_versioned<InventoryRecord>(entry));
+    const NodeId id{record.value.node_id()};
+    records.emplace(id, std::move(record));
+  }
+  co_return records;
+}
+
+std::map<NodeId, meta::NodeRecord> get_store_nodes(const meta::Membership& membership) {
+  std::map<NodeId, meta::NodeRecord> nodes = membership.get_nodes();
+  std::erase_if(nodes, [](const auto& node) {
+    const meta::NodeRecord& record = node.second;
+    return record.store_address().empty() || record.state() == meta::NODE_STATE_LOST;
+  });
+  return nodes;
+}
+
+std::string get_failure_domain(NodeId id, const meta::NodeRecord& record) {
+  return record.failure_domain().empty() ? meta::get_node_key(id) : record.failure_domain();
+}
+
+std::map<NodeId, TableMember> select_members(const meta::Membership& membership,
+                                             InventoryRecords& records) {
+  std::map<NodeId, TableMember> members;
+  for (const auto& [id, node] : get_store_nodes(membership)) {
+    if (records[id].value.has_failed_device()) continue;
+    members[id] = {get_failure_domain(id, node), node.capacity_bytes(), node.is_draining()};
+  }
+  return members;
+}
+
+Task<Result<StoreReport>> request_report(meta::NodeContext context, std::string address,
+                                         Duration timeout) {
+  return context.rpc.call_with_message<StoreReport>(std::move(address), get_store_report_method,
+                                                    StoreReportRequest(), timeout);
+}
+
+// Adds the inventory in etcd of the members and the lost nodes that have sent no report.
+Task<Status> add_unresponsive_nodes(meta::NodeContext context, const PartitionTable& table,
+                                    std::map<NodeId, StoreNodeStatus>& nodes) {
+  std::set<NodeId> unresponsive_ids = list_possible_holders(table, context.membership);
+  std::erase_if(unresponsive_ids, [&](NodeId id) { return nodes.contains(id); });
+  if (unresponsive_ids.empty()) co_return Status();
+  VARVE_CO_ASSIGN_OR_RETURN(InventoryRecords records,
+                            co_await read_inventory_records(context.meta));
+  for (const NodeId id : unresponsive_ids) {
+    *nodes[id].report.mutable_inventory() = std::move(records[id].value);
+  }
+  co_return Status();
+}
+
+// Includes the nodes that have dropped the role store after a loss, if that can affect the status.
+Task<Result<size_t>> count_removed_nodes(meta::NodeContext context, const PartitionTable& table) {
+  InventoryRecords records;
+  if (std::ranges::any_of(table.entries, [](const PartitionEntry& entry) {
+        return entry.lost_copy_count >= copy_count;
+      })) {
+    VARVE_CO_ASSIGN_OR_RETURN(records, co_await read_inventory_records(context.meta));
+  }
+  size_t count = 0;
+  for (const auto& [id, node] : context.membership.get_nodes()) {
+    if (node.store_address().empty() ? records[id].value.released_loss_version() > 0
+                                     : node.is_removed())
+      ++count;
+  }
+  co_return count;
+}
+
+Task<Result<StoreScrubResponse>> run_scrub_phase(meta::NodeContext context, NodeId id,
+                                                 std::string address, ScrubPhase phase) {
+  StoreScrubRequest request;
+  request.set_scrub_id(context.runtime.get_random());
+  request.set_phase(phase);
+  request.set_has_locator_phase(true);
+  while (true) {
+    Result<StoreScrubResponse> response =
+        co_await context.rpc.call_with_message<StoreScrubResponse>(address, scrub_store_method,
+                                                                   request, scrub_poll_timeout);
+    if (!response.ok() || response->is_finished()) co_return response;
+    // A node whose device has stalled still responds.
+    if (!get_store_nodes(context.membership).contains(id)) {
+      co_return absl::UnavailableError("it was declared lost during the scrub");
+    }
+  }
+}
+
+}  // namespace
+
+Task<Status> update_partition_table(meta::NodeContext context, BlockLayout layout) {
+  std::vector<std::string> keys{partition_table_key, last_loss_report_key};
+  VARVE_CO_ASSIGN_OR_RETURN(const auto entries, co_await context.meta.get_many(std::move(keys)));
+  const meta::KeyValue& entry = entries[0];
+  const meta::KeyValue& last_loss_report = entries[1];
+  VARVE_CO_ASSIGN_OR_RETURN(PartitionTable table, PartitionTable::parse(entry));
+  VARVE_CO_ASSIGN_OR_RETURN(InventoryRecords records,
+                            co_await read_inventory_records(context.meta));
+  VARVE_CO_RETURN_IF_ERROR(co_await context.membership.refresh());
+  std::map<NodeId, TableMember> members = select_members(context.membership, records);
+
+  meta::Transaction transaction;
+  for (const auto& [id, member] : table.members) {
+    if (members.contains(id)) continue;
+    // A departing node may still be running, and must not add a partition unnoticed.
+    if (transaction.comparisons.size() < max_departure_count) {
+      transaction.require_revision(get_inventory_key(id), records[id].revision);
+    } else {
+      members.emplace(id, member);
+    }
+  }
+  std::map<NodeId, PartitionInventory> inventory;
+  const std::set<NodeId> holder_ids = list_possible_holders(table, context.membership);
+  for (const auto& [id, record] : records) {
+    if (!holder_ids.contains(id) && !members.contains(id)) continue;
+    VARVE_CO_ASSIGN_OR_RETURN(inventory[id], parse_inventory(record.value));
+  }
+  // A stale version must not disable stripes again.
+  if (context.membership.get_cluster_version() < meta::ClusterVersion::v2 &&
+      is_rule_enforced("stripe.layout_needs_version_2")) {
+    layout = table.layout;
+  }
+  // A node without partitions reports no loss. Only a new version makes the members of a group
+  // compare again, and so restore the stripes that the returned fragments have made decodable.
+  const bool needs_new_version = std::ranges::any_of(table.members, [&](const auto& member) {
+    const meta::Versioned<InventoryRecord>& record = records[member.first];
+    return record.revision > entry.revision && record.value.has_returned_device() &&
+           record.value.has_pending_stripes();
+  });
+  const std::optional<PartitionTable> next =
+      co_await run_in_worker([layout, needs_new_version, table = std::move(table),
+                              members = std::move(members), inventory = std::move(inventory)] {
+        std::optional<PartitionTable> result =
+            compute_next_table(table, members, inventory, layout);
+        if (!result && needs_new_version) result.emplace(table).version = get_next(table.version);
+        return result;
+      });
+  if (!next) co_return Status();
+  transaction.require_revision(last_loss_report_key, last_loss_report.revision);
+  transaction.put(partition_table_key, entry.revision, next->serialize());
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::CommitResult result,
+                            co_await context.meta.commit(std::move(transaction)));
+  if (!result.is_applied) {
+    co_return make_error(StatusCode::kAborted, "the inputs of table_version={} have changed",
+                         next->version);
+  }
+  spdlog::info("updated the partition table: version={} member_count={}", next->version,
+               next->members.size());
+  co_return Status();
+}
+
+Task<> maintain_partition_table(meta::NodeContext context, BlockLayout layout) {
+  bool needs_update = true;
+  Condition has_input_changed;
+  const auto request_update = [&](const std::vector<meta::KeyValue>& /*entries*/) {
+    needs_update = true;
+    has_input_changed.notify_all();
+  };
+  // Watching the table too undoes an update by a former controller that had stale inputs.
+  const meta::PrefixWatcher table_watcher(context.meta, partition_table_key, request_update);
+  const meta::PrefixWatcher node_watcher(context.meta, meta::node_key_prefix, request_update);
+  const meta::PrefixWatcher inventory_watcher(context.meta, inventory_key_prefix, request_update);
+  while (true) {
+    // The timeout recovers from an update that was based on a stale read.
+    if (!needs_update) co_await has_input_changed.wait_for(max_update_interval);
+    needs_update = false;
+    const Status status = co_await update_partition_table(context, layout);
+    needs_update |= !status.ok();
+    co_await sleep_for(status.ok() ? min_update_interval : update_retry_delay);
+  }
+}
+
+Task<Result<StoreStatus>> get_store_status(meta::NodeContext context, Duration timeout) {
+  const std::map<NodeId, meta::NodeRecord> store_nodes = get_store_nodes(context.membership);
+  std::vector<Task<Result<StoreReport>>> requests;
+  requests.reserve(store_nodes.size());
+  for (const auto& [id, record] : store_nodes) {
+    requests.push_back(request_report(context, record.store_address(), timeout));
+  }
+  std::vector<Result<StoreReport>> reports = co_await wait_for_all(std::move(requests));
+  std::map<NodeId, StoreNodeStatus> nodes;
+  auto report = reports.begin();
+  for (const auto& [id, record] : store_nodes) {
+    if (report->ok()) nodes[id] = {.is_responsive = true, .report = *std::move(*report)};
+    ++report;
+  }
+  std::vector<std::string> keys{partition_table_key};
+  VARVE_CO_ASSIGN_OR_RETURN(const auto entries,
+                            co_await meta::read_current_values(context.meta, std::move(keys)));
+  VARVE_CO_ASSIGN_OR_RETURN(const PartitionTable table, PartitionTable::parse(entries.front()));
+  VARVE_CO_RETURN_IF_ERROR(co_await add_unresponsive_nodes(context, table, nodes));
+  for (const auto& [id, record] : context.membership.get_nodes()) {
+    if (nodes.contains(id)) nodes[id].failure_domain = get_failure_domain(id, record);
+  }
+  VARVE_CO_ASSIGN_OR_RETURN(const size_t removed_node_count,
+                            co_await count_removed_nodes(context, table));
+  VARVE_CO_ASSIGN_OR_RETURN(StoreStatus status,
+                            compute_store_status(table, std::move(nodes), removed_node_count));
+  // A report is ahead of etcd, by which a drained node is judged once it has stopped.
+  for (auto& [id, node] : status.nodes) {
+    if (!node.is_drained) continue;
+    VARVE_CO_ASSIGN_OR_RETURN(const auto record, co_await meta::get_versioned<InventoryRecord>(
+                                                     context.meta, get_inventory_key(id)));
+    node.is_drained = record.value.partitions().empty() && !record.value.has_pending_stripes() &&
+                      !record.value.has_returned_device();
+  }
+  co_return status;
+}
+
+Task<Result<ScrubSummary>> scrub_store(meta::NodeContext context) {
+  VARVE_CO_RETURN_IF_ERROR(co_await context.membership.refresh());
+  std::map<NodeId, meta::NodeRecord> nodes = get_store_nodes(context.membership);
+  ScrubSummary summary;
+  for (const ScrubPhase phase :
+       {SCRUB_PHASE_VERIFY_PACKS, SCRUB_PHASE_CHECK_LOCATORS, SCRUB_PHASE_CHECK_COPIES}) {
+    std::vector<Task<Result<StoreScrubResponse>>> requests;
+    requests.reserve(nodes.size());
+    for (const auto& [id, record] : nodes) {
+      requests.push_back(run_scrub_phase(context, id, record.store_address(), phase));
+    }
+    auto node = nodes.begin();
+    for (const auto& response : co_await wait_for_all(std::move(requests))) {
+      if (!response.ok()) {
+        summary.node_errors.push_back(fmt::format("node {}: {}", node->first, response.status()));
+        node = nodes.erase(node);
+        continue;
+      }
+      summary.verified_object_count += response->verified_object_count();
+      summary.verified_bytes += response->verified_bytes();
+      summary.damaged_copy_count += response->damaged_copy_count();
+      summary.restored_copy_count += response->restored_copy_count();
+      ++node;
+    }
+  }
+  co_return summary;
+}
+
+}  // namespace varve::store

@@ -1,0 +1,103 @@
+#include "store/controller/table_update.h"
+
+#include "store/controller/group_assignment.h"
+#include "store/controller/partition_assignment.h"
+#include "store/placement/unrepaired_losses.h"
+
+namespace varve::store {
+
+namespace {
+
+// What the holders of one partition have published.
+struct HolderSummary {
+  uint32_t loss_count = 0;                       // Departures and losses that the table lacks.
+  std::optional<PutTimestamp> comparison_start;  // Of the restarts that the table lacks.
+  bool is_repairing = false;                     // After the last loss that the table has.
+  bool is_comparing = false;                     // After the last restart that the table has.
+  bool has_lost_holder = false;                  // A node that left an earlier table.
+  UnrepairedLosses unrepaired;
+};
+
+std::vector<HolderSummary> summarize_holders(
+    const PartitionTable& table, const std::map<NodeId, TableMember>& next_members,
+    const std::map<NodeId, PartitionInventory>& inventory) {
+  std::vector<HolderSummary> summaries(partition_count);
+  for (const auto& [id, node_inventory] : inventory) {
+    const bool is_member = next_members.contains(id);
+    const bool is_lost = !is_member && !table.members.contains(id);
+    for (const auto& [partition, inventory_entry] : node_inventory) {
+      const PartitionEntry& entry = table.entries[partition];
+      HolderSummary& summary = summaries[partition];
+      summary.has_lost_holder |= is_lost;
+      if (is_lost) continue;
+      if (!is_member || inventory_entry.has_unrecorded_loss(entry)) ++summary.loss_count;
+      summary.unrepaired.add_member(inventory_entry, entry);
+      summary.is_repairing |= inventory_entry.synchronized_version < entry.loss_version;
+      summary.is_comparing |= inventory_entry.synchronized_version < entry.restart_version;
+      if (!inventory_entry.has_unrecorded_restart(entry)) continue;
+      summary.comparison_start =
+          std::min(inventory_entry.comparison_start,
+                   summary.comparison_start.value_or(inventory_entry.comparison_start));
+    }
+  }
+  return summaries;
+}
+
+void record_restart(const HolderSummary& holders, TableVersion version, PartitionEntry& entry) {
+  if (holders.is_comparing) {
+    entry.comparison_start = std::min(entry.comparison_start, *holders.comparison_start);
+  } else {
+    // A holder that a stale read has hidden, and that missed the previous restart, copies all.
+    entry.change_version = entry.get_required_version();
+    entry.comparison_start = *holders.comparison_start;
+  }
+  entry.restart_version = version;
+}
+
+}  // namespace
+
+std::optional<PartitionTable> compute_next_table(
+    const PartitionTable& table, std::map<NodeId, TableMember> members,
+    const std::map<NodeId, PartitionInventory>& inventory, BlockLayout layout) {
+  const bool is_first_table = table.version == TableVersion{};
+  if (is_first_table && members.size() < copy_count) return std::nullopt;
+  PartitionTable next = table;
+  next.version = get_next(table.version);
+  next.members = std::move(members);
+  if (next.members != table.members) assign_partitions(next);
+  next.layout = layout;
+  assign_stripe_groups(table, next);
+
+  const std::vector<HolderSummary> summaries = summarize_holders(table, next.members, inventory);
+  for (PartitionIndex partition = 0; partition < partition_count; ++partition) {
+    const PartitionEntry& previous_entry = table.entries[partition];
+    PartitionEntry& entry = next.entries[partition];
+    HolderSummary holders = summaries[partition];
+    // A repair has ended without the copies for which there was no owner.
+    const uint32_t min_lost_count =
+        holders.loss_count +
+        (is_first_table ? 0 : std::ranges::count(previous_entry.owners, NodeId{}));
+    if (previous_entry.has_unassigned_slot() && previous_entry.owners != entry.owners &&
+        !is_first_table) {
+      holders.loss_count = std::max(holders.loss_count, 1U);
+    }
+    entry.lost_copy_count = std::max(entry.lost_copy_count, holders.unrepaired.get_count());
+    if (holders.loss_count > 0) {
+      entry.loss_version = next.version;
+      // After the loss of every copy, no repair is complete while a lost holder may return.
+      const bool is_incomplete =
+          holders.is_repairing || (holders.has_lost_holder && entry.lost_copy_count >= copy_count);
+      entry.lost_copy_count = std::max(
+          min_lost_count, holders.loss_count + (is_incomplete ? entry.lost_copy_count : 0));
+    }
+    if (entry != previous_entry) entry.change_version = next.version;
+    if (holders.comparison_start) record_restart(holders, next.version, entry);
+  }
+  if (next.members == table.members && next.entries == table.entries && layout == table.layout &&
+      next.groups == table.groups) {
+    return std::nullopt;
+  }
+  return next;
+}
+
+}  // namespace varve::store

@@ -1,0 +1,140 @@
+#include "store/node/store_node.h"
+
+#include "base/safety_rule.h"
+#include "meta/transactions.h"
+#include "store/repair/repairer.h"
+#include "store/repair/store_scrubber.h"
+#include "store/stripe/stripe_node.h"
+
+namespace varve::store {
+
+struct StoreNode::Components {
+  Components(meta::NodeContext context, StoreNodeOptions node_options,
+             std::unique_ptr<LocalStore> local_store)
+      : meta(context.meta),
+        options(std::move(node_options)),
+        store(std::move(local_store)),
+        placement(context.meta),
+        refill_guard(context, *store, options),
+        publisher(context, *store, placement, options, [this] { return has_pending_stripes(); }),
+        service(context, *store, placement, publisher, options.has_excluded_device),
+        copier(context, *store, placement, options),
+        repairer(context, *store, placement, publisher, service, copier, options),
+        stripes(context, *store, placement, options),
+        scrubber(context, *store, placement, publisher, copier, stripes, options) {}
+
+  bool has_pending_stripes() {
+    const StripeReport report = stripes.repairer.create_report();
+    return !report.moving_groups().empty() || !report.narrowing_groups().empty() ||
+           !report.incomplete_groups().empty();
+  }
+
+  Task<Result<StoreReport>> create_report(StoreReportRequest /*request*/) {
+    const uint64_t unique_bytes = co_await stripes.unique_bytes.estimate_unique_bytes();
+    publisher.observe_store();
+    const StoreUsage usage = store->get_usage();
+    StoreReport report;
+    *report.mutable_inventory() = publisher.get_current_record();
+    *report.mutable_stripes() = stripes.repairer.create_report();
+    report.set_object_count(usage.object_count);
+    report.set_live_bytes(usage.live_bytes);
+    report.set_unique_bytes(unique_bytes);
+    report.set_stored_bytes(usage.stored_bytes);
+    report.set_capacity_bytes(usage.capacity_bytes);
+    report.set_available_bytes(usage.available_bytes);
+    report.set_is_full(usage.is_full);
+    report.set_is_refilling(refill_guard.is_refilling());
+    report.set_repaired_bytes(copier.get_sent_bytes());
+    report.set_requested_object_count(service.get_requested_object_count());
+    report.set_probed_object_count(copier.get_probed_object_count());
+    RepairProgress progress = repairer.estimate_progress();
+    progress.add_progress(stripes.repairer.estimate_progress());
+    report.set_remaining_repair_bytes(progress.remaining_bytes);
+    if (progress.remaining_time) {
+      report.set_remaining_repair_seconds(ceil<std::chrono::seconds>(*progress.remaining_time) /
+                                          1s);
+    }
+    co_return report;
+  }
+
+  meta::MetaStore& meta;
+  GcEpoch start_epoch{};  // No earlier process knew of a later one.
+  StoreNodeOptions options;
+  std::unique_ptr<LocalStore> store;
+  PlacementView placement;
+  RefillGuard refill_guard;
+  InventoryPublisher publisher;
+  StoreService service;
+  ObjectCopier copier;
+  Repairer repairer;
+  StripeNode stripes;
+  StoreScrubber scrubber;
+};
+
+Task<Result<std::unique_ptr<StoreNode>>> StoreNode::open(meta::NodeContext context,
+                                                         rpc::RpcServer& server,
+                                                         StoreNodeOptions options) {
+  options.local_store.has_keyed_checksums = [&membership = context.membership] {
+    return membership.get_cluster_version() >= meta::ClusterVersion::v2;
+  };
+  VARVE_CO_ASSIGN_OR_RETURN(std::unique_ptr<LocalStore> store,
+                            co_await LocalStore::open(context.runtime, options.local_store));
+  auto components = std::make_unique<Components>(context, std::move(options), std::move(store));
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const meta::Revision start_revision,
+      co_await components->publisher.start(components->refill_guard, components->stripes.repairer));
+  components->start_epoch = static_cast<GcEpoch>(start_revision);
+  components->store->enable_collection(components->start_epoch);
+  components->service.register_handlers(server);
+  server.register_message_handler<StoreReportRequest>(
+      get_store_report_method, std::bind_front(&Components::create_report, components.get()));
+  components->scrubber.start(server);
+  components->repairer.start();
+  components->stripes.service.register_handlers(components->service, server);
+  components->stripes.repairer.start(components->service, server);
+  co_return std::unique_ptr<StoreNode>(new StoreNode(std::move(components)));
+}
+
+StoreNode::StoreNode(std::unique_ptr<Components> components) : components_(std::move(components)) {}
+
+StoreNode::~StoreNode() = default;
+
+LocalStore& StoreNode::get_local_store() { return *components_->store; }
+
+StripeNode& StoreNode::get_stripe_node() { return components_->stripes; }
+
+DirectReadPlanner StoreNode::get_direct_read_planner() {
+  return std::bind_front(&StoreService::plan_direct_reads, &components_->service);
+}
+
+std::vector<PartitionIndex> StoreNode::get_held_partitions() const {
+  return components_->publisher.get_held_partitions();
+}
+
+Task<uint64_t> StoreNode::check_swept_locators(SweepResult& sweep,
+                                               LiveBlockFinder find_live_blocks) {
+  return components_->scrubber.check_swept_locators(sweep, std::move(find_live_blocks));
+}
+
+Task<Result<PartitionSet>> StoreNode::list_unmerged_partitions(GcEpoch epoch) {
+  PartitionSet partitions;
+  if (epoch > components_->start_epoch || !is_rule_enforced("store.sweep_follows_comparison")) {
+    co_return partitions;
+  }
+  VARVE_CO_ASSIGN_OR_RETURN(const auto records, co_await meta::list_messages<InventoryRecord>(
+                                                    components_->meta, inventory_key_prefix));
+  const PartitionInventory& own_inventory = components_->publisher.get_inventory();
+  for (const InventoryRecord& record : records) {
+    if (!components_->placement.get_table()->members.contains(NodeId{record.node_id()})) continue;
+    VARVE_CO_ASSIGN_OR_RETURN(const PartitionInventory inventory, parse_inventory(record));
+    for (const auto& [partition, entry] : inventory) {
+      const auto own = own_inventory.find(partition);
+      if (own == own_inventory.end()) continue;
+      const TableVersion version = std::max(own->second.restart_version, own->second.loss_version);
+      if (entry.synchronized_version <= version) partitions.set(partition);
+    }
+  }
+  co_return partitions;
+}
+
+}  // namespace varve::store

@@ -1,0 +1,404 @@
+#include "store/pack/local_store_files.h"
+
+#include <absl/strings/numbers.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/checksum.h"
+
+namespace varve::store {
+
+namespace {
+
+// A device counts as unreadable if its identity and this many other files are.
+constexpr size_t max_checked_file_count = 8;
+// More packs than one device holds.
+constexpr uint64_t pack_number_gap = 1 << 20;
+// The ranges of pack_number_gap numbers are assigned in turn to this many directory numbers.
+constexpr uint64_t range_period = 16;
+constexpr uint64_t max_envelope_size = 64 * mebibyte;
+
+struct EnvelopeHeader {
+  uint32_t magic = 0x54535256;  // "VRST"
+  uint32_t version = 1;
+  FileKind kind{};
+  uint32_t payload_size = 0;
+};
+
+struct Identity {
+  StoreId store_id;
+  uint64_t directory_count;
+  uint64_t first_pack_number;  // Absent in older files.
+  uint64_t directory_number;   // From 1, and distinct within a store. Absent in older files.
+};
+
+Identity decode_identity(const Buffer& payload) {
+  Identity identity{};
+  std::memcpy(&identity, payload.data(), std::min(payload.size(), sizeof(identity)));
+  return identity;
+}
+
+// Replaces each zero or repeated element with the lowest unused number. Returns whether any was.
+bool assign_directory_numbers(std::vector<uint64_t>& numbers) {
+  bool has_changed = false;
+  for (auto number = numbers.begin(); number != numbers.end(); ++number) {
+    if (*number != 0 && std::find(numbers.begin(), number, *number) == number) continue;
+    uint64_t unused_number = 1;
+    while (std::ranges::count(numbers, unused_number) > 0) ++unused_number;
+    *number = unused_number;
+    has_changed = true;
+  }
+  return has_changed;
+}
+
+// A directory that has left the set may return. Its packs may have been the newest, and it may be
+// used without these directories meanwhile, so the result begins a range of one of them.
+uint64_t select_first_pack_number(uint64_t highest_number,
+                                  std::span<const uint64_t> directory_numbers) {
+  for (uint64_t range = align_up(highest_number, pack_number_gap) / pack_number_gap + 1;; ++range) {
+    const auto owns_range = [&](uint64_t number) {
+      return number % range_period == range % range_period;
+    };
+    if (std::ranges::any_of(directory_numbers, owns_range)) return range * pack_number_gap;
+  }
+}
+
+std::string format_file_name(FileKind kind, uint64_t number) {
+  constexpr std::array prefixes{"identity", "ballast", "temporary", "manifest", "table",      "run",
+                                "pack",     "journal", "marks",     "list",     "replacement"};
+  return fmt::format("{}-{:010}", prefixes.at(get_value(kind)), number);
+}
+
+Buffer copy_to_aligned_buffer(ByteSpan bytes) {
+  Buffer buffer = Buffer::allocate_aligned(align_up(bytes.size(), io_alignment));
+  std::fill(copy_bytes(bytes, buffer.data()), buffer.end(), std::byte{0});
+  return buffer;
+}
+
+}  // namespace
+
+Buffer encode_envelope(FileKind kind, ByteSpan payload) {
+  ByteWriter writer;
+  writer.write(EnvelopeHeader{.kind = kind, .payload_size = static_cast<uint32_t>(payload.size())});
+  writer.write_bytes(payload);
+  writer.write(compute_crc32c(writer.get_bytes()));
+  return copy_to_aligned_buffer(writer.get_bytes());
+}
+
+uint64_t get_envelope_size(uint64_t payload_size) {
+  return align_up(sizeof(EnvelopeHeader) + payload_size + sizeof(uint32_t), io_alignment);
+}
+
+Result<Buffer> decode_envelope(FileKind kind, const Buffer& bytes) {
+  ByteReader reader(bytes);
+  const auto header = reader.read<EnvelopeHeader>();
+  reader.read_bytes(header.payload_size);
+  const auto checksum = reader.read<uint32_t>();
+  if (!reader.is_valid() || header.magic != EnvelopeHeader().magic || header.kind != kind ||
+      checksum != compute_crc32c(bytes.get_span().first(sizeof(header) + header.payload_size))) {
+    return make_error(StatusCode::kDataLoss, "store file of kind={} size={} is damaged", kind,
+                      bytes.size());
+  }
+  if (header.version != EnvelopeHeader().version) {
+    return make_error(StatusCode::kFailedPrecondition, "store format version={} is not supported",
+                      header.version);
+  }
+  return bytes.slice(sizeof(header), header.payload_size);
+}
+
+Task<Status> StoreFiles::open() {
+  for (const std::string& directory : options_.directories) {
+    VARVE_CO_RETURN_IF_ERROR(co_await file_system_.create_directories(directory));
+    // A killed process may have left entries that are visible and not durable.
+    VARVE_CO_RETURN_IF_ERROR(co_await file_system_.sync_directory(directory));
+  }
+  std::vector<size_t> empty_indexes;
+  VARVE_CO_ASSIGN_OR_RETURN(store_id_, co_await load_identity(empty_indexes));
+  VARVE_CO_RETURN_IF_ERROR(co_await synchronize_replacement_flag(empty_indexes));
+  const bool is_new = store_id_ == StoreId{};
+  if (is_new) store_id_ = StoreId{Runtime::get_current().get_random() | 1};
+  std::vector<uint64_t> directory_numbers(space_.size());
+  for (size_t index = 0; index < space_.size(); ++index) {
+    const Result<Buffer> payload = co_await load_envelope(FileKind::identity, 0, index);
+    if (payload.ok()) directory_numbers[index] = decode_identity(*payload).directory_number;
+  }
+  const bool has_new_numbers = assign_directory_numbers(directory_numbers);
+  const uint64_t saved_first_pack_number = first_pack_number_;
+  if (is_new) {
+    VARVE_CO_ASSIGN_OR_RETURN(const auto packs, co_await list_files(FileKind::pack));
+    if (!packs.empty()) first_pack_number_ = std::max(first_pack_number_, packs.rbegin()->first);
+    if (first_pack_number_ > 0) {
+      first_pack_number_ = select_first_pack_number(first_pack_number_, directory_numbers);
+    }
+    if (first_pack_number_ > UINT32_MAX) {
+      co_return make_error(
+          StatusCode::kFailedPrecondition,
+          "the store of directory={} has used all pack numbers; empty its directories",
+          options_.directories[0]);
+    }
+  }
+  const auto save_identity = [&](size_t index, uint64_t directory_count, uint64_t pack_number) {
+    const Identity identity{store_id_, directory_count, pack_number, directory_numbers[index]};
+    return save_envelope(FileKind::identity, 0, Buffer::copy_from(get_object_bytes(identity)),
+                         index);
+  };
+  for (size_t index = 0; index < space_.size(); ++index) {
+    VARVE_CO_RETURN_IF_ERROR(co_await remove_files(FileKind::temporary, index));
+    if (!is_new && has_new_numbers && space_.size() > 1) {
+      VARVE_CO_RETURN_IF_ERROR(
+          ignore_full_device(co_await save_identity(index, space_.size(), first_pack_number_)));
+    }
+    if (index == 0 && !is_new) continue;
+    // Derived files are valid only in the first directory of an unchanged set.
+    for (const FileKind kind :
+         {FileKind::manifest, FileKind::table, FileKind::run, FileKind::reserve_file,
+          FileKind::journal, FileKind::marks, FileKind::pack_list}) {
+      VARVE_CO_RETURN_IF_ERROR(co_await remove_files(kind, index));
+    }
+    if (!is_new || space_.size() == 1) continue;
+    // No set has directory_count=0. The raised first_pack_number_ is saved only after every
+    // directory has accepted this write, so that failing starts do not use up the pack numbers.
+    VARVE_CO_RETURN_IF_ERROR(co_await save_identity(index, 0, saved_first_pack_number));
+  }
+  for (size_t index = 0; is_new && index < space_.size(); ++index) {
+    VARVE_CO_RETURN_IF_ERROR(co_await save_identity(index, space_.size(), first_pack_number_));
+  }
+  co_return co_await refresh_space();
+}
+
+Task<Result<bool>> StoreFiles::detect_replaced_directory() {
+  std::vector<size_t> empty_indexes;
+  VARVE_CO_RETURN_IF_ERROR((co_await load_identity(empty_indexes)).status());
+  co_return !empty_indexes.empty();
+}
+
+Task<Result<StoreId>> StoreFiles::load_identity(std::vector<size_t>& empty_indexes) {
+  std::vector<StoreId> store_ids;
+  uint64_t former_count = 1;
+  for (size_t index = 0; index < space_.size(); ++index) {
+    const Result<Buffer> payload = co_await load_envelope(FileKind::identity, 0, index);
+    if (absl::IsNotFound(payload.status())) empty_indexes.push_back(index);
+    if (absl::IsNotFound(payload.status()) || absl::IsDataLoss(payload.status())) continue;
+    VARVE_CO_RETURN_IF_ERROR(payload.status());
+    const Identity identity = decode_identity(*payload);
+    first_pack_number_ = std::max({first_pack_number_, identity.first_pack_number, uint64_t{1}});
+    if (identity.directory_count == space_.size()) store_ids.push_back(identity.store_id);
+    former_count = std::max(former_count, identity.directory_count);
+  }
+  if (space_.size() - empty_indexes.size() >= former_count) empty_indexes.clear();
+  const bool is_shared =
+      !store_ids.empty() &&
+      std::cmp_equal(std::ranges::count(store_ids, store_ids.front()), space_.size());
+  co_return is_shared ? store_ids.front() : StoreId{};
+}
+
+// The flag precedes the new identities, after which a replaced directory looks like the others.
+Task<Status> StoreFiles::synchronize_replacement_flag(std::span<const size_t> empty_indexes) {
+  has_replaced_directory_ = !empty_indexes.empty();
+  if (space_.size() == 1) co_return Status();  // Its object count shows that it is empty.
+  for (const size_t index : empty_indexes) {
+    VARVE_CO_RETURN_IF_ERROR(co_await remove_files(FileKind::temporary, index));
+    VARVE_CO_RETURN_IF_ERROR(co_await save_envelope(FileKind::replacement, 0, Buffer(), index));
+  }
+  for (size_t index = 0; index < space_.size(); ++index) {
+    VARVE_CO_ASSIGN_OR_RETURN(const auto numbers,
+                              co_await list_directory(FileKind::replacement, index));
+    has_replaced_directory_ |= !numbers.empty();
+  }
+  co_return Status();
+}
+
+Task<Status> StoreFiles::clear_replacement_flag() {
+  if (!std::exchange(has_replaced_directory_, false) || space_.size() == 1) co_return Status();
+  for (size_t index = 0; index < space_.size(); ++index) {
+    VARVE_CO_RETURN_IF_ERROR(co_await remove_files(FileKind::replacement, index));
+  }
+  co_return Status();
+}
+
+std::string StoreFiles::get_path(FileKind kind, uint64_t number, size_t directory_index) const {
+  return fmt::format("{}/{}", options_.directories[directory_index],
+                     format_file_name(kind, number));
+}
+
+Task<Result<std::vector<uint64_t>>> StoreFiles::list_directory(FileKind kind,
+                                                               size_t directory_index) {
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const std::vector<std::string> names,
+      co_await file_system_.list_directory(options_.directories[directory_index]));
+  std::vector<uint64_t> numbers;
+  for (const std::string& name : names) {
+    uint32_t number = 0;
+    if (absl::SimpleAtoi(name.substr(name.find('-') + 1), &number) &&
+        name == format_file_name(kind, number)) {
+      numbers.push_back(number);
+    }
+  }
+  co_return numbers;
+}
+
+Task<Result<std::map<uint64_t, size_t>>> StoreFiles::list_files(FileKind kind) {
+  std::map<uint64_t, size_t> files;
+  for (size_t index = 0; index < space_.size(); ++index) {
+    VARVE_CO_ASSIGN_OR_RETURN(const auto numbers, co_await list_directory(kind, index));
+    for (const uint64_t number : numbers) {
+      if (files.emplace(number, index).second) continue;
+      co_return make_error(StatusCode::kFailedPrecondition,
+                           "path={} and path={} belong to different stores",
+                           get_path(kind, number, files[number]), get_path(kind, number, index));
+    }
+  }
+  co_return files;
+}
+
+Task<Status> StoreFiles::remove_files(FileKind kind, size_t directory_index) {
+  VARVE_CO_ASSIGN_OR_RETURN(const auto numbers, co_await list_directory(kind, directory_index));
+  if (numbers.empty()) co_return Status();
+  for (const uint64_t number : numbers) {
+    VARVE_CO_RETURN_IF_ERROR(co_await remove_file(kind, number, directory_index));
+  }
+  co_return co_await sync_directory(directory_index);
+}
+
+Task<Result<std::unique_ptr<File>>> StoreFiles::open_file(FileKind kind, uint64_t number,
+                                                          size_t directory_index) {
+  return file_system_.open_file(get_path(kind, number, directory_index), OpenMode::existing);
+}
+
+Task<Result<std::unique_ptr<File>>> StoreFiles::create_file(FileKind kind, uint64_t number,
+                                                            size_t directory_index) {
+  VARVE_CO_RETURN_IF_ERROR(device_status_);
+  auto file =
+      co_await file_system_.open_file(get_path(kind, number, directory_index), OpenMode::create);
+  VARVE_CO_RETURN_IF_ERROR(check_write(file.status()));
+  co_return file;
+}
+
+Task<Status> StoreFiles::remove_file(FileKind kind, uint64_t number, size_t directory_index) {
+  VARVE_CO_RETURN_IF_ERROR(device_status_);
+  const Status status = co_await file_system_.remove_file(get_path(kind, number, directory_index));
+  co_return check_write(absl::IsNotFound(status) ? Status() : status);
+}
+
+Task<Status> StoreFiles::sync_directory(size_t directory_index) {
+  co_return check_write(
+      co_await file_system_.sync_directory(options_.directories[directory_index]));
+}
+
+Task<Status> StoreFiles::write_padded(File& file, uint64_t offset, ByteSpan bytes) {
+  for (size_t position = 0; position < bytes.size(); position += options_.max_io_size) {
+    const ByteSpan piece =
+        bytes.subspan(position, std::min(options_.max_io_size, bytes.size() - position));
+    VARVE_CO_RETURN_IF_ERROR(check_write(co_await file.write(
+        offset + position, copy_to_aligned_buffer(piece), Durability::unsynced)));
+  }
+  co_return Status();
+}
+
+Task<Status> StoreFiles::save_envelope(FileKind kind, uint64_t number, Buffer payload,
+                                       size_t directory_index) {
+  const uint64_t temporary_number = next_temporary_number_++;
+  const Status status = co_await write_and_rename(kind, number, encode_envelope(kind, payload),
+                                                  directory_index, temporary_number);
+  if (status.ok()) co_return co_await sync_directory(directory_index);
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await remove_file(FileKind::temporary, temporary_number, directory_index));
+  co_return status;
+}
+
+Task<Status> StoreFiles::write_and_rename(FileKind kind, uint64_t number, Buffer envelope,
+                                          size_t directory_index, uint64_t temporary_number) {
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const auto file,
+      co_await create_file(FileKind::temporary, temporary_number, directory_index));
+  VARVE_CO_RETURN_IF_ERROR(co_await write_padded(*file, 0, envelope));
+  VARVE_CO_RETURN_IF_ERROR(check_write(co_await file->sync()));
+  co_return check_write(co_await file_system_.rename_file(
+      get_path(FileKind::temporary, temporary_number, directory_index),
+      get_path(kind, number, directory_index)));
+}
+
+Task<Result<Buffer>> StoreFiles::load_envelope(FileKind kind, uint64_t number,
+                                               size_t directory_index) {
+  Result<Buffer> bytes =
+      co_await read_file(get_path(kind, number, directory_index), max_envelope_size);
+  if (!bytes.ok() && !absl::IsNotFound(bytes.status())) {
+    VARVE_CO_ASSIGN_OR_RETURN(const auto file,
+                              co_await open_required_file(kind, number, directory_index));
+    VARVE_CO_ASSIGN_OR_RETURN(const uint64_t size, co_await file->get_size());
+    bytes = co_await reread_range(*file, 0, std::min<uint64_t>(size, max_envelope_size),
+                                  get_device_check(directory_index));
+  }
+  VARVE_CO_RETURN_IF_ERROR(bytes.status());
+  co_return decode_envelope(kind, *bytes);
+}
+
+Task<Result<Buffer>> StoreFiles::read_file(std::string path, uint64_t max_size) {
+  VARVE_CO_ASSIGN_OR_RETURN(const auto file,
+                            co_await file_system_.open_file(std::move(path), OpenMode::existing));
+  VARVE_CO_ASSIGN_OR_RETURN(const uint64_t size, co_await file->get_size());
+  co_return co_await read_with_retries(*file, 0, std::min(size, max_size));
+}
+
+Task<Result<std::unique_ptr<File>>> StoreFiles::open_required_file(FileKind kind, uint64_t number,
+                                                                   size_t directory_index) {
+  const auto open_once = [&] { return open_file(kind, number, directory_index); };
+  if (auto file = co_await open_once(); file.ok()) co_return file;
+  co_return co_await confirm_failure<std::unique_ptr<File>>(open_once,
+                                                            get_device_check(directory_index));
+}
+
+Task<Status> StoreFiles::check_readable(size_t directory_index) {
+  const std::string identity_path = get_path(FileKind::identity, 0, directory_index);
+  const Status status = co_await check_file_readable(file_system_, identity_path);
+  if (status.ok()) co_return status;
+  // The identity may be what is damaged. The reserve file has no written block to read.
+  size_t checked_count = 0;
+  for (const FileKind kind : {FileKind::pack_list, FileKind::table, FileKind::pack}) {
+    const auto numbers = co_await list_directory(kind, directory_index);
+    for (const uint64_t number : numbers.value_or(std::vector<uint64_t>())) {
+      if (++checked_count > max_checked_file_count) break;
+      const std::string path = get_path(kind, number, directory_index);
+      if ((co_await check_file_readable(file_system_, path)).ok()) co_return Status();
+    }
+  }
+  co_return make_error(StatusCode::kUnavailable, "directory={} is unreadable: {}",
+                       options_.directories[directory_index], status);
+}
+
+Status StoreFiles::check_write(const Status& status) {
+  if (device_status_.ok() && !ignore_full_device(status).ok()) {
+    device_status_ = make_error(StatusCode::kUnavailable, "store device failed: {}", status);
+    spdlog::error("store device failed: directory={} error={}", options_.directories[0], status);
+  }
+  return device_status_.ok() ? status : device_status_;
+}
+
+Task<Status> StoreFiles::refresh_space() {
+  for (size_t index = 0; index < space_.size(); ++index) {
+    VARVE_CO_ASSIGN_OR_RETURN(space_[index],
+                              co_await file_system_.get_space_usage(options_.directories[index]));
+  }
+  co_return Status();
+}
+
+void StoreFiles::consume_space(size_t directory_index, uint64_t size) {
+  uint64_t& available_bytes = space_[directory_index].available_bytes;
+  available_bytes -= std::min(available_bytes, size);
+}
+
+SpaceUsage StoreFiles::get_total_space() const {
+  SpaceUsage total;
+  for (const SpaceUsage& usage : space_) {
+    total.capacity_bytes += usage.capacity_bytes;
+    total.available_bytes += usage.available_bytes;
+  }
+  return total;
+}
+
+size_t StoreFiles::get_emptiest_directory() const {
+  return std::ranges::max_element(space_, {}, &SpaceUsage::available_bytes) - space_.begin();
+}
+
+}  // namespace varve::store

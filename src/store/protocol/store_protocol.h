@@ -1,0 +1,112 @@
+#pragma once
+
+#include "base/encoding.h"
+#include "rpc/method.h"
+#include "store/local_store_types.h"
+#include "store/object_store.h"
+#include "store/placement/partition_table.h"
+
+namespace varve::store {
+
+// The messages between store clients and nodes: see docs/formats/store-protocol.md.
+
+inline constexpr rpc::Method put_objects_method{0x0301};
+inline constexpr rpc::Method probe_objects_method{0x0302};
+inline constexpr rpc::Method get_objects_method{0x0303};
+inline constexpr rpc::Method get_store_report_method{0x0304};
+inline constexpr rpc::Method scrub_store_method{0x0305};
+
+inline constexpr uint8_t store_protocol_version = 1;
+// The most elements in one list.
+inline constexpr size_t max_list_length = 4096;
+// Keeps the response to a get of the largest objects below max_rpc_body_size.
+inline constexpr size_t max_get_count = 32;
+
+struct StoreRequestHeader {
+  static constexpr uint8_t metadata_kind = 1, repair_kind = 2;
+
+  void set_classes(ObjectClass object_class, Priority new_priority) {
+    const bool is_block = object_class == ObjectClass::block;
+    kind = is_block ? 0 : metadata_kind;
+    if (new_priority == Priority::repair) kind = repair_kind;
+    is_awaited_block = is_block && new_priority == Priority::client ? 1 : 0;
+    priority = new_priority;
+  }
+  bool has_valid_classes() const {
+    return kind <= repair_kind && get_value(priority) < priority_count;
+  }
+  ObjectClass get_object_class() const {
+    return kind == metadata_kind ? ObjectClass::metadata : ObjectClass::block;
+  }
+  Priority get_priority() const { return kind == repair_kind ? Priority::repair : priority; }
+
+  uint8_t version = store_protocol_version;
+  // Nodes of cluster version 1 know only these two of the classes' fields.
+  uint8_t kind = 0;
+  uint8_t is_awaited_block = 0;
+  uint8_t awaits_published_mark = 0;  // The node replies once etcd has its write mark.
+  TableVersion table_version{};       // By which the request was routed.
+  GcEpoch gc_epoch{};
+  uint64_t reserved = 0;  // Clients of cluster version 1 set it, and their timestamp is invalid.
+  PutTimestamp timestamp{};
+  NodeId node_id{};  // The receiver.
+  Priority priority = Priority::client;
+  std::array<uint8_t, 3> padding{};
+};
+static_assert(sizeof(StoreRequestHeader) == 40);
+
+// A bit of StoreResponseHeader::has_timestamp. The node runs without one of its devices, so its
+// responses do not prove that it lacks a record.
+inline constexpr uint8_t excluded_device_flag = 2;
+
+struct StoreResponseHeader {
+  uint8_t version = store_protocol_version;
+  uint8_t is_table_stale = 0;    // The request was refused and the response has no payload.
+  uint8_t is_busy = 0;           // The node has recently served requests other than repair.
+  uint8_t has_timestamp = 0;     // From cluster version 2 on.
+  TableVersion table_version{};  // The newest that the node knows of.
+  uint64_t process_id = 0;       // Random, or zero if it is unknown.
+  PutTimestamp timestamp{};      // The newest that the node knows of.
+  uint64_t headroom_bytes = 0;   // As in StoreUsage.
+};
+static_assert(sizeof(StoreResponseHeader) == 32);
+
+template <typename Header>
+struct StoreMessage {
+  Header header;
+  Buffer payload;
+};
+
+template <typename Header>
+BufferChain encode_store_message(const Header& header, BufferChain payload) {
+  payload.insert(payload.begin(), Buffer::copy_from(get_object_bytes(header)));
+  return payload;
+}
+
+template <typename Header>
+Result<StoreMessage<Header>> parse_store_message(const Buffer& body) {
+  ByteReader reader(body);
+  const auto header = reader.read<Header>();
+  if (!reader.is_valid() || header.version != store_protocol_version) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "store message of size={} lacks a header of version={}", body.size(),
+                      store_protocol_version);
+  }
+  return StoreMessage<Header>{header, body.slice(sizeof(Header))};
+}
+
+Buffer encode_hash_list(std::span<const Hash> hashes);
+Result<std::vector<Hash>> parse_hash_list(ByteSpan payload, size_t max_count);
+
+// Neither function copies the bytes of an object, or verifies them.
+BufferChain encode_object_list(std::vector<EncodedObject> objects);
+Result<std::vector<EncodedObject>> parse_object_list(const Buffer& payload);
+
+Buffer encode_presence_list(const std::vector<bool>& is_present);
+Result<std::vector<bool>> parse_presence_list(ByteSpan payload, size_t expected_count);
+
+std::vector<Hash> collect_hashes(std::span<const EncodedObject> objects);
+std::vector<EncodedObject> collect_present_objects(
+    std::vector<std::optional<EncodedObject>> objects);
+
+}  // namespace varve::store

@@ -1,0 +1,122 @@
+#pragma once
+
+#include "store/engine/local_store.h"
+#include "store/placement/store_records.pb.h"
+#include "store/server/fragment_decoder.h"
+#include "store/server/repair_progress.h"
+#include "store/server/store_node_options.h"
+
+namespace varve::store {
+
+// Keeps on a store node exactly the fragments that the table assigns to it: it decodes those that
+// the node lacks, and hands off the others. A group is compared with the inventories of all nodes
+// after every start, local loss and change of its members, so a rollback needs no detection.
+// Thread: owned by one event loop.
+class StripeRepairer {
+ public:
+  StripeRepairer(meta::NodeContext context, LocalStore& store, PlacementView& placement,
+                 StorePeers& peers, const StoreNodeOptions& options);
+
+  void start(StoreService& service, rpc::RpcServer& server);
+  // Makes the group count as unrepaired until it has been compared again.
+  void invalidate_group(GroupIndex group_index);
+  // Returns null unless InventoryHeader::is_synchronized holds, and another pointer after each
+  // comparison.
+  std::shared_ptr<const std::vector<FragmentId>> find_unrecoverable_fragments(
+      GroupIndex group_index);
+  StripeReport create_report();
+  // The groups in which this node is a member, and has yet to restore fragments of its own.
+  std::vector<GroupIndex> list_lacking_groups() const;
+  // Makes the group count as lacking until a comparison has ended. Call it before start.
+  void add_lacking_group(GroupIndex group_index) { states_[group_index].lacks_fragments = true; }
+  // See StripeReport.
+  TableVersion get_repaired_loss_version() const { return repaired_loss_version_; }
+  void set_repaired_loss_version(TableVersion version) { repaired_loss_version_ = version; }
+  RepairProgress estimate_progress() const;
+  // Compares a group that counts as complete, in case a loss has gone unnoticed.
+  Task<Status> check_group(GroupIndex group_index);
+  // The missing fragments whose stripes had too few others at the last comparison.
+  uint64_t count_unrecoverable_fragments() const;
+  uint64_t get_restored_fragment_count() const { return restored_fragment_count_; }
+
+ private:
+  // In order of severity.
+  enum class Redundancy : uint8_t {
+    complete,
+    awaits_handoff,   // A former holder has fragments of this node.
+    needs_narrowing,  // The group has stripes, and a member for which there is no replacement.
+    incomplete,
+  };
+  // A critical stripe lacks several fragments.
+  enum class Scope : uint8_t { critical_stripes, all_stripes };
+  struct UnrecoverableFragments {
+    std::vector<FragmentId> ids;
+    bool has_failed_node = false;  // It may have other fragments of their stripes.
+  };
+  struct GroupState {
+    bool has_unrecoverable_fragments() const {
+      return unrecoverable_ids && !unrecoverable_ids->empty();
+    }
+    bool is_lacking() const { return lacks_fragments || missing_fragment_count > 0; }
+
+    uint64_t invalidation_count = 0;
+    // Fragments were lost or found missing. Later comparisons may be unable to decode them.
+    bool lacks_fragments = false;
+    // This node may replace a lost member, and no comparison has ended since. So an undecodable
+    // stripe without its fragment need not be an unfinished one.
+    bool is_new_member = false;
+    TableVersion compared_version{};
+    Redundancy redundancy = Redundancy::incomplete;
+    bool has_merged_marks = false;
+    TableVersion handed_off_version{};
+    uint64_t missing_fragment_count = 0;
+    uint64_t handoff_bytes = 0;  // An estimate of what this node has yet to hand off.
+    std::shared_ptr<const std::vector<FragmentId>> unrecoverable_ids{};
+    // Set while a node that has not responded may make unrecoverable_ids decodable.
+    std::optional<MonotonicTime> recheck_time{};
+  };
+
+  void observe_losses();
+  void observe_membership();
+  Task<> treat_empty_groups_as_new();
+  void advance_repaired_loss_version();
+  Redundancy get_redundancy(const PartitionTable& table, GroupIndex group_index);
+  bool needs_handoff(const PartitionTable& table, GroupIndex group_index);
+  Task<> repair_continuously();
+  Task<Status> repair_group(const PartitionTable& table, GroupIndex group_index, Scope scope);
+  // Compares the group and merges its marks. A member also decodes its missing fragments.
+  Task<Result<Redundancy>> synchronize_group(const PartitionTable& table, GroupIndex group_index,
+                                             Scope scope, UnrecoverableFragments& unrecoverable);
+  Task<> recheck_unrecoverable_fragments(const PartitionTable& table, GroupIndex group_index);
+  Task<Status> merge_marks(const StripeGroup& group, const InventoryPage& page);
+  Task<Result<Redundancy>> synchronize_page(const PartitionTable& table, const StripeGroup& group,
+                                            const InventoryPage& page, Scope scope);
+  Task<Status> restore_fragment(const PartitionTable& table, FragmentId id,
+                                const InventoryPage& page);
+  void record_progress(uint64_t sent_bytes);
+  Task<Status> hand_off_group(const PartitionTable& table, GroupIndex group_index);
+  Task<Status> hand_off_fragment(const PartitionTable& table, FragmentId id,
+                                 StripeInventory inventory, bool is_inventory_complete);
+
+  meta::NodeContext context_;
+  LocalStore& store_;
+  PlacementView& placement_;
+  StorePeers& peers_;
+  const StoreNodeOptions& options_;
+  FragmentClient fragments_;
+  FragmentDecoder decoder_;
+  std::map<GroupIndex, GroupState> states_;
+  std::shared_ptr<const PartitionTable> observed_table_;
+  TableVersion repaired_loss_version_{};
+  uint64_t observed_loss_count_ = 0;
+  uint64_t restored_fragment_count_ = 0;
+  uint64_t restored_bytes_ = 0;
+  RepairRate rate_;
+  MonotonicTime last_progress_time_;
+  // A transfer can hold a whole stripe in memory.
+  TransferWindow transfer_window_{8 * mebibyte};
+  Semaphore unwritten_bytes_{16 * mebibyte};
+  TaskGroup tasks_;
+};
+
+}  // namespace varve::store
