@@ -18,7 +18,7 @@ enum class ChecksumKey : uint64_t {};
 
 // Returns the HighwayHash of bytes, continuing from that of a preceding range. Without key, nobody
 // can construct a collision, so it tells guest data from stale, misplaced or torn guest data. Any
-// subset of its bits is a checksum too. See journal/keyed-checksums.md.
+// subset of its bits is a checksum too. See journal/log/decisions/keyed-checksums.md.
 uint64_t compute_keyed_checksum(ChecksumKey key, ByteSpan bytes, uint64_t preceding_checksum = 0);
 
 }  // namespace varve

@@ -12,7 +12,7 @@ namespace varve {
 namespace {
 
 // One AVX-512 pass hashes 16 blocks in the time that compute_hash needs for 6. See
-// journal/multi-buffer-hashing.md.
+// journal/runtime/decisions/multi-buffer-hashing.md.
 constexpr size_t lane_count = 16;
 constexpr size_t min_used_lane_count = 6;
 

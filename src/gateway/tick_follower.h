@@ -7,8 +7,8 @@ namespace varve::gateway {
 
 // Ticks just before the servers do. The writes that would wait for a server's tick wait here
 // instead and share one send. While no client reads, their sockets are read only at the ticks, so
-// the gateway wakes twice per period instead of twice per write. See journal/multiplexing.md.
-// Thread: one event loop.
+// the gateway wakes twice per period instead of twice per write. See
+// journal/gateway/decisions/multiplexing.md. Thread: one event loop.
 class TickFollower {
  public:
   // Holds writes until the next tick.

@@ -13,7 +13,8 @@ struct GcScheduleOptions {
   Duration min_interval = 5s;
   Duration max_interval = 6h;
   // A cycle starts once it would take at most this many marks per object that it is expected to
-  // free, which in a steady state is per write. journal/collection-schedule.md has the trade-off.
+  // free, which in a steady state is per write. journal/gc/decisions/collection-schedule.md has the
+  // trade-off.
   uint64_t max_marks_per_garbage_object = 10;
   // A cycle of fewer marks costs little more than the estimate, and runs in its place.
   uint64_t negligible_mark_count = 100'000;

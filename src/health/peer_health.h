@@ -52,8 +52,9 @@ inline bool is_latency_outlier(Duration latency, Duration peer_latency) {
 
 // The one place in a process that decides whether another node is slow or has failed. Senders
 // record the outcome of their real requests, and ask where to send the next ones. While all are
-// healthy it has no timer. No safety depends on any result (journal/peer-health.md).
-// Thread: any. A call takes a lock, so make it per message, not per block.
+// healthy it has no timer. No safety depends on any result
+// (journal/control/decisions/peer-health.md). Thread: any. A call takes a lock, so make it per
+// message, not per block.
 class PeerHealth {
  public:
   explicit PeerHealth(Scheduler& clock) : clock_(clock) {}

@@ -5,7 +5,8 @@
 
 #include "history/checkpoint.h"
 
-// Decides which layers to merge. It performs no I/O. journal/map.md compares the alternatives.
+// Decides which layers to merge. It performs no I/O. journal/history/decisions/map.md compares the
+// alternatives.
 namespace varve::history {
 
 // With a limit of 10, slow random writes to a full 100 GiB disk retain 315 bytes each, not 290.

@@ -6,7 +6,8 @@ namespace varve::log {
 
 struct StreamOptions {
   // A writer lengthens its lease, up to eight times, to ten times the latency of its log. A shorter
-  // one needs more heartbeats, and fences a writer after a shorter pause (journal/takeover.md).
+  // one needs more heartbeats, and fences a writer after a shorter pause
+  // (journal/disk/decisions/takeover.md).
   Duration lease_period = 200ms;
   // A folded stream is recorded as idle after this long without an entry.
   Duration idle_mark_delay = 1s;
@@ -14,7 +15,7 @@ struct StreamOptions {
   // Bounds a batch, unless it has a single entry.
   uint64_t max_batch_size = 1 * mebibyte;
   // A batch of this size or more goes to four members as fragments of half its size. For a smaller
-  // one, the fourth message costs more than the saved bytes (journal/coded-log.md).
+  // one, the fourth message costs more than the saved bytes (journal/log/decisions/coded-log.md).
   uint64_t min_coded_batch_size = 64 * kibibyte;
   // The longest period of TickSchedule. Nodes are in phase only if it is equal on all of them.
   Duration max_batch_delay = 2800us;

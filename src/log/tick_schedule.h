@@ -7,7 +7,8 @@ namespace varve::log {
 // Chooses the period of a stream's batches from its load. Ticks are the multiples of the period in
 // cluster time, and each period divides the next longer one, so the batches of all streams reach a
 // log node together and share a sync. Only cost depends on the phase. See
-// journal/acknowledgement-path.md. Performs no I/O and reads no clock. Thread: one event loop.
+// journal/log/decisions/acknowledgement-path.md. Performs no I/O and reads no clock. Thread: one
+// event loop.
 class TickSchedule {
  public:
   explicit TickSchedule(Duration max_period) : max_period_(max_period) {}

@@ -59,7 +59,7 @@ struct ClusterConfig {
   bool allow_purge = false;
   // Stores new blocks in stripes, which take about half the space of three copies. It is off until
   // all its fault runs pass. Turn it on where space matters more than cold random reads; see
-  // journal/default-layout.md.
+  // journal/store/decisions/default-layout.md.
   bool has_erasure_coding = false;
   Duration lost_after = 5min;
   Duration gc_interval = 6h;  // An upper bound. Zero disables automatic collection.

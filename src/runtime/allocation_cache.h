@@ -9,7 +9,7 @@ namespace varve {
 // While it exists, operator new on its thread returns the most recently deleted allocation of the
 // same size class, which is still in the processor's cache. mimalloc instead uses up a page before
 // it reuses any part of it. It has no effect under AddressSanitizer. See
-// journal/work-per-tick.md. Thread: the one that creates it.
+// journal/log/measurements/work-per-tick.md. Thread: the one that creates it.
 class AllocationCache {
  public:
   static constexpr size_t size_class_count = 48;

@@ -5,7 +5,7 @@
 namespace varve {
 
 // Lets the sockets that have called Socket::allow_deferred_input share one wake-up of their loop
-// per period. See journal/acknowledgement-path.md. Thread: one event loop.
+// per period. See journal/log/decisions/acknowledgement-path.md. Thread: one event loop.
 class DeferredInput {
  public:
   // Deferral resumes once no request has called suspend for this long.

@@ -8,8 +8,9 @@ namespace varve {
 
 // Recognizes traffic that is nothing but one client that sends each write as soon as the previous
 // one is acknowledged. Waking sleeping threads is a third of that client's latency, and the
-// processors are otherwise idle, so the loops on its path poll. See journal/write-path.md.
-// Performs no I/O and reads no clock. Thread: one event loop.
+// processors are otherwise idle, so the loops on its path poll. See
+// journal/log/measurements/write-path.md. Performs no I/O and reads no clock. Thread: one event
+// loop.
 class SerialWriterDetector {
  public:
   // Returns until when the loop should poll.

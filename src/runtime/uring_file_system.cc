@@ -67,7 +67,7 @@ Result<OpenedFile> open_for_direct_io(const std::string& path, OpenMode mode) {
   VARVE_RETURN_IF_ERROR(check_system_call(
       ::statx(number, "", AT_EMPTY_PATH, STATX_DIOALIGN, &attributes), "statx", path));
   // A device with 512-byte logical sectors serves whole 4 KiB sectors faster, although it then
-  // transfers more; see journal/read-path.md.
+  // transfers more; see journal/disk/decisions/read-path.md.
   file.read_alignment = std::max<size_t>(
       {attributes.stx_dio_offset_align, attributes.stx_dio_mem_align, Buffer::direct_io_alignment});
   return file;

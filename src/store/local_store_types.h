@@ -63,7 +63,8 @@ struct LocalStoreOptions {
   Duration journal_rotation_interval = 10s;
 
   // The share of the pack bytes that a compaction leaves as garbage. At 30% it copies a written
-  // block about 0.6 times, and at 5% three to five times; see journal/compaction.md.
+  // block about 0.6 times, and at 5% three to five times; see
+  // journal/store/decisions/compaction.md.
   double max_garbage_ratio = 0.30;
   double thorough_garbage_ratio = 0.05;
   // How long after a drop its effect is saved and its space reclaimed.

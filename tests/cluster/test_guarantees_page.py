@@ -1,4 +1,4 @@
-"""docs/guarantees.md names a test for each promise, and the README one for each open bug."""
+"""docs/guarantees.md names a test for each promise, and known-issues.md one for each bug."""
 
 import re
 
@@ -28,6 +28,15 @@ def test_known_issues_name_exactly_the_tests_that_are_expected_to_fail():
     for path in REPOSITORY.glob("tests/**/*.py"):
         expected_names.update(re.findall(r"(?ms)^@pytest.mark.xfail.*?^def (\w+)",
                                          path.read_text()))
-    section = (REPOSITORY / "README.md").read_text().split("## Known issues")[1].split("\n## ")[0]
-    last_cells = "".join(re.findall(r"(?m)\|([^|]*)\|$", section))
+    page = (REPOSITORY / "docs/known-issues.md").read_text()
+    last_cells = "".join(re.findall(r"(?m)\|([^|]*)\|$", page))
     assert set(re.findall("`(.+?)`", last_cells)) == expected_names
+
+
+def test_relative_links_of_the_docs_and_the_journal_resolve():
+    paths = [*REPOSITORY.glob("*.md"), *REPOSITORY.glob("docs/**/*.md"),
+             *REPOSITORY.glob("journal/**/*.md"), *REPOSITORY.glob("spec/*.md")]
+    broken_links = [(str(path), target) for path in paths
+                    for target in re.findall(r"\]\(([\w./-]+)[#)]", path.read_text())
+                    if not (path.parent / target).exists()]
+    assert broken_links == []

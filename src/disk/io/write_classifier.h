@@ -7,7 +7,8 @@ namespace varve::disk {
 
 // Recognizes a client whose progress depends on the latency of each write: one that appends to a
 // journal, or one that keeps a fixed number of writes outstanding. See
-// journal/acknowledgement-path.md. Performs no I/O and reads no clock. Thread: one event loop.
+// journal/log/decisions/acknowledgement-path.md. Performs no I/O and reads no clock. Thread: one
+// event loop.
 class WriteClassifier {
  public:
   struct Write {

@@ -30,7 +30,7 @@ struct ClockOptions {
 };
 
 // The ClusterClock of one node. All nodes sample the same few reference nodes, at their
-// control_address. journal/cluster-time.md has the reasoning.
+// control_address. journal/meta/decisions/cluster-time.md has the reasoning.
 // Invariants: once verified, wall_time steps only to that of most peers. Between synchronization
 // and verification, and while most hosts disagree with it, a ClockErrorPeriod is open. uptime never
 // decreases, never depends on a wall clock, and never exceeds the time for which at least one node

@@ -39,7 +39,7 @@ bool is_large_read(const StorePeers::Request& request) {
 
 // A put has a request for every node, so in a large cluster some request is nearly always late, and
 // each of its fallback nodes then writes to etcd. Only a put that may delay a client's write is
-// worth that after a short delay (journal/fleet-with-stripes.md).
+// worth that after a short delay (journal/bench/measurements/fleet-with-stripes.md).
 Duration compute_min_fallback_delay(const StorePeers::Request& request, size_t node_count) {
   constexpr Duration delay_per_node = 15ms;
   constexpr Duration max_delay = 1500ms;

@@ -45,7 +45,7 @@ class FragmentDecoder {
   FragmentClient fragments_;
   std::map<NodeId, size_t> pending_counts_;
   // Log batches queue behind these transfers. It also makes the rate follow a slow or busy network
-  // or device: see journal/repair-rate.md.
+  // or device: see journal/store/decisions/repair-rate.md.
   TransferWindow busy_window_{2 * mebibyte};
   MonotonicTime next_transfer_time_;
 };

@@ -1,0 +1,24 @@
+# Journal: bench
+
+Generated by `scripts/index-journal`.
+
+- [Open problems](open-problems.md)
+
+## Decisions
+
+| entry | date | status |
+|---|---|---|
+| [The load generator](decisions/load-generator.md) | 2027-01-08 | current |
+
+## Measurements
+
+| entry | date | status |
+|---|---|---|
+| [What the bug fixes cost together](measurements/cost-of-the-fixes.md) | 2027-01-09 | recorded |
+| [The figures of commit ef09c84](measurements/figures-of-ef09c84.md) | 2027-01-09 | recorded |
+| [Packets and takeovers at 249 machines](measurements/fleet-packets.md) | 2027-01-09 | recorded |
+| [249 machines again, with ticks, peer health and stripes](measurements/fleet-with-stripes.md) | 2027-01-09 | recorded |
+| [The remaining CPU cost of a write, and the gateway's huge pages](measurements/remaining-cpu-cost.md) | 2027-01-08 | recorded |
+| [The baseline](measurements/baseline.md) | 2027-01-08 | superseded |
+| [The figures of commit aa17c5d](measurements/figures-of-aa17c5d.md) | 2027-01-08 | superseded |
+| [From 10 to 249 machines](measurements/fleet.md) | 2027-01-08 | superseded |

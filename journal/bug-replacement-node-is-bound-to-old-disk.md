@@ -1,13 +1,0 @@
-# A replacement node is bound to the disk of an earlier reconnection
-
-**Found** by a model testing 7e24946, which caused it. A QEMU had reconnected once. Later its disk was deleted and created again, and a node that it added before removing the old one got `EIO`. Removing the old node first works.
-
-**Cause.** `was_resumed` is never cleared, so each later connection of the process is bound to the old disk's id.
-
-**Fix.** The flag is gone. Later connections are bound only [while one of them may be a return](bug-late-node-escapes-fence.md), which ends when the returned connection writes.
-If it has only read, it may itself be a new node, and the next connection the old VM. That refusal stays, and the NBD page gives the remedy: remove the old node first.
-
-**Tests.** `test_new_connection_opens_a_disk_that_was_recreated_after_a_reconnection`, which now closes its lost socket as QEMU does; with it open, the third connection could be the first one's return.
-`test_replacement_of_a_return_that_has_only_read_writes_once_that_is_closed`. Expected to fail: `test_replacement_of_a_return_that_has_only_read_writes`.
-
-**Cost.** None.

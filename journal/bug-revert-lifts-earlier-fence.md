@@ -1,11 +1,0 @@
-# A reverted line lifted the fence of an earlier restore
-
-**Found** by a model testing the fixes of `restore-many`. A forced restore had fenced a direct writer whose connection was then lost. After a later line for that disk was reverted, with "0 stay applied", that client could write.
-
-**Cause.** Every restore ends that fence, as documented, and the revert did not bring it back.
-
-**Fix.** Such a line is not reverted, and is reported as applied.
-
-**Test.** `test_reverted_line_keeps_the_fence_of_an_earlier_restore`.
-
-**Cost.** One more case in which a line stays applied.

@@ -1,0 +1,49 @@
+# Journal: cli
+
+Generated by `scripts/index-journal`.
+
+## Decisions
+
+| entry | date | status |
+|---|---|---|
+| [Importing images as people download them](decisions/image-import.md) | 2027-01-08 | current |
+
+## Measurements
+
+| entry | date | status |
+|---|---|---|
+| [Commands that grew faster than their work](measurements/command-timing.md) | 2027-01-08 | recorded |
+| [Rewinding at scale, command timing, and the deployment page](measurements/rewind-and-deployment.md) | 2027-01-08 | recorded |
+
+## Bugs
+
+| entry | date | status |
+|---|---|---|
+| [A truncated backing file behind a URL was imported](bugs/import-of-a-truncated-file-on-a-server.md) | 2027-01-09 | open |
+| [An import through a symbolic link resolves references beside the link](bugs/import-through-links.md) | 2027-01-10 | open |
+| [Two raw files that an import cannot recognize](bugs/import-undecidable-raw-files.md) | 2027-01-09 | open |
+| [An export at a very low limit failed after a purge of its disk](bugs/export-forgets-rate-limit.md) | 2027-01-09 | fixed |
+| [Overlapping exports published an incomplete file](bugs/export-partial-file-collision.md) | 2027-01-09 | fixed |
+| [The steps to grow a disk failed on an idle VM](bugs/grow-steps-fail-on-idle-vm.md) | 2027-01-09 | fixed |
+| [The advice for a backing file of unstated format failed for QED and qcow](bugs/import-advice-for-qed-overlays.md) | 2027-01-09 | fixed |
+| [An import missed mapped writes on FUSE and on some overlays](bugs/import-misses-mapped-writes-on-overlays.md) | 2027-01-09 | fixed |
+| [A file that was written through a shared mapping was imported torn](bugs/import-misses-mapped-writes.md) | 2027-01-09 | fixed |
+| [The first segment of a DMG was imported alone](bugs/import-of-a-dmg-segment.md) | 2027-01-09 | fixed |
+| [A fixed VHD was imported as the VHD that its disk starts with](bugs/import-of-a-nested-vhd.md) | 2027-01-09 | fixed |
+| [A block device that was being written was imported torn](bugs/import-of-a-written-device.md) | 2027-01-09 | fixed |
+| [An ESXi snapshot that ended before a grain table was imported](bugs/import-of-an-extent-without-grain-tables.md) | 2027-01-09 | fixed |
+| [A backing file with an unusual name escaped an import's validation](bugs/import-skips-validation-of-references.md) | 2027-01-09 | fixed |
+| [An import through a symbolic link took another image's data file](bugs/import-takes-data-file-beside-a-link.md) | 2027-01-09 | fixed |
+| [An import took a qcow2's data file from the working directory](bugs/import-takes-other-data-file.md) | 2027-01-09 | fixed |
+| [`image import` published wrong bytes for eight kinds of input](bugs/import-wrong-bytes.md) | 2027-01-09 | fixed |
+| [An import published the text of a zip's symbolic link](bugs/import-zip-symbolic-link.md) | 2027-01-09 | fixed |
+| [An export of a disk with a low bandwidth limit never completed](bugs/limited-export-times-out.md) | 2027-01-09 | fixed |
+| [`disk timeline` failed for an ambiguous time that nobody had given](bugs/timeline-fails-near-ambiguous-time.md) | 2027-01-09 | fixed |
+| [The timeline listed sectors of prose as a burst](bugs/timeline-lists-text-sectors.md) | 2027-01-09 | fixed |
+| [`disk timeline` missed a burst beside compressible writes](bugs/timeline-misses-mixed-burst.md) | 2027-01-09 | fixed |
+| [`disk timeline` missed short bursts in long ranges](bugs/timeline-misses-short-bursts.md) | 2027-01-09 | fixed |
+| [The timeline omitted a burst of unaligned writes](bugs/timeline-misses-unaligned-burst.md) | 2027-01-09 | fixed |
+| [`disk timeline` listed bursts from outside its range](bugs/timeline-outside-range.md) | 2027-01-09 | fixed |
+| [Exports and imports never completed on a slow link](bugs/transfer-on-slow-link.md) | 2027-01-09 | fixed |
+| [A command aborted if standard error was full or closed](bugs/unwritable-standard-error.md) | 2027-01-09 | fixed |
+| [`disk info` printed the URI of another disk](bugs/uri-of-deleted-disk.md) | 2027-01-09 | fixed |

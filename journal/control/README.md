@@ -1,0 +1,56 @@
+# Journal: control
+
+Generated by `scripts/index-journal`.
+
+## Decisions
+
+| entry | date | status |
+|---|---|---|
+| [The control plane and the command line](decisions/control-plane.md) | 2027-01-08 | current |
+| [Commands that destroy or misread](decisions/destructive-commands.md) | 2027-01-08 | current |
+| [Peer health and failed devices](decisions/peer-health.md) | 2027-01-08 | current |
+
+## Bugs
+
+| entry | date | status |
+|---|---|---|
+| [Older nodes applied changes wrongly during the upgrade](bugs/changes-during-upgrade.md) | 2027-01-09 | open |
+| [A command fails over a very slow link although its fold later completes](bugs/command-fails-before-put-timeouts-have-grown.md) | 2027-01-09 | open |
+| [An outage ends when one of its three nodes is removed](bugs/outage-with-a-removed-node.md) | 2027-01-09 | open |
+| [`node remove` accepted a node whose device had just been listed again](bugs/removal-after-relisted-device.md) | 2027-01-10 | open |
+| [A loss that was long repaired made two dead nodes need `--force`](bugs/removal-counts-repaired-loss.md) | 2027-01-09 | open |
+| [`restore-many` is not atomic after its checks](bugs/restore-many-is-not-atomic.md) | 2027-01-09 | open |
+| [A command failed if its fold took over 30 s](bugs/command-fails-on-slow-fold.md) | 2027-01-09 | fixed |
+| [A command waited for ever on a node that had lost etcd](bugs/command-waits-on-node-without-etcd.md) | 2027-01-09 | fixed |
+| [One cut link made commands fail](bugs/commands-over-cut-link.md) | 2027-01-09 | fixed |
+| [Commands stayed on a node that was cut off](bugs/commands-stay-on-cut-off-node.md) | 2027-01-09 | fixed |
+| [Concurrent `node add` commands gave several hosts one id](bugs/concurrent-node-add.md) | 2027-01-09 | fixed |
+| [A drain was complete before etcd knew](bugs/drain-ends-before-publication.md) | 2027-01-09 | fixed |
+| [`node drain --wait` outlived a cancellation, and could end before a repair](bugs/drain-wait.md) | 2027-01-09 | fixed |
+| [SIGTERM did not end `restore-many` during an outage of etcd](bugs/interrupted-restore-many-waits-for-etcd.md) | 2027-01-09 | fixed |
+| [A paused node finished a change after its command had failed](bugs/paused-coordinator.md) | 2027-01-09 | fixed |
+| [`node remove` accepted a node seconds after its left-out device had returned](bugs/removal-after-device-returns.md) | 2027-01-09 | fixed |
+| [One removal and two empty nodes left the health `ok`](bugs/removal-and-two-empty-nodes-hide-loss.md) | 2027-01-09 | fixed |
+| [`node remove` accepted the running node with the last copy of every block](bugs/removal-below-three-members.md) | 2027-01-09 | fixed |
+| [`node remove` deleted last copies while two nodes were refilled](bugs/removal-during-refill.md) | 2027-01-09 | fixed |
+| [`node remove` accepted running nodes whose left-out devices held last copies](bugs/removal-ignores-excluded-device.md) | 2027-01-09 | fixed |
+| [`node remove` gave up a stopped node while two members restored their fragments](bugs/removal-ignores-fragment-refill.md) | 2027-01-09 | fixed |
+| [`node remove` ignored the fragments of a node that joins had replaced in a group](bugs/removal-ignores-holder-replaced-by-join.md) | 2027-01-09 | fixed |
+| [`node remove` and `node drain --wait` ignored the log](bugs/removal-ignores-log.md) | 2027-01-09 | fixed |
+| [`node remove` gave up a stopped node after two nodes had been added](bugs/removal-ignores-new-members.md) | 2027-01-09 | fixed |
+| [`node remove` ignored the fragments of a stopped former holder](bugs/removal-ignores-stopped-former-holder.md) | 2027-01-09 | fixed |
+| [`node remove` missed a loss that was published during an update of the table](bugs/removal-misses-concurrent-loss.md) | 2027-01-09 | fixed |
+| [A drain or a later loss ended the protection of left-out devices](bugs/removal-of-drained-excluded-devices.md) | 2027-01-09 | fixed |
+| [Removing three draining nodes in a loop lost their fragments](bugs/removal-of-draining-nodes-together.md) | 2027-01-09 | fixed |
+| [A node that was removed while disconnected made a restore need `--force`](bugs/removed-node-needs-force.md) | 2027-01-09 | fixed |
+| [`restore-many` restored another disk's state](bugs/restore-many-resolves-names-twice.md) | 2027-01-09 | fixed |
+| [The revert of `restore-many` discarded acknowledged writes](bugs/restore-many-revert-discards-writes.md) | 2027-01-09 | fixed |
+| [The revert of `restore-many` rewound the disk of a running VM](bugs/restore-many-revert-rewinds-readers.md) | 2027-01-09 | fixed |
+| [The revert of `restore-many` hid an earlier deleted disk from `undelete`](bugs/revert-hides-deleted-disk.md) | 2027-01-09 | fixed |
+| [The revert of `restore-many` lifted the fence of a direct client](bugs/revert-lifts-direct-fence.md) | 2027-01-09 | fixed |
+| [A reverted line lifted the fence of an earlier restore](bugs/revert-lifts-earlier-fence.md) | 2027-01-09 | fixed |
+| [A reverted line of `restore-many` left a running client fenced](bugs/reverted-line-leaves-client-fenced.md) | 2027-01-09 | fixed |
+| [The health stayed `ok` when a node restarted without the role `log`](bugs/role-removed-unnoticed.md) | 2027-01-09 | fixed |
+| [`cluster audit --settle` denied a change whose record had been trimmed](bugs/settle-denies-trimmed-change.md) | 2027-01-09 | fixed |
+| [A node dropped the role `store` while it held fragments](bugs/store-role-dropped-with-fragments.md) | 2027-01-09 | fixed |
+| [Failed folds and restored copies in clusters with older nodes (no loss)](bugs/unexplained-errors-in-mixed-clusters.md) | 2027-01-09 | fixed |

@@ -1,0 +1,74 @@
+# Journal: disk
+
+Generated by `scripts/index-journal`.
+
+- [Open problems](open-problems.md)
+- [Safety rules: ownership and attachments](safety-rules.md)
+
+## Decisions
+
+| entry | date | status |
+|---|---|---|
+| [The disk server](decisions/disk-server.md) | 2027-01-08 | current |
+| [Large writes](decisions/large-writes.md) | 2027-01-08 | current |
+| [Moving the disk that causes the load](decisions/moving-the-dominant-disk.md) | 2027-01-08 | current |
+| [Partial writes](decisions/partial-writes.md) | 2027-01-08 | current |
+| [The read path](decisions/read-path.md) | 2027-01-08 | current |
+| [Cheap changes of owner](decisions/takeover.md) | 2027-01-08 | current |
+
+## Measurements
+
+| entry | date | status |
+|---|---|---|
+| [What a write costs after its acknowledgement](measurements/fold-cost.md) | 2027-01-09 | recorded |
+
+## Bugs
+
+| entry | date | status |
+|---|---|---|
+| [A dead client's writes are applied between two clones of `@now`](bugs/abandoned-write-between-two-clones.md) | 2027-01-09 | open |
+| [Emptied stripe groups made the loss of one rack unavailable](bugs/emptied-group-counts-as-unreadable.md) | 2027-01-09 | open |
+| [An open past state was unpinned after an hour](bugs/open-past-state-is-unpinned.md) | 2027-01-09 | open |
+| [A replacement node is bound to the disk of an earlier reconnection](bugs/replacement-node-is-bound-to-old-disk.md) | 2027-01-09 | open |
+| [Restores could take the reserve of folds before the last writes were folded](bugs/restores-take-fold-reserve.md) | 2027-01-09 | open |
+| [An abandoned write replaced an acknowledged one on a shared disk](bugs/abandoned-write-on-shared-disk.md) | 2027-01-09 | fixed |
+| [A killed VM's write surfaced between two reads of its successor](bugs/abandoned-write-surfaces-between-reads.md) | 2027-01-09 | fixed |
+| [Attached disks waited for etcd on three paths](bugs/attached-disks-wait-for-etcd.md) | 2027-01-09 | fixed |
+| [A backup stalled the running VM of a rate-limited disk](bugs/backup-stalls-live-disk.md) | 2027-01-09 | fixed |
+| [The canonical name of a past state denoted another disk](bugs/canonical-name-of-past-state.md) | 2027-01-09 | fixed |
+| [A client's close was recognized by an error's message](bugs/close-recognized-by-message.md) | 2027-01-09 | fixed |
+| [A closed past state kept its disk's history from collection](bugs/closed-past-state-stays-pinned.md) | 2027-01-09 | fixed |
+| [Connecting over one cut link fenced a healthy owner](bugs/connecting-fences-live-owner.md) | 2027-01-09 | fixed |
+| [The copy of a skipped disk's entries was never repaired](bugs/copy-of-skipped-disk-is-not-repaired.md) | 2027-01-09 | fixed |
+| [A forced deletion did not fence](bugs/deletion-does-not-fence.md) | 2027-01-09 | fixed |
+| [Deleting a disk failed while the store became full](bugs/deletion-fails-as-store-fills.md) | 2027-01-09 | fixed |
+| [`disk info` reported `not_found` for an intact disk](bugs/disk-info-reports-not-found.md) | 2027-01-09 | fixed |
+| [The health was `degraded` while a disk could not be folded](bugs/failing-fold-only-degraded.md) | 2027-01-09 | fixed |
+| [A gateway asked only its first successor](bugs/first-successor.md) | 2027-01-09 | fixed |
+| [A fold over a very slow link never completed](bugs/fold-fails-on-slow-link.md) | 2027-01-09 | fixed |
+| [A client of a rate-limited disk forced folds without limit](bugs/forced-folds-outside-limits.md) | 2027-01-09 | fixed |
+| [A long log or export failed after a collection or a crash](bugs/history-read-loses-its-state.md) | 2027-01-09 | fixed |
+| [The health was `ok` after a check of three losses that a stopped node had made inconclusive](bugs/inconclusive-check-is-forgotten.md) | 2027-01-09 | fixed |
+| [A gateway restarted the reads of a rate-limited past state](bugs/limited-past-state-restarts.md) | 2027-01-09 | fixed |
+| [A lost block of an unfolded write blocked folds and collection](bugs/lost-reference-blocks-folds.md) | 2027-01-09 | fixed |
+| [History could not expire once other files had taken the reserves](bugs/other-files-block-expiry.md) | 2027-01-09 | fixed |
+| [A node that was cut off aborted while it checked an owner](bugs/owner-check-reads-failed-probe.md) | 2027-01-09 | fixed |
+| [A node that alone lacked etcd kept its disks](bugs/owner-without-etcd-keeps-disks.md) | 2027-01-09 | fixed |
+| [Unaligned trims stopped folds and expiry on a full cluster](bugs/partial-trims-block-folds.md) | 2027-01-09 | fixed |
+| [Progress reports hid a server whose reads hung](bugs/progress-reports-hide-hung-reads.md) | 2027-01-09 | fixed |
+| [`purge --damaged` destroyed an intact disk that reused a name](bugs/purge-damaged-reused-name.md) | 2027-01-09 | fixed |
+| [Three ways around a disk's rate limits](bugs/rate-limits-bypassed.md) | 2027-01-09 | fixed |
+| [Small reads after a change of owner took gigabytes](bugs/reads-after-move-exhaust-memory.md) | 2027-01-09 | fixed |
+| [Refused writes starved reads through a gateway](bugs/reads-behind-refused-writes.md) | 2027-01-09 | fixed |
+| [Recovered entries did not count against the bound on unfolded data](bugs/recovered-entries-outside-bound.md) | 2027-01-09 | fixed |
+| [A replay failed with `not_found` during a partition](bugs/replay-fails-during-partition.md) | 2027-01-09 | fixed |
+| [Restores and checkpoints took the reserve that expiry needs](bugs/restores-take-expiry-reserve.md) | 2027-01-09 | fixed |
+| [A node that returned from a partition fenced healthy owners](bugs/returning-node-fences-owners.md) | 2027-01-09 | fixed |
+| [Large transfers on a slow link were evicted for ever](bugs/slow-link-eviction.md) | 2027-01-09 | fixed |
+| [A stale request to a disk's owner was applied later](bugs/stale-owner-request.md) | 2027-01-09 | fixed |
+| [Readers of past states on several servers exceeded their common limit](bugs/stale-rate-limit-share.md) | 2027-01-09 | fixed |
+| [A fold that hung without an error left the health `ok`](bugs/stalled-fold-is-not-reported.md) | 2027-01-09 | fixed |
+| [Most readers did not resume after a gateway's restart without etcd](bugs/thread-without-stream-awaits-etcd.md) | 2027-01-10 | fixed |
+| [One disk's unfoldable write stopped the folds of its whole stream](bugs/unfoldable-write-stops-its-stream.md) | 2027-01-09 | fixed |
+| [A withdrawn pin returned](bugs/withdrawn-pin-returns.md) | 2027-01-09 | fixed |
+| [A withdrawn write delayed the next write of its disk](bugs/withdrawn-writes-are-charged.md) | 2027-01-09 | fixed |

@@ -1,0 +1,22 @@
+# Open problems
+
+Unfinished work, and failures without a test. Delete a line when it is fixed. Bugs with a test are [known issues](../../docs/known-issues.md).
+
+## Reads
+
+- Cold reads, sequential reads and the boot storm [miss their targets](../store/decisions/reading-stripes.md). At 1 M reads/s the storm's p99 is 19 to 31 ms, as in af1c1a6, not 10.
+- A large read waits up to 170 ms for a node that responds while its device stalls.
+- Beside a tenant that reads as fast as it can, a quiet disk's read p99 was about three times its p99 alone, on a busy machine.
+
+## Failures
+
+- On [16 machines](decisions/takeover.md#on-16-machines), two failed nodes stall for 0.5 to 1.0 s, not 0.6, and a power loss for 8.2 to 8.6 s, not 8.
+  No failed node there held an etcd member.
+- While one of its log nodes is down, the first write of an idle stream needs an etcd commit, so it waits through an outage of etcd.
+  In af1c1a6 it did not. That is the cost of [the idle mark](decisions/takeover.md#idle-streams).
+- After an owner's failure on one machine, the load had not caught up at the end of [three of six runs](../bench/measurements/figures-of-aa17c5d.md), with latencies
+  of up to 0.96 s; that happened once in six with af1c1a6. The cause is unknown.
+- After a crash of all nodes, an idle disk on a busy stream still waits for a log node that stays down.
+- A disk with unfolded large writes is folded before it moves. Clients without a gateway stay on a slow node.
+- A node that was slow or restarted gets disks back only when another has 1.4 times the mean load, and a slow one is the last choice for 5 minutes.
+- The controller's election and the etcd client do not use `PeerHealth`.

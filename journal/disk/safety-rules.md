@@ -1,0 +1,31 @@
+# Safety rules: ownership and attachments
+
+The linked entry says what happens without the rule. A row without a rule continues the one above it.
+
+| rule | guard | test, by directory in `tests/` | entry |
+|---|---|---|---|
+| The log keeps handed-over entries until no record names them. | `log.hold_handed_over_batches` | `disk`: `LogKeepsTheEntriesThroughLaterFolds` | [takeover](decisions/takeover.md) |
+| A request to fold a disk is repeated at its next owner after a handover. | `disk.fold_request_follows_handover` | `disk`: `CloneWhoseFoldAHandoverOvertakesHasEveryWrite` | [takeover](decisions/takeover.md) |
+| A handover records no head that a fold has replaced. | `disk.handover_records_current_head` | `disk`: `RecordsTheHeadOfAFoldThatIsBeingCommitted` | [takeover](decisions/takeover.md) |
+| A disk with unfolded references is folded, not handed over. | `disk.handover_excludes_references` | `disk`: `DiskWithReferencesIsFoldedInstead` | [takeover](decisions/takeover.md) |
+| An owner stops serving before it releases a disk. | `disk.release_stops_serving_first` | `disk`: `OwnerStopsServingBeforeItReleases` | [disk-server](decisions/disk-server.md) |
+| A head in a stream's table counts only under the current epoch. | `disk.table_head_needs_current_epoch` | `disk`: `TableHeadCountsOnlyUnderTheCurrentEpoch` | [disk-server](decisions/disk-server.md) |
+| A read needs the lease. | `disk.read_needs_lease` | `disk`: `IsolatedOwnerServesNoStaleRead` | [disk-server](decisions/disk-server.md) |
+| A newer writer, or an in-place restore, fences older attachments. | `disk.write_fences_older_attachments` | `disk`: `NewerWriterFencesOlderAttachments` | [disk-server](decisions/disk-server.md) |
+| | `disk.restore_fences_attachments` | `disk`: `RestoreFencesAttachmentsAcrossFailover` | [disk-server](decisions/disk-server.md) |
+| The gateway resumes its attachment, and each request is applied once. | `nbd.resume_attachment` | `nbd`: `ResumptionKeepsFencedClientFromOverwriting` | [nbd-and-gateway](../gateway/decisions/nbd-and-gateway.md) |
+| | `disk.skip_applied_requests` | `disk`: `ResentRequestIsAppliedOnce` | [disk-server](decisions/disk-server.md) |
+| | `nbd.stop_after_refused_write` | `nbd`: `RefusedWriteIsNeverAcknowledgedAfterResend` | [nbd-and-gateway](../gateway/decisions/nbd-and-gateway.md) |
+| After a newer writer, a shared disk takes a write only from a connected client. | `disk.shared_write_needs_connected_client` | `disk`: `DelayedWriteOfAClosedConnectionNeverReplacesNewerData` | [attachments-and-grants](../gateway/decisions/attachments-and-grants.md) |
+| After a newer attachment has opened, any disk does. | `disk.older_write_needs_connected_client` | `disk`: `AbandonedWriteIsNotAppliedBetweenTwoReadsOfASuccessor` | [abandoned-write-surfaces-between-reads](bugs/abandoned-write-surfaces-between-reads.md) |
+| A probe that can send no byte fails. | `nbd.probe_needs_output` | `disk`: `WriteIsNotAppliedAfterAProbeThatSentNoByte` | [abandoned-write-on-shared-disk](bugs/abandoned-write-on-shared-disk.md) |
+| A new attachment sees every earlier entry. | `disk.attachment_waits_for_earlier_writes` | `disk`: `NewAttachmentReadsEveryWriteThatWasSequencedBeforeIt` | [abandoned-write-surfaces-between-reads](bugs/abandoned-write-surfaces-between-reads.md) |
+| No attachment opens while a restore commits. | `disk.attachment_waits_for_operation` | `disk`: `RestoreFencesAnAttachmentThatOpensWhileItCommits` | [attachment-during-restore](../gateway/bugs/attachment-during-restore.md) |
+| A deletion fences. | `disk.deletion_fences_attachments` | `disk`: `DeletionFencesAfterAnUndeletion` | [deletion-does-not-fence](bugs/deletion-does-not-fence.md) |
+| A gateway resumes only at a request number of its own. | `nbd.check_last_request_number` | `disk`: `GatewayFailsIfAnotherClientRaisedItsRequestNumber` | [foreign-resumption-drops-writes](../gateway/bugs/foreign-resumption-drops-writes.md) |
+| A resumption needs the attachment's secret. | `disk.resumption_needs_secret` | `disk`: `ForeignResumptionDropsNoWriteThatIsInFlight` | [foreign-resumption-drops-writes](../gateway/bugs/foreign-resumption-drops-writes.md) |
+| A writer needs `--force` until it has detached. | `disk.writer_outlasts_connection` | `disk`: `RestoreNeedsForceUnderAnIdleWriterWhoseOwnerIsPaused` | [unforced-change-under-writer](../gateway/bugs/unforced-change-under-writer.md) |
+| A detachment outlasts its owner. | `disk.record_detachments` | `disk`: `DisconnectedWritersOfASharedDiskFenceNobodyAfterChangesOfOwner` | [disconnected-writers-fence-shared-disk](../gateway/bugs/disconnected-writers-fence-shared-disk.md) |
+| The pin of a gateway's export outlasts its server. | `disk.attachment_pin_outlasts_holder` | `disk`: `PastStateIsResumedAfterItsPurgeAndTheFailureOfItsServer` | [attachments-and-grants](../gateway/decisions/attachments-and-grants.md) |
+| A client attaches only the disk id that a current grant names. | `nbd.attach_authorized_disk_id` | `nbd`: `AttachesOnlyTheDiskIdThatWasAuthorized` | [attachments-and-grants](../gateway/decisions/attachments-and-grants.md) |
+|  | `control.grant_reads_are_current` | `control`: `RevokedGrantIsRefusedDespiteStaleReads` | [attachments-and-grants](../gateway/decisions/attachments-and-grants.md) |

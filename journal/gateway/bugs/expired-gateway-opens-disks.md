@@ -1,0 +1,13 @@
+# A gateway with an expired credential opened disks for new clients
+
+Date: 2027-01-09. Commit: e278c6b. Status: fixed.
+
+**Found by** a model testing the clients, with a certificate of a few seconds.
+
+**Cause.** Only the TLS handshake checked the certificate. Each channel inherits its connection's identity, and a connection with a channel never ends.
+
+**Fix.** A server keeps the certificate's expiry time, and afterwards refuses new attachments on that connection. Running clients and resumptions continue, as do relays of nodes.
+
+**Test.** `test_gateway_whose_credential_has_expired_serves_only_its_running_clients`.
+
+**Cost.** None.

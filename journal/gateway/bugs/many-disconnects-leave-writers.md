@@ -1,0 +1,27 @@
+# More than 256 disconnects from a shared disk later fenced its running VM
+
+Date: 2027-01-09. Commit: 3b123b4. Status: open.
+
+**Found by** a model following the untried leads of earlier testers.
+
+**Symptom.** 700 clients wrote to a `--shared` disk, a fold passed, and all disconnected cleanly. The disk moved, or its owner was killed. After the next 700, the one
+long-lived client got `EPERM`, although at most 701 were ever attached. 6a6ba3d has it too.
+
+**Cause.** The owner kept [256 detachments](disconnected-writers-fence-shared-disk.md) and forgot the others. It requested a fold, but that wrote no head for a disk without
+unfolded entries, and a move did not wait for it. So the next owner counted 444 writers for good.
+
+**Fix.** The owner forgets no detachment until a head omits its writer. The record still carries 256. With more, a fold begins at once and writes a head even without entries.
+A move waits for that head in place of a handover, and an idle disk stays owned until then.
+
+**Rejected.** A larger bound: the unfolded log can have any number of detached writers, and a handover puts over 100 records into one etcd transaction.
+
+**Tests.** `MoreDisconnectsThanTheRecordCarriesLeaveNoWriterAfterAMove` and `MoreDisconnectsThanTheRecordCarriesLeaveNoWriterAfterATakeover`.
+
+**Cost.** No format or protocol changed. A move just after more than 256 disconnects blocks writes for a fold, and is refused while the store has no space for the head.
+An owner of an older release still forgets detachments, and the writers that it has left remain. Speed was not measured.
+
+**Still open.** A detachment is lost if its owner fails before it is durable: one etcd commit for up to 16, otherwise up to a second or a fold, and longer while etcd is away or the store is full.
+Each such writer counts like one that crashed. `DisconnectJustBeforeTheOwnerFailsLeavesNoWriter` shows it. Left to try: the owner confirms a durable detachment, and the gateway
+repeats it on the next owner until then. That needs a new message, since `NBD_CMD_DISC` has no reply.
+
+**Open, caused by the fix.** A model found that after more than 256 disconnects, a disk cannot be moved while its owner cannot fold. The writer continues, and the former bug fenced it, so the fix stays. `MoveAfterManyDisconnectsDoesNotWaitForAStalledFold` is expected to fail.

@@ -1,0 +1,36 @@
+# Journal: gc
+
+Generated by `scripts/index-journal`.
+
+- [Open problems](open-problems.md)
+- [Safety rules: garbage collection](safety-rules.md)
+
+## Decisions
+
+| entry | date | status |
+|---|---|---|
+| [When a collection cycle starts](decisions/collection-schedule.md) | 2027-01-08 | current |
+| [Garbage collection](decisions/garbage-collection.md) | 2027-01-08 | current |
+| [Resumable collection](decisions/resumable-collection.md) | 2027-01-08 | current |
+
+## Measurements
+
+| entry | date | status |
+|---|---|---|
+| [The duration of a cycle with stripes](measurements/collection-with-stripes.md) | 2027-01-09 | recorded |
+
+## Bugs
+
+| entry | date | status |
+|---|---|---|
+| [Frequent faults can fill a cluster with garbage](bugs/collection-needs-every-member.md) | 2027-01-09 | open |
+| [A collection cycle failed the commands that awaited a slow fold](bugs/cycle-fails-slow-fold.md) | 2027-01-09 | open |
+| [One missing page suspends collection until a purge](bugs/missing-page-stops-collection.md) | 2027-01-09 | open |
+| [Collection without a member filled the cluster with copies of duplicates](bugs/collection-copies-duplicates.md) | 2027-01-09 | fixed |
+| [Interrupted mark tasks ran last](bugs/interrupted-mark-tasks-ran-last.md) | 2027-01-09 | fixed |
+| [A drain never ended with stripes and `gc_interval = "0"`](bugs/narrowing-waits-for-manual-collection.md) | 2027-01-09 | fixed |
+| [Collection warned of blocks that need lost nodes after a single loss](bugs/obsolete-locator-warning.md) | 2027-01-09 | fixed |
+| [A clone failed if a collection cycle began just after its slow fold](bugs/second-cycle-fails-clone.md) | 2027-01-09 | fixed |
+| [Saved marks and journals could contain frames of a deleted file](bugs/stale-mark-frames.md) | 2027-01-09 | fixed |
+| [A device that stalled during its sweep stopped all collection](bugs/stalled-device-stops-collection.md) | 2027-01-09 | fixed |
+| [A missing table of heads that no disk needed suspended collection](bugs/unused-table-stops-collection.md) | 2027-01-09 | fixed |

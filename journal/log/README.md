@@ -1,0 +1,40 @@
+# Journal: log
+
+Generated by `scripts/index-journal`.
+
+- [Open problems](open-problems.md)
+- [Safety rules: log](safety-rules.md)
+
+## Decisions
+
+| entry | date | status |
+|---|---|---|
+| [The acknowledgement path: ticks, one thread and compression](decisions/acknowledgement-path.md) | 2027-01-08 | current |
+| [Coding the log's large batches](decisions/coded-log.md) | 2027-01-09 | current |
+| [Keyed checksums](decisions/keyed-checksums.md) | 2027-01-08 | current |
+| [The replicated log](decisions/log.md) | 2027-01-08 | current |
+
+## Measurements
+
+| entry | date | status |
+|---|---|---|
+| [The work of a tick, and what makes the p99](measurements/work-per-tick.md) | 2027-01-09 | recorded |
+| [The cost of a small write](measurements/write-path.md) | 2027-01-08 | recorded |
+
+## Bugs
+
+| entry | date | status |
+|---|---|---|
+| [An accepted loss reuses sequence numbers, and does not fence every client](bugs/accepted-loss-reuses-sequences.md) | 2027-01-09 | open |
+| [Writes never resumed after a store outage had filled the log](bugs/copy-of-skipped-disk-waits-for-log-space.md) | 2027-01-09 | open |
+| [The first write of an idle stream waits without etcd and one log node](bugs/idle-stream-write-waits.md) | 2027-01-09 | open |
+| [A takeover waits for one member after two others have restarted](bugs/takeover-waits-after-restarts.md) | 2027-01-09 | open |
+| [Beside a lost node, a takeover or read waits for paused nodes](bugs/takeover-waits-for-paused-node.md) | 2027-01-09 | open |
+| [Three short rollbacks shorten the log unnoticed](bugs/three-short-log-rollbacks.md) | 2027-01-09 | open |
+| [Listing a new device first abandoned the log](bugs/first-directory-abandons-log.md) | 2027-01-09 | fixed |
+| [With full log devices, one large write blocked a takeover](bugs/full-log-device-blocks-takeover.md) | 2027-01-09 | fixed |
+| [A gateway took older nodes for unresponsive while it opened many disks](bugs/handshake-backlog-looks-unresponsive.md) | 2027-01-09 | fixed |
+| [A log node discarded a batch after a transient read error](bugs/log-discards-batch-after-read-error.md) | 2027-01-09 | fixed |
+| [A write could have its three copies in one failure domain](bugs/log-write-in-one-failure-domain.md) | 2027-01-09 | fixed |
+| [A former owner served stale reads after a cut-off node was replaced](bugs/replaced-member-counts-as-seal.md) | 2027-01-09 | fixed |
+| [Restarts filled the log's device, and the node never started again](bugs/restarts-fill-log-device.md) | 2027-01-09 | fixed |

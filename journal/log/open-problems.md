@@ -1,0 +1,17 @@
+# Open problems
+
+Unfinished work, and failures without a test. Delete a line when it is fixed. Bugs with a test are [known issues](../../docs/known-issues.md).
+
+## The acknowledgement path
+
+- The comparison of writes with Vitastor, isolation, the hot disk, the boot storm and the stalls on one machine were measured only with three copies, on earlier builds.
+- A write costs [0.36 to 0.48](../bench/measurements/figures-of-ef09c84.md) times what it did in af1c1a6, not a third; `mixed` costs 0.7 and `database` 0.8, not half; and one hot disk has not
+  reached 80,000 writes/s. [The profile](decisions/acknowledgement-path.md#the-distance-to-the-floor) is flat.
+- Sixteen disks at queue depth 32, in plaintext on tmpfs, are slower than in af1c1a6. Alternating runs of 6 s with incompressible data took 17,600, 18,200 and
+  18,800 writes per CPU second against 22,900, 22,800 and 24,000, at 173,000 against 235,000 writes/s. About 3 µs of that is [on the server thread](measurements/work-per-tick.md#the-remaining-distance); the rest is unexplained.
+- With five nodes on one virtual disk, the p99 at 37,500 writes/s is [7 to 9 ms](measurements/work-per-tick.md#what-makes-the-p99), not 5.
+- The production benchmark's p50 is 0.4 to 0.9 ms [higher than in af1c1a6](../bench/measurements/figures-of-ef09c84.md). The p99.9 of `database` writes was [higher too](../bench/measurements/figures-of-aa17c5d.md),
+  and has not been compared since [the gateway's pauses](../runtime/measurements/latency-outliers.md) were shortened.
+- `WriteClassifier` ignores flush and FUA. A client that waits for random writes, with pauses or a varying depth, waits for ticks.
+- The first read after a second without reads can wait for one period.
+- Ticks were measured only on one host. Clocks that differ by over 0.5 ms should cost shared syncs, and nothing else.

@@ -1,0 +1,46 @@
+# Journal: meta
+
+Generated by `scripts/index-journal`.
+
+- [Safety rules: metadata](safety-rules.md)
+
+## Decisions
+
+| entry | date | status |
+|---|---|---|
+| [Cluster time and uptime](decisions/cluster-time.md) | 2027-01-08 | current |
+| [The cluster version](decisions/cluster-version.md) | 2027-01-08 | current |
+| [The etcd client](decisions/etcd-client.md) | 2027-01-08 | current |
+
+## Measurements
+
+| entry | date | status |
+|---|---|---|
+| [What etcd cost per write](measurements/etcd-cost.md) | 2027-01-08 | recorded |
+
+## Bugs
+
+| entry | date | status |
+|---|---|---|
+| [etcd's quota and certificates](bugs/etcd-quota-and-certificates.md) | 2027-01-09 | open |
+| [An unverified start on two wrong clocks refuses times at which all clocks were right](bugs/unverified-start-refuses-earlier-times.md) | 2027-01-09 | open |
+| [After a backward correction of the clocks, a restore by time lacked writes](bugs/backward-correction-repeats-times.md) | 2027-01-09 | fixed |
+| [After an unverified start, a restore by time contained later writes](bugs/clamped-timestamps-hide-an-ambiguous-time.md) | 2027-01-09 | fixed |
+| [A restore by time was wrong while cluster time was off](bugs/clock-error-has-no-bound.md) | 2027-01-09 | fixed |
+| [A node without files joined an etcd that had started without its data](bugs/empty-node-joins-empty-etcd.md) | 2027-01-09 | fixed |
+| [The first upgraded node did not start although etcd had a quorum](bugs/first-upgraded-node-counts-removed-members.md) | 2027-01-09 | fixed |
+| [A plaintext cluster used another cluster's etcd, and dropped acknowledged writes](bugs/foreign-etcd-member.md) | 2027-01-09 | fixed |
+| [One frozen node has the times of its freeze refused for all disks](bugs/frozen-node-refuses-times.md) | 2027-01-09 | fixed |
+| [A full transaction was not guarded](bugs/full-transaction-is-unguarded.md) | 2027-01-09 | fixed |
+| [`disk log --from-time` omitted writes after an ambiguous time](bugs/log-from-ambiguous-time-omits-writes.md) | 2027-01-09 | fixed |
+| [Two wrong clocks set the cluster's time](bugs/minority-sets-cluster-time.md) | 2027-01-09 | fixed |
+| [One node's monotonic clock misdated its writes](bugs/monotonic-clock-misdates-writes.md) | 2027-01-09 | fixed |
+| [A plaintext cluster swept the store of another cluster](bugs/other-cluster-on-reused-host.md) | 2027-01-09 | fixed |
+| [History expired during an outage](bugs/outage-counts-as-uptime.md) | 2027-01-09 | fixed |
+| [A restore to a repeated time included later writes](bugs/repeated-time-has-later-writes.md) | 2027-01-09 | fixed |
+| [A resize during a start on wrong clocks got the times of other disks refused](bugs/resize-on-wrong-clocks-refuses-other-disks.md) | 2027-01-09 | fixed |
+| [A restart during an unverified start refuses times although all clocks are right](bugs/restart-in-unverified-start-refuses-times.md) | 2027-01-09 | fixed |
+| [A node with another node's directory waited for ever, and blamed etcd](bugs/reused-directory-blames-etcd.md) | 2027-01-09 | fixed |
+| [One slow sample put a starting clock 0.3 s off](bugs/slow-sample-sets-start-time.md) | 2027-01-09 | fixed |
+| [A former owner whose clock stopped served a stale read](bugs/stale-read-after-stopped-clock.md) | 2027-01-09 | fixed |
+| [One wrong clock kept three of five nodes from starting](bugs/wrong-clock-blocks-start.md) | 2027-01-09 | fixed |

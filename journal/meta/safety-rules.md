@@ -1,0 +1,15 @@
+# Safety rules: metadata
+
+The linked entry says what happens without the rule. A row without a rule continues the one above it.
+
+| rule | guard | test, by directory in `tests/` | entry |
+|---|---|---|---|
+| An etcd write compares the revision of each key that it replaces. | `log.commit_compares_revision` | `log`: `FencedWriterCommitsNothing` | [independent-check](../testing/measurements/independent-check.md) |
+| An ambiguous commit is settled before anything is deleted or resumed. | `log.settle_ambiguous_commit` | `log`: `SettlesAmbiguousCommit` | [log](../log/decisions/log.md) |
+| A delayed creation cannot recreate a deleted key. | `log.create_stream_once` | `log`: `CreatesStreamOnce` | [log](../log/decisions/log.md) |
+| | `disk.create_precedes_removals` | `disk`: `DelayedCreationDoesNotRecreateAPurgedDisk` | [disk-server](../disk/decisions/disk-server.md) |
+| A plain read is only a hint. | `log.confirm_deletion` | `log`: `ConfirmsDeletionWithExactRead` | [log](../log/decisions/log.md) |
+| An administrative change is applied at most once. | `control.claim_change_once` | `control`: `DoesNotApplyARequestThatWaitedInAPausedNode` | [control-plane](../control/decisions/control-plane.md) |
+| No change is applied after its command has returned. | `meta.commit_compares_claim` | `sim`: `ResentGrantDoesNotReturnAfterItsRevocation` | [stale-owner-request](../disk/bugs/stale-owner-request.md) |
+| Each removal of a node is checked against all earlier ones. | `control.departures_are_serial` | `control`: `ConcurrentRemovalsSeeEachOther` | [independent-check-version-2](../testing/measurements/independent-check-version-2.md) |
+| Only a controller that reaches a majority declares nodes lost. | `control.count_unresponsiveness_with_majority` | `control`: `DeclaresNoNodeLostFromAMinority` | [control-plane](../control/decisions/control-plane.md) |

@@ -1,0 +1,31 @@
+# Journal: security
+
+Generated by `scripts/index-journal`.
+
+## Bugs
+
+| entry | date | status |
+|---|---|---|
+| [A command or gateway trusts a node that only other nodes have revoked](bugs/clients-trust-revoked-node.md) | 2027-01-09 | open |
+| [Replacing a credential silently skipped a deleted image](bugs/replacement-credential-skips-deleted-images.md) | 2027-01-09 | open |
+| [An added node accepted revoked credentials](bugs/added-node-accepts-revoked-credential.md) | 2027-01-09 | fixed |
+| [An added node revoked the name of an etcd member](bugs/added-node-revokes-etcd-member.md) | 2027-01-09 | fixed |
+| [A caller chose the audit time](bugs/audit-time.md) | 2027-01-09 | fixed |
+| [An expired gateway credential failed a returning reader for good](bugs/expired-credential-fails-reader.md) | 2027-01-09 | fixed |
+| [A client's bytes made every later gateway abort](bugs/forged-replay-mark.md) | 2027-01-09 | fixed |
+| [A gateway on its host's name listened on every interface, and its upgrade hung its clients](bugs/gateway-listens-on-wildcard.md) | 2027-01-09 | fixed |
+| [A gateway could not list the exports of a credential with several hundred grants](bugs/listing-many-grants.md) | 2027-01-09 | fixed |
+| [A client can bind a name in the gateway's network namespace](bugs/proxy-socket-can-be-bound.md) | 2027-01-09 | fixed |
+| [A revoked client's relayed requests went on being applied](bugs/relayed-requests-outlast-revocation.md) | 2027-01-09 | fixed |
+| [Replacing a host revived a revoked credential](bugs/replaced-host-revives-credential.md) | 2027-01-09 | fixed |
+| [The documented replacement of a credential failed running VMs](bugs/replacement-credential-lacks-grants.md) | 2027-01-09 | fixed |
+| [A restored grant did not help a VM that once had two nodes](bugs/restored-grant-stays-refused.md) | 2027-01-09 | fixed |
+| [A revocation waited for a dead watch](bugs/revocation-misses-dead-watch.md) | 2027-01-09 | fixed |
+| [A revoked grant stayed effective on a node without etcd](bugs/revocation-without-etcd.md) | 2027-01-09 | fixed |
+| [After the revocation of a host, its etcd member could not be replaced](bugs/revoked-etcd-member-not-replaceable.md) | 2027-01-09 | fixed |
+| [A revoked grant returned](bugs/revoked-grant-returns.md) | 2027-01-09 | fixed |
+| [A revoked node kept its access to etcd](bugs/revoked-node-keeps-etcd-access.md) | 2027-01-09 | fixed |
+| [A revocation left an open past state pinned](bugs/revoked-past-state-stays-pinned.md) | 2027-01-09 | fixed |
+| [A scrub took a cached block for a stored one](bugs/scrub-trusts-cache.md) | 2027-01-09 | fixed |
+| [TLS 1.2 alerts took memory without bound, and RPC accepted TLS 1.2](bugs/tls-alert-queue.md) | 2027-01-09 | fixed |
+| [Over TLS, replies before a disconnect were lost](bugs/tls-disconnect-drops-replies.md) | 2027-01-09 | fixed |

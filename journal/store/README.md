@@ -1,0 +1,86 @@
+# Journal: store
+
+Generated by `scripts/index-journal`.
+
+- [Open problems](open-problems.md)
+- [Safety rules: block store](safety-rules.md)
+
+## Decisions
+
+| entry | date | status |
+|---|---|---|
+| [Compaction by cost and benefit](decisions/compaction.md) | 2027-01-08 | current |
+| [Stripes or copies by default](decisions/default-layout.md) | 2027-01-09 | current |
+| [Direct reads, and scans that bypass the cache](decisions/direct-reads-and-scans.md) | 2027-01-08 | current |
+| [Reading stripes](decisions/reading-stripes.md) | 2027-01-09 | current |
+| [Repair with a guaranteed rate](decisions/repair-rate.md) | 2027-01-08 | current |
+| [Small locators](decisions/small-locators.md) | 2027-01-09 | current |
+| [Packs, index and sweep of a store node](decisions/store-packs-and-index.md) | 2027-01-08 | current |
+| [Store placement and repair](decisions/store-placement-and-repair.md) | 2027-01-08 | current |
+| [The store's put path and background work](decisions/store-put-path.md) | 2027-01-08 | current |
+| [Every restart of a store node may be a rollback](decisions/store-rollback.md) | 2027-01-08 | current |
+| [The last loss and the leaks of stripes](decisions/stripe-losses-and-leaks.md) | 2027-01-09 | current |
+| [Review of stripes and saved marks](decisions/stripes-review.md) | 2027-01-08 | current |
+| [Erasure-coded stripes](decisions/stripes.md) | 2027-01-08 | current |
+
+## Measurements
+
+| entry | date | status |
+|---|---|---|
+| [What held the space under faults](measurements/space-under-faults.md) | 2027-01-09 | recorded |
+| [What stripes gain and cost](measurements/stripes-measurements.md) | 2027-01-08 | superseded |
+
+## Bugs
+
+| entry | date | status |
+|---|---|---|
+| [A draining member hid that stripes depended on one failure domain](bugs/draining-member-hides-domain-dependence.md) | 2027-01-09 | open |
+| [A repaired loss after an ended outage stopped expiry](bugs/ended-outage-stops-expiry.md) | 2027-01-09 | open |
+| [A node did not start after its two devices had failed in turn](bugs/equal-pack-numbers.md) | 2027-01-09 | open |
+| [A full node that is alone in the second failure domain keeps the health `degraded`](bugs/full-single-node-keeps-health-degraded.md) | 2027-01-09 | open |
+| [The balancer stalled a disk for a whole etcd outage](bugs/move-during-etcd-outage.md) | 2027-01-09 | open |
+| [A node counts a partition from the store nodes as their slowness](bugs/partition-delays-fallback-puts.md) | 2027-01-09 | open |
+| [With failure domains, collection dropped undecodable stripes that had live blocks](bugs/stripes-dropped-with-failure-domains.md) | 2027-01-09 | open |
+| [The health is `ok` after all three holders of an object have lost it](bugs/three-store-rollbacks.md) | 2027-01-09 | open |
+| [Compaction could stall on a full cluster](bugs/compaction-stalls-on-full-cluster.md) | 2027-01-09 | fixed |
+| [A node that was full when it left blocked the narrowing of stripes](bugs/departed-full-node-blocks-narrowing.md) | 2027-01-09 | fixed |
+| [A drain beside a down node throttled the writes of an empty cluster](bugs/draining-node-throttles-writes.md) | 2027-01-09 | fixed |
+| [A third loss was counted as the first, and the health was `ok`](bugs/empty-node-completes-repair.md) | 2027-01-09 | fixed |
+| [Failed starts used up the pack numbers](bugs/failed-starts-use-up-pack-numbers.md) | 2027-01-09 | fixed |
+| [Small reads of a fragmented write took gigabytes](bugs/fragmented-reads-exhaust-memory.md) | 2027-01-09 | fixed |
+| [A full cluster with three repaired losses stopped expiring](bugs/full-cluster-counts-as-outage.md) | 2027-01-09 | fixed |
+| [One full node blocked all narrowing](bugs/full-member-blocks-narrowing.md) | 2027-01-09 | fixed |
+| [A cluster stayed full after a lost node had returned](bugs/full-nodes-keep-surplus-copies.md) | 2027-01-09 | fixed |
+| [A full node that returned kept an obsolete fragment for another cycle](bugs/full-owner-keeps-obsolete-stripe.md) | 2027-01-09 | fixed |
+| [The health was `ok` while moving stripes depended on one failure domain](bugs/health-ok-during-fragment-handoff.md) | 2027-01-09 | fixed |
+| [The health was `ok` although stripes or objects were short](bugs/health-ok-with-short-stripes.md) | 2027-01-09 | fixed |
+| [The health was `ok` with three store nodes, at etcd's quota, and on a full cluster](bugs/health-ok-without-fault-tolerance.md) | 2027-01-09 | fixed |
+| [Intermittent read errors deleted intact copies](bugs/intermittent-read-errors-delete-copies.md) | 2027-01-09 | fixed |
+| [With unequal capacities, acknowledged writes did not fit](bugs/large-node-hides-full-nodes.md) | 2027-01-09 | fixed |
+| [Bit rot in a pack's last extent passed for a torn write](bugs/last-extent-damage-unreported.md) | 2027-01-09 | fixed |
+| [Locators were dropped while the holders of their stripes were only empty for a while](bugs/locators-dropped-beside-empty-nodes.md) | 2027-01-09 | fixed |
+| [`node remove` gave up last copies once another loss had been repaired](bugs/loss-count-reset.md) | 2027-01-09 | fixed |
+| [`accept-loss` did not list a disk whose handed-over entries were lost](bugs/lost-handover-is-not-listed.md) | 2027-01-09 | fixed |
+| [The loss of one rack stopped expiry](bugs/lost-rack-counts-as-outage.md) | 2027-01-09 | fixed |
+| [A missing or truncated pack went unreported](bugs/missing-pack-unreported.md) | 2027-01-09 | fixed |
+| [Narrowing counted a lost fragment as freed space](bugs/narrowing-counts-lost-fragment.md) | 2027-01-09 | fixed |
+| [The compaction of stripes used up the reserves](bugs/narrowing-takes-reserves.md) | 2027-01-09 | fixed |
+| [Under an older controller, a scrub did not name a damaged disk](bugs/older-controller-hides-damage.md) | 2027-01-09 | fixed |
+| [The only full node stayed full after a lost node had returned](bugs/only-full-node-keeps-narrow-stripes.md) | 2027-01-09 | fixed |
+| [An outage counted as uptime once its nodes were lost](bugs/outage-ends-at-lost-after.md) | 2027-01-09 | fixed |
+| [A node counted its own pause as slowness of the store nodes](bugs/own-pause-delays-fallback-puts.md) | 2027-01-09 | fixed |
+| [A third empty directory was accepted after an interrupted start](bugs/refill-guard-misses-interrupted-start.md) | 2027-01-09 | fixed |
+| [Fragments that a lost node brought back were not collected](bugs/returned-fragments-stay.md) | 2027-01-09 | fixed |
+| [A scrub before the removal of three lost nodes left the health `ok`](bugs/scrub-before-removal-hides-loss.md) | 2027-01-09 | fixed |
+| [A scrub blamed intact parity fragments](bugs/scrub-blames-intact-parity.md) | 2027-01-09 | fixed |
+| [A scrub passed although a pack's file was deleted](bugs/scrub-misses-deleted-pack.md) | 2027-01-09 | fixed |
+| [A scrub passed after it had found a stripe undecodable](bugs/scrub-passes-after-lost-stripe.md) | 2027-01-09 | fixed |
+| [A scrub named disks that only an earlier check had found damaged](bugs/scrub-repeats-old-damage.md) | 2027-01-09 | fixed |
+| [A scrub restored copies while the health was `ok`](bugs/scrub-restores-at-health-ok.md) | 2027-01-09 | fixed |
+| [The wait for a second failure domain had no bound](bugs/second-domain-stops-io.md) | 2027-01-09 | fixed |
+| [The return to a newer directory went unreported](bugs/second-rollback-unreported.md) | 2027-01-09 | fixed |
+| [The copy of a skipped disk's entries stayed in one failure domain](bugs/skipped-entries-stay-in-one-domain.md) | 2027-01-09 | fixed |
+| [Stripes depended on a domain that had all nodes but one](bugs/stripes-depend-on-one-failure-domain.md) | 2027-01-09 | fixed |
+| [Collection dropped the last fragments of a lost stripe](bugs/undecodable-stripe-dropped.md) | 2027-01-09 | fixed |
+| [A read did not report an unreadable fragment](bugs/unreadable-fragment-unreported.md) | 2027-01-09 | fixed |
+| [One unreadable sector failed every scrub and every start](bugs/unreadable-sector-stops-node.md) | 2027-01-09 | fixed |

@@ -1,0 +1,25 @@
+# Open problems
+
+Unfinished work, and failures without a test. Delete a line when it is fixed. Bugs with a test are [known issues](../../docs/known-issues.md).
+
+## Stripes
+
+- `erasure_coding` is [off by default](decisions/default-layout.md#the-condition-for-the-default) until its fault runs pass. The headline and the production tables were measured with it.
+- A scrub [restores garbage](../testing/measurements/fault-runs-with-stripes.md#owners-that-keep-different-garbage) that compaction is just dropping, or that an owner has kept by missing the last sweep.
+  The rate of a sweep has not been measured on quiet machines since owners exchange their filters.
+- With stripes, `bench/soak` [fails its space and memory limits](decisions/default-layout.md) at its shortest settings, where copies pass. In 20 minutes it passes,
+  but the two nodes that are never killed reach 565 and 762 MiB with caches of 8 MiB, and still grow by about 4 MiB per minute. That is [the allocator's peak](../testing/bugs/soak-limits.md), not a leak.
+- A put sends look-ups and locators to every node, and a restart lists each of its groups on every node.
+- On five nodes, data that compresses 2× is [stored](decisions/small-locators.md#with-the-coded-log) 1.87 to 1.88 times, not 1.85. Device bytes miss their targets by 2% at 20,000 writes/s,
+  and for unique data are 4.6, not 4, where some batches are coded.
+  Every owner keeps filters for locators.
+- The fold, the store and etcd [still cost](../disk/measurements/fold-cost.md) about 30 µs per write, not half of that.
+- Disks that hold the same data at different addresses [do not share their maps](../history/decisions/shared-hash-pages.md#limits), so such an upgrade of 64 disks computes to 2.4 times that of one, not 1.2.
+- [Aged, on 16 machines](decisions/default-layout.md#aged-on-sixteen-machines), stripes cost 12 to 18% more CPU time than copies. With copies, the write p99 exceeds 90 ms about every eighth second, for an unknown reason.
+- Cold random reads cost more than from copies, and a block whose locator is not cached takes two round trips.
+- Blocks that were written as copies while nodes were down stay copies. A 2+2 stripe without garbage is widened only by `cluster gc` or when space is short.
+- While a member of a stripe is down, its blocks are stored again instead of deduplicated, and the stripe is not compacted.
+- A partial stripe that exists when its group changes, or when all its members restart, stays until every lost node is removed.
+- A stripe that has lost every fragment is found only by a sample or a scrub.
+- `bench/production --erasure-coding --scenarios mixed` once had a write p99 of 9.6 s, on overloaded cores where af1c1a6 made no progress at all. It has not been repeated on a quiet machine.
+- The stalls of [the coded log](../log/decisions/coded-log.md) have been checked only in the simulator.

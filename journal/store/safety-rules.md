@@ -1,0 +1,64 @@
+# Safety rules: block store
+
+The linked entry says what happens without the rule. A row without a rule continues the one above it.
+
+| rule | guard | test, by directory in `tests/` | entry |
+|---|---|---|---|
+| A put is acknowledged, and a probe answers "present", only for synced bytes. | `store.sync_before_acknowledging` | `store`: `SyncsBeforeAcknowledging` | [store-packs-and-index](decisions/store-packs-and-index.md) |
+| | `store.probe_only_synced` | `store`: `ProbesOnlyInsideTheSyncedLength` | [store-packs-and-index](decisions/store-packs-and-index.md) |
+| | `store.sync_recovered_packs` | `store`: `SyncsThePacksOfAKilledProcess` | [store-packs-and-index](decisions/store-packs-and-index.md) |
+| Three copies are on three distinct nodes. | `store.requests_name_node` | `store_cluster`: `NodeAtAddressOfAnotherCountsAsOneCopy` | [simulator](../testing/decisions/simulator.md) |
+| A misplaced copy is dropped only after three marking probes, under the same table and epoch. | `store.drop_follows_marking_probes` | `store_cluster`: `DropFollowsMarkingProbes` | [store-placement-and-repair](decisions/store-placement-and-repair.md) |
+| | `store.drop_checks_table_version` | `store_cluster`: `DropChecksTableVersion` | [store-placement-and-repair](decisions/store-placement-and-repair.md) |
+| | `store.drop_checks_epoch` | `store`: `DropsOnlyInTheExpectedEpoch` | [store-placement-and-repair](decisions/store-placement-and-repair.md) |
+| Every lost copy is repaired. | `store.inventory_precedes_copies` | `store_cluster`: `InventoryPrecedesCopies` | [store-placement-and-repair](decisions/store-placement-and-repair.md) |
+| | `store.stale_table_is_refused` | `store_cluster`: `StaleTableIsRefused` | [store-placement-and-repair](decisions/store-placement-and-repair.md) |
+| | `store.restart_detects_loss` | `store_cluster`: `RestartDetectsLoss` | [store-placement-and-repair](decisions/store-placement-and-repair.md) |
+| | `store.loss_outlives_process` | `store`: `ReportsALossAfterEachRestartUntilItIsConfirmed` | [simulator](../testing/decisions/simulator.md) |
+| | `store.release_follows_loss_report` | `store_cluster`: `FallbackNodeReportsDamageThatItsHandoffFinds` | [simulator](../testing/decisions/simulator.md) |
+| | `store.save_loss_before_publishing` | `store_cluster`: `RestartDoesNotReviveAPublishedLoss` | [simulator](../testing/decisions/simulator.md) |
+| A restart counts as a rollback until the peers have compared their recent puts. | `store.restart_is_compared` | `store_cluster`: `ShortRollbackOfTwoNodesIsRepaired` | [store-rollback](decisions/store-rollback.md) |
+| | `store.journal_duplicates` | `store_cluster`: `RollbackOfObjectsThatWereOldOnThePeersIsRepaired` | [store-rollback](decisions/store-rollback.md) |
+| | `store.old_put_awaits_published_mark` | `store_cluster`: `RollbackOfThePutsLastCopyIsRepairedHoweverLateItArrived` | [store-rollback](decisions/store-rollback.md) |
+| | `store.repair_awaits_published_mark` | `store_cluster`: `RollbackOfARepairIsRepaired` | [store-rollback](decisions/store-rollback.md) |
+| A put relies only on a complete stripe that has its block. | `stripe.id_is_unique` | `store_cluster`: `StripesOfOneSecondHaveDistinctIds` | [stripes](decisions/stripes.md) |
+| | `stripe.duplicate_matches_whole_hash` | `store_cluster`: `BlockWithTheSamePrefixIsNoDuplicate` | [stripes](decisions/stripes.md) |
+| | `stripe.probe_follows_all_acknowledgements` | `store_cluster`: `PutNoticesMemberThatIsWipedBeforeTheOthersHaveFragments` | [stripes](decisions/stripes.md) |
+| | `stripe.stale_table_is_refused` | `store_cluster`: `FormerMembersRefuseAStaleWriter` | [stripes](decisions/stripes.md) |
+| Compaction drops no stripe or locator that is needed. | `stripe.put_probes_every_fragment`, `stripe.used_stripe_is_kept` | `store_cluster`: `DuplicateKeepsItsStripeThroughTheCycle` | [stripes](decisions/stripes.md) |
+| | `stripe.marks_are_of_current_epoch` | `store_cluster`: `MarksOfAnEarlierCycleDropNothing` | [stripes](decisions/stripes.md) |
+| | `stripe.drop_requires_retirement`, `stripe.used_locator_is_kept` | `store_cluster`: `RestartEndsRetirementAndPreventsTheDrop` | [stripes](decisions/stripes.md) |
+| | `stripe.group_change_prevents_drop` | `store_cluster`: `FragmentThatMovesAwayAndBackIsNotDropped` | [stripes-review](decisions/stripes-review.md) |
+| | `stripe.drop_requires_own_retirement` | `store_cluster`: `RetirementByAnotherCollectorPermitsNoDrop` | [stripes-review](decisions/stripes-review.md) |
+| | `stripe.members_merge_marks` | `store_cluster`: `RolledBackMemberRegainsItsMark` | [stripes](decisions/stripes.md) |
+| | `stripe.drop_follows_copies` | `store_cluster`: `StripeIsKeptIfItsSurvivorsCannotBePut` | [stripes](decisions/stripes.md) |
+| | `stripe.absence_needs_every_node` | `store_cluster`: `FragmentsAreKeptAndReadsWaitForThreeLostMembers` | [stripes](decisions/stripes.md) |
+| Stripes begin at cluster version 2. | `stripe.layout_needs_version_2` | `store_cluster`: `StripesBeginOnlyOnceEveryNodeCanReadThem` | [stripe-losses-and-leaks](decisions/stripe-losses-and-leaks.md) |
+| A put's mark on a stripe survives rollbacks and handoffs. | `stripe.put_spans_no_restart` | `store_cluster`: `DuplicateSurvivesRollbacksOfAllMembersDuringItsProbes` | [stripe-losses-and-leaks](decisions/stripe-losses-and-leaks.md) |
+| | `stripe.retirement_spans_no_restart` | `store_cluster`: `DuplicateSurvivesRollbacksOfAllMembersDuringTheRetirement` | [stripe-losses-and-leaks](decisions/stripe-losses-and-leaks.md) |
+| | `stripe.retire_at_every_member` | `store_cluster`: `RetirementFindsMarksOfMembersThatLackedTheirFragments` | [stripe-losses-and-leaks](decisions/stripe-losses-and-leaks.md) |
+| | `stripe.retire_in_two_rounds` | `store_cluster`: `RetirementFindsMarksThatMoveInAHandoff` | [stripe-losses-and-leaks](decisions/stripe-losses-and-leaks.md) |
+| | `stripe.partial_listing_needs_synchronized_members` | `store_cluster`: `SuccessorsAwaitFormerMembersThatAreDown` | [stripe-losses-and-leaks](decisions/stripe-losses-and-leaks.md) |
+| A put leaves three locators of an unretired stripe. | `stripe.retired_fragment_fails_probe` | `store_cluster`: `PutDoesNotRelyOnARetiredStripe` | [stripe-losses-and-leaks](decisions/stripe-losses-and-leaks.md) |
+| | `stripe.found_locator_is_replicated` | `store_cluster`: `RetainedBlockKeepsThreeLocatorsThroughTheSweep` | [stripe-losses-and-leaks](decisions/stripe-losses-and-leaks.md) |
+| | `stripe.locators_form_a_set` | `store_cluster`: `HandoffKeepsANewerLocatorBesideAnOlderOne` | [stripe-losses-and-leaks](decisions/stripe-losses-and-leaks.md) |
+| Compaction copies or keeps every block that may be live and readable. | `stripe.survivors_come_from_manifest` | `store_cluster`: `CollectionCopiesSurvivorsWhoseOwnersLackTheirLocators` | [stripe-losses-and-leaks](decisions/stripe-losses-and-leaks.md) |
+| | `stripe.missing_manifest_is_decoded` | `store_cluster`: `ManifestSurvivesTheLossOfTwoDataFragments` | [stripe-losses-and-leaks](decisions/stripe-losses-and-leaks.md) |
+| | `stripe.lost_blocks_are_not_copied` | `store_cluster`: `LostBlocksDoNotPreventCopyingTheRestOfTheirStripe` | [stripe-losses-and-leaks](decisions/stripe-losses-and-leaks.md) |
+| | `stripe.unrecoverable_stripe_is_kept` | `store_cluster`: `FragmentsAreKeptAndReadsWaitForThreeLostMembers` | [stripe-losses-and-leaks](decisions/stripe-losses-and-leaks.md) |
+| | `gc.unknown_mark_is_live` | `gc`: `BlockIsLiveIfNoOwnerHasTheMarks` | [stripe-losses-and-leaks](decisions/stripe-losses-and-leaks.md) |
+| A stripe regains and keeps all its fragments. | `stripe.members_compare_inventories` | `store_cluster`: `RolledBackMemberDecodesItsFragments` | [stripes](decisions/stripes.md) |
+| | `stripe.inventory_needs_two_rounds` | `store_cluster`: `InventoryHasFragmentThatMovesDuringTheListing` | [stripes](decisions/stripes.md) |
+| | `stripe.new_node_changes_every_group` | `store`: `NodeThatReturnsMakesEveryGroupCompareAgain` | [independent-check-version-2](../testing/measurements/independent-check-version-2.md) |
+| | `stripe.restart_of_former_member_counts` | `store_cluster`: `DuplicateSurvivesRollbacksOfMembersThatAreThenReplaced` | [independent-check-version-2](../testing/measurements/independent-check-version-2.md) |
+| | `stripe.listing_needs_newest_table` | `store_cluster`: `ListingProvesNoAbsenceAcrossRollbacks` | [independent-check-version-2](../testing/measurements/independent-check-version-2.md) |
+| | `stripe.old_groups_obey_domain_limit` | `store_cluster`: `SecondFailureDomainNarrowsStripesUntilTheFirstCanBeLost` | [stripes-review](decisions/stripes-review.md) |
+| | `stripe.copies_if_no_code_fits_domains` | `store_cluster`: `BlocksSurviveTheLossOfADomainThatHasAllNodesButOne` | [stripes in one domain](bugs/stripes-depend-on-one-failure-domain.md) |
+| | `stripe.transfer_passes_on_mark` | `store_cluster`: `HandoffPassesOnTheMark`, `RepairRestoresTheMark` | [space under faults](measurements/space-under-faults.md) |
+| | `store.probe_makes_key_used` | `store_cluster`: `DuplicateKeepsAStripeWhoseFragmentsHaveAllMoved` | [space under faults](measurements/space-under-faults.md) |
+| | `store.use_of_key_is_saved` | `store_cluster`: `DuplicateKeepsAMovedStripeThroughRestarts` | [space under faults](measurements/space-under-faults.md) |
+| | `stripe.former_holder_merges_marks` | `store_cluster`: `DuplicateSurvivesRollbacksDuringAStalledHandoff` | [space under faults](measurements/space-under-faults.md) |
+| | `stripe.drop_follows_handoff` | `store_cluster`: `FormerHolderKeepsFragmentThatItsSuccessorRefuses` | [stripes](decisions/stripes.md) |
+| | `stripe.drop_needs_complete_stripe` | `store_cluster`: `FormerHolderKeepsFragmentWhileTheStripeIsIncomplete` | [stripes](decisions/stripes.md) |
+| An object on lost nodes is not reported as missing. | `store.absence_needs_every_node` | `store_cluster`: `GetWaitsForThreeLostOwners` | |
+| An object that moves is not reported as missing. | `store.absence_needs_two_rounds` | `store_cluster`: `AbsenceNeedsTwoRounds` | [store-placement-and-repair](decisions/store-placement-and-repair.md) |

@@ -1,0 +1,40 @@
+# Journal: testing
+
+Generated by `scripts/index-journal`.
+
+- [Open problems](open-problems.md)
+- [Safety rules: rules that have no switch](safety-rules.md)
+
+## Decisions
+
+| entry | date | status |
+|---|---|---|
+| [Design review and continuous integration](decisions/design-review.md) | 2027-01-08 | current |
+| [The fault run on separate machines, rebuilt](decisions/separate-machine-fault-run.md) | 2027-01-09 | current |
+| [The simulator, the history checker and what they found](decisions/simulator.md) | 2027-01-08 | current |
+
+## Measurements
+
+| entry | date | status |
+|---|---|---|
+| [Checks of 8f637b3](measurements/checks-of-8f637b3.md) | 2027-01-10 | recorded |
+| [Three failures of the fault run with stripes](measurements/fault-runs-with-stripes.md) | 2027-01-09 | recorded |
+| [Faults on real machines](measurements/faults-on-real-machines.md) | 2027-01-08 | recorded |
+| [Independent check of cluster version 2](measurements/independent-check-version-2.md) | 2027-01-08 | recorded |
+| [Repeating the runs that had failed](measurements/repeated-fault-runs.md) | 2027-01-09 | recorded |
+| [Stalls in two fault runs](measurements/stalls-in-fault-runs.md) | 2027-01-09 | recorded |
+| [Independent check](measurements/independent-check.md) | 2027-01-08 | superseded |
+
+## Bugs
+
+| entry | date | status |
+|---|---|---|
+| [The soak's limits had been raised, and stripes exceed even those](bugs/soak-limits.md) | 2027-01-09 | open |
+| [A test waited for an etcd leader that it had removed](bugs/etcdctl-waits-for-removed-leader.md) | 2027-01-09 | fixed |
+| [The fault run passed with stalls of 108 s](bugs/fault-run-ignores-stalls.md) | 2027-01-09 | fixed |
+| [The simulation's liveness phase ignored the advice of a refusal](bugs/simulated-operator-ignores-refusal.md) | 2027-01-09 | fixed |
+| [A history of the scheduled fault run ended `undecided`](bugs/undecided-history.md) | 2027-01-09 | fixed |
+| [The test of a failed device was unstable](bugs/unstable-failed-device-test.md) | 2027-01-09 | fixed |
+| [The fault run could not upgrade from 0.2.0](bugs/upgrade-run-assumes-version-1.md) | 2027-01-09 | fixed |
+| [`LocatorThatIsPutDuringItsCheckIsKept` had been weakened](bugs/weakened-test-of-locator-check.md) | 2027-01-09 | fixed |
+| [`GcRestartTest` had been weakened](bugs/weakened-test-of-restarts.md) | 2027-01-09 | fixed |
