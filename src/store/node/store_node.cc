@@ -4,6 +4,7 @@
 #include "meta/transactions.h"
 #include "store/repair/repairer.h"
 #include "store/repair/store_scrubber.h"
+#include "store/server/record_publisher.h"
 #include "store/stripe/stripe_node.h"
 
 namespace varve::store {
@@ -16,25 +17,23 @@ struct StoreNode::Components {
         store(std::move(local_store)),
         placement(context.meta),
         refill_guard(context, *store, options),
-        publisher(context, *store, placement, options, [this] { return has_pending_stripes(); }),
-        service(context, *store, placement, publisher, options.has_excluded_device),
+        admission(context, *store, placement, options, signal,
+                  [this] { return stripes.repairer.create_report(); }),
+        offsets(context, *store, options, signal),
+        service(context, *store, placement, admission, offsets, options.has_excluded_device),
         copier(context, *store, placement, options),
-        repairer(context, *store, placement, publisher, service, copier, options),
+        repairer(context, *store, placement, admission, service, copier, options),
         stripes(context, *store, placement, options),
-        scrubber(context, *store, placement, publisher, copier, stripes, options) {}
-
-  bool has_pending_stripes() {
-    const StripeReport report = stripes.repairer.create_report();
-    return !report.moving_groups().empty() || !report.narrowing_groups().empty() ||
-           !report.incomplete_groups().empty();
-  }
+        scrubber(context, *store, placement, admission, copier, stripes, options),
+        publisher(context, *store, placement, options, signal, admission, offsets,
+                  stripes.repairer) {}
 
   Task<Result<StoreReport>> create_report(StoreReportRequest /*request*/) {
     const uint64_t unique_bytes = co_await stripes.unique_bytes.estimate_unique_bytes();
-    publisher.observe_store();
+    admission.observe_store();
     const StoreUsage usage = store->get_usage();
     StoreReport report;
-    *report.mutable_inventory() = publisher.get_current_record();
+    *report.mutable_inventory() = admission.get_current_record();
     *report.mutable_stripes() = stripes.repairer.create_report();
     report.set_object_count(usage.object_count);
     report.set_live_bytes(usage.live_bytes);
@@ -63,12 +62,15 @@ struct StoreNode::Components {
   std::unique_ptr<LocalStore> store;
   PlacementView placement;
   RefillGuard refill_guard;
-  InventoryPublisher publisher;
+  PublicationSignal signal;
+  PartitionAdmission admission;
+  DurableOffsetPublisher offsets;
   StoreService service;
   ObjectCopier copier;
   Repairer repairer;
   StripeNode stripes;
   StoreScrubber scrubber;
+  RecordPublisher publisher;
 };
 
 Task<Result<std::unique_ptr<StoreNode>>> StoreNode::open(meta::NodeContext context,
@@ -80,9 +82,8 @@ Task<Result<std::unique_ptr<StoreNode>>> StoreNode::open(meta::NodeContext conte
   VARVE_CO_ASSIGN_OR_RETURN(std::unique_ptr<LocalStore> store,
                             co_await LocalStore::open(context.runtime, options.local_store));
   auto components = std::make_unique<Components>(context, std::move(options), std::move(store));
-  VARVE_CO_ASSIGN_OR_RETURN(
-      const meta::Revision start_revision,
-      co_await components->publisher.start(components->refill_guard, components->stripes.repairer));
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::Revision start_revision,
+                            co_await components->publisher.start(components->refill_guard));
   components->start_epoch = static_cast<GcEpoch>(start_revision);
   components->store->enable_collection(components->start_epoch);
   components->service.register_handlers(server);
@@ -108,7 +109,7 @@ DirectReadPlanner StoreNode::get_direct_read_planner() {
 }
 
 std::vector<PartitionIndex> StoreNode::get_held_partitions() const {
-  return components_->publisher.get_held_partitions();
+  return components_->admission.get_held_partitions();
 }
 
 Task<uint64_t> StoreNode::check_swept_locators(SweepResult& sweep,
@@ -123,7 +124,7 @@ Task<Result<PartitionSet>> StoreNode::list_unmerged_partitions(GcEpoch epoch) {
   }
   VARVE_CO_ASSIGN_OR_RETURN(const auto records, co_await meta::list_messages<InventoryRecord>(
                                                     components_->meta, inventory_key_prefix));
-  const PartitionInventory& own_inventory = components_->publisher.get_inventory();
+  const PartitionInventory& own_inventory = components_->admission.get_inventory();
   for (const InventoryRecord& record : records) {
     if (!components_->placement.get_table()->members.contains(NodeId{record.node_id()})) continue;
     VARVE_CO_ASSIGN_OR_RETURN(const PartitionInventory inventory, parse_inventory(record));

@@ -39,12 +39,12 @@ HashPage select_page(std::span<const Hash> hashes, uint64_t cursor, size_t max_c
 }  // namespace
 
 Repairer::Repairer(meta::NodeContext context, LocalStore& store, PlacementView& placement,
-                   InventoryPublisher& publisher, StoreService& service, ObjectCopier& copier,
+                   PartitionAdmission& admission, StoreService& service, ObjectCopier& copier,
                    const StoreNodeOptions& options)
     : context_(context),
       store_(store),
       placement_(placement),
-      publisher_(publisher),
+      admission_(admission),
       service_(service),
       copier_(copier),
       options_(options) {}
@@ -53,7 +53,7 @@ void Repairer::start() {
   if (store_.get_usage().object_count > 0) {
     tasks_.spawn(adopt_unlisted_partitions());
   } else {
-    publisher_.finish_adoption();
+    admission_.finish_adoption();
   }
   tasks_.spawn(repair_continuously());
 }
@@ -69,19 +69,19 @@ uint64_t Repairer::estimate_remaining_bytes() const {
 // A crash or a rollback can undo a drop after its partition has been released.
 Task<> Repairer::adopt_unlisted_partitions() {
   for (PartitionIndex partition = 0; partition < partition_count; ++partition) {
-    if (publisher_.get_inventory().contains(partition)) continue;
-    if ((co_await has_objects(store_, partition)).value_or(publisher_.has_returned_device())) {
-      publisher_.adopt_partition(partition);
+    if (admission_.get_inventory().contains(partition)) continue;
+    if ((co_await has_objects(store_, partition)).value_or(admission_.has_returned_device())) {
+      admission_.adopt_partition(partition);
     }
     co_await yield_if_due(Priority::repair);
   }
-  publisher_.finish_adoption();
+  admission_.finish_adoption();
 }
 
 Task<> Repairer::repair_continuously() {
   while (true) {
     const std::shared_ptr<const PartitionTable> table = placement_.get_table();
-    const uint64_t addition_count = publisher_.get_addition_count();
+    const uint64_t addition_count = admission_.get_addition_count();
     plan_repairs(*table, co_await service_.wait_for_earlier_writes());
     const bool had_work = !repairs_.empty() || !emptied_partitions_.empty();
     co_await read_recent_hashes();
@@ -96,7 +96,7 @@ Task<> Repairer::repair_continuously() {
     }
     while (placement_.get_table() == table) {
       co_await placement_.wait_for_change(options_.repair_retry_interval);
-      if (had_work || publisher_.get_addition_count() != addition_count) break;
+      if (had_work || admission_.get_addition_count() != addition_count) break;
     }
   }
 }
@@ -104,7 +104,7 @@ Task<> Repairer::repair_continuously() {
 void Repairer::plan_repairs(const PartitionTable& table,
                             StoreService::WriteNumber last_write_number) {
   std::vector<PartitionSize> sizes;
-  for (const auto& [partition, inventory_entry] : publisher_.get_inventory()) {
+  for (const auto& [partition, inventory_entry] : admission_.get_inventory()) {
     const PartitionEntry& entry = table.entries[partition];
     // A restart does not invalidate a copy in progress; a comparison follows it.
     const auto previous = repairs_.find(partition);
@@ -229,7 +229,7 @@ Repairer::Targets Repairer::select_targets(const PartitionEntry& entry,
   if (!repair.is_owner && can_accept(handoff_target)) {
     return targets.set(handoff_target, cursors[handoff_target].has_value());
   }
-  if (!publisher_.get_inventory().at(range.partition).needs_synchronization(entry)) return targets;
+  if (!admission_.get_inventory().at(range.partition).needs_synchronization(entry)) return targets;
   std::optional<uint64_t> cursor;
   for (size_t target = 0; target < copy_count; ++target) {
     if (!cursors[target] || !can_accept(target)) continue;
@@ -360,12 +360,12 @@ void Repairer::finish_partition_if_done(PartitionIndex partition) {
   for (size_t target = 0; target < copy_count && !is_handed_off; ++target) {
     if (!repair.is_done(target)) return;
   }
-  publisher_.set_synchronized_version(partition, repair.table_version);
+  admission_.set_synchronized_version(partition, repair.table_version);
   if (is_handed_off && !service_.has_write_after(partition, repair.last_write_number)) {
     if (is_release_deferred(partition)) {
       emptied_partitions_[partition] = repair.last_write_number;
     } else {
-      publisher_.release_partition(partition);
+      admission_.release_partition(partition);
     }
   }
   repairs_.erase(position);

@@ -15,7 +15,7 @@ namespace varve::store {
 class Repairer {
  public:
   Repairer(meta::NodeContext context, LocalStore& store, PlacementView& placement,
-           InventoryPublisher& publisher, StoreService& service, ObjectCopier& copier,
+           PartitionAdmission& admission, StoreService& service, ObjectCopier& copier,
            const StoreNodeOptions& options);
 
   void start();
@@ -66,7 +66,7 @@ class Repairer {
   meta::NodeContext context_;
   LocalStore& store_;
   PlacementView& placement_;
-  InventoryPublisher& publisher_;
+  PartitionAdmission& admission_;
   StoreService& service_;
   ObjectCopier& copier_;
   const StoreNodeOptions& options_;

@@ -34,12 +34,12 @@ void append_needed_keys(std::span<const Hash> keys, const LocatorScrubber& scrub
 }  // namespace
 
 StoreScrubber::StoreScrubber(meta::NodeContext context, LocalStore& store, PlacementView& placement,
-                             InventoryPublisher& publisher, ObjectCopier& copier,
+                             PartitionAdmission& admission, ObjectCopier& copier,
                              StripeNode& stripes, const StoreNodeOptions& options)
     : context_(context),
       store_(store),
       placement_(placement),
-      publisher_(publisher),
+      admission_(admission),
       copier_(copier),
       stripes_(stripes),
       options_(options) {}
@@ -101,14 +101,14 @@ Task<> StoreScrubber::scrub_periodically() {
 Task<Result<StoreScrubResponse>> StoreScrubber::verify_packs(uint64_t bytes_per_second,
                                                              bool checks_locators) {
   const StoreUsage usage = store_.get_usage();
-  const uint64_t initial_damaged_count = publisher_.get_damaged_copy_count();
+  const uint64_t initial_damaged_count = admission_.get_damaged_copy_count();
   VARVE_CO_ASSIGN_OR_RETURN(const LossReport report, co_await store_.scrub(bytes_per_second));
-  publisher_.report_losses(report);
+  admission_.report_losses(report);
   StoreScrubResponse response;
   response.set_is_finished(true);
   response.set_verified_object_count(usage.object_count);
   response.set_verified_bytes(usage.live_bytes);
-  response.set_damaged_copy_count(publisher_.get_damaged_copy_count() - initial_damaged_count);
+  response.set_damaged_copy_count(admission_.get_damaged_copy_count() - initial_damaged_count);
   co_await restore_damaged_copies(response);
   // Before the check of the copies, which would bring back what other owners have yet to drop.
   if (checks_locators)
@@ -127,7 +127,7 @@ Task<Result<StoreScrubResponse>> StoreScrubber::check_locators() {
 // Repair would restore them too, but only by comparing their whole partitions.
 Task<> StoreScrubber::restore_damaged_copies(StoreScrubResponse& response) {
   HashesByPartition hashes(partition_count);
-  for (const Hash& hash : publisher_.get_damaged_hashes(response.damaged_copy_count())) {
+  for (const Hash& hash : admission_.get_damaged_hashes(response.damaged_copy_count())) {
     hashes[get_partition(hash)].push_back(hash);
   }
   std::vector<std::span<Hash>> batches;
@@ -150,7 +150,7 @@ Task<Result<StoreScrubResponse>> StoreScrubber::check_copies() {
   response.set_is_finished(true);
   Status first_error = co_await stripes_.scrubber.scrub_fragments(response);
   std::vector<Hash> hashes;
-  for (const PartitionIndex partition : publisher_.get_held_partitions()) {
+  for (const PartitionIndex partition : admission_.get_held_partitions()) {
     for (std::optional<uint64_t> cursor = 0; cursor;) {
       co_await context_.runtime.wait_for_next_iteration();
       VARVE_CO_ASSIGN_OR_RETURN(const HashPage page,

@@ -2,7 +2,7 @@
 
 #include "rpc/rpc_server.h"
 #include "store/repair/object_copier.h"
-#include "store/server/inventory_publisher.h"
+#include "store/server/partition_admission.h"
 #include "store/stripe/stripe_node.h"
 
 namespace varve::store {
@@ -12,7 +12,7 @@ namespace varve::store {
 class StoreScrubber {
  public:
   StoreScrubber(meta::NodeContext context, LocalStore& store, PlacementView& placement,
-                InventoryPublisher& publisher, ObjectCopier& copier, StripeNode& stripes,
+                PartitionAdmission& admission, ObjectCopier& copier, StripeNode& stripes,
                 const StoreNodeOptions& options);
 
   // Registers the handler and schedules the periodic scrub.
@@ -42,7 +42,7 @@ class StoreScrubber {
   meta::NodeContext context_;
   LocalStore& store_;
   PlacementView& placement_;
-  InventoryPublisher& publisher_;
+  PartitionAdmission& admission_;
   ObjectCopier& copier_;
   StripeNode& stripes_;
   const StoreNodeOptions& options_;

@@ -21,11 +21,13 @@ Status check_space_for_repair(const LocalStore& store, Priority priority) {
 }
 
 StoreService::StoreService(meta::NodeContext context, LocalStore& store, PlacementView& placement,
-                           InventoryPublisher& publisher, bool has_excluded_device)
+                           PartitionAdmission& admission, DurableOffsetPublisher& offsets,
+                           bool has_excluded_device)
     : context_(context),
       store_(store),
       placement_(placement),
-      publisher_(publisher),
+      admission_(admission),
+      offsets_(offsets),
       has_excluded_device_(has_excluded_device) {}
 
 void StoreService::register_handlers(rpc::RpcServer& server) {
@@ -67,13 +69,13 @@ Task<Result<BufferChain>> StoreService::handle_request(const PayloadHandler& han
   store_.get_device_scheduler().record_request(request.header.get_priority());
   placement_.observe_version(request.header.table_version);
   Result<BufferChain> payload = co_await handler(request);
-  publisher_.observe_store();
+  admission_.observe_store();
   const bool is_table_stale = absl::IsFailedPrecondition(payload.status());
   if (!payload.ok() && !is_table_stale) co_return payload.status();
   const uint8_t flags = has_excluded_device_ ? 1 | excluded_device_flag : 1;
   const StoreResponseHeader header{.is_table_stale = is_table_stale,
                                    .is_busy = store_.is_busy(),
-                                   .has_timestamp = publisher_.has_timestamps() ? flags : uint8_t{},
+                                   .has_timestamp = offsets_.has_timestamps() ? flags : uint8_t{},
                                    .table_version = placement_.get_newest_version(),
                                    .process_id = process_id_,
                                    .timestamp = store_.get_newest_timestamp(),
@@ -119,15 +121,15 @@ Task<Result<BufferChain>> StoreService::probe_objects(Request& request) {
 // the puts from comparison_start on. No copy that counts may fall between the two.
 Task<Status> StoreService::make_rollback_detectable(const StoreRequestHeader& header) {
   if (header.awaits_published_mark != 0) {
-    co_return co_await publisher_.publish_write_mark(requested_publication_timeout);
+    co_return co_await offsets_.publish_write_mark(requested_publication_timeout);
   }
   if (header.get_priority() == Priority::repair ||
-      header.timestamp >= publisher_.get_comparison_start() ||
+      header.timestamp >= offsets_.get_comparison_start() ||
       !is_rule_enforced("store.old_put_awaits_published_mark")) {
     co_return Status();
   }
   // Puts go on without etcd: the client starts over with the timestamp of this response.
-  co_return co_await publisher_.publish_write_mark(old_put_timeout);
+  co_return co_await offsets_.publish_write_mark(old_put_timeout);
 }
 
 Task<Result<BufferChain>> StoreService::get_objects(Request& request) {
@@ -168,9 +170,9 @@ Task<Result<StoreService::WriteNumber>> StoreService::begin_write(const Request&
   for (const Hash& hash : hashes) partitions.set(get_partition(hash));
   // Without this rule, nobody repairs the objects of a fallback node that is lost before its
   // handoff.
-  if (!publisher_.are_admitted(partitions) && is_rule_enforced("store.inventory_precedes_copies")) {
+  if (!admission_.are_admitted(partitions) && is_rule_enforced("store.inventory_precedes_copies")) {
     VARVE_CO_RETURN_IF_ERROR(check_routing(request, hashes));
-    VARVE_CO_RETURN_IF_ERROR(co_await publisher_.admit_partitions(partitions));
+    VARVE_CO_RETURN_IF_ERROR(co_await admission_.admit_partitions(partitions));
   }
   VARVE_CO_RETURN_IF_ERROR(check_routing(request, hashes));
   active_write_numbers_.insert(++last_write_number_);

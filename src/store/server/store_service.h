@@ -3,7 +3,9 @@
 #include <set>
 
 #include "rpc/rpc_server.h"
-#include "store/server/inventory_publisher.h"
+#include "store/protocol/store_protocol.h"
+#include "store/server/durable_offset_publisher.h"
+#include "store/server/partition_admission.h"
 
 namespace varve::store {
 
@@ -25,7 +27,8 @@ class StoreService {
   using PayloadHandler = std::function<Task<Result<BufferChain>>(Request&)>;
 
   StoreService(meta::NodeContext context, LocalStore& store, PlacementView& placement,
-               InventoryPublisher& publisher, bool has_excluded_device);
+               PartitionAdmission& admission, DurableOffsetPublisher& offsets,
+               bool has_excluded_device);
 
   void register_handlers(rpc::RpcServer& server);
   void register_handler(rpc::RpcServer& server, rpc::Method method, PayloadHandler handler);
@@ -64,7 +67,8 @@ class StoreService {
   meta::NodeContext context_;
   LocalStore& store_;
   PlacementView& placement_;
-  InventoryPublisher& publisher_;
+  PartitionAdmission& admission_;
+  DurableOffsetPublisher& offsets_;
   const bool has_excluded_device_;
   const uint64_t process_id_ = context_.runtime.get_random() | 1;
   uint64_t requested_object_count_ = 0;
