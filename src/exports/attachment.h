@@ -8,13 +8,14 @@
 #include "base/ids.h"
 #include "base/operation.h"
 #include "base/result.h"
+#include "base/session_id.h"
 #include "runtime/task.h"
 
 namespace varve::exports {
 
 struct ExportInfo {
   DiskId disk_id{};
-  AttachmentId attachment_id{};  // Zero in a description, and if the export is reopened by name.
+  SessionId session_id{};  // Zero in a description, and if the export is reopened by name.
   uint64_t size_bytes = 0;
   bool is_read_only = false;
   bool allows_multiple_connections = false;

@@ -14,7 +14,7 @@ struct AttachRequest {
   bool is_resumable = false;  // The client resumes its attachment when the connection closes.
   // To resume an attachment after a failover: its disk and id. The name is then ignored.
   DiskId resumed_disk_id{};
-  AttachmentId resumed_attachment_id{};
+  SessionId resumed_session_id{};
   // With any value, a new attachment of a live disk gets a secret. A resumption of such an
   // attachment is kUnavailable without a value, which an older relay drops.
   std::optional<uint64_t> resumption_secret;

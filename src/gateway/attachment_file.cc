@@ -19,7 +19,7 @@ Result<AttachmentRecord> AttachmentFile::read_record(const std::filesystem::path
 
 exports::ExportInfo AttachmentFile::get_info() const {
   return {.disk_id = DiskId{record_.disk_id()},
-          .attachment_id = AttachmentId{record_.attachment_id()},
+          .session_id = SessionId{record_.session_id()},
           .size_bytes = record_.size_bytes(),
           .is_read_only = record_.is_read_only(),
           .allows_multiple_connections = record_.allows_multiple_connections(),
@@ -36,7 +36,7 @@ RequestNumberBounds AttachmentFile::get_number_bounds() const {
 void AttachmentFile::save_resumption(const exports::ExportInfo& info,
                                      const RequestNumberBounds& bounds, bool has_failed) {
   record_.set_disk_id(get_value(info.disk_id));
-  record_.set_attachment_id(get_value(info.attachment_id));
+  record_.set_session_id(get_value(info.session_id));
   record_.set_size_bytes(info.size_bytes);
   record_.set_is_read_only(info.is_read_only);
   record_.set_allows_multiple_connections(info.allows_multiple_connections);

@@ -154,7 +154,7 @@ bool is_less_likely_writer(const std::shared_ptr<AttachmentFile>* left,
                            const std::shared_ptr<AttachmentFile>* right) {
   const auto get_rank = [](const AttachmentRecord& record) {
     return std::pair(record.has_written(),
-                     record.has_written() ? record.attachment_id() : ~record.attachment_id());
+                     record.has_written() ? record.session_id() : ~record.session_id());
   };
   return get_rank((*left)->get_record()) < get_rank((*right)->get_record());
 }
@@ -197,9 +197,8 @@ AttachmentRegistry::AttachmentRegistry(GatewayRouter& router,
   tasks_.spawn(detach_abandoned_attachments());
 }
 
-std::filesystem::path AttachmentRegistry::get_path(DiskId disk_id,
-                                                   AttachmentId attachment_id) const {
-  return directory_ / fmt::format("{:016x}-{:016x}", disk_id, attachment_id);
+std::filesystem::path AttachmentRegistry::get_path(DiskId disk_id, SessionId session_id) const {
+  return directory_ / fmt::format("{:016x}-{:016x}", disk_id, session_id);
 }
 
 // The boot id in pid_scope tells this host's files from those of others.
@@ -237,9 +236,8 @@ void AttachmentRegistry::load_file(const std::filesystem::path& path) {
   }
   record->set_network_namespace(network_namespace_);
   record->set_last_sent_number(std::max(record->last_sent_number(), number_floor_));
-  if (record->writer_attachment_id() != 0 && !record->has_written())
-    record->set_awaits_writer(true);
-  record->clear_writer_attachment_id();
+  if (record->writer_session_id() != 0 && !record->has_written()) record->set_awaits_writer(true);
+  record->clear_writer_session_id();
   files_[path] = std::make_shared<AttachmentFile>(path, *std::move(record), jobs_);
 }
 
@@ -265,9 +263,8 @@ std::shared_ptr<AttachmentFile> AttachmentRegistry::open_file(std::string_view p
                                                               const exports::ExportInfo& info,
                                                               const RequestNumberBounds& bounds) {
   const pid_t process_id = parse_process_id(peer_address);
-  if (info.attachment_id == AttachmentId{} || (process_id == 0 && !info.is_read_only))
-    return nullptr;
-  const std::filesystem::path path = get_path(info.disk_id, info.attachment_id);
+  if (info.session_id == SessionId{} || (process_id == 0 && !info.is_read_only)) return nullptr;
+  const std::filesystem::path path = get_path(info.disk_id, info.session_id);
   std::shared_ptr<AttachmentFile>& file = files_[path];
   if (file != nullptr && !file->is_removed()) return file;
   AttachmentRecord record;
@@ -327,7 +324,7 @@ Task<std::optional<AttachmentRegistry::Reconnection>> AttachmentRegistry::find_r
       // The writer's next write would fence an older attachment.
       if (reconnection.file == nullptr &&
           (reconnection.writer.allows_multiple_connections ||
-           (*file)->get_info().attachment_id > reconnection.writer.attachment_id)) {
+           (*file)->get_info().session_id > reconnection.writer.session_id)) {
         reconnection.file = try_acquire_file(**file);
       }
     }
@@ -372,7 +369,7 @@ Task<std::vector<exports::ExportInfo>> AttachmentRegistry::find_missing_readers(
 AttachmentRegistry::Group AttachmentRegistry::list_group(const AttachmentFile& file) const {
   const AttachmentRecord& record = file.get_record();
   Group group;
-  for (auto entry = files_.lower_bound(get_path(DiskId{record.disk_id()}, AttachmentId{}));
+  for (auto entry = files_.lower_bound(get_path(DiskId{record.disk_id()}, SessionId{}));
        entry != files_.end() && entry->second->get_record().disk_id() == record.disk_id();
        ++entry) {
     const AttachmentRecord& other = entry->second->get_record();
@@ -466,7 +463,7 @@ const AttachmentFile& AttachmentRegistry::find_writer(const AttachmentFile& file
 std::shared_ptr<AttachmentFile> AttachmentRegistry::try_acquire_file(const AttachmentFile& file) {
   const exports::ExportInfo info = file.get_info();
   const std::shared_ptr<AttachmentFile>& pointer =
-      files_.at(get_path(info.disk_id, info.attachment_id));
+      files_.at(get_path(info.disk_id, info.session_id));
   return is_suspended(pointer) && file.get_record().is_retained() ? pointer : nullptr;
 }
 

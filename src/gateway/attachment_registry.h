@@ -69,7 +69,7 @@ class AttachmentRegistry {
   // A copy of a shared_ptr would end the suspension.
   using Group = std::vector<const std::shared_ptr<AttachmentFile>*>;
 
-  std::filesystem::path get_path(DiskId disk_id, AttachmentId attachment_id) const;
+  std::filesystem::path get_path(DiskId disk_id, SessionId session_id) const;
   void move_files_of_former_host_names(const std::string& keeper_name);
   void load_file(const std::filesystem::path& path);
   // Includes file, and no other file that is closed. Does not check that the process still runs.

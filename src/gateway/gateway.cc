@@ -94,7 +94,7 @@ Task<> Gateway::resume_session(std::unique_ptr<ReplayingSocket> socket) {
   std::shared_ptr<AttachmentFile> file = registry_->recover_file(
       connection.get_socket().get_peer_address(), buffer.get_info(), buffer.get_number_bounds());
   if (file != nullptr)
-    buffer.set_attachment(file->get_info().attachment_id, file->get_info().resumption_secret);
+    buffer.set_attachment(file->get_info().session_id, file->get_info().resumption_secret);
   // Its first write may take the writer's attachment, whose recorded number the start has raised.
   if (file != nullptr && file->get_record().awaits_writer() &&
       &registry_->find_writer(*file) != file.get()) {
@@ -206,7 +206,7 @@ std::unique_ptr<GatewayAttachment> Gateway::make_failed_attachment(
   // The id only names this connection's file. It requires a secret, which is wrong, in case the
   // disk exists or is undeleted.
   const Duration uptime = router_.get_runtime().get_monotonic_time().time_since_epoch();
-  info.attachment_id = AttachmentId{(static_cast<uint32_t>(uptime / 1us) << 1) | 0x80000001U};
+  info.session_id = SessionId{(static_cast<uint32_t>(uptime / 1us) << 1) | 0x80000001U};
   auto attachment = std::make_unique<GatewayAttachment>(
       router_, info, std::nullopt, RequestNumberBounds(), "", make_failed_return_error(status));
   std::shared_ptr<AttachmentFile> file = registry_->open_file(request.client_address, info, {});

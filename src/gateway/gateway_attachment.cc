@@ -196,12 +196,12 @@ std::shared_ptr<AttachmentFile> GatewayAttachment::exchange_attachment(
     std::shared_ptr<AttachmentFile> file) {
   tasks_.cancel_all();
   is_connection_usable_ = false;
-  info_.attachment_id = file->get_info().attachment_id;
+  info_.session_id = file->get_info().session_id;
   info_.resumption_secret = file->get_info().resumption_secret;
   // Zero is true of both attachments, wherever a kill interrupts these stores.
   number_bounds_->last_acknowledged = 0;
   if (replay_buffer_ != nullptr)
-    replay_buffer_->set_attachment(info_.attachment_id, info_.resumption_secret);
+    replay_buffer_->set_attachment(info_.session_id, info_.resumption_secret);
   number_bounds_->last_acknowledged = file->get_number_bounds().last_acknowledged;
   number_bounds_->is_violated |= file->get_number_bounds().is_violated;
   if (file_->get_holder() == this) file_->set_holder(nullptr);
@@ -434,9 +434,9 @@ nbd::ExportChoice GatewayAttachment::make_resumption_choice(const exports::Expor
   choice.extension->owner_unresponsive_duration_ms = owner_unresponsive_duration / 1ms;
   // As a new attachment, the gateway would apply resent writes a second time, and would fence a
   // writer that had replaced it. An export without an attachment id is opened again by name.
-  if (info.attachment_id != AttachmentId{} && is_rule_enforced("nbd.resume_attachment")) {
+  if (info.session_id != SessionId{} && is_rule_enforced("nbd.resume_attachment")) {
     choice.extension->resumed_disk_id = get_value(info.disk_id);
-    choice.extension->resumed_attachment_id = get_value(info.attachment_id);
+    choice.extension->resumed_session_id = get_value(info.session_id);
     choice.resumption_secret = info.resumption_secret;
   }
   return choice;

@@ -3,7 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
-#include "exports/snapshot_attachment_id.h"
+#include "exports/snapshot_session_id.h"
 #include "health/successors.h"
 #include "nbd/peer_close.h"
 
@@ -42,7 +42,7 @@ Task<> detach_until_confirmed(GatewayRouter& router, std::unique_ptr<nbd::NbdCli
       if (co_await disconnect(std::exchange(client, nullptr), timeout)) break;
     }
     if (resumption_count == max_resumption_count) break;
-    if (resumption.extension->resumed_attachment_id.value() == 0) break;
+    if (resumption.extension->resumed_session_id.value() == 0) break;
     Result<nbd::OpenedExport> opened = co_await router.open_export(resumption, true);
     if (!opened.ok()) break;
     client = std::make_unique<nbd::NbdClient>(*std::move(opened));
@@ -165,14 +165,14 @@ Task<T> GatewayRouter::run_attempt(const std::string& address, Duration response
 Task<Result<nbd::OpenResult>> GatewayRouter::open_on_server(std::string address,
                                                             nbd::ExportChoice choice,
                                                             Duration response_timeout) {
-  const uint64_t attachment_id = choice.extension->resumed_attachment_id;
-  const Resumption resumption{address, choice.extension->resumed_disk_id.value(), attachment_id};
-  if (attachment_id != 0 && !pending_resumptions_.insert(resumption).second)
+  const uint64_t session_id = choice.extension->resumed_session_id;
+  const Resumption resumption{address, choice.extension->resumed_disk_id.value(), session_id};
+  if (session_id != 0 && !pending_resumptions_.insert(resumption).second)
     co_return make_error(StatusCode::kUnavailable, "a resumption at address={} is pending",
                          address);
   const absl::Cleanup erase_resumption = [&] { pending_resumptions_.erase(resumption); };
   nbd::RemoteServer& server = get_server(address);
-  if ((attachment_id & exports::snapshot_attachment_bit) != 0) {
+  if ((session_id & exports::snapshot_session_bit) != 0) {
     co_return co_await server.run_while_responsive(
         response_timeout, resumption_limiter_.resume_snapshot(server, std::move(choice)));
   }

@@ -60,7 +60,7 @@ struct ReplayBuffer::Header {
   uint32_t state_index = 0;
   std::array<State, 2> states;
   DiskId disk_id{};
-  AttachmentId attachment_id{};
+  SessionId session_id{};
   uint64_t size_bytes = 0;
   bool is_read_only = false;
   bool allows_multiple_connections = false;
@@ -85,7 +85,7 @@ Result<std::unique_ptr<ReplayBuffer>> ReplayBuffer::create(const exports::Export
   VARVE_ASSIGN_OR_RETURN(std::unique_ptr<ReplayBuffer> buffer, map_memory(std::move(file)));
   Header& header =
       *buffer->header_ = {.disk_id = info.disk_id,
-                          .attachment_id = info.attachment_id,
+                          .session_id = info.session_id,
                           .size_bytes = info.size_bytes,
                           .is_read_only = info.is_read_only,
                           .allows_multiple_connections = info.allows_multiple_connections,
@@ -144,7 +144,7 @@ ReplayBuffer::~ReplayBuffer() { ::munmap(header_, memory_size); }
 
 exports::ExportInfo ReplayBuffer::get_info() const {
   return {.disk_id = header_->disk_id,
-          .attachment_id = header_->attachment_id,
+          .session_id = header_->session_id,
           .size_bytes = header_->size_bytes,
           .is_read_only = header_->is_read_only,
           .allows_multiple_connections = header_->allows_multiple_connections,
@@ -238,8 +238,8 @@ bool ReplayBuffer::has_whole_write() const {
   return false;
 }
 
-void ReplayBuffer::set_attachment(AttachmentId attachment_id, uint64_t resumption_secret) {
-  header_->attachment_id = attachment_id;
+void ReplayBuffer::set_attachment(SessionId session_id, uint64_t resumption_secret) {
+  header_->session_id = session_id;
   header_->resumption_secret = resumption_secret;
 }
 

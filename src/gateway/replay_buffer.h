@@ -43,7 +43,7 @@ class ReplayBuffer {
   const SharedDescriptor& get_memory_file() const { return memory_file_; }
   exports::ExportInfo get_info() const;
   // The connection continues as another attachment of the same disk.
-  void set_attachment(AttachmentId attachment_id, uint64_t resumption_secret);
+  void set_attachment(SessionId session_id, uint64_t resumption_secret);
   nbd::ExportChoice get_choice() const;
   // Does not map memory_file.
   static SessionState read_session_state(const FileDescriptor& memory_file);

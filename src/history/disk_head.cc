@@ -20,9 +20,9 @@ Result<DiskHead> DiskHead::decode(ByteSpan bytes) {
   head.size_bytes = reader.read_varint();
   head.set_last_position(read_position(reader));
   head.set_oldest_position(read_position(reader));
-  head.attachments.oldest_writable = AttachmentId{reader.read_varint()};
+  head.attachments.oldest_writable = SessionId{reader.read_varint()};
   for (size_t count = read_list_length(reader, 2); count > 0; --count) {
-    const AttachmentId id{reader.read_varint()};
+    const SessionId id{reader.read_varint()};
     head.attachments.last_request_numbers[id] = reader.read_varint();
   }
   head.index = read_page_tree(reader);

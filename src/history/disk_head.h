@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/session_id.h"
 #include "history/interval.h"
 #include "history/retention.h"
 
@@ -10,10 +11,10 @@ namespace varve::history {
 // What a new owner needs in order to fence old attachments and to apply requests exactly once.
 struct AttachmentState {
   // Attachments below this one may not write.
-  AttachmentId oldest_writable{};
+  SessionId oldest_writable{};
   // The last applied request number of each writer that is neither fenced nor detached; zero if it
   // does not number its requests.
-  std::map<AttachmentId, uint64_t> last_request_numbers;
+  std::map<SessionId, uint64_t> last_request_numbers;
 
   bool operator==(const AttachmentState&) const = default;
 };

@@ -42,7 +42,7 @@ struct EntryRecord {
   DiskId disk_id{};
   SequenceNumber sequence{};
   int64_t timestamp_ns = 0;
-  AttachmentId attachment_id{};
+  SessionId session_id{};
   uint64_t request_number = 0;
   uint64_t offset = 0;
   uint32_t length = 0;

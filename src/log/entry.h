@@ -2,6 +2,7 @@
 
 #include "base/ids.h"
 #include "base/operation.h"
+#include "base/session_id.h"
 #include "base/units.h"
 
 namespace varve::log {
@@ -17,7 +18,7 @@ struct EntryHeader {
   Operation operation = Operation::write;
   SequenceNumber sequence{};
   WallTime timestamp;
-  AttachmentId attachment_id{};
+  SessionId session_id{};
   uint64_t request_number = 0;  // Zero unless the client numbers its requests.
   uint64_t offset = 0;
   uint32_t length = 0;

@@ -47,9 +47,9 @@ Result<exports::ExportInfo> decode_export_info(std::string export_name,
   for (const auto& [type, data] : replies) {
     ByteReader reader(data);
     if (type == NbdOptionReply::varve_attachment) {
-      const auto ids = reader.read<NbdAttachmentIds>();
+      const auto ids = reader.read<NbdSessionIds>();
       info.disk_id = DiskId{ids.disk_id.value()};
-      info.attachment_id = AttachmentId{ids.attachment_id.value()};
+      info.session_id = SessionId{ids.session_id.value()};
     } else if (type == NbdOptionReply::varve_last_request_number) {
       info.last_request_number = reader.read<Big64>().value();
     } else if (type == NbdOptionReply::varve_resumption_secret) {

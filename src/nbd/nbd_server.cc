@@ -33,7 +33,7 @@ exports::AttachRequest make_attach_request(const ExportChoice& choice) {
   return {.export_name = choice.export_name,
           .is_resumable = is_resumable,
           .resumed_disk_id = DiskId{extension.resumed_disk_id.value()},
-          .resumed_attachment_id = AttachmentId{extension.resumed_attachment_id.value()},
+          .resumed_session_id = SessionId{extension.resumed_session_id.value()},
           // Only an older gateway resumes without a secret.
           .resumption_secret = is_resumable ? choice.resumption_secret : 0,
           .owner_unresponsive_duration = extension.owner_unresponsive_duration_ms.value() * 1ms};
@@ -196,7 +196,7 @@ class NbdServer::Worker {
       request.gateway_id = origin->gateway_id;
     request.client_name = handshake.get_peer().name;
     // A gateway's connection outlasts the TLS handshake that checked its certificate.
-    if (request.resumed_attachment_id == AttachmentId{} &&
+    if (request.resumed_session_id == SessionId{} &&
         handshake.get_peer().role != rpc::PeerRole::node &&
         thread_.runtime.get_wall_time() > handshake.get_credential_expiry_time()) {
       co_return make_error(StatusCode::kPermissionDenied, "the credential of name={} has expired",

@@ -228,8 +228,8 @@ Status ServerHandshake::handle_attach_option(ByteSpan data) {
   if ((extension.flags & ~(nbd_attach_flag_numbered | nbd_attach_flag_relay)) != 0) {
     return make_error(invalid, "unknown attach flags={:#x}", extension.flags.value());
   }
-  if ((extension.resumed_disk_id == 0) != (extension.resumed_attachment_id == 0)) {
-    return make_error(invalid, "resumed_disk_id and resumed_attachment_id must be set together");
+  if ((extension.resumed_disk_id == 0) != (extension.resumed_session_id == 0)) {
+    return make_error(invalid, "resumed_disk_id and resumed_session_id must be set together");
   }
   choice_.extension = extension;
   return {};
@@ -321,7 +321,7 @@ Task<Status> ServerHandshake::accept_choice(exports::ExportInfo info) {
       queue_reply(NbdOptionReply::varve_resumption_secret,
                   get_object_bytes(Big64(info.resumption_secret)));
     }
-    const NbdAttachmentIds ids{get_value(info.disk_id), get_value(info.attachment_id)};
+    const NbdSessionIds ids{get_value(info.disk_id), get_value(info.session_id)};
     queue_reply(NbdOptionReply::varve_attachment, get_object_bytes(ids));
   }
   queue_reply(NbdOptionReply::ack);

@@ -157,14 +157,14 @@ struct NbdAttachOption {
   Big32 version = nbd_extension_version;
   Big32 flags = 0;
   Big64 resumed_disk_id = 0;
-  Big64 resumed_attachment_id = 0;
+  Big64 resumed_session_id = 0;
   Big32 owner_unresponsive_duration_ms = 0;
 };
 
 // The data of NbdOptionReply::varve_attachment.
-struct NbdAttachmentIds {
+struct NbdSessionIds {
   Big64 disk_id = 0;
-  Big64 attachment_id = 0;
+  Big64 session_id = 0;
 };
 
 // The data of NbdOption::varve_multiplex.

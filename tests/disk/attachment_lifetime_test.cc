@@ -20,7 +20,7 @@ exports::AttachRequest make_resumption(TestClient client) {
   return {.export_name = info.canonical_name,
           .is_resumable = true,
           .resumed_disk_id = info.disk_id,
-          .resumed_attachment_id = info.attachment_id};
+          .resumed_session_id = info.session_id};
 }
 
 void disconnect(DiskCluster& cluster, TestClient client) {
@@ -138,7 +138,7 @@ TEST(AttachmentLifetimeTest, PastStateWithoutAPinIsResumedByName) {
 TEST(AttachmentLifetimeTest, ResumptionDoesNotRevealWhetherAnotherDiskExists) {
   DiskCluster cluster;
   exports::AttachRequest resumption = make_resumption(open_past_state(cluster).value());
-  resumption.resumed_attachment_id = get_next(resumption.resumed_attachment_id);
+  resumption.resumed_session_id = get_next(resumption.resumed_session_id);
   resumption.export_name = "other@0";
   const Status expected = cluster.attach(2, resumption).status();
   ASSERT_TRUE(absl::IsNotFound(expected)) << expected;

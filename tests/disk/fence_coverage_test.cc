@@ -15,12 +15,12 @@ template <typename Function>
 Result<TestClient> resume_newest_attachment(DiskCluster& cluster, Function make_secret) {
   VARVE_ASSIGN_OR_RETURN(const TestClient own, cluster.attach(0, "a"));
   const exports::ExportInfo& info = own.get_attachment().get_info();
-  const AttachmentId id{get_value(info.attachment_id) - 1};
+  const SessionId id{get_value(info.session_id) - 1};
   meta::MetaStore& meta = cluster.get_node(DiskCluster::node_count - 1).get_context().meta;
   VARVE_ASSIGN_OR_RETURN(const VersionedDisk disk, cluster.run_admin(find_live_disk(meta, "a")));
   return cluster.attach(0, {.is_resumable = true,
                             .resumed_disk_id = info.disk_id,
-                            .resumed_attachment_id = id,
+                            .resumed_session_id = id,
                             .resumption_secret = make_secret(disk.value, id)});
 }
 
@@ -64,7 +64,7 @@ TEST(FenceCoverageTest, ForeignResumptionDropsNoWriteThatIsInFlight) {
                          [&](const Result<nbd::NbdReply>& reply) { status = reply.status(); });
           cluster.run_for(10ms);
           const Result<TestClient> other = resume_newest_attachment(
-              cluster, [&](const DiskRecord&, AttachmentId) { return secret; });
+              cluster, [&](const DiskRecord&, SessionId) { return secret; });
           if (other.ok()) {
             VARVE_RETURN_IF_ERROR(
                 cluster.run(cluster.submit_and_wait(*other, {.offset = block_size,
@@ -152,7 +152,7 @@ TEST(FenceCoverageTest, DeletionFencesAfterAnUndeletion) {
           const Result<TestClient> resumed =
               cluster.attach(1, {.is_resumable = true,
                                  .resumed_disk_id = info.disk_id,
-                                 .resumed_attachment_id = info.attachment_id});
+                                 .resumed_session_id = info.session_id});
           if (resumed.ok()) return absl::DataLossError("the attachment was resumed");
           if (!absl::IsPermissionDenied(resumed.status())) return resumed.status();
           VARVE_ASSIGN_OR_RETURN(const TestClient newer, cluster.attach(1, "a"));

@@ -35,8 +35,7 @@ TEST_F(StoppedClockTest, FormerOwnerReportsNoStaleBlockStatus) {
 TEST_F(StoppedClockTest, FormerOwnerAcceptsNoResumption) {
   const exports::ExportInfo info = reader_.get_attachment().get_info();
   EXPECT_FALSE(
-      attach(0, {.resumed_disk_id = info.disk_id, .resumed_attachment_id = info.attachment_id})
-          .ok());
+      attach(0, {.resumed_disk_id = info.disk_id, .resumed_session_id = info.session_id}).ok());
 }
 
 }  // namespace

@@ -43,7 +43,7 @@ inline TestEntry create_test_entry(uint64_t sequence, uint32_t payload_size) {
                              .operation = payload_size == 0 ? Operation::trim : Operation::write,
                              .sequence = SequenceNumber{sequence},
                              .timestamp = WallTime(Duration(1000 + sequence)),
-                             .attachment_id = AttachmentId{9},
+                             .session_id = SessionId{9},
                              .request_number = 2 * sequence,
                              .offset = sequence * block_size,
                              .length = payload_size == 0 ? 512 : payload_size},

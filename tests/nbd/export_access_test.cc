@@ -22,7 +22,7 @@ class ExportAccessTest : public testing::TestWithParam<size_t> {
   Result<OpenResult> resume_attachment(std::string export_name, DiskId disk_id) {
     const NbdAttachOption extension{.flags = nbd_attach_flag_relay,
                                     .resumed_disk_id = get_value(disk_id),
-                                    .resumed_attachment_id = 1};
+                                    .resumed_session_id = 1};
     return cluster_.open_export(
         address_, {.export_name = std::move(export_name), .extension = extension}, client_.get());
   }

@@ -25,8 +25,8 @@ struct MemoryDisk {
   uint64_t attachment_count = 0;
   uint64_t resumption_count = 0;
   uint64_t detachment_count = 0;
-  AttachmentId newest_writer{};
-  std::map<AttachmentId, uint64_t> last_request_numbers;
+  SessionId newest_writer{};
+  std::map<SessionId, uint64_t> last_request_numbers;
   std::set<uint64_t> refused_offsets;  // A write at one of these gets kResourceExhausted.
   Status read_status;
   bool is_deleted = false;
@@ -110,13 +110,13 @@ class MemoryAttachment : public exports::Attachment {
 
   Result<SequenceNumber> submit_write(const exports::WriteRequest& request) override {
     if (!get_ownership_status().ok()) return SequenceNumber{~uint64_t{0}};  // Never durable.
-    uint64_t& last_number = disk_.last_request_numbers[info_.attachment_id];
+    uint64_t& last_number = disk_.last_request_numbers[info_.session_id];
     if (request.request_number == 0 || request.request_number > last_number) {
-      if (info_.attachment_id < disk_.newest_writer) return absl::PermissionDeniedError("fenced");
+      if (info_.session_id < disk_.newest_writer) return absl::PermissionDeniedError("fenced");
       if (disk_.refused_offsets.contains(request.offset)) {
         return absl::ResourceExhaustedError("the cluster is full");
       }
-      disk_.newest_writer = info_.attachment_id;
+      disk_.newest_writer = info_.session_id;
       last_number = request.request_number;
       std::fill_n(&disk_.data[request.offset], request.length, std::byte{0});
       std::ranges::copy(request.payload, &disk_.data[request.offset]);
@@ -212,13 +212,13 @@ class MemoryExportProvider : public exports::ExportProvider {
     }
     exports::ExportInfo info = make_info(*disk, request.export_name);
     if (request.resumed_disk_id != DiskId{}) {
-      if (request.resumed_attachment_id < disk->newest_writer) {
+      if (request.resumed_session_id < disk->newest_writer) {
         co_return absl::PermissionDeniedError("the attachment is fenced");
       }
       ++disk->resumption_count;
-      info.attachment_id = request.resumed_attachment_id;
+      info.session_id = request.resumed_session_id;
     } else if (!info.is_read_only) {
-      info.attachment_id = AttachmentId{++disk->attachment_count};
+      info.session_id = SessionId{++disk->attachment_count};
     }
     co_return std::make_unique<MemoryAttachment>(exports_, *disk, std::move(info));
   }

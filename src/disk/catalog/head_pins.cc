@@ -18,29 +18,28 @@ constexpr const char* pin_barrier_key = "pin_barrier";
 
 }  // namespace
 
-std::string get_pin_prefix(uint64_t attachment_id) {
-  return attachment_id == 0 ? pin_key_prefix
-                            : fmt::format("{}{:016x}/", pin_key_prefix, attachment_id);
+std::string get_pin_prefix(uint64_t session_id) {
+  return session_id == 0 ? pin_key_prefix : fmt::format("{}{:016x}/", pin_key_prefix, session_id);
 }
 
 HeadPins::Pin::Pin(HeadPins& pins, PinRecord record)
     : pins_(pins),
       record_(std::move(record)),
-      key_(fmt::format("{}{:016x}", get_pin_prefix(record_.attachment_id()),
+      key_(fmt::format("{}{:016x}", get_pin_prefix(record_.session_id()),
                        Runtime::get_current().get_random())) {}
 
 HeadPins::Pin::Pin(HeadPins& pins, PinRecord record, std::string key)
     : pins_(pins), record_(std::move(record)), key_(std::move(key)), is_published_(true) {}
 
 HeadPins::Pin::~Pin() {
-  if (record_.attachment_id() != 0 && !has_attachment_ended_) {
+  if (record_.session_id() != 0 && !has_attachment_ended_) {
     if (is_published_) pins_.reclaimable_pins_[key_] = record_;
     pins_.withdrawals_.push_back(pins_.abandon_pin(key_, record_, has_unanswered_commit_));
   } else {
     pins_.withdrawals_.push_back(pins_.replace_pin(key_, "", has_unanswered_commit_));
   }
-  if (record_.attachment_id() != 0 && has_attachment_ended_) {
-    pins_.withdrawals_.push_back(pins_.remove_pins(get_pin_prefix(record_.attachment_id())));
+  if (record_.session_id() != 0 && has_attachment_ended_) {
+    pins_.withdrawals_.push_back(pins_.remove_pins(get_pin_prefix(record_.session_id())));
   }
   pins_.pin_withdrawn_.notify_all();
 }
@@ -55,12 +54,11 @@ Task<Result<std::unique_ptr<HeadPins::Pin>>> HeadPins::create_pin(PinRecord reco
 // The source is a root until the copy is one, so the copy needs no epoch. The source stays with its
 // holder, because this may be a delayed attempt that the gateway has given up.
 Task<Result<std::unique_ptr<HeadPins::Pin>>> HeadPins::copy_pin(DiskId disk_id,
-                                                                AttachmentId attachment_id,
+                                                                SessionId session_id,
                                                                 StreamId holder) {
   VARVE_CO_ASSIGN_OR_RETURN(const meta::Revision revision, co_await read_current_revision(meta_));
-  VARVE_CO_ASSIGN_OR_RETURN(
-      const meta::ListResult pins,
-      co_await meta_.list(get_pin_prefix(get_value(attachment_id)), revision));
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult pins,
+                            co_await meta_.list(get_pin_prefix(get_value(session_id)), revision));
   for (const meta::KeyValue& source : pins.entries) {
     VARVE_CO_ASSIGN_OR_RETURN(auto pin, meta::parse_versioned<PinRecord>(source));
     if (DiskId{pin.value.disk_id()} != disk_id) continue;
@@ -70,17 +68,17 @@ Task<Result<std::unique_ptr<HeadPins::Pin>>> HeadPins::copy_pin(DiskId disk_id,
     transaction.require_revision(source.key, source.revision);
     co_return co_await publish_pin(std::move(pin.value), std::move(transaction));
   }
-  co_return make_error(StatusCode::kNotFound, "attachment_id={:#x} has no pin", attachment_id);
+  co_return make_error(StatusCode::kNotFound, "session_id={:#x} has no pin", session_id);
 }
 
 // An abandoned pin is still a root. The withdrawals run in order, so holder gets it back
 // afterwards.
-std::unique_ptr<HeadPins::Pin> HeadPins::reclaim_pin(DiskId disk_id, AttachmentId attachment_id,
+std::unique_ptr<HeadPins::Pin> HeadPins::reclaim_pin(DiskId disk_id, SessionId session_id,
                                                      StreamId holder) {
   const auto entry = std::ranges::find_if(reclaimable_pins_, [&](const auto& candidate) {
     const PinRecord& record = candidate.second;
-    return AttachmentId{record.attachment_id()} == attachment_id &&
-           DiskId{record.disk_id()} == disk_id && StreamId{record.stream_id()} == holder;
+    return SessionId{record.session_id()} == session_id && DiskId{record.disk_id()} == disk_id &&
+           StreamId{record.stream_id()} == holder;
   });
   if (entry == reclaimable_pins_.end()) return nullptr;
   auto pin = std::make_unique<Pin>(*this, entry->second, entry->first);
@@ -159,7 +157,7 @@ Task<Status> remove_abandoned_pins(meta::MetaStore& meta, meta::ClusterTime now)
   if (pins.entries.empty()) co_return Status();
   VARVE_CO_ASSIGN_OR_RETURN(const StreamRecords streams,
                             co_await read_stream_records(meta, revision));
-  std::map<uint64_t, std::set<uint64_t>> kept_attachment_ids;  // By disk id.
+  std::map<uint64_t, std::set<uint64_t>> kept_session_ids;  // By disk id.
   std::map<uint64_t, bool> has_disk_record;
   for (const meta::KeyValue& entry : pins.entries) {
     VARVE_CO_ASSIGN_OR_RETURN(auto versioned_pin, meta::parse_versioned<PinRecord>(entry));
@@ -177,11 +175,10 @@ Task<Status> remove_abandoned_pins(meta::MetaStore& meta, meta::ClusterTime now)
       has_disk_record[pin.disk_id()] = disk.exists();
     }
     // The pins of one attachment are copies, so the first suffices.
-    std::set<uint64_t>& kept_ids = kept_attachment_ids[pin.disk_id()];
-    const bool is_kept = pin.attachment_id() != 0 &&
-                         (is_recent || has_disk_record[pin.disk_id()]) &&
+    std::set<uint64_t>& kept_ids = kept_session_ids[pin.disk_id()];
+    const bool is_kept = pin.session_id() != 0 && (is_recent || has_disk_record[pin.disk_id()]) &&
                          kept_ids.size() < max_abandoned_pin_count_per_disk &&
-                         kept_ids.insert(pin.attachment_id()).second &&
+                         kept_ids.insert(pin.session_id()).second &&
                          is_rule_enforced("disk.attachment_pin_outlasts_holder");
     if (is_kept && !is_newly_abandoned) continue;
     meta::Transaction transaction;

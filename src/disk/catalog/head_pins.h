@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 
+#include "base/session_id.h"
 #include "disk/catalog/catalog.h"
 #include "runtime/task_group.h"
 
@@ -13,7 +14,7 @@ namespace varve::disk {
 inline constexpr Duration abandoned_pin_lifetime = 1h;
 
 // The keys of an attachment's pins start with the result. Zero selects all pins.
-std::string get_pin_prefix(uint64_t attachment_id);
+std::string get_pin_prefix(uint64_t session_id);
 
 // Publishes heads as temporary roots of garbage collection, and withdraws them. It outlives its
 // pins. Thread: one event loop.
@@ -51,11 +52,11 @@ class HeadPins {
   Task<Result<std::unique_ptr<Pin>>> create_pin(PinRecord record, GcEpoch gc_epoch);
   // Gives holder a pin of the state that the attachment has pinned. kNotFound means that it has no
   // pin any more, and kAborted that the call must be repeated.
-  Task<Result<std::unique_ptr<Pin>>> copy_pin(DiskId disk_id, AttachmentId attachment_id,
+  Task<Result<std::unique_ptr<Pin>>> copy_pin(DiskId disk_id, SessionId session_id,
                                               StreamId holder);
   // Needs no etcd. Returns null unless holder has abandoned a pin of the attachment, and etcd has
   // not confirmed that yet.
-  std::unique_ptr<Pin> reclaim_pin(DiskId disk_id, AttachmentId attachment_id, StreamId holder);
+  std::unique_ptr<Pin> reclaim_pin(DiskId disk_id, SessionId session_id, StreamId holder);
 
  private:
   Task<Result<std::unique_ptr<Pin>>> publish_pin(PinRecord record, meta::Transaction transaction);

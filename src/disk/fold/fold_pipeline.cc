@@ -356,7 +356,7 @@ Task<Status> FoldPipeline::convert_entries(DiskFold& fold, store::ObjectWriter& 
   for (auto sequence = get_next(disk.unfolded.get_folded_sequence());
        sequence <= fold.last_sequence; sequence = get_next(sequence)) {
     const auto& [header, payload] = disk.unfolded.get_entry(sequence);
-    if (!is_shared || !has_detached(disk.attachments.get_state(), header.attachment_id)) {
+    if (!is_shared || !has_detached(disk.attachments.get_state(), header.session_id)) {
       record_entry(fold.attachments, header, is_shared);
     }
     history::HistoryEntry entry{.sequence = sequence,

@@ -30,7 +30,7 @@ std::optional<MonotonicTime> find_probe_deadline(OwnedDisk& disk, Predicate pred
 
 }  // namespace
 
-ClientConfirmation::ClientConfirmation(OwnedDisk& disk, AttachmentId id, bool is_resumption)
+ClientConfirmation::ClientConfirmation(OwnedDisk& disk, SessionId id, bool is_resumption)
     : disk_(disk),
       id_(id),
       confirmed_sequence_(is_resumption ? SequenceNumber{} : disk.unfolded.get_last_sequence()) {}
@@ -57,7 +57,7 @@ bool ClientConfirmation::has_unconfirmed_overlap() const {
   if (entries.get_folded_sequence() > confirmed_sequence_) return true;  // Their ranges are gone.
   const auto is_conflict = [&](SequenceNumber sequence) {
     const UnfoldedEntry& entry = entries.get_entry(sequence);
-    return sequence > confirmed_sequence_ && entry.header.attachment_id != id_ &&
+    return sequence > confirmed_sequence_ && entry.header.session_id != id_ &&
            do_ranges_overlap(entry.get_range(), range_);
   };
   for (SequenceNumber sequence = get_next(entries.get_visible_sequence());

@@ -14,7 +14,7 @@ namespace varve::disk {
 // suffices. Thread: the stream's event loop.
 class ClientConfirmation {
  public:
-  ClientConfirmation(OwnedDisk& disk, AttachmentId id, bool is_resumption);
+  ClientConfirmation(OwnedDisk& disk, SessionId id, bool is_resumption);
 
   // Without a probe, every write counts as confirmed.
   void set_probe(exports::Attachment::ClientProbe probe) { probe_client_ = std::move(probe); }
@@ -33,11 +33,11 @@ class ClientConfirmation {
   bool has_unconfirmed_overlap() const;
 
   OwnedDisk& disk_;
-  const AttachmentId id_;
+  const SessionId id_;
   exports::Attachment::ClientProbe probe_client_;
   ByteRange range_;
   // The client was connected when the disk had this attachment and this entry.
-  AttachmentId confirmed_id_ = id_;
+  SessionId confirmed_id_ = id_;
   SequenceNumber confirmed_sequence_;
 };
 

@@ -31,9 +31,8 @@ class DiskAttachment final : public ReadingAttachment {
   DiskAttachment(LocalDisk local, exports::ExportInfo info, const exports::AttachRequest& request)
       : ReadingAttachment(local.stream->get_state().context.store, std::move(info)),
         local_(std::move(local)),
-        confirmation_(disk_, get_info().attachment_id,
-                      request.resumed_attachment_id != AttachmentId{}) {
-    disk_.attachments.add(get_info().attachment_id, state_);
+        confirmation_(disk_, get_info().session_id, request.resumed_session_id != SessionId{}) {
+    disk_.attachments.add(get_info().session_id, state_);
     state_.is_resumable = request.is_resumable;
     state_.may_be_fenced_writer =
         !request.is_resumable && disk_.attachments.has_lost_fenced_writer(
@@ -44,7 +43,7 @@ class DiskAttachment final : public ReadingAttachment {
   }
 
   ~DiskAttachment() override {
-    disk_.attachments.remove(get_info().attachment_id, state_,
+    disk_.attachments.remove(get_info().session_id, state_,
                              stream_.context.runtime.get_monotonic_time());
   }
 
@@ -99,7 +98,7 @@ class DiskAttachment final : public ReadingAttachment {
     const bool is_oversized = length >= options.max_disk_in_flight_bytes;
     return (is_oversized || streamed_bytes_ >= options.min_streamed_bytes) && stream_.gc_epoch &&
            stream_.context.runtime.get_monotonic_time() >= stream_.next_stored_write_time &&
-           !get_store().is_full() && !disk_.attachments.is_fenced(get_info().attachment_id);
+           !get_store().is_full() && !disk_.attachments.is_fenced(get_info().session_id);
   }
 
   Task<Buffer> store_payload(Buffer payload) override {
@@ -114,7 +113,7 @@ class DiskAttachment final : public ReadingAttachment {
   }
 
   Result<SequenceNumber> submit_write(const exports::WriteRequest& request) override {
-    const AttachmentId id = get_info().attachment_id;
+    const SessionId id = get_info().session_id;
     VARVE_RETURN_IF_ERROR(state_.close_reason);
     VARVE_CHECK(disk_.accepts_writes(), "disk_id={} got a write without admission", disk_.get_id());
     if (disk_.attachments.is_fenced(id)) return make_fenced_error(disk_);
@@ -137,7 +136,7 @@ class DiskAttachment final : public ReadingAttachment {
         (get_reference_header(request.reference).gc_epoch == stream_.gc_epoch ||
          !is_rule_enforced("disk.reference_needs_current_epoch"));
     const log::EntryHeader header{.operation = request.operation,
-                                  .attachment_id = id,
+                                  .session_id = id,
                                   .request_number = request.request_number,
                                   .offset = request.offset,
                                   .length = request.length,
@@ -164,7 +163,7 @@ class DiskAttachment final : public ReadingAttachment {
   }
 
   void detach() override {
-    if (state_.close_reason.ok()) disk_.attachments.detach(get_info().attachment_id);
+    if (state_.close_reason.ok()) disk_.attachments.detach(get_info().session_id);
   }
 
   Task<Status> wait_until_closed() override {
@@ -290,34 +289,33 @@ exports::ExportInfo make_export_info(const DiskRecord& record) {
 
 Task<Result<std::unique_ptr<exports::Attachment>>> open_disk_attachment(
     LocalDisk local, exports::AttachRequest request) {
-  const AttachmentId resumed_id = request.resumed_attachment_id;
+  const SessionId resumed_id = request.resumed_session_id;
   OwnedDisk& disk = *local.disk;
   // A restore or a replay chooses its fence before it commits. An attachment that opened in between
   // would read the former state, and remain writable.
-  while (resumed_id == AttachmentId{} && !disk.accepts_writes() && !disk.is_closed() &&
+  while (resumed_id == SessionId{} && !disk.accepts_writes() && !disk.is_closed() &&
          is_rule_enforced("disk.attachment_waits_for_operation")) {
     co_await disk.changed.wait();
   }
   if (disk.is_closed()) co_return absl::UnavailableError("the disk has left this server");
   if (disk.record.value.is_deleted()) co_return absl::NotFoundError("the disk has been deleted");
   exports::ExportInfo info = make_export_info(disk.record.value);
-  if (resumed_id == AttachmentId{}) {
-    info.attachment_id = disk.attachments.allocate_id(request.resumption_secret.has_value());
+  if (resumed_id == SessionId{}) {
+    info.session_id = disk.attachments.allocate_id(request.resumption_secret.has_value());
   } else if (resumed_id > disk.attachments.get_newest_id()) {
-    co_return make_error(StatusCode::kPermissionDenied, "'{}' never had attachment_id={:#x}",
+    co_return make_error(StatusCode::kPermissionDenied, "'{}' never had session_id={:#x}",
                          info.canonical_name, resumed_id);
   } else if (disk.attachments.is_fenced(resumed_id)) {
     co_return make_fenced_error(disk);
   } else {
     VARVE_CO_RETURN_IF_ERROR(
         check_resumption_secret(disk.record.value, resumed_id, request.resumption_secret));
-    info.attachment_id = resumed_id;
+    info.session_id = resumed_id;
   }
-  info.resumption_secret = derive_resumption_secret(disk.record.value, info.attachment_id);
-  info.last_request_number =
-      get_last_request_number(disk.attachments.get_state(), info.attachment_id);
+  info.resumption_secret = derive_resumption_secret(disk.record.value, info.session_id);
+  info.last_request_number = get_last_request_number(disk.attachments.get_state(), info.session_id);
   auto attachment = std::make_unique<DiskAttachment>(std::move(local), std::move(info), request);
-  if (resumed_id == AttachmentId{})
+  if (resumed_id == SessionId{})
     VARVE_CO_RETURN_IF_ERROR(co_await attachment->wait_for_earlier_writes());
   co_return attachment;
 }

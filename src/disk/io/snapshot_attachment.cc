@@ -28,7 +28,7 @@ class SnapshotAttachment final : public ReadingAttachment {
         block_map_(std::move(block_map)),
         pin_(std::move(pin)),
         holder_(std::move(holder)) {
-    reader_.attachment_id = get_info().attachment_id;
+    reader_.session_id = get_info().session_id;
     rate_limiter_->add_reader(reader_);
   }
 

@@ -18,9 +18,9 @@ SnapshotRateLimiter::SnapshotRateLimiter(meta::MetaStore& meta, DiskId disk_id)
   tasks_.spawn(follow_limits());
 }
 
-bool SnapshotRateLimiter::is_attachment_throttled(AttachmentId attachment_id) const {
+bool SnapshotRateLimiter::is_attachment_throttled(SessionId session_id) const {
   return std::ranges::any_of(readers_, [&](const Reader& reader) {
-    return reader.attachment_id == attachment_id && reader.waiting_request_count > 0 &&
+    return reader.session_id == session_id && reader.waiting_request_count > 0 &&
            reader.running_request_count == 0;
   });
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/session_id.h"
 #include "disk/state/rate_limiter.h"
 #include "meta/meta_store.h"
 #include "runtime/task_group.h"
@@ -13,7 +14,7 @@ class SnapshotRateLimiter {
  public:
   // The requests of one attachment.
   struct Reader : ListHook {
-    AttachmentId attachment_id{};
+    SessionId session_id{};
     size_t waiting_request_count = 0;
     size_t running_request_count = 0;
   };
@@ -23,7 +24,7 @@ class SnapshotRateLimiter {
   // reader is listed until it is destroyed.
   void add_reader(Reader& reader) { readers_.push_back(reader); }
   // Whether the limits alone keep the attachment from replying.
-  bool is_attachment_throttled(AttachmentId attachment_id) const;
+  bool is_attachment_throttled(SessionId session_id) const;
 
   // Call it for each request.
   bool has_limits();

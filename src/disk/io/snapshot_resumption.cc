@@ -8,15 +8,15 @@
 namespace varve::disk {
 namespace {
 
-Task<Result<bool>> query_throttling(ServerContext& context, DiskId disk_id,
-                                    AttachmentId attachment_id, StreamId own_stream_id) {
+Task<Result<bool>> query_throttling(ServerContext& context, DiskId disk_id, SessionId session_id,
+                                    StreamId own_stream_id) {
   VARVE_CO_ASSIGN_OR_RETURN(
       const VersionedDisk disk,
       co_await read_record<DiskRecord>(context.meta, get_disk_key(disk_id), ReadMode::hint));
   // A purged disk keeps its last limits.
   if (disk.exists() && !RateLimiter::has_limits(disk.value.settings())) co_return false;
   VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult pins,
-                            co_await context.meta.list(get_pin_prefix(get_value(attachment_id))));
+                            co_await context.meta.list(get_pin_prefix(get_value(session_id))));
   for (const meta::KeyValue& entry : pins.entries) {
     VARVE_CO_ASSIGN_OR_RETURN(const auto pin, meta::parse_versioned<PinRecord>(entry));
     const StreamId stream_id{pin.value.stream_id()};
@@ -26,7 +26,7 @@ Task<Result<bool>> query_throttling(ServerContext& context, DiskId disk_id,
                                   context.meta, log::get_stream_key(stream_id), ReadMode::hint));
     if (!stream.exists() || stream.value.is_fenced()) continue;
     const Result<ProbeResponse> response = co_await probe_stream(
-        context, stream_id, stream.value, disk_id, context.options.owner_timeout, attachment_id);
+        context, stream_id, stream.value, disk_id, context.options.owner_timeout, session_id);
     if (response.ok() && response->is_attachment_throttled()) co_return true;
   }
   co_return false;
@@ -36,10 +36,10 @@ Task<Result<bool>> query_throttling(ServerContext& context, DiskId disk_id,
 
 // A resumption is always safe, so a failed query permits it.
 Task<Status> check_snapshot_is_not_throttled(ServerContext& context, DiskId disk_id,
-                                             AttachmentId attachment_id, StreamId own_stream_id) {
+                                             SessionId session_id, StreamId own_stream_id) {
   const Result<bool> is_throttled =
       co_await run_with_timeout(2 * context.options.owner_timeout,
-                                query_throttling(context, disk_id, attachment_id, own_stream_id));
+                                query_throttling(context, disk_id, session_id, own_stream_id));
   if (!is_throttled.value_or(false)) co_return Status();
   co_return absl::UnavailableError("the attachment waits for its rate limit on another server");
 }

@@ -8,6 +8,6 @@ namespace varve::disk {
 // only its rate limit keeps it from replying. An older gateway takes that wait for a
 // stall, and on each stream that let it resume the wait would begin again.
 Task<Status> check_snapshot_is_not_throttled(ServerContext& context, DiskId disk_id,
-                                             AttachmentId attachment_id, StreamId own_stream_id);
+                                             SessionId session_id, StreamId own_stream_id);
 
 }  // namespace varve::disk

@@ -11,7 +11,7 @@
 #include "disk/io/snapshot_resumption.h"
 #include "disk/ownership/owner_relay.h"
 #include "disk/server/owner_operations.h"
-#include "exports/snapshot_attachment_id.h"
+#include "exports/snapshot_session_id.h"
 #include "history/history_queries.h"
 #include "meta/gc_epoch.h"
 #include "runtime/combinators.h"
@@ -20,7 +20,7 @@ namespace varve::disk {
 
 namespace {
 
-using exports::snapshot_attachment_bit;
+using exports::snapshot_session_bit;
 
 exports::ExportInfo make_snapshot_info(const std::string& name, const DiskPoint& point,
                                        const ResolvedVersion& version,
@@ -95,11 +95,11 @@ Task<Result<DiskServer::NamedVersion>> DiskServer::find_export(std::string expor
 }
 
 Task<Result<exports::AttachResult>> DiskServer::attach(exports::AttachRequest request) {
-  if ((get_value(request.resumed_attachment_id) & snapshot_attachment_bit) != 0) {
+  if ((get_value(request.resumed_session_id) & snapshot_session_bit) != 0) {
     co_return co_await resume_snapshot(std::move(request));
   }
   LocateRequest locate_request{request.resumed_disk_id, request.owner_unresponsive_duration};
-  locate_request.is_resumption = request.resumed_attachment_id != AttachmentId{};
+  locate_request.is_resumption = request.resumed_session_id != SessionId{};
   locate_request.is_resumable = request.is_resumable;
   if (!locate_request.is_resumption) {
     VARVE_CO_ASSIGN_OR_RETURN(NamedVersion version, co_await find_export(request.export_name));
@@ -108,7 +108,7 @@ Task<Result<exports::AttachResult>> DiskServer::attach(exports::AttachRequest re
     if (!version.is_live_disk()) {
       const bool has_id = request.is_resumable &&
                           context_.membership.get_cluster_version() >= meta::ClusterVersion::v2;
-      const AttachmentId id{has_id ? context_.runtime.get_random() | snapshot_attachment_bit : 0};
+      const SessionId id{has_id ? context_.runtime.get_random() | snapshot_session_bit : 0};
       co_return co_await attach_snapshot(std::move(version), id, /*is_resumption=*/false);
     }
     locate_request.disk_id = DiskId{version.record.id()};
@@ -128,11 +128,10 @@ Task<Result<exports::AttachResult>> DiskServer::attach(exports::AttachRequest re
 }
 
 Task<Result<exports::AttachResult>> DiskServer::attach_snapshot(NamedVersion version,
-                                                                AttachmentId attachment_id,
+                                                                SessionId session_id,
                                                                 bool is_resumption) {
-  VARVE_CO_ASSIGN_OR_RETURN(
-      PinnedVersion pinned,
-      co_await pin_version(std::move(version.record), version.point, attachment_id));
+  VARVE_CO_ASSIGN_OR_RETURN(PinnedVersion pinned, co_await pin_version(std::move(version.record),
+                                                                       version.point, session_id));
   Result<std::unique_ptr<history::BlockMap>> opened_map = co_await snapshot_maps_.open_block_map(
       DiskId{pinned.version.record.id()}, pinned.version.head, pinned.version.sequence);
   // No gateway has learned the id of a new attachment, so none would ever detach it.
@@ -140,7 +139,7 @@ Task<Result<exports::AttachResult>> DiskServer::attach_snapshot(NamedVersion ver
   VARVE_CO_ASSIGN_OR_RETURN(std::unique_ptr<history::BlockMap> block_map, std::move(opened_map));
   exports::ExportInfo info =
       make_snapshot_info(version.name, version.point, pinned.version, *block_map);
-  info.attachment_id = attachment_id;
+  info.session_id = session_id;
   co_return open_snapshot_attachment(std::move(info), std::move(block_map), std::move(pinned.pin),
                                      std::move(pinned.holder));
 }
@@ -159,7 +158,7 @@ Task<Result<exports::AttachResult>> DiskServer::resume_snapshot(exports::AttachR
   Result<std::unique_ptr<HeadPins::Pin>> pin = nullptr;
   if (holder == nullptr || lacks_etcd()) {
     if (holder != nullptr)
-      pin = pins_.reclaim_pin(disk_id, request.resumed_attachment_id, holder->get_id());
+      pin = pins_.reclaim_pin(disk_id, request.resumed_session_id, holder->get_id());
     if (*pin == nullptr) {
       // Only the thread that last served the attachment has its pin. A gateway bounds its
       // redirects.
@@ -172,10 +171,10 @@ Task<Result<exports::AttachResult>> DiskServer::resume_snapshot(exports::AttachR
   } else {
     if (request.owner_unresponsive_duration == Duration::zero()) {
       VARVE_CO_RETURN_IF_ERROR(co_await check_snapshot_is_not_throttled(
-          context_, disk_id, request.resumed_attachment_id, holder->get_id()));
+          context_, disk_id, request.resumed_session_id, holder->get_id()));
     }
     pin = co_await retry_with_backoff(timeout, [&](bool) {
-      return pins_.copy_pin(disk_id, request.resumed_attachment_id, holder->get_id());
+      return pins_.copy_pin(disk_id, request.resumed_session_id, holder->get_id());
     });
   }
   if (absl::IsNotFound(pin.status())) {  // The state may still be inside its retention window.
@@ -186,7 +185,7 @@ Task<Result<exports::AttachResult>> DiskServer::resume_snapshot(exports::AttachR
         DiskId{version->record.id()} != request.resumed_disk_id) {
       co_return pin.status();
     }
-    co_return co_await attach_snapshot(*std::move(version), request.resumed_attachment_id,
+    co_return co_await attach_snapshot(*std::move(version), request.resumed_session_id,
                                        /*is_resumption=*/true);
   }
   VARVE_CO_RETURN_IF_ERROR(pin.status());
@@ -198,7 +197,7 @@ Task<Result<exports::AttachResult>> DiskServer::resume_snapshot(exports::AttachR
       auto block_map, co_await snapshot_maps_.open_block_map(disk_id, std::move(head),
                                                              SequenceNumber{record.sequence()}));
   exports::ExportInfo info{.disk_id = request.resumed_disk_id,
-                           .attachment_id = request.resumed_attachment_id,
+                           .session_id = request.resumed_session_id,
                            .size_bytes = block_map->get_size_bytes(),
                            .is_read_only = true,
                            .canonical_name = std::move(request.export_name)};
@@ -316,7 +315,7 @@ Task<Result<ResolvedVersion>> DiskServer::try_resolve_version(DiskRecord record,
 }
 
 Task<Result<PinnedVersion>> DiskServer::pin_version(DiskRecord record, DiskPoint point,
-                                                    AttachmentId attachment_id) {
+                                                    SessionId session_id) {
   const Duration timeout = context_.options.operation_timeout;
   co_return co_await retry_with_backoff(timeout, [&](bool) -> Task<Result<PinnedVersion>> {
     PinnedVersion pinned;
@@ -327,7 +326,7 @@ Task<Result<PinnedVersion>> DiskServer::pin_version(DiskRecord record, DiskPoint
     PinRecord pin;
     pin.set_head(serialize_hash(pinned.version.head_hash));
     pin.set_stream_id(get_value(pinned.holder->get_id()));
-    pin.set_attachment_id(get_value(attachment_id));
+    pin.set_session_id(get_value(session_id));
     pin.set_disk_id(record.id());
     pin.set_sequence(get_value(pinned.version.sequence));
     VARVE_CO_ASSIGN_OR_RETURN(pinned.pin, co_await pins_.create_pin(std::move(pin), gc_epoch));
@@ -347,7 +346,7 @@ ProbeResponse DiskServer::handle_probe(const ProbeRequest& request) {
   if (const auto entry = limiters.find(DiskId{request.disk_id()}); entry != limiters.end()) {
     const std::shared_ptr<SnapshotRateLimiter> limiter = entry->second.lock();
     response.set_is_attachment_throttled(
-        limiter && limiter->is_attachment_throttled(AttachmentId{request.attachment_id()}));
+        limiter && limiter->is_attachment_throttled(SessionId{request.session_id()}));
   }
   // A disk that was never attached here was just moved here, and its client is on the way.
   const std::shared_ptr<OwnedDisk> disk = stream->find_disk(DiskId{request.disk_id()});

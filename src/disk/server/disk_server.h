@@ -44,9 +44,9 @@ class DiskServer final : public exports::ExportProvider {
   // Resolves point against a head that was a root of garbage collection during the call, having
   // the owner fold if the point is not folded yet.
   Task<Result<ResolvedVersion>> resolve_version(DiskRecord record, DiskPoint point);
-  // attachment_id is not zero if a gateway is to resume the pin.
+  // session_id is not zero if a gateway is to resume the pin.
   Task<Result<PinnedVersion>> pin_version(DiskRecord record, DiskPoint point,
-                                          AttachmentId attachment_id = {});
+                                          SessionId session_id = {});
 
   // The receiving side of owner_protocol.h.
   ProbeResponse handle_probe(const ProbeRequest& request);
@@ -69,8 +69,7 @@ class DiskServer final : public exports::ExportProvider {
   };
 
   Task<Result<NamedVersion>> find_export(std::string export_name);
-  Task<Result<exports::AttachResult>> attach_snapshot(NamedVersion version,
-                                                      AttachmentId attachment_id,
+  Task<Result<exports::AttachResult>> attach_snapshot(NamedVersion version, SessionId session_id,
                                                       bool is_resumption);
   Task<Result<exports::AttachResult>> resume_snapshot(exports::AttachRequest request);
   Task<Result<OwnerResponse>> try_call_owner(OwnerRequest request);

@@ -21,18 +21,18 @@ AttachmentTable::AttachmentTable(const DiskRecord& record, history::AttachmentSt
       state_(apply_disk_record(std::move(head_state), record)),
       disk_changed_(disk_changed) {
   for (const Detachment& detachment : record.detachments()) {
-    detachments_[AttachmentId{detachment.attachment_id()}] = {detachment.last_request_number()};
+    detachments_[SessionId{detachment.session_id()}] = {detachment.last_request_number()};
   }
 }
 
-AttachmentId AttachmentTable::allocate_id(bool has_secret) {
+SessionId AttachmentTable::allocate_id(bool has_secret) {
   if (has_secret) allocated_count_ = std::max(allocated_count_, secret_counter_base);
   ++allocated_count_;
   if (has_resumption_secret(get_newest_id()) != has_secret) ++allocated_count_;
   return get_newest_id();
 }
 
-void AttachmentTable::add(AttachmentId id, OpenAttachment& attachment) {
+void AttachmentTable::add(SessionId id, OpenAttachment& attachment) {
   // A resumed attachment may have written under an earlier owner.
   attachment.has_written = state_.last_request_numbers.contains(id);
   if (OpenAttachment* previous = std::exchange(open_[id], &attachment)) {
@@ -41,7 +41,7 @@ void AttachmentTable::add(AttachmentId id, OpenAttachment& attachment) {
   }
 }
 
-void AttachmentTable::remove(AttachmentId id, const OpenAttachment& attachment, MonotonicTime now) {
+void AttachmentTable::remove(SessionId id, const OpenAttachment& attachment, MonotonicTime now) {
   const auto slot = open_.find(id);
   if (slot != open_.end() && slot->second == &attachment) open_.erase(slot);
   reset_idle_duration(now);
@@ -57,20 +57,20 @@ bool AttachmentTable::are_all_resumable() const {
 
 void AttachmentTable::record_entry(const log::EntryHeader& entry, bool is_disk_shared) {
   disk::record_entry(state_, entry, is_disk_shared);
-  if (std::exchange(last_writer_, entry.attachment_id) != entry.attachment_id)
+  if (std::exchange(last_writer_, entry.session_id) != entry.session_id)
     previous_writer_sequence_ = last_writer_sequence_;
   last_writer_sequence_ = entry.sequence;
   // Only a recovered entry can belong to a detached writer.
-  const auto detached = detachments_.find(entry.attachment_id);
+  const auto detached = detachments_.find(entry.session_id);
   if (detached == detachments_.end()) return;
   if (entry.request_number == detached->second.last_request_number) {
-    detach(entry.attachment_id);
+    detach(entry.session_id);
   } else if (entry.request_number > detached->second.last_request_number) {
     detachments_.erase(detached);  // The attachment was resumed, and writes again.
   }
 }
 
-void AttachmentTable::detach(AttachmentId id) {
+void AttachmentTable::detach(SessionId id) {
   const auto slot = open_.find(id);
   if (slot != open_.end() && !slot->second->is_resumable) {
     closed_direct_ids_.insert(get_value(id));
@@ -102,7 +102,7 @@ bool AttachmentTable::has_detachments_missing_from(const DiskRecord& record) con
   if (std::ranges::any_of(record.fenced_direct_writer_ids(), is_closed)) return true;
   return !std::ranges::includes(
       record.detachments(), std::views::keys(detachments_) | std::views::take(max_detachment_count),
-      {}, [](const Detachment& detachment) { return AttachmentId{detachment.attachment_id()}; });
+      {}, [](const Detachment& detachment) { return SessionId{detachment.session_id()}; });
 }
 
 void AttachmentTable::copy_detachments_to(DiskRecord& record) const {
@@ -113,7 +113,7 @@ void AttachmentTable::copy_detachments_to(DiskRecord& record) const {
   record.clear_detachments();
   for (const auto& [id, writer] : detachments_ | std::views::take(max_detachment_count)) {
     Detachment& detachment = *record.add_detachments();
-    detachment.set_attachment_id(get_value(id));
+    detachment.set_session_id(get_value(id));
     detachment.set_last_request_number(writer.last_request_number);
   }
 }
@@ -121,14 +121,14 @@ void AttachmentTable::copy_detachments_to(DiskRecord& record) const {
 void AttachmentTable::copy_direct_writers_to(DiskRecord& record,
                                              SequenceNumber last_sequence) const {
   // A client that has only read has cached the former state, and may write after it reconnects.
-  std::vector<AttachmentId> ids;
+  std::vector<SessionId> ids;
   for (const auto& [id, attachment] : open_) {
     if (!attachment->is_resumable && !closed_direct_ids_.contains(get_value(id))) ids.push_back(id);
   }
-  std::ranges::partition(ids, [this](AttachmentId id) { return is_direct_writer(*open_.at(id)); });
+  std::ranges::partition(ids, [this](SessionId id) { return is_direct_writer(*open_.at(id)); });
   record.clear_fenced_direct_writer_ids();
   record.clear_fenced_direct_writer_sequence();
-  for (const AttachmentId id : ids | std::views::take(max_detachment_count)) {
+  for (const SessionId id : ids | std::views::take(max_detachment_count)) {
     record.add_fenced_direct_writer_ids(get_value(id));
     record.set_fenced_direct_writer_sequence(get_value(last_sequence));
   }
@@ -138,7 +138,7 @@ bool AttachmentTable::has_lost_fenced_writer(const DiskRecord& record,
                                              SequenceNumber last_sequence) const {
   return SequenceNumber{record.fenced_direct_writer_sequence()} == last_sequence &&
          std::ranges::any_of(record.fenced_direct_writer_ids(), [this](uint64_t id) {
-           return !open_.contains(AttachmentId{id}) && !closed_direct_ids_.contains(id);
+           return !open_.contains(SessionId{id}) && !closed_direct_ids_.contains(id);
          });
 }
 

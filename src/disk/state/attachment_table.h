@@ -24,8 +24,8 @@ struct OpenAttachment {
 // A check that the client of a pending write to range is still connected.
 struct RunningProbe : ListHook {
   ByteRange range;
-  AttachmentId newest_id{};  // When it began.
-  MonotonicTime deadline;    // Nobody waits for it afterwards.
+  SessionId newest_id{};   // When it began.
+  MonotonicTime deadline;  // Nobody waits for it afterwards.
 };
 
 // The attachments of one owned disk: which are open, which are fenced, and which have detached.
@@ -38,16 +38,16 @@ class AttachmentTable {
                   Condition& disk_changed);
 
   // Returns an id that is newer than that of every attachment so far.
-  AttachmentId allocate_id(bool has_secret = false);
-  AttachmentId get_newest_id() const { return make_attachment_id(epoch_, allocated_count_); }
+  SessionId allocate_id(bool has_secret = false);
+  SessionId get_newest_id() const { return make_session_id(epoch_, allocated_count_); }
   bool has_allocated_id() const { return allocated_count_ > 0; }
 
   // Closes the earlier connection of id, if any. The caller calls remove before it destroys
   // attachment.
-  void add(AttachmentId id, OpenAttachment& attachment);
-  void remove(AttachmentId id, const OpenAttachment& attachment, MonotonicTime now);
+  void add(SessionId id, OpenAttachment& attachment);
+  void remove(SessionId id, const OpenAttachment& attachment, MonotonicTime now);
   void close_all(const Status& reason);
-  const std::map<AttachmentId, OpenAttachment*>& get_open() const { return open_; }
+  const std::map<SessionId, OpenAttachment*>& get_open() const { return open_; }
   bool empty() const { return open_.empty(); }
   // True if no client would notice a change of owner.
   bool are_all_resumable() const;
@@ -56,13 +56,13 @@ class AttachmentTable {
 
   // As of the last entry, durable or not.
   const history::AttachmentState& get_state() const { return state_; }
-  bool is_fenced(AttachmentId id) const { return is_attachment_fenced(state_, id); }
-  void fence_below(AttachmentId id) { fence_attachments_below(state_, id); }
+  bool is_fenced(SessionId id) const { return is_attachment_fenced(state_, id); }
+  void fence_below(SessionId id) { fence_attachments_below(state_, id); }
   void record_entry(const log::EntryHeader& entry, bool is_disk_shared);
 
   // The client will not resume id. The log has no entry for that, so the disk's record carries the
   // detachment until a head omits the attachment.
-  void detach(AttachmentId id);
+  void detach(SessionId id);
   void detach_unnumbered_writers();
   // condition is notified of each detachment of a writer.
   void set_detachment_condition(Condition& condition) { writer_detached_ = &condition; }
@@ -85,7 +85,7 @@ class AttachmentTable {
   bool may_have_attached_since_fence(const DiskRecord& record) const;
 
   // Of the entries that this owner has sequenced or recovered; zero if there is none.
-  SequenceNumber get_last_sequence_of_others(AttachmentId id) const {
+  SequenceNumber get_last_sequence_of_others(SessionId id) const {
     return id == last_writer_ ? previous_writer_sequence_ : last_writer_sequence_;
   }
   IntrusiveList<RunningProbe>& get_running_probes() { return running_probes_; }
@@ -108,12 +108,12 @@ class AttachmentTable {
   DiskEpoch first_tracked_epoch_;
   history::AttachmentState state_;
   Condition& disk_changed_;
-  std::map<AttachmentId, OpenAttachment*> open_;
+  std::map<SessionId, OpenAttachment*> open_;
   uint32_t allocated_count_ = 0;
-  AttachmentId last_writer_{};
+  SessionId last_writer_{};
   SequenceNumber previous_writer_sequence_{};
   IntrusiveList<RunningProbe> running_probes_;
-  std::map<AttachmentId, DetachedWriter> detachments_;
+  std::map<SessionId, DetachedWriter> detachments_;
   std::set<uint64_t> closed_direct_ids_;  // The latest writers without a gateway that have closed.
   Condition* writer_detached_ = nullptr;
   SequenceNumber last_writer_sequence_{};

@@ -110,7 +110,7 @@ TEST_F(RateLimitTest, PastStateIsNotResumedElsewhereWhileItWaitsForItsLimit) {
   const exports::ExportInfo& info = client.get_attachment().get_info();
   exports::AttachRequest resumption{.export_name = "a@1", .is_resumable = true};
   resumption.resumed_disk_id = info.disk_id;
-  resumption.resumed_attachment_id = info.attachment_id;
+  resumption.resumed_session_id = info.session_id;
   std::optional<Status> result;
   Condition has_result;
   TaskGroup requests;

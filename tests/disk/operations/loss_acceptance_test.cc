@@ -72,7 +72,7 @@ class LossAcceptanceTest : public testing::Test {
   Status resume_attachment(size_t node_index, const exports::ExportInfo& info) {
     return cluster_
         .attach(node_index,
-                {.resumed_disk_id = info.disk_id, .resumed_attachment_id = info.attachment_id})
+                {.resumed_disk_id = info.disk_id, .resumed_session_id = info.session_id})
         .status();
   }
   void expect_cluster_to_work_again() {

@@ -57,7 +57,7 @@ class OwnerCheckerTest : public testing::Test {
     ASSERT_OK(cluster_.write_text(*client, "text"));
     const exports::ExportInfo& info = client->get_attachment().get_info();
     resumption_.resumed_disk_id = info.disk_id;
-    resumption_.resumed_attachment_id = info.attachment_id;
+    resumption_.resumed_session_id = info.session_id;
   }
 
   Duration measure_takeover() {
