@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "meta/transaction_limits.h"
-#include "meta/transactions.h"
+#include "meta/transaction_runner.h"
 
 namespace varve::meta {
 namespace {
@@ -48,14 +48,10 @@ std::optional<CommitResult> find_conflict(const Transaction& transaction,
   return result;
 }
 
-Task<Result<CommitResult>> commit_to_store(MetaStore& meta, Transaction transaction) {
-  co_return co_await commit_until_settled(meta, std::move(transaction));
-}
-
 }  // namespace
 
 CommitBatcher::CommitBatcher(MetaStore& meta)
-    : CommitBatcher(std::bind_front(commit_to_store, std::ref(meta))) {}
+    : CommitBatcher(std::bind_front(commit_transaction, std::ref(meta), TransactionScope())) {}
 
 Task<Result<CommitResult>> CommitBatcher::commit(Transaction transaction) {
   const auto request = std::make_shared<Request>();

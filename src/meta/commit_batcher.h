@@ -14,13 +14,13 @@ namespace varve::meta {
 // Thread: owned by one event loop.
 class CommitBatcher {
  public:
-  // Settles a transaction like commit_until_settled, and may add one comparison and mutation to it.
+  // Settles a transaction like commit_transaction, and may add one comparison and mutation to it.
   using CommitFunction = std::function<Task<Result<CommitResult>>(Transaction)>;
 
   explicit CommitBatcher(CommitFunction commit_merged) : commit_merged_(std::move(commit_merged)) {}
   explicit CommitBatcher(MetaStore& meta);
 
-  // Like commit_until_settled, for a transaction with small values. After an ambiguous reply,
+  // Like commit_transaction, for a transaction with small values. After an ambiguous reply,
   // is_applied can also be false because a key of another merged transaction has changed since.
   Task<Result<CommitResult>> commit(Transaction transaction);
 

@@ -9,6 +9,11 @@ constexpr const char* absent_key = "absent";
 }  // namespace
 
 Task<Result<std::vector<KeyValue>>> MetaStore::get_current(std::vector<std::string> keys) {
+  VARVE_CO_ASSIGN_OR_RETURN(ListResult snapshot, co_await get_current_snapshot(std::move(keys)));
+  co_return std::move(snapshot.entries);
+}
+
+Task<Result<ListResult>> MetaStore::get_current_snapshot(std::vector<std::string> keys) {
   Transaction transaction;
   for (std::string& key : keys) transaction.require_revision(std::move(key), Revision{});
   transaction.remove(absent_key, Revision{1});
@@ -18,7 +23,7 @@ Task<Result<std::vector<KeyValue>>> MetaStore::get_current(std::vector<std::stri
                          result.current_values.size(), keys.size() + 1);
   }
   result.current_values.pop_back();
-  co_return std::move(result.current_values);
+  co_return ListResult{std::move(result.current_values), result.revision};
 }
 
 Task<Result<ChangeList>> MetaStore::list_changes(std::string prefix, Revision known_revision) {

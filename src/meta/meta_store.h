@@ -62,6 +62,7 @@ struct CommitResult {
   // If not is_applied, the current state of each compared key, in the order of comparisons. Unlike
   // a plain read, this is never stale, provided that the Transaction has a mutation.
   std::vector<KeyValue> current_values;
+  bool was_resent = false;  // An earlier copy of the transaction has had no response.
 };
 
 struct ListResult {
@@ -75,6 +76,7 @@ struct ChangeList {
   size_t key_count = 0;  // Includes the unmodified keys, so it reveals deletions.
 };
 
+class RevisionFloor;
 class WatchHub;
 
 // The cluster's etcd. Every call ends within a few seconds, with kUnavailable if no member
@@ -92,11 +94,16 @@ class MetaStore {
   virtual Task<Result<ListResult>> list(std::string prefix, Revision revision = {}) = 0;
   // Like list, but it may omit the keys that were last modified at or before known_revision.
   virtual Task<Result<ChangeList>> list_changes(std::string prefix, Revision known_revision);
-  // An error is ambiguous: the transaction may have been applied, or may be applied later.
+  // Sends transaction once; protocol code uses transaction_runner.h instead. An error other than
+  // kInvalidArgument is ambiguous: the transaction may have been applied, or may be applied later.
   virtual Task<Result<CommitResult>> commit(Transaction transaction) = 0;
   // Returns when a key with prefix may have changed after revision. It can return spuriously.
   virtual Task<> wait_for_change(std::string prefix, Revision revision) = 0;
+  // True while the EtcdSession of this store, if it has one, gets no response from etcd.
+  virtual bool lacks_etcd() const { return false; }
 
+  // Like get_current, with the revision of the snapshot. The entries are in the order of keys.
+  Task<Result<ListResult>> get_current_snapshot(std::vector<std::string> keys);
   Task<Result<KeyValue>> get(std::string key) {
     std::vector<std::string> keys{std::move(key)};
     VARVE_CO_ASSIGN_OR_RETURN(std::vector<KeyValue> values, co_await get_many(std::move(keys)));
@@ -106,9 +113,13 @@ class MetaStore {
   // The PrefixWatchers of this store follow hub, if it is not null, instead of watching etcd.
   void set_watch_hub(WatchHub* hub) { watch_hub_ = hub; }
   WatchHub* get_watch_hub() const { return watch_hub_; }
+  // If floor is not null, a member that is below it counts as unresponsive.
+  void set_floor(RevisionFloor* floor) { floor_ = floor; }
+  RevisionFloor* get_floor() const { return floor_; }
 
  private:
   WatchHub* watch_hub_ = nullptr;
+  RevisionFloor* floor_ = nullptr;
 };
 
 }  // namespace varve::meta

@@ -13,12 +13,6 @@ namespace {
 
 class TransactionsTest : public testing::Test {
  protected:
-  void inject_commit_fault_once(simulator::CommitFault fault) {
-    etcd_.set_commit_hook([this, fault](const simulator::Host&, const Transaction&) {
-      etcd_.set_commit_hook({});
-      return fault;
-    });
-  }
   KeyValue get_entry(const std::string& key) { return etcd_.get_store().get(key); }
 
   simulator::Simulator simulator_;
@@ -26,38 +20,10 @@ class TransactionsTest : public testing::Test {
   std::unique_ptr<MetaStore> meta_ = etcd_.create_client(simulator_.get_driver().get_host());
 };
 
-TEST_F(TransactionsTest, SettlesEveryAmbiguousCommitAsApplied) {
-  for (const simulator::CommitFault fault :
-       {simulator::CommitFault::lose_request, simulator::CommitFault::lose_reply,
-        simulator::CommitFault::apply_after_delay}) {
-    etcd_.put("removed", "value");
-    Transaction transaction;
-    transaction.put("key", get_entry("key").revision, "value");
-    transaction.remove("removed", get_entry("removed").revision);
-    transaction.mutations.push_back({"uncompared", "value"});
-    inject_commit_fault_once(fault);
-    const CommitResult result = simulator_.run(commit_until_settled(*meta_, transaction));
-    simulator_.run_for(10s);
-    EXPECT_TRUE(result.is_applied);
-    EXPECT_EQ(result.revision, get_entry("key").revision);
-    EXPECT_FALSE(get_entry("removed").exists());
-  }
-}
-
-TEST_F(TransactionsTest, UnchangedValueDoesNotProveApplication) {
-  etcd_.put("key", "value");
-  etcd_.put("fence", "set");
-  Transaction transaction;
-  transaction.put("key", get_entry("key").revision, "value");
-  transaction.require_revision("fence", Revision{});
-  inject_commit_fault_once(simulator::CommitFault::lose_reply);
-  EXPECT_FALSE(simulator_.run(commit_until_settled(*meta_, transaction)).is_applied);
-}
-
 TEST_F(TransactionsTest, ReadsCurrentValuesWhileReadsAreStale) {
   etcd_.get_options().stale_read_probability = 1;
   for (int value = 0; value < 10; ++value) etcd_.put("key", std::to_string(value));
-  const auto entries = simulator_.run(read_current_values(*meta_, {"key", "missing"}));
+  const auto entries = simulator_.run(meta_->get_current({"key", "missing"}));
   ASSERT_OK(entries);
   ASSERT_EQ(entries->size(), 2);
   EXPECT_EQ((*entries)[0].value, "9");
@@ -168,7 +134,7 @@ TEST_F(TransactionsTest, WatcherAppliesModificationsAndDeletions) {
       const std::string key = std::string("p/") + static_cast<char>(std::tolower(value));
       transaction.put(key, get_entry(key).revision, std::string(1, value));
     }
-    simulator_.run(commit_until_settled(*meta_, transaction));
+    etcd_.apply(transaction);
     simulator_.run_for(1s);
     return values;
   };
@@ -189,18 +155,18 @@ TEST_F(TransactionsTest, WatcherFollowsAHubEvenAfterAChangeThatOnlyItsOwnRefresh
   // The hub delays its refreshes of so large a prefix.
   Transaction transaction;
   for (int index = 0; index < 100; ++index) transaction.put(fmt::format("p/{}", index), {}, "");
-  simulator_.run(commit_until_settled(*meta_, transaction));
+  etcd_.apply(transaction);
   simulator_.run_for(5s);
   EXPECT_EQ(key_count, 100);
 
   transaction = {};
   transaction.put("p/transient", {}, "");
-  const Revision revision = simulator_.run(commit_until_settled(*meta_, transaction)).revision;
+  const Revision revision = etcd_.apply(transaction).revision;
   ASSERT_OK(simulator_.run(watcher.refresh()));
   EXPECT_EQ(key_count, 101);
   transaction = {};
   transaction.remove("p/transient", revision);
-  simulator_.run(commit_until_settled(*meta_, transaction));
+  etcd_.apply(transaction);
   simulator_.run_for(5s);
   EXPECT_EQ(key_count, 100);
 }

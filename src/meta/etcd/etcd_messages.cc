@@ -1,6 +1,7 @@
 #include "meta/etcd/etcd_messages.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 
 #include <nlohmann/json.hpp>
@@ -70,6 +71,9 @@ Result<EtcdResponse> decode_document(const std::string& key_prefix, const Json& 
   if (document.contains("code") || document.contains("error")) {
     const auto code = static_cast<StatusCode>(document.value("code", 0));
     const std::string message = document.value("message", document.value("error", ""));
+    // gRPC refuses a request of over 2 MiB with the code that etcd uses for its quota.
+    if (code == StatusCode::kResourceExhausted && absl::StrContains(message, "larger than max"))
+      return absl::InvalidArgumentError(message);
     // Every revision that is asked for has been committed, so only a stale member lacks it.
     const bool is_final =
         code == StatusCode::kInvalidArgument ||

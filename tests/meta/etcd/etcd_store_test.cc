@@ -12,7 +12,7 @@
 #include "base/metrics.h"
 #include "meta/cluster/membership.h"
 #include "meta/etcd/etcd_identity.h"
-#include "meta/transactions.h"
+#include "meta/transaction_runner.h"
 #include "runtime/file_descriptor.h"
 #include "support/uring_test.h"
 
@@ -93,7 +93,8 @@ class EtcdStoreTest : public UringTest {
                                     Revision expected_revision) {
     Transaction transaction;
     transaction.put(std::move(key), expected_revision, std::move(value));
-    const CommitResult result = co_await commit_until_settled(*store_, std::move(transaction));
+    VARVE_CO_ASSIGN_OR_RETURN(const CommitResult result,
+                              co_await commit_transaction(*store_, {}, std::move(transaction)));
     EXPECT_TRUE(result.is_applied);
     co_return result.revision;
   }
@@ -137,13 +138,22 @@ TEST_F(EtcdStoreTest, CommitsOnlyIfEveryRevisionMatches) {
   conflicting.comparisons[1].expected_revision = revision;
   const CommitResult success = run(store_->commit(conflicting)).value();
   EXPECT_TRUE(success.is_applied);
-  const auto values = run(read_current_values(*store_, {"a", "b"})).value();
+  const auto values = run(store_->get_current({"a", "b"})).value();
   EXPECT_FALSE(values[0].exists());
   EXPECT_EQ(values[1].revision, success.revision);
+}
 
-  Transaction oversized;
-  oversized.put("c", Revision{}, std::string(max_transaction_size + 1, 'x'));
-  EXPECT_EQ(run(store_->commit(oversized)).status().code(), StatusCode::kInvalidArgument);
+TEST_F(EtcdStoreTest, TransactionBeyondTheLimitsOfEtcdFailsInsteadOfBeingResent) {
+  start_cluster(1);
+  std::vector<Transaction> transactions(3);
+  transactions[0].put("a", Revision{}, std::string(max_transaction_size + 1, 'x'));
+  transactions[1].put("a", Revision{}, std::string(2 * max_transaction_size, 'x'));
+  for (size_t index = 0; index <= max_transaction_operation_count; ++index)
+    transactions[2].mutations.push_back({std::to_string(index), ""});
+  for (const Transaction& transaction : transactions) {
+    const auto result = run(run_with_timeout(1min, commit_transaction(*store_, {}, transaction)));
+    EXPECT_EQ(result.status().code(), StatusCode::kInvalidArgument) << result.status();
+  }
 }
 
 TEST_F(EtcdStoreTest, ListsOnlyChangedKeysAndCountsAllKeys) {
@@ -255,7 +265,7 @@ TEST_F(EtcdStoreTest, ContinuesWhileAnyOneMemberIsPausedOrKilled) {
     revision = put("w/key", std::to_string(pid), revision);
     // The member that was resumed last may serve an older revision.
     EXPECT_TRUE(run(store_->get("w/key")).value().exists());
-    EXPECT_EQ(run(read_current_values(*store_, {"w/key"})).value().front().revision, revision);
+    EXPECT_EQ(run(store_->get_current({"w/key"})).value().front().revision, revision);
     EXPECT_OK(run(run_with_timeout(1min, wait_for_watches())));
     ::kill(pid, SIGCONT);
   }
