@@ -2,6 +2,7 @@ include(GoogleTest)
 
 set(VARVE_GENERATED_DIRECTORY ${CMAKE_BINARY_DIR}/generated)
 file(MAKE_DIRECTORY ${VARVE_GENERATED_DIRECTORY})
+add_custom_target(varve_schemas COMMENT "Generating the code of all protobuf schemas")
 
 # Defines the library varve_<path> from the current directory src/<path>, without its
 # subdirectories. Slashes in the path become underscores. ARGN lists its dependencies.
@@ -25,6 +26,7 @@ function(varve_add_library)
   # Without a target of its own, protoc would wait until the library's dependencies are linked.
   add_custom_target(${target}_schemas DEPENDS ${generated_sources})
   add_dependencies(${target} ${target}_schemas)
+  add_dependencies(varve_schemas ${target}_schemas)
   set_target_properties(${target} PROPERTIES LINKER_LANGUAGE CXX)
   target_include_directories(${target} PUBLIC ${PROJECT_SOURCE_DIR}/src)
   target_include_directories(${target} SYSTEM PUBLIC ${VARVE_GENERATED_DIRECTORY})

@@ -28,6 +28,29 @@ print_step() {
   printf '\n==> %s\n' "$*"
 }
 
+# Runs the arguments as a command at the lowest priority, so that tests on real processes go first.
+run_at_low_priority() {
+  (
+    renice -n 19 -p "$BASHPID" >/dev/null
+    "$@"
+  )
+}
+
+# Runs the commands $1 and $2 concurrently, and fails if either fails. The output of $2 comes last.
+run_concurrently() {
+  local output_path first_pid second_pid exit_status=0
+  output_path=$(mktemp)
+  $1 &
+  first_pid=$!
+  $2 >"$output_path" 2>&1 &
+  second_pid=$!
+  wait "$first_pid" || exit_status=$?
+  wait "$second_pid" || exit_status=$?
+  cat "$output_path"
+  rm "$output_path"
+  return "$exit_status"
+}
+
 # Prints the title $1, runs the remaining arguments as a command, and prints its duration.
 run_timed_step() {
   local title=$1 start_seconds=$SECONDS

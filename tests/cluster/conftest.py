@@ -7,6 +7,11 @@ pytest.register_assert_rewrite("local_cluster", "workload")
 from local_cluster import LocalCluster  # noqa: E402
 
 
+def pytest_collection_modifyitems(items):
+    """Starts the groups first, since each runs on one worker and takes longer than any test."""
+    items.sort(key=lambda item: item.get_closest_marker("xdist_group") is None)
+
+
 @pytest.fixture
 def start_cluster():
     """A function that starts a cluster with further arguments of `cluster up`."""

@@ -26,8 +26,9 @@ MEBIBYTE = 1 << 20
 DEFAULT_SIGNALS_PREFIX = ("env", "--default-signal")
 
 PORT_COUNT = 1000
-# Below the ephemeral range, and apart from a cluster on the default port 10809.
-BASE_PORTS = [*range(2000, 10000, PORT_COUNT), *range(12000, 19000, PORT_COUNT)]
+# Below the ephemeral range, and apart from the default port 10809 and the demo's port 20000.
+BASE_PORTS = [*range(2000, 10000, PORT_COUNT), *range(12000, 19000, PORT_COUNT),
+              *range(21000, 32000, PORT_COUNT)]
 # The etcd members of the format fixture have stored their ports.
 FIXTURE_BASE_PORT = 19000
 RESERVATION_PORT_OFFSET = 500
