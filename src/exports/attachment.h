@@ -9,6 +9,7 @@
 #include "base/operation.h"
 #include "base/result.h"
 #include "base/session_id.h"
+#include "exports/floor.h"
 #include "runtime/task.h"
 
 namespace varve::exports {
@@ -24,6 +25,7 @@ struct ExportInfo {
   // The last applied request number when the attachment was opened. Older nodes report none.
   std::optional<uint64_t> last_request_number;
   uint64_t resumption_secret = 0;  // A resumption must present it. Zero if none is needed.
+  bool has_floors = false;         // The methods of Attachment that concern floors have an effect.
 };
 
 struct WriteRequest {
@@ -87,6 +89,13 @@ class Attachment {
   virtual bool do_writes_wait() const { return false; }
   virtual SequenceNumber get_durable_sequence() const = 0;
   virtual Task<Status> wait_until_durable(SequenceNumber sequence) = 0;
+
+  // No write that is submitted afterwards gets a timestamp below floor.
+  virtual void raise_floor(Floor /*floor*/) {}
+  // At least the timestamp of each write that has been submitted or skipped.
+  virtual Floor get_floor() const { return {}; }
+  // At least the timestamp of each write of the disk that any server has acknowledged.
+  virtual Task<Result<Floor>> refresh_floor() { co_return Floor(); }
 
   // length is at most max_payload_size.
   virtual Task<Result<BufferChain>> read(uint64_t offset, uint32_t length) = 0;

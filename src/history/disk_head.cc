@@ -1,6 +1,21 @@
 #include "history/disk_head.h"
 
 namespace varve::history {
+namespace {
+
+// Precedes each of the optional fields that end a head, from cluster version 3 on.
+enum class FieldTag : uint64_t { last_unordered_timestamp = 2 };
+
+void read_optional_field(ByteReader& reader, DiskHead& head) {
+  switch (FieldTag{reader.read_varint()}) {
+    case FieldTag::last_unordered_timestamp:
+      head.last_unordered_timestamp = read_time(reader);
+      return;
+  }
+  reader.invalidate();
+}
+
+}  // namespace
 
 void DiskHead::set_last_position(const HistoryPosition& position) {
   last_sequence = position.sequence;
@@ -12,6 +27,20 @@ void DiskHead::set_oldest_position(const HistoryPosition& position) {
   oldest_sequence = position.sequence;
   oldest_timestamp = position.timestamp;
   oldest_totals = position.totals;
+}
+
+WallTime DiskHead::get_last_unordered_timestamp() const {
+  return last_unordered_timestamp.value_or(last_sequence == SequenceNumber{} ? WallTime()
+                                                                             : last_timestamp);
+}
+
+void DiskHead::record_floors(std::span<const HistoryEntry> entries) {
+  WallTime unordered_timestamp = get_last_unordered_timestamp();
+  for (const HistoryEntry& entry : entries) {
+    if (entry.operation == Operation::restore || entry.operation == Operation::resize) continue;
+    if (!entry.has_floor) unordered_timestamp = entry.timestamp;
+    last_unordered_timestamp = entry.has_floor ? std::optional(unordered_timestamp) : std::nullopt;
+  }
 }
 
 Result<DiskHead> DiskHead::decode(ByteSpan bytes) {
@@ -31,6 +60,7 @@ Result<DiskHead> DiskHead::decode(ByteSpan bytes) {
   head.open_update_count = reader.read_varint();
   head.open_uptime = read_duration(reader);
   head.open_interval = Interval::read(reader);
+  while (reader.get_remaining_size() > 0) read_optional_field(reader, head);
   if (head.size_bytes > max_disk_size || head.oldest_sequence > head.open_interval.start.sequence ||
       head.last_sequence != head.open_interval.get_last_sequence()) {
     reader.invalidate();
@@ -57,6 +87,10 @@ Buffer DiskHead::encode() const {
   writer.write_varint(open_update_count);
   write_duration(writer, open_uptime);
   open_interval.write(writer);
+  if (last_unordered_timestamp) {
+    writer.write_varint(get_value(FieldTag::last_unordered_timestamp));
+    write_time(writer, *last_unordered_timestamp);
+  }
   return writer.to_buffer();
 }
 

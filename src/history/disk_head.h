@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "base/session_id.h"
 #include "history/interval.h"
@@ -33,6 +34,10 @@ struct DiskHead {
   }
   void set_last_position(const HistoryPosition& position);
   void set_oldest_position(const HistoryPosition& position);
+  // No write with a later timestamp lacks a floor.
+  WallTime get_last_unordered_timestamp() const;
+  // Updates last_unordered_timestamp for entries, which follow last_sequence.
+  void record_floors(std::span<const HistoryEntry> entries);
 
   uint64_t size_bytes = 0;
   SequenceNumber last_sequence{};
@@ -53,6 +58,8 @@ struct DiskHead {
   // The block updates in open_interval, and the uptime at which its first chunk was folded.
   uint64_t open_update_count = 0;
   Duration open_uptime{};
+  // Absent unless the last write has a floor.
+  std::optional<WallTime> last_unordered_timestamp;
 };
 
 }  // namespace varve::history

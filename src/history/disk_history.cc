@@ -141,6 +141,7 @@ class UpdateBuilder {
       encoder = ChunkEncoder(head_.get_last_position(), std::move(ranges));
       for (const HistoryEntry& entry : entries.first(count)) encoder.add_entry(entry);
     }
+    head_.record_floors(entries.first(count));
     head_.set_last_position(encoder.get_position());
     Interval& interval = head_.open_interval;
     interval.last_uptime = std::max(interval.last_uptime, change_.now.uptime);

@@ -29,6 +29,8 @@ struct HistoryEntry {
   uint8_t compressed_percent = 0;
   // Of a restore: the restored state, which replaces the whole block map.
   std::shared_ptr<const Checkpoint> restored_checkpoint;
+  // As in log::EntryHeader. Chunks omit it; see DiskHead::last_unordered_timestamp.
+  bool has_floor = false;
 };
 
 // Returns the length of block_hashes in an entry with these fields.

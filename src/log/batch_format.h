@@ -38,6 +38,7 @@ static_assert(sizeof(BatchHeader) == 40 && PlainData<BatchHeader>);
 struct EntryRecord {
   static constexpr uint8_t reference_flag = 1;
   static constexpr uint8_t keyed_checksum_flag = 2;
+  static constexpr uint8_t floor_flag = 8;
 
   DiskId disk_id{};
   SequenceNumber sequence{};

@@ -23,6 +23,7 @@ struct EntryHeader {
   uint64_t offset = 0;
   uint32_t length = 0;
   bool has_reference = false;
+  bool has_floor = false;  // timestamp respects the floor of the client. Only from version 3 on.
 };
 
 // A synchronous entry's client waits for it before it proceeds. An asynchronous entry may wait for

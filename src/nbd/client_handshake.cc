@@ -54,6 +54,8 @@ Result<exports::ExportInfo> decode_export_info(std::string export_name,
       info.last_request_number = reader.read<Big64>().value();
     } else if (type == NbdOptionReply::varve_resumption_secret) {
       info.resumption_secret = reader.read<Big64>().value();
+    } else if (type == NbdOptionReply::varve_floors) {
+      info.has_floors = true;
     } else if (type == NbdOptionReply::info) {
       const NbdInfo info_type{reader.read<Big16>().value()};
       if (info_type == NbdInfo::name) {

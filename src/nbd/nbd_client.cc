@@ -48,6 +48,14 @@ void NbdClient::submit(NbdRequest request, ReplyHandler handler) {
   writer_.write_message(get_object_bytes(header), request.payload);
 }
 
+void NbdClient::send_floor(exports::Floor floor) {
+  if (!status_.ok()) return;
+  writer_.write_bytes(
+      get_object_bytes(NbdRequestHeader{.command = get_value(NbdCommand::varve_raise_floor),
+                                        .cookie = floor.checksum,
+                                        .offset = Big64(floor.time.time_since_epoch().count())}));
+}
+
 Task<Result<NbdReply>> NbdClient::call(NbdRequest request) {
   const Future<Result<NbdReply>> future;
   submit(std::move(request),
@@ -207,6 +215,9 @@ Status NbdClient::apply_chunk(PendingRequest& request, NbdChunk type, const Buff
       const auto extent = reader.read<NbdExtent>();
       request.reply.extents.push_back({extent.length, (extent.state & nbd_state_zero) != 0});
     }
+  } else if (type == NbdChunk::varve_floor) {
+    const auto floor = reader.read<NbdFloor>();
+    request.reply.floor = {WallTime(Duration(floor.time_ns.value())), floor.checksum};
   } else if (type != NbdChunk::none) {
     return make_protocol_error(fmt::format("an unexpected chunk of type={}", type));
   }

@@ -24,6 +24,7 @@ struct NbdRequest {
 struct NbdReply {
   Buffer data;                                     // Of a read.
   std::vector<exports::AllocationExtent> extents;  // Of a block status request.
+  exports::Floor floor;  // Of a refresh, and of some writes after send_floor.
 };
 
 // A pipelined connection to one export of any NBD server. Requests leave in the order submitted,
@@ -52,6 +53,9 @@ class NbdClient {
   // Calls handler once, never before returning, unless the NbdClient is destroyed first. A handler
   // may submit requests, but must not destroy the NbdClient.
   void submit(NbdRequest request, ReplyHandler handler);
+
+  // Applies to the writes that are submitted afterwards. Precondition: get_info().has_floors.
+  void send_floor(exports::Floor floor);
 
   // These submit when they are awaited. Cancelling one does not withdraw its request.
   Task<Result<NbdReply>> call(NbdRequest request);

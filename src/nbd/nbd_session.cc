@@ -216,6 +216,11 @@ bool NbdSession::try_serve_without_disk(const NbdRequestHeader& request) {
   if (get_command(request) != NbdCommand::flush && request.length != 0) return false;
   if (get_command(request) == NbdCommand::read) {
     replies_.write_data(request.cookie, request.offset, {});
+  } else if (get_command(request) == NbdCommand::varve_raise_floor) {
+    reports_floors_ = true;
+    attachment_.raise_floor({WallTime(Duration(request.offset.value())), request.cookie});
+  } else if (get_command(request) == NbdCommand::varve_refresh_floor) {
+    queries_.spawn(refresh_floor(request));
   } else {
     replies_.write_success(request.cookie);
   }
@@ -382,8 +387,14 @@ Task<Status> NbdSession::acknowledge_writes() {
       pending_writes_.pop_front();
     }
     const SequenceNumber durable_sequence = attachment_.get_durable_sequence();
-    while (!pending_writes_.empty() && pending_writes_.front().sequence <= durable_sequence) {
-      replies_.write_success(pending_writes_.front().cookie);
+    // The client reads the replies in order, so the floor of the first covers all of them.
+    for (bool needs_floor = reports_floors_;
+         !pending_writes_.empty() && pending_writes_.front().sequence <= durable_sequence;) {
+      if (std::exchange(needs_floor, false)) {
+        replies_.write_floor(pending_writes_.front().cookie, attachment_.get_floor());
+      } else {
+        replies_.write_success(pending_writes_.front().cookie);
+      }
       pending_writes_.pop_front();
     }
     has_finished_request_.notify_all();
@@ -455,6 +466,13 @@ Task<> NbdSession::run_query(NbdRequestHeader request, ReplySpace space) {
     if (!status.ok()) close_reason_.set_status(status);
   }
   reserved_bytes -= space.size;
+  has_finished_request_.notify_all();
+}
+
+Task<> NbdSession::refresh_floor(NbdRequestHeader request) {
+  const Result<exports::Floor> floor = co_await attachment_.refresh_floor();
+  floor.ok() ? replies_.write_floor(request.cookie, *floor)
+             : refuse_request(request, floor.status());
   has_finished_request_.notify_all();
 }
 

@@ -81,6 +81,7 @@ class NbdSession {
   Task<ReplySpace> reserve_space(uint64_t size);
   Task<ReplySpace> reserve_shared_space(uint64_t size);
   Task<> run_query(NbdRequestHeader request, ReplySpace space);
+  Task<> refresh_floor(NbdRequestHeader request);
   Task<Status> handle_block_status(const NbdRequestHeader& request);
   Task<Status> handle_cache(const NbdRequestHeader& request);
 
@@ -103,6 +104,7 @@ class NbdSession {
   uint64_t private_query_bytes_ = 0;  // Reserved until the reply is queued.
   uint64_t shared_query_bytes_ = 0;   // Reserved until the reply is sent.
   bool ignores_requests_ = false;
+  bool reports_floors_ = false;  // The client has sent one.
   bool is_awaiting_header_ = false;
   Condition has_pending_write_;
   Condition has_finished_request_;

@@ -21,6 +21,15 @@ void ReplyWriter::write_error(uint64_t cookie, const Status& status) {
   output_.write_bytes(to_bytes(message));
 }
 
+void ReplyWriter::write_floor(uint64_t cookie, exports::Floor floor) {
+  const struct {
+    NbdChunkHeader chunk;
+    NbdFloor floor;
+  } reply{{.type = get_value(NbdChunk::varve_floor), .cookie = cookie, .length = sizeof(NbdFloor)},
+          {Big64(floor.time.time_since_epoch().count()), floor.checksum}};
+  write_header(get_object_bytes(reply));
+}
+
 void ReplyWriter::write_data(uint64_t cookie, uint64_t offset, BufferChain data) {
   const size_t size = get_total_size(data);
   const Buffer first_piece = data.empty() ? Buffer() : std::move(data.front());

@@ -24,6 +24,8 @@ class ReplyWriter {
     if (has_only_chunks_) return write_chunk_header(cookie, NbdChunk::none, 0);
     write_header(get_object_bytes(NbdSimpleReply{.cookie = cookie}));
   }
+  // A successful reply to a write or a refresh, for a client that has sent a floor command.
+  void write_floor(uint64_t cookie, exports::Floor floor);
   void write_error(uint64_t cookie, const Status& status);
   void write_data(uint64_t cookie, uint64_t offset, BufferChain data);
   void write_extents(uint64_t cookie, std::span<const exports::AllocationExtent> extents);

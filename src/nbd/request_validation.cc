@@ -36,6 +36,10 @@ Status validate_request(const NbdRequestHeader& request, const exports::ExportIn
   const NbdCommand command{request.command.value()};
   const uint64_t offset = request.offset;
   const uint64_t length = request.length;
+  if ((command == NbdCommand::varve_raise_floor || command == NbdCommand::varve_refresh_floor) &&
+      info.has_floors && choice.extension && choice.has_structured_replies && length == 0) {
+    return {};
+  }
   if (command > NbdCommand::block_status) return make_error(invalid, "unknown command={}", command);
   if ((request.flags & ~get_allowed_flags(command, choice)) != 0) {
     return make_error(invalid, "flags={:#x} do not apply to command={}", request.flags.value(),

@@ -321,6 +321,7 @@ Task<Status> ServerHandshake::accept_choice(exports::ExportInfo info) {
       queue_reply(NbdOptionReply::varve_resumption_secret,
                   get_object_bytes(Big64(info.resumption_secret)));
     }
+    if (info.has_floors) queue_reply(NbdOptionReply::varve_floors);
     const NbdSessionIds ids{get_value(info.disk_id), get_value(info.session_id)};
     queue_reply(NbdOptionReply::varve_attachment, get_object_bytes(ids));
   }

@@ -95,6 +95,7 @@ enum class NbdOptionReply : uint32_t {
   varve_home_count = 0x56560003,
   varve_last_request_number = 0x56560004,
   varve_resumption_secret = 0x56560005,
+  varve_floors = 0x56560020,
   error_unsupported = nbd_option_error_bit | 1,
   error_policy = nbd_option_error_bit | 2,
   error_invalid = nbd_option_error_bit | 3,
@@ -117,6 +118,8 @@ enum class NbdCommand : uint16_t {
   cache = 5,
   write_zeroes = 6,
   block_status = 7,
+  varve_raise_floor = 0x5620,  // offset is the time, and cookie its checksum. It has no reply.
+  varve_refresh_floor = 0x5621,
 };
 
 inline constexpr uint16_t nbd_chunk_error_bit = 1U << 15;
@@ -125,6 +128,7 @@ enum class NbdChunk : uint16_t {
   offset_data = 1,
   offset_hole = 2,
   block_status = 5,
+  varve_floor = 0x5620,
   error = nbd_chunk_error_bit | 1,
 };
 
@@ -214,6 +218,12 @@ struct NbdChunkHeader {
   Big16 type = 0;
   Big64 cookie = 0;
   Big32 length = 0;
+};
+
+// The payload of NbdChunk::varve_floor.
+struct NbdFloor {
+  Big64 time_ns = 0;
+  Big64 checksum = 0;
 };
 
 struct NbdExtent {

@@ -5,27 +5,30 @@
 namespace varve {
 namespace {
 
-// Reports the true time, whatever the clocks of the hosts say.
+// Reports the true time plus offset, whatever the clocks of the hosts say.
 class TrueClusterClock final : public meta::ClusterClock {
  public:
-  explicit TrueClusterClock(const simulator::Simulator& simulator) : simulator_(simulator) {}
+  TrueClusterClock(const simulator::Simulator& simulator, const Duration& offset)
+      : simulator_(simulator), offset_(offset) {}
 
   meta::ClusterTime get_time(MonotonicTime /*monotonic_time*/) const override {
-    return {simulator_.get_wall_time(), simulator_.get_time()};
+    return {simulator_.get_wall_time() + offset_, simulator_.get_time()};
   }
 
  private:
   const simulator::Simulator& simulator_;
+  const Duration& offset_;
 };
 
 }  // namespace
 
 struct SimulatedNode::Process {
-  Process(NodeId id, simulator::SimulatedRuntime& runtime, simulator::Simulator& simulator)
+  Process(NodeId id, simulator::SimulatedRuntime& runtime, simulator::Simulator& simulator,
+          const Duration& cluster_time_offset)
       : meta(simulator.get_etcd().create_client(runtime.get_host())),
         rpc_client(runtime, nullptr),
         membership(*meta),
-        clock(simulator),
+        clock(simulator, cluster_time_offset),
         health(runtime),
         context{id, runtime, *meta, rpc_client, membership, clock, health},
         rpc_server(std::in_place, runtime, nullptr) {}
@@ -69,7 +72,8 @@ void SimulatedNode::update_record(const std::function<void(meta::NodeRecord&)>& 
 void SimulatedNode::start_process() {
   host_.kill();
   simulator::SimulatedRuntime& runtime = host_.add_runtime();
-  auto& process = host_.create_object<Process>(runtime, get_id(), runtime, host_.get_simulator());
+  auto& process = host_.create_object<Process>(runtime, get_id(), runtime, host_.get_simulator(),
+                                               cluster_time_offset_);
   context_ = &process.context;
   rpc_server_ = &*process.rpc_server;
   objects_ = &process.objects;

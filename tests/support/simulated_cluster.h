@@ -26,6 +26,9 @@ class SimulatedNode {
   // Applies mutate to the node's record in etcd.
   void update_record(const std::function<void(meta::NodeRecord&)>& mutate);
 
+  // Cluster time on this node is then the true time plus offset, also after a restart.
+  void set_cluster_time_offset(Duration offset) { cluster_time_offset_ = offset; }
+
   // These require a running process, and their results end with it.
   simulator::SimulatedRuntime& get_runtime() { return host_.get_runtime(); }
   meta::NodeContext& get_context() { return *context_; }
@@ -56,6 +59,7 @@ class SimulatedNode {
 
   simulator::Host& host_;
   meta::NodeRecord record_;
+  Duration cluster_time_offset_{};
   meta::NodeContext* context_ = nullptr;
   rpc::RpcServer* rpc_server_ = nullptr;
   std::vector<std::shared_ptr<void>>* objects_ = nullptr;

@@ -3,7 +3,6 @@
 #include "base/parse.h"
 #include "base/safety_rule.h"
 #include "disk/catalog/retry.h"
-#include "meta/time/clock_errors.h"
 
 namespace varve::disk {
 namespace {
@@ -21,34 +20,54 @@ bool is_excluded_by_stamped_disks(const meta::ClockErrorPeriod& period, DiskId d
 
 }  // namespace
 
-Task<Result<std::vector<AmbiguousInterval>>> read_ambiguous_intervals(meta::MetaStore& meta,
-                                                                      DiskId disk_id,
-                                                                      DiskPoint point) {
+std::vector<AmbiguousInterval> list_ambiguous_intervals(const meta::ClockErrorRecord& errors,
+                                                        DiskId disk_id, WallTime time) {
   std::vector<AmbiguousInterval> intervals;
-  const auto* time = std::get_if<WallTime>(&point);
-  if (time == nullptr || !is_rule_enforced("disk.refuse_ambiguous_time")) co_return intervals;
-  VARVE_CO_ASSIGN_OR_RETURN(const meta::ClockErrorRecord record,
-                            co_await meta::read_clock_errors(meta));
-  for (const meta::ClockErrorPeriod& period : record.periods()) {
-    if (is_excluded_by_stamped_disks(period, disk_id, *time)) continue;
+  for (const meta::ClockErrorPeriod& period : errors.periods()) {
+    if (is_excluded_by_stamped_disks(period, disk_id, time)) continue;
     const WallTime preceding_time{Duration(period.first_time_ns() - 1)};
     // The bound on an open period keeps the differences below from overflowing.
     const WallTime last_time{Duration(period.is_closed() ? period.last_time_ns() : 1LL << 62)};
-    if (*time < WallTime() || *time > last_time) continue;
+    if (time < WallTime() || time > last_time) continue;
     // Times since a backward correction occur twice. An entry with a later timestamp can precede
     // the second occurrence, and one with an earlier or clamped timestamp can follow the first.
     const WallTime first_repeated_time = preceding_time + Duration(period.min_error_ns());
-    const bool is_repeated_time = !period.begins_at_start() && *time > first_repeated_time;
+    const bool is_repeated_time = !period.begins_at_start() && time > first_repeated_time;
     const WallTime trusted_time = is_repeated_time ? first_repeated_time : preceding_time;
     const Duration max_error{std::max(period.max_error_ns(), -period.min_error_ns())};
     AmbiguousInterval interval{
-        .time = *time,
-        .lower_bound = std::max(*time - max_error, trusted_time),
-        .upper_bound = *time + std::min(-Duration(period.min_error_ns()), last_time - *time)};
+        .time = time,
+        .lower_bound = std::max(time - max_error, trusted_time),
+        .upper_bound = time + std::min(-Duration(period.min_error_ns()), last_time - time)};
     if (period.begins_at_start()) interval.verified_until = preceding_time;
     if (interval.lower_bound < interval.upper_bound) intervals.push_back(interval);
   }
-  co_return intervals;
+  return intervals;
+}
+
+// An entry with a later timestamp in the lead may have been written before the time.
+std::vector<AmbiguousInterval> list_ambiguous_intervals(
+    const google::protobuf::RepeatedPtrField<FloorLead>& leads, DiskPoint point) {
+  std::vector<AmbiguousInterval> intervals;
+  const auto* time = std::get_if<WallTime>(&point);
+  if (time == nullptr) return intervals;
+  for (const FloorLead& lead : leads) {
+    const WallTime last_time{Duration(lead.last_time_ns())};
+    if (WallTime(Duration(lead.first_time_ns())) <= *time && *time < last_time)
+      intervals.push_back({.time = *time, .lower_bound = *time, .upper_bound = last_time});
+  }
+  return intervals;
+}
+
+Task<Result<std::vector<AmbiguousInterval>>> read_ambiguous_intervals(meta::MetaStore& meta,
+                                                                      DiskId disk_id,
+                                                                      DiskPoint point) {
+  const auto* time = std::get_if<WallTime>(&point);
+  if (time == nullptr || !is_rule_enforced("disk.refuse_ambiguous_time"))
+    co_return std::vector<AmbiguousInterval>();
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::ClockErrorRecord errors,
+                            co_await meta::read_clock_errors(meta));
+  co_return list_ambiguous_intervals(errors, disk_id, *time);
 }
 
 Task<Status> check_time_is_unambiguous(history::HistoryContext& history, history::DiskHead head,

@@ -1,8 +1,9 @@
 #pragma once
 
 #include "disk/catalog/disk_point.h"
+#include "disk/catalog/disk_record.pb.h"
 #include "history/history_queries.h"
-#include "meta/meta_store.h"
+#include "meta/time/clock_errors.h"
 
 namespace varve::disk {
 
@@ -15,6 +16,12 @@ struct AmbiguousInterval {
   // An entry before this is known to precede the whole period.
   std::optional<WallTime> verified_until;
 };
+
+std::vector<AmbiguousInterval> list_ambiguous_intervals(const meta::ClockErrorRecord& errors,
+                                                        DiskId disk_id, WallTime time);
+// Returns none unless point is a time.
+std::vector<AmbiguousInterval> list_ambiguous_intervals(
+    const google::protobuf::RepeatedPtrField<FloorLead>& leads, DiskPoint point);
 
 // Returns those of one disk; none, without a request to etcd, unless point is a time.
 Task<Result<std::vector<AmbiguousInterval>>> read_ambiguous_intervals(meta::MetaStore& meta,

@@ -363,7 +363,8 @@ Task<Status> FoldPipeline::convert_entries(DiskFold& fold, store::ObjectWriter& 
                                 .timestamp = header.timestamp,
                                 .operation = header.operation,
                                 .offset = header.offset,
-                                .length = header.length};
+                                .length = header.length,
+                                .has_floor = header.has_floor};
     if (header.has_reference) {
       const std::span<const Hash> hashes = get_reference_hashes(payload);
       entry.block_hashes.assign(hashes.begin(), hashes.end());

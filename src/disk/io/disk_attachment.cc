@@ -5,6 +5,7 @@
 #include "base/safety_rule.h"
 #include "disk/fold/stored_payload.h"
 #include "disk/io/client_confirmation.h"
+#include "disk/io/owner_floor.h"
 #include "disk/io/reading_attachment.h"
 #include "disk/io/write_classifier.h"
 #include "disk/state/attachment_rules.h"
@@ -135,12 +136,15 @@ class DiskAttachment final : public ReadingAttachment {
         !request.reference.empty() &&
         (get_reference_header(request.reference).gc_epoch == stream_.gc_epoch ||
          !is_rule_enforced("disk.reference_needs_current_epoch"));
-    const log::EntryHeader header{.operation = request.operation,
-                                  .session_id = id,
-                                  .request_number = request.request_number,
-                                  .offset = request.offset,
-                                  .length = request.length,
-                                  .has_reference = has_reference};
+    const log::EntryHeader header{
+        .operation = request.operation,
+        .session_id = id,
+        .request_number = request.request_number,
+        .offset = request.offset,
+        .length = request.length,
+        .has_reference = has_reference,
+        .has_floor = has_floor_ &&
+                     stream_.context.membership.get_cluster_version() > meta::ClusterVersion::v2};
     return last_sequence_ = local_.stream->append_entry(
                disk_, header, has_reference ? request.reference : request.payload,
                classify_write(request));
@@ -160,6 +164,16 @@ class DiskAttachment final : public ReadingAttachment {
       co_await disk_.changed.wait();
     }
     co_return Status();
+  }
+
+  void raise_floor(exports::Floor floor) override { has_floor_ = apply_floor(local_, floor); }
+  exports::Floor get_floor() const override { return make_floor(local_); }
+
+  Task<Result<exports::Floor>> refresh_floor() override {
+    if (is_rule_enforced("disk.refresh_needs_confirmation"))
+      VARVE_CO_RETURN_IF_ERROR(co_await confirm_read(stream_.writer->request_confirmation()));
+    VARVE_CO_RETURN_IF_ERROR(state_.close_reason);
+    co_return get_floor();
   }
 
   void detach() override {
@@ -272,6 +286,7 @@ class DiskAttachment final : public ReadingAttachment {
   WriteClassifier classifier_;
   log::WriteClass last_write_class_ = log::WriteClass::synchronous;
   uint64_t streamed_bytes_ = 0;
+  bool has_floor_ = false;  // The client has sent a floor, and the last one was applied.
   bool has_logged_refusal_ = false;
   SequenceNumber last_sequence_{};  // Of this connection's last entry.
   ClientConfirmation confirmation_;
@@ -312,6 +327,7 @@ Task<Result<std::unique_ptr<exports::Attachment>>> open_disk_attachment(
         check_resumption_secret(disk.record.value, resumed_id, request.resumption_secret));
     info.session_id = resumed_id;
   }
+  info.has_floors = true;
   info.resumption_secret = derive_resumption_secret(disk.record.value, info.session_id);
   info.last_request_number = get_last_request_number(disk.attachments.get_state(), info.session_id);
   auto attachment = std::make_unique<DiskAttachment>(std::move(local), std::move(info), request);

@@ -6,6 +6,7 @@
 #include "disk/balance/orphan_recovery.h"
 #include "disk/catalog/disk_record.pb.h"
 #include "disk/catalog/disk_roots.h"
+#include "disk/operations/cut.h"
 #include "disk/operations/disk_creator.h"
 #include "disk/operations/disk_deletion.h"
 #include "disk/operations/entry_range.h"
@@ -49,6 +50,11 @@ class DiskAdmin {
   Task<Result<DiskDescription>> describe_disk(std::string name);
   Task<Result<ResolvedRange>> resolve_range(std::string name, EntryRange range) {
     return resolve_entry_range(server_, std::move(name), range);
+  }
+
+  Task<Result<std::vector<CutPoint>>> select_cut(std::vector<DiskRecord> disks,
+                                                 std::optional<WallTime> time) {
+    return disk::select_cut(server_, std::move(disks), time);
   }
 
   // Fails as a restore in place, a replay or a deletion does without is_forced.

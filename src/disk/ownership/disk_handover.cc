@@ -26,6 +26,7 @@ DiskRecord make_handover_record(const OwnedDisk& disk, NodeId next_node_id, Batc
   record.set_epoch(record.epoch() + 1);
   record.set_is_handed_over(true);
   disk.attachments.copy_detachments_to(record);
+  *record.mutable_floor_leads() = disk.floor_leads;
   record.set_next_node_id(get_value(next_node_id));
   return record;
 }

@@ -93,6 +93,7 @@ std::shared_ptr<OwnedDisk> OwnedStream::find_disk(DiskId disk_id) const {
 Task<Status> OwnedStream::update_record(OwnedDisk& disk, DiskRecord record,
                                         meta::Transaction transaction) {
   disk.attachments.copy_detachments_to(record);
+  *record.mutable_floor_leads() = disk.floor_leads;
   transaction.put(get_disk_key(disk.get_id()), disk.record.revision, record.SerializeAsString());
   VARVE_CO_ASSIGN_OR_RETURN(const meta::CommitResult result,
                             co_await committer_.commit(std::move(transaction)));
@@ -172,6 +173,7 @@ Task<Status> OwnedStream::wait_for_lease(MonotonicTime deadline) {
 }
 
 Task<bool> OwnedStream::confirm_ownership() {
+  if (!is_rule_enforced("disk.owner_request_needs_confirmation")) co_return true;
   const log::ConfirmationRound round = state_.writer->request_confirmation();
   while (has_lease()) {
     const MonotonicTime deadline = state_.context.get_deadline(lease_poll_interval);

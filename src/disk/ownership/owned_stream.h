@@ -19,6 +19,8 @@ class OwnedStream {
   FoldPipeline& get_fold_pipeline() { return fold_pipeline_; }
   DiskHandover& get_handover() { return handover_; }
   void add_to_status(DiskServerStatus& status) const;
+  // task is cancelled when the stream is destroyed, so it must not share ownership of the stream.
+  void spawn(Task<> task) { tasks_.spawn(std::move(task)); }
 
   // Returns null unless the stream serves the disk.
   std::shared_ptr<OwnedDisk> find_disk(DiskId disk_id) const;

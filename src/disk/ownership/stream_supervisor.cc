@@ -3,6 +3,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "disk/catalog/floor_key.h"
 #include "disk/state/backlog.h"
 
 namespace varve::disk {
@@ -37,6 +38,7 @@ Task<Result<std::shared_ptr<OwnedStream>>> StreamSupervisor::wait_for_stream(Dur
 }
 
 Task<> StreamSupervisor::supervise_stream() {
+  context_.floor_key = co_await read_or_create_floor_key(context_.meta);
   while (true) {
     auto writer = co_await log::StreamWriter::create(context_, context_.thread_index,
                                                      context_.options.stream);

@@ -286,13 +286,15 @@ Task<Result<ResolvedVersion>> DiskServer::resolve_version(DiskRecord record, Dis
 Task<Result<ResolvedVersion>> DiskServer::try_resolve_version(DiskRecord record, DiskPoint point) {
   const WallTime start_time = context_.get_cluster_time().wall_time;
   VARVE_CO_ASSIGN_OR_RETURN(
-      const auto ambiguous_intervals,
+      const auto clock_intervals,
       co_await read_ambiguous_intervals(context_.meta, DiskId{record.id()}, point));
   // Without the fold, a clone or a restore would lack the writes that are only in the log.
   for (bool has_folded = !is_rule_enforced("disk.restore_folds_first");; has_folded = true) {
     VARVE_CO_ASSIGN_OR_RETURN(PublishedHead published,
                               co_await read_published_head(context_.meta, context_.store, record));
     record = std::move(published.record.value);
+    auto ambiguous_intervals = list_ambiguous_intervals(record.floor_leads(), point);
+    std::ranges::copy(clock_intervals, std::back_inserter(ambiguous_intervals));
     ResolvedVersion version{.record = record, .head_hash = published.head_hash};
     VARVE_CO_ASSIGN_OR_RETURN(
         version.head,

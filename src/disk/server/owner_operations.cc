@@ -5,6 +5,7 @@
 #include "base/safety_rule.h"
 #include "disk/catalog/retention_holds.h"
 #include "disk/protocol/owner_protocol.h"
+#include "disk/server/cut_pass.h"
 #include "disk/server/history_operations.h"
 #include "disk/state/attachment_rules.h"
 
@@ -288,6 +289,7 @@ class OwnerOperation {
 }  // namespace
 
 Task<Result<OwnerResponse>> perform_owner_request(LocalDisk local, OwnerRequest request) {
+  if (request.has_read_cut()) co_return co_await read_owned_disks(local.stream, request.read_cut());
   OwnedDisk& disk = *local.disk;
   ServerContext& context = local.stream->get_state().context;
   OwnerResponse response;

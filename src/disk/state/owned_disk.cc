@@ -23,7 +23,7 @@ WallTime OwnedDisk::issue_timestamp(const meta::ClusterClock& clock, MonotonicTi
     clock.report_stamped_disk(get_id(), last_timestamp_);
     next_clock_report_time_ = now + meta::stamped_disk_report_interval;
   }
-  return std::max(clock.get_time(now).wall_time, last_timestamp_);
+  return std::max({clock.get_time(now).wall_time, last_timestamp_, min_timestamp_});
 }
 
 void OwnedDisk::apply_update(history::HistoryUpdate update) {

@@ -15,6 +15,8 @@
 
 namespace varve::disk {
 
+using FloorLeads = google::protobuf::RepeatedPtrField<FloorLead>;
+
 // The valid transitions are serving <-> quiesced, and from either to closed, which is final.
 enum class DiskState : uint8_t {
   serving,
@@ -32,7 +34,7 @@ class OwnedDisk {
   DiskEpoch get_epoch() const { return DiskEpoch{record.value.epoch()}; }
   const DiskSettings& get_settings() const { return record.value.settings(); }
   bool is_closed() const { return state_ == DiskState::closed; }
-  bool accepts_writes() const { return state_ == DiskState::serving; }
+  bool accepts_writes() const { return state_ == DiskState::serving && holding_cut_ids.empty(); }
 
   // Adds the entry that has the next sequence number.
   void append_entry(UnfoldedEntry entry);
@@ -53,6 +55,10 @@ class OwnedDisk {
 
   // Of the last entry, durable or not.
   WallTime get_last_timestamp() const { return last_timestamp_; }
+  // No later entry of this epoch gets a timestamp below timestamp.
+  void raise_min_timestamp(WallTime timestamp) {
+    min_timestamp_ = std::max(min_timestamp_, timestamp);
+  }
   // Returns the timestamp for the next entry.
   WallTime issue_timestamp(const meta::ClusterClock& clock, MonotonicTime now);
 
@@ -76,6 +82,9 @@ class OwnedDisk {
   LoadMeter load;
   MergeState merge;
   FoldFailure fold_failure;
+  std::set<uint64_t> holding_cut_ids;  // Writes wait for the second passes of these cuts.
+  FloorLeads floor_leads = record.value.floor_leads();  // The record may lag behind them.
+  bool is_lead_write_queued = false;
   // Held by the operation that changes the record or writes to the history past the log.
   Semaphore operation_mutex{1};
 
@@ -85,6 +94,7 @@ class OwnedDisk {
   DiskState state_ = DiskState::serving;
   bool is_head_changing_ = false;
   WallTime last_timestamp_;
+  WallTime min_timestamp_;
   MonotonicTime next_clock_report_time_ = MonotonicTime::min();
   std::shared_ptr<const std::set<uint64_t>> live_image_ids_;
 };

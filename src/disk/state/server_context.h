@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/checksum.h"
 #include "disk/catalog/stream_table.h"
 #include "disk/protocol/thread_assignment.h"
 #include "history/disk_history.h"
@@ -45,6 +46,7 @@ struct ServerContext : meta::NodeContext {
   history::HistoryContext& history;
   ThreadAssignment& thread_assignment;
   DiskServerOptions options;
+  ChecksumKey floor_key{};  // Read before the thread has a stream.
 
   MonotonicTime get_deadline(Duration timeout) const {
     return runtime.get_monotonic_time() + timeout;
