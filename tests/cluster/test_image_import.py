@@ -2,6 +2,8 @@
 
 import bz2
 import contextlib
+import gzip
+import hashlib
 import itertools
 import mmap
 import os
@@ -272,7 +274,7 @@ def test_server_that_an_image_names_gets_no_connection(cluster, tmp_path, kind):
         assert select.select([server], [], [], 0)[0] == []
 
 
-def test_requested_references_may_be_relative_split_or_remote(cluster, tmp_path):
+def test_requested_references_may_be_relative_or_split(cluster, tmp_path):
     for subformat in ("monolithicFlat", "twoGbMaxExtentSparse"):
         path = convert_image(tmp_path, f"{subformat}.vmdk", f"-O vmdk -o subformat={subformat}")
         cluster.check_import(path, "--follow-references")
@@ -283,14 +285,6 @@ def test_requested_references_may_be_relative_split_or_remote(cluster, tmp_path)
     cluster.check_import(overlay, "--follow-references")
     os.truncate(base, MEBIBYTE)
     assert "dynamic.vdi' is truncated" in cluster.get_refusal(overlay, "--follow-references")
-
-    address = f"{cluster.scratch_directory}/base.sock"
-    with subprocess.Popen(["qemu-nbd", "-rt", "-f", "raw", "-k", address, tmp_path / "disk.raw"],
-                          stderr=subprocess.DEVNULL) as server, contextlib.ExitStack() as stack:
-        stack.callback(server.kill)
-        wait_until(lambda: is_listening(address), "qemu-nbd listened")
-        path, _ = create_referring_image(tmp_path, "backing file", f"nbd+unix://?socket={address}")
-        cluster.check_import(path, "--follow-references")
 
 
 @pytest.mark.parametrize("has_backing_file", [False, True])
@@ -526,11 +520,28 @@ def test_read_only_format_is_exact_and_refused_if_truncated(cluster, tmp_path, n
         assert "is truncated" in cluster.get_refusal(path)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the prefix of a raw disk without metadata is a valid smaller disk")
-def test_truncated_raw_disk_without_metadata_is_refused(cluster, tmp_path):
-    (tmp_path / "disk.raw").write_bytes(CONTENTS[:MEBIBYTE])
-    cluster.get_refusal(tmp_path / "disk.raw")
+@pytest.mark.parametrize("name", ["disk.raw", "disk.raw.gz"])
+def test_truncated_raw_disk_without_metadata_is_refused(cluster, tmp_path, name):
+    encode = gzip.compress if name.endswith(".gz") else bytes
+    path = tmp_path / name
+    path.write_bytes(encode(CONTENTS))
+    digest = hashlib.sha256(path.read_bytes()).hexdigest()
+    cluster.check_import(path, "--size", "8M", "--sha256", digest.upper())
+    path.write_bytes(encode(CONTENTS[:MEBIBYTE]))
+    assert "has 1048576 bytes, and --size is 8388608" in cluster.get_refusal(path, "--size", "8M")
+    actual_digest = hashlib.sha256(path.read_bytes()).hexdigest()
+    assert f"SHA-256 is {actual_digest}" in cluster.get_refusal(path, "--sha256", digest)
+
+
+def test_size_is_that_of_the_disk_and_sha256_that_of_the_file(cluster, tmp_path):
+    path = convert_image(tmp_path, "plain.qcow2")
+    digest = hashlib.sha256(path.read_bytes()).hexdigest()
+    cluster.check_import(path, "--size", len(CONTENTS), "--sha256", digest)
+    assert "--size" in cluster.get_refusal(path, "--size", path.stat().st_size)
+    assert "--sha256" in cluster.get_refusal(path, "--sha256", "0" * 64)
+    for invalid_digest in ("", digest[1:], "g" + digest[1:]):
+        result = cluster.run("image", "import", path, "x", "--sha256", invalid_digest, check=False)
+        assert result.returncode == 2 and "64 hexadecimal digits" in result.stderr
 
 
 @pytest.mark.parametrize("name", ["disk.img", "sda", "disk.bin", "disk.qcow2.dd"])
@@ -604,8 +615,6 @@ def test_mapped_write_on_an_overlay_is_refused(cluster, tmp_path, setup, options
             assert "was modified during the import" in refusal.result()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the data file is expected only beside the link's target")
 def test_image_and_data_file_that_are_both_links_are_imported(cluster, tmp_path):
     (tmp_path / "objects").mkdir()
     (tmp_path / "disk.raw").write_bytes(CONTENTS)
@@ -630,8 +639,6 @@ def test_linked_image_does_not_take_the_data_file_beside_its_link(cluster, tmp_p
         cluster.check_import(link, "--follow-references")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="QEMU resolves a relative backing file in the link's directory")
 def test_linked_image_does_not_take_the_backing_file_beside_its_link(cluster, tmp_path):
     for directory, contents in ((tmp_path / "own", CONTENTS), (tmp_path / "other", SECRET)):
         directory.mkdir()
@@ -640,7 +647,23 @@ def test_linked_image_does_not_take_the_backing_file_beside_its_link(cluster, tm
                 cwd=tmp_path / "own")
     link = tmp_path / "other/link.qcow2"
     link.symlink_to("../own/a.qcow2")
-    cluster.get_refusal(link, "--follow-references")
+    assert "is a symbolic link" in cluster.get_refusal(link, "--follow-references")
+
+    overlay = tmp_path / "overlay.qcow2"
+    run_program("qemu-img", "create", "-f", "qcow2", "-F", "qcow2", "-b", link, overlay)
+    assert "is a symbolic link" in cluster.get_refusal(overlay, "--follow-references")
+
+    (tmp_path / "own/latest.qcow2").symlink_to("a.qcow2")
+    cluster.check_import(tmp_path / "own/latest.qcow2", "--follow-references")
+
+
+def test_linked_descriptor_does_not_take_the_extent_beside_its_link(cluster, tmp_path):
+    for directory in (tmp_path / "own", tmp_path / "other"):
+        directory.mkdir()
+        convert_image(directory, "a b.vmdk", "-O vmdk -o subformat=monolithicFlat")
+    link = tmp_path / "other/link.vmdk"
+    link.symlink_to("../own/a b.vmdk")
+    assert "reference 'a b-flat.vmdk'" in cluster.get_refusal(link, "--follow-references")
 
 
 def test_first_segment_of_a_dmg_is_refused(cluster, tmp_path):
@@ -720,13 +743,12 @@ def test_truncated_backing_file_on_a_server_is_refused(cluster, tmp_path):
     base = convert_image(tmp_path, "plain.qcow2")
     os.truncate(base, MEBIBYTE)
     with serve_backing_file(cluster, base, "qcow2") as path:
-        assert "stated format is raw" in cluster.get_refusal(path, "--follow-references")
+        assert "is not a plain path" in cluster.get_refusal(path, "--follow-references")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a server's raw disk is not read")
 def test_truncated_raw_backing_file_on_a_server_is_refused(cluster, tmp_path):
     partition = struct.pack("<4xB3xII", 0x83, 1, len(CONTENTS) // 512 - 1)
     base = tmp_path / "base.raw"
     base.write_bytes((bytes(446) + partition + bytes(48) + b"\x55\xaa").ljust(MEBIBYTE, b"\0"))
     with serve_backing_file(cluster, base, "raw") as path:
-        cluster.get_refusal(path, "--follow-references")
+        assert "is not a plain path" in cluster.get_refusal(path, "--follow-references")

@@ -1,3 +1,6 @@
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+
 #include "cli/command.h"
 #include "cli/report/disk_output.h"
 #include "cli/transfer/disk_transfer.h"
@@ -10,6 +13,13 @@ struct ImportArguments {
   std::string name;
   ImportOptions options;
 };
+
+Result<Hash> parse_sha256(const std::string& text) {
+  if (text.size() == 2 * sizeof(Hash) && std::ranges::all_of(text, absl::ascii_isxdigit))
+    return parse_hash(absl::HexStringToBytes(text));
+  return make_error(StatusCode::kInvalidArgument,
+                    "invalid SHA-256 '{}': expected 64 hexadecimal digits", text);
+}
 
 Task<Status> fill_and_publish_image(Session& session, ImageSource& source, std::string staging_name,
                                     std::string image_name) {
@@ -73,7 +83,11 @@ void add_image_commands(CommandLine& command_line) {
   add_parsed_option(app, "--format", "FORMAT", arguments.options.format, parse_disk_format,
                     "raw, qcow2, vmdk, ... (default: that on which name and contents agree)");
   app.add_flag("--follow-references", arguments.options.follows_references,
-               "Also read the files and URLs that the image names; only for a trusted image");
+               "Also read the local files that the image names; only for a trusted image");
+  add_parsed_option(app, "--size", "SIZE", arguments.options.expected_size_bytes, parse_size,
+                    "Refuse the image unless its disk has exactly this size");
+  add_parsed_option(app, "--sha256", "DIGEST", arguments.options.expected_file_hash, parse_sha256,
+                    "Refuse the file unless sha256sum would print this for it");
 
   auto create = command_line.add_command(
       group,

@@ -1,11 +1,13 @@
 #include "cli/transfer/image_source.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <openssl/evp.h>
 #include <unistd.h>
 
 #include "cli/transfer/image_unpacking.h"
 #include "cli/transfer/image_validation.h"
 #include "nbd/nbd_client.h"
+#include "rpc/openssl.h"
 #include "runtime/combinators.h"
 #include "runtime/cross_thread.h"
 
@@ -68,6 +70,23 @@ class QemuImageSource final : public ImageSource {
   ChildProcess server_;
   std::unique_ptr<nbd::NbdClient> client_;
 };
+
+Status check_file_hash(const ImageFile& image, const Hash& expected_hash) {
+  const rpc::OpenSslPointer<EVP_MD_CTX, EVP_MD_CTX_free> digest(EVP_MD_CTX_new());
+  VARVE_CHECK(EVP_DigestInit(digest.get(), EVP_sha256()) == 1, "{}", rpc::take_openssl_error());
+  for (uint64_t offset = 0; offset < image.size_bytes; offset += mebibyte) {
+    VARVE_ASSIGN_OR_RETURN(const std::string chunk,
+                           image.read_bytes(offset, std::min(mebibyte, image.size_bytes - offset)));
+    EVP_DigestUpdate(digest.get(), chunk.data(), chunk.size());
+  }
+  Hash hash;
+  EVP_DigestFinal(digest.get(), hash.bytes.data(), nullptr);
+  if (hash == expected_hash) return {};
+  return make_error(
+      StatusCode::kInvalidArgument,
+      "{} is truncated, damaged or another file: its SHA-256 is {}, and --sha256 is {}",
+      image.description, format_hash(hash), format_hash(expected_hash));
+}
 
 struct ValidatedImage {
   std::vector<ImageFile> files;  // As ImageSource takes them.
@@ -150,15 +169,28 @@ Task<Result<std::unique_ptr<ImageSource>>> open_image_source(Runtime& runtime, n
                                                              ImportOptions options) {
   const auto open_image = [path, options]() -> Result<ValidatedImage> {
     VARVE_ASSIGN_OR_RETURN(ImageFile image, ImageFile::open(path));
+    if (options.expected_file_hash)
+      VARVE_RETURN_IF_ERROR(check_file_hash(image, *options.expected_file_hash));
     return unpack_and_validate(std::move(image), options);
   };
   VARVE_CO_ASSIGN_OR_RETURN(ValidatedImage validated, co_await run_in_worker(open_image));
   auto& [files, format] = validated;
-  if (format->kind == FileFormat::Kind::raw)
-    co_return std::make_unique<RawImageSource>(std::move(files));
-  const std::string file_name =
-      get_qemu_file_name(files.back(), *format, options.follows_references);
-  co_return co_await open_with_qemu(runtime, file_name, std::move(files));
+  const std::string description = files.back().description;
+  std::unique_ptr<ImageSource> source;
+  if (format->kind == FileFormat::Kind::raw) {
+    source = std::make_unique<RawImageSource>(std::move(files));
+  } else {
+    const std::string file_name =
+        get_qemu_file_name(files.back(), *format, options.follows_references);
+    VARVE_CO_ASSIGN_OR_RETURN(source,
+                              co_await open_with_qemu(runtime, file_name, std::move(files)));
+  }
+  if (!options.expected_size_bytes || source->get_size() == *options.expected_size_bytes)
+    co_return source;
+  co_return make_error(
+      StatusCode::kInvalidArgument,
+      "{} is truncated or another image: its disk has {} bytes, and --size is {} bytes",
+      description, source->get_size(), *options.expected_size_bytes);
 }
 
 }  // namespace varve::cli

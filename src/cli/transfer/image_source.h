@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "base/hash.h"
 #include "cli/transfer/image_format.h"
 #include "exports/attachment.h"
 #include "runtime/runtime.h"
@@ -36,6 +37,8 @@ class ImageSource {
 struct ImportOptions {
   const FileFormat* format = nullptr;  // Null selects it by the file's name and contents.
   bool follows_references = false;
+  std::optional<uint64_t> expected_size_bytes;  // Of the disk.
+  std::optional<Hash> expected_file_hash;       // Of the named file, before it is unpacked.
 };
 
 // Unpacks and validates the image. Reads a raw one directly, and any other through qemu-nbd.

@@ -6,6 +6,7 @@
 
 #include "cli/output.h"
 #include "cli/transfer/image_length.h"
+#include "cli/transfer/image_references.h"
 #include "cli/transfer/vmdk_descriptor.h"
 
 namespace varve::cli {
@@ -43,6 +44,11 @@ Status check_vmdk_has_no_extents(const ImageFile& image) {
 // info is the output of `qemu-img info`.
 Status check_vmdk_descriptor(const ImageFile& image, const Json& info) {
   VARVE_ASSIGN_OR_RETURN(const VmdkDescriptor descriptor, read_vmdk_descriptor(image));
+  // QEMU ignores the name under which a single sparse file lists itself.
+  if (!check_vmdk_has_no_extents(image).ok()) {
+    for (const std::string& extent_path : descriptor.extent_paths)
+      VARVE_RETURN_IF_ERROR(check_reference(image, extent_path));
+  }
   if (descriptor.has_parent && !info.contains("backing-filename")) {
     return make_error(StatusCode::kInvalidArgument,
                       "{} is a differencing VMDK that does not name its parent's file; merge it "
@@ -92,39 +98,6 @@ Status check_dmg_trailer(const ImageFile& image) {
                     image.description, segment_count);
 }
 
-// QEMU takes a colon before any slash for the end of a protocol. Returns "nbd" for "nbd+unix:".
-std::optional<std::string> find_protocol(const std::string& reference) {
-  const size_t index = reference.find_first_of(":/");
-  if (index == std::string::npos || reference[index] != ':') return std::nullopt;
-  return reference.substr(0, reference.find_first_of("+:"));
-}
-
-bool is_network_protocol(const std::string& protocol) {
-  const std::set<std::string> protocols{"nbd", "http", "https",   "ftp",   "ftps", "ssh",
-                                        "nfs", "rbd",  "gluster", "iscsi", "iser"};
-  return protocols.contains(protocol);
-}
-
-// QEMU resolves a relative data file against the working directory, unlike the other references.
-// That is accepted if it finds the file of that path, or else of that name, beside the image,
-// which for a symbolic link is its target.
-Status check_data_file_path(const ImageFile& image, const node::Path& data_path) {
-  if (data_path.empty() || data_path.is_absolute() || find_protocol(data_path)) return {};
-  std::error_code error;
-  const node::Path directory =
-      std::filesystem::canonical(image.file.get_path(), error).parent_path();
-  node::Path expected_path = directory / data_path;
-  if (!node::is_existing_path(expected_path)) expected_path = directory / data_path.filename();
-  const bool is_unpacked = directory.empty();
-  if (!is_unpacked && std::filesystem::equivalent(data_path, expected_path, error)) return {};
-  return make_error(StatusCode::kFailedPrecondition,
-                    "{} has the relative data file '{}', which QEMU would open in the working "
-                    "directory and not beside the image; {}run the import in {}, or record "
-                    "the path with `qemu-img amend -o data_file=ABSOLUTE_PATH`",
-                    image.description, data_path.string(), is_unpacked ? "unpack it, and " : "",
-                    is_unpacked ? "its directory" : fmt::format("'{}'", directory.string()));
-}
-
 // Returns where the uncompressed data of a range of the disk ends in its file. map is the output of
 // `qemu-img map`.
 uint64_t find_mapped_end(const Json& map, uint64_t range_start, uint64_t range_end) {
@@ -165,7 +138,10 @@ class QemuImageValidator {
       return make_reference_error(image_, "the backing file " + info["backing-filename"].dump());
     if (!follows_references_ && details.contains("data-file"))
       return make_reference_error(image_, "the data file " + details["data-file"].dump());
-    VARVE_RETURN_IF_ERROR(check_data_file_path(image_, details.value("data-file", "")));
+    if (info.contains("backing-filename"))
+      VARVE_RETURN_IF_ERROR(check_reference(image_, info["backing-filename"]));
+    if (details.contains("data-file"))
+      VARVE_RETURN_IF_ERROR(check_data_file_reference(image_, details["data-file"]));
     if (choice_.format.name == "vmdk") VARVE_RETURN_IF_ERROR(check_vmdk_descriptor(image_, info));
 
     constexpr int has_only_leaks = 3, format_has_no_check = 63;
@@ -226,26 +202,11 @@ class QemuImageValidator {
   }
 
   // A whole disk has no required_bytes, since it may be shorter than its overlay; its own metadata
-  // gives its size. On success, any file but a raw disk on a server is last in referenced_files_.
+  // gives its size. On success, the file is last in referenced_files_.
   Status validate_referenced_file(const std::string& path, const std::string& format_name,
                                   std::optional<uint64_t> required_bytes) const {
-    const std::optional<std::string> protocol = find_protocol(path);
-    if (protocol && is_network_protocol(*protocol)) {
-      if (format_name == "raw" && !required_bytes) return {};
-      return make_error(StatusCode::kInvalidArgument,
-                        "{} refers to '{}', which cannot be validated: a server's URL is accepted "
-                        "only for a backing file whose stated format is raw; copy that file to "
-                        "this host, and refer to the copy",
-                        image_.description, path);
-    }
     // QEMU has opened the reference, but replaces bytes that are not UTF-8 in its reports.
-    if (protocol || !node::is_existing_path(path)) {
-      return make_error(
-          StatusCode::kInvalidArgument,
-          "{} refers to '{}', which cannot be validated: it is neither a plain path in UTF-8 nor a "
-          "server's URL; merge the files with `qemu-img convert` first",
-          image_.description, path);
-    }
+    if (!node::is_existing_path(path)) return make_unverifiable_reference_error(image_, path);
     VARVE_ASSIGN_OR_RETURN(ImageFile image, ImageFile::open(path));
     const Result<FormatChoice> result =
         choose_format(image, parse_disk_format(format_name).value_or(nullptr));

@@ -39,10 +39,12 @@ Result<VmdkDescriptor> read_vmdk_descriptor(const ImageFile& image) {
     const bool is_all_ones = words[1].find_first_not_of("fF") == std::string::npos;
     if (key == "parentCID" || key == "ddb.uuid.parent")
       descriptor.has_parent |= !is_zero && !is_all_ones;
+    if (key != "RW" && key != "RDONLY" && key != "NOACCESS") continue;
     uint64_t sector_count = 0;
-    if ((key == "RW" || key == "RDONLY" || key == "NOACCESS") &&
-        absl::SimpleAtoi(words[1], &sector_count))
+    if (absl::SimpleAtoi(words[1], &sector_count))
       descriptor.extent_bytes += sector_count * sector_bytes;
+    const std::vector<std::string> quoted_parts = absl::StrSplit(line, '"');
+    if (quoted_parts.size() > 2) descriptor.extent_paths.push_back(quoted_parts[1]);
   }
   return descriptor;
 }

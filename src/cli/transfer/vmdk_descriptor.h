@@ -10,6 +10,7 @@ struct VmdkDescriptor {
   bool has_parent = false;
   // Of all extents. QEMU skips those that are read-only or have no file, which shifts the others.
   uint64_t extent_bytes = 0;
+  std::vector<std::string> extent_paths;  // As the descriptor spells them.
 };
 
 // Reads the descriptor that image is or embeds.
