@@ -14,6 +14,9 @@
 
 namespace varve::exports {
 
+// What the handshake advertises. Requests of any offset and length are served nevertheless.
+inline constexpr uint32_t min_block_size = 512;
+
 struct ExportInfo {
   DiskId disk_id{};
   SessionId session_id{};  // Zero in a description, and if the export is reopened by name.
@@ -103,9 +106,11 @@ class Attachment {
   virtual std::optional<Buffer> try_read_cached(uint64_t /*offset*/, uint32_t /*length*/) {
     return std::nullopt;
   }
-  // Describes a non-empty prefix of the range.
+  // Describes a non-empty prefix of the range, in multiples of min_block_size if length is one. Its
+  // cost follows max_extent_count, and the caller drops any further extents.
   virtual Task<Result<std::vector<AllocationExtent>>> get_allocation(uint64_t offset,
-                                                                     uint64_t length) = 0;
+                                                                     uint64_t length,
+                                                                     size_t max_extent_count) = 0;
   // Loads a bounded prefix of the range into the cache.
   virtual Task<Status> prefetch(uint64_t offset, uint64_t length) = 0;
 

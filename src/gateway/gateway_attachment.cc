@@ -266,10 +266,11 @@ Task<Status> GatewayAttachment::wait_until_durable(SequenceNumber sequence) {
 }
 
 Task<Result<nbd::NbdReply>> GatewayAttachment::run_query(nbd::NbdCommand command, uint64_t offset,
-                                                         uint64_t length) {
+                                                         uint64_t length, uint16_t flags) {
   VARVE_CO_RETURN_IF_ERROR(final_error_);
   runtime_.get_deferred_input().suspend();
   const PendingQuery query{.request = {.command = command,
+                                       .flags = flags,
                                        .offset = offset,
                                        .length = static_cast<uint32_t>(length),
                                        .cookie = ++last_query_cookie_},
@@ -286,9 +287,10 @@ Task<Result<BufferChain>> GatewayAttachment::read(uint64_t offset, uint32_t leng
 }
 
 Task<Result<std::vector<exports::AllocationExtent>>> GatewayAttachment::get_allocation(
-    uint64_t offset, uint64_t length) {
-  VARVE_CO_ASSIGN_OR_RETURN(nbd::NbdReply reply,
-                            co_await run_query(nbd::NbdCommand::block_status, offset, length));
+    uint64_t offset, uint64_t length, size_t max_extent_count) {
+  const uint16_t flags = max_extent_count == 1 ? nbd::nbd_command_flag_req_one : 0;
+  VARVE_CO_ASSIGN_OR_RETURN(nbd::NbdReply reply, co_await run_query(nbd::NbdCommand::block_status,
+                                                                    offset, length, flags));
   co_return std::move(reply.extents);
 }
 

@@ -69,8 +69,8 @@ class GatewayAttachment : public exports::Attachment {
   // Returns the error of a refused write once; the durable sequence passes it only afterwards.
   Task<Status> wait_until_durable(SequenceNumber sequence) override;
   Task<Result<BufferChain>> read(uint64_t offset, uint32_t length) override;
-  Task<Result<std::vector<exports::AllocationExtent>>> get_allocation(uint64_t offset,
-                                                                      uint64_t length) override;
+  Task<Result<std::vector<exports::AllocationExtent>>> get_allocation(
+      uint64_t offset, uint64_t length, size_t max_extent_count) override;
   Task<Status> prefetch(uint64_t offset, uint64_t length) override;
   void detach() override;
   Task<Status> wait_until_closed() override;
@@ -105,7 +105,8 @@ class GatewayAttachment : public exports::Attachment {
   void handle_write_reply(PendingWrite& write, const Status& status);
   void complete_write(PendingWrite& write, Status status);
   void drop_durable_writes();
-  Task<Result<nbd::NbdReply>> run_query(nbd::NbdCommand command, uint64_t offset, uint64_t length);
+  Task<Result<nbd::NbdReply>> run_query(nbd::NbdCommand command, uint64_t offset, uint64_t length,
+                                        uint16_t flags = 0);
   void send_query(const nbd::NbdRequest& request);
 
   Status check_resumed_export(const exports::ExportInfo& info);

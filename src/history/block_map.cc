@@ -60,14 +60,18 @@ Task<Result<std::vector<Hash>>> BlockMap::get_hashes_at(
   co_return hashes;
 }
 
-Task<Result<std::vector<BlockRun>>> BlockMap::get_runs(uint64_t first_block,
-                                                       uint64_t block_count) const {
+Task<Result<std::vector<BlockRun>>> BlockMap::get_runs(uint64_t first_block, uint64_t block_count,
+                                                       size_t max_run_count) const {
   MapScanner scanner(context_, *stack_, ScanMode::addresses_only, first_block,
                      first_block + block_count);
   std::vector<BlockRun> runs;
   uint64_t position = first_block;
-  for (size_t scanned_count = 0; !scanner.is_done() && scanned_count < max_scanned_extent_count;) {
-    VARVE_CO_ASSIGN_OR_RETURN(const std::vector<Extent> extents, co_await scanner.read_batch());
+  size_t group_count = std::min(max_run_count, MapScanner::max_batch_group_count);
+  for (size_t scanned_count = 0; !scanner.is_done() && scanned_count < max_scanned_extent_count &&
+                                 runs.size() <= max_run_count;) {
+    VARVE_CO_ASSIGN_OR_RETURN(const std::vector<Extent> extents,
+                              co_await scanner.read_batch(group_count));
+    group_count = std::min(2 * group_count, MapScanner::max_batch_group_count);
     for (const Extent& extent : extents) {
       append_run(runs, extent.first_block - position, /*is_zero=*/true);
       append_run(runs, extent.get_block_count(), extent.is_zero);

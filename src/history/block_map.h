@@ -32,8 +32,10 @@ class BlockMap {
   std::optional<Hash> find_cached_hash(uint64_t block) const;
   // Like get_hashes, for scattered addresses, in ascending order.
   Task<Result<std::vector<Hash>>> get_hashes_at(std::vector<uint64_t> block_addresses) const;
-  // Describes a non-empty prefix of the range. The cost follows the stored blocks, not block_count.
-  Task<Result<std::vector<BlockRun>>> get_runs(uint64_t first_block, uint64_t block_count) const;
+  // Describes a non-empty prefix of the range. The cost follows the stored blocks, not block_count,
+  // and the scan ends soon after max_run_count runs.
+  Task<Result<std::vector<BlockRun>>> get_runs(uint64_t first_block, uint64_t block_count,
+                                               size_t max_run_count = SIZE_MAX) const;
 
  private:
   HistoryContext& context_;

@@ -6,7 +6,6 @@
 namespace varve::history {
 
 namespace {
-constexpr size_t groups_per_batch = 64;
 // A merge would otherwise wait for a store round trip per 2,048 blocks.
 constexpr size_t leaves_per_hash_fetch = 8;
 }  // namespace
@@ -89,12 +88,12 @@ Task<Status> MapScanner::load_next_leaves() {
   });
 }
 
-uint64_t MapScanner::choose_batch_end() {
+uint64_t MapScanner::choose_batch_end(size_t total_group_count) {
   uint64_t batch_end = end_block_;
   for (Source& source : sources_) {
     if (!source.cursor) continue;
     source.cursor->seek(position_);
-    const size_t group_count = divide_rounding_up(groups_per_batch, sources_.size());
+    const size_t group_count = divide_rounding_up(total_group_count, sources_.size());
     batch_end = std::min(
         {batch_end, source.loaded_end_block, source.cursor->get_address_ahead(group_count)});
   }
@@ -116,9 +115,9 @@ void MapScanner::append_source_extents(uint32_t source_index, uint64_t batch_end
   }
 }
 
-Task<Result<std::vector<Extent>>> MapScanner::read_batch() {
+Task<Result<std::vector<Extent>>> MapScanner::read_batch(size_t group_count) {
   VARVE_CO_RETURN_IF_ERROR(co_await load_next_leaves());
-  const uint64_t batch_end = choose_batch_end();
+  const uint64_t batch_end = choose_batch_end(group_count);
   std::vector<Extent> extents;
   std::vector<Extent> source_extents;
   std::vector<Extent> merged;

@@ -15,14 +15,17 @@ enum class ScanMode { addresses_only, with_hashes };
 // layers. Blocks that no run or layer defines are skipped. Thread: one event loop.
 class MapScanner {
  public:
+  static constexpr size_t max_batch_group_count = 64;
+
   MapScanner(HistoryContext& context, const MapStack& stack, ScanMode mode,
              uint64_t first_block = 0, uint64_t end_block = max_block_count);
 
   bool is_done() const { return position_ >= end_block_; }
   // The batches so far describe all blocks before this address.
   uint64_t get_position() const { return position_; }
-  // The result may be empty. Its hashes are valid until the next call.
-  Task<Result<std::vector<Extent>>> read_batch();
+  // The result may be empty. Its hashes are valid until the next call. It spans about
+  // group_count groups of extents, and at least one of each run and layer.
+  Task<Result<std::vector<Extent>>> read_batch(size_t group_count = max_batch_group_count);
 
  private:
   struct LoadedLeaf {
@@ -44,7 +47,7 @@ class MapScanner {
   Task<Status> load_next_leaf(Source& source);
   Task<Status> fetch_leaves(Source& source);
   static Status decode_hashes(const LoadedLeaf& leaf, Source& source);
-  uint64_t choose_batch_end();
+  uint64_t choose_batch_end(size_t total_group_count);
   void append_source_extents(uint32_t source_index, uint64_t batch_end,
                              std::vector<Extent>& extents);
 

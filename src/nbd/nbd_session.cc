@@ -477,9 +477,10 @@ Task<> NbdSession::refresh_floor(NbdRequestHeader request) {
 }
 
 Task<Status> NbdSession::handle_block_status(const NbdRequestHeader& request) {
-  VARVE_CO_ASSIGN_OR_RETURN(const std::vector<exports::AllocationExtent> extents,
-                            co_await attachment_.get_allocation(request.offset, request.length));
   const size_t max_count = (request.flags & nbd_command_flag_req_one) != 0 ? 1 : max_extent_count;
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const std::vector<exports::AllocationExtent> extents,
+      co_await attachment_.get_allocation(request.offset, request.length, max_count));
   replies_.write_extents(request.cookie,
                          std::span(extents).first(std::min(extents.size(), max_count)));
   co_return Status();

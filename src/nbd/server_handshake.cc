@@ -10,7 +10,6 @@ namespace varve::nbd {
 namespace {
 
 constexpr StatusCode invalid = StatusCode::kInvalidArgument;
-constexpr uint32_t min_block_size = 512;
 // The buffer space that one NBD_OPT_LIST takes: 40,000 names of full length, and their encoding.
 constexpr uint64_t export_list_size = 16 * mebibyte;
 
@@ -387,7 +386,8 @@ void ServerHandshake::queue_export_info(const exports::ExportInfo& info) {
   const NbdExportSize size{info.size_bytes, get_transmission_flags(info, choice_)};
   queue_info(NbdInfo::export_size, get_object_bytes(size));
   // The size of an export must be a multiple of its minimum block size.
-  const uint32_t min_size = info.size_bytes % min_block_size == 0 ? min_block_size : 1;
+  const uint32_t min_size =
+      info.size_bytes % exports::min_block_size == 0 ? exports::min_block_size : 1;
   const std::array<Big32, 3> block_sizes{min_size, block_size, max_payload_size};
   queue_info(NbdInfo::block_sizes, get_object_bytes(block_sizes));
   if (is_name_requested_) queue_info(NbdInfo::name, to_bytes(info.canonical_name));

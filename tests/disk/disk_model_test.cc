@@ -63,9 +63,10 @@ class DiskModelTest : public testing::TestWithParam<uint64_t> {
     ASSERT_OK(actual);
     ASSERT_TRUE(*actual == states_.back().substr(range.offset, range.bytes.size()));
 
-    const auto extents = cluster_.run(cluster_.get_node(client.node_index)
-                                          .call(client.get_attachment().get_allocation(
-                                              range.offset, test_disk_size - range.offset)));
+    const auto extents = cluster_.run(
+        cluster_.get_node(client.node_index)
+            .call(client.get_attachment().get_allocation(
+                range.offset, test_disk_size - range.offset, range.offset % 2 == 0 ? 1 : 8192)));
     ASSERT_OK(extents);
     uint64_t offset = range.offset;
     for (const exports::AllocationExtent& extent : *extents) {
@@ -74,6 +75,8 @@ class DiskModelTest : public testing::TestWithParam<uint64_t> {
       if (extent.is_zero)
         ASSERT_TRUE(is_all_zero(to_bytes(states_.back()).subspan(offset, extent.length)));
       offset += extent.length;
+      ASSERT_TRUE(extent.length % exports::min_block_size == 0 || offset == test_disk_size)
+          << extent.length;
     }
   }
 

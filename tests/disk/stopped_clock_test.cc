@@ -28,7 +28,7 @@ TEST_F(StoppedClockTest, FormerOwnerWhoseClockStoppedServesNoStaleRead) {
 
 TEST_F(StoppedClockTest, FormerOwnerReportsNoStaleBlockStatus) {
   EXPECT_FALSE(
-      run(get_node(0).call(reader_.get_attachment().get_allocation(block_size, block_size)), 30s)
+      run(get_node(0).call(reader_.get_attachment().get_allocation(block_size, block_size, 1)), 30s)
           .ok());
 }
 

@@ -104,6 +104,18 @@ TEST_F(DiskHistoryTest, ATrimOfATerabyteIsOneExtent) {
       (std::vector<ChangedExtent>{{5 * gibibyte, block_size}}));
 }
 
+TEST_F(DiskHistoryTest, ScanOfAFragmentedMapEndsSoonAfterTheRequestedRuns) {
+  constexpr uint64_t contiguous_block_count = 500;
+  for (uint64_t block = 0; block < 20'000; block += block < contiguous_block_count ? 1 : 2)
+    add_entry(Operation::write, block * block_size, block_size);
+  ASSERT_OK(fold_change());
+  const BlockMap& map = history->get_block_map();
+  EXPECT_GT(run(map.get_runs(1000, 19'000)).value().size(), 8192);
+  EXPECT_LT(run(map.get_runs(1000, 19'000, 1)).value().size(), 128);
+  EXPECT_EQ(run(map.get_runs(0, 20'000, 1)).value().front().block_count,
+            contiguous_block_count + 1);
+}
+
 TEST_F(DiskHistoryTest, AFoldReadsNothingAndStoresAboutFortyBytesPerWriteInChunks) {
   store.counters = {};
   for (int fold_index = 0; fold_index < 40; ++fold_index) {

@@ -32,6 +32,7 @@ struct MemoryDisk {
   bool is_deleted = false;
   Duration rate_limit_delay{};  // Of each request.
   std::vector<uint64_t> rate_limit_charges;
+  size_t last_max_extent_count = 0;
   bool admits_writes = true;
   bool is_granted = true;  // To the client that has the name of the disk.
 };
@@ -138,9 +139,10 @@ class MemoryAttachment : public exports::Attachment {
     const Buffer data = Buffer::copy_from(ByteSpan(disk_.data).subspan(offset, length));
     co_return BufferChain{data.slice(0, length / 2), data.slice(length / 2)};
   }
-  Task<Result<std::vector<exports::AllocationExtent>>> get_allocation(uint64_t offset,
-                                                                      uint64_t length) override {
+  Task<Result<std::vector<exports::AllocationExtent>>> get_allocation(
+      uint64_t offset, uint64_t length, size_t max_extent_count) override {
     VARVE_CO_RETURN_IF_ERROR(co_await wait_for_io());
+    disk_.last_max_extent_count = max_extent_count;
     std::vector<exports::AllocationExtent> extents;
     for (const uint64_t end = offset + length; offset < end;) {
       const uint64_t size = std::min(end, align_up(offset + 1, block_size)) - offset;

@@ -101,6 +101,7 @@ TEST_P(NbdSessionTest, ReportsAllocation) {
               ElementsAre(FieldsAre(8192, true), FieldsAre(4096, false), FieldsAre(4096, true)));
   request.flags = nbd_command_flag_req_one;
   EXPECT_THAT(call(request)->extents, ElementsAre(FieldsAre(8192, true)));
+  EXPECT_EQ(cluster_.get_disk().last_max_extent_count, 1);
 }
 
 TEST_P(NbdSessionTest, RepliesToEmptyRangesWithoutSequenceNumber) {

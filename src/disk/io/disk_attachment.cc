@@ -15,6 +15,8 @@ namespace varve::disk {
 
 namespace {
 
+// Adjacent patches can form one extent.
+constexpr size_t min_allocation_patch_count = 128;
 constexpr size_t max_allocation_patch_count = 4096;
 constexpr size_t max_patches_per_block = 8;
 constexpr Duration put_timeout_without_etcd = 1s;
@@ -270,11 +272,14 @@ class DiskAttachment final : public ReadingAttachment {
   }
 
   Task<Result<std::vector<exports::AllocationExtent>>> try_get_allocation(
-      ByteRange range) override {
+      ByteRange range, size_t max_extent_count) override {
     const log::ConfirmationRound round = stream_.writer->request_confirmation();
-    std::vector<Patch> patches = disk_.unfolded.find_patches(range, max_allocation_patch_count);
-    if (patches.size() == max_allocation_patch_count) range.end = patches.back().range.end;
-    auto extents = co_await read_allocation(get_block_map(), range, std::move(patches));
+    const size_t max_count =
+        std::clamp(max_extent_count, min_allocation_patch_count, max_allocation_patch_count);
+    std::vector<Patch> patches = disk_.unfolded.find_patches(range, max_count);
+    if (patches.size() == max_count) range.end = patches.back().range.end;
+    auto extents =
+        co_await read_allocation(get_block_map(), range, std::move(patches), max_extent_count);
     VARVE_CO_RETURN_IF_ERROR(co_await confirm_read(round));
     co_return extents;
   }

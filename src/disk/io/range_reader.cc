@@ -88,10 +88,11 @@ Task<Result<BufferChain>> read_range(store::ObjectStore& store, const history::B
 }
 
 Task<Result<std::vector<exports::AllocationExtent>>> read_allocation(
-    const history::BlockMap& block_map, ByteRange range, std::vector<Patch> patches) {
-  VARVE_CO_ASSIGN_OR_RETURN(
-      const std::vector<history::BlockRun> runs,
-      co_await block_map.get_runs(range.get_first_block(), range.get_block_count()));
+    const history::BlockMap& block_map, ByteRange range, std::vector<Patch> patches,
+    size_t max_extent_count) {
+  VARVE_CO_ASSIGN_OR_RETURN(const std::vector<history::BlockRun> runs,
+                            co_await block_map.get_runs(range.get_first_block(),
+                                                        range.get_block_count(), max_extent_count));
   uint64_t described_end = range.get_first_block() * block_size;
   for (const history::BlockRun& run : runs) described_end += run.block_count * block_size;
   range.end = std::min(range.end, described_end);
@@ -112,6 +113,28 @@ Task<Result<std::vector<exports::AllocationExtent>>> read_allocation(
     append_extent(extents, patch.range.size(), patch.is_zero);
   });
   co_return extents;
+}
+
+std::vector<exports::AllocationExtent> align_extents(
+    std::span<const exports::AllocationExtent> extents, uint64_t request_length) {
+  std::vector<exports::AllocationExtent> aligned_extents;
+  uint64_t end = 0;
+  uint64_t aligned_end = 0;
+  for (const auto& [length, is_zero] : extents) {
+    end += length;
+    const uint64_t boundary =
+        is_zero && end != request_length
+            ? align_down(end, exports::min_block_size)
+            : std::min(align_up(end, exports::min_block_size), request_length);
+    if (boundary <= aligned_end) continue;
+    append_extent(aligned_extents, boundary - aligned_end, is_zero);
+    aligned_end = boundary;
+  }
+  // The prefix ends within its first unit, whose remainder may hold data.
+  if (aligned_extents.empty())
+    append_extent(aligned_extents, std::min<uint64_t>(exports::min_block_size, request_length),
+                  /*is_zero=*/false);
+  return aligned_extents;
 }
 
 Task<Status> prefetch_range(store::ObjectStore& store, const history::BlockMap& block_map,

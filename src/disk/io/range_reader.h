@@ -14,9 +14,15 @@ Task<Result<BufferChain>> read_range(store::ObjectStore& store, const history::B
                                      ReadAhead& read_ahead, ByteRange range,
                                      std::vector<Patch> patches);
 
-// Describes a non-empty prefix of range.
+// Describes a non-empty prefix of range, which need not exceed max_extent_count extents.
 Task<Result<std::vector<exports::AllocationExtent>>> read_allocation(
-    const history::BlockMap& block_map, ByteRange range, std::vector<Patch> patches);
+    const history::BlockMap& block_map, ByteRange range, std::vector<Patch> patches,
+    size_t max_extent_count);
+
+// Moves each boundary of extents, which describe a prefix of request_length bytes, to a multiple of
+// exports::min_block_size or to request_length. A unit that is only partly zero counts as data.
+std::vector<exports::AllocationExtent> align_extents(
+    std::span<const exports::AllocationExtent> extents, uint64_t request_length);
 
 Task<Status> prefetch_range(store::ObjectStore& store, const history::BlockMap& block_map,
                             ByteRange range);

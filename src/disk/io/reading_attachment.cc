@@ -28,13 +28,15 @@ Status ReadingAttachment::check_range(uint64_t offset, uint64_t length) const {
                     info_.canonical_name, size_bytes);
 }
 
-template <typename T>
+template <typename T, typename... Arguments>
 Task<Result<T>> ReadingAttachment::retry_request(
-    Task<Result<T>> (ReadingAttachment::*attempt)(ByteRange), uint64_t offset, uint64_t length) {
+    Task<Result<T>> (ReadingAttachment::*attempt)(ByteRange, Arguments...), uint64_t offset,
+    uint64_t length, Arguments... arguments) {
   VARVE_CO_RETURN_IF_ERROR(check_range(offset, length));
   for (int missing_object_count = 0;;) {
     VARVE_CO_RETURN_IF_ERROR(get_close_reason());
-    Result<T> result = co_await (this->*attempt)(ByteRange::from_length(offset, length));
+    Result<T> result =
+        co_await (this->*attempt)(ByteRange::from_length(offset, length), arguments...);
     if (result.ok()) co_return result;
     // A version that was overwritten and collected during the attempt is missing only once.
     const bool is_missing = absl::IsNotFound(result.status()) || absl::IsDataLoss(result.status());
@@ -82,8 +84,11 @@ std::optional<Buffer> ReadingAttachment::try_read_cached(uint64_t offset, uint32
 }
 
 Task<Result<std::vector<exports::AllocationExtent>>> ReadingAttachment::get_allocation(
-    uint64_t offset, uint64_t length) {
-  return retry_request(&ReadingAttachment::try_get_allocation, offset, length);
+    uint64_t offset, uint64_t length, size_t max_extent_count) {
+  VARVE_CO_ASSIGN_OR_RETURN(const auto extents,
+                            co_await retry_request(&ReadingAttachment::try_get_allocation, offset,
+                                                   length, max_extent_count));
+  co_return align_extents(extents, length);
 }
 
 Task<Status> ReadingAttachment::prefetch(uint64_t offset, uint64_t length) {

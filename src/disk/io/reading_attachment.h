@@ -12,8 +12,8 @@ class ReadingAttachment : public exports::Attachment {
   // Serves only ranges of an immutable state within one block; longer ones amortize the coroutines
   // of read.
   std::optional<Buffer> try_read_cached(uint64_t offset, uint32_t length) final;
-  Task<Result<std::vector<exports::AllocationExtent>>> get_allocation(uint64_t offset,
-                                                                      uint64_t length) final;
+  Task<Result<std::vector<exports::AllocationExtent>>> get_allocation(
+      uint64_t offset, uint64_t length, size_t max_extent_count) final;
   Task<Status> prefetch(uint64_t offset, uint64_t length) final;
 
  protected:
@@ -35,12 +35,13 @@ class ReadingAttachment : public exports::Attachment {
   // One attempt each.
   virtual Task<Result<BufferChain>> try_read(ByteRange range) = 0;
   virtual Task<Result<std::vector<exports::AllocationExtent>>> try_get_allocation(
-      ByteRange range) = 0;
+      ByteRange range, size_t max_extent_count) = 0;
 
  private:
-  template <typename T>
-  Task<Result<T>> retry_request(Task<Result<T>> (ReadingAttachment::*attempt)(ByteRange),
-                                uint64_t offset, uint64_t length);
+  template <typename T, typename... Arguments>
+  Task<Result<T>> retry_request(Task<Result<T>> (ReadingAttachment::*attempt)(ByteRange,
+                                                                              Arguments...),
+                                uint64_t offset, uint64_t length, Arguments... arguments);
   Task<Result<BufferChain>> read_after_read_ahead(uint64_t offset, uint32_t length);
 
   store::ObjectStore& store_;

@@ -64,8 +64,8 @@ class SnapshotAttachment final : public ReadingAttachment {
     return count_running_request(read_with_patches(range, {}));
   }
   Task<Result<std::vector<exports::AllocationExtent>>> try_get_allocation(
-      ByteRange range) override {
-    return count_running_request(read_allocation(*block_map_, range, {}));
+      ByteRange range, size_t max_extent_count) override {
+    return count_running_request(read_allocation(*block_map_, range, {}, max_extent_count));
   }
   template <typename T>
   Task<T> count_running_request(Task<T> request) {
