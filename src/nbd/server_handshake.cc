@@ -56,6 +56,13 @@ Task<Status> ServerHandshake::send_output() {
   return wait_for_client(connection_.get_socket().send({std::exchange(output_, {}).to_buffer()}));
 }
 
+// remaining_client_time_ also runs while this process is starved. A client that has received this
+// reply would take a close for the failure of its disk, so a completed send always counts.
+Task<Status> ServerHandshake::send_acceptance() {
+  return run_with_timeout(options_.handshake_timeout,
+                          connection_.get_socket().send({std::exchange(output_, {}).to_buffer()}));
+}
+
 Task<Status> ServerHandshake::exchange_greeting() {
   output_.write(NbdGreeting{});
   VARVE_CO_RETURN_IF_ERROR(co_await send_output());
@@ -308,7 +315,7 @@ Task<Status> ServerHandshake::accept_choice(exports::ExportInfo info) {
   if (option_ == NbdOption::export_name) {
     output_.write(NbdExportSize{info.size_bytes, get_transmission_flags(info, choice_)});
     if (!omits_zeroes_) output_.write(std::array<uint8_t, 124>{});
-    return send_output();
+    return send_acceptance();
   }
   queue_export_info(info);
   if (choice_.extension) {
@@ -325,7 +332,7 @@ Task<Status> ServerHandshake::accept_choice(exports::ExportInfo info) {
     queue_reply(NbdOptionReply::varve_attachment, get_object_bytes(ids));
   }
   queue_reply(NbdOptionReply::ack);
-  return send_output();
+  return send_acceptance();
 }
 
 Task<Status> ServerHandshake::refuse_choice(Status reason) {

@@ -53,6 +53,7 @@ class ServerHandshake {
  private:
   Task<Status> wait_for_client(Task<Status> transfer);
   Task<Status> send_output();
+  Task<Status> send_acceptance();
   Task<Status> exchange_greeting();
   bool awaits_tls() const { return tls_ != nullptr && !is_secured_; }
   // Returns the data of the next option, or nullopt if that option has been refused.
