@@ -19,9 +19,7 @@ Generated by `scripts/index-journal`.
 
 | entry | date | status |
 |---|---|---|
-| [A truncated backing file behind a URL was imported](bugs/import-of-a-truncated-file-on-a-server.md) | 2027-01-09 | open |
-| [An import through a symbolic link resolves references beside the link](bugs/import-through-links.md) | 2027-01-10 | open |
-| [Two raw files that an import cannot recognize](bugs/import-undecidable-raw-files.md) | 2027-01-09 | open |
+| [Two raw files that an import cannot recognize](bugs/import-undecidable-raw-files.md) | 2027-01-09 | limit |
 | [An export at a very low limit failed after a purge of its disk](bugs/export-forgets-rate-limit.md) | 2027-01-09 | fixed |
 | [Overlapping exports published an incomplete file](bugs/export-partial-file-collision.md) | 2027-01-09 | fixed |
 | [The steps to grow a disk failed on an idle VM](bugs/grow-steps-fail-on-idle-vm.md) | 2027-01-09 | fixed |
@@ -30,11 +28,13 @@ Generated by `scripts/index-journal`.
 | [A file that was written through a shared mapping was imported torn](bugs/import-misses-mapped-writes.md) | 2027-01-09 | fixed |
 | [The first segment of a DMG was imported alone](bugs/import-of-a-dmg-segment.md) | 2027-01-09 | fixed |
 | [A fixed VHD was imported as the VHD that its disk starts with](bugs/import-of-a-nested-vhd.md) | 2027-01-09 | fixed |
+| [A truncated backing file behind a URL was imported](bugs/import-of-a-truncated-file-on-a-server.md) | 2027-01-09 | fixed |
 | [A block device that was being written was imported torn](bugs/import-of-a-written-device.md) | 2027-01-09 | fixed |
 | [An ESXi snapshot that ended before a grain table was imported](bugs/import-of-an-extent-without-grain-tables.md) | 2027-01-09 | fixed |
 | [A backing file with an unusual name escaped an import's validation](bugs/import-skips-validation-of-references.md) | 2027-01-09 | fixed |
 | [An import through a symbolic link took another image's data file](bugs/import-takes-data-file-beside-a-link.md) | 2027-01-09 | fixed |
 | [An import took a qcow2's data file from the working directory](bugs/import-takes-other-data-file.md) | 2027-01-09 | fixed |
+| [An import through a symbolic link resolves references beside the link](bugs/import-through-links.md) | 2027-01-10 | fixed |
 | [`image import` published wrong bytes for eight kinds of input](bugs/import-wrong-bytes.md) | 2027-01-09 | fixed |
 | [An import published the text of a zip's symbolic link](bugs/import-zip-symbolic-link.md) | 2027-01-09 | fixed |
 | [An export of a disk with a low bandwidth limit never completed](bugs/limited-export-times-out.md) | 2027-01-09 | fixed |

@@ -35,6 +35,7 @@ Generated by `scripts/index-journal`.
 | [A killed VM's write surfaced between two reads of its successor](bugs/abandoned-write-surfaces-between-reads.md) | 2027-01-09 | fixed |
 | [Attached disks waited for etcd on three paths](bugs/attached-disks-wait-for-etcd.md) | 2027-01-09 | fixed |
 | [A backup stalled the running VM of a rate-limited disk](bugs/backup-stalls-live-disk.md) | 2027-01-09 | fixed |
+| [Block status was unaligned, and slow for one extent](bugs/block-status-unaligned-and-slow.md) | 2027-01-10 | fixed |
 | [The canonical name of a past state denoted another disk](bugs/canonical-name-of-past-state.md) | 2027-01-09 | fixed |
 | [A client's close was recognized by an error's message](bugs/close-recognized-by-message.md) | 2027-01-09 | fixed |
 | [A closed past state kept its disk's history from collection](bugs/closed-past-state-stays-pinned.md) | 2027-01-09 | fixed |

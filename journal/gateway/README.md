@@ -88,6 +88,7 @@ Generated by `scripts/index-journal`.
 | [Stalled readers delayed another client's small reads](bugs/stalled-readers-delay-small-reads.md) | 2027-01-09 | fixed |
 | [A stalled state directory stopped every VM of a gateway](bugs/stalled-state-directory-stops-gateway.md) | 2027-01-09 | fixed |
 | [A write that is stored across a gateway's restart is acknowledged and lost](bugs/stored-write-is-skipped.md) | 2027-01-09 | fixed |
+| [A starved server closed connections just after it had accepted them](bugs/timeout-after-accepted-handshake.md) | 2027-01-10 | fixed |
 | [A gateway unpins the readers of another with the same address](bugs/two-gateways-share-state.md) | 2027-01-09 | fixed |
 | [A running VM's disk was deleted or restored without `--force`](bugs/unforced-change-under-writer.md) | 2027-01-09 | fixed |
 | [A fenced direct client escaped if it had only read since reconnecting](bugs/unwritten-direct-client-escapes-fence.md) | 2027-01-09 | fixed |

@@ -1,6 +1,6 @@
 # A truncated backing file behind a URL was imported
 
-Date: 2027-01-09. Commit: 5611ba6. Status: open.
+Date: 2027-01-09. Commit: 5611ba6. Status: fixed.
 
 **Found** by a model testing the validation of references. qemu-nbd served the bytes of a truncated qcow2, which an overlay named as its backing file. The import succeeded with wrong bytes.
 
@@ -14,3 +14,8 @@ Refusing every URL would close this, and would also refuse the exact import of a
 **Tests.** `test_truncated_backing_file_on_a_server_is_refused`. `test_truncated_raw_backing_file_on_a_server_is_refused` is expected to fail.
 
 **Cost.** Any other file on a server, even a complete one, must be copied to the host first.
+
+## The fix
+
+Every URL is refused, and the error names `qemu-img convert`, which merges the chain into a file that can be verified. Reading the partition table over the network would have found only some truncations, and no writer.
+`test_truncated_raw_backing_file_on_a_server_is_refused` passes now. The part of another test that imported through a URL is gone.

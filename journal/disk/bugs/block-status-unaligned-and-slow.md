@@ -1,0 +1,20 @@
+# Block status was unaligned, and slow for one extent
+
+Date: 2027-01-10. Commit: a8224c3. Status: fixed.
+
+**Found by** a model that tested against the NBD specification and `qemu-img convert`.
+
+**How it showed.** After a write of 100 bytes, block status returned extents that were no multiples of the advertised 512 bytes, which the specification forbids.
+Converting a disk with 20,000 separate blocks took 12 to 24 times as long as from qemu-nbd.
+
+**Cause.** An unfolded write keeps its byte range, which became an extent. QEMU asks for one extent per request (`REQ_ONE`), but the session applied that flag only to the result:
+the owner scanned up to 16,384 extents and 4,096 unfolded writes, and a gateway did not forward the flag.
+
+**Fix.** `align_extents` rounds data outward and holes inward, from the start of the request. `get_allocation` takes the number of extents, and a gateway forwards `REQ_ONE`.
+The scan of the map begins with one group of 16 extents per layer, doubles its batches, and ends once it has passed the requested runs, so a long extent still takes one request.
+
+**Rejected.** A prototype asked for 1 MiB, and for 16 times as much while one extent covered the range. It changed only the session, but a large hole then takes four round trips and read confirmations through a gateway.
+
+**Measured,** once, on four cores of a busy machine: 29.3 s against 7.4 s from qemu-nbd, or 4 times. Each request still waits for the confirmation of a read; the rest was not profiled.
+
+**Tests.** `CountsAPartlyZeroUnitAsData`, `EverySequenceIsExactAcrossFoldsTakeoversAndRestores`, `ScanOfAFragmentedMapEndsSoonAfterTheRequestedRuns` and `ReportsAllocation`.
