@@ -33,7 +33,6 @@ The linked entry says what happens without the rule. A row without a rule contin
 | | `stripe.members_merge_marks` | `store_cluster`: `RolledBackMemberRegainsItsMark` | [stripes](decisions/stripes.md) |
 | | `stripe.drop_follows_copies` | `store_cluster`: `StripeIsKeptIfItsSurvivorsCannotBePut` | [stripes](decisions/stripes.md) |
 | | `stripe.absence_needs_every_node` | `store_cluster`: `FragmentsAreKeptAndReadsWaitForThreeLostMembers` | [stripes](decisions/stripes.md) |
-| Stripes begin at cluster version 2. | `stripe.layout_needs_version_2` | `store_cluster`: `StripesBeginOnlyOnceEveryNodeCanReadThem` | [stripe-losses-and-leaks](decisions/stripe-losses-and-leaks.md) |
 | A put's mark on a stripe survives rollbacks and handoffs. | `stripe.put_spans_no_restart` | `store_cluster`: `DuplicateSurvivesRollbacksOfAllMembersDuringItsProbes` | [stripe-losses-and-leaks](decisions/stripe-losses-and-leaks.md) |
 | | `stripe.retirement_spans_no_restart` | `store_cluster`: `DuplicateSurvivesRollbacksOfAllMembersDuringTheRetirement` | [stripe-losses-and-leaks](decisions/stripe-losses-and-leaks.md) |
 | | `stripe.retire_at_every_member` | `store_cluster`: `RetirementFindsMarksOfMembersThatLackedTheirFragments` | [stripe-losses-and-leaks](decisions/stripe-losses-and-leaks.md) |

@@ -5,7 +5,6 @@
 #include <absl/strings/str_split.h>
 
 #include "control/control_methods.h"
-#include "control/upgrade_restrictions.h"
 #include "runtime/combinators.h"
 
 namespace varve::control {
@@ -36,8 +35,7 @@ Task<Result<AdminClient::Peer>> AdminClient::send_hello(std::string address, Dur
                          "the node belongs to cluster_id={}, not to cluster_id={}",
                          hello.cluster_id(), options_.cluster_id);
   }
-  co_return Peer{std::move(address), hello.cluster_time_ns(), hello.lacks_etcd(),
-                 hello.cluster_version()};
+  co_return Peer{std::move(address), hello.cluster_time_ns(), hello.lacks_etcd()};
 }
 
 Task<Result<AdminClient::Peer>> AdminClient::select_peer() {
@@ -158,8 +156,6 @@ Task<Result<admin::ChangeResponse>> AdminClient::apply_change(admin::Change chan
 
 Task<Result<admin::ChangeResponse>> AdminClient::prepare_and_apply_change(admin::Change change) {
   VARVE_CO_ASSIGN_OR_RETURN(Peer peer, co_await select_peer());
-  VARVE_CO_RETURN_IF_ERROR(
-      co_await check_upgrade_restrictions(*this, change, peer.cluster_version));
   admin::ChangeRequest request;
   request.mutable_id()->set_issued_at_ns(peer.cluster_time_ns);
   request.mutable_id()->set_nonce(runtime_.get_random());

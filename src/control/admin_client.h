@@ -50,7 +50,6 @@ class AdminClient {
     std::string address;
     int64_t cluster_time_ns = 0;
     bool lacks_etcd = false;
-    uint32_t cluster_version = 0;
   };
   struct Attempt {
     bool was_node_unresponsive = false;

@@ -105,6 +105,8 @@ Task<Status> ChangeExecutor::apply_change_without_result(const admin::Change& ch
       co_return co_await disks_.call(&disk::DiskAdmin::accept_loss, StreamId{change.accept_loss()},
                                      claim);
     case admin::Change::kDrainNode:
+      VARVE_CO_RETURN_IF_ERROR(
+          co_await context_.membership.check_upgrade_is_complete("draining a node"));
       co_return co_await set_node_draining(context_, NodeId{change.drain_node()}, true, claim);
     case admin::Change::kCancelDrain:
       co_return co_await set_node_draining(context_, NodeId{change.cancel_drain()}, false, claim);
@@ -201,7 +203,13 @@ Task<Status> ChangeExecutor::purge_disk(std::string name, bool is_image,
 
 Task<Status> ChangeExecutor::remove_node_safely(NodeId id, bool is_forced,
                                                 const meta::ChangeClaim& claim) {
-  return remove_node(
+  // A dead node that never ran this release would otherwise block the upgrade permanently.
+  const meta::NodeRecord* node = context_.membership.find_node(id);
+  if (node == nullptr || !meta::blocks_upgrade(*node) || co_await ping_node(context_, id, 1s)) {
+    VARVE_CO_RETURN_IF_ERROR(
+        co_await context_.membership.check_upgrade_is_complete("removing this node"));
+  }
+  co_return co_await remove_node(
       context_, id, [=, this] { return check_removal(status_collector_, id, is_forced); }, claim);
 }
 

@@ -6,14 +6,6 @@
 namespace varve::control {
 namespace {
 
-constexpr const char* upgrade_message =
-    "no collection cycle runs until every node is upgraded or removed";
-
-Task<bool> supports_cycles(meta::Membership& membership) {
-  (co_await membership.refresh()).IgnoreError();
-  co_return membership.get_cluster_version() >= meta::ClusterVersion::v2;
-}
-
 Task<Result<gc::GcCycleRecord>> wait_for_cycle(meta::NodeContext context, uint64_t nonce,
                                                gc::RequestKind kind,
                                                ControllerLocator find_controller) {
@@ -29,10 +21,8 @@ Task<Result<gc::GcCycleRecord>> wait_for_cycle(meta::NodeContext context, uint64
 
 Task<Status> collect_garbage(meta::NodeContext context, uint64_t nonce,
                              ControllerLocator find_controller, admin::QueryResponse& response) {
-  if (!co_await supports_cycles(context.membership)) {
-    response.add_warnings(upgrade_message);
-    co_return Status();
-  }
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await context.membership.check_upgrade_is_complete("garbage collection"));
   VARVE_CO_ASSIGN_OR_RETURN(const gc::GcCycleRecord record,
                             co_await wait_for_cycle(context, nonce, gc::RequestKind::collection,
                                                     std::move(find_controller)));
@@ -50,8 +40,9 @@ Task<Status> check_references(meta::NodeContext context, uint64_t nonce,
   const auto report_error = [&](const auto& cause) {
     summary.add_node_errors(fmt::format("some references were not checked: {}", cause));
   };
-  if (!co_await supports_cycles(context.membership)) {
-    report_error(upgrade_message);
+  if (const Status status = co_await context.membership.check_upgrade_is_complete("the check");
+      !status.ok()) {
+    report_error(status);
     co_return Status();
   }
   VARVE_CO_ASSIGN_OR_RETURN(

@@ -8,7 +8,6 @@
 #include "control/node_lifecycle.h"
 #include "control/usage_estimate.h"
 #include "control/version_upgrade.h"
-#include "disk/catalog/catalog_index.h"
 #include "disk/catalog/head_pins.h"
 #include "gc/gc_scheduler.h"
 #include "runtime/combinators.h"
@@ -20,15 +19,13 @@ namespace {
 constexpr size_t max_concurrent_move_count = 16;
 constexpr size_t min_serving_node_count = 3;
 constexpr size_t tolerated_failure_count = 2;
-constexpr Duration version_join_delay = 2s;
 constexpr Duration unowned_expiry_interval = 10s;
 
 // Logs an error only when it differs from that of the previous run.
-Task<> run_periodic_task(std::string name, Duration interval, std::function<Task<Status>()> task,
-                         std::optional<Duration> first_delay = std::nullopt) {
+Task<> run_periodic_task(std::string name, Duration interval, std::function<Task<Status>()> task) {
   Status previous_status;
-  for (Duration delay = first_delay.value_or(interval);; delay = interval) {
-    co_await sleep_for(delay);
+  while (true) {
+    co_await sleep_for(interval);
     const Status status = co_await task();
     if (!status.ok() && status != previous_status) {
       spdlog::warn("event=periodic_task_failed task={} error=\"{}\"", name, status);
@@ -53,6 +50,8 @@ Controller::Controller(meta::NodeContext context, Services services, ControllerO
 Task<> Controller::run_leader_tasks() {
   ClusterMetrics metrics;
   uint64_t disk_count = 0;
+  VersionUpgrade upgrade(context_, list_migrations(),
+                         [this] { return services_.status_collector.collect_status(); });
   TaskGroup tasks;
   tasks.spawn(failure_detector_.detect_failures());
   tasks.spawn(store::maintain_partition_table(context_, options_.block_layout));
@@ -74,16 +73,8 @@ Task<> Controller::run_leader_tasks() {
   }));
   tasks.spawn(run_periodic_task("remove_obsolete_records", options_.record_cleanup_interval,
                                 [this] { return remove_obsolete_records(); }));
-  tasks.spawn(
-      run_periodic_task("raise_version", options_.version_check_interval, [this]() -> Task<Status> {
-        if (context_.membership.get_cluster_version() >= meta::supported_cluster_version)
-          co_return Status();
-        co_return co_await raise_cluster_version(context_.meta, version_join_delay);
-      }));
-  // It repeats because a node of release 0.1.0 can create an image during a rolling upgrade.
-  tasks.spawn(run_periodic_task(
-      "complete_image_index", options_.record_cleanup_interval,
-      [this] { return disk::complete_image_index(context_.meta); }, /*first_delay=*/0s));
+  tasks.spawn(run_periodic_task("raise_version", options_.version_check_interval,
+                                [&upgrade] { return upgrade.advance_upgrade(); }));
   tasks.spawn(run_periodic_task("export_metrics", options_.metrics_interval, [&]() -> Task<Status> {
     const admin::ClusterStatus status = co_await services_.status_collector.collect_status();
     disk_count = status.disk_count();

@@ -116,10 +116,8 @@ Task<Result<admin::DiskDetails>> DiskInspector::describe_disk(std::string name,
   const NodeId owner_id = disk.listing.owner.value_or(NodeId{});
   admin::DiskDetails details;
   *details.mutable_disk() = convert_disk(disk.listing.record, owner_id);
-  if (context_.membership.get_cluster_version() >= meta::ClusterVersion::v2) {
-    details.set_qualified_name(
-        disk::format_qualified_name(details.disk().name(), details.disk().id()));
-  }
+  details.set_qualified_name(
+      disk::format_qualified_name(details.disk().name(), details.disk().id()));
   details.set_oldest_sequence(get_value(disk.oldest_sequence));
   details.set_last_sequence(get_value(disk.last_sequence));
   details.set_oldest_time_ns(get_time_ns(disk.oldest_timestamp));

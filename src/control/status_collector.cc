@@ -41,6 +41,8 @@ Task<Result<LogRecords>> read_log_records(meta::MetaStore& meta, meta::Revision 
 Task<admin::ClusterStatus> StatusCollector::collect_status() {
   admin::ClusterStatus status = summarize_cluster(co_await observe_cluster({}));
   status.set_cluster_version(get_value(context_.membership.get_cluster_version()));
+  if (!context_.membership.is_upgrade_complete() && !status.nodes().empty())
+    status.add_warnings(context_.membership.describe_pending_upgrade());
   co_return status;
 }
 

@@ -2,24 +2,30 @@
 
 #include <spdlog/spdlog.h>
 
-#include "meta/cluster/membership.h"
+#include "base/safety_rule.h"
+#include "disk/catalog/catalog_index.h"
 #include "meta/transactions.h"
-#include "runtime/runtime.h"
+#include "runtime/combinators.h"
 
 namespace varve::control {
 namespace {
 
 using meta::supported_cluster_version;
 
+constexpr Duration probe_timeout = 2s;
+constexpr Duration retry_delay = 100ms;
+
 struct VersionState {
   meta::VersionRecord record;
   meta::Revision revision{};  // Of record.
   size_t node_count = 0;
-  bool has_older_node = false;
+  std::vector<meta::NodeRecord> older_nodes;  // Those that are not removed.
 };
 
-// The state is exact at revision, or a hint if that is zero.
-Task<Result<VersionState>> read_version_state(meta::MetaStore& meta, meta::Revision revision = {}) {
+// The result is not stale.
+Task<Result<VersionState>> read_version_state(meta::MetaStore& meta) {
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::Revision revision,
+                            co_await disk::read_current_revision(meta));
   VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult listing,
                             co_await meta.list(meta::node_key_prefix, revision));
   VersionState state;
@@ -31,69 +37,179 @@ Task<Result<VersionState>> read_version_state(meta::MetaStore& meta, meta::Revis
     }
     VARVE_CO_ASSIGN_OR_RETURN(const auto node, meta::parse_versioned<meta::NodeRecord>(entry));
     ++state.node_count;
-    state.has_older_node |= !node.value.is_removed() &&
-                            node.value.supported_version() < get_value(supported_cluster_version);
+    if (meta::blocks_upgrade(node.value)) state.older_nodes.push_back(node.value);
   }
   co_return state;
 }
 
-// Returns the state at the commit, or nullopt if another node has changed the record.
-Task<Result<std::optional<VersionState>>> commit_version_record(meta::MetaStore& meta,
-                                                                meta::Revision expected_revision,
-                                                                meta::VersionRecord record) {
+// Returns the new revision, or kAborted if another node has changed the record.
+Task<Result<meta::Revision>> commit_version_record(meta::MetaStore& meta,
+                                                   meta::Revision expected_revision,
+                                                   meta::VersionRecord record) {
   meta::Transaction transaction;
-  if (record.min_join_version == meta::ClusterVersion::v1) {
-    transaction.remove(meta::cluster_version_key, expected_revision);
-  } else {
-    transaction.put(meta::cluster_version_key, expected_revision, serialize_version_record(record));
-  }
+  transaction.put(meta::cluster_version_key, expected_revision, serialize_version_record(record));
   const meta::CommitResult result = co_await commit_until_settled(meta, std::move(transaction));
-  if (!result.is_applied) co_return std::nullopt;
-  co_return co_await read_version_state(meta, result.revision);
+  if (result.is_applied) co_return result.revision;
+  co_return make_error(StatusCode::kAborted, "another node is setting the cluster version");
+}
+
+Task<Status> check_all_nodes_are_upgraded(meta::MetaStore& meta) {
+  VARVE_CO_ASSIGN_OR_RETURN(const VersionState state, co_await read_version_state(meta));
+  if (state.older_nodes.empty() || !is_rule_enforced("control.version_waits_for_late_node"))
+    co_return Status();
+  co_return make_error(StatusCode::kAborted, "node {} has started an older release",
+                       state.older_nodes.front().id());
+}
+
+// Release 0.2.0 has the cluster version of the previous release, but registers no incarnation.
+Task<Result<std::vector<meta::NodeRecord>>> list_unsupported_nodes(meta::MetaStore& meta,
+                                                                   const VersionState& state) {
+  std::vector<meta::NodeRecord> nodes;
+  for (const meta::NodeRecord& node : state.older_nodes) {
+    const std::vector<std::string> keys{fmt::format("incarnations/{}", node.id())};
+    VARVE_CO_ASSIGN_OR_RETURN(const auto entries, co_await meta.get_current(keys));
+    if (node.supported_version() < get_value(meta::min_running_cluster_version) ||
+        !entries.front().exists()) {
+      nodes.push_back(node);
+    }
+  }
+  co_return nodes;
+}
+
+// Every release listens on its control address before it checks min_join_version.
+Task<Status> check_node_is_stopped(rpc::RpcClient& rpc, const meta::NodeRecord& node,
+                                   const std::string& cluster_id) {
+  const std::string& address = node.control_address();
+  if (!(co_await run_with_timeout(probe_timeout, Runtime::get_current().connect(address))).ok())
+    co_return Status();
+  BufferChain body{Buffer::copy_from(to_bytes(cluster_id))};
+  const Status status =
+      (co_await rpc.call(address, rpc::identify_method, std::move(body), probe_timeout)).status();
+  if (absl::IsUnimplemented(status)) {
+    co_return make_error(StatusCode::kFailedPrecondition,
+                         "node {} at {} runs release 0.2.0 or older, beside which this release "
+                         "cannot run; stop every node, and then start them all with this release",
+                         node.id(), address);
+  }
+  if (status.ok()) co_return status;
+  co_return make_error(StatusCode::kUnavailable,
+                       "node {} at {} last ran release 0.2.0 or older, and accepts connections "
+                       "without a valid response; end its process: {}",
+                       node.id(), address, status);
+}
+
+// kAborted means that it has changed the record, after which the nodes must be checked again.
+Task<Status> try_exclude_unsupported_releases(meta::MetaStore& meta, rpc::RpcClient& rpc,
+                                              NodeId own_id, const std::string& cluster_id) {
+  VARVE_CO_ASSIGN_OR_RETURN(const VersionState state, co_await read_version_state(meta));
+  VARVE_CO_ASSIGN_OR_RETURN(const auto nodes, co_await list_unsupported_nodes(meta, state));
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await for_each_concurrently(nodes.size(), 64, [&](size_t index) -> Task<Status> {
+        if (NodeId{nodes[index].id()} == own_id) co_return Status();
+        co_return co_await check_node_is_stopped(rpc, nodes[index], cluster_id);
+      }));
+  meta::VersionRecord record = state.record;
+  if (state.node_count > 0)
+    record.version = std::max(record.version, meta::min_running_cluster_version);
+  if (!nodes.empty())
+    record.min_join_version = std::max(record.min_join_version, supported_cluster_version);
+  record.min_join_version = std::max(record.min_join_version, record.version);
+  if (record == state.record) co_return Status();
+  VARVE_CO_RETURN_IF_ERROR(co_await commit_version_record(meta, state.revision, record));
+  co_return absl::AbortedError("the version record has changed");
 }
 
 }  // namespace
 
-Task<Status> raise_cluster_version(meta::MetaStore& meta, Duration join_delay) {
-  VARVE_CO_ASSIGN_OR_RETURN(std::optional<VersionState> state, co_await read_version_state(meta));
-  meta::VersionRecord record = state->record;
-  const bool is_being_raised = record.min_join_version > record.version;
-  if (record.version >= supported_cluster_version || (state->has_older_node && !is_being_raised)) {
+Task<Status> VersionUpgrade::advance_upgrade() {
+  const meta::Membership& membership = context_.membership;
+  if (membership.is_upgrade_complete() || (!membership.has_version(supported_cluster_version) &&
+                                           !membership.list_nodes_that_block_upgrade().empty())) {
     co_return Status();
   }
-  record.min_join_version = supported_cluster_version;
-  if (!is_being_raised) {
-    VARVE_CO_ASSIGN_OR_RETURN(state, co_await commit_version_record(meta, state->revision, record));
+  VARVE_CO_ASSIGN_OR_RETURN(const VersionState state, co_await read_version_state(context_.meta));
+  meta::VersionRecord record = state.record;
+  meta::Revision revision = state.revision;
+  if (record.is_upgrade_complete()) co_return Status();
+  if (record.version < supported_cluster_version) {
+    if (!state.older_nodes.empty()) co_return Status();
+    VARVE_CO_RETURN_IF_ERROR(co_await check_readiness());
+    record.min_join_version = std::max(record.min_join_version, supported_cluster_version);
+    VARVE_CO_ASSIGN_OR_RETURN(revision,
+                              co_await commit_version_record(context_.meta, revision, record));
+    co_await sleep_for(options_.join_delay);
+    VARVE_CO_RETURN_IF_ERROR(co_await check_all_nodes_are_upgraded(context_.meta));
+    VARVE_CO_RETURN_IF_ERROR(co_await run_migrations(MigrationPhase::before_switch, revision));
+    VARVE_CO_RETURN_IF_ERROR(co_await check_all_nodes_are_upgraded(context_.meta));
+    record.version = supported_cluster_version;
+    record.is_migrating = true;
   }
-  if (state && state->node_count > 0) {
-    co_await sleep_for(join_delay);
-    // The second commit provides a revision at which the nodes are current.
-    VARVE_CO_ASSIGN_OR_RETURN(state, co_await commit_version_record(meta, state->revision, record));
+  VARVE_CO_ASSIGN_OR_RETURN(revision,
+                            co_await commit_version_record(context_.meta, revision, record));
+  VARVE_CO_RETURN_IF_ERROR(co_await run_migrations(MigrationPhase::after_switch, revision));
+  record.is_migrating = false;
+  VARVE_CO_RETURN_IF_ERROR(co_await commit_version_record(context_.meta, revision, record));
+  spdlog::info("event=cluster_version_set version={}", record.version);
+  co_return Status();
+}
+
+Task<Status> VersionUpgrade::check_readiness() {
+  const MonotonicTime now = context_.runtime.get_monotonic_time();
+  if (!readiness_deadline_) readiness_deadline_ = now + options_.max_readiness_wait;
+  if (now >= *readiness_deadline_) co_return Status();
+  const admin::ClusterStatus cluster_status = co_await collect_status_();
+  for (const Migration& migration : migrations_) {
+    if (!migration.check_readiness) continue;
+    if (const Status status = migration.check_readiness(cluster_status); !status.ok())
+      co_return make_error(status.code(), "migration={} is not ready: {}", migration.name, status);
   }
-  if (!state) co_return Status();
-  if (!state->has_older_node) record.version = supported_cluster_version;
-  record.min_join_version = record.version;
-  VARVE_CO_ASSIGN_OR_RETURN(state, co_await commit_version_record(meta, state->revision, record));
-  if (state) spdlog::info("event=cluster_version_set version={}", record.version);
+  co_return Status();
+}
+
+Task<Status> VersionUpgrade::run_migrations(MigrationPhase phase, meta::Revision revision) {
+  // A migration decides from the view of the nodes, which must include this phase's record.
+  while (context_.membership.get_revision() < revision) {
+    VARVE_CO_RETURN_IF_ERROR(co_await context_.membership.refresh());
+    if (context_.membership.get_revision() < revision) co_await sleep_for(retry_delay);
+  }
+  MigrationContext context{.node = context_};
+  if (is_rule_enforced("control.migration_is_guarded"))
+    context.guard = {meta::cluster_version_key, revision};
+  for (const Migration& migration : migrations_) {
+    if (migration.phase != phase) continue;
+    if (const Status status = co_await migration.run(context); !status.ok())
+      co_return make_error(status.code(), "migration={} failed: {}", migration.name, status);
+    spdlog::info("event=migration_finished name={}", migration.name);
+  }
   co_return Status();
 }
 
 Task<Status> join_cluster_version(meta::MetaStore& meta) {
   VARVE_CO_ASSIGN_OR_RETURN(const VersionState state, co_await read_version_state(meta));
-  if (state.node_count == 0) VARVE_CO_RETURN_IF_ERROR(co_await raise_cluster_version(meta, 0s));
-  std::vector<std::string> keys{meta::cluster_version_key};
-  VARVE_CO_ASSIGN_OR_RETURN(const auto entries, co_await meta.get_current(std::move(keys)));
-  VARVE_CO_ASSIGN_OR_RETURN(const auto record, meta::parse_version_record(entries.front()));
-  if (record.min_join_version > supported_cluster_version) {
+  if (state.record.min_join_version > supported_cluster_version) {
     co_return make_error(StatusCode::kFailedPrecondition,
                          "the cluster needs version {}, but this binary supports only version {}; "
                          "install a newer release",
-                         record.min_join_version, supported_cluster_version);
+                         state.record.min_join_version, supported_cluster_version);
   }
-  if (state.node_count == 0 && record.version < supported_cluster_version) {
-    co_return make_error(StatusCode::kAborted, "another node is setting the cluster version");
-  }
+  if (state.node_count > 0 || state.record.version >= supported_cluster_version) co_return Status();
+  const meta::VersionRecord record{supported_cluster_version, supported_cluster_version};
+  // Without the marker, listing the images would read every disk's record.
+  VARVE_CO_RETURN_IF_ERROR(co_await disk::complete_image_index(meta));
+  VARVE_CO_RETURN_IF_ERROR(co_await commit_version_record(meta, state.revision, record));
+  spdlog::info("event=cluster_version_set version={}", record.version);
   co_return Status();
+}
+
+Task<Status> exclude_unsupported_releases(meta::MetaStore& meta, rpc::RpcClient& rpc, NodeId own_id,
+                                          std::string cluster_id) {
+  for (uint64_t attempt_count = 1;; ++attempt_count) {
+    const Status status = co_await try_exclude_unsupported_releases(meta, rpc, own_id, cluster_id);
+    if (status.ok() || absl::IsFailedPrecondition(status)) co_return status;
+    if (!absl::IsAborted(status) && std::has_single_bit(attempt_count))
+      spdlog::warn("event=waiting_for_etcd error=\"{}\"", status);
+    co_await sleep_for(retry_delay);
+  }
 }
 
 }  // namespace varve::control

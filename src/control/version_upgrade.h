@@ -1,16 +1,62 @@
 #pragma once
 
+#include "control/migrations.h"
 #include "meta/cluster/cluster_version.h"
 
 namespace varve::control {
 
-// Raises the cluster version to that of this binary if every node that is not removed supports it.
-// It first refuses older binaries, and checks the nodes again after join_delay, in which one that
-// was already admitted registers. Any node may call it, also several at once.
-Task<Status> raise_cluster_version(meta::MetaStore& meta, Duration join_delay);
+struct VersionUpgradeOptions {
+  // In this time, an older binary that has already passed its check of min_join_version registers.
+  Duration join_delay = 2s;
+  // Bounds the wait for Migration::check_readiness. Collection is suspended meanwhile, and a
+  // cluster may need it to become ready.
+  Duration max_readiness_wait = 10min;
+};
+
+// Raises the cluster version to that of this binary, once every node that is not removed supports
+// it. The version record passes through these states, from any of which a successor continues:
+//
+//   version=2 min_join_version=2                 older binaries may start
+//   version=2 min_join_version=3                 the before_switch migrations run
+//   version=3 min_join_version=3 is_migrating=1  the after_switch migrations run
+//   version=3 min_join_version=3                 the upgrade is complete
+//
+// Several instances may run at once. Each rewrites the record before a phase, and so invalidates
+// the guards of the others. Thread: the control loop.
+class VersionUpgrade {
+ public:
+  using StatusSource = std::function<Task<admin::ClusterStatus>()>;
+
+  VersionUpgrade(meta::NodeContext context, std::vector<Migration> migrations,
+                 StatusSource collect_status, VersionUpgradeOptions options = {})
+      : context_(context),
+        migrations_(std::move(migrations)),
+        collect_status_(std::move(collect_status)),
+        options_(options) {}
+
+  // Takes every step that is possible now. A node of an older release is no error.
+  Task<Status> advance_upgrade();
+
+ private:
+  Task<Status> check_readiness();
+  // revision is that of the version record.
+  Task<Status> run_migrations(MigrationPhase phase, meta::Revision revision);
+
+  meta::NodeContext context_;
+  const std::vector<Migration> migrations_;
+  const StatusSource collect_status_;
+  const VersionUpgradeOptions options_;
+  std::optional<MonotonicTime> readiness_deadline_;
+};
 
 // Fails with kFailedPrecondition if the cluster needs a newer binary. Gives a cluster without nodes
 // the version of this binary. Call it before a node registers.
 Task<Status> join_cluster_version(meta::MetaStore& meta);
+
+// This binary cannot run beside releases 0.1.0 and 0.2.0. Fails with kFailedPrecondition, and
+// changes nothing, if such a node is running. Otherwise keeps all older binaries from starting, if
+// some node last ran one of those releases. Waits through an etcd outage, and for a paused node.
+Task<Status> exclude_unsupported_releases(meta::MetaStore& meta, rpc::RpcClient& rpc, NodeId own_id,
+                                          std::string cluster_id);
 
 }  // namespace varve::control

@@ -33,7 +33,7 @@ Task<> GcScheduler::run_schedule() {
     const std::string known_requests = requests_.SerializeAsString();
     Duration delay = options_.usage_poll_interval;
     // The coordinator logs and records its errors, and the next iteration tries again.
-    if (context_.membership.get_cluster_version() >= meta::ClusterVersion::v2) {
+    if (context_.membership.is_upgrade_complete()) {
       if (is_transient_error(co_await run_due_cycles()))
         delay = std::min(delay, transient_retry_delay);
     }

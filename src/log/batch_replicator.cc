@@ -79,13 +79,11 @@ AppendedEntry BatchReplicator::append(const EntryHeader& header, ByteSpan payloa
     if (!ticks_.is_periodic()) context_.runtime.poll_until(poll_deadline);
   }
   has_work_.notify_all();
-  if (is_cluster_upgraded()) {
-    const ByteSpan compressed_payload = compressor_.try_compress(header, payload, now);
-    if (!compressed_payload.empty()) payload = compressed_payload;
-    compressor_.record_duration(now, context_.runtime.get_monotonic_time());
-  }
+  const ByteSpan compressed_payload = compressor_.try_compress(header, payload, now);
+  if (!compressed_payload.empty()) payload = compressed_payload;
+  compressor_.record_duration(now, context_.runtime.get_monotonic_time());
   // With CRC32C, the stale payload under a torn frame can pass for the new one.
-  const bool is_keyed = is_cluster_upgraded() && is_rule_enforced("log.keyed_checksums");
+  const bool is_keyed = is_rule_enforced("log.keyed_checksums");
   return builder_.append(header, payload, is_keyed ? checksum_key_ : no_checksum_key);
 }
 
@@ -211,7 +209,7 @@ void BatchReplicator::admit_batches() {
     const size_t immediate_count = std::min(immediate_entry_count_, builder_.get_entry_count());
     immediate_entry_count_ -= immediate_count;
     window_.push_back({.immediate_entry_count = immediate_count,
-                       .is_periodic = is_tick_due_ && immediate_count == 0 && is_cluster_upgraded(),
+                       .is_periodic = is_tick_due_ && immediate_count == 0,
                        .bytes = builder_.take_batch(durable_through_)});
     in_flight_bytes_ += get_total_size(window_.back().bytes);
     window_.back().is_coded = should_code_newest_batch();

@@ -121,9 +121,6 @@ class BatchReplicator {
   Task<Result<Buffer>> send_request(size_t member_index, rpc::Method method,
                                     const BufferChain& batch, Duration timeout);
   Task<Result<Buffer>> send_batch(size_t member_index, const InFlightBatch& batch);
-  bool is_cluster_upgraded() const {
-    return context_.membership.get_cluster_version() >= meta::ClusterVersion::v2;
-  }
   // Updates the lease and the member's health. Returns whether the request was accepted.
   bool handle_response(size_t member_index, const Result<Buffer>& response,
                        MonotonicTime send_time);

@@ -137,8 +137,7 @@ Task<> StreamWriter::maintain_idle_mark() {
     const BatchNumber last_batch = get_durable_batch_number();
     co_await sleep_for(options_.idle_mark_delay);
     if (!replicator_->is_idle() || last_batch != get_durable_batch_number() ||
-        get_value(last_batch) != record_writer_.get_record().folded_through() ||
-        context_.membership.get_cluster_version() < meta::ClusterVersion::v2) {
+        get_value(last_batch) != record_writer_.get_record().folded_through()) {
       continue;
     }
     replicator_->begin_idle_mark();

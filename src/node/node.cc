@@ -8,6 +8,7 @@
 #include "control/holding_grant_checker.h"
 #include "control/node_lifecycle.h"
 #include "control/role_change.h"
+#include "control/version_upgrade.h"
 #include "runtime/combinators.h"
 #include "runtime/listen_retry.h"
 
@@ -139,6 +140,8 @@ Task<Status> Node::start_control_loop() {
   }
   VARVE_CO_RETURN_IF_ERROR(
       co_await control::check_role_change(control_loop_.get_meta(), options_.record));
+  VARVE_CO_RETURN_IF_ERROR(co_await control::exclude_unsupported_releases(
+      control_loop_.get_meta(), control_loop_.get_rpc_client(), get_id(), options_.cluster_id));
   VARVE_CO_RETURN_IF_ERROR(
       co_await control::register_node(control_loop_.get_meta(), options_.record));
   co_await incarnation_.register_process(control_loop_.get_meta());

@@ -57,8 +57,6 @@ struct LocalStoreOptions {
   // The pages of each run that one step of a listing or a sweep reads.
   uint32_t index_scan_page_count = 16;
 
-  // Whether new extents and index runs may have format version 2.
-  std::function<bool()> has_keyed_checksums = [] { return true; };
   // The put journal starts a file at this interval, and keeps 64 of them.
   Duration journal_rotation_interval = 10s;
 

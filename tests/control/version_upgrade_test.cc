@@ -2,7 +2,6 @@
 
 #include "control/node_lifecycle.h"
 #include "runtime/combinators.h"
-#include "support/known_failure.h"
 #include "support/simulated_cluster.h"
 #include "support/status_matchers.h"
 
@@ -10,8 +9,147 @@ namespace varve::control {
 namespace {
 
 using meta::ClusterVersion;
+using testing::ElementsAre;
+using testing::HasSubstr;
 
-class VersionUpgradeTest : public testing::Test {
+// Three running nodes of this release, in a cluster of version 2.
+class UpgradingCluster : public SimulatedCluster {
+ public:
+  UpgradingCluster() : SimulatedCluster(1, 3) {
+    set_cluster_version(ClusterVersion::v2);
+    EXPECT_OK(run(start_stopped_nodes()));
+  }
+
+  void set_supported_version(size_t node_index, uint32_t version) {
+    get_node(node_index).update_record([&](meta::NodeRecord& node) {
+      node.set_supported_version(version);
+    });
+  }
+  std::string get_version_text() {
+    return get_etcd().get_store().get(meta::cluster_version_key).value;
+  }
+  meta::Membership& get_membership() { return get_node(0).get_context().membership; }
+
+  VersionUpgrade& create_upgrade(size_t node_index, std::vector<Migration> migrations = {}) {
+    SimulatedNode& node = get_node(node_index);
+    return node.create_object<VersionUpgrade>(
+        node.get_context(), std::move(migrations),
+        []() -> Task<admin::ClusterStatus> { co_return admin::ClusterStatus(); });
+  }
+  Status advance_upgrade(size_t node_index, VersionUpgrade& upgrade) {
+    run_for(1s);
+    Status status = run(get_node(node_index).call(upgrade.advance_upgrade()));
+    run_for(1s);
+    return status;
+  }
+  Status check_upgrade_is_complete() {
+    return run(get_node(0).call(get_membership().check_upgrade_is_complete("this action")));
+  }
+};
+
+TEST(VersionUpgradeTest, WaitsForEveryNodeThatIsNotRemoved) {
+  UpgradingCluster cluster;
+  cluster.set_supported_version(2, 2);
+  VersionUpgrade& upgrade = cluster.create_upgrade(0);
+  ASSERT_OK(cluster.advance_upgrade(0, upgrade));
+  EXPECT_EQ(cluster.get_version_text(), "version=2 min_join_version=2");
+  EXPECT_THAT(cluster.check_upgrade_is_complete().ToString(), HasSubstr("until nodes [3] run"));
+
+  cluster.get_node(2).update_record([](meta::NodeRecord& node) { node.set_is_removed(true); });
+  ASSERT_OK(cluster.advance_upgrade(0, upgrade));
+  EXPECT_EQ(cluster.get_version_text(), "version=3 min_join_version=3");
+  EXPECT_OK(cluster.check_upgrade_is_complete());
+}
+
+TEST(VersionUpgradeTest, WaitsForAnOlderNodeThatRegistersAfterItsCheck) {
+  expect_rule_is_necessary("control.version_waits_for_late_node", "version has risen", [] {
+    UpgradingCluster cluster;
+    VersionUpgrade& upgrade = cluster.create_upgrade(0);
+    cluster.schedule_after(2s, [&] { cluster.set_supported_version(2, 2); });
+    cluster.advance_upgrade(0, upgrade).IgnoreError();
+    if (cluster.get_version_text() != "version=2 min_join_version=3")
+      return absl::InternalError("the version has risen");
+    cluster.set_supported_version(2, 3);
+    VARVE_RETURN_IF_ERROR(cluster.advance_upgrade(0, upgrade));
+    return cluster.check_upgrade_is_complete();
+  });
+}
+
+TEST(VersionUpgradeTest, SuccessorRepeatsThePhaseOfAFailedMigration) {
+  UpgradingCluster cluster;
+  std::vector<std::string> calls;
+  std::string failing_name;
+  const auto create_migration = [&](const std::string& name, MigrationPhase phase) {
+    return Migration{name, phase, [&, name](MigrationContext context) -> Task<Status> {
+                       calls.push_back(fmt::format("{}@{}", name,
+                                                   context.node.membership.get_cluster_version()));
+                       co_return name == failing_name ? absl::UnavailableError("injected")
+                                                      : Status();
+                     }};
+  };
+  const std::vector<Migration> migrations{create_migration("c", MigrationPhase::after_switch),
+                                          create_migration("a", MigrationPhase::before_switch),
+                                          create_migration("b", MigrationPhase::before_switch)};
+  failing_name = "b";
+  EXPECT_THAT(cluster.advance_upgrade(0, cluster.create_upgrade(0, migrations)).ToString(),
+              HasSubstr("migration=b failed"));
+  EXPECT_FALSE(cluster.get_membership().has_version(ClusterVersion::v3));
+
+  failing_name = "c";
+  EXPECT_FALSE(cluster.advance_upgrade(1, cluster.create_upgrade(1, migrations)).ok());
+  EXPECT_TRUE(cluster.get_membership().has_version(ClusterVersion::v3));
+  EXPECT_THAT(cluster.check_upgrade_is_complete().ToString(), HasSubstr("its migrations"));
+
+  failing_name.clear();
+  ASSERT_OK(cluster.advance_upgrade(2, cluster.create_upgrade(2, migrations)));
+  ASSERT_OK(cluster.advance_upgrade(0, cluster.create_upgrade(0, migrations)));
+  EXPECT_OK(cluster.check_upgrade_is_complete());
+  EXPECT_THAT(calls, ElementsAre("a@2", "b@2", "a@2", "b@2", "c@3", "c@3"));
+}
+
+Task<Status> write_key_after_delay(MigrationContext context) {
+  co_await sleep_for(1min);
+  meta::Transaction transaction;
+  transaction.put("converted", {}, "");
+  co_return (co_await commit_under_claim(context.node.meta, std::move(transaction), context.guard))
+      .status();
+}
+
+TEST(VersionUpgradeTest, FormerControllerCommitsNoMigration) {
+  expect_rule_is_necessary("control.migration_is_guarded", "after the upgrade", [] {
+    UpgradingCluster cluster;
+    VersionUpgrade& former_upgrade =
+        cluster.create_upgrade(0, {{"slow", MigrationPhase::before_switch, write_key_after_delay}});
+    const auto advance_former_upgrade = [&]() -> Task<> {
+      (co_await former_upgrade.advance_upgrade()).IgnoreError();
+    };
+    cluster.get_node(0).get_runtime().spawn(advance_former_upgrade());
+    cluster.run_for(10s);
+    VARVE_RETURN_IF_ERROR(cluster.advance_upgrade(1, cluster.create_upgrade(1)));
+    cluster.run_for(2min);
+    if (cluster.get_etcd().get_store().get("converted").exists())
+      return absl::InternalError("a migration has committed after the upgrade");
+    return cluster.check_upgrade_is_complete();
+  });
+}
+
+TEST(VersionUpgradeTest, ReadinessDelaysTheUpgradeForABoundedTime) {
+  UpgradingCluster cluster;
+  VersionUpgrade& upgrade = cluster.create_upgrade(
+      0, {{.name = "a",
+           .run = [](MigrationContext) -> Task<Status> { co_return Status(); },
+           .check_readiness =
+               [](const admin::ClusterStatus&) {
+                 return absl::UnavailableError("repair is pending");
+               }}});
+  EXPECT_THAT(cluster.advance_upgrade(0, upgrade).ToString(), HasSubstr("repair is pending"));
+  EXPECT_EQ(cluster.get_version_text(), "version=2 min_join_version=2");
+  cluster.run_for(VersionUpgradeOptions().max_readiness_wait);
+  EXPECT_OK(cluster.advance_upgrade(0, upgrade));
+  EXPECT_OK(cluster.check_upgrade_is_complete());
+}
+
+class VersionJoinTest : public testing::Test {
  protected:
   static meta::NodeRecord make_record(uint32_t id) {
     meta::NodeRecord record;
@@ -19,20 +157,8 @@ class VersionUpgradeTest : public testing::Test {
     record.set_control_address(fmt::format("node{}:7000", id));
     return record;
   }
-  void register_older_node(uint32_t id, bool is_removed = false) {
-    meta::NodeRecord record = make_record(id);
-    record.set_is_removed(is_removed);
-    simulator_.get_etcd().put(meta::get_node_key(NodeId{id}), record.SerializeAsString());
-  }
-  Status register_current_node(uint32_t id) {
-    return simulator_.run(register_node(*meta_, make_record(id)));
-  }
   meta::KeyValue get_version_entry() {
     return simulator_.get_etcd().get_store().get(meta::cluster_version_key);
-  }
-  ClusterVersion raise_version() {
-    EXPECT_OK(simulator_.run(raise_cluster_version(*meta_, 2s)));
-    return parse_version_record(get_version_entry())->version;
   }
 
   simulator::Simulator simulator_{1};
@@ -40,50 +166,18 @@ class VersionUpgradeTest : public testing::Test {
       simulator_.get_etcd().create_client(simulator_.get_driver().get_host());
 };
 
-TEST_F(VersionUpgradeTest, NewClusterStartsAtTheLatestVersion) {
+TEST_F(VersionJoinTest, NewClusterStartsAtTheLatestVersion) {
   ASSERT_OK(simulator_.run(for_each_concurrently(
       20, 20, [&](size_t index) { return register_node(*meta_, make_record(index + 1)); })));
-  EXPECT_EQ(parse_version_record(get_version_entry())->version, meta::supported_cluster_version);
+  EXPECT_TRUE(parse_version_record(get_version_entry())->is_upgrade_complete());
   EXPECT_FALSE(meta::NodeRecord().ParseFromString(get_version_entry().value));
 }
 
-TEST_F(VersionUpgradeTest, WaitsForEveryNodeThatIsNotRemoved) {
-  register_older_node(1);
-  register_older_node(2);
-  ASSERT_OK(register_current_node(1));
-  EXPECT_EQ(raise_version(), ClusterVersion::v1);
-  EXPECT_FALSE(get_version_entry().exists());
-  register_older_node(2, /*is_removed=*/true);
-  EXPECT_EQ(raise_version(), ClusterVersion::v2);
-}
-
-TEST_F(VersionUpgradeTest, ReadmitsOlderBinariesIfOneJoinsMeanwhile) {
-  register_older_node(1);
-  ASSERT_OK(register_current_node(1));
-  simulator_.schedule_after(1s, [&] { register_older_node(2); });
-  EXPECT_EQ(raise_version(), ClusterVersion::v1);
-  EXPECT_FALSE(get_version_entry().exists());
-}
-
-// A version 1 binary lists the nodes, and then writes its record without comparing the version.
-TEST_F(VersionUpgradeTest, OlderBinaryThatWasPausedAfterItsCheckCannotRegister) {
-  expect_known_failure("an older node has registered at version 2", [&] {
-    register_older_node(1);
-    VARVE_RETURN_IF_ERROR(register_current_node(1));
-    if (get_version_entry().exists()) return absl::InternalError("its check would have failed");
-    const ClusterVersion version = raise_version();
-    meta::Transaction registration;
-    registration.put(meta::get_node_key(NodeId{2}), {}, make_record(2).SerializeAsString());
-    if (!simulator_.get_etcd().apply(registration).is_applied) return Status();
-    return make_error(StatusCode::kInternal, "an older node has registered at version {}", version);
-  });
-}
-
-TEST_F(VersionUpgradeTest, RefusesABinaryOlderThanTheCluster) {
+TEST_F(VersionJoinTest, RefusesABinaryOlderThanTheCluster) {
   const ClusterVersion next_version{get_value(meta::supported_cluster_version) + 1};
   simulator_.get_etcd().put(meta::cluster_version_key,
                             meta::serialize_version_record({next_version, next_version}));
-  const Status status = register_current_node(1);
+  const Status status = simulator_.run(register_node(*meta_, make_record(1)));
   EXPECT_TRUE(absl::IsFailedPrecondition(status)) << status;
   EXPECT_FALSE(simulator_.get_etcd().get_store().get(meta::get_node_key(NodeId{1})).exists());
 }

@@ -58,7 +58,7 @@ NodeCluster::NodeCluster(uint64_t seed, size_t node_count, std::optional<store::
   start_cluster(node_count, false);
 }
 
-void NodeCluster::start_cluster(size_t node_count, bool starts_at_version_1) {
+void NodeCluster::start_cluster(size_t node_count, bool starts_before_upgrade) {
   control::AdminClientOptions admin_options{.cluster_id = options_.cluster_id};
   gateway::GatewayOptions gateway_options;
   for (size_t count = node_count; count > 0; --count) {
@@ -69,8 +69,8 @@ void NodeCluster::start_cluster(size_t node_count, bool starts_at_version_1) {
     gateway_options.seed_addresses.push_back(record.nbd_address());
     node_hosts_.push_back(&host);
   }
-  // The record of an older binary makes the cluster start at version 1, and upgrade under load.
-  if (starts_at_version_1) {
+  // The record of an older binary makes the cluster start at version 2, and upgrade under load.
+  if (starts_before_upgrade) {
     const meta::NodeRecord record = make_node_record(get_node_id(*node_hosts_[0]), *node_hosts_[0]);
     get_etcd().put(meta::get_node_key(NodeId{record.id()}), record.SerializeAsString());
   }

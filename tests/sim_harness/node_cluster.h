@@ -38,7 +38,7 @@ class NodeCluster : public simulator::Simulator {
   Task<Status> apply_change(admin::Change change);
 
  private:
-  void start_cluster(size_t node_count, bool starts_at_version_1);
+  void start_cluster(size_t node_count, bool starts_before_upgrade);
 
   node::NodeOptions options_;
   std::vector<simulator::Host*> node_hosts_;

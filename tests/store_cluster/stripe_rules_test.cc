@@ -30,21 +30,6 @@ NodeId find_spare_node(StripeCluster& cluster, const std::vector<NodeId>& member
   return ids.front();
 }
 
-TEST(StripeRulesTest, StripesBeginOnlyOnceEveryNodeCanReadThem) {
-  expect_rule_is_necessary("stripe.layout_needs_version_2", "is striped", [] {
-    StripeCluster cluster({.cluster_version = meta::ClusterVersion::v1});
-    const auto blocks = cluster.create_objects(2);
-    VARVE_RETURN_IF_ERROR(cluster.put({blocks[0]}));
-    if (!cluster.check_copy_counts({blocks[0]}, 3, 3).ok())
-      return absl::DataLossError("a block of version 1 is striped");
-    cluster.set_cluster_version(meta::ClusterVersion::v2);
-    cluster.run_for(10s);
-    VARVE_RETURN_IF_ERROR(cluster.put({blocks[1]}));
-    EXPECT_EQ(cluster.get_members(blocks[1]).size(), 5);
-    return cluster.wait_and_check_redundancy(blocks);
-  });
-}
-
 TEST(StripeRulesTest, StripesOfOneSecondHaveDistinctIds) {
   expect_rule_is_necessary("stripe.id_is_unique", "is corrupt", [] {
     StripeCluster cluster;

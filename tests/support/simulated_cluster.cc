@@ -52,6 +52,7 @@ SimulatedNode::SimulatedNode(simulator::Simulator& simulator, NodeId id)
   update_record([&](meta::NodeRecord& record) {
     const std::string address = fmt::format("{}:{}", host_.get_name(), rpc_port);
     record.set_id(get_value(id));
+    record.set_supported_version(get_value(meta::supported_cluster_version));
     record.set_failure_domain(host_.get_name());
     record.set_log_address(address);
     record.set_store_address(address);

@@ -13,7 +13,7 @@ inline constexpr const char* image_index_complete_key = "image_index_complete";
 Task<Result<CatalogSnapshot>> read_image_catalog(meta::MetaStore& meta);
 Task<Result<CatalogSnapshot>> read_deleted_catalog(meta::MetaStore& meta);
 
-// Adds the images that nodes of release 0.1.0 have created to the index. Reads the whole catalog.
+// Adds the images that were created before the index existed. Reads the whole catalog.
 Task<Status> complete_image_index(meta::MetaStore& meta);
 
 }  // namespace varve::disk

@@ -38,8 +38,7 @@ bool DiskHandover::can_hand_over(const OwnedDisk& disk) const {
   const auto is_own_reference = [&](const UnfoldedEntry& entry) {
     return entry.header.has_reference && entry.header.disk_epoch == disk.get_epoch();
   };
-  return stream_.context.membership.get_cluster_version() >= meta::ClusterVersion::v2 &&
-         !disk.unfolded.empty() && !disk.attachments.has_excess_detachments() &&
+  return !disk.unfolded.empty() && !disk.attachments.has_excess_detachments() &&
          (std::ranges::none_of(disk.unfolded.get_entries(), is_own_reference) ||
           !is_rule_enforced("disk.handover_excludes_references"));
 }

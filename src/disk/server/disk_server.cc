@@ -106,9 +106,8 @@ Task<Result<exports::AttachResult>> DiskServer::attach(exports::AttachRequest re
     VARVE_CO_RETURN_IF_ERROR(
         exports::check_authorized_disk(request.authorized_disk_id, DiskId{version.record.id()}));
     if (!version.is_live_disk()) {
-      const bool has_id = request.is_resumable &&
-                          context_.membership.get_cluster_version() >= meta::ClusterVersion::v2;
-      const SessionId id{has_id ? context_.runtime.get_random() | snapshot_session_bit : 0};
+      const SessionId id{request.is_resumable ? context_.runtime.get_random() | snapshot_session_bit
+                                              : 0};
       co_return co_await attach_snapshot(std::move(version), id, /*is_resumption=*/false);
     }
     locate_request.disk_id = DiskId{version.record.id()};

@@ -271,10 +271,7 @@ class OwnerOperation {
   }
 
   Task<bool> lacks_space_to_fold() {
-    if (disk_.unfolded.empty() || !context_.store.is_full() ||
-        context_.membership.get_cluster_version() < meta::ClusterVersion::v2) {
-      co_return false;
-    }
+    if (disk_.unfolded.empty() || !context_.store.is_full()) co_return false;
     FoldPipeline& pipeline = stream_.get_fold_pipeline();
     (co_await pipeline.wait_for_fold(context_.get_deadline(1s))).IgnoreError();
     co_return absl::IsResourceExhausted(pipeline.get_last_error());

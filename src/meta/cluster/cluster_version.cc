@@ -9,7 +9,8 @@ namespace varve::meta {
 
 // As a protobuf tag, the first byte has the invalid wire type 6.
 std::string serialize_version_record(const VersionRecord& record) {
-  return fmt::format("version={} min_join_version={}", record.version, record.min_join_version);
+  return fmt::format("version={} min_join_version={}{}", record.version, record.min_join_version,
+                     record.is_migrating ? " is_migrating=1" : "");
 }
 
 Result<VersionRecord> parse_version_record(const KeyValue& entry) {
@@ -22,7 +23,8 @@ Result<VersionRecord> parse_version_record(const KeyValue& entry) {
     return make_error(StatusCode::kDataLoss, "malformed etcd value of key={}: '{:.100}'", entry.key,
                       entry.value);
   }
-  return VersionRecord{ClusterVersion{version}, ClusterVersion{min_join_version}};
+  return VersionRecord{ClusterVersion{version}, ClusterVersion{min_join_version},
+                       fields.contains("is_migrating")};
 }
 
 }  // namespace varve::meta

@@ -1,8 +1,10 @@
 #include "meta/cluster/membership.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include "base/message.h"
+#include "runtime/runtime.h"
 
 namespace varve::meta {
 
@@ -16,12 +18,48 @@ const NodeRecord* Membership::find_node(NodeId id) const {
   return position == nodes_.end() ? nullptr : &position->second;
 }
 
+Task<Status> Membership::check_upgrade_is_complete(std::string action) {
+  constexpr Duration max_wait = 10s;
+  if (is_upgrade_complete_) co_return Status();
+  const MonotonicTime deadline = Runtime::get_current().get_monotonic_time() + max_wait;
+  VARVE_CO_RETURN_IF_ERROR(co_await refresh());
+  while (!is_upgrade_complete_) {
+    const Duration remaining_wait = deadline - Runtime::get_current().get_monotonic_time();
+    if (remaining_wait <= 0s || !list_nodes_that_block_upgrade().empty()) {
+      co_return make_error(StatusCode::kFailedPrecondition, "{} is not possible yet: {}", action,
+                           describe_pending_upgrade());
+    }
+    co_await wait_for_change(remaining_wait);
+  }
+  co_return Status();
+}
+
+std::vector<NodeId> Membership::list_nodes_that_block_upgrade() const {
+  std::vector<NodeId> ids;
+  for (const auto& [id, node] : nodes_) {
+    if (blocks_upgrade(node)) ids.push_back(id);
+  }
+  return ids;
+}
+
+std::string Membership::describe_pending_upgrade() const {
+  const std::vector<NodeId> ids = list_nodes_that_block_upgrade();
+  if (ids.empty() || has_version(supported_cluster_version)) {
+    return fmt::format("the upgrade to cluster version {} waits for repair or for its migrations",
+                       supported_cluster_version);
+  }
+  return fmt::format(
+      "the upgrade to cluster version {} waits until nodes [{}] run this release, or are removed",
+      supported_cluster_version, fmt::join(ids, ", "));
+}
+
 void Membership::replace_nodes(const std::vector<KeyValue>& entries) {
   nodes_.clear();
   for (const KeyValue& entry : entries) {
     if (entry.key == cluster_version_key) {
-      cluster_version_ =
-          std::max(cluster_version_, parse_version_record(entry).value_or(VersionRecord()).version);
+      const VersionRecord record = parse_version_record(entry).value_or(VersionRecord());
+      cluster_version_ = std::max(cluster_version_, record.version);
+      is_upgrade_complete_ |= record.is_upgrade_complete();
       continue;
     }
     Result<NodeRecord> record = parse_message<NodeRecord>(to_bytes(entry.value));

@@ -17,6 +17,11 @@ inline bool is_available_server(const NodeRecord& node) {
   return !node.server_address().empty() && node.state() == NODE_STATE_UP && !node.is_draining();
 }
 
+// True if the cluster version cannot rise until the node is upgraded or removed.
+inline bool blocks_upgrade(const NodeRecord& node) {
+  return !node.is_removed() && node.supported_version() < get_value(supported_cluster_version);
+}
+
 // A cached view of all node records that follows etcd. It is a hint. Thread: one event loop.
 class Membership {
  public:
@@ -30,6 +35,17 @@ class Membership {
   const NodeRecord* find_node(NodeId id) const;
   // Only rises. Other loops and nodes can see a higher version earlier.
   ClusterVersion get_cluster_version() const { return cluster_version_; }
+  // Whether this node may write the formats and send the messages of version. It must accept them
+  // even before.
+  bool has_version(ClusterVersion version) const { return cluster_version_ >= version; }
+  // True once the cluster has the version of this binary, and all migrations have succeeded.
+  bool is_upgrade_complete() const { return is_upgrade_complete_; }
+  // Unless is_upgrade_complete, returns kFailedPrecondition with action, such as "draining a node",
+  // and the cause. If no node blocks the upgrade, it first waits for a few seconds.
+  Task<Status> check_upgrade_is_complete(std::string action);
+  std::vector<NodeId> list_nodes_that_block_upgrade() const;
+  // Says what the upgrade waits for. Precondition: it is not complete.
+  std::string describe_pending_upgrade() const;
   Waiter wait_for_change() { return watcher_.wait_for_change(); }
   Waiter wait_for_change(Duration timeout) { return watcher_.wait_for_change(timeout); }
 
@@ -37,7 +53,8 @@ class Membership {
   void replace_nodes(const std::vector<KeyValue>& entries);
 
   std::map<NodeId, NodeRecord> nodes_;
-  ClusterVersion cluster_version_ = ClusterVersion::v1;
+  ClusterVersion cluster_version_ = min_running_cluster_version;
+  bool is_upgrade_complete_ = false;
   PrefixWatcher watcher_;
 };
 

@@ -142,11 +142,6 @@ Task<Status> update_partition_table(meta::NodeContext context, BlockLayout layou
     if (!holder_ids.contains(id) && !members.contains(id)) continue;
     VARVE_CO_ASSIGN_OR_RETURN(inventory[id], parse_inventory(record.value));
   }
-  // A stale version must not disable stripes again.
-  if (context.membership.get_cluster_version() < meta::ClusterVersion::v2 &&
-      is_rule_enforced("stripe.layout_needs_version_2")) {
-    layout = table.layout;
-  }
   // A node without partitions reports no loss. Only a new version makes the members of a group
   // compare again, and so restore the stripes that the returned fragments have made decodable.
   const bool needs_new_version = std::ranges::any_of(table.members, [&](const auto& member) {

@@ -213,7 +213,7 @@ Task<Status> PackWriter::execute_commit(Commit& commit) {
 }
 
 ExtentHeader PackWriter::make_extent_header(const OpenPack& pack, ExtentKind kind) const {
-  return {.version = options_.has_keyed_checksums() ? keyed_extent_version : 1,
+  return {.version = keyed_extent_version,
           .salt = files_.get_store_id(),
           .pack_id = pack.pack_id,
           .kind = kind,

@@ -150,7 +150,7 @@ Task<Result<std::shared_ptr<IndexRun>>> IndexWriter::write_run(uint32_t shard_in
   if (max_entry_count == 0) co_return nullptr;
   const RunInfo info{.run_id = std::exchange(next_run_id_, get_next(next_run_id_)),
                      .shard_index = static_cast<uint16_t>(shard_index),
-                     .has_keyed_checksums = options_.has_keyed_checksums(),
+                     .has_keyed_checksums = 1,
                      .filter_key_count = max_entry_count};
   IndexRunWriter writer(files_);
   Status status = co_await writer.create(state_.cache, info);

@@ -76,9 +76,6 @@ struct StoreNode::Components {
 Task<Result<std::unique_ptr<StoreNode>>> StoreNode::open(meta::NodeContext context,
                                                          rpc::RpcServer& server,
                                                          StoreNodeOptions options) {
-  options.local_store.has_keyed_checksums = [&membership = context.membership] {
-    return membership.get_cluster_version() >= meta::ClusterVersion::v2;
-  };
   VARVE_CO_ASSIGN_OR_RETURN(std::unique_ptr<LocalStore> store,
                             co_await LocalStore::open(context.runtime, options.local_store));
   auto components = std::make_unique<Components>(context, std::move(options), std::move(store));
