@@ -18,15 +18,6 @@ Result<admin::Point> parse_sequence_point(std::string_view text) {
   return point;
 }
 
-Result<admin::Point> parse_time_point(std::string_view text) {
-  // Every "10m ago" of one command is the same instant.
-  static const WallTime start_time = std::chrono::system_clock::now();
-  VARVE_ASSIGN_OR_RETURN(const WallTime time, parse_time(text, start_time));
-  admin::Point point;
-  point.set_time_ns(time.time_since_epoch().count());
-  return point;
-}
-
 Result<std::string> parse_name(std::string_view text) {
   VARVE_RETURN_IF_ERROR(validate_name(text));
   return std::string(text);
@@ -154,6 +145,15 @@ CLI::Option* add_path_option(CLI::App& app, const std::string& name, std::string
 
 CLI::Option* add_node_id_option(CLI::App& app, const std::string& name, NodeId& target) {
   return add_parsed_option(app, name, "ID", target, parse_node_id, "The id of the node");
+}
+
+Result<admin::Point> parse_time_point(std::string_view text) {
+  // Every "10m ago" of one command is the same instant.
+  static const WallTime start_time = std::chrono::system_clock::now();
+  VARVE_ASSIGN_OR_RETURN(const WallTime time, parse_time(text, start_time));
+  admin::Point point;
+  point.set_time_ns(time.time_since_epoch().count());
+  return point;
 }
 
 Result<admin::Version> parse_version(std::string_view text) {

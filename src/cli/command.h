@@ -102,6 +102,7 @@ CLI::Option* add_disk_option(CLI::App& app, const std::string& name, std::string
 CLI::Option* add_path_option(CLI::App& app, const std::string& name, std::string& target,
                              const std::string& description);
 CLI::Option* add_node_id_option(CLI::App& app, const std::string& name, NodeId& target);
+Result<admin::Point> parse_time_point(std::string_view text);
 Result<admin::Version> parse_version(std::string_view text);
 // Adds NAME or NAME@POINT.
 CLI::Option* add_version_option(CLI::App& app, const std::string& name, admin::Version& target,
@@ -122,6 +123,8 @@ CLI::App& add_disk_commands(CommandLine& command_line);
 void add_deletion_commands(CommandLine& command_line, CLI::App& group, bool is_image);
 void add_history_commands(CommandLine& command_line, CLI::App& disk_group);
 void add_restore_many_command(CommandLine& command_line, CLI::App& disk_group);
+CLI::App& add_group_commands(CommandLine& command_line);
+void add_group_timeline_command(CommandLine& command_line, CLI::App& parent);
 void add_client_commands(CommandLine& command_line);
 void add_bench_commands(CommandLine& command_line);
 

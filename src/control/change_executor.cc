@@ -3,6 +3,7 @@
 #include "control/admin_client.h"
 #include "control/admin_conversions.h"
 #include "control/grants.h"
+#include "control/group_handlers.h"
 #include "control/node_lifecycle.h"
 #include "control/removal_guard.h"
 #include "control/revocation_notices.h"
@@ -87,6 +88,8 @@ Task<Status> ChangeExecutor::apply_change_without_result(const admin::Change& ch
       });
     case admin::Change::kChangeSettings:
       co_return co_await change_settings(change.change_settings(), claim);
+    case admin::Change::kChangeGroup:
+      co_return co_await apply_group_change(context_, change.change_group(), claim);
     case admin::Change::kMove:
       co_return co_await disks_.call(&disk::DiskAdmin::move_disk, change.move().name(),
                                      NodeId{change.move().node_id()}, claim);

@@ -3,6 +3,7 @@
 #include "control/collection_queries.h"
 #include "control/control_methods.h"
 #include "control/grants.h"
+#include "control/group_handlers.h"
 #include "control/usage_estimate.h"
 #include "store/controller/store_controller.h"
 
@@ -48,6 +49,7 @@ gc::GcDiskCallbacks make_gc_callbacks(meta::MetaStore& meta,
 ControlPlane::ControlPlane(meta::NodeContext context, rpc::RpcServer& server, Services services,
                            ControlPlaneOptions options)
     : context_(context),
+      disks_(services.disks),
       revocations_(services.revocations),
       history_(services.store, options.history_cache_bytes),
       status_collector_(context, {options.probe_timeout, std::move(services.etcd_members)}),
@@ -132,6 +134,11 @@ Task<Result<admin::QueryResponse>> ControlPlane::handle_query(admin::Query query
       co_return co_await history_reader_.read_diff_page(query.read_diff());
     case admin::Query::kReadTimeline:
       co_return co_await history_reader_.read_timeline_buckets(query.read_timeline());
+    case admin::Query::kListGroups:
+      co_return co_await describe_groups(context_.meta, query.list_groups());
+    case admin::Query::kReadGroupTimeline:
+      co_return co_await read_group_timeline(context_.meta, disks_, history_,
+                                             query.read_group_timeline());
     default:
       admin::QueryResponse response;
       VARVE_CO_RETURN_IF_ERROR(co_await handle_unpaged_query(query, response));

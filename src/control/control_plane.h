@@ -52,6 +52,7 @@ class ControlPlane {
   Task<Status> scrub_cluster(uint64_t nonce, admin::ScrubSummary& summary);
 
   meta::NodeContext context_;
+  DiskAdminProxy disks_;
   const rpc::RevocationList* revocations_;
   history::HistoryContext history_;
   StatusCollector status_collector_;
