@@ -65,13 +65,25 @@ void Gateway::keep_connections(UringRuntime& runtime, KeeperNames names,
   keeper_.emplace(
       runtime, std::move(names),
       [this](std::unique_ptr<ReplayingSocket> socket) {
+        floors_.set_recovering(true);
         resumed_sessions_.spawn(resume_session(std::move(socket)));
       },
-      [this] { registry_->end_recovery(); });
+      [this] {
+        registry_->end_recovery();
+        floors_.set_recovering(false);
+      });
+}
+
+// A TCP port does not show which connections belong to one process.
+void Gateway::join_floor(const Socket& socket, GatewayAttachment& attachment) {
+  std::string origin = socket.get_peer_address();
+  if (origin.starts_with(unix_peer_prefix) && !attachment.get_info().is_read_only)
+    attachment.join_floor(floors_, std::move(origin));
 }
 
 Task<Status> Gateway::start_session(nbd::NbdConnection& connection, nbd::ExportChoice choice,
                                     exports::Attachment& attachment) {
+  join_floor(connection.get_socket(), static_cast<GatewayAttachment&>(attachment));
   if (keeper_) {
     VARVE_CO_ASSIGN_OR_RETURN(ReplayBuffer* const buffer,
                               keeper_->keep_connection(connection, attachment.get_info(), choice));
@@ -102,6 +114,7 @@ Task<> Gateway::resume_session(std::unique_ptr<ReplayingSocket> socket) {
   }
   GatewayAttachment attachment(router_, buffer.get_info(), {}, {}, buffer.get_server_address());
   attachment.set_replay_buffer(buffer);
+  join_floor(connection.get_socket(), attachment);
   const bool was_served =
       file != nullptr && !file->get_record().is_retained() &&
       (file->get_record().has_client_socket() || !file->get_record().is_read_only());

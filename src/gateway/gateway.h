@@ -33,6 +33,7 @@ class Gateway : private exports::ExportProvider {
 
   Task<Status> start_session(nbd::NbdConnection& connection, nbd::ExportChoice choice,
                              exports::Attachment& attachment);
+  void join_floor(const Socket& socket, GatewayAttachment& attachment);
   Task<> resume_session(std::unique_ptr<ReplayingSocket> socket);
   Task<Status> run_session(nbd::NbdConnection& connection, nbd::ExportChoice choice,
                            exports::Attachment& attachment);
@@ -54,6 +55,7 @@ class Gateway : private exports::ExportProvider {
   Task<Result<std::vector<std::string>>> list_exports() override;
 
   GatewayRouter router_;
+  ClientFloors floors_;
 
   nbd::SharedBufferPool buffer_pool_;
   IntrusiveList<OpenSession> sessions_;

@@ -213,6 +213,7 @@ std::shared_ptr<AttachmentFile> GatewayAttachment::exchange_attachment(
 
 bool GatewayAttachment::try_admit(bool is_write, uint64_t payload_size) {
   if (is_write && !try_prepare_first_write()) return false;
+  if (is_write && floor_ && !floor_->try_skip_refresh()) return false;
   const uint64_t max_size = router_.get_options().front_end.max_connection_bytes;
   return !is_write || pending_payload_size_ == 0 ||
          pending_payload_size_ + payload_size <= max_size;
@@ -220,6 +221,7 @@ bool GatewayAttachment::try_admit(bool is_write, uint64_t payload_size) {
 
 Task<Status> GatewayAttachment::admit(bool is_write, uint64_t payload_size) {
   if (is_write) co_await prepare_first_write();
+  if (is_write && floor_) co_await floor_->wait_for_refresh();
   while (!try_admit(is_write, payload_size)) co_await has_completed_write_.wait();
   co_return Status();
 }
@@ -298,6 +300,13 @@ Task<Status> GatewayAttachment::prefetch(uint64_t offset, uint64_t length) {
   co_return (co_await run_query(nbd::NbdCommand::cache, offset, length)).status();
 }
 
+// An owner without floors refuses the command.
+Task<exports::Floor> GatewayAttachment::read_floor() {
+  const Result<nbd::NbdReply> reply =
+      co_await run_query(nbd::NbdCommand::varve_refresh_floor, 0, 0);
+  co_return reply.ok() ? reply->floor : exports::Floor();
+}
+
 Task<Status> GatewayAttachment::wait_until_closed() { return close_reason_.wait_for_value(); }
 
 MonotonicTime GatewayAttachment::add_pending_request() {
@@ -328,12 +337,19 @@ void GatewayAttachment::send_writes() {
       if (!std::all_of(writes_.begin(), position, is_complete)) return;
       continue;
     }
+    send_floor();
     ++write.send_count;
     number_bounds_->last_sent = std::max(number_bounds_->last_sent, write.request.cookie);
     client_->submit(write.request, [this, &write](const Result<nbd::NbdReply>& reply) {
+      if (floor_ && reply.ok()) floor_->record_write_reply(reply->floor);
       handle_write_reply(write, reply.status());
     });
   }
+}
+
+void GatewayAttachment::send_floor() {
+  if (!floor_ || !client_->get_info().has_floors) return;
+  if (const auto floor = floor_->take_floor_to_send()) client_->send_floor(*floor);
 }
 
 void GatewayAttachment::handle_write_reply(PendingWrite& write, const Status& status) {
@@ -401,6 +417,7 @@ void GatewayAttachment::adopt_connection(nbd::OpenedExport opened) {
   does_check_restart_requests_ = info_.is_read_only || opened.may_be_relayed;
   client_ = std::make_unique<nbd::NbdClient>(std::move(opened));
   is_connection_usable_ = true;
+  if (floor_) floor_->forget_sent_floor();
   held_write_count_ = writes_.size();
   send_writes();
   for (const auto& [cookie, query] : queries_) send_query(query.request);

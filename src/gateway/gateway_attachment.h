@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "gateway/attachment_registry.h"
+#include "gateway/client_floor.h"
 #include "gateway/gateway_router.h"
 #include "gateway/replay_buffer.h"
 #include "gateway/replaying_socket.h"
@@ -54,6 +55,10 @@ class GatewayAttachment : public exports::Attachment {
   // The session has ended for a reconnection. If sock_diag does not show the client's socket, this
   // shuts down socket and records a proxy socket instead.
   void replace_hidden_socket(ReplayingSocket& socket);
+  // Orders the writes with those of the other sessions of origin. It precedes the first request.
+  void join_floor(ClientFloors& floors, std::string origin) {
+    floor_.emplace(floors, std::move(origin), [this] { return read_floor(); });
+  }
   // Each probe of the client takes a byte of its next reply, as on TCP.
   void limit_probes() { has_limited_probes_ = true; }
   // The destructor does not detach a suspended attachment, since its client may reconnect.
@@ -102,12 +107,14 @@ class GatewayAttachment : public exports::Attachment {
   MonotonicTime add_pending_request();
   MonotonicTime record_reply();
   void send_writes();
+  void send_floor();
   void handle_write_reply(PendingWrite& write, const Status& status);
   void complete_write(PendingWrite& write, Status status);
   void drop_durable_writes();
   Task<Result<nbd::NbdReply>> run_query(nbd::NbdCommand command, uint64_t offset, uint64_t length,
                                         uint16_t flags = 0);
   void send_query(const nbd::NbdRequest& request);
+  Task<exports::Floor> read_floor();
 
   Status check_resumed_export(const exports::ExportInfo& info);
   void adopt_connection(nbd::OpenedExport opened);
@@ -172,6 +179,7 @@ class GatewayAttachment : public exports::Attachment {
   nbd::Channel* channel_ = nullptr;  // Of client_, if that is multiplexed.
   bool is_connection_usable_ = false;
   MonotonicTime last_outage_time_ = MonotonicTime::min();  // The server had long been unresponsive.
+  std::optional<FloorMember> floor_;
   TaskGroup connection_tasks_;
   TaskGroup tasks_;
 };

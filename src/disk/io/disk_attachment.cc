@@ -138,15 +138,14 @@ class DiskAttachment final : public ReadingAttachment {
         !request.reference.empty() &&
         (get_reference_header(request.reference).gc_epoch == stream_.gc_epoch ||
          !is_rule_enforced("disk.reference_needs_current_epoch"));
-    const log::EntryHeader header{
-        .operation = request.operation,
-        .session_id = id,
-        .request_number = request.request_number,
-        .offset = request.offset,
-        .length = request.length,
-        .has_reference = has_reference,
-        .has_floor = has_floor_ &&
-                     stream_.context.membership.get_cluster_version() > meta::ClusterVersion::v2};
+    const log::EntryHeader header{.operation = request.operation,
+                                  .session_id = id,
+                                  .request_number = request.request_number,
+                                  .offset = request.offset,
+                                  .length = request.length,
+                                  .has_reference = has_reference,
+                                  .has_floor = has_floor_ && stream_.context.membership.has_version(
+                                                                 meta::ClusterVersion::v3)};
     return last_sequence_ = local_.stream->append_entry(
                disk_, header, has_reference ? request.reference : request.payload,
                classify_write(request));
