@@ -18,9 +18,6 @@ The linked entry says what happens without the rule. A row without a rule contin
 | Recovery ends before a batch that has only one fragment. | `log.one_fragment_is_no_batch` | `log`: `RecoveryDropsABatchWithOneFragment` | [coded log](decisions/coded-log.md) |
 | A fragment never replaces a whole copy. | `log.fragment_replaces_no_copy` | `log`: `ADelayedFragmentDoesNotReplaceACopy` | [coded log](decisions/coded-log.md) |
 | A piece's checksum depends on its entry and its fragment index. | `log.piece_checksum_names_entry` | `log`: `StalePiecesUnderANewPrefixAreDetected` | [coded log](decisions/coded-log.md) |
-| A writer records a longer lease before it uses it. | `log.record_lease_before_use` | `log`: `RecordsALongerLeaseBeforeUsingIt` | [takeover](../disk/decisions/takeover.md) |
-| Recovery waits one lease period from the latest renewal or restart. | `log.wait_for_lease` | `log`: `WaitsForLease` | [log](decisions/log.md) |
-| | `log.restart_counts_as_renewal` | `log`: `CountsRestartAsRenewal` | [log](decisions/log.md) |
 | A member answers a seal only after syncing what it accepted. | `log.sync_before_seal_reply` | `log`: `SyncsBeforeRespondingToSeal` | [log](decisions/log.md) |
 | The unacknowledged tail gets three copies before it is served. | `log.replicate_tail` | `log`: `ReplicatesTailBeforeServing` | [log](decisions/log.md) |
 | The first recorded end is final. | `log.first_end_is_final` | `log`: `KeepsFirstRecordedEnd` | [log](decisions/log.md) |

@@ -34,7 +34,6 @@ class BatchReplicator {
   // Makes a fold high-priority until it covers the batches that are durable now.
   void request_high_priority_fold();
   void mark_fenced();
-  // A longer period must be in etcd before this call, and a shorter one only after it.
   void set_lease_period(Duration period);
   // The next batch becomes durable only on all members, unless end_idle_mark is called first.
   void begin_idle_mark() { batch_after_idle_mark_ = get_next(durable_through_); }

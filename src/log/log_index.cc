@@ -14,9 +14,7 @@ LogIndex::LogIndex(meta::NodeContext context, Duration maintenance_interval)
     : context_(context),
       response_timeout_(maintenance_interval),
       // The previous process may have renewed a lease just before this one started.
-      forgotten_renewal_time_(is_rule_enforced("log.restart_counts_as_renewal")
-                                  ? context.runtime.get_monotonic_time()
-                                  : context.runtime.get_monotonic_time() - 1h) {
+      forgotten_renewal_time_(context.runtime.get_monotonic_time()) {
   tasks_.spawn(drop_folded_batches());
 }
 

@@ -253,7 +253,6 @@ Task<Result<SealResponse>> LogNode::handle_seal(SealRequest request) {
   SealResponse response;
   response.set_start_count(registration_.get_record().start_count());
   response.set_lost_through_start_count(registration_.get_record().lost_through_start_count());
-  response.set_renewal_age_ns((context_.runtime.get_monotonic_time() - stream->renewal_time) / 1ns);
   response.set_acknowledged_through(get_value(stream->acknowledged_through));
   for (auto batch = stream->batches.upper_bound(stream->acknowledged_through);
        batch != stream->batches.end(); ++batch) {

@@ -7,12 +7,9 @@
 namespace varve::log {
 namespace {
 
-// The clocks of a writer, a log node and a recoverer may run at rates that differ by 2%.
-constexpr int clock_drift_divisor = 50;
-
 const SealResponse* find_response(const SegmentMember& member, const SealReplies& replies) {
   const auto reply = replies.find(NodeId{member.node_id()});
-  return reply == replies.end() ? nullptr : &reply->second.response;
+  return reply == replies.end() ? nullptr : &reply->second;
 }
 
 bool intersects_write_quorums(size_t member_count, const SegmentRecord& segment) {
@@ -80,17 +77,6 @@ bool can_prove_end(const StreamRecord& record, std::span<const SegmentRecord> op
   });
 }
 
-MonotonicTime get_lease_expiry_time(const StreamRecord& record, const SealReplies& replies) {
-  const Duration lease_period(record.lease_period_ns());
-  MonotonicTime expiry_time = MonotonicTime::min();
-  for (const auto& [node_id, reply] : replies) {
-    const Duration age(std::max<int64_t>(reply.response.renewal_age_ns(), 0));
-    expiry_time = std::max(
-        expiry_time, reply.receive_time + lease_period + lease_period / clock_drift_divisor - age);
-  }
-  return expiry_time;
-}
-
 StreamTail find_stream_tail(const StreamRecord& record, const SealReplies& replies) {
   uint64_t acknowledged_through = record.folded_through();
   for (const SegmentRecord& segment : record.segments()) {
@@ -99,8 +85,8 @@ StreamTail find_stream_tail(const StreamRecord& record, const SealReplies& repli
   }
   HoldersByBatch holders;
   for (const auto& [node_id, reply] : replies) {
-    acknowledged_through = std::max(acknowledged_through, reply.response.acknowledged_through());
-    add_holder(node_id, reply.response, holders);
+    acknowledged_through = std::max(acknowledged_through, reply.acknowledged_through());
+    add_holder(node_id, reply, holders);
   }
   StreamTail tail{.acknowledged_through = BatchNumber{acknowledged_through}};
   while (const auto batch = holders.extract(get_value(tail.get_last_batch()) + 1)) {

@@ -2,7 +2,6 @@
 
 #include <map>
 
-#include "base/units.h"
 #include "log/batch_holders.h"
 #include "log/log_protocol.h"
 #include "log/stream_record.h"
@@ -11,11 +10,7 @@
 
 namespace varve::log {
 
-struct SealReply {
-  SealResponse response;
-  MonotonicTime receive_time;
-};
-using SealReplies = std::map<NodeId, SealReply>;
+using SealReplies = std::map<NodeId, SealResponse>;
 
 // The highest start count under which each node counts as lost, according to etcd.
 using LossMarks = std::map<NodeId, uint64_t>;
@@ -35,9 +30,6 @@ bool can_prove_absence(const SegmentRecord& segment, const SealReplies& replies,
 // loss mark.
 bool can_prove_end(const StreamRecord& record, std::span<const SegmentRecord> open_segments,
                    const SealReplies& replies, const LossMarks& loss_marks);
-
-// The time by which the writer's lease has expired, if replies seal every open segment.
-MonotonicTime get_lease_expiry_time(const StreamRecord& record, const SealReplies& replies);
 
 // The batches that may lack full redundancy.
 struct StreamTail {

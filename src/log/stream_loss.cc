@@ -50,20 +50,20 @@ Task<Result<std::optional<BatchNumber>>> survey_holders(meta::NodeContext contex
                                                         ReadEntriesRequest request,
                                                         Duration timeout) {
   HoldersByBatch holders;
-  Status unresponsive_duration;
+  Status first_holder_error;
   for (const NodeId node_id : list_distinct_nodes(list_batch_holders(record))) {
     if (is_node_removed(context.membership, node_id)) continue;
     const Status status =
         co_await add_stored_batches(context, node_id, id, request, timeout, holders);
     if (status.ok()) continue;
-    unresponsive_duration.Update(make_error(
+    first_holder_error.Update(make_error(
         StatusCode::kUnavailable,
         "node {} may hold writes of stream_id={}; start it or remove it: {}", node_id, id, status));
   }
   uint64_t last_batch = request.first_batch() - 1;
   while (holders[last_batch + 1].can_decode()) ++last_batch;
   if (last_batch >= request.last_batch()) co_return std::nullopt;
-  VARVE_CO_RETURN_IF_ERROR(unresponsive_duration);
+  VARVE_CO_RETURN_IF_ERROR(first_holder_error);
   co_return BatchNumber{last_batch};
 }
 
@@ -111,8 +111,6 @@ Task<Result<std::optional<BatchNumber>>> find_held_batch_loss(meta::NodeContext 
 Task<Status> accept_stream_loss(meta::NodeContext context, StreamId id, StreamLoss loss,
                                 meta::ChangeClaim claim) {
   StreamRecord& record = loss.record.value;
-  // The survey has sealed every member that is not removed, so no lease is renewed after it.
-  co_await sleep_for(2 * Duration(record.lease_period_ns()));
   record.set_is_recovered(true);
   record.set_last_batch(get_value(loss.last_intact_batch));
   record.set_accepted_loss_count(record.accepted_loss_count() + 1);

@@ -14,7 +14,7 @@ namespace varve::log {
 class RecoveredStream {
  public:
   // Fences the stream, seals its segments, records its end or adopts the recorded one, and waits
-  // until the former writer's lease has expired. Safe at any time, and concurrently on many nodes.
+  // until the former writer can confirm no read. Safe at any time, and concurrently on many nodes.
   // Returns kNotFound if the stream has been deleted, or kUnavailable, naming the nodes that it
   // needs, if it cannot finish now; the caller retries.
   static Task<Result<std::shared_ptr<RecoveredStream>>> recover(meta::NodeContext context,

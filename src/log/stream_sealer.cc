@@ -30,7 +30,6 @@ class StreamSealer {
     VARVE_CO_RETURN_IF_ERROR(co_await fence_stream());
     if (record_.value.is_recovered()) co_return record_.value;
     VARVE_CO_RETURN_IF_ERROR(co_await seal_open_segments());
-    const MonotonicTime lease_expiry_time = get_lease_expiry_time(record_.value, replies_);
     // Further replies can show copies that then need not be made.
     const MonotonicTime deadline = context_.runtime.get_monotonic_time() + options_.min_hedge_delay;
     while (!seals_.empty() && co_await has_observations_.wait_until(deadline)) {
@@ -44,8 +43,6 @@ class StreamSealer {
                                    tail.holders[index]);
           }));
     }
-    // Until then the former writer may serve reads, which a successor's write would make stale.
-    if (is_rule_enforced("log.wait_for_lease")) co_await sleep_until(lease_expiry_time);
     VARVE_CO_RETURN_IF_ERROR(co_await commit_end(tail.get_last_batch()));
     co_return record_.value;
   }
@@ -130,7 +127,7 @@ class StreamSealer {
       const auto reply = replies_.find(NodeId{member.node_id()});
       if (reply == replies_.end()) {
         unresponsive_nodes.insert(NodeId{member.node_id()});
-      } else if (reply->second.response.lost_through_start_count() >= member.start_count()) {
+      } else if (reply->second.lost_through_start_count() >= member.start_count()) {
         damaged_nodes.insert(reply->first);
       }
     }
@@ -143,9 +140,7 @@ class StreamSealer {
   Task<> seal_on_node(NodeId node_id) {
     auto response = co_await parse_log_response<SealResponse>(send_recovery_request(
         context_, node_id, id_, seal_method, SealRequest(), options_.short_request_timeout));
-    if (response.ok()) {
-      replies_[node_id] = {*std::move(response), context_.runtime.get_monotonic_time()};
-    }
+    if (response.ok()) replies_[node_id] = *std::move(response);
     has_observations_.notify_all();
   }
 

@@ -161,8 +161,6 @@ Task<Status> StreamWriter::adapt_lease_period() {
   while (period < std::min(required_period, max_lease_factor * options_.lease_period)) period *= 2;
   while (period > std::max(3 * required_period, options_.lease_period)) period /= 2;
   if (period == recorded_period) co_return Status();
-  if (period < recorded_period || !is_rule_enforced("log.record_lease_before_use"))
-    replicator_->set_lease_period(period);
   VARVE_CO_RETURN_IF_ERROR(co_await update_record(
       {}, [period](StreamRecord& record) { record.set_lease_period_ns(period / 1ns); }));
   replicator_->set_lease_period(period);
@@ -219,7 +217,7 @@ bool StreamWriter::can_improve_segment() const {
 Task<Status> StreamWriter::roll_segment(std::vector<SegmentMember> members) {
   const bool loses_member = !includes_all_members(members, get_current_segment());
   const auto add_segment = [&](StreamRecord& record) {
-    // Recovery neither seals a closed segment nor waits for its lease, so it must be out of use.
+    // Recovery does not seal a closed segment, so it must be out of use.
     if (!is_rule_enforced("log.leave_segment_before_closing")) {
       close_segments(record, record.segments_size(), get_durable_batch_number());
     }

@@ -35,8 +35,8 @@ class StreamWriter {
   // This batch and all earlier ones are durable on three nodes.
   BatchNumber get_durable_batch_number() const { return replicator_->get_durable_batch_number(); }
   Duration get_smoothed_latency() const { return replicator_->get_smoothed_latency(); }
-  // Reads the clock. True if no successor can have acknowledged a write yet, unless that clock has
-  // stopped, so it is only a hint. False once fenced.
+  // Reads the clock. True if three members have responded within the lease period. It is only a
+  // hint that the log works: a successor may exist. False once fenced.
   bool has_lease() const { return replicator_->has_lease(); }
   // Once the returned round is confirmed, no successor had served anything before this call.
   ConfirmationRound request_confirmation() { return replicator_->get_confirmer().request_round(); }

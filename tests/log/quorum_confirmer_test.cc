@@ -56,6 +56,24 @@ TEST(QuorumConfirmerTest, RepliesThatWaitedInAPausedWriterConfirmNoLaterRound) {
   EXPECT_TRUE(stream.get_writer().is_fenced());
 }
 
+TEST(QuorumConfirmerTest, WriterConfirmsNothingAfterARecovery) {
+  expect_rule_is_necessary("log.seal_quorum", "a read is confirmed", [] {
+    TestStream stream;
+    VARVE_RETURN_IF_ERROR(stream.write_entries(1));
+    stream.block_writer_from_etcd();
+    stream.block_members(stream.get_writer_host(), {3, 4});
+    stream.block_members(stream.get_cluster().get_client(1).get_host(), {0, 1, 2});
+    if (!stream.recover().ok()) {
+      stream.get_cluster().get_network().unblock_all();
+      stream.get_cluster().get_network().isolate(stream.get_writer_host());
+      VARVE_RETURN_IF_ERROR(stream.recover_and_check());
+      stream.get_cluster().get_network().unblock_all();
+      stream.block_writer_from_etcd();
+    }
+    return confirm_stream(stream, 5s) ? absl::InternalError("a read is confirmed") : Status();
+  });
+}
+
 TEST(QuorumConfirmerTest, RoundContinuesInTheNextSegment) {
   TestStream stream(8);
   for (const size_t index : {0, 1, 2}) stream.get_member_host(index).kill();

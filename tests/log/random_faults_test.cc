@@ -22,6 +22,8 @@ struct StreamModel {
   std::vector<BatchNumber> batch_numbers;  // Per entry.
   uint64_t acknowledged_count = 0;
   uint64_t folded_count = 0;
+  bool is_recovered = false;
+  bool has_stale_confirmation = false;  // Of a round that began after the recovery.
   std::vector<RecoveredRange> recovered_ranges;
 };
 
@@ -89,6 +91,7 @@ class RandomFaultRun {
       node.get_runtime().spawn(append_entries(model));
       node.get_runtime().spawn(record_acknowledgements(model));
       node.get_runtime().spawn(fold_entries(model));
+      node.get_runtime().spawn(confirm_reads(model));
       co_await sleep_for(random_.draw_duration({10ms, 3s}));
       // Once the faults have healed, a new stream must make progress.
       while (is_last && model.acknowledged_count == 0) co_await sleep_for(100ms);
@@ -139,6 +142,16 @@ class RandomFaultRun {
     }
   }
 
+  static Task<> confirm_reads(StreamModel& model) {
+    while (!model.writer->is_fenced()) {
+      const bool was_recovered = model.is_recovered;
+      const bool is_confirmed =
+          co_await model.writer->wait_until_confirmed(model.writer->request_confirmation());
+      model.has_stale_confirmation |= was_recovered && is_confirmed;
+      co_await sleep_for(20ms);
+    }
+  }
+
   Task<> fold_entries(StreamModel& model) {
     while (!model.writer->is_fenced()) {
       co_await sleep_for(50ms);
@@ -154,23 +167,23 @@ class RandomFaultRun {
     SimulatedNode& node = cluster_.get_client(client_index);
     co_await sleep_for(random_.draw_duration({0s, random_.draw_bool(0.5) ? 1ms : 700ms}));
     while (true) {
-      Result<RecoveredRange> range = co_await node.call(check_lease_and_read(node, model));
+      Result<RecoveredRange> range = co_await node.call(recover_and_read(node, model));
       if (range.ok()) model.recovered_ranges.push_back(*range);
       if (range.status().code() != StatusCode::kUnavailable) co_return range.status();
       co_await sleep_for(100ms);
     }
   }
 
-  Task<Result<RecoveredRange>> check_lease_and_read(SimulatedNode& node, StreamModel& model) {
+  Task<Result<RecoveredRange>> recover_and_read(SimulatedNode& node, StreamModel& model) {
     VARVE_CO_RETURN_IF_ERROR(
         (co_await RecoveredStream::recover(node.get_context(), model.id, options_)).status());
-    if (model.writer != nullptr && model.writer->has_lease()) {
-      co_return make_error(StatusCode::kInternal, "the lease overlaps a successor");
-    }
+    model.is_recovered = true;
     co_return co_await recover_range(node.get_context(), model.id, options_);
   }
 
   static Status check_model(const StreamModel& model) {
+    if (model.has_stale_confirmation)
+      return absl::InternalError("a read was confirmed after the recovery");
     const RecoveredRange& range = model.recovered_ranges.front();
     if (range == model.recovered_ranges.back() && range.folded_count >= model.folded_count &&
         range.entry_count >= model.acknowledged_count &&
@@ -344,15 +357,6 @@ TEST(LogRandomFaultsTest, KeepsEveryAcknowledgedEntryOfCodedBatches) {
   for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
     EXPECT_OK(RandomFaultRun(seed, {.min_coded_batch_size = 0}).run()) << "seed=" << seed;
   }
-}
-
-TEST(LogRandomFaultsTest, DetectsOverlappingLease) {
-  expect_rule_is_necessary("log.wait_for_lease",
-                           "the lease overlaps the successor|the lease overlaps a successor", [] {
-                             for (uint64_t seed = 1; seed <= 6; ++seed)
-                               VARVE_RETURN_IF_ERROR(RandomFaultRun(seed).run());
-                             return Status();
-                           });
 }
 
 TEST(LogRandomFaultsTest, ReplaysSeedExactly) {

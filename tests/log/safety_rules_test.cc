@@ -66,15 +66,6 @@ Status resume_writer_after_recovery(const std::function<Status(TestStream&)>& af
   return stream.check_range(range);
 }
 
-Status check_lease_after_recovery(bool restarts_log_nodes) {
-  TestStream stream;
-  VARVE_RETURN_IF_ERROR(stream.write_entries(1));
-  stream.get_cluster().get_network().isolate(stream.get_writer_host());
-  if (restarts_log_nodes) stream.get_cluster().restart_log_nodes();
-  VARVE_RETURN_IF_ERROR(stream.recover_and_check());
-  return require(!stream.get_writer().has_lease(), "the lease overlaps the successor");
-}
-
 // Leaves entry 1 on member 0 only, unacknowledged.
 void write_single_copy(TestStream& stream) {
   stream.block_members(stream.get_writer_host(), {1, 2, 3, 4});
@@ -171,17 +162,6 @@ TEST(LogSafetyRuleTest, SyncsBeforeRespondingToSeal) {
     stream.append_entry();
     return check_recovery_against_running_writer(stream);
   });
-}
-
-TEST(LogSafetyRuleTest, WaitsForLease) {
-  expect_rule_is_necessary("log.wait_for_lease",
-                           "the lease overlaps the successor|the lease overlaps a successor",
-                           [] { return check_lease_after_recovery(false); });
-}
-
-TEST(LogSafetyRuleTest, CountsRestartAsRenewal) {
-  expect_rule_is_necessary("log.restart_counts_as_renewal", "the lease overlaps the successor",
-                           [] { return check_lease_after_recovery(true); });
 }
 
 TEST(LogSafetyRuleTest, ReplicatesTailBeforeServing) {

@@ -22,20 +22,5 @@ TEST(StreamLeaseTest, FollowsTheLatencyOfTheLog) {
   EXPECT_EQ(Duration(stream.get_record().lease_period_ns()), StreamOptions().lease_period);
 }
 
-TEST(StreamLeaseTest, RecordsALongerLeaseBeforeUsingIt) {
-  expect_rule_is_necessary("log.record_lease_before_use", "the lease overlaps the successor", [] {
-    TestStream stream;
-    stream.block_writer_from_etcd();
-    set_network_latency(stream, 30ms);
-    stream.get_cluster().run_for(5s);
-    set_network_latency(stream, 100us);
-    stream.get_cluster().run_for(1s);
-    stream.get_cluster().get_network().isolate(stream.get_writer_host());
-    VARVE_RETURN_IF_ERROR(stream.recover_and_check());
-    if (!stream.get_writer().has_lease()) return Status();
-    return absl::InternalError("the lease overlaps the successor");
-  });
-}
-
 }  // namespace
 }  // namespace varve::log

@@ -37,6 +37,7 @@ TEST(StreamRecoveryTest, ReturnsRootAndUnfoldedEntries) {
   ASSERT_OK(stream.write_entries(3));
   EXPECT_EQ(stream.recover(1).value(), (RecoveredRange{4, 7}));
   EXPECT_EQ(stream.recover(2).value(), (RecoveredRange{4, 7}));
+  stream.get_cluster().run_for(StreamOptions().lease_period);
   EXPECT_TRUE(stream.get_writer().is_fenced());
 }
 

@@ -8,7 +8,7 @@ namespace varve::disk {
 
 // Gives up disks of a live stream without folding them. The record of such a disk names the batches
 // that hold its unfolded entries. The next owner reads them from the log nodes, as after a
-// takeover, but fences nothing and waits for no lease. Invariant: the log nodes keep those batches
+// takeover, but fences nothing. Invariant: the log nodes keep those batches
 // until no record names them.
 class DiskHandover {
  public:

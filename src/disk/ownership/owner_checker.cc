@@ -56,7 +56,7 @@ Task<OwnerState> OwnerChecker::run_check(StreamId stream_id, log::StreamRecord s
                                          DiskId disk_id, Duration min_timeout,
                                          Duration unresponsive_duration, bool asks_other_servers) {
   const NodeId node_id{stream.node_id()};
-  // A writer lengthens its lease where the log is slow. Until it expires, no successor can serve.
+  // A writer lengthens its lease where the log is slow. It sends heartbeats accordingly.
   // An overload is then already part of the lease, so its factor applies to base_timeout.
   const Duration base_timeout = std::max(min_timeout, context_.options.stream.lease_period);
   min_timeout = std::max(min_timeout, Duration(stream.lease_period_ns()));
