@@ -120,6 +120,12 @@ void BatchReplicator::mark_fenced() {
   has_progress_.notify_all();
 }
 
+void BatchReplicator::set_acknowledgement_deadline(MonotonicTime deadline) {
+  acknowledgement_deadline_ = deadline;
+  if (!is_fenced_) advance_durable_batch(context_.runtime.get_monotonic_time());
+  has_work_.notify_all();
+}
+
 void BatchReplicator::set_lease_period(Duration period) {
   lease_period_ = period;
   lease_expiry_time_ = std::min(lease_expiry_time_, renewal_time_ + period);
@@ -364,7 +370,12 @@ bool BatchReplicator::survives_domain_loss(const InFlightBatch& batch) const {
          !is_rule_enforced("log.two_failure_domains");
 }
 
+bool BatchReplicator::may_acknowledge(MonotonicTime now) const {
+  return now < acknowledgement_deadline_ || !is_rule_enforced("log.acknowledgement_needs_etcd");
+}
+
 void BatchReplicator::advance_durable_batch(MonotonicTime now) {
+  if (!may_acknowledge(now)) return;
   while (!window_.empty() && window_.front().count_durable_copies() >= get_required_copy_count(0)) {
     if (!survives_domain_loss(window_.front())) {
       if (now < second_domain_deadline_) break;
@@ -487,7 +498,7 @@ Task<bool> BatchReplicator::send_confirmation(size_t member_index) {
   const Result<Buffer> response =
       co_await send_request(member_index, append_method, {}, options_.short_request_timeout);
   handle_response(member_index, response, now);
-  co_return renews_lease(response);
+  co_return renews_lease(response) && may_acknowledge(context_.runtime.get_monotonic_time());
 }
 
 Task<Result<Buffer>> BatchReplicator::send_batch(size_t member_index, const InFlightBatch& batch) {

@@ -34,6 +34,8 @@ class BatchReplicator {
   // Makes a fold high-priority until it covers the batches that are durable now.
   void request_high_priority_fold();
   void mark_fenced();
+  // After deadline no batch becomes durable and no round is confirmed, until the next call.
+  void set_acknowledgement_deadline(MonotonicTime deadline);
   void set_lease_period(Duration period);
   // The next batch becomes durable only on all members, unless end_idle_mark is called first.
   void begin_idle_mark() { batch_after_idle_mark_ = get_next(durable_through_); }
@@ -103,6 +105,7 @@ class BatchReplicator {
   size_t get_required_copy_count(size_t batch_index) const;
   size_t count_copies_outside_dominant_domain(const InFlightBatch& batch) const;
   bool survives_domain_loss(const InFlightBatch& batch) const;
+  bool may_acknowledge(MonotonicTime now) const;
   void advance_durable_batch(MonotonicTime now);
 
   void update_demotions();
@@ -145,6 +148,7 @@ class BatchReplicator {
   BatchNumber single_domain_through_{};
   MonotonicTime second_domain_deadline_ = MonotonicTime::max();  // It outlasts a segment.
   bool is_fenced_ = false;
+  MonotonicTime acknowledgement_deadline_ = MonotonicTime::min();
   BatchNumber batch_after_idle_mark_{};
   Condition has_batch_after_idle_mark_;
   Duration lease_period_ = options_.lease_period;

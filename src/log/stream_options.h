@@ -9,6 +9,9 @@ struct StreamOptions {
   // one needs more heartbeats, and fences a writer after a shorter pause
   // (journal/disk/decisions/takeover.md).
   Duration lease_period = 200ms;
+  // A writer acknowledges writes and confirms reads for at least this long without etcd. It then
+  // waits, so that an administrator can give up a stream whose nodes are all cut off.
+  Duration max_time_without_etcd = 5min;
   // A folded stream is recorded as idle after this long without an entry.
   Duration idle_mark_delay = 1s;
 

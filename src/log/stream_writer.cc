@@ -14,8 +14,18 @@ namespace {
 
 constexpr Duration creation_retry_interval = 50ms;
 constexpr Duration max_watch_pause = 10s;
+constexpr Duration etcd_retry_interval = 500ms;
 constexpr int lease_latency_multiple = 10;
 constexpr int max_lease_factor = 8;
+
+Duration get_etcd_check_interval(const StreamOptions& options) {
+  return options.max_time_without_etcd / 10;
+}
+
+// An outage of etcd can begin just before a check.
+Duration get_max_fence_delay(const StreamOptions& options) {
+  return options.max_time_without_etcd + get_etcd_check_interval(options);
+}
 
 SegmentRecord create_segment(std::span<const SegmentMember> members, BatchNumber durable_through) {
   SegmentRecord segment;
@@ -63,6 +73,7 @@ Task<Status> StreamWriter::record_first_segment() {
     record.set_checksum_key(get_value(checksum_key_));
     record.set_thread_index(thread_index_);
     record.set_lease_period_ns(options_.lease_period / 1ns);
+    record.set_max_fence_delay_ns(get_max_fence_delay(options_) / 1ns);
     *record.add_segments() = create_segment(members, BatchNumber{});
   };
   // A deleted key has revision zero again, so the stream's key alone would not stop a delayed copy
@@ -75,9 +86,12 @@ Task<Status> StreamWriter::record_first_segment() {
   if (is_rule_enforced("log.create_stream_once")) {
     transaction.put(creator_key, creator.front().revision, get_stream_key(id_));
   }
+  const MonotonicTime commit_time = context_.runtime.get_monotonic_time();
   VARVE_CO_RETURN_IF_ERROR(
       (co_await record_writer_.commit(std::move(transaction), initialize_record)).status());
   replicator_.emplace(context_, id_, checksum_key_, get_current_segment(), options_);
+  replicator_->set_acknowledgement_deadline(commit_time + get_max_fence_delay(options_));
+  tasks_.spawn(extend_acknowledgement_deadline(commit_time));
   tasks_.spawn(run_rolls());
   tasks_.spawn(maintain_idle_mark());
   tasks_.spawn(watch_for_fence());
@@ -128,6 +142,24 @@ Task<> StreamWriter::watch_for_fence() {
     } while (replicator_->has_lease() && context_.runtime.get_monotonic_time() < deadline);
   });
   replicator_->mark_fenced();
+}
+
+// check_time precedes a request that found the stream unfenced. A watch would not do, since a
+// member of etcd that is cut off reports no change.
+Task<> StreamWriter::extend_acknowledgement_deadline(MonotonicTime check_time) {
+  const std::vector<std::string> keys{get_stream_key(id_)};
+  while (!is_fenced()) {
+    co_await sleep_until(std::max(check_time + get_etcd_check_interval(options_),
+                                  context_.runtime.get_monotonic_time() + etcd_retry_interval));
+    const MonotonicTime request_time = context_.runtime.get_monotonic_time();
+    const auto entries = co_await context_.meta.get_current(keys);
+    if (!entries.ok()) continue;
+    const auto record = meta::parse_versioned<StreamRecord>(entries->front());
+    if (!record.ok()) continue;
+    if (!record->exists() || record->value.is_fenced()) co_return replicator_->mark_fenced();
+    check_time = request_time;
+    replicator_->set_acknowledgement_deadline(check_time + get_max_fence_delay(options_));
+  }
 }
 
 // After all members have restarted, recovery needs each of them unless the stream is marked idle.

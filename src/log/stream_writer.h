@@ -84,6 +84,7 @@ class StreamWriter {
   Task<> run_commit(meta::Transaction transaction, std::optional<FoldPoint> fold_point,
                     Future<Result<meta::Revision>> result);
   Task<> watch_for_fence();
+  Task<> extend_acknowledgement_deadline(MonotonicTime check_time);
 
   Task<> maintain_idle_mark();
   Task<Status> adapt_lease_period();

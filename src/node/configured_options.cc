@@ -58,6 +58,8 @@ Result<NodeOptions> make_node_options(const ClusterConfig& config, const NodeCon
   options.control.policy = {.default_retention = config.retention,
                             .allow_purge = config.allow_purge};
   options.control.controller.failure_detector.lost_after = config.lost_after;
+  Duration& max_time_without_etcd = options.disk.stream.max_time_without_etcd;
+  max_time_without_etcd = std::max(max_time_without_etcd, config.lost_after);
   options.control.gc.schedule.is_automatic = config.gc_interval != 0s;
   options.control.controller.block_layout =
       config.has_erasure_coding ? store::BlockLayout::stripes : store::BlockLayout::replicas;
