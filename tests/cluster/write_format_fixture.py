@@ -1,7 +1,9 @@
 #!/usr/bin/python3
-"""Writes a cluster directory for test_format_fixture.py: write_format_fixture.py ARCHIVE.tar.xz
+"""Writes a cluster directory for test_format_fixture.py.
 
-Add a fixture whenever a persistent format changes, and keep the earlier ones.
+Usage: [VARVE_BINARY=RELEASE] write_format_fixture.py ARCHIVE.tar.xz (copies | stripes)
+
+Add a fixture of each layout for every release, and keep the earlier ones.
 """
 
 import hashlib
@@ -91,15 +93,16 @@ def count_nodes_with_bytes(cluster, file_pattern, data):
                for node in cluster.nodes.values())
 
 
-def check_formats(cluster):
+def check_formats(cluster, has_stripes):
     """A whole copy is on three nodes, and a range of a stripe or of a coded batch on one."""
     def list_copy_counts(file_pattern, label, count):
         return [count_nodes_with_bytes(cluster, file_pattern, data[:BLOCK_SIZE])
                 for _, data in create_extents(label, count)]
 
-    assert 1 in list_copy_counts("store/pack-*", b"folded", 4), "no block is in a stripe"
+    assert (1 in list_copy_counts("store/pack-*", b"folded", 4)) == has_stripes, "wrong layout"
     assert 1 in list_copy_counts("log/log-*", b"logged", 3), "no batch is coded"
-    assert count_nodes_with_bytes(cluster, "store/pack-*", b"VH\x08\x01"), "no chunk is paged"
+    if has_stripes:
+        assert count_nodes_with_bytes(cluster, "store/pack-*", b"VH\x08\x01"), "no chunk is paged"
     assert not any(list_copy_counts("store/pack-*", b"logged", 3)), "the last writes are folded"
 
 
@@ -131,8 +134,9 @@ def write_disks(cluster):
             "stream": stream, "striped": striped, "duplicate": duplicate}
 
 
-def create_cluster():
-    return LocalCluster("--threads", 1, "--retention", "36500d", "--erasure-coding",
+def create_cluster(has_stripes=True):
+    return LocalCluster("--threads", 1, "--retention", "36500d",
+                        "--erasure-coding" if has_stripes else "--no-erasure-coding",
                         base_ports=[FIXTURE_BASE_PORT])
 
 
@@ -146,8 +150,8 @@ def archive_cluster(cluster, models, archive_path):
                 cluster.directory, ".")
 
 
-def write_fixture(archive_path):
-    with create_cluster() as cluster:
+def write_fixture(archive_path, has_stripes):
+    with create_cluster(has_stripes) as cluster:
         cluster.start()
         models = write_disks(cluster)
         for node in cluster.nodes.values():
@@ -155,9 +159,9 @@ def write_fixture(archive_path):
         for node in cluster.nodes.values():
             node.kill()
         cluster.run("cluster", "down")
-        check_formats(cluster)
+        check_formats(cluster, has_stripes)
         archive_cluster(cluster, models, archive_path)
 
 
 if __name__ == "__main__":
-    write_fixture(sys.argv[1])
+    write_fixture(sys.argv[1], {"copies": False, "stripes": True}[sys.argv[2]])
