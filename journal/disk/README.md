@@ -10,6 +10,7 @@ Generated by `scripts/index-journal`.
 | entry | date | status |
 |---|---|---|
 | [The disk server](decisions/disk-server.md) | 2027-01-08 | current |
+| [Order the writes of a VM's disks with floors, and select states with cuts](decisions/floors-and-cuts.md) | 2027-01-10 | current |
 | [Large writes](decisions/large-writes.md) | 2027-01-08 | current |
 | [Moving the disk that causes the load](decisions/moving-the-dominant-disk.md) | 2027-01-08 | current |
 | [Partial writes](decisions/partial-writes.md) | 2027-01-08 | current |
@@ -63,6 +64,7 @@ Generated by `scripts/index-journal`.
 | [Refused writes starved reads through a gateway](bugs/reads-behind-refused-writes.md) | 2027-01-09 | fixed |
 | [Recovered entries did not count against the bound on unfolded data](bugs/recovered-entries-outside-bound.md) | 2027-01-09 | fixed |
 | [A replay failed with `not_found` during a partition](bugs/replay-fails-during-partition.md) | 2027-01-09 | fixed |
+| [A restore of several disks to one time broke the order of writes](bugs/restore-of-several-disks-broke-write-order.md) | 2027-01-10 | fixed |
 | [Restores and checkpoints took the reserve that expiry needs](bugs/restores-take-expiry-reserve.md) | 2027-01-09 | fixed |
 | [A node that returned from a partition fenced healthy owners](bugs/returning-node-fences-owners.md) | 2027-01-09 | fixed |
 | [Large transfers on a slow link were evicted for ever](bugs/slow-link-eviction.md) | 2027-01-09 | fixed |
