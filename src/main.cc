@@ -30,7 +30,10 @@ int main(int argument_count, char** arguments) {
   varve::cli::add_gateway_command(command_line);
   varve::cli::add_image_commands(command_line);
   varve::cli::add_history_commands(command_line, varve::cli::add_disk_commands(command_line));
-  varve::cli::add_group_commands(command_line);
+  varve::cli::add_group_history_commands(command_line,
+                                         varve::cli::add_group_commands(command_line));
+  varve::cli::add_snapshot_commands(command_line);
+  varve::cli::add_operation_commands(command_line);
   varve::cli::add_client_commands(command_line);
   varve::cli::add_bench_commands(command_line);
   return command_line.run(argument_count, arguments);

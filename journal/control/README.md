@@ -19,7 +19,6 @@ Generated by `scripts/index-journal`.
 | [An outage ends when one of its three nodes is removed](bugs/outage-with-a-removed-node.md) | 2027-01-09 | open |
 | [`node remove` accepted a node whose device had just been listed again](bugs/removal-after-relisted-device.md) | 2027-01-10 | open |
 | [A loss that was long repaired made two dead nodes need `--force`](bugs/removal-counts-repaired-loss.md) | 2027-01-09 | open |
-| [`restore-many` is not atomic after its checks](bugs/restore-many-is-not-atomic.md) | 2027-01-09 | open |
 | [A command failed if its fold took over 30 s](bugs/command-fails-on-slow-fold.md) | 2027-01-09 | fixed |
 | [A command waited for ever on a node that had lost etcd](bugs/command-waits-on-node-without-etcd.md) | 2027-01-09 | fixed |
 | [One cut link made commands fail](bugs/commands-over-cut-link.md) | 2027-01-09 | fixed |
@@ -43,6 +42,7 @@ Generated by `scripts/index-journal`.
 | [A drain or a later loss ended the protection of left-out devices](bugs/removal-of-drained-excluded-devices.md) | 2027-01-09 | fixed |
 | [Removing three draining nodes in a loop lost their fragments](bugs/removal-of-draining-nodes-together.md) | 2027-01-09 | fixed |
 | [A node that was removed while disconnected made a restore need `--force`](bugs/removed-node-needs-force.md) | 2027-01-09 | fixed |
+| [`restore-many` is not atomic after its checks](bugs/restore-many-is-not-atomic.md) | 2027-01-09 | fixed |
 | [`restore-many` restored another disk's state](bugs/restore-many-resolves-names-twice.md) | 2027-01-09 | fixed |
 | [The revert of `restore-many` discarded acknowledged writes](bugs/restore-many-revert-discards-writes.md) | 2027-01-09 | fixed |
 | [The revert of `restore-many` rewound the disk of a running VM](bugs/restore-many-revert-rewinds-readers.md) | 2027-01-09 | fixed |

@@ -8,6 +8,18 @@ The linked entry says what happens without the rule. A row without a rule contin
 | A request to fold a disk is repeated at its next owner after a handover. | `disk.fold_request_follows_handover` | `disk`: `CloneWhoseFoldAHandoverOvertakesHasEveryWrite` | [takeover](decisions/takeover.md) |
 | A handover records no head that a fold has replaced. | `disk.handover_records_current_head` | `disk`: `RecordsTheHeadOfAFoldThatIsBeingCommitted` | [takeover](decisions/takeover.md) |
 | A disk with unfolded references is folded, not handed over. | `disk.handover_excludes_references` | `disk`: `DiskWithReferencesIsFoldedInstead` | [takeover](decisions/takeover.md) |
+| A held disk accepts no write, under any owner. | `disk.hold_blocks_writes` | `disk`: `HeldDiskAcceptsNoWrite` | [atomic-operations](decisions/atomic-operations.md) |
+| Whoever finds a hold waits for the operation's decision. | `disk.reader_waits_for_decision` | `disk`: `ClientOfAHeldDiskWaitsForTheDecision` | [atomic-operations](decisions/atomic-operations.md) |
+| After the timeout, the operation is aborted before a hold ends. | `disk.abort_precedes_release` | `disk`: `PausedExecutorCannotCommitAfterTheTimeout` | [atomic-operations](decisions/atomic-operations.md) |
+| A commit fences the clients of its disks. | `disk.intent_revokes_attachments` | `disk`: `CommitFencesTheClientsOfItsDisks` | [atomic-operations](decisions/atomic-operations.md) |
+| No fold changes the head of a held disk. | `disk.fold_skips_held_disk` | `disk`: `FoldDoesNotReplaceTheRestoredHead` | [atomic-operations](decisions/atomic-operations.md) |
+| The restore entries of an operation share a timestamp above every member's last. | `disk.restore_entries_share_timestamp` | `disk`: `NoTimeFallsBetweenTheRestoreEntries` | [atomic-operations](decisions/atomic-operations.md) |
+| A listing shows all members of a committed operation. | `disk.listing_includes_intents` | `disk`: `ListingShowsACommittedOperationThatNobodyHasFinished` | [atomic-operations](decisions/atomic-operations.md) |
+| Intents are roots. | `disk.intents_are_roots` | `disk`: `IntentsAreRoots` | [atomic-operations](decisions/atomic-operations.md) |
+| An intent is published under the epoch in which its head was built. | `disk.intent_requires_gc_epoch` | `disk`: `IntentsAreBuiltAgainAfterACycle` | [atomic-operations](decisions/atomic-operations.md) |
+| Snapshots are roots. | `disk.snapshots_are_roots` | `disk`: `SnapshotOutlivesTheRetention` | [snapshots](decisions/snapshots.md) |
+| A snapshot is published under the epoch in which its head was built. | `disk.snapshot_requires_gc_epoch` | `disk`: `SnapshotIsBuiltAgainAfterACycle` | [snapshots](decisions/snapshots.md) |
+| A deleted snapshot stays for its disk's retention. | `disk.deleted_snapshot_is_retained` | `disk`: `DeletedSnapshotStaysForTheRetentionEvenIfThatIsShortened` | [snapshots](decisions/snapshots.md) |
 | An owner stops serving before it releases a disk. | `disk.release_stops_serving_first` | `disk`: `OwnerStopsServingBeforeItReleases` | [disk-server](decisions/disk-server.md) |
 | A head in a stream's table counts only under the current epoch. | `disk.table_head_needs_current_epoch` | `disk`: `TableHeadCountsOnlyUnderTheCurrentEpoch` | [disk-server](decisions/disk-server.md) |
 | A read needs the lease. | `disk.read_needs_lease` | `disk`: `IsolatedOwnerServesNoStaleRead` | [disk-server](decisions/disk-server.md) |

@@ -35,7 +35,6 @@ Unfinished work, and failures without a test. Delete a line when it is fixed. Bu
 - An empty store that an interrupted start of an older release gave an identity is refused as the third only after it has registered. A start that is admitted and then fails counts as one of the two until that node has run.
 - A device that passes the probe at a start but fails the log's writes lets each start of its node reset `lost_after`.
 - A device that keeps reporting damage after three losses starts a check of references with each report.
-- A revert of `restore-many` leaves a reader fenced, unreported, if its gateway was disconnected during the restore.
 - An import of a file on tmpfs misses mapped writes that are all undone before it ends. Elsewhere it can miss a writer whose last page faults fall in one clock tick around its sync.
 - `store/last_loss_report` orders only the losses that a start reports. A running node's report can still fall into an update of the table.
 - A TCP gateway that restarts in a new network namespace leaves the pins of its former readers.

@@ -28,6 +28,12 @@ Result<std::string> parse_existing_name(std::string_view text) {
   return std::string(text);
 }
 
+Result<admin::Point> parse_snapshot_point(std::string_view text) {
+  admin::Point point;
+  VARVE_ASSIGN_OR_RETURN(*point.mutable_snapshot(), parse_existing_name(text));
+  return point;
+}
+
 Result<std::string> parse_path(std::string_view text) {
   if (text.empty()) return absl::InvalidArgumentError("the path is empty");
   return std::string(text);
@@ -163,6 +169,11 @@ Result<admin::Version> parse_version(std::string_view text) {
                          parse_existing_name(text.substr(0, separator_index)));
   if (separator_index == std::string_view::npos) return version;
   const std::string_view point = text.substr(separator_index + 1);
+  if (point.starts_with(disk::snapshot_point_prefix)) {
+    VARVE_ASSIGN_OR_RETURN(*version.mutable_point(),
+                           parse_snapshot_point(point.substr(disk::snapshot_point_prefix.size())));
+    return version;
+  }
   const bool is_sequence = point.find_first_not_of("0123456789") == std::string_view::npos;
   VARVE_ASSIGN_OR_RETURN(*version.mutable_point(),
                          is_sequence ? parse_sequence_point(point) : parse_time_point(point));
@@ -172,7 +183,7 @@ Result<admin::Version> parse_version(std::string_view text) {
 CLI::Option* add_version_option(CLI::App& app, const std::string& name, admin::Version& target,
                                 const std::string& description) {
   return add_parsed_option(app, name, "NAME[@POINT]", target, parse_version,
-                           description + "; POINT is a sequence number or a time");
+                           description + "; POINT is a sequence number, a time or snapshot:NAME");
 }
 
 void add_point_options(CLI::App& app, const std::string& prefix, admin::Point& target,
@@ -180,9 +191,19 @@ void add_point_options(CLI::App& app, const std::string& prefix, admin::Point& t
   CLI::Option* sequence_option =
       add_parsed_option(app, "--" + prefix + "sequence", "N", target, parse_sequence_point,
                         description + ", as a sequence number");
-  add_parsed_option(app, "--" + prefix + "time", "TIME", target, parse_time_point,
-                    description + ", as RFC 3339 or like '10m ago'")
-      ->excludes(sequence_option);
+  add_time_option(app, "--" + prefix + "time", target, description)->excludes(sequence_option);
+}
+
+CLI::Option* add_time_option(CLI::App& app, const std::string& name, admin::Point& target,
+                             const std::string& description) {
+  return add_parsed_option(app, name, "TIME", target, parse_time_point,
+                           description + ", as RFC 3339 or like '10m ago'");
+}
+
+CLI::Option* add_snapshot_option(CLI::App& app, admin::Point& target,
+                                 const std::string& description) {
+  return add_parsed_option(app, "--snapshot", "NAME", target, parse_snapshot_point,
+                           description + ", as the name of a snapshot");
 }
 
 Result<Duration> parse_retention(std::string_view text) {

@@ -110,6 +110,10 @@ CLI::Option* add_version_option(CLI::App& app, const std::string& name, admin::V
 // Adds the mutually exclusive options --PREFIXsequence and --PREFIXtime.
 void add_point_options(CLI::App& app, const std::string& prefix, admin::Point& target,
                        const std::string& description);
+CLI::Option* add_time_option(CLI::App& app, const std::string& name, admin::Point& target,
+                             const std::string& description);
+CLI::Option* add_snapshot_option(CLI::App& app, admin::Point& target,
+                                 const std::string& description);
 Result<Duration> parse_retention(std::string_view text);
 
 // One function per file of commands.
@@ -125,6 +129,9 @@ void add_history_commands(CommandLine& command_line, CLI::App& disk_group);
 void add_restore_many_command(CommandLine& command_line, CLI::App& disk_group);
 CLI::App& add_group_commands(CommandLine& command_line);
 void add_group_timeline_command(CommandLine& command_line, CLI::App& parent);
+void add_operation_commands(CommandLine& command_line);
+void add_snapshot_commands(CommandLine& command_line);
+void add_group_history_commands(CommandLine& command_line, CLI::App& group);
 void add_client_commands(CommandLine& command_line);
 void add_bench_commands(CommandLine& command_line);
 

@@ -11,6 +11,7 @@ inline int64_t get_time_ns(WallTime time) { return time.time_since_epoch().count
 inline disk::DiskPoint convert_point(const admin::Point& point) {
   if (point.has_sequence()) return SequenceNumber{point.sequence()};
   if (point.has_time_ns()) return WallTime(Duration(point.time_ns()));
+  if (point.has_snapshot()) return disk::SnapshotPoint{point.snapshot()};
   return disk::LatestPoint{};
 }
 

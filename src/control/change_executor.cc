@@ -7,6 +7,7 @@
 #include "control/node_lifecycle.h"
 #include "control/removal_guard.h"
 #include "control/revocation_notices.h"
+#include "control/snapshot_handlers.h"
 #include "disk/catalog/catalog.h"
 #include "runtime/combinators.h"
 
@@ -54,8 +55,8 @@ Result<admin::ChangeResponse> make_response(const Result<SequenceNumber>& last_s
 Task<Result<admin::ChangeResponse>> ChangeExecutor::apply_change(admin::Change change,
                                                                  meta::ChangeClaim claim) {
   switch (change.change_case()) {
-    case admin::Change::kCreateDisks:
-      co_return co_await create_disks(change.create_disks(), claim);
+    case admin::Change::kCreateSnapshot:
+      co_return co_await create_snapshot(disks_, change.create_snapshot(), claim);
     case admin::Change::kRestoreInPlace:
       co_return make_response(co_await disks_.call(
           &disk::DiskAdmin::restore_in_place, convert_version(change.restore_in_place().version()),
@@ -78,10 +79,17 @@ Task<Result<admin::ChangeResponse>> ChangeExecutor::apply_change(admin::Change c
 Task<Status> ChangeExecutor::apply_change_without_result(const admin::Change& change,
                                                          const meta::ChangeClaim& claim) {
   switch (change.change_case()) {
-    case admin::Change::kRevertRestore:
-      co_return co_await disks_.call(&disk::DiskAdmin::revert_restore,
-                                     change.revert_restore().qualified_name(),
-                                     SequenceNumber{change.revert_restore().sequence()}, claim);
+    case admin::Change::kCreateDisks:
+      co_return co_await apply_to_each_disk(change.create_disks().disks_size(), [&](size_t index) {
+        return create_disk(change.create_disks().disks(index), claim);
+      });
+    case admin::Change::kRunOperation:
+      co_return co_await run_operation(change.run_operation(), claim);
+    case admin::Change::kCancelOperation:
+      co_return get_status(co_await disks_.call(&disk::DiskAdmin::cancel_operation,
+                                                change.cancel_operation(), claim));
+    case admin::Change::kDeleteSnapshot:
+      co_return co_await delete_snapshot(context_, change.delete_snapshot(), claim);
     case admin::Change::kDeleteDisks:
       co_return co_await apply_to_each_disk(change.delete_disks().names_size(), [&](size_t index) {
         return delete_disk(change.delete_disks().names(index), change.delete_disks(), claim);
@@ -129,21 +137,19 @@ Task<Status> ChangeExecutor::apply_change_without_result(const admin::Change& ch
   }
 }
 
-Task<Result<admin::ChangeResponse>> ChangeExecutor::create_disks(const admin::CreateDisks& request,
-                                                                 const meta::ChangeClaim& claim) {
-  admin::ChangeResponse response;
-  const auto create_at_index = [&](size_t index) -> Task<Status> {
-    VARVE_CO_ASSIGN_OR_RETURN(const disk::DiskRecord record,
-                              co_await create_disk(request.disks(index), claim));
-    if (request.disks_size() == 1) response.set_created_disk_id(record.id());
-    co_return Status();
-  };
-  VARVE_CO_RETURN_IF_ERROR(co_await apply_to_each_disk(request.disks_size(), create_at_index));
-  co_return response;
+Task<Status> ChangeExecutor::run_operation(admin::RunOperation request,
+                                           const meta::ChangeClaim& claim) {
+  disk::DiskSettings settings;
+  settings.set_retention_ns(policy_.default_retention.count());
+  *request.mutable_request()->mutable_new_disk_settings() = settings;
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const disk::OperationRecord record,
+      co_await disks_.call(&disk::DiskAdmin::run_operation, request.operation_id(),
+                           std::move(*request.mutable_request()), claim));
+  co_return disk::get_abort_status(record);
 }
 
-Task<Result<disk::DiskRecord>> ChangeExecutor::create_disk(admin::NewDisk request,
-                                                           const meta::ChangeClaim& claim) {
+Task<Status> ChangeExecutor::create_disk(admin::NewDisk request, const meta::ChangeClaim& claim) {
   disk::NewDisk disk{.name = request.name(),
                      .is_image = request.is_image(),
                      .is_temporary = request.is_temporary(),
@@ -155,7 +161,7 @@ Task<Result<disk::DiskRecord>> ChangeExecutor::create_disk(admin::NewDisk reques
   }
   disk.settings.set_retention_ns(retention.count());
   disk.settings.set_is_shared(request.is_shared());
-  co_return co_await disks_.call(&disk::DiskAdmin::create_disk, std::move(disk), claim);
+  co_return get_status(co_await disks_.call(&disk::DiskAdmin::create_disk, std::move(disk), claim));
 }
 
 Task<Status> ChangeExecutor::delete_disk(std::string name, const admin::Delete& request,

@@ -23,10 +23,8 @@ class ChangeExecutor {
  private:
   Task<Status> apply_change_without_result(const admin::Change& change,
                                            const meta::ChangeClaim& claim);
-  Task<Result<admin::ChangeResponse>> create_disks(const admin::CreateDisks& request,
-                                                   const meta::ChangeClaim& claim);
-  Task<Result<disk::DiskRecord>> create_disk(admin::NewDisk request,
-                                             const meta::ChangeClaim& claim);
+  Task<Status> create_disk(admin::NewDisk request, const meta::ChangeClaim& claim);
+  Task<Status> run_operation(admin::RunOperation request, const meta::ChangeClaim& claim);
   Task<Status> delete_disk(std::string name, const admin::Delete& request,
                            const meta::ChangeClaim& claim);
   Task<Status> undelete_disk(std::string name, bool is_image, const meta::ChangeClaim& claim);

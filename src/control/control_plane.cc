@@ -4,6 +4,7 @@
 #include "control/control_methods.h"
 #include "control/grants.h"
 #include "control/group_handlers.h"
+#include "control/snapshot_handlers.h"
 #include "control/usage_estimate.h"
 #include "store/controller/store_controller.h"
 
@@ -164,13 +165,21 @@ Task<Status> ControlPlane::handle_unpaged_query(const admin::Query& query,
     }
     case admin::Query::kResolveVersion: {
       const admin::Version& version = query.resolve_version();
+      if (version.point().has_snapshot())
+        co_return co_await resolve_snapshot(context_.meta, version, response);
       VARVE_CO_ASSIGN_OR_RETURN(const uint64_t sequence, co_await history_reader_.resolve_point(
                                                              version.name(), version.point()));
       response.set_sequence(sequence);
       co_return Status();
     }
-    case admin::Query::kCheckNoWriter:
-      co_return co_await inspector_.check_no_writer(query.check_no_writer());
+    case admin::Query::kReadOperation: {
+      VARVE_CO_ASSIGN_OR_RETURN(
+          *response.mutable_operation(),
+          co_await disk::read_operation_report(context_.meta, query.read_operation()));
+      co_return Status();
+    }
+    case admin::Query::kListSnapshots:
+      co_return co_await list_snapshots(context_.meta, query.list_snapshots(), response);
     case admin::Query::kEstimateUsage: {
       VARVE_CO_ASSIGN_OR_RETURN(
           const uint64_t referenced_bytes,

@@ -9,6 +9,7 @@
 #include "control/usage_estimate.h"
 #include "control/version_upgrade.h"
 #include "disk/catalog/head_pins.h"
+#include "disk/catalog/snapshots.h"
 #include "gc/gc_scheduler.h"
 #include "runtime/combinators.h"
 #include "store/controller/store_controller.h"
@@ -20,6 +21,7 @@ constexpr size_t max_concurrent_move_count = 16;
 constexpr size_t min_serving_node_count = 3;
 constexpr size_t tolerated_failure_count = 2;
 constexpr Duration unowned_expiry_interval = 10s;
+constexpr Duration operation_check_interval = 1s;
 
 // Logs an error only when it differs from that of the previous run.
 Task<> run_periodic_task(std::string name, Duration interval, std::function<Task<Status>()> task) {
@@ -66,6 +68,9 @@ Task<> Controller::run_leader_tasks() {
       return services_.disks.call(&disk::DiskAdmin::expire_unowned_history);
     }));
   }
+  tasks.spawn(run_periodic_task("resume_operations", operation_check_interval, [this] {
+    return services_.disks.call(&disk::DiskAdmin::resume_operations);
+  }));
   tasks.spawn(run_periodic_task("drain", options_.drain_interval,
                                 [this] { return move_disks_off_draining_nodes(); }));
   tasks.spawn(run_periodic_task("balance", options_.balance_interval, [this] {
@@ -142,6 +147,10 @@ Task<Status> Controller::remove_obsolete_records() {
   VARVE_CO_RETURN_IF_ERROR(co_await services_.journal.trim_records());
   VARVE_CO_RETURN_IF_ERROR(
       co_await disk::remove_abandoned_pins(context_.meta, context_.get_cluster_time()));
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await disk::remove_old_operations(context_.meta, context_.get_cluster_time().wall_time));
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await disk::remove_expired_snapshots(context_.meta, context_.get_cluster_time()));
   co_return co_await remove_obsolete_grants(context_.meta);
 }
 

@@ -32,7 +32,7 @@ std::vector<admin::Disk> convert_disks(const disk::CatalogSnapshot& catalog) {
 Task<Result<disk::CatalogSnapshot>> read_candidates(meta::MetaStore& meta,
                                                     const admin::ListDisks& filter) {
   if (filter.are_deleted()) return disk::read_deleted_catalog(meta);
-  return filter.are_images() ? disk::read_image_catalog(meta) : disk::read_catalog(meta);
+  return filter.are_images() ? disk::read_image_catalog(meta) : disk::read_committed_catalog(meta);
 }
 
 Task<Result<history::DiskUsage>> measure_usage(history::HistoryContext& history, Hash head_hash) {

@@ -18,9 +18,6 @@ class DiskInspector {
   Task<Result<admin::QueryResponse>> list_disk_page(admin::ListDisks filter);
   // Measuring the usage reads the addresses of much of the disk's map.
   Task<Result<admin::DiskDetails>> describe_disk(std::string name, bool measures_usage = false);
-  Task<Status> check_no_writer(std::string name) {
-    return disks_.call(&disk::DiskAdmin::check_no_writer, std::move(name));
-  }
   Task<Result<admin::QueryResponse>> list_lost_streams();
 
  private:

@@ -11,3 +11,5 @@ Date: 2027-01-09. Commit: f4497e0. Status: fixed.
 **Test.** `test_sigterm_ends_restore_many_during_an_etcd_outage`.
 
 **Cost.** Those lines stay applied even if the outage ends soon.
+
+The reverts and their tests were removed on 2027-01-10, since an [aborted operation](../../disk/decisions/atomic-operations.md) has nothing to revert.

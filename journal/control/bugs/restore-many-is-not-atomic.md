@@ -1,6 +1,6 @@
 # `restore-many` is not atomic after its checks
 
-Date: 2027-01-09. Commit: 83a367a. Status: open.
+Date: 2027-01-09. Commit: 83a367a. Status: fixed.
 
 **Found** by the model that wrote the command. If a line failed after all were checked, the others stayed applied. That path had no test.
 
@@ -32,3 +32,6 @@ A relative time cannot be kept either, since nothing outlasts the command.
 `test_restore_many_leaves_a_disk_with_an_attached_reader_after_a_late_failure`. For signals, `test_interrupted_restore_many_reverts_its_lines`. Expected to fail: `test_restore_many_that_is_killed_applies_all_lines_or_none`.
 
 **Cost.** One failed line now or a signal undoes the others, and an interrupted command exits with status 1 after its reverts. Results appear at the end. One new change, one owner operation and two optional fields. Speed was not measured.
+
+**Fixed on 2027-01-10** by [operations and intents](../../disk/decisions/atomic-operations.md), which replace the reverts and their tests. The claim above that every owner must block a prepared disk was half right:
+the hold is a field of the disk's record, so it needs no owner and survives one. `test_restore_many_that_is_killed_applies_all_lines_or_none` now passes.

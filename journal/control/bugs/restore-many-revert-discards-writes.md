@@ -13,3 +13,5 @@ Date: 2027-01-09. Commit: db9fff0. Status: fixed.
 **Test.** `test_restore_many_keeps_a_disk_that_was_written_before_a_late_failure`.
 
 **Cost.** A late failure leaves a written disk restored.
+
+The reverts and their tests were removed on 2027-01-10, since an [aborted operation](../../disk/decisions/atomic-operations.md) has nothing to revert.

@@ -15,3 +15,5 @@ Date: 2027-01-09. Commit: c2b90e2. Status: fixed.
 **Test.** `test_revert_of_restore_many_hides_no_deleted_disk`.
 
 **Cost.** If a reverted list is repeated and fails late again, the disks that both runs created stay, unless the first run's were purged. One more query for each such name.
+
+The reverts and their tests were removed on 2027-01-10, since an [aborted operation](../../disk/decisions/atomic-operations.md) has nothing to revert.

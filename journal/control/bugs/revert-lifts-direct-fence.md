@@ -16,3 +16,5 @@ is refused and the line is reported as applied.
 **Tests.** `RefusesIfTheRestoreHasFencedAClient`, `RefusesIfTheRestoreHasFencedAWriterWhoseGatewayIsAway`, `test_restore_many_keeps_a_line_whose_restore_has_fenced_a_client`.
 
 **Cost.** After a late failure, the lines of running VMs stay applied, each with its undo. No format or protocol changed.
+
+The reverts and their tests were removed on 2027-01-10, since an [aborted operation](../../disk/decisions/atomic-operations.md) has nothing to revert.

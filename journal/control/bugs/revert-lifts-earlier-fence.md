@@ -11,3 +11,5 @@ Date: 2027-01-09. Commit: f4497e0. Status: fixed.
 **Test.** `test_reverted_line_keeps_the_fence_of_an_earlier_restore`.
 
 **Cost.** One more case in which a line stays applied.
+
+The reverts and their tests were removed on 2027-01-10, since an [aborted operation](../../disk/decisions/atomic-operations.md) has nothing to revert.

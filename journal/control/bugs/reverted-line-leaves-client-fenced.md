@@ -13,3 +13,5 @@ Date: 2027-01-09. Commit: c2b90e2. Status: fixed.
 **Tests.** `RefusesIfTheRestoreHasFencedAClient`, `test_restore_many_keeps_a_line_whose_restore_has_fenced_a_client`.
 
 **Cost.** That of the linked fix.
+
+The reverts and their tests were removed on 2027-01-10, since an [aborted operation](../../disk/decisions/atomic-operations.md) has nothing to revert.

@@ -2,6 +2,7 @@
 
 #include "base/operation.h"
 #include "cli/command.h"
+#include "cli/commands/operation_client.h"
 #include "cli/report/disk_output.h"
 #include "cli/report/timeline_chart.h"
 #include "runtime/combinators.h"
@@ -155,7 +156,7 @@ Task<Status> run_timeline(Session& session, const TimelineArguments& arguments) 
   admin::Range whole_range = arguments.range;
   VARVE_CO_ASSIGN_OR_RETURN(const auto disk,
                             co_await session.admin.describe_disk(whole_range.name()));
-  if (!disk.qualified_name().empty()) whole_range.set_name(disk.qualified_name());
+  whole_range.set_name(disk.qualified_name());
   VARVE_CO_RETURN_IF_ERROR(co_await check_range_times(session, whole_range, disk.oldest_time_ns()));
   VARVE_CO_ASSIGN_OR_RETURN(const Timeline timeline,
                             co_await read_timeline(session, whole_range, arguments.bucket_count));
@@ -205,18 +206,34 @@ struct RestoreArguments {
   bool is_forced = false;
 };
 
+void print_sequence(Session& session, const std::string& name, const std::string& summary,
+                    uint64_t sequence, bool is_restore) {
+  std::string text = fmt::format("{}; its last sequence is {}", summary, sequence);
+  if (is_restore) {
+    text += fmt::format("\nTo undo: varve disk restore {} --sequence {} --in-place", name,
+                        sequence - 1);
+  }
+  print_result(session.is_json, {{"name", name}, {"last_sequence", sequence}}, text);
+}
+
 Task<Status> apply_and_print_sequence(Session& session, admin::Change change, std::string name,
                                       std::string summary) {
   VARVE_CO_ASSIGN_OR_RETURN(
       const admin::ChangeResponse response,
       co_await run_with_progress("Updating " + name, session.admin.apply_change(change)));
-  const uint64_t sequence = response.last_sequence();
-  std::string text = fmt::format("{}; its last sequence is {}", summary, sequence);
-  if (change.has_restore_in_place()) {
-    text += fmt::format("\nTo undo: varve disk restore {} --sequence {} --in-place", name,
-                        sequence - 1);
-  }
-  print_result(session.is_json, {{"name", name}, {"last_sequence", sequence}}, text);
+  print_sequence(session, name, summary, response.last_sequence(), change.has_restore_in_place());
+  co_return Status();
+}
+
+Task<Status> restore_snapshot_in_place(Session& session, const RestoreArguments& arguments) {
+  disk::OperationRequest request;
+  *request.mutable_restore_list()->add_members() = make_restore_member(arguments.version, "");
+  request.set_is_forced(arguments.is_forced);
+  VARVE_CO_ASSIGN_OR_RETURN(const disk::OperationResult result,
+                            co_await run_operation(session, std::move(request)));
+  const std::string& name = arguments.version.name();
+  print_sequence(session, name, "Restored " + name, result.members(0).last_sequence(),
+                 /*is_restore=*/true);
   co_return Status();
 }
 
@@ -227,6 +244,8 @@ Task<Status> run_restore(Session& session, const RestoreArguments& arguments) {
     *disk.mutable_version() = arguments.version;
     return create_and_print_disk(session, std::move(disk));
   }
+  if (arguments.version.point().has_snapshot())
+    return restore_snapshot_in_place(session, arguments);
   admin::Change change;
   *change.mutable_restore_in_place()->mutable_version() = arguments.version;
   change.mutable_restore_in_place()->set_is_forced(arguments.is_forced);
@@ -241,8 +260,9 @@ void add_restore_command(CommandLine& command_line, CLI::App& group) {
        "varve disk restore web-1 --time '10m ago' --as web-1-restored"},
       run_restore);
   add_disk_option(app, "name", *arguments.version.mutable_name(), "The disk");
-  add_point_options(*app.add_option_group("Point")->require_option(1), "",
-                    *arguments.version.mutable_point(), "The state to restore");
+  CLI::App& point = *app.add_option_group("Point")->require_option(1);
+  add_point_options(point, "", *arguments.version.mutable_point(), "The state to restore");
+  add_snapshot_option(point, *arguments.version.mutable_point(), "The state to restore");
   CLI::App& target = *app.add_option_group("Target")->require_option(1);
   add_name_option(target, "--as", arguments.new_name, "Create a new disk with that state");
   CLI::Option* in_place_flag =

@@ -17,8 +17,6 @@ struct Restore {
   size_t line_number = 0;
   std::string new_name;
   admin::Version version;
-  admin::Version resolved_version;   // Set by the check: NAME:ID and a sequence number.
-  bool reuses_deleted_name = false;  // Set by the check: a deleted disk or image has new_name.
 };
 
 // Ignores empty lines, comments from '#' on, whitespace around each part, and a byte order mark.

@@ -2,6 +2,7 @@
 
 #include "cli/output.h"
 #include "cli/transfer/export_output.h"
+#include "disk/catalog/disk_point.h"
 #include "nbd/nbd_client.h"
 #include "runtime/combinators.h"
 
@@ -295,7 +296,7 @@ Task<Result<ExportSummary>> export_disk(Session& session, admin::Version version
                                         node::Path output_path) {
   VARVE_CO_ASSIGN_OR_RETURN(const auto output, open_export_output(output_path));
   VARVE_CO_ASSIGN_OR_RETURN(const auto disk, co_await session.admin.describe_disk(version.name()));
-  if (!disk.qualified_name().empty()) version.set_name(disk.qualified_name());
+  version.set_name(disk.qualified_name());
   admin::Query query;
   *query.mutable_resolve_version() = version;
   VARVE_CO_ASSIGN_OR_RETURN(const auto resolved, co_await session.admin.run_query(query));
@@ -303,21 +304,19 @@ Task<Result<ExportSummary>> export_disk(Session& session, admin::Version version
   const auto write_file = [&](nbd::NbdClient&, uint64_t offset, Buffer data) -> Task<Status> {
     co_return output->write_at(offset, std::move(data));
   };
-  DiskCopy copy(session, disk, fmt::format("{}@{}", version.name(), resolved.sequence()),
+  std::string point = std::to_string(resolved.sequence());
+  if (version.point().has_snapshot()) {
+    const disk::SnapshotRecord& snapshot = resolved.snapshots(0);
+    point = fmt::format("{}{}", disk::snapshot_point_prefix,
+                        disk::format_qualified_name(snapshot.name(), snapshot.id()));
+  }
+  DiskCopy copy(session, disk, fmt::format("{}@{}", version.name(), point),
                 {.get_allocation = read_nbd_allocation,
                  .read = &nbd::NbdClient::read,
                  .write = write_file,
                  .complete_prefix = std::bind_front(&ExportOutput::complete_prefix, output.get()),
                  .max_connection_count = max_export_connection_count});
   VARVE_CO_ASSIGN_OR_RETURN(const uint64_t size, co_await copy.copy_all("Exporting"));
-  if (disk.qualified_name().empty()) {  // Each connection has found the disk by its name.
-    VARVE_CO_ASSIGN_OR_RETURN(const auto final_disk,
-                              co_await session.admin.describe_disk(version.name()));
-    if (final_disk.disk().id() != disk.disk().id()) {
-      co_return make_error(StatusCode::kAborted,
-                           "'{}' was replaced by another disk during the export", version.name());
-    }
-  }
   VARVE_CO_RETURN_IF_ERROR(output->commit(size));
   co_return ExportSummary{.sequence = resolved.sequence(), .size_bytes = size};
 }

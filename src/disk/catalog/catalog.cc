@@ -2,6 +2,7 @@
 
 #include "base/parse.h"
 #include "disk/catalog/disk_point.h"
+#include "disk/catalog/intents.h"
 #include "disk/catalog/retry.h"
 #include "disk/catalog/stream_table.h"
 #include "log/stream_recovery.h"
@@ -22,9 +23,8 @@ Result<std::vector<VersionedDisk>> parse_disk_records(const meta::ListResult& li
 Task<Result<VersionedDisk>> resolve_disk_name(meta::MetaStore& meta, std::string name,
                                               ReadMode name_mode) {
   VARVE_CO_ASSIGN_OR_RETURN(const DiskName parsed, parse_disk_name(name));
-  VARVE_CO_ASSIGN_OR_RETURN(
-      const auto name_record,
-      co_await read_record<NameRecord>(meta, get_name_key(parsed.name), name_mode));
+  VARVE_CO_ASSIGN_OR_RETURN(const auto name_record,
+                            co_await read_settled_name(meta, parsed.name, name_mode));
   for (const ReadMode mode : {ReadMode::hint, ReadMode::current}) {
     if (!name_record.exists() || !parsed.matches(name_record.value.disk_id())) break;
     const std::string key = get_disk_key(DiskId{name_record.value.disk_id()});
@@ -196,8 +196,8 @@ Task<Result<bool>> try_drop_disk(meta::MetaStore& meta, VersionedDisk disk, meta
   co_return result.is_applied;
 }
 
-Task<Result<PublishedHead>> read_published_head(meta::MetaStore& meta, store::ObjectStore& store,
-                                                DiskRecord record_hint) {
+Task<Result<PublishedHead>> read_recorded_head(meta::MetaStore& meta, store::ObjectStore& store,
+                                               DiskRecord record_hint) {
   uint64_t stream_id = record_hint.owner_stream_id();
   while (true) {
     std::vector<std::string> keys{get_disk_key(DiskId{record_hint.id()}),
@@ -217,6 +217,24 @@ Task<Result<PublishedHead>> read_published_head(meta::MetaStore& meta, store::Ob
                               convert_missing_to_conflict(co_await StreamTable::load(store, root)));
     VARVE_CO_ASSIGN_OR_RETURN(const Hash head_hash, table.resolve_head(disk.value));
     co_return PublishedHead{std::move(disk), head_hash};
+  }
+}
+
+Task<Result<PublishedHead>> read_published_head(meta::MetaStore& meta, store::ObjectStore& store,
+                                                DiskRecord record_hint) {
+  while (true) {
+    VARVE_CO_ASSIGN_OR_RETURN(PublishedHead published,
+                              co_await read_recorded_head(meta, store, record_hint));
+    DiskRecord& record = published.record.value;
+    if (!record.has_hold()) co_return published;
+    const uint32_t held_epoch = record.epoch();
+    Result<DiskRecord> resolved = co_await resolve_hold(meta, record);
+    if (absl::IsAborted(resolved.status())) continue;
+    VARVE_CO_ASSIGN_OR_RETURN(record, std::move(resolved));
+    if (record.epoch() != held_epoch) {
+      VARVE_CO_ASSIGN_OR_RETURN(published.head_hash, parse_hash(record.head()));
+    }
+    co_return published;
   }
 }
 

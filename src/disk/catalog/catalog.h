@@ -92,8 +92,12 @@ struct PublishedHead {
 };
 
 // Returns the head that is a root of garbage collection at some moment during the call. It lacks
-// the unfolded entries of an owned disk.
+// the unfolded entries of an owned disk. If an operation holds the disk, this waits for its
+// decision, and returns the head and the record that follow from it.
 Task<Result<PublishedHead>> read_published_head(meta::MetaStore& meta, store::ObjectStore& store,
                                                 DiskRecord record_hint);
+// For the operation that holds the disk: like read_published_head, but ignores the hold.
+Task<Result<PublishedHead>> read_recorded_head(meta::MetaStore& meta, store::ObjectStore& store,
+                                               DiskRecord record_hint);
 
 }  // namespace varve::disk

@@ -37,6 +37,10 @@ Result<DiskVersion> parse_disk_version(std::string_view text, WallTime now) {
   if (point.find_first_not_of("0123456789") == std::string_view::npos) {
     VARVE_ASSIGN_OR_RETURN(const uint64_t sequence, parse_unsigned(point));
     version.point = SequenceNumber{sequence};
+  } else if (point.starts_with(snapshot_point_prefix)) {
+    const std::string_view snapshot_name = point.substr(snapshot_point_prefix.size());
+    VARVE_RETURN_IF_ERROR(parse_disk_name(snapshot_name));
+    version.point = SnapshotPoint{std::string(snapshot_name)};
   } else {
     VARVE_ASSIGN_OR_RETURN(version.point, parse_time(point, now));
   }

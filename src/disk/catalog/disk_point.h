@@ -24,7 +24,12 @@ Result<DiskName> parse_disk_name(std::string_view text);
 std::string format_qualified_name(std::string_view name, uint64_t disk_id);
 
 struct LatestPoint {};
-using DiskPoint = std::variant<LatestPoint, SequenceNumber, WallTime>;
+struct SnapshotPoint {
+  std::string name;  // NAME or NAME:ID, as for a disk.
+};
+using DiskPoint = std::variant<LatestPoint, SequenceNumber, WallTime, SnapshotPoint>;
+
+inline constexpr std::string_view snapshot_point_prefix = "snapshot:";
 
 // One state of a disk or image.
 struct DiskVersion {
@@ -32,7 +37,7 @@ struct DiskVersion {
   DiskPoint point;
 };
 
-// Parses NAME, NAME@SEQUENCE or NAME@TIME.
+// Parses NAME, NAME@SEQUENCE, NAME@TIME or NAME@snapshot:SNAPSHOT.
 Result<DiskVersion> parse_disk_version(std::string_view text, WallTime now);
 
 }  // namespace varve::disk

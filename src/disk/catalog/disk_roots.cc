@@ -7,6 +7,8 @@
 #include "base/safety_rule.h"
 #include "disk/catalog/catalog.h"
 #include "disk/catalog/disk_point.h"
+#include "disk/catalog/intents.h"
+#include "disk/catalog/snapshots.h"
 #include "disk/catalog/stream_table.h"
 #include "runtime/combinators.h"
 
@@ -25,6 +27,44 @@ Status describe_table_error(const CatalogSnapshot& catalog, StreamId stream_id,
   }
   return make_error(error.code(), "cannot read the heads of '{}' in the table of stream_id={}: {}",
                     fmt::join(names, "', '"), stream_id, error);
+}
+
+Task<Status> add_intent_roots(meta::MetaStore& meta, meta::Revision revision, DiskRoots& roots) {
+  // Otherwise a commit would give its disks heads that have been swept.
+  if (!is_rule_enforced("disk.intents_are_roots")) co_return Status();
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult intents,
+                            co_await meta.list(intent_key_prefix, revision));
+  for (const meta::KeyValue& entry : intents.entries) {
+    VARVE_CO_ASSIGN_OR_RETURN(const auto intent, meta::parse_versioned<Intent>(entry));
+    const DiskRecord& disk = intent.value.disk();
+    for (const std::string& head : {intent.value.source_head(), disk.head()}) {
+      VARVE_CO_ASSIGN_OR_RETURN(const Hash head_hash, parse_hash(head));
+      if (!head_hash.is_zero())
+        roots.heads.emplace_back(head_hash, fmt::format("(a restore of {})", disk.name()));
+    }
+  }
+  co_return Status();
+}
+
+// The snapshots of a disk end with its record, even before the controller has removed theirs.
+Task<Status> add_snapshot_roots(meta::MetaStore& meta, const CatalogSnapshot& catalog,
+                                DiskRoots& roots) {
+  if (!is_rule_enforced("disk.snapshots_are_roots")) co_return Status();
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult snapshots,
+                            co_await meta.list(snapshot_key_prefix, catalog.revision));
+  std::set<uint64_t> disk_ids;
+  for (const VersionedDisk& disk : catalog.disks) disk_ids.insert(disk.value.id());
+  for (const meta::KeyValue& entry : snapshots.entries) {
+    VARVE_CO_ASSIGN_OR_RETURN(const auto snapshot, meta::parse_versioned<SnapshotRecord>(entry));
+    const SnapshotRecord& record = snapshot.value;
+    if (!disk_ids.contains(record.disk_id())) continue;
+    VARVE_CO_ASSIGN_OR_RETURN(const Hash head_hash, parse_hash(record.head()));
+    roots.heads.emplace_back(
+        head_hash,
+        fmt::format("{}@{}{}", format_qualified_name(record.disk_name(), record.disk_id()),
+                    snapshot_point_prefix, record.name()));
+  }
+  co_return Status();
 }
 
 }  // namespace
@@ -77,6 +117,8 @@ Task<Result<DiskRoots>> list_disk_roots(meta::MetaStore& meta, store::ObjectStor
     VARVE_CO_ASSIGN_OR_RETURN(const Hash head_hash, parse_hash(pin.value.head()));
     roots.heads.emplace_back(head_hash, "(an open export)");
   }
+  VARVE_CO_RETURN_IF_ERROR(co_await add_intent_roots(meta, catalog.revision, roots));
+  VARVE_CO_RETURN_IF_ERROR(co_await add_snapshot_roots(meta, catalog, roots));
   co_return roots;
 }
 

@@ -7,7 +7,8 @@ namespace varve::disk {
 
 struct DiskRoots {
   std::vector<Hash> table_hashes;  // Objects to keep; the heads in them that count are in heads.
-  // The heads of disks, deleted disks, images and pins, each with the name to report it by.
+  // The heads of disks, deleted disks, images, snapshots, intents and pins, each with the name to
+  // report it by.
   std::vector<std::pair<Hash, std::string>> heads;
   std::vector<StreamId> stream_ids;  // Their logs may refer to blocks.
 };

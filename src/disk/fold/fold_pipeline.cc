@@ -209,6 +209,8 @@ std::vector<FoldPipeline::DiskFold> FoldPipeline::select_disks(const FoldCut& cu
   std::vector<DiskFold> folds;
   for (const auto& [disk_id, disk] : stream_.disks) {
     if (disk->is_closed() || disk->fold_failure.is_skipped) continue;
+    // A head that descends from the former one must not follow the restored head.
+    if (disk->is_held() && is_rule_enforced("disk.fold_skips_held_disk")) continue;
     const SequenceNumber folded_sequence = disk->unfolded.get_folded_sequence();
     const auto disk_cut = cut.disks.find(disk_id);
     const SequenceNumber last_sequence =

@@ -4,6 +4,7 @@
 
 #include "disk/balance/disk_mover.h"
 #include "disk/catalog/retry.h"
+#include "disk/catalog/snapshots.h"
 #include "disk/fold/unfolded_marking.h"
 #include "disk/operations/history_expiry.h"
 #include "history/history_queries.h"
@@ -44,16 +45,11 @@ Task<Result<DiskDescription>> DiskAdmin::try_describe_disk(DiskRecord record) {
   co_return description;
 }
 
-Task<Status> DiskAdmin::check_no_writer(std::string name) {
-  VARVE_CO_ASSIGN_OR_RETURN(const DiskRecord record,
-                            co_await find_writable_disk(context_.meta, name));
-  OwnerRequest request = make_owner_request(DiskId{record.id()});
-  request.mutable_check_no_writer();
-  co_return (co_await server_.call_owner(request)).status();
-}
-
 Task<Result<SequenceNumber>> DiskAdmin::restore_in_place(DiskVersion version, bool is_forced,
                                                          meta::ChangeClaim claim) {
+  // The owner restores only from the disk's own history, from which that state may have expired.
+  if (std::holds_alternative<SnapshotPoint>(version.point))
+    co_return absl::InvalidArgumentError("a restore of a snapshot in place needs an operation");
   VARVE_CO_ASSIGN_OR_RETURN(const DiskRecord record,
                             co_await find_writable_disk(context_.meta, version.name));
   VARVE_CO_ASSIGN_OR_RETURN(const ResolvedVersion resolved,
@@ -63,22 +59,6 @@ Task<Result<SequenceNumber>> DiskAdmin::restore_in_place(DiskVersion version, bo
   request.mutable_restore()->set_is_forced(is_forced);
   VARVE_CO_ASSIGN_OR_RETURN(const OwnerResponse response, co_await server_.call_owner(request));
   co_return SequenceNumber{response.last_sequence()};
-}
-
-Task<Status> DiskAdmin::revert_restore(std::string qualified_name, SequenceNumber sequence,
-                                       meta::ChangeClaim claim) {
-  VARVE_CO_ASSIGN_OR_RETURN(const DiskName parsed, parse_disk_name(qualified_name));
-  if (!parsed.id) {
-    co_return make_error(StatusCode::kInvalidArgument, "qualified_name='{}' is not NAME:ID",
-                         qualified_name);
-  }
-  VARVE_CO_ASSIGN_OR_RETURN(const DiskRecord record,
-                            co_await find_writable_disk(context_.meta, qualified_name));
-  if (sequence == SequenceNumber{})
-    co_return co_await delete_unused_disk(server_, DiskId{record.id()}, claim);
-  OwnerRequest request = make_owner_request(DiskId{record.id()}, claim);
-  request.mutable_revert_restore()->set_sequence(get_value(sequence));
-  co_return (co_await server_.call_owner(request)).status();
 }
 
 Task<Result<SequenceNumber>> DiskAdmin::resize_disk(std::string name, uint64_t size_bytes,
@@ -144,7 +124,11 @@ Task<Status> DiskAdmin::mark_log(GcEpoch gc_epoch, StreamId stream_id) {
   return mark_unfolded_blocks(context_, gc_epoch, stream_id);
 }
 
-Task<Status> DiskAdmin::expire_history() { return expire_all_history(context_, expiry_mutex_); }
+Task<Status> DiskAdmin::expire_history() {
+  Status status = co_await expire_all_history(context_, expiry_mutex_);
+  status.Update(co_await remove_expired_snapshots(context_.meta, context_.get_cluster_time()));
+  co_return status;
+}
 
 Task<Status> DiskAdmin::expire_unowned_history() {
   return disk::expire_unowned_history(context_, expiry_mutex_);

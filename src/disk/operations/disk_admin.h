@@ -11,6 +11,8 @@
 #include "disk/operations/disk_deletion.h"
 #include "disk/operations/entry_range.h"
 #include "disk/operations/loss_acceptance.h"
+#include "disk/operations/operation_runner.h"
+#include "disk/operations/snapshot_creation.h"
 #include "disk/state/server_context.h"
 
 namespace varve::disk {
@@ -57,12 +59,6 @@ class DiskAdmin {
     return disk::select_cut(server_, std::move(disks), time);
   }
 
-  // Fails as a restore in place, a replay or a deletion does without is_forced.
-  Task<Status> check_no_writer(std::string name);
-  // Undoes the restore in place at sequence, or with zero deletes the disk that a restore created.
-  // Returns kFailedPrecondition if the disk has changed, or a client may have opened it, since.
-  Task<Status> revert_restore(std::string qualified_name, SequenceNumber sequence,
-                              meta::ChangeClaim claim = {});
   // Each returns the disk's last sequence afterwards.
   Task<Result<SequenceNumber>> restore_in_place(DiskVersion version, bool is_forced,
                                                 meta::ChangeClaim claim = {});
@@ -88,6 +84,25 @@ class DiskAdmin {
     return disk::purge_disk(context_, std::move(name), std::move(claim));
   }
 
+  // Changes of several disks: see operation_runner.h.
+  Task<Result<OperationRecord>> run_operation(std::string id, OperationRequest request,
+                                              meta::OperationGuard guard = {}) {
+    return operations_.run_operation(std::move(id), std::move(request), std::move(guard));
+  }
+  Task<Result<OperationRecord>> cancel_operation(std::string id, meta::OperationGuard guard = {}) {
+    return operations_.cancel_operation(std::move(id), std::move(guard));
+  }
+  Task<Status> resume_operations() { return operations_.resume_abandoned_operations(); }
+
+  Task<Result<SnapshotRecord>> create_snapshot(DiskVersion source, std::string name,
+                                               meta::OperationGuard guard = {}) {
+    return create_disk_snapshot(server_, std::move(source), std::move(name), std::move(guard));
+  }
+  Task<Result<std::vector<SnapshotRecord>>> snapshot_group(std::string group_name, std::string name,
+                                                           meta::OperationGuard guard = {}) {
+    return create_group_snapshot(server_, std::move(group_name), std::move(name), std::move(guard));
+  }
+
   // After more than two losses: see loss_acceptance.h.
   Task<Result<std::vector<LostStream>>> list_lost_streams() { return find_lost_streams(context_); }
   Task<Status> accept_loss(StreamId stream_id, meta::ChangeClaim claim = {}) {
@@ -101,7 +116,7 @@ class DiskAdmin {
   // For the controller. Moves disks off busy server threads.
   Task<Status> balance_load();
   // For the controller, before a collection cycle. Flushes and expires every disk for which that is
-  // due, and drops deleted disks whose retention has ended.
+  // due, and drops deleted disks and snapshots whose retention has ended.
   Task<Status> expire_history();
   // For the controller, between cycles. Owners expire their own disks.
   Task<Status> expire_unowned_history();
@@ -117,6 +132,7 @@ class DiskAdmin {
   OrphanRecovery orphan_recovery_;
   IsolationPlanner isolation_planner_;
   Semaphore expiry_mutex_{1};
+  OperationRunner operations_{server_};
 };
 
 }  // namespace varve::disk

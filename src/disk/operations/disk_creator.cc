@@ -2,6 +2,7 @@
 
 #include "base/parse.h"
 #include "base/safety_rule.h"
+#include "disk/catalog/intents.h"
 #include "disk/catalog/retry.h"
 #include "history/history_queries.h"
 #include "meta/gc_epoch.h"
@@ -57,7 +58,8 @@ Task<Result<history::Checkpoint>> DiskCreator::write_initial_checkpoint(
   VARVE_CO_ASSIGN_OR_RETURN(const ResolvedVersion version,
                             co_await server_.resolve_version(origin.value, source->point));
   // A retry then needs no fold, so it is quick enough to fit between two collection cycles.
-  *source = {format_qualified_name(origin.value.name(), origin.value.id()), version.sequence};
+  *source = {format_qualified_name(origin.value.name(), origin.value.id()),
+             version.get_fixed_point()};
   co_return convert_missing_to_conflict(co_await history::write_checkpoint_at(
       context_.history, version.head, version.sequence, writer));
 }
@@ -98,7 +100,14 @@ Task<Status> DiskCreator::try_create_disk(NewDisk& disk, DiskRecord& record,
   // The record exists if an earlier copy of the transaction was applied.
   if (result.is_applied || result.current_values[1].exists()) co_return Status();
   VARVE_CO_RETURN_IF_ERROR(claim.check_result(result));
-  if (result.current_values[0].exists()) co_return make_name_conflict(record.name());
+  if (result.current_values[0].exists()) {
+    // An operation may only have reserved the name.
+    VARVE_CO_ASSIGN_OR_RETURN(
+        const auto name,
+        co_await read_settled_name(context_.meta, record.name(), ReadMode::current));
+    if (name.exists())
+      co_return name.value.disk_id() == record.id() ? Status() : make_name_conflict(record.name());
+  }
   co_return absl::AbortedError(commit_conflict_message);
 }
 

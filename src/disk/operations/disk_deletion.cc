@@ -1,5 +1,6 @@
 #include "disk/operations/disk_deletion.h"
 
+#include "disk/catalog/intents.h"
 #include "disk/catalog/retry.h"
 #include "disk/operations/loss_acceptance.h"
 #include "disk/state/attachment_rules.h"
@@ -8,19 +9,8 @@
 namespace varve::disk {
 namespace {
 
-// The disk of a writer whose gateway is down, or whose connection was lost, becomes unowned.
-Task<Status> check_unowned_disk_has_no_writer(ServerContext& context, const DiskRecord& record) {
-  VARVE_CO_ASSIGN_OR_RETURN(const Hash head_hash, parse_hash(record.head()));
-  VARVE_CO_ASSIGN_OR_RETURN(
-      const history::DiskHead head,
-      convert_missing_to_conflict(co_await history::load_disk_head(context.history, head_hash)));
-  const bool has_writer = has_tracked_writer(apply_disk_record(head.attachments, record),
-                                             DiskEpoch{record.first_tracked_epoch()});
-  co_return has_writer ? make_attached_writer_error(record) : Status();
-}
-
 Task<Status> try_delete_disk(DiskServer& server, DiskId disk_id, bool is_forced,
-                             bool requires_unused, meta::ChangeClaim claim) {
+                             meta::ChangeClaim claim) {
   ServerContext& context = server.get_context();
   const std::string key = get_disk_key(disk_id);
   VARVE_CO_ASSIGN_OR_RETURN(VersionedDisk disk,
@@ -29,10 +19,6 @@ Task<Status> try_delete_disk(DiskServer& server, DiskId disk_id, bool is_forced,
   const bool keeps_history = !record.is_temporary();
   if (!disk.exists() || (record.is_deleted() && keeps_history)) co_return Status();
   if (record.is_deleted()) co_return co_await discard_disk_record(context, disk_id, claim);
-  if (requires_unused && record.epoch() != 0) {
-    co_return make_error(StatusCode::kFailedPrecondition,
-                         "'{}' has been opened or changed since its creation", record.name());
-  }
   if (record.owner_stream_id() != 0) {
     OwnerRequest request = make_owner_request(DiskId{record.id()}, claim);
     request.mutable_delete_disk()->set_is_forced(is_forced);
@@ -40,6 +26,7 @@ Task<Status> try_delete_disk(DiskServer& server, DiskId disk_id, bool is_forced,
         convert_missing_to_conflict(co_await server.call_owner(request)).status());
     co_return keeps_history ? Status() : absl::AbortedError("the record is still to be removed");
   }
+  VARVE_CO_ASSIGN_OR_RETURN(record, co_await resolve_hold(context.meta, record));
   if (!is_forced && keeps_history && !record.is_image())
     VARVE_CO_RETURN_IF_ERROR(co_await check_unowned_disk_has_no_writer(context, record));
   VARVE_CO_ASSIGN_OR_RETURN(
@@ -59,19 +46,22 @@ Task<Status> try_delete_disk(DiskServer& server, DiskId disk_id, bool is_forced,
 
 }  // namespace
 
+Task<Status> check_unowned_disk_has_no_writer(ServerContext& context, const DiskRecord& record) {
+  VARVE_CO_ASSIGN_OR_RETURN(const Hash head_hash, parse_hash(record.head()));
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const history::DiskHead head,
+      convert_missing_to_conflict(co_await history::load_disk_head(context.history, head_hash)));
+  const bool has_writer = has_tracked_writer(apply_disk_record(head.attachments, record),
+                                             DiskEpoch{record.first_tracked_epoch()});
+  co_return has_writer ? make_attached_writer_error(record) : Status();
+}
+
 Task<Status> delete_disk(DiskServer& server, std::string name, bool is_forced,
                          meta::ChangeClaim claim) {
   ServerContext& context = server.get_context();
   VARVE_CO_ASSIGN_OR_RETURN(const VersionedDisk disk, co_await find_live_disk(context.meta, name));
   co_return co_await retry_with_backoff(context.options.operation_timeout, [&](bool) {
-    return try_delete_disk(server, DiskId{disk.value.id()}, is_forced, /*requires_unused=*/false,
-                           claim);
-  });
-}
-
-Task<Status> delete_unused_disk(DiskServer& server, DiskId disk_id, meta::ChangeClaim claim) {
-  co_return co_await retry_with_backoff(server.get_context().options.operation_timeout, [&](bool) {
-    return try_delete_disk(server, disk_id, /*is_forced=*/false, /*requires_unused=*/true, claim);
+    return try_delete_disk(server, DiskId{disk.value.id()}, is_forced, claim);
   });
 }
 
@@ -80,6 +70,8 @@ Task<Status> undelete_disk(ServerContext& context, std::string name, meta::Chang
   NameRecord name_record;
   name_record.set_disk_id(disk.value.id());
   while (disk.value.is_deleted()) {
+    VARVE_CO_RETURN_IF_ERROR(
+        co_await read_settled_name(context.meta, disk.value.name(), ReadMode::current));
     VARVE_CO_RETURN_IF_ERROR(co_await fence_owner(context, disk.value));
     // An older release may have deleted the disk without a fence.
     disk.value.set_first_writable_epoch(disk.value.epoch() + 1);

@@ -8,8 +8,8 @@ namespace varve::disk {
 // A temporary disk is dropped at once; a disk or an image stays restorable for its retention.
 Task<Status> delete_disk(DiskServer& server, std::string name, bool is_forced,
                          meta::ChangeClaim claim);
-// Returns kFailedPrecondition if the disk has ever had an owner, which any attachment needs.
-Task<Status> delete_unused_disk(DiskServer& server, DiskId disk_id, meta::ChangeClaim claim);
+// The disk of a writer whose gateway is down, or whose connection was lost, becomes unowned.
+Task<Status> check_unowned_disk_has_no_writer(ServerContext& context, const DiskRecord& record);
 Task<Status> undelete_disk(ServerContext& context, std::string name, meta::ChangeClaim claim);
 // Removes the record of a deleted disk before its retention ends.
 Task<Status> purge_disk(ServerContext& context, std::string name, meta::ChangeClaim claim);

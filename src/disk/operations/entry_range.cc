@@ -68,10 +68,21 @@ Task<Status> check_replay_range(ServerContext& context, const ResolvedVersion& s
   co_return Status();
 }
 
+// The head of a snapshot has no entries.
+Status check_has_no_snapshot(const EntryRange& range) {
+  if (!std::holds_alternative<SnapshotPoint>(range.first) &&
+      !std::holds_alternative<SnapshotPoint>(range.last)) {
+    return {};
+  }
+  return absl::InvalidArgumentError(
+      "a range of entries is given by sequences or times, not by a snapshot");
+}
+
 }  // namespace
 
 Task<Result<ResolvedRange>> resolve_entry_range(DiskServer& server, std::string name,
                                                 EntryRange range) {
+  VARVE_CO_RETURN_IF_ERROR(check_has_no_snapshot(range));
   ServerContext& context = server.get_context();
   VARVE_CO_ASSIGN_OR_RETURN(const VersionedDisk disk,
                             co_await find_live_or_deleted_disk(context.meta, name));
@@ -95,6 +106,7 @@ Task<Result<ResolvedRange>> resolve_entry_range(DiskServer& server, std::string 
 Task<Result<SequenceNumber>> replay_entry_range(DiskServer& server, std::string source_name,
                                                 EntryRange range, std::string target_name,
                                                 bool is_forced, meta::ChangeClaim claim) {
+  VARVE_CO_RETURN_IF_ERROR(check_has_no_snapshot(range));
   ServerContext& context = server.get_context();
   VARVE_CO_ASSIGN_OR_RETURN(const DiskRecord target,
                             co_await find_writable_disk(context.meta, target_name));

@@ -153,7 +153,8 @@ Task<Status> expire_disk(ServerContext& context, const VersionedDisk& disk,
   if (record.owner_stream_id() != 0 && record.is_deleted() && context.store.is_full()) {
     co_return co_await drop_owned_disk_if_expired(context, record);
   }
-  if (record.owner_stream_id() != 0 || (record.is_image() && !record.is_deleted()))
+  if (record.owner_stream_id() != 0 || record.has_hold() ||
+      (record.is_image() && !record.is_deleted()))
     co_return Status();
   if (!record.is_temporary()) co_return co_await maintain_unowned_disk(context, disk, pass);
   const Duration age =

@@ -66,6 +66,14 @@ Task<Result<std::unique_ptr<history::DiskHistory>>> DiskAcquirer::open_history(D
 Task<> DiskAcquirer::run_acquisition(std::shared_ptr<OwnedStream> stream, VersionedDisk record,
                                      Future<Status> result) {
   const DiskId disk_id{record.value.id()};
+  const Status status = co_await load_and_acquire(std::move(stream), std::move(record));
+  acquisitions_.erase(disk_id);
+  result.set_value(status);
+}
+
+Task<Status> DiskAcquirer::load_and_acquire(std::shared_ptr<OwnedStream> stream,
+                                            VersionedDisk record) {
+  VARVE_CO_ASSIGN_OR_RETURN(record.value, co_await holds_.resolve_hold(std::move(record.value)));
   // An older release records no detachment. It releases a disk only when no gateway resumes it.
   const bool is_untracked = record.value.first_tracked_epoch() == 0;
   const bool had_owner = record.value.owner_stream_id() != 0 || record.value.next_node_id() != 0;
@@ -83,8 +91,7 @@ Task<> DiskAcquirer::run_acquisition(std::shared_ptr<OwnedStream> stream, Versio
     // The streams and objects that a superseded record names may be gone.
     status = make_error(StatusCode::kAborted, "cannot load the disk: {}", status);
   }
-  acquisitions_.erase(disk_id);
-  result.set_value(status);
+  co_return status;
 }
 
 Task<Result<std::shared_ptr<OwnedDisk>>> DiskAcquirer::load_disk(VersionedDisk record) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "disk/catalog/stream_table.h"
+#include "disk/ownership/hold_resolver.h"
 #include "disk/ownership/owned_stream.h"
 
 namespace varve::disk {
@@ -9,7 +10,7 @@ namespace varve::disk {
 // decided to fence. The work continues if the caller is cancelled.
 class DiskAcquirer {
  public:
-  explicit DiskAcquirer(ServerContext& context) : context_(context) {}
+  DiskAcquirer(ServerContext& context, HoldResolver& holds) : context_(context), holds_(holds) {}
 
   // Joins the acquisition of the same disk if one is running. kAborted means that record is stale.
   Task<Status> acquire_disk(std::shared_ptr<OwnedStream> stream, VersionedDisk record);
@@ -45,6 +46,7 @@ class DiskAcquirer {
 
   Task<> run_acquisition(std::shared_ptr<OwnedStream> stream, VersionedDisk record,
                          Future<Status> result);
+  Task<Status> load_and_acquire(std::shared_ptr<OwnedStream> stream, VersionedDisk record);
   // Loads the disk's head and its unfolded entries, and derives its next record.
   Task<Result<std::shared_ptr<OwnedDisk>>> load_disk(VersionedDisk record);
   // Returns whether the stream has any entry that disk lacked.
@@ -69,6 +71,7 @@ class DiskAcquirer {
   Task<Result<std::shared_ptr<const FencedOwner>>> load_owner(EntrySource source);
 
   ServerContext& context_;
+  HoldResolver& holds_;
   std::map<DiskId, Future<Status>> acquisitions_;
   std::map<DiskId, std::shared_ptr<Prefetch>> prefetches_;
   std::map<EntrySource, Recovery> recoveries_;

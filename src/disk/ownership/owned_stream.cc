@@ -46,8 +46,6 @@ DiskRecord make_unowned_record(const OwnedDisk& disk, DiskRecord record) {
   record.set_head(serialize_hash(disk.history->get_head_hash()));
   record.clear_owner_stream_id();
   record.clear_fenced_streams();
-  if (!disk.attachments.may_have_attached_since_fence(record))
-    record.set_last_unattached_epoch(record.epoch());
   return record;
 }
 

@@ -100,7 +100,9 @@ Task<Result<OwnerResponse>> read_owned_disks(std::shared_ptr<OwnedStream> stream
     co_return absl::AbortedError("the owner cannot reach three log nodes");
   std::vector<std::shared_ptr<OwnedDisk>> disks;
   for (const uint64_t disk_id : request.disk_ids()) {
-    if (auto disk = stream->find_disk(DiskId{disk_id})) disks.push_back(std::move(disk));
+    // The sender then asks for a held disk alone, which waits for the end of the hold.
+    auto disk = stream->find_disk(DiskId{disk_id});
+    if (disk != nullptr && !disk->is_held()) disks.push_back(std::move(disk));
   }
   if (request.is_first_pass() && !request.has_time_ns()) {
     for (const std::shared_ptr<OwnedDisk>& disk : disks)

@@ -4,6 +4,7 @@
 #include "base/safety_rule.h"
 #include "disk/catalog/ambiguous_time.h"
 #include "disk/catalog/retry.h"
+#include "disk/catalog/snapshots.h"
 #include "disk/fold/unfolded_marking.h"
 #include "disk/io/disk_attachment.h"
 #include "disk/io/snapshot_attachment.h"
@@ -31,9 +32,12 @@ exports::ExportInfo make_snapshot_info(const std::string& name, const DiskPoint&
   // Each connection resolves a time such as "1m ago" anew, perhaps to another state.
   info.allows_multiple_connections = !std::holds_alternative<WallTime>(point);
   info.canonical_name = name;
-  // Without a point, a name denotes nothing that is deleted.
-  if (!version.record.is_image() || version.record.is_deleted())
+  if (version.snapshot) {
+    info.canonical_name += fmt::format("@{}{}", snapshot_point_prefix, version.snapshot->name);
+  } else if (!version.record.is_image() || version.record.is_deleted()) {
+    // Without a point, a name denotes nothing that is deleted.
     info.canonical_name += fmt::format("@{}", version.sequence);
+  }
   return info;
 }
 
@@ -72,8 +76,22 @@ Task<Result<SequenceNumber>> resolve_point(ServerContext& context, const Resolve
 
 // A repeated resize could be refused, or applied again, after another change of the size.
 bool is_repeatable(const OwnerRequest& request) {
-  return !request.has_restore() && !request.has_revert_restore() && !request.has_replay() &&
-         !request.has_resize();
+  return !request.has_restore() && !request.has_replay() && !request.has_resize();
+}
+
+Task<Result<ResolvedVersion>> resolve_snapshot(ServerContext& context, DiskRecord record,
+                                               std::string name) {
+  VARVE_CO_ASSIGN_OR_RETURN(const SnapshotRecord snapshot,
+                            co_await find_snapshot(context.meta, record, std::move(name)));
+  ResolvedVersion version{
+      .record = std::move(record),
+      .sequence = SequenceNumber{snapshot.sequence()},
+      .snapshot = SnapshotPoint{format_qualified_name(snapshot.name(), snapshot.id())}};
+  VARVE_CO_ASSIGN_OR_RETURN(version.head_hash, parse_hash(snapshot.head()));
+  VARVE_CO_ASSIGN_OR_RETURN(
+      version.head, convert_missing_to_conflict(
+                        co_await history::load_disk_head(context.history, version.head_hash)));
+  co_return version;
 }
 
 }  // namespace
@@ -216,7 +234,8 @@ Task<Result<exports::ExportInfo>> DiskServer::describe_export(std::string export
 }
 
 Task<Result<std::vector<std::string>>> DiskServer::list_exports() {
-  VARVE_CO_ASSIGN_OR_RETURN(const CatalogSnapshot catalog, co_await read_catalog(context_.meta));
+  VARVE_CO_ASSIGN_OR_RETURN(const CatalogSnapshot catalog,
+                            co_await read_committed_catalog(context_.meta));
   std::vector<std::string> names;
   for (const auto& [record, revision] : catalog.disks) {
     if (!record.is_deleted() && !record.is_temporary()) names.push_back(record.name());
@@ -283,6 +302,8 @@ Task<Result<ResolvedVersion>> DiskServer::resolve_version(DiskRecord record, Dis
 }
 
 Task<Result<ResolvedVersion>> DiskServer::try_resolve_version(DiskRecord record, DiskPoint point) {
+  if (const auto* snapshot = std::get_if<SnapshotPoint>(&point))
+    co_return co_await resolve_snapshot(context_, std::move(record), snapshot->name);
   const WallTime start_time = context_.get_cluster_time().wall_time;
   VARVE_CO_ASSIGN_OR_RETURN(
       const auto clock_intervals,
@@ -323,7 +344,7 @@ Task<Result<PinnedVersion>> DiskServer::pin_version(DiskRecord record, DiskPoint
     VARVE_CO_ASSIGN_OR_RETURN(pinned.holder, co_await streams_.wait_for_stream(timeout));
     VARVE_CO_ASSIGN_OR_RETURN(const GcEpoch gc_epoch, co_await meta::read_gc_epoch(context_.meta));
     VARVE_CO_ASSIGN_OR_RETURN(pinned.version, co_await resolve_version(record, point));
-    point = pinned.version.sequence;
+    point = pinned.version.get_fixed_point();
     PinRecord pin;
     pin.set_head(serialize_hash(pinned.version.head_hash));
     pin.set_stream_id(get_value(pinned.holder->get_id()));
@@ -369,7 +390,9 @@ Task<Result<std::variant<OwnerResponse, exports::LocalOwner>>> DiskServer::serve
   const auto* local = std::get_if<LocalDisk>(&*location);
   if (local == nullptr) co_return absl::AbortedError("another node owns the disk");
 
+  const bool begins_hold = request.has_hold();
   Result<OwnerResponse> response = co_await perform_owner_request(*local, std::move(request));
+  if (begins_hold && response.ok()) holds_.watch_disk(*local);
   // The caller cannot tell these codes from a failed connection, after which it knows nothing.
   if (is_retryable_error(response.status()))
     co_return absl::AbortedError(response.status().message());

@@ -7,12 +7,16 @@
 
 namespace varve::disk {
 
-// A state of a disk that is folded, and inside its window.
+// A state of a disk that is folded, and inside its window or a snapshot.
 struct ResolvedVersion {
+  // Returns a point that denotes this state for as long as it exists.
+  DiskPoint get_fixed_point() const { return snapshot ? DiskPoint(*snapshot) : sequence; }
+
   DiskRecord record;
   Hash head_hash;
   history::DiskHead head;
   SequenceNumber sequence{};
+  std::optional<SnapshotPoint> snapshot;  // NAME:ID. If it is set, head has only this state.
 };
 
 struct PinnedVersion {
@@ -85,7 +89,8 @@ class DiskServer final : public exports::ExportProvider {
   SnapshotMapLoader snapshot_maps_{history_, context_.options.history_cache_bytes};
   HeadPins pins_{context_.meta};
   StreamSupervisor streams_{context_};
-  DiskAcquirer acquirer_{context_};
+  HoldResolver holds_{context_};
+  DiskAcquirer acquirer_{context_, holds_};
   DiskLocator locator_{context_, streams_, acquirer_};
   TaskGroup remote_tasks_;
 };

@@ -52,13 +52,6 @@ Task<Status> publish_entries(OwnedStream& stream, OwnedDisk& disk, meta::ChangeC
   history::AttachmentState attachments = disk.attachments.get_state();
   if (change.fences_attachments) {
     fence_attachments_below(attachments, disk.attachments.allocate_id());
-    // A fenced client can still read the new state, so it counts as attached since the fence. The
-    // second id makes may_have_attached_since_fence true, also for later owners.
-    if (!disk.attachments.empty() || disk.attachments.has_writer() ||
-        disk.attachments.has_lost_fenced_writer(disk.record.value,
-                                                disk.unfolded.get_last_sequence())) {
-      disk.attachments.allocate_id();
-    }
   }
   VARVE_CO_RETURN_IF_ERROR(
       co_await publication.prepare_head(disk, std::move(change.entries), std::move(attachments)));

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/safety_rule.h"
+#include "disk/catalog/intents.h"
 #include "disk/catalog/retention_holds.h"
 #include "disk/protocol/owner_protocol.h"
 #include "disk/server/cut_pass.h"
@@ -32,6 +33,19 @@ Task<Status> fold_entries(OwnedStream& stream, OwnedDisk& disk) {
       disk, context.get_deadline(context.options.operation_timeout));
 }
 
+Task<> wait_until_not_held(OwnedDisk& disk) {
+  while (disk.is_held()) co_await disk.changed.wait();
+}
+
+// The end of a hold needs operation_mutex, so nobody waits for that end with it.
+Task<Semaphore::Permit> lock_unheld_disk(OwnedDisk& disk) {
+  while (true) {
+    co_await wait_until_not_held(disk);
+    Semaphore::Permit lock = co_await disk.operation_mutex.acquire();
+    if (!disk.is_held()) co_return lock;
+  }
+}
+
 // One request, from the moment that it holds the disk's operation_mutex.
 class OwnerOperation {
  public:
@@ -44,8 +58,8 @@ class OwnerOperation {
     switch (request.operation_case()) {
       case OwnerRequest::kRestore:
         co_return co_await restore(request.restore());
-      case OwnerRequest::kRevertRestore:
-        co_return co_await revert_restore(SequenceNumber{request.revert_restore().sequence()});
+      case OwnerRequest::kHold:
+        co_return co_await hold(request.hold());
       case OwnerRequest::kResize:
         VARVE_CO_RETURN_IF_ERROR(co_await quiesce_writes());
         co_return co_await resize_disk(stream_, disk_, request.resize().size_bytes(), claim_);
@@ -57,8 +71,6 @@ class OwnerOperation {
         co_return co_await release(request.release());
       case OwnerRequest::kDeleteDisk:
         co_return co_await delete_disk(request.delete_disk());
-      case OwnerRequest::kCheckNoWriter:
-        co_return co_await check_no_writer();
       default:
         co_return absl::InvalidArgumentError("the owner request has no known operation");
     }
@@ -93,22 +105,15 @@ class OwnerOperation {
     co_return co_await restore_disk(stream_, disk_, SequenceNumber{request.sequence()}, claim_);
   }
 
-  // Requires that no client was attached at the restore or since. New attachments wait while writes
-  // are blocked.
-  Task<Status> revert_restore(SequenceNumber sequence) {
-    if (disk_.unfolded.get_last_sequence() != sequence || !disk_.unfolded.empty()) {
-      co_return make_error(StatusCode::kFailedPrecondition,
-                           "'{}' has changed since its sequence {}", disk_.record.value.name(),
-                           sequence);
-    }
-    if (disk_.attachments.may_have_attached_since_fence(disk_.record.value)) {
-      co_return make_error(StatusCode::kFailedPrecondition,
-                           "a client may have had '{}' open at or after its sequence {}",
-                           disk_.record.value.name(), sequence);
-    }
-    disk_.block_writes();
-    co_return co_await restore_disk(stream_, disk_, SequenceNumber{get_value(sequence) - 1},
-                                    claim_);
+  // The record then keeps the writes blocked, under this owner and under any later one.
+  Task<Status> hold(const OwnerRequest::Hold& request) {
+    VARVE_CO_RETURN_IF_ERROR(co_await exclude_writers(request.is_forced()));
+    if (disk_.is_closed()) co_return absl::AbortedError("the owner has been fenced");
+    DiskRecord record = disk_.record.value;
+    *record.mutable_hold() = make_hold(request.operation_id(), request.member_index());
+    meta::Transaction transaction;
+    claim_.add_comparison(transaction);
+    co_return co_await stream_.update_record(disk_, std::move(record), std::move(transaction));
   }
 
   // Precondition: the disk has no unfolded entry.
@@ -286,10 +291,14 @@ class OwnerOperation {
 }  // namespace
 
 Task<Result<OwnerResponse>> perform_owner_request(LocalDisk local, OwnerRequest request) {
-  if (request.has_read_cut()) co_return co_await read_owned_disks(local.stream, request.read_cut());
   OwnedDisk& disk = *local.disk;
   ServerContext& context = local.stream->get_state().context;
   OwnerResponse response;
+  if (disk.is_held()) {
+    co_await wait_until_not_held(disk);
+    if (disk.is_closed()) co_return absl::AbortedError("the disk has left this server");
+  }
+  if (request.has_read_cut()) co_return co_await read_owned_disks(local.stream, request.read_cut());
   if (request.has_fold()) {
     co_await wait_for_fold_allowance(disk, context.runtime.get_monotonic_time());
     VARVE_CO_RETURN_IF_ERROR(co_await fold_entries(*local.stream, disk));
@@ -298,7 +307,7 @@ Task<Result<OwnerResponse>> perform_owner_request(LocalDisk local, OwnerRequest 
       co_return absl::AbortedError("the disk has left this server");
     }
   } else if (!request.has_describe()) {
-    const Semaphore::Permit lock = co_await disk.operation_mutex.acquire();
+    const Semaphore::Permit lock = co_await lock_unheld_disk(disk);
     // A stale request must not block or disconnect clients. Its commit compares the claim again.
     const meta::ChangeClaim claim = get_claim(request);
     VARVE_CO_RETURN_IF_ERROR(co_await claim.check_is_current(context.meta));

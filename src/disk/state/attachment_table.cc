@@ -25,6 +25,11 @@ AttachmentTable::AttachmentTable(const DiskRecord& record, history::AttachmentSt
   }
 }
 
+void AttachmentTable::begin_epoch(const DiskRecord& record) {
+  epoch_ = DiskEpoch{record.epoch()};
+  fence_below(get_recorded_fence(record));
+}
+
 SessionId AttachmentTable::allocate_id(bool has_secret) {
   if (has_secret) allocated_count_ = std::max(allocated_count_, secret_counter_base);
   ++allocated_count_;
@@ -140,12 +145,6 @@ bool AttachmentTable::has_lost_fenced_writer(const DiskRecord& record,
          std::ranges::any_of(record.fenced_direct_writer_ids(), [this](uint64_t id) {
            return !open_.contains(SessionId{id}) && !closed_direct_ids_.contains(id);
          });
-}
-
-bool AttachmentTable::may_have_attached_since_fence(const DiskRecord& record) const {
-  if (has_allocated_id()) return get_newest_id() != state_.oldest_writable;
-  return record.last_unattached_epoch() == 0 ||
-         record.last_unattached_epoch() + 1 != get_value(epoch_);
 }
 
 bool AttachmentTable::has_writer() const {

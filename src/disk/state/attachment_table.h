@@ -37,6 +37,9 @@ class AttachmentTable {
   AttachmentTable(const DiskRecord& record, history::AttachmentState head_state,
                   Condition& disk_changed);
 
+  // record has begun a later epoch under the same owner, and may have a new fence.
+  void begin_epoch(const DiskRecord& record);
+
   // Returns an id that is newer than that of every attachment so far.
   SessionId allocate_id(bool has_secret = false);
   SessionId get_newest_id() const { return make_session_id(epoch_, allocated_count_); }
@@ -80,9 +83,6 @@ class AttachmentTable {
   // True if a writer without a gateway was fenced by a restore or replay, and has since lost its
   // connection without closing it. Any new client without a gateway may then be its reconnection.
   bool has_lost_fenced_writer(const DiskRecord& record, SequenceNumber last_sequence) const;
-
-  // False only if no attachment, under any owner, is newer than the fence.
-  bool may_have_attached_since_fence(const DiskRecord& record) const;
 
   // Of the entries that this owner has sequenced or recovered; zero if there is none.
   SequenceNumber get_last_sequence_of_others(SessionId id) const {

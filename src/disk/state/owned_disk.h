@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/safety_rule.h"
 #include "disk/catalog/catalog.h"
 #include "disk/state/attachment_table.h"
 #include "disk/state/disk_admission.h"
@@ -34,7 +35,12 @@ class OwnedDisk {
   DiskEpoch get_epoch() const { return DiskEpoch{record.value.epoch()}; }
   const DiskSettings& get_settings() const { return record.value.settings(); }
   bool is_closed() const { return state_ == DiskState::closed; }
-  bool accepts_writes() const { return state_ == DiskState::serving && holding_cut_ids.empty(); }
+  // An operation of several disks holds this one until its decision; see intents.h.
+  bool is_held() const { return record.value.has_hold() && !is_closed(); }
+  bool accepts_writes() const {
+    return state_ == DiskState::serving && holding_cut_ids.empty() &&
+           (!is_held() || !is_rule_enforced("disk.hold_blocks_writes"));
+  }
 
   // Adds the entry that has the next sequence number.
   void append_entry(UnfoldedEntry entry);

@@ -1,0 +1,56 @@
+#include "control/snapshot_handlers.h"
+
+#include "control/admin_conversions.h"
+#include "disk/catalog/snapshots.h"
+
+namespace varve::control {
+
+Task<Result<admin::ChangeResponse>> create_snapshot(DiskAdminProxy disks,
+                                                    admin::CreateSnapshot request,
+                                                    meta::OperationGuard guard) {
+  admin::ChangeResponse response;
+  if (request.has_group_name()) {
+    VARVE_CO_ASSIGN_OR_RETURN(const auto snapshots,
+                              co_await disks.call(&disk::DiskAdmin::snapshot_group,
+                                                  request.group_name(), request.name(), guard));
+    response.mutable_snapshots()->Add(snapshots.begin(), snapshots.end());
+  } else {
+    VARVE_CO_ASSIGN_OR_RETURN(
+        *response.add_snapshots(),
+        co_await disks.call(&disk::DiskAdmin::create_snapshot, convert_version(request.version()),
+                            request.name(), guard));
+  }
+  co_return response;
+}
+
+Task<Status> delete_snapshot(meta::NodeContext context, admin::DeleteSnapshot request,
+                             meta::OperationGuard guard) {
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const disk::VersionedDisk disk,
+      co_await disk::find_live_or_deleted_disk(context.meta, request.disk_name()));
+  co_return co_await disk::delete_snapshot(context.meta, DiskId{disk.value.id()}, request.name(),
+                                           context.get_cluster_time(), std::move(guard));
+}
+
+Task<Status> list_snapshots(meta::MetaStore& meta, std::string disk_name,
+                            admin::QueryResponse& response) {
+  VARVE_CO_ASSIGN_OR_RETURN(const disk::VersionedDisk disk,
+                            co_await disk::find_live_or_deleted_disk(meta, std::move(disk_name)));
+  VARVE_CO_ASSIGN_OR_RETURN(const auto snapshots,
+                            co_await disk::list_snapshots(meta, DiskId{disk.value.id()}));
+  response.mutable_snapshots()->Add(snapshots.begin(), snapshots.end());
+  co_return Status();
+}
+
+Task<Status> resolve_snapshot(meta::MetaStore& meta, admin::Version version,
+                              admin::QueryResponse& response) {
+  VARVE_CO_ASSIGN_OR_RETURN(const disk::VersionedDisk disk,
+                            co_await disk::find_live_or_deleted_disk(meta, version.name()));
+  VARVE_CO_ASSIGN_OR_RETURN(
+      *response.add_snapshots(),
+      co_await disk::find_snapshot(meta, disk.value, version.point().snapshot()));
+  response.set_sequence(response.snapshots(0).sequence());
+  co_return Status();
+}
+
+}  // namespace varve::control

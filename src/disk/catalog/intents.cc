@@ -1,0 +1,158 @@
+#include "disk/catalog/intents.h"
+
+#include <absl/strings/numbers.h>
+
+#include "base/safety_rule.h"
+#include "meta/transaction_runner.h"
+
+namespace varve::disk {
+namespace {
+
+std::string get_intent_prefix(std::string_view operation_id) {
+  return fmt::format("{}{}/", intent_key_prefix, operation_id);
+}
+
+// record has just begun an epoch, in which no attachment id has been allocated.
+void revoke_attachments(DiskRecord& record) { record.set_first_writable_epoch(record.epoch()); }
+
+void apply_intent(DiskRecord& record, const Intent& intent) {
+  record.set_head(intent.disk().head());
+  record.set_size_bytes(intent.disk().size_bytes());
+  record.set_epoch(record.epoch() + 1);
+  record.clear_fenced_streams();
+  record.mutable_floor_leads()->MergeFrom(intent.disk().floor_leads());
+  // A guest that is still running would write its cached state over the restored one.
+  if (is_rule_enforced("disk.intent_revokes_attachments")) revoke_attachments(record);
+}
+
+// Returns nothing if the operation of hold is aborted.
+Task<Result<std::optional<Intent>>> wait_for_committed_intent(meta::MetaStore& meta,
+                                                              OperationHold hold) {
+  VARVE_CO_ASSIGN_OR_RETURN(const OperationRecord::State decision,
+                            co_await wait_for_decision(meta, hold.operation_id()));
+  if (decision == OperationRecord::ABORTED) co_return std::nullopt;
+  // A hint could have the head that a superseded executor built.
+  VARVE_CO_ASSIGN_OR_RETURN(
+      auto intent, co_await read_record<Intent>(meta, get_intent_key(hold), ReadMode::current));
+  if (intent.exists()) co_return std::move(intent.value);
+  co_return make_error(StatusCode::kAborted, "operation '{}' has ended", hold.operation_id());
+}
+
+Task<Result<bool>> is_committed_at(meta::MetaStore& meta, std::string operation_id,
+                                   meta::Revision revision) {
+  const std::string key = get_operation_key(operation_id);
+  // Only a listing can be read at a revision. The key itself sorts first.
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult listing, co_await meta.list(key, revision));
+  if (listing.entries.empty() || listing.entries.front().key != key) co_return false;
+  VARVE_CO_ASSIGN_OR_RETURN(const auto operation,
+                            meta::parse_versioned<OperationRecord>(listing.entries.front()));
+  co_return operation.value.state() == OperationRecord::COMMITTED;
+}
+
+void apply_intents(CatalogSnapshot& catalog, std::string_view operation_id,
+                   const std::map<size_t, Intent>& intents) {
+  std::map<uint64_t, size_t> indexes_by_id;
+  for (size_t index = 0; index < catalog.disks.size(); ++index)
+    indexes_by_id[catalog.disks[index].value.id()] = index;
+  for (const auto& [member_index, intent] : intents) {
+    const auto entry = indexes_by_id.find(intent.disk().id());
+    if (entry == indexes_by_id.end()) {
+      if (intent.is_creation()) catalog.disks.push_back({intent.disk(), catalog.revision});
+    } else if (DiskRecord& record = catalog.disks[entry->second].value;
+               record.hold().operation_id() == operation_id) {
+      apply_intent(record, intent);
+    }
+  }
+}
+
+}  // namespace
+
+OperationHold make_hold(std::string_view operation_id, size_t member_index) {
+  OperationHold hold;
+  hold.set_operation_id(std::string(operation_id));
+  hold.set_member_index(member_index);
+  return hold;
+}
+
+std::string get_intent_key(const OperationHold& hold) {
+  return fmt::format("{}{:08}", get_intent_prefix(hold.operation_id()), hold.member_index());
+}
+
+Task<Result<std::map<size_t, Intent>>> read_intents(meta::MetaStore& meta, std::string operation_id,
+                                                    meta::Revision revision) {
+  const std::string prefix = get_intent_prefix(operation_id);
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult listing, co_await meta.list(prefix, revision));
+  std::map<size_t, Intent> intents;
+  for (const meta::KeyValue& entry : listing.entries) {
+    size_t member_index = 0;
+    if (!absl::SimpleAtoi(entry.key.substr(prefix.size()), &member_index))
+      co_return make_error(StatusCode::kDataLoss, "key={} has no member_index", entry.key);
+    VARVE_CO_ASSIGN_OR_RETURN(intents[member_index], parse_message<Intent>(to_bytes(entry.value)));
+  }
+  co_return intents;
+}
+
+Task<Result<DiskRecord>> resolve_hold(meta::MetaStore& meta, DiskRecord record) {
+  if (!record.has_hold()) co_return record;
+  VARVE_CO_ASSIGN_OR_RETURN(const std::optional<Intent> intent,
+                            co_await wait_for_committed_intent(meta, record.hold()));
+  record.clear_hold();
+  if (!intent) co_return record;
+  // An id can be used again after its record has expired.
+  if (intent->disk().id() != record.id())
+    co_return make_error(StatusCode::kAborted, "the hold of '{}' has ended", record.name());
+  apply_intent(record, *intent);
+  co_return record;
+}
+
+void add_disk_creation(meta::Transaction& transaction, const Intent& intent) {
+  const DiskRecord& record = intent.disk();
+  NameRecord name_record;
+  name_record.set_disk_id(record.id());
+  transaction.mutations.push_back({get_name_key(record.name()), name_record.SerializeAsString()});
+  transaction.mutations.push_back({get_disk_key(DiskId{record.id()}), record.SerializeAsString()});
+}
+
+Task<Result<meta::Transaction>> resolve_reservation(meta::MetaStore& meta, std::string name,
+                                                    meta::Versioned<NameRecord> reservation) {
+  const OperationHold& hold = reservation.value.hold();
+  VARVE_CO_ASSIGN_OR_RETURN(const std::optional<Intent> intent,
+                            co_await wait_for_committed_intent(meta, hold));
+  meta::Transaction transaction;
+  transaction.require_revision(get_name_key(name), reservation.revision);
+  if (intent) add_disk_creation(transaction, *intent);
+  transaction.mutations.push_back({intent ? get_intent_key(hold) : get_name_key(name), {}});
+  co_return transaction;
+}
+
+Task<Result<meta::Versioned<NameRecord>>> read_settled_name(meta::MetaStore& meta, std::string name,
+                                                            ReadMode mode) {
+  for (;; mode = ReadMode::current) {
+    VARVE_CO_ASSIGN_OR_RETURN(auto record,
+                              co_await read_record<NameRecord>(meta, get_name_key(name), mode));
+    if (!record.value.has_hold()) co_return record;
+    Result<meta::Transaction> transaction = co_await resolve_reservation(meta, name, record);
+    if (absl::IsAborted(transaction.status())) continue;
+    VARVE_CO_RETURN_IF_ERROR(transaction.status());
+    VARVE_CO_RETURN_IF_ERROR(co_await meta::commit_transaction(meta, {}, *std::move(transaction)));
+  }
+}
+
+Task<Result<CatalogSnapshot>> read_committed_catalog(meta::MetaStore& meta) {
+  VARVE_CO_ASSIGN_OR_RETURN(CatalogSnapshot catalog, co_await read_catalog(meta));
+  if (!is_rule_enforced("disk.listing_includes_intents")) co_return catalog;
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult leases,
+                            co_await meta.list(operation_lease_key_prefix, catalog.revision));
+  for (const meta::KeyValue& lease : leases.entries) {
+    const std::string id = lease.key.substr(std::strlen(operation_lease_key_prefix));
+    VARVE_CO_ASSIGN_OR_RETURN(const bool is_committed,
+                              co_await is_committed_at(meta, id, catalog.revision));
+    if (!is_committed) continue;
+    VARVE_CO_ASSIGN_OR_RETURN(const auto intents,
+                              co_await read_intents(meta, id, catalog.revision));
+    apply_intents(catalog, id, intents);
+  }
+  co_return catalog;
+}
+
+}  // namespace varve::disk

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "disk/catalog/operation_records.h"
+
+// An operation holds each of its disks, or reserves its name, by an OperationHold in that record.
+// The hold refers to an Intent, which has the disk's state after a commit.
+// Invariant: a held disk has no unfolded entry and gains no entry, and a hold is replaced only as
+// the operation's decision says. So all members change at the one transaction that commits.
+namespace varve::disk {
+
+inline constexpr const char* intent_key_prefix = "intents/";
+
+OperationHold make_hold(std::string_view operation_id, size_t member_index);
+std::string get_intent_key(const OperationHold& hold);
+// Returns the intents of one operation by member_index.
+Task<Result<std::map<size_t, Intent>>> read_intents(meta::MetaStore& meta, std::string operation_id,
+                                                    meta::Revision revision);
+
+// Waits for the decision of the operation that holds record, if any, and returns the record that
+// follows from it. A commit begins a new epoch, which voids the head in the owner's table. Writes
+// nothing. kAborted means that record is stale.
+Task<Result<DiskRecord>> resolve_hold(meta::MetaStore& meta, DiskRecord record);
+
+// Adds the name and the record of the intent's new disk. The caller adds a comparison that shows
+// that the name is still reserved.
+void add_disk_creation(meta::Transaction& transaction, const Intent& intent);
+// Waits for the decision of the operation that has reserved name, and returns the transaction that
+// creates the disk or frees the name. kAborted means that reservation is stale.
+Task<Result<meta::Transaction>> resolve_reservation(meta::MetaStore& meta, std::string name,
+                                                    meta::Versioned<NameRecord> reservation);
+// Returns the record of name once it has no hold.
+Task<Result<meta::Versioned<NameRecord>>> read_settled_name(meta::MetaStore& meta, std::string name,
+                                                            ReadMode mode);
+
+// Like read_catalog, but with the effects of committed operations that have not finished, so that
+// it shows all members of an operation or none. The revisions must not be used for a write.
+Task<Result<CatalogSnapshot>> read_committed_catalog(meta::MetaStore& meta);
+
+}  // namespace varve::disk

@@ -1,0 +1,126 @@
+#include "disk/catalog/snapshots.h"
+
+#include "base/safety_rule.h"
+#include "disk/catalog/disk_point.h"
+#include "history/retention.h"
+#include "meta/transaction_limits.h"
+#include "meta/transaction_runner.h"
+
+namespace varve::disk {
+namespace {
+
+Status make_unknown_snapshot_error(const DiskRecord& disk, std::string_view name) {
+  return make_error(StatusCode::kNotFound, "'{}' has no snapshot named '{}'", disk.name(), name);
+}
+
+// A shortening of the retention does not apply until its hold has ended.
+void set_deleted(SnapshotRecord& snapshot, const DiskRecord& disk, meta::ClusterTime now) {
+  const Duration retention(disk.settings().retention_ns());
+  int64_t end_time_ns = (now.wall_time + retention).time_since_epoch().count();
+  int64_t end_uptime_ns = (now.uptime + retention).count();
+  for (const RetentionHold& hold : disk.retention_holds()) {
+    end_time_ns = std::max(end_time_ns, hold.end_time_ns());
+    end_uptime_ns = std::max(end_uptime_ns, hold.end_uptime_ns());
+  }
+  snapshot.set_is_deleted(true);
+  snapshot.set_deleted_at_ns(now.wall_time.time_since_epoch().count());
+  snapshot.set_end_time_ns(end_time_ns);
+  snapshot.set_end_uptime_ns(end_uptime_ns);
+}
+
+bool has_expired(const SnapshotRecord& snapshot, meta::ClusterTime now) {
+  const meta::ClusterTime end_time{WallTime(Duration(snapshot.end_time_ns())),
+                                   Duration(snapshot.end_uptime_ns())};
+  return snapshot.is_deleted() && (history::has_expired(end_time, now, {}) ||
+                                   !is_rule_enforced("disk.deleted_snapshot_is_retained"));
+}
+
+}  // namespace
+
+std::string get_snapshot_key(DiskId disk_id, std::string_view name) {
+  return fmt::format("{}{:016x}/{}", snapshot_key_prefix, disk_id, name);
+}
+
+Task<Result<std::vector<SnapshotRecord>>> list_snapshots(meta::MetaStore& meta, DiskId disk_id) {
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::Revision revision, co_await read_current_revision(meta));
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult listing,
+                            co_await meta.list(get_snapshot_key(disk_id, ""), revision));
+  std::vector<SnapshotRecord> snapshots;
+  for (const meta::KeyValue& entry : listing.entries) {
+    VARVE_CO_ASSIGN_OR_RETURN(snapshots.emplace_back(),
+                              parse_message<SnapshotRecord>(to_bytes(entry.value)));
+  }
+  std::ranges::sort(snapshots, {}, &SnapshotRecord::created_at_ns);
+  co_return snapshots;
+}
+
+Task<Result<SnapshotRecord>> find_snapshot(meta::MetaStore& meta, DiskRecord disk,
+                                           std::string name) {
+  VARVE_CO_ASSIGN_OR_RETURN(const DiskName parsed, parse_disk_name(name));
+  const DiskId disk_id{disk.id()};
+  std::vector<std::string> keys{get_disk_key(disk_id), get_snapshot_key(disk_id, parsed.name)};
+  VARVE_CO_ASSIGN_OR_RETURN(const auto values, co_await meta.get_current(std::move(keys)));
+  // The snapshots of a removed disk are no roots, although their records may remain for a moment.
+  if (!values[0].exists())
+    co_return make_error(StatusCode::kNotFound, "'{}' has been purged", disk.name());
+  VARVE_CO_ASSIGN_OR_RETURN(auto live, meta::parse_versioned<SnapshotRecord>(values[1]));
+  if (live.exists() && parsed.matches(live.value.id())) co_return std::move(live.value);
+  VARVE_CO_ASSIGN_OR_RETURN(auto snapshots, co_await list_snapshots(meta, disk_id));
+  std::erase_if(snapshots, [&](const SnapshotRecord& snapshot) {
+    return snapshot.name() != parsed.name || !parsed.matches(snapshot.id());
+  });
+  if (snapshots.empty()) co_return make_unknown_snapshot_error(disk, name);
+  co_return std::ranges::max(snapshots, {}, [](const SnapshotRecord& snapshot) {
+    return std::pair(!snapshot.is_deleted(), snapshot.deleted_at_ns());
+  });
+}
+
+Task<Status> delete_snapshot(meta::MetaStore& meta, DiskId disk_id, std::string name,
+                             meta::ClusterTime now, meta::OperationGuard guard) {
+  VARVE_CO_ASSIGN_OR_RETURN(DiskName parsed, parse_disk_name(name));
+  const std::string key = get_snapshot_key(disk_id, parsed.name);
+  const auto move_record = [&](meta::Attempt& attempt) -> Task<Status> {
+    VARVE_CO_ASSIGN_OR_RETURN(const auto disk,
+                              co_await attempt.read_message<DiskRecord>(get_disk_key(disk_id)));
+    VARVE_CO_ASSIGN_OR_RETURN(auto snapshot, co_await attempt.read_message<SnapshotRecord>(key));
+    if (!snapshot.exists() || !parsed.matches(snapshot.value.id()))
+      co_return attempt.may_be_repeated() ? Status()
+                                          : make_unknown_snapshot_error(disk.value, name);
+    // A repetition must not delete a later snapshot of that name.
+    parsed.id = DiskId{snapshot.value.id()};
+    set_deleted(snapshot.value, disk.value, now);
+    attempt.remove(key);
+    attempt.put_message(
+        get_snapshot_key(disk_id, format_qualified_name(parsed.name, snapshot.value.id())),
+        snapshot.value);
+    co_return Status();
+  };
+  co_return (co_await meta::run_transaction(meta, {.guard = std::move(guard)}, move_record))
+      .status();
+}
+
+Task<Status> remove_expired_snapshots(meta::MetaStore& meta, meta::ClusterTime now) {
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::Revision revision, co_await read_current_revision(meta));
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult snapshots,
+                            co_await meta.list(snapshot_key_prefix, revision));
+  if (snapshots.entries.empty()) co_return Status();
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult disks,
+                            co_await meta.list(disk_key_prefix, revision));
+  std::vector<meta::Transaction> transactions;
+  for (const meta::KeyValue& entry : snapshots.entries) {
+    VARVE_CO_ASSIGN_OR_RETURN(const auto snapshot, meta::parse_versioned<SnapshotRecord>(entry));
+    const bool has_disk = std::ranges::binary_search(
+        disks.entries, get_disk_key(DiskId{snapshot.value.disk_id()}), {}, &meta::KeyValue::key);
+    if (has_disk && !has_expired(snapshot.value, now)) continue;
+    if (transactions.empty() ||
+        transactions.back().mutations.size() == meta::max_guarded_operation_count) {
+      transactions.emplace_back();
+    }
+    transactions.back().remove(entry.key, entry.revision);
+  }
+  for (meta::Transaction& transaction : transactions)
+    VARVE_CO_RETURN_IF_ERROR(co_await meta::commit_transaction(meta, {}, std::move(transaction)));
+  co_return Status();
+}
+
+}  // namespace varve::disk

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "disk/catalog/catalog.h"
+
+// The etcd records of snapshots. A snapshot is a root until it has been deleted for its disk's
+// retention, or until the disk's record is removed.
+namespace varve::disk {
+
+inline constexpr const char* snapshot_key_prefix = "snapshots/";
+
+// A deleted snapshot is stored under the name NAME:ID, which frees NAME.
+std::string get_snapshot_key(DiskId disk_id, std::string_view name);
+
+// Includes the deleted ones, and every change that has completed. Oldest first.
+Task<Result<std::vector<SnapshotRecord>>> list_snapshots(meta::MetaStore& meta, DiskId disk_id);
+// name is NAME or NAME:ID. If no live snapshot matches, returns the most recently deleted one.
+Task<Result<SnapshotRecord>> find_snapshot(meta::MetaStore& meta, DiskRecord disk,
+                                           std::string name);
+
+Task<Status> delete_snapshot(meta::MetaStore& meta, DiskId disk_id, std::string name,
+                             meta::ClusterTime now, meta::OperationGuard guard);
+// The controller's removal of the deleted snapshots whose retention has ended, and of the snapshots
+// whose disk has no record.
+Task<Status> remove_expired_snapshots(meta::MetaStore& meta, meta::ClusterTime now);
+
+}  // namespace varve::disk
