@@ -87,8 +87,13 @@ Task<Status> DiskAdmin::change_settings(std::string name, SettingsChange change,
 Task<Status> DiskAdmin::move_disk(std::string name, NodeId node_id, meta::ChangeClaim claim) {
   VARVE_CO_ASSIGN_OR_RETURN(const DiskRecord record,
                             co_await find_writable_disk(context_.meta, name));
-  const Result<ProbeResponse> probe = co_await call_server_node<ProbeResponse>(
-      context_, node_id, probe_method, ProbeRequest(), 5 * context_.options.owner_timeout);
+  const auto send_probe = [&] {
+    return call_server_node<ProbeResponse>(context_, node_id, probe_method, ProbeRequest(),
+                                           5 * context_.options.owner_timeout);
+  };
+  Result<ProbeResponse> probe = co_await send_probe();
+  // The first request after the node's power loss only discovers that the connection is gone.
+  if (absl::IsUnavailable(probe.status())) probe = co_await send_probe();
   if (!probe.ok()) {
     co_return make_error(StatusCode::kFailedPrecondition, "cannot move '{}' to node {}: {}", name,
                          node_id, probe.status());
