@@ -20,6 +20,10 @@ std::pair<node::Path, node::Path> get_authority_paths(const node::ClusterConfig&
           directory / fmt::format("{}-key.pem", name)};
 }
 
+node::Path get_issue_record_path(const node::ClusterConfig& config, std::string_view name) {
+  return config.directory / "authority" / "issued" / name;
+}
+
 Result<rpc::CertificateAuthority> load_authority(const node::ClusterConfig& config,
                                                  std::string_view name) {
   const auto [certificate_path, key_path] = get_authority_paths(config, name);
@@ -90,6 +94,16 @@ Status issue_credential(const node::ClusterConfig& config, std::string_view auth
   // An empty directory would make the next attempt refuse its parent.
   if (!status.ok()) rmdir(credentials_directory.c_str());
   return status;
+}
+
+Status record_issued_client(const node::ClusterConfig& config, std::string_view name) {
+  return node::write_private_file(get_issue_record_path(config, name), "");
+}
+
+bool lacks_issued_client(const node::ClusterConfig& config, std::string_view name) {
+  return node::is_existing_path(get_authority_paths(config, varve_authority_name).second) &&
+         !node::is_existing_path(get_issue_record_path(config, name)) &&
+         !node::is_existing_path(config.directory / "clients" / name);
 }
 
 bool is_etcd_member_name(const node::ClusterConfig& config, std::string_view name) {

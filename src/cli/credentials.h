@@ -14,6 +14,11 @@ Status issue_credential(const node::ClusterConfig& config, std::string_view auth
                         const rpc::PeerIdentity& identity, const std::vector<std::string>& hosts,
                         const node::Path& credentials_directory);
 
+// Records, beside the authority, that name has a credential.
+Status record_issued_client(const node::ClusterConfig& config, std::string_view name);
+// True if config.directory has the authority, but neither that record nor a bundle of name.
+bool lacks_issued_client(const node::ClusterConfig& config, std::string_view name);
+
 // True if name is that of the etcd member of a directory in config.directory, such as etcd/3.
 bool is_etcd_member_name(const node::ClusterConfig& config, std::string_view name);
 

@@ -2,11 +2,11 @@
 
 #include "control/admin_client.h"
 #include "control/admin_conversions.h"
+#include "control/grant_revocation.h"
 #include "control/grants.h"
 #include "control/group_handlers.h"
 #include "control/node_lifecycle.h"
 #include "control/removal_guard.h"
-#include "control/revocation_notices.h"
 #include "control/snapshot_handlers.h"
 #include "disk/catalog/catalog.h"
 #include "runtime/combinators.h"
@@ -31,6 +31,13 @@ Task<Status> apply_to_each_disk(int disk_count, std::function<Task<Status>(size_
                          disk_count, max_disks_per_change);
   }
   co_return co_await for_each_concurrently(disk_count, max_concurrent_disk_count, std::move(apply));
+}
+
+Result<std::vector<std::string>> get_disk_names(const admin::GrantList& grants) {
+  if (grants.disk_names_size() <= max_disks_per_change)
+    return std::vector(grants.disk_names().begin(), grants.disk_names().end());
+  return make_error(StatusCode::kInvalidArgument, "disk_count={} exceeds {} per request",
+                    grants.disk_names_size(), max_disks_per_change);
 }
 
 // Returns NAME:ID, which selects that record even if its name passes to another meanwhile.
@@ -129,8 +136,18 @@ Task<Status> ChangeExecutor::apply_change_without_result(const admin::Change& ch
     case admin::Change::kGrant:
       co_return co_await add_grant(context_.meta, change.grant(), claim);
     case admin::Change::kRevoke:
-      co_return co_await remove_grant(context_.meta, change.revoke(), claim,
-                                      std::bind_front(broadcast_revocation_notice, context_));
+      co_return co_await revoke_grants(context_, change.revoke().client_name(),
+                                       {change.revoke().disk_name()}, claim);
+    case admin::Change::kGrantMany: {
+      VARVE_CO_ASSIGN_OR_RETURN(auto names, get_disk_names(change.grant_many()));
+      co_return co_await add_grants(context_.meta, change.grant_many().client_name(),
+                                    std::move(names), claim);
+    }
+    case admin::Change::kRevokeMany: {
+      VARVE_CO_ASSIGN_OR_RETURN(auto names, get_disk_names(change.revoke_many()));
+      co_return co_await revoke_grants(context_, change.revoke_many().client_name(),
+                                       std::move(names), claim);
+    }
     default:
       co_return absl::UnimplementedError(
           "this version of varve does not know the requested change");

@@ -12,7 +12,9 @@ inline constexpr rpc::Method change_method{0x0603};               // ChangeReque
 inline constexpr rpc::Method change_progress_method{0x0604};      // ChangeId, Activity
 inline constexpr rpc::Method node_report_method{0x0605};          // Empty, NodeReport
 inline constexpr rpc::Method controller_activity_method{0x0606};  // Empty, Activity
-inline constexpr rpc::Method revocation_notice_method{0x0607};    // RevocationNotice, Empty
+
+// RevokeGrantsRequest, RevokeGrantsResponse. The previous release uses 0x0607.
+inline constexpr rpc::Method revoke_grants_method{0x060f};
 
 // The outcome, with kCancelled, of a prepared change that never began.
 inline constexpr const char* unconfirmed_change_message =

@@ -27,12 +27,6 @@ Task<Result<admin::Activity>> report_activity(bool is_running) {
   co_return activity;
 }
 
-Task<Result<admin::Empty>> accept_notice(RevocationNotices& notices,
-                                         admin::RevocationNotice notice) {
-  notices.add_notice(notice);
-  co_return admin::Empty();
-}
-
 gc::GcDiskCallbacks make_gc_callbacks(meta::MetaStore& meta,
                                       const ControlPlane::Services& services) {
   return {.expire_history =
@@ -65,9 +59,6 @@ ControlPlane::ControlPlane(meta::NodeContext context, rpc::RpcServer& server, Se
           {services.disks, services.clock, status_collector_, journal_, gc_coordinator_, history_},
           options.controller) {
   register_handlers(server);
-  server.register_message_handler<admin::RevocationNotice>(
-      revocation_notice_method,
-      std::bind_front(accept_notice, std::ref(services.revocation_notices)));
 }
 
 std::string ControlPlane::find_controller_address() const {

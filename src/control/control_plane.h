@@ -4,7 +4,6 @@
 #include "control/controller.h"
 #include "control/disk_inspector.h"
 #include "control/history_reader.h"
-#include "control/revocation_notices.h"
 #include "rpc/revocation_list.h"
 #include "rpc/rpc_server.h"
 
@@ -29,7 +28,6 @@ class ControlPlane {
     DiskAdminProxy disks;
     store::ObjectStore& store;
     meta::SynchronizedClock& clock;
-    RevocationNotices& revocation_notices;
     // A client of each single etcd member, by endpoint.
     std::map<std::string, meta::MetaStore*> etcd_members;
     const rpc::RevocationList* revocations = nullptr;  // Null in a plaintext cluster.

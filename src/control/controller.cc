@@ -4,7 +4,7 @@
 
 #include "control/cluster_metrics.h"
 #include "control/disk_inspector.h"
-#include "control/grants.h"
+#include "control/grant_revocation.h"
 #include "control/node_lifecycle.h"
 #include "control/usage_estimate.h"
 #include "control/version_upgrade.h"
@@ -59,6 +59,7 @@ Task<> Controller::run_leader_tasks() {
   tasks.spawn(store::maintain_partition_table(context_, options_.block_layout));
   tasks.spawn(services_.clock.persist_uptime_periodically([this] { return is_in_outage(); }));
   tasks.spawn(services_.journal.watch_for_abandoned_records());
+  tasks.spawn(deliver_revocations(context_));
   gc::GcScheduler gc_scheduler(context_, services_.gc_coordinator);
   tasks.spawn(run_periodic_task("recover_orphans", options_.orphan_recovery_interval, [this] {
     return services_.disks.call(&disk::DiskAdmin::recover_orphans);

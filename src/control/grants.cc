@@ -3,116 +3,121 @@
 #include <set>
 
 #include "base/parse.h"
+#include "base/slices.h"
 #include "disk/catalog/catalog.h"
-#include "runtime/runtime.h"
-#include "runtime/task_group.h"
+#include "meta/transaction_runner.h"
+#include "runtime/combinators.h"
 
 namespace varve::control {
 namespace {
 
-// Covers two polls of EtcdGrantChecker.
-constexpr Duration revocation_notice_delay = 1s;
-
-Task<Status> remove_entry(meta::MetaStore& meta, meta::KeyValue entry,
-                          meta::ChangeClaim claim = {}) {
-  while (entry.exists()) {
-    meta::Transaction transaction;
-    transaction.remove(entry.key, entry.revision);
-    transaction.mutations.push_back({last_revocation_key, entry.key});
-    VARVE_CO_ASSIGN_OR_RETURN(meta::CommitResult result, co_await meta::commit_under_claim(
-                                                             meta, std::move(transaction), claim));
-    if (result.is_applied) break;
-    entry = std::move(result.current_values.front());
-  }
-  co_return Status();
-}
-
-// etcd can apply a commit and fail before its response, so this does not wait for the outcome.
-Task<> repeat_notice(const NoticeSender& send_notice, meta::KeyValue entry) {
-  admin::RevocationNotice notice;
-  notice.set_grant_key(entry.key);
-  notice.set_grant_revision(get_value(entry.revision));
-  while (true) {
-    co_await sleep_for(revocation_notice_delay / 2);
-    co_await send_notice(notice);
-  }
-}
-
-// A server that loses etcd before its next poll, and misses the notices, cannot tell that there was
-// a revocation.
-Task<Status> wait_for_servers(meta::MetaStore& meta) {
-  co_await sleep_for(revocation_notice_delay);
-  const Status status = (co_await disk::read_current_revision(meta)).status();
-  if (status.ok()) co_return status;
-  co_return make_error(StatusCode::kUnknown,
-                       "the grant is revoked, but on a node that this one cannot reach, its "
-                       "connections may stay open until etcd "
-                       "responds again: {}",
-                       status);
-}
-
-}  // namespace
+constexpr size_t max_concurrent_lookup_count = 64;
 
 std::string get_client_prefix(std::string_view client_name) {
   return fmt::format("{}{}/", grant_key_prefix, client_name);
 }
 
+// values has the serialized grants by key.
+Task<Status> put_absent_grants(meta::MetaStore& meta, std::map<std::string, std::string> values,
+                               meta::OperationGuard guard) {
+  while (!values.empty()) {
+    // A revocation makes revision zero hold again, so only the guard stops a delayed copy of this.
+    meta::Transaction transaction;
+    for (const auto& [key, value] : values) {
+      if (transaction.mutations.size() == max_grants_per_transaction) break;
+      transaction.put(key, meta::Revision{}, value);
+    }
+    VARVE_CO_ASSIGN_OR_RETURN(
+        const meta::CommitResult result,
+        co_await meta::commit_transaction(meta, {.guard = guard}, transaction));
+    for (size_t index = 0; index < transaction.mutations.size(); ++index) {
+      if (result.is_applied || result.current_values[index].exists())
+        values.erase(transaction.mutations[index].key);
+    }
+  }
+  co_return Status();
+}
+
+Task<Result<std::vector<meta::KeyValue>>> read_granted_disks(
+    meta::MetaStore& meta, const std::vector<VersionedGrant>& grants) {
+  std::vector<meta::KeyValue> disks;
+  for (const auto slice : split_into_slices(std::span(grants), max_grants_per_transaction)) {
+    std::vector<std::string> keys;
+    for (const VersionedGrant& grant : slice)
+      keys.push_back(disk::get_disk_key(DiskId{grant.value.disk_id()}));
+    VARVE_CO_ASSIGN_OR_RETURN(const auto entries, co_await meta.get_current(std::move(keys)));
+    disks.insert(disks.end(), entries.begin(), entries.end());
+  }
+  co_return disks;
+}
+
+}  // namespace
+
 std::string get_grant_key(std::string_view client_name, DiskId disk_id) {
   return fmt::format("{}{:016x}", get_client_prefix(client_name), disk_id);
 }
 
-Task<Status> add_grant(meta::MetaStore& meta, admin::Grant grant, meta::ChangeClaim claim) {
-  VARVE_CO_RETURN_IF_ERROR(validate_name(grant.client_name()));
-  VARVE_CO_ASSIGN_OR_RETURN(const disk::VersionedDisk disk,
-                            co_await disk::find_live_disk(meta, grant.disk_name()));
-  grant.set_disk_id(disk.value.id());
-  grant.set_disk_name(disk.value.name());
-  const std::string key = get_grant_key(grant.client_name(), DiskId{grant.disk_id()});
-  // A revocation makes revision zero hold again, so only the claim stops a delayed copy of this.
-  meta::Transaction transaction;
-  transaction.put(key, meta::Revision{}, grant.SerializeAsString());
-  // A failed comparison of key means that the grant exists.
-  co_return (co_await meta::commit_under_claim(meta, std::move(transaction), claim)).status();
+Task<Status> add_grants(meta::MetaStore& meta, std::string client_name,
+                        std::vector<std::string> disk_names, meta::OperationGuard guard) {
+  VARVE_CO_RETURN_IF_ERROR(validate_name(client_name));
+  std::map<std::string, std::string> values;
+  const auto resolve_name = [&](size_t index) -> Task<Status> {
+    VARVE_CO_ASSIGN_OR_RETURN(const disk::VersionedDisk disk,
+                              co_await disk::find_live_disk(meta, disk_names[index]));
+    admin::Grant grant;
+    grant.set_client_name(client_name);
+    grant.set_disk_id(disk.value.id());
+    grant.set_disk_name(disk.value.name());
+    values[get_grant_key(client_name, DiskId{grant.disk_id()})] = grant.SerializeAsString();
+    co_return Status();
+  };
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await for_each_concurrently(disk_names.size(), max_concurrent_lookup_count, resolve_name));
+  co_return co_await put_absent_grants(meta, std::move(values), std::move(guard));
 }
 
-Task<Status> remove_grant(meta::MetaStore& meta, admin::Grant grant, meta::ChangeClaim claim,
-                          NoticeSender send_notice) {
-  VARVE_CO_RETURN_IF_ERROR(validate_name(grant.client_name()));
-  VARVE_CO_ASSIGN_OR_RETURN(const meta::Revision revision,
-                            co_await disk::read_current_revision(meta));
-  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult listing,
-                            co_await meta.list(get_client_prefix(grant.client_name()), revision));
-  bool is_found = false;
-  TaskGroup notices;
-  // A deleted disk of the same name could be undeleted, so its grant goes too.
+Task<Result<std::vector<VersionedGrant>>> read_grants(meta::MetaStore& meta,
+                                                      std::string client_name,
+                                                      meta::Revision revision) {
+  const std::string prefix =
+      client_name.empty() ? grant_key_prefix : get_client_prefix(client_name);
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult listing, co_await meta.list(prefix, revision));
+  std::vector<VersionedGrant> grants;
   for (const meta::KeyValue& entry : listing.entries) {
-    VARVE_CO_ASSIGN_OR_RETURN(const auto record, meta::parse_versioned<admin::Grant>(entry));
-    if (record.value.disk_name() != grant.disk_name()) continue;
-    is_found = true;
-    if (send_notice) notices.spawn(repeat_notice(send_notice, entry));
-    VARVE_CO_RETURN_IF_ERROR(co_await remove_entry(meta, entry, claim));
-  }
-  if (is_found) co_return co_await wait_for_servers(meta);
-  co_return make_error(StatusCode::kNotFound, "client '{}' has no grant for disk '{}'",
-                       grant.client_name(), grant.disk_name());
-}
-
-Task<Result<std::vector<admin::Grant>>> list_grants(meta::MetaStore& meta) {
-  VARVE_CO_ASSIGN_OR_RETURN(const meta::Revision revision,
-                            co_await disk::read_current_revision(meta));
-  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult listing,
-                            co_await meta.list(grant_key_prefix, revision));
-  std::vector<admin::Grant> grants;
-  for (const meta::KeyValue& entry : listing.entries) {
-    VARVE_CO_ASSIGN_OR_RETURN(grants.emplace_back(),
-                              parse_message<admin::Grant>(to_bytes(entry.value)));
+    VARVE_CO_ASSIGN_OR_RETURN(grants.emplace_back(), meta::parse_versioned<admin::Grant>(entry));
   }
   co_return grants;
 }
 
-Task<Status> remove_obsolete_grants(meta::MetaStore& meta) {
+Task<Result<std::vector<admin::Grant>>> list_grants(meta::MetaStore& meta,
+                                                    std::string client_name) {
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::Revision revision,
+                            co_await disk::read_current_revision(meta));
+  VARVE_CO_ASSIGN_OR_RETURN(const auto records, co_await read_grants(meta, client_name, revision));
+  meta::ListResult disks;
+  if (client_name.empty()) {
+    VARVE_CO_ASSIGN_OR_RETURN(disks, co_await meta.list(disk::disk_key_prefix, revision));
+  } else {
+    VARVE_CO_ASSIGN_OR_RETURN(disks.entries, co_await read_granted_disks(meta, records));
+  }
+  std::set<uint64_t> live_ids;
+  for (const meta::KeyValue& entry : disks.entries) {
+    VARVE_CO_ASSIGN_OR_RETURN(const auto disk, meta::parse_versioned<disk::DiskRecord>(entry));
+    if (disk.exists() && !disk.value.is_deleted()) live_ids.insert(disk.value.id());
+  }
+  std::vector<admin::Grant> grants;
+  grants.reserve(records.size());
+  for (const VersionedGrant& record : records) {
+    grants.emplace_back(record.value)
+        .set_is_disk_deleted(!live_ids.contains(record.value.disk_id()));
+  }
+  co_return grants;
+}
+
+Task<Result<std::vector<VersionedGrant>>> find_obsolete_grants(meta::MetaStore& meta) {
+  std::vector<VersionedGrant> obsolete_grants;
   VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult grants, co_await meta.list(grant_key_prefix));
-  if (grants.entries.empty()) co_return Status();
+  if (grants.entries.empty()) co_return obsolete_grants;
   VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult disks,
                             co_await meta.list(disk::disk_key_prefix, grants.revision));
   VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult pins,
@@ -123,14 +128,13 @@ Task<Status> remove_obsolete_grants(meta::MetaStore& meta) {
     pinned_disk_ids.insert(pin.value.disk_id());
   }
   for (const meta::KeyValue& entry : grants.entries) {
-    VARVE_CO_ASSIGN_OR_RETURN(const auto grant, meta::parse_versioned<admin::Grant>(entry));
+    VARVE_CO_ASSIGN_OR_RETURN(auto grant, meta::parse_versioned<admin::Grant>(entry));
     if (pinned_disk_ids.contains(grant.value.disk_id())) continue;
     const std::string disk_key = disk::get_disk_key(DiskId{grant.value.disk_id()});
-    if (!std::ranges::binary_search(disks.entries, disk_key, {}, &meta::KeyValue::key)) {
-      VARVE_CO_RETURN_IF_ERROR(co_await remove_entry(meta, entry));
-    }
+    if (!std::ranges::binary_search(disks.entries, disk_key, {}, &meta::KeyValue::key))
+      obsolete_grants.push_back(std::move(grant));
   }
-  co_return Status();
+  co_return obsolete_grants;
 }
 
 }  // namespace varve::control

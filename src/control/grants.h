@@ -1,31 +1,39 @@
 #pragma once
 
-#include <functional>
-
 #include "control/admin.pb.h"
-#include "meta/change_claim.h"
+#include "meta/operation_guard.h"
+#include "meta/transactions.h"
 
 // Which client credential may open which disk. A grant names the disk's id, so it does not pass to
-// a later disk of the same name.
+// a later disk of the same name. Only control/grant_revocation.h may remove a grant, because the
+// servers cache it.
 namespace varve::control {
 
 inline constexpr const char* grant_key_prefix = "grants/";
-// Every removal of a grant writes this key, so that servers can poll for one cheaply.
-inline constexpr const char* last_revocation_key = "last_revocation";
+inline constexpr size_t max_grants_per_transaction = 100;
 
-std::string get_client_prefix(std::string_view client_name);
+using VersionedGrant = meta::Versioned<admin::Grant>;
+
 std::string get_grant_key(std::string_view client_name, DiskId disk_id);
 
-Task<Status> add_grant(meta::MetaStore& meta, admin::Grant grant, meta::ChangeClaim claim = {});
-// Calls send_notice periodically from the commit on, for the servers that lose etcd meanwhile.
-using NoticeSender = std::function<Task<>(admin::RevocationNotice)>;
-Task<Status> remove_grant(meta::MetaStore& meta, admin::Grant grant, meta::ChangeClaim claim = {},
-                          NoticeSender send_notice = {});
-// Sorted by client name, and never stale.
-Task<Result<std::vector<admin::Grant>>> list_grants(meta::MetaStore& meta);
+// Grants nothing if a name denotes no disk or image. A grant that exists stays as it is.
+Task<Status> add_grants(meta::MetaStore& meta, std::string client_name,
+                        std::vector<std::string> disk_names, meta::OperationGuard guard = {});
+inline Task<Status> add_grant(meta::MetaStore& meta, const admin::Grant& grant,
+                              meta::OperationGuard guard = {}) {
+  return add_grants(meta, grant.client_name(), {grant.disk_name()}, std::move(guard));
+}
 
-// Removes the grants of disks that have been purged or have expired, and of which no past state is
+// Both return the grants of client_name, or of all clients if that is empty, sorted by client.
+Task<Result<std::vector<VersionedGrant>>> read_grants(meta::MetaStore& meta,
+                                                      std::string client_name,
+                                                      meta::Revision revision);
+// Is never stale, and sets is_disk_deleted.
+Task<Result<std::vector<admin::Grant>>> list_grants(meta::MetaStore& meta,
+                                                    std::string client_name = {});
+
+// Returns the grants of disks that have been purged or have expired, and of which no past state is
 // open.
-Task<Status> remove_obsolete_grants(meta::MetaStore& meta);
+Task<Result<std::vector<VersionedGrant>>> find_obsolete_grants(meta::MetaStore& meta);
 
 }  // namespace varve::control

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -9,7 +10,18 @@
 
 namespace varve::exports {
 
-// Tells which disks a client credential may use. No result is stale. Thread: one event loop.
+// One connection's use of a grant. A revocation completes only once every GrantUse of that grant is
+// destroyed, so it must outlive everything that can acknowledge a request of the connection.
+class GrantUse {
+ public:
+  virtual ~GrantUse() = default;
+
+  virtual bool is_revoked() const = 0;
+  virtual Task<> wait_until_revoked() = 0;
+};
+
+// Tells which disks a client credential may use. No result precedes a completed revocation.
+// Thread: one event loop.
 class GrantChecker {
  public:
   virtual ~GrantChecker() = default;
@@ -19,14 +31,14 @@ class GrantChecker {
   virtual Task<Result<DiskId>> find_granted_disk(std::string client_name,
                                                  std::string disk_name) = 0;
   virtual Task<Result<bool>> is_granted(std::string client_name, DiskId disk_id) = 0;
-  // Like is_granted, but it may be as stale as wait_until_revoked is for an open connection.
+  // Like is_granted, but needs no etcd if this node has read the grant before.
   virtual Task<Result<bool>> may_resume(std::string client_name, DiskId disk_id) {
     return is_granted(std::move(client_name), disk_id);
   }
   // Returns the names for which find_granted_disk would return an id.
   virtual Task<Result<std::vector<std::string>>> list_granted_names(std::string client_name) = 0;
-  // Also returns if the grant was revoked before the call.
-  virtual Task<> wait_until_revoked(std::string client_name, DiskId disk_id) = 0;
+  // Follows a successful check. The result is revoked already if the grant has been since.
+  virtual std::unique_ptr<GrantUse> use_grant(std::string client_name, DiskId disk_id) = 0;
 };
 
 }  // namespace varve::exports

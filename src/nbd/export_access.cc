@@ -2,8 +2,6 @@
 
 #include <absl/strings/match.h>
 
-#include <set>
-
 namespace varve::nbd {
 namespace {
 
@@ -52,11 +50,9 @@ Task<Result<DiskId>> ExportAccess::authorize_request(exports::AttachRequest requ
   co_return make_refusal(disk_name);
 }
 
-Task<Status> ExportAccess::wait_until_revoked(DiskId disk_id) const {
-  while (peer_.role != rpc::PeerRole::client) co_await sleep_until(MonotonicTime::max());
-  co_await thread_.grants->wait_until_revoked(peer_.name, disk_id);
-  co_return make_error(StatusCode::kAborted, "the grant of disk_id={} to client={} was revoked",
-                       disk_id, peer_.name);
+std::unique_ptr<exports::GrantUse> ExportAccess::use_grant(DiskId disk_id) const {
+  if (peer_.role != rpc::PeerRole::client) return nullptr;
+  return thread_.grants->use_grant(peer_.name, disk_id);
 }
 
 Task<Result<exports::AttachResult>> ExportAccess::attach(exports::AttachRequest request) const {
@@ -79,15 +75,9 @@ Task<Result<exports::ExportInfo>> ExportAccess::describe_export(std::string expo
 }
 
 Task<Result<std::vector<std::string>>> ExportAccess::list_exports() const {
-  VARVE_CO_ASSIGN_OR_RETURN(auto names, co_await thread_.provider.list_exports());
-  if (peer_.role != rpc::PeerRole::client) co_return names;
+  if (peer_.role != rpc::PeerRole::client) co_return co_await thread_.provider.list_exports();
   if (thread_.grants == nullptr) co_return std::vector<std::string>();
-  VARVE_CO_ASSIGN_OR_RETURN(
-      const auto grant_names,
-      translate_grant_error(co_await thread_.grants->list_granted_names(peer_.name)));
-  const std::set<std::string> granted_names(grant_names.begin(), grant_names.end());
-  std::erase_if(names, [&](const std::string& name) { return !granted_names.contains(name); });
-  co_return names;
+  co_return translate_grant_error(co_await thread_.grants->list_granted_names(peer_.name));
 }
 
 }  // namespace varve::nbd

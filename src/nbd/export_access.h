@@ -15,8 +15,8 @@ class ExportAccess {
   // Succeeds if the peer may make the request, here or through a relay. Returns the only disk that
   // it may attach, or zero if it may attach any.
   Task<Result<DiskId>> authorize_request(exports::AttachRequest request) const;
-  // Returns, with the reason, once the peer may no longer use the disk.
-  Task<Status> wait_until_revoked(DiskId disk_id) const;
+  // Follows authorize_request. Returns null for a peer that needs no grant.
+  std::unique_ptr<exports::GrantUse> use_grant(DiskId disk_id) const;
   // Precondition: the request is authorized.
   Task<Result<exports::AttachResult>> attach(exports::AttachRequest request) const;
   Task<Result<exports::ExportInfo>> describe_export(std::string export_name) const;

@@ -41,11 +41,10 @@ exports::AttachRequest make_attach_request(const ExportChoice& choice) {
 
 // Its gateway may not resume a revoked attachment to detach it, so a past state would stay pinned.
 // attachment is null for a relay.
-Task<Status> wait_for_revocation(ExportAccess access, DiskId disk_id,
-                                 exports::Attachment* attachment) {
-  Status reason = co_await access.wait_until_revoked(disk_id);
+Task<Status> wait_for_revocation(exports::GrantUse& grant, exports::Attachment* attachment) {
+  co_await grant.wait_until_revoked();
   if (attachment != nullptr && attachment->get_info().is_read_only) attachment->detach();
-  co_return reason;
+  co_return absl::AbortedError("the client's grant of this disk was revoked");
 }
 
 prometheus::Gauge& get_connection_gauge(const std::string& mode) {
@@ -150,10 +149,10 @@ class NbdServer::Worker {
   Task<Status> run_transmission(ServerHandshake& handshake, Route route) {
     if (auto* owner = std::get_if<OpenedExport>(&route)) {
       VARVE_CO_RETURN_IF_ERROR(co_await handshake.accept_choice(owner->info));
+      const auto grant = ExportAccess(thread_, handshake.get_peer()).use_grant(owner->info.disk_id);
       Relay relay(handshake.get_connection(), *owner, thread_.provider,
                   owners_.get_server(owner->address));
-      co_return co_await run_while_granted(handshake.get_peer(), owner->info.disk_id, "relayed",
-                                           relay.run());
+      co_return co_await run_while_granted(grant.get(), "relayed", relay.run());
     }
     exports::Attachment& attachment = *std::get<std::unique_ptr<exports::Attachment>>(route);
     VARVE_CO_RETURN_IF_ERROR(co_await handshake.accept_choice(attachment.get_info()));
@@ -161,12 +160,14 @@ class NbdServer::Worker {
       co_return co_await thread_.run_session(handshake.get_connection(), handshake.get_choice(),
                                              attachment);
     handshake.get_connection().get_socket().allow_deferred_input();
+    const auto grant =
+        ExportAccess(thread_, handshake.get_peer()).use_grant(attachment.get_info().disk_id);
     NbdSession session(handshake.get_connection(), handshake.get_choice(), attachment, buffer_pool_,
                        options_);
     SharedBufferPool::EvictionWatch eviction;
     buffer_pool_.watch_eviction(handshake.get_connection().get_socket(), eviction);
-    const Status status = co_await run_while_granted(
-        handshake.get_peer(), attachment.get_info().disk_id, "served", session.run(), &attachment);
+    const Status status =
+        co_await run_while_granted(grant.get(), "served", session.run(), &attachment);
     // A client without request numbers cannot resume, so it detaches by closing its connection.
     if (!handshake.get_choice().has_extension_flag(nbd_attach_flag_numbered) &&
         !eviction.has_occurred &&
@@ -175,15 +176,16 @@ class NbdServer::Worker {
     co_return status;
   }
 
-  Task<Status> run_while_granted(const rpc::PeerIdentity& peer, DiskId disk_id, std::string mode,
+  // grant is null if the peer needs none.
+  Task<Status> run_while_granted(exports::GrantUse* grant, std::string mode,
                                  Task<Status> transmission,
                                  exports::Attachment* attachment = nullptr) {
     prometheus::Gauge& gauge = get_connection_gauge(mode);
     gauge.Increment();
     const absl::Cleanup decrement = [&gauge] { gauge.Decrement(); };
     FirstResult close_reason;
-    close_reason.spawn(wait_for_revocation({thread_, peer}, disk_id, attachment));
-    close_reason.spawn(std::move(transmission));
+    if (grant != nullptr) close_reason.spawn(wait_for_revocation(*grant, attachment));
+    if (grant == nullptr || !grant->is_revoked()) close_reason.spawn(std::move(transmission));
     co_return co_await close_reason.wait_for_status();
   }
 

@@ -5,10 +5,10 @@
 #include "control/admin_conversions.h"
 #include "control/control_methods.h"
 #include "control/etcd_grant_checker.h"
-#include "control/holding_grant_checker.h"
 #include "control/node_lifecycle.h"
 #include "control/role_change.h"
 #include "control/version_upgrade.h"
+#include "node/compat/unrecorded_revocations.h"
 #include "runtime/combinators.h"
 #include "runtime/listen_retry.h"
 
@@ -23,15 +23,10 @@ constexpr std::string_view clock_phase = "waiting for the clocks";
 constexpr size_t max_sibling_count = 4;
 
 nbd::NbdThread make_nbd_thread(meta::NodeContext context, exports::ExportProvider& provider,
-                               std::shared_ptr<control::HeldGrants> held_grants,
-                               control::RevocationNotices& notices,
-                               std::function<bool()> lacks_etcd) {
-  auto checker = std::make_unique<control::EtcdGrantChecker>(
-      context.meta, std::bind_front(control::list_grants_on_peer, context), notices);
+                               std::shared_ptr<exports::GrantChecker> grants) {
   return {.runtime = context.runtime,
           .provider = provider,
-          .grants = std::make_shared<control::HoldingGrantChecker>(
-              std::move(checker), std::move(held_grants), std::move(lacks_etcd)),
+          .grants = std::move(grants),
           .list_server_addresses = [context] {
             std::vector<std::string> addresses;
             for (const auto& [id, node] : context.membership.get_nodes()) {
@@ -55,6 +50,8 @@ Node::Node(NodeOptions options, NodeEnvironment environment)
   if (!options_.record.server_address().empty()) {
     for (Runtime* runtime : environment_.server_runtimes) server_loops_.emplace_back(*runtime);
     for (Runtime* runtime : environment_.upload_runtimes) upload_loops_.emplace_back(*runtime);
+    for (NodeLoop& loop : server_loops_)
+      grant_cache_.add_thread(loop.get_runtime(), loop.get_tasks());
   }
   control_loop_.open_clients(environment_, options_.cluster_id, incarnation_, nullptr);
   watch_hub_.emplace(control_loop_.get_runtime(), control_loop_.get_meta());
@@ -80,6 +77,7 @@ Node::~Node() {
     log_loop_->cancel_tasks();
     log_loop_->destroy_object(log_node_);
   }
+  control_loop_.destroy_object(revocation_receiver_);
   control_loop_.destroy_object(revocation_follower_);
   control_loop_.destroy_object(health_agent_);
   control_loop_.destroy_object(clock_);
@@ -126,6 +124,9 @@ Task<Status> Node::start_control_loop() {
                  options_.clock);
   health_agent_.emplace(control_loop_.create_context(get_id(), *clock_, health_), server,
                         options_.devices);
+  // A server that is still starting confirms revocations too.
+  if (!server_loops_.empty())
+    revocation_receiver_.emplace(control_loop_.get_meta(), server, grant_cache_);
   server.register_message_handler<admin::HelloRequest>(
       control::hello_method,
       [this](const admin::HelloRequest& request) { return handle_hello(request.probes_etcd()); },
@@ -255,12 +256,13 @@ Task<Status> Node::start_server_role() {
       server, options_.get_listening_address(options_.record.server_address())));
 
   std::vector<nbd::NbdThread> nbd_threads;
-  const auto held_grants = std::make_shared<control::HeldGrants>();
   nbd_threads.reserve(threads.size());
   for (uint32_t index = 0; index < threads.size(); ++index) {
-    nbd_threads.push_back(make_nbd_thread(threads[index].context,
-                                          disk_service_->get_export_provider(index), held_grants,
-                                          revocation_notices_, disk_options.lacks_etcd));
+    const meta::NodeContext& context = threads[index].context;
+    nbd_threads.push_back(
+        make_nbd_thread(context, disk_service_->get_export_provider(index),
+                        std::make_shared<control::EtcdGrantChecker>(
+                            context.meta, grant_cache_, index, disk_options.lacks_etcd)));
   }
   nbd::NbdServerOptions nbd_options = options_.nbd;
   nbd_options.cluster_id = options_.cluster_id;
@@ -275,14 +277,14 @@ void Node::start_control_plane() {
   control::ControlPlane::Services services{
       .disks = {disk_service_->get_admin(), server_loop.get_runtime(), server_loop.get_tasks()},
       .store = control_loop_.create_store_client(context, object_cache_, options_.store_client),
-      .clock = *clock_,
-      .revocation_notices = revocation_notices_};
+      .clock = *clock_};
   if (environment_.tls != nullptr) services.revocations = &environment_.tls->get_revocations();
   for (const auto& [endpoint, create_member_store] : environment_.etcd_member_factories) {
     services.etcd_members[endpoint] = etcd_members_.emplace_back(create_member_store()).get();
   }
   control_plane_.emplace(context, control_loop_.get_rpc_server(), std::move(services),
                          options_.control);
+  control_loop_.get_tasks().spawn(follow_unrecorded_revocations(context, grant_cache_));
 }
 
 Task<Status> Node::wait_for_failure() {

@@ -3,7 +3,7 @@
 #include <deque>
 
 #include "control/health_agent.h"
-#include "control/revocation_notices.h"
+#include "control/revocation_receiver.h"
 #include "control/revoked_credentials.h"
 #include "gc/gc_service.h"
 #include "log/log_node.h"
@@ -54,7 +54,7 @@ class Node {
   const NodeOptions options_;
   const NodeEnvironment environment_;
   store::ObjectCache object_cache_;
-  control::RevocationNotices revocation_notices_;
+  control::GrantCache grant_cache_;
   meta::Incarnation incarnation_{get_id()};
   Status incarnation_status_;
   Future<Status> start_status_;
@@ -66,6 +66,7 @@ class Node {
   std::optional<meta::SynchronizedClock> clock_;
   std::optional<control::HealthAgent> health_agent_;
   std::optional<control::RevocationFollower> revocation_follower_;
+  std::optional<control::RevocationReceiver> revocation_receiver_;
   health::PeerHealth health_{environment_.control_runtime};
   NodeLoop control_loop_;
   std::optional<meta::WatchHub> watch_hub_;

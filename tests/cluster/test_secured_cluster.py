@@ -157,7 +157,7 @@ def test_client_opens_only_the_disks_granted_to_it(cluster):
     with cluster.open_nbd(bundle, "granted") as disk:
         cluster.run("client", "revoke", "tenant", "granted")
         with pytest.raises(nbd.Error):
-            wait_until(lambda: not disk.pread(512, 0), "the connection closed")
+            disk.pread(512, 0)
     assert not can_open("granted")
     assert "tenant" not in [grant["client"] for grant in cluster.run_json("client", "list")]
 
@@ -168,10 +168,10 @@ def test_import_gateway_and_export_work_over_tls(cluster, tmp_path):
     administrator = cluster.run_json("client", "issue", "operator", "--admin")["directory"]
     cluster.run("image", "import", tmp_path / "input", "image", "--cluster", administrator)
     cluster.run("disk", "create", "vm", "--from", "image")
+    bundle = cluster.issue_client("hypervisor")
     cluster.run("client", "grant", "hypervisor", "vm")
     address = f"{cluster.scratch_directory}/gateway.sock"
-    cluster.spawn("gateway", "gateway", "--listen", address, "--cluster",
-                  cluster.issue_client("hypervisor"))
+    cluster.spawn("gateway", "gateway", "--listen", address, "--cluster", bundle)
     wait_until(lambda: is_listening(address), "the gateway listened")
     assert read_export(address, "vm") == contents
     with pytest.raises(NbdError):
@@ -182,10 +182,10 @@ def test_import_gateway_and_export_work_over_tls(cluster, tmp_path):
 
 
 def test_disk_list_and_info_show_load_space_and_clients(cluster):
+    bundle = cluster.issue_client("vm-host")
     for name in ("load-idle", "load-large", "load-small"):
         cluster.create_disk(name, 16 * MEBIBYTE)
         cluster.run("client", "grant", "vm-host", name)
-    bundle = cluster.issue_client("vm-host")
 
     def list_disks(column):
         disks = cluster.run_json("disk", "list", "--sort", column)
@@ -262,8 +262,8 @@ def test_nbd_speaks_each_tls_version_and_ends_with_close_notify(cluster, version
     ("prometheus", "--monitor", True), ("leaked", "--admin", False)])
 def test_monitor_and_revoked_credentials_reach_no_disk(cluster, name, flag, reads_metrics):
     cluster.create_disk(f"{name}-disk", MEBIBYTE)
-    cluster.run("client", "grant", name, f"{name}-disk")
     bundle = cluster.run_json("client", "issue", name, flag)["directory"]
+    cluster.run("client", "grant", name, f"{name}-disk")
     credentials = f"{bundle}/credentials"
     with contextlib.nullcontext() if reads_metrics else pytest.raises(OSError):
         reply = fetch_over_tls(cluster.get_node_address(1, METRICS), credentials, "/metrics")

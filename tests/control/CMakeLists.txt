@@ -1,1 +1,1 @@
-varve_add_tests(control varve_control varve_test_support)
+varve_add_tests(control varve_control varve_node_compat varve_test_support)

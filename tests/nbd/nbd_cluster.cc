@@ -3,6 +3,21 @@
 namespace varve::nbd {
 namespace {
 
+class MemoryGrantUse final : public exports::GrantUse {
+ public:
+  MemoryGrantUse(MemoryExports& exports, std::string client_name)
+      : exports_(exports), client_name_(std::move(client_name)) {}
+
+  bool is_revoked() const override { return !exports_.disks.at(client_name_).is_granted; }
+  Task<> wait_until_revoked() override {
+    while (!is_revoked()) co_await exports_.has_changed.wait();
+  }
+
+ private:
+  MemoryExports& exports_;
+  std::string client_name_;
+};
+
 class MemoryGrantChecker final : public exports::GrantChecker {
  public:
   explicit MemoryGrantChecker(MemoryExports& exports) : exports_(exports) {}
@@ -19,10 +34,9 @@ class MemoryGrantChecker final : public exports::GrantChecker {
     if (get_granted_id(client_name) == DiskId{}) co_return std::vector<std::string>();
     co_return std::vector{client_name};
   }
-  Task<> wait_until_revoked(std::string client_name, DiskId /*disk_id*/) override {
-    do {
-      co_await exports_.has_changed.wait();
-    } while (get_granted_id(client_name) != DiskId{});
+  std::unique_ptr<exports::GrantUse> use_grant(std::string client_name,
+                                               DiskId /*disk_id*/) override {
+    return std::make_unique<MemoryGrantUse>(exports_, std::move(client_name));
   }
 
  private:

@@ -16,3 +16,5 @@ grants every 10 s, since older nodes do not write the key.
 **Test.** `NoticesARevocationDespiteADeadWatch` in `tests/control`.
 
 **Cost.** 2.5 etcd reads a second for each such thread; the load was not measured.
+
+This mechanism and its tests have been replaced by [recorded revocations](../decisions/grant-revocation.md).

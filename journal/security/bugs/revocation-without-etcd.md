@@ -26,3 +26,5 @@ For the notices: `RevocationWhoseCommandFailedClosesItsConnections`, `NoticeDoes
 
 **Cost.** One request to a peer every few seconds for each thread without etcd. `client revoke` takes 1 s longer, and sends each server about two requests of a new method, which older nodes refuse.
 If its commit is never applied, an outage of etcd within the next minute can still close that grant's connections.
+
+This mechanism and its tests have been replaced by [recorded revocations](../decisions/grant-revocation.md).
