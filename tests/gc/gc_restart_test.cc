@@ -66,7 +66,20 @@ class GcRestartTest : public testing::TestWithParam<uint64_t>, public GcCluster 
     return Duration(summary.end_time_ns() - summary.start_time_ns());
   }
 
+  // Stored bytes rise and fall by over 25% within a cycle, so one sample per cycle has no peak.
+  Task<> sample_stored_bytes() {
+    for (; !is_stopping; co_await sleep_for(1s)) {
+      const auto status = co_await store::get_store_status(get_client_node().get_context());
+      const auto is_responsive = [](const auto& node) { return node.second.is_responsive; };
+      if (!status.ok() || !std::ranges::all_of(status->nodes, is_responsive)) continue;
+      min_bytes[half_index] = std::min(min_bytes[half_index], status->stored_bytes);
+      peak_bytes[half_index] = std::max(peak_bytes[half_index], status->stored_bytes);
+    }
+  }
+
   simulator::Random random{GetParam()};
+  size_t half_index = 0;  // Of the cycles with restarts.
+  std::array<uint64_t, 2> min_bytes{UINT64_MAX, UINT64_MAX}, peak_bytes{};
   bool is_stopping = false;
   bool has_stopped = false;
 };
@@ -77,15 +90,13 @@ TEST_P(GcRestartTest, FourRestartsPerCycleAtMostDoubleItAndStoredBytesStayLevel)
   measure_cycle(0, {});
   const Duration baseline_duration = measure_cycle(0, {});
   const uint64_t baseline_bytes = read_status().stored_bytes;
-  // Of each half of the cycles.
-  std::array<uint64_t, 2> min_bytes{UINT64_MAX, UINT64_MAX}, peak_bytes{};
+  get_client_node().get_runtime().spawn(sample_stored_bytes());
   for (int cycle_index = 0; cycle_index < 8; ++cycle_index) {
+    half_index = cycle_index / 4;
     EXPECT_LT(measure_cycle(4, baseline_duration / 5) / 1ms, 2 * baseline_duration / 1ms);
     EXPECT_GE(read_record().last_summary().swept_node_count(), 4);
     const uint64_t stored_bytes = read_status().stored_bytes;
     EXPECT_LT(stored_bytes, baseline_bytes * 3 / 2) << "cycle_index=" << cycle_index;
-    min_bytes[cycle_index / 4] = std::min(min_bytes[cycle_index / 4], stored_bytes);
-    peak_bytes[cycle_index / 4] = std::max(peak_bytes[cycle_index / 4], stored_bytes);
   }
   EXPECT_LT(peak_bytes[1], peak_bytes[0] * 5 / 4);
   EXPECT_LT(min_bytes[1], min_bytes[0] * 5 / 4);
@@ -95,7 +106,7 @@ TEST_P(GcRestartTest, FourRestartsPerCycleAtMostDoubleItAndStoredBytesStayLevel)
   EXPECT_OK(verify_all_disks());
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, GcRestartTest, testing::Values<uint64_t>(1, 2, 29));
+INSTANTIATE_TEST_SUITE_P(Seeds, GcRestartTest, testing::Values<uint64_t>(1, 2, 29, 59));
 
 TEST(GcResumptionTest, CycleEndsAlthoughNoControllerReachesAllStreams) {
   GcCluster cluster;

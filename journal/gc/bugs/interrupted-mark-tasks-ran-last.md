@@ -20,3 +20,7 @@ The stored bytes are sampled at one moment of each cycle, so any change of the s
 **Test.** `GcRestartTest` with seed 29.
 
 **Cost.** A task that is repeated early for one node may have to be repeated for another. The table includes that.
+
+**Seed 59.** The stored bytes of one run range from about 4.8 to 7.7 MB, since compaction tolerates 30% of garbage and writes continue during a cycle. The test took the largest of four
+single samples for a half's peak, so seed 59 compared four low samples (at most 6.45 MB) with one high one (8.09 MB). It now samples every second, with unchanged limits.
+Over seeds 1 to 80, the highest ratio of the peaks is then 1.20 and that of the minima 1.21, against 1.25.
