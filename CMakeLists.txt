@@ -48,6 +48,7 @@ target_link_libraries(varve PRIVATE varve_cli_commands)
 install(TARGETS varve)
 
 add_subdirectory(tests)
+add_subdirectory(bench/copy_counter)
 add_subdirectory(bench/history)
 add_subdirectory(bench/micro)
 add_subdirectory(bench/store)

@@ -60,15 +60,15 @@ def compute_mean_p99(report: Any, warmup_seconds: int, start_time: float, end_ti
                       and interval["writes"]["count"]))
 
 
-def summarize_period(samples: list[Sample]) -> Metrics:
+def summarize_period(samples: list[Sample], write_size: float) -> Metrics:
     first, last = samples[0], samples[-1]
     write_count = last.write_count - first.write_count
     return {
         "node_us_per_write": 1e6 * (last.cpu_seconds - first.cpu_seconds) / write_count,
         "device_bytes_per_client_byte":
-            (last.device_bytes - first.device_bytes) / write_count / BLOCK_SIZE,
+            (last.device_bytes - first.device_bytes) / write_count / write_size,
         "compacted_bytes_per_client_byte":
-            (last.compacted_bytes - first.compacted_bytes) / write_count / BLOCK_SIZE,
+            (last.compacted_bytes - first.compacted_bytes) / write_count / write_size,
         "marks_per_write": (last.mark_count - first.mark_count) / write_count,
         "stored_mebibytes": mean(sample.stored_bytes for sample in samples) / MEBIBYTE,
         "growth_mebibytes_per_second": linear_regression(
@@ -85,12 +85,13 @@ def measure_aging(cluster: Cluster, load: "Future[Any]", warmup_seconds: int,
         time.sleep(SAMPLE_INTERVAL_SECONDS)
     report = load.result()
     total_seconds = warmup_seconds + report["duration_seconds"]
+    write_size = report["writes"]["bytes_per_second"] / report["writes"]["per_second"]
     metrics: Metrics = {}
     for period, offsets in (("young", (warmup_seconds, retention_seconds)),
                             ("aged", (total_seconds / 2, total_seconds))):
         start_time, end_time = (report["start_unix_seconds"] + offset for offset in offsets)
         summary = summarize_period([sample for sample in samples
-                                    if start_time <= sample.unix_time < end_time])
+                                    if start_time <= sample.unix_time < end_time], write_size)
         summary["p99_ms"] = compute_mean_p99(report, warmup_seconds, start_time, end_time)
         metrics |= {f"{period}_{name}": value for name, value in summary.items()}
     growth = "growth_mebibytes_per_second"

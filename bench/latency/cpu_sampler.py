@@ -1,14 +1,12 @@
 """Samples the CPU time of groups of processes, of kernel workers and of the hypervisor."""
 
 import os
-import threading
-import time
-from bisect import bisect
 from contextlib import suppress
 from functools import cache
 from pathlib import Path
 
 from comparison.system import read_cpu_tick_count
+from latency.sampler import CounterSampler
 
 SAMPLE_INTERVAL_SECONDS = 0.2
 STEAL_FIELD_INDEX = 8
@@ -21,26 +19,14 @@ def is_kernel_thread(pid: int) -> bool:
     return False
 
 
-class CpuSampler:
+class CpuSampler(CounterSampler):
     def __init__(self, pids_by_group: dict[str, list[int]]) -> None:
+        super().__init__(self._read_tick_counts, SAMPLE_INTERVAL_SECONDS)
         self._pids_by_group = pids_by_group
         # A process that has exited keeps its last count.
         self._tick_counts: dict[str, dict[int, int]] = {}
-        self._samples: list[tuple[float, dict[str, int]]] = []
-        self._stop_event = threading.Event()
-        self._thread = threading.Thread(target=self._sample_periodically)
 
-    def __enter__(self) -> "CpuSampler":
-        self._take_sample()
-        self._thread.start()
-        return self
-
-    def __exit__(self, *_: object) -> None:
-        self._stop_event.set()
-        self._thread.join()
-        self._take_sample()
-
-    def _take_sample(self) -> None:
+    def _read_tick_counts(self) -> dict[str, int]:
         kernel_pids = list(filter(is_kernel_thread,
                                   map(int, filter(str.isdigit, os.listdir("/proc")))))
         totals = {"steal": int(Path("/proc/stat").read_text().split()[STEAL_FIELD_INDEX])}
@@ -50,14 +36,7 @@ class CpuSampler:
                 with suppress(FileNotFoundError, ProcessLookupError):
                     tick_counts[pid] = read_cpu_tick_count(pid)
             totals[group] = sum(tick_counts.values())
-        self._samples.append((time.time(), totals))
-
-    def _sample_periodically(self) -> None:
-        while not self._stop_event.wait(SAMPLE_INTERVAL_SECONDS):
-            self._take_sample()
+        return totals
 
     def compute_cpu_seconds(self, group: str, start_time: float, end_time: float) -> float:
-        """The Unix times are rounded down to samples."""
-        first, last = (self._samples[bisect(self._samples, bound, key=lambda row: row[0]) - 1][1]
-                       for bound in (start_time, end_time))
-        return (last[group] - first[group]) / os.sysconf("SC_CLK_TCK")
+        return self.compute_increases(start_time, end_time)[group] / os.sysconf("SC_CLK_TCK")

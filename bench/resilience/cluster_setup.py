@@ -17,7 +17,7 @@ def add_cluster_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--tls", action=argparse.BooleanOptionalAction, default=False,
                         help="use a `cluster init` cluster instead of `cluster up`")
     parser.add_argument("--erasure-coding", action=argparse.BooleanOptionalAction,
-                        help="override that setting of --binary's clusters")
+                        help="override that setting of the clusters")
     parser.add_argument("--output", type=Path, help="receives the measurements as JSON")
 
 
@@ -38,7 +38,7 @@ def create_cluster(arguments: argparse.Namespace, *up_arguments: object,
                    binary: Path | None = None) -> Iterator[Cluster]:
     """Leaving the context ends the processes and deletes the data."""
     arguments.directory.mkdir(parents=True, exist_ok=True)
-    if arguments.erasure_coding is not None and binary in (None, arguments.binary):
+    if arguments.erasure_coding is not None:
         up_arguments += ("--erasure-coding" if arguments.erasure_coding else "--no-erasure-coding",)
     with ExitStack() as stack:
         directory = stack.enter_context(

@@ -31,6 +31,7 @@ Generated by `scripts/index-journal`.
 |---|---|---|
 | [A dead client's writes are applied between two clones of `@now`](bugs/abandoned-write-between-two-clones.md) | 2027-01-09 | open |
 | [Emptied stripe groups made the loss of one rack unavailable](bugs/emptied-group-counts-as-unreadable.md) | 2027-01-09 | open |
+| [The balancer stalled a disk for a whole etcd outage](bugs/move-during-etcd-outage.md) | 2027-01-09 | open |
 | [An open past state was unpinned after an hour](bugs/open-past-state-is-unpinned.md) | 2027-01-09 | open |
 | [A replacement node is bound to the disk of an earlier reconnection](bugs/replacement-node-is-bound-to-old-disk.md) | 2027-01-09 | open |
 | [Restores could take the reserve of folds before the last writes were folded](bugs/restores-take-fold-reserve.md) | 2027-01-09 | open |

@@ -8,6 +8,7 @@ namespace {
 constexpr uint32_t max_disk_count = 1'000'000;
 constexpr int64_t max_interval_count = 100'000;
 constexpr uint64_t min_disk_size = 4 * mebibyte;
+constexpr uint64_t production_fill_size = 8 * mebibyte;
 constexpr double fleet_requests_per_disk_second = 37;
 
 struct WorkloadDefaults {
@@ -28,6 +29,8 @@ WorkloadDefaults get_defaults(Workload workload) {
               .read_percent = 30,
               .payload_mode = compressible,
               .image_count = 1};
+    case Workload::production:
+      return {.request_size = std::nullopt, .read_percent = 30, .payload_mode = compressible};
     case Workload::database:
       return {.request_size = std::nullopt,
               .read_percent = 20,
@@ -66,8 +69,12 @@ Status validate_options(const BenchOptions& options) {
       {*options.queue_depth >= 1 && *options.queue_depth <= 4096,
        "--queue-depth must be from 1 to 4096"},
       {*options.rate >= 0 && *options.rate <= 1e8, "--rate must be from 0 to 100000000"},
-      {*options.rate > 0 || options.workload != Workload::fleet,
-       "the fleet workload needs a --rate above 0"},
+      {*options.rate > 0 || !has_fleet_traffic(options.workload),
+       "the fleet and production workloads need a --rate above 0"},
+      {options.workload != Workload::production ||
+           (*options.image_count == 0 && request_size <= mebibyte),
+       "the production workload takes no --images, and a --request-size of at most 1M"},
+      {options.overwrite_percent <= 100, "--overwrite-percent must be from 0 to 100"},
       {*options.image_count <= options.disk_count, "--images must be at most --disks"},
       {options.duration > 0s && options.request_timeout > 0s,
        "--duration and --request-timeout must be above 0"},
@@ -90,7 +97,7 @@ const std::map<std::string, Workload>& get_workloads_by_name() {
       {"uniform", Workload::uniform},       {"sequential", Workload::sequential},
       {"fleet", Workload::fleet},           {"database", Workload::database},
       {"boot-storm", Workload::boot_storm}, {"upgrade", Workload::upgrade},
-      {"unaligned", Workload::unaligned}};
+      {"unaligned", Workload::unaligned},   {"production", Workload::production}};
   return workloads;
 }
 
@@ -112,10 +119,15 @@ Result<BenchOptions> resolve_options(BenchOptions options, uint64_t default_seed
   options.queue_depth = options.queue_depth.value_or(defaults.queue_depth);
   options.payload_mode = options.payload_mode.value_or(defaults.payload_mode);
   options.image_count = options.image_count.value_or(defaults.image_count);
-  options.rate = options.rate.value_or(options.workload == Workload::fleet
+  options.rate = options.rate.value_or(has_fleet_traffic(options.workload)
                                            ? fleet_requests_per_disk_second * options.disk_count
                                            : 0);
   options.seed = options.seed.value_or(default_seed);
+  if (options.workload == Workload::production) {
+    options.should_prefill = true;
+    if (options.fill_size == 0)
+      options.fill_size = std::min(production_fill_size, options.disk_size);
+  }
   if (options.fill_size == 0) options.fill_size = options.disk_size;
   options.should_keep_disks |= !options.history_path.empty();
   VARVE_RETURN_IF_ERROR(validate_options(options));

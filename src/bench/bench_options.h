@@ -11,7 +11,16 @@
 
 namespace varve::bench {
 
-enum class Workload { uniform, sequential, fleet, database, boot_storm, upgrade, unaligned };
+enum class Workload {
+  uniform,
+  sequential,
+  fleet,
+  production,
+  database,
+  boot_storm,
+  upgrade,
+  unaligned
+};
 
 // The parameters of a whole run. All shards get the same ones, except for shard_index and paths.
 // resolve_options gives each absent value the default of the workload.
@@ -28,9 +37,12 @@ struct BenchOptions {
   // The disks are clones of this many generated images, or empty if it is zero.
   std::optional<uint32_t> image_count;
   // The prefix of each image, or with should_prefill of each disk, that holds data at the start.
-  // Zero is the whole disk.
+  // Zero is the whole disk. For the production workload, see FillLayout.
   uint64_t fill_size = 0;
   bool should_prefill = false;
+  // The share of the production workload's writes that replace filled data.
+  uint32_t overwrite_percent = 25;
+  ByteSpan corpus;  // See PayloadCodec.
 
   Duration warmup = 0s;
   Duration duration = 10s;
@@ -50,6 +62,11 @@ struct BenchOptions {
   std::string history_path;
   bool should_keep_disks = false;
 };
+
+// Whether the disks have the fleet's rates, bursts, sizes and alignments.
+inline bool has_fleet_traffic(Workload workload) {
+  return workload == Workload::fleet || workload == Workload::production;
+}
 
 const std::map<std::string, Workload>& get_workloads_by_name();
 std::string get_workload_name(Workload workload);

@@ -74,13 +74,16 @@ Task<Status> DiskDriver::reconnect() {
 }
 
 Task<Status> DiskDriver::fill_disk(checker::ContentId content) {
-  auto source = [content, offset = uint64_t{0}, size = context_.options.fill_size](
+  auto source = [content, filled_size = uint64_t{0},
+                 layout = get_fill_layout(context_.options, disk_index_)](
                     MonotonicTime now) mutable -> std::optional<ScheduledRequest> {
-    if (offset == size) return std::nullopt;
-    const auto length = static_cast<uint32_t>(std::min(fill_request_size, size - offset));
-    return ScheduledRequest{
-        {.offset = std::exchange(offset, offset + length), .length = length, .content = content},
-        now};
+    if (filled_size == layout.extent_count * layout.extent_size) return std::nullopt;
+    const uint64_t extent_offset = filled_size % layout.extent_size;
+    const uint64_t offset = filled_size / layout.extent_size * layout.stride + extent_offset;
+    const auto length =
+        static_cast<uint32_t>(std::min(fill_request_size, layout.extent_size - extent_offset));
+    filled_size += length;
+    return ScheduledRequest{{.offset = offset, .length = length, .content = content}, now};
   };
   return run_requests(source, fill_queue_depth);
 }

@@ -14,7 +14,7 @@ struct DriverContext {
   Runtime& runtime;
   const rpc::TlsContext* tls;
   const BenchOptions& options;  // Resolved, with nbd_addresses not empty.
-  checker::PayloadCodec codec{*options.seed};
+  checker::PayloadCodec codec{*options.seed, options.corpus};
   checker::ClientHistory history{*options.seed};  // Filled only if options.history_path is set.
   bench::BenchResult result;
 };
@@ -29,7 +29,7 @@ class DiskDriver {
              checker::ContentId initial_content);
 
   Task<Status> attach();
-  // Writes content to the first options.fill_size bytes.
+  // Writes content to the extents of get_fill_layout.
   Task<Status> fill_disk(checker::ContentId content);
   // Runs the warm-up, from start_time, and the measurement.
   Task<Status> run_workload(MonotonicTime start_time);

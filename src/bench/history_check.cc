@@ -80,7 +80,7 @@ Status link_clones_to_sources(std::vector<checker::DiskObservations>& disks) {
 
 Task<Result<checker::CheckSummary>> check_recorded_history(BenchContext& context,
                                                            const checker::ClientHistory& history,
-                                                           size_t restore_count) {
+                                                           size_t restore_count, ByteSpan corpus) {
   std::vector<checker::DiskObservations> disks;
   for (const std::string& name : history.get_disk_names()) disks.push_back({.name = name});
   // The checker needs each origin before its clones.
@@ -97,7 +97,7 @@ Task<Result<checker::CheckSummary>> check_recorded_history(BenchContext& context
   for (size_t index = 0; index < disks.size(); ++index) {
     if (!disks[index].log.empty()) written_indexes.push_back(index);
   }
-  const checker::PayloadCodec codec(history.get_run_seed());
+  const checker::PayloadCodec codec(history.get_run_seed(), corpus);
   const auto sample_restore = [&](size_t restore_index) {
     const size_t index = written_indexes[context.runtime.get_random() % written_indexes.size()];
     const size_t entry_count = disks[index].log.size();

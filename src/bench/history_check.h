@@ -9,6 +9,7 @@ namespace varve::bench {
 // other one the latest. Then runs check_history. The clients must have stopped.
 Task<Result<checker::CheckSummary>> check_recorded_history(BenchContext& context,
                                                            const checker::ClientHistory& history,
-                                                           size_t restore_count);
+                                                           size_t restore_count,
+                                                           ByteSpan corpus = {});
 
 }  // namespace varve::bench

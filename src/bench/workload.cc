@@ -32,6 +32,10 @@ constexpr std::pair<uint32_t, uint32_t> fleet_sizes[] = {
     {64 * kibibyte, 70}, {128 * kibibyte, 50}, {256 * kibibyte, 18},
     {512 * kibibyte, 9}, {mebibyte, 3}};
 
+// The production workload: one write in 5 repeats the range of its disk's previous write.
+constexpr uint64_t production_extent_size = 2 * mebibyte;
+constexpr uint32_t writes_per_rewrite = 5;
+
 constexpr uint32_t database_page_size = 16 * kibibyte;
 constexpr uint64_t max_commit_sector_count = 16;
 constexpr uint64_t boot_run_request_count = 16;
@@ -75,13 +79,26 @@ checker::ContentId get_image_content(const BenchOptions& options, uint32_t image
   return make_fill_content(options, first_image_write_id + image_index);
 }
 
+FillLayout get_fill_layout(const BenchOptions& options, uint32_t disk_index) {
+  if (options.workload != Workload::production) return {.extent_size = options.fill_size};
+  const double fill_size = static_cast<double>(options.fill_size) * options.disk_count *
+                           compute_fleet_fraction(options.disk_count, disk_index);
+  const uint64_t max_extent_count = options.disk_size / production_extent_size;
+  const uint64_t extent_count =
+      std::clamp<uint64_t>(std::llround(fill_size / production_extent_size), 1, max_extent_count);
+  return {.extent_count = extent_count,
+          .extent_size = production_extent_size,
+          .stride = max_extent_count / extent_count * production_extent_size};
+}
+
 RequestGenerator::RequestGenerator(const BenchOptions& options, uint32_t disk_index)
     : options_(options),
       disk_index_(disk_index),
+      fill_layout_(get_fill_layout(options, disk_index)),
       random_(create_engine(*options.seed, disk_index)),
       is_unaligned_(options.workload == Workload::unaligned),
       mean_rate_(*options.rate / options.disk_count) {
-  if (options.workload != Workload::fleet) return;
+  if (!has_fleet_traffic(options.workload)) return;
   mean_rate_ = *options.rate * compute_fleet_fraction(options.disk_count, disk_index);
   is_unaligned_ = draw_below(disks_per_unaligned_disk) == 0 && !options.request_size;
   const bool is_hot = uint64_t{disk_index} * disks_per_hot_disk < options.disk_count;
@@ -124,6 +141,9 @@ DiskRequest RequestGenerator::generate_request() {
     case Workload::fleet:
       place_fleet_request(request);
       break;
+    case Workload::production:
+      place_production_request(request);
+      break;
     case Workload::database:
       place_database_request(request);
       break;
@@ -155,6 +175,21 @@ void RequestGenerator::place_fleet_request(DiskRequest& request) {
   const double fraction = std::pow(draw_fraction(), request.is_read ? 1 : 3);
   request.offset =
       static_cast<uint64_t>(fraction * static_cast<double>(block_count - 1)) * block_size;
+}
+
+// Reads are uniform over the filled extents. Writes that miss those are placed as the fleet's.
+void RequestGenerator::place_production_request(DiskRequest& request) {
+  if (!request.is_read && last_write_.length > 0 && draw_below(writes_per_rewrite) == 0) {
+    request = last_write_;
+  } else if (request.is_read || draw_below(100) < options_.overwrite_percent) {
+    if (request.length == 0) request.length = draw_fleet_size();
+    request.offset = draw_below(fill_layout_.extent_count) * fill_layout_.stride;
+    request.offset +=
+        draw_below((fill_layout_.extent_size - request.length) / block_size) * block_size;
+  } else {
+    place_fleet_request(request);
+  }
+  if (!request.is_read) last_write_ = request;
 }
 
 // Four writes in five append a commit to a circular log in the first eighth of the disk. The other

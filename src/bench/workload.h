@@ -21,6 +21,16 @@ struct DiskRequest {
 checker::ContentId get_prefill_content(const BenchOptions& options, uint32_t disk_index);
 checker::ContentId get_image_content(const BenchOptions& options, uint32_t image_index);
 
+// The extents of a disk that hold data at the start. The production workload spreads them over the
+// disk, and gives a disk a share of all filled bytes that equals its share of the requests, so that
+// a busy disk's data is as cold as any other. Other workloads fill one prefix.
+struct FillLayout {
+  uint64_t extent_count = 1;
+  uint64_t extent_size = 0;
+  uint64_t stride = 0;  // From the start of one extent to that of the next. The first is at zero.
+};
+FillLayout get_fill_layout(const BenchOptions& options, uint32_t disk_index);
+
 // The requests of one disk, a function of the seed and disk_index. docs/benchmarking.md describes
 // the workloads. options is resolved, and outlives the generator.
 class RequestGenerator {
@@ -37,14 +47,17 @@ class RequestGenerator {
   uint32_t draw_fleet_size();
   uint64_t advance_cursor(uint32_t length, uint64_t end_offset);
   void place_fleet_request(DiskRequest& request);
+  void place_production_request(DiskRequest& request);
   void place_database_request(DiskRequest& request);
   void place_boot_request(DiskRequest& request);
 
   const BenchOptions& options_;
   uint32_t disk_index_;
+  FillLayout fill_layout_;
   RandomEngine random_;
   uint64_t request_count_ = 0;
   uint64_t cursor_ = 0;
+  DiskRequest last_write_;
   uint64_t pass_count_ = 0;  // How often cursor_ has wrapped.
   bool is_unaligned_ = false;
   double mean_rate_ = 0;

@@ -6,6 +6,7 @@
 
 #include "base/checksum.h"
 #include "base/ids.h"
+#include "base/units.h"
 
 namespace varve::checker {
 namespace {
@@ -100,13 +101,25 @@ void PayloadCodec::generate_sector(ContentId content, uint64_t sector_index,
   if (kind == ContentKind::repeating) sector_index %= repeating_sector_count;
   const uint64_t header = get_value(content) ^ get_header_mask(sector_index);
   std::memcpy(destination, &header, sizeof(header));
-  const size_t random_size = kind == ContentKind::compressible ? sector_size / 2 : sector_size;
+  const bool uses_corpus = kind == ContentKind::compressible && !corpus_.empty();
+  size_t random_size = kind == ContentKind::compressible ? sector_size / 2 : sector_size;
+  if (uses_corpus) random_size = 2 * sizeof(header);
   uint64_t state = hash_pair(header, sector_index);
   for (size_t position = sizeof(header); position < random_size; position += sizeof(state)) {
     const uint64_t word = mix_bits(state += golden_ratio);
     std::memcpy(destination + position, &word, sizeof(word));
   }
-  std::memset(destination + random_size, 0, sector_size - random_size);
+  if (!uses_corpus) {
+    std::memset(destination + random_size, 0, sector_size - random_size);
+    return;
+  }
+  const uint64_t disk_offset = sector_index * sector_size;
+  const uint64_t corpus_block =
+      hash_pair(get_value(content) ^ run_seed_, disk_offset / block_size) %
+      (corpus_.size() / block_size);
+  std::memcpy(destination + random_size,
+              corpus_.data() + corpus_block * block_size + disk_offset % block_size + random_size,
+              sector_size - random_size);
 }
 
 ContentId PayloadCodec::identify_sector(uint64_t sector_index, ByteSpan bytes) const {

@@ -17,7 +17,7 @@ inline constexpr ContentId unknown_content{~uint64_t{0}};
 
 enum class PayloadMode {
   incompressible,   // Unique.
-  compressible,     // Unique; LZ4 halves it.
+  compressible,     // Unique; LZ4 halves it, unless it comes from a corpus.
   duplicate_heavy,  // Nine writes in ten take their blocks from a pool of 16,384.
 };
 
@@ -40,7 +40,10 @@ using ContentRuns = absl::InlinedVector<ContentRun, 1>;
 // so stale, misplaced and corrupt data all differ from what is expected. Thread: immutable.
 class PayloadCodec {
  public:
-  explicit PayloadCodec(uint64_t run_seed) : run_seed_(run_seed) {}
+  // With a corpus, each block of compressible content is a random block of the corpus, apart from
+  // 16 unique bytes per sector. corpus has no block or whole ones, and outlives the codec.
+  explicit PayloadCodec(uint64_t run_seed, ByteSpan corpus = {})
+      : run_seed_(run_seed), corpus_(corpus) {}
 
   // Fills destination with the bytes that content has at disk_offset, in any alignment.
   void generate(ContentId content, uint64_t disk_offset, MutableByteSpan destination) const;
@@ -54,6 +57,7 @@ class PayloadCodec {
   ContentId identify_sector(uint64_t sector_index, ByteSpan bytes) const;
 
   uint64_t run_seed_;
+  ByteSpan corpus_;
 };
 
 }  // namespace varve::checker

@@ -72,6 +72,36 @@ TEST(WorkloadTest, FleetHasTheDocumentedRateSkewBurstsAndSizes) {
   EXPECT_NEAR(bursty_disk_count, 40, 15);
 }
 
+TEST(WorkloadTest, ProductionReadsEveryFilledByteEquallyOftenAndRewritesAFifth) {
+  const BenchOptions options =
+      resolve_options(
+          {.workload = Workload::production, .disk_count = 200, .disk_size = 100 * gibibyte}, 1)
+          .value();
+  uint64_t filled_bytes = 0, hot_filled_bytes = 0;
+  double write_count = 0, rewrite_count = 0, overwrite_count = 0;
+  for (uint32_t disk_index = 0; disk_index < options.disk_count; ++disk_index) {
+    const FillLayout layout = get_fill_layout(options, disk_index);
+    EXPECT_GT(layout.extent_count * layout.stride, options.disk_size * 9 / 10);
+    filled_bytes += layout.extent_count * layout.extent_size;
+    if (disk_index < 4) hot_filled_bytes = filled_bytes;
+    RequestGenerator generator(options, disk_index);
+    uint64_t last_write_offset = UINT64_MAX;
+    for (int count = 0; count < 500; ++count) {
+      const DiskRequest request = generator.generate_request();
+      const bool is_filled = request.offset / layout.stride < layout.extent_count &&
+                             request.offset % layout.stride + request.length <= layout.extent_size;
+      ASSERT_TRUE(is_filled || !request.is_read);
+      if (request.is_read) continue;
+      ++write_count;
+      overwrite_count += is_filled ? 1 : 0;
+      rewrite_count += std::exchange(last_write_offset, request.offset) == request.offset ? 1 : 0;
+    }
+  }
+  EXPECT_NEAR(1.0 * hot_filled_bytes / filled_bytes, 0.6, 0.06);
+  EXPECT_NEAR(rewrite_count / write_count, 0.2, 0.01);
+  EXPECT_NEAR(overwrite_count / write_count, 0.25, 0.04);
+}
+
 TEST(WorkloadTest, NamesTheInvalidOption) {
   const std::pair<BenchOptions, const char*> cases[] = {{{.disk_count = 0}, "--disks"},
                                                         {{.disk_size = 4096}, "--disk-size"},

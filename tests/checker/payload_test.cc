@@ -35,6 +35,22 @@ TEST(PayloadTest, DescribesEachModeAsOneRun) {
   }
 }
 
+TEST(PayloadTest, BlocksOfACorpusAreUniqueAndVerified) {
+  const Buffer corpus = generate_payload(content, 0, 2 * block_size);
+  const PayloadCodec codec(1, corpus);
+  const ContentId id = make_content_id(PayloadMode::compressible, 7);
+  const Buffer payload = Buffer::allocate(mebibyte);
+  codec.generate(id, 0, payload.get_span());
+  std::set<std::string_view> blocks;
+  for (size_t offset = 0; offset < mebibyte; offset += block_size) {
+    const std::string_view block = to_string_view(payload).substr(offset, block_size);
+    EXPECT_TRUE(blocks.insert(block).second);
+    EXPECT_EQ(to_string_view(corpus).find(block.substr(16, sector_size - 16)) % block_size, 16);
+  }
+  EXPECT_EQ(codec.describe(0, payload), (ContentRuns{{mebibyte, id}}));
+  EXPECT_TRUE(is_checksum_content(codec.describe(mebibyte, payload)[0].content));
+}
+
 TEST(PayloadTest, UnalignedRangeIsSliceOfAlignedRange) {
   EXPECT_EQ(to_string_view(generate_payload(content, 700, 1500)),
             to_string_view(generate_payload(content, 0, block_size).slice(700, 1500)));

@@ -1,5 +1,6 @@
 #include "bench/bench_report.h"
 #include "bench/bench_runner.h"
+#include "bench/corpus.h"
 #include "bench/history_check.h"
 #include "bench/statistics.h"
 #include "cli/command.h"
@@ -10,12 +11,14 @@ namespace {
 
 struct BenchArguments {
   bench::BenchOptions options;
+  std::string corpus_path;
   std::string output_path;
   bool should_show_intervals = false;
 };
 
 struct CheckArguments {
   std::vector<std::string> history_paths;
+  std::string corpus_path;
   size_t restore_count = 100;
 };
 
@@ -48,10 +51,13 @@ Status print_report(const bench::BenchResult& result, bool is_json, bool should_
 
 Task<Status> run_bench(Session& session, const BenchArguments& arguments) {
   bench::BenchContext context = create_context(session);
+  VARVE_CO_ASSIGN_OR_RETURN(const Buffer corpus, bench::read_corpus(arguments.corpus_path));
+  bench::BenchOptions options = arguments.options;
+  options.corpus = corpus;
   std::optional<ProgressLine> progress;
   const auto begin_phase = [&](std::string name) { progress.emplace(std::move(name)); };
   VARVE_CO_ASSIGN_OR_RETURN(const bench::BenchResult result,
-                            co_await bench::run_benchmark(context, arguments.options, begin_phase));
+                            co_await bench::run_benchmark(context, options, begin_phase));
   progress.reset();
   Status status = print_report(result, session.is_json, arguments.should_show_intervals);
   if (!arguments.output_path.empty())
@@ -61,13 +67,14 @@ Task<Status> run_bench(Session& session, const BenchArguments& arguments) {
 
 Task<Status> run_check(Session& session, const CheckArguments& arguments) {
   bench::BenchContext context = create_context(session);
+  VARVE_CO_ASSIGN_OR_RETURN(const Buffer corpus, bench::read_corpus(arguments.corpus_path));
   VARVE_CO_ASSIGN_OR_RETURN(const checker::ClientHistory history,
                             checker::ClientHistory::read_from_files(arguments.history_paths));
   VARVE_CO_ASSIGN_OR_RETURN(
       const checker::CheckSummary summary,
       co_await run_with_progress(
           "Reading logs and past states",
-          bench::check_recorded_history(context, history, arguments.restore_count)));
+          bench::check_recorded_history(context, history, arguments.restore_count, corpus)));
   print_result(
       session.is_json,
       {{"disks", history.get_disk_names().size()},
@@ -129,8 +136,13 @@ void add_workload_options(CLI::App& app, bench::BenchOptions& options) {
   app.add_option("--images", options.image_count,
                  "Clone the disks from this many generated images (default: by workload)");
   app.add_flag("--prefill", options.should_prefill, "Write each disk once before the run");
-  add_parsed_option(app, "--fill-size", "SIZE", options.fill_size, parse_size,
-                    "The prefix that images and --prefill fill, and that reads use (default: all)");
+  add_parsed_option(
+      app, "--fill-size", "SIZE", options.fill_size, parse_size,
+      "The prefix that images and --prefill fill, and that reads use (default: all); for "
+      "production, the mean filled bytes per disk (default: 8M)");
+  app.add_option("--overwrite-percent", options.overwrite_percent,
+                 "The share of production's writes that replace filled data")
+      ->capture_default_str();
 }
 
 void add_timing_options(CLI::App& app, bench::BenchOptions& options) {
@@ -176,6 +188,9 @@ void add_process_options(CLI::App& app, BenchArguments& arguments) {
   app.add_option("--history", options.history_path,
                  "Record every request for `bench check`; implies --keep")
       ->type_name("FILE");
+  app.add_option("--corpus", arguments.corpus_path,
+                 "Make compressible data from the blocks of this file, such as a program")
+      ->type_name("FILE");
   app.add_option("--output", arguments.output_path, "Save the histograms for `bench merge`")
       ->type_name("FILE");
   app.add_flag("--keep", options.should_keep_disks, "Do not delete the disks afterwards");
@@ -201,6 +216,8 @@ void add_bench_commands(CommandLine& command_line) {
       run_check);
   check.app.add_option("files", check.arguments.history_paths, "The files from --history")
       ->required();
+  check.app.add_option("--corpus", check.arguments.corpus_path, "The --corpus of the run")
+      ->type_name("FILE");
   check.app.add_option("--restores", check.arguments.restore_count, "Past states to sample")
       ->capture_default_str();
 
