@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "sim_harness/atomic_workload.h"
 #include "sim_harness/disk_audit.h"
 #include "sim_harness/io_workload.h"
 
@@ -37,7 +38,8 @@ class AdminOperation {
       steps.insert(steps.end(),
                    {&AdminOperation::restore, &AdminOperation::replay, &AdminOperation::resize,
                     &AdminOperation::move, &AdminOperation::resolve_time,
-                    &AdminOperation::shorten_retention});
+                    &AdminOperation::shorten_retention, &AdminOperation::restore_several,
+                    &AdminOperation::snapshot_several, &AdminOperation::use_snapshot});
     }
     co_return co_await (this->*random_.draw_element(steps))();
   }
@@ -157,6 +159,10 @@ class AdminOperation {
     return apply_fencing_change(change, {.kind = checker::AdminChange::Kind::restore,
                                          .source = {disk_.get_name(), SequenceNumber{sequence}}});
   }
+
+  Task<Status> restore_several() { return restore_several_disks(state_, disk_); }
+  Task<Status> snapshot_several() { return snapshot_several_disks(state_, disk_); }
+  Task<Status> use_snapshot() { return read_or_delete_snapshot(state_, disk_); }
 
   // The checker resolves a replay from the source's log, so the source is an older disk.
   Task<Status> replay() {

@@ -11,8 +11,8 @@ inline constexpr Duration long_retention = 1h;
 Task<Result<TrackedDisk*>> create_tracked_disk(WorkloadState& state, admin::NewDisk disk);
 
 // Issues one random administrative operation after another until is_stopping: clones, images,
-// restores, replays, resizes, moves, deletes and reads of past states, often at the edge of the
-// retention window.
+// restores of one or several disks, snapshots, replays, resizes, moves, deletes and reads of past
+// states, often at the edge of the retention window.
 Task<> run_admin_workload(WorkloadState& state, const bool& is_stopping);
 
 }  // namespace varve

@@ -51,6 +51,13 @@ Task<Status> record_export(WorkloadState& state, TrackedDisk& disk, std::string 
   co_return Status();
 }
 
+// The node that read chooses may have been destroyed.
+Task<Status> try_other_nodes(std::function<Task<Status>()> read) {
+  Status status = co_await read();
+  for (int count = 0; count < 10 && absl::IsUnavailable(status); ++count) status = co_await read();
+  co_return status;
+}
+
 void check_retained_states(WorkloadState& state, const TrackedDisk& disk,
                            const Result<admin::DiskDetails>& details) {
   for (const auto& [sequence, end_time] : disk.retained_states) {
@@ -114,6 +121,11 @@ Task<Status> read_past_state(WorkloadState& state, TrackedDisk& disk, checker::L
                        delay);
 }
 
+Task<Status> read_snapshot(WorkloadState& state, TrackedDisk& disk, TrackedSnapshot snapshot) {
+  return record_export(state, disk, fmt::format("{}@snapshot:{}", disk.get_name(), snapshot.name),
+                       {.sequence = SequenceNumber{snapshot.sequence}}, 0s);
+}
+
 Task<Status> read_origin_state(WorkloadState& state, TrackedDisk& origin,
                                const TrackedDisk& clone) {
   return record_export(state, origin, clone.get_name() + "@0",
@@ -132,14 +144,13 @@ Task<Status> read_retained_states(WorkloadState& state, TrackedDisk& disk, size_
       ranges.push_back(entry);
     }
   }
-  for (const checker::LoggedEntry& range : ranges) {
-    Status status = co_await read_past_state(state, disk, range);
-    // The chosen node may have been destroyed.
-    for (int count = 0; count < 10 && absl::IsUnavailable(status); ++count) {
-      status = co_await read_past_state(state, disk, range);
-    }
-    VARVE_CO_RETURN_IF_ERROR(status);
-  }
+  for (const checker::LoggedEntry& range : ranges)
+    VARVE_CO_RETURN_IF_ERROR(
+        co_await try_other_nodes([&] { return read_past_state(state, disk, range); }));
+  if (disk.is_retired) co_return Status();
+  for (const TrackedSnapshot& snapshot : disk.snapshots)
+    VARVE_CO_RETURN_IF_ERROR(
+        co_await try_other_nodes([&] { return read_snapshot(state, disk, snapshot); }));
   co_return Status();
 }
 

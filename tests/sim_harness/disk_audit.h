@@ -17,11 +17,12 @@ Task<Status> audit_log(WorkloadState& state, TrackedDisk& disk);
 // the whole disk.
 Task<Status> read_past_state(WorkloadState& state, TrackedDisk& disk, checker::LoggedEntry range,
                              Duration delay = {});
+Task<Status> read_snapshot(WorkloadState& state, TrackedDisk& disk, TrackedSnapshot snapshot);
 // Reads a new clone as an observation of its origin's state, which the checker settles before the
 // clone.
 Task<Status> read_origin_state(WorkloadState& state, TrackedDisk& origin, const TrackedDisk& clone);
-// Reads the whole oldest and latest states, and the blocks that each retained entry changed, or
-// those of max_entry_count random entries.
+// Reads the whole oldest and latest states, the snapshots, and the blocks that each retained entry
+// changed, or those of max_entry_count random entries.
 Task<Status> read_retained_states(WorkloadState& state, TrackedDisk& disk, size_t max_entry_count);
 // Runs the history checker on all observations.
 Result<checker::CheckSummary> check_observations(const WorkloadState& state);

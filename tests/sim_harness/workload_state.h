@@ -13,12 +13,18 @@ struct RetainedState {
   Duration end_time{};
 };
 
+struct TrackedSnapshot {
+  std::string name;
+  uint64_t sequence = 0;
+};
+
 // A disk of the simulated cluster, with everything that the workloads have learned about it.
 struct TrackedDisk {
   checker::DiskObservations observations;
 
   Duration retention{};  // The shortest that it ever has.
   std::vector<RetainedState> retained_states;
+  std::vector<TrackedSnapshot> snapshots;  // Those that certainly exist, unless is_retired.
   bool is_image = false;
   // Its clients have stopped and its log is final, so that it may be deleted.
   bool is_retired = false;
@@ -62,6 +68,7 @@ struct WorkloadState {
   checker::PayloadCodec codec;
   uint64_t next_write_id = 1;
   uint64_t next_disk_number = 1;
+  uint64_t next_name_number = 1;  // Of groups and operations.
   uint64_t no_space_reply_count = 0;
   Status failure;
   std::deque<TrackedDisk> disks;  // In order of creation.
