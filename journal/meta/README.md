@@ -11,6 +11,7 @@ Generated by `scripts/index-journal`.
 | [Cluster time and uptime](decisions/cluster-time.md) | 2027-01-08 | current |
 | [The cluster version](decisions/cluster-version.md) | 2027-01-08 | current |
 | [The etcd client](decisions/etcd-client.md) | 2027-01-08 | current |
+| [The rollback check of etcd](decisions/rollback-check.md) | 2027-01-10 | current |
 
 ## Measurements
 
@@ -35,6 +36,7 @@ Generated by `scripts/index-journal`.
 | [`disk log --from-time` omitted writes after an ambiguous time](bugs/log-from-ambiguous-time-omits-writes.md) | 2027-01-09 | fixed |
 | [Two wrong clocks set the cluster's time](bugs/minority-sets-cluster-time.md) | 2027-01-09 | fixed |
 | [One node's monotonic clock misdated its writes](bugs/monotonic-clock-misdates-writes.md) | 2027-01-09 | fixed |
+| [Nodes accept an etcd that was restored from an older snapshot](bugs/older-etcd-is-accepted.md) | 2027-01-10 | fixed |
 | [A plaintext cluster swept the store of another cluster](bugs/other-cluster-on-reused-host.md) | 2027-01-09 | fixed |
 | [History expired during an outage](bugs/outage-counts-as-uptime.md) | 2027-01-09 | fixed |
 | [A restore to a repeated time included later writes](bugs/repeated-time-has-later-writes.md) | 2027-01-09 | fixed |

@@ -8,6 +8,10 @@ The linked entry says what happens without the rule. A row without a rule contin
 | An ambiguous commit is settled before anything is deleted or resumed. | `log.settle_ambiguous_commit` | `log`: `SettlesAmbiguousCommit` | [log](../log/decisions/log.md) |
 | A delayed creation cannot recreate a deleted key. | `log.create_stream_once` | `log`: `CreatesStreamOnce` | [log](../log/decisions/log.md) |
 | | `disk.create_precedes_removals` | `disk`: `DelayedCreationDoesNotRecreateAPurgedDisk` | [disk-server](../disk/decisions/disk-server.md) |
+| No request is answered by an etcd that lacks what the node has seen. | `meta.requests_require_floor` | `sim`: `RunningNodesRefuseAnOlderEtcd` | [rollback-check](decisions/rollback-check.md) |
+| | `meta.progress_outlives_process` | `sim`: `RestartedNodesRefuseAnOlderEtcd` | [rollback-check](decisions/rollback-check.md) |
+| Later writes to an older etcd do not hide its loss. | `meta.commit_raises_identity` | `sim`: `OlderEtcdIsRefusedAfterItHasPassedTheLostRevisions` | [rollback-check](decisions/rollback-check.md) |
+| One node that knows of a lost change stops all. | `meta.peers_share_progress` | `sim`: `OneNodeWithItsProgressKeepsAllOthersFromStarting` | [rollback-check](decisions/rollback-check.md) |
 | A plain read is only a hint. | `log.confirm_deletion` | `log`: `ConfirmsDeletionWithExactRead` | [log](../log/decisions/log.md) |
 | An administrative change is applied at most once. | `control.claim_change_once` | `control`: `DoesNotApplyARequestThatWaitedInAPausedNode` | [control-plane](../control/decisions/control-plane.md) |
 | No change is applied after its command has returned. | `meta.commit_compares_claim` | `sim`: `ResentGrantDoesNotReturnAfterItsRevocation` | [stale-owner-request](../disk/bugs/stale-owner-request.md) |

@@ -35,7 +35,8 @@ Task<Result<AdminClient::Peer>> AdminClient::send_hello(std::string address, Dur
                          "the node belongs to cluster_id={}, not to cluster_id={}",
                          hello.cluster_id(), options_.cluster_id);
   }
-  co_return Peer{std::move(address), hello.cluster_time_ns(), hello.lacks_etcd()};
+  co_return Peer{std::move(address), hello.cluster_time_ns(), hello.lacks_etcd(),
+                 hello.etcd_refusal()};
 }
 
 Task<Result<AdminClient::Peer>> AdminClient::select_peer() {
@@ -137,6 +138,8 @@ Task<Result<Buffer>> AdminClient::call_with_failover(Peer& peer, rpc::Method met
 
 Task<Result<admin::QueryResponse>> AdminClient::run_query(admin::Query query) {
   VARVE_CO_ASSIGN_OR_RETURN(Peer peer, co_await select_peer());
+  if (!peer.etcd_refusal.empty() && !query.has_get_status())
+    co_return absl::UnavailableError(peer.etcd_refusal);
   query.set_nonce(runtime_.get_random());
   VARVE_CO_ASSIGN_OR_RETURN(
       const Buffer response,
@@ -156,6 +159,7 @@ Task<Result<admin::ChangeResponse>> AdminClient::apply_change(admin::Change chan
 
 Task<Result<admin::ChangeResponse>> AdminClient::prepare_and_apply_change(admin::Change change) {
   VARVE_CO_ASSIGN_OR_RETURN(Peer peer, co_await select_peer());
+  if (!peer.etcd_refusal.empty()) co_return absl::UnavailableError(peer.etcd_refusal);
   admin::ChangeRequest request;
   request.mutable_id()->set_issued_at_ns(peer.cluster_time_ns);
   request.mutable_id()->set_nonce(runtime_.get_random());

@@ -50,6 +50,7 @@ class AdminClient {
     std::string address;
     int64_t cluster_time_ns = 0;
     bool lacks_etcd = false;
+    std::string etcd_refusal;
   };
   struct Attempt {
     bool was_node_unresponsive = false;

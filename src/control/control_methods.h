@@ -20,7 +20,7 @@ inline constexpr rpc::Method revoke_grants_method{0x060f};
 inline constexpr const char* unconfirmed_change_message =
     "the change was cancelled before it began, because its command did not confirm it in time";
 
-// A hello reports lacks_etcd if its read of etcd takes longer.
+// A hello reports lacks_etcd if the node's poll of etcd takes longer.
 inline constexpr Duration etcd_probe_timeout = 500ms;
 
 // These have the messages of health/health.proto.

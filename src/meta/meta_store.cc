@@ -1,12 +1,6 @@
 #include "meta/meta_store.h"
 
 namespace varve::meta {
-namespace {
-
-// No transaction creates this key, so comparing it with a non-zero revision always fails.
-constexpr const char* absent_key = "absent";
-
-}  // namespace
 
 Task<Result<std::vector<KeyValue>>> MetaStore::get_current(std::vector<std::string> keys) {
   VARVE_CO_ASSIGN_OR_RETURN(ListResult snapshot, co_await get_current_snapshot(std::move(keys)));

@@ -28,6 +28,9 @@ struct KeyValue {
 inline constexpr size_t max_transaction_operation_count = 128;
 inline constexpr size_t max_transaction_size = 1536 * kibibyte;
 
+// No transaction creates this key, so comparing it with a non-zero revision always fails.
+inline constexpr const char* absent_key = "absent";
+
 // Applies all mutations if every key has its expected revision, and otherwise none.
 struct Transaction {
   struct Comparison {

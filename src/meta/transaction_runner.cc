@@ -74,10 +74,12 @@ Task<Result<CommitResult>> commit_transaction(MetaStore& meta, TransactionScope 
   scope.guard.add_comparison(transaction);
   if (scope.gc_epoch) require_gc_epoch(transaction, *scope.gc_epoch);
   const std::string& first_key = transaction.mutations.front().key;
-  if (transaction.comparisons.size() > max_guarded_operation_count) {
+  const size_t operation_count =
+      std::max(transaction.comparisons.size(), transaction.mutations.size());
+  if (operation_count > max_guarded_operation_count) {
     co_return make_error(StatusCode::kInvalidArgument,
-                         "the transaction for key={} has comparison_count={}, above the limit={}",
-                         first_key, transaction.comparisons.size(), max_guarded_operation_count);
+                         "the transaction for key={} has operation_count={}, above the limit={}",
+                         first_key, operation_count, max_guarded_operation_count);
   }
   for (uint64_t failure_count = 0;; ++failure_count) {
     Result<CommitResult> result = co_await meta.commit(transaction);

@@ -3,7 +3,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
-#include "meta/cluster/incarnation.h"
+#include "meta/cluster/etcd_session.h"
 #include "meta/transactions.h"
 #include "node/data_directory.h"
 #include "runtime/scheduler.h"

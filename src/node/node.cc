@@ -53,7 +53,7 @@ Node::Node(NodeOptions options, NodeEnvironment environment)
     for (NodeLoop& loop : server_loops_)
       grant_cache_.add_thread(loop.get_runtime(), loop.get_tasks());
   }
-  control_loop_.open_clients(environment_, options_.cluster_id, incarnation_, nullptr);
+  control_loop_.open_clients(environment_, options_.cluster_id, session_, nullptr);
   watch_hub_.emplace(control_loop_.get_runtime(), control_loop_.get_meta());
   control_loop_.get_tasks().spawn(start_node());
 }
@@ -81,6 +81,7 @@ Node::~Node() {
   control_loop_.destroy_object(revocation_follower_);
   control_loop_.destroy_object(health_agent_);
   control_loop_.destroy_object(clock_);
+  control_loop_.destroy_object(rollback_check_);
   control_loop_.destroy_object(watch_hub_);
 }
 
@@ -134,8 +135,7 @@ Task<Status> Node::start_control_loop() {
   server.register_message_handler<admin::Empty>(
       control::node_report_method,
       [this](const admin::Empty& /*request*/) { return collect_report(); });
-  VARVE_CO_RETURN_IF_ERROR(co_await start_listener(
-      server, options_.get_listening_address(options_.record.control_address())));
+  VARVE_CO_RETURN_IF_ERROR(co_await listen_and_join_etcd());
   if (environment_.check_devices) {
     VARVE_CO_RETURN_IF_ERROR(co_await environment_.check_devices(control_loop_.get_meta()));
   }
@@ -145,20 +145,45 @@ Task<Status> Node::start_control_loop() {
       control_loop_.get_meta(), control_loop_.get_rpc_client(), get_id(), options_.cluster_id));
   VARVE_CO_RETURN_IF_ERROR(
       co_await control::register_node(control_loop_.get_meta(), options_.record));
-  co_await incarnation_.register_process(control_loop_.get_meta());
-  control_loop_.get_tasks().spawn(follow_incarnation());
+  VARVE_CO_RETURN_IF_ERROR(co_await session_.register_process(control_loop_.get_meta()));
+  control_loop_.get_tasks().spawn(
+      fail_after(session_.wait_until_superseded(control_loop_.get_meta())));
+  control_loop_.get_tasks().spawn(fail_after(rollback_check_->watch_for_rollback()));
   if (!environment_.record_devices) co_return Status();
   co_return co_await environment_.record_devices(control_loop_.get_meta());
 }
 
-Task<> Node::follow_incarnation() {
-  incarnation_status_ = co_await incarnation_.wait_until_superseded(control_loop_.get_meta());
-  start_status_.set_value(incarnation_status_);
+// Peers ask for the node's progress in etcd as soon as it listens.
+Task<Status> Node::listen_and_join_etcd() {
+  rpc::RpcServer& server = control_loop_.get_rpc_server();
+  std::vector<std::string> directories;
+  for (const health::Device& device : options_.devices) directories.push_back(device.directory);
+  rollback_check_.emplace(
+      get_id(),
+      meta::RollbackCheck::Services{.runtime = control_loop_.get_runtime(),
+                                    .floor = revision_floor_,
+                                    .session = session_,
+                                    .server = server,
+                                    .tls = environment_.tls,
+                                    .cluster_id = options_.cluster_id,
+                                    .create_store = environment_.create_meta_store},
+      std::move(directories));
+  co_await rollback_check_->load_saved_progress();
+  VARVE_CO_RETURN_IF_ERROR(co_await start_listener(
+      server, options_.get_listening_address(options_.record.control_address())));
+  if (environment_.join_etcd) VARVE_CO_RETURN_IF_ERROR(co_await environment_.join_etcd());
+  co_await rollback_check_->wait_until_etcd_is_accepted();
+  co_return Status();
+}
+
+Task<> Node::fail_after(Task<Status> task) {
+  failure_.Update(co_await task);
+  start_status_.set_value(failure_);
 }
 
 // Returns once the loop's view of the membership includes this node.
 Task<meta::NodeContext> Node::open_loop(NodeLoop& loop) {
-  loop.open_clients(environment_, options_.cluster_id, incarnation_, &*watch_hub_);
+  loop.open_clients(environment_, options_.cluster_id, session_, &*watch_hub_);
   while (loop.get_membership().find_node(get_id()) == nullptr) {
     co_await loop.get_membership().wait_for_change(membership_retry_delay);
   }
@@ -249,9 +274,7 @@ Task<Status> Node::start_server_role() {
     }
   }
   rpc::RpcServer& server = server_loops_.front().get_rpc_server();
-  disk::DiskServerOptions disk_options = options_.disk;
-  disk_options.lacks_etcd = [this] { return incarnation_.lacks_etcd(); };
-  disk_service_.emplace(threads, server, disk_options);
+  disk_service_.emplace(threads, server, options_.disk);
   VARVE_CO_RETURN_IF_ERROR(co_await start_listener(
       server, options_.get_listening_address(options_.record.server_address())));
 
@@ -259,10 +282,10 @@ Task<Status> Node::start_server_role() {
   nbd_threads.reserve(threads.size());
   for (uint32_t index = 0; index < threads.size(); ++index) {
     const meta::NodeContext& context = threads[index].context;
-    nbd_threads.push_back(
-        make_nbd_thread(context, disk_service_->get_export_provider(index),
-                        std::make_shared<control::EtcdGrantChecker>(
-                            context.meta, grant_cache_, index, disk_options.lacks_etcd)));
+    nbd_threads.push_back(make_nbd_thread(
+        context, disk_service_->get_export_provider(index),
+        std::make_shared<control::EtcdGrantChecker>(
+            context.meta, grant_cache_, index, [context] { return context.meta.lacks_etcd(); })));
   }
   nbd::NbdServerOptions nbd_options = options_.nbd;
   nbd_options.cluster_id = options_.cluster_id;
@@ -293,7 +316,7 @@ Task<Status> Node::wait_for_failure() {
   Runtime& runtime = control_loop_.get_runtime();
   MonotonicTime restart_time = runtime.get_monotonic_time() + options_.min_restart_uptime;
   while (true) {
-    VARVE_CO_RETURN_IF_ERROR(incarnation_status_);
+    VARVE_CO_RETURN_IF_ERROR(failure_);
     const meta::NodeRecord* record = membership.find_node(get_id());
     if (record != nullptr && record->is_removed())
       co_return control::make_removed_node_error(get_id());
@@ -322,6 +345,8 @@ Task<Status> Node::find_recoverable_error() {
 }
 
 std::string Node::describe_start_phase() const {
+  if (const Status refusal = session_.get_refusal(); !refusal.ok())
+    return fmt::format("not serving, because {}", refusal);
   return start_phase_ == clock_phase ? clock_->describe_wait() : std::string(start_phase_);
 }
 
@@ -332,10 +357,11 @@ Task<Result<admin::HelloResponse>> Node::handle_hello(bool probes_etcd) {
   }
   admin::HelloResponse response;
   if (probes_etcd) {
-    const auto version = co_await run_with_timeout(
-        control::etcd_probe_timeout, control_loop_.get_meta().get(meta::cluster_version_key));
-    response.set_lacks_etcd(!version.ok());
+    const MonotonicTime now = control_loop_.get_runtime().get_monotonic_time();
+    response.set_lacks_etcd(now - session_.get_last_response_time() >
+                            meta::EtcdSession::poll_interval + control::etcd_probe_timeout);
   }
+  response.set_etcd_refusal(std::string(session_.get_refusal().message()));
   response.set_cluster_id(options_.cluster_id);
   response.set_cluster_version(get_value(control_loop_.get_membership().get_cluster_version()));
   response.set_cluster_time_ns(control::get_time_ns(
@@ -349,11 +375,13 @@ Task<Result<admin::NodeReport>> Node::collect_report() {
   if (environment_.describe_process) environment_.describe_process(report);
   for (const std::string& fault : options_.excluded_device_faults) report.add_wait_reasons(fault);
   for (const std::string& fault : health_agent_->list_faults()) report.add_wait_reasons(fault);
-  if (incarnation_.lacks_etcd()) report.add_wait_reasons("it cannot reach etcd");
+  const Status refusal = session_.get_refusal();
+  if (refusal.ok() && session_.lacks_etcd()) report.add_wait_reasons("it cannot reach etcd");
   if (!is_ready_) {
     report.add_wait_reasons(describe_start_phase());
     co_return report;
   }
+  if (!refusal.ok()) report.add_wait_reasons(std::string(refusal.message()));
   report.set_is_ready(true);
   report.set_is_controller(control_plane_ && control_plane_->is_controller());
   // A stalled device can block a loop, and the report must still name that device.

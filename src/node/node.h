@@ -7,6 +7,7 @@
 #include "control/revoked_credentials.h"
 #include "gc/gc_service.h"
 #include "log/log_node.h"
+#include "meta/cluster/rollback_check.h"
 #include "nbd/nbd_server.h"
 #include "node/node_loop.h"
 #include "store/client/object_cache.h"
@@ -26,7 +27,7 @@ class Node {
   // Returns when every role serves, or with the reason why the node cannot start.
   Task<Status> wait_until_ready() const { return start_status_.wait_for_value(); }
   // Returns when the process should exit: the node failed to start, or was removed. kAborted
-  // asks for a restart, after an I/O error. A superseded error forbids one.
+  // asks for a restart, after an I/O error or a rollback of etcd. A superseded error forbids one.
   Task<Status> wait_for_failure();
   bool is_ready() const { return is_ready_; }
   // Fails if the loop of a role does not respond.
@@ -36,7 +37,9 @@ class Node {
   Task<> start_node();
   Task<Status> start_roles();
   Task<Status> start_control_loop();
-  Task<> follow_incarnation();
+  Task<Status> listen_and_join_etcd();
+  // Ends the node with the error of task.
+  Task<> fail_after(Task<Status> task);
   Task<Status> start_log_role();
   Task<Status> start_store_role();
   Task<Status> start_server_role();
@@ -55,8 +58,9 @@ class Node {
   const NodeEnvironment environment_;
   store::ObjectCache object_cache_;
   control::GrantCache grant_cache_;
-  meta::Incarnation incarnation_{get_id()};
-  Status incarnation_status_;
+  meta::RevisionFloor revision_floor_{get_id()};
+  meta::EtcdSession session_{get_id(), &revision_floor_};
+  Status failure_;
   Future<Status> start_status_;
   std::string_view start_phase_;
   bool is_ready_ = false;
@@ -70,6 +74,7 @@ class Node {
   health::PeerHealth health_{environment_.control_runtime};
   NodeLoop control_loop_;
   std::optional<meta::WatchHub> watch_hub_;
+  std::optional<meta::RollbackCheck> rollback_check_;
   std::optional<NodeLoop> log_loop_;
   std::optional<NodeLoop> store_loop_;
   std::deque<NodeLoop> upload_loops_;

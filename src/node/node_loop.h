@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "meta/cluster/incarnation.h"
+#include "meta/cluster/etcd_session.h"
 #include "meta/cluster/node_context.h"
 #include "meta/watch_hub.h"
 #include "node/node_options.h"
@@ -27,15 +27,15 @@ class NodeLoop {
   }
 
   void open_clients(const NodeEnvironment& environment, const std::string& cluster_id,
-                    meta::Incarnation& incarnation, meta::WatchHub* watch_hub) {
-    meta_ = incarnation.guard_commits(environment.create_meta_store());
+                    meta::EtcdSession& session, meta::WatchHub* watch_hub) {
+    meta_ = session.adopt_store(environment.create_meta_store());
     meta_->set_watch_hub(watch_hub);
-    rpc_client_.emplace(
-        runtime_, environment.tls,
-        rpc::RpcClientOptions{.cluster_id = cluster_id, .incarnations = &incarnation.get_table()});
-    rpc_server_.emplace(
-        runtime_, environment.tls,
-        rpc::RpcServerOptions{.cluster_id = cluster_id, .incarnations = &incarnation.get_table()});
+    rpc_client_.emplace(runtime_, environment.tls,
+                        rpc::RpcClientOptions{.cluster_id = cluster_id,
+                                              .incarnations = &session.get_incarnation_table()});
+    rpc_server_.emplace(runtime_, environment.tls,
+                        rpc::RpcServerOptions{.cluster_id = cluster_id,
+                                              .incarnations = &session.get_incarnation_table()});
     membership_.emplace(*meta_);
   }
   meta::NodeContext create_context(NodeId node_id, const meta::ClusterClock& clock,

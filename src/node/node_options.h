@@ -52,13 +52,15 @@ struct NodeEnvironment {
   std::vector<Runtime*> server_runtimes;  // At least one for the server role.
   // At least one for the server role. They send the puts of the server threads.
   std::vector<Runtime*> upload_runtimes;
-  // Called once per role and server thread, on the loop that will own the result.
+  // Called for each role and server thread, on the loop that will own the result.
   MetaStoreFactory create_meta_store;
   const rpc::TlsContext* tls = nullptr;
   // For `cluster status`, and both optional: a client of each single etcd member, by endpoint, and
   // a function that fills in the pid, directories and resource usage of the process.
   std::map<std::string, MetaStoreFactory> etcd_member_factories;
   std::function<void(admin::NodeReport&)> describe_process;
+  // Optional. It is called on the control loop, and returns once etcd has the node's identity key.
+  std::function<Task<Status>()> join_etcd;
   // Optional. It is called on the control loop before the node registers, and can refuse the start.
   std::function<Task<Status>(meta::MetaStore&)> check_devices;
   // Optional. Likewise, but called once this process has superseded the node's earlier ones.

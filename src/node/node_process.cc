@@ -139,7 +139,6 @@ class NodeProcess {
   }
 
   Task<Status> check_directories(meta::MetaStore& meta) {
-    VARVE_CO_RETURN_IF_ERROR(co_await join_etcd());
     const std::vector<Path> directories = node_.list_device_directories();
     VARVE_CO_RETURN_IF_ERROR(co_await check_mount_points(meta, node_.id, directories));
     // Older data below the mount point of a missing device is not a replaced host.
@@ -158,6 +157,7 @@ class NodeProcess {
     if (!node_.has_role("store")) co_return Status();
     if (!co_await store::has_empty_store_directory(file_system, options)) co_return Status();
     const std::unique_ptr<meta::MetaStore> meta = create_meta_store_();
+    VARVE_CO_RETURN_IF_ERROR(co_await join_etcd());
     VARVE_CO_RETURN_IF_ERROR(co_await check_directories(*meta));
     const std::string& directory = options.directories.front();
     // A refusal asks the operator to create a file in it.
@@ -293,6 +293,7 @@ class NodeProcess {
         .tls = tls_.get(),
         .describe_process = std::bind_front(describe_process, node_, credential_expiry)};
     environment.create_meta_store = create_meta_store_;
+    environment.join_etcd = std::bind_front(&NodeProcess::join_etcd, this);
     environment.check_devices = std::bind_front(&NodeProcess::check_and_record_mounts, this);
     environment.record_devices = [this](meta::MetaStore& meta) {
       return record_directory_generation(meta, node_.id, node_.get_address(Service::control),

@@ -10,6 +10,12 @@ Status make_unavailable_error() {
   return make_error(StatusCode::kUnavailable, "no member of the simulated etcd responded");
 }
 
+Status check_revision(meta::Revision revision, meta::EtcdProgress floor) {
+  if (revision >= floor.revision) return {};
+  return make_error(StatusCode::kUnavailable, "the simulated etcd is at revision={}, below {}",
+                    revision, floor.revision);
+}
+
 }  // namespace
 
 class SimulatedEtcd::Client final : public meta::MetaStore {
@@ -18,24 +24,24 @@ class SimulatedEtcd::Client final : public meta::MetaStore {
       : etcd_(etcd), options_(etcd.options_), random_(etcd.simulator_.get_random()), host_(host) {}
 
   Task<Result<std::vector<meta::KeyValue>>> get_many(std::vector<std::string> keys) override {
-    VARVE_CO_RETURN_IF_ERROR(co_await send_request());
-    const meta::Revision revision = draw_read_revision();
+    VARVE_CO_ASSIGN_OR_RETURN(const meta::Revision revision, co_await begin_read());
     std::vector<meta::KeyValue> values;
     values.reserve(keys.size());
     for (const std::string& key : keys) values.push_back(etcd_.store_.get(key, revision));
-    VARVE_CO_RETURN_IF_ERROR(co_await receive_reply());
+    VARVE_CO_RETURN_IF_ERROR(co_await receive_response(revision));
     co_return values;
   }
 
   Task<Result<meta::ListResult>> list(std::string prefix, meta::Revision revision) override {
-    VARVE_CO_RETURN_IF_ERROR(co_await send_request());
-    if (revision == meta::Revision{}) revision = draw_read_revision();
+    VARVE_CO_ASSIGN_OR_RETURN(const meta::Revision read_revision,
+                              co_await begin_read(revision == meta::Revision{}));
+    if (revision == meta::Revision{}) revision = read_revision;
     if (revision < etcd_.compacted_revision_ || revision > etcd_.store_.get_revision()) {
       co_return make_error(StatusCode::kOutOfRange, "revision={} is compacted or in the future",
                            revision);
     }
     meta::ListResult result = etcd_.store_.list(prefix, revision);
-    VARVE_CO_RETURN_IF_ERROR(co_await receive_reply());
+    VARVE_CO_RETURN_IF_ERROR(co_await receive_response(read_revision));
     co_return result;
   }
 
@@ -45,6 +51,8 @@ class SimulatedEtcd::Client final : public meta::MetaStore {
     const CommitFault fault = etcd_.choose_commit_fault(host_, transaction);
     const auto commit = std::make_shared<PendingCommit>();
     commit->transaction = std::move(transaction);
+    commit->identity_key = get_identity_key();
+    commit->floor = get_floor_progress();
     if (fault == CommitFault::hold) {
       etcd_.held_commits_.push_back(commit);
     } else if (fault != CommitFault::lose_request) {
@@ -59,8 +67,10 @@ class SimulatedEtcd::Client final : public meta::MetaStore {
     co_await commit->is_applied.wait_for(is_request_lost ? options_.latency.min
                                                          : options_.request_timeout);
     if (!commit->result || fault == CommitFault::lose_reply) co_return make_unavailable_error();
-    VARVE_CO_RETURN_IF_ERROR(co_await receive_reply());
-    co_return std::move(*commit->result);
+    VARVE_CO_ASSIGN_OR_RETURN(meta::CommitResult result, std::move(*commit->result));
+    VARVE_CO_RETURN_IF_ERROR(check_revision(result.revision, commit->floor));
+    VARVE_CO_RETURN_IF_ERROR(co_await receive_response(result.revision));
+    co_return result;
   }
 
   Task<> wait_for_change(std::string prefix, meta::Revision revision) override {
@@ -92,6 +102,30 @@ class SimulatedEtcd::Client final : public meta::MetaStore {
   }
   Task<Status> send_request() { return transfer_message(host_, etcd_.host_); }
   Task<Status> receive_reply() { return transfer_message(etcd_.host_, host_); }
+
+  Task<Status> receive_response(meta::Revision revision) {
+    VARVE_CO_RETURN_IF_ERROR(co_await receive_reply());
+    if (get_floor() != nullptr) get_floor()->raise_to({.revision = revision});
+    co_return Status();
+  }
+
+  std::string get_identity_key() const {
+    return get_floor() == nullptr ? "" : get_floor()->get_identity_key();
+  }
+  meta::EtcdProgress get_floor_progress() const {
+    return get_floor() == nullptr ? meta::EtcdProgress() : get_floor()->get_progress();
+  }
+
+  // Returns the revision of the member that responds. The client of a real etcd passes over a stale
+  // member that is below its floor.
+  Task<Result<meta::Revision>> begin_read(bool may_be_stale = true) {
+    const meta::EtcdProgress floor = get_floor_progress();
+    VARVE_CO_RETURN_IF_ERROR(co_await send_request());
+    VARVE_CO_RETURN_IF_ERROR(etcd_.check_identity(get_identity_key(), floor));
+    const meta::Revision revision = etcd_.store_.get_revision();
+    VARVE_CO_RETURN_IF_ERROR(check_revision(revision, floor));
+    co_return may_be_stale ? std::max(floor.revision, draw_read_revision()) : revision;
+  }
 
   meta::Revision draw_read_revision() {
     const meta::Revision revision = etcd_.store_.get_revision();
@@ -131,6 +165,12 @@ void SimulatedEtcd::put(const std::string& key, std::string value) {
   apply(transaction);
 }
 
+void SimulatedEtcd::restore_snapshot(RevisionedStore snapshot) {
+  store_ = std::move(snapshot);
+  compacted_revision_ = std::min(compacted_revision_, store_.get_revision());
+  for (Watch& watch : watches_) watch.has_changed.notify_all();
+}
+
 void SimulatedEtcd::release_held_commits() {
   for (const auto& commit : std::exchange(held_commits_, {})) apply_pending_commit(*commit);
 }
@@ -149,8 +189,16 @@ CommitFault SimulatedEtcd::choose_commit_fault(const Host& client,
   return CommitFault::none;
 }
 
+Status SimulatedEtcd::check_identity(const std::string& identity_key,
+                                     meta::EtcdProgress floor) const {
+  if (store_.get(identity_key).revision >= floor.identity_revision) return {};
+  return make_error(StatusCode::kUnavailable, "the simulated etcd lacks key={} at revision={}",
+                    identity_key, floor.identity_revision);
+}
+
 void SimulatedEtcd::apply_pending_commit(PendingCommit& commit) {
-  commit.result = apply(commit.transaction);
+  const Status status = check_identity(commit.identity_key, commit.floor);
+  commit.result = status.ok() ? Result<meta::CommitResult>(apply(commit.transaction)) : status;
   commit.is_applied.notify_all();
 }
 

@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 
+#include "meta/revision_floor.h"
 #include "runtime/condition.h"
 #include "simulator/random.h"
 #include "simulator/revisioned_store.h"
@@ -51,6 +52,8 @@ class SimulatedEtcd {
   void put(const std::string& key, std::string value);
   // Makes reads at earlier revisions fail, and watches from them end at once.
   void compact() { compacted_revision_ = store_.get_revision(); }
+  // Replaces all data, as `etcdctl snapshot restore` does. snapshot is a copy of get_store().
+  void restore_snapshot(RevisionedStore snapshot);
   // The watches that clients have started so far.
   uint64_t get_watch_count() const { return watch_count_; }
 
@@ -64,7 +67,9 @@ class SimulatedEtcd {
   class Client;
   struct PendingCommit {
     meta::Transaction transaction;
-    std::optional<meta::CommitResult> result;
+    std::string identity_key;  // Empty if the client has no floor.
+    meta::EtcdProgress floor;
+    std::optional<Result<meta::CommitResult>> result;
     Condition is_applied;
   };
   struct Watch : ListHook {
@@ -73,6 +78,8 @@ class SimulatedEtcd {
   };
 
   CommitFault choose_commit_fault(const Host& client, const meta::Transaction& transaction);
+  // Fails if the current state has lost the commit at floor.identity_revision.
+  Status check_identity(const std::string& identity_key, meta::EtcdProgress floor) const;
   void apply_pending_commit(PendingCommit& commit);
 
   Simulator& simulator_;

@@ -47,6 +47,7 @@ Task<Status> DiskCluster::start_roles(SimulatedNode& node) {
   const size_t node_index = get_value(node.get_id()) - 1;
   stores_[node_index] = &store;
   const std::vector<DiskService::Thread> threads{{context, store}};
+  node.start_etcd_poll();
   services_[node_index] = &node.create_object<DiskService>(threads, server, options_);
   const gc::GcDiskCallbacks callbacks{
       .expire_history = []() -> Task<Status> { co_return Status(); },

@@ -1,6 +1,6 @@
 #include "meta/transactions.h"
 
-#include "meta/cluster/incarnation.h"
+#include "meta/cluster/etcd_session.h"
 #include "meta/cluster/membership.h"
 #include "meta/commit_batcher.h"
 #include "meta/watch_hub.h"
@@ -90,10 +90,9 @@ TEST_F(TransactionsTest, BatcherKeepsUncomparedMutationsWithinTheLimitsOfEtcd) {
 }
 
 TEST_F(TransactionsTest, FullBatchHasRoomForTheIncarnationAndTheIdentityOfEtcd) {
-  Incarnation incarnation(NodeId{1});
-  simulator_.run(incarnation.register_process(*meta_));
-  const auto store =
-      incarnation.guard_commits(etcd_.create_client(simulator_.get_driver().get_host()));
+  EtcdSession session(NodeId{1}, /*floor=*/nullptr);
+  ASSERT_OK(simulator_.run(session.register_process(*meta_)));
+  const auto store = session.adopt_store(etcd_.create_client(simulator_.get_driver().get_host()));
   CommitBatcher batcher([&](Transaction transaction) {
     transaction.require_revision("stream", Revision{});
     return store->commit(std::move(transaction));

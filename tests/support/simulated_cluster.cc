@@ -25,7 +25,8 @@ class TrueClusterClock final : public meta::ClusterClock {
 struct SimulatedNode::Process {
   Process(NodeId id, simulator::SimulatedRuntime& runtime, simulator::Simulator& simulator,
           const Duration& cluster_time_offset)
-      : meta(simulator.get_etcd().create_client(runtime.get_host())),
+      : session(id, /*floor=*/nullptr),
+        meta(session.adopt_store(simulator.get_etcd().create_client(runtime.get_host()))),
         rpc_client(runtime, nullptr),
         membership(*meta),
         clock(simulator, cluster_time_offset),
@@ -37,6 +38,7 @@ struct SimulatedNode::Process {
     while (!objects.empty()) objects.pop_back();
   }
 
+  meta::EtcdSession session;
   std::unique_ptr<meta::MetaStore> meta;
   rpc::RpcClient rpc_client;
   meta::Membership membership;
@@ -70,11 +72,19 @@ void SimulatedNode::update_record(const std::function<void(meta::NodeRecord&)>& 
   etcd.put(meta::get_node_key(get_id()), record_.SerializeAsString());
 }
 
+void SimulatedNode::start_etcd_poll() {
+  const auto poll_etcd = [](meta::EtcdSession& session, meta::MetaStore& meta) -> Task<> {
+    (co_await session.wait_until_superseded(meta)).IgnoreError();
+  };
+  create_object<TaskGroup>().spawn(poll_etcd(*session_, context_->meta));
+}
+
 void SimulatedNode::start_process() {
   host_.kill();
   simulator::SimulatedRuntime& runtime = host_.add_runtime();
   auto& process = host_.create_object<Process>(runtime, get_id(), runtime, host_.get_simulator(),
                                                cluster_time_offset_);
+  session_ = &process.session;
   context_ = &process.context;
   rpc_server_ = &*process.rpc_server;
   objects_ = &process.objects;

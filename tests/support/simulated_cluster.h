@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "meta/cluster/etcd_session.h"
 #include "meta/cluster/node_context.h"
 #include "rpc/rpc_server.h"
 #include "simulator/simulator.h"
@@ -33,6 +34,8 @@ class SimulatedNode {
   simulator::SimulatedRuntime& get_runtime() { return host_.get_runtime(); }
   meta::NodeContext& get_context() { return *context_; }
   rpc::RpcServer& get_rpc_server() { return *rpc_server_; }
+  // Without this, MetaStore::lacks_etcd stays false. Call it on the node's event loop.
+  void start_etcd_poll();
   // Constructs an object of the process. Objects are destroyed newest first, after the RpcServer.
   template <typename T, typename... Arguments>
   T& create_object(Arguments&&... arguments) {
@@ -60,6 +63,7 @@ class SimulatedNode {
   simulator::Host& host_;
   meta::NodeRecord record_;
   Duration cluster_time_offset_{};
+  meta::EtcdSession* session_ = nullptr;
   meta::NodeContext* context_ = nullptr;
   rpc::RpcServer* rpc_server_ = nullptr;
   std::vector<std::shared_ptr<void>>* objects_ = nullptr;

@@ -109,7 +109,8 @@ class DiskAttachment final : public ReadingAttachment {
     Task<Result<Buffer>> put = varve::disk::store_payload(get_store(), std::move(payload),
                                                           *stream_.gc_epoch, !has_neighbors);
     // A fallback node takes a copy only after it has recorded that in etcd.
-    if (stream_.lacks_etcd()) put = run_with_timeout(put_timeout_without_etcd, std::move(put));
+    if (stream_.context.meta.lacks_etcd())
+      put = run_with_timeout(put_timeout_without_etcd, std::move(put));
     const Result<Buffer> reference = co_await put;
     if (!reference.ok()) stream_.next_stored_write_time = stream_.context.get_deadline(put_backoff);
     co_return reference.value_or(Buffer());

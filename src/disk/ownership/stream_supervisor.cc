@@ -16,7 +16,6 @@ void StreamSupervisor::start() {
   if (!tasks_.empty()) return;
   get_write_latency_histogram();  // An alert needs its series before the first stream exists.
   tasks_.spawn(supervise_stream());
-  tasks_.spawn(poll_etcd());
   tasks_.spawn(sample_load());
 }
 
@@ -46,14 +45,6 @@ Task<> StreamSupervisor::supervise_stream() {
     changed_.notify_all();
     co_await stream_->wait_until_fenced();
     stream_ = nullptr;
-  }
-}
-
-Task<> StreamSupervisor::poll_etcd() {
-  while (true) {
-    co_await sleep_for(1s);
-    if ((co_await context_.meta.get(meta::cluster_version_key)).ok() && stream_ != nullptr)
-      stream_->get_state().etcd_response_time = context_.runtime.get_monotonic_time();
   }
 }
 

@@ -23,7 +23,6 @@ class StreamSupervisor {
 
  private:
   Task<> supervise_stream();
-  Task<> poll_etcd();
   Task<> sample_load();
 
   ServerContext& context_;

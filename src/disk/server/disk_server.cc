@@ -130,7 +130,7 @@ Task<Result<exports::AttachResult>> DiskServer::attach(exports::AttachRequest re
     }
     locate_request.disk_id = DiskId{version.record.id()};
     locate_request.takes_idle_disk = true;
-  } else if (context_.options.lacks_etcd && context_.options.lacks_etcd()) {
+  } else if (context_.meta.lacks_etcd()) {
     // Only the owner can serve without etcd, so a prompt refusal sends the gateway on to it.
     const auto thread = context_.thread_assignment.find_owning_thread(request.resumed_disk_id);
     if (!thread) co_return absl::UnavailableError("this node cannot reach etcd");
@@ -163,17 +163,14 @@ Task<Result<exports::AttachResult>> DiskServer::attach_snapshot(NamedVersion ver
 
 Task<Result<exports::AttachResult>> DiskServer::resume_snapshot(exports::AttachRequest request) {
   const Duration timeout = context_.options.operation_timeout;
-  const auto lacks_etcd = [&] {
-    return context_.options.lacks_etcd && context_.options.lacks_etcd();
-  };
   // A thread without a stream has no pin to reclaim, and cannot create a stream without etcd.
   std::shared_ptr<OwnedStream> holder;
-  if (!lacks_etcd() || streams_.find_stream() != nullptr) {
+  if (!context_.meta.lacks_etcd() || streams_.find_stream() != nullptr) {
     VARVE_CO_ASSIGN_OR_RETURN(holder, co_await streams_.wait_for_stream(timeout));
   }
   const DiskId disk_id = request.resumed_disk_id;
   Result<std::unique_ptr<HeadPins::Pin>> pin = nullptr;
-  if (holder == nullptr || lacks_etcd()) {
+  if (holder == nullptr || context_.meta.lacks_etcd()) {
     if (holder != nullptr)
       pin = pins_.reclaim_pin(disk_id, request.resumed_session_id, holder->get_id());
     if (*pin == nullptr) {
@@ -363,7 +360,7 @@ ProbeResponse DiskServer::handle_probe(const ProbeRequest& request) {
     return response;
   response.set_is_stream_alive(true);
   response.set_stall_ns(stream->get_state().writer->get_stall_duration().count());
-  response.set_lacks_etcd(stream->get_state().lacks_etcd());
+  response.set_lacks_etcd(context_.meta.lacks_etcd());
   const auto& limiters = stream->get_state().snapshot_rate_limiters;
   if (const auto entry = limiters.find(DiskId{request.disk_id()}); entry != limiters.end()) {
     const std::shared_ptr<SnapshotRateLimiter> limiter = entry->second.lock();

@@ -33,8 +33,6 @@ struct DiskServerOptions {
   Duration operation_timeout = 30s;
   size_t max_stream_disk_count = StreamTable::max_disk_count;
   uint64_t history_cache_bytes = 256 * mebibyte;
-  // Optional: whether the node's polls of etcd fail. It is called on any server thread.
-  std::function<bool()> lacks_etcd = {};
   log::StreamOptions stream;
   history::HistoryOptions history;
 };

@@ -15,8 +15,6 @@ struct StreamState {
 
   void advance_gc_epoch(GcEpoch epoch) { gc_epoch = std::max(gc_epoch.value_or(epoch), epoch); }
 
-  bool lacks_etcd() const { return context.runtime.get_monotonic_time() - etcd_response_time > 3s; }
-
   bool writes_stream(StreamId id) const {
     return id == writer->get_id() || (id != StreamId{} && id == copy_stream_id);
   }
@@ -31,8 +29,6 @@ struct StreamState {
 
   ServerContext& context;
   std::unique_ptr<log::StreamWriter> writer;
-  // Of the supervisor's last successful poll.
-  MonotonicTime etcd_response_time = context.runtime.get_monotonic_time();
   // Until then large writes go through the log, because a put has failed.
   MonotonicTime next_stored_write_time = MonotonicTime::min();
   // The stream logs references only to blocks that were put under this epoch; none while unknown.

@@ -37,6 +37,7 @@ struct EtcdClient::Outcome {
     return make_error(StatusCode::kUnavailable, "no etcd member responded: {}", last_error);
   }
 
+  EtcdProgress floor;
   std::optional<Result<EtcdResponse>> result;
   Status last_error = absl::UnavailableError("timed out");
   size_t member_index = 0;  // That was sent a commit, or that responded to a read first.
@@ -125,27 +126,46 @@ void EtcdClient::record_response(size_t member_index, const EtcdResponse& respon
   member_healths_[member_index].last_probe_time = get_current_time();
 }
 
-Status EtcdClient::make_missing_key_error(size_t member_index) const {
-  return make_error(StatusCode::kUnavailable,
-                    "etcd member={} lacks key={}{}; it belongs to another cluster or has lost its "
-                    "data",
-                    member_urls_[member_index], options_.key_prefix, options_.required_key);
+Status EtcdClient::make_missing_key_error(size_t member_index, EtcdProgress floor) const {
+  const Revision revision = floor.identity_revision;
+  return make_error(
+      StatusCode::kUnavailable,
+      "etcd member={} lacks key={}{}{}; it belongs to another cluster or has lost its "
+      "data",
+      member_urls_[member_index], options_.key_prefix, options_.required_key,
+      revision == Revision{} ? "" : fmt::format(" at revision={}", revision));
 }
 
-Task<Result<EtcdResponse>> EtcdClient::post_read(size_t member_index, std::string body) {
+Status EtcdClient::check_revision(size_t member_index, const EtcdResponse& response,
+                                  EtcdProgress floor) const {
+  if (response.revision >= floor.revision) return {};
+  return make_error(StatusCode::kUnavailable,
+                    "etcd member={} is at revision={}, but this node has seen revision={}",
+                    member_urls_[member_index], response.revision, floor.revision);
+}
+
+Task<Result<EtcdResponse>> EtcdClient::post_read(size_t member_index, std::string body,
+                                                 EtcdProgress floor) {
   count_request("read");
   const bool has_comparison = !options_.required_key.empty();
-  if (has_comparison) body = add_required_key(options_.key_prefix, body, options_.required_key);
+  if (has_comparison) {
+    body = add_required_key(options_.key_prefix, body,
+                            {options_.required_key, floor.identity_revision});
+  }
   HttpResponse response = co_await post_transaction(member_index, std::move(body), true);
   VARVE_CO_ASSIGN_OR_RETURN(EtcdResponse result,
                             co_await decode_http_response(member_index, std::move(response)));
-  if (has_comparison && !result.has_succeeded) co_return make_missing_key_error(member_index);
+  if (has_comparison && !result.has_succeeded)
+    co_return make_missing_key_error(member_index, floor);
+  VARVE_CO_RETURN_IF_ERROR(check_revision(member_index, result, floor));
   record_response(member_index, result);
   co_return result;
 }
 
-Task<Result<EtcdResponse>> EtcdClient::send_read(std::string body, MonotonicTime deadline) {
+Task<Result<EtcdResponse>> EtcdClient::send_read(std::string body, MonotonicTime deadline,
+                                                 EtcdProgress floor) {
   Outcome outcome;
+  outcome.floor = floor;
   TaskGroup attempts;
   const size_t member_count = member_urls_.size();
   const size_t first_index = preferred_index_;
@@ -178,7 +198,7 @@ Task<Result<EtcdResponse>> EtcdClient::send_read(std::string body, MonotonicTime
 }
 
 Task<> EtcdClient::read_from_member(size_t member_index, std::string body, Outcome& outcome) {
-  Result<EtcdResponse> result = co_await post_read(member_index, std::move(body));
+  Result<EtcdResponse> result = co_await post_read(member_index, std::move(body), outcome.floor);
   if (absl::IsUnavailable(result.status())) {
     outcome.last_error = result.status();
     outcome.has_changed.notify_all();
@@ -188,16 +208,17 @@ Task<> EtcdClient::read_from_member(size_t member_index, std::string body, Outco
   }
 }
 
-Task<Status> EtcdClient::probe_members() {
+Task<Status> EtcdClient::probe_members(EtcdProgress floor) {
   last_probe_time_ = get_current_time();
   co_return (co_await send_read(encode_get_request(options_.key_prefix, {""}),
-                                get_current_time() + options_.request_timeout))
+                                get_current_time() + options_.request_timeout, floor))
       .status();
 }
 
 Task<Result<EtcdResponse>> EtcdClient::send_commit(const Transaction& transaction,
-                                                   MonotonicTime deadline) {
+                                                   MonotonicTime deadline, EtcdProgress floor) {
   Outcome outcome;
+  outcome.floor = floor;
   TaskGroup tasks;
   if (get_current_time() >= deadline) co_return outcome.take_result();
   tasks.spawn(commit_on_member(transaction, outcome));
@@ -209,8 +230,9 @@ Task<Result<EtcdResponse>> EtcdClient::send_commit(const Transaction& transactio
 Task<> EtcdClient::commit_on_member(const Transaction& transaction, Outcome& outcome) {
   const bool has_comparison = !options_.required_key.empty() &&
                               transaction.comparisons.size() < max_transaction_operation_count;
-  const std::string body = encode_commit_request(options_.key_prefix, transaction,
-                                                 has_comparison ? options_.required_key : "");
+  const std::string body = encode_commit_request(
+      options_.key_prefix, transaction,
+      {has_comparison ? options_.required_key : "", outcome.floor.identity_revision});
   HttpResponse response;
   // Without a connection nothing has been sent, so the next member may get the transaction.
   for (size_t attempt_count = 0; attempt_count < member_urls_.size() && !response.was_request_sent;
@@ -223,8 +245,8 @@ Task<> EtcdClient::commit_on_member(const Transaction& transaction, Outcome& out
   Result<EtcdResponse> result =
       co_await decode_http_response(outcome.member_index, std::move(response));
   if (result.ok()) {
-    const Status status =
-        co_await verify_commit_response(outcome.member_index, has_comparison, *result);
+    const Status status = co_await verify_commit_response(outcome.member_index, has_comparison,
+                                                          outcome.floor, *result);
     if (!status.ok()) {
       prefer_next_member(outcome.member_index);
       result = status;
@@ -234,16 +256,19 @@ Task<> EtcdClient::commit_on_member(const Transaction& transaction, Outcome& out
 }
 
 Task<Status> EtcdClient::verify_commit_response(size_t member_index, bool has_comparison,
-                                                EtcdResponse& response) {
+                                                EtcdProgress floor, EtcdResponse& response) {
   if (has_comparison && !response.has_succeeded) {
-    if (response.ranges.empty() || response.ranges.back().empty())
-      co_return make_missing_key_error(member_index);
+    if (response.ranges.empty() || response.ranges.back().empty() ||
+        response.ranges.back().front().revision < floor.identity_revision) {
+      co_return make_missing_key_error(member_index, floor);
+    }
     response.ranges.pop_back();
   } else if (!has_comparison && !options_.required_key.empty()) {
     // The transaction was at etcd's limit of comparisons.
     const std::string probe = convert_to_logged_read(encode_get_request(options_.key_prefix, {""}));
-    VARVE_CO_RETURN_IF_ERROR((co_await post_read(member_index, probe)).status());
+    VARVE_CO_RETURN_IF_ERROR((co_await post_read(member_index, probe, floor)).status());
   }
+  VARVE_CO_RETURN_IF_ERROR(check_revision(member_index, response, floor));
   record_response(member_index, response);
   co_return Status();
 }
@@ -259,7 +284,7 @@ Task<> EtcdClient::abandon_stalled_commit(Outcome& outcome) {
   for (co_await sleep_for(get_hedge_delay()); !is_stalled; co_await sleep_for(get_hedge_delay())) {
     // Commits that stall together share a probe.
     const bool is_probe_due = get_current_time() - last_probe_time_.load() >= get_hedge_delay();
-    if (is_probe_due && !(co_await probe_members()).ok()) continue;
+    if (is_probe_due && !(co_await probe_members(outcome.floor)).ok()) continue;
     is_stalled = preferred_index_ != outcome.member_index ||
                  (initial_raft_term != 0 && raft_term_ != initial_raft_term);
   }

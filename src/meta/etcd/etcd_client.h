@@ -4,6 +4,7 @@
 
 #include "meta/etcd/etcd_messages.h"
 #include "meta/etcd/http_client.h"
+#include "meta/revision_floor.h"
 
 namespace varve::meta {
 
@@ -32,11 +33,14 @@ class EtcdClient {
 
   const EtcdOptions& get_options() const { return options_; }
 
-  // Hedges and retries a read-only transaction until deadline.
-  Task<Result<EtcdResponse>> send_read(std::string body, MonotonicTime deadline);
+  // Hedges and retries a read-only transaction until deadline. A member that is below floor, whose
+  // identity_revision is that of the required_key, counts as unresponsive.
+  Task<Result<EtcdResponse>> send_read(std::string body, MonotonicTime deadline,
+                                       EtcdProgress floor = {});
   // Sends a transaction to at most one member, once. Fails before deadline if that member turns out
   // to be unresponsive, or if a change of leader has probably dropped the proposal.
-  Task<Result<EtcdResponse>> send_commit(const Transaction& transaction, MonotonicTime deadline);
+  Task<Result<EtcdResponse>> send_commit(const Transaction& transaction, MonotonicTime deadline,
+                                         EtcdProgress floor = {});
   // Returns when the watch has fired or failed, or when its member has not responded to a probe.
   Task<> wait_for_watch(std::string body);
   // Returns the client URLs of all members of the first endpoint's etcd. It has no timeout.
@@ -59,11 +63,13 @@ class EtcdClient {
   Task<HttpResponse> post_transaction(size_t member_index, std::string body, bool is_idempotent);
   Task<Result<EtcdResponse>> decode_http_response(size_t member_index, HttpResponse response);
   void record_response(size_t member_index, const EtcdResponse& response);
-  Status make_missing_key_error(size_t member_index) const;
-  Task<Result<EtcdResponse>> post_read(size_t member_index, std::string body);
-  // Fails if the member that sent response lacks the required_key. has_comparison says that the
+  Status make_missing_key_error(size_t member_index, EtcdProgress floor) const;
+  Status check_revision(size_t member_index, const EtcdResponse& response,
+                        EtcdProgress floor) const;
+  Task<Result<EtcdResponse>> post_read(size_t member_index, std::string body, EtcdProgress floor);
+  // Fails if the member that sent response is below floor. has_comparison says that the
   // commit compared that key, whose range is then removed from response.
-  Task<Status> verify_commit_response(size_t member_index, bool has_comparison,
+  Task<Status> verify_commit_response(size_t member_index, bool has_comparison, EtcdProgress floor,
                                       EtcdResponse& response);
   Task<> read_from_member(size_t member_index, std::string body, Outcome& outcome);
   Task<> commit_on_member(const Transaction& transaction, Outcome& outcome);
@@ -71,7 +77,7 @@ class EtcdClient {
   Task<> watch_on_member(size_t member_index, std::string body, Outcome& outcome);
   Task<> probe_member_if_due(size_t member_index);
   // Moves the preference to a member that completes a linearizable read.
-  Task<Status> probe_members();
+  Task<Status> probe_members(EtcdProgress floor);
 
   const EtcdOptions options_;
   std::vector<std::string> member_urls_;

@@ -189,8 +189,6 @@ class EtcdJoiner {
 
 }  // namespace
 
-std::string get_identity_key(NodeId id) { return fmt::format("identity/nodes/{}", id); }
-
 Task<Status> join_etcd(EtcdOptions options, NodeId id, bool has_local_state,
                        PeerFinder find_running_peer) {
   options.required_key.clear();

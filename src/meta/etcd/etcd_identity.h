@@ -9,9 +9,6 @@
 
 namespace varve::meta {
 
-// The key that exists only in the etcd that the node has joined, for EtcdOptions::required_key.
-std::string get_identity_key(NodeId id);
-
 // Returns another node of the cluster that is running, if there is one.
 using PeerFinder = std::function<Task<std::optional<NodeId>>()>;
 

@@ -27,9 +27,13 @@ Json encode_range_operation(const std::string& key) {
   return {{"request_range", {{"key", encode_bytes(key)}}}};
 }
 
-Json encode_existence_comparison(const std::string& key) {
-  return {
-      {"key", encode_bytes(key)}, {"target", "MOD"}, {"result", "GREATER"}, {"mod_revision", "0"}};
+Json encode_required_key(const std::string& key_prefix, const RequiredKey& required_key) {
+  const int64_t highest_refused_revision =
+      std::max<int64_t>(get_value(required_key.min_revision) - 1, 0);
+  return {{"key", encode_bytes(key_prefix + required_key.key)},
+          {"target", "MOD"},
+          {"result", "GREATER"},
+          {"mod_revision", std::to_string(highest_refused_revision)}};
 }
 
 std::string encode_range_request(Json range, const std::string& first_key,
@@ -107,7 +111,7 @@ std::string encode_get_request(const std::string& key_prefix,
 }
 
 std::string encode_commit_request(const std::string& key_prefix, const Transaction& transaction,
-                                  const std::string& required_key) {
+                                  const RequiredKey& required_key) {
   Json request = Json::object();
   for (const auto& [key, expected_revision] : transaction.comparisons) {
     request["compare"].push_back({{"key", encode_bytes(key_prefix + key)},
@@ -116,9 +120,9 @@ std::string encode_commit_request(const std::string& key_prefix, const Transacti
                                   {"mod_revision", std::to_string(get_value(expected_revision))}});
     request["failure"].push_back(encode_range_operation(key_prefix + key));
   }
-  if (!required_key.empty()) {
-    request["compare"].push_back(encode_existence_comparison(key_prefix + required_key));
-    request["failure"].push_back(encode_range_operation(key_prefix + required_key));
+  if (!required_key.key.empty()) {
+    request["compare"].push_back(encode_required_key(key_prefix, required_key));
+    request["failure"].push_back(encode_range_operation(key_prefix + required_key.key));
   }
   for (const auto& [key, value] : transaction.mutations) {
     Json operation = {{"key", encode_bytes(key_prefix + key)}};
@@ -149,13 +153,13 @@ std::string convert_to_logged_read(const std::string& request) {
 }
 
 std::string add_required_key(const std::string& key_prefix, const std::string& request,
-                             const std::string& required_key) {
+                             const RequiredKey& required_key) {
   Json transaction = Json::parse(request);
-  transaction["compare"].push_back(encode_existence_comparison(key_prefix + required_key));
-  // "failure" can now run, in another cluster's etcd, so it deletes only the absent key.
+  transaction["compare"].push_back(encode_required_key(key_prefix, required_key));
+  // "failure" can now run, in another cluster's etcd, so it deletes a key that Varve never creates.
   if (transaction.contains("failure")) {
     for (Json& operation : transaction["failure"])
-      operation["request_delete_range"]["key"] = encode_bytes(key_prefix + required_key);
+      operation["request_delete_range"]["key"] = encode_bytes(key_prefix + absent_key);
   }
   return transaction.dump();
 }

@@ -18,12 +18,18 @@ struct EtcdResponse {
   std::vector<std::vector<KeyValue>> ranges;
 };
 
+// A key that must exist, and must have been modified at min_revision or later.
+struct RequiredKey {
+  std::string key;
+  Revision min_revision{};
+};
+
 // These four are transactions, for /v3/kv/txn. The response has one range per key.
 std::string encode_get_request(const std::string& key_prefix, const std::vector<std::string>& keys);
-// If a comparison fails, the response has one range per comparison. A required_key that is not
-// empty adds a last comparison, that this key exists.
+// If a comparison fails, the response has one range per comparison. A required_key whose key is not
+// empty adds a last comparison.
 std::string encode_commit_request(const std::string& key_prefix, const Transaction& transaction,
-                                  const std::string& required_key);
+                                  const RequiredKey& required_key);
 // The response has one range: up to limit keys with prefix, from first_key.
 std::string encode_list_request(const std::string& key_prefix, const std::string& prefix,
                                 const std::string& first_key, Revision revision, size_t limit);
@@ -32,9 +38,9 @@ std::string encode_change_list_request(const std::string& key_prefix, const std:
                                        Revision known_revision, size_t limit);
 // Makes a get or list request pass through the Raft log, without changing any key.
 std::string convert_to_logged_read(const std::string& request);
-// Makes a get or list request, logged or not, succeed only if required_key exists.
+// Makes a get or list request, logged or not, succeed only if required_key is met.
 std::string add_required_key(const std::string& key_prefix, const std::string& request,
-                             const std::string& required_key);
+                             const RequiredKey& required_key);
 // For /v3/watch: changes after revision.
 std::string encode_watch_request(const std::string& key_prefix, const std::string& prefix,
                                  Revision revision);

@@ -26,6 +26,22 @@ MonotonicTime EtcdStore::compute_deadline(MonotonicTime start_time) const {
   return std::max(start_time, last_response_time_) + client_.get_options().request_timeout;
 }
 
+EtcdProgress EtcdStore::get_floor_progress() const {
+  return get_floor() == nullptr ? EtcdProgress() : get_floor()->get_progress();
+}
+
+void EtcdStore::record_response(const EtcdResponse& response) {
+  last_response_time_ = Runtime::get_current().get_monotonic_time();
+  if (get_floor() != nullptr) get_floor()->raise_to({.revision = response.revision});
+}
+
+Task<Result<EtcdResponse>> EtcdStore::send_read(std::string body, MonotonicTime start_time) {
+  Result<EtcdResponse> response = co_await client_.send_read(
+      std::move(body), compute_deadline(start_time), get_floor_progress());
+  if (response.ok()) record_response(*response);
+  co_return response;
+}
+
 Task<Result<std::vector<KeyValue>>> EtcdStore::get_many(std::vector<std::string> keys) {
   std::vector<KeyValue> values;
   for (const auto slice : split_into_slices(std::span(keys), max_transaction_operation_count)) {
@@ -63,9 +79,8 @@ Task<> EtcdStore::send_batch(GetQueue& queue, std::shared_ptr<GetBatch> batch) {
   // A get that joined after this point could miss a write that completed before it began.
   if (queue.open_batch == batch) queue.open_batch = nullptr;
   const std::string request = encode_get_request(get_key_prefix(), batch->keys);
-  Result<EtcdResponse> response = co_await client_.send_read(
-      queue.is_logged ? convert_to_logged_read(request) : request, compute_deadline(start_time));
-  if (response.ok()) last_response_time_ = runtime.get_monotonic_time();
+  Result<EtcdResponse> response =
+      co_await send_read(queue.is_logged ? convert_to_logged_read(request) : request, start_time);
   batch->values = response.ok() ? take_values(*response, batch->keys) : response.status();
   batch->has_values.notify_all();
 }
@@ -78,10 +93,9 @@ Task<Result<ListResult>> EtcdStore::list(std::string prefix, Revision revision) 
         result.entries.empty() ? prefix : result.entries.back().key + '\0';
     VARVE_CO_ASSIGN_OR_RETURN(
         EtcdResponse page,
-        co_await client_.send_read(
-
+        co_await send_read(
             encode_list_request(get_key_prefix(), prefix, first_key, result.revision, page_size),
-            compute_deadline(Runtime::get_current().get_monotonic_time())));
+            Runtime::get_current().get_monotonic_time()));
     if (result.revision == Revision{}) result.revision = page.revision;
     for (std::vector<KeyValue>& range : page.ranges)
       std::ranges::move(range, std::back_inserter(result.entries));
@@ -90,11 +104,11 @@ Task<Result<ListResult>> EtcdStore::list(std::string prefix, Revision revision) 
 }
 
 Task<Result<ChangeList>> EtcdStore::list_changes(std::string prefix, Revision known_revision) {
-  VARVE_CO_ASSIGN_OR_RETURN(EtcdResponse page,
-                            co_await client_.send_read(
-                                encode_change_list_request(get_key_prefix(), prefix, known_revision,
-                                                           client_.get_options().list_page_size),
-                                compute_deadline(Runtime::get_current().get_monotonic_time())));
+  VARVE_CO_ASSIGN_OR_RETURN(
+      EtcdResponse page,
+      co_await send_read(encode_change_list_request(get_key_prefix(), prefix, known_revision,
+                                                    client_.get_options().list_page_size),
+                         Runtime::get_current().get_monotonic_time()));
   if (page.has_more) co_return co_await MetaStore::list_changes(std::move(prefix), known_revision);
   if (page.ranges.size() != 1) {
     co_return make_error(StatusCode::kUnavailable, "etcd returned range_count={} for one range",
@@ -104,12 +118,12 @@ Task<Result<ChangeList>> EtcdStore::list_changes(std::string prefix, Revision kn
 }
 
 Task<Result<CommitResult>> EtcdStore::commit(Transaction transaction) {
-  Runtime& runtime = Runtime::get_current();
-  const MonotonicTime start_time = runtime.get_monotonic_time();
+  const MonotonicTime start_time = Runtime::get_current().get_monotonic_time();
   const Semaphore::Permit slot = co_await commit_slots_.acquire();
-  VARVE_CO_ASSIGN_OR_RETURN(EtcdResponse response, co_await client_.send_commit(
-                                                       transaction, compute_deadline(start_time)));
-  last_response_time_ = runtime.get_monotonic_time();
+  VARVE_CO_ASSIGN_OR_RETURN(EtcdResponse response,
+                            co_await client_.send_commit(transaction, compute_deadline(start_time),
+                                                         get_floor_progress()));
+  record_response(response);
   CommitResult result{.is_applied = response.has_succeeded, .revision = response.revision};
   if (result.is_applied) co_return result;
   std::vector<std::string> keys;

@@ -6,7 +6,7 @@
 
 namespace varve::meta {
 
-// The production MetaStore. Gets that are issued in one loop iteration of the loop, or while an
+// The production MetaStore. Gets that are issued in one iteration of the loop, or while an
 // earlier request is in flight, share one request. Thread: owned by one event loop.
 class EtcdStore final : public MetaStore {
  public:
@@ -40,6 +40,9 @@ class EtcdStore final : public MetaStore {
   // Reads keys in one request.
   Task<Result<std::vector<KeyValue>>> get_in_batch(GetQueue& queue, std::span<std::string> keys);
   Task<> send_batch(GetQueue& queue, std::shared_ptr<GetBatch> batch);
+  Task<Result<EtcdResponse>> send_read(std::string body, MonotonicTime start_time);
+  EtcdProgress get_floor_progress() const;
+  void record_response(const EtcdResponse& response);
   // Time spent waiting for a slot counts toward the timeout only while etcd sends no response.
   MonotonicTime compute_deadline(MonotonicTime start_time) const;
   const std::string& get_key_prefix() const { return client_.get_options().key_prefix; }

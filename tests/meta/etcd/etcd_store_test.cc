@@ -327,6 +327,43 @@ TEST_F(EtcdStoreTest, MemberWithoutTheRequiredKeyAnswersNoRequest) {
   EXPECT_EQ(run(store.get_current({"a"})).value().front().value, "1");
 }
 
+TEST_F(EtcdStoreTest, MemberBelowTheFloorAnswersNoRequest) {
+  start_cluster(1);
+  const Revision revision = put(get_identity_key(NodeId{1}), "");
+  EtcdOptions options = options_;
+  options.required_key = get_identity_key(NodeId{1});
+  const auto client = EtcdClient::create(options).value();
+  // Reads are retried until their deadline.
+  options.request_timeout = 500ms;
+  const auto reading_client = EtcdClient::create(options).value();
+  EtcdStore store(*client);
+  EtcdStore reader(*reading_client);
+  Transaction creation;
+  creation.put("a", Revision{}, "1");
+  for (const EtcdProgress progress : {EtcdProgress{.identity_revision = get_next(revision)},
+                                      EtcdProgress{.revision = get_next(revision, 100)}}) {
+    // The failed comparison of the identity key has neither applied a commit nor deleted that key.
+    EXPECT_EQ(run(store_->get_current_snapshot({})).value().revision, revision);
+    RevisionFloor floor(NodeId{1});
+    floor.raise_to(progress);
+    store.set_floor(&floor);
+    reader.set_floor(&floor);
+    for (const Status& status :
+         {run(store.commit(creation)).status(), run(reader.get("a")).status(),
+          run(reader.get_current({"a"})).status(), run(reader.list("a")).status(),
+          run(reader.list_changes("a", {})).status()}) {
+      EXPECT_EQ(status.code(), StatusCode::kUnavailable);
+    }
+    EXPECT_EQ(floor.get_progress(), progress);
+  }
+  RevisionFloor floor(NodeId{1});
+  floor.raise_to({revision, revision});
+  store.set_floor(&floor);
+  const Revision last_revision = put("b", "");
+  EXPECT_OK(run(store.get_current({"a"})));
+  EXPECT_EQ(floor.get_progress().revision, last_revision);
+}
+
 TEST_F(EtcdStoreTest, NodesJoinTheEtcdOfAMajorityOrOfAnotherNode) {
   start_cluster(1);
   const std::string foreign_endpoint = std::exchange(options_.endpoints, {}).front();

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+
+#include "meta/revision_floor.h"
+#include "rpc/incarnation_table.h"
+#include "runtime/runtime.h"
+
+namespace varve::meta {
+
+// The error of a process whose node id belongs to another. Its code alone does not show that.
+Status make_superseded_error(std::string_view message);
+bool is_superseded_error(const Status& status);
+
+// One process's use of etcd, shared by the MetaStores of all its event loops. It knows whether etcd
+// responds, from their requests and one poll. It also holds the process's incarnation: the revision
+// at which it wrote "incarnations/<id>". A later process with that id supersedes it, and etcd then
+// applies none of its transactions.
+// Thread: register_process and wait_until_superseded on the control loop; the rest on any loop.
+class EtcdSession {
+ public:
+  static constexpr Duration poll_interval = 500ms;
+
+  // floor outlives this object. If it is null, the stores accept every state of etcd.
+  EtcdSession(NodeId node_id, RevisionFloor* floor);
+
+  // Each commit of the result puts the identity key of the floor. After register_process it also
+  // compares the incarnation, and fails with kUnavailable if that has changed. This object outlives
+  // the result.
+  std::unique_ptr<MetaStore> adopt_store(std::unique_ptr<MetaStore> store);
+
+  // Supersedes every earlier process. Waits through an etcd outage.
+  Task<Status> register_process(MetaStore& meta);
+  // Polls etcd, and returns a superseded error once another process has registered. Meanwhile it
+  // adds the registrations of other nodes to the table.
+  Task<Status> wait_until_superseded(MetaStore& meta);
+  rpc::IncarnationTable& get_incarnation_table() { return table_; }
+
+  // True if etcd has responded to no request since a poll began that has failed or timed out.
+  bool lacks_etcd() const { return lacks_etcd_; }
+  MonotonicTime get_last_response_time() const { return last_response_time_; }
+
+  // Why the process does not use etcd although it responds, or OK. While it is set, the stores send
+  // nothing, and fail each request with it.
+  Status get_refusal() const;
+  void set_refusal(Status refusal);
+
+ private:
+  class SessionStore;
+
+  const NodeId node_id_;
+  const std::string incarnation_key_;
+  RevisionFloor* const floor_;
+  std::atomic<Revision> incarnation_{};
+  rpc::IncarnationTable table_;
+  std::atomic<bool> lacks_etcd_ = false;
+  std::atomic<MonotonicTime> last_response_time_;
+  mutable std::mutex refusal_mutex_;
+  Status refusal_;
+};
+
+}  // namespace varve::meta
