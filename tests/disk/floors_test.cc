@@ -50,8 +50,9 @@ class FloorCluster : public DiskCluster {
     runtime.run_in_scope([&] { EXPECT_OK(gateway.listen(name + ":10809")); });
   }
 
-  void restart_server(size_t node_index) {
-    EXPECT_OK(run(start_node(node_index)));
+  Task<> restart_server(size_t node_index, Duration delay) {
+    co_await sleep_for(delay);
+    EXPECT_OK(co_await start_node(node_index));
     start_nbd_server(node_index);
   }
 
@@ -337,6 +338,7 @@ TEST(FloorsTest, CutReportsWritesWithoutAFloorNearOrAfterItsTime) {
   const auto list_unordered = [&](WallTime time) {
     std::vector<bool> flags;
     const std::vector<CutPoint> points = cluster.run(cluster.cut_at(time)).value();
+    flags.reserve(points.size());
     for (const CutPoint& point : points) flags.push_back(point.may_be_unordered);
     return flags;
   };
@@ -379,11 +381,15 @@ class FaultyRun {
           std::exchange(guest, destination).host->kill();
           break;
         }
-        case 1:
+        case 1: {
+          // Soon after two other restarts, the recovery of its stream waits for the node's return.
           cluster_.get_host(node_index).cut_power();
+          TaskGroup restart;
+          restart.spawn(cluster_.restart_server(node_index, 2s));
           write_chain(guest);
-          cluster_.restart_server(node_index);
+          cluster_.run(restart.wait_until_empty());
           break;
+        }
         case 2:
           cluster_.start_gateway(gateway_name_);
           cluster_.connect_guest(guest, gateway_name_);
