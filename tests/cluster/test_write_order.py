@@ -55,3 +55,17 @@ def test_distant_floor_without_its_checksum_is_ignored(cluster):
     with NbdClient(cluster.nodes[1].address, "disk"):
         hour_later_ns = time.time_ns() + 3600 * 10**9
         assert write_with_floor(cluster, "disk", hour_later_ns) < hour_later_ns - 3000 * 10**9
+
+
+@pytest.mark.parametrize("uses_tcp", [False, True])
+def test_restore_to_a_time_warns_only_of_writes_without_a_floor(cluster, uses_tcp):
+    for name in ("sys", "wal"):
+        cluster.create_disk(name, MEBIBYTE)
+    cluster.run("group", "create", "vm", "sys", "wal")
+    address = cluster.start_gateway(uses_tcp=uses_tcp)
+    with NbdClient(address, "sys") as system, NbdClient(address, "wal") as wal:
+        wal.write(0, b"1")
+        system.write(0, b"2")
+    restore_time = cluster.read_log("sys")[-1]["time"]
+    result = cluster.run("group", "restore", "vm", "--time", restore_time, "--as", "copy")
+    assert ("within the error of the nodes' clocks" in result.stderr) == uses_tcp
