@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <bit>
 
+#include "meta/etcd_retry.h"
 #include "meta/gc_epoch.h"
 #include "meta/transaction_limits.h"
 #include "runtime/runtime.h"
@@ -12,14 +12,8 @@
 namespace varve::meta {
 namespace {
 
-constexpr Duration min_retry_delay = 10ms;
-constexpr Duration max_retry_delay = 500ms;
 // After this many conflicts, the writers of a key spread their attempts.
 constexpr uint64_t max_immediate_retry_count = 3;
-
-Duration compute_retry_delay(uint64_t failure_count) {
-  return std::min(max_retry_delay, min_retry_delay * (1 << std::min<uint64_t>(failure_count, 8)));
-}
 
 // Sets result.is_applied if result.current_values show the effect of transaction.
 void detect_earlier_application(const Transaction& transaction, CommitResult& result) {
@@ -44,7 +38,7 @@ void detect_earlier_application(const Transaction& transaction, CommitResult& re
   if (!has_changed_key) return;
   // No key records the revision of a deletion, but that of the response is no earlier.
   if (revision == Revision{}) revision = result.revision;
-  result = {.is_applied = true, .revision = revision};
+  result = {.is_applied = true, .revision = revision, .was_resent = true};
 }
 
 Status check_scope(const TransactionScope& scope, const CommitResult& result) {
@@ -112,9 +106,7 @@ Task<Result<Revision>> run_transaction(MetaStore& meta, TransactionScope scope,
     Attempt attempt(meta, std::exchange(snapshot, {}), may_be_repeated);
     const Status status = co_await body(attempt);
     if (scope.waits_for_etcd && is_transient_error(attempt.read_error_)) {
-      if (std::has_single_bit(read_failure_count + 1))
-        spdlog::warn("event=waiting_for_etcd error=\"{}\"", attempt.read_error_);
-      co_await sleep_for(compute_retry_delay(read_failure_count++));
+      co_await wait_after_failure(attempt.read_error_, read_failure_count++);
       continue;
     }
     if (!attempt.has_conflict_) {

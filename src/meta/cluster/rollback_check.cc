@@ -2,12 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
-#include <bit>
-
 #include "base/safety_rule.h"
 #include "base/slices.h"
 #include "meta/cluster/membership.h"
 #include "meta/cluster/progress_file.h"
+#include "meta/etcd_retry.h"
 #include "meta/transaction_limits.h"
 #include "meta/transactions.h"
 #include "rpc/rpc_client.h"
@@ -77,13 +76,14 @@ Task<> RollbackCheck::load_saved_progress() {
 }
 
 Task<> RollbackCheck::wait_until_etcd_is_accepted() {
-  for (uint64_t failure_count = 1;; ++failure_count) {
-    const Status status = co_await exchange_progress();
-    const Result<Verdict> verdict = status.ok() ? co_await check_etcd() : status;
+  const auto ask_peers_and_etcd = [this]() -> Task<Result<Verdict>> {
+    VARVE_CO_RETURN_IF_ERROR(co_await exchange_progress());
+    co_return co_await check_etcd();
+  };
+  while (true) {
+    const Result<Verdict> verdict = co_await retry_through_outage(ask_peers_and_etcd);
     if (verdict.ok() && verdict->refusal.ok()) break;
-    if (!verdict.ok() && std::has_single_bit(failure_count))
-      spdlog::warn("event=waiting_for_etcd error=\"{}\"", verdict.status());
-    co_await sleep_for(verdict.ok() ? refusal_interval : check_interval);
+    co_await sleep_for(refusal_interval);
   }
   services_.floor.set_is_etcd_accepted(true);
 }

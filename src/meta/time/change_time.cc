@@ -1,7 +1,7 @@
 #include "meta/time/change_time.h"
 
 #include "meta/time/clock_messages.pb.h"
-#include "meta/transactions.h"
+#include "meta/transaction_runner.h"
 
 namespace varve::meta {
 
@@ -10,14 +10,11 @@ Task<Status> persist_change_time(MetaStore& meta, ClusterTime now) {
   constexpr Duration max_age = 250ms;
   const Duration time = now.wall_time.time_since_epoch();
   const auto set_time = [&](Versioned<UptimeRecord>& record) {
-    if (std::chrono::abs(time - Duration(record.value.change_time_ns())) <= max_age)
-      return absl::AlreadyExistsError("change_time_ns is current");
-    record.value.set_change_time_ns(time.count());
+    if (std::chrono::abs(time - Duration(record.value.change_time_ns())) > max_age)
+      record.value.set_change_time_ns(time.count());
     return Status();
   };
-  const Status status =
-      (co_await update_versioned<UptimeRecord>(meta, uptime_key, set_time)).status();
-  co_return absl::IsAlreadyExists(status) ? Status() : status;
+  co_return (co_await update_message<UptimeRecord>(meta, {}, uptime_key, set_time)).status();
 }
 
 }  // namespace varve::meta

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "meta/transactions.h"
+#include "meta/transaction_runner.h"
 #include "runtime/runtime.h"
 
 namespace varve::meta {
@@ -169,17 +169,12 @@ Task<> ClockErrorRecorder::wait_until_written() { return record_updates_.wait_un
 
 Task<> ClockErrorRecorder::update_record(std::function<void(ClockErrorRecord&)> mutate) {
   const auto update = [&](Versioned<ClockErrorRecord>& record) {
-    const std::string previous_value = record.value.SerializeAsString();
     mutate(record.value);
-    return record.value.SerializeAsString() == previous_value
-               ? absl::AlreadyExistsError("the record is unchanged")
-               : Status();
+    return Status();
   };
-  for (;; co_await sleep_for(etcd_retry_delay)) {
-    const auto result =
-        co_await update_versioned<ClockErrorRecord>(meta_, clock_errors_key, update);
-    if (result.ok() || absl::IsAlreadyExists(result.status())) co_return;
-  }
+  const auto record = co_await update_message<ClockErrorRecord>(meta_, {.waits_for_etcd = true},
+                                                                clock_errors_key, update);
+  if (!record.ok()) spdlog::error("event=clock_errors_unwritten error=\"{}\"", record.status());
 }
 
 Task<> ClockErrorRecorder::write_periods() {
@@ -189,7 +184,7 @@ Task<> ClockErrorRecorder::write_periods() {
       replace_period(record.value, period);
       return Status();
     };
-    if ((co_await update_versioned<ClockErrorRecord>(meta_, clock_errors_key, replace)).ok()) {
+    if ((co_await update_message<ClockErrorRecord>(meta_, {}, clock_errors_key, replace)).ok()) {
       if (!period.is_closed()) durable_id_ = period.id();
       continue;
     }
@@ -214,7 +209,7 @@ Task<Status> close_abandoned_periods(MetaStore& meta, WallTime now) {
   if (!has_changed) co_return Status();
   Transaction transaction;
   transaction.put(clock_errors_key, record.revision, record.value.SerializeAsString());
-  co_return (co_await meta.commit(std::move(transaction))).status();
+  co_return (co_await commit_transaction(meta, {}, std::move(transaction))).status();
 }
 
 Task<Result<ClockErrorRecord>> read_clock_errors(MetaStore& meta) {

@@ -5,7 +5,7 @@
 
 #include "base/metrics.h"
 #include "base/safety_rule.h"
-#include "meta/transactions.h"
+#include "meta/transaction_runner.h"
 #include "runtime/combinators.h"
 
 namespace varve::meta {
@@ -116,7 +116,7 @@ Task<> SynchronizedClock::persist_uptime_periodically(std::function<Task<bool>()
     }
     if (is_in_outage && co_await is_in_outage()) continue;
     // After a failure, uptime stops at max_unpersisted_uptime, which only delays expiry.
-    (co_await update_versioned<UptimeRecord>(meta_, uptime_key, raise_record)).IgnoreError();
+    (co_await update_message<UptimeRecord>(meta_, {}, uptime_key, raise_record)).IgnoreError();
   }
 }
 
