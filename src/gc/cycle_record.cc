@@ -1,6 +1,7 @@
 #include "gc/cycle_record.h"
 
 #include "meta/gc_epoch.h"
+#include "meta/transaction_runner.h"
 #include "runtime/runtime.h"
 
 namespace varve::gc {
@@ -29,7 +30,8 @@ Task<Status> CycleRecordWriter::save(meta::Transaction transaction) {
   const Semaphore::Permit lock = co_await save_mutex_.acquire();
   record_.set_write_id(Runtime::get_current().get_random());
   transaction.put(cycle_key, saved_revision_, record_.SerializeAsString());
-  const meta::CommitResult result = co_await commit_until_settled(meta_, std::move(transaction));
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::CommitResult result,
+                            co_await meta::commit_transaction(meta_, {}, std::move(transaction)));
   if (!result.is_applied) {
     co_return make_error(StatusCode::kAborted, "another coordinator took over after revision={}",
                          saved_revision_);

@@ -3,7 +3,7 @@
 #include "base/hash.h"
 #include "base/slices.h"
 #include "meta/gc_epoch.h"
-#include "meta/transactions.h"
+#include "meta/transaction_runner.h"
 
 namespace varve::gc {
 
@@ -37,7 +37,7 @@ Task<Status> save_work(meta::MetaStore& meta, GcEpoch epoch, GcWorkRecord work) 
                     value);
     transaction.require_revision(meta::gc_epoch_key, static_cast<meta::Revision>(epoch));
     VARVE_CO_ASSIGN_OR_RETURN(const meta::CommitResult result,
-                              co_await meta.commit(std::move(transaction)));
+                              co_await meta::commit_transaction(meta, {}, std::move(transaction)));
     if (!result.is_applied && !result.current_values.front().exists()) {
       co_return make_error(StatusCode::kAborted, "another epoch has followed gc_epoch={}", epoch);
     }
@@ -65,7 +65,7 @@ Task<Status> remove_work(meta::MetaStore& meta, GcEpoch ended_epoch) {
        split_into_slices(std::span(listing.entries), meta::max_transaction_operation_count / 2)) {
     meta::Transaction transaction;
     for (const meta::KeyValue& entry : entries) transaction.remove(entry.key, entry.revision);
-    VARVE_CO_RETURN_IF_ERROR(co_await meta.commit(std::move(transaction)));
+    VARVE_CO_RETURN_IF_ERROR(co_await meta::commit_transaction(meta, {}, std::move(transaction)));
   }
   co_return Status();
 }

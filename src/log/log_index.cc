@@ -91,7 +91,7 @@ Task<> LogIndex::refresh_stream_group(std::vector<StreamId> ids) {
   // A stale fold point is merely lower, but a stale read can precede the creation of the stream.
   if (entries.ok() && !std::ranges::all_of(*entries, &meta::KeyValue::exists) &&
       is_rule_enforced("log.confirm_deletion")) {
-    entries = co_await meta::read_current_values(context_.meta, keys);
+    entries = co_await context_.meta.get_current(keys);
   }
   if (!entries.ok()) co_return;
   for (size_t index = 0; index < ids.size(); ++index) {

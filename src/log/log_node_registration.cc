@@ -3,11 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include "base/safety_rule.h"
+#include "meta/etcd_retry.h"
+#include "meta/transaction_runner.h"
 
 namespace varve::log {
 namespace {
-
-constexpr Duration etcd_retry_interval = 100ms;
 
 FramePosition get_high_water_mark(const LogNodeRecord& record) {
   return {record.synced_start_count(), record.synced_frame_number()};
@@ -24,13 +24,9 @@ std::string get_log_node_key(NodeId id) { return fmt::format("{}{}", log_node_ke
 
 Task<Status> LogNodeRegistration::load_record() {
   const std::vector<std::string> keys{get_log_node_key(context_.node_id)};
-  Result<std::vector<meta::KeyValue>> entries =
-      co_await meta::read_current_values(context_.meta, keys);
-  while (!entries.ok()) {
-    co_await sleep_for(etcd_retry_interval);
-    entries = co_await meta::read_current_values(context_.meta, keys);
-  }
-  VARVE_CO_ASSIGN_OR_RETURN(record_, meta::parse_versioned<LogNodeRecord>(entries->front()));
+  const auto read_record = [&] { return context_.meta.get_current(keys); };
+  VARVE_CO_ASSIGN_OR_RETURN(const auto entries, co_await meta::retry_through_outage(read_record));
+  VARVE_CO_ASSIGN_OR_RETURN(record_, meta::parse_versioned<LogNodeRecord>(entries.front()));
   if (!record_.exists()) record_.value.set_salt(context_.runtime.get_random());
   co_return Status();
 }
@@ -79,8 +75,9 @@ Task<> LogNodeRegistration::update_record(std::function<void(LogNodeRecord&)> mu
 Task<Result<bool>> LogNodeRegistration::replace_record(LogNodeRecord value) {
   meta::Transaction transaction;
   transaction.put(get_log_node_key(context_.node_id), record_.revision, value.SerializeAsString());
-  const meta::CommitResult result =
-      co_await meta::commit_until_settled(context_.meta, std::move(transaction));
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const meta::CommitResult result,
+      co_await meta::commit_transaction(context_.meta, {}, std::move(transaction)));
   if (result.is_applied) {
     record_ = {std::move(value), result.revision};
   } else {

@@ -1,6 +1,7 @@
 #include "log/stream_record_writer.h"
 
 #include "base/safety_rule.h"
+#include "meta/transaction_runner.h"
 
 namespace varve::log {
 
@@ -15,7 +16,8 @@ Task<Result<meta::Revision>> StreamRecordWriter::commit(meta::Transaction transa
   transaction.put(key_, record_.revision, value);
   // Without that comparison, a fenced writer would publish a root and erase its own fence.
   if (!is_rule_enforced("log.commit_compares_revision")) transaction.comparisons.pop_back();
-  meta::CommitResult result = co_await meta::commit_until_settled(meta_, std::move(transaction));
+  VARVE_CO_ASSIGN_OR_RETURN(meta::CommitResult result,
+                            co_await meta::commit_transaction(meta_, {}, std::move(transaction)));
   if (!result.is_applied) {
     const meta::KeyValue& current = result.current_values.back();
     if (current.revision != record_.revision && current.value != value) {

@@ -12,6 +12,7 @@
 #include "log/log_node_registration.h"
 #include "log/member_selection.h"
 #include "log/seal_quorum.h"
+#include "meta/transaction_runner.h"
 #include "runtime/combinators.h"
 
 namespace varve::log {
@@ -60,8 +61,8 @@ class StreamSealer {
   Task<Status> replace_record(StreamRecord value) {
     meta::Transaction transaction;
     transaction.put(key_, record_.revision, value.SerializeAsString());
-    const meta::CommitResult result =
-        co_await meta::commit_until_settled(context_.meta, transaction);
+    VARVE_CO_ASSIGN_OR_RETURN(const meta::CommitResult result,
+                              co_await meta::commit_transaction(context_.meta, {}, transaction));
     if (!result.is_applied) co_return adopt_record(result.current_values.front());
     record_ = {std::move(value), result.revision};
     co_return Status();
@@ -71,8 +72,7 @@ class StreamSealer {
     // A plain read is faster, and may be stale if the record is then replaced by compare-and-swap.
     VARVE_CO_ASSIGN_OR_RETURN(const meta::KeyValue hint, co_await context_.meta.get(key_));
     if (!adopt_record(hint).ok() || record_.value.is_fenced()) {
-      VARVE_CO_ASSIGN_OR_RETURN(const auto entries,
-                                co_await meta::read_current_values(context_.meta, {key_}));
+      VARVE_CO_ASSIGN_OR_RETURN(const auto entries, co_await context_.meta.get_current({key_}));
       VARVE_CO_RETURN_IF_ERROR(adopt_record(entries.front()));
     }
     while (!record_.value.is_fenced()) {
@@ -150,7 +150,7 @@ class StreamSealer {
     for (const NodeId node_id : nodes) {
       keys.insert(keys.end(), {meta::get_node_key(node_id), get_log_node_key(node_id)});
     }
-    const auto entries = co_await meta::read_current_values(context_.meta, std::move(keys));
+    const auto entries = co_await context_.meta.get_current(std::move(keys));
     for (size_t index = 0; entries.ok() && index < nodes.size(); ++index) {
       const auto node = meta::parse_versioned<meta::NodeRecord>((*entries)[2 * index]);
       const auto log_node = meta::parse_versioned<LogNodeRecord>((*entries)[2 * index + 1]);

@@ -80,8 +80,7 @@ Task<Status> StreamWriter::record_first_segment() {
   // of this transaction from recreating the stream after its deletion.
   const std::string creator_key =
       fmt::format("stream_creators/{}/{}", context_.node_id, thread_index_);
-  VARVE_CO_ASSIGN_OR_RETURN(const auto creator,
-                            co_await meta::read_current_values(context_.meta, {creator_key}));
+  VARVE_CO_ASSIGN_OR_RETURN(const auto creator, co_await context_.meta.get_current({creator_key}));
   meta::Transaction transaction;
   if (is_rule_enforced("log.create_stream_once")) {
     transaction.put(creator_key, creator.front().revision, get_stream_key(id_));

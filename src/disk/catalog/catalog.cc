@@ -46,11 +46,9 @@ std::string get_image_key(const DiskRecord& record) {
 }  // namespace
 
 Task<Result<meta::Revision>> read_current_revision(meta::MetaStore& meta) {
-  meta::Transaction transaction;
-  // Deleting an absent key goes through etcd's log and changes nothing.
-  transaction.remove("barrier", meta::Revision{});
-  VARVE_CO_ASSIGN_OR_RETURN(const meta::CommitResult result, co_await meta.commit(transaction));
-  co_return result.revision;
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult snapshot,
+                            co_await meta.get_current_snapshot({}));
+  co_return snapshot.revision;
 }
 
 std::string get_disk_key(DiskId id) { return fmt::format("{}{:016x}", disk_key_prefix, id); }
@@ -189,10 +187,9 @@ Task<Result<bool>> try_drop_disk(meta::MetaStore& meta, VersionedDisk disk, meta
     VARVE_CO_ASSIGN_OR_RETURN(transaction, co_await prepare_deletion(meta, disk.value, now));
   }
   remove_disk_record(transaction, disk);
-  claim.add_comparison(transaction);
-  VARVE_CO_ASSIGN_OR_RETURN(const meta::CommitResult result,
-                            co_await meta.commit(std::move(transaction)));
-  VARVE_CO_RETURN_IF_ERROR(claim.check_result(result));
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const meta::CommitResult result,
+      co_await meta::commit_transaction(meta, {.guard = claim}, std::move(transaction)));
   co_return result.is_applied;
 }
 
@@ -202,7 +199,7 @@ Task<Result<PublishedHead>> read_recorded_head(meta::MetaStore& meta, store::Obj
   while (true) {
     std::vector<std::string> keys{get_disk_key(DiskId{record_hint.id()}),
                                   log::get_stream_key(StreamId{stream_id})};
-    VARVE_CO_ASSIGN_OR_RETURN(const auto values, co_await meta::read_current_values(meta, keys));
+    VARVE_CO_ASSIGN_OR_RETURN(const auto values, co_await meta.get_current(keys));
     VARVE_CO_ASSIGN_OR_RETURN(VersionedDisk disk, meta::parse_versioned<DiskRecord>(values[0]));
     if (!disk.exists()) {
       co_return make_error(StatusCode::kNotFound, "'{}' has been deleted", record_hint.name());

@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "meta/transaction_runner.h"
+
 namespace varve::disk {
 
 namespace {
@@ -20,7 +22,7 @@ Task<Result<CatalogSnapshot>> read_indexed_catalog(meta::MetaStore& meta,
     if (keys.size() + 1 < meta::max_transaction_operation_count && &entry != &index.entries.back())
       continue;
     VARVE_CO_ASSIGN_OR_RETURN(const std::vector<meta::KeyValue> values,
-                              co_await meta::read_current_values(meta, std::exchange(keys, {})));
+                              co_await meta.get_current(std::exchange(keys, {})));
     for (const meta::KeyValue& value : values) {
       if (!value.exists()) continue;
       VARVE_CO_ASSIGN_OR_RETURN(catalog.disks.emplace_back(),
@@ -57,7 +59,7 @@ Task<Status> complete_image_index(meta::MetaStore& meta) {
     transaction.require_revision(key, disk.revision);
     add_image_key(transaction, disk.value);
     VARVE_CO_ASSIGN_OR_RETURN(const meta::CommitResult result,
-                              co_await meta.commit(std::move(transaction)));
+                              co_await meta::commit_transaction(meta, {}, std::move(transaction)));
     if (!result.is_applied) {
       co_return make_error(StatusCode::kAborted, "image '{}' changed while it was being indexed",
                            disk.value.name());
@@ -65,7 +67,7 @@ Task<Status> complete_image_index(meta::MetaStore& meta) {
   }
   meta::Transaction transaction;
   transaction.put(image_index_complete_key, meta::Revision{}, "");
-  co_return (co_await meta.commit(std::move(transaction))).status();
+  co_return (co_await meta::commit_transaction(meta, {}, std::move(transaction))).status();
 }
 
 }  // namespace varve::disk

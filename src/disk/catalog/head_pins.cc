@@ -4,6 +4,7 @@
 
 #include "base/safety_rule.h"
 #include "meta/gc_epoch.h"
+#include "meta/transaction_runner.h"
 #include "runtime/runtime.h"
 
 namespace varve::disk {
@@ -104,16 +105,13 @@ Task<Result<std::unique_ptr<HeadPins::Pin>>> HeadPins::publish_pin(PinRecord rec
     meta::Transaction attempt = transaction;
     attempt.require_revision(pin_barrier_key, barrier_revision);
     const bool had_unanswered_commit = std::exchange(pin->has_unanswered_commit_, true);
-    Result<meta::CommitResult> result = co_await meta_.commit(attempt);
-    if (result.ok()) {
-      pin->has_unanswered_commit_ = had_unanswered_commit;
-    } else {
-      result = co_await meta::commit_until_settled(meta_, std::move(attempt));
-    }
-    pin->is_published_ = result->is_applied || result->current_values[pin_index].exists();
+    VARVE_CO_ASSIGN_OR_RETURN(const meta::CommitResult result,
+                              co_await meta::commit_transaction(meta_, {}, std::move(attempt)));
+    pin->has_unanswered_commit_ = had_unanswered_commit || result.was_resent;
+    pin->is_published_ = result.is_applied || result.current_values[pin_index].exists();
     if (pin->is_published_) co_return pin;
-    barrier_revision_ = std::max(barrier_revision_, result->current_values.back().revision);
-    if (result->current_values.back().revision == barrier_revision)
+    barrier_revision_ = std::max(barrier_revision_, result.current_values.back().revision);
+    if (result.current_values.back().revision == barrier_revision)
       co_return absl::AbortedError("the head may have been collected meanwhile");
   }
 }
@@ -128,10 +126,10 @@ Task<> HeadPins::replace_pin(std::string key, std::string value, bool raises_bar
       transaction.put(key, revision, value);
     }
     if (raises_barrier) transaction.mutations.push_back({pin_barrier_key, key});
-    const meta::CommitResult result =
-        co_await meta::commit_until_settled(meta_, std::move(transaction));
-    if (result.is_applied) co_return;
-    revision = result.current_values.front().revision;
+    const Result<meta::CommitResult> result =
+        co_await meta::commit_transaction(meta_, {}, std::move(transaction));
+    if (!result.ok() || result->is_applied) co_return;
+    revision = result->current_values.front().revision;
   }
 }
 
@@ -187,7 +185,7 @@ Task<Status> remove_abandoned_pins(meta::MetaStore& meta, meta::ClusterTime now)
     } else {
       transaction.remove(entry.key, entry.revision);
     }
-    VARVE_CO_RETURN_IF_ERROR((co_await meta.commit(std::move(transaction))).status());
+    VARVE_CO_RETURN_IF_ERROR(co_await meta::commit_transaction(meta, {}, std::move(transaction)));
   }
   co_return Status();
 }

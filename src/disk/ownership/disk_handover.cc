@@ -111,7 +111,7 @@ Task<bool> DiskHandover::check_records(const Group& group) {
   std::vector<std::string> keys;
   keys.reserve(group.size());
   for (const Request& request : group) keys.push_back(get_disk_key(request.disk->get_id()));
-  const auto entries = co_await meta::read_current_values(stream_.context.meta, std::move(keys));
+  const auto entries = co_await stream_.context.meta.get_current(std::move(keys));
   if (!entries.ok()) co_return true;
   bool is_named = false;
   TaskGroup acquisitions;

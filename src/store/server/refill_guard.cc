@@ -1,6 +1,7 @@
 #include "store/server/refill_guard.h"
 
-#include "meta/transactions.h"
+#include "meta/etcd_retry.h"
+#include "meta/transaction_runner.h"
 #include "store/controller/store_controller.h"
 #include "store/pack/local_store_files.h"
 #include "store/placement/partition_inventory.h"
@@ -11,7 +12,6 @@ namespace {
 // Each poll asks every store node, so the interval grows with the duration of the refill.
 constexpr Duration min_poll_interval = 200ms, max_poll_interval = 30s;
 constexpr int polls_per_age = 16;
-constexpr Duration etcd_retry_delay = 100ms;
 
 struct StoreStart {
   NodeId node_id;
@@ -73,8 +73,8 @@ Task<Result<bool>> record_admission(meta::MetaStore& meta, FileSystem& file_syst
     if (is_empty && status.ok()) refills.add_refilling_ids(node_id);
     meta::Transaction transaction;
     transaction.put(refill_key, record.revision, refills.SerializeAsString());
-    const meta::CommitResult result =
-        co_await meta::commit_until_settled(meta, std::move(transaction));
+    VARVE_CO_ASSIGN_OR_RETURN(const meta::CommitResult result,
+                              co_await meta::commit_transaction(meta, {}, std::move(transaction)));
     if (result.is_applied) {
       VARVE_CO_RETURN_IF_ERROR(status);
       co_return is_empty;
@@ -97,29 +97,26 @@ Task<bool> has_empty_store_directory(FileSystem& file_system, const LocalStoreOp
 Task<Status> admit_empty_store(meta::MetaStore& meta, FileSystem& file_system, NodeId id,
                                std::string first_directory) {
   const std::vector<std::string> keys{get_inventory_key(id), refill_key};
-  for (;; co_await sleep_for(etcd_retry_delay)) {
-    const auto entries = co_await meta::read_current_values(meta, keys);
-    if (!entries.ok()) continue;
-    const Result<meta::ListResult> listing = co_await meta.list(meta::node_key_prefix);
-    if (!listing.ok()) continue;
-    std::map<NodeId, meta::NodeRecord> nodes;
-    for (const meta::KeyValue& entry : listing->entries) {
-      if (entry.key == meta::cluster_version_key) continue;
-      VARVE_CO_ASSIGN_OR_RETURN(const auto record, meta::parse_versioned<meta::NodeRecord>(entry));
-      nodes[NodeId{record.value.id()}] = record.value;
-    }
-    // The registration refuses a removed node, with that reason.
-    if (nodes.contains(id) && nodes.at(id).is_removed()) co_return Status();
-    VARVE_CO_ASSIGN_OR_RETURN(const auto inventory,
-                              meta::parse_versioned<InventoryRecord>(entries->front()));
-    const StoreStart start{.node_id = id,
-                           .store_id = StoreId{},
-                           .first_directory = first_directory,
-                           .has_other_store = !inventory.value.partitions().empty(),
-                           .has_empty_directory = true};
-    co_return (co_await record_admission(meta, file_system, nodes, start, entries->back()))
-        .status();
+  const auto read_records = [&] { return meta.get_current(keys); };
+  const auto list_nodes = [&] { return meta.list(meta::node_key_prefix); };
+  VARVE_CO_ASSIGN_OR_RETURN(const auto entries, co_await meta::retry_through_outage(read_records));
+  VARVE_CO_ASSIGN_OR_RETURN(const auto listing, co_await meta::retry_through_outage(list_nodes));
+  std::map<NodeId, meta::NodeRecord> nodes;
+  for (const meta::KeyValue& entry : listing.entries) {
+    if (entry.key == meta::cluster_version_key) continue;
+    VARVE_CO_ASSIGN_OR_RETURN(const auto record, meta::parse_versioned<meta::NodeRecord>(entry));
+    nodes[NodeId{record.value.id()}] = record.value;
   }
+  // The registration refuses a removed node, with that reason.
+  if (nodes.contains(id) && nodes.at(id).is_removed()) co_return Status();
+  VARVE_CO_ASSIGN_OR_RETURN(const auto inventory,
+                            meta::parse_versioned<InventoryRecord>(entries.front()));
+  const StoreStart start{.node_id = id,
+                         .store_id = StoreId{},
+                         .first_directory = first_directory,
+                         .has_other_store = !inventory.value.partitions().empty(),
+                         .has_empty_directory = true};
+  co_return (co_await record_admission(meta, file_system, nodes, start, entries.back())).status();
 }
 
 Task<Status> RefillGuard::admit_store(meta::KeyValue entry, bool has_other_store) {
@@ -160,8 +157,8 @@ Task<> RefillGuard::record_end_of_refill() {
     if (!status.ok() || !status->is_repair_complete || !status->nodes.contains(context_.node_id)) {
       continue;
     }
-    const auto record =
-        co_await meta::update_versioned<RefillRecord>(context_.meta, refill_key, remove_this_node);
+    const auto record = co_await meta::update_message<RefillRecord>(context_.meta, {}, refill_key,
+                                                                    remove_this_node);
     is_refilling_ = !record.ok();
   }
 }
