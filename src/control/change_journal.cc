@@ -7,6 +7,7 @@
 #include "control/admin_conversions.h"
 #include "control/control_methods.h"
 #include "meta/transaction_limits.h"
+#include "meta/transaction_runner.h"
 #include "runtime/combinators.h"
 
 namespace varve::control {
@@ -15,7 +16,7 @@ namespace {
 constexpr const char* audit_key_prefix = "audit/";
 constexpr Duration outcome_poll_interval = 100ms;
 constexpr Duration abandonment_check_interval = 2s;
-constexpr Duration etcd_poll_interval = 5s;
+constexpr Duration outage_check_interval = 1s;
 constexpr Duration commit_timeout = 10s;
 constexpr size_t max_concurrent_record_count = 64;
 
@@ -33,7 +34,7 @@ Task<Result<meta::CommitResult>> commit_record(meta::MetaStore& meta, admin::Aud
   meta::Transaction transaction;
   transaction.put(get_audit_key(record.id()), expected_revision, record.SerializeAsString());
   Result<meta::CommitResult> result = co_await run_with_timeout(
-      commit_timeout, meta::commit_under_claim(meta, std::move(transaction), {}));
+      commit_timeout, meta::commit_transaction(meta, {}, std::move(transaction)));
   if (result.ok()) co_return result;
   co_return make_error(StatusCode::kUnavailable, "etcd does not respond: {}", result.status());
 }
@@ -123,7 +124,7 @@ Task<Result<admin::ChangeResponse>> ChangeJournal::apply_once(admin::AuditRecord
     Condition is_done;
     TaskGroup tasks;
     tasks.spawn(store_result(apply({key, revision}), result, is_done));
-    tasks.spawn(store_result(wait_for_loss_of_etcd(key), etcd_error, is_done));
+    tasks.spawn(store_result(wait_for_loss_of_etcd(), etcd_error, is_done));
     while (!result && !etcd_error) co_await is_done.wait();
     // The command then moves to a node that can finish the record.
     if (!result) co_return *etcd_error;
@@ -140,15 +141,14 @@ Task<Result<admin::ChangeResponse>> ChangeJournal::apply_once(admin::AuditRecord
   co_return outcome.ok() ? outcome : get_recorded_outcome(finished.value);
 }
 
-Task<Status> ChangeJournal::wait_for_loss_of_etcd(std::string key) {
-  for (MonotonicTime response_time = context_.runtime.get_monotonic_time();;) {
-    co_await sleep_for(etcd_poll_interval);
-    const Status status = (co_await context_.meta.get(key)).status();
-    const MonotonicTime now = context_.runtime.get_monotonic_time();
-    if (status.ok()) response_time = now;
-    if (now - response_time >= options_.etcd_outage_timeout)
-      co_return make_error(StatusCode::kUnavailable, "etcd does not respond: {}", status);
+Task<Status> ChangeJournal::wait_for_loss_of_etcd() {
+  MonotonicTime response_time = context_.runtime.get_monotonic_time();
+  while (context_.runtime.get_monotonic_time() - response_time < options_.etcd_outage_timeout) {
+    co_await sleep_for(outage_check_interval);
+    if (!context_.meta.lacks_etcd()) response_time = context_.runtime.get_monotonic_time();
   }
+  co_return make_error(StatusCode::kUnavailable, "etcd does not respond: no response for {} s",
+                       options_.etcd_outage_timeout / 1s);
 }
 
 Task<Result<ChangeJournal::VersionedRecord>> ChangeJournal::finish_record(
@@ -277,11 +277,12 @@ Task<Status> ChangeJournal::trim_records() {
     transaction.remove(get_audit_key(record.id()), revision);
     if (transaction.mutations.size() == meta::max_guarded_operation_count) {
       VARVE_CO_RETURN_IF_ERROR(
-          (co_await context_.meta.commit(std::exchange(transaction, {}))).status());
+          (co_await meta::commit_transaction(context_.meta, {}, std::exchange(transaction, {})))
+              .status());
     }
   }
   if (transaction.mutations.empty()) co_return Status();
-  co_return (co_await context_.meta.commit(std::move(transaction))).status();
+  co_return (co_await meta::commit_transaction(context_.meta, {}, std::move(transaction))).status();
 }
 
 }  // namespace varve::control

@@ -65,8 +65,8 @@ class ChangeJournal {
 
   void set_claimant(admin::AuditRecord& record) const;
   Task<Result<admin::ChangeResponse>> wait_for_outcome(VersionedRecord record);
-  // Polls key, and returns kUnavailable after etcd_outage_timeout without a response.
-  Task<Status> wait_for_loss_of_etcd(std::string key);
+  // Returns kUnavailable once the node has lacked etcd for etcd_outage_timeout.
+  Task<Status> wait_for_loss_of_etcd();
   // Returns the record afterwards, which is finished or has begun.
   Task<Result<VersionedRecord>> cancel_unless_confirmed(VersionedRecord record);
   // Returns the revision up to which all records are finished.

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "control/control_methods.h"
+#include "meta/transaction_runner.h"
 #include "runtime/task_group.h"
 
 namespace varve::control {
@@ -29,9 +30,9 @@ Task<> ControllerElection::run_for_election() {
     record.set_term_id(context_.runtime.get_random());
     meta::Transaction transaction;
     transaction.put(controller_key, holder->revision, record.SerializeAsString());
-    const meta::CommitResult result =
-        co_await meta::commit_until_settled(context_.meta, std::move(transaction));
-    if (result.is_applied) co_await serve_as_leader(result.revision);
+    const Result<meta::CommitResult> result =
+        co_await meta::commit_transaction(context_.meta, {}, std::move(transaction));
+    if (result.ok() && result->is_applied) co_await serve_as_leader(result->revision);
   }
 }
 

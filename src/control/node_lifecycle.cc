@@ -1,15 +1,13 @@
 #include "control/node_lifecycle.h"
 
-#include <spdlog/spdlog.h>
-
 #include "base/safety_rule.h"
 #include "control/version_upgrade.h"
-#include "meta/transactions.h"
+#include "meta/etcd_retry.h"
+#include "meta/transaction_runner.h"
 
 namespace varve::control {
 namespace {
 
-constexpr Duration retry_delay = 100ms;
 constexpr const char* last_departure_key = "last_node_departure";
 
 struct RoleMinimum {
@@ -30,22 +28,19 @@ Status make_unknown_node_error(NodeId id) {
 Task<Status> update_node_serially(meta::NodeContext context, NodeId id, meta::ChangeClaim claim,
                                   std::function<Task<Status>(meta::NodeRecord&)> mutate) {
   const std::vector<std::string> keys{meta::get_node_key(id), last_departure_key};
-  for (;; co_await sleep_for(retry_delay)) {
-    VARVE_CO_ASSIGN_OR_RETURN(const auto entries, co_await context.meta.get_current(keys));
+  const auto update_node = [&](meta::Attempt& attempt) -> Task<Status> {
+    VARVE_CO_ASSIGN_OR_RETURN(const auto entries, co_await attempt.read_many(keys));
     VARVE_CO_ASSIGN_OR_RETURN(auto node, meta::parse_versioned<meta::NodeRecord>(entries[0]));
     if (!node.exists()) co_return make_unknown_node_error(id);
-    VARVE_CO_RETURN_IF_ERROR(co_await context.membership.refresh());
-    if (context.membership.get_revision() < entries[1].revision) continue;
+    do {
+      VARVE_CO_RETURN_IF_ERROR(co_await context.membership.refresh());
+    } while (context.membership.get_revision() < entries[1].revision);
     VARVE_CO_RETURN_IF_ERROR(co_await mutate(node.value));
-    meta::Transaction transaction;
-    transaction.put(keys[0], node.revision, node.value.SerializeAsString());
-    if (is_rule_enforced("control.departures_are_serial"))
-      transaction.put(keys[1], entries[1].revision, keys[0]);
-    VARVE_CO_ASSIGN_OR_RETURN(
-        const meta::CommitResult result,
-        co_await commit_under_claim(context.meta, std::move(transaction), claim));
-    if (result.is_applied) co_return Status();
-  }
+    attempt.put_message(keys[0], node.value);
+    if (is_rule_enforced("control.departures_are_serial")) attempt.put(keys[1], keys[0]);
+    co_return Status();
+  };
+  co_return (co_await meta::run_transaction(context.meta, {.guard = claim}, update_node)).status();
 }
 
 Status check_remaining_nodes(const meta::Membership& membership,
@@ -104,19 +99,17 @@ Task<Status> register_node(meta::MetaStore& meta, meta::NodeRecord record) {
     existing.value = record;
     return Status();
   };
-  for (uint64_t attempt_count = 1;; ++attempt_count) {
-    Status status = co_await join_cluster_version(meta);
-    if (status.ok()) status = co_await check_address_is_free(meta, record);
-    if (status.ok()) {
-      status = (co_await meta::update_versioned<meta::NodeRecord>(meta, meta::get_node_key(id),
-                                                                  replace_record))
-                   .status();
+  co_return co_await meta::retry_through_outage([&]() -> Task<Status> {
+    Status status;
+    // Another node can set the version of a new cluster first.
+    while (absl::IsAborted(status = co_await join_cluster_version(meta))) {
     }
-    if (status.ok() || absl::IsFailedPrecondition(status)) co_return status;
-    if (std::has_single_bit(attempt_count))
-      spdlog::warn("event=waiting_for_etcd error=\"{}\"", status);
-    co_await sleep_for(retry_delay);
-  }
+    VARVE_CO_RETURN_IF_ERROR(status);
+    VARVE_CO_RETURN_IF_ERROR(co_await check_address_is_free(meta, record));
+    co_return (co_await meta::update_message<meta::NodeRecord>(meta, {}, meta::get_node_key(id),
+                                                               replace_record))
+        .status();
+  });
 }
 
 Task<Status> set_node_state(meta::MetaStore& meta, NodeId id, meta::NodeState state) {
@@ -125,7 +118,7 @@ Task<Status> set_node_state(meta::MetaStore& meta, NodeId id, meta::NodeState st
     return node.exists() ? Status() : make_unknown_node_error(id);
   };
   co_return (
-      co_await meta::update_versioned<meta::NodeRecord>(meta, meta::get_node_key(id), set_state))
+      co_await meta::update_message<meta::NodeRecord>(meta, {}, meta::get_node_key(id), set_state))
       .status();
 }
 

@@ -1,14 +1,13 @@
 #include "control/revoked_credentials.h"
 
 #include "control/admin.pb.h"
-#include "meta/transactions.h"
-#include "runtime/runtime.h"
+#include "meta/etcd_retry.h"
+#include "meta/transaction_runner.h"
 
 namespace varve::control {
 namespace {
 
 constexpr const char* list_key_prefix = "revoked_credentials/";
-constexpr Duration retry_delay = 100ms;
 
 }  // namespace
 
@@ -17,7 +16,7 @@ RevocationFollower::RevocationFollower(meta::MetaStore& meta, rpc::RevocationLis
       revocations_(revocations),
       watcher_(meta, list_key_prefix, std::bind_front(&RevocationFollower::add_lists, this)) {}
 
-Task<> RevocationFollower::publish_and_load(NodeId node_id) {
+Task<Status> RevocationFollower::publish_and_load(NodeId node_id) {
   // A node's host can be replaced by one whose configuration lacks the published names.
   const auto add_names = [this](meta::Versioned<admin::RevokedCredentials>& list) {
     for (const std::string& name : revocations_.get_configured_names()) {
@@ -25,13 +24,16 @@ Task<> RevocationFollower::publish_and_load(NodeId node_id) {
     }
     return Status();
   };
-  for (;; co_await sleep_for(retry_delay)) {
-    const auto own_list = co_await meta::update_versioned<admin::RevokedCredentials>(
-        meta_, fmt::format("{}{}", list_key_prefix, node_id), add_names);
-    if (!own_list.ok()) continue;
-    const Result<meta::ListResult> lists = co_await meta_.list(list_key_prefix, own_list->revision);
-    if (lists.ok()) co_return add_lists(lists->entries);
-  }
+  VARVE_CO_RETURN_IF_ERROR(co_await meta::update_message<admin::RevokedCredentials>(
+      meta_, {.waits_for_etcd = true}, fmt::format("{}{}", list_key_prefix, node_id), add_names));
+  co_return co_await meta::retry_through_outage([this]() -> Task<Status> {
+    VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult current,
+                              co_await meta_.get_current_snapshot({}));
+    VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult lists,
+                              co_await meta_.list(list_key_prefix, current.revision));
+    add_lists(lists.entries);
+    co_return Status();
+  });
 }
 
 void RevocationFollower::add_lists(const std::vector<meta::KeyValue>& entries) {

@@ -14,7 +14,7 @@ class RevocationFollower {
 
   // Returns once the node's own list is published, and revocations has every list that was
   // published before it. It waits through etcd outages.
-  Task<> publish_and_load(NodeId node_id);
+  Task<Status> publish_and_load(NodeId node_id);
 
  private:
   void add_lists(const std::vector<meta::KeyValue>& entries);

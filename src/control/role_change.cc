@@ -1,26 +1,21 @@
 #include "control/role_change.h"
 
 #include "meta/cluster/membership.h"
+#include "meta/etcd_retry.h"
 #include "meta/transactions.h"
-#include "runtime/scheduler.h"
 #include "store/placement/partition_inventory.h"
 
 namespace varve::control {
 
 Task<Status> check_role_change(meta::MetaStore& meta, meta::NodeRecord record) {
-  constexpr Duration etcd_retry_delay = 100ms;
   if (!record.store_address().empty()) co_return Status();
   const NodeId id{record.id()};
   const std::vector<std::string> keys{meta::get_node_key(id), store::get_inventory_key(id)};
-  Result<std::vector<meta::KeyValue>> entries = co_await meta.get_current(keys);
-  while (!entries.ok()) {
-    co_await sleep_for(etcd_retry_delay);
-    entries = co_await meta.get_current(keys);
-  }
-  VARVE_CO_ASSIGN_OR_RETURN(const auto node,
-                            meta::parse_versioned<meta::NodeRecord>((*entries)[0]));
+  const auto read_records = [&] { return meta.get_current(keys); };
+  VARVE_CO_ASSIGN_OR_RETURN(const auto entries, co_await meta::retry_through_outage(read_records));
+  VARVE_CO_ASSIGN_OR_RETURN(const auto node, meta::parse_versioned<meta::NodeRecord>(entries[0]));
   VARVE_CO_ASSIGN_OR_RETURN(const auto inventory,
-                            meta::parse_versioned<store::InventoryRecord>((*entries)[1]));
+                            meta::parse_versioned<store::InventoryRecord>(entries[1]));
   if (node.value.store_address().empty() || node.value.is_removed()) co_return Status();
   if (inventory.value.has_excluded_device()) {
     co_return make_error(StatusCode::kFailedPrecondition,

@@ -4,14 +4,12 @@
 #include <absl/strings/str_split.h>
 
 #include "meta/cluster/etcd_session.h"
-#include "meta/transactions.h"
+#include "meta/etcd_retry.h"
+#include "meta/transaction_runner.h"
 #include "node/data_directory.h"
-#include "runtime/scheduler.h"
 
 namespace varve::node {
 namespace {
-
-constexpr Duration etcd_retry_delay = 100ms;
 
 // Returns zero if text is not a number.
 uint64_t parse_generation(const std::string& text) {
@@ -59,13 +57,7 @@ Status write_generation(const std::vector<Path>& directories, uint64_t generatio
   return {};
 }
 
-Task<meta::KeyValue> fetch_generation_entry(meta::MetaStore& meta, NodeId id) {
-  const std::vector<std::string> keys{fmt::format("generations/{}", id)};
-  for (;; co_await sleep_for(etcd_retry_delay)) {
-    const Result<std::vector<meta::KeyValue>> entries = co_await meta.get_current(keys);
-    if (entries.ok()) co_return entries->front();
-  }
-}
+std::string get_generation_key(NodeId id) { return fmt::format("generations/{}", id); }
 
 }  // namespace
 
@@ -73,16 +65,18 @@ Task<Status> check_directory_generation(meta::MetaStore& meta, NodeId id,
                                         std::vector<Path> directories) {
   VARVE_CO_ASSIGN_OR_RETURN(const uint64_t generation, read_highest_generation(directories));
   if (generation == 0) co_return Status();
-  const meta::KeyValue entry = co_await fetch_generation_entry(meta, id);
-  if (generation >= parse_generation_entry(entry).first) co_return Status();
+  const auto read_entry = [&] { return meta.get_current({get_generation_key(id)}); };
+  VARVE_CO_ASSIGN_OR_RETURN(const auto entries, co_await meta::retry_through_outage(read_entry));
+  if (generation >= parse_generation_entry(entries.front()).first) co_return Status();
   co_return meta::make_superseded_error(describe_superseded_directory(directories.front(), id));
 }
 
 Task<Status> record_directory_generation(meta::MetaStore& meta, NodeId id, std::string address,
                                          std::vector<Path> directories) {
   VARVE_CO_ASSIGN_OR_RETURN(uint64_t generation, read_highest_generation(directories));
-  while (true) {
-    const meta::KeyValue entry = co_await fetch_generation_entry(meta, id);
+  const auto record_generation = [&](meta::Attempt& attempt) -> Task<Status> {
+    VARVE_CO_ASSIGN_OR_RETURN(const meta::KeyValue entry,
+                              co_await attempt.read(get_generation_key(id)));
     const auto [recorded_generation, recorded_address] = parse_generation_entry(entry);
     if (generation == 0 || generation < recorded_generation) {
       // etcd is written first: after a crash, directories without a generation are accepted again.
@@ -95,13 +89,11 @@ Task<Status> record_directory_generation(meta::MetaStore& meta, NodeId id, std::
       generation = std::max(generation, written_generation);
     }
     const std::string value = fmt::format("{} {}", generation, address);
-    if (value == entry.value) break;
-    meta::Transaction transaction;
-    transaction.put(entry.key, entry.revision, value);
-    const meta::CommitResult result =
-        co_await meta::commit_until_settled(meta, std::move(transaction));
-    if (result.is_applied) break;
-  }
+    if (value != entry.value) attempt.put(entry.key, value);
+    co_return Status();
+  };
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await meta::run_transaction(meta, {.waits_for_etcd = true}, record_generation));
   co_return write_generation(directories, generation);
 }
 

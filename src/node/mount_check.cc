@@ -1,18 +1,16 @@
 #include "node/mount_check.h"
 
 #include <fcntl.h>
-#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
 #include "control/mount_record.h"
-#include "runtime/scheduler.h"
+#include "meta/transaction_runner.h"
 
 namespace varve::node {
 namespace {
 
 using MountRecord = meta::Versioned<admin::MountRecord>;
 
-constexpr Duration etcd_retry_delay = 100ms;
 constexpr const char* mount_point_file_name = "mount_point";
 constexpr std::string_view missing_mount_prefix = "the device of";
 
@@ -52,22 +50,16 @@ std::string describe_missing_mount(const admin::MountRecord& record,
   return {};
 }
 
-Task<admin::MountRecord> update_record(meta::MetaStore& meta, NodeId id,
-                                       std::function<void(admin::MountRecord&)> mutate) {
+Task<Status> update_record(meta::MetaStore& meta, NodeId id,
+                           std::function<void(admin::MountRecord&)> mutate) {
   const auto mutate_record = [&](MountRecord& record) {
     record.value.set_node_id(get_value(id));
     mutate(record.value);
     return Status();
   };
-  for (uint64_t attempt_count = 1;; ++attempt_count) {
-    const Result<MountRecord> record = co_await meta::update_versioned<admin::MountRecord>(
-        meta, control::get_mount_key(id), mutate_record);
-    if (record.ok()) co_return record->value;
-    if (std::has_single_bit(attempt_count)) {
-      spdlog::warn("event=waiting_for_etcd error=\"{}\"", record.status());
-    }
-    co_await sleep_for(etcd_retry_delay);
-  }
+  co_return (co_await meta::update_message<admin::MountRecord>(
+                 meta, {.waits_for_etcd = true}, control::get_mount_key(id), mutate_record))
+      .status();
 }
 
 }  // namespace
@@ -79,23 +71,24 @@ bool has_recorded_mount_point(const Path& directory) {
 Task<Status> check_mount_points(meta::MetaStore& meta, NodeId id, std::vector<Path> directories) {
   if (directories.empty()) co_return Status();
   std::string error;
-  co_await update_record(meta, id, [&](admin::MountRecord& record) {
+  const auto set_start_error = [&](admin::MountRecord& record) {
     error = describe_missing_mount(record, directories);
     // The error of a later check stays in the status while a supervisor restarts the node.
     if (!error.empty() || record.start_error().starts_with(missing_mount_prefix)) {
       record.set_start_error(error);
     }
-  });
+  };
+  VARVE_CO_RETURN_IF_ERROR(co_await update_record(meta, id, set_start_error));
   co_return error.empty() ? Status() : absl::FailedPreconditionError(error);
 }
 
-Task<> record_start_error(meta::MetaStore& meta, NodeId id, std::string error) {
-  co_await update_record(meta, id,
-                         [&](admin::MountRecord& record) { record.set_start_error(error); });
+Task<Status> record_start_error(meta::MetaStore& meta, NodeId id, std::string error) {
+  co_return co_await update_record(
+      meta, id, [&](admin::MountRecord& record) { record.set_start_error(error); });
 }
 
 Task<Status> record_mount_points(meta::MetaStore& meta, NodeId id, std::vector<Path> directories) {
-  co_await update_record(meta, id, [&](admin::MountRecord& record) {
+  const auto replace_directories = [&](admin::MountRecord& record) {
     const admin::MountRecord previous_record = record;
     record.clear_start_error();
     record.clear_directories();
@@ -108,7 +101,8 @@ Task<Status> record_mount_points(meta::MetaStore& meta, NodeId id, std::vector<P
       directory.set_path(path);
       directory.set_mount_point(find_mount_point(path));
     }
-  });
+  };
+  VARVE_CO_RETURN_IF_ERROR(co_await update_record(meta, id, replace_directories));
   for (const Path& path : directories) {
     const std::string mount_point = find_mount_point(path);
     if (has_mount_point_file(path, mount_point)) continue;

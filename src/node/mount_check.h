@@ -15,7 +15,7 @@ namespace varve::node {
 Task<Status> check_mount_points(meta::MetaStore& meta, NodeId id, std::vector<Path> directories);
 
 // Shows error in `cluster status` until record_mount_points. It waits through an etcd outage.
-Task<> record_start_error(meta::MetaStore& meta, NodeId id, std::string error);
+Task<Status> record_start_error(meta::MetaStore& meta, NodeId id, std::string error);
 
 // Records the current mount points of directories, and keeps those of other paths, which a failed
 // device or a former host may use again. It waits through an etcd outage.

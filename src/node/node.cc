@@ -97,7 +97,7 @@ Task<Status> Node::start_roles() {
   VARVE_CO_RETURN_IF_ERROR(co_await start_control_loop());
   if (environment_.tls != nullptr) {
     revocation_follower_.emplace(control_loop_.get_meta(), environment_.tls->get_revocations());
-    co_await revocation_follower_->publish_and_load(get_id());
+    VARVE_CO_RETURN_IF_ERROR(co_await revocation_follower_->publish_and_load(get_id()));
   }
 
   start_phase_ = "opening its log and store";

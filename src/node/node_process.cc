@@ -164,7 +164,8 @@ class NodeProcess {
     VARVE_CO_RETURN_IF_ERROR(co_await file_system.create_directories(directory));
     const Status status =
         co_await store::admit_empty_store(*meta, file_system, node_.id, directory);
-    if (!status.ok()) co_await record_start_error(*meta, node_.id, std::string(status.message()));
+    if (!status.ok())
+      (co_await record_start_error(*meta, node_.id, std::string(status.message()))).IgnoreError();
     co_return status;
   }
 

@@ -14,7 +14,7 @@ TEST(RevokedCredentialsTest, NodeThatStartsWithoutANameDoesNotWithdrawIt) {
   const auto start_node = [&](NodeId node_id, std::vector<std::string> configured_names) {
     rpc::RevocationList revocations(std::move(configured_names));
     RevocationFollower follower(*meta, revocations);
-    cluster.run(follower.publish_and_load(node_id));
+    EXPECT_EQ(cluster.run(follower.publish_and_load(node_id)), Status());
     return revocations.get_names();
   };
 
